@@ -1,0 +1,45 @@
+cmake_minimum_required(VERSION 3.25)
+project(pinkv VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers)
+add_compile_definitions(FMT_HEADER_ONLY PINKV_VERSION="${PROJECT_VERSION}")
+add_link_options(-fuse-ld=mold -static-libstdc++ -static-libgcc)
+
+find_package(Boost 1.81 REQUIRED)
+find_package(GTest REQUIRED)
+find_package(Threads REQUIRED)
+
+# Debian's CMake package for Abseil names the shared libraries; the binaries must be relocatable.
+set(ABSEIL_ARCHIVES raw_hash_set hash city low_level_hash strings strings_internal int128
+    throw_delegate raw_logging_internal)
+list(TRANSFORM ABSEIL_ARCHIVES REPLACE "(.+)" "libabsl_\\1.a")
+
+add_library(pinkv_dependencies INTERFACE)
+target_include_directories(pinkv_dependencies INTERFACE src)
+target_link_libraries(pinkv_dependencies INTERFACE
+    Boost::headers Threads::Threads liburing.a ${ABSEIL_ARCHIVES})
+
+# Each module links only the modules before it.
+set(PINKV_MODULES base io retention log range store rpc metadata transfer replication migration
+    placement resp commands server cli)
+set(previous_library pinkv_dependencies)
+foreach(module IN LISTS PINKV_MODULES)
+  file(GLOB sources CONFIGURE_DEPENDS src/${module}/*.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  if(sources)
+    add_library(pinkv_${module} STATIC ${sources})
+    target_link_libraries(pinkv_${module} PUBLIC ${previous_library})
+  else()
+    add_library(pinkv_${module} INTERFACE)
+    target_link_libraries(pinkv_${module} INTERFACE ${previous_library})
+  endif()
+  set(previous_library pinkv_${module})
+endforeach()
+
+enable_testing()
+add_subdirectory(tests)

@@ -1,0 +1,30 @@
+#include "io/buffer.h"
+
+#include <algorithm>
+#include <new>
+
+#include "base/check.h"
+#include "base/units.h"
+
+namespace pinkv {
+
+Buffer Buffer::Allocate(size_t size) {
+  static constexpr std::align_val_t kAlignment{kBlockSize};
+  return {std::shared_ptr<char>(static_cast<char*>(::operator new(size, kAlignment)),
+                                [](char* data) { ::operator delete(data, kAlignment); }),
+          size};
+}
+
+Buffer Buffer::CopyPadded(std::string_view bytes) {
+  Buffer buffer = Allocate(AlignUp(bytes.size(), kBlockSize));
+  std::fill(std::ranges::copy(bytes, buffer.data()).out, buffer.data() + buffer.size(), 0);
+  return buffer;
+}
+
+Buffer Buffer::Slice(size_t offset, size_t size) const {
+  PINKV_CHECK(offset <= size_ && size <= size_ - offset, "offset={} size={} buffer_size={}", offset,
+              size, size_);
+  return {std::shared_ptr<char>(data_, data() + offset), size};
+}
+
+}  // namespace pinkv

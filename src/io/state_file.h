@@ -1,0 +1,29 @@
+// A small file that is replaced atomically: a manifest, a lease table, a copy's promise.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "io/runtime.h"
+#include "io/synchronization.h"
+#include "io/task_scope.h"
+
+namespace pinkv {
+
+// The content is stored with a format version and a checksum. Temporary files are `name` + ".tmp".
+class StateFile {
+ public:
+  StateFile(Runtime& runtime, std::string directory, std::string name, uint32_t format_version);
+
+  // Returns nullopt if the file does not exist. What it returns is durable. Fails with kCorruption
+  // on damage, and with kUnsupportedVersion if the stored version is not `format_version`.
+  Task<Result<std::optional<std::string>>> Read();
+
+  // Returns once `content`, or that of a later call, is durable. Calls may overlap and take effect
+  // in call order. Cancelling the caller does not cancel the write. After an error the file holds
+  // either the old or the new content; kNoSpace means the old.
+  Task<Status> Write(std::string content);
+};
+
+}  // namespace pinkv
