@@ -1,0 +1,41 @@
+// A batch is the atomic unit of the log: a header and whole transactions. It occupies as many
+// addresses as it has bytes, and is identical on disk, on the wire and on every copy.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/identifiers.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace pinkv {
+
+inline constexpr uint64_t kMaxBatchBytes = 256 * kMiB;
+
+// A batch boundary. The default value is the start of every shard's log.
+struct LogPosition {
+  Epoch epoch;  // Of the batch that ends here.
+  LogAddress address;
+  uint64_t checksum = 0;  // Of the batch that ends here. The next batch's checksum covers it.
+
+  // Orders logs by (last epoch, end address), as recovery requires.
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+struct Batch {
+  LogAddress address;
+  LogPosition end;
+  UnixMillis logged_time = 0;  // Never decreases along the log.
+  bool has_control_record = false;
+  std::string_view records;  // Ends at end.address. Empty in an epoch record or a time record.
+};
+
+// Appends the batch that follows `previous` to `output`, and returns its end.
+LogPosition AppendBatch(std::string& output, const LogPosition& previous, Epoch epoch,
+                        UnixMillis logged_time, bool has_control_record, std::string_view records);
+
+// Removes the first batch from `input`. Checks its framing, but not its checksum.
+Result<Batch> ReadBatch(std::string_view& input);
+
+}  // namespace pinkv

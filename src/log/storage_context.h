@@ -1,0 +1,24 @@
+// What the storage components of one shard copy share. Everything in it outlives them.
+#pragma once
+
+#include <functional>
+
+#include "base/checksum.h"
+#include "io/background_scheduler.h"
+#include "io/runtime.h"
+#include "retention/file_registry.h"
+
+namespace pinkv {
+
+struct StorageContext {
+  Runtime& runtime;
+  BackgroundScheduler& scheduler;
+  FileRegistry& files;
+  const KeyHasher& hasher;
+  // Size of a log segment, and the target size of an immutable file. At least 64 KiB.
+  uint64_t segment_size_bytes = 0;
+  // Stops the copy. Called for kIo and kCorruption; background work retries after kNoSpace.
+  std::function<void(const Error&)> report_failure;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,50 @@
+// A node's cached, possibly stale copy of the records in etcd.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "io/synchronization.h"
+#include "metadata/record_access.h"
+
+namespace pinkv {
+
+// Immutable once published, so event loops share it.
+struct ClusterView {
+  Revision revision = 0;
+  std::optional<ClusterRecord> cluster;
+  std::map<std::string, Versioned<NodeRecord>> nodes;
+  std::map<ShardId, Versioned<ShardRecord>> shards;
+  std::map<ShardId, Versioned<PlacementRecord>> placements;
+  std::map<ShardId, Versioned<RoutingRecord>> routes;
+  std::map<OperationId, Versioned<OperationRecord>> operations;
+
+  // Constant time.
+  std::optional<ShardId> FindSlotOwner(SlotId slot) const;
+};
+
+// The newest view on one event loop.
+class ClusterViewCache {
+ public:
+  explicit ClusterViewCache(Executor& executor) : changed_(executor) {}
+
+  // Never null. Copy the pointer to use the view across a suspension.
+  const std::shared_ptr<const ClusterView>& view() const { return view_; }
+  Notifier& changed() { return changed_; }
+
+  void Update(std::shared_ptr<const ClusterView> view) {
+    view_ = std::move(view);
+    changed_.NotifyAll();
+  }
+
+ private:
+  std::shared_ptr<const ClusterView> view_ = std::make_shared<ClusterView>();
+  Notifier changed_;
+};
+
+// Lists and watches the records, and calls `publish` with each new view. Never returns.
+Task<> WatchCluster(Runtime& runtime, MetadataStore& metadata,
+                    std::function<void(std::shared_ptr<const ClusterView>)> publish);
+
+}  // namespace pinkv

@@ -1,0 +1,61 @@
+// The subset of etcd that pinkv uses. An object belongs to one event loop.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "io/task.h"
+
+namespace pinkv {
+
+// etcd's modification revision. 0 means that the key does not exist.
+using Revision = int64_t;
+
+struct MetadataEntry {
+  std::string key;
+  std::optional<std::string> value;  // nullopt: absent, or deleted.
+  Revision revision = 0;
+};
+
+struct MetadataSnapshot {
+  std::vector<MetadataEntry> entries;
+  Revision revision = 0;
+};
+
+struct MetadataTransaction {
+  struct Condition {
+    std::string key;
+    Revision expected_revision = 0;
+  };
+  struct Write {
+    std::string key;
+    std::optional<std::string> value;  // nullopt deletes the key.
+  };
+
+  std::vector<Condition> conditions;
+  std::vector<Write> writes;
+};
+
+// Reads are linearizable. Calls may overlap, and each except Watch ends within a few seconds.
+class MetadataStore {
+ public:
+  virtual ~MetadataStore() = default;
+
+  virtual Task<Result<MetadataEntry>> Get(std::string key) = 0;
+  virtual Task<Result<MetadataSnapshot>> List(std::string prefix) = 0;
+
+  // Applies the writes atomically if every condition holds, and returns their revision. kConflict
+  // means that nothing was written. After any other error, or cancellation, the outcome is unknown
+  // and the writes may still take effect later.
+  virtual Task<Result<Revision>> Commit(MetadataTransaction transaction) = 0;
+
+  // Delivers the changes under `prefix` after `revision`, in order, until the watch breaks.
+  virtual Task<Error> Watch(std::string prefix, Revision revision,
+                            std::function<void(std::vector<MetadataEntry>)> deliver) = 0;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,111 @@
+// The records that a cluster keeps in etcd. See docs/formats/etcd.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/slots.h"
+#include "rpc/peer_network.h"
+
+namespace pinkv {
+
+// Written once, by `pinkv init`.
+struct ClusterRecord {
+  uint64_t cluster_id = 0;
+  std::string hash_seed;
+};
+
+struct NodeRecord {
+  std::string name;
+  Endpoint seed_endpoint;
+  std::string zone;
+};
+
+struct Member {
+  CopyId copy;
+  std::string node;
+  std::string host;
+  uint16_t client_port = 0;
+  uint16_t peer_port = 0;
+  bool is_voter = false;  // Otherwise a learner. The primary is a voter.
+
+  bool operator==(const Member&) const = default;
+  Endpoint GetClientEndpoint() const { return {host, client_port}; }
+  PeerAddress GetPeerAddress() const { return {copy, {host, peer_port}}; }
+};
+
+// A shard's active configuration and highest reserved epoch. After its creation only the shard's
+// own copies write it, by compare-and-swap.
+struct ShardRecord {
+  ShardId id;
+  SlotSet initial_slots;  // Owned at log address 0.
+  Epoch epoch;
+  CopyId primary;  // Zero while the epoch is 0.
+  std::vector<Member> members;
+  Epoch reserved_epoch;
+  CopyId reserved_by;
+
+  bool operator==(const ShardRecord&) const = default;
+  const Member* FindMember(CopyId copy) const {
+    const auto member = std::ranges::find(members, copy, &Member::copy);
+    return member == members.end() ? nullptr : &*member;
+  }
+};
+
+// Asks the primary of `epoch` to hand its role to the voter on `node`. Void in any other epoch.
+struct PrimaryRequest {
+  std::string node;
+  Epoch epoch;
+};
+
+// Where a shard's copies should be. Each named node creates a copy, and the shard's primary changes
+// the membership to match. The first node is the first primary.
+struct PlacementRecord {
+  ShardId id;
+  std::vector<std::string> nodes;
+  std::optional<PrimaryRequest> primary_request;
+};
+
+struct SlotClaim {
+  SlotSet slots;
+  uint64_t generation = 0;  // 0 for initial slots; each handoff raises it.
+
+  bool operator==(const SlotClaim&) const = default;
+};
+
+// A shard's part of the routing map; it follows the shard's log. A slot is routed to the claim with
+// the highest generation.
+struct RoutingRecord {
+  ShardId id;
+  std::vector<SlotClaim> claims;
+  LogAddress address;  // The claims are the state at this address, which never decreases.
+};
+
+using OperationId = Identifier<struct OperationIdTag, uint64_t>;
+
+enum class OperationType { kSync, kMigration, kReplaceNode, kFailover };
+enum class OperationState { kQueued, kRunning, kSucceeded, kFailed, kCancelled };
+
+// A long operation. The receiving copy reports a sync, the target shard's primary runs a migration,
+// and the planner runs the rest.
+struct OperationRecord {
+  OperationId id;
+  OperationType type = OperationType::kSync;
+  OperationState state = OperationState::kQueued;
+  ShardId shard;            // Sync and failover: the shard. Migration: the target.
+  SlotSet slots;            // Migration.
+  std::string source_node;  // Sync: the source. Replacement: the old node.
+  std::string target_node;  // Sync: the receiver. Replacement and failover: the new node.
+  uint32_t attempt = 0;
+  uint64_t bytes_done = 0;
+  uint64_t bytes_total = 0;
+  std::string detail;  // Why it waits, retries or failed.
+  UnixMillis created_at = 0;
+  UnixMillis finished_at = 0;
+
+  bool IsFinished() const { return state >= OperationState::kSucceeded; }
+};
+
+}  // namespace pinkv

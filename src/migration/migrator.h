@@ -1,0 +1,24 @@
+// One copy's part in slot migrations, as source and as target (P3).
+#pragma once
+
+#include <optional>
+
+#include "replication/replicator.h"
+
+namespace pinkv {
+
+class Migrator {
+ public:
+  // Serves PeerService::kMigration. While the copy is primary, it runs the migration operations
+  // that target its shard, resolves interrupted ones, and publishes the shard's RoutingRecord.
+  Migrator(CopyContext& context, Replicator& replicator);
+  ~Migrator();
+
+  // For a slot that the store does not own. True while its import is prepared and awaits the
+  // source's decision: a request then waits for Store::state_changed() instead of being redirected.
+  bool IsAwaitingActivation(SlotId slot) const;
+  // The shard that this one handed `slot` to, while the routing map may still lack that handoff.
+  std::optional<ShardId> FindHandoffTarget(SlotId slot) const;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,97 @@
+// Large hashes, sets and sorted sets: a memtable plus counted, immutable runs.
+//
+// Queries see committed and staged records. The caller keeps a collection's content unchanged while
+// a query on it is suspended; commits of staged records, flushes and merges may happen meanwhile.
+// Files contain committed records only.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "log/record.h"
+#include "log/storage_context.h"
+#include "retention/checkpoint.h"
+
+namespace pinkv {
+
+struct CollectionKey {
+  SlotId slot;
+  CollectionId id;
+
+  auto operator<=>(const CollectionKey&) const = default;
+};
+
+enum class Direction { kAscending, kDescending };
+
+class RangeIndex {
+ public:
+  // Whether a committed key refers to the collection. Merges discard the other collections.
+  using LivenessCheck = std::function<bool(CollectionKey)>;
+  // Views are valid during the call. Returning false ends the scan.
+  using FieldVisitor = absl::FunctionRef<bool(std::string_view field, std::string_view value)>;
+  using ScoreVisitor = absl::FunctionRef<bool(std::string_view member, double score)>;
+
+  // `files` are the kRangeRun files of a checkpoint.
+  static Task<Result<std::unique_ptr<RangeIndex>>> Open(StorageContext& context, FileSet files,
+                                                        LivenessCheck is_live);
+
+  Task<Result<uint64_t>> CountMembers(CollectionKey collection);
+
+  // Hashes and sets. On a sorted set the value is the score, as 8 bytes for LoadFixed<double>.
+  Task<Result<std::optional<std::string>>> GetField(CollectionKey collection,
+                                                    std::string_view field);
+  // The number of fields that sort before `field`, bytewise.
+  Task<Result<uint64_t>> CountFieldsBelow(CollectionKey collection, std::string_view field);
+  // Visits fields in bytewise order, starting at ascending rank `rank`.
+  Task<Status> ScanFields(CollectionKey collection, uint64_t rank, Direction direction,
+                          FieldVisitor visit);
+
+  // Sorted sets.
+  Task<Result<std::optional<double>>> GetScore(CollectionKey collection, std::string_view member);
+  // The number of members that sort before (score, member).
+  Task<Result<uint64_t>> CountScoresBelow(CollectionKey collection, double score,
+                                          std::string_view member);
+  // Visits members in (score, member) order, starting at ascending rank `rank`.
+  Task<Status> ScanScores(CollectionKey collection, uint64_t rank, Direction direction,
+                          ScoreVisitor visit);
+
+  // Uncommitted records, on the primary. A collection's records commit in staging order.
+  void Stage(const FieldRecord& record);
+  void Stage(const ScoreRecord& record);
+  bool HasStagedRecords(CollectionKey collection) const;
+  // Rolls back the collection's newest `record_count` staged records.
+  void Unstage(CollectionKey collection, size_t record_count);
+  void DiscardStagedRecords();
+
+  // Committed records, in log order. If the collection has staged records, this is the oldest.
+  void Apply(const FieldRecord& record);
+  void Apply(const ScoreRecord& record);
+  void DropSlots(const SlotSet& slots);
+  // Adds another shard's files for `slots`, which are empty here. Nothing is applied meanwhile.
+  Task<Status> ImportSlots(SlotSet slots, FileSet files);
+
+  // Begins a checkpoint at the applied address.
+  void Freeze();
+  // Returns the exact state at the freeze. May be repeated after kNoSpace.
+  Task<Result<FileSet>> Flush();
+  // Disk bytes of replaced files that the next checkpoint would release.
+  uint64_t GetObsoleteBytes() const;
+
+  // Divided between memtables and the block cache. A full memtable is written out by itself.
+  void SetMemoryBudget(uint64_t budget_bytes);
+  // True while flushes or merges are too far behind to accept more records.
+  bool IsOverloaded() const;
+  // Filters and block indexes, which the budget does not cover.
+  uint64_t GetIndexMemoryBytes() const;
+};
+
+// Reads `files` from disk and returns a digest of their live collections that does not depend on
+// the layout of runs. Fails with kCorruption if a sorted set's two orderings disagree.
+Task<Result<uint64_t>> ComputeRangeDigest(StorageContext& context, FileSet files,
+                                          RangeIndex::LivenessCheck is_live);
+
+}  // namespace pinkv

@@ -1,0 +1,25 @@
+// What the distributed components of one shard copy share. Everything in it outlives them.
+#pragma once
+
+#include <string>
+
+#include "metadata/cluster_view.h"
+#include "rpc/peer_network.h"
+#include "store/store.h"
+#include "transfer/transfer_service.h"
+
+namespace pinkv {
+
+struct CopyContext {
+  Runtime& runtime;
+  Store& store;
+  PeerNetwork& peers;
+  TransferService& transfers;
+  MetadataStore& metadata;
+  ClusterViewCache& cluster;
+  ShardId shard;
+  Member self;            // `is_voter` is unused. The copy id is durable in `directory`.
+  std::string directory;  // Holds the copy's state files.
+};
+
+}  // namespace pinkv

@@ -1,0 +1,83 @@
+// One copy's part in its shard's replication: commit, failover, membership and full sync.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/copy_context.h"
+
+namespace pinkv {
+
+// What the copy may do for clients now.
+enum class ServingRole {
+  kNone,     // Redirect to FindPrimary(), or wait for role_changed() if there is none.
+  kPrimary,  // Execute reads and writes; gate each reply with a ReplyBarrier.
+  kReplica,  // Execute reads after WaitForReadIndex.
+};
+
+// What must hold before a reply computed on the primary is sent.
+struct ReplyBarrier {
+  Epoch epoch;
+  LogAddress address;  // Committed and applied.
+  uint64_t round = 0;  // Confirmed by another voter.
+};
+
+enum class BarrierState {
+  kPending,
+  kPassed,
+  // The copy lost the primary role. A write's outcome is unknown: close the connection without a
+  // reply. A request without writes may be redirected.
+  kFailed,
+};
+
+struct ReplicationStatus {
+  struct Follower {
+    CopyId copy;
+    bool is_caught_up = false;  // Connected, complete, trusted and near the end of the log.
+    uint64_t lag_bytes = 0;
+  };
+
+  ServingRole role = ServingRole::kNone;
+  Epoch epoch;
+  std::vector<Follower> followers;  // On the primary.
+  std::string detail;               // Why the copy does not serve.
+};
+
+class Replicator {
+ public:
+  // Loads the durable promise and starts. A new copy joins its shard by itself.
+  static Task<Result<std::unique_ptr<Replicator>>> Open(CopyContext& context);
+  ~Replicator();
+
+  ServingRole role() const;
+  // The epoch in which it is primary or follows one.
+  Epoch epoch() const;
+  // Another copy that is known to serve as primary now; null during a failover or a handover.
+  const Member* FindPrimary() const;
+  // Notified when role(), epoch(), FindPrimary() or is_removed() changes.
+  Notifier& role_changed();
+
+  // Requires kPrimary. Call it in the same turn as Transaction::Commit, with its outcome. Without
+  // writes it starts a confirmation round, which all requests of this turn share.
+  ReplyBarrier CreateBarrier(LogAddress required_address, bool has_writes);
+  BarrierState GetBarrierState(const ReplyBarrier& barrier) const;
+  // Returns kPassed or kFailed.
+  Task<BarrierState> WaitForBarrier(ReplyBarrier barrier);
+
+  // On a replica: returns once the store shows every write acknowledged before the call. Concurrent
+  // calls share a request. Fails by a deadline; the caller then redirects.
+  Task<Status> WaitForReadIndex();
+
+  // For shutdown: hands the primary role, if held, to another voter without leaving any outcome
+  // unknown, and never takes it again.
+  Task<Status> Resign();
+
+  // True once etcd has confirmed that neither the placement nor the configuration names this copy.
+  // The node then deletes it.
+  bool is_removed() const;
+  ReplicationStatus GetStatus() const;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,48 @@
+// A set of immutable files that holds a shard's exact state at one address.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/slots.h"
+#include "retention/section_file.h"
+
+namespace pinkv {
+
+struct FileSetEntry {
+  SectionFileRef file;
+  SlotSet dropped_slots;  // These sections are dead: never read, merged or transferred.
+  uint64_t tag = 0;       // Defined by the index that owns the file, for example its run.
+};
+
+// Manifests and transfers preserve order and tags, but omit files that have no live section.
+using FileSet = std::vector<FileSetEntry>;
+
+struct Checkpoint {
+  LogAddress cut_address;
+  std::string metadata;  // Encoded by the store.
+  FileSet files;
+};
+
+// Returns `files` with every slot outside `slots` dropped.
+FileSet SelectSlots(const FileSet& files, const SlotSet& slots);
+
+// The form of a Checkpoint that durable tables contain.
+struct StoredCheckpoint {
+  struct Entry {
+    FileId id;
+    uint64_t checksum = 0;
+    SlotSet dropped_slots;
+    uint64_t tag = 0;
+  };
+
+  LogAddress cut_address;
+  std::string metadata;
+  std::vector<Entry> files;
+};
+
+StoredCheckpoint DescribeCheckpoint(const Checkpoint& checkpoint);
+// Fails with kCorruption if a file is missing or has other content.
+Task<Result<Checkpoint>> OpenCheckpoint(FileRegistry& files, const StoredCheckpoint& stored);
+
+}  // namespace pinkv

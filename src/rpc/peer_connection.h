@@ -1,0 +1,72 @@
+// Framed, checksummed messages between two shard copies. See docs/formats/peer-protocol.md.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/serialization.h"
+#include "base/units.h"
+#include "io/network.h"
+
+namespace pinkv {
+
+// A frame is a message, in the encoding of base/serialization.h, and an optional payload. The frame
+// checksum covers the message; payloads (batches, file chunks) carry their own.
+class PeerConnection {
+ public:
+  static constexpr uint64_t kMaxFrameBytes = 320 * kMiB;
+
+  explicit PeerConnection(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {}
+
+  // Queues a frame. `Message` must be the type that the peer receives.
+  template <typename Message>
+  void Send(const Message& message, Buffer payload = {}) {
+    BeginFrame();
+    EncodeValue(frame_, message);
+    SendFrame(/*is_error=*/false, std::move(payload));
+  }
+  // Makes the peer's Receive fail with `error`. kIo and kCorruption arrive as kUnavailable, so that
+  // a peer's failure is never taken for a local one.
+  void SendError(const Error& error);
+  // Sends a message or an error and waits until the kernel has it, so the caller may close.
+  template <typename Message>
+  Task<> Reply(Result<Message> result) {
+    result ? Send(*result) : SendError(result.error());
+    (void)co_await WaitForOutput(0);
+  }
+
+  // One task at a time; cancelling it loses nothing. Has no timeout of its own. A malformed frame
+  // fails with kInvalidArgument.
+  template <typename Message>
+  Task<Result<Message>> Receive() {
+    CO_ASSIGN_OR_RETURN(const std::string_view encoded, co_await ReceiveFrame());
+    Result<Message> message = Decode<Message>(encoded);
+    if (!message) message.error().code = ErrorCode::kInvalidArgument;
+    co_return message;
+  }
+  // The payload of the last received frame. Valid until the next Receive.
+  std::string_view payload() const { return payload_; }
+
+  size_t queued_output_bytes() const { return socket_->queued_output_bytes(); }
+  Task<Status> WaitForOutput(size_t max_queued_bytes) {
+    return socket_->WaitForOutput(max_queued_bytes);
+  }
+
+  void set_max_frame_bytes(uint64_t max_frame_bytes) { max_frame_bytes_ = max_frame_bytes; }
+  // Grows while a large frame is still arriving, which shows that the peer is alive.
+  uint64_t received_bytes() const { return consumed_bytes_ + socket_->input().size(); }
+
+ private:
+  void BeginFrame();
+  void SendFrame(bool is_error, Buffer payload);
+  Task<Result<std::string_view>> ReceiveFrame();
+
+  std::unique_ptr<Socket> socket_;
+  std::string frame_;
+  std::string_view payload_;
+  uint64_t max_frame_bytes_ = kMaxFrameBytes;
+  uint64_t consumed_bytes_ = 0;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,71 @@
+// One shard copy's peer port, and its connections to other copies.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "base/identifiers.h"
+#include "io/combinators.h"
+#include "io/runtime.h"
+#include "rpc/peer_connection.h"
+
+namespace pinkv {
+
+// Each connection belongs to one service, which defines its messages. Append only.
+enum class PeerService : uint8_t { kLogStream, kMembership, kTransfer, kMigration };
+inline constexpr size_t kPeerServiceCount = 4;
+
+struct PeerAddress {
+  CopyId copy;
+  Endpoint endpoint;
+
+  bool operator==(const PeerAddress&) const = default;
+};
+
+class PeerNetwork {
+ public:
+  using Handler = std::function<Task<>(std::unique_ptr<PeerConnection>)>;
+
+  // Accepts only connections that name `cluster_id` and `copy`, so a peer never reaches another
+  // incarnation that took over the port.
+  PeerNetwork(Runtime& runtime, std::unique_ptr<Listener> listener, uint64_t cluster_id,
+              CopyId copy);
+
+  // Has no timeout of its own. If the peer rejects the connection, the first Receive fails: with
+  // kNotFound if another copy has the port.
+  Task<Result<std::unique_ptr<PeerConnection>>> Connect(PeerAddress address, PeerService service);
+
+  // One request and its reply, on a connection of their own.
+  template <typename Response, typename Request>
+  Task<Result<Response>> Call(PeerAddress address, PeerService service, Request request,
+                              Duration timeout) {
+    const auto exchange = [&]() -> Task<Result<Response>> {
+      CO_ASSIGN_OR_RETURN(const auto connection, co_await Connect(address, service));
+      connection->Send(request);
+      co_return co_await connection->template Receive<Response>();
+    };
+    co_return co_await WithTimeout(runtime_, timeout, exchange());
+  }
+
+  // Runs `handler` for each incoming connection of `service`, concurrently. Never returns;
+  // cancelling it cancels the handlers.
+  Task<> Serve(PeerService service, Handler handler);
+
+ private:
+  Task<> AcceptConnections();
+  Task<> AdmitConnection(std::unique_ptr<Socket> socket, Semaphore::Permit permit);
+  Task<Result<PeerService>> ReceiveHello(PeerConnection& connection);
+
+  Runtime& runtime_;
+  std::unique_ptr<Listener> listener_;
+  uint64_t cluster_id_;
+  CopyId copy_;
+  std::array<std::deque<std::unique_ptr<PeerConnection>>, kPeerServiceCount> admitted_;
+  Notifier connection_admitted_;
+  Semaphore handshake_permits_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,100 @@
+// One atomic unit of work on one slot: a command, a MULTI block or a script.
+//
+// A transaction sees committed state, the primary's uncommitted overlay and its own writes. It may
+// suspend for disk reads; its keys are locked meanwhile, and other keys proceed. A transaction that
+// never suspends takes no lock and allocates nothing. Destruction before Commit rolls it back.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "log/key_index.h"
+#include "range/range_index.h"
+#include "store/store.h"
+
+namespace pinkv {
+
+inline constexpr uint64_t kMaxKeyBytes = 64 * kKiB;
+inline constexpr uint64_t kMaxValueBytes = 64 * kMiB;
+inline constexpr uint64_t kMaxTransactionBytes = 192 * kMiB;
+
+struct Key {
+  std::string_view name;
+  KeyDigest digest;
+};
+
+// Computes the digest and prefetches the index entry. Call it early for a batch of requests.
+Key PrepareKey(Store& store, SlotId slot, std::string_view name);
+
+struct TransactionOutcome {
+  // The reply may be sent once the store has applied this address.
+  LogAddress required_address;
+  // True if the transaction changed data.
+  bool has_writes = false;
+};
+
+class Transaction {
+ public:
+  // `keys` are all the keys that it may use, and outlive it.
+  Transaction(Store& store, SlotId slot, std::span<const Key> keys);
+  ~Transaction();
+
+  // Starts unless the slot is not kOwned or a key is locked.
+  bool TryBegin();
+  // Waits for locks and holds, in arrival order. Fails with kUnavailable if the slot is not owned.
+  Task<Status> Begin();
+
+  // Adds the writes to the open batch. After an error nothing was executed: kUnavailable if the
+  // store stopped writing, kLimitExceeded past kMaxTransactionBytes, kNoSpace if the disk is full.
+  Result<TransactionOutcome> Commit();
+
+  // Fixed at the start: the time that the primary would log, or a replica's logged time.
+  UnixMillis now() const;
+  Runtime& runtime() const;
+
+  // ---- Keys. An expired key is absent.
+
+  std::optional<KeyInfo> Find(const Key& key);
+  // The inline value of an existing key. Valid until the transaction next suspends or writes; it
+  // may be passed to Put.
+  Task<Result<std::string_view>> ReadValue(const Key& key);
+  // Replaces the key without reading it. `value` is empty if info.collection is set.
+  void Put(const Key& key, const KeyInfo& info, std::string_view value);
+  // Both require an existing key.
+  void SetExpiry(const Key& key, UnixMillis expiry);
+  void Delete(const Key& key);
+
+  // ---- Collections in the range index
+
+  // An id for a new, empty collection. Put a key that refers to it.
+  CollectionId CreateCollection();
+  // Declares that the transaction reads `collection`; pass the result to range_index() queries.
+  CollectionKey OpenCollection(CollectionId collection);
+  RangeIndex& range_index();
+  // `existed` and `old_score` must be the current state. nullopt removes.
+  void WriteField(CollectionId collection, std::string_view field, bool existed,
+                  std::optional<std::string_view> value);
+  void WriteScore(CollectionId collection, std::string_view member, std::optional<double> old_score,
+                  std::optional<double> new_score);
+  // Fails with kLimitExceeded once the writes exceed kMaxTransactionBytes. For long loops.
+  Status CheckSize() const;
+};
+
+struct ScannedKey {
+  std::string name;
+  ValueType type = ValueType::kString;
+};
+
+struct ScanPage {
+  std::vector<ScannedKey> keys;
+  uint64_t next_cursor = 0;  // 0 at the end.
+};
+
+// Returns about `count` committed keys of the owned slots among `slots`, from `cursor` (0 at the
+// start). A cursor is valid on every copy of the shard.
+Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count);
+
+}  // namespace pinkv
