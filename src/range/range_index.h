@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "log/record.h"
 #include "log/storage_context.h"
@@ -26,6 +27,16 @@ struct CollectionKey {
 };
 
 enum class Direction { kAscending, kDescending };
+
+class Run;
+
+// Another shard's files with their block indexes and filters in memory. Cheap to copy.
+struct RangeImport {
+  std::vector<std::shared_ptr<const Run>> runs;
+};
+
+// `files` are the kRangeRun files of an export.
+Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files);
 
 class RangeIndex {
  public:
@@ -71,8 +82,8 @@ class RangeIndex {
   void Apply(const FieldRecord& record);
   void Apply(const ScoreRecord& record);
   void DropSlots(const SlotSet& slots);
-  // Adds another shard's files for `slots`, which are empty here. Nothing is applied meanwhile.
-  Task<Status> ImportSlots(SlotSet slots, FileSet files);
+  // Adds another shard's data for `slots`, which are empty here. Reads no disk.
+  void ImportSlots(const SlotSet& slots, const RangeImport& import);
 
   // Begins a checkpoint at the applied address.
   void Freeze();
