@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "io/synchronization.h"
 #include "metadata/record_access.h"
@@ -12,16 +14,25 @@ namespace pinkv {
 
 // Immutable once published, so event loops share it.
 struct ClusterView {
-  Revision revision = 0;
+  Revision revision = 0;  // 0 until the first listing.
   std::optional<ClusterRecord> cluster;
   std::map<std::string, Versioned<NodeRecord>> nodes;
   std::map<ShardId, Versioned<ShardRecord>> shards;
   std::map<ShardId, Versioned<PlacementRecord>> placements;
   std::map<ShardId, Versioned<RoutingRecord>> routes;
   std::map<OperationId, Versioned<OperationRecord>> operations;
+  // Derived from `routes` and indexed by slot. Views share it until a route changes.
+  std::shared_ptr<const std::vector<std::optional<ShardId>>> slot_owners;
 
   // Constant time.
-  std::optional<ShardId> FindSlotOwner(SlotId slot) const;
+  std::optional<ShardId> FindSlotOwner(SlotId slot) const {
+    return slot_owners ? (*slot_owners)[slot.value] : std::nullopt;
+  }
+
+  // Applies writes and deletions in order. A value that cannot be decoded is logged and skipped.
+  void ApplyChanges(std::span<const MetadataEntry> entries);
+  // Call it after modifying `routes` directly.
+  void RebuildSlotOwners();
 };
 
 // The newest view on one event loop.

@@ -30,6 +30,8 @@ struct MetadataTransaction {
   struct Condition {
     std::string key;
     Revision expected_revision = 0;
+
+    bool operator==(const Condition&) const = default;
   };
   struct Write {
     std::string key;
@@ -53,7 +55,8 @@ class MetadataStore {
   // and the writes may still take effect later.
   virtual Task<Result<Revision>> Commit(MetadataTransaction transaction) = 0;
 
-  // Delivers the changes under `prefix` after `revision`, in order, until the watch breaks.
+  // Delivers the changes under `prefix` after `revision`, in order, until the watch breaks. The
+  // changes of one transaction arrive in one call.
   virtual Task<Error> Watch(std::string prefix, Revision revision,
                             std::function<void(std::vector<MetadataEntry>)> deliver) = 0;
 };

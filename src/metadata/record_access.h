@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "metadata/metadata_store.h"
-#include "metadata/records.h"
+#include "metadata/record_codec.h"
 
 namespace pinkv {
 
@@ -14,18 +14,48 @@ struct Versioned {
   Revision revision = 0;
 };
 
-// For records with an `id`. Linearizable. Fails with kNotFound if the record does not exist.
+// Makes `transaction` fail unless the stored record is still `current`.
 template <typename Record>
-Task<Result<Versioned<Record>>> FetchRecord(MetadataStore& metadata, decltype(Record::id) id);
+void RequireUnchanged(MetadataTransaction& transaction, const Versioned<Record>& current) {
+  transaction.conditions.push_back({GetRecordKey(current.record), current.revision});
+}
+
+// Adds a compare-and-swap of one record to `transaction`.
+template <typename Record>
+void AddSwap(MetadataTransaction& transaction, const Record& record, Revision expected_revision) {
+  transaction.conditions.push_back({GetRecordKey(record), expected_revision});
+  transaction.writes.push_back({GetRecordKey(record), EncodeRecord(record)});
+}
+
+// Linearizable. Fails with kNotFound if the record does not exist.
+template <typename Record>
+Task<Result<Versioned<Record>>> FetchRecordByKey(MetadataStore& metadata, std::string key) {
+  CO_ASSIGN_OR_RETURN(const MetadataEntry entry, co_await metadata.Get(key));
+  if (!entry.value) co_return MakeError(ErrorCode::kNotFound, "etcd has no key {:?}", key);
+  CO_ASSIGN_OR_RETURN(Record record, DecodeRecord<Record>(key, *entry.value));
+  co_return Versioned<Record>{std::move(record), entry.revision};
+}
+
+// The same for records with an `id`.
+template <typename Record>
+Task<Result<Versioned<Record>>> FetchRecord(MetadataStore& metadata, decltype(Record::id) id) {
+  return FetchRecordByKey<Record>(metadata, MakeRecordKey<Record>(id));
+}
 
 // Compare-and-swap, with the outcomes of MetadataStore::Commit.
 template <typename Record>
-Task<Result<Revision>> SwapRecord(MetadataStore& metadata, Record record,
-                                  Revision expected_revision);
+Task<Result<Revision>> SwapRecord(MetadataStore& metadata, const Record& record,
+                                  Revision expected_revision) {
+  MetadataTransaction transaction;
+  AddSwap(transaction, record, expected_revision);
+  return metadata.Commit(std::move(transaction));
+}
 
-// Assigns the next id and stores `operation`.
+// Assigns the next id and stores `operation`. The caller sets `created_at`. After an error the
+// operation may exist nevertheless.
 Task<Result<OperationId>> CreateOperation(MetadataStore& metadata, OperationRecord operation);
 // Read-modify-write, repeated on conflict. Fails with kAborted if the operation is finished.
+// Whoever finishes an operation sets `finished_at`.
 Task<Status> UpdateOperation(MetadataStore& metadata, OperationId id,
                              std::function<void(OperationRecord&)> modify);
 

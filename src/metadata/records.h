@@ -1,6 +1,7 @@
 // The records that a cluster keeps in etcd. See docs/formats/etcd.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,13 +15,15 @@ namespace pinkv {
 // Written once, by `pinkv init`.
 struct ClusterRecord {
   uint64_t cluster_id = 0;
-  std::string hash_seed;
+  std::string hash_seed;  // Printable text.
 };
 
 struct NodeRecord {
   std::string name;
   Endpoint seed_endpoint;
   std::string zone;
+
+  bool operator==(const NodeRecord&) const = default;
 };
 
 struct Member {
@@ -105,6 +108,7 @@ struct OperationRecord {
   UnixMillis created_at = 0;
   UnixMillis finished_at = 0;
 
+  bool operator==(const OperationRecord&) const = default;
   bool IsFinished() const { return state >= OperationState::kSucceeded; }
 };
 

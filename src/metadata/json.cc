@@ -1,0 +1,27 @@
+#include "metadata/json.h"
+
+#include <stdexcept>
+#include <utility>
+#include <vector>
+
+namespace pinkv {
+
+void to_json(Json& output, const SlotSet& slots) {
+  output = Json::array();
+  for (const auto [first, last] : slots.ranges()) output.push_back({first, last});
+}
+
+void from_json(const Json& input, SlotSet& slots) {
+  for (const auto& [first, last] : input.get<std::vector<std::pair<int64_t, int64_t>>>()) {
+    if (first < 0 || last < first || last >= kSlotCount) {
+      throw std::out_of_range(fmt::format("invalid slot range {}-{}", first, last));
+    }
+    slots = slots | SlotSet({static_cast<uint16_t>(first)}, {static_cast<uint16_t>(last)});
+  }
+}
+
+std::string FormatJson(const Json& json, int indent) {
+  return json.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,63 @@
+// JSON conversions of the base types, and the boundary at which JSON exceptions become errors.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/identifiers.h"
+#include "base/result.h"
+#include "base/slots.h"
+#include "io/network.h"
+
+template <typename T>
+struct nlohmann::adl_serializer<std::optional<T>> {
+  static void to_json(json& output, const std::optional<T>& value) {
+    if (value) output = *value;
+  }
+  static void from_json(const json& input, std::optional<T>& value) {
+    if (!input.is_null()) value = input.get<T>();
+  }
+};
+
+namespace pinkv {
+
+using Json = nlohmann::json;
+
+template <typename Tag, typename Integer>
+void to_json(Json& output, Identifier<Tag, Integer> id) {
+  output = id.value;
+}
+template <typename Tag, typename Integer>
+void from_json(const Json& input, Identifier<Tag, Integer>& id) {
+  input.get_to(id.value);
+}
+
+// An array of inclusive [first, last] pairs.
+void to_json(Json& output, const SlotSet& slots);
+void from_json(const Json& input, SlotSet& slots);
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, host, port)
+
+// Replaces bytes that are not UTF-8. A negative `indent` yields one line.
+std::string FormatJson(const Json& json, int indent = -1);
+
+// Returns convert(parsed `text`). Fails with kCorruption if parsing or `convert` throws.
+template <typename T, typename Convert>
+Result<T> ParseJson(std::string_view text, Convert convert) {
+  try {
+    return convert(Json::parse(text));
+  } catch (const std::exception& exception) {
+    return MakeError(ErrorCode::kCorruption, "unexpected JSON: {}", exception.what());
+  }
+}
+
+template <typename T>
+Result<T> ParseJson(std::string_view text) {
+  return ParseJson<T>(text,
+                      [](const Json& json) { return Result<T>(std::in_place, json.get<T>()); });
+}
+
+}  // namespace pinkv

@@ -1,0 +1,98 @@
+#include "metadata/record_codec.h"
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <stdexcept>
+#include <utility>
+
+#include "metadata/json.h"
+
+namespace pinkv {
+namespace {
+
+constexpr int kRecordFormatVersion = 1;
+
+constexpr auto kOperationTypeNames =
+    std::to_array<std::string_view>({"sync", "migration", "replace-node", "failover"});
+constexpr auto kOperationStateNames =
+    std::to_array<std::string_view>({"queued", "running", "succeeded", "failed", "cancelled"});
+
+template <typename Enum>
+Enum ParseEnum(const Json& input, std::span<const std::string_view> names) {
+  const auto name = std::ranges::find(names, input.get<std::string>());
+  if (name == names.end()) throw std::out_of_range("unknown name " + FormatJson(input));
+  return static_cast<Enum>(name - names.begin());
+}
+
+}  // namespace
+
+std::string_view GetName(OperationType type) {
+  return kOperationTypeNames.at(std::to_underlying(type));
+}
+std::string_view GetName(OperationState state) {
+  return kOperationStateNames.at(std::to_underlying(state));
+}
+
+void to_json(Json& output, OperationType type) { output = GetName(type); }
+void to_json(Json& output, OperationState state) { output = GetName(state); }
+void from_json(const Json& input, OperationType& type) {
+  type = ParseEnum<OperationType>(input, kOperationTypeNames);
+}
+void from_json(const Json& input, OperationState& state) {
+  state = ParseEnum<OperationState>(input, kOperationStateNames);
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, cluster_id, hash_seed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, seed_endpoint, zone)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardRecord, id, initial_slots, epoch, primary, members,
+                                   reserved_epoch, reserved_by)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacementRecord, id, nodes, primary_request)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotClaim, slots, generation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoutingRecord, id, claims, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state, shard, slots,
+                                                source_node, target_node, attempt, bytes_done,
+                                                bytes_total, detail, created_at, finished_at)
+
+template <typename Record>
+std::string EncodeRecord(const Record& record) {
+  Json json = record;
+  json["version"] = kRecordFormatVersion;
+  return FormatJson(json);
+}
+
+template <typename Record>
+Result<Record> DecodeRecord(std::string_view key, std::string_view value) {
+  auto record = ParseJson<Record>(value, [](const Json& json) -> Result<Record> {
+    if (const int version = json.at("version"); version != kRecordFormatVersion) {
+      return MakeError(ErrorCode::kUnsupportedVersion, "format version is {}, expected {}", version,
+                       kRecordFormatVersion);
+    }
+    return json.get<Record>();
+  });
+  if (!record) return MakeError(record.error().code, "etcd key {:?}: {}", key, record.error());
+  if (GetRecordKey(*record) != key) {
+    return MakeError(ErrorCode::kCorruption, "etcd key {:?} holds the record of {:?}", key,
+                     GetRecordKey(*record));
+  }
+  return record;
+}
+
+// NOLINTBEGIN(bugprone-macro-parentheses): the argument is a type.
+#define PINKV_INSTANTIATE_CODEC(Record)             \
+  template std::string EncodeRecord(const Record&); \
+  template Result<Record> DecodeRecord(std::string_view, std::string_view)
+// NOLINTEND(bugprone-macro-parentheses)
+
+PINKV_INSTANTIATE_CODEC(ClusterRecord);
+PINKV_INSTANTIATE_CODEC(OperationCounterRecord);
+PINKV_INSTANTIATE_CODEC(NodeRecord);
+PINKV_INSTANTIATE_CODEC(ShardRecord);
+PINKV_INSTANTIATE_CODEC(PlacementRecord);
+PINKV_INSTANTIATE_CODEC(RoutingRecord);
+PINKV_INSTANTIATE_CODEC(OperationRecord);
+
+}  // namespace pinkv

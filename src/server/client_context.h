@@ -1,0 +1,52 @@
+// What the client connections of one port can reach. Everything in it outlives them.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <string>
+
+#include "migration/migrator.h"
+#include "replication/replicator.h"
+
+namespace pinkv {
+
+class NodeLoop;
+
+// Constant while the node runs.
+struct NodeFacts {
+  std::string name;
+  std::string zone;
+  Endpoint seed_endpoint;  // As advertised.
+  std::string data_directory;
+  int64_t process_id = 0;
+  UnixMillis started_at = 0;
+  uint64_t memory_limit_bytes = 0;
+  size_t thread_count = 0;
+};
+
+// Shared by all event loops of the node, so update them per connection and never per request.
+struct NodeCounters {
+  std::atomic<uint64_t> open_connection_count = 0;
+  std::atomic<uint64_t> accepted_connection_count = 0;
+};
+
+// The shard copy behind a client port.
+struct ServedCopy {
+  ShardId shard;
+  CopyId id;
+  Store& store;
+  Replicator& replicator;
+  Migrator& migrator;
+};
+
+struct ClientContext {
+  Runtime& runtime;
+  ClusterViewCache& cluster;
+  const NodeFacts& node;
+  NodeCounters& counters;
+  Endpoint endpoint;           // Of this port, as advertised.
+  ServedCopy* copy = nullptr;  // Null on the seed port.
+  NodeLoop* loop = nullptr;    // Used by ExecuteAdminCommand only.
+};
+
+}  // namespace pinkv

@@ -1,0 +1,12 @@
+// The RESP service of one seed port or one copy's client port.
+#pragma once
+
+#include "io/network.h"
+#include "server/client_context.h"
+
+namespace pinkv {
+
+// Accepts and serves connections. Never returns; cancelling it closes them.
+Task<> ServeClients(ClientContext& context, Listener& listener);
+
+}  // namespace pinkv

@@ -1,0 +1,80 @@
+// An in-memory etcd that simulated machines share.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <random>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "io/runtime.h"
+#include "io/synchronization.h"
+#include "io/task_scope.h"
+#include "metadata/metadata_store.h"
+
+namespace pinkv {
+
+struct MetadataFaults {
+  // For each direction of each call, and for each watch delivery.
+  Duration min_latency = 200us;
+  Duration max_latency = 2ms;
+  // A call fails with kTimeout. Half of the affected transactions are applied first.
+  double lost_message_probability = 0;
+  // A transaction fails with kTimeout and is evaluated up to `max_late_write_delay` afterwards.
+  double late_write_probability = 0;
+  Duration max_late_write_delay = 5s;
+  // A watch breaks instead of delivering its next changes.
+  double broken_watch_probability = 0;
+  // The longest time that a failing call takes.
+  Duration timeout = 2s;
+};
+
+// It must outlive its clients and their tasks.
+class SimulatedMetadata {
+ public:
+  // Delayed transactions are evaluated on `host`, a machine that is never paused or crashed.
+  SimulatedMetadata(Runtime& host, uint64_t seed) : host_(host), random_(seed), scope_(host) {}
+
+  // A client for the event loop `runtime`. A transaction survives its caller and its client.
+  std::unique_ptr<MetadataStore> CreateClient(Runtime& runtime);
+
+  MetadataFaults& faults() { return faults_; }
+  // While etcd is unavailable, or unreachable from `runtime`, calls time out and watches break.
+  void SetAvailable(bool is_available) { is_available_ = is_available; }
+  void SetReachable(const Runtime& runtime, bool is_reachable);
+
+  // Direct access without latency or faults, for setup and checks.
+  MetadataEntry Get(const std::string& key) const;
+  MetadataSnapshot List(const std::string& prefix) const;
+  Result<Revision> Commit(const MetadataTransaction& transaction);
+
+ private:
+  class Client;
+  struct Watcher : IntrusiveListHook {
+    explicit Watcher(Executor& executor) : changed(executor) {}
+    Notifier changed;
+  };
+  using Outcome = std::optional<Result<Revision>>;
+
+  bool IsReachable(const Runtime& runtime) const;
+  bool DrawBoolean(double probability);
+  Duration DrawDuration(Duration minimum, Duration maximum);
+  Duration DrawLatency() { return DrawDuration(faults_.min_latency, faults_.max_latency); }
+  Task<> CommitAfter(Duration delay, MetadataTransaction transaction,
+                     std::shared_ptr<Outcome> outcome);
+
+  Runtime& host_;
+  std::mt19937_64 random_;
+  MetadataFaults faults_;
+  bool is_available_ = true;
+  std::set<const Runtime*> disconnected_;
+  Revision revision_ = 1;
+  std::map<std::string, MetadataEntry> entries_;
+  std::vector<MetadataEntry> history_;
+  IntrusiveList<Watcher> watchers_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv
