@@ -24,7 +24,11 @@ struct Checkpoint {
   FileSet files;
 };
 
-// Returns `files` with every slot outside `slots` dropped.
+bool HasLiveSection(const FileSetEntry& entry);
+// The total size of the live sections.
+uint64_t CountLiveBytes(const FileSetEntry& entry);
+
+// Returns `files` with every slot outside `slots` dropped, and without the files that this empties.
 FileSet SelectSlots(const FileSet& files, const SlotSet& slots);
 
 // The form of a Checkpoint that durable tables contain.

@@ -4,8 +4,12 @@
 //   - A file is deleted or recycled only after its last FileRef is gone. Whoever names a file in a
 //     durable table holds a FileRef until a table that omits it is durable.
 //   - Nothing is deleted before StartCollecting or after StopCollecting.
+//   - File ids increase in creation order. Their low bits are random, so an id that a stale table
+//     names does not come back after a restart.
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -13,37 +17,63 @@
 #include "base/identifiers.h"
 #include "io/background_scheduler.h"
 #include "io/runtime.h"
+#include "io/synchronization.h"
+#include "io/task_scope.h"
 
 namespace pinkv {
 
+// The numeric values are part of the transfer protocol.
 enum class FileKind : uint8_t {
   kLogSegment,    // Part of the record log. Recycled.
   kValueSegment,  // Immutable SectionFile of keys and values.
   kRangeRun,      // Immutable SectionFile of the range index.
+  kSpareSegment,  // A future log segment while it is filled with zeros.
 };
 
 // An open data file.
 class DataFile {
  public:
-  FileId id() const;
-  FileKind kind() const;
-  const std::string& path() const;
-  File& file() const;
+  DataFile(FileId id, FileKind kind, std::string path, std::unique_ptr<File> file)
+      : id_(id), kind_(kind), path_(std::move(path)), file_(std::move(file)) {}
+
+  FileId id() const { return id_; }
+  FileKind kind() const { return kind_; }
+  const std::string& path() const { return path_; }
+  File& file() const { return *file_; }
+
+ private:
+  friend class FileRegistry;
+
+  FileId id_;
+  FileKind kind_;
+  std::string path_;
+  std::unique_ptr<File> file_;
 };
 
-// Keeps a file on disk. A reader holds one across each read.
+// Keeps a file on disk. A reader holds one across each read. It may outlive the registry.
 using FileRef = std::shared_ptr<DataFile>;
 
 class FileRegistry {
  public:
-  // Opens the data files in `directory`, which it creates if necessary.
+  // Unreferenced log segments that are kept for reuse.
+  static constexpr size_t kMaxRecycledSegments = 2;
+
+  // Opens the data files in `directory`, which it creates if necessary. Ignores other files.
   static Task<Result<std::unique_ptr<FileRegistry>>> Open(Runtime& runtime,
                                                           BackgroundScheduler& scheduler,
                                                           std::string directory);
+  ~FileRegistry();
+
+  Runtime& runtime() const { return runtime_; }
+  BackgroundScheduler& scheduler() const { return scheduler_; }
+  const std::string& directory() const { return directory_; }
+  // The size of all data files, including recycled ones and those that await deletion.
+  uint64_t GetDiskBytes() const;
 
   // Fails with kCorruption if the file is missing.
   Result<FileRef> Find(FileId id) const;
-  // The files of `kind` that Open found, in creation order. Valid before StartCollecting.
+  // The referenced files of `kind`, in creation order. Before StartCollecting, every file that Open
+  // found is referenced.
   std::vector<FileRef> List(FileKind kind) const;
 
   // Creates an empty file. Its name is durable after SyncDirectory.
@@ -57,6 +87,44 @@ class FileRegistry {
   void StartCollecting();
   // Final. Called before shutdown, and after an error that leaves a durable table uncertain.
   void StopCollecting();
+  // Suspends the pacing of deletions, and waits until the files `ids` are deleted or recycled. Does
+  // not wait for a file that is still referenced at `reader_deadline`, or after StopCollecting.
+  Task<> WaitForCollection(std::vector<FileId> ids, MonotonicTime reader_deadline);
+
+ private:
+  enum class Phase { kRecovering, kCollecting, kStopped };
+
+  struct Entry {
+    std::shared_ptr<DataFile> file;
+    std::weak_ptr<DataFile> reference;  // Shares its count with the FileRefs.
+  };
+
+  FileRegistry(Runtime& runtime, BackgroundScheduler& scheduler, std::string directory);
+
+  FileId AllocateId();
+  std::string MakePath(FileId id, FileKind kind) const;
+  FileRef Register(FileId id, FileKind kind, std::unique_ptr<File> file);
+  void QueueForCollection(FileId id);
+  FileRef TakeRecycledSegment(uint64_t size);
+  Task<Result<FileRef>> CreateZeroedSegment(uint64_t size);
+  Task<> RunCollector();
+  Task<Status> CollectFile(FileId id);
+
+  Runtime& runtime_;
+  BackgroundScheduler& scheduler_;
+  std::string directory_;
+  Phase phase_ = Phase::kRecovering;
+  FileId last_id_;
+  uint64_t segment_size_ = 0;  // Of the last AcquireLogSegment. Only this size is recycled.
+  // Null after destruction. Shared with the FileRefs.
+  std::shared_ptr<FileRegistry*> self_;
+  std::map<FileId, Entry> entries_;
+  std::vector<FileRef> recovered_files_;
+  std::deque<FileId> unreferenced_;
+  std::vector<std::shared_ptr<DataFile>> recycled_;
+  size_t collection_waiter_count_ = 0;
+  Notifier changed_;
+  TaskScope scope_;
 };
 
 // Deletes a closed copy's directory. A crash leaves it intact or under a name that ends in

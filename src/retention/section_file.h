@@ -7,19 +7,14 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
 #include "retention/file_registry.h"
+#include "retention/section_directory.h"
 
 namespace pinkv {
-
-struct Section {
-  SlotId slot;
-  uint64_t offset = 0;  // In the file. Has no particular alignment, and changes in a transfer.
-  uint64_t size = 0;
-  uint64_t tag = 0;  // Defined by the section's format, for example the offset of its index.
-};
 
 class SectionFile;
 using SectionFileRef = std::shared_ptr<const SectionFile>;
@@ -29,12 +24,23 @@ class SectionFile {
   // Reads the directory. Fails with kCorruption unless its checksum is `expected_checksum`.
   static Task<Result<SectionFileRef>> Open(FileRef file, uint64_t expected_checksum);
 
-  const FileRef& data_file() const;
+  SectionFile(FileRef file, uint64_t checksum, std::vector<Section> sections);
+
+  const FileRef& data_file() const { return file_; }
   // Identifies the whole content.
-  uint64_t checksum() const;
+  uint64_t checksum() const { return checksum_; }
   // In increasing slot order.
-  std::span<const Section> sections() const;
+  std::span<const Section> sections() const { return sections_; }
   const Section* FindSection(SlotId slot) const;
+  // Chunk checksums are not kept in memory: this reads them.
+  Task<Result<SectionDirectory>> ReadDirectory() const {
+    return SectionDirectory::Read(file_, checksum_);
+  }
+
+ private:
+  FileRef file_;
+  uint64_t checksum_;
+  std::vector<Section> sections_;
 };
 
 // Writes one SectionFile sequentially, in paced steps. An unfinished file is collected.
@@ -50,14 +56,33 @@ class SectionFileWriter {
   void EndSection(uint64_t tag);
 
   // Bytes appended to the open section, and to the whole file.
-  uint64_t section_size() const;
-  uint64_t size() const;
+  uint64_t section_size() const { return size_ - directory_.GetDataEnd(); }
+  uint64_t size() const { return size_; }
 
   // True when at least one step is buffered; the caller then awaits Flush to bound memory.
-  bool NeedsFlush() const;
+  bool NeedsFlush() const { return chunk_offset_ - buffer_offset_ >= kBackgroundStepBytes; }
   Task<Status> Flush();
   // Writes the directory and syncs the file, but not its name.
   Task<Result<SectionFileRef>> Finish();
+
+ private:
+  SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class)
+      : files_(files), file_(std::move(file)), work_class_(work_class) {}
+
+  void CopyToBuffer(std::string_view bytes);
+  void EndChunk(uint64_t chunk_size);
+  Task<Status> WriteBuffer(uint64_t byte_count);
+
+  FileRegistry& files_;
+  FileRef file_;
+  WorkClass work_class_;
+  SectionDirectory directory_;
+  std::optional<SlotId> open_slot_;
+  // Holds the file's bytes from buffer_offset_ to size_, which include the open chunk.
+  Buffer buffer_;
+  uint64_t buffer_offset_ = 0;
+  uint64_t chunk_offset_ = 0;
+  uint64_t size_ = 0;
 };
 
 }  // namespace pinkv

@@ -1,0 +1,73 @@
+#include "retention/checkpoint.h"
+
+#include <algorithm>
+
+#include "io/combinators.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kOpenConcurrency = 16;
+
+std::span<const Section> FindSections(const SectionFile& file, SlotRange range) {
+  const std::span<const Section> sections = file.sections();
+  return {std::ranges::lower_bound(sections, range.first, {}, &Section::slot),
+          std::ranges::upper_bound(sections, range.last, {}, &Section::slot)};
+}
+
+}  // namespace
+
+bool HasLiveSection(const FileSetEntry& entry) {
+  const SlotSet live_slots = ~entry.dropped_slots;
+  return std::ranges::any_of(live_slots.ranges(), [&](SlotRange range) {
+    return !FindSections(*entry.file, range).empty();
+  });
+}
+
+uint64_t CountLiveBytes(const FileSetEntry& entry) {
+  const SlotSet live_slots = ~entry.dropped_slots;
+  uint64_t live_bytes = 0;
+  for (const SlotRange range : live_slots.ranges()) {
+    const std::span<const Section> sections = FindSections(*entry.file, range);
+    if (sections.empty()) continue;
+    live_bytes += sections.back().offset + sections.back().size - sections.front().offset;
+  }
+  return live_bytes;
+}
+
+FileSet SelectSlots(const FileSet& files, const SlotSet& slots) {
+  const SlotSet excluded_slots = ~slots;
+  FileSet selected;
+  for (FileSetEntry entry : files) {
+    entry.dropped_slots = entry.dropped_slots | excluded_slots;
+    if (HasLiveSection(entry)) selected.push_back(std::move(entry));
+  }
+  return selected;
+}
+
+StoredCheckpoint DescribeCheckpoint(const Checkpoint& checkpoint) {
+  StoredCheckpoint stored{.cut_address = checkpoint.cut_address, .metadata = checkpoint.metadata};
+  for (const FileSetEntry& entry : checkpoint.files) {
+    if (!HasLiveSection(entry)) continue;
+    stored.files.push_back(
+        {entry.file->data_file()->id(), entry.file->checksum(), entry.dropped_slots, entry.tag});
+  }
+  return stored;
+}
+
+Task<Result<Checkpoint>> OpenCheckpoint(FileRegistry& files, const StoredCheckpoint& stored) {
+  Checkpoint checkpoint{stored.cut_address, stored.metadata, FileSet(stored.files.size())};
+  const auto open_file = [&](size_t index) -> Task<Status> {
+    const StoredCheckpoint::Entry& entry = stored.files[index];
+    CO_ASSIGN_OR_RETURN(FileRef data_file, files.Find(entry.id));
+    CO_ASSIGN_OR_RETURN(SectionFileRef file,
+                        co_await SectionFile::Open(std::move(data_file), entry.checksum));
+    checkpoint.files[index] = {std::move(file), entry.dropped_slots, entry.tag};
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(
+      co_await RunConcurrently(files.runtime(), stored.files.size(), kOpenConcurrency, open_file));
+  co_return checkpoint;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,298 @@
+#include "retention/file_registry.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <array>
+#include <charconv>
+#include <cstring>
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "io/combinators.h"
+
+namespace pinkv {
+namespace {
+
+// Indexed by FileKind.
+constexpr std::array<std::string_view, 4> kExtensions = {"log", "values", "range", "spare"};
+constexpr int kRandomIdBits = 24;
+constexpr size_t kOpenConcurrency = 16;
+constexpr Duration kDeletionRetryDelay = 1s;
+
+struct DataFileName {
+  FileId id;
+  FileKind kind{};
+};
+
+std::string FormatFileName(FileId id, FileKind kind) {
+  return fmt::format("{:016x}.{}", id, kExtensions.at(std::to_underlying(kind)));
+}
+
+std::optional<DataFileName> ParseFileName(const std::string& name) {
+  FileId id;
+  std::from_chars(name.data(), name.data() + name.size(), id.value, 16);
+  for (size_t index = 0; index < kExtensions.size(); ++index) {
+    const auto kind = static_cast<FileKind>(index);
+    if (name == FormatFileName(id, kind)) return DataFileName{id, kind};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+FileRegistry::FileRegistry(Runtime& runtime, BackgroundScheduler& scheduler, std::string directory)
+    : runtime_(runtime),
+      scheduler_(scheduler),
+      directory_(std::move(directory)),
+      self_(std::make_shared<FileRegistry*>(this)),
+      changed_(runtime),
+      scope_(runtime) {}
+
+FileRegistry::~FileRegistry() { *self_ = nullptr; }
+
+Task<Result<std::unique_ptr<FileRegistry>>> FileRegistry::Open(Runtime& runtime,
+                                                               BackgroundScheduler& scheduler,
+                                                               std::string directory) {
+  FileSystem& file_system = runtime.file_system();
+  co_await file_system.WaitForCancelledOperations();
+  CO_RETURN_IF_ERROR(co_await file_system.CreateDirectories(directory));
+  // After a process crash, the listing can contain names that a power loss would still undo.
+  CO_RETURN_IF_ERROR(co_await file_system.SyncDirectory(directory));
+  CO_ASSIGN_OR_RETURN(const auto listing, co_await file_system.ListDirectory(directory));
+  std::vector<DataFileName> names;
+  for (const DirectoryEntry& entry : listing) {
+    const auto name = ParseFileName(entry.name);
+    if (name && !entry.is_directory) names.push_back(*name);
+  }
+
+  std::unique_ptr<FileRegistry> files(new FileRegistry(runtime, scheduler, std::move(directory)));
+  const auto open_file = [&](size_t index) -> Task<Status> {
+    const auto [id, kind] = names[index];
+    CO_ASSIGN_OR_RETURN(
+        auto file, co_await file_system.OpenFile(files->MakePath(id, kind), OpenMode::kExisting));
+    if (files->entries_.contains(id)) {
+      co_return MakeError(ErrorCode::kCorruption, "two files in {} have the id {:016x}",
+                          files->directory_, id);
+    }
+    files->recovered_files_.push_back(files->Register(id, kind, std::move(file)));
+    files->last_id_ = std::max(files->last_id_, id);
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(runtime, names.size(), kOpenConcurrency, open_file));
+  co_return files;
+}
+
+uint64_t FileRegistry::GetDiskBytes() const {
+  uint64_t disk_bytes = 0;
+  for (const auto& [id, entry] : entries_) disk_bytes += entry.file->file().size();
+  for (const auto& segment : recycled_) disk_bytes += segment->file().size();
+  return disk_bytes;
+}
+
+Result<FileRef> FileRegistry::Find(FileId id) const {
+  if (const auto entry = entries_.find(id); entry != entries_.end()) {
+    if (FileRef file = entry->second.reference.lock()) return file;
+  }
+  return MakeError(ErrorCode::kCorruption, "data file {:016x} is missing from {}", id, directory_);
+}
+
+std::vector<FileRef> FileRegistry::List(FileKind kind) const {
+  std::vector<FileRef> files;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.file->kind() != kind) continue;
+    if (FileRef file = entry.reference.lock()) files.push_back(std::move(file));
+  }
+  return files;
+}
+
+Task<Result<FileRef>> FileRegistry::Create(FileKind kind) {
+  const FileId id = AllocateId();
+  CO_ASSIGN_OR_RETURN(auto file, co_await runtime_.file_system().OpenFile(MakePath(id, kind),
+                                                                          OpenMode::kCreateNew));
+  co_return Register(id, kind, std::move(file));
+}
+
+Task<Result<FileRef>> FileRegistry::AcquireLogSegment(uint64_t size) {
+  PINKV_CHECK(size > 0 && size % kBlockSize == 0, "size={}", size);
+  segment_size_ = size;
+  FileRef segment = TakeRecycledSegment(size);
+  if (segment) {
+    // A cancelled write of the previous user must not complete after the next user's writes.
+    co_await runtime_.file_system().WaitForCancelledOperations();
+    runtime_.ReachProbe("collector.segment_recycled");
+  } else {
+    CO_ASSIGN_OR_RETURN(segment, co_await CreateZeroedSegment(size));
+  }
+
+  const FileId id = AllocateId();
+  CO_RETURN_IF_ERROR(
+      co_await runtime_.file_system().Rename(segment->path(), MakePath(id, FileKind::kLogSegment)));
+  entries_.erase(segment->id());
+  segment = Register(id, FileKind::kLogSegment, std::move(segment->file_));
+  CO_RETURN_IF_ERROR(co_await SyncDirectory());
+  co_return segment;
+}
+
+Task<Status> FileRegistry::SyncDirectory() {
+  return runtime_.file_system().SyncDirectory(directory_);
+}
+
+void FileRegistry::StartCollecting() {
+  if (phase_ != Phase::kRecovering) return;
+  phase_ = Phase::kCollecting;
+  recovered_files_.clear();
+  scope_.Spawn(RunCollector());
+}
+
+void FileRegistry::StopCollecting() {
+  phase_ = Phase::kStopped;
+  changed_.NotifyAll();
+}
+
+Task<> FileRegistry::WaitForCollection(std::vector<FileId> ids, MonotonicTime reader_deadline) {
+  ++collection_waiter_count_;
+  const absl::Cleanup resume_pacing = [this] { --collection_waiter_count_; };
+  changed_.NotifyAll();
+  while (!ids.empty() && phase_ != Phase::kStopped) {
+    const auto entry = entries_.find(ids.back());
+    const bool is_referenced = entry != entries_.end() && !entry->second.reference.expired();
+    if (entry == entries_.end() || (is_referenced && runtime_.Now() >= reader_deadline)) {
+      ids.pop_back();
+    } else {
+      co_await changed_.Wait(is_referenced ? reader_deadline : kNoDeadline);
+    }
+  }
+}
+
+FileId FileRegistry::AllocateId() {
+  const uint64_t sequence = (last_id_.value >> kRandomIdBits) + 1;
+  last_id_ = FileId{sequence << kRandomIdBits | runtime_.GetRandom() >> (64 - kRandomIdBits)};
+  return last_id_;
+}
+
+std::string FileRegistry::MakePath(FileId id, FileKind kind) const {
+  return fmt::format("{}/{}", directory_, FormatFileName(id, kind));
+}
+
+FileRef FileRegistry::Register(FileId id, FileKind kind, std::unique_ptr<File> file) {
+  auto owner = std::make_shared<DataFile>(id, kind, MakePath(id, kind), std::move(file));
+  FileRef reference(owner.get(), [owner, registry = self_](DataFile* released) mutable {
+    if (*registry != nullptr) (*registry)->QueueForCollection(released->id());
+    owner.reset();  // The deleter itself lives as long as any weak_ptr.
+  });
+  entries_.emplace(id, Entry{std::move(owner), reference});
+  return reference;
+}
+
+void FileRegistry::QueueForCollection(FileId id) {
+  if (!entries_.contains(id)) return;  // AcquireLogSegment has renamed it.
+  unreferenced_.push_back(id);
+  changed_.NotifyAll();
+}
+
+FileRef FileRegistry::TakeRecycledSegment(uint64_t size) {
+  while (phase_ == Phase::kCollecting && !recycled_.empty()) {
+    DataFile& recycled = *recycled_.front();
+    FileRef segment = Register(recycled.id(), recycled.kind(), std::move(recycled.file_));
+    recycled_.erase(recycled_.begin());
+    if (segment->file().size() == size) return segment;
+  }
+  return nullptr;
+}
+
+Task<Result<FileRef>> FileRegistry::CreateZeroedSegment(uint64_t size) {
+  CO_ASSIGN_OR_RETURN(FileRef segment, co_await Create(FileKind::kSpareSegment));
+  File& file = segment->file();
+  CO_RETURN_IF_ERROR(co_await file.Allocate(size));
+  const Buffer zeros = Buffer::Allocate(std::min(size, kBackgroundStepBytes));
+  std::memset(zeros.data(), 0, zeros.size());
+  for (uint64_t offset = 0; offset < size; offset += zeros.size()) {
+    const uint64_t step_bytes = std::min(zeros.size(), size - offset);
+    co_await scheduler_.Acquire(runtime_, WorkClass::kFlush, step_bytes);
+    CO_RETURN_IF_ERROR(
+        co_await file.Write(offset, zeros.Slice(0, step_bytes), WriteMode::kUnsynced));
+  }
+  CO_RETURN_IF_ERROR(co_await file.Sync());
+  co_return segment;
+}
+
+Task<> FileRegistry::RunCollector() {
+  while (phase_ == Phase::kCollecting) {
+    if (unreferenced_.empty()) {
+      co_await changed_.Wait();
+      continue;
+    }
+    const FileId id = unreferenced_.front();
+    unreferenced_.pop_front();
+    if (const Status status = co_await CollectFile(id); !status) {
+      LogWarning("cannot delete a data file, retrying: {}", status.error());
+      unreferenced_.push_back(id);
+      co_await runtime_.Sleep(kDeletionRetryDelay);
+    }
+    changed_.NotifyAll();
+  }
+}
+
+Task<Status> FileRegistry::CollectFile(FileId id) {
+  const std::shared_ptr<DataFile> file = entries_.at(id).file;
+  if (file->kind() == FileKind::kLogSegment && file->file().size() == segment_size_ &&
+      recycled_.size() < kMaxRecycledSegments) {
+    recycled_.push_back(file);
+    entries_.erase(id);
+    co_return {};
+  }
+
+  const auto wait_for_scheduler = [&]() -> Task<bool> {
+    // An unlink writes metadata only, so it costs one step whatever the file's size.
+    co_await scheduler_.Acquire(runtime_, WorkClass::kMaintenance,
+                                std::min(file->file().size(), kBackgroundStepBytes));
+    co_return true;
+  };
+  const auto wait_for_waiter = [&]() -> Task<bool> {
+    while (collection_waiter_count_ == 0) co_await changed_.Wait();
+    co_return true;
+  };
+  co_await Race(runtime_, wait_for_waiter(), wait_for_scheduler());
+  if (phase_ != Phase::kCollecting) co_return {};
+
+  const Status status = co_await runtime_.file_system().Remove(file->path());
+  if (!status && status.error().code != ErrorCode::kNotFound) co_return status;
+  entries_.erase(id);
+  runtime_.ReachProbe("collector.file_deleted");
+  co_return {};
+}
+
+Task<Status> RemoveCopyDirectory(Runtime& runtime, BackgroundScheduler& scheduler,
+                                 std::string directory) {
+  static constexpr std::string_view kSuffix = ".removed";
+  FileSystem& file_system = runtime.file_system();
+  co_await file_system.WaitForCancelledOperations();
+  const auto listing = co_await file_system.ListDirectory(directory);
+  if (!listing && listing.error().code == ErrorCode::kNotFound) co_return {};
+  CO_RETURN_IF_ERROR(listing);
+
+  if (!directory.ends_with(kSuffix)) {
+    std::string renamed = directory + std::string(kSuffix);
+    CO_RETURN_IF_ERROR(co_await RemoveCopyDirectory(runtime, scheduler, renamed));
+    CO_RETURN_IF_ERROR(co_await file_system.Rename(directory, renamed));
+    directory = std::move(renamed);
+  }
+  const size_t separator = directory.rfind('/');
+  const std::string parent =
+      separator == std::string::npos ? "." : directory.substr(0, std::max<size_t>(separator, 1));
+  CO_RETURN_IF_ERROR(co_await file_system.SyncDirectory(parent));
+
+  for (const DirectoryEntry& entry : *listing) {
+    const std::string path = fmt::format("{}/{}", directory, entry.name);
+    co_await scheduler.Acquire(runtime, WorkClass::kMaintenance,
+                               std::min(entry.size_bytes, kBackgroundStepBytes));
+    CO_RETURN_IF_ERROR(co_await (entry.is_directory ? RemoveCopyDirectory(runtime, scheduler, path)
+                                                    : file_system.Remove(path)));
+  }
+  CO_RETURN_IF_ERROR(co_await file_system.Remove(directory));
+  co_return co_await file_system.SyncDirectory(parent);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,50 @@
+// The directory of a section file: its layout and checksums. See docs/formats/section-file.md.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/slots.h"
+#include "retention/file_registry.h"
+
+namespace pinkv {
+
+// Each section is checksummed in chunks of this size, counted from its start. The last is shorter.
+inline constexpr uint64_t kChunkBytes = 64 * kKiB;
+
+constexpr uint64_t CountChunks(uint64_t section_size) {
+  return AlignUp(section_size, kChunkBytes) / kChunkBytes;
+}
+
+struct Section {
+  SlotId slot;
+  uint64_t offset : 48 = 0;  // In the file. Has no particular alignment, and changes in a transfer.
+  uint64_t size = 0;
+  uint64_t tag = 0;  // Defined by the section's format, for example the offset of its index.
+};
+static_assert(sizeof(Section) == 24);
+
+struct SectionDirectory {
+  // Fails with kCorruption unless `encoded` is a result of Encode.
+  static Result<SectionDirectory> Decode(std::string_view encoded);
+  // Fails with kCorruption unless the checksum of the encoded directory is `expected_checksum`.
+  static Task<Result<SectionDirectory>> Read(FileRef file, uint64_t expected_checksum);
+
+  // Contains no offsets, so it depends on the content of the sections alone.
+  std::string Encode() const;
+  // The end of the last section.
+  uint64_t GetDataEnd() const {
+    return sections.empty() ? 0 : sections.back().offset + sections.back().size;
+  }
+  // The sections outside `slots`, at their unchanged offsets.
+  SectionDirectory DropSlots(const SlotSet& slots) const;
+
+  std::vector<Section> sections;          // In increasing slot order.
+  std::vector<uint64_t> chunk_checksums;  // Of all sections, in order.
+};
+
+// The last blocks of a section file. They start at the first block boundary after the sections.
+Buffer BuildSectionFileTrailer(std::string_view encoded_directory);
+
+}  // namespace pinkv
