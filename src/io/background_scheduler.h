@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
 
 #include "io/runtime.h"
 
@@ -27,6 +28,14 @@ class BackgroundScheduler {
 
   // Waits until the caller may move `byte_count` bytes. Always yields to the event loop.
   Task<> Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
+
+  // The record log calls it with the latency of each of its writes.
+  void ReportCommitLatency(Runtime& runtime, Duration latency);
+
+ private:
+  const uint64_t max_transfer_bytes_per_second_;
+  std::mutex mutex_;
+  MonotonicTime next_transfer_time_;
 };
 
 }  // namespace pinkv

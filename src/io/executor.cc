@@ -6,12 +6,21 @@ void Waiter::await_suspend(std::coroutine_handle<> handle) {
   handle_ = handle;
   if (list_ != nullptr) list_->push_back(*this);
   if (deadline_ != kNoDeadline) executor_.timers_.insert(*this);
+  executor_.MarkActive();
+}
+
+void Executor::MarkActive() {
+  if (is_idle_) [[unlikely]] {
+    is_idle_ = false;
+    HandleActivation();
+  }
 }
 
 void Executor::Wake(Waiter& waiter) {
   waiter.unlink();
   waiter.timer_hook_.unlink();
   ready_.push_back(waiter);
+  MarkActive();
 }
 
 void Executor::RunTurn() {

@@ -80,9 +80,17 @@ class Executor {
   // kNoDeadline if no timer is set.
   MonotonicTime GetNextDeadline() const;
 
+  // Requests one call of HandleActivation, when a task is next woken or suspended. It lets a driver
+  // of many executors avoid polling them.
+  void MarkIdle() { is_idle_ = true; }
+  virtual void HandleActivation() {}
+
  private:
   friend class Waiter;
 
+  void MarkActive();
+
+  bool is_idle_ = false;
   IntrusiveList<Waiter> ready_;
   IntrusiveList<Waiter> deferred_;
   IntrusiveList<Waiter> yielded_;

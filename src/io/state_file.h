@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -24,6 +25,24 @@ class StateFile {
   // in call order. Cancelling the caller does not cancel the write. After an error the file holds
   // either the old or the new content; kNoSpace means the old.
   Task<Status> Write(std::string content);
+
+ private:
+  // One replacement of the file, shared by the calls that it satisfies.
+  struct Update {
+    std::string content;
+    std::optional<Status> status;
+  };
+
+  Task<> WriteUpdates();
+  Task<Status> ReplaceFile(Buffer bytes);
+
+  FileSystem& file_system_;
+  std::string directory_;
+  std::string path_;
+  uint32_t format_version_;
+  std::shared_ptr<Update> next_update_;
+  Notifier update_finished_;
+  TaskScope writer_;
 };
 
 }  // namespace pinkv

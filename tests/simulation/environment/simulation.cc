@@ -1,1 +1,30 @@
 #include "simulation/environment/simulation.h"
+
+namespace pinkv {
+
+SimulatedMachine& Simulation::AddMachine(std::string host) {
+  return machines_.emplace_back(*this, std::move(host));
+}
+
+bool Simulation::RunUntil(const std::function<bool()>& condition, Duration timeout) {
+  PINKV_CHECK(!is_running_, "a task or an event must not run the simulation");
+  is_running_ = true;
+  const MonotonicTime deadline = clock_.now() + timeout;
+  bool is_satisfied = condition();
+  while (!is_satisfied && clock_.RunNextEvent(deadline)) is_satisfied = condition();
+  is_running_ = false;
+  return is_satisfied || condition();
+}
+
+void Simulation::RunFor(Duration duration) {
+  RunUntil([] { return false; }, duration);
+}
+
+void Simulation::RecordProbe(SimulatedMachine& machine, std::string_view name) {
+  auto entry = probe_counts_.find(name);
+  if (entry == probe_counts_.end()) entry = probe_counts_.emplace(name, 0).first;
+  ++entry->second;
+  if (probe_observer_) probe_observer_(machine, name);
+}
+
+}  // namespace pinkv

@@ -1,30 +1,34 @@
 // A deterministic world of simulated machines on one thread, with virtual time.
+//
+// Faults are injected through SimulatedMachine (crash, pause, clock), its SimulatedDisk and the
+// SimulatedNetwork. The Simulation must outlive every object that uses one of its machines.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
-#include <type_traits>
 
 #include "base/check.h"
 #include "io/runtime.h"
+#include "io/spawned_task.h"
 #include "io/task_scope.h"
+#include "simulation/environment/simulated_machine.h"
 
 namespace pinkv {
 
-// One host with one event loop, one disk and one network address (its name).
-class SimulatedMachine : public Runtime {
- public:
-  // Loses or tears unsynced writes and undoes unsynced directory changes. The caller first destroys
-  // the objects that run on this machine.
-  virtual void LosePower() = 0;
-};
-
 class Simulation {
  public:
-  explicit Simulation(uint64_t seed);
-  ~Simulation();
+  // Runs inside the task that reached the probe, so it must not destroy that task. To crash the
+  // machine there, it calls Pause and schedules the crash on the clock.
+  using ProbeObserver = std::function<void(SimulatedMachine& machine, std::string_view name)>;
+  using ProbeCounts = std::map<std::string, uint64_t, std::less<>>;
+
+  explicit Simulation(uint64_t seed) : random_(seed), network_(clock_, random_) {}
+  Simulation(const Simulation&) = delete;
+  Simulation& operator=(const Simulation&) = delete;
 
   SimulatedMachine& AddMachine(std::string host);
 
@@ -32,9 +36,38 @@ class Simulation {
   bool RunUntil(const std::function<bool()>& condition, Duration timeout);
   void RunFor(Duration duration);
 
-  // Runs `task` on `machine` to completion and returns its result.
+  // Runs `task` on `machine` to completion and returns its result. Aborts the process if the task
+  // deadlocks or takes more than `timeout` of virtual time.
   template <typename T>
-  T RunTask(SimulatedMachine& machine, Task<T> task);
+  T RunTask(SimulatedMachine& machine, Task<T> task, Duration timeout = 1h) {
+    SpawnedTask<T> spawned(machine, std::move(task));
+    RunUntil([&] { return spawned.is_finished(); }, timeout);
+    PINKV_CHECK(spawned.is_finished(), "the task on {} {}", machine.host(),
+                clock_.has_events() ? "exceeded its virtual timeout" : "is deadlocked");
+    return spawned.TakeResult();
+  }
+
+  // Its events run outside of every task, so they may destroy and create a machine's objects.
+  SimulatedClock& clock() { return clock_; }
+  SeededRandom& random() { return random_; }
+  SimulatedNetwork& network() { return network_; }
+
+  void SetProbeObserver(ProbeObserver observer) { probe_observer_ = std::move(observer); }
+  // Calls of Runtime::ReachProbe on all machines, by name.
+  const ProbeCounts& probe_counts() const { return probe_counts_; }
+
+ private:
+  friend class SimulatedMachine;
+
+  void RecordProbe(SimulatedMachine& machine, std::string_view name);
+
+  SeededRandom random_;
+  SimulatedClock clock_;
+  SimulatedNetwork network_;
+  std::deque<SimulatedMachine> machines_;
+  ProbeObserver probe_observer_;
+  ProbeCounts probe_counts_;
+  bool is_running_ = false;
 };
 
 }  // namespace pinkv

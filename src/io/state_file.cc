@@ -1,0 +1,100 @@
+// The layout is described in docs/formats/state-file.md.
+#include "io/state_file.h"
+
+#include "base/checksum.h"
+#include "base/encoding.h"
+
+namespace pinkv {
+namespace {
+
+constexpr std::string_view kMagic = "PINKVST1";
+constexpr size_t kChecksumEnd = kMagic.size() + sizeof(uint64_t);
+
+Buffer EncodeFile(uint32_t format_version, std::string_view content) {
+  std::string bytes(kMagic);
+  bytes.resize(kChecksumEnd);
+  AppendFixed(bytes, format_version);
+  AppendLengthPrefixed(bytes, content);
+  Buffer buffer = Buffer::CopyPadded(bytes);
+  StoreFixed(buffer.data() + kMagic.size(), ComputeChecksum(buffer.view().substr(kChecksumEnd)));
+  return buffer;
+}
+
+Result<std::string> DecodeFile(std::string_view path, uint32_t format_version,
+                               std::string_view bytes) {
+  ByteReader reader(bytes);
+  if (reader.ReadBytes(kMagic.size()) != kMagic) {
+    return MakeError(ErrorCode::kCorruption, "{}: invalid magic number", path);
+  }
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  if (checksum != ComputeChecksum(reader.remaining())) {
+    return MakeError(ErrorCode::kCorruption, "{}: checksum mismatch", path);
+  }
+  const auto stored_version = reader.ReadFixed<uint32_t>();
+  const std::string_view content = reader.ReadLengthPrefixed();
+  if (!reader.ok()) return MakeError(ErrorCode::kCorruption, "{}: invalid content length", path);
+  if (stored_version != format_version) {
+    return MakeError(ErrorCode::kUnsupportedVersion, "{}: format version is {}, expected {}", path,
+                     stored_version, format_version);
+  }
+  return std::string(content);
+}
+
+}  // namespace
+
+StateFile::StateFile(Runtime& runtime, std::string directory, std::string name,
+                     uint32_t format_version)
+    : file_system_(runtime.file_system()),
+      directory_(std::move(directory)),
+      path_(directory_ + "/" + std::move(name)),
+      format_version_(format_version),
+      update_finished_(runtime),
+      writer_(runtime) {}
+
+Task<Result<std::optional<std::string>>> StateFile::Read() {
+  co_await file_system_.WaitForCancelledOperations();
+  auto file = co_await file_system_.OpenFile(path_, OpenMode::kExisting);
+  if (!file && file.error().code != ErrorCode::kNotFound) co_return std::unexpected(file.error());
+  // A crashed process may have renamed or removed the file without syncing the directory.
+  Status synced = co_await file_system_.SyncDirectory(directory_);
+  if (!file && (synced || synced.error().code == ErrorCode::kNotFound)) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(std::move(synced));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await (*file)->Read(0, (*file)->size()));
+  co_return DecodeFile(path_, format_version_, bytes.view());
+}
+
+Task<Status> StateFile::Write(std::string content) {
+  if (!next_update_) next_update_ = std::make_shared<Update>();
+  const std::shared_ptr<Update> update = next_update_;
+  update->content = std::move(content);
+  if (writer_.empty()) writer_.Spawn(WriteUpdates());
+  while (!update->status) co_await update_finished_.Wait();
+  co_return *update->status;
+}
+
+Task<> StateFile::WriteUpdates() {
+  // A destroyed predecessor's pending rename would publish this object's incomplete temporary file.
+  co_await file_system_.WaitForCancelledOperations();
+  while (const std::shared_ptr<Update> update = std::exchange(next_update_, nullptr)) {
+    update->status = co_await ReplaceFile(EncodeFile(format_version_, update->content));
+    update_finished_.NotifyAll();
+  }
+}
+
+Task<Status> StateFile::ReplaceFile(Buffer bytes) {
+  const std::string temporary_path = path_ + ".tmp";
+  auto file = co_await file_system_.OpenFile(temporary_path, OpenMode::kCreateNew);
+  if (!file && file.error().code == ErrorCode::kAlreadyExists) {
+    CO_RETURN_IF_ERROR(co_await file_system_.Remove(temporary_path));
+    file = co_await file_system_.OpenFile(temporary_path, OpenMode::kCreateNew);
+  }
+  if (!file) co_return std::unexpected(file.error());
+  CO_RETURN_IF_ERROR(co_await (*file)->Write(0, std::move(bytes), WriteMode::kDurable));
+  CO_RETURN_IF_ERROR(co_await file_system_.Rename(temporary_path, path_));
+  Status synced = co_await file_system_.SyncDirectory(directory_);
+  // The new content is visible now, so the error must not be kNoSpace.
+  if (!synced) synced.error().code = ErrorCode::kIo;
+  co_return synced;
+}
+
+}  // namespace pinkv

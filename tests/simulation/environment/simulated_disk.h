@@ -1,0 +1,146 @@
+// One machine's file system: latency, throttling, injected errors and direct inspection.
+//
+// An operation takes effect when it completes, whether or not its task was cancelled. Concurrent
+// operations complete in any order.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/file_system.h"
+#include "io/synchronization.h"
+#include "simulation/environment/inode.h"
+#include "simulation/environment/seeded_random.h"
+#include "simulation/environment/simulated_clock.h"
+
+namespace pinkv {
+
+struct DiskOptions {
+  Duration min_latency = 50us;
+  Duration max_latency = 400us;
+  // Operations queue behind these two limits in submission order. 0 means unlimited.
+  uint64_t bytes_per_second = 0;
+  uint64_t operations_per_second = 0;
+  // How much unused time the two limits accumulate as credit, as a cloud volume's token bucket does.
+  Duration burst_duration = 0s;
+  // Growing the sum of the file sizes beyond it fails with kNoSpace.
+  uint64_t capacity_bytes = 1024 * kGiB;
+  // Probabilities of kIo. A failed write may take effect. After a failed file sync, no later sync
+  // makes the earlier writes durable.
+  double read_error_probability = 0;
+  double write_error_probability = 0;
+  double sync_error_probability = 0;
+};
+
+// Successful operations since the machine was added.
+struct DiskCounters {
+  uint64_t read_count = 0;
+  uint64_t read_bytes = 0;
+  uint64_t write_count = 0;
+  uint64_t written_bytes = 0;
+  uint64_t sync_count = 0;
+};
+
+using DiskSnapshot = std::shared_ptr<const Inode>;
+
+class SimulatedDisk final : public FileSystem {
+ public:
+  // Called just before `path` is renamed to `new_path`, or removed if `new_path` is empty.
+  using UnlinkObserver = std::function<void(const std::string& path, const std::string& new_path)>;
+
+  SimulatedDisk(Executor& executor, SimulatedClock& clock, SeededRandom& random);
+
+  Task<Result<std::unique_ptr<File>>> OpenFile(std::string path, OpenMode mode) override;
+  Task<Status> Rename(std::string from, std::string to) override;
+  Task<Status> Remove(std::string path) override;
+  Task<Status> CreateDirectories(std::string path) override;
+  Task<Status> SyncDirectory(std::string path) override;
+  Task<Result<std::vector<DirectoryEntry>>> ListDirectory(std::string path) override;
+  Task<Result<uint64_t>> GetFreeBytes(std::string path) override;
+  Task<> WaitForCancelledOperations() override;
+
+  // Faults. The options may be changed at any time.
+  DiskOptions& options() { return options_; }
+  // Operations that are submitted during the next `duration` start only after it.
+  void Stall(Duration duration);
+  // Syncs the file and durably inverts one bit. The file must contain `offset`.
+  void FlipBit(std::string_view path, uint64_t offset, int bit_index = 0);
+  // The state after all completed operations. Blocks are shared, not copied.
+  DiskSnapshot TakeSnapshot() const { return root_->Clone(); }
+  // For the next four, the caller first destroys the objects that use the disk.
+  void RestoreSnapshot(const DiskSnapshot& snapshot);
+  void Wipe() { RestoreSnapshot(std::make_shared<Inode>(/*is_directory=*/true)); }
+  void CompletePendingOperations();
+  void LosePower();
+
+  // Inspection. It takes no virtual time and changes no counter.
+  const DiskCounters& counters() const { return counters_; }
+  bool Exists(std::string_view path) const { return FindInode(path) != nullptr; }
+  // The path and size of every file below `directory`. Each path starts with `directory` + "/".
+  std::map<std::string, uint64_t> ListFiles(const std::string& directory = "") const;
+  // The size of a file, or the sum of the sizes below a directory; 0 if `path` does not exist.
+  uint64_t GetUsedBytes(std::string_view path = "") const;
+  // Returns nullopt if `path` is not a file.
+  std::optional<std::string> ReadFile(std::string_view path) const;
+  void SetUnlinkObserver(UnlinkObserver observer) { unlink_observer_ = std::move(observer); }
+
+ private:
+  friend class SimulatedFile;
+
+  struct PendingOperation {
+    std::move_only_function<void()> complete;
+    // Expires when the task is cancelled.
+    std::weak_ptr<void> caller;
+  };
+
+  // Calls `effect` after the latency of an operation on `byte_count` bytes. It owns its captures.
+  template <typename Effect, typename T = std::invoke_result_t<Effect>>
+  Task<T> Execute(uint64_t byte_count, Effect effect) {
+    struct Caller {
+      explicit Caller(Executor& executor) : completed(executor) {}
+      Notifier completed;
+      std::optional<T> result;
+    };
+    const auto caller = std::make_shared<Caller>(executor_);
+    auto complete = [weak_caller = std::weak_ptr(caller), effect = std::move(effect)]() mutable {
+      T result = effect();
+      if (const auto live_caller = weak_caller.lock()) {
+        live_caller->result.emplace(std::move(result));
+        live_caller->completed.NotifyAll();
+      }
+    };
+    Submit(byte_count, {std::move(complete), caller});
+    co_await caller->completed.Wait();
+    co_return std::move(*caller->result);
+  }
+
+  void Submit(uint64_t byte_count, PendingOperation operation);
+  void Complete(uint64_t operation_id);
+  // Null if `path` does not exist.
+  std::shared_ptr<Inode> FindInode(std::string_view path) const;
+  Result<std::shared_ptr<Inode>> ResolvePath(std::string_view path) const;
+  Result<std::shared_ptr<Inode>> ResolveDirectory(std::string_view path) const;
+  // Renames `path`, or removes it if `new_path` is empty.
+  Status Unlink(const std::string& path, const std::string& new_path);
+  uint64_t ComputeFreeBytes() const;
+
+  Executor& executor_;
+  SimulatedClock& clock_;
+  SeededRandom& random_;
+  DiskOptions options_;
+  DiskCounters counters_;
+  UnlinkObserver unlink_observer_;
+  std::shared_ptr<Inode> root_ = std::make_shared<Inode>(/*is_directory=*/true);
+  std::map<uint64_t, PendingOperation> pending_;
+  uint64_t next_operation_id_ = 0;
+  Notifier operation_completed_;
+  MonotonicTime busy_until_;
+  MonotonicTime stalled_until_;
+  // While set, completing operations make nothing durable.
+  bool is_losing_power_ = false;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,93 @@
+#include "simulation/environment/simulated_machine.h"
+
+#include "simulation/environment/simulation.h"
+
+namespace pinkv {
+
+// Each turn takes virtual time, so a task that yields in a loop cannot stop the clock.
+constexpr Duration kMinTurnDuration = 2us;
+constexpr Duration kMaxTurnDuration = 30us;
+
+SimulatedMachine::SimulatedMachine(Simulation& simulation, std::string host)
+    : simulation_(simulation),
+      clock_(simulation.clock()),
+      disk_(*this, clock_, simulation.random()),
+      tcp_stack_(simulation.network(), *this, std::move(host), [this] { ScheduleTurn(); }) {
+  MarkIdle();
+}
+
+MonotonicTime SimulatedMachine::Now() const {
+  return clock_stop_time_.value_or(clock_.now()) - stopped_duration_;
+}
+
+UnixMillis SimulatedMachine::GetUnixTime() const {
+  return (clock_.now().time_since_epoch() + wall_clock_offset_) / 1ms;
+}
+
+uint64_t SimulatedMachine::GetRandom() { return simulation_.random().DrawBits(); }
+
+void SimulatedMachine::Post(std::move_only_function<void()> function) {
+  posted_.push_back(std::move(function));
+  ScheduleTurn();
+}
+
+void SimulatedMachine::ReachProbe(std::string_view name) { simulation_.RecordProbe(*this, name); }
+
+void SimulatedMachine::CrashProcess() {
+  posted_.clear();
+  tcp_stack_.SendResets();
+  disk_.CompletePendingOperations();
+  Resume();
+}
+
+void SimulatedMachine::LosePower() {
+  posted_.clear();
+  tcp_stack_.LosePower();
+  disk_.LosePower();
+  Resume();
+}
+
+void SimulatedMachine::Pause(bool stop_clock) {
+  is_paused_ = true;
+  if (stop_clock && !clock_stop_time_) clock_stop_time_ = clock_.now();
+}
+
+void SimulatedMachine::Resume() {
+  is_paused_ = false;
+  if (clock_stop_time_) stopped_duration_ += clock_.now() - *clock_stop_time_;
+  clock_stop_time_.reset();
+  ScheduleTurn();
+}
+
+void SimulatedMachine::ScheduleTurn() {
+  if (std::exchange(is_turn_scheduled_, true)) return;
+  clock_.ScheduleAfter(simulation_.random().DrawDuration(kMinTurnDuration, kMaxTurnDuration),
+                       [this] { RunScheduledTurn(); });
+}
+
+void SimulatedMachine::ScheduleTimer() {
+  const MonotonicTime deadline = GetNextDeadline();
+  if (deadline >= timer_event_time_ - stopped_duration_) return;
+  timer_event_time_ = deadline + stopped_duration_;
+  clock_.ScheduleAt(timer_event_time_, [this, time = timer_event_time_] {
+    if (time != timer_event_time_) return;
+    timer_event_time_ = kNoDeadline;
+    ScheduleTurn();
+  });
+}
+
+void SimulatedMachine::RunScheduledTurn() {
+  if (!is_paused_) {
+    for (auto& function : std::exchange(posted_, {})) function();
+    RunTurn();
+  }
+  // The turn may have paused the machine.
+  if (!is_paused_) tcp_stack_.FlushOutput();
+  is_turn_scheduled_ = false;
+  if (is_paused_) return;
+  if (HasReadyTasks() || !posted_.empty()) return ScheduleTurn();
+  ScheduleTimer();
+  MarkIdle();
+}
+
+}  // namespace pinkv

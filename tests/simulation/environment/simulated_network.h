@@ -1,0 +1,80 @@
+// The links between simulated hosts: latency, bandwidth and partitions.
+//
+// As with TCP, nothing is lost: a packet that cannot be delivered waits until it can.
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "simulation/environment/seeded_random.h"
+#include "simulation/environment/simulated_clock.h"
+
+namespace pinkv {
+
+class TcpStack;
+
+struct NetworkOptions {
+  // One way.
+  Duration min_latency = 30us;
+  Duration max_latency = 250us;
+  // Limits what each host sends in total. 0 means unlimited.
+  uint64_t bytes_per_second = 0;
+  // Limits the bytes of one direction of a connection that are sent but not yet received.
+  size_t socket_buffer_bytes = 512 * kKiB;
+  // The probability that the output of one turn arrives in more than one part.
+  double fragmentation_probability = 0.1;
+};
+
+// Hosts are named as in Simulation::AddMachine, and must exist.
+class SimulatedNetwork {
+ public:
+  SimulatedNetwork(SimulatedClock& clock, SeededRandom& random) : clock_(clock), random_(random) {}
+
+  // May be changed at any time.
+  NetworkOptions& options() { return options_; }
+
+  // Holds back what `from` sends to `to`. The other direction is not affected.
+  void BlockLink(std::string_view from, std::string_view to);
+  void UnblockLink(std::string_view from, std::string_view to);
+  // Blocks both directions between `host` and every other host.
+  void IsolateHost(std::string_view host);
+  // Adds `delay` to the latency of one direction.
+  void SetLinkDelay(std::string_view from, std::string_view to, Duration delay);
+  // Removes every block and delay.
+  void HealLinks();
+  // Both ends of every connection between the two hosts fail at once.
+  void ResetConnections(std::string_view first, std::string_view second);
+
+ private:
+  friend class TcpStack;
+  friend class TcpConnection;
+
+  struct Link {
+    bool is_blocked = false;
+    Duration delay = 0s;
+  };
+  struct Packet {
+    TcpStack* from;
+    TcpStack* to;
+    SimulatedClock::Callback deliver;
+  };
+
+  // Calls `deliver` when a packet of `byte_count` bytes arrives. Packets may overtake each other.
+  void Transmit(TcpStack& from, TcpStack& to, size_t byte_count, SimulatedClock::Callback deliver);
+  void RetransmitHeldPackets();
+  TcpStack& GetHost(std::string_view name) const;
+  Link GetLink(const TcpStack& from, const TcpStack& to) const;
+  Link& GetMutableLink(std::string_view from, std::string_view to);
+
+  SimulatedClock& clock_;
+  SeededRandom& random_;
+  NetworkOptions options_;
+  std::map<std::string, TcpStack*, std::less<>> hosts_;
+  // Only links with a fault. Never iterated, because the order depends on addresses.
+  std::map<std::pair<const TcpStack*, const TcpStack*>, Link> links_;
+  std::vector<Packet> held_packets_;
+};
+
+}  // namespace pinkv
