@@ -12,6 +12,7 @@
 namespace pinkv {
 
 inline constexpr uint64_t kMaxBatchBytes = 256 * kMiB;
+inline constexpr size_t kBatchHeaderBytes = 46;
 
 // A batch boundary. The default value is the start of every shard's log.
 struct LogPosition {
@@ -25,6 +26,7 @@ struct LogPosition {
 
 struct Batch {
   LogAddress address;
+  uint64_t previous_checksum = 0;
   LogPosition end;
   UnixMillis logged_time = 0;  // Never decreases along the log.
   bool has_control_record = false;
@@ -34,8 +36,19 @@ struct Batch {
 // Appends the batch that follows `previous` to `output`, and returns its end.
 LogPosition AppendBatch(std::string& output, const LogPosition& previous, Epoch epoch,
                         UnixMillis logged_time, bool has_control_record, std::string_view records);
+// The same into the kBatchHeaderBytes + records.size() bytes at `output`.
+LogPosition EncodeBatch(char* output, const LogPosition& previous, Epoch epoch,
+                        UnixMillis logged_time, bool has_control_record, std::string_view records);
 
 // Removes the first batch from `input`. Checks its framing, but not its checksum.
 Result<Batch> ReadBatch(std::string_view& input);
+// The same, but fails with kCorruption unless the batch is intact and follows `previous`.
+Result<Batch> ReadVerifiedBatch(std::string_view& input, const LogPosition& previous);
+
+// The size that the first batch of `input` declares; kBatchHeaderBytes if its header is incomplete.
+size_t PeekBatchSize(std::string_view input);
+// The size of the whole batches at the start of `input` that fit in `max_bytes`. The first batch
+// counts even if it is larger.
+size_t MeasureWholeBatches(std::string_view input, size_t max_bytes);
 
 }  // namespace pinkv

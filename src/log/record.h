@@ -16,6 +16,9 @@ namespace pinkv {
 enum class ValueType : uint8_t { kString, kHash, kSet, kSortedSet };
 
 inline constexpr UnixMillis kNoExpiry = 0;
+// No encoded PutRecord, DeleteRecord or ExpiryRecord is shorter, so address / kMinKeyRecordBytes
+// identifies one.
+inline constexpr size_t kMinKeyRecordBytes = 16;
 
 // Replaces a key. With a nonzero `collection` the members are in the range index and `value` is
 // empty. A collection exists as long as a key refers to it at the end of a batch.
