@@ -1,0 +1,130 @@
+// The description of a command, and the execution of a data command in a transaction.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "io/task.h"
+#include "resp/reply_writer.h"
+#include "store/transaction.h"
+
+namespace pinkv {
+
+// Applies to everything that one ReplyWriter writes, so to a whole MULTI block.
+inline constexpr uint64_t kMaxReplyBytes = 256 * kMiB;
+
+// Element 0 is the command name.
+using Arguments = std::span<const std::string_view>;
+
+// Bits of Command::flags, in the order that COMMAND prints them.
+struct CommandFlag {
+  enum : uint32_t {
+    kWrite = 1 << 0,
+    kReadOnly = 1 << 1,
+    kDenyOom = 1 << 2,  // May add data: refused when disk or memory is nearly full.
+    kAdmin = 1 << 3,
+    kNoScript = 1 << 4,
+    kBlocking = 1 << 5,
+    kLoading = 1 << 6,
+    kStale = 1 << 7,
+    kSkipSlowLog = 1 << 8,
+    kFast = 1 << 9,
+    kNoAuth = 1 << 10,
+    kNoMulti = 1 << 11,
+    kAllowBusy = 1 << 12,
+  };
+};
+
+// Bits of Command::categories, in the order that COMMAND prints them.
+struct AclCategory {
+  enum : uint32_t {
+    kKeyspace = 1 << 0,
+    kRead = 1 << 1,
+    kWrite = 1 << 2,
+    kSet = 1 << 3,
+    kSortedSet = 1 << 4,
+    kHash = 1 << 5,
+    kString = 1 << 6,
+    kAdmin = 1 << 7,
+    kFast = 1 << 8,
+    kSlow = 1 << 9,
+    kBlocking = 1 << 10,
+    kDangerous = 1 << 11,
+    kConnection = 1 << 12,
+    kTransaction = 1 << 13,
+    kScripting = 1 << 14,
+  };
+};
+
+// The error replies for an invalid `numkeys` argument. "{}" stands for the command name.
+struct KeyCountErrors {
+  std::string_view not_an_integer;
+  std::string_view not_positive;
+  std::string_view too_large = "ERR syntax error";
+};
+
+// The keys among the arguments: a fixed range, followed by a counted list. Either may be absent.
+struct KeyPositions {
+  int first = 0;  // 0 if there is no range.
+  int last = 0;   // Inclusive. A negative index counts from the end.
+  int step = 1;
+  int count_index = 0;  // The index of `numkeys`, which its keys follow; 0 if there is none.
+  const KeyCountErrors* count_errors = nullptr;
+};
+
+inline constexpr KeyPositions kNoKeys{};
+inline constexpr KeyPositions kOneKey{1, 1};
+inline constexpr KeyPositions kTwoKeys{1, 2};
+inline constexpr KeyPositions kAllKeys{1, -1};
+
+struct CommandContext {
+  Transaction& transaction;  // Has begun, with at least `keys`.
+  Arguments arguments;
+  std::span<const Key> keys;  // One per name from AppendKeyNames, in order, duplicates included.
+  ReplyWriter& reply;
+};
+
+// Call it through ExecuteCommand.
+using CommandHandler = Task<Status> (*)(CommandContext&);
+
+struct Command {
+  std::string_view name;  // Lower case, with static lifetime. A subcommand is "client|setname".
+  int arity = 0;          // Counts the name. Negative: at least that many.
+  uint32_t flags = 0;
+  KeyPositions keys;
+  uint32_t categories = 0;  // CommandTable::Add adds those that follow from `flags`.
+  // Set for a data command, which has at least one key. Null for a command of the server.
+  CommandHandler handler = nullptr;
+  uint32_t server_handler_index = 0;  // Not interpreted here.
+};
+
+// Appends the keys of a request whose arity is valid. Fails, appending nothing, if `numkeys` is
+// invalid or a key exceeds kMaxKeyBytes; the message is the error reply.
+Status AppendKeyNames(const Command& command, Arguments arguments,
+                      std::vector<std::string_view>& names);
+
+// The awaiter of ExecuteCommand. It adds no coroutine frame to the handler's.
+class [[nodiscard]] CommandExecution : public Task<Status> {
+ public:
+  CommandExecution(Task<Status> handler, ReplyWriter& reply)
+      : Task(std::move(handler)), reply_(reply), reply_offset_(reply.size()) {}
+
+  // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): awaiters bind statically.
+  Status await_resume();
+
+ private:
+  ReplyWriter& reply_;
+  size_t reply_offset_;
+};
+
+// Runs a data command; co_await yields a Status. On success exactly one reply was written. That
+// includes user errors such as WRONGTYPE, which change no data. On failure (I/O, or a size limit)
+// no reply was written, and the caller must discard the whole transaction.
+inline CommandExecution ExecuteCommand(const Command& command, CommandContext& context) {
+  return {command.handler(context), context.reply};
+}
+
+}  // namespace pinkv

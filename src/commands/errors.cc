@@ -1,0 +1,27 @@
+#include "commands/errors.h"
+
+#include "commands/command.h"
+
+namespace pinkv {
+
+std::unexpected<Error> MakeUserError(std::string_view reply) {
+  return std::unexpected(Error{ErrorCode::kInvalidArgument, std::string(reply)});
+}
+
+std::unexpected<Error> MakeArityError(std::string_view command_name) {
+  return MakeUserError(fmt::format("ERR wrong number of arguments for '{}' command", command_name));
+}
+
+bool IsUserError(const Error& error) {
+  return error.code == ErrorCode::kInvalidArgument &&
+         (error.message.starts_with("ERR ") || error.message == kWrongTypeError ||
+          error.message == kBusyKeyError);
+}
+
+Status CheckReplySize(const ReplyWriter& reply) {
+  if (reply.size() <= kMaxReplyBytes) return {};
+  return MakeError(ErrorCode::kLimitExceeded, "reply exceeds the limit of {} bytes",
+                   kMaxReplyBytes);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,30 @@
+// How handlers fail.
+//
+// A handler returns a user error only before its first write; ExecuteCommand makes it the command's
+// reply, and the transaction continues. Any other Error aborts the transaction.
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "resp/reply_writer.h"
+
+namespace pinkv {
+
+inline constexpr std::string_view kSyntaxError = "ERR syntax error";
+inline constexpr std::string_view kNotAnIntegerError =
+    "ERR value is not an integer or out of range";
+inline constexpr std::string_view kNotAFloatError = "ERR value is not a valid float";
+inline constexpr std::string_view kWrongTypeError =
+    "WRONGTYPE Operation against a key holding the wrong kind of value";
+inline constexpr std::string_view kBusyKeyError = "BUSYKEY Target key name already exists.";
+
+// `reply` starts with "ERR ", or is one of the constants above.
+[[nodiscard]] std::unexpected<Error> MakeUserError(std::string_view reply);
+[[nodiscard]] std::unexpected<Error> MakeArityError(std::string_view command_name);
+bool IsUserError(const Error& error);
+
+// Fails with kLimitExceeded past kMaxReplyBytes.
+Status CheckReplySize(const ReplyWriter& reply);
+
+}  // namespace pinkv

@@ -1,0 +1,26 @@
+// Numbers as text, with the syntax that Valkey accepts and produces.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace pinkv {
+
+// Accepts only the canonical form: no plus sign, whitespace, leading zero or "-0".
+std::optional<int64_t> ParseInteger(std::string_view text);
+
+// Both accept infinities, and reject NaN, whitespace, overflow and underflow to zero.
+std::optional<double> ParseDouble(std::string_view text);
+std::optional<long double> ParseLongDouble(std::string_view text);
+
+using DoubleBuffer = std::array<char, 32>;
+// The shortest digits that parse back to `value`, which is not NaN. May point into `buffer`.
+std::string_view FormatDouble(double value, DoubleBuffer& buffer);
+
+// A finite `value` with up to 17 decimals and no exponent, as INCRBYFLOAT stores it.
+std::string FormatLongDouble(long double value);
+
+}  // namespace pinkv

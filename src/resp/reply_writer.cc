@@ -1,0 +1,78 @@
+#include "resp/reply_writer.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "resp/numbers.h"
+
+namespace pinkv {
+namespace {
+
+// A type byte, a 64-bit integer and CRLF.
+constexpr size_t kMaxNumberLineBytes = 23;
+
+char* EncodeLineEnd(char* output) {
+  output[0] = '\r';
+  output[1] = '\n';
+  return output + 2;
+}
+
+inline char* EncodeNumberLine(char* output, char type, int64_t value) {
+  *output++ = type;
+  if (value < 0 || value >= 100)
+    return EncodeLineEnd(std::to_chars(output, output + 20, value).ptr);
+  if (value >= 10) *output++ = static_cast<char>('0' + value / 10);
+  *output++ = static_cast<char>('0' + value % 10);
+  return EncodeLineEnd(output);
+}
+
+// Appends up to `max_bytes` with one capacity check. `encode` returns the end of what it wrote.
+void AppendEncoded(std::string& output, size_t max_bytes, auto encode) {
+  const size_t offset = output.size();
+  output.resize_and_overwrite(offset + max_bytes, [&](char* data, size_t) {
+    return static_cast<size_t>(encode(data + offset) - data);
+  });
+}
+
+}  // namespace
+
+void ReplyWriter::WriteDouble(double value) {
+  DoubleBuffer buffer;
+  const std::string_view text = FormatDouble(value, buffer);
+  is_resp3() ? WriteLine(',', text) : WriteBulkString(text);
+}
+
+void ReplyWriter::WriteBulkString(std::string_view bytes) {
+  AppendEncoded(output_, kMaxNumberLineBytes + bytes.size() + 2, [&](char* output) {
+    output = EncodeNumberLine(output, '$', std::ssize(bytes));
+    return EncodeLineEnd(std::ranges::copy(bytes, output).out);
+  });
+}
+
+void ReplyWriter::WriteVerbatimString(std::string_view text) {
+  const std::string_view format = is_resp3() ? "txt:" : "";
+  WriteNumber(is_resp3() ? '=' : '$', std::ssize(format) + std::ssize(text));
+  output_.append(format).append(text).append("\r\n");
+}
+
+void ReplyWriter::InsertArrayHeader(size_t offset, uint64_t count) {
+  std::array<char, kMaxNumberLineBytes> header;
+  const char* end = EncodeNumberLine(header.data(), '*', static_cast<int64_t>(count));
+  output_.insert(start_ + offset, header.data(), end - header.data());
+}
+
+void ReplyWriter::WriteNumber(char type, int64_t value) {
+  AppendEncoded(output_, kMaxNumberLineBytes,
+                [&](char* output) { return EncodeNumberLine(output, type, value); });
+}
+
+void ReplyWriter::WriteLine(char type, std::string_view text) {
+  AppendEncoded(output_, text.size() + 3, [&](char* output) {
+    *output++ = type;
+    for (const char byte : text) *output++ = byte == '\r' || byte == '\n' ? ' ' : byte;
+    return EncodeLineEnd(output);
+  });
+}
+
+}  // namespace pinkv

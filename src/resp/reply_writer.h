@@ -1,0 +1,66 @@
+// Encodes replies in RESP2 or RESP3.
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace pinkv {
+
+enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
+
+// Appends to a string, which outlives it and which nothing else changes meanwhile. RESP3 types are
+// written as their RESP2 equivalents on a RESP2 connection. An aggregate is a header followed by
+// its elements.
+class ReplyWriter {
+ public:
+  ReplyWriter(std::string& output, Protocol protocol)
+      : output_(output), start_(output.size()), protocol_(protocol) {}
+
+  bool is_resp3() const { return protocol_ == Protocol::kResp3; }
+  // The number of bytes that this writer has appended.
+  size_t size() const { return output_.size() - start_; }
+  // Discards what was written since size() returned `offset`.
+  void Truncate(size_t offset) { output_.resize(start_ + offset); }
+
+  void WriteOk() { WriteEncoded("+OK\r\n"); }
+  // In both, CR and LF become spaces. `message` starts with its code, such as "ERR".
+  void WriteSimpleString(std::string_view text) { WriteLine('+', text); }
+  void WriteError(std::string_view message) { WriteLine('-', message); }
+  void WriteInteger(std::integral auto value) { WriteNumber(':', static_cast<int64_t>(value)); }
+  void WriteDouble(double value);
+  void WriteBulkString(std::string_view bytes);
+  void WriteBulkStringOrNull(std::optional<std::string_view> bytes) {
+    bytes ? WriteBulkString(*bytes) : WriteNull();
+  }
+  // Plain text for display, such as the output of INFO.
+  void WriteVerbatimString(std::string_view text);
+  void WriteNull() { WriteEncoded(is_resp3() ? "_\r\n" : "$-1\r\n"); }
+  void WriteNullArray() { WriteEncoded(is_resp3() ? "_\r\n" : "*-1\r\n"); }
+
+  void WriteArrayHeader(uint64_t count) { WriteNumber('*', static_cast<int64_t>(count)); }
+  void WriteSetHeader(uint64_t count) {
+    WriteNumber(is_resp3() ? '~' : '*', static_cast<int64_t>(count));
+  }
+  void WriteMapHeader(uint64_t pair_count) {
+    is_resp3() ? WriteNumber('%', static_cast<int64_t>(pair_count))
+               : WriteArrayHeader(2 * pair_count);
+  }
+  // Makes an array of the `count` elements written since size() returned `offset`.
+  void InsertArrayHeader(size_t offset, uint64_t count);
+
+  // Appends bytes that are already in this writer's protocol.
+  void WriteEncoded(std::string_view bytes) { output_.append(bytes); }
+
+ private:
+  void WriteNumber(char type, int64_t value);
+  void WriteLine(char type, std::string_view text);
+
+  std::string& output_;
+  size_t start_;
+  Protocol protocol_;
+};
+
+}  // namespace pinkv
