@@ -7,22 +7,22 @@
 //     Truncated and abandoned batches never reappear.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "io/synchronization.h"
+#include "io/task_scope.h"
 #include "log/batch.h"
 #include "log/epoch_history.h"
+#include "log/log_recovery.h"
+#include "log/log_segment.h"
+#include "log/log_tail.h"
 #include "log/storage_context.h"
 
 namespace pinkv {
-
-// A position from which a log continues, with the history that leads to it.
-struct LogOrigin {
-  LogPosition position;
-  EpochHistory history;
-};
 
 class RecordLog {
  public:
@@ -33,12 +33,12 @@ class RecordLog {
   static Task<Result<std::unique_ptr<RecordLog>>> Open(StorageContext& context, uint64_t log_id,
                                                        LogOrigin origin, Notifier& changed);
 
-  LogAddress first_address() const;
-  LogAddress durable_address() const;
-  const LogPosition& end() const;
-  const EpochHistory& history() const;
+  LogAddress first_address() const { return first_address_; }
+  LogAddress durable_address() const { return durable_address_; }
+  const LogPosition& end() const { return end_.position; }
+  const EpochHistory& history() const { return end_.history; }
   // True while appended batches wait for disk space. The log retries by itself.
-  bool is_out_of_space() const;
+  bool is_out_of_space() const { return is_out_of_space_; }
 
   // Appends one new batch. Callers bound end() - durable_address().
   void AppendRecords(Epoch epoch, UnixMillis logged_time, bool has_control_record,
@@ -52,16 +52,72 @@ class RecordLog {
   Task<Result<Buffer>> ReadBatches(LogAddress address, size_t max_bytes);
   // The same from the in-memory tail, without copying; nullopt if `address` has left it.
   std::optional<Buffer> ReadCachedBatches(LogAddress address, size_t max_bytes) const;
+  // Verified bytes from any `address` in [first_address(), durable_address()): `size` of them, or
+  // fewer that end at a batch boundary. Once started, it is not affected by ReleaseBefore.
+  Task<Result<Buffer>> ReadBytes(LogAddress address, size_t size);
 
   // Durably removes everything from the boundary `address` on. No append may overlap the call.
   Task<Status> TruncateTail(LogAddress address);
-  // Drops the segments that end at or before `address`.
+  // Drops the segments that end at or before the boundary `address`, except the newest one.
   void ReleaseBefore(LogAddress address);
   // Disk bytes of the segments that ReleaseBefore(address) drops.
   uint64_t CountBytesBefore(LogAddress address) const;
 
   // Bounds the in-memory tail, apart from batches that are not durable yet.
   void SetCacheCapacity(uint64_t capacity_bytes);
+
+ private:
+  RecordLog(StorageContext& context, uint64_t log_id, RecoveredLog recovered, Notifier& changed);
+
+  void RecordAppend(const LogPosition& batch_end);
+  Task<Result<Buffer>> ReadSegments(LogAddress address, size_t size) const;
+  Task<Result<Buffer>> ReadDurableBatches(LogAddress address, size_t max_bytes) const;
+  std::unexpected<Error> MakeRangeError(LogAddress address) const;
+  size_t CountReleasableSegments(LogAddress address) const;
+  // Gives up the written bytes from the boundary `end` on, and the rest of the active segment.
+  void AbandonWrittenBytes(LogAddress end);
+
+  Task<> RunWriter();
+  // Writes as many pending bytes as one write holds, or only a segment header if there are none.
+  Task<Status> WriteGroup();
+  Task<Result<LogSegmentRef>> CreateSegment();
+  Task<Status> AppendToSegment(LogSegment& segment);
+  // Makes `segment`, whose header is durable, the active one.
+  void ActivateSegment(LogSegmentRef segment);
+  Task<> SealSegment(LogSegmentRef segment);
+  Task<> PrepareSpareFile();
+  void ReportOutOfSpace();
+  void Fail(const Error& error);
+
+  StorageContext& context_;
+  const uint64_t log_id_;
+  Notifier& changed_;
+
+  LogOrigin end_;
+  LogAddress first_address_;
+  LogAddress durable_address_;
+  LogAddress written_address_;                 // Durable too, but possibly inside a batch.
+  std::deque<LogAddress> pending_batch_ends_;  // Those after written_address_.
+  uint64_t truncation_count_ = 0;
+  LogTail tail_;
+  uint64_t cache_capacity_bytes_ = 16 * kMiB;
+
+  std::deque<LogSegmentRef> segments_;  // Contiguous, through written_address_.
+  bool is_last_segment_writable_ = false;
+  // They follow segments_ on disk, so recovery needs them until a newer header is durable.
+  std::deque<LogSegmentRef> abandoned_segments_;
+  FileRef spare_file_;
+  uint64_t spare_size_bytes_;
+  bool has_spare_allocation_failed_ = false;
+
+  Buffer write_buffer_;
+  std::vector<std::string_view> write_pieces_;
+  bool is_out_of_space_ = false;
+  std::optional<Error> failure_;
+  Semaphore write_mutex_;
+  Notifier appended_;
+  Notifier spare_changed_;
+  TaskScope scope_;
 };
 
 }  // namespace pinkv

@@ -10,6 +10,9 @@
 
 namespace pinkv {
 
+// How long background work waits before it retries after kNoSpace.
+inline constexpr Duration kOutOfSpaceRetryInterval = 100ms;
+
 struct StorageContext {
   Runtime& runtime;
   BackgroundScheduler& scheduler;

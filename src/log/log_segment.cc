@@ -1,0 +1,213 @@
+#include "log/log_segment.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/serialization.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint64_t kLogFormatVersion = 1;
+constexpr uint64_t kScanStepBlocks = kMiB / kBlockSize;
+
+struct [[gnu::packed]] BlockHeader {
+  uint64_t checksum;  // Of the other fields and the payload.
+  uint16_t payload_size;
+  uint16_t index_in_write;
+};
+
+constexpr size_t kBlockPayloadBytes = kBlockSize - sizeof(BlockHeader);
+
+struct Block {
+  std::string_view payload;
+  uint64_t write_begin_index = 0;
+};
+
+uint64_t ComputeBlockChecksum(const char* block, size_t payload_size, uint64_t seed) {
+  const std::string_view used(block, sizeof(BlockHeader) + payload_size);
+  return ComputeChecksum(used.substr(sizeof(BlockHeader::checksum)), seed);
+}
+
+// Completes a block whose payload is already in it.
+void FinishBlock(char* block, uint64_t seed, uint64_t block_index, size_t payload_size,
+                 size_t index_in_write) {
+  StoreFixed(block, BlockHeader{.payload_size = static_cast<uint16_t>(payload_size),
+                                .index_in_write = static_cast<uint16_t>(index_in_write)});
+  std::fill(block + sizeof(BlockHeader) + payload_size, block + kBlockSize, 0);
+  StoreFixed(block, ComputeBlockChecksum(block, payload_size, seed + block_index));
+}
+
+std::optional<Block> ParseBlock(const char* block, uint64_t seed, uint64_t block_index) {
+  const auto header = LoadFixed<BlockHeader>(block);
+  if (header.payload_size == 0 || header.payload_size > kBlockPayloadBytes ||
+      header.checksum != ComputeBlockChecksum(block, header.payload_size, seed + block_index)) {
+    return std::nullopt;
+  }
+  return Block{{block + sizeof(BlockHeader), header.payload_size},
+               block_index - header.index_in_write};
+}
+
+void EncodeSingleBlock(char* block, uint64_t seed, uint64_t block_index, std::string_view payload) {
+  std::ranges::copy(payload, block + sizeof(BlockHeader));
+  FinishBlock(block, seed, block_index, payload.size(), /*index_in_write=*/0);
+}
+
+}  // namespace
+
+LogSegment::LogSegment(FileRef file, uint64_t log_id, const LogSegmentHeader& header)
+    : file_(std::move(file)),
+      seed_(ComputeChecksum(Encode(std::pair(log_id, file_->id())))),
+      header_(header),
+      end_(header.begin) {}
+
+Task<Result<LogSegmentRef>> LogSegment::Open(FileRef file, uint64_t log_id) {
+  auto segment = std::make_shared<LogSegment>(std::move(file), log_id, LogSegmentHeader{});
+  CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await segment->ReadBlocks(0, 1));
+  const std::optional<Block> block = ParseBlock(buffer.data(), segment->seed_, 0);
+  if (!block) co_return nullptr;
+
+  ByteReader reader(block->payload);
+  if (const uint64_t version = reader.ReadVarint(); version != kLogFormatVersion) {
+    co_return MakeError(ErrorCode::kUnsupportedVersion, "{} has format version {}, expected {}",
+                        segment->file_->path(), version, kLogFormatVersion);
+  }
+  CO_ASSIGN_OR_RETURN(segment->header_, Decode<LogSegmentHeader>(reader.remaining()));
+  segment->end_ = kUnknownEnd;
+  segment->is_header_durable_ = true;
+  segment->block_ends_.clear();
+  co_return segment;
+}
+
+Task<Status> LogSegment::CheckUnused(FileRef file, uint64_t log_id) {
+  const LogSegment segment(std::move(file), log_id, {});
+  // The second write, if there was one, begins at or before block kMaxWriteBlocks.
+  co_return co_await segment.CheckTornWrite(0,
+                                            std::min(segment.GetSealIndex(), kMaxWriteBlocks + 1));
+}
+
+size_t LogSegment::GetAppendCapacity() const {
+  return std::min(GetSealIndex() - block_ends_.size(), kMaxWriteBlocks - 1) * kBlockPayloadBytes;
+}
+
+Task<Status> LogSegment::Append(std::span<const std::string_view> pieces, Buffer& scratch) {
+  size_t size = 0;
+  for (const std::string_view piece : pieces) size += piece.size();
+  PINKV_CHECK(size <= GetAppendCapacity());
+  const uint64_t begin_index = is_header_durable_ ? block_ends_.size() : 0;
+  const uint64_t end_index =
+      block_ends_.size() + AlignUp(size, kBlockPayloadBytes) / kBlockPayloadBytes;
+  const size_t write_size = (end_index - begin_index) * kBlockSize;
+  if (scratch.size() < write_size) scratch = Buffer::Allocate(std::bit_ceil(write_size));
+
+  if (!is_header_durable_) {
+    EncodeSingleBlock(scratch.data(), seed_, 0, Encode(std::pair(kLogFormatVersion, header_)));
+  }
+  std::string_view piece;
+  auto next_piece = pieces.begin();
+  for (uint64_t index = block_ends_.size(), remaining = size; index < end_index; ++index) {
+    char* block = scratch.data() + (index - begin_index) * kBlockSize;
+    const size_t payload_size = std::min(remaining, kBlockPayloadBytes);
+    for (size_t copied = 0; copied < payload_size;) {
+      if (piece.empty()) piece = *next_piece++;
+      const size_t count = piece.copy(block + sizeof(BlockHeader) + copied, payload_size - copied);
+      piece.remove_prefix(count);
+      copied += count;
+    }
+    FinishBlock(block, seed_, index, payload_size, index - begin_index);
+    remaining -= payload_size;
+  }
+  CO_RETURN_IF_ERROR(co_await file_->file().Write(
+      begin_index * kBlockSize, scratch.Slice(0, write_size), WriteMode::kDurable));
+
+  is_header_durable_ = true;
+  end_ = end_ + size;
+  while (block_ends_.size() < end_index) {
+    block_ends_.push_back(std::min(block_ends_.back() + kBlockPayloadBytes, end_ - begin()));
+  }
+  co_return Status{};
+}
+
+Task<Status> LogSegment::Seal() {
+  const Buffer block = Buffer::Allocate(kBlockSize);
+  EncodeSingleBlock(block.data(), seed_, GetSealIndex(), "sealed");
+  co_return co_await file_->file().Write(GetSealIndex() * kBlockSize, block, WriteMode::kDurable);
+}
+
+Task<Result<bool>> LogSegment::IsSealed() const {
+  const uint64_t index = GetSealIndex();
+  CO_ASSIGN_OR_RETURN(const Buffer block, co_await ReadBlocks(index, index + 1));
+  co_return ParseBlock(block.data(), seed_, index).has_value();
+}
+
+Task<Status> LogSegment::Scan(PayloadVisitor visit) {
+  std::vector<uint32_t> block_ends{0};
+  LogAddress address = begin();
+  Buffer buffer;
+  for (uint64_t index = 1; index < GetSealIndex() && address < end_; ++index) {
+    const uint64_t index_in_step = (index - 1) % kScanStepBlocks;
+    if (index_in_step == 0) {
+      const uint64_t step_end = std::min(index + kScanStepBlocks, GetSealIndex());
+      CO_ASSIGN_OR_RETURN(buffer, co_await ReadBlocks(index, step_end));
+    }
+    const auto block = ParseBlock(buffer.data() + index_in_step * kBlockSize, seed_, index);
+    if (!block) break;
+    if (visit) CO_RETURN_IF_ERROR(visit(address, block->payload.substr(0, end_ - address)));
+    address = address + block->payload.size();
+    block_ends.push_back(address - begin());
+  }
+  if (end_ == kUnknownEnd) {
+    CO_RETURN_IF_ERROR(co_await CheckTornWrite(block_ends.size(), GetSealIndex()));
+    end_ = address;
+  }
+  if (address < end_) co_return MakeDamageError(block_ends.size());
+  block_ends_ = std::move(block_ends);
+  co_return Status{};
+}
+
+Task<Status> LogSegment::Read(LogAddress address, size_t size, char* output) {
+  if (block_ends_.empty()) CO_RETURN_IF_ERROR(co_await Scan(nullptr));
+  uint64_t offset = address - begin();
+  const uint64_t end_offset = offset + size;
+  PINKV_CHECK(address >= begin() && end_offset <= block_ends_.back());
+  const uint64_t first_index = std::ranges::upper_bound(block_ends_, offset) - block_ends_.begin();
+  const uint64_t last_index =
+      std::ranges::lower_bound(block_ends_, end_offset) - block_ends_.begin();
+  CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await ReadBlocks(first_index, last_index + 1));
+  for (uint64_t index = first_index; index <= last_index; ++index) {
+    const auto block = ParseBlock(buffer.data() + (index - first_index) * kBlockSize, seed_, index);
+    if (!block) co_return MakeDamageError(index);
+    const size_t count =
+        block->payload.copy(output, end_offset - offset, offset - block_ends_[index - 1]);
+    output += count;
+    offset += count;
+  }
+  co_return Status{};
+}
+
+Task<Status> LogSegment::CheckTornWrite(uint64_t invalid_index, uint64_t end_index) const {
+  for (uint64_t index = invalid_index + 1; index < end_index;) {
+    CO_ASSIGN_OR_RETURN(const Buffer buffer,
+                        co_await ReadBlocks(index, std::min(index + kScanStepBlocks, end_index)));
+    for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize, ++index) {
+      const auto block = ParseBlock(buffer.data() + offset, seed_, index);
+      if (block && block->write_begin_index > invalid_index) {
+        co_return MakeDamageError(invalid_index);
+      }
+    }
+  }
+  co_return Status{};
+}
+
+Task<Result<Buffer>> LogSegment::ReadBlocks(uint64_t begin_index, uint64_t end_index) const {
+  return file_->file().Read(begin_index * kBlockSize, (end_index - begin_index) * kBlockSize);
+}
+
+std::unexpected<Error> LogSegment::MakeDamageError(uint64_t block_index) const {
+  return MakeError(ErrorCode::kCorruption, "durable block {} of log segment {} is damaged",
+                   block_index, file_->path());
+}
+
+}  // namespace pinkv

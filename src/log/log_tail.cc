@@ -1,0 +1,67 @@
+#include "log/log_tail.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "log/batch.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kChunkBytes = 256 * kKiB;
+
+}  // namespace
+
+char* LogTail::AllocateBatch(LogAddress address, size_t size) {
+  if (size > free_bytes_) {
+    free_bytes_ = std::max(size, kChunkBytes);
+    memory_bytes_ += free_bytes_;
+    chunks_.push_back({address, address, Buffer::Allocate(free_bytes_)});
+  }
+  Chunk& chunk = chunks_.back();
+  chunk.end = address + size;
+  free_bytes_ -= size;
+  return chunk.memory.data() + (address - chunk.begin);
+}
+
+std::optional<Buffer> LogTail::FindBatches(LogAddress address, size_t max_bytes) const {
+  std::optional<Buffer> bytes = FindBytes(address);
+  if (!bytes) return std::nullopt;
+  const size_t size = MeasureWholeBatches(bytes->view(), max_bytes);
+  if (size == 0) return std::nullopt;
+  return bytes->Slice(0, size);
+}
+
+std::optional<Buffer> LogTail::FindBytes(LogAddress address) const {
+  const auto chunk = std::ranges::upper_bound(chunks_, address, {}, &Chunk::end);
+  if (chunk == chunks_.end() || address < chunk->begin) return std::nullopt;
+  return chunk->memory.Slice(address - chunk->begin, chunk->end - address);
+}
+
+void LogTail::GetPieces(LogAddress address, size_t size,
+                        std::vector<std::string_view>& pieces) const {
+  pieces.clear();
+  for (const LogAddress end = address + size; address < end;) {
+    const std::optional<Buffer> bytes = FindBytes(address);
+    PINKV_CHECK(bytes, "address {} is not in the tail", address);
+    address = address + pieces.emplace_back(bytes->view().substr(0, end - address)).size();
+  }
+}
+
+void LogTail::Truncate(LogAddress end) {
+  for (; !chunks_.empty() && chunks_.back().begin >= end; chunks_.pop_back()) {
+    memory_bytes_ -= chunks_.back().memory.size();
+  }
+  if (!chunks_.empty()) chunks_.back().end = end;
+  free_bytes_ = 0;  // A socket may still be sending the truncated bytes.
+}
+
+void LogTail::Evict(LogAddress evictable_end, uint64_t capacity_bytes) {
+  while (memory_bytes_ > capacity_bytes && chunks_.size() > 1 &&
+         chunks_.front().end <= evictable_end) {
+    memory_bytes_ -= chunks_.front().memory.size();
+    chunks_.pop_front();
+  }
+}
+
+}  // namespace pinkv
