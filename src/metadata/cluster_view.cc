@@ -42,6 +42,7 @@ void ClusterView::ApplyChanges(std::span<const MetadataEntry> entries) {
     revision = std::max(revision, entry.revision);
     if (entry.key == kKeyPrefix<ClusterRecord>) {
       cluster = entry.value ? DecodeOrLog<ClusterRecord>(entry) : std::nullopt;
+      cluster_revision = entry.revision;
     }
     ApplyChange(nodes, &NodeRecord::name, entry);
     ApplyChange(shards, &ShardRecord::id, entry);

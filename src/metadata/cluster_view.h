@@ -16,6 +16,7 @@ namespace pinkv {
 struct ClusterView {
   Revision revision = 0;  // 0 until the first listing.
   std::optional<ClusterRecord> cluster;
+  Revision cluster_revision = 0;
   std::map<std::string, Versioned<NodeRecord>> nodes;
   std::map<ShardId, Versioned<ShardRecord>> shards;
   std::map<ShardId, Versioned<PlacementRecord>> placements;

@@ -27,6 +27,9 @@ struct MetadataSnapshot {
 };
 
 struct MetadataTransaction {
+  // etcd's default limit on the conditions, and on the writes, of one transaction.
+  static constexpr size_t kMaxOperations = 128;
+
   struct Condition {
     std::string key;
     Revision expected_revision = 0;

@@ -6,12 +6,7 @@ namespace pinkv {
 
 Task<Result<OperationId>> CreateOperation(MetadataStore& metadata, OperationRecord operation) {
   while (true) {
-    const auto stored = co_await FetchRecordByKey<OperationCounterRecord>(
-        metadata, GetRecordKey(OperationCounterRecord{}));
-    if (!stored && stored.error().code != ErrorCode::kNotFound) {
-      co_return std::unexpected(stored.error());
-    }
-    auto counter = stored.value_or(Versioned<OperationCounterRecord>{});
+    CO_ASSIGN_OR_RETURN(auto counter, co_await FetchRecordOr(metadata, OperationCounterRecord{}));
     operation.id = {++counter.record.last_id.value};
     MetadataTransaction transaction;
     AddSwap(transaction, counter.record, counter.revision);

@@ -42,6 +42,14 @@ Task<Result<Versioned<Record>>> FetchRecord(MetadataStore& metadata, decltype(Re
   return FetchRecordByKey<Record>(metadata, MakeRecordKey<Record>(id));
 }
 
+// The stored record with the key of `initial`, or `initial` at revision 0 if there is none.
+template <typename Record>
+Task<Result<Versioned<Record>>> FetchRecordOr(MetadataStore& metadata, Record initial) {
+  auto stored = co_await FetchRecordByKey<Record>(metadata, GetRecordKey(initial));
+  if (stored || stored.error().code != ErrorCode::kNotFound) co_return stored;
+  co_return Versioned<Record>{std::move(initial), 0};
+}
+
 // Compare-and-swap, with the outcomes of MetadataStore::Commit.
 template <typename Record>
 Task<Result<Revision>> SwapRecord(MetadataStore& metadata, const Record& record,

@@ -43,9 +43,10 @@ void from_json(const Json& input, OperationState& state) {
   state = ParseEnum<OperationState>(input, kOperationStateNames);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, cluster_id, hash_seed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, cluster_id, hash_seed, initial_shard_count,
+                                   created_shard_count, initial_node_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, seed_endpoint, zone)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, seed_endpoint, zone, is_retired)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardRecord, id, initial_slots, epoch, primary, members,
                                    reserved_epoch, reserved_by)
@@ -55,7 +56,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotClaim, slots, generation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoutingRecord, id, claims, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state, shard, slots,
                                                 source_node, target_node, attempt, bytes_done,
-                                                bytes_total, detail, created_at, finished_at)
+                                                bytes_total, detail, created_at, finished_at, epoch,
+                                                moved_shards, excluded_nodes)
 
 template <typename Record>
 std::string EncodeRecord(const Record& record) {

@@ -12,16 +12,24 @@
 
 namespace pinkv {
 
-// Written once, by `pinkv init`.
+// The number of copies that a placement names.
+inline constexpr size_t kCopiesPerShard = 3;
+
+// Written by `pinkv init`. Only `created_shard_count` changes afterwards.
 struct ClusterRecord {
   uint64_t cluster_id = 0;
   std::string hash_seed;  // Printable text.
+  uint32_t initial_shard_count = 0;
+  uint32_t created_shard_count = 0;  // Creating many shards takes several transactions.
+  // The first placements wait for this many nodes. 0: until nodes stop registering.
+  uint32_t initial_node_count = 0;
 };
 
 struct NodeRecord {
   std::string name;
   Endpoint seed_endpoint;
-  std::string zone;
+  std::string zone;         // Empty if the node shares no failure domain.
+  bool is_retired = false;  // It was replaced, so the planner does not select it for a copy.
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -55,6 +63,10 @@ struct ShardRecord {
     const auto member = std::ranges::find(members, copy, &Member::copy);
     return member == members.end() ? nullptr : &*member;
   }
+  bool HasVoterOn(std::string_view node) const {
+    return std::ranges::any_of(
+        members, [&](const Member& member) { return member.is_voter && member.node == node; });
+  }
 };
 
 // Asks the primary of `epoch` to hand its role to the voter on `node`. Void in any other epoch.
@@ -69,6 +81,8 @@ struct PlacementRecord {
   ShardId id;
   std::vector<std::string> nodes;
   std::optional<PrimaryRequest> primary_request;
+
+  bool HasNode(std::string_view node) const { return std::ranges::count(nodes, node) > 0; }
 };
 
 struct SlotClaim {
@@ -107,6 +121,9 @@ struct OperationRecord {
   std::string detail;  // Why it waits, retries or failed.
   UnixMillis created_at = 0;
   UnixMillis finished_at = 0;
+  Epoch epoch;                              // Failover: the epoch whose primary was asked.
+  std::vector<ShardId> moved_shards;        // Replacement: the placements that it has changed.
+  std::vector<std::string> excluded_nodes;  // Replacement: unreachable when it was requested.
 
   bool operator==(const OperationRecord&) const = default;
   bool IsFinished() const { return state >= OperationState::kSucceeded; }

@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/check.h"
+
 namespace pinkv {
 
 class SimulatedMetadata::Client final : public MetadataStore {
@@ -111,6 +113,8 @@ MetadataSnapshot SimulatedMetadata::List(const std::string& prefix) const {
 }
 
 Result<Revision> SimulatedMetadata::Commit(const MetadataTransaction& transaction) {
+  PINKV_CHECK(std::max(transaction.conditions.size(), transaction.writes.size()) <=
+              MetadataTransaction::kMaxOperations);
   for (const auto& [key, expected_revision] : transaction.conditions) {
     if (const Revision revision = Get(key).revision; revision != expected_revision) {
       return MakeError(ErrorCode::kConflict, "key {:?} has revision {}, expected {}", key, revision,

@@ -1,0 +1,25 @@
+// The JSON bodies of etcd's v3 gateway. A malformed response fails with kCorruption.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "metadata/metadata_store.h"
+
+namespace pinkv {
+
+std::string EncodeGetRequest(std::string_view key);
+// In these two, `prefix` is not empty and does not end with byte 0xff.
+std::string EncodeListRequest(std::string_view prefix);
+std::string EncodeWatchRequest(std::string_view prefix, Revision first_revision);
+std::string EncodeTransactionRequest(const MetadataTransaction& transaction);
+
+Result<MetadataSnapshot> DecodeRangeResponse(std::string_view body);
+// Returns nullopt if a condition failed.
+Result<std::optional<Revision>> DecodeTransactionResponse(std::string_view body);
+// One line of a watch stream. Fails with kUnavailable if the line ends the watch.
+Result<std::vector<MetadataEntry>> DecodeWatchResponse(std::string_view line);
+
+}  // namespace pinkv
