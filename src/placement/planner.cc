@@ -1,0 +1,69 @@
+#include "placement/planner.h"
+
+#include <algorithm>
+#include <bit>
+#include <iterator>
+#include <utility>
+#include <vector>
+
+#include "base/logging.h"
+#include "placement/plan.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kTakeoverDelay = 200ms;
+constexpr Duration kRegistrySettleTime = 3s;
+// Bounds the planning rate while the view changes often or etcd rejects writes.
+constexpr Duration kMinPlanningInterval = 20ms;
+// Some steps become due by time alone.
+constexpr Duration kMaxPlanningInterval = 1s;
+
+Duration GetTakeoverDelay(const ClusterView& view, const std::string& node_name) {
+  const size_t rank = std::distance(view.nodes.begin(), view.nodes.find(node_name));
+  return kTakeoverDelay * static_cast<int>(std::bit_width(rank));
+}
+
+}  // namespace
+
+Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& cluster,
+                  std::string node_name) {
+  size_t node_count = 0;
+  MonotonicTime stable_time = kNoDeadline;
+  const auto plan_steps = [&] {
+    const ClusterView& view = *cluster.view();
+    if (std::exchange(node_count, view.nodes.size()) != view.nodes.size()) {
+      stable_time = runtime.Now() + kRegistrySettleTime;
+    }
+    return PlanSteps({view, runtime.GetUnixTime(), runtime.Now() >= stable_time});
+  };
+
+  while (true) {
+    const Revision planned_revision = cluster.view()->revision;
+    std::vector<PlanStep> steps = plan_steps();
+    const Duration delay = GetTakeoverDelay(*cluster.view(), node_name);
+    if (!steps.empty() && delay > 0s) {
+      co_await runtime.Sleep(delay);
+      const std::vector<PlanStep> earlier_steps = std::exchange(steps, plan_steps());
+      std::erase_if(steps, [&](const PlanStep& step) {
+        return std::ranges::none_of(earlier_steps, [&](const PlanStep& earlier) {
+          return earlier.transaction.conditions == step.transaction.conditions;
+        });
+      });
+    }
+    for (PlanStep& step : steps) {
+      const auto revision = co_await metadata.Commit(std::move(step.transaction));
+      if (revision) LogInfo("planner: {}", step.description);
+      if (!revision && revision.error().code != ErrorCode::kConflict) {
+        LogWarning("planner: cannot commit a step: {}", revision.error());
+        break;
+      }
+    }
+    co_await runtime.Sleep(delay > 0s ? kTakeoverDelay : kMinPlanningInterval);
+    if (cluster.view()->revision == planned_revision) {
+      co_await cluster.changed().WaitFor(kMaxPlanningInterval);
+    }
+  }
+}
+
+}  // namespace pinkv

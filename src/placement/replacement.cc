@@ -1,0 +1,137 @@
+#include "placement/replacement.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "placement/node_selection.h"
+
+namespace pinkv {
+namespace {
+
+// The operation and two NodeRecords are written with the placements.
+constexpr size_t kPlacementsPerTransaction = MetadataTransaction::kMaxOperations - 3;
+
+// An operation edits each placement once, so two opposite replacements cannot alternate forever.
+Result<std::vector<Versioned<PlacementRecord>>> EditPlacements(const ClusterView& view,
+                                                               const OperationRecord& operation) {
+  std::vector<std::string> excluded_nodes = operation.excluded_nodes;
+  excluded_nodes.push_back(operation.source_node);
+  NodeSelector selector(view, excluded_nodes);
+  std::vector<Versioned<PlacementRecord>> edited;
+  for (const auto& [shard, placement] : view.placements) {
+    if (!placement.record.HasNode(operation.source_node) ||
+        std::ranges::count(operation.moved_shards, shard) > 0) {
+      continue;
+    }
+    std::vector<std::string>& nodes = edited.emplace_back(placement).record.nodes;
+    std::vector<std::string> peers = nodes;
+    std::erase(peers, operation.source_node);
+    const auto successor = placement.record.HasNode(operation.target_node)
+                               ? selector.SelectNode(peers)
+                               : operation.target_node;
+    if (!successor) {
+      return MakeError(ErrorCode::kConflict,
+                       "shard {} already has a copy on {}, and no other node can take the copy on "
+                       "{}; add a node",
+                       shard, operation.target_node, operation.source_node);
+    }
+    std::ranges::replace(nodes, operation.source_node, *successor);
+  }
+  return edited;
+}
+
+void SetRetired(MetadataTransaction& transaction, const ClusterView& view, const std::string& name,
+                bool is_retired) {
+  if (!view.nodes.contains(name)) return;
+  Versioned<NodeRecord> node = view.nodes.at(name);
+  if (std::exchange(node.record.is_retired, is_retired) != is_retired) {
+    AddSwap(transaction, node.record, node.revision);
+  }
+}
+
+PlanStep PlanPlacementEdits(const ClusterView& view, Versioned<OperationRecord> operation,
+                            std::vector<Versioned<PlacementRecord>> edited) {
+  OperationRecord& record = operation.record;
+  edited.resize(std::min(edited.size(), kPlacementsPerTransaction));
+  PlanStep step{.description = fmt::format("operation {} moves {} copies from node {}", record.id,
+                                           edited.size(), record.source_node)};
+  for (const auto& [placement, revision] : edited) {
+    AddSwap(step.transaction, placement, revision);
+    record.moved_shards.push_back(placement.id);
+  }
+  SetRetired(step.transaction, view, record.source_node, true);
+  SetRetired(step.transaction, view, record.target_node, false);
+  record.state = OperationState::kRunning;
+  record.attempt = 1;
+  AddSwap(step.transaction, record, operation.revision);
+  return step;
+}
+
+bool MatchesPlacement(const ShardRecord& shard, const PlacementRecord& placement) {
+  return shard.members.size() == placement.nodes.size() &&
+         std::ranges::all_of(placement.nodes,
+                             [&](const std::string& node) { return shard.HasVoterOn(node); });
+}
+
+std::optional<PlanStep> PlanCompletion(const PlanInputs& inputs,
+                                       Versioned<OperationRecord> operation) {
+  OperationRecord& record = operation.record;
+  for (const auto& [id, placement] : inputs.view.placements) {
+    if (placement.record.HasNode(record.source_node)) {
+      return PlanOperationEnd(
+          operation, inputs.now, OperationState::kFailed,
+          fmt::format("another operation placed shard {} on {} again", id, record.source_node));
+    }
+  }
+  for (const auto& [id, shard] : inputs.view.shards) {
+    // The old node may still be a member of a shard that an earlier operation moved.
+    const bool is_affected =
+        std::ranges::count(record.moved_shards, id) > 0 ||
+        std::ranges::count(shard.record.members, record.source_node, &Member::node) > 0;
+    const auto placement = inputs.view.placements.find(id);
+    if (is_affected && placement != inputs.view.placements.end() &&
+        !MatchesPlacement(shard.record, placement->second.record)) {
+      return std::nullopt;
+    }
+  }
+  SumSyncProgress(inputs.view, record);
+  record.bytes_done = record.bytes_total;
+  return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded);
+}
+
+}  // namespace
+
+std::optional<PlanStep> PlanReplacement(const PlanInputs& inputs,
+                                        const Versioned<OperationRecord>& operation) {
+  auto edited = EditPlacements(inputs.view, operation.record);
+  if (!edited) {
+    return PlanOperationEnd(operation, inputs.now, OperationState::kFailed, edited.error().message);
+  }
+  if (!edited->empty() || operation.record.state == OperationState::kQueued) {
+    return PlanPlacementEdits(inputs.view, operation, std::move(*edited));
+  }
+  return PlanCompletion(inputs, operation);
+}
+
+void SumSyncProgress(const ClusterView& view, OperationRecord& replacement) {
+  std::map<ShardId, const OperationRecord*> latest_syncs;
+  for (const auto& [id, operation] : view.operations) {
+    const OperationRecord& sync = operation.record;
+    if (id > replacement.id && sync.type == OperationType::kSync &&
+        std::ranges::count(replacement.moved_shards, sync.shard) > 0) {
+      latest_syncs[sync.shard] = &sync;
+    }
+  }
+  replacement.bytes_done = replacement.bytes_total = 0;
+  for (const auto& [shard, sync] : latest_syncs) {
+    replacement.bytes_done += sync->bytes_done;
+    replacement.bytes_total += sync->bytes_total;
+    if (!sync->IsFinished() && !sync->detail.empty()) {
+      replacement.detail = fmt::format("shard {}: {}", shard, sync->detail);
+    }
+  }
+}
+
+}  // namespace pinkv

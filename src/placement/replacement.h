@@ -1,0 +1,18 @@
+// The replace-node operation. It edits placements and waits; the shards move the data.
+#pragma once
+
+#include <optional>
+
+#include "placement/plan.h"
+
+namespace pinkv {
+
+// The next step of an unfinished replacement. A shard that already has a copy on the new node gets
+// its third copy on another node; if there is none, the operation fails before it changes anything.
+std::optional<PlanStep> PlanReplacement(const PlanInputs& inputs,
+                                        const Versioned<OperationRecord>& operation);
+
+// Sets the byte counts and the detail of `replacement` from the syncs that it caused.
+void SumSyncProgress(const ClusterView& view, OperationRecord& replacement);
+
+}  // namespace pinkv
