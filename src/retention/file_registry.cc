@@ -143,6 +143,8 @@ void FileRegistry::StartCollecting() {
   if (phase_ != Phase::kRecovering) return;
   phase_ = Phase::kCollecting;
   recovered_files_.clear();
+  // Leftovers of a crash may belong to a revoked lease that no cap counts any more.
+  scope_.Spawn(WaitForCollection({unreferenced_.begin(), unreferenced_.end()}, runtime_.Now()));
   scope_.Spawn(RunCollector());
 }
 
@@ -155,7 +157,7 @@ Task<> FileRegistry::WaitForCollection(std::vector<FileId> ids, MonotonicTime re
   ++collection_waiter_count_;
   const absl::Cleanup resume_pacing = [this] { --collection_waiter_count_; };
   changed_.NotifyAll();
-  while (!ids.empty() && phase_ != Phase::kStopped) {
+  while (!ids.empty() && phase_ == Phase::kCollecting) {
     const auto entry = entries_.find(ids.back());
     const bool is_referenced = entry != entries_.end() && !entry->second.reference.expired();
     if (entry == entries_.end() || (is_referenced && runtime_.Now() >= reader_deadline)) {

@@ -87,8 +87,9 @@ class FileRegistry {
   void StartCollecting();
   // Final. Called before shutdown, and after an error that leaves a durable table uncertain.
   void StopCollecting();
+  bool is_stopped() const { return phase_ == Phase::kStopped; }
   // Suspends the pacing of deletions, and waits until the files `ids` are deleted or recycled. Does
-  // not wait for a file that is still referenced at `reader_deadline`, or after StopCollecting.
+  // not wait for a file that is still referenced at `reader_deadline`, or while not collecting.
   Task<> WaitForCollection(std::vector<FileId> ids, MonotonicTime reader_deadline);
 
  private:

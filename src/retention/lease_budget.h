@@ -1,18 +1,123 @@
-// A node's cap on disk bytes that only leases keep alive (P5).
+// A node's cap on disk bytes that only leases keep alive (P5), and the decisions that span its
+// copies: which lease to revoke, and which request to admit.
+//
+// Invariant: no charge is raised past the cap, except by leases that were restored from disk.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
 
 namespace pinkv {
+
+// Each is a time without progress.
+struct LeaseTimeouts {
+  Duration stall = 5s;  // The lease is revoked first and no longer delays admission.
+  Duration checkpoint_lease_expiry = 60s;
+  Duration log_lease_expiry = 10min;  // Longer than a reboot, which then needs no full sync.
+};
+
+// Identifies a lease within its copy.
+struct LeaseKey {
+  bool is_checkpoint_lease = false;
+  uint64_t id = 0;  // A LeaseId or a CopyId.
+
+  auto operator<=>(const LeaseKey&) const = default;
+};
+
+// What the budget knows of one lease, or of one request that waits for admission.
+struct LeaseClaim {
+  // Voters come first, then leases that make progress, then older leases.
+  bool HasPriorityOver(const LeaseClaim& other) const;
+
+  LeaseKey key;
+  bool is_voter = false;
+  bool is_stalled = false;
+  bool is_queued = false;
+  UnixMillis start_time = 0;  // Of the holder's first attempt.
+  uint64_t pinned_bytes = 0;  // Without the bytes that a lease of higher priority pins too.
+  uint64_t projected_bytes = 0;
+};
+
+struct LeaseUsage {
+  uint64_t disk_bytes = 0;  // The claims' pinned bytes, plus released bytes that are still on disk.
+  std::vector<LeaseClaim> claims;
+};
 
 // Shared by the LeaseRegistry of every copy on the node. Thread-safe.
 class LeaseBudget {
  public:
-  explicit LeaseBudget(uint64_t cap_bytes);
+  // One copy's share of the budget.
+  class Account {
+   public:
+    // `wake` asks the copy to free its released bytes and call FindVictim. It runs on any thread,
+    // under the budget's mutex.
+    Account(LeaseBudget& budget, std::function<void()> wake);
+    Account(const Account&) = delete;
+    Account& operator=(const Account&) = delete;
+    ~Account();
 
-  uint64_t cap_bytes() const;
+    // Charges bytes that are on disk already, whatever the cap.
+    void Restore(uint64_t disk_bytes);
+    // Records `usage`. Returns false, and keeps the previous charge, if raising the charge to
+    // usage.disk_bytes would exceed the cap.
+    bool TryCharge(LeaseUsage usage);
+    // The node's lease of lowest priority, if the claims exceed the cap and it is on this copy.
+    std::optional<LeaseKey> FindVictim() const;
+    // Adds `claim` to this account. Fails with kLimitExceeded, and adds it as queued, if its
+    // projected bytes do not fit beside those of running transfers and older requests. A request
+    // that has neither ahead of it is always admitted.
+    Status TryAdmit(LeaseClaim claim);
+
+   private:
+    friend class LeaseBudget;
+
+    LeaseBudget& budget_;
+    std::function<void()> wake_;
+    uint64_t charged_bytes_ = 0;
+    LeaseUsage usage_;
+  };
+
+  explicit LeaseBudget(uint64_t cap_bytes, LeaseTimeouts timeouts = {})
+      : cap_bytes_(cap_bytes), timeouts_(timeouts) {}
+
+  uint64_t cap_bytes() const { return cap_bytes_; }
+  const LeaseTimeouts& timeouts() const { return timeouts_; }
   uint64_t GetPinnedBytes() const;
-  uint64_t GetRevokedCount() const;
+  // Leases that expired or were revoked for the cap.
+  uint64_t GetRevokedCount() const { return revoked_count_; }
+  void CountRevocation() { ++revoked_count_; }
+
+  // Wakes the accounts that can lower their charge: by a revocation, or by freeing released bytes.
+  void RequestSpace();
+
+  // Disk space that the node's running downloads have yet to allocate. Fails with kNoSpace if the
+  // total would exceed `available_bytes`.
+  Status ReserveStagingBytes(uint64_t byte_count, uint64_t available_bytes);
+  void ReleaseStagingBytes(uint64_t byte_count);
+
+ private:
+  struct Victim {
+    const Account* account = nullptr;
+    const LeaseClaim* claim = nullptr;
+  };
+
+  // Both require mutex_.
+  uint64_t SumCharges() const;
+  Victim SelectVictim() const;
+
+  const uint64_t cap_bytes_;
+  const LeaseTimeouts timeouts_;
+  std::atomic<uint64_t> revoked_count_ = 0;
+  mutable std::mutex mutex_;  // Guards the members below and the accounts' members.
+  std::vector<Account*> accounts_;
+  uint64_t staging_bytes_ = 0;
 };
 
 }  // namespace pinkv

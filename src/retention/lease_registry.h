@@ -1,106 +1,126 @@
 // The leases on one shard copy, and its current checkpoint (P4, P5).
 //
 // Invariants:
-//   - The durable lease table never names a deleted file.
+//   - The durable lease table never names a deleted file or a truncated address: what a lease
+//     gives up stays held until a table that omits it is durable.
 //   - Publishing a checkpoint is the only step that raises the bytes that only leases keep alive,
-//     and it is checked against the cap beforehand.
+//     and it is checked against the cap beforehand. Those bytes stay charged until they are
+//     deleted.
+//
+// On a full disk the table is removed instead of replaced. Leases then keep working, but a restart
+// before the next successful write ends them.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "retention/checkpoint.h"
+#include "retention/lease.h"
 #include "retention/lease_budget.h"
+#include "retention/lease_set.h"
+#include "retention/staging_table.h"
 
 namespace pinkv {
 
-// Chosen by the holder, and stable across its retries and restarts.
-using LeaseId = Identifier<struct LeaseIdTag, uint64_t>;
-
-// The record log as retention sees it. Implemented by the store.
-class RetainedLog {
- public:
-  virtual ~RetainedLog() = default;
-
-  virtual LogAddress GetFirstAddress() const = 0;
-  // Disk bytes that ReleaseBefore(cut) frees and ReleaseBefore(leased) does not.
-  virtual uint64_t CountPinnedBytes(LogAddress leased, LogAddress cut) const = 0;
-  // Neither the current checkpoint nor any lease needs the log before `address`.
-  virtual void ReleaseBefore(LogAddress address) = 0;
-};
-
-struct CheckpointLeaseRequest {
-  LeaseId id;
-  std::string holder;  // Node name, for status.
-  SlotSet slots;
-  // An existing lease `id` is resumed if its cut is at least this, and replaced otherwise.
-  LogAddress minimum_cut;
-  // Also pins the log from the cut. A member of the shard has a log lease instead.
-  bool pins_log = false;
-};
-
-// The standing lease of another member of the shard.
-struct LogLease {
-  CopyId member;
-  std::string holder;
-  LogAddress address;
-  bool is_voter = false;
-
-  bool operator==(const LogLease&) const = default;
-};
-
-struct LeaseStatus {
-  std::string holder;
-  LogAddress address;
-  uint64_t pinned_bytes = 0;
-  bool is_checkpoint_lease = false;
-  Duration idle_time{};
-};
-
-// Move-only handle of a checkpoint lease. Destroying it leaves the lease in place until it expires.
-// Once the lease is revoked, expired or resumed through a newer handle, methods fail with kAborted.
-class CheckpointLease {
- public:
-  Status CheckValid() const;
-  // Requires a valid lease. Released files are null. Holders keep no FileRef beyond one read.
-  const Checkpoint& checkpoint() const;
-
-  // Each of these counts as progress and postpones expiry.
-  Status RecordProgress();
-  Status ReleaseFile(size_t file_index);
-  Status AdvanceLog(LogAddress address);
-
-  void Release();
-};
-
 class LeaseRegistry {
  public:
-  // Restores the durable leases. Call it before FileRegistry::StartCollecting.
+  // Restores the durable leases and staged downloads. Call it before FileRegistry::StartCollecting.
+  // `log` is used from then on, also by a background task.
   static Task<Result<std::unique_ptr<LeaseRegistry>>> Open(FileRegistry& files, LeaseBudget& budget,
                                                            RetainedLog& log, Checkpoint current);
 
-  const Checkpoint& current_checkpoint() const;
+  const Checkpoint& current_checkpoint() const { return current_.checkpoint; }
+  LeaseBudget& budget() { return budget_; }
+  StagingTable& staging() { return staging_; }
 
   // Revokes leases, on any copy of the node, until `next` fits under the cap; awaits
   // `write_manifest`; then makes `next` current and releases what nothing needs. One at a time.
+  // Also fails if an earlier background write of the lease table has failed.
   Task<Status> Publish(Checkpoint next, std::function<Task<Status>()> write_manifest);
 
-  // Pins the current checkpoint in one step, and returns once the lease is durable. Fails with
-  // kUnavailable if its cut is below request.minimum_cut, and with kLimitExceeded, naming the cap
-  // that it needs, while admission queues the request.
+  // Waits for a running Publish, pins the current checkpoint in one step, and returns once the
+  // lease is durable. Fails with kUnavailable if its cut is below request.minimum_cut, and with
+  // kLimitExceeded, naming the cap that it needs, while admission queues the request. A queued
+  // holder repeats the request within LeaseTimeouts::stall to keep younger requests waiting.
   Task<Result<CheckpointLease>> AcquireCheckpointLease(CheckpointLeaseRequest request);
+  // CheckpointLease::AdvanceLog and Release without a handle. They invalidate no handle of a lease
+  // that continues. An unchanged address counts as progress. kAborted says why the lease has ended.
+  Status AdvanceLeasedLog(LeaseId id, LogAddress address) {
+    return leases_.AdvanceLog(id, address);
+  }
+  void ReleaseLease(LeaseId id) { leases_.Release(id); }
 
   // Replaces the set of log leases. Cheap: called several times a second. A lease whose address is
-  // below the first retained address pins nothing.
+  // below the first retained address pins nothing. Nor does a revoked or expired one, until its
+  // address reaches the cut at which it was revoked.
   void SetLogLeases(std::vector<LogLease> leases);
-  std::vector<LogLease> GetLogLeases() const;
+  // Ordered by member.
+  std::vector<LogLease> GetLogLeases() const { return leases_.GetLogLeases(); }
 
-  // Durably drops every lease, before the copy discards its data.
+  // Durably drops every lease, before the copy discards its data. Staged downloads stay.
   Task<Status> RevokeAll();
 
-  std::vector<LeaseStatus> GetStatus() const;
+  // A byte that several leases pin counts for each of them.
+  std::vector<LeaseStatus> GetStatus() const { return leases_.GetStatus(FindObsoleteData()); }
+
+ private:
+  struct IndexedCheckpoint {
+    explicit IndexedCheckpoint(Checkpoint source);
+
+    Checkpoint checkpoint;
+    absl::flat_hash_map<FileId, SectionFileRef> files;
+  };
+
+  LeaseRegistry(FileRegistry& files, LeaseBudget& budget, RetainedLog& log, Checkpoint current);
+
+  Task<Status> RestoreLease(StoredCheckpointLease stored);
+  void HoldLeasedData(const Checkpoint& leased);
+  // The held data that the current checkpoint, or the one being published, does not need.
+  ObsoleteData FindObsoleteData() const;
+  LeaseUsage ComputeUsage() const;
+  Task<Status> ChargePublication();
+  void UpdateChurn();
+
+  void RequestMaintenance();
+  // Waits for a whole pass that starts after the call.
+  Task<Status> WaitForMaintenance();
+  Task<> RunMaintenance();
+  void RevokeVictims();
+  bool IsTableOutdated() const;
+  Task<Status> WriteTableAndRelease();
+  Task<> ReleaseHeldData(absl::flat_hash_set<FileId> leased_ids, LogAddress leased_address);
+
+  FileRegistry& files_;
+  Runtime& runtime_;
+  LeaseBudget& budget_;
+  RetainedLog& log_;
+  ReferenceTable table_;
+  StagingTable staging_;
+  IndexedCheckpoint current_;
+  std::optional<IndexedCheckpoint> next_;  // Set during Publish.
+  Semaphore publication_mutex_;
+  // Decaying maxima of the bytes that one publication makes obsolete.
+  uint64_t file_churn_bytes_ = 0;
+  uint64_t log_churn_bytes_ = 0;
+
+  LeaseSet leases_;
+  // What a live lease pins or the table on disk may name.
+  std::map<FileId, SectionFileRef> held_files_;
+  LogAddress held_address_ = kNoLeasedAddress;
+  uint64_t uncollected_bytes_ = 0;  // No longer held, but still on disk.
+  bool is_table_removed_ = false;
+
+  Status maintenance_status_;
+  bool is_maintenance_requested_ = false;
+  uint64_t started_pass_count_ = 0;
+  uint64_t finished_pass_count_ = 0;
+  Notifier maintenance_requested_;
+  Notifier pass_finished_;
+  std::shared_ptr<LeaseRegistry*> self_;  // Functions that other threads post hold it weakly.
+  LeaseBudget::Account account_;
+  TaskScope scope_;
 };
 
 }  // namespace pinkv

@@ -1,0 +1,129 @@
+#include "retention/lease_budget.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace pinkv {
+namespace {
+
+uint64_t SumPinnedBytes(const LeaseUsage& usage) {
+  uint64_t pinned_bytes = 0;
+  for (const LeaseClaim& claim : usage.claims) pinned_bytes += claim.pinned_bytes;
+  return pinned_bytes;
+}
+
+}  // namespace
+
+bool LeaseClaim::HasPriorityOver(const LeaseClaim& other) const {
+  return std::tuple(!is_voter, is_stalled, start_time, key) <
+         std::tuple(!other.is_voter, other.is_stalled, other.start_time, other.key);
+}
+
+LeaseBudget::Account::Account(LeaseBudget& budget, std::function<void()> wake)
+    : budget_(budget), wake_(std::move(wake)) {
+  const std::scoped_lock lock(budget_.mutex_);
+  budget_.accounts_.push_back(this);
+}
+
+LeaseBudget::Account::~Account() {
+  const std::scoped_lock lock(budget_.mutex_);
+  std::erase(budget_.accounts_, this);
+}
+
+void LeaseBudget::Account::Restore(uint64_t disk_bytes) {
+  const std::scoped_lock lock(budget_.mutex_);
+  charged_bytes_ = disk_bytes;
+}
+
+bool LeaseBudget::Account::TryCharge(LeaseUsage usage) {
+  const std::scoped_lock lock(budget_.mutex_);
+  usage_ = std::move(usage);
+  if (usage_.disk_bytes > charged_bytes_ &&
+      budget_.SumCharges() - charged_bytes_ + usage_.disk_bytes > budget_.cap_bytes_) {
+    return false;
+  }
+  charged_bytes_ = usage_.disk_bytes;
+  return true;
+}
+
+std::optional<LeaseKey> LeaseBudget::Account::FindVictim() const {
+  const std::scoped_lock lock(budget_.mutex_);
+  const Victim victim = budget_.SelectVictim();
+  return victim.account == this ? std::optional(victim.claim->key) : std::nullopt;
+}
+
+Status LeaseBudget::Account::TryAdmit(LeaseClaim claim) {
+  const std::scoped_lock lock(budget_.mutex_);
+  std::erase_if(usage_.claims, [&](const LeaseClaim& other) { return other.key == claim.key; });
+  uint64_t required_bytes = claim.projected_bytes;
+  size_t predecessor_count = 0;
+  for (const Account* account : budget_.accounts_) {
+    for (const LeaseClaim& other : account->usage_.claims) {
+      if (other.is_stalled || (other.is_queued && !other.HasPriorityOver(claim))) continue;
+      required_bytes += std::max(other.pinned_bytes, other.projected_bytes);
+      if (other.key.is_checkpoint_lease) ++predecessor_count;
+    }
+  }
+  claim.is_queued = predecessor_count > 0 && required_bytes > budget_.cap_bytes_;
+  usage_.claims.push_back(claim);
+  if (!claim.is_queued) return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "queued behind {} transfers: starting now needs a lease cap of {} bytes, and "
+                   "lease-cap is {}",
+                   predecessor_count, required_bytes, budget_.cap_bytes_);
+}
+
+uint64_t LeaseBudget::GetPinnedBytes() const {
+  const std::scoped_lock lock(mutex_);
+  return SumCharges();
+}
+
+void LeaseBudget::RequestSpace() {
+  const std::scoped_lock lock(mutex_);
+  const Victim victim = SelectVictim();
+  for (const Account* account : accounts_) {
+    if (account == victim.account || account->usage_.disk_bytes > SumPinnedBytes(account->usage_)) {
+      account->wake_();
+    }
+  }
+}
+
+Status LeaseBudget::ReserveStagingBytes(uint64_t byte_count, uint64_t available_bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (byte_count > available_bytes - std::min(available_bytes, staging_bytes_)) {
+    return MakeError(ErrorCode::kNoSpace,
+                     "the download needs {} bytes of disk space; {} are available, and other "
+                     "downloads have reserved {}",
+                     byte_count, available_bytes, staging_bytes_);
+  }
+  staging_bytes_ += byte_count;
+  return {};
+}
+
+void LeaseBudget::ReleaseStagingBytes(uint64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  staging_bytes_ -= byte_count;
+}
+
+uint64_t LeaseBudget::SumCharges() const {
+  uint64_t charged_bytes = 0;
+  for (const Account* account : accounts_) charged_bytes += account->charged_bytes_;
+  return charged_bytes;
+}
+
+LeaseBudget::Victim LeaseBudget::SelectVictim() const {
+  Victim victim;
+  uint64_t pinned_bytes = 0;
+  for (const Account* account : accounts_) {
+    for (const LeaseClaim& claim : account->usage_.claims) {
+      if (claim.pinned_bytes == 0) continue;
+      pinned_bytes += claim.pinned_bytes;
+      if (victim.claim == nullptr || victim.claim->HasPriorityOver(claim)) {
+        victim = {account, &claim};
+      }
+    }
+  }
+  return pinned_bytes > cap_bytes_ ? victim : Victim{};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,282 @@
+#include "retention/lease_registry.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+namespace pinkv {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+// Bounds the rate of table writes for leases that shrink.
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kChargeRetryDelay = 2ms;
+// After this time a publication stops waiting for other copies and revokes its own leases.
+constexpr Duration kRemoteRevocationTimeout = 2s;
+// A released file that is still referenced after this time is kept alive by a local reader.
+constexpr Duration kReaderTimeout = 500ms;
+
+uint64_t GetDiskBytes(const SectionFileRef& file) { return file->data_file()->file().size(); }
+
+}  // namespace
+
+LeaseRegistry::IndexedCheckpoint::IndexedCheckpoint(Checkpoint source)
+    : checkpoint(std::move(source)) {
+  for (const FileSetEntry& entry : checkpoint.files) {
+    files.emplace(entry.file->data_file()->id(), entry.file);
+  }
+}
+
+LeaseRegistry::LeaseRegistry(FileRegistry& files, LeaseBudget& budget, RetainedLog& log,
+                             Checkpoint current)
+    : files_(files),
+      runtime_(files.runtime()),
+      budget_(budget),
+      log_(log),
+      table_(files, "leases", kFormatVersion),
+      staging_(files),
+      current_(std::move(current)),
+      publication_mutex_(runtime_, 1),
+      leases_(runtime_, budget, log, files.directory(), [this] { RequestMaintenance(); }),
+      maintenance_requested_(runtime_),
+      pass_finished_(runtime_),
+      self_(std::make_shared<LeaseRegistry*>(this)),
+      account_(budget,
+               [&runtime = runtime_, self = std::weak_ptr(self_)] {
+                 runtime.Post([self] {
+                   if (const auto registry = self.lock()) (*registry)->RequestMaintenance();
+                 });
+               }),
+      scope_(runtime_) {}
+
+Task<Result<std::unique_ptr<LeaseRegistry>>> LeaseRegistry::Open(FileRegistry& files,
+                                                                 LeaseBudget& budget,
+                                                                 RetainedLog& log,
+                                                                 Checkpoint current) {
+  std::unique_ptr<LeaseRegistry> registry(
+      new LeaseRegistry(files, budget, log, std::move(current)));
+  CO_RETURN_IF_ERROR(co_await registry->staging_.Load());
+  CO_ASSIGN_OR_RETURN(auto stored, co_await registry->table_.Read<StoredLeases>());
+  for (StoredCheckpointLease& lease : stored.checkpoint_leases) {
+    CO_RETURN_IF_ERROR(co_await registry->RestoreLease(std::move(lease)));
+  }
+  registry->SetLogLeases(std::move(stored.log_leases));
+  log.ReleaseBefore(std::min(registry->held_address_, registry->current_checkpoint().cut_address));
+  registry->account_.Restore(registry->ComputeUsage().disk_bytes);
+  registry->account_.TryCharge(registry->ComputeUsage());
+  registry->scope_.Spawn(registry->RunMaintenance());
+  co_return registry;
+}
+
+Task<Status> LeaseRegistry::Publish(Checkpoint next, std::function<Task<Status>()> write_manifest) {
+  const Semaphore::Permit permit = co_await publication_mutex_.Acquire();
+  next_.emplace(std::move(next));
+  const absl::Cleanup end_publication = [this] {
+    next_.reset();
+    RequestMaintenance();
+  };
+  CO_RETURN_IF_ERROR(co_await ChargePublication());
+  runtime_.ReachProbe("lease.publication_charged");
+  CO_RETURN_IF_ERROR(co_await write_manifest());
+  // A log lease may have appeared or moved back meanwhile. An error has stopped the collector, so
+  // the manifest's files stay.
+  CO_RETURN_IF_ERROR(co_await ChargePublication());
+
+  UpdateChurn();
+  leases_.CountPublication();
+  std::swap(current_, *next_);
+  log_.ReleaseBefore(std::min(held_address_, current_.checkpoint.cut_address));
+  co_return {};
+}
+
+Task<Result<CheckpointLease>> LeaseRegistry::AcquireCheckpointLease(
+    CheckpointLeaseRequest request) {
+  Semaphore::Permit permit = co_await publication_mutex_.Acquire();
+  CO_RETURN_IF_ERROR(maintenance_status_);
+  account_.TryCharge(ComputeUsage());
+  CO_ASSIGN_OR_RETURN(
+      CheckpointLease lease,
+      leases_.Acquire(request, current_.checkpoint, file_churn_bytes_, log_churn_bytes_, account_));
+  HoldLeasedData(lease.checkpoint());
+  permit.reset();
+  runtime_.ReachProbe("lease.pinned");
+  CO_RETURN_IF_ERROR(co_await WaitForMaintenance());
+  CO_RETURN_IF_ERROR(lease.CheckValid());
+  co_return lease;
+}
+
+void LeaseRegistry::SetLogLeases(std::vector<LogLease> leases) {
+  leases_.SetLogLeases(std::move(leases));
+  held_address_ = std::min(held_address_, leases_.GetLowestAddress());
+}
+
+Task<Status> LeaseRegistry::RevokeAll() {
+  leases_.RevokeAll();
+  co_return co_await WaitForMaintenance();
+}
+
+Task<Status> LeaseRegistry::RestoreLease(StoredCheckpointLease stored) {
+  Checkpoint checkpoint{.cut_address = stored.checkpoint.cut_address,
+                        .metadata = stored.checkpoint.metadata};
+  for (const StoredCheckpoint::Entry& entry : stored.checkpoint.files) {
+    SectionFileRef file;
+    if (current_.files.contains(entry.id)) {
+      file = current_.files.at(entry.id);
+    } else if (held_files_.contains(entry.id)) {
+      file = held_files_.at(entry.id);
+    } else if (entry.id != FileId{}) {
+      CO_ASSIGN_OR_RETURN(FileRef data_file, files_.Find(entry.id));
+      CO_ASSIGN_OR_RETURN(file, co_await SectionFile::Open(std::move(data_file), entry.checksum));
+    }
+    checkpoint.files.push_back({std::move(file), entry.dropped_slots, entry.tag});
+  }
+  HoldLeasedData(leases_.Insert(std::move(stored), std::move(checkpoint))->checkpoint);
+  co_return {};
+}
+
+void LeaseRegistry::HoldLeasedData(const Checkpoint& leased) {
+  for (const FileSetEntry& entry : leased.files) {
+    if (entry.file) held_files_.emplace(entry.file->data_file()->id(), entry.file);
+  }
+  held_address_ = std::min(held_address_, leases_.GetLowestAddress());
+}
+
+ObsoleteData LeaseRegistry::FindObsoleteData() const {
+  ObsoleteData obsolete{.cut = current_.checkpoint.cut_address};
+  if (next_) obsolete.cut = std::max(obsolete.cut, next_->checkpoint.cut_address);
+  for (const auto& [id, file] : held_files_) {
+    if (!current_.files.contains(id) || (next_ && !next_->files.contains(id))) {
+      obsolete.file_bytes.emplace(id, GetDiskBytes(file));
+    }
+  }
+  return obsolete;
+}
+
+LeaseUsage LeaseRegistry::ComputeUsage() const {
+  const ObsoleteData obsolete = FindObsoleteData();
+  LeaseUsage usage{.disk_bytes =
+                       uncollected_bytes_ + leases_.CountLogBytes(held_address_, obsolete.cut)};
+  for (const auto& [id, file_bytes] : obsolete.file_bytes) usage.disk_bytes += file_bytes;
+  // A stopped copy deletes nothing, so revoking its leases would free nothing.
+  if (!files_.is_stopped()) usage.claims = leases_.BuildClaims(obsolete);
+  return usage;
+}
+
+Task<Status> LeaseRegistry::ChargePublication() {
+  const MonotonicTime deadline = runtime_.Now() + kRemoteRevocationTimeout;
+  // The table's log addresses are usually a whole checkpoint interval old.
+  if (IsTableOutdated()) (void)co_await WaitForMaintenance();
+  while (maintenance_status_ && !account_.TryCharge(ComputeUsage())) {
+    if (files_.is_stopped()) {
+      co_return MakeError(ErrorCode::kUnavailable, "{} has stopped", files_.directory());
+    }
+    if (runtime_.Now() >= deadline) {
+      const ObsoleteData obsolete = FindObsoleteData();
+      std::vector<LeaseClaim> claims = leases_.BuildClaims(obsolete);
+      std::erase_if(claims, [](const LeaseClaim& claim) { return claim.pinned_bytes == 0; });
+      if (!claims.empty()) leases_.RevokeForCap(claims.back().key, obsolete);
+    }
+    budget_.RequestSpace();
+    (void)co_await WaitForMaintenance();
+    co_await runtime_.Sleep(kChargeRetryDelay);
+  }
+  co_return maintenance_status_;
+}
+
+void LeaseRegistry::UpdateChurn() {
+  uint64_t replaced_bytes = 0;
+  for (const auto& [id, file] : current_.files) {
+    if (!next_->files.contains(id)) replaced_bytes += GetDiskBytes(file);
+  }
+  const uint64_t log_bytes =
+      leases_.CountLogBytes(current_.checkpoint.cut_address, next_->checkpoint.cut_address);
+  file_churn_bytes_ = std::max(replaced_bytes, file_churn_bytes_ / 2);
+  log_churn_bytes_ = std::max(log_bytes, log_churn_bytes_ / 2);
+}
+
+void LeaseRegistry::RequestMaintenance() {
+  is_maintenance_requested_ = true;
+  maintenance_requested_.NotifyAll();
+}
+
+Task<Status> LeaseRegistry::WaitForMaintenance() {
+  const uint64_t pass_count = started_pass_count_ + 1;
+  RequestMaintenance();
+  while (maintenance_status_ && finished_pass_count_ < pass_count) co_await pass_finished_.Wait();
+  co_return maintenance_status_;
+}
+
+Task<> LeaseRegistry::RunMaintenance() {
+  while (maintenance_status_) {
+    if (!is_maintenance_requested_) co_await maintenance_requested_.WaitFor(kMaintenanceInterval);
+    ++started_pass_count_;
+    leases_.ExpireIdleLeases(FindObsoleteData());
+    RevokeVictims();
+    is_maintenance_requested_ = false;
+    if (IsTableOutdated()) {
+      maintenance_status_ = co_await WriteTableAndRelease();
+      account_.TryCharge(ComputeUsage());
+    }
+    ++finished_pass_count_;
+    pass_finished_.NotifyAll();
+  }
+}
+
+void LeaseRegistry::RevokeVictims() {
+  while (true) {
+    account_.TryCharge(ComputeUsage());
+    const std::optional<LeaseKey> victim = account_.FindVictim();
+    if (!victim) return;
+    leases_.RevokeForCap(*victim, FindObsoleteData());
+  }
+}
+
+bool LeaseRegistry::IsTableOutdated() const {
+  if (leases_.is_dirty() || is_table_removed_) return true;
+  // An address that has advanced is written only when that frees a segment.
+  const LogAddress needed_address = std::min(leases_.GetLowestAddress(), FindObsoleteData().cut);
+  return leases_.CountLogBytes(held_address_, needed_address) > 0;
+}
+
+Task<Status> LeaseRegistry::WriteTableAndRelease() {
+  absl::flat_hash_set<FileId> leased_ids;
+  leases_.CollectFileIds(leased_ids);
+  const LogAddress written_address = leases_.GetLowestAddress();
+  CO_ASSIGN_OR_RETURN(const auto outcome, co_await table_.Replace(Encode(leases_.TakeSnapshot())));
+  is_table_removed_ = outcome == ReferenceTable::Outcome::kRemoved;
+  runtime_.ReachProbe("lease.table_written");
+
+  // Leases that were acquired during the write stay held too.
+  leases_.CollectFileIds(leased_ids);
+  co_await ReleaseHeldData(std::move(leased_ids),
+                           std::min(written_address, leases_.GetLowestAddress()));
+  co_return {};
+}
+
+Task<> LeaseRegistry::ReleaseHeldData(absl::flat_hash_set<FileId> leased_ids,
+                                      LogAddress leased_address) {
+  std::vector<FileId> released_ids;
+  for (const auto& [id, file] : held_files_) {
+    if (leased_ids.contains(id) || current_.files.contains(id)) continue;
+    released_ids.push_back(id);
+    uncollected_bytes_ += GetDiskBytes(file);
+  }
+  std::erase_if(held_files_, [&](const auto& entry) { return !leased_ids.contains(entry.first); });
+
+  // The log drops its oldest segments, and file ids are in creation order.
+  const LogAddress needed_address = std::min(leased_address, current_.checkpoint.cut_address);
+  uint64_t log_bytes = leases_.CountLogBytes(held_address_, needed_address);
+  uncollected_bytes_ += log_bytes;
+  for (const FileRef& segment : files_.List(FileKind::kLogSegment)) {
+    if (log_bytes < segment->file().size()) break;
+    log_bytes -= segment->file().size();
+    released_ids.push_back(segment->id());
+  }
+  held_address_ = leased_address;
+  log_.ReleaseBefore(needed_address);
+
+  co_await files_.WaitForCollection(std::move(released_ids), runtime_.Now() + kReaderTimeout);
+  if (!files_.is_stopped()) uncollected_bytes_ = 0;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,356 @@
+#include "retention/lease_set.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kHistoryExpiry = 10min;
+
+bool CanResume(const StoredCheckpointLease& lease, const CheckpointLeaseRequest& request) {
+  const LogAddress cut = lease.checkpoint.cut_address;
+  return !request.replaces_existing && cut >= request.minimum_cut && lease.slots == request.slots &&
+         lease.log_address == (request.pins_log ? cut : kNoLeasedAddress);
+}
+
+uint64_t CountDiskBytes(const FileSet& files) {
+  uint64_t disk_bytes = 0;
+  for (const FileSetEntry& entry : files) disk_bytes += entry.file->data_file()->file().size();
+  return disk_bytes;
+}
+
+void Invalidate(CheckpointLeaseState& lease, std::string_view cause) {
+  lease.owner = nullptr;
+  lease.end_message =
+      fmt::format("lease {:016x} of {:?} {}", lease.stored.id, lease.stored.holder, cause);
+  lease.checkpoint = {};
+  lease.invalidated.NotifyAll();
+}
+
+}  // namespace
+
+LeaseSet::LeaseSet(Runtime& runtime, LeaseBudget& budget, RetainedLog& log, std::string directory,
+                   std::function<void()> on_lease_ended)
+    : runtime_(runtime),
+      budget_(budget),
+      log_(log),
+      directory_(std::move(directory)),
+      on_lease_ended_(std::move(on_lease_ended)) {}
+
+LeaseSet::~LeaseSet() {
+  for (const auto& [id, lease] : checkpoint_leases_) Invalidate(*lease, "is on a closed copy");
+}
+
+Result<CheckpointLease> LeaseSet::Acquire(const CheckpointLeaseRequest& request,
+                                          const Checkpoint& current, uint64_t file_churn_bytes,
+                                          uint64_t log_churn_bytes, LeaseBudget::Account& account) {
+  RequestHistory& history = UpdateHistory(request.id);
+  if (request.holder_incarnation == history.holder_incarnation &&
+      request.attempt < history.attempt) {
+    return MakeError(ErrorCode::kConflict, "attempt {} of lease {:016x} arrived after attempt {}",
+                     request.attempt, request.id, history.attempt);
+  }
+  history.holder_incarnation = request.holder_incarnation;
+  history.attempt = request.attempt;
+
+  const auto existing = checkpoint_leases_.find(request.id);
+  if (existing != checkpoint_leases_.end() && CanResume(existing->second->stored, request)) {
+    runtime_.ReachProbe("lease.resumed");
+    return CheckpointLease(existing->second);
+  }
+  if (current.cut_address < request.minimum_cut) {
+    return MakeError(ErrorCode::kUnavailable, "the checkpoint's cut {} is below minimum_cut {}",
+                     current.cut_address, request.minimum_cut);
+  }
+  if (existing != checkpoint_leases_.end()) EndCheckpointLease(request.id, "was replaced");
+
+  Checkpoint checkpoint{current.cut_address, current.metadata,
+                        SelectSlots(current.files, request.slots)};
+  const uint64_t disk_bytes = CountDiskBytes(checkpoint.files);
+  const uint64_t churn_bytes =
+      std::min(disk_bytes, file_churn_bytes) + (request.pins_log ? log_churn_bytes : 0);
+  const LeaseClaim claim{.key = {true, request.id.value},
+                         .is_queued = true,
+                         .start_time = history.start_time,
+                         .projected_bytes = std::max(churn_bytes, history.minimum_projected_bytes)};
+  if (const Status admitted = account.TryAdmit(claim); !admitted) {
+    history.queued_claim = claim;
+    runtime_.ReachProbe("lease.queued");
+    return std::unexpected(admitted.error());
+  }
+  history.queued_claim.reset();
+
+  LogInfo("{}: lease {:016x} of {:?} pins {} files ({} bytes) at address {}", directory_,
+          request.id, request.holder, checkpoint.files.size(), disk_bytes, current.cut_address);
+  is_dirty_ = true;
+  StoredCheckpointLease stored{
+      .id = request.id,
+      .holder = request.holder,
+      .slots = request.slots,
+      .start_time = claim.start_time,
+      .projected_bytes = claim.projected_bytes,
+      .log_address = request.pins_log ? current.cut_address : kNoLeasedAddress,
+      .checkpoint = DescribeCheckpoint(checkpoint)};
+  return CheckpointLease(Insert(std::move(stored), std::move(checkpoint)));
+}
+
+std::shared_ptr<CheckpointLeaseState> LeaseSet::Insert(StoredCheckpointLease stored,
+                                                       Checkpoint checkpoint) {
+  const LeaseId id = stored.id;
+  UpdateHistory(id).start_time = stored.start_time;
+  return checkpoint_leases_[id] = std::make_shared<CheckpointLeaseState>(
+             CheckpointLeaseState{.owner = this,
+                                  .stored = std::move(stored),
+                                  .checkpoint = std::move(checkpoint),
+                                  .progress_time = runtime_.Now(),
+                                  .invalidated = Notifier(runtime_)});
+}
+
+Status LeaseSet::ReleaseFile(CheckpointLeaseState& lease, size_t file_index) {
+  if (file_index >= lease.checkpoint.files.size()) {
+    return MakeError(ErrorCode::kInvalidArgument, "file_index {} is not below the file count {}",
+                     file_index, lease.checkpoint.files.size());
+  }
+  RecordProgress(lease);
+  is_dirty_ |= lease.checkpoint.files[file_index].file != nullptr;
+  lease.checkpoint.files[file_index].file = nullptr;
+  lease.stored.checkpoint.files[file_index].id = {};
+  return {};
+}
+
+Status LeaseSet::AdvanceLog(LeaseId id, LogAddress address) {
+  const auto found = checkpoint_leases_.find(id);
+  if (found == checkpoint_leases_.end()) {
+    const auto history = histories_.find(id);
+    if (history == histories_.end() || history->second.end_message.empty()) {
+      return MakeError(ErrorCode::kAborted, "lease {:016x} does not exist", id);
+    }
+    return MakeError(ErrorCode::kAborted, "{}", history->second.end_message);
+  }
+  CheckpointLeaseState& lease = *found->second;
+  RecordProgress(lease);
+  lease.stored.log_address = std::max(lease.stored.log_address, address);
+  return {};
+}
+
+void LeaseSet::Release(LeaseId id) {
+  if (checkpoint_leases_.contains(id)) EndCheckpointLease(id, "was released");
+}
+
+void LeaseSet::CountPublication() {
+  for (const auto& [id, lease] : checkpoint_leases_) ++lease->published_checkpoint_count;
+}
+
+void LeaseSet::SetLogLeases(std::vector<LogLease> leases) {
+  const size_t removed_count = std::erase_if(log_leases_, [&](const auto& entry) {
+    return std::ranges::find(leases, entry.first, &LogLease::member) == leases.end();
+  });
+  is_dirty_ |= removed_count > 0;
+  for (LogLease& lease : leases) {
+    const auto [entry, is_new] = log_leases_.try_emplace(lease.member);
+    LogLeaseState& state = entry->second;
+    if (is_new) state.start_time = runtime_.GetUnixTime();
+    if (is_new || lease.address != state.lease.address) state.progress_time = runtime_.Now();
+    is_dirty_ |= is_new || lease.is_voter != state.lease.is_voter;
+    const LogAddress previous_address = GetPinnedAddress(state);
+    state.lease = std::move(lease);
+    is_dirty_ |= GetPinnedAddress(state) < previous_address;
+  }
+}
+
+std::vector<LogLease> LeaseSet::GetLogLeases() const {
+  std::vector<LogLease> leases;
+  leases.reserve(log_leases_.size());
+  for (const auto& [member, state] : log_leases_) leases.push_back(state.lease);
+  return leases;
+}
+
+void LeaseSet::ExpireIdleLeases(const ObsoleteData& obsolete) {
+  const MonotonicTime now = runtime_.Now();
+  const auto record_expiry = [&](MonotonicTime progress_time) {
+    budget_.CountRevocation();
+    runtime_.ReachProbe("lease.expired");
+    return fmt::format("expired after {} s without progress", (now - progress_time) / 1s);
+  };
+  for (auto next = checkpoint_leases_.begin(); next != checkpoint_leases_.end();) {
+    const CheckpointLeaseState& lease = *(next++)->second;
+    if (now - lease.progress_time >= budget_.timeouts().checkpoint_lease_expiry) {
+      EndCheckpointLease(lease.stored.id, record_expiry(lease.progress_time));
+    }
+  }
+  for (auto& [member, state] : log_leases_) {
+    if (state.lease.address >= obsolete.cut) {
+      state.progress_time = now;  // On an idle shard there is no progress to make.
+    } else if (now - state.progress_time >= budget_.timeouts().log_lease_expiry &&
+               CountLogBytes(GetPinnedAddress(state), obsolete.cut) > 0) {
+      RevokeLogLease(state, obsolete.cut, record_expiry(state.progress_time));
+    }
+  }
+  std::erase_if(histories_, [&](const auto& entry) {
+    return now - entry.second.update_time >= kHistoryExpiry &&
+           !checkpoint_leases_.contains(entry.first);
+  });
+}
+
+void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
+  const uint64_t pinned_bytes = CountPinnedBytes(key, obsolete);
+  const std::string cause = fmt::format(
+      "was revoked: it alone needs a lease cap of at least {} bytes, and lease-cap is {}",
+      pinned_bytes, budget_.cap_bytes());
+  budget_.CountRevocation();
+  runtime_.ReachProbe("lease.revoked");
+  if (!key.is_checkpoint_lease) {
+    return RevokeLogLease(log_leases_.at(CopyId{key.id}), obsolete.cut, cause);
+  }
+  RequestHistory& history = UpdateHistory(LeaseId{key.id});
+  history.minimum_projected_bytes = std::max(history.minimum_projected_bytes, pinned_bytes);
+  // A transfer that does not fit even alone must not block the queue forever.
+  if (pinned_bytes > budget_.cap_bytes()) history.start_time = runtime_.GetUnixTime();
+  EndCheckpointLease(LeaseId{key.id}, cause);
+}
+
+void LeaseSet::RevokeAll() {
+  while (!checkpoint_leases_.empty()) {
+    EndCheckpointLease(checkpoint_leases_.begin()->first,
+                       "was revoked: the copy discards its data");
+  }
+  SetLogLeases({});
+}
+
+StoredLeases LeaseSet::TakeSnapshot() {
+  is_dirty_ = false;
+  StoredLeases stored;
+  for (const auto& [id, lease] : checkpoint_leases_) {
+    stored.checkpoint_leases.push_back(lease->stored);
+  }
+  for (const auto& [member, state] : log_leases_) {
+    if (GetPinnedAddress(state) != kNoLeasedAddress) stored.log_leases.push_back(state.lease);
+  }
+  return stored;
+}
+
+LogAddress LeaseSet::GetLowestAddress() const {
+  LogAddress lowest = kNoLeasedAddress;
+  for (const auto& [id, lease] : checkpoint_leases_) {
+    lowest = std::min(lowest, lease->stored.log_address);
+  }
+  for (const auto& [member, state] : log_leases_) {
+    lowest = std::min(lowest, GetPinnedAddress(state));
+  }
+  return lowest;
+}
+
+void LeaseSet::CollectFileIds(absl::flat_hash_set<FileId>& ids) const {
+  for (const auto& [id, lease] : checkpoint_leases_) {
+    for (const auto& entry : lease->stored.checkpoint.files) ids.insert(entry.id);
+  }
+}
+
+std::vector<LeaseClaim> LeaseSet::BuildClaims(const ObsoleteData& obsolete) const {
+  const MonotonicTime stall_time = runtime_.Now() - budget_.timeouts().stall;
+  std::vector<LeaseClaim> claims;
+  claims.reserve(checkpoint_leases_.size() + log_leases_.size());
+  for (const auto& [id, lease] : checkpoint_leases_) {
+    claims.push_back({.key = {true, id.value},
+                      .is_stalled = lease->progress_time <= stall_time,
+                      .start_time = lease->stored.start_time,
+                      .projected_bytes = lease->stored.projected_bytes});
+  }
+  for (const auto& [member, state] : log_leases_) {
+    claims.push_back({.key = {false, member.value},
+                      .is_voter = state.lease.is_voter,
+                      .is_stalled = state.progress_time <= stall_time,
+                      .start_time = state.start_time});
+  }
+  for (const auto& [id, history] : histories_) {
+    if (history.queued_claim && history.update_time > stall_time) {
+      claims.push_back(*history.queued_claim);
+    }
+  }
+  std::ranges::sort(claims, &LeaseClaim::HasPriorityOver);
+  ObsoleteData unclaimed = obsolete;
+  for (LeaseClaim& claim : claims) {
+    if (!claim.is_queued) claim.pinned_bytes = ExtractPinnedBytes(claim.key, unclaimed);
+  }
+  return claims;
+}
+
+std::vector<LeaseStatus> LeaseSet::GetStatus(const ObsoleteData& obsolete) const {
+  std::vector<LeaseStatus> statuses;
+  statuses.reserve(checkpoint_leases_.size() + log_leases_.size());
+  for (const auto& [id, lease] : checkpoint_leases_) {
+    const bool pins_log = lease->stored.log_address != kNoLeasedAddress;
+    statuses.push_back(
+        {.holder = lease->stored.holder,
+         .address = pins_log ? lease->stored.log_address : lease->checkpoint.cut_address,
+         .pinned_bytes = CountPinnedBytes({true, id.value}, obsolete),
+         .is_checkpoint_lease = true,
+         .idle_time = runtime_.Now() - lease->progress_time});
+  }
+  for (const auto& [member, state] : log_leases_) {
+    statuses.push_back({.holder = state.lease.holder,
+                        .address = state.lease.address,
+                        .pinned_bytes = CountLogBytes(GetPinnedAddress(state), obsolete.cut),
+                        .idle_time = runtime_.Now() - state.progress_time});
+  }
+  return statuses;
+}
+
+LeaseSet::RequestHistory& LeaseSet::UpdateHistory(LeaseId id) {
+  const auto [entry, is_new] = histories_.try_emplace(id);
+  if (is_new) entry->second.start_time = runtime_.GetUnixTime();
+  entry->second.update_time = runtime_.Now();
+  return entry->second;
+}
+
+void LeaseSet::EndCheckpointLease(LeaseId id, std::string_view cause) {
+  const auto lease = std::move(checkpoint_leases_.extract(id).mapped());
+  Invalidate(*lease, cause);
+  UpdateHistory(id).end_message = lease->end_message;
+  LogInfo("{}: {}; {} checkpoints were published during it", directory_, lease->end_message,
+          lease->published_checkpoint_count);
+  is_dirty_ = true;
+  on_lease_ended_();
+}
+
+void LeaseSet::RevokeLogLease(LogLeaseState& state, LogAddress cut, std::string_view cause) {
+  LogWarning("{}: log lease of {:?} at address {} {}", directory_, state.lease.holder,
+             state.lease.address, cause);
+  state.minimum_address = cut;
+  is_dirty_ = true;
+  on_lease_ended_();
+}
+
+LogAddress LeaseSet::GetPinnedAddress(const LogLeaseState& state) const {
+  const LogAddress minimum_address = std::max(state.minimum_address, log_.GetFirstAddress());
+  return state.lease.address >= minimum_address ? state.lease.address : kNoLeasedAddress;
+}
+
+uint64_t LeaseSet::CountLogBytes(LogAddress leased, LogAddress cut) const {
+  return leased < cut ? log_.CountPinnedBytes(leased, cut) : 0;
+}
+
+uint64_t LeaseSet::CountPinnedBytes(LeaseKey key, ObsoleteData obsolete) const {
+  return ExtractPinnedBytes(key, obsolete);
+}
+
+uint64_t LeaseSet::ExtractPinnedBytes(LeaseKey key, ObsoleteData& obsolete) const {
+  uint64_t pinned_bytes = 0;
+  LogAddress address;
+  if (key.is_checkpoint_lease) {
+    const StoredCheckpointLease& lease = checkpoint_leases_.at(LeaseId{key.id})->stored;
+    address = lease.log_address;
+    for (const auto& entry : lease.checkpoint.files) {
+      if (const auto file = obsolete.file_bytes.extract(entry.id)) pinned_bytes += file.mapped();
+    }
+  } else {
+    address = GetPinnedAddress(log_leases_.at(CopyId{key.id}));
+  }
+  pinned_bytes += CountLogBytes(address, obsolete.cut);
+  obsolete.cut = std::min(obsolete.cut, address);
+  return pinned_bytes;
+}
+
+}  // namespace pinkv

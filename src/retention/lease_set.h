@@ -1,0 +1,133 @@
+// The live leases of one shard copy, in memory: their admission, progress, expiry and claims on the
+// budget. It does no I/O. LeaseRegistry makes it durable and frees what it no longer pins.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "retention/lease.h"
+#include "retention/lease_budget.h"
+
+namespace pinkv {
+
+inline constexpr LogAddress kNoLeasedAddress{UINT64_MAX};
+
+// The content of the lease table. See docs/formats/retention-tables.md.
+struct StoredCheckpointLease {
+  LeaseId id;
+  std::string holder;
+  SlotSet slots;
+  UnixMillis start_time = 0;
+  uint64_t projected_bytes = 0;
+  LogAddress log_address = kNoLeasedAddress;
+  StoredCheckpoint checkpoint;  // A released file has a zero id.
+};
+
+struct StoredLeases {
+  std::vector<StoredCheckpointLease> checkpoint_leases;
+  std::vector<LogLease> log_leases;
+};
+
+class LeaseSet;
+
+struct CheckpointLeaseState {
+  LeaseSet* owner = nullptr;  // Null once the lease has ended.
+  StoredCheckpointLease stored;
+  Checkpoint checkpoint;  // Its files correspond to stored.checkpoint.files.
+  MonotonicTime progress_time;
+  Notifier invalidated;
+  uint64_t generation = 0;  // Of the only valid handle.
+  uint64_t published_checkpoint_count = 0;
+  std::string end_message;
+};
+
+// What a copy would delete if it had no leases.
+struct ObsoleteData {
+  LogAddress cut;                                    // The log before this address.
+  absl::flat_hash_map<FileId, uint64_t> file_bytes;  // These files, with their sizes.
+};
+
+class LeaseSet {
+ public:
+  // `on_lease_ended` must not call back into the set. `directory` names the copy in log messages.
+  LeaseSet(Runtime& runtime, LeaseBudget& budget, RetainedLog& log, std::string directory,
+           std::function<void()> on_lease_ended);
+  LeaseSet(const LeaseSet&) = delete;
+  LeaseSet& operator=(const LeaseSet&) = delete;
+  ~LeaseSet();
+
+  // Resumes the lease request.id, or creates it on `current` if `account` admits it. A publication
+  // is expected to make `file_churn_bytes` of files and `log_churn_bytes` of log obsolete.
+  Result<CheckpointLease> Acquire(const CheckpointLeaseRequest& request, const Checkpoint& current,
+                                  uint64_t file_churn_bytes, uint64_t log_churn_bytes,
+                                  LeaseBudget::Account& account);
+  std::shared_ptr<CheckpointLeaseState> Insert(StoredCheckpointLease stored, Checkpoint checkpoint);
+  void RecordProgress(CheckpointLeaseState& lease) { lease.progress_time = runtime_.Now(); }
+  Status ReleaseFile(CheckpointLeaseState& lease, size_t file_index);
+  Status AdvanceLog(LeaseId id, LogAddress address);
+  void Release(LeaseId id);
+  void CountPublication();
+
+  void SetLogLeases(std::vector<LogLease> leases);
+  std::vector<LogLease> GetLogLeases() const;
+
+  void ExpireIdleLeases(const ObsoleteData& obsolete);
+  void RevokeForCap(LeaseKey key, const ObsoleteData& obsolete);
+  void RevokeAll();
+
+  // True if the set has changed since TakeSnapshot, other than by an advancing log address.
+  bool is_dirty() const { return is_dirty_; }
+  StoredLeases TakeSnapshot();
+
+  // kNoLeasedAddress if no lease pins the log.
+  LogAddress GetLowestAddress() const;
+  // RetainedLog::CountPinnedBytes, for any order of the addresses.
+  uint64_t CountLogBytes(LogAddress leased, LogAddress cut) const;
+  void CollectFileIds(absl::flat_hash_set<FileId>& ids) const;
+  // In order of decreasing priority. Each obsolete byte counts for the first lease that pins it.
+  std::vector<LeaseClaim> BuildClaims(const ObsoleteData& obsolete) const;
+  std::vector<LeaseStatus> GetStatus(const ObsoleteData& obsolete) const;
+
+ private:
+  struct LogLeaseState {
+    LogLease lease;
+    LogAddress minimum_address;  // A revoked lease takes effect again at this address.
+    UnixMillis start_time = 0;
+    MonotonicTime progress_time;
+  };
+
+  // Outlives a revoked lease, so that the retry keeps its priority and has a better projection.
+  struct RequestHistory {
+    UnixMillis start_time = 0;
+    MonotonicTime update_time;
+    uint64_t holder_incarnation = 0;
+    uint64_t attempt = 0;
+    uint64_t minimum_projected_bytes = 0;
+    std::optional<LeaseClaim> queued_claim;
+    std::string end_message;
+  };
+
+  RequestHistory& UpdateHistory(LeaseId id);
+  void EndCheckpointLease(LeaseId id, std::string_view cause);
+  void RevokeLogLease(LogLeaseState& state, LogAddress cut, std::string_view cause);
+  LogAddress GetPinnedAddress(const LogLeaseState& state) const;
+  uint64_t CountPinnedBytes(LeaseKey key, ObsoleteData obsolete) const;
+  // Removes what the lease pins from `obsolete` and returns its size.
+  uint64_t ExtractPinnedBytes(LeaseKey key, ObsoleteData& obsolete) const;
+
+  Runtime& runtime_;
+  LeaseBudget& budget_;
+  RetainedLog& log_;
+  std::string directory_;
+  std::function<void()> on_lease_ended_;
+  std::map<LeaseId, std::shared_ptr<CheckpointLeaseState>> checkpoint_leases_;
+  std::map<CopyId, LogLeaseState> log_leases_;
+  std::map<LeaseId, RequestHistory> histories_;
+  bool is_dirty_ = false;
+};
+
+}  // namespace pinkv
