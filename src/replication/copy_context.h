@@ -20,6 +20,9 @@ struct CopyContext {
   ShardId shard;
   Member self;            // `is_voter` is unused. The copy id is durable in `directory`.
   std::string directory;  // Holds the copy's state files.
+
+  // Prefix of the copy's log messages.
+  std::string GetName() const { return fmt::format("shard {} on {}", shard, self.node); }
 };
 
 }  // namespace pinkv

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replication/copy_context.h"
+#include "replication/reply_barriers.h"
 
 namespace pinkv {
 
@@ -15,21 +16,6 @@ enum class ServingRole {
   kNone,     // Redirect to FindPrimary(), or wait for role_changed() if there is none.
   kPrimary,  // Execute reads and writes; gate each reply with a ReplyBarrier.
   kReplica,  // Execute reads after WaitForReadIndex.
-};
-
-// What must hold before a reply computed on the primary is sent.
-struct ReplyBarrier {
-  Epoch epoch;
-  LogAddress address;  // Committed and applied.
-  uint64_t round = 0;  // Confirmed by another voter.
-};
-
-enum class BarrierState {
-  kPending,
-  kPassed,
-  // The copy lost the primary role. A write's outcome is unknown: close the connection without a
-  // reply. A request without writes may be redirected.
-  kFailed,
 };
 
 struct ReplicationStatus {
@@ -45,9 +31,13 @@ struct ReplicationStatus {
   std::string detail;               // Why the copy does not serve.
 };
 
+class FullSync;
+class Participant;
+enum class ElectionKind;
+
 class Replicator {
  public:
-  // Loads the durable promise and starts. A new copy joins its shard by itself.
+  // A new copy joins its shard by itself. Until etcd has answered, the copy serves nobody.
   static Task<Result<std::unique_ptr<Replicator>>> Open(CopyContext& context);
   ~Replicator();
 
@@ -59,8 +49,8 @@ class Replicator {
   // Notified when role(), epoch(), FindPrimary() or is_removed() changes.
   Notifier& role_changed();
 
-  // Requires kPrimary. Call it in the same turn as Transaction::Commit, with its outcome. Without
-  // writes it starts a confirmation round, which all requests of this turn share.
+  // Requires Store::is_writing(). Call it right after Transaction::Commit, with its outcome.
+  // Without writes it starts a confirmation round, which all requests of this turn share.
   ReplyBarrier CreateBarrier(LogAddress required_address, bool has_writes);
   BarrierState GetBarrierState(const ReplyBarrier& barrier) const;
   // Returns kPassed or kFailed.
@@ -78,6 +68,31 @@ class Replicator {
   // The node then deletes it.
   bool is_removed() const;
   ReplicationStatus GetStatus() const;
+
+ private:
+  explicit Replicator(CopyContext& context);
+
+  Task<> MaintainRegistration();
+  void StartParticipating();
+  Task<> WatchClusterView();
+  Task<> DetectFailures();
+  void SuperviseLeader();
+  bool IsEligible() const;
+  bool IsBootstrapDue() const;
+  Task<> Elect(ElectionKind kind);
+  Task<> AcceptLogStream(std::unique_ptr<PeerConnection> connection);
+  Task<> AnswerMembershipRequest(std::unique_ptr<PeerConnection> connection);
+  Task<Status> AcceptTakeover(Epoch epoch);
+
+  CopyContext& context_;
+  std::unique_ptr<Participant> participant_;
+  std::unique_ptr<FullSync> full_sync_;  // Null until the copy has registered.
+  MonotonicTime start_time_;
+  MonotonicTime next_election_time_;
+  std::optional<MonotonicTime> rival_reservation_time_;
+  std::string last_error_;
+  bool is_removed_ = false;
+  TaskScope scope_;
 };
 
 }  // namespace pinkv

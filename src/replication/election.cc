@@ -1,0 +1,226 @@
+#include "replication/election.h"
+
+#include "base/logging.h"
+#include "replication/log_copy.h"
+#include "replication/seal_rule.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+namespace {
+
+constexpr int kMaxActivationAttempts = 4;
+
+// Concurrent requests to members, and their replies so far.
+template <typename Reply>
+class Broadcast {
+ public:
+  explicit Broadcast(CopyContext& context)
+      : context_(context), call_finished_(context.runtime), scope_(context.runtime) {}
+
+  void Send(const Member& member, MembershipRequest request) {
+    ++pending_count_;
+    scope_.Spawn(Call(member.GetPeerAddress(), request));
+  }
+
+  std::map<CopyId, Reply>& replies() { return replies_; }
+  bool is_finished() const { return pending_count_ == 0; }
+  Notifier& call_finished() { return call_finished_; }
+
+ private:
+  Task<> Call(PeerAddress address, MembershipRequest request) {
+    auto reply = co_await context_.peers.Call<Reply>(address, PeerService::kMembership, request,
+                                                     kPeerTimeout);
+    if (reply) replies_.emplace(address.copy, std::move(*reply));
+    --pending_count_;
+    call_finished_.NotifyAll();
+  }
+
+  CopyContext& context_;
+  std::map<CopyId, Reply> replies_;
+  size_t pending_count_ = 0;
+  Notifier call_finished_;
+  TaskScope scope_;
+};
+
+class Election {
+ public:
+  Election(Participant& participant, ElectionKind kind)
+      : participant_(participant),
+        context_(participant.context()),
+        metadata_(participant.metadata()),
+        self_(context_.self.copy),
+        kind_(kind),
+        base_(metadata_.versioned_record()) {}
+
+  Task<Status> Run() {
+    const Member* member = base_.record.FindMember(self_);
+    if (member == nullptr || (!member->is_voter && base_.record.epoch != Epoch{})) {
+      co_return MakeError(ErrorCode::kConflict, "only a voter can become primary");
+    }
+    if (kind_ == ElectionKind::kFailover) CO_RETURN_IF_ERROR(co_await PollMembers());
+    CO_RETURN_IF_ERROR(co_await ReserveEpoch());
+    context_.runtime.ReachProbe("failover.reserved");
+    CO_RETURN_IF_ERROR(co_await SealVoters());
+    context_.runtime.ReachProbe("failover.sealed");
+    CO_RETURN_IF_ERROR(co_await RecoverHighestLog());
+    Leader& leader = participant_.BeginLeading();
+    context_.runtime.ReachProbe("failover.recovered");
+    const Status activated = co_await Activate(leader);
+    if (!activated) participant_.StepDown();
+    co_return activated;
+  }
+
+ private:
+  // Succeeds if the members that would accept a new primary could complete an election.
+  Status CountVotes(const std::map<CopyId, PollReply>& replies) const {
+    SealedMembers granted = {{self_, participant_.is_trusted()}};
+    for (const auto& [copy, reply] : replies) {
+      if (reply.vote == Vote::kVeto) {
+        return MakeError(ErrorCode::kConflict, "{} is leading the shard",
+                         base_.record.FindMember(copy)->node);
+      }
+      if (reply.vote == Vote::kGrant) granted[copy] = reply.is_trusted;
+    }
+    RETURN_IF_ERROR(CheckSealRule(base_.record, granted));
+    if (granted.size() < 2) {
+      return MakeError(ErrorCode::kUnavailable, "no second copy is available for a new epoch");
+    }
+    return {};
+  }
+
+  Task<Status> PollMembers() {
+    Broadcast<PollReply> poll(context_);
+    for (const Member& member : base_.record.members) {
+      if (member.copy != self_) poll.Send(member, PollRequest{});
+    }
+    const MonotonicTime veto_deadline = context_.runtime.Now() + kVetoTimeout;
+    while (true) {
+      const Status result = CountVotes(poll.replies());
+      const bool is_decided = result ? context_.runtime.Now() >= veto_deadline
+                                     : result.error().code == ErrorCode::kConflict ||
+                                           HasDenial(poll.replies(), veto_deadline);
+      if (is_decided || poll.is_finished()) co_return result;
+      co_await poll.call_finished().WaitFor(kHeartbeatInterval);
+    }
+  }
+
+  // A denial soon becomes outdated, so the poll is repeated instead of awaiting silent members.
+  bool HasDenial(const std::map<CopyId, PollReply>& replies, MonotonicTime veto_deadline) const {
+    return context_.runtime.Now() >= veto_deadline &&
+           std::ranges::any_of(replies,
+                               [](const auto& entry) { return entry.second.vote == Vote::kDeny; });
+  }
+
+  // The swap proves that base_ is the active configuration, and freezes its voters.
+  Task<Status> ReserveEpoch() {
+    ShardRecord record = base_.record;
+    epoch_ = Epoch{std::max(record.reserved_epoch, participant_.promised_epoch()).value + 1};
+    record.reserved_epoch = epoch_;
+    record.reserved_by = self_;
+    context_.runtime.ReachProbe("failover.reserving");
+    const Status reserved = co_await metadata_.Swap(std::move(record), base_.revision);
+    if (reserved) {
+      participant_.RecordReservation(epoch_);
+      LogInfo("{}: reserved epoch {}", context_.GetName(), epoch_);
+    } else if (reserved.error().code == ErrorCode::kConflict) {
+      CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
+    }
+    co_return reserved;
+  }
+
+  SealedMembers GetSealedMembers() const {
+    SealedMembers sealed;
+    for (const auto& [copy, reply] : seal_replies_) sealed[copy] = reply.is_trusted;
+    return sealed;
+  }
+
+  Task<Status> SealVoters() {
+    Broadcast<SealReply> seal(context_);
+    const Member* primary = base_.record.FindMember(base_.record.primary);
+    if (kind_ == ElectionKind::kTakeover && primary != nullptr && primary->copy != self_) {
+      seal.Send(*primary, SealRequest{epoch_});
+      co_await seal.call_finished().Wait();
+    }
+    CO_ASSIGN_OR_RETURN(seal_replies_[self_], co_await participant_.Seal(epoch_));
+    for (const Member& member : base_.record.members) {
+      if (member.is_voter && member.copy != self_ && !seal.replies().contains(member.copy)) {
+        seal.Send(member, SealRequest{epoch_});
+      }
+    }
+    while (true) {
+      seal_replies_.merge(seal.replies());
+      const Status result = CheckSealRule(base_.record, GetSealedMembers());
+      if (result || seal.is_finished()) co_return result;
+      co_await seal.call_finished().Wait();
+    }
+  }
+
+  Task<Status> RecoverHighestLog() {
+    const auto& [copy, highest] = *std::ranges::max_element(
+        seal_replies_, {}, [](const auto& entry) { return entry.second.end; });
+    if (highest.end.epoch >= epoch_) {
+      co_return MakeError(ErrorCode::kConflict, "a log already contains epoch {}",
+                          highest.end.epoch);
+    }
+    if (highest.end != context_.store.log().end()) {
+      CO_RETURN_IF_ERROR(co_await RecoverLog(
+          context_, epoch_, base_.record.FindMember(copy)->GetPeerAddress(), highest));
+    }
+    if (const auto& failure = context_.store.failure()) co_return std::unexpected(*failure);
+    co_return {};
+  }
+
+  // Waits as long as some member responds, since that member may need a full sync first.
+  Task<Result<std::set<CopyId>>> WaitForEpochRecordHolders(Leader& leader) {
+    MonotonicTime deadline = context_.runtime.Now() + kPeerTimeout;
+    while (context_.runtime.Now() < deadline && metadata_.record().reserved_epoch == epoch_ &&
+           !leader.IsLocalDiskLagging()) {
+      if (auto holders = leader.FindEpochRecordHolders(); !holders.empty()) co_return holders;
+      if (leader.HasRecentAck(/*from_counted_voter=*/false)) {
+        deadline = context_.runtime.Now() + kPeerTimeout;
+      }
+      co_await leader.quorum_changed().WaitFor(kHeartbeatInterval);
+    }
+    co_return MakeError(ErrorCode::kUnavailable, "two copies did not store the record of epoch {}",
+                        epoch_);
+  }
+
+  Task<Status> Activate(Leader& leader) {
+    CO_ASSIGN_OR_RETURN(const auto holders, co_await WaitForEpochRecordHolders(leader));
+    context_.runtime.ReachProbe("failover.activating");
+    Status swapped;
+    for (int attempt = 0; metadata_.record().epoch != epoch_; ++attempt) {
+      if (attempt == kMaxActivationAttempts && !swapped) co_return swapped;
+      const auto [record, revision] = metadata_.versioned_record();
+      if (record.reserved_epoch != epoch_) {
+        co_return MakeError(ErrorCode::kConflict, "epoch {} superseded epoch {}",
+                            record.reserved_epoch, epoch_);
+      }
+      swapped = co_await metadata_.Swap(
+          MakeActivatedRecord(record, epoch_, self_, GetSealedMembers(), holders), revision);
+      if (!swapped) CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
+    }
+    participant_.ActivateLeader(GetReplicaVoters(metadata_.record()));
+    LogInfo("{}: primary of epoch {}", context_.GetName(), epoch_);
+    context_.runtime.ReachProbe("failover.activated");
+    co_return {};
+  }
+
+  Participant& participant_;
+  CopyContext& context_;
+  ShardMetadata& metadata_;
+  CopyId self_;
+  ElectionKind kind_;
+  Versioned<ShardRecord> base_;
+  Epoch epoch_;
+  std::map<CopyId, SealReply> seal_replies_;
+};
+
+}  // namespace
+
+Task<Status> RunElection(Participant& participant, ElectionKind kind) {
+  Election election(participant, kind);
+  co_return co_await election.Run();
+}
+
+}  // namespace pinkv

@@ -1,0 +1,16 @@
+// One attempt to become primary: pre-vote, reserve, seal, recover, activate (Vertical Paxos).
+#pragma once
+
+#include "replication/participant.h"
+
+namespace pinkv {
+
+enum class ElectionKind {
+  kFailover,  // The primary is suspected. A pre-vote comes first.
+  kTakeover,  // The primary is alive. It is sealed first, so that its writes in flight commit.
+};
+
+// Runs inside Participant::StartElection. On success the participant's leader is activated.
+Task<Status> RunElection(Participant& participant, ElectionKind kind);
+
+}  // namespace pinkv

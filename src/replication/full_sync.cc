@@ -1,0 +1,176 @@
+#include "replication/full_sync.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "replication/membership_policy.h"
+#include "replication/seal_rule.h"
+
+namespace pinkv {
+namespace {
+
+// Copies have different files, so another source starts from zero. A source that has delivered
+// data gets this long to come back.
+constexpr Duration kSourceChangeDelay = 30s;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 3s;
+constexpr Duration kReportInterval = 500ms;
+
+}  // namespace
+
+FullSync::FullSync(CopyContext& context, const ShardMetadata& metadata)
+    : context_(context), metadata_(metadata), scope_(context.runtime) {
+  scope_.Spawn(Run());
+  scope_.Spawn(ReportProgress());
+}
+
+Task<> FullSync::Run() {
+  Store& store = context_.store;
+  while (!store.failure()) {
+    if (store.state() == StoreState::kSeeding) {
+      co_await Seed();
+    } else if (store.state() == StoreState::kComplete &&
+               std::ranges::count(context_.transfers.ListStagedDownloads(), GetLeaseId()) > 0) {
+      if (!co_await context_.transfers.DiscardStagedFiles(GetLeaseId())) {
+        co_await context_.runtime.Sleep(kMaxRetryDelay);
+      }
+    } else {
+      co_await store.state_changed().Wait();
+    }
+  }
+}
+
+Task<> FullSync::Seed() {
+  Runtime& runtime = context_.runtime;
+  if (!std::exchange(is_syncing_, true)) {
+    const OperationRecord* resumed = FindUnfinishedOperation();
+    const OperationRecord previous = resumed != nullptr ? *resumed : OperationRecord{};
+    source_node_ = previous.source_node;
+    attempt_ = previous.attempt;
+    progress_ = {.bytes_total = previous.bytes_total, .bytes_done = previous.bytes_done};
+  }
+  MonotonicTime source_deadline = runtime.Now() + (progress_.bytes_done > 0) * kSourceChangeDelay;
+  Duration retry_delay = kMinRetryDelay;
+  while (context_.store.state() == StoreState::kSeeding && !context_.store.failure()) {
+    const uint64_t bytes_received = progress_.bytes_received;
+    if (const Member* source = ChooseSource(runtime.Now() < source_deadline)) {
+      source_node_ = source->node;
+      ++attempt_;
+      const Status status = co_await DownloadAndInstall(source->GetPeerAddress());
+      last_error_ = status ? "" : status.error().message;
+      if (status) co_return;
+      LogWarning("{}: attempt {} of the full sync from {} failed: {}", context_.GetName(), attempt_,
+                 source_node_, last_error_);
+    }
+    if (progress_.bytes_received > bytes_received) {
+      source_deadline = runtime.Now() + kSourceChangeDelay;
+      retry_delay = kMinRetryDelay;
+    }
+    co_await runtime.Sleep(retry_delay + Duration(runtime.GetRandom() % retry_delay.count()));
+    retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+  }
+}
+
+// Prefers a replica that is being replaced, then another replica, then the primary.
+const Member* FullSync::ChooseSource(bool keeps_source) const {
+  const ShardRecord& record = metadata_.record();
+  std::vector<const Member*> sources;
+  for (const Member& member : record.members) {
+    if (member.copy == context_.self.copy || IsSuperseded(record, member)) continue;
+    if (keeps_source && member.node == source_node_) return &member;
+    if (member.is_voter || member.copy == record.reserved_by) sources.push_back(&member);
+  }
+  if (sources.empty()) return nullptr;
+  std::ranges::sort(sources, {}, [&](const Member* member) {
+    return std::tuple(member->copy == record.primary, IsPlaced(metadata_.placement(), member->node),
+                      member->copy);
+  });
+  const auto previous = std::ranges::find(sources, source_node_, &Member::node);
+  return previous == sources.end() || previous + 1 == sources.end() ? sources.front() : previous[1];
+}
+
+Task<Status> FullSync::DownloadAndInstall(PeerAddress source) {
+  Store& store = context_.store;
+  const bool restores_copy =
+      GetReplicaVoters(metadata_.record()).size() + 1 < metadata_.placement().nodes.size();
+  const DownloadRequest request{
+      .source = std::move(source),
+      .lease = {.id = GetLeaseId(),
+                .holder = context_.self.node,
+                .slots = SlotSet::All(),
+                .minimum_cut = store.log().first_address()},
+      .work_class = restores_copy ? WorkClass::kRepair : WorkClass::kRebalance};
+  context_.runtime.ReachProbe("sync.downloading");
+  CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                      co_await context_.transfers.DownloadCheckpoint(request, progress_));
+  context_.runtime.ReachProbe("sync.downloaded");
+  const LogAddress cut = checkpoint.cut_address;
+  while (store.log().durable_address() < cut) co_await store.progress().Wait();
+  CO_RETURN_IF_ERROR(co_await store.InstallCheckpoint(std::move(checkpoint)));
+  LogInfo("{}: installed the checkpoint at address {} from {}", context_.GetName(), cut,
+          source_node_);
+  context_.runtime.ReachProbe("sync.installed");
+  co_return {};
+}
+
+const OperationRecord* FullSync::FindUnfinishedOperation() const {
+  for (const auto& [id, operation] : context_.cluster.view()->operations) {
+    const OperationRecord& record = operation.record;
+    if (record.type == OperationType::kSync && !record.IsFinished() &&
+        record.shard == context_.shard && record.target_node == context_.self.node) {
+      return &record;
+    }
+  }
+  return nullptr;
+}
+
+// Runs beside the sync, which therefore never waits for etcd.
+Task<> FullSync::ReportProgress() {
+  while (true) {
+    const bool was_syncing = is_syncing_;
+    co_await context_.store.state_changed().WaitFor(kReportInterval);
+    if (!was_syncing) co_await context_.runtime.WaitForEndOfTurn();
+    if (const OperationRecord* unfinished = FindUnfinishedOperation(); unfinished && !operation_) {
+      operation_ = unfinished->id;
+    }
+    if (!is_syncing_ && !operation_) continue;
+
+    const Member* self = metadata_.record().FindMember(context_.self.copy);
+    const auto is_done = [&, is_voter = self != nullptr && self->is_voter] {
+      return is_voter && context_.store.state() == StoreState::kComplete;
+    };
+    OperationState state = progress_.is_queued ? OperationState::kQueued : OperationState::kRunning;
+    if (is_done()) state = OperationState::kSucceeded;
+    const Status written = co_await WriteOperation(state);
+    const bool has_ended = written ? state == OperationState::kSucceeded
+                                   : written.error().code == ErrorCode::kAborted ||
+                                         written.error().code == ErrorCode::kNotFound;
+    if (!has_ended) continue;
+    operation_.reset();
+    is_syncing_ = !is_done() && IsPlaced(metadata_.placement(), context_.self.node);
+  }
+}
+
+Task<Status> FullSync::WriteOperation(OperationState state) {
+  const auto fill = [&](OperationRecord& record) {
+    record.state = state;
+    if (record.IsFinished()) record.finished_at = context_.runtime.GetUnixTime();
+    if (attempt_ == 0) return;
+    record.source_node = source_node_;
+    record.attempt = attempt_;
+    record.bytes_done = progress_.bytes_done;
+    record.bytes_total = progress_.bytes_total;
+    record.detail = last_error_;
+  };
+  if (operation_) co_return co_await UpdateOperation(context_.metadata, *operation_, fill);
+
+  OperationRecord record{.type = OperationType::kSync,
+                         .shard = context_.shard,
+                         .target_node = context_.self.node,
+                         .created_at = context_.runtime.GetUnixTime()};
+  fill(record);
+  CO_ASSIGN_OR_RETURN(operation_, co_await CreateOperation(context_.metadata, std::move(record)));
+  co_return {};
+}
+
+}  // namespace pinkv

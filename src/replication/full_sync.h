@@ -1,0 +1,43 @@
+// Completes a seeding store with another member's checkpoint, and reports it as an operation.
+//
+// The log tail arrives separately, on the ordinary log stream, from the moment seeding begins. Any
+// checkpoint whose cut lies in that log completes the copy.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "replication/shard_metadata.h"
+
+namespace pinkv {
+
+class FullSync {
+ public:
+  FullSync(CopyContext& context, const ShardMetadata& metadata);
+
+  // Why the last attempt failed; empty if none did.
+  const std::string& last_error() const { return last_error_; }
+
+ private:
+  Task<> Run();
+  Task<> Seed();
+  Task<Status> DownloadAndInstall(PeerAddress source);
+  const Member* ChooseSource(bool keeps_source) const;
+  Task<> ReportProgress();
+  Task<Status> WriteOperation(OperationState state);
+  const OperationRecord* FindUnfinishedOperation() const;
+  LeaseId GetLeaseId() const { return LeaseId{context_.self.copy.value}; }
+
+  CopyContext& context_;
+  const ShardMetadata& metadata_;
+  // True from the start of seeding until etcd records that the copy became a voter.
+  bool is_syncing_ = false;
+  std::optional<OperationId> operation_;
+  std::string source_node_;
+  uint32_t attempt_ = 0;
+  TransferProgress progress_;
+  std::string last_error_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

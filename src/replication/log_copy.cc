@@ -1,0 +1,83 @@
+#include "replication/log_copy.h"
+
+#include "replication/timeouts.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint64_t kMaxUnsyncedBytes = 8 * kMiB;
+
+// Fails only after kPeerTimeout without a received byte, however large the chunk is.
+Task<Status> ReceiveLogChunk(Runtime& runtime, PeerConnection& connection) {
+  while (true) {
+    const uint64_t received_bytes = connection.received_bytes();
+    const auto chunk = co_await WithTimeout(runtime, kPeerTimeout, connection.Receive<LogChunk>());
+    if (chunk) co_return {};
+    if (chunk.error().code != ErrorCode::kTimeout ||
+        connection.received_bytes() == received_bytes) {
+      co_return std::unexpected(chunk.error());
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& source,
+                                   std::string_view batches) {
+  Store& store = context.store;
+  while (store.log().end().address - store.log().durable_address() > kMaxUnsyncedBytes) {
+    co_await store.progress().Wait();
+  }
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto missing_import, store.FindMissingImport(batches));
+    if (!missing_import) co_return store.AppendBatches(batches);
+    context.runtime.ReachProbe("replication.missing_import");
+    CO_RETURN_IF_ERROR(co_await context.transfers.FetchImport(source, *missing_import));
+  }
+}
+
+Task<Status> RecoverLog(CopyContext& context, Epoch epoch, PeerAddress source, SealReply reported) {
+  Store& store = context.store;
+  const LogAddress common = FindCommonPrefix(store.log().history(), reported.history);
+  if (common < store.log().end().address) CO_RETURN_IF_ERROR(co_await store.TruncateTail(common));
+  context.runtime.ReachProbe("failover.fetching_log");
+
+  CO_ASSIGN_OR_RETURN(
+      const auto connection,
+      co_await WithTimeout(context.runtime, kPeerTimeout,
+                           context.peers.Connect(source, PeerService::kMembership)));
+  connection->Send(MembershipRequest(FetchLogRequest{epoch, common, reported.end.address}));
+  while (store.log().end().address < reported.end.address) {
+    CO_RETURN_IF_ERROR(co_await ReceiveLogChunk(context.runtime, *connection));
+    CO_RETURN_IF_ERROR(co_await AppendReceivedBatches(context, source, connection->payload()));
+  }
+  if (store.log().end() != reported.end) {
+    co_return MakeError(ErrorCode::kConflict, "the fetched log differs from the reported one");
+  }
+  co_return {};
+}
+
+Task<Status> SendLogRange(Store& store, const Epoch& promised_epoch, PeerConnection& connection,
+                          FetchLogRequest request) {
+  const auto check_sealed = [&]() -> Status {
+    if (promised_epoch == request.epoch && request.end <= store.log().end().address) return {};
+    return MakeError(ErrorCode::kConflict, "the log is no longer sealed for epoch {}",
+                     request.epoch);
+  };
+  for (LogAddress address = request.begin; address < request.end;) {
+    CO_RETURN_IF_ERROR(check_sealed());
+    CO_ASSIGN_OR_RETURN(Buffer batches, co_await store.ReadBatches(address, kLogChunkBytes));
+    CO_RETURN_IF_ERROR(check_sealed());
+    address = address + batches.size();
+    connection.Send(LogChunk{}, std::move(batches));
+    CO_RETURN_IF_ERROR(co_await connection.WaitForOutput(0));
+  }
+  co_return {};
+}
+
+void RetainLogForMembers(CopyContext& context, std::vector<LogLease> leases) {
+  std::erase_if(leases, [&](const LogLease& lease) { return lease.member == context.self.copy; });
+  context.store.leases().SetLogLeases(std::move(leases));
+}
+
+}  // namespace pinkv

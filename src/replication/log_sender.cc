@@ -1,0 +1,138 @@
+#include "replication/log_sender.h"
+
+#include "base/logging.h"
+#include "replication/log_copy.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+
+LogSender::LogSender(LeaderState& leader, PeerAddress follower)
+    : leader_(leader),
+      runtime_(leader.context.runtime),
+      store_(leader.context.store),
+      follower_(std::move(follower)),
+      scope_(runtime_) {
+  scope_.Spawn(Run());
+}
+
+LogSender::~LogSender() { leader_.quorum.RemoveFollower(follower_.copy); }
+
+Task<> LogSender::Run() {
+  while (true) {
+    const MonotonicTime next_attempt = runtime_.Now() + 2 * kHeartbeatInterval;
+    const Status status = co_await StreamOnce();
+    LogDebug("{}: log stream to {} ended: {}", leader_.context.GetName(),
+             follower_.endpoint.ToString(), status.error());
+    leader_.quorum.RemoveFollower(follower_.copy);
+    leader_.on_quorum_changed();
+    co_await runtime_.SleepUntil(next_attempt);
+  }
+}
+
+Task<Status> LogSender::StreamOnce() {
+  std::unique_ptr<PeerConnection> connection;
+  CO_ASSIGN_OR_RETURN(const LogAddress start,
+                      co_await WithTimeout(runtime_, kPeerTimeout, OpenStream(connection)));
+  needed_address_ = start;
+  last_ack_time_ = runtime_.Now();
+  read_request_ = 0;
+  co_return co_await Race(runtime_, ReceiveAcks(*connection), SendLog(*connection, start));
+}
+
+Task<Result<LogAddress>> LogSender::OpenStream(std::unique_ptr<PeerConnection>& connection) {
+  CO_ASSIGN_OR_RETURN(connection,
+                      co_await leader_.context.peers.Connect(follower_, PeerService::kLogStream));
+  connection->Send(StreamOpen{leader_.epoch, leader_.context.self});
+  CO_ASSIGN_OR_RETURN(const auto accept, co_await connection->Receive<StreamAccept>());
+
+  const RecordLog& log = store_.log();
+  if (accept.history) {
+    const LogAddress common = FindCommonPrefix(log.history(), *accept.history);
+    if (common >= log.first_address()) {
+      connection->Send(StreamStart{common, log.end().address});
+      co_return common;
+    }
+  }
+  const LogPosition origin = store_.applied();
+  connection->Send(StreamStart{LogOrigin{origin, TruncateHistory(log.history(), origin.address)},
+                               log.end().address});
+  co_return origin.address;
+}
+
+StreamAppend LogSender::PrepareMessage(const StreamAppend& previous) const {
+  const bool is_counted = leader_.quorum.counted_voters().contains(follower_.copy);
+  return {.commit_address = store_.commit_address(),
+          .is_activated = leader_.is_activated,
+          .round = is_counted ? leader_.requested_round : previous.round,
+          .answered_read_request = store_.commit_address() >= read_index_
+                                       ? read_request_
+                                       : previous.answered_read_request};
+}
+
+Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_address) {
+  StreamAppend sent;
+  uint64_t sent_leases_version = 0;
+  MonotonicTime next_heartbeat = runtime_.Now();
+  while (runtime_.Now() - last_ack_time_ < kPeerTimeout) {
+    if (connection.queued_output_bytes() > kLogChunkBytes) {
+      const Status drained = co_await WithTimeout(runtime_, kHeartbeatInterval,
+                                                  connection.WaitForOutput(kLogChunkBytes));
+      if (!drained && drained.error().code != ErrorCode::kTimeout) co_return drained;
+      continue;
+    }
+    std::optional<Buffer> batches = Buffer();
+    if (next_address < store_.log().end().address) {
+      batches = store_.log().ReadCachedBatches(next_address, kLogChunkBytes);
+      if (!batches) {
+        CO_ASSIGN_OR_RETURN(batches, co_await store_.ReadBatches(next_address, kLogChunkBytes));
+      }
+    }
+
+    // A new commit address alone is not urgent: it travels with the next batch or heartbeat.
+    StreamAppend message = PrepareMessage(sent);
+    if (batches->empty() && message.round == sent.round &&
+        message.answered_read_request == sent.answered_read_request &&
+        message.is_activated == sent.is_activated && runtime_.Now() < next_heartbeat) {
+      co_await leader_.has_output.Wait(next_heartbeat);
+      co_await runtime_.WaitForEndOfTurn();
+      continue;
+    }
+    sent = message;
+    if (std::exchange(sent_leases_version, leader_.log_leases_version) !=
+        leader_.log_leases_version) {
+      message.log_leases = leader_.log_leases;
+    }
+    leader_.started_round = std::max(leader_.started_round, message.round);
+    next_address = next_address + batches->size();
+    next_heartbeat = runtime_.Now() + kHeartbeatInterval;
+    connection.Send(message, std::move(*batches));
+  }
+  co_return MakeError(ErrorCode::kTimeout, "no acknowledgement for {} ms", kPeerTimeout / 1ms);
+}
+
+Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const StreamAck ack, co_await connection.Receive<StreamAck>());
+    if (ack.durable_address > store_.log().end().address || ack.round > leader_.started_round) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "acknowledgement of unsent address {} or round {}", ack.durable_address,
+                          ack.round);
+    }
+    last_ack_time_ = runtime_.Now();
+    needed_address_ = std::max(*needed_address_, ack.durable_address);
+    leader_.quorum.RecordAck(follower_.copy, ack);
+    leader_.on_quorum_changed();
+    if (ack.read_request > read_request_) AcceptReadRequest(ack.read_request);
+  }
+}
+
+// A counted voter sent the request after its reads arrived and before it was sealed, and this
+// leader is not sealed yet, so the request itself is the confirmation round.
+void LogSender::AcceptReadRequest(uint64_t read_request) {
+  if (!leader_.quorum.counted_voters().contains(follower_.copy) || !store_.is_writing()) return;
+  read_request_ = read_request;
+  read_index_ = store_.RefreshLoggedTime();
+  leader_.has_output.NotifyAll();
+}
+
+}  // namespace pinkv

@@ -1,0 +1,63 @@
+// A leader's log stream to one follower. It reconnects until it is destroyed.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "replication/copy_context.h"
+#include "replication/messages.h"
+#include "replication/quorum.h"
+
+namespace pinkv {
+
+// The state of one epoch that its leader and log senders share.
+struct LeaderState {
+  CopyContext& context;
+  Epoch epoch;
+  // Notified when there may be something to send.
+  Notifier has_output;
+  // Called after `quorum` changes.
+  std::function<void()> on_quorum_changed;
+
+  Quorum quorum;
+  bool is_activated = false;
+  // A round starts when it is first sent. Requests that arrive later need the next one.
+  uint64_t requested_round = 0;
+  uint64_t started_round = 0;
+  std::vector<LogLease> log_leases;
+  uint64_t log_leases_version = 0;
+};
+
+class LogSender {
+ public:
+  LogSender(LeaderState& leader, PeerAddress follower);
+  ~LogSender();
+
+  const PeerAddress& follower() const { return follower_; }
+  // The address from which the follower needs the log, once it has connected in this epoch.
+  std::optional<LogAddress> needed_address() const { return needed_address_; }
+  MonotonicTime last_ack_time() const { return last_ack_time_; }
+
+ private:
+  Task<> Run();
+  Task<Status> StreamOnce();
+  // Returns the address from which to send.
+  Task<Result<LogAddress>> OpenStream(std::unique_ptr<PeerConnection>& connection);
+  Task<Status> SendLog(PeerConnection& connection, LogAddress next_address);
+  Task<Status> ReceiveAcks(PeerConnection& connection);
+  void AcceptReadRequest(uint64_t read_request);
+  StreamAppend PrepareMessage(const StreamAppend& previous) const;
+
+  LeaderState& leader_;
+  Runtime& runtime_;
+  Store& store_;
+  PeerAddress follower_;
+  std::optional<LogAddress> needed_address_;
+  MonotonicTime last_ack_time_;
+  // The follower's read request, which is answered once read_index_ is committed.
+  uint64_t read_request_ = 0;
+  LogAddress read_index_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

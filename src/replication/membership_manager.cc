@@ -1,0 +1,112 @@
+#include "replication/membership_manager.h"
+
+#include "base/logging.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+namespace {
+
+std::string DescribeMembers(const ShardRecord& record) {
+  std::vector<std::string> names;
+  names.reserve(record.members.size());
+  for (const Member& member : record.members) {
+    names.push_back(member.is_voter ? member.node : member.node + " (learner)");
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+}  // namespace
+
+MembershipManager::MembershipManager(CopyContext& context, ShardMetadata& metadata, Leader& leader,
+                                     const bool& is_resigning)
+    : context_(context),
+      metadata_(metadata),
+      leader_(leader),
+      is_resigning_(is_resigning),
+      scope_(context.runtime) {
+  scope_.Spawn(ReconcileMembers());
+  scope_.Spawn(RequestTakeovers());
+}
+
+Task<> MembershipManager::ReconcileMembers() {
+  while (true) {
+    co_await context_.runtime.Sleep(kHeartbeatInterval);
+    if (!PlanChange()) continue;
+    if (const Status status = co_await ChangeMembers(); !status) {
+      LogWarning("{}: cannot change the members: {}", context_.GetName(), status.error());
+      if (status.error().code != ErrorCode::kConflict) co_await context_.runtime.Sleep(1s);
+    }
+  }
+}
+
+std::optional<ShardRecord> MembershipManager::PlanChange() const {
+  const ShardRecord& record = metadata_.record();
+  if (record.epoch != leader_.epoch() || record.reserved_epoch != leader_.epoch()) return {};
+  // After an unknown outcome, rewriting the record unchanged fences the earlier swap.
+  if (GetReplicaVoters(record) != leader_.quorum().counted_voters()) return record;
+  ShardRecord next = PlanMembershipChange(record, metadata_.placement(), leader_.GetMemberHealth());
+  if (next == record) return {};
+  return next;
+}
+
+Task<Status> MembershipManager::ChangeMembers() {
+  CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
+  const std::optional<ShardRecord> next = PlanChange();
+  if (!next) co_return {};
+  const Revision revision = metadata_.versioned_record().revision;
+  const std::set<CopyId> previous_voters = leader_.quorum().counted_voters();
+  const std::set<CopyId> next_voters = GetReplicaVoters(*next);
+
+  std::set<CopyId> remaining_voters = previous_voters;
+  if (std::erase_if(remaining_voters, [&](CopyId copy) { return !next_voters.contains(copy); })) {
+    const LogAddress commit_address = context_.store.commit_address();
+    leader_.SetCountedVoters(remaining_voters);
+    context_.runtime.ReachProbe("membership.demoting");
+    if (const Status status = co_await WaitForCountedVoter(commit_address); !status) {
+      leader_.SetCountedVoters(previous_voters);
+      co_return status;
+    }
+  }
+
+  context_.runtime.ReachProbe("membership.swapping");
+  const Status status = co_await metadata_.Swap(*next, revision);
+  if (status) {
+    leader_.SetCountedVoters(next_voters);
+    LogInfo("{}: the members are {}", context_.GetName(), DescribeMembers(*next));
+    context_.runtime.ReachProbe("membership.changed");
+  } else if (status.error().code == ErrorCode::kConflict) {
+    leader_.SetCountedVoters(previous_voters);
+  }
+  co_return status;
+}
+
+Task<Status> MembershipManager::WaitForCountedVoter(LogAddress address) {
+  const MonotonicTime deadline = context_.runtime.Now() + 2 * kCaughtUpLag;
+  while (leader_.quorum().GetReplicatedAddress() < address) {
+    if (!co_await leader_.quorum_changed().Wait(deadline)) {
+      co_return MakeError(ErrorCode::kTimeout, "no remaining voter holds address {}", address);
+    }
+  }
+  co_return {};
+}
+
+Task<> MembershipManager::RequestTakeovers() {
+  CopyId last_asked;
+  while (true) {
+    co_await context_.runtime.Sleep(kHeartbeatInterval);
+    // A voter that was asked and did not take over is skipped once.
+    MemberHealthMap health = leader_.GetMemberHealth();
+    health.erase(std::exchange(last_asked, {}));
+    const Member* successor = ChooseSuccessor(metadata_.record(), metadata_.placement(), health,
+                                              is_resigning_ || leader_.IsLocalDiskLagging());
+    if (successor == nullptr) continue;
+    last_asked = successor->copy;
+    LogInfo("{}: asks {} to take over", context_.GetName(), successor->node);
+    const auto reply = co_await context_.peers.Call<TakeOverReply>(
+        successor->GetPeerAddress(), PeerService::kMembership,
+        MembershipRequest(TakeOverRequest{leader_.epoch()}), kPeerTimeout);
+    co_await context_.runtime.Sleep(reply ? kPeerTimeout : kSuspicionTimeout);
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,32 @@
+// A primary's changes to its shard's voters, and the handover of its role.
+//
+// Invariant: every counted voter is a voter in each version of the ShardRecord that etcd holds or
+// may still come to hold in this epoch.
+#pragma once
+
+#include "replication/leader.h"
+
+namespace pinkv {
+
+class MembershipManager {
+ public:
+  // `leader` is activated. While `is_resigning` is true, any caught-up voter may succeed it.
+  MembershipManager(CopyContext& context, ShardMetadata& metadata, Leader& leader,
+                    const bool& is_resigning);
+
+ private:
+  Task<> ReconcileMembers();
+  // Nullopt if the record needs no change and the counted voters are exactly its voters.
+  std::optional<ShardRecord> PlanChange() const;
+  Task<Status> ChangeMembers();
+  Task<Status> WaitForCountedVoter(LogAddress address);
+  Task<> RequestTakeovers();
+
+  CopyContext& context_;
+  ShardMetadata& metadata_;
+  Leader& leader_;
+  const bool& is_resigning_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

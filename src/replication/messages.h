@@ -1,0 +1,93 @@
+// Messages of the replication services. See docs/formats/peer-protocol.md.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "metadata/records.h"
+#include "store/store.h"
+
+namespace pinkv {
+
+// ---- PeerService::kLogStream. The leader connects and sends StreamOpen, the follower answers
+// StreamAccept, the leader sends StreamStart, and then StreamAppend and StreamAck flow freely.
+
+struct StreamOpen {
+  Epoch epoch;
+  Member leader;
+};
+
+struct StreamAccept {
+  std::optional<EpochHistory> history;  // Absent if the follower has no log.
+};
+
+struct StreamStart {
+  // The follower truncates its log to the address, or discards its data and seeds from the origin.
+  std::variant<LogAddress, LogOrigin> from;
+  // The leader's append end. The follower is trusted once its log is durable through it.
+  LogAddress trust_address;
+};
+
+// The payload holds zero or more batches.
+struct StreamAppend {
+  LogAddress commit_address;
+  bool is_activated = false;
+  uint64_t round = 0;
+  uint64_t answered_read_request = 0;  // commit_address is the read index of this request.
+  std::optional<std::vector<LogLease>> log_leases;
+};
+
+struct StreamAck {
+  LogAddress durable_address;
+  LogAddress applied_address;
+  bool is_complete = false;
+  uint64_t round = 0;
+  uint64_t read_request = 0;
+};
+
+// ---- PeerService::kMembership. One request per connection.
+
+// Pre-vote: changes nothing.
+struct PollRequest {};
+
+enum class Vote : uint8_t {
+  kGrant,
+  kDeny,  // The member hears a leader.
+  kVeto,  // The member is a healthy leader, or a candidate that holds a reservation.
+};
+
+struct PollReply {
+  Vote vote = Vote::kDeny;
+  bool is_trusted = false;
+};
+
+struct SealRequest {
+  Epoch epoch;
+};
+
+struct SealReply {
+  bool is_trusted = false;
+  LogPosition end;
+  EpochHistory history;
+};
+
+// Answered by LogChunk messages whose payloads are the batches of [begin, end).
+struct FetchLogRequest {
+  Epoch epoch;
+  LogAddress begin;
+  LogAddress end;
+};
+
+struct LogChunk {};
+
+// The primary of `epoch` asks the receiver to succeed it.
+struct TakeOverRequest {
+  Epoch epoch;
+};
+
+struct TakeOverReply {};
+
+using MembershipRequest = std::variant<PollRequest, SealRequest, FetchLogRequest, TakeOverRequest>;
+
+}  // namespace pinkv

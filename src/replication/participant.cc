@@ -1,0 +1,148 @@
+#include "replication/participant.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+
+Participant::Participant(CopyContext& context)
+    : context_(context),
+      metadata_(context),
+      barriers_(context.runtime, context.store),
+      role_changed_(context.runtime),
+      election_scope_(context.runtime) {}
+
+void Participant::RaisePromise(Epoch epoch) {
+  if (epoch <= promised_epoch_) return;
+  promised_epoch_ = epoch;
+  if (reserved_epoch_ < epoch) election_scope_.CancelAll();
+  StepDown();
+  ReplaceFollower(nullptr);
+}
+
+Status Participant::CheckEpoch(Epoch epoch) const {
+  if (const auto& failure = context_.store.failure()) return std::unexpected(*failure);
+  if (epoch >= promised_epoch_) return {};
+  return MakeError(ErrorCode::kConflict, "epoch {} is below the promised epoch {} of {}", epoch,
+                   promised_epoch_, context_.self.node);
+}
+
+Task<> Participant::DrainLeader(Epoch next_epoch) {
+  const MonotonicTime deadline = context_.runtime.Now() + kDrainTimeout;
+  // A transaction that was waiting for the disk may add a barrier after serving has stopped.
+  while (leader_ && leader_->epoch() < next_epoch && context_.store.is_writing()) {
+    leader_->StopServing();
+    const ReplyBarrier last = leader_->GetLastBarrier();
+    const Duration remaining = deadline - context_.runtime.Now();
+    if (barriers_.GetState(last) != BarrierState::kPending || remaining <= Duration{} ||
+        !leader_->HasRecentAck(/*from_counted_voter=*/true)) {
+      break;
+    }
+    co_await barriers_.Wait(last, remaining);
+  }
+}
+
+Task<Result<SealReply>> Participant::Seal(Epoch epoch) {
+  co_await DrainLeader(epoch);
+  CO_RETURN_IF_ERROR(CheckEpoch(epoch));
+  RaisePromise(epoch);
+  if (epoch != reserved_epoch_) candidate_deadline_ = context_.runtime.Now() + kSuspicionTimeout;
+  context_.runtime.ReachProbe("failover.promised");
+  co_await context_.store.WaitForLogMutations();
+  CO_RETURN_IF_ERROR(CheckEpoch(epoch));
+  co_return SealReply{is_trusted_, context_.store.log().end(), context_.store.log().history()};
+}
+
+Status Participant::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection) {
+  RETURN_IF_ERROR(CheckEpoch(open.epoch));
+  if (open.epoch == reserved_epoch_) {
+    return MakeError(ErrorCode::kConflict, "epoch {} is reserved by {}", open.epoch,
+                     context_.self.node);
+  }
+  RaisePromise(open.epoch);
+  candidate_deadline_ = {};
+  ReplaceFollower(std::make_unique<Follower>(context_, is_trusted_, role_changed_, std::move(open),
+                                             std::move(connection)));
+  return {};
+}
+
+void Participant::ReplaceFollower(std::unique_ptr<Follower> follower) {
+  follower_ = std::move(follower);
+  ++follower_generation_;
+  role_changed_.NotifyAll();
+  context_.store.progress().NotifyAll();
+}
+
+Task<Status> Participant::WaitForReadIndex() {
+  Store& store = context_.store;
+  const MonotonicTime deadline = context_.runtime.Now() + kReadIndexTimeout;
+  const uint64_t generation = follower_generation_;
+  const uint64_t request = follower_ ? follower_->RequestReadIndex() : 0;
+  std::optional<LogAddress> read_index;
+  while (generation == follower_generation_ && follower_ && follower_->is_connected()) {
+    if (!read_index && follower_->answered_read_request() >= request) {
+      read_index = follower_->read_index();
+    }
+    if (read_index && store.state() == StoreState::kComplete &&
+        store.applied().address >= *read_index) {
+      co_return {};
+    }
+    if (!co_await store.progress().Wait(deadline)) {
+      co_return MakeError(ErrorCode::kTimeout, "the read index was not applied within {} ms",
+                          kReadIndexTimeout / 1ms);
+    }
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "the replica lost its primary");
+}
+
+bool Participant::SuspectsLeader() {
+  if (leader_ || context_.runtime.Now() < candidate_deadline_) return false;
+  return !follower_ || !follower_->is_connected() ||
+         follower_->MeasureSilence() >= kSuspicionTimeout;
+}
+
+PollReply Participant::AnswerPoll() {
+  if (context_.store.failure()) return {Vote::kDeny, false};
+  if (leader_) {
+    const bool is_healthy = leader_->HasRecentAck(leader_->is_activated());
+    return {is_healthy ? Vote::kVeto : Vote::kGrant, is_trusted_};
+  }
+  if (is_electing() && reserved_epoch_ == promised_epoch_ &&
+      reserved_epoch_ > metadata_.record().epoch) {
+    return {Vote::kVeto, is_trusted_};
+  }
+  // The threshold is lower than the poller's, because the last heartbeats arrived at other times.
+  const bool hears_leader =
+      follower_ && follower_->is_connected() &&
+      follower_->MeasureSilence() < kSuspicionTimeout - 2 * kHeartbeatInterval;
+  return {hears_leader ? Vote::kDeny : Vote::kGrant, is_trusted_};
+}
+
+void Participant::StartElection(Task<> election) {
+  PINKV_CHECK(!is_electing());
+  election_scope_.Spawn(std::move(election));
+}
+
+// The candidate holds the highest log of a complete seal, and with it every committed record.
+Leader& Participant::BeginLeading() {
+  PINKV_CHECK(reserved_epoch_ == promised_epoch_ && !leader_ && !follower_);
+  is_trusted_ = true;
+  leader_ =
+      std::make_unique<Leader>(context_, metadata_, barriers_, role_changed_, promised_epoch_);
+  return *leader_;
+}
+
+void Participant::ActivateLeader(std::set<CopyId> voters) {
+  leader_->Activate(std::move(voters));
+  membership_ = std::make_unique<MembershipManager>(context_, metadata_, *leader_, is_resigning_);
+}
+
+void Participant::StepDown() {
+  if (membership_)
+    LogInfo("{}: no longer primary of epoch {}", context_.GetName(), leader_->epoch());
+  membership_.reset();
+  leader_.reset();
+}
+
+}  // namespace pinkv

@@ -1,0 +1,83 @@
+// A copy's promise, and the role that it holds under that promise.
+//
+// Invariants:
+//   - The leader and the follower, if any, belong to the promised epoch, and at most one exists.
+//   - Raising the promise ends every activity of a lower epoch before the call returns.
+//
+// The promise is not stored: a starting copy adopts etcd's reserved epoch, which is at least any
+// promise that it made before. See journal/volatile-promise.md.
+#pragma once
+
+#include <memory>
+
+#include "replication/follower.h"
+#include "replication/leader.h"
+#include "replication/membership_manager.h"
+
+namespace pinkv {
+
+class Participant {
+ public:
+  explicit Participant(CopyContext& context);
+
+  CopyContext& context() const { return context_; }
+  ShardMetadata& metadata() { return metadata_; }
+  const ShardMetadata& metadata() const { return metadata_; }
+  ReplyBarriers& barriers() { return barriers_; }
+  Notifier& role_changed() { return role_changed_; }
+  const Epoch& promised_epoch() const { return promised_epoch_; }
+  // False from a restart until the copy holds everything that it may have acknowledged before.
+  bool is_trusted() const { return is_trusted_; }
+  // Any suspension may destroy these.
+  Leader* leader() const { return leader_.get(); }
+  Follower* follower() const { return follower_.get(); }
+
+  bool is_resigning() const { return is_resigning_; }
+  void BeginResigning() { is_resigning_ = true; }
+
+  // Rejects lower epochs from now on. Has no effect if the promise is already that high.
+  void RaisePromise(Epoch epoch);
+  // Lets a primary finish its outstanding replies, raises the promise and reports the log. Fails
+  // with kConflict if the promise is higher.
+  Task<Result<SealReply>> Seal(Epoch epoch);
+  // Replaces the current role by a follower. Fails with kConflict if the promise is higher.
+  Status Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection);
+  Task<Status> WaitForReadIndex();
+
+  // True if neither a leader nor a candidate has been heard recently.
+  bool SuspectsLeader();
+  PollReply AnswerPoll();
+
+  // Runs `election` until it ends or a higher epoch is promised.
+  void StartElection(Task<> election);
+  bool is_electing() const { return !election_scope_.empty(); }
+  // The steps of that election, in order.
+  void RecordReservation(Epoch epoch) { reserved_epoch_ = epoch; }
+  Leader& BeginLeading();
+  void ActivateLeader(std::set<CopyId> voters);
+
+  // Ends the role as leader, if held.
+  void StepDown();
+
+ private:
+  Status CheckEpoch(Epoch epoch) const;
+  Task<> DrainLeader(Epoch next_epoch);
+  void ReplaceFollower(std::unique_ptr<Follower> follower);
+
+  CopyContext& context_;
+  ShardMetadata metadata_;
+  ReplyBarriers barriers_;
+  Notifier role_changed_;
+  Epoch promised_epoch_;
+  Epoch reserved_epoch_;              // This copy's newest reservation.
+  MonotonicTime candidate_deadline_;  // Until then, the copy expects its sealer's log stream.
+  bool is_trusted_ = false;
+  bool is_resigning_ = false;
+  uint64_t follower_generation_ = 0;
+  std::unique_ptr<Follower> follower_;
+  std::unique_ptr<Leader> leader_;
+  std::unique_ptr<MembershipManager> membership_;
+  TaskScope election_scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,56 @@
+// What a leader's followers have acknowledged, and what follows from it. A pure state machine.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "replication/messages.h"
+
+namespace pinkv {
+
+class Quorum {
+ public:
+  // The other voters whose acknowledgements count. Empty until the epoch is activated.
+  const std::set<CopyId>& counted_voters() const { return counted_voters_; }
+  void SetCountedVoters(std::set<CopyId> voters) { counted_voters_ = std::move(voters); }
+
+  void RecordAck(CopyId copy, const StreamAck& ack) { acks_[copy] = ack; }
+  // A disconnected follower may come back with less than it acknowledged.
+  void RemoveFollower(CopyId copy) { acks_.erase(copy); }
+
+  // Null unless the follower is connected and has the whole shard.
+  const StreamAck* FindAck(CopyId copy) const {
+    const auto ack = acks_.find(copy);
+    return ack != acks_.end() && ack->second.is_complete ? &ack->second : nullptr;
+  }
+
+  // The highest address that a counted voter has on disk.
+  LogAddress GetReplicatedAddress() const { return GetMaximum(&StreamAck::durable_address); }
+  uint64_t GetConfirmedRound() const { return GetMaximum(&StreamAck::round); }
+  bool HasConnectedVoter() const { return GetMaximum(&StreamAck::is_complete); }
+
+  // The followers, counted or not, that have the whole shard on disk through `address`.
+  std::set<CopyId> FindHolders(LogAddress address) const {
+    std::set<CopyId> holders;
+    for (const auto& [copy, ack] : acks_) {
+      if (ack.is_complete && ack.durable_address >= address) holders.insert(copy);
+    }
+    return holders;
+  }
+
+ private:
+  template <typename T>
+  T GetMaximum(T StreamAck::* field) const {
+    T maximum{};
+    for (const CopyId voter : counted_voters_) {
+      if (const StreamAck* ack = FindAck(voter)) maximum = std::max(maximum, ack->*field);
+    }
+    return maximum;
+  }
+
+  std::set<CopyId> counted_voters_;
+  std::map<CopyId, StreamAck> acks_;
+};
+
+}  // namespace pinkv

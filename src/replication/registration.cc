@@ -1,0 +1,42 @@
+#include "replication/registration.h"
+
+#include "replication/membership_policy.h"
+#include "replication/seal_rule.h"
+
+namespace pinkv {
+namespace {
+
+Member DescribeSelf(const CopyContext& context, const ShardRecord& record) {
+  Member self = context.self;
+  const Member* listed = record.FindMember(self.copy);
+  self.is_voter = listed != nullptr && listed->is_voter;
+  return self;
+}
+
+}  // namespace
+
+bool IsRegistered(const CopyContext& context, const ShardRecord& record) {
+  const Member* listed = record.FindMember(context.self.copy);
+  return listed != nullptr && *listed == DescribeSelf(context, record) &&
+         !IsSuperseded(record, *listed);
+}
+
+Task<Result<Registration>> RegisterCopy(CopyContext& context, ShardMetadata& metadata) {
+  CO_RETURN_IF_ERROR(co_await metadata.Refresh());
+  if (metadata.record().epoch == Epoch{} && context.store.state() == StoreState::kEmpty) {
+    CO_RETURN_IF_ERROR(co_await context.store.Initialize(metadata.record().initial_slots));
+  }
+  auto [record, revision] = metadata.versioned_record();
+  if (IsRegistered(context, record)) co_return Registration::kMember;
+  const Member self = DescribeSelf(context, record);
+  const size_t listed_count =
+      std::erase_if(record.members, [&](const Member& member) { return member.copy == self.copy; });
+  if (listed_count == 0 && !IsPlaced(metadata.placement(), self.node)) {
+    co_return Registration::kRemoved;
+  }
+  record.members.push_back(self);
+  CO_RETURN_IF_ERROR(co_await metadata.Swap(std::move(record), revision));
+  co_return Registration::kMember;
+}
+
+}  // namespace pinkv

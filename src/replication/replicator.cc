@@ -1,0 +1,266 @@
+#include "replication/replicator.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "replication/election.h"
+#include "replication/full_sync.h"
+#include "replication/log_copy.h"
+#include "replication/registration.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+namespace {
+
+// How long a new shard waits for its first node and for all of its copies.
+constexpr Duration kBootstrapTimeout = 5s;
+// How long a primary tolerates another copy's reservation that does not seal it.
+constexpr Duration kReservationTimeout = 1s;
+constexpr Duration kResignTimeout = 5s;
+
+Duration AddJitter(Runtime& runtime, Duration delay) {
+  return delay + Duration(runtime.GetRandom() % (2 * delay.count()));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Replicator>>> Replicator::Open(CopyContext& context) {
+  co_return std::unique_ptr<Replicator>(new Replicator(context));
+}
+
+Replicator::Replicator(CopyContext& context)
+    : context_(context),
+      participant_(std::make_unique<Participant>(context)),
+      last_error_("waiting for etcd"),
+      scope_(context.runtime) {
+  scope_.Spawn(WatchClusterView());
+  scope_.Spawn(MaintainRegistration());
+}
+
+Replicator::~Replicator() = default;
+
+ServingRole Replicator::role() const {
+  if (context_.store.failure()) return ServingRole::kNone;
+  if (const Leader* leader = participant_->leader()) {
+    return leader->is_serving() ? ServingRole::kPrimary : ServingRole::kNone;
+  }
+  const Member* self = participant_->metadata().record().FindMember(context_.self.copy);
+  const bool is_replica = FindPrimary() != nullptr && self != nullptr && self->is_voter &&
+                          participant_->is_trusted() &&
+                          context_.store.state() == StoreState::kComplete;
+  return is_replica ? ServingRole::kReplica : ServingRole::kNone;
+}
+
+Epoch Replicator::epoch() const { return participant_->promised_epoch(); }
+
+const Member* Replicator::FindPrimary() const {
+  const Follower* follower = participant_->follower();
+  if (follower != nullptr && follower->is_leader_activated()) return &follower->leader();
+  // No primary streams to a copy that has left the shard.
+  const ShardRecord& record = participant_->metadata().record();
+  return record.FindMember(context_.self.copy) ? nullptr : record.FindMember(record.primary);
+}
+
+Notifier& Replicator::role_changed() { return participant_->role_changed(); }
+
+ReplyBarrier Replicator::CreateBarrier(LogAddress required_address, bool has_writes) {
+  PINKV_CHECK(participant_->leader() != nullptr);
+  return participant_->leader()->CreateBarrier(required_address, has_writes);
+}
+
+BarrierState Replicator::GetBarrierState(const ReplyBarrier& barrier) const {
+  return participant_->barriers().GetState(barrier);
+}
+
+Task<BarrierState> Replicator::WaitForBarrier(ReplyBarrier barrier) {
+  return participant_->barriers().Wait(barrier, kBarrierTimeout);
+}
+
+Task<Status> Replicator::WaitForReadIndex() { return participant_->WaitForReadIndex(); }
+
+Task<Status> Replicator::Resign() {
+  participant_->BeginResigning();
+  if (participant_->leader() == nullptr && !participant_->is_electing()) co_return {};
+  // The successor may need this copy until it is activated, and clients until they are redirected.
+  const MonotonicTime deadline = context_.runtime.Now() + kResignTimeout;
+  while (FindPrimary() == nullptr || participant_->is_electing()) {
+    if (!co_await role_changed().Wait(deadline)) {
+      co_return MakeError(ErrorCode::kTimeout, "no voter of shard {} took over within {} s",
+                          context_.shard, kResignTimeout / 1s);
+    }
+  }
+  co_return {};
+}
+
+bool Replicator::is_removed() const { return is_removed_; }
+
+ReplicationStatus Replicator::GetStatus() const {
+  ReplicationStatus status{.role = role(), .epoch = epoch()};
+  const Leader* leader = participant_->leader();
+  if (leader != nullptr) {
+    for (const auto [copy, health] : leader->GetMemberHealth()) {
+      status.followers.push_back(
+          {copy, health == MemberHealth::kCaughtUp, leader->GetLagBytes(copy)});
+    }
+  }
+  if (status.role != ServingRole::kNone) return status;
+  if (const auto& failure = context_.store.failure()) {
+    status.detail = failure->message;
+  } else if (leader != nullptr) {
+    const bool is_replaying = leader->is_activated() && !context_.store.is_writing();
+    status.detail = is_replaying ? "replaying the log" : "waiting for a second voter";
+  } else if (full_sync_ && context_.store.state() == StoreState::kSeeding) {
+    status.detail = full_sync_->last_error().empty() ? "full sync in progress"
+                                                     : "full sync: " + full_sync_->last_error();
+  } else {
+    status.detail = FindPrimary() != nullptr ? "catching up" : last_error_;
+  }
+  return status;
+}
+
+Task<> Replicator::WatchClusterView() {
+  while (true) {
+    const Revision revision = participant_->metadata().versioned_record().revision;
+    participant_->metadata().MergeClusterView();
+    if (participant_->metadata().versioned_record().revision != revision)
+      role_changed().NotifyAll();
+    co_await context_.cluster.changed().Wait();
+  }
+}
+
+Task<> Replicator::MaintainRegistration() {
+  ShardMetadata& metadata = participant_->metadata();
+  while (true) {
+    const Result<Registration> registration = co_await RegisterCopy(context_, metadata);
+    if (!registration) {
+      last_error_ = fmt::format("cannot register in etcd: {}", registration.error());
+      const bool is_conflict = registration.error().code == ErrorCode::kConflict;
+      co_await context_.runtime.Sleep(AddJitter(context_.runtime, is_conflict ? 5ms : 200ms));
+      continue;
+    }
+    if (*registration == Registration::kRemoved) break;
+    if (!full_sync_) StartParticipating();
+    do {
+      co_await role_changed().WaitFor(1s);
+    } while (IsRegistered(context_, metadata.record()));
+  }
+  is_removed_ = true;
+  role_changed().NotifyAll();
+}
+
+// The record was read after this process started, so its reserved epoch covers every promise that
+// the copy made before. Only now may the copy answer its peers.
+void Replicator::StartParticipating() {
+  participant_->RaisePromise(
+      std::max(participant_->metadata().record().reserved_epoch, context_.store.log().end().epoch));
+  start_time_ = context_.runtime.Now();
+  last_error_ = "waiting for a primary";
+  full_sync_ = std::make_unique<FullSync>(context_, participant_->metadata());
+  scope_.Spawn(context_.peers.Serve(PeerService::kLogStream,
+                                    std::bind_front(&Replicator::AcceptLogStream, this)));
+  scope_.Spawn(context_.peers.Serve(PeerService::kMembership,
+                                    std::bind_front(&Replicator::AnswerMembershipRequest, this)));
+  scope_.Spawn(DetectFailures());
+}
+
+Task<> Replicator::DetectFailures() {
+  while (true) {
+    co_await role_changed().WaitFor(kHeartbeatInterval);
+    // Heartbeats that arrived during a pause of this process are read first.
+    co_await context_.runtime.WaitForEndOfTurn();
+    if (participant_->is_electing()) continue;
+    if (participant_->leader() != nullptr) {
+      SuperviseLeader();
+    } else if (participant_->SuspectsLeader() && IsEligible() &&
+               context_.runtime.Now() >= next_election_time_) {
+      participant_->StartElection(Elect(ElectionKind::kFailover));
+    }
+  }
+}
+
+void Replicator::SuperviseLeader() {
+  const ShardRecord& record = participant_->metadata().record();
+  const MonotonicTime now = context_.runtime.Now();
+  if (context_.store.failure() || record.epoch > epoch()) {
+    participant_->StepDown();
+  } else if (record.reserved_epoch <= epoch()) {
+    rival_reservation_time_.reset();
+  } else if (!rival_reservation_time_) {
+    rival_reservation_time_ = now;
+  } else if (now - *rival_reservation_time_ >= kReservationTimeout) {
+    // The reservation blocks voter changes, and restarted copies reject this epoch.
+    rival_reservation_time_.reset();
+    context_.runtime.ReachProbe("failover.superseding_reservation");
+    participant_->StartElection(Elect(ElectionKind::kTakeover));
+  }
+}
+
+bool Replicator::IsEligible() const {
+  const ShardRecord& record = participant_->metadata().record();
+  const Member* self = record.FindMember(context_.self.copy);
+  return self != nullptr && context_.store.state() == StoreState::kComplete &&
+         !context_.store.failure() && !participant_->is_resigning() &&
+         (record.epoch == Epoch{} ? IsBootstrapDue() : self->is_voter);
+}
+
+bool Replicator::IsBootstrapDue() const {
+  const std::vector<std::string>& nodes = participant_->metadata().placement().nodes;
+  return context_.runtime.Now() - start_time_ >= kBootstrapTimeout ||
+         (!nodes.empty() && nodes.front() == context_.self.node &&
+          participant_->metadata().record().members.size() >= nodes.size());
+}
+
+Task<> Replicator::Elect(ElectionKind kind) {
+  const Epoch previous_promise = epoch();
+  const Status status = co_await RunElection(*participant_, kind);
+  role_changed().NotifyAll();
+  if (status) co_return;
+  if (last_error_ != status.error().message) {
+    last_error_ = status.error().message;
+    LogInfo("{}: election failed: {}", context_.GetName(), last_error_);
+  }
+  // A candidate that failed after reserving lets the other voters try first.
+  const Duration delay = epoch() == previous_promise ? kHeartbeatInterval : 2 * kSuspicionTimeout;
+  next_election_time_ = context_.runtime.Now() + AddJitter(context_.runtime, delay);
+}
+
+Task<> Replicator::AcceptLogStream(std::unique_ptr<PeerConnection> connection) {
+  auto open =
+      co_await WithTimeout(context_.runtime, kPeerTimeout, connection->Receive<StreamOpen>());
+  if (!open) co_return;
+  if (const Status status = participant_->Follow(std::move(*open), connection); !status) {
+    co_await connection->Reply<StreamAccept>(std::unexpected(status.error()));
+  }
+}
+
+Task<> Replicator::AnswerMembershipRequest(std::unique_ptr<PeerConnection> connection) {
+  const auto request = co_await WithTimeout(context_.runtime, kPeerTimeout,
+                                            connection->Receive<MembershipRequest>());
+  if (!request) co_return;
+  Status status;
+  if (const auto* seal = std::get_if<SealRequest>(&*request)) {
+    co_await connection->Reply(co_await participant_->Seal(seal->epoch));
+  } else if (const auto* fetch = std::get_if<FetchLogRequest>(&*request)) {
+    status =
+        co_await SendLogRange(context_.store, participant_->promised_epoch(), *connection, *fetch);
+  } else if (const auto* takeover = std::get_if<TakeOverRequest>(&*request)) {
+    status = co_await AcceptTakeover(takeover->epoch);
+    if (status) co_await connection->Reply<TakeOverReply>({});
+  } else {
+    co_await connection->Reply<PollReply>(participant_->AnswerPoll());
+  }
+  if (!status) co_await connection->Reply<LogChunk>(std::unexpected(status.error()));
+}
+
+Task<Status> Replicator::AcceptTakeover(Epoch epoch) {
+  CO_RETURN_IF_ERROR(co_await participant_->metadata().Refresh());
+  if (epoch != participant_->promised_epoch() ||
+      epoch != participant_->metadata().record().reserved_epoch || participant_->is_electing() ||
+      !IsEligible()) {
+    co_return MakeError(ErrorCode::kConflict, "{} cannot succeed the primary of epoch {}",
+                        context_.self.node, epoch);
+  }
+  participant_->StartElection(Elect(ElectionKind::kTakeover));
+  co_return {};
+}
+
+}  // namespace pinkv

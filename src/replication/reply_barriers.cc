@@ -1,0 +1,77 @@
+#include "replication/reply_barriers.h"
+
+#include <algorithm>
+
+namespace pinkv {
+
+struct ReplyBarriers::BarrierWaiter : Waiter {
+  using Waiter::Waiter;
+  ReplyBarrier barrier;
+};
+
+ReplyBarriers::ReplyBarriers(Executor& executor, Store& store)
+    : executor_(executor), store_(store), scope_(executor) {
+  scope_.Spawn(WatchAppliedAddress());
+}
+
+void ReplyBarriers::BeginEpoch(Epoch epoch) {
+  epoch_ = epoch;
+  is_leading_ = true;
+  confirmed_round_ = 0;
+}
+
+void ReplyBarriers::ConfirmRound(uint64_t round) {
+  if (round <= confirmed_round_) return;
+  confirmed_round_ = round;
+  WakeResolvedWaiters();
+}
+
+void ReplyBarriers::EndEpoch() {
+  is_leading_ = false;
+  WakeResolvedWaiters();
+}
+
+BarrierState ReplyBarriers::GetState(const ReplyBarrier& barrier) const {
+  const LogAddress applied = store_.applied().address;
+  const bool is_confirmed = barrier.round <= (barrier.epoch == epoch_ ? confirmed_round_ : 0);
+  if (is_leading_ && barrier.epoch == epoch_) [[likely]] {
+    return is_confirmed && barrier.address <= applied ? BarrierState::kPassed
+                                                      : BarrierState::kPending;
+  }
+  if (!is_confirmed || store_.state() != StoreState::kComplete) return BarrierState::kFailed;
+
+  // The barrier's epoch was activated, so the committed log has it, up to the next epoch's start.
+  const auto& starts = store_.log().history().starts;
+  const auto next = std::ranges::upper_bound(starts, barrier.epoch, {}, &EpochStart::epoch);
+  if (next != starts.end() && next->address < std::min(barrier.address, applied)) {
+    return BarrierState::kFailed;
+  }
+  return barrier.address <= applied ? BarrierState::kPassed : BarrierState::kPending;
+}
+
+Task<BarrierState> ReplyBarriers::Wait(ReplyBarrier barrier, Duration timeout) {
+  if (GetState(barrier) == BarrierState::kPending) {
+    BarrierWaiter waiter(executor_, &waiters_, executor_.Now() + timeout);
+    waiter.barrier = barrier;
+    co_await waiter;
+  }
+  co_return GetState(barrier) == BarrierState::kPassed ? BarrierState::kPassed
+                                                       : BarrierState::kFailed;
+}
+
+Task<> ReplyBarriers::WatchAppliedAddress() {
+  while (true) {
+    WakeResolvedWaiters();
+    const LogAddress applied = store_.applied().address;
+    while (store_.applied().address == applied) co_await store_.progress().Wait();
+  }
+}
+
+void ReplyBarriers::WakeResolvedWaiters() {
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    auto& waiter = static_cast<BarrierWaiter&>(*next++);
+    if (GetState(waiter.barrier) != BarrierState::kPending) executor_.Wake(waiter);
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,54 @@
+// Holds a primary's replies until the state that they reveal is committed and its epoch confirmed.
+//
+// A barrier outlives its epoch: the shard's later log shows whether its records survived, so a
+// change of primary rarely leaves a write's outcome unknown.
+#pragma once
+
+#include "store/store.h"
+
+namespace pinkv {
+
+// What must hold before a reply computed on the primary is sent.
+struct ReplyBarrier {
+  Epoch epoch;
+  LogAddress address;  // Committed and applied.
+  uint64_t round = 0;  // Confirmed by another voter.
+};
+
+enum class BarrierState {
+  kPending,
+  kPassed,
+  // The copy lost the primary role or its quorum. A write's outcome is unknown: close the
+  // connection without a reply. A request without writes may be redirected.
+  kFailed,
+};
+
+class ReplyBarriers {
+ public:
+  ReplyBarriers(Executor& executor, Store& store);
+
+  // The copy leads `epoch` from BeginEpoch to EndEpoch. Rounds start at 1 in each epoch.
+  void BeginEpoch(Epoch epoch);
+  void ConfirmRound(uint64_t round);
+  void EndEpoch();
+
+  BarrierState GetState(const ReplyBarrier& barrier) const;
+  // Returns kPassed, or kFailed at the latest after `timeout`.
+  Task<BarrierState> Wait(ReplyBarrier barrier, Duration timeout);
+
+ private:
+  struct BarrierWaiter;
+
+  Task<> WatchAppliedAddress();
+  void WakeResolvedWaiters();
+
+  Executor& executor_;
+  Store& store_;
+  Epoch epoch_;
+  bool is_leading_ = false;
+  uint64_t confirmed_round_ = 0;
+  IntrusiveList<Waiter> waiters_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,53 @@
+#include "replication/seal_rule.h"
+
+#include "base/check.h"
+
+namespace pinkv {
+
+bool IsSuperseded(const ShardRecord& record, const Member& member) {
+  const auto newest =
+      std::ranges::find(record.members.rbegin(), record.members.rend(), member.node, &Member::node);
+  return newest != record.members.rend() && newest->copy != member.copy;
+}
+
+Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed) {
+  if (record.epoch == Epoch{}) return {};
+  const Member* primary = record.FindMember(record.primary);
+  if (primary == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument, "the primary of epoch {} is not a member",
+                     record.epoch);
+  }
+  const auto covers_pair = [&](const Member& member, const Member& other) {
+    const auto reply = sealed.find(member.copy);
+    return reply != sealed.end() &&
+           (reply->second || sealed.contains(other.copy) || IsSuperseded(record, other));
+  };
+  for (const Member& voter : record.members) {
+    if (!voter.is_voter || voter.copy == primary->copy) continue;
+    if (!covers_pair(*primary, voter) && !covers_pair(voter, *primary)) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "cannot seal epoch {}: of the copies on {} and {}, both must reply, or one "
+                       "that has caught up since its last restart",
+                       record.epoch, primary->node, voter.node);
+    }
+  }
+  return {};
+}
+
+ShardRecord MakeActivatedRecord(ShardRecord record, Epoch epoch, CopyId primary,
+                                const SealedMembers& sealed, const std::set<CopyId>& holders) {
+  PINKV_CHECK(!holders.empty() && !holders.contains(primary));
+  for (Member& member : record.members) {
+    if (member.copy == primary || holders.contains(member.copy)) {
+      member.is_voter = true;
+    } else if (IsSuperseded(record, member) ||
+               (member.copy == record.primary && !sealed.contains(member.copy))) {
+      member.is_voter = false;
+    }
+  }
+  record.epoch = epoch;
+  record.primary = primary;
+  return record;
+}
+
+}  // namespace pinkv

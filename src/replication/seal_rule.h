@@ -1,0 +1,28 @@
+// The decisions of an election, as pure functions.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "metadata/records.h"
+
+namespace pinkv {
+
+// Maps each member that replied to whether it is trusted.
+using SealedMembers = std::map<CopyId, bool>;
+
+// True if a later incarnation has registered on the member's node, so its disk is gone.
+bool IsSuperseded(const ShardRecord& record, const Member& member);
+
+// Succeeds if `sealed` prevents further commits in the active epoch and includes a log with every
+// committed record: for each pair of the primary and another voter, a trusted member or both have
+// replied. A superseded member counts as an untrusted, empty reply beside a real one. The error
+// names the members that are missing.
+Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed);
+
+// The configuration that activates `epoch`. `holders` are the other complete copies that have its
+// epoch record on disk; there is at least one.
+ShardRecord MakeActivatedRecord(ShardRecord record, Epoch epoch, CopyId primary,
+                                const SealedMembers& sealed, const std::set<CopyId>& holders);
+
+}  // namespace pinkv

@@ -1,0 +1,41 @@
+#include "replication/shard_metadata.h"
+
+namespace pinkv {
+namespace {
+
+template <typename Record>
+void KeepNewer(Versioned<Record>& known, const Versioned<Record>& observed) {
+  if (observed.revision > known.revision) known = observed;
+}
+
+}  // namespace
+
+void ShardMetadata::MergeClusterView() {
+  const ClusterView& view = *context_.cluster.view();
+  if (const auto entry = view.shards.find(context_.shard); entry != view.shards.end()) {
+    KeepNewer(record_, entry->second);
+  }
+  if (const auto entry = view.placements.find(context_.shard); entry != view.placements.end()) {
+    KeepNewer(placement_, entry->second);
+  }
+}
+
+Task<Status> ShardMetadata::Refresh() {
+  CO_ASSIGN_OR_RETURN(const auto record,
+                      co_await FetchRecord<ShardRecord>(context_.metadata, context_.shard));
+  // Read second, so that the placement is at least as new as the one any member joined under.
+  CO_ASSIGN_OR_RETURN(const auto placement,
+                      co_await FetchRecord<PlacementRecord>(context_.metadata, context_.shard));
+  KeepNewer(record_, record);
+  KeepNewer(placement_, placement);
+  co_return {};
+}
+
+Task<Status> ShardMetadata::Swap(ShardRecord record, Revision expected_revision) {
+  CO_ASSIGN_OR_RETURN(const Revision revision,
+                      co_await SwapRecord(context_.metadata, record, expected_revision));
+  KeepNewer(record_, {std::move(record), revision});
+  co_return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,30 @@
+// The newest ShardRecord and PlacementRecord that one copy knows, from the watch or its own calls.
+#pragma once
+
+#include "replication/copy_context.h"
+
+namespace pinkv {
+
+class ShardMetadata {
+ public:
+  explicit ShardMetadata(CopyContext& context) : context_(context) {}
+
+  // Any suspension may change these.
+  const Versioned<ShardRecord>& versioned_record() const { return record_; }
+  const ShardRecord& record() const { return record_.record; }
+  const PlacementRecord& placement() const { return placement_.record; }
+
+  // Takes newer records from the node's view.
+  void MergeClusterView();
+  // Linearizable: afterwards both records are at least as new as etcd's were at the call.
+  Task<Status> Refresh();
+  // Compare-and-swap, with the outcomes of MetadataStore::Commit.
+  Task<Status> Swap(ShardRecord record, Revision expected_revision);
+
+ private:
+  CopyContext& context_;
+  Versioned<ShardRecord> record_;
+  Versioned<PlacementRecord> placement_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,25 @@
+// Replication timeouts. They affect availability only; see journal/failure-detection.md.
+#pragma once
+
+#include "base/units.h"
+
+namespace pinkv {
+
+inline constexpr Duration kHeartbeatInterval = 50ms;
+// Silence after which a copy suspects its leader, and a leader doubts its quorum.
+inline constexpr Duration kSuspicionTimeout = 400ms;
+// How long a successful pre-vote still waits for a veto from members that have not replied.
+inline constexpr Duration kVetoTimeout = 200ms;
+// Silence after which a connection or a request is abandoned.
+inline constexpr Duration kPeerTimeout = 2s;
+// How long a sealed primary waits for its outstanding replies to commit.
+inline constexpr Duration kDrainTimeout = 250ms;
+// A follower that has what the leader had this long ago is caught up.
+inline constexpr Duration kCaughtUpLag = 500ms;
+// A voter that lags this much is demoted, and a primary whose disk lags this much hands over.
+inline constexpr Duration kDemotionLag = 3s;
+// How long a reply waits for its barrier before its outcome counts as unknown.
+inline constexpr Duration kBarrierTimeout = 30s;
+inline constexpr Duration kReadIndexTimeout = 1s;
+
+}  // namespace pinkv
