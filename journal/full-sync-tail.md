@@ -1,0 +1,22 @@
+# A syncing copy takes its log tail from the primary's ordinary stream
+
+## Problem
+
+A full sync of 190 GB lasts about 20 minutes. The log written meanwhile has to reach the new copy
+without being pinned on the source for all that time.
+
+## Options
+
+| Option | Cost | Evidence |
+| --- | --- | --- |
+| Fetch the tail after the files | Pins 20 minutes of log, 5 GB on an average shard and 50 GB on a hot one, against a 10 GiB cap. | Reasoned |
+| The source spools committed log beside the files, then the copy switches to the primary | A second log protocol, a spool format, and a switch that must survive failovers. It spares the primary's link. | Reasoned |
+| The copy follows the primary from the start, storing but not applying | The primary sends three streams instead of two during a replacement, and two as before when it restores a lost copy. | Reasoned |
+
+The third was chosen. The copy's log starts at the primary's applied address. Any checkpoint from
+any member with a cut at or after that address completes it, so the files and the tail are
+independent: either source may fail or change without restarting the other half. The checkpoint lease
+pins files only, and the log lease that every member holds anyway pins a few megabytes.
+
+A sync stays with a source that has delivered data for 30 s after losing it, because copies have
+different files and another source would start from zero.

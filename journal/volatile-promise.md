@@ -1,0 +1,20 @@
+# The promise is not stored on disk
+
+## Problem
+
+Paxos acceptors store their promise durably. The first design did so too, and also made every
+restarted copy read etcd's reserved epoch, because a rolled-back disk forgets promises.
+
+## Options
+
+| Option | Cost | Evidence |
+| --- | --- | --- |
+| Store the promise, and adopt the reserved epoch at start | A file sync, a rename and a directory sync on the sealed primary and again on the candidate, inside the handover pause. A copy with a full or stalled disk cannot be sealed, although it is the one that most needs to give up the primary role. | Reasoned |
+| Only adopt the reserved epoch at start | None beyond the etcd read that was needed anyway. | Reasoned |
+
+An epoch is reserved in etcd before anyone promises it, and reservations only increase. A
+linearizable read after the restart therefore returns at least every promise that the copy made.
+The stored promise would never be the larger of the two.
+
+It would matter only if etcd itself lost reservations. For that case a copy also adopts the last
+epoch in its log, and a candidate aborts if a sealed log already contains its epoch.
