@@ -15,34 +15,36 @@
 
 #include "log/record.h"
 #include "log/storage_context.h"
+#include "range/active_memtable.h"
+#include "range/flush_queue.h"
+#include "range/key_encoding.h"
 #include "retention/checkpoint.h"
 
 namespace pinkv {
 
-struct CollectionKey {
-  SlotId slot;
-  CollectionId id;
-
-  auto operator<=>(const CollectionKey&) const = default;
-};
-
-enum class Direction { kAscending, kDescending };
-
-class Run;
-
 // Another shard's files with their block indexes and filters in memory. Cheap to copy.
 struct RangeImport {
-  std::vector<std::shared_ptr<const Run>> runs;
+  std::vector<range::RunRef> runs;
 };
 
 // `files` are the kRangeRun files of an export.
 Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files);
 
+struct RangeStatistics {
+  size_t run_count = 0;
+  uint64_t disk_bytes = 0;     // Of the live sections.
+  uint64_t written_bytes = 0;  // By flushes and merges since Open.
+  uint64_t memtable_bytes = 0;
+  uint64_t cache_bytes = 0;
+  bool has_background_work = false;
+};
+
 class RangeIndex {
  public:
   // Whether a committed key refers to the collection. Merges discard the other collections.
   using LivenessCheck = std::function<bool(CollectionKey)>;
-  // Views are valid during the call. Returning false ends the scan.
+  // Views are valid during the call. Returning false ends the scan. A visitor may stage records of
+  // other collections.
   using FieldVisitor = absl::FunctionRef<bool(std::string_view field, std::string_view value)>;
   using ScoreVisitor = absl::FunctionRef<bool(std::string_view member, double score)>;
 
@@ -50,14 +52,15 @@ class RangeIndex {
   static Task<Result<std::unique_ptr<RangeIndex>>> Open(StorageContext& context, FileSet files,
                                                         LivenessCheck is_live);
 
+  // Reads no disk and never suspends.
   Task<Result<uint64_t>> CountMembers(CollectionKey collection);
 
   // Hashes and sets. On a sorted set the value is the score, as 8 bytes for LoadFixed<double>.
   Task<Result<std::optional<std::string>>> GetField(CollectionKey collection,
                                                     std::string_view field);
-  // The number of fields that sort before `field`, bytewise.
-  Task<Result<uint64_t>> CountFieldsBelow(CollectionKey collection, std::string_view field);
-  // Visits fields in bytewise order, starting at ascending rank `rank`.
+  // The number of fields whose HashField is below `hash`.
+  Task<Result<uint64_t>> CountFieldsBelow(CollectionKey collection, uint32_t hash);
+  // Visits fields in (HashField, field) order, starting at ascending rank `rank`.
   Task<Status> ScanFields(CollectionKey collection, uint64_t rank, Direction direction,
                           FieldVisitor visit);
 
@@ -98,6 +101,30 @@ class RangeIndex {
   bool IsOverloaded() const;
   // Filters and block indexes, which the budget does not cover.
   uint64_t GetIndexMemoryBytes() const;
+  RangeStatistics GetStatistics() const;
+
+ private:
+  RangeIndex(StorageContext& context, LivenessCheck is_live);
+
+  range::Slices GetSlices(const range::KeySpace& space) const;
+  // Repeats attempt(slices, blocks) until it misses no block.
+  template <typename T, typename Attempt>
+  Task<Result<T>> RunQuery(range::KeySpace space, Attempt attempt);
+  template <typename Visitor>
+  Task<Status> Scan(range::KeySpace space, uint64_t rank, Direction direction, Visitor visit);
+  void RotateMemtableIfFull();
+  // Requests a full merge once scans have spent as much on cancelled entries as it would cost.
+  void RecordWastedWork(uint64_t entry_count);
+
+  StorageContext& context_;
+  uint64_t memtable_limit_bytes_ = 0;
+  uint64_t stage_count_ = 0;  // Tells a scan that its visitor wrote.
+  uint64_t wasted_work_ = 0;
+  FileSet checkpoint_files_;  // From Open or the last Flush, until the next Freeze.
+  range::BlockCache cache_;
+  range::ActiveMemtable active_;
+  range::RunSet runs_;
+  range::FlushQueue flush_queue_;
 };
 
 // Reads `files` from disk and returns a digest of their live collections that does not depend on

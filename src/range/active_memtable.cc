@@ -1,0 +1,139 @@
+#include "range/active_memtable.h"
+
+#include "base/check.h"
+#include "base/serialization.h"
+
+namespace pinkv::range {
+namespace {
+
+using ElementSize = uint32_t;  // Includes both copies of itself.
+
+// Reverts the last element of `elements` and returns its size.
+size_t UndoLastElement(std::string_view elements, Memtable& memtable) {
+  const size_t size = LoadFixed<ElementSize>(elements.end() - sizeof(ElementSize));
+  ByteReader reader(elements.substr(elements.size() - size + sizeof(ElementSize)));
+  const Record record = ReadRecord(reader);
+  if (const auto* field_record = std::get_if<FieldRecord>(&record)) {
+    std::optional<std::string_view> replaced_value;
+    DecodeValue(reader, replaced_value);
+    memtable.UndoWrite(*field_record, replaced_value);
+  } else {
+    memtable.UndoWrite(std::get<ScoreRecord>(record));
+  }
+  return size;
+}
+
+void RestageElements(std::string_view elements, ActiveMemtable& memtable) {
+  for (; !elements.empty(); elements.remove_prefix(LoadFixed<ElementSize>(elements.begin()))) {
+    ByteReader reader(elements.substr(sizeof(ElementSize)));
+    const Record record = ReadRecord(reader);
+    if (const auto* field_record = std::get_if<FieldRecord>(&record)) {
+      memtable.Stage(*field_record);
+    } else {
+      memtable.Stage(std::get<ScoreRecord>(record));
+    }
+  }
+}
+
+}  // namespace
+
+void ActiveMemtable::Stage(const FieldRecord& record) {
+  Memtable& memtable = GetOrCreateMemtable();
+  Enqueue({record.slot, record.collection}, record, memtable.FindReplacedValue(record));
+  memtable.Write(record);
+}
+
+void ActiveMemtable::Stage(const ScoreRecord& record) {
+  Enqueue({record.slot, record.collection}, record, std::nullopt);
+  GetOrCreateMemtable().Write(record);
+}
+
+void ActiveMemtable::Unstage(CollectionKey collection, size_t record_count) {
+  const auto found = queues_.find(collection);
+  if (found == queues_.end()) return;  // The records were discarded, or dropped with their slot.
+  UndoQueue& queue = found->second;
+  for (; record_count > 0; --record_count, --staged_count_) {
+    PINKV_CHECK(!queue.elements().empty(), "record_count is {} too high", record_count);
+    queue.bytes.resize(queue.bytes.size() - UndoLastElement(queue.elements(), *memtable_));
+  }
+  if (queue.elements().empty()) queues_.erase(found);
+}
+
+void ActiveMemtable::DiscardStagedRecords() {
+  UndoStagedRecords();
+  queues_.clear();
+}
+
+void ActiveMemtable::DropSlots(const SlotSet& slots) {
+  std::vector<CollectionKey> dropped;
+  for (const auto& [collection, queue] : queues_) {
+    if (slots.Contains(collection.slot)) dropped.push_back(collection);
+  }
+  for (const CollectionKey collection : dropped) {
+    while (HasStagedRecords(collection)) Unstage(collection, 1);
+  }
+  if (memtable_) memtable_->DropSlots(slots);
+}
+
+std::unique_ptr<Memtable> ActiveMemtable::Rotate() {
+  if (committed_count_ == 0) {
+    if (queues_.empty()) memtable_.reset();
+    return nullptr;
+  }
+  UndoStagedRecords();
+  std::unique_ptr<Memtable> committed = std::move(memtable_);
+  committed_count_ = 0;
+  for (const auto& [collection, queue] : std::exchange(queues_, {})) {
+    RestageElements(queue.elements(), *this);
+  }
+  return committed;
+}
+
+bool ActiveMemtable::IsRotationCheap() const {
+  constexpr size_t kPipelineRecordCount = 4096;
+  return staged_count_ <=
+         std::max(std::min(committed_count_, kPipelineRecordCount), committed_count_ / 32);
+}
+
+Memtable& ActiveMemtable::GetOrCreateMemtable() {
+  if (!memtable_) memtable_ = std::make_unique<Memtable>();
+  return *memtable_;
+}
+
+void ActiveMemtable::Enqueue(CollectionKey collection, const Record& record,
+                             std::optional<std::string_view> replaced_value) {
+  std::string& bytes = queues_[collection].bytes;
+  const size_t offset = bytes.size();
+  AppendFixed(bytes, ElementSize{0});
+  AppendRecord(bytes, record);
+  EncodeValue(bytes, replaced_value);
+  const auto size = static_cast<ElementSize>(bytes.size() - offset + sizeof(ElementSize));
+  StoreFixed(&bytes[offset], size);
+  AppendFixed(bytes, size);
+  ++staged_count_;
+}
+
+bool ActiveMemtable::CommitOldest(CollectionKey collection) {
+  const auto found = queues_.find(collection);
+  if (found == queues_.end()) return false;
+  UndoQueue& queue = found->second;
+  queue.head_offset += LoadFixed<ElementSize>(&queue.bytes[queue.head_offset]);
+  --staged_count_;
+  if (queue.elements().empty()) {
+    queues_.erase(found);
+  } else if (queue.head_offset > queue.bytes.size() / 2) {
+    queue.bytes.erase(0, std::exchange(queue.head_offset, 0));
+  }
+  return true;
+}
+
+void ActiveMemtable::UndoStagedRecords() {
+  for (const auto& [collection, queue] : queues_) {
+    for (std::string_view elements = queue.elements(); !elements.empty();) {
+      elements.remove_suffix(UndoLastElement(elements, *memtable_));
+    }
+  }
+  staged_count_ = 0;
+}
+
+}  // namespace pinkv::range

@@ -1,0 +1,66 @@
+// The memtable that takes writes, and the undo queues of its uncommitted records.
+//
+// Invariant: the memtable holds the committed records since the last Rotate, followed by every
+// staged record. A query therefore needs no separate overlay, and a commit only pops a queue.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+
+#include "range/memtable.h"
+
+namespace pinkv::range {
+
+class ActiveMemtable {
+ public:
+  // These have the contracts of the RangeIndex methods of the same names.
+  void Stage(const FieldRecord& record);
+  void Stage(const ScoreRecord& record);
+  bool HasStagedRecords(CollectionKey collection) const { return queues_.contains(collection); }
+  void Unstage(CollectionKey collection, size_t record_count);
+  void DiscardStagedRecords();
+  void DropSlots(const SlotSet& slots);
+
+  // Returns false if the record was staged, so that queries see no change.
+  template <typename RecordType>
+  bool Apply(const RecordType& record) {
+    ++committed_count_;
+    if (CommitOldest({record.slot, record.collection})) return false;
+    GetOrCreateMemtable().Write(record);
+    return true;
+  }
+
+  // Returns the committed records, or null if there are none. Staged ones move to a new memtable.
+  std::unique_ptr<Memtable> Rotate();
+  // False while Rotate would move too many staged records for the committed ones that it returns.
+  bool IsRotationCheap() const;
+
+  // Null until the first write.
+  const Memtable* memtable() const { return memtable_.get(); }
+  size_t GetMemoryBytes() const { return memtable_ ? memtable_->GetMemoryBytes() : 0; }
+
+ private:
+  // Each element is a log record and its replaced value, between two copies of their size.
+  struct UndoQueue {
+    std::string bytes;
+    size_t head_offset = 0;
+
+    std::string_view elements() const { return std::string_view(bytes).substr(head_offset); }
+  };
+
+  Memtable& GetOrCreateMemtable();
+  void Enqueue(CollectionKey collection, const Record& record,
+               std::optional<std::string_view> replaced_value);
+  // Returns false if the collection has no staged record.
+  bool CommitOldest(CollectionKey collection);
+  void UndoStagedRecords();
+
+  std::unique_ptr<Memtable> memtable_;
+  absl::btree_map<CollectionKey, UndoQueue> queues_;  // No queue is empty.
+  size_t staged_count_ = 0;
+  size_t committed_count_ = 0;
+};
+
+}  // namespace pinkv::range

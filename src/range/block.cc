@@ -1,0 +1,76 @@
+#include "range/block.h"
+
+#include <cstdlib>
+
+#include "base/checksum.h"
+#include "range/key_encoding.h"
+
+namespace pinkv::range {
+
+bool Block::Verify(std::string_view bytes, uint64_t checksum_seed, Ordering ordering) {
+  if (bytes.size() < kTrailerBytes) return false;
+  const std::string_view content = bytes.substr(0, bytes.size() - sizeof(uint64_t));
+  if (ComputeChecksum(content, checksum_seed) != LoadFixed<uint64_t>(content.end())) return false;
+  const Block block(bytes);
+  if (block.count_ == 0 || block.data_size_ > bytes.size()) return false;
+  const size_t min_key_size =
+      ordering == Ordering::kByScore ? ScoreKey::kMinSize : FieldKey::kMinSize;
+  for (size_t index = 0; index < block.count_; ++index) {
+    const auto [offset, weight_sum] = block.GetDirectoryEntry(index);
+    const size_t end_offset = block.GetEndOffset(index);
+    if (offset >= end_offset || end_offset > block.data_size_) return false;
+    // The directory follows the data, so a long key's size is within `bytes`.
+    const std::string_view key = block.GetKey(index);
+    if (key.size() < min_key_size || (key.data() - block.data_) + key.size() > end_offset ||
+        std::abs(weight_sum - block.SumWeightsBefore(index)) > 1) {
+      return false;
+    }
+  }
+  return true;
+}
+
+size_t Block::FindLowerBound(std::string_view key) const {
+  if (count_ > 1) PrefetchBytes(data_, data_size_ + count_ * sizeof(DirectoryEntry));
+  size_t low = 0;
+  for (size_t high = count_; low < high;) {
+    const size_t middle = (low + high) / 2;
+    if (GetKey(middle) < key) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low;
+}
+
+void BlockBuilder::Add(const Entry& entry) {
+  if (empty()) buffer_.resize(std::max(GetSizeWith(entry), kTargetBlockBytes));
+  weights_.total = static_cast<int16_t>(weights_.total + entry.weight);
+  weights_.minimum = std::min(weights_.minimum, weights_.total);
+  weights_.maximum = std::max(weights_.maximum, weights_.total);
+  directory_.push_back({static_cast<uint16_t>(data_size_), weights_.total});
+
+  char* output = &buffer_[data_size_];
+  *output++ = static_cast<char>(std::min<size_t>(entry.key.size(), Block::kLongKeyMarker));
+  if (entry.key.size() >= Block::kLongKeyMarker) {
+    StoreFixed(output, static_cast<uint32_t>(entry.key.size()));
+    output += sizeof(uint32_t);
+  }
+  output = std::copy(entry.key.begin(), entry.key.end(), output);
+  output = std::copy(entry.value.begin(), entry.value.end(), output);
+  data_size_ = output - buffer_.data();
+}
+
+std::string_view BlockBuilder::Finish(uint64_t checksum_seed) {
+  const size_t directory_size = directory_.size() * sizeof(Block::DirectoryEntry);
+  std::memcpy(&buffer_[data_size_], directory_.data(), directory_size);
+  StoreFixed(&buffer_[data_size_ + directory_size], static_cast<uint16_t>(directory_.size()));
+  const std::string_view content(buffer_.data(), data_size_ + directory_size + sizeof(uint16_t));
+  StoreFixed(&buffer_[content.size()], ComputeChecksum(content, checksum_seed));
+  data_size_ = 0;
+  directory_.clear();
+  weights_ = {};
+  return {buffer_.data(), content.size() + sizeof(uint64_t)};
+}
+
+}  // namespace pinkv::range

@@ -1,0 +1,76 @@
+// Verified blocks in memory, with CLOCK eviction.
+//
+// A block index points directly at its cached blocks, so a hit needs no hash lookup. A lookup
+// evicts nothing: a view of a block stays valid until its reader suspends.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "io/executor.h"
+
+namespace pinkv::range {
+
+class BlockCache {
+  struct Header;
+
+ public:
+  // Owns one block's cached copy, if there is one. It may outlive the cache.
+  class Handle {
+   public:
+    Handle() = default;
+    Handle(Handle&& other) noexcept;
+    ~Handle() { Evict(); }
+
+    bool is_cached() const { return header_ != nullptr; }
+    // Marks the block as recently used. Requires is_cached().
+    const char* AccessBytes() const {
+      header_->is_referenced = true;
+      return reinterpret_cast<const char*>(header_ + 1);
+    }
+    // A pinned block stays cached, even beyond the capacity. Both require is_cached().
+    void Pin() { ++header_->pin_count; }
+    void Unpin() { --header_->pin_count; }
+    void EvictUnlessPinned();
+
+   private:
+    friend class BlockCache;
+
+    void Evict();
+
+    Header* header_ = nullptr;
+  };
+
+  BlockCache() = default;
+  BlockCache(const BlockCache&) = delete;
+  BlockCache& operator=(const BlockCache&) = delete;
+  ~BlockCache();
+
+  // Copies `bytes` unless `handle` is cached already. Evicts other blocks to stay within capacity.
+  void Insert(Handle& handle, std::string_view bytes);
+  void SetCapacity(uint64_t capacity_bytes);
+  // Returns to the capacity after blocks were unpinned.
+  void EvictExcess() { EvictFor(0); }
+
+  uint64_t capacity_bytes() const { return capacity_bytes_; }
+  uint64_t used_bytes() const { return used_bytes_; }
+
+ private:
+  // Followed in memory by the block.
+  struct Header : IntrusiveListHook {
+    BlockCache* cache = nullptr;
+    Handle* handle = nullptr;
+    uint32_t allocation_size = 0;
+    uint32_t pin_count = 0;
+    bool is_referenced = false;
+  };
+
+  void EvictFor(uint64_t incoming_bytes);
+
+  IntrusiveList<Header> clock_;
+  size_t block_count_ = 0;
+  uint64_t capacity_bytes_ = 0;
+  uint64_t used_bytes_ = 0;
+};
+
+}  // namespace pinkv::range

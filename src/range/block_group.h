@@ -1,0 +1,72 @@
+// A block group: consecutive blocks of one section, with one index and one Bloom filter. Groups
+// bound the memory and time of building or loading an index. See docs/formats/range-run.md.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "range/block.h"
+#include "range/block_cache.h"
+#include "retention/section_file.h"
+
+namespace pinkv::range {
+
+struct BlockInfo {
+  KeyPrefix separator_prefix;
+  uint32_t separator_end = 0;  // In BlockGroup::separators.
+  uint32_t offset = 0;         // From the start of the group.
+  uint32_t size = 0;
+  int32_t weight_before = 0;  // Of the group's earlier blocks.
+  BlockWeights weights;
+  mutable BlockCache::Handle cached;
+};
+
+struct BlockGroup : std::enable_shared_from_this<BlockGroup> {
+  // A block's separator is above every earlier key of its key space, and not above its own keys.
+  std::string_view GetSeparator(size_t block_index) const {
+    const size_t begin = block_index == 0 ? 0 : blocks[block_index - 1].separator_end;
+    return {separators.data() + begin, blocks[block_index].separator_end - begin};
+  }
+  // The total size of the blocks.
+  uint32_t GetDataSize() const {
+    return blocks.empty() ? 0 : blocks.back().offset + blocks.back().size;
+  }
+  size_t GetMemoryBytes() const;
+  void AddBlock(std::string_view separator, size_t size, BlockWeights weights);
+
+  SectionFileRef file;
+  uint64_t file_offset = 0;
+  uint64_t offset_in_section = 0;
+  uint32_t index_size = 0;
+  std::vector<BlockInfo> blocks;
+  std::string separators;
+  std::string filter;
+};
+
+// The blocks of one key space within a group, as the index stores them.
+struct StoredExtent {
+  CollectionId collection;
+  Ordering ordering = Ordering::kByField;
+  uint16_t block_count = 0;
+};
+
+// The content of a group's index, which follows its blocks on disk.
+struct GroupIndex {
+  std::shared_ptr<BlockGroup> group = std::make_shared<BlockGroup>();
+  std::vector<StoredExtent> extents;
+  uint32_t previous_index_size = 0;  // 0 in the first group of a section.
+};
+
+inline constexpr size_t kMaxBlocksPerGroup = 512;
+
+std::string EncodeGroupIndex(const GroupIndex& index);
+// Leaves the group's file and offsets unset. Fails with kCorruption or kUnsupportedVersion.
+Result<GroupIndex> DecodeGroupIndex(std::string_view bytes);
+
+// Binds a block to its collection and position, so that a misdirected read or write is detected.
+inline uint64_t ComputeBlockSeed(CollectionId collection, uint64_t offset_in_section) {
+  return collection.value + offset_in_section;
+}
+
+}  // namespace pinkv::range

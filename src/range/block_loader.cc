@@ -1,0 +1,69 @@
+#include "range/block_loader.h"
+
+#include "io/combinators.h"
+
+namespace pinkv::range {
+
+std::optional<Block> BlockLoader::Fetch(const RunSlice& /*slice*/, BlockPosition position) {
+  const BlockInfo& info = position.info();
+  if (info.cached.is_cached()) return Block({info.cached.AccessBytes(), info.size});
+  missing_.push_back({position.group().shared_from_this(), *position.extent, position.block_index});
+  return std::nullopt;
+}
+
+Task<Status> BlockLoader::LoadMissingBlocks(uint64_t read_ahead_bytes, Direction direction) {
+  const std::vector<OwnedPosition> missing = std::exchange(missing_, {});
+  read_ahead_bytes = std::min(read_ahead_bytes, cache_.capacity_bytes() / 32);
+  const auto load = [&](size_t index) {
+    return LoadBlocks(missing[index], read_ahead_bytes, direction);
+  };
+  Task<Status> load_all =
+      missing.size() == 1 ? load(0)
+                          : RunConcurrently(context_.runtime, missing.size(), missing.size(), load);
+  Status status = co_await load_all;
+  if (!status) context_.report_failure(status.error());
+  co_return status;
+}
+
+void BlockLoader::UnpinBlocks() {
+  if (pinned_.empty()) return;
+  for (const OwnedPosition& position : pinned_) {
+    position.group->blocks[position.block_index].cached.Unpin();
+  }
+  pinned_.clear();
+  cache_.EvictExcess();
+}
+
+Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t read_ahead_bytes,
+                                     Direction direction) {
+  const BlockGroup& group = *position.group;
+  const auto get_size = [&](size_t first, size_t last) {
+    return group.blocks[last].offset + group.blocks[last].size - group.blocks[first].offset;
+  };
+  size_t first = position.block_index;
+  size_t last = first;
+  if (direction == Direction::kAscending) {
+    while (last < position.extent.last_block && get_size(first, last + 1) <= read_ahead_bytes) {
+      ++last;
+    }
+  } else {
+    while (first > position.extent.first_block && get_size(first - 1, last) <= read_ahead_bytes) {
+      --first;
+    }
+  }
+  const uint32_t offset = group.blocks[first].offset;
+  CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await group.file->data_file()->file().Read(
+                                               group.file_offset + offset, get_size(first, last)));
+  for (size_t index = first; index <= last; ++index) {
+    const BlockInfo& info = group.blocks[index];
+    const std::string_view bytes = buffer.view().substr(info.offset - offset, info.size);
+    CO_RETURN_IF_ERROR(VerifyBlock({&position.extent, index}, bytes));
+    cache_.Insert(info.cached, bytes);
+    if (index != position.block_index) continue;
+    info.cached.Pin();
+    pinned_.push_back(position);
+  }
+  co_return {};
+}
+
+}  // namespace pinkv::range

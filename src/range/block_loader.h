@@ -1,0 +1,50 @@
+// The block source of one query.
+//
+// A query runs as a synchronous attempt on the current layers. If the attempt misses the cache, the
+// query loads and pins the missing blocks and starts a new attempt. It keeps no cursor or layer
+// across a suspension, so flushes and merges need no coordination with it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "log/storage_context.h"
+#include "range/run_slice.h"
+
+namespace pinkv::range {
+
+class BlockLoader final : public BlockSource {
+ public:
+  BlockLoader(StorageContext& context, BlockCache& cache) : context_(context), cache_(cache) {}
+  BlockLoader(const BlockLoader&) = delete;
+  BlockLoader& operator=(const BlockLoader&) = delete;
+  ~BlockLoader() override { UnpinBlocks(); }
+
+  std::optional<Block> Fetch(const RunSlice& slice, BlockPosition position) override;
+
+  bool has_missing_blocks() const { return !missing_.empty(); }
+  // Reads the missing blocks in parallel, each with up to `read_ahead_bytes` of the blocks that
+  // follow it in `direction`. An error also stops the copy.
+  Task<Status> LoadMissingBlocks(uint64_t read_ahead_bytes = 0,
+                                 Direction direction = Direction::kAscending);
+  // Invalidates views of all cached blocks.
+  void UnpinBlocks();
+
+ private:
+  // Independent of the run, which a merge may replace during the read.
+  struct OwnedPosition {
+    std::shared_ptr<const BlockGroup> group;
+    Extent extent;
+    size_t block_index = 0;
+  };
+
+  Task<Status> LoadBlocks(const OwnedPosition& position, uint64_t read_ahead_bytes,
+                          Direction direction);
+
+  StorageContext& context_;
+  BlockCache& cache_;
+  std::vector<OwnedPosition> missing_;
+  std::vector<OwnedPosition> pinned_;
+};
+
+}  // namespace pinkv::range

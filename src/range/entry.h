@@ -1,0 +1,85 @@
+// Keys and weighted entries, shared by memtables and runs.
+//
+// An entry's weight is the change that its layer makes to the number of live keys: +1 for an
+// insertion, -1 for a removal, 0 for a new value. Summed over all layers, a key's weight is 1 if it
+// is live and 0 otherwise, so the total weight below a key is its rank.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <compare>
+#include <string_view>
+
+#include "base/encoding.h"
+#include "base/identifiers.h"
+
+namespace pinkv {
+
+struct CollectionKey {
+  SlotId slot;
+  CollectionId id;
+
+  auto operator<=>(const CollectionKey&) const = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const CollectionKey& key) {
+    return State::combine(std::move(state), key.slot, key.id);
+  }
+};
+
+enum class Direction { kAscending, kDescending };
+
+}  // namespace pinkv
+
+namespace pinkv::range {
+
+enum class Ordering : uint8_t {
+  kByField,  // FieldKey to value or score.
+  kByScore,  // ScoreKey, with no value. Sorted sets only.
+};
+
+// One ordering of one collection. Keys are compared bytewise within a key space.
+struct KeySpace {
+  CollectionKey collection;
+  Ordering ordering = Ordering::kByField;
+
+  auto operator<=>(const KeySpace&) const = default;
+};
+
+struct Entry {
+  std::string_view key;
+  std::string_view value;
+  int weight = 0;
+};
+
+// Bytes [offset, offset + 8) of `key` as a big-endian integer, padded with zeros.
+inline uint64_t LoadKeyWord(std::string_view key, size_t offset) {
+  if (key.size() >= offset + 8) return std::byteswap(LoadFixed<uint64_t>(&key[offset]));
+  if (key.size() <= offset) return 0;
+  uint64_t word = 0;
+  if (key.size() >= 8) {
+    word = std::byteswap(LoadFixed<uint64_t>(&key[key.size() - 8]));
+  } else {
+    for (const char byte : key) word = word << 8 | static_cast<uint8_t>(byte);
+  }
+  return word << (8 * (offset + 8 - key.size()));
+}
+
+// The first 16 bytes of a key. Different prefixes order like their keys.
+struct KeyPrefix {
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  KeyPrefix() = default;
+  explicit KeyPrefix(std::string_view key) : high(LoadKeyWord(key, 0)), low(LoadKeyWord(key, 8)) {}
+  auto operator<=>(const KeyPrefix&) const = default;
+};
+
+// Overlaps the cache misses of a binary search over `size` bytes.
+inline void PrefetchBytes(const void* address, size_t size) {
+  for (size_t offset = 0; offset < size; offset += 64) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset);
+  }
+}
+
+}  // namespace pinkv::range

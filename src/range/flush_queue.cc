@@ -1,0 +1,108 @@
+#include "range/flush_queue.h"
+
+#include "base/check.h"
+#include "range/run_writer.h"
+
+namespace pinkv::range {
+
+void FlushQueue::Add(std::unique_ptr<const Memtable> memtable) {
+  if (!memtable) return;
+  queue_.push_back({.memtable = std::move(memtable)});
+  if (queue_.size() == 1) tasks_.Spawn(FlushMemtables());
+}
+
+void FlushQueue::DropSlots(const SlotSet& slots) {
+  for (QueuedMemtable& queued : queue_) queued.dropped_slots = queued.dropped_slots | slots;
+}
+
+void FlushQueue::RequestFullMerge() {
+  if (queue_.empty()) return runs_.RequestFullMerge();
+  queue_.back().requests_full_merge = true;
+}
+
+void FlushQueue::BeginSnapshot() {
+  snapshot_runs_ = runs_.GetRuns();
+  for (QueuedMemtable& queued : queue_) queued.snapshot_dropped_slots = queued.dropped_slots;
+}
+
+Task<Result<FileSet>> FlushQueue::FinishSnapshot() {
+  bool has_waited = false;
+  while (!queue_.empty() && queue_.front().snapshot_dropped_slots) {
+    // An earlier kNoSpace may be out of date, so only that of a later attempt is returned.
+    if (!last_attempt_status_ &&
+        (has_waited || last_attempt_status_.error().code != ErrorCode::kNoSpace)) {
+      co_return std::unexpected(last_attempt_status_.error());
+    }
+    co_await attempt_finished_.Wait();
+    has_waited = true;
+  }
+  PINKV_CHECK(has_snapshot());
+  co_return DescribeRuns(*std::exchange(snapshot_runs_, std::nullopt));
+}
+
+void FlushQueue::AppendSlices(const KeySpace& space, Slices& slices) const {
+  for (auto queued = queue_.rbegin(); queued != queue_.rend(); ++queued) {
+    if (queued->dropped_slots.Contains(space.collection.slot)) continue;
+    if (const auto slice = queued->memtable->FindSlice(space)) slices.memtables.push_back(*slice);
+  }
+}
+
+uint64_t FlushQueue::GetMemoryBytes() const {
+  uint64_t sum = 0;
+  for (const QueuedMemtable& queued : queue_) sum += queued.memtable->GetMemoryBytes();
+  return sum;
+}
+
+Task<> FlushQueue::FlushMemtables() {
+  while (!queue_.empty()) {
+    const Result<RunRef> run = co_await WriteRun(*queue_.front().memtable);
+    last_attempt_status_ = run ? Status() : std::unexpected(run.error());
+    attempt_finished_.NotifyAll();
+    if (run) {
+      InstallRun(*run);
+    } else if (run.error().code == ErrorCode::kNoSpace) {
+      co_await context_.runtime.Sleep(kOutOfSpaceRetryInterval);
+    } else {
+      co_return context_.report_failure(run.error());
+    }
+  }
+}
+
+// Deleted collections are written too, because they may have been live at the snapshot.
+Task<Result<RunRef>> FlushQueue::WriteRun(const Memtable& memtable) {
+  RunWriter writer(context_, cache_, WorkClass::kFlush);
+  int64_t remaining_cost = 0;
+  for (const auto& [collection, description] : memtable.collections()) {
+    for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
+      const KeySpace space{collection, ordering};
+      const MemtableSlice slice = *memtable.FindSlice(space);
+      remaining_cost -= kKeySpaceCost;
+      for (auto cursor = slice.tree->Seek(slice.space, std::nullopt, Direction::kAscending);
+           cursor.IsValid(); cursor.Advance(Direction::kAscending)) {
+        if (remaining_cost <= 0) {
+          co_await context_.runtime.Yield();
+          CO_RETURN_IF_ERROR(co_await writer.PrepareStep());
+          remaining_cost = kStepCost;
+        }
+        const Entry entry = cursor.GetEntry();
+        writer.Add(space, entry);
+        remaining_cost -= ComputeEntryCost(entry);
+      }
+    }
+  }
+  co_return co_await writer.Finish();
+}
+
+void FlushQueue::InstallRun(const RunRef& run) {
+  const QueuedMemtable flushed = std::move(queue_.front());
+  queue_.erase(queue_.begin());
+  written_bytes_ += run->disk_bytes();
+  if (flushed.snapshot_dropped_slots) {
+    snapshot_runs_->push_back(RemoveSlots(run, *flushed.snapshot_dropped_slots));
+  }
+  runs_.AddNewest(RemoveSlots(run, flushed.dropped_slots));
+  if (flushed.requests_full_merge) runs_.RequestFullMerge();
+  context_.runtime.ReachProbe("range.flushed");
+}
+
+}  // namespace pinkv::range

@@ -1,0 +1,81 @@
+#include "range/memtable.h"
+
+#include "range/key_encoding.h"
+
+namespace pinkv::range {
+namespace {
+
+int ComputeWeight(bool existed, bool exists) { return int{exists} - int{existed}; }
+
+}  // namespace
+
+void Memtable::Write(const FieldRecord& record) {
+  const int weight = ComputeWeight(record.existed, record.value.has_value());
+  const Collection& collection = AddWeight({record.slot, record.collection}, weight);
+  tree_.Update(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(), weight,
+               record.value);
+}
+
+void Memtable::Write(const ScoreRecord& record) {
+  const int weight = ComputeWeight(record.old_score.has_value(), record.new_score.has_value());
+  const Collection& collection = AddWeight({record.slot, record.collection}, weight);
+  const uint32_t score_space = collection.GetSpace(Ordering::kByScore);
+  std::optional<std::string_view> value;
+  if (record.old_score) {
+    tree_.Update(score_space, ScoreKey(*record.old_score, record.member).view(), -1, std::nullopt);
+  }
+  if (record.new_score) {
+    tree_.Update(score_space, ScoreKey(*record.new_score, record.member).view(), 1, std::nullopt);
+    value = ViewScoreBytes(*record.new_score);
+  }
+  tree_.Update(collection.GetSpace(Ordering::kByField), FieldKey(record.member).view(), weight,
+               value);
+}
+
+std::optional<std::string_view> Memtable::FindReplacedValue(const FieldRecord& record) const {
+  const auto slice = FindSlice({{record.slot, record.collection}, Ordering::kByField});
+  if (!record.existed || !slice) return std::nullopt;
+  const std::optional<Entry> entry = tree_.Find(slice->space, FieldKey(record.field).view());
+  return entry ? std::optional(entry->value) : std::nullopt;
+}
+
+void Memtable::UndoWrite(const FieldRecord& record,
+                         std::optional<std::string_view> replaced_value) {
+  const int weight = -ComputeWeight(record.existed, record.value.has_value());
+  const Collection& collection = AddWeight({record.slot, record.collection}, weight);
+  tree_.Update(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(), weight,
+               replaced_value);
+}
+
+void Memtable::UndoWrite(ScoreRecord record) {
+  // This may leave a field entry of weight 0 that repeats an older layer's score.
+  std::swap(record.old_score, record.new_score);
+  Write(record);
+}
+
+void Memtable::DropSlots(const SlotSet& slots) {
+  for (const SlotRange& range : slots.ranges()) {
+    collections_.erase(collections_.lower_bound({range.first, CollectionId{0}}),
+                       collections_.upper_bound({range.last, CollectionId{UINT64_MAX}}));
+  }
+}
+
+std::optional<MemtableSlice> Memtable::FindSlice(const KeySpace& space) const {
+  const auto found = collections_.find(space.collection);
+  if (found == collections_.end()) return std::nullopt;
+  return MemtableSlice{&tree_, found->second.GetSpace(space.ordering), found->second.total_weight};
+}
+
+size_t Memtable::GetMemoryBytes() const {
+  constexpr size_t kBytesPerCollection = 48;
+  return tree_.GetMemoryBytes() + collections_.size() * kBytesPerCollection;
+}
+
+const Memtable::Collection& Memtable::AddWeight(CollectionKey key, int weight_delta) {
+  const auto [position, is_new] = collections_.try_emplace(key, Collection{space_count_, 0});
+  if (is_new) space_count_ += 2;
+  position->second.total_weight += weight_delta;
+  return position->second;
+}
+
+}  // namespace pinkv::range

@@ -1,0 +1,52 @@
+// The newest changes to all collections, in memory.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/slots.h"
+#include "log/record.h"
+#include "range/counted_tree.h"
+
+namespace pinkv::range {
+
+// One key space of a memtable.
+struct MemtableSlice {
+  const CountedTree* tree = nullptr;
+  uint32_t space = 0;
+  int64_t total_weight = 0;
+};
+
+class Memtable {
+ public:
+  struct Collection {
+    uint32_t first_space = 0;  // The tree has one space index per Ordering.
+    int64_t total_weight = 0;
+
+    uint32_t GetSpace(Ordering ordering) const {
+      return first_space + static_cast<uint32_t>(ordering);
+    }
+  };
+
+  void Write(const FieldRecord& record);
+  void Write(const ScoreRecord& record);
+  // This memtable's value for the record's field, which UndoWrite needs.
+  std::optional<std::string_view> FindReplacedValue(const FieldRecord& record) const;
+  // Both revert the newest write to the record's member.
+  void UndoWrite(const FieldRecord& record, std::optional<std::string_view> replaced_value);
+  void UndoWrite(ScoreRecord record);
+  // Makes the entries unreachable. Their memory stays allocated.
+  void DropSlots(const SlotSet& slots);
+
+  std::optional<MemtableSlice> FindSlice(const KeySpace& space) const;
+  const absl::btree_map<CollectionKey, Collection>& collections() const { return collections_; }
+  size_t GetMemoryBytes() const;
+
+ private:
+  const Collection& AddWeight(CollectionKey key, int weight_delta);
+
+  CountedTree tree_;
+  absl::btree_map<CollectionKey, Collection> collections_;
+  uint32_t space_count_ = 0;
+};
+
+}  // namespace pinkv::range

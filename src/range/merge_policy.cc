@@ -1,0 +1,85 @@
+#include "range/merge_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace pinkv::range {
+namespace {
+
+constexpr size_t kMaxConcurrentMerges = 4;
+// A run is rewritten once its dead bytes exceed its live bytes divided by this.
+constexpr uint64_t kLiveToDeadRatio = 4;
+// Runs within this size ratio belong to the same level.
+constexpr uint64_t kSimilarSizeRatio = 2;
+
+uint64_t SumLiveBytes(std::span<const RunSummary> runs) {
+  uint64_t sum = 0;
+  for (const RunSummary& run : runs) sum += run.live_bytes;
+  return sum;
+}
+
+size_t CountIdleRuns(std::span<const RunSummary> runs) {
+  return std::ranges::count(runs, uint64_t{0}, &RunSummary::merge_id);
+}
+
+size_t CountMerges(std::span<const RunSummary> runs) {
+  size_t merge_count = 0;
+  uint64_t previous_id = 0;
+  for (const RunSummary& run : runs) {
+    if (run.merge_id != 0 && run.merge_id != previous_id) ++merge_count;
+    previous_id = run.merge_id;
+  }
+  return merge_count;
+}
+
+// Takes the two newest runs, and each older one that is at most one level above their sum. The
+// level ratio is the one with which kTargetRunCount levels span the newest run to the total size.
+std::optional<MergePlan> PlanNewestMerge(std::span<const RunSummary> runs) {
+  if (CountIdleRuns(runs.last(2)) < 2) return std::nullopt;
+  const double level_ratio =
+      std::pow(static_cast<double>(SumLiveBytes(runs)) /
+                   static_cast<double>(std::max<uint64_t>(runs.back().live_bytes, 1)),
+               1.0 / kTargetRunCount);
+  size_t first = runs.size() - 2;
+  while (first > 0 && runs[first - 1].merge_id == 0 &&
+         static_cast<double>(runs[first - 1].live_bytes) <=
+             level_ratio * static_cast<double>(SumLiveBytes(runs.subspan(first)))) {
+    --first;
+  }
+  return MergePlan{first, runs.size()};
+}
+
+}  // namespace
+
+std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge) {
+  const size_t merge_count = CountMerges(runs);
+  if (merge_count >= kMaxConcurrentMerges) return std::nullopt;
+  if (needs_full_merge && merge_count == 0 && runs.size() > 1) return MergePlan{0, runs.size()};
+  if (CountIdleRuns(runs) + merge_count > kTargetRunCount) {
+    if (const std::optional<MergePlan> plan = PlanNewestMerge(runs)) return plan;
+  }
+  // One merge stays available for new runs.
+  if (merge_count + 1 >= kMaxConcurrentMerges) return std::nullopt;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    const RunSummary& run = runs[index];
+    if (run.merge_id == 0 && run.dead_bytes > run.live_bytes / kLiveToDeadRatio) {
+      return MergePlan{index, index + 1};
+    }
+  }
+  return std::nullopt;
+}
+
+ImportPlacement PlaceImportedRun(std::span<const RunSummary> runs, uint64_t size_bytes,
+                                 size_t remaining_count) {
+  for (size_t index = 0; index < runs.size(); ++index) {
+    const RunSummary& run = runs[index];
+    if (run.merge_id != 0) continue;
+    const size_t idle_count = CountIdleRuns(runs.subspan(index));
+    if (idle_count > remaining_count && run.live_bytes > size_bytes * kSimilarSizeRatio) continue;
+    const bool is_higher_level = size_bytes > run.live_bytes * kSimilarSizeRatio;
+    return {index, idle_count >= remaining_count || !is_higher_level};
+  }
+  return {runs.size(), false};
+}
+
+}  // namespace pinkv::range

@@ -1,0 +1,116 @@
+#include "range/queries.h"
+
+#include "range/bloom_filter.h"
+
+namespace pinkv::range {
+namespace {
+
+std::optional<std::string_view> GetValue(const Entry& entry) {
+  return entry.weight < 0 ? std::nullopt : std::optional(entry.value);
+}
+
+// The rank of one key: first bounded from memtables and block indexes, then exact on demand.
+class RankEstimate {
+ public:
+  RankEstimate(const Slices& slices, std::string_view key) : slices_(slices), key_(key) {
+    for (const MemtableSlice& slice : slices.memtables) {
+      known_weight_ += slice.tree->SumWeightsBelow(slice.space, key) -
+                       slice.tree->SumWeightsBelow(slice.space, "");
+    }
+    for (const RunSlice& slice : slices.runs) {
+      const BlockPosition position = positions_.emplace_back(slice.FindBlock(key));
+      known_weight_ += position.GetWeightBefore();
+      min_block_weight_ += position.info().weights.minimum;
+      max_block_weight_ += position.info().weights.maximum;
+    }
+  }
+
+  int64_t ComputeRank(BlockLoader& blocks) const {
+    int64_t rank = known_weight_;
+    for (size_t index = 0; index < positions_.size(); ++index) {
+      if (const std::optional<Block> block = blocks.Fetch(slices_.runs[index], positions_[index])) {
+        rank += block->SumWeightsBefore(block->FindLowerBound(key_));
+      }
+    }
+    return rank;
+  }
+
+  bool IsAtMost(int64_t rank, BlockLoader& blocks) const {
+    if (known_weight_ + max_block_weight_ <= rank) return true;
+    return known_weight_ + min_block_weight_ <= rank && ComputeRank(blocks) <= rank;
+  }
+
+ private:
+  const Slices& slices_;
+  std::string_view key_;
+  absl::InlinedVector<BlockPosition, 8> positions_;
+  int64_t known_weight_ = 0;
+  int64_t min_block_weight_ = 0;
+  int64_t max_block_weight_ = 0;
+};
+
+// Like CountedTree::Bisect, over the block separators of `slice`.
+void BisectSeparators(const RunSlice& slice, absl::FunctionRef<bool(std::string_view)> is_low) {
+  const Extent& extent = *--std::partition_point(
+      slice.extents.begin() + 1, slice.extents.end(),
+      [&](const Extent& next) { return is_low(next.group->GetSeparator(next.first_block)); });
+  const BlockInfo* blocks = extent.group->blocks.data();
+  std::ignore = std::partition_point(
+      blocks + extent.first_block + 1, blocks + extent.last_block + 1,
+      [&](const BlockInfo& block) { return is_low(extent.group->GetSeparator(&block - blocks)); });
+}
+
+}  // namespace
+
+std::optional<std::string_view> FindValue(const Slices& slices, BlockLoader& blocks,
+                                          CollectionId collection, std::string_view key) {
+  for (const MemtableSlice& slice : slices.memtables) {
+    if (const auto entry = slice.tree->Find(slice.space, key)) return GetValue(*entry);
+  }
+  const uint64_t hash = ComputeFilterHash(collection, key);
+  for (const RunSlice& slice : slices.runs) {
+    const Extent& extent = slice.FindExtent(key);
+    if (!MayContain(extent.group->filter, hash)) continue;
+    const std::optional<Block> block = blocks.Fetch(slice, RunSlice::FindBlock(extent, key));
+    if (!block) break;
+    const size_t index = block->FindLowerBound(key);
+    if (index == block->count()) continue;
+    if (const Entry entry = block->GetEntry(index); entry.key == key) return GetValue(entry);
+  }
+  return std::nullopt;
+}
+
+int64_t CountKeysBelow(const Slices& slices, BlockLoader& blocks, std::string_view key) {
+  return RankEstimate(slices, key).ComputeRank(blocks);
+}
+
+std::optional<std::string_view> FindKeyAtRank(const Slices& slices, BlockLoader& blocks,
+                                              int64_t rank) {
+  // The key is in [low, high). Each layer narrows the interval to one block or one entry.
+  std::string_view low;
+  std::optional<std::string_view> high;
+  const auto narrow = [&](std::string_view key) {
+    if (key <= low || blocks.has_missing_blocks()) return true;
+    if (high && key >= *high) return false;
+    const bool is_low = RankEstimate(slices, key).IsAtMost(rank, blocks);
+    (is_low ? low : high.emplace()) = key;
+    return is_low;
+  };
+  // The oldest run is the largest, and leaves the least to do for the other layers.
+  for (auto slice = slices.runs.rbegin(); slice != slices.runs.rend(); ++slice) {
+    BisectSeparators(*slice, narrow);
+  }
+  for (const MemtableSlice& slice : slices.memtables) slice.tree->Bisect(slice.space, narrow);
+  if (blocks.has_missing_blocks()) return std::nullopt;
+
+  int64_t live_count = CountKeysBelow(slices, blocks, low);
+  if (blocks.has_missing_blocks()) return std::nullopt;
+  for (MergingCursor cursor(slices, blocks, Direction::kAscending, low); cursor.HasNext();) {
+    const MergedEntry entry = cursor.TakeNext();
+    live_count += entry.weight;
+    if (live_count > rank) return entry.key;
+  }
+  return std::nullopt;
+}
+
+}  // namespace pinkv::range

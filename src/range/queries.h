@@ -1,0 +1,23 @@
+// Synchronous attempts at point, rank and offset queries on one key space.
+//
+// A result is meaningless if blocks.has_missing_blocks() afterwards. Views are valid until the
+// caller suspends or writes.
+#pragma once
+
+#include "range/block_loader.h"
+#include "range/merging_cursor.h"
+
+namespace pinkv::range {
+
+// `slices` are those of the collection's Ordering::kByField.
+std::optional<std::string_view> FindValue(const Slices& slices, BlockLoader& blocks,
+                                          CollectionId collection, std::string_view key);
+
+int64_t CountKeysBelow(const Slices& slices, BlockLoader& blocks, std::string_view key);
+
+// The live key that has `rank` live keys below it. The cost does not depend on the number of
+// cancelled entries.
+std::optional<std::string_view> FindKeyAtRank(const Slices& slices, BlockLoader& blocks,
+                                              int64_t rank);
+
+}  // namespace pinkv::range

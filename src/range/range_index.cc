@@ -1,0 +1,157 @@
+// Writes, checkpoints and memory accounting. The query methods are in range_index_queries.cc.
+#include "range/range_index.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "range/run_loader.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint64_t kDefaultBudgetBytes = 32 * kMiB;
+constexpr uint64_t kMinMemtableBytes = 16 * kKiB;
+constexpr uint64_t kMaxMemtableBytes = 64 * kMiB;
+constexpr size_t kMaxQueuedMemtables = 4;
+constexpr size_t kMaxRunCount = 24;
+
+}  // namespace
+
+Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files) {
+  CO_ASSIGN_OR_RETURN(auto runs, co_await range::LoadRuns(context.runtime, std::move(files)));
+  co_return RangeImport{std::move(runs)};
+}
+
+RangeIndex::RangeIndex(StorageContext& context, LivenessCheck is_live)
+    : context_(context),
+      runs_(context, cache_, std::move(is_live)),
+      flush_queue_(context, cache_, runs_) {
+  SetMemoryBudget(kDefaultBudgetBytes);
+}
+
+Task<Result<std::unique_ptr<RangeIndex>>> RangeIndex::Open(StorageContext& context, FileSet files,
+                                                           LivenessCheck is_live) {
+  CO_ASSIGN_OR_RETURN(const auto runs, co_await range::LoadRuns(context.runtime, files));
+  std::unique_ptr<RangeIndex> index(new RangeIndex(context, std::move(is_live)));
+  index->checkpoint_files_ = std::move(files);
+  index->runs_.Import(runs);
+  co_return index;
+}
+
+void RangeIndex::Stage(const FieldRecord& record) {
+  ++stage_count_;
+  active_.Stage(record);
+}
+
+void RangeIndex::Stage(const ScoreRecord& record) {
+  ++stage_count_;
+  active_.Stage(record);
+}
+
+bool RangeIndex::HasStagedRecords(CollectionKey collection) const {
+  return active_.HasStagedRecords(collection);
+}
+
+void RangeIndex::Unstage(CollectionKey collection, size_t record_count) {
+  active_.Unstage(collection, record_count);
+  RotateMemtableIfFull();
+}
+
+void RangeIndex::DiscardStagedRecords() {
+  active_.DiscardStagedRecords();
+  RotateMemtableIfFull();
+}
+
+void RangeIndex::Apply(const FieldRecord& record) {
+  active_.Apply(record);
+  RotateMemtableIfFull();
+}
+
+void RangeIndex::Apply(const ScoreRecord& record) {
+  active_.Apply(record);
+  RotateMemtableIfFull();
+}
+
+void RangeIndex::DropSlots(const SlotSet& slots) {
+  active_.DropSlots(slots);
+  flush_queue_.DropSlots(slots);
+  runs_.DropSlots(slots);
+}
+
+void RangeIndex::ImportSlots(const SlotSet& slots, const RangeImport& import) {
+  DropSlots(slots);
+  std::vector<range::RunRef> runs;
+  for (const range::RunRef& run : import.runs) {
+    range::RunRef selected = range::RemoveSlots(run, ~slots);
+    if (!selected->parts().empty()) runs.push_back(std::move(selected));
+  }
+  runs_.Import(runs);
+}
+
+void RangeIndex::Freeze() {
+  flush_queue_.Add(active_.Rotate());
+  flush_queue_.BeginSnapshot();
+  checkpoint_files_.clear();
+}
+
+Task<Result<FileSet>> RangeIndex::Flush() {
+  if (flush_queue_.has_snapshot()) {
+    CO_ASSIGN_OR_RETURN(checkpoint_files_, co_await flush_queue_.FinishSnapshot());
+  }
+  co_return checkpoint_files_;
+}
+
+uint64_t RangeIndex::GetObsoleteBytes() const {
+  absl::flat_hash_set<const SectionFile*> live_files;
+  for (const range::RunRef& run : runs_.GetRuns()) {
+    for (const FileSetEntry& entry : run->files()) live_files.insert(entry.file.get());
+  }
+  uint64_t sum = 0;
+  for (const FileSetEntry& entry : checkpoint_files_) {
+    if (!live_files.contains(entry.file.get())) sum += entry.file->data_file()->file().size();
+  }
+  return sum;
+}
+
+void RangeIndex::SetMemoryBudget(uint64_t budget_bytes) {
+  // One memtable takes writes while another is flushed.
+  memtable_limit_bytes_ = std::clamp(budget_bytes / 4, kMinMemtableBytes, kMaxMemtableBytes);
+  cache_.SetCapacity(budget_bytes - std::min(budget_bytes, 2 * memtable_limit_bytes_));
+  RotateMemtableIfFull();
+}
+
+bool RangeIndex::IsOverloaded() const {
+  // Each condition ends through background work alone, without further Apply calls.
+  if (runs_.size() >= kMaxRunCount || flush_queue_.size() >= kMaxQueuedMemtables) return true;
+  return flush_queue_.size() > 0 &&
+         flush_queue_.GetMemoryBytes() + active_.GetMemoryBytes() >= 2 * memtable_limit_bytes_;
+}
+
+uint64_t RangeIndex::GetIndexMemoryBytes() const { return runs_.GetMemoryBytes(); }
+
+RangeStatistics RangeIndex::GetStatistics() const {
+  return {.run_count = runs_.size(),
+          .disk_bytes = runs_.GetDiskBytes(),
+          .written_bytes = flush_queue_.written_bytes() + runs_.written_bytes(),
+          .memtable_bytes = active_.GetMemoryBytes() + flush_queue_.GetMemoryBytes(),
+          .cache_bytes = cache_.used_bytes(),
+          .has_background_work = flush_queue_.size() > 0 || runs_.is_merging()};
+}
+
+void RangeIndex::RotateMemtableIfFull() {
+  if (active_.GetMemoryBytes() >= memtable_limit_bytes_ && active_.IsRotationCheap()) {
+    flush_queue_.Add(active_.Rotate());
+  }
+}
+
+void RangeIndex::RecordWastedWork(uint64_t entry_count) {
+  constexpr uint64_t kFixedMergeWork = 256 * 1024;
+  constexpr uint64_t kMergedBytesPerWorkUnit = 16;
+  if (entry_count == 0 || runs_.is_merging()) return;
+  wasted_work_ += entry_count;
+  if (wasted_work_ < kFixedMergeWork + runs_.GetDiskBytes() / kMergedBytesPerWorkUnit) return;
+  wasted_work_ = 0;
+  if (active_.IsRotationCheap()) flush_queue_.Add(active_.Rotate());
+  flush_queue_.RequestFullMerge();
+}
+
+}  // namespace pinkv

@@ -1,0 +1,114 @@
+#include "range/run.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/check.h"
+
+namespace pinkv::range {
+namespace {
+
+constexpr auto kGetSortKey = [](const auto& extent) {
+  return std::pair(extent.collection.value, extent.ordering);
+};
+
+// Marks the sections of entry.file outside the sorted `used_slots` as dropped. Returns their size.
+uint64_t DropUnusedSections(FileSetEntry& entry, std::span<const SlotId> used_slots) {
+  const std::span<const Section> sections = entry.file->sections();
+  if (sections.size() == used_slots.size()) return 0;
+  const auto is_used = [&](const Section& section) {
+    return std::ranges::binary_search(used_slots, section.slot);
+  };
+  uint64_t dropped_bytes = 0;
+  auto first = sections.begin();
+  while ((first = std::find_if_not(first, sections.end(), is_used)) != sections.end()) {
+    const auto end = std::find_if(first, sections.end(), is_used);
+    entry.dropped_slots = entry.dropped_slots | SlotSet(first->slot, std::prev(end)->slot);
+    for (; first != end; ++first) dropped_bytes += first->size;
+  }
+  return dropped_bytes;
+}
+
+}  // namespace
+
+bool SlotRun::AddGroup(const GroupIndex& index) {
+  const BlockGroup& group = *groups.emplace_back(index.group);
+  uint16_t first_block = 0;
+  for (const StoredExtent& stored : index.extents) {
+    int64_t weight_before = 0;
+    if (!extents.empty()) {
+      const auto order = kGetSortKey(extents.back()) <=> kGetSortKey(stored);
+      if (order > 0) return false;
+      if (order == 0) weight_before = RunSlice{.extents = extents}.GetTotalWeight();
+    }
+    extents.push_back({.collection = stored.collection,
+                       .group = &group,
+                       .weight_base = weight_before - group.blocks[first_block].weight_before,
+                       .first_block = first_block,
+                       .last_block = static_cast<uint16_t>(first_block + stored.block_count - 1),
+                       .ordering = stored.ordering});
+    first_block += stored.block_count;
+  }
+  disk_bytes += group.GetDataSize() + group.index_size;
+  memory_bytes += group.GetMemoryBytes() + index.extents.size() * sizeof(Extent);
+  return true;
+}
+
+Run::Run(std::vector<SlotRunRef> parts) : parts_(std::move(parts)) {
+  for (const SlotRunRef& part : parts_) {
+    PINKV_CHECK(slots_.empty() || slots_.back() < part->slot, "slot={}", part->slot);
+    slots_.push_back(part->slot);
+    disk_bytes_ += part->disk_bytes;
+    memory_bytes_ += sizeof(SlotRun) + part->memory_bytes;
+  }
+  ListFiles();
+}
+
+std::span<const Extent> Run::FindExtents(const KeySpace& space) const {
+  const auto slot = std::ranges::lower_bound(slots_, space.collection.slot);
+  if (slot == slots_.end() || *slot != space.collection.slot) return {};
+  const std::vector<Extent>& extents = parts_[slot - slots_.begin()]->extents;
+  const std::pair key(space.collection.id.value, space.ordering);
+  const auto first = std::ranges::lower_bound(extents, key, {}, kGetSortKey);
+  return {first, std::ranges::upper_bound(extents, key, {}, kGetSortKey)};
+}
+
+void Run::ListFiles() {
+  absl::flat_hash_map<const SectionFile*, std::vector<SlotId>> used_slots;
+  for (const SlotRunRef& part : parts_) {
+    for (const SectionFileRef& file : part->files) {
+      std::vector<SlotId>& slots = used_slots[file.get()];
+      if (slots.empty()) files_.push_back({.file = file});
+      slots.push_back(part->slot);
+    }
+  }
+  for (FileSetEntry& entry : files_) {
+    dropped_bytes_ += DropUnusedSections(entry, used_slots[entry.file.get()]);
+  }
+}
+
+RunRef RemoveSlots(const RunRef& run, const SlotSet& slots) {
+  const auto is_removed = [&](const SlotRunRef& part) { return slots.Contains(part->slot); };
+  if (slots.empty() || std::ranges::none_of(run->parts(), is_removed)) return run;
+  std::vector<SlotRunRef> parts = run->parts();
+  std::erase_if(parts, is_removed);
+  return std::make_shared<Run>(std::move(parts));
+}
+
+RunRef UniteRuns(const Run& first, const Run& second) {
+  std::vector<SlotRunRef> parts;
+  std::ranges::merge(first.parts(), second.parts(), std::back_inserter(parts), {}, &SlotRun::slot,
+                     &SlotRun::slot);
+  return std::make_shared<Run>(std::move(parts));
+}
+
+FileSet DescribeRuns(std::span<const RunRef> runs) {
+  FileSet files;
+  for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
+    for (const FileSetEntry& entry : runs[run_index]->files()) {
+      files.emplace_back(entry).tag = run_index;
+    }
+  }
+  return files;
+}
+
+}  // namespace pinkv::range

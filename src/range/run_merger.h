@@ -1,0 +1,67 @@
+// Reads runs sequentially from disk, bypassing the block cache, and combines their entries.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+
+#include "log/storage_context.h"
+#include "range/merging_cursor.h"
+#include "range/run.h"
+
+namespace pinkv::range {
+
+// The work between two yields of a flush or merge, about 100 microseconds. An entry costs its size
+// plus a constant.
+inline constexpr int64_t kStepCost = 128 * kKiB;
+inline constexpr int64_t kKeySpaceCost = 512;
+inline int64_t ComputeEntryCost(const Entry& entry) {
+  return static_cast<int64_t>(32 + entry.key.size() + entry.value.size());
+}
+
+class RunMerger : private BlockSource {
+ public:
+  using CollectionFilter = std::function<bool(CollectionKey)>;
+  using EntrySink = absl::FunctionRef<void(const KeySpace&, const Entry&)>;
+
+  // `runs` are adjacent in age, from oldest to newest. Skips collections that `is_needed` rejects.
+  RunMerger(StorageContext& context, WorkClass work_class, std::span<const RunRef> runs,
+            CollectionFilter is_needed);
+
+  bool is_finished() const { return is_finished_; }
+  // Yields, then passes entries of about `cost` to `emit` in order. Omits those that cancel out.
+  Task<Status> RunStep(int64_t cost, EntrySink emit);
+
+ private:
+  struct Input {
+    // The key space of the next extent; nullopt at the end of the run.
+    std::optional<KeySpace> PeekKeySpace() const;
+    std::span<const Extent> TakeExtents();
+
+    RunRef run;
+    size_t part_index = 0;
+    size_t extent_index = 0;
+    // Read-ahead buffer.
+    const SectionFile* buffer_file = nullptr;
+    uint64_t buffer_offset = 0;
+    Buffer buffer;
+    std::optional<BlockPosition> missing_block;
+  };
+
+  std::optional<Block> Fetch(const RunSlice& slice, BlockPosition position) override;
+  Task<Status> ReadMissingBlocks();
+  void OpenNextKeySpace();
+  Status MergeEntries(int64_t cost, EntrySink emit);
+
+  StorageContext& context_;
+  WorkClass work_class_;
+  CollectionFilter is_needed_;
+  std::vector<Input> inputs_;  // From newest to oldest.
+  KeySpace space_;
+  Slices slices_;
+  std::optional<MergingCursor> cursor_;
+  Status verification_status_;
+  bool is_finished_ = false;
+};
+
+}  // namespace pinkv::range

@@ -1,0 +1,192 @@
+#include "range/run_set.h"
+
+#include "range/run_writer.h"
+
+namespace pinkv::range {
+namespace {
+
+constexpr Duration kLivenessScanInterval = 5s;
+// With this pause after each step, a liveness scan takes about 1% of the event loop.
+constexpr Duration kLivenessStepPause = 10ms;
+constexpr size_t kExtentsPerLivenessStep = 1024;
+
+}  // namespace
+
+void RunSet::AddNewest(RunRef run) {
+  runs_.push_back({.run = std::move(run)});
+  StartBackgroundWork();
+}
+
+void RunSet::Import(std::span<const RunRef> runs) {
+  size_t first_index = 0;
+  for (; !runs.empty(); runs = runs.subspan(1)) {
+    const std::vector<RunSummary> summaries = Summarize();
+    const ImportPlacement placement = PlaceImportedRun(std::span(summaries).subspan(first_index),
+                                                       runs.front()->disk_bytes(), runs.size());
+    const size_t index = first_index + placement.index;
+    if (placement.joins_run) {
+      runs_[index].run = UniteRuns(*runs_[index].run, *runs.front());
+    } else {
+      runs_.insert(runs_.begin() + static_cast<ptrdiff_t>(index), {.run = runs.front()});
+    }
+    first_index = index + 1;
+  }
+  StartBackgroundWork();
+}
+
+void RunSet::DropSlots(const SlotSet& slots) {
+  for (auto& [merge_id, dropped_slots] : merges_) dropped_slots = dropped_slots | slots;
+  for (LiveRun& live : runs_) {
+    RunRef remainder = RemoveSlots(live.run, slots);
+    if (remainder != live.run) live = {.run = std::move(remainder), .merge_id = live.merge_id};
+  }
+  StartBackgroundWork();
+}
+
+void RunSet::RequestFullMerge() {
+  needs_full_merge_ = true;
+  StartBackgroundWork();
+}
+
+void RunSet::AppendSlices(const KeySpace& space, Slices& slices) const {
+  for (size_t index = runs_.size(); index-- > 0;) {
+    const std::span<const Extent> extents = runs_[index].run->FindExtents(space);
+    if (!extents.empty()) slices.runs.push_back({extents, index});
+  }
+}
+
+std::vector<RunRef> RunSet::GetRuns() const {
+  std::vector<RunRef> runs(runs_.size());
+  std::ranges::transform(runs_, runs.begin(), &LiveRun::run);
+  return runs;
+}
+
+uint64_t RunSet::GetDiskBytes() const {
+  uint64_t sum = 0;
+  for (const LiveRun& live : runs_) sum += live.run->disk_bytes();
+  return sum;
+}
+
+uint64_t RunSet::GetMemoryBytes() const {
+  uint64_t sum = 0;
+  for (const LiveRun& live : runs_) sum += live.run->memory_bytes();
+  return sum;
+}
+
+std::vector<RunSummary> RunSet::Summarize() const {
+  std::vector<RunSummary> summaries(runs_.size());
+  std::ranges::transform(runs_, summaries.begin(), [](const LiveRun& live) {
+    return RunSummary{live.run->disk_bytes() - live.dead_collection_bytes,
+                      live.run->dropped_bytes() + live.dead_collection_bytes, live.merge_id};
+  });
+  return summaries;
+}
+
+void RunSet::StartBackgroundWork() {
+  std::erase_if(
+      runs_, [](const LiveRun& live) { return live.merge_id == 0 && live.run->parts().empty(); });
+  if (runs_.size() <= 1) needs_full_merge_ = false;
+  while (const std::optional<MergePlan> plan = PlanMerge(Summarize(), needs_full_merge_)) {
+    if (*plan == MergePlan{0, runs_.size()}) needs_full_merge_ = false;
+    merges_.emplace(++last_merge_id_, SlotSet());
+    for (size_t index = plan->first_index; index < plan->end_index; ++index) {
+      runs_[index].merge_id = last_merge_id_;
+    }
+    tasks_.Spawn(RunMerge(last_merge_id_));
+  }
+  if (!runs_.empty() && !std::exchange(is_scanning_liveness_, true)) tasks_.Spawn(ScanLiveness());
+}
+
+Task<> RunSet::RunMerge(uint64_t merge_id) {
+  while (true) {
+    std::vector<RunRef> inputs;
+    for (const LiveRun& live : runs_) {
+      if (live.merge_id == merge_id) inputs.push_back(live.run);
+    }
+    Result<RunRef> output = co_await WriteMergedRun(merge_id, inputs);
+    if (output) {
+      InstallMergedRun(merge_id, *output);
+      for (const RunRef& input : inputs) co_await EvictBlocks(*input);
+      co_return;
+    }
+    if (output.error().code != ErrorCode::kNoSpace) {
+      co_return context_.report_failure(output.error());
+    }
+    co_await context_.runtime.Sleep(kOutOfSpaceRetryInterval);
+  }
+}
+
+Task<Result<RunRef>> RunSet::WriteMergedRun(uint64_t merge_id, std::span<const RunRef> inputs) {
+  const SlotSet& dropped_slots = merges_.at(merge_id);
+  RunMerger merger(context_, WorkClass::kCompaction, inputs, [&](CollectionKey collection) {
+    return !dropped_slots.Contains(collection.slot) && is_live_(collection);
+  });
+  RunWriter writer(context_, cache_, WorkClass::kCompaction);
+  const auto add = [&](const KeySpace& space, const Entry& entry) { writer.Add(space, entry); };
+  while (!merger.is_finished()) {
+    CO_RETURN_IF_ERROR(co_await writer.PrepareStep());
+    CO_RETURN_IF_ERROR(co_await merger.RunStep(kStepCost, add));
+  }
+  co_return co_await writer.Finish();
+}
+
+void RunSet::InstallMergedRun(uint64_t merge_id, const RunRef& output) {
+  written_bytes_ += output->disk_bytes();
+  const auto is_input = [&](const LiveRun& live) { return live.merge_id == merge_id; };
+  *std::ranges::find_if(runs_, is_input) = {.run = RemoveSlots(output, merges_.at(merge_id))};
+  std::erase_if(runs_, is_input);
+  merges_.erase(merge_id);
+  context_.runtime.ReachProbe("range.merged");
+  StartBackgroundWork();
+}
+
+// Destroying a run evicts its blocks too, but in one long step.
+Task<> RunSet::EvictBlocks(const Run& run) {
+  size_t block_count = 0;
+  for (const SlotRunRef& part : run.parts()) {
+    for (const auto& group : part->groups) {
+      for (const BlockInfo& block : group->blocks) block.cached.EvictUnlessPinned();
+      block_count += group->blocks.size();
+      if (block_count < kMaxBlocksPerGroup) continue;
+      block_count = 0;
+      co_await context_.runtime.Yield();
+    }
+  }
+}
+
+// Deleting a collection writes nothing to the range index, so only polling discovers it.
+Task<> RunSet::ScanLiveness() {
+  while (!runs_.empty()) {
+    co_await context_.runtime.Sleep(kLivenessScanInterval);
+    for (size_t index = 0; index < runs_.size(); ++index) {
+      if (runs_[index].merge_id != 0) continue;
+      const RunRef run = runs_[index].run;
+      const uint64_t dead_bytes = co_await MeasureDeadCollections(*run);
+      const auto live = std::ranges::find(runs_, run, &LiveRun::run);
+      if (live != runs_.end()) live->dead_collection_bytes = dead_bytes;
+    }
+    StartBackgroundWork();
+  }
+  is_scanning_liveness_ = false;
+}
+
+Task<uint64_t> RunSet::MeasureDeadCollections(const Run& run) {
+  uint64_t dead_bytes = 0;
+  size_t extent_count = 0;
+  for (const SlotRunRef& part : run.parts()) {
+    for (const Extent& extent : part->extents) {
+      if (!is_live_({part->slot, extent.collection})) {
+        const BlockGroup& group = *extent.group;
+        const BlockInfo& last = group.blocks[extent.last_block];
+        const uint64_t size = last.offset + last.size - group.blocks[extent.first_block].offset;
+        dead_bytes += size + size * group.index_size / group.GetDataSize();
+      }
+      if (++extent_count % kExtentsPerLivenessStep == 0) {
+        co_await context_.runtime.Sleep(kLivenessStepPause);
+      }
+    }
+  }
+  co_return dead_bytes;
+}
+
+}  // namespace pinkv::range

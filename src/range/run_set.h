@@ -1,0 +1,66 @@
+// The live runs in age order, and the background merges that keep them few.
+//
+// Invariants:
+//   - Only runs that are adjacent in age are merged, so weights stay within [-1, 1].
+//   - The inputs of a running merge stay adjacent, and gain no slot.
+#pragma once
+
+#include <map>
+
+#include "io/task_scope.h"
+#include "range/merge_policy.h"
+#include "range/run_merger.h"
+
+namespace pinkv::range {
+
+class RunSet {
+ public:
+  RunSet(StorageContext& context, BlockCache& cache, RunMerger::CollectionFilter is_live)
+      : context_(context), cache_(cache), is_live_(std::move(is_live)), tasks_(context.runtime) {}
+
+  void AddNewest(RunRef run);
+  // `runs`, from oldest to newest, share no slot with the present ones.
+  void Import(std::span<const RunRef> runs);
+  void DropSlots(const SlotSet& slots);
+  // Merges all runs into one as soon as no other merge is running.
+  void RequestFullMerge();
+
+  void AppendSlices(const KeySpace& space, Slices& slices) const;
+  // From oldest to newest.
+  std::vector<RunRef> GetRuns() const;
+  size_t size() const { return runs_.size(); }
+  bool is_merging() const { return !merges_.empty(); }
+  uint64_t GetDiskBytes() const;
+  uint64_t GetMemoryBytes() const;
+  // The total size of all merge outputs.
+  uint64_t written_bytes() const { return written_bytes_; }
+
+ private:
+  struct LiveRun {
+    RunRef run;
+    uint64_t dead_collection_bytes = 0;  // As of the last liveness scan.
+    uint64_t merge_id = 0;
+  };
+
+  std::vector<RunSummary> Summarize() const;
+  void StartBackgroundWork();
+  Task<> RunMerge(uint64_t merge_id);
+  Task<Result<RunRef>> WriteMergedRun(uint64_t merge_id, std::span<const RunRef> inputs);
+  void InstallMergedRun(uint64_t merge_id, const RunRef& output);
+  Task<> EvictBlocks(const Run& run);
+  Task<> ScanLiveness();
+  Task<uint64_t> MeasureDeadCollections(const Run& run);
+
+  StorageContext& context_;
+  BlockCache& cache_;
+  RunMerger::CollectionFilter is_live_;
+  std::vector<LiveRun> runs_;
+  std::map<uint64_t, SlotSet> merges_;  // The slots dropped since each running merge started.
+  uint64_t last_merge_id_ = 0;
+  uint64_t written_bytes_ = 0;
+  bool needs_full_merge_ = false;
+  bool is_scanning_liveness_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace pinkv::range

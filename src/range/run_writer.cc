@@ -1,0 +1,124 @@
+#include "range/run_writer.h"
+
+#include "base/check.h"
+#include "range/bloom_filter.h"
+
+namespace pinkv::range {
+namespace {
+
+// The shortest prefix of `key` that is above `previous_key`.
+std::string_view FindSeparator(std::string_view previous_key, std::string_view key) {
+  return key.substr(0, std::ranges::mismatch(previous_key, key).in2 - key.begin() + 1);
+}
+
+}  // namespace
+
+Task<Status> RunWriter::PrepareStep() {
+  if (file_ && file_->size() >= context_.segment_size_bytes) {
+    CO_RETURN_IF_ERROR(co_await FinishFile());
+  }
+  if (!file_) {
+    CO_ASSIGN_OR_RETURN(file_, co_await SectionFileWriter::Create(
+                                   context_.files, FileKind::kRangeRun, work_class_));
+  }
+  if (file_->NeedsFlush()) co_return co_await file_->Flush();
+  co_return {};
+}
+
+void RunWriter::Add(const KeySpace& space, const Entry& entry) {
+  if (space != space_) {
+    BeginKeySpace(space);
+  } else if (!block_.HasCapacityFor(entry)) {
+    FinishBlock();
+  }
+  block_.Add(entry);
+  if (space.ordering == Ordering::kByField) {
+    field_hashes_.push_back(ComputeFilterHash(space.collection.id, entry.key));
+  }
+}
+
+Task<Result<RunRef>> RunWriter::Finish() {
+  CO_RETURN_IF_ERROR(co_await FinishFile());
+  if (!parts_.empty()) parts_.back()->extents.shrink_to_fit();
+  co_return std::make_shared<Run>(std::vector<SlotRunRef>(parts_.begin(), parts_.end()));
+}
+
+void RunWriter::BeginKeySpace(const KeySpace& space) {
+  PINKV_CHECK(space_ < space);
+  FinishBlock();
+  if (parts_.empty() || parts_.back()->slot != space.collection.slot) {
+    FinishSection();
+    if (!parts_.empty()) parts_.back()->extents.shrink_to_fit();
+    parts_.push_back(std::make_shared<SlotRun>(SlotRun{.slot = space.collection.slot}));
+  }
+  space_ = space;
+  previous_block_last_key_.reset();
+}
+
+void RunWriter::FinishBlock() {
+  if (block_.empty()) return;
+  const auto [slot, collection] = space_->collection;
+  if (!std::exchange(is_section_open_, true)) file_->BeginSection(slot);
+  BlockGroup& group = *index_.group;
+  if (group.blocks.empty()) group.offset_in_section = file_->section_size();
+  if (group.blocks.empty() || !previous_block_last_key_) {
+    index_.extents.push_back({.collection = collection, .ordering = space_->ordering});
+  }
+  ++index_.extents.back().block_count;
+
+  const BlockWeights weights = block_.weights();
+  const std::string_view bytes = block_.Finish(ComputeBlockSeed(collection, file_->section_size()));
+  const Block block(bytes);
+  std::string_view separator;
+  if (previous_block_last_key_) {
+    separator = FindSeparator(*previous_block_last_key_, block.GetEntry(0).key);
+    PINKV_CHECK(*previous_block_last_key_ < separator);
+  }
+  group.AddBlock(separator, bytes.size(), weights);
+  previous_block_last_key_ = block.GetEntry(block.count() - 1).key;
+  file_->Append(bytes);
+  if (cache_.used_bytes() + 2 * bytes.size() <= cache_.capacity_bytes()) {
+    cache_.Insert(group.blocks.back().cached, bytes);
+  }
+  if (group.blocks.size() == kMaxBlocksPerGroup ||
+      group.GetDataSize() >= kMaxBlocksPerGroup * kTargetBlockBytes) {
+    FinishGroup();
+  }
+}
+
+void RunWriter::FinishGroup() {
+  BlockGroup& group = *index_.group;
+  if (group.blocks.empty()) return;
+  group.filter = BuildBloomFilter(field_hashes_);
+  field_hashes_.clear();
+  group.blocks.shrink_to_fit();
+  group.separators.shrink_to_fit();
+  const std::string bytes = EncodeGroupIndex(index_);
+  file_->Append(bytes);
+  group.index_size = static_cast<uint32_t>(bytes.size());
+  PINKV_CHECK(parts_.back()->AddGroup(index_));
+  file_groups_.emplace_back(parts_.back().get(), &group);
+  index_ = {.previous_index_size = group.index_size};
+}
+
+void RunWriter::FinishSection() {
+  FinishBlock();
+  FinishGroup();
+  if (!std::exchange(is_section_open_, false)) return;
+  file_->EndSection(file_->section_size() - std::exchange(index_.previous_index_size, 0));
+}
+
+Task<Status> RunWriter::FinishFile() {
+  FinishSection();
+  if (file_groups_.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const SectionFileRef file, co_await file_->Finish());
+  file_.reset();
+  for (const auto& [part, group] : std::exchange(file_groups_, {})) {
+    group->file = file;
+    group->file_offset = file->FindSection(part->slot)->offset + group->offset_in_section;
+    if (group->offset_in_section == 0) part->files.push_back(file);
+  }
+  co_return {};
+}
+
+}  // namespace pinkv::range

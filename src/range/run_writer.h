@@ -1,0 +1,47 @@
+// Writes sorted entries as a run, in files of about StorageContext::segment_size_bytes.
+#pragma once
+
+#include "log/storage_context.h"
+#include "range/run.h"
+
+namespace pinkv::range {
+
+class RunWriter {
+ public:
+  // Written blocks are added to `cache` while it has unused capacity.
+  RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_class)
+      : context_(context), cache_(cache), work_class_(work_class) {}
+
+  // Writes buffered output and starts a new file if necessary. Awaited before each bounded series
+  // of Add calls.
+  Task<Status> PrepareStep();
+  // (space, entry.key) strictly increases.
+  void Add(const KeySpace& space, const Entry& entry);
+  // The files are synced, but not their names.
+  Task<Result<RunRef>> Finish();
+
+ private:
+  void BeginKeySpace(const KeySpace& space);
+  void FinishBlock();
+  void FinishGroup();
+  void FinishSection();
+  Task<Status> FinishFile();
+
+  StorageContext& context_;
+  BlockCache& cache_;
+  WorkClass work_class_;
+
+  std::vector<std::shared_ptr<SlotRun>> parts_;
+  std::unique_ptr<SectionFileWriter> file_;
+  // The groups in file_, which get their file reference when it is finished.
+  std::vector<std::pair<SlotRun*, BlockGroup*>> file_groups_;
+  bool is_section_open_ = false;
+
+  GroupIndex index_;
+  std::vector<uint64_t> field_hashes_;
+  std::optional<KeySpace> space_;
+  BlockBuilder block_;
+  std::optional<std::string> previous_block_last_key_;  // Within space_.
+};
+
+}  // namespace pinkv::range
