@@ -24,18 +24,23 @@ void Executor::Wake(Waiter& waiter) {
 }
 
 void Executor::RunTurn() {
+  IntrusiveList<Waiter> yielded;
+  yielded.swap(yielded_);
+  while (!ready_.empty()) ResumeFirst(ready_);
+
   const MonotonicTime now = Now();
   while (!timers_.empty() && timers_.begin()->deadline_ <= now) {
     timers_.begin()->timed_out_ = true;
     Wake(*timers_.begin());
   }
-  ready_.splice(ready_.end(), yielded_);
-  while (!ready_.empty() || !deferred_.empty()) {
-    auto& queue = ready_.empty() ? deferred_ : ready_;
-    const std::coroutine_handle<> handle = queue.front().handle_;
-    queue.pop_front();
-    handle.resume();
-  }
+  ready_.splice(ready_.end(), yielded);
+  while (!ready_.empty() || !deferred_.empty()) ResumeFirst(ready_.empty() ? deferred_ : ready_);
+}
+
+void Executor::ResumeFirst(IntrusiveList<Waiter>& queue) {
+  const std::coroutine_handle<> handle = queue.front().handle_;
+  queue.pop_front();
+  handle.resume();
 }
 
 MonotonicTime Executor::GetNextDeadline() const {

@@ -74,7 +74,8 @@ class Executor {
   void Wake(Waiter& waiter);
 
  protected:
-  // Runs yielded tasks, expired timers and everything that they wake.
+  // Runs woken tasks, then expired timers and yielded tasks, each with everything that they wake.
+  // A message that has arrived therefore takes precedence over its timeout.
   void RunTurn();
   bool HasReadyTasks() const { return !ready_.empty() || !yielded_.empty() || !deferred_.empty(); }
   // kNoDeadline if no timer is set.
@@ -88,6 +89,7 @@ class Executor {
  private:
   friend class Waiter;
 
+  static void ResumeFirst(IntrusiveList<Waiter>& queue);
   void MarkActive();
 
   bool is_idle_ = false;

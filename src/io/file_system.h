@@ -38,6 +38,10 @@ class File {
   virtual Task<Status> Sync() = 0;
   // The size at open, updated by completed operations on this object.
   virtual uint64_t size() const = 0;
+
+ protected:
+  // Aborts if the arguments of Write violate its alignment contract.
+  static void CheckWriteAlignment(std::string_view path, uint64_t offset, const Buffer& data);
 };
 
 enum class OpenMode {

@@ -113,7 +113,8 @@ void Inode::ApplyChange(State& state, const Change& change) {
   if (const auto* resize = std::get_if<SizeChange>(&change)) {
     return state.content.Resize(resize->size);
   }
-  // A change that depends on an undone change is undone too, so a renamed file has exactly one name.
+  // A change that depends on an undone change is undone too, so a renamed file has exactly one
+  // name.
   const auto& [from, to, inode, replaced_inode] = std::get<EntryChange>(change);
   if (!from.empty() && FindEntry(state.entries, from) != inode) return;
   if (const auto target = FindEntry(state.entries, to); target && target != replaced_inode) return;

@@ -68,7 +68,8 @@ Status SimulatedDisk::Unlink(const std::string& path, const std::string& new_pat
     }
   }
   if (unlink_observer_) unlink_observer_(path, new_path);
-  FindInode(GetParentPath(path))->Relink(GetBaseName(path), GetBaseName(new_path), std::move(inode));
+  FindInode(GetParentPath(path))
+      ->Relink(GetBaseName(path), GetBaseName(new_path), std::move(inode));
   return {};
 }
 

@@ -24,7 +24,8 @@ struct DiskOptions {
   // Operations queue behind these two limits in submission order. 0 means unlimited.
   uint64_t bytes_per_second = 0;
   uint64_t operations_per_second = 0;
-  // How much unused time the two limits accumulate as credit, as a cloud volume's token bucket does.
+  // How much unused time the two limits accumulate as credit, as a cloud volume's token bucket
+  // does.
   Duration burst_duration = 0s;
   // Growing the sum of the file sizes beyond it fails with kNoSpace.
   uint64_t capacity_bytes = 1024 * kGiB;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-
 namespace pinkv {
 
 SimulatedFile::SimulatedFile(SimulatedDisk& disk, std::string path, std::shared_ptr<Inode> inode)
@@ -16,9 +14,7 @@ Task<Result<Buffer>> SimulatedFile::Read(uint64_t offset, size_t size) {
 }
 
 Task<Status> SimulatedFile::Write(uint64_t offset, Buffer data, WriteMode mode) {
-  PINKV_CHECK((offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) % kBlockSize == 0,
-              "unaligned write to {}: offset={} size={} address={}", descriptor_->path, offset,
-              data.size(), fmt::ptr(data.data()));
+  CheckWriteAlignment(descriptor_->path, offset, data);
   if (data.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await descriptor_->disk.Execute(
       data.size(), [=, file = descriptor_] { return file->Write(offset, data.view(), mode); }));

@@ -12,7 +12,8 @@ namespace pinkv {
 
 class TcpStack;
 
-// Shared by its Socket and by the packets in flight, so it outlives the Socket as kernel state does.
+// Shared by its Socket and by the packets in flight, so it outlives the Socket as kernel state
+// does.
 class TcpConnection : public IntrusiveListHook, public std::enable_shared_from_this<TcpConnection> {
  public:
   TcpConnection(TcpStack& local, TcpStack& remote, uint16_t remote_port);

@@ -1,0 +1,29 @@
+#include "io/posix.h"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace pinkv {
+
+FileDescriptor::~FileDescriptor() {
+  if (is_valid()) close(value_);
+}
+
+std::unexpected<Error> MakeSystemError(ErrorCode code, int error_number, std::string_view operation,
+                                       std::string_view subject) {
+  return MakeError(code, "{} {}: {}", operation, subject,
+                   std::generic_category().message(error_number));
+}
+
+std::unexpected<Error> MakeFileError(int error_number, std::string_view operation,
+                                     std::string_view path) {
+  ErrorCode code = ErrorCode::kIo;
+  if (error_number == ENOENT) code = ErrorCode::kNotFound;
+  if (error_number == EEXIST) code = ErrorCode::kAlreadyExists;
+  if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::kNoSpace;
+  return MakeSystemError(code, error_number, operation, path);
+}
+
+}  // namespace pinkv

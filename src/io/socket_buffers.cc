@@ -1,0 +1,138 @@
+#include "io/socket_buffers.h"
+
+#include <algorithm>
+#include <bit>
+#include <climits>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "io/memory_pool.h"
+
+namespace pinkv {
+
+constexpr size_t kMinCapacity = 512;
+// A larger allocation is replaced when its prefix is removed.
+constexpr size_t kMaxRetainedCapacity = kMiB;
+// Copying a smaller buffer is cheaper than a separate iovec.
+constexpr size_t kMinReferencedSize = kKiB;
+
+void PooledBytes::Append(std::string_view bytes) {
+  if (bytes.empty()) return;
+  if (bytes.size() > capacity_ - size_) {
+    const size_t capacity = std::bit_ceil(std::max(size_ + bytes.size(), kMinCapacity));
+    data_ = static_cast<char*>(data_ == nullptr ? AllocatePooled(capacity)
+                                                : GrowPooled(data_, capacity_, capacity));
+    capacity_ = capacity;
+  }
+  std::memcpy(data_ + size_, bytes.data(), bytes.size());
+  size_ += bytes.size();
+}
+
+void PooledBytes::RemovePrefix(size_t size) {
+  if (size == size_) return Clear();
+  if (capacity_ > kMaxRetainedCapacity) {
+    PooledBytes suffix;
+    suffix.Append(view().substr(size));
+    return Swap(suffix);
+  }
+  size_ -= size;
+  std::memmove(data_, data_ + size, size_);
+}
+
+void PooledBytes::Clear() {
+  if (data_ != nullptr) FreePooled(data_, capacity_);
+  data_ = nullptr;
+  size_ = capacity_ = 0;
+}
+
+void PooledBytes::Swap(PooledBytes& other) {
+  std::swap(data_, other.data_);
+  std::swap(size_, other.size_);
+  std::swap(capacity_, other.capacity_);
+}
+
+void InputBuffer::Consume(size_t size) {
+  PINKV_CHECK(size <= published_size_ - consumed_size_, "size={} input_size={}", size,
+              published_size_ - consumed_size_);
+  consumed_size_ += size;
+}
+
+void InputBuffer::InvalidateViews() {
+  has_views_ = false;
+  // Moves no more bytes than were consumed, which keeps the total cost linear.
+  if (consumed_size_ > 0 && consumed_size_ * 2 >= bytes_.size()) {
+    bytes_.RemovePrefix(consumed_size_);
+    published_size_ -= std::exchange(consumed_size_, 0);
+  }
+  if (overflow_.size() == 0) return;
+  if (bytes_.size() == 0) return bytes_.Swap(overflow_);
+  bytes_.Append(overflow_.view());
+  overflow_.Clear();
+}
+
+void InputBuffer::Publish() {
+  InvalidateViews();
+  published_size_ = bytes_.size();
+}
+
+void OutputQueue::Append(std::string_view bytes) {
+  size_ += bytes.size();
+  next_batch_.bytes.Append(bytes);
+}
+
+void OutputQueue::AppendBuffer(Buffer buffer) {
+  if (buffer.size() < kMinReferencedSize) return Append(buffer.view());
+  size_ += buffer.size();
+  next_batch_.buffers.emplace_back(next_batch_.bytes.size(), std::move(buffer));
+}
+
+std::span<iovec> OutputQueue::GetNextParts() {
+  if (parts_.empty()) StartNextBatch();
+  return {&parts_[sent_part_count_], std::min<size_t>(parts_.size() - sent_part_count_, IOV_MAX)};
+}
+
+void OutputQueue::StartNextBatch() {
+  sending_batch_.bytes.Swap(next_batch_.bytes);
+  sending_batch_.buffers.swap(next_batch_.buffers);
+  const auto add_part = [this](std::string_view part) {
+    if (!part.empty()) parts_.push_back({const_cast<char*>(part.data()), part.size()});
+  };
+  const std::string_view bytes = sending_batch_.bytes.view();
+  size_t start = 0;
+  for (const auto& [offset, buffer] : sending_batch_.buffers) {
+    add_part(bytes.substr(start, offset - start));
+    add_part(buffer.view());
+    start = offset;
+  }
+  add_part(bytes.substr(start));
+}
+
+void OutputQueue::Consume(size_t size) {
+  size_ -= size;
+  for (; sent_part_count_ < parts_.size(); ++sent_part_count_) {
+    iovec& part = parts_[sent_part_count_];
+    if (size < part.iov_len) {
+      part = {static_cast<char*>(part.iov_base) + size, part.iov_len - size};
+      return;
+    }
+    size -= part.iov_len;
+  }
+  ReleaseSentBatch();
+}
+
+void OutputQueue::ReleaseSentBatch() {
+  sending_batch_.bytes.Clear();
+  sending_batch_.buffers.clear();
+  parts_.resize(0);  // Unlike clear(), it keeps the capacity.
+  sent_part_count_ = 0;
+}
+
+void OutputQueue::Clear() {
+  ReleaseSentBatch();
+  next_batch_.bytes.Clear();
+  next_batch_.buffers.clear();
+  size_ = 0;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,159 @@
+#include "io/uring_file.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/check.h"
+
+namespace pinkv {
+namespace {
+
+// The length field of a submission entry has 32 bits.
+constexpr size_t kMaxTransferBytes = kGiB;
+
+// Shared by a File and its pending operations, so the descriptor is not reused while they need it.
+struct OpenFile {
+  ~OpenFile() {
+    // On a kernel worker: the last close of a removed file frees its extents.
+    io_uring_sqe* entry = context.ring.PrepareDiskOperation(nullptr);
+    io_uring_prep_close(entry, descriptor.Release());
+    entry->flags |= IOSQE_ASYNC;
+  }
+
+  UringFileContext& context;
+  std::string path;
+  FileDescriptor descriptor;
+  uint64_t size;
+};
+
+// Submits the entry that `prepare` fills, and returns its result. Must not be cancelled.
+template <typename Prepare>
+Task<Result<size_t>> ExecuteOperation(OpenFile& file, std::string_view name, Prepare prepare) {
+  struct Operation final : CompletionHandler {
+    explicit Operation(Executor& executor) : completed(executor) {}
+    void HandleCompletion(const io_uring_cqe& completion) override {
+      result = completion.res;
+      completed.NotifyAll();
+    }
+    Notifier completed;
+    int result = 0;
+  };
+  Operation operation(file.context.executor);
+  do {
+    prepare(file.context.ring.PrepareDiskOperation(&operation), file.descriptor.get());
+    co_await operation.completed.Wait();
+  } while (operation.result == -EINTR || operation.result == -EAGAIN);
+  if (operation.result < 0) co_return MakeFileError(-operation.result, name, file.path);
+  co_return operation.result;
+}
+
+std::unexpected<Error> MakeEndOfFileError(const OpenFile& file, uint64_t offset, size_t size) {
+  return MakeError(ErrorCode::kCorruption, "read {}: {} bytes at offset {} exceed the file size",
+                   file.path, size, offset);
+}
+
+Task<Result<Buffer>> ReadFile(std::shared_ptr<OpenFile> file, uint64_t offset, size_t size) {
+  if (size == 0) co_return Buffer();
+  // Rejects a corrupt length before allocating it. Another File object may have extended the file.
+  const auto is_within = [&](uint64_t end) { return offset <= end && size <= end - offset; };
+  struct stat status{};
+  if (!is_within(file->size) &&
+      (fstat(file->descriptor.get(), &status) != 0 || !is_within(status.st_size))) {
+    co_return MakeEndOfFileError(*file, offset, size);
+  }
+
+  const size_t padding = offset % kBlockSize;
+  const Buffer buffer = Buffer::Allocate(AlignUp(padding + size, kBlockSize));
+  for (size_t position = 0;;) {
+    const auto prepare = [&](io_uring_sqe* entry, int descriptor) {
+      io_uring_prep_read(entry, descriptor, buffer.data() + position,
+                         std::min(buffer.size() - position, kMaxTransferBytes),
+                         offset - padding + position);
+    };
+    CO_ASSIGN_OR_RETURN(const size_t count, co_await ExecuteOperation(*file, "read", prepare));
+    position += count;
+    if (position >= padding + size) co_return buffer.Slice(padding, size);
+    if (count == 0 || count % kBlockSize != 0) co_return MakeEndOfFileError(*file, offset, size);
+  }
+}
+
+Task<Status> WriteFile(std::shared_ptr<OpenFile> file, uint64_t offset, Buffer data,
+                       WriteMode mode) {
+  for (size_t position = 0; position < data.size();) {
+    const auto prepare = [&](io_uring_sqe* entry, int descriptor) {
+      io_uring_prep_write(entry, descriptor, data.data() + position,
+                          std::min(data.size() - position, kMaxTransferBytes), offset + position);
+      if (mode == WriteMode::kDurable) entry->rw_flags = RWF_DSYNC;
+    };
+    CO_ASSIGN_OR_RETURN(const size_t count, co_await ExecuteOperation(*file, "write", prepare));
+    if (count < kBlockSize) co_return MakeFileError(ENOSPC, "write", file->path);
+    position += AlignDown(count, kBlockSize);
+    file->size = std::max(file->size, offset + position);
+  }
+  co_return Status();
+}
+
+Task<Status> AllocateFile(std::shared_ptr<OpenFile> file, uint64_t size) {
+  if (size == 0) co_return Status();
+  const auto prepare = [&](io_uring_sqe* entry, int descriptor) {
+    io_uring_prep_fallocate(entry, descriptor, 0, 0, static_cast<off_t>(size));
+  };
+  CO_RETURN_IF_ERROR(co_await ExecuteOperation(*file, "allocate", prepare));
+  file->size = std::max(file->size, size);
+  co_return Status();
+}
+
+Task<Status> TruncateFile(std::shared_ptr<OpenFile> file, uint64_t size) {
+  CO_RETURN_IF_ERROR(co_await file->context.workers.RunBlocking([&]() -> Status {
+    if (ftruncate(file->descriptor.get(), static_cast<off_t>(size)) == 0) return {};
+    return MakeFileError(errno, "truncate", file->path);
+  }));
+  file->size = size;
+  co_return Status();
+}
+
+Task<Status> SyncFile(std::shared_ptr<OpenFile> file) {
+  const auto prepare = [](io_uring_sqe* entry, int descriptor) {
+    io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
+  };
+  CO_RETURN_IF_ERROR(co_await ExecuteOperation(*file, "sync", prepare));
+  co_return Status();
+}
+
+class UringFile final : public File {
+ public:
+  explicit UringFile(std::shared_ptr<OpenFile> file)
+      : file_(std::move(file)), shield_(file_->context.shield) {}
+
+  Task<Result<Buffer>> Read(uint64_t offset, size_t size) override {
+    return shield_.RunToCompletion(ReadFile(file_, offset, size));
+  }
+  Task<Status> Write(uint64_t offset, Buffer data, WriteMode mode) override {
+    CheckWriteAlignment(file_->path, offset, data);
+    return shield_.RunToCompletion(WriteFile(file_, offset, std::move(data), mode));
+  }
+  Task<Status> Allocate(uint64_t size) override {
+    return shield_.RunToCompletion(AllocateFile(file_, size));
+  }
+  Task<Status> Truncate(uint64_t size) override {
+    return shield_.RunToCompletion(TruncateFile(file_, size));
+  }
+  Task<Status> Sync() override { return shield_.RunToCompletion(SyncFile(file_)); }
+  uint64_t size() const override { return file_->size; }
+
+ private:
+  std::shared_ptr<OpenFile> file_;
+  CancellationShield& shield_;
+};
+
+}  // namespace
+
+std::unique_ptr<File> MakeUringFile(UringFileContext& context, std::string path,
+                                    FileDescriptor descriptor, uint64_t size) {
+  return std::make_unique<UringFile>(
+      std::make_shared<OpenFile>(context, std::move(path), std::move(descriptor), size));
+}
+
+}  // namespace pinkv

@@ -1,0 +1,137 @@
+#include "io/uring_file_system.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <filesystem>
+
+namespace pinkv {
+namespace {
+
+// Removing a large file or syncing a directory must not delay a failover's state file.
+constexpr size_t kMaxWorkerCount = 8;
+
+struct OpenResult {
+  FileDescriptor descriptor;
+  uint64_t size;
+};
+
+Result<OpenResult> OpenBlocking(const std::string& path, OpenMode mode) {
+  const int creation_flags = mode == OpenMode::kCreateNew ? O_CREAT | O_EXCL : 0;
+  FileDescriptor descriptor(
+      open(path.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC | creation_flags, S_IRUSR | S_IWUSR));
+  struct stat status{};
+  if (!descriptor.is_valid() || fstat(descriptor.get(), &status) != 0) {
+    return MakeFileError(errno, errno == EINVAL ? "open with O_DIRECT" : "open", path);
+  }
+  return OpenResult{std::move(descriptor), static_cast<uint64_t>(status.st_size)};
+}
+
+Status RenameBlocking(const std::string& from, const std::string& to) {
+  const std::string subject = fmt::format("{} to {}", from, to);
+  if (std::rename(from.c_str(), to.c_str()) != 0) return MakeFileError(errno, "rename", subject);
+  return {};
+}
+
+Status RemoveBlocking(const std::string& path) {
+  if (std::remove(path.c_str()) != 0) return MakeFileError(errno, "remove", path);
+  return {};
+}
+
+Status SyncDirectoryBlocking(const std::string& path) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_valid() || fsync(descriptor.get()) != 0) {
+    return MakeFileError(errno, "sync directory", path);
+  }
+  return {};
+}
+
+Status CreateDirectoriesBlocking(const std::string& path) {
+  const auto create = [&] { return mkdir(path.c_str(), S_IRWXU) == 0 ? 0 : errno; };
+  int error_number = create();
+  const std::string parent = std::filesystem::path(path).parent_path();
+  if (error_number == ENOENT && !parent.empty()) {
+    RETURN_IF_ERROR(CreateDirectoriesBlocking(parent));
+    error_number = create();
+  }
+  if (error_number != 0 && error_number != EEXIST) {
+    return MakeFileError(error_number, "create directory", path);
+  }
+  // An existing directory is synced too: a crashed process or another thread may have just created
+  // it. They cannot have if the parent is not writable, and then it may not be readable either.
+  const std::string resolved_parent = path + "/..";
+  if (error_number == EEXIST && access(resolved_parent.c_str(), W_OK) != 0 &&
+      (errno == EACCES || errno == EROFS)) {
+    return {};
+  }
+  return SyncDirectoryBlocking(resolved_parent);
+}
+
+Result<std::vector<DirectoryEntry>> ListDirectoryBlocking(const std::string& path) {
+  std::vector<DirectoryEntry> entries;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    struct stat status{};
+    if (stat(entry->path().c_str(), &status) != 0) {
+      if (errno == ENOENT) continue;  // Removed concurrently.
+      return MakeFileError(errno, "stat", entry->path().native());
+    }
+    const bool is_directory = S_ISDIR(status.st_mode);
+    entries.push_back({entry->path().filename(), is_directory,
+                       is_directory ? 0 : static_cast<uint64_t>(status.st_size)});
+  }
+  if (error) return MakeFileError(error.value(), "list directory", path);
+  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  return entries;
+}
+
+Result<uint64_t> GetFreeBytesBlocking(const std::string& path) {
+  struct statvfs status{};
+  if (statvfs(path.c_str(), &status) != 0) return MakeFileError(errno, "statvfs", path);
+  return status.f_bavail * status.f_frsize;
+}
+
+}  // namespace
+
+UringFileSystem::UringFileSystem(Runtime& runtime, IoRing& ring)
+    : context_{runtime, ring, WorkerPool(runtime, kMaxWorkerCount), CancellationShield(runtime)} {}
+
+Task<Result<std::unique_ptr<File>>> UringFileSystem::OpenFile(std::string path, OpenMode mode) {
+  CO_ASSIGN_OR_RETURN(OpenResult opened, co_await RunOnWorker(OpenBlocking, path, mode));
+  co_return MakeUringFile(context_, std::move(path), std::move(opened.descriptor), opened.size);
+}
+
+Task<Status> UringFileSystem::Rename(std::string from, std::string to) {
+  return RunOnWorker(RenameBlocking, std::move(from), std::move(to));
+}
+
+Task<Status> UringFileSystem::Remove(std::string path) {
+  return RunOnWorker(RemoveBlocking, std::move(path));
+}
+
+Task<Status> UringFileSystem::CreateDirectories(std::string path) {
+  return RunOnWorker(CreateDirectoriesBlocking, std::move(path));
+}
+
+Task<Status> UringFileSystem::SyncDirectory(std::string path) {
+  return RunOnWorker(SyncDirectoryBlocking, std::move(path));
+}
+
+Task<Result<std::vector<DirectoryEntry>>> UringFileSystem::ListDirectory(std::string path) {
+  return RunOnWorker(ListDirectoryBlocking, std::move(path));
+}
+
+Task<Result<uint64_t>> UringFileSystem::GetFreeBytes(std::string path) {
+  return RunOnWorker(GetFreeBytesBlocking, std::move(path));
+}
+
+Task<> UringFileSystem::WaitForCancelledOperations() {
+  return context_.shield.WaitForAbandonedTasks();
+}
+
+}  // namespace pinkv

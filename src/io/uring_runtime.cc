@@ -1,0 +1,157 @@
+#include "io/uring_runtime.h"
+
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <thread>
+
+#include "base/check.h"
+#include "io/mailbox.h"
+#include "io/uring_file_system.h"
+#include "io/uring_network.h"
+
+namespace pinkv {
+namespace {
+
+// How many sockets send before a turn's disk operations start. The others send while the disk
+// works.
+constexpr size_t kSendCountBeforeDisk = 16;
+// Bounds the time for which a stream of completions can delay tasks.
+constexpr size_t kMaxCompletionsPerTurn = 1024;
+// The same when a timer has expired: high enough for every connection's backlog after a pause.
+constexpr size_t kMaxCompletionsBeforeTimeout = 65536;
+
+// Not in the header, because liburing.h defines macros with common names.
+class EventLoop final : public UringRuntime {
+ public:
+  EventLoop(std::unique_ptr<IoRing> ring, FileDescriptor event)
+      : ring_(std::move(ring)),
+        mailbox_(*ring_, std::move(event)),
+        sockets_(*this, *ring_),
+        file_system_(*this, *ring_),
+        network_(*this, *ring_, sockets_) {}
+
+  ~EventLoop() override { Shutdown(); }
+
+  MonotonicTime Now() const override { return is_running_ ? now_ : MonotonicTime::clock::now(); }
+  UnixMillis GetUnixTime() const override { return is_running_ ? unix_time_ : ReadUnixTime(); }
+
+  uint64_t GetRandom() override {
+    if (unused_random_count_ == 0) {
+      const int result = getentropy(random_values_.data(), sizeof(random_values_));
+      PINKV_CHECK(result == 0, "getentropy failed with errno {}", errno);
+      unused_random_count_ = random_values_.size();
+    }
+    return random_values_[--unused_random_count_];
+  }
+
+  FileSystem& file_system() override { return file_system_; }
+  Network& network() override { return network_; }
+  void Post(std::move_only_function<void()> function) override {
+    mailbox_.Post(std::move(function));
+  }
+
+  void RunUntil(const std::function<bool()>& condition) override {
+    PINKV_CHECK(!is_running_ && !is_shut_down_);
+    if (thread_id_ == std::thread::id()) {
+      thread_id_ = std::this_thread::get_id();
+      ring_->Enable();
+    }
+    PINKV_CHECK(thread_id_ == std::this_thread::get_id(),
+                "only the thread that first ran a UringRuntime may run it or shut it down");
+    is_running_ = true;
+    while (!condition()) {
+      PrepareOperations();
+      CollectCompletions();
+      mailbox_.RunPostedFunctions();
+      RunTurn();
+    }
+    PrepareOperations();
+    ring_->Submit();
+    is_running_ = false;
+  }
+
+  void Shutdown() override {
+    if (is_shut_down_) return;
+    RunUntil([this] { return !file_system_.has_pending_operations(); });
+    PINKV_CHECK(sockets_.socket_count() == 0, "{} sockets outlive their runtime",
+                sockets_.socket_count());
+    mailbox_.Close();
+    RunUntil([this] {
+      return !ring_->has_pending_operations() && !sockets_.has_unprepared_operations();
+    });
+    is_shut_down_ = true;
+  }
+
+ private:
+  static UnixMillis ReadUnixTime() {
+    return std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  }
+
+  void PrepareOperations() {
+    sockets_.PrepareOperations(kSendCountBeforeDisk);
+    // The kernel dispatches disk requests only at the end of the system call that submits them.
+    if (ring_->ReleaseDiskOperations() && sockets_.has_unprepared_operations()) ring_->Submit();
+    sockets_.PrepareOperations();
+  }
+
+  Duration ComputePollTimeout() const {
+    if (HasReadyTasks()) return 0s;
+    const MonotonicTime deadline = GetNextDeadline();
+    if (deadline == kNoDeadline) return Duration::max();
+    const MonotonicTime now = MonotonicTime::clock::now();
+    return std::max(deadline, now) - now;
+  }
+
+  void PollRepeatedly(Duration timeout, size_t max_completion_count) {
+    size_t count = ring_->Poll(timeout);
+    for (size_t total = count;
+         count >= IoRing::kCompletionBatchSize && total < max_completion_count; total += count) {
+      count = ring_->Poll(0s);
+    }
+  }
+
+  void CollectCompletions() {
+    PollRepeatedly(ComputePollTimeout(), kMaxCompletionsPerTurn);
+    now_ = MonotonicTime::clock::now();
+    // The process may have been paused since the last poll. What arrived before `now_` must be
+    // delivered before a timer expires.
+    if (GetNextDeadline() <= now_) PollRepeatedly(0s, kMaxCompletionsBeforeTimeout);
+    // Read last, so that it is no earlier than the arrival of any request of this turn.
+    unix_time_ = ReadUnixTime();
+  }
+
+  std::unique_ptr<IoRing> ring_;
+  Mailbox mailbox_;
+  UringSocketGroup sockets_;
+  UringFileSystem file_system_;
+  UringNetwork network_;
+
+  std::thread::id thread_id_;
+  bool is_running_ = false;
+  bool is_shut_down_ = false;
+  MonotonicTime now_;
+  UnixMillis unix_time_ = 0;
+  std::array<uint64_t, 32> random_values_{};
+  size_t unused_random_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<UringRuntime>> UringRuntime::Create() {
+  FileDescriptor event(eventfd(0, EFD_CLOEXEC));
+  if (!event.is_valid()) return MakeSystemError(ErrorCode::kIo, errno, "create", "an eventfd");
+  ASSIGN_OR_RETURN(auto ring, IoRing::Create());
+  return std::make_unique<EventLoop>(std::move(ring), std::move(event));
+}
+
+void UringRuntime::Run() {
+  RunUntil([this] { return std::exchange(is_stop_requested_, false); });
+}
+
+void UringRuntime::Stop() {
+  Post([this] { is_stop_requested_ = true; });
+}
+
+}  // namespace pinkv

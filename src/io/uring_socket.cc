@@ -1,0 +1,201 @@
+// Invariants:
+//   - A connection has at most one receive and one send in the kernel.
+//   - It outlives its Socket, and is deleted only by PrepareOperations, once neither is pending.
+#include "io/uring_socket.h"
+
+#include "io/socket_buffers.h"
+#include "io/synchronization.h"
+
+namespace pinkv {
+
+// Receiving pauses while more bytes than this wait for a call of Receive.
+constexpr size_t kMaxUnpublishedBytes = 512 * kKiB;
+
+class UringConnection {
+ public:
+  UringConnection(UringSocketGroup& group, FileDescriptor descriptor, Endpoint peer)
+      : group_(group),
+        descriptor_(std::move(descriptor)),
+        input_changed_(group.executor_),
+        output_changed_(group.executor_),
+        peer_(std::move(peer)) {}
+
+  void PrepareOperations() {
+    is_changed_ = false;
+    if (is_closed_) return PrepareClose();
+    if (!is_sending_ && !output_.empty()) PrepareSend();
+    if (!is_receiving_ && !is_input_finished_ && !IsInputFull()) {
+      is_receiving_ = true;
+      group_.ring_.PrepareReceive(&receive_handler_, descriptor_.get());
+    }
+  }
+
+ private:
+  friend class UringSocket;
+
+  template <void (UringConnection::*Method)(const io_uring_cqe&)>
+  struct Handler final : CompletionHandler {
+    explicit Handler(UringConnection& connection) : connection(connection) {}
+    void HandleCompletion(const io_uring_cqe& completion) override {
+      (connection.*Method)(completion);
+    }
+    UringConnection& connection;
+  };
+
+  void MarkChanged() {
+    if (!std::exchange(is_changed_, true)) group_.changed_.push_back(this);
+  }
+
+  void Close() {
+    is_closed_ = true;
+    --group_.socket_count_;
+    MarkChanged();
+  }
+
+  void PrepareSend() {
+    is_sending_ = true;
+    const std::span<iovec> parts = output_.GetNextParts();
+    io_uring_sqe* entry = group_.ring_.Prepare(&send_handler_);
+    if (parts.size() == 1) {
+      return io_uring_prep_send(entry, descriptor_.get(), parts[0].iov_base,
+                                std::min(parts[0].iov_len, kGiB), MSG_NOSIGNAL);
+    }
+    message_ = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    io_uring_prep_sendmsg(entry, descriptor_.get(), &message_, MSG_NOSIGNAL);
+  }
+
+  void PrepareClose() {
+    if (is_receiving_) group_.ring_.PrepareCancel(&receive_handler_);
+    if (is_sending_) group_.ring_.PrepareCancel(&send_handler_);
+    if (is_receiving_ || is_sending_) return;
+    io_uring_prep_close(group_.ring_.Prepare(nullptr), descriptor_.Release());
+    delete this;
+  }
+
+  void HandleReceive(const io_uring_cqe& completion) {
+    is_receiving_ = !IsFinalCompletion(completion);
+    if (is_closed_) return MarkChanged();
+    if (completion.res > 0) {
+      input_.Append(group_.ring_.GetReceivedBytes(completion));
+      input_changed_.NotifyAll();
+    } else if (completion.res != -ENOBUFS && completion.res != -ECANCELED &&
+               !IsTransientFailure(completion)) {
+      is_input_finished_ = true;
+      if (error_number_ == 0) error_number_ = -completion.res;
+      input_changed_.NotifyAll();
+    }
+    if (!is_receiving_) return MarkChanged();
+    // Repeated for each completion, because a cancellation can miss a receive that is executing.
+    if (IsInputFull()) group_.ring_.PrepareCancel(&receive_handler_);
+  }
+
+  bool IsInputFull() const { return input_.unpublished_size() > kMaxUnpublishedBytes; }
+
+  void HandleSend(const io_uring_cqe& completion) {
+    is_sending_ = false;
+    if (is_closed_) return MarkChanged();
+    if (completion.res >= 0) {
+      output_.Consume(completion.res);
+    } else if (!IsTransientFailure(completion)) {
+      if (error_number_ == 0) error_number_ = -completion.res;
+      output_.Clear();
+      // Ends the receive, after it has delivered the bytes that arrived before the error.
+      shutdown(descriptor_.get(), SHUT_RDWR);
+    }
+    output_changed_.NotifyAll();
+    if (!output_.empty()) MarkChanged();
+  }
+
+  static bool IsTransientFailure(const io_uring_cqe& completion) {
+    return completion.res == -EINTR || completion.res == -EAGAIN;
+  }
+
+  std::unexpected<Error> MakeConnectionError() const {
+    if (error_number_ == 0) {
+      return MakeError(ErrorCode::kUnavailable, "connection to {}: closed by peer",
+                       peer_.ToString());
+    }
+    return MakeSystemError(ErrorCode::kUnavailable, error_number_, "connection to",
+                           peer_.ToString());
+  }
+
+  UringSocketGroup& group_;
+  FileDescriptor descriptor_;
+  int error_number_ = 0;
+  bool is_changed_ = false;
+  bool is_closed_ = false;
+  bool is_receiving_ = false;
+  bool is_sending_ = false;
+  bool is_input_finished_ = false;
+  Handler<&UringConnection::HandleReceive> receive_handler_{*this};
+  Handler<&UringConnection::HandleSend> send_handler_{*this};
+  InputBuffer input_;
+  Notifier input_changed_;
+  OutputQueue output_;
+  Notifier output_changed_;
+  msghdr message_{};
+  Endpoint peer_;
+};
+
+class UringSocket final : public Socket {
+ public:
+  explicit UringSocket(UringConnection& connection) : connection_(connection) {}
+
+  ~UringSocket() override { connection_.Close(); }
+
+  Task<Status> Receive() override {
+    InputBuffer& input = connection_.input_;
+    input.InvalidateViews();
+    if (!connection_.is_receiving_) connection_.MarkChanged();
+    while (input.unpublished_size() == 0) {
+      if (connection_.is_input_finished_) co_return connection_.MakeConnectionError();
+      co_await connection_.input_changed_.Wait();
+    }
+    input.Publish();
+    co_return Status();
+  }
+
+  std::string_view input() const override { return connection_.input_.view(); }
+  void Consume(size_t size) override { connection_.input_.Consume(size); }
+
+  void Send(std::string_view bytes) override {
+    if (connection_.error_number_ != 0) return;
+    connection_.output_.Append(bytes);
+    connection_.MarkChanged();
+  }
+
+  void SendBuffer(Buffer bytes) override {
+    if (connection_.error_number_ != 0) return;
+    connection_.output_.AppendBuffer(std::move(bytes));
+    connection_.MarkChanged();
+  }
+
+  size_t queued_output_bytes() const override { return connection_.output_.size(); }
+
+  Task<Status> WaitForOutput(size_t max_queued_bytes) override {
+    while (queued_output_bytes() > max_queued_bytes) co_await connection_.output_changed_.Wait();
+    if (connection_.error_number_ != 0) co_return connection_.MakeConnectionError();
+    co_return Status();
+  }
+
+  Endpoint GetPeerEndpoint() const override { return connection_.peer_; }
+
+ private:
+  UringConnection& connection_;
+};
+
+std::unique_ptr<Socket> UringSocketGroup::MakeSocket(FileDescriptor descriptor, Endpoint peer) {
+  ++socket_count_;
+  return std::make_unique<UringSocket>(
+      *new UringConnection(*this, std::move(descriptor), std::move(peer)));
+}
+
+void UringSocketGroup::PrepareOperations(size_t max_socket_count) {
+  for (size_t count = 0; count < max_socket_count && !changed_.empty(); ++count) {
+    UringConnection* connection = changed_.back();
+    changed_.pop_back();
+    connection->PrepareOperations();
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,36 @@
+// A connected TCP socket on io_uring.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "io/io_ring.h"
+#include "io/network.h"
+
+namespace pinkv {
+
+class UringConnection;
+
+// The sockets of one event loop. They prepare their operations together, at the end of a turn.
+class UringSocketGroup {
+ public:
+  UringSocketGroup(Executor& executor, IoRing& ring) : executor_(executor), ring_(ring) {}
+
+  std::unique_ptr<Socket> MakeSocket(FileDescriptor descriptor, Endpoint peer);
+  size_t socket_count() const { return socket_count_; }
+
+  // Prepares the operations of up to `max_socket_count` sockets, latest request first: replication
+  // batches are queued at the end of a turn, and should not wait for that turn's client replies.
+  void PrepareOperations(size_t max_socket_count = SIZE_MAX);
+  bool has_unprepared_operations() const { return !changed_.empty(); }
+
+ private:
+  friend class UringConnection;
+
+  Executor& executor_;
+  IoRing& ring_;
+  std::vector<UringConnection*> changed_;
+  size_t socket_count_ = 0;
+};
+
+}  // namespace pinkv

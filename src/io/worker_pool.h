@@ -1,0 +1,57 @@
+// Threads for blocking calls.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "io/runtime.h"
+#include "io/synchronization.h"
+
+namespace pinkv {
+
+// Belongs to one event loop. Threads start on demand. Destruction waits for the submitted calls.
+class WorkerPool {
+ public:
+  WorkerPool(Runtime& runtime, size_t max_thread_count)
+      : runtime_(runtime), max_thread_count_(max_thread_count) {}
+
+  // Returns the result of calling `function` on a worker thread. It owns its captures, because
+  // cancelling the task does not interrupt it. It is skipped if it has not started by then.
+  template <typename Function, typename T = std::invoke_result_t<Function>>
+  Task<T> RunBlocking(Function function) {
+    struct Call {
+      explicit Call(Executor& executor) : finished(executor) {}
+      Notifier finished;
+      std::optional<T> result;
+    };
+    const auto call = std::make_shared<Call>(runtime_);
+    Submit([this, weak_call = std::weak_ptr(call), function = std::move(function)]() mutable {
+      std::shared_ptr<Call> started = weak_call.lock();
+      if (!started) return;
+      started->result.emplace(function());
+      runtime_.Post([started = std::move(started)] { started->finished.NotifyAll(); });
+    });
+    co_await call->finished.Wait();
+    co_return std::move(*call->result);
+  }
+
+ private:
+  void Submit(std::move_only_function<void()> job);
+  void RunJobs(const std::stop_token& stop_token);
+
+  Runtime& runtime_;
+  const size_t max_thread_count_;
+  std::mutex mutex_;
+  std::condition_variable_any job_submitted_;
+  std::deque<std::move_only_function<void()>> jobs_;
+  size_t running_job_count_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace pinkv

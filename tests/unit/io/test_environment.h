@@ -1,0 +1,60 @@
+// The fixture of the contract tests, which run on both the real and the simulated Runtime.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "io/uring_runtime.h"
+#include "simulation/environment/simulation.h"
+
+namespace pinkv {
+
+enum class RuntimeKind { kUring, kSimulated };
+
+inline void PrintTo(RuntimeKind kind, std::ostream* output) {
+  *output << (kind == RuntimeKind::kUring ? "Uring" : "Simulated");
+}
+
+class RuntimeContractTest : public testing::TestWithParam<RuntimeKind> {
+ protected:
+  Runtime& runtime() { return uring_ ? static_cast<Runtime&>(*uring_) : machine_; }
+
+  template <typename T>
+  T RunTask(Task<T> task) {
+    if (uring_) return uring_->RunTask(std::move(task));
+    return simulation_.RunTask(machine_, std::move(task));
+  }
+
+  void RunFor(Duration duration) {
+    RunTask([&]() -> Task<> { co_await runtime().Sleep(duration); }());
+  }
+
+  // Runs `task` up to its first suspension and destroys it.
+  template <typename T>
+  void StartAndCancel(Task<T> task) {
+    const SpawnedTask spawned(runtime(), std::move(task));
+    RunTask([]() -> Task<> { co_return; }());
+    ASSERT_FALSE(spawned.is_finished());
+  }
+
+  std::string MakeRandomBytes(size_t size) {
+    std::vector<uint64_t> words(size / sizeof(uint64_t) + 1);
+    for (uint64_t& word : words) word = simulation_.random().DrawBits();
+    return {reinterpret_cast<const char*>(words.data()), size};
+  }
+
+ private:
+  Simulation simulation_{1};
+  SimulatedMachine& machine_ = simulation_.AddMachine("127.0.0.1");
+  std::unique_ptr<UringRuntime> uring_ =
+      GetParam() == RuntimeKind::kUring ? UringRuntime::Create().value() : nullptr;
+};
+
+inline const auto kAllRuntimes = testing::Values(RuntimeKind::kUring, RuntimeKind::kSimulated);
+
+// Returns nullopt on success.
+template <typename T>
+std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
+  return result ? std::nullopt : std::optional(result.error().code);
+}
+
+}  // namespace pinkv
