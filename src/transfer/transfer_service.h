@@ -5,19 +5,14 @@
 // restarts, and a later download under the same id reuses every chunk whose content matches.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "rpc/peer_network.h"
 #include "store/store.h"
+#include "transfer/download.h"
 
 namespace pinkv {
-
-struct TransferProgress {
-  uint64_t bytes_total = 0;
-  uint64_t bytes_done = 0;      // Verified and written, reused chunks included.
-  uint64_t bytes_received = 0;  // Over the network. Accumulates across calls.
-  bool is_queued = false;       // The source's admission has not granted the lease yet.
-};
 
 struct DownloadRequest {
   PeerAddress source;
@@ -29,21 +24,43 @@ struct DownloadRequest {
 class TransferService {
  public:
   // Starts serving PeerService::kTransfer.
-  TransferService(Store& store, PeerNetwork& peers);
+  TransferService(Store& store, PeerNetwork& peers)
+      : TransferService(MakeTransferStore(store), peers) {}
+  TransferService(std::unique_ptr<TransferStore> store, PeerNetwork& peers);
 
   // One attempt. Returns the source's checkpoint, restricted to request.lease.slots, as verified,
   // durable local files. Fails when the source makes no progress. On success the source's lease
-  // pins no file; it ends too, unless it pins the log.
+  // pins no file; it ends too, unless it pins the log. Fails with kConflict while another download
+  // has the same id.
   Task<Result<Checkpoint>> DownloadCheckpoint(DownloadRequest request, TransferProgress& progress);
 
   // Obtains import `id` from another copy of this shard and calls Store::AddImport. The source has
   // the import, or is still downloading it under LeaseId{id.value} and relays each file as it
-  // completes. Concurrent calls for one id share the work.
-  Task<Status> FetchImport(PeerAddress source, ImportId id);
+  // completes. Concurrent calls for one id share the work. It succeeds only once the source has
+  // added the import itself, so both copies have the same content.
+  Task<Status> FetchImport(PeerAddress source, ImportId id,
+                           WorkClass work_class = WorkClass::kRepair);
 
-  // Lets the collector delete the files staged under `id` that nothing else refers to.
+  // Lets the collector delete the files staged under `id` that nothing else refers to. Fails with
+  // kConflict while that download runs. Happens by itself after one to two hours without an
+  // attempt.
   Task<Status> DiscardStagedFiles(LeaseId id);
   std::vector<LeaseId> ListStagedDownloads() const;
+
+ private:
+  transfer::DownloadState& BeginDownload(LeaseId id);
+  void EndDownload(LeaseId id);
+  Task<Status> UnstageFiles(LeaseId id);
+  Task<> DiscardAbandonedDownloads();
+
+  std::unique_ptr<TransferStore> store_;
+  Runtime& runtime_;
+  PeerNetwork& peers_;
+  uint64_t incarnation_;
+  uint64_t attempt_count_ = 0;
+  transfer::RunningDownloads downloads_;
+  std::vector<LeaseId> idle_downloads_;  // Without an attempt since the last search for them.
+  TaskScope scope_;
 };
 
 }  // namespace pinkv

@@ -1,0 +1,47 @@
+#include "transfer/chunks.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace pinkv::transfer {
+
+static_assert(kChunkBytes <= kBackgroundStepBytes);
+
+std::vector<Chunk> ListChunks(const SectionDirectory& directory) {
+  std::vector<Chunk> chunks;
+  chunks.reserve(directory.chunk_checksums.size());
+  for (const Section& section : directory.sections) {
+    for (uint64_t offset = 0; offset < section.size; offset += kChunkBytes) {
+      chunks.push_back({.offset = section.offset + offset,
+                        .size = std::min(kChunkBytes, section.size - offset),
+                        .checksum = directory.chunk_checksums[chunks.size()]});
+    }
+  }
+  return chunks;
+}
+
+std::span<const Chunk> SelectNextRead(std::span<const Chunk> chunks) {
+  size_t chunk_count = 0;
+  uint64_t byte_count = 0;
+  for (const Chunk& chunk : chunks) {
+    if (chunk.offset != chunks.front().offset + byte_count) break;
+    byte_count += chunk.size;
+    if (byte_count > kBackgroundStepBytes) break;
+    ++chunk_count;
+  }
+  return chunks.first(chunk_count);
+}
+
+std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_view bytes) {
+  size_t chunk_count = 0;
+  for (const Chunk& chunk : chunks) {
+    if (chunk.size > bytes.size()) break;
+    if (ComputeChecksum(bytes.substr(0, chunk.size)) != chunk.checksum) break;
+    bytes.remove_prefix(chunk.size);
+    ++chunk_count;
+  }
+  return chunks.first(chunk_count);
+}
+
+}  // namespace pinkv::transfer

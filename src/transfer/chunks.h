@@ -1,0 +1,31 @@
+// The checksummed chunks of a section file, which are the unit of verification and resumption.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "retention/section_directory.h"
+
+namespace pinkv::transfer {
+
+struct Chunk {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+};
+
+std::vector<Chunk> ListChunks(const SectionDirectory& directory);
+
+// The longest prefix of `chunks` that is contiguous in the file and fits one background step.
+std::span<const Chunk> SelectNextRead(std::span<const Chunk> chunks);
+
+// The longest prefix of `chunks` whose checksums match the start of `bytes`.
+std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_view bytes);
+
+// Requires contiguous chunks.
+inline uint64_t CountBytes(std::span<const Chunk> chunks) {
+  return chunks.empty() ? 0 : chunks.back().offset + chunks.back().size - chunks.front().offset;
+}
+
+}  // namespace pinkv::transfer

@@ -1,0 +1,346 @@
+// Invariant: a file is confirmed to the source, relayed or returned only after every chunk has
+// matched its checksum, and both the file and its entry in the staging table are durable.
+#include "transfer/download.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/logging.h"
+#include "transfer/staged_file_writer.h"
+
+namespace pinkv::transfer {
+namespace {
+
+constexpr size_t kMaxWritesInFlight = 8;
+constexpr size_t kMaxFinishingFiles = 16;
+constexpr size_t kOpenConcurrency = 8;
+// A power loss costs at most 1/kSyncsPerDownload of the download, plus what is in flight.
+constexpr uint64_t kSyncsPerDownload = 64;
+// Disk space that a download leaves for the record log.
+constexpr uint64_t kSpareSegmentCount = 2;
+
+// Finds staged files by content. Each is handed out once, because a checkpoint may contain two
+// files with equal content.
+class StagedFileMatcher {
+ public:
+  explicit StagedFileMatcher(const std::vector<StagedFile>& staged_files) {
+    for (const StagedFile& file : staged_files) {
+      unmatched_.emplace(file.id, file);
+      ids_by_checksum_.emplace(file.source_checksum, file.id);
+      ids_by_checksum_.emplace(file.checksum, file.id);
+    }
+  }
+
+  // A staged file whose directory has every live section of `offered`.
+  std::optional<StagedFile> TakeMatch(const OfferedFile& offered) {
+    for (auto [next, end] = ids_by_checksum_.equal_range(offered.checksum); next != end; ++next) {
+      const auto candidate = unmatched_.find(next->second);
+      if (candidate != unmatched_.end() &&
+          (candidate->second.checksum == offered.checksum ||
+           (candidate->second.omitted_slots - offered.dropped_slots).empty())) {
+        return std::move(unmatched_.extract(candidate).mapped());
+      }
+    }
+    return std::nullopt;
+  }
+
+  const std::map<FileId, StagedFile>& unmatched() const { return unmatched_; }
+
+ private:
+  std::map<FileId, StagedFile> unmatched_;
+  std::multimap<uint64_t, FileId> ids_by_checksum_;
+};
+
+class Download {
+ public:
+  Download(TransferStore& store, OpenRequest request, LeaseId id, DownloadState& state,
+           TransferProgress& progress)
+      : context_(store.context()),
+        runtime_(context_.runtime),
+        staging_(store.leases().staging()),
+        budget_(store.leases().budget()),
+        request_(std::move(request)),
+        id_(id),
+        state_(state),
+        progress_(progress),
+        pipeline_{context_.files, request_.work_class, Semaphore(runtime_, kMaxWritesInFlight)},
+        finishing_permits_(runtime_, kMaxFinishingFiles),
+        file_finished_(runtime_),
+        finishing_files_(runtime_) {}
+  Download(const Download&) = delete;
+  Download& operator=(const Download&) = delete;
+  ~Download() { budget_.ReleaseStagingBytes(reserved_bytes_); }
+
+  Task<Result<DownloadOutcome>> Run(PeerNetwork& peers, PeerAddress source) {
+    CO_ASSIGN_OR_RETURN(connection_,
+                        co_await WithTimeout(runtime_, kSilenceTimeout,
+                                             peers.Connect(source, PeerService::kTransfer)));
+    source_name_ = source.endpoint.ToString();
+    connection_->Send(request_);
+    co_return co_await Race(runtime_, DownloadOffer(), MonitorConnection());
+  }
+
+ private:
+  struct PartialFile {
+    StagedFile staged;
+    std::unique_ptr<StagedFileWriter> writer;
+  };
+
+  // Reports local progress to the source. Returns only an error.
+  Task<Result<DownloadOutcome>> MonitorConnection() {
+    // Counting intervals keeps a pause of this process from being taken for the source's silence.
+    for (Duration silence = 0s; silence < kSilenceTimeout;) {
+      const uint64_t received_bytes = connection_->received_bytes();
+      const uint64_t completed_io_count = pipeline_.completed_io_count;
+      co_await runtime_.Sleep(kHeartbeatInterval);
+      if (pipeline_.completed_io_count != completed_io_count) Send(ProgressReport{});
+      const bool is_silent = is_receiving_ && connection_->received_bytes() == received_bytes;
+      silence = is_silent ? silence + kHeartbeatInterval : 0s;
+    }
+    co_return MakeError(ErrorCode::kTimeout, "{} sent nothing for {} s", source_name_,
+                        kSilenceTimeout / 1s);
+  }
+
+  Task<Result<DownloadOutcome>> DownloadOffer() {
+    CO_ASSIGN_OR_RETURN(offer_, co_await Receive<Offer>());
+    CO_RETURN_IF_ERROR(co_await ReuseStagedFiles());
+    if (std::ranges::any_of(offer_.files, &OfferedFile::is_released)) {
+      runtime_.ReachProbe("transfer.released_file_lost");
+      co_return DownloadOutcome::kReleasedFileLost;
+    }
+    if (const Status reserved = co_await ReserveSpace(); !reserved) {
+      (void)co_await FinishSession(/*is_abandoned=*/true);
+      co_return std::unexpected(reserved.error());
+    }
+    state_.offer = offer_;
+    state_.files = reused_files_;
+    state_.changed.NotifyAll();
+
+    const MonotonicTime start_time = runtime_.Now();
+    const uint64_t missing_bytes = progress_.bytes_total - progress_.bytes_done;
+    LogInfo("{}: downloading {} files at address {} from {}: {} of {} bytes are missing",
+            context_.files.directory(), offer_.files.size(), offer_.cut_address, source_name_,
+            missing_bytes, progress_.bytes_total);
+    CO_RETURN_IF_ERROR(co_await ReceiveFiles());
+    // The files are complete even without a reply. The source's lease then expires.
+    const Result<FinishReply> reply = co_await FinishSession(/*is_abandoned=*/false);
+    LogInfo("{}: downloaded {} bytes from {} in {} ms; checkpoints published during its lease: {}",
+            context_.files.directory(), missing_bytes, source_name_,
+            (runtime_.Now() - start_time) / 1ms,
+            reply ? std::to_string(reply->published_checkpoint_count) : "unknown");
+    co_return DownloadOutcome::kComplete;
+  }
+
+  Task<Status> ReuseStagedFiles() {
+    StagedFileMatcher matcher(staging_.ListFiles(id_));
+    for (const OfferedFile& offered : offer_.files) {
+      reused_files_.push_back({nullptr, offered.dropped_slots, offered.tag});
+    }
+    co_await runtime_.file_system().WaitForCancelledOperations();
+    const auto reuse_file = [&](size_t index) -> Task<Status> {
+      const std::optional<StagedFile> staged = matcher.TakeMatch(offer_.files[index]);
+      if (!staged) co_return {};
+      const Status status = co_await ReuseStagedFile(index, *staged);
+      if (status || status.error().code != ErrorCode::kCorruption) co_return status;
+      staging_.Remove(id_, staged->id);
+      co_return {};
+    };
+    CO_RETURN_IF_ERROR(
+        co_await RunConcurrently(runtime_, offer_.files.size(), kOpenConcurrency, reuse_file));
+    for (const auto& [file_id, staged] : matcher.unmatched()) staging_.Remove(id_, file_id);
+
+    progress_.bytes_total = progress_.bytes_done = 0;
+    for (size_t index = 0; index < offer_.files.size(); ++index) {
+      progress_.bytes_total += offer_.files[index].live_bytes;
+      if (reused_files_[index].file) progress_.bytes_done += offer_.files[index].live_bytes;
+    }
+    for (const auto& [index, file] : partial_files_) {
+      progress_.bytes_done += file.writer->verified_bytes();
+    }
+    co_return co_await staging_.WaitUntilDurable();
+  }
+
+  Task<Status> ReuseStagedFile(size_t index, StagedFile staged) {
+    OfferedFile& offered = offer_.files[index];
+    CO_ASSIGN_OR_RETURN(const FileRef file, context_.files.Find(staged.id));
+    if (staged.is_complete) {
+      CO_ASSIGN_OR_RETURN(reused_files_[index].file,
+                          co_await SectionFile::Open(file, staged.checksum));
+      offered.live_bytes = CountLiveBytes(reused_files_[index]);
+      offered.is_released = false;
+      runtime_.ReachProbe("transfer.file_reused");
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(auto writer,
+                        co_await StagedFileWriter::Resume(pipeline_, file, staged.checksum));
+    if (writer->data_bytes() == offered.live_bytes) {
+      partial_files_[index] = {std::move(staged), std::move(writer)};
+      runtime_.ReachProbe("transfer.file_resumed");
+    } else {
+      staging_.Remove(id_, staged.id);  // The source no longer sends some of its sections.
+    }
+    co_return {};
+  }
+
+  Task<Status> ReserveSpace() {
+    uint64_t required_bytes = 0;
+    for (size_t index = 0; index < offer_.files.size(); ++index) {
+      if (reused_files_[index].file || partial_files_.contains(index)) continue;
+      required_bytes += EstimateDiskBytes(index);
+    }
+    CO_ASSIGN_OR_RETURN(const uint64_t free_bytes,
+                        co_await runtime_.file_system().GetFreeBytes(context_.files.directory()));
+    const uint64_t spare_bytes =
+        std::min(free_bytes, kSpareSegmentCount * context_.segment_size_bytes);
+    CO_RETURN_IF_ERROR(budget_.ReserveStagingBytes(required_bytes, free_bytes - spare_bytes));
+    reserved_bytes_ = required_bytes;
+    co_return {};
+  }
+
+  uint64_t EstimateDiskBytes(size_t index) const {
+    return AlignUp(offer_.files[index].live_bytes, kBlockSize) + kBlockSize;
+  }
+
+  Task<Status> ReceiveFiles() {
+    pipeline_.sync_interval_bytes =
+        std::max(kBackgroundStepBytes, progress_.bytes_total / kSyncsPerDownload);
+    for (size_t index = 0; index < offer_.files.size(); ++index) {
+      if (reused_files_[index].file) {
+        Send(FileConfirmation{index});
+      } else if (const auto partial = partial_files_.find(index); partial != partial_files_.end()) {
+        Send(FileRequest{index, partial->second.writer->verified_chunk_count()});
+      } else {
+        Send(FileRequest{index, 0});
+      }
+    }
+    for (size_t index = 0; index < offer_.files.size() && finish_status_; ++index) {
+      if (reused_files_[index].file) continue;
+      CO_ASSIGN_OR_RETURN(PartialFile file, co_await BeginFile(index));
+      while (file.writer->verified_bytes() < file.writer->data_bytes()) {
+        CO_RETURN_IF_ERROR(co_await Receive<FileData>());
+        const std::string_view payload = connection_->payload();
+        progress_.bytes_received += payload.size();
+        CO_RETURN_IF_ERROR(co_await file.writer->AppendChunks(payload));
+        progress_.bytes_done += payload.size();
+      }
+      Semaphore::Permit permit = co_await finishing_permits_.Acquire();
+      finishing_files_.Spawn(RunFinishFile(index, std::move(file), std::move(permit)));
+    }
+    while (finish_status_ && !finishing_files_.empty()) co_await file_finished_.Wait();
+    co_return finish_status_;
+  }
+
+  Task<Result<PartialFile>> BeginFile(size_t index) {
+    CO_ASSIGN_OR_RETURN(FileHeader header, co_await Receive<FileHeader>());
+    if (header.file_index != index ||
+        (header.kind != FileKind::kValueSegment && header.kind != FileKind::kRangeRun)) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "{} sent file {} of kind {}, expected section file {}", source_name_,
+                          header.file_index, std::to_underlying(header.kind), index);
+    }
+    if (auto partial = partial_files_.extract(index)) {
+      const StagedFile& staged = partial.mapped().staged;
+      if (staged.checksum == ComputeChecksum(header.directory))
+        co_return std::move(partial.mapped());
+      staging_.Remove(id_, staged.id);
+      co_return MakeError(ErrorCode::kConflict, "file {} differs from its staged part", index);
+    }
+
+    const OfferedFile& offered = offer_.files[index];
+    CO_ASSIGN_OR_RETURN(
+        auto writer, co_await StagedFileWriter::Create(pipeline_, header.kind, offered.live_bytes,
+                                                       std::move(header.directory)));
+    budget_.ReleaseStagingBytes(EstimateDiskBytes(index));
+    reserved_bytes_ -= EstimateDiskBytes(index);
+    const StagedFile staged{.id = writer->file_id(),
+                            .checksum = writer->checksum(),
+                            .source_checksum = offered.checksum,
+                            .omitted_slots = offered.dropped_slots};
+    staging_.Put(id_, staged);
+    co_return PartialFile{staged, std::move(writer)};
+  }
+
+  Task<> RunFinishFile(size_t index, PartialFile file, Semaphore::Permit /*permit*/) {
+    Status status = co_await FinishFile(index, std::move(file));
+    if (finish_status_) finish_status_ = std::move(status);
+    file_finished_.NotifyAll();
+  }
+
+  Task<Status> FinishFile(size_t index, PartialFile file) {
+    CO_ASSIGN_OR_RETURN(SectionFileRef section_file, co_await file.writer->Finish());
+    file.staged.is_complete = true;
+    staging_.Put(id_, file.staged);
+    CO_RETURN_IF_ERROR(co_await staging_.WaitUntilDurable());
+    state_.files[index].file = std::move(section_file);
+    state_.changed.NotifyAll();
+    Send(FileConfirmation{index});
+    runtime_.ReachProbe("transfer.file_staged");
+    co_return {};
+  }
+
+  Task<Result<FinishReply>> FinishSession(bool is_abandoned) {
+    Send(FinishRequest{is_abandoned});
+    return WithTimeout(runtime_, kHeartbeatInterval, Receive<FinishReply>());
+  }
+
+  void Send(const ReceiverMessage& message) { connection_->Send(message); }
+
+  // Skips heartbeats.
+  template <typename Message>
+  Task<Result<Message>> Receive() {
+    while (true) {
+      is_receiving_ = true;
+      CO_ASSIGN_OR_RETURN(auto message, co_await connection_->Receive<SourceMessage>());
+      is_receiving_ = false;
+      const auto* heartbeat = std::get_if<Heartbeat>(&message);
+      progress_.queue_reason = heartbeat != nullptr ? heartbeat->queue_reason : "";
+      progress_.is_queued = !progress_.queue_reason.empty();
+      if (auto* expected = std::get_if<Message>(&message)) co_return std::move(*expected);
+      if (heartbeat == nullptr) {
+        co_return MakeError(ErrorCode::kInvalidArgument, "{} sent an unexpected message of type {}",
+                            source_name_, message.index());
+      }
+    }
+  }
+
+  StorageContext& context_;
+  Runtime& runtime_;
+  StagingTable& staging_;
+  LeaseBudget& budget_;
+  OpenRequest request_;
+  LeaseId id_;
+  DownloadState& state_;
+  TransferProgress& progress_;
+
+  std::unique_ptr<PeerConnection> connection_;
+  std::string source_name_;
+  bool is_receiving_ = false;
+
+  Offer offer_;
+  FileSet
+      reused_files_;  // Corresponds to offer_.files. Null unless an earlier attempt completed it.
+  uint64_t reserved_bytes_ = 0;
+  WritePipeline pipeline_;
+  std::map<size_t, PartialFile> partial_files_;  // Of earlier attempts, by index in the offer.
+  Semaphore finishing_permits_;
+  Status finish_status_;
+  Notifier file_finished_;
+  TaskScope finishing_files_;
+};
+
+}  // namespace
+
+Task<Result<DownloadOutcome>> RunDownload(TransferStore& store, PeerNetwork& peers,
+                                          PeerAddress source, OpenRequest request, LeaseId id,
+                                          DownloadState& state, TransferProgress& progress) {
+  CO_RETURN_IF_ERROR(store.CheckHealthy());
+  Download download(store, std::move(request), id, state, progress);
+  const Result<DownloadOutcome> outcome = co_await download.Run(peers, std::move(source));
+  progress.is_queued = false;
+  if (!outcome) store.ReportIfLocalFailure(outcome.error());
+  co_return outcome;
+}
+
+}  // namespace pinkv::transfer

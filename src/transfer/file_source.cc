@@ -1,0 +1,161 @@
+#include "transfer/file_source.h"
+
+#include <algorithm>
+
+namespace pinkv::transfer {
+namespace {
+
+constexpr Duration kAdmissionRetryDelay = 200ms;
+constexpr Duration kImportPollInterval = 2ms;
+// The longest expected time between the end of a download and the end of Store::AddImport.
+constexpr Duration kAddImportTimeout = 2s;
+
+class LeasedSource final : public FileSource {
+ public:
+  LeasedSource(CheckpointLease lease, bool pins_log)
+      : lease_(std::move(lease)), pins_log_(pins_log) {}
+
+  Offer BuildOffer() const override {
+    const Checkpoint& checkpoint = lease_.checkpoint();
+    Offer offer{.cut_address = checkpoint.cut_address, .metadata = checkpoint.metadata};
+    for (const FileSetEntry& entry : checkpoint.files) {
+      offer.files.push_back({.checksum = lease_.description().files[offer.files.size()].checksum,
+                             .dropped_slots = entry.dropped_slots,
+                             .tag = entry.tag,
+                             .live_bytes = entry.file ? CountLiveBytes(entry) : 0,
+                             .is_released = !entry.file});
+    }
+    return offer;
+  }
+
+  Task<Result<FileSetEntry>> GetFile(size_t file_index) override {
+    CO_RETURN_IF_ERROR(lease_.CheckValid());
+    const FileSetEntry& entry = lease_.checkpoint().files[file_index];
+    if (entry.file) co_return entry;
+    co_return MakeError(ErrorCode::kInvalidArgument, "file {} was released", file_index);
+  }
+
+  Status RecordProgress() override { return lease_.RecordProgress(); }
+  Status ReleaseFile(size_t file_index) override { return lease_.ReleaseFile(file_index); }
+
+  FinishReply Finish(bool is_abandoned) override {
+    if (is_abandoned || !pins_log_) lease_.Release();
+    return {lease_.published_checkpoint_count()};
+  }
+
+  Task<Status> WaitUntilInvalid() override { return lease_.WaitUntilInvalid(); }
+
+ private:
+  CheckpointLease lease_;
+  bool pins_log_;
+};
+
+// Needs no lease: the store or the staging table retains the files.
+class ImportSource final : public FileSource {
+ public:
+  ImportSource(TransferStore& store, std::shared_ptr<DownloadState> state)
+      : runtime_(store.context().runtime),
+        idle_timeout_(store.leases().budget().timeouts().checkpoint_lease_expiry),
+        state_(std::move(state)),
+        deadline_(runtime_.Now() + idle_timeout_) {}
+
+  Offer BuildOffer() const override {
+    Offer offer = *state_->offer;
+    offer.is_relayed = state_->is_relayable;
+    return offer;
+  }
+
+  Task<Result<FileSetEntry>> GetFile(size_t file_index) override {
+    while (!state_->files[file_index].file) {
+      if (state_->has_ended) {
+        co_return MakeError(ErrorCode::kUnavailable, "the relayed download has failed");
+      }
+      co_await state_->changed.WaitFor(kHeartbeatInterval);
+      CO_RETURN_IF_ERROR(RecordProgress());  // The relayed download has its own timeouts.
+    }
+    co_return state_->files[file_index];
+  }
+
+  Status RecordProgress() override {
+    deadline_ = runtime_.Now() + idle_timeout_;
+    return {};
+  }
+
+  Status ReleaseFile(size_t /*file_index*/) override { return RecordProgress(); }
+  FinishReply Finish(bool /*is_abandoned*/) override { return {}; }
+
+  Task<Status> WaitUntilInvalid() override {
+    while (runtime_.Now() < deadline_) co_await runtime_.SleepUntil(deadline_);
+    co_return MakeError(ErrorCode::kAborted, "the receiver made no progress for {} s",
+                        idle_timeout_ / 1s);
+  }
+
+ private:
+  Runtime& runtime_;
+  Duration idle_timeout_;
+  std::shared_ptr<DownloadState> state_;
+  MonotonicTime deadline_;
+};
+
+std::shared_ptr<DownloadState> MakeCompletedState(Executor& executor, const Checkpoint& import) {
+  auto state = std::make_shared<DownloadState>(executor);
+  state->files = SelectSlots(import.files, SlotSet::All());
+  state->offer = Offer{.cut_address = import.cut_address, .metadata = import.metadata};
+  for (const FileSetEntry& entry : state->files) {
+    state->offer->files.push_back(
+        {entry.file->checksum(), entry.dropped_slots, entry.tag, CountLiveBytes(entry)});
+  }
+  return state;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
+    TransferStore& store, CheckpointLeaseRequest request,
+    std::function<void(const Error&)> on_queued) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await store.WaitForCheckpoint(request.minimum_cut));
+    Result<CheckpointLease> lease = co_await store.leases().AcquireCheckpointLease(request);
+    if (lease) {
+      // The acquisition may have waited for the empty checkpoint of a copy that began seeding.
+      const Status is_complete = co_await store.WaitForCheckpoint(LogAddress{});
+      if (!is_complete) lease->Release();
+      CO_RETURN_IF_ERROR(is_complete);
+      CO_RETURN_IF_ERROR(lease->CheckValid());
+      co_return std::make_unique<LeasedSource>(std::move(*lease), request.pins_log);
+    }
+    if (lease.error().code != ErrorCode::kLimitExceeded) co_return std::unexpected(lease.error());
+    on_queued(lease.error());
+    co_await store.context().runtime.Sleep(kAdmissionRetryDelay);
+  }
+}
+
+Task<Result<std::unique_ptr<FileSource>>> OpenImportSource(TransferStore& store,
+                                                           const RunningDownloads& downloads,
+                                                           ImportRequest request) {
+  Runtime& runtime = store.context().runtime;
+  const LeaseId download_id{request.id.value};
+  MonotonicTime deadline = runtime.Now() + kAddImportTimeout;
+  while (true) {
+    CO_RETURN_IF_ERROR(store.CheckHealthy());
+    if (const Checkpoint* import = store.FindImport(request.id)) {
+      co_return std::make_unique<ImportSource>(store, MakeCompletedState(runtime, *import));
+    }
+    const auto running = downloads.find(download_id);
+    if (running != downloads.end() && running->second->is_relayable) {
+      const std::shared_ptr<DownloadState> state = running->second;
+      if (request.accepts_relay && state->offer) {
+        co_return std::make_unique<ImportSource>(store, state);
+      }
+      co_await state->changed.Wait();
+      deadline = runtime.Now() + kAddImportTimeout;
+    } else if (runtime.Now() < deadline) {
+      co_await runtime.Sleep(kImportPollInterval);
+    } else {
+      co_return MakeError(ErrorCode::kNotFound, "the source does not have import {:016x}",
+                          request.id);
+    }
+  }
+}
+
+}  // namespace pinkv::transfer

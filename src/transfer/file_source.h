@@ -1,0 +1,36 @@
+// The files that one upload serves: a leased checkpoint, an import, or a running download.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "transfer/download_state.h"
+#include "transfer/transfer_store.h"
+
+namespace pinkv::transfer {
+
+class FileSource {
+ public:
+  virtual ~FileSource() = default;
+
+  virtual Offer BuildOffer() const = 0;
+  // Waits until the file is available. Requires an index into the offer.
+  virtual Task<Result<FileSetEntry>> GetFile(size_t file_index) = 0;
+  virtual Status RecordProgress() = 0;
+  virtual Status ReleaseFile(size_t file_index) = 0;
+  virtual FinishReply Finish(bool is_abandoned) = 0;
+  // Returns the reason why the upload must stop.
+  virtual Task<Status> WaitUntilInvalid() = 0;
+};
+
+// Waits for a suitable checkpoint and for admission. Calls `on_queued` with each refusal.
+Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
+    TransferStore& store, CheckpointLeaseRequest request,
+    std::function<void(const Error&)> on_queued);
+
+// Fails with kNotFound if the copy neither has the import nor is obtaining it from its origin.
+Task<Result<std::unique_ptr<FileSource>>> OpenImportSource(TransferStore& store,
+                                                           const RunningDownloads& downloads,
+                                                           ImportRequest request);
+
+}  // namespace pinkv::transfer

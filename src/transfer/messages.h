@@ -1,0 +1,88 @@
+// The messages of PeerService::kTransfer. See docs/formats/transfer-protocol.md.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "retention/lease.h"
+
+namespace pinkv::transfer {
+
+// The source sends something at least this often, and so does a receiver that makes progress.
+inline constexpr Duration kHeartbeatInterval = 1s;
+inline constexpr Duration kSilenceTimeout = 10s;
+
+struct CheckpointRequest {
+  CheckpointLeaseRequest lease;
+};
+
+struct ImportRequest {
+  ImportId id;
+  bool accepts_relay = false;
+};
+
+// The first message of a connection.
+struct OpenRequest {
+  std::variant<CheckpointRequest, ImportRequest> subject;
+  WorkClass work_class = WorkClass::kRebalance;
+};
+
+// ---- Source to receiver
+
+struct Heartbeat {
+  std::string queue_reason;  // Empty unless admission has queued the request.
+};
+
+struct OfferedFile {
+  uint64_t checksum = 0;  // Of the source's whole file.
+  SlotSet dropped_slots;
+  uint64_t tag = 0;
+  uint64_t live_bytes = 0;   // Zero if released.
+  bool is_released = false;  // The receiver confirmed it earlier, so it cannot be requested.
+};
+
+struct Offer {
+  LogAddress cut_address;
+  std::string metadata;
+  std::vector<OfferedFile> files;
+  // The source is still downloading these files, and its import may end up with others.
+  bool is_relayed = false;
+};
+
+struct FileHeader {
+  uint64_t file_index = 0;
+  FileKind kind{};
+  std::string directory;  // An encoded SectionDirectory of the live sections.
+};
+
+// The payload is the next whole chunks of the file.
+struct FileData {};
+
+struct FinishReply {
+  uint64_t published_checkpoint_count = 0;
+};
+
+using SourceMessage = std::variant<Heartbeat, Offer, FileHeader, FileData, FinishReply>;
+
+// ---- Receiver to source
+
+struct FileRequest {
+  uint64_t file_index = 0;
+  uint64_t first_chunk = 0;  // Counted over the live sections.
+};
+
+// The file is verified and durable.
+struct FileConfirmation {
+  uint64_t file_index = 0;
+};
+
+struct ProgressReport {};
+
+struct FinishRequest {
+  bool is_abandoned = false;  // Ends the lease even if it pins the log.
+};
+
+using ReceiverMessage = std::variant<FileRequest, FileConfirmation, ProgressReport, FinishRequest>;
+
+}  // namespace pinkv::transfer

@@ -1,0 +1,133 @@
+#include "transfer/transfer_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "transfer/upload.h"
+
+namespace pinkv {
+namespace {
+
+using transfer::DownloadOutcome;
+using transfer::DownloadState;
+
+constexpr Duration kAbandonedDownloadTimeout = 1h;
+
+Checkpoint BuildCheckpoint(const DownloadState& state) {
+  return {state.offer->cut_address, state.offer->metadata, state.files};
+}
+
+std::unexpected<Error> MakeReleasedFileError(const PeerAddress& source) {
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "{} offered a released file without a resumed lease",
+                   source.endpoint.ToString());
+}
+
+}  // namespace
+
+TransferService::TransferService(std::unique_ptr<TransferStore> store, PeerNetwork& peers)
+    : store_(std::move(store)),
+      runtime_(store_->context().runtime),
+      peers_(peers),
+      incarnation_(runtime_.GetRandom()),
+      scope_(runtime_) {
+  scope_.Spawn(peers.Serve(PeerService::kTransfer, [this](auto connection) {
+    return transfer::ServeUpload(*store_, downloads_, std::move(connection));
+  }));
+  scope_.Spawn(DiscardAbandonedDownloads());
+}
+
+Task<Result<Checkpoint>> TransferService::DownloadCheckpoint(DownloadRequest request,
+                                                             TransferProgress& progress) {
+  const LeaseId id = request.lease.id;
+  if (downloads_.contains(id)) {
+    co_return MakeError(ErrorCode::kConflict, "download {:016x} is running already", id);
+  }
+  DownloadState& state = BeginDownload(id);
+  const absl::Cleanup end_download = [&] { EndDownload(id); };
+  state.is_relayable = true;
+  request.lease.holder_incarnation = incarnation_;
+  while (true) {
+    request.lease.attempt = ++attempt_count_;
+    transfer::OpenRequest open{transfer::CheckpointRequest{request.lease}, request.work_class};
+    CO_ASSIGN_OR_RETURN(const DownloadOutcome outcome,
+                        co_await RunDownload(*store_, peers_, request.source, std::move(open), id,
+                                             state, progress));
+    if (outcome == DownloadOutcome::kComplete) co_return BuildCheckpoint(state);
+    if (request.lease.replaces_existing) co_return MakeReleasedFileError(request.source);
+    request.lease.replaces_existing = true;
+  }
+}
+
+Task<Status> TransferService::FetchImport(PeerAddress source, ImportId id, WorkClass work_class) {
+  const LeaseId download_id{id.value};
+  while (downloads_.contains(download_id)) co_await downloads_.at(download_id)->changed.Wait();
+  if (store_->FindImport(id) != nullptr) co_return co_await UnstageFiles(download_id);
+
+  BeginDownload(download_id);
+  const absl::Cleanup end_download = [&] { EndDownload(download_id); };
+  // The source may retry a relayed download against a newer checkpoint. The second pass obtains the
+  // final file list, and normally reuses every file.
+  for (const bool accepts_relay : {true, false}) {
+    DownloadState state(runtime_);
+    TransferProgress progress;
+    transfer::OpenRequest open{transfer::ImportRequest{id, accepts_relay}, work_class};
+    CO_ASSIGN_OR_RETURN(const DownloadOutcome outcome,
+                        co_await RunDownload(*store_, peers_, source, std::move(open), download_id,
+                                             state, progress));
+    if (outcome != DownloadOutcome::kComplete) co_return MakeReleasedFileError(source);
+    if (state.offer->is_relayed) {
+      runtime_.ReachProbe("transfer.import_relayed");
+      continue;
+    }
+    CO_RETURN_IF_ERROR(co_await store_->AddImport(id, BuildCheckpoint(state)));
+    co_return co_await UnstageFiles(download_id);
+  }
+  co_return MakeError(ErrorCode::kInvalidArgument,
+                      "{} relayed import {:016x} without accepts_relay", source.endpoint.ToString(),
+                      id);
+}
+
+Task<Status> TransferService::DiscardStagedFiles(LeaseId id) {
+  if (downloads_.contains(id)) {
+    co_return MakeError(ErrorCode::kConflict, "download {:016x} is still running", id);
+  }
+  co_return co_await UnstageFiles(id);
+}
+
+std::vector<LeaseId> TransferService::ListStagedDownloads() const {
+  return store_->leases().staging().ListDownloads();
+}
+
+DownloadState& TransferService::BeginDownload(LeaseId id) {
+  return *(downloads_[id] = std::make_shared<DownloadState>(runtime_));
+}
+
+void TransferService::EndDownload(LeaseId id) {
+  const auto download = downloads_.extract(id);
+  download.mapped()->has_ended = true;
+  download.mapped()->changed.NotifyAll();
+  std::erase(idle_downloads_, id);
+}
+
+Task<Status> TransferService::UnstageFiles(LeaseId id) {
+  StagingTable& staging = store_->leases().staging();
+  for (const StagedFile& file : staging.ListFiles(id)) staging.Remove(id, file.id);
+  const Status status = co_await staging.WaitUntilDurable();
+  if (!status) store_->ReportIfLocalFailure(status.error());
+  co_return status;
+}
+
+Task<> TransferService::DiscardAbandonedDownloads() {
+  while (true) {
+    idle_downloads_ = ListStagedDownloads();
+    co_await runtime_.Sleep(kAbandonedDownloadTimeout);
+    while (!idle_downloads_.empty()) {
+      const LeaseId id = idle_downloads_.back();
+      idle_downloads_.pop_back();
+      // A running download is refused, and a failure of the disk has been reported.
+      (void)co_await DiscardStagedFiles(id);
+    }
+  }
+}
+
+}  // namespace pinkv

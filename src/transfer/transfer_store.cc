@@ -1,0 +1,60 @@
+#include "transfer/transfer_store.h"
+
+#include "io/combinators.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kApplyTimeout = 10s;
+
+class StoreAdapter final : public TransferStore {
+ public:
+  explicit StoreAdapter(Store& store) : store_(store) {}
+
+  StorageContext& context() override { return store_.context(); }
+  LeaseRegistry& leases() override { return store_.leases(); }
+
+  Status CheckHealthy() const override {
+    if (!store_.failure()) return {};
+    return MakeError(ErrorCode::kUnavailable, "the copy has failed: {}", *store_.failure());
+  }
+
+  Task<Status> WaitForCheckpoint(LogAddress minimum_cut) override {
+    CO_RETURN_IF_ERROR(CheckHealthy());
+    if (store_.state() != StoreState::kComplete) {
+      co_return MakeError(ErrorCode::kUnavailable, "the source has no complete copy of the shard");
+    }
+    if (leases().current_checkpoint().cut_address >= minimum_cut) co_return {};
+    co_return co_await Race(context().runtime, store_.WaitForCheckpoint(minimum_cut),
+                            DetectStalledApply(minimum_cut));
+  }
+
+  const Checkpoint* FindImport(ImportId id) const override { return store_.FindImport(id); }
+
+  Task<Status> AddImport(ImportId id, Checkpoint files) override {
+    return store_.AddImport(id, std::move(files));
+  }
+
+ private:
+  Task<Status> DetectStalledApply(LogAddress minimum_cut) {
+    while (true) {
+      const LogAddress applied = store_.applied().address;
+      co_await context().runtime.Sleep(kApplyTimeout);
+      if (applied < minimum_cut && applied == store_.applied().address) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            "the source has stopped applying at address {}, below minimum_cut {}",
+                            applied, minimum_cut);
+      }
+    }
+  }
+
+  Store& store_;
+};
+
+}  // namespace
+
+std::unique_ptr<TransferStore> MakeTransferStore(Store& store) {
+  return std::make_unique<StoreAdapter>(store);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,202 @@
+#include "transfer/upload.h"
+
+#include <deque>
+#include <utility>
+
+#include "io/combinators.h"
+#include "transfer/chunks.h"
+#include "transfer/file_source.h"
+
+namespace pinkv::transfer {
+namespace {
+
+constexpr size_t kMaxPendingFrames = 8;
+constexpr uint64_t kMaxQueuedOutputBytes = 2 * kBackgroundStepBytes;
+constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
+
+class Upload {
+ public:
+  Upload(TransferStore& store, const RunningDownloads& downloads, PeerConnection& connection)
+      : store_(store),
+        runtime_(store.context().runtime),
+        downloads_(downloads),
+        connection_(connection),
+        changed_(runtime_) {}
+
+  Task<Status> Run() {
+    CO_ASSIGN_OR_RETURN(request_, co_await WithTimeout(runtime_, kSilenceTimeout,
+                                                       connection_.Receive<OpenRequest>()));
+    if (request_.work_class != WorkClass::kRepair && request_.work_class != WorkClass::kRebalance) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "work_class {} is not one of a transfer",
+                          std::to_underlying(request_.work_class));
+    }
+    TaskScope scope(runtime_);
+    scope.Spawn(SendHeartbeats());
+    co_return co_await Race(runtime_, ReceiveMessages(), ServeFiles());
+  }
+
+ private:
+  struct PendingFrame {
+    SourceMessage message;
+    std::optional<Result<Buffer>> payload;  // Unset while it is being read.
+  };
+
+  Task<> SendHeartbeats() {
+    while (true) {
+      co_await runtime_.Sleep(kHeartbeatInterval);
+      SendHeartbeat();
+    }
+  }
+
+  void SendHeartbeat() {
+    if (connection_.queued_output_bytes() > 0) return;
+    connection_.Send(SourceMessage(Heartbeat{queue_reason_}));
+  }
+
+  Task<Status> ReceiveMessages() {
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const auto message, co_await connection_.Receive<ReceiverMessage>());
+      if (!source_) co_return MakeError(ErrorCode::kInvalidArgument, "message before the offer");
+      if (const auto* request = std::get_if<FileRequest>(&message)) {
+        CO_RETURN_IF_ERROR(QueueRequest(*request));
+      } else if (const auto* confirmation = std::get_if<FileConfirmation>(&message)) {
+        CO_RETURN_IF_ERROR(source_->ReleaseFile(confirmation->file_index));
+      } else if (const auto* finish = std::get_if<FinishRequest>(&message)) {
+        connection_.Send(SourceMessage(source_->Finish(finish->is_abandoned)));
+        co_return {};
+      } else {
+        CO_RETURN_IF_ERROR(source_->RecordProgress());
+      }
+    }
+  }
+
+  Status QueueRequest(const FileRequest& request) {
+    if (request.file_index >= file_count_ || file_requests_.size() >= file_count_) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "invalid request for file {}: {} files were offered and {} are requested",
+                       request.file_index, file_count_, file_requests_.size());
+    }
+    file_requests_.push_back(request);
+    changed_.NotifyAll();
+    return {};
+  }
+
+  Task<Result<std::unique_ptr<FileSource>>> OpenSource() {
+    if (const auto* import = std::get_if<ImportRequest>(&request_.subject)) {
+      return OpenImportSource(store_, downloads_, *import);
+    }
+    return OpenCheckpointSource(store_, std::get<CheckpointRequest>(request_.subject).lease,
+                                [this](const Error& refusal) {
+                                  queue_reason_ = refusal.message;
+                                  SendHeartbeat();
+                                });
+  }
+
+  // Returns only an error.
+  Task<Status> ServeFiles() {
+    CO_ASSIGN_OR_RETURN(source_, co_await OpenSource());
+    queue_reason_.clear();
+    Offer offer = source_->BuildOffer();
+    file_count_ = offer.files.size();
+    connection_.Send(SourceMessage(std::move(offer)));
+    runtime_.ReachProbe("transfer.offered");
+    const Status status = co_await Race(runtime_, source_->WaitUntilInvalid(),
+                                        Race(runtime_, ReadFiles(), SendFrames()));
+    store_.ReportIfLocalFailure(status.error());
+    co_return status;
+  }
+
+  Task<Status> ReadFiles() {
+    TaskScope reads(runtime_);
+    while (true) {
+      while (file_requests_.empty()) co_await changed_.Wait();
+      CO_RETURN_IF_ERROR(co_await StartReads(file_requests_.front(), reads));
+      file_requests_.pop_front();
+    }
+  }
+
+  Task<Status> StartReads(FileRequest request, TaskScope& reads) {
+    CO_ASSIGN_OR_RETURN(const FileSetEntry entry, co_await source_->GetFile(request.file_index));
+    const FileRef& file = entry.file->data_file();
+    CO_ASSIGN_OR_RETURN(SectionDirectory directory, co_await entry.file->ReadDirectory());
+    directory = directory.DropSlots(entry.dropped_slots);
+    const std::vector<Chunk> chunks = ListChunks(directory);
+    if (request.first_chunk > chunks.size()) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "first_chunk {} exceeds the chunk count {}",
+                          request.first_chunk, chunks.size());
+    }
+    co_await WaitForFrameCapacity();
+    frames_.push_back({FileHeader{request.file_index, file->kind(), directory.Encode()}, Buffer()});
+    changed_.NotifyAll();
+
+    for (auto remaining = std::span(chunks).subspan(request.first_chunk); !remaining.empty();) {
+      const std::span<const Chunk> selected = SelectNextRead(remaining);
+      remaining = remaining.subspan(selected.size());
+      co_await WaitForFrameCapacity();
+      frames_.push_back({FileData{}, std::nullopt});
+      reads.Spawn(ReadChunks(file, {selected.begin(), selected.end()}, frames_.back()));
+    }
+    co_return {};
+  }
+
+  Task<> WaitForFrameCapacity() {
+    while (frames_.size() >= kMaxPendingFrames) co_await changed_.Wait();
+  }
+
+  Task<> ReadChunks(FileRef file, std::vector<Chunk> chunks, PendingFrame& frame) {
+    // One acquisition covers the read and the send.
+    co_await store_.context().scheduler.Acquire(runtime_, request_.work_class, CountBytes(chunks));
+    Result<Buffer> bytes = co_await file->file().Read(chunks.front().offset, CountBytes(chunks));
+    const size_t valid_count = bytes ? VerifyChunks(chunks, bytes->view()).size() : 0;
+    if (bytes && valid_count < chunks.size()) {
+      bytes = MakeError(ErrorCode::kCorruption, "{}: wrong checksum of the chunk at offset {}",
+                        file->path(), chunks[valid_count].offset);
+    }
+    frame.payload = std::move(bytes);
+    changed_.NotifyAll();
+  }
+
+  Task<Status> SendFrames() {
+    while (true) {
+      while (frames_.empty() || !frames_.front().payload) co_await changed_.Wait();
+      CO_RETURN_IF_ERROR(store_.CheckHealthy());
+      CO_ASSIGN_OR_RETURN(Buffer payload, std::move(*frames_.front().payload));
+      connection_.Send(frames_.front().message, std::move(payload));
+      frames_.pop_front();
+      changed_.NotifyAll();
+      CO_RETURN_IF_ERROR(co_await connection_.WaitForOutput(kMaxQueuedOutputBytes));
+      CO_RETURN_IF_ERROR(source_->RecordProgress());
+    }
+  }
+
+  TransferStore& store_;
+  Runtime& runtime_;
+  const RunningDownloads& downloads_;
+  PeerConnection& connection_;
+  OpenRequest request_;
+  std::string queue_reason_;
+  std::unique_ptr<FileSource> source_;
+  size_t file_count_ = 0;
+  std::deque<FileRequest> file_requests_;
+  std::deque<PendingFrame> frames_;  // In sending order.
+  Notifier changed_;
+};
+
+// Closing a socket with unread input resets it, which can discard the last message.
+Task<Status> WaitForClose(PeerConnection& connection) {
+  while (co_await connection.Receive<ReceiverMessage>()) {
+  }
+  co_return co_await connection.WaitForOutput(0);
+}
+
+}  // namespace
+
+Task<> ServeUpload(TransferStore& store, const RunningDownloads& downloads,
+                   std::unique_ptr<PeerConnection> connection) {
+  connection->set_max_frame_bytes(kMaxRequestBytes);
+  const Status status = co_await Upload(store, downloads, *connection).Run();
+  if (!status) connection->SendError(status.error());
+  (void)co_await WithTimeout(store.context().runtime, kSilenceTimeout, WaitForClose(*connection));
+}
+
+}  // namespace pinkv::transfer
