@@ -55,4 +55,9 @@ class CounterModel {
   Striped<UnclaimedResults> unclaimed_results_;
 };
 
+// A missing counter has lost its increments and the write that created it.
+inline Verdict RejectMissingCounter(uint64_t lower_bound) {
+  return MakeStaleAnswer(lower_bound + 1, "missing after {} increments", lower_bound);
+}
+
 }  // namespace pinkv::bench

@@ -28,6 +28,7 @@ class ExpiryModel {
   void RecordUpdate(uint32_t index, UnixMillis sent_at) {
     update_seconds_[index].store(sent_at / 1000, std::memory_order_relaxed);
   }
+
   bool HasUpdate(uint32_t index) const { return update_seconds_[index] != 0; }
 
   // Checks a reply to TTL, while no update is pending. A missing key passes: its value's check
@@ -50,7 +51,7 @@ class ExpiryModel {
   }
 
  private:
-  std::vector<std::atomic<uint32_t>> update_seconds_;  // Unix time; 0 if never updated.
+  std::vector<std::atomic<uint32_t>> update_seconds_;  // Unix time.
 };
 
 }  // namespace pinkv::bench

@@ -16,7 +16,6 @@ struct ValueSizeRange {
   uint32_t min_bytes = 64;
   uint32_t max_bytes = 1024;
 
-  bool operator==(const ValueSizeRange&) const = default;
   double ComputeMean() const;
 };
 

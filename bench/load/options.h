@@ -1,0 +1,58 @@
+// The settings of one benchmark run. docs/benchmark.md describes each.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/slots.h"
+#include "base/units.h"
+#include "io/network.h"
+#include "load/value_codec.h"
+
+namespace pinkv::bench {
+
+// The limit for keys per family, and for members.
+inline constexpr uint32_t kMaxKeyCount = 2'000'000'000;
+
+// What determines the preloaded data.
+struct DatasetOptions {
+  uint64_t random_seed = 1;
+  std::string key_prefix = "bench";
+  SlotRange slots{SlotId{0}, SlotId{kSlotCount - 1}};
+  uint32_t key_count = 100'000;  // Of each of strings, sessions and carts.
+  uint64_t data_bytes = 0;       // If nonzero, it determines the key counts.
+  ValueSizeRange value_sizes;
+  uint32_t counter_count = 1;
+  uint32_t member_count = 100'000;
+  std::string leaderboard_key;  // If empty, a key in `slots` is generated.
+
+};
+
+enum class Durability { kNone, kWaitAof, kWait };
+
+struct Options {
+  std::vector<Endpoint> seeds;
+  DatasetOptions dataset;
+  std::string workload = "mixed";
+  double zipf_exponent = 0.99;
+
+  size_t thread_count = 4;
+  size_t connection_count = 64;  // Per server, over all threads. At least thread_count.
+  size_t pipeline_depth = 16;
+  double requests_per_second = 0;  // 0 selects a closed loop.
+  bool reads_from_replicas = false;
+  Durability durability = Durability::kNone;
+  std::optional<SlotRange> isolated_slots;  // By default the leaderboard's slot.
+
+  Duration warmup = 1s;
+  Duration duration = 10s;
+  Duration report_interval = 1s;
+  Duration request_timeout = 30s;
+
+  bool skips_read_back = false;
+  std::string model_path;
+  std::string json_path;
+};
+
+}  // namespace pinkv::bench

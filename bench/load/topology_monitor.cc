@@ -1,0 +1,71 @@
+#include "load/topology_monitor.h"
+
+#include "io/combinators.h"
+
+namespace pinkv::bench {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kQueryTimeout = 2s;
+
+}  // namespace
+
+TopologyMonitor::TopologyMonitor(Runtime& runtime, std::vector<Endpoint> seeds,
+                                 std::function<void()> on_refresh)
+    : runtime_(runtime), seeds_(std::move(seeds)), on_refresh_(std::move(on_refresh)), tasks_(runtime) {
+  tasks_.Spawn(PollServers());
+}
+
+Task<Status> TopologyMonitor::WaitForSlots(SlotSet slots, Duration timeout) {
+  const MonotonicTime deadline = runtime_.Now() + timeout;
+  while (true) {
+    const SlotSet missing_slots = slots - topology_.GetAssignedSlots();
+    if (missing_slots.empty()) co_return {};
+    if (runtime_.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "no --seed named an owner of slots {} within {} ms; last error: {}",
+                          missing_slots.ToString(), timeout / 1ms, last_error_);
+    }
+    RequestRefresh();
+    co_await runtime_.Sleep(kPollInterval);
+  }
+}
+
+Task<> TopologyMonitor::PollServers() {
+  for (size_t query_count = 0;; co_await runtime_.Sleep(kPollInterval)) {
+    if (!is_refresh_requested_) continue;
+    std::vector<Endpoint> candidates = seeds_;
+    for (const ShardTopology& shard : topology_.shards()) {
+      if (shard.slots.empty()) continue;
+      candidates.push_back(shard.primary);
+      candidates.insert(candidates.end(), shard.replicas.begin(), shard.replicas.end());
+    }
+    std::erase_if(candidates, [&](const Endpoint& endpoint) { return pending_queries_.contains(endpoint); });
+    if (candidates.empty()) continue;
+    is_refresh_requested_ = false;
+    tasks_.Spawn(RefreshFrom(candidates[query_count++ % candidates.size()]));
+  }
+}
+
+Task<> TopologyMonitor::RefreshFrom(Endpoint endpoint) {
+  pending_queries_.insert(endpoint);
+  const Status status = co_await WithTimeout(runtime_, kQueryTimeout, QueryServer(endpoint));
+  pending_queries_.erase(endpoint);
+  if (status) {
+    on_refresh_();
+  } else {
+    last_error_ = fmt::format("{}: {}", endpoint.ToString(), status.error());
+    RequestRefresh();
+  }
+}
+
+Task<Status> TopologyMonitor::QueryServer(Endpoint endpoint) {
+  CO_ASSIGN_OR_RETURN(const auto socket, co_await runtime_.network().Connect(endpoint));
+  std::string request;
+  AppendRequest(request, {"CLUSTER", "SLOTS"});
+  socket->Send(request);
+  ReplyParser parser;
+  CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveReply(*socket, parser));
+  co_return topology_.Update(reply, endpoint);
+}
+
+}  // namespace pinkv::bench
