@@ -7,7 +7,7 @@ target_include_directories(simulated_environment PUBLIC .)
 target_link_libraries(simulated_environment PUBLIC pinkv_io)
 
 # One executable per module: tests/unit/log/*.cc becomes log_test.
-foreach(module IN LISTS PINKV_MODULES)
+foreach(module IN LISTS PINKV_MODULES ITEMS bench)
   file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cc)
   if(sources)
     add_executable(${module}_test ${sources})

@@ -44,8 +44,9 @@ class CartKeyspace final : public NumberedKeyspace {
         break;
       case Action::kHset:
         ticket[item] = items_.BeginAccess(id, Access::kStore);
-        AppendRequest(buffers.output, {"HSET", key, kFieldNames[item],
-                                       items_.codec().GenerateValue(id, ticket[item], buffers.value)});
+        AppendRequest(buffers.output,
+                      {"HSET", key, kFieldNames[item],
+                       items_.codec().GenerateValue(id, ticket[item], buffers.value)});
         break;
       case Action::kHdel:
         ticket[item] = items_.BeginAccess(id, Access::kDelete);
@@ -94,8 +95,9 @@ class CartKeyspace final : public NumberedKeyspace {
   }
 
   std::vector<Scan> ListReadBackScans() override {
-    return {{this, Action::kHgetall, size()},
-            {this, Action::kTtl, size(), [this](uint32_t cart) { return expiries_.HasUpdate(cart); }}};
+    return {{this, Action::kHgetall, size()}, {this, Action::kTtl, size(), [this](uint32_t cart) {
+                                                 return expiries_.HasUpdate(cart);
+                                               }}};
   }
 
   void EncodeTo(std::string& output) const override {
@@ -117,7 +119,8 @@ class CartKeyspace final : public NumberedKeyspace {
     std::vector<std::string_view> arguments = {"HSET", key, kFieldNames[kQuantity], "0"};
     for (size_t item = 0; item < kCartItemCount; ++item) {
       arguments.push_back(kFieldNames[item]);
-      arguments.push_back(items_.codec().GenerateValue(ComputeRegisterId(cart, item), 0, values[item]));
+      arguments.push_back(
+          items_.codec().GenerateValue(ComputeRegisterId(cart, item), 0, values[item]));
     }
     AppendRequest(buffers.output, arguments);
   }
@@ -136,7 +139,8 @@ class CartKeyspace final : public NumberedKeyspace {
       return MakeWrongAnswer("expected an array of fields and values");
     }
     for (size_t index = 0; index < reply.size(); index += 2) {
-      const size_t field = std::ranges::find(kFieldNames, reply[index].text()) - kFieldNames.begin();
+      const size_t field =
+          std::ranges::find(kFieldNames, reply[index].text()) - kFieldNames.begin();
       if (field == kFieldNames.size() || values[field]) {
         return MakeWrongAnswer("field {} is unknown or repeated", reply[index].ToString());
       }
@@ -153,7 +157,8 @@ class CartKeyspace final : public NumberedKeyspace {
                                                    response.outcome, values[item]));
     }
     if (values[kQuantity]) {
-      MergeVerdict(verdict, quantities_.CheckRead(cart, ticket[kQuantity], ParseCount(*values[kQuantity])));
+      MergeVerdict(verdict,
+                   quantities_.CheckRead(cart, ticket[kQuantity], ParseCount(*values[kQuantity])));
     } else if (response.reply) {
       MergeVerdict(verdict, RejectMissingCounter(ticket[kQuantity]));
     }

@@ -7,7 +7,7 @@ namespace {
 
 // Whether an error reply guarantees that the command was not executed, and is worth a retry.
 bool IsRefusal(std::string_view error) {
-  constexpr std::string_view kCodes[] = {"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN",
+  constexpr std::string_view kCodes[] = {"MOVED",   "ASK",      "TRYAGAIN",  "CLUSTERDOWN",
                                          "LOADING", "READONLY", "MASTERDOWN"};
   return std::ranges::count(kCodes, error.substr(0, error.find(' '))) > 0;
 }
@@ -76,7 +76,7 @@ void Connection::Close(const Error& error) {
 Task<> Connection::ReceiveReplies() {
   while (is_open_) {
     Status status = co_await socket_->Receive();
-    if (status) status = ProcessInput();
+    if (status && is_open_) status = ProcessInput();
     if (!status) Close(status.error());
   }
 }
@@ -140,12 +140,13 @@ void Connection::RecordProgress() {
 
 void Connection::FinishAttempt(const Attempt& attempt, Outcome outcome,
                                std::optional<ReplyView> reply, std::string_view error) {
-  context_.observer.FinishAttempt({.request = attempt.request,
-                                   .ticket = attempt.ticket,
-                                   .response = {outcome, reply, attempt.sent_at, last_progress_unix_},
-                                   .finished_at = last_progress_,
-                                   .error = error,
-                                   .endpoint = endpoint_});
+  context_.observer.FinishAttempt(
+      {.request = attempt.request,
+       .ticket = attempt.ticket,
+       .response = {outcome, reply, attempt.sent_at, last_progress_unix_},
+       .finished_at = last_progress_,
+       .error = error,
+       .endpoint = endpoint_});
 }
 
 }  // namespace pinkv::bench

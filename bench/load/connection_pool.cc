@@ -12,7 +12,10 @@ constexpr size_t kConnectConcurrency = 32;
 }  // namespace
 
 ConnectionPool::ConnectionPool(ClientContext& context, Endpoint endpoint)
-    : context_(context), endpoint_(std::move(endpoint)), changed_(context.runtime), tasks_(context.runtime) {
+    : context_(context),
+      endpoint_(std::move(endpoint)),
+      changed_(context.runtime),
+      tasks_(context.runtime) {
   tasks_.Spawn(DispatchRequests());
   tasks_.Spawn(MaintainConnections());
 }
@@ -23,7 +26,8 @@ Duration ConnectionPool::GetSilence() const {
     return has_connect_failed_ ? Duration::max() : now - std::min(now, connecting_since_);
   }
   Duration silence{};
-  for (const auto& connection : connections_) silence = std::max(silence, connection->GetSilence(now));
+  for (const auto& connection : connections_)
+    silence = std::max(silence, connection->GetSilence(now));
   return silence;
 }
 
@@ -35,7 +39,8 @@ void ConnectionPool::ExpireRequests(Duration timeout) {
     connection->Close({ErrorCode::kTimeout, fmt::format("no reply for {} ms", silence / 1ms)});
   }
   // The observer may queue a request here again.
-  for (size_t count = queue_.size(); count > 0 && now - queue_.front().scheduled_at >= timeout; --count) {
+  for (size_t count = queue_.size(); count > 0 && now - queue_.front().scheduled_at >= timeout;
+       --count) {
     context_.observer.RetryRequest(queue_.front());
     queue_.pop_front();
   }
@@ -78,13 +83,15 @@ Task<> ConnectionPool::MaintainConnections() {
 
 Task<Status> ConnectionPool::OpenConnection() {
   Runtime& runtime = context_.runtime;
-  CO_ASSIGN_OR_RETURN(auto socket, co_await WithTimeout(runtime, kConnectTimeout, runtime.network().Connect(endpoint_)));
+  CO_ASSIGN_OR_RETURN(auto socket, co_await WithTimeout(runtime, kConnectTimeout,
+                                                        runtime.network().Connect(endpoint_)));
   const auto on_progress = [this](Connection& connection) {
     if (!connection.is_open()) --open_count_;
     UpdateAvailability(connection);
     changed_.NotifyAll();
   };
-  connections_.push_back(std::make_unique<Connection>(context_, endpoint_, std::move(socket), on_progress));
+  connections_.push_back(
+      std::make_unique<Connection>(context_, endpoint_, std::move(socket), on_progress));
   ++open_count_;
   on_progress(*connections_.back());
   co_return {};

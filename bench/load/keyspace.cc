@@ -20,8 +20,9 @@ void AppendDecimal(std::string& output, uint32_t value) {
 
 std::string_view GetActionName(Action action) {
   static constexpr std::string_view kNames[] = {
-      "GET", "TTL", "HGETALL", "ZSCORE", "ZREVRANK", "ZREVRANGE", "ZCARD", "ZREVRANGE", "ZREVRANK",
-      "SET", "DEL", "EXPIRE", "INCR", "HSET", "HINCRBY", "HDEL", "ZINCRBY", "preload", "DEL"};
+      "GET",       "TTL",      "HGETALL", "ZSCORE",  "ZREVRANK", "ZREVRANGE", "ZCARD",
+      "ZREVRANGE", "ZREVRANK", "SET",     "DEL",     "EXPIRE",   "INCR",      "HSET",
+      "HINCRBY",   "HDEL",     "ZINCRBY", "preload", "DEL"};
   static_assert(std::size(kNames) == std::to_underlying(Action::kClear) + 1);
   return kNames[std::to_underlying(action)];
 }
@@ -35,7 +36,8 @@ NumberedKeyspace::NumberedKeyspace(const DatasetOptions& options, std::string_vi
       hash_tags_(FindHashTags()) {}
 
 SlotId NumberedKeyspace::GetSlot(uint32_t index) const {
-  const uint64_t offset = Random(seed_ + index).DrawBelow(slots_.last.value - slots_.first.value + 1);
+  const uint64_t offset =
+      Random(seed_ + index).DrawBelow(slots_.last.value - slots_.first.value + 1);
   return {static_cast<uint16_t>(slots_.first.value + offset)};
 }
 

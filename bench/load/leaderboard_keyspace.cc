@@ -1,5 +1,6 @@
-// The read-back lists the whole sorted set in pages. Each page includes the first entry of the next,
-// so the order is checked across pages, and its first member is then asked for its exact rank.
+// The read-back lists the whole sorted set in pages. Each page includes the first entry of the
+// next, so the order is checked across pages, and its first member is then asked for its exact
+// rank.
 
 #include <algorithm>
 
@@ -42,7 +43,8 @@ class LeaderboardKeyspace final : public Keyspace {
     std::string& output = buffers.output;
     switch (command.action) {
       case Action::kZincrby:
-        AppendRequest(output, {name, key_, fmt::to_string(model_.ComputeStep(index)), FormatMemberName(index)});
+        AppendRequest(output, {name, key_, fmt::to_string(model_.ComputeStep(index)),
+                               FormatMemberName(index)});
         return {model_.BeginIncrement(index)};
       case Action::kZscore:
       case Action::kZrevrank:
@@ -99,11 +101,14 @@ class LeaderboardKeyspace final : public Keyspace {
   }
 
   std::vector<Scan> ListPreloadScans() override {
-    return {{this, Action::kClear, 1}, {this, Action::kPreload, CountPages(), nullptr, kPageConcurrency}};
+    return {{this, Action::kClear, 1},
+            {this, Action::kPreload, CountPages(), nullptr, kPageConcurrency}};
   }
 
   std::vector<Scan> ListReadBackScans() override {
-    const auto has_first_member = [this](uint32_t page) { return first_page_members_[page].has_value(); };
+    const auto has_first_member = [this](uint32_t page) {
+      return first_page_members_[page].has_value();
+    };
     // A server stores the member-to-score mapping apart from the ranking.
     const auto needs_score_lookup = [this](uint32_t member) {
       return listings_[member] == Listing::kCorrect && model_.HasIncrements(member);
@@ -141,7 +146,8 @@ class LeaderboardKeyspace final : public Keyspace {
   }
 
   void AppendRangeRequest(uint32_t first_rank, uint32_t last_rank, std::string& output) const {
-    AppendRequest(output, {"ZREVRANGE", key_, fmt::to_string(first_rank), fmt::to_string(last_rank), "WITHSCORES"});
+    AppendRequest(output, {"ZREVRANGE", key_, fmt::to_string(first_rank), fmt::to_string(last_rank),
+                           "WITHSCORES"});
   }
 
   void AppendInitialPage(uint32_t page, std::string& output) const {
@@ -160,7 +166,8 @@ class LeaderboardKeyspace final : public Keyspace {
     entries.reserve(reply.size() / 2);
     for (size_t index = 0; index < reply.size(); index += 2) {
       const uint32_t member = ParseMemberName(reply[index].text()).value_or(size());
-      if (member >= size()) return MakeWrongAnswer("member {} was never added", reply[index].ToString());
+      if (member >= size())
+        return MakeWrongAnswer("member {} was never added", reply[index].ToString());
       entries.push_back({member, ParseCount(reply[index + 1])});
     }
     return entries;

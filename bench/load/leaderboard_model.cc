@@ -20,7 +20,8 @@ static_assert(kMultiplier * kInverseMultiplier == 1);
 
 constexpr uint64_t kMaxStep = 16;
 constexpr int kBucketPrecisionBits = 10;
-constexpr size_t kHighBucketCount = ComputeLogLinearBucket(kMaxStep << 32, kBucketPrecisionBits) + 2;
+constexpr size_t kHighBucketCount =
+    ComputeLogLinearBucket(kMaxStep << 32, kBucketPrecisionBits) + 2;
 
 }  // namespace
 
@@ -42,7 +43,8 @@ std::optional<uint32_t> ParseMemberName(std::string_view name) {
 }
 
 bool ScoredMember::RanksBefore(const ScoredMember& other) const {
-  return std::pair(score, member * kMultiplier) > std::pair(other.score, other.member * kMultiplier);
+  return std::pair(score, member * kMultiplier) >
+         std::pair(other.score, other.member * kMultiplier);
 }
 
 LeaderboardModel::LeaderboardModel(uint64_t seed, uint32_t member_count)
@@ -62,9 +64,9 @@ int64_t LeaderboardModel::ComputeStep(uint32_t member) const {
 }
 
 int64_t LeaderboardModel::ComputeScore(uint32_t member, uint32_t increment_count) const {
-  const int64_t initial_score = member < leader_count()
-          ? member_count_ - 1 - member
-          : int64_t{member} * kMultiplier % (member_count_ - leader_count());
+  const int64_t initial_score =
+      member < leader_count() ? member_count_ - 1 - member
+                              : int64_t{member} * kMultiplier % (member_count_ - leader_count());
   return initial_score + ComputeStep(member) * increment_count;
 }
 
@@ -136,7 +138,8 @@ Verdict LeaderboardModel::CheckFinalScore(ScoredMember entry) {
 Verdict LeaderboardModel::CheckRank(uint32_t member, const Snapshot& snapshot, int64_t rank) const {
   const bool may_have_advanced = counters_.GetUpperBound(member) > snapshot.max_increment_count;
   const uint32_t min_rank = may_have_advanced ? 0 : snapshot.min_rank;
-  const uint32_t max_rank = possible_counts_[ComputeBucket(member, snapshot.min_increment_count)] - 1;
+  const uint32_t max_rank =
+      possible_counts_[ComputeBucket(member, snapshot.min_increment_count)] - 1;
   if (rank >= min_rank && rank <= max_rank) return {};
   return MakeWrongAnswer("expected a rank from {} to {} for {}", min_rank, max_rank,
                          FormatMemberName(member));

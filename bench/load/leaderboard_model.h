@@ -2,8 +2,8 @@
 //
 // A member's score is its initial score plus a fixed step per increment, so a score is a counter.
 // Initial scores are a permutation of [0, member_count). Scores only grow, which bounds a rank:
-// members that had certainly passed a score when a request was sent rank before it, and only members
-// that had possibly reached it when the reply arrived can.
+// members that had certainly passed a score when a request was sent rank before it, and only
+// members that had possibly reached it when the reply arrived can.
 #pragma once
 
 #include <atomic>

@@ -26,12 +26,12 @@ struct DatasetOptions {
   uint32_t counter_count = 1;
   uint32_t member_count = 100'000;
   std::string leaderboard_key;  // If empty, a key in `slots` is generated.
-
 };
 
 enum class Durability { kNone, kWaitAof, kWait };
 
 struct Options {
+  std::vector<std::string> arguments;  // The command line, for the report.
   std::vector<Endpoint> seeds;
   DatasetOptions dataset;
   std::string workload = "mixed";
@@ -40,7 +40,7 @@ struct Options {
   size_t thread_count = 4;
   size_t connection_count = 64;  // Per server, over all threads. At least thread_count.
   size_t pipeline_depth = 16;
-  double requests_per_second = 0;  // 0 selects a closed loop.
+  uint32_t requests_per_second = 0;  // 0 selects a closed loop.
   bool reads_from_replicas = false;
   Durability durability = Durability::kNone;
   std::optional<SlotRange> isolated_slots;  // By default the leaderboard's slot.

@@ -68,8 +68,9 @@ Verdict RegisterModel::History::FinishWrite(uint32_t start_time, Outcome outcome
 void RegisterModel::History::Prune(uint32_t finished_start_time, const Register& state) {
   if (finished_start_time <= prune_time) --older_pending_count;
   if (older_pending_count > 0) return;
-  overwritten.erase(overwritten.begin(), std::ranges::upper_bound(overwritten, prune_time, {},
-                                                          &OverwrittenVersion::recorded_at));
+  overwritten.erase(
+      overwritten.begin(),
+      std::ranges::upper_bound(overwritten, prune_time, {}, &OverwrittenVersion::recorded_at));
   prune_time = state.clock;
   older_pending_count = state.pending_count;
 }

@@ -1,7 +1,7 @@
 // An online linearizability check for values that are overwritten: strings and hash fields.
 //
-// Each register has a logical clock that ticks before a request is sent and after it ends. A write's
-// start time is also its version number. Invariants:
+// Each register has a logical clock that ticks before a request is sent and after it ends. A
+// write's start time is also its version number. Invariants:
 //   - A version has taken effect by its `effective_by` time: its acknowledgement or the first
 //     reply that showed it. A write with an unknown outcome has no such time until it is seen.
 //   - If A took effect before the start of a request that wrote or saw B, then A precedes B, and no

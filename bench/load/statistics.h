@@ -23,8 +23,8 @@ enum Event : uint8_t {
 };
 
 inline constexpr std::array<std::string_view, kLostWrite + 1> kEventNames = {
-    "redirects", "refusals", "errors", "lost_connections",
-    "timeouts", "unknown_outcomes", "wrong_answers", "lost_writes"};
+    "redirects", "refusals",         "errors",        "lost_connections",
+    "timeouts",  "unknown_outcomes", "wrong_answers", "lost_writes"};
 
 struct EventLog {
   static constexpr size_t kMaxExampleCount = 5;
@@ -63,7 +63,8 @@ class StallTracker {
  public:
   void BeginRequest(SlotId slot, bool is_write, MonotonicTime scheduled_at) {
     State& state = states_[slot.value][is_write];
-    if (state.outstanding_count++ == 0) state.stalled_since = std::max(state.stalled_since, scheduled_at);
+    if (state.outstanding_count++ == 0)
+      state.stalled_since = std::max(state.stalled_since, scheduled_at);
   }
 
   // Returns how long the current stall has lasted.

@@ -49,7 +49,8 @@ class StringKeyspace final : public NumberedKeyspace {
     const std::optional<ReplyView>& reply = response.reply;
     switch (command.action) {
       case Action::kSet:
-        RETURN_IF_ERROR(values_.FinishAccess(index, Access::kStore, ticket[0], response.outcome, {}));
+        RETURN_IF_ERROR(
+            values_.FinishAccess(index, Access::kStore, ticket[0], response.outcome, {}));
         [[fallthrough]];
       case Action::kPreload:
         if (has_ttl_ && reply) expiries_.RecordUpdate(index, response.sent_at);

@@ -7,7 +7,8 @@ namespace pinkv::bench {
 namespace {
 
 bool IsClusterDisabled(ReplyView reply) {
-  return reply.type() == ReplyType::kError && (reply.text().contains("cluster support disabled") ||
+  return reply.type() == ReplyType::kError &&
+         (reply.text().contains("cluster support disabled") ||
           reply.text().contains("cluster mode is not enabled"));
 }
 
@@ -15,7 +16,8 @@ bool IsClusterDisabled(ReplyView reply) {
 bool IsSlotRangeEntry(ReplyView entry) {
   if (entry.size() < 3) return false;
   for (size_t index = 2; index < entry.size(); ++index) {
-    if (entry[index].size() < 3 || !std::in_range<uint16_t>(entry[index][1].integer())) return false;
+    if (entry[index].size() < 3 || !std::in_range<uint16_t>(entry[index][1].integer()))
+      return false;
   }
   return entry[0].integer() >= 0 && entry[0].integer() <= entry[1].integer() &&
          entry[1].integer() < kSlotCount;
@@ -55,7 +57,9 @@ Result<std::vector<Topology::ListedShard>> Topology::ParseShards(ReplyView reply
     slots = slots | SlotSet({static_cast<uint16_t>(entry[0].integer())},
                             {static_cast<uint16_t>(entry[1].integer())});
   }
-  std::ranges::sort(shards, {}, [](const ListedShard& listed) { return listed.shard.slots.ranges().front().first; });
+  std::ranges::sort(shards, {}, [](const ListedShard& listed) {
+    return listed.shard.slots.ranges().front().first;
+  });
   return shards;
 }
 

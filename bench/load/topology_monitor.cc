@@ -12,22 +12,18 @@ constexpr Duration kQueryTimeout = 2s;
 
 TopologyMonitor::TopologyMonitor(Runtime& runtime, std::vector<Endpoint> seeds,
                                  std::function<void()> on_refresh)
-    : runtime_(runtime), seeds_(std::move(seeds)), on_refresh_(std::move(on_refresh)), tasks_(runtime) {
+    : runtime_(runtime),
+      seeds_(std::move(seeds)),
+      on_refresh_(std::move(on_refresh)),
+      tasks_(runtime) {
   tasks_.Spawn(PollServers());
 }
 
-Task<Status> TopologyMonitor::WaitForSlots(SlotSet slots, Duration timeout) {
-  const MonotonicTime deadline = runtime_.Now() + timeout;
-  while (true) {
-    const SlotSet missing_slots = slots - topology_.GetAssignedSlots();
-    if (missing_slots.empty()) co_return {};
-    if (runtime_.Now() >= deadline) {
-      co_return MakeError(ErrorCode::kUnavailable, "no --seed named an owner of slots {} within {} ms; last error: {}",
-                          missing_slots.ToString(), timeout / 1ms, last_error_);
-    }
-    RequestRefresh();
-    co_await runtime_.Sleep(kPollInterval);
-  }
+Status TopologyMonitor::CheckSlotsAreAssigned(const SlotSet& slots) const {
+  const SlotSet missing_slots = slots - topology_.GetAssignedSlots();
+  if (missing_slots.empty()) return {};
+  return MakeError(ErrorCode::kUnavailable, "no --seed names an owner of slots {}; last error: {}",
+                   missing_slots.ToString(), last_error_);
 }
 
 Task<> TopologyMonitor::PollServers() {
@@ -39,7 +35,8 @@ Task<> TopologyMonitor::PollServers() {
       candidates.push_back(shard.primary);
       candidates.insert(candidates.end(), shard.replicas.begin(), shard.replicas.end());
     }
-    std::erase_if(candidates, [&](const Endpoint& endpoint) { return pending_queries_.contains(endpoint); });
+    std::erase_if(candidates,
+                  [&](const Endpoint& endpoint) { return pending_queries_.contains(endpoint); });
     if (candidates.empty()) continue;
     is_refresh_requested_ = false;
     tasks_.Spawn(RefreshFrom(candidates[query_count++ % candidates.size()]));

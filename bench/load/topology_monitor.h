@@ -22,8 +22,7 @@ class TopologyMonitor {
   const Topology& topology() const { return topology_; }
   // Thread-safe.
   void RequestRefresh() { is_refresh_requested_.store(true, std::memory_order_relaxed); }
-  // Returns once each of `slots` has an owner.
-  Task<Status> WaitForSlots(SlotSet slots, Duration timeout);
+  Status CheckSlotsAreAssigned(const SlotSet& slots) const;
 
  private:
   Task<> PollServers();

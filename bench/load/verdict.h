@@ -26,7 +26,8 @@ using Verdict = std::expected<void, Violation>;
 
 template <typename... Args>
 [[nodiscard]] std::unexpected<Violation> MakeStaleAnswer(uint64_t missing_write_count,
-    fmt::format_string<Args...> format, Args&&... arguments) {
+                                                         fmt::format_string<Args...> format,
+                                                         Args&&... arguments) {
   return std::unexpected(
       Violation{missing_write_count, fmt::format(format, std::forward<Args>(arguments)...)});
 }

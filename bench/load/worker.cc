@@ -27,17 +27,19 @@ Result<Endpoint> ParseRedirectTarget(std::string_view error, const Endpoint& sen
 
 std::string DescribeCommand(const Command& command) {
   std::string buffer;
-  return fmt::format("{} {}", GetActionName(command.action), command.keyspace->FormatKey(command.index, buffer));
+  return fmt::format("{} {}", GetActionName(command.action),
+                     command.keyspace->FormatKey(command.index, buffer));
 }
 
 }  // namespace
 
 Worker::Worker(Runtime& runtime, const Options& options, const Workload& workload,
                TopologyMonitor& monitor, size_t worker_index)
-    : context_{.runtime = runtime,
-               .options = options,
-               .observer = *this,
-               .connection_count = (options.connection_count + worker_index) / options.thread_count},
+    : context_{
+          .runtime = runtime,
+          .options = options,
+          .observer = *this,
+          .connection_count = (options.connection_count + worker_index) / options.thread_count},
       workload_(workload),
       monitor_(monitor),
       random_(DeriveSeed(workload.GetRunSeed(), worker_index)),
@@ -66,7 +68,8 @@ void Worker::StartLoad() {
   scan_.reset();
   context_.pipeline_depth = context_.options.pipeline_depth;
   context_.uses_replicas = context_.options.reads_from_replicas;
-  generator_.Spawn(context_.options.requests_per_second > 0 ? GenerateOpenLoop() : GenerateClosedLoop());
+  generator_.Spawn(context_.options.requests_per_second > 0 ? GenerateOpenLoop()
+                                                            : GenerateClosedLoop());
 }
 
 Task<> Worker::GenerateScan() {
@@ -77,7 +80,8 @@ Task<> Worker::GenerateScan() {
       while (outstanding_count_ >= scan.concurrency) co_await request_finished_.Wait();
       if (index >= scan.count || scan_->has_failed) co_return;
       if (scan.filter && !scan.filter(index)) continue;
-      BeginRequest({.keyspace = scan.keyspace, .action = scan.action, .index = index}, context_.runtime.Now());
+      BeginRequest({.keyspace = scan.keyspace, .action = scan.action, .index = index},
+                   context_.runtime.Now());
     }
   }
 }
@@ -95,9 +99,11 @@ Task<> Worker::GenerateClosedLoop() {
 // Arrivals are a Poisson process that does not depend on replies.
 Task<> Worker::GenerateOpenLoop() {
   const Options& options = context_.options;
-  const double mean_gap_seconds = static_cast<double>(options.thread_count) / options.requests_per_second;
+  const double mean_gap_seconds =
+      static_cast<double>(options.thread_count) / options.requests_per_second;
   const auto draw_gap = [&] {
-    return std::chrono::round<Duration>(1s * (-std::log1p(-random_.DrawFraction()) * mean_gap_seconds));
+    return std::chrono::round<Duration>(1s *
+                                        (-std::log1p(-random_.DrawFraction()) * mean_gap_seconds));
   };
   MonotonicTime scheduled_at = context_.runtime.Now() + draw_gap();
   while (true) {
@@ -118,14 +124,16 @@ Task<> Worker::SendDelayedRequests() {
       router_.RouteRequest(delayed_requests_.top().request);
       delayed_requests_.pop();
     }
-    co_await request_delayed_.Wait(delayed_requests_.empty() ? kNoDeadline : delayed_requests_.top().due_at);
+    co_await request_delayed_.Wait(delayed_requests_.empty() ? kNoDeadline
+                                                             : delayed_requests_.top().due_at);
   }
 }
 
 Task<> Worker::MonitorServers() {
   for (int64_t tick = 1;; ++tick) {
     co_await context_.runtime.Sleep(kInspectionInterval);
-    const bool is_discovery_due = context_.uses_replicas && tick % (kReplicaDiscoveryInterval / kInspectionInterval) == 0;
+    const bool is_discovery_due =
+        context_.uses_replicas && tick % (kReplicaDiscoveryInterval / kInspectionInterval) == 0;
     if (router_.InspectServers() || is_discovery_due) monitor_.RequestRefresh();
   }
 }
@@ -140,7 +148,8 @@ void Worker::BeginRequest(const Command& command, MonotonicTime scheduled_at) {
 void Worker::FinishRequest(const Request& request, bool is_acknowledged, MonotonicTime now) {
   const bool is_write = IsWrite(request.command.action);
   Duration& longest_stall = statistics_.longest_stalls[request.slot.value];
-  longest_stall = std::max(longest_stall, stall_tracker_.FinishRequest(request.slot, is_write, is_acknowledged, now));
+  longest_stall = std::max(
+      longest_stall, stall_tracker_.FinishRequest(request.slot, is_write, is_acknowledged, now));
   if (is_acknowledged) {
     const size_t shard_index = router_.GetShardIndex(request.slot);
     if (shard_index >= statistics_.shards.size()) statistics_.shards.resize(shard_index + 1);
@@ -177,9 +186,11 @@ void Worker::CheckResponse(const AttemptResult& result) {
   const Response& response = result.response;
   Verdict verdict = command.keyspace->FinishCommand(command, result.ticket, response);
   if (result.error.starts_with("WRONGTYPE")) verdict = MakeWrongAnswer("the key changed its type");
-  if (verdict) [[likely]] return;
+  if (verdict) [[likely]]
+    return;
   Violation& violation = verdict.error();
-  violation.message = fmt::format("{} on {} at {} ms: {}; reply: {}", DescribeCommand(command),
+  violation.message =
+      fmt::format("{} on {} at {} ms: {}; reply: {}", DescribeCommand(command),
                   result.endpoint.ToString(), response.received_at, violation.message,
                   response.reply ? response.reply->ToString() : std::string(result.error));
   statistics_.events.RecordViolation(std::move(violation), /*is_read_back=*/scan_ != nullptr);

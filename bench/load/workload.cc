@@ -17,7 +17,8 @@ namespace {
 enum Family : uint8_t { kStrings, kSessions, kCarts, kCounters, kLeaderboard };
 
 constexpr std::array kKeyspaceFactories = {CreateStringKeyspace, CreateSessionKeyspace,
-    CreateCartKeyspace, CreateCounterKeyspace, CreateLeaderboardKeyspace};
+                                           CreateCartKeyspace, CreateCounterKeyspace,
+                                           CreateLeaderboardKeyspace};
 
 struct Operation {
   std::string_view name;
@@ -77,7 +78,8 @@ Result<Shares> ParseSpecification(std::string_view specification) {
     const std::vector<std::string> parts = absl::StrSplit(term, absl::MaxSplits('=', 1));
     double weight = 1;
     if (parts.size() > 1 && !(absl::SimpleAtod(parts[1], &weight) && weight > 0 && weight < 1e9)) {
-      return MakeError(ErrorCode::kInvalidArgument, "workload weight {:?} is not between 0 and 1e9", parts[1]);
+      return MakeError(ErrorCode::kInvalidArgument, "workload weight {:?} is not between 0 and 1e9",
+                       parts[1]);
     }
     ASSIGN_OR_RETURN(const Shares term_shares, ExpandName(parts[0]));
     for (const auto& [operation, share] : term_shares) shares[operation] += share * weight;
@@ -111,9 +113,11 @@ std::string ListWorkloadNames() {
 Result<Workload> Workload::Create(const Options& options) {
   ASSIGN_OR_RETURN(const Shares shares, ParseSpecification(options.workload));
   Workload workload;
-  for (const auto& [index, share] : shares) workload.family_mask_ |= 1U << kOperations[index].family;
+  for (const auto& [index, share] : shares)
+    workload.family_mask_ |= 1U << kOperations[index].family;
   workload.dataset_ = options.dataset;
-  ASSIGN_OR_RETURN(workload.dataset_.key_count, ComputeKeyCount(options.dataset, workload.family_mask_));
+  ASSIGN_OR_RETURN(workload.dataset_.key_count,
+                   ComputeKeyCount(options.dataset, workload.family_mask_));
 
   std::array<Keyspace*, kKeyspaceFactories.size()> keyspaces{};
   double cumulative_weight = 0;
