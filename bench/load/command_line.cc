@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <CLI/CLI.hpp>
 
+#include <cmath>
+
 #include "load/workload.h"
 
 namespace pinkv::bench {
@@ -165,6 +167,9 @@ Result<std::optional<Options>> ParseCommandLine(const std::vector<std::string>& 
     return std::nullopt;
   } catch (const CLI::ParseError& error) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", error.what());
+  }
+  if (std::isnan(options.zipf_exponent)) {
+    return MakeError(ErrorCode::kInvalidArgument, "--zipf is not a number");
   }
   RETURN_IF_ERROR(ApplyTextFlags(text, options));
   RETURN_IF_ERROR(ValidateKeyNames(options.dataset));
