@@ -52,7 +52,7 @@ class LeaderboardKeyspace final : public Keyspace {
         return TakeSnapshot(index);
       case Action::kTop100:
         AppendRangeRequest(0, kTopCount - 1, output);
-        return TakeSnapshot(index % model_.leader_count());
+        return SampleLeaders(index);
       case Action::kReadPage:
         AppendRangeRequest(index * kPageSize, (index + 1) * kPageSize, output);
         return {};
@@ -77,18 +77,14 @@ class LeaderboardKeyspace final : public Keyspace {
     }
     if (!response.reply) return {};
     const ReplyView reply = *response.reply;
-    const Snapshot snapshot{ticket[0], ticket[1], ticket[2]};
     switch (command.action) {
       case Action::kZscore:
         if (reply.type() == ReplyType::kNull) return RejectMissingCounter(ticket[0]);
-        return model_.CheckScore({index, ParseCount(reply)}, snapshot);
+        return model_.CheckScore({index, ParseCount(reply)}, ticket[0]);
       case Action::kZrevrank:
-        return model_.CheckRank(index, snapshot, ParseCount(reply));
-      case Action::kTop100: {
-        ASSIGN_OR_RETURN(const std::vector<ScoredMember> top, ParseEntries(reply));
-        RETURN_IF_ERROR(CheckEntries(top, std::min(kTopCount, size())));
-        return model_.CheckTopIncludes(top, index % model_.leader_count(), snapshot);
-      }
+        return model_.CheckRank(index, {ticket[0], ticket[1], ticket[2]}, ParseCount(reply));
+      case Action::kTop100:
+        return CheckTop(index, ticket, reply);
       case Action::kReadPage:
         return CheckPage(index, reply);
       case Action::kReadPageRank:
@@ -125,7 +121,7 @@ class LeaderboardKeyspace final : public Keyspace {
     for (uint32_t member = 0; member < size(); ++member) {
       if (listings_[member] != Listing::kMissing) continue;
       ++member_count;
-      write_count += 1 + model_.TakeSnapshot(member).min_increment_count;
+      write_count += 1 + model_.GetMinIncrementCount(member);
     }
     if (member_count == 0) return {};
     return MakeStaleAnswer(write_count, "{} members of {} are missing", member_count, key_);
@@ -143,6 +139,21 @@ class LeaderboardKeyspace final : public Keyspace {
   Ticket TakeSnapshot(uint32_t member) const {
     const Snapshot snapshot = model_.TakeSnapshot(member);
     return {snapshot.min_increment_count, snapshot.max_increment_count, snapshot.min_rank};
+  }
+
+  // A top-100 reply must be current for one leader per ticket element: the most popular members,
+  // whose scores change most often, and others that vary with the command's index.
+  uint32_t SelectLeader(uint32_t command_index, uint32_t sample) const {
+    const uint32_t offset = sample < kFixedLeaderCount ? 0 : command_index * kFixedLeaderCount;
+    return (offset + sample) % model_.leader_count();
+  }
+
+  Ticket SampleLeaders(uint32_t command_index) const {
+    Ticket ticket{};
+    for (uint32_t sample = 0; sample < ticket.size(); ++sample) {
+      ticket[sample] = model_.GetMinIncrementCount(SelectLeader(command_index, sample));
+    }
+    return ticket;
   }
 
   void AppendRangeRequest(uint32_t first_rank, uint32_t last_rank, std::string& output) const {
@@ -178,13 +189,22 @@ class LeaderboardKeyspace final : public Keyspace {
     return MakeWrongAnswer("has {} entries, expected {}", entries.size(), expected_count);
   }
 
+  Verdict CheckTop(uint32_t command_index, const Ticket& ticket, ReplyView reply) {
+    ASSIGN_OR_RETURN(const std::vector<ScoredMember> top, ParseEntries(reply));
+    RETURN_IF_ERROR(CheckEntries(top, std::min(kTopCount, size())));
+    for (uint32_t sample = 0; sample < ticket.size(); ++sample) {
+      RETURN_IF_ERROR(model_.CheckTopIncludes(top, SelectLeader(command_index, sample), ticket[sample]));
+    }
+    return {};
+  }
+
   Verdict CheckPage(uint32_t page, ReplyView reply) {
     ASSIGN_OR_RETURN(std::vector<ScoredMember> entries, ParseEntries(reply));
     Verdict verdict = CheckEntries(entries, std::min(kPageSize + 1, size() - page * kPageSize));
     if (entries.size() > kPageSize) entries.resize(kPageSize);
     if (!entries.empty()) first_page_members_[page] = entries.front().member;
     for (const ScoredMember& entry : entries) {
-      Verdict entry_verdict = model_.CheckFinalScore(entry);
+      Verdict entry_verdict = model_.CheckScore(entry, model_.GetMinIncrementCount(entry.member));
       const Listing listing = entry_verdict ? Listing::kCorrect : Listing::kWrong;
       if (listings_[entry.member].exchange(listing) != Listing::kMissing) {
         entry_verdict = MakeWrongAnswer("{} is listed twice", FormatMemberName(entry.member));

@@ -123,16 +123,12 @@ LeaderboardModel::Snapshot LeaderboardModel::TakeSnapshot(uint32_t member) const
           .min_rank = certain_counts_[ComputeBucket(member, sent_count) + 1]};
 }
 
-Verdict LeaderboardModel::CheckScore(ScoredMember entry, const Snapshot& snapshot) {
+Verdict LeaderboardModel::CheckScore(ScoredMember entry, uint32_t min_increment_count) {
   Verdict verdict =
-      counters_.CheckRead(entry.member, snapshot.min_increment_count, CountIncrements(entry));
+      counters_.CheckRead(entry.member, min_increment_count, CountIncrements(entry));
   if (verdict) return {};
   return MakeStaleAnswer(verdict.error().missing_write_count, "score {} of {}: {}", entry.score,
                          FormatMemberName(entry.member), verdict.error().message);
-}
-
-Verdict LeaderboardModel::CheckFinalScore(ScoredMember entry) {
-  return CheckScore(entry, {.min_increment_count = counters_.GetLowerBound(entry.member)});
 }
 
 Verdict LeaderboardModel::CheckRank(uint32_t member, const Snapshot& snapshot, int64_t rank) const {
@@ -164,10 +160,10 @@ Verdict LeaderboardModel::CheckRange(std::span<const ScoredMember> entries) cons
 }
 
 Verdict LeaderboardModel::CheckTopIncludes(std::span<const ScoredMember> top, uint32_t member,
-                                           const Snapshot& snapshot) {
+                                           uint32_t min_increment_count) {
   const auto entry = std::ranges::find(top, member, &ScoredMember::member);
-  if (entry != top.end()) return CheckScore(*entry, snapshot);
-  const ScoredMember lowest{member, ComputeScore(member, snapshot.min_increment_count)};
+  if (entry != top.end()) return CheckScore(*entry, min_increment_count);
+  const ScoredMember lowest{member, ComputeScore(member, min_increment_count)};
   if (top.back().RanksBefore(lowest)) return {};
   return MakeStaleAnswer(1, "omits {}, whose score is at least {}", FormatMemberName(member),
                          lowest.score);

@@ -53,17 +53,16 @@ class LeaderboardModel {
   uint32_t BeginIncrement(uint32_t member);
   Verdict FinishIncrement(ScoredMember result, uint32_t min_increment_count, Outcome outcome);
 
+  uint32_t GetMinIncrementCount(uint32_t member) const { return counters_.GetLowerBound(member); }
   Snapshot TakeSnapshot(uint32_t member) const;
-  Verdict CheckScore(ScoredMember entry, const Snapshot& snapshot);
+  Verdict CheckScore(ScoredMember entry, uint32_t min_increment_count);
   Verdict CheckRank(uint32_t member, const Snapshot& snapshot, int64_t rank) const;
   // Checks that `entries` are ordered and distinct, and that no score is too high.
   Verdict CheckRange(std::span<const ScoredMember> entries) const;
   // Checks that the nonempty top of the ranking shows `member` with a current score, or that it can
   // rank lower.
   Verdict CheckTopIncludes(std::span<const ScoredMember> top, uint32_t member,
-                           const Snapshot& snapshot);
-  // Requires that no increment is pending.
-  Verdict CheckFinalScore(ScoredMember entry);
+                           uint32_t min_increment_count);
 
   void EncodeTo(std::string& output) const { counters_.EncodeTo(output); }
   // Requires a newly constructed model.
