@@ -277,6 +277,7 @@ class Benchmark {
 Task<Result<Report>> RunBenchmark(Runtime& control, std::vector<Runtime*> worker_runtimes,
                                   Options options, Console console) {
   CO_ASSIGN_OR_RETURN(Workload workload, Workload::Create(options));
+  co_await control.Yield();  // Allocating large models takes seconds; Now() advances between turns.
   Benchmark benchmark(control, std::move(worker_runtimes), options, workload, std::move(console));
   co_return co_await benchmark.Run();
 }

@@ -13,6 +13,7 @@ namespace {
 using Snapshot = LeaderboardModel::Snapshot;
 
 constexpr uint32_t kTopCount = 100;
+constexpr uint32_t kFixedLeaderCount = 4;
 constexpr uint32_t kPageSize = 500;
 constexpr size_t kPageConcurrency = 8;
 
@@ -193,7 +194,8 @@ class LeaderboardKeyspace final : public Keyspace {
     ASSIGN_OR_RETURN(const std::vector<ScoredMember> top, ParseEntries(reply));
     RETURN_IF_ERROR(CheckEntries(top, std::min(kTopCount, size())));
     for (uint32_t sample = 0; sample < ticket.size(); ++sample) {
-      RETURN_IF_ERROR(model_.CheckTopIncludes(top, SelectLeader(command_index, sample), ticket[sample]));
+      RETURN_IF_ERROR(
+          model_.CheckTopIncludes(top, SelectLeader(command_index, sample), ticket[sample]));
     }
     return {};
   }

@@ -124,8 +124,7 @@ LeaderboardModel::Snapshot LeaderboardModel::TakeSnapshot(uint32_t member) const
 }
 
 Verdict LeaderboardModel::CheckScore(ScoredMember entry, uint32_t min_increment_count) {
-  Verdict verdict =
-      counters_.CheckRead(entry.member, min_increment_count, CountIncrements(entry));
+  Verdict verdict = counters_.CheckRead(entry.member, min_increment_count, CountIncrements(entry));
   if (verdict) return {};
   return MakeStaleAnswer(verdict.error().missing_write_count, "score {} of {}: {}", entry.score,
                          FormatMemberName(entry.member), verdict.error().message);

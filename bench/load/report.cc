@@ -15,9 +15,10 @@ constexpr size_t kWorstStallCount = 5;
 constexpr std::string_view kReadBackStateNames[] = {"complete", "incomplete", "skipped"};
 
 double ConvertToMillis(Duration duration) { return static_cast<double>(duration / 1us) / 1000; }
+double ConvertToSeconds(std::chrono::duration<double> duration) { return duration.count(); }
 
 double ComputeRate(uint64_t count, Duration duration) {
-  return duration > 0s ? static_cast<double>(count) / (duration / 1.0s) : 0;
+  return duration > 0s ? static_cast<double>(count) / ConvertToSeconds(duration) : 0;
 }
 
 Duration GetLongestStall(const Window& window) {
@@ -49,7 +50,7 @@ std::string FormatTrafficRows(std::string_view scope, const TrafficSummary& traf
 
 std::string FormatWindow(std::string_view title, const Window& window) {
   std::string text = fmt::format("\n{:<19}{:>11}{:>10}{:>10}{:>10}{:>10}{:>10}\n",
-                                 fmt::format("{}, {:.1f} s", title, window.duration / 1.0s),
+                                 fmt::format("{}, {:.1f} s", title, ConvertToSeconds(window.duration)),
                                  "count", "per s", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
   text += FormatTrafficRows("all", window.traffic, window.duration);
   for (size_t index = 0; index < window.shards.size(); ++index) {
@@ -88,7 +89,7 @@ Json ConvertEventsToJson(const auto& values) {
 }
 
 Json ConvertToJson(const Window& window) {
-  Json object = {{"start_unix_ms", window.start}, {"seconds", window.duration / 1.0s}};
+  Json object = {{"start_unix_ms", window.start}, {"seconds", ConvertToSeconds(window.duration)}};
   object.update(ConvertToJson(window.traffic, window.duration));
   object.update(ConvertEventsToJson(window.event_counts));
   object["generator_lag"] = ConvertToJson(window.generator_lag, window.duration);
@@ -154,7 +155,7 @@ std::string FormatProgressLine(const Window& interval, Duration elapsed) {
   std::string line = fmt::format(
       "{:6.1f} s  writes {:7.0f}/s p99 {:6.2f} ms  reads {:7.0f}/s p99 {:6.2f} ms  stall {:6.1f} "
       "ms",
-      elapsed / 1.0s, ComputeRate(writes.count, interval.duration), ConvertToMillis(writes.p99),
+      ConvertToSeconds(elapsed), ComputeRate(writes.count, interval.duration), ConvertToMillis(writes.p99),
       ComputeRate(reads.count, interval.duration), ConvertToMillis(reads.p99),
       ConvertToMillis(GetLongestStall(interval)));
   for (size_t event = 0; event < kEventNames.size(); ++event) {

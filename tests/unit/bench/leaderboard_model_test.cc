@@ -60,8 +60,7 @@ TEST_F(LeaderboardModelTest, RangeMustBeOrderedDistinctAndWritten) {
 TEST_F(LeaderboardModelTest, TopMustNotSkipMember) {
   const std::vector top = {MakeEntry(0), MakeEntry(2)};
   for (uint32_t member = 0; member < 4; ++member) {
-    EXPECT_EQ(model_.CheckTopIncludes(top, member, 0).has_value(),
-              member != 1);
+    EXPECT_EQ(model_.CheckTopIncludes(top, member, 0).has_value(), member != 1);
   }
 }
 
