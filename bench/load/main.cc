@@ -50,7 +50,10 @@ Result<Report> RunOnThreads(const Options& options) {
   std::vector<std::jthread> threads;
   for (const auto& runtime : runtimes) {
     worker_runtimes.push_back(runtime.get());
-    threads.emplace_back([&runtime] { runtime->Run(); runtime->Shutdown(); });
+    threads.emplace_back([&runtime] {
+      runtime->Run();
+      runtime->Shutdown();
+    });
   }
   Result<Report> report =
       control->RunTask(RunBenchmark(*control, worker_runtimes, options, std::move(console)));

@@ -49,9 +49,10 @@ std::string FormatTrafficRows(std::string_view scope, const TrafficSummary& traf
 }
 
 std::string FormatWindow(std::string_view title, const Window& window) {
-  std::string text = fmt::format("\n{:<19}{:>11}{:>10}{:>10}{:>10}{:>10}{:>10}\n",
-                                 fmt::format("{}, {:.1f} s", title, ConvertToSeconds(window.duration)),
-                                 "count", "per s", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
+  std::string text =
+      fmt::format("\n{:<19}{:>11}{:>10}{:>10}{:>10}{:>10}{:>10}\n",
+                  fmt::format("{}, {:.1f} s", title, ConvertToSeconds(window.duration)), "count",
+                  "per s", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
   text += FormatTrafficRows("all", window.traffic, window.duration);
   for (size_t index = 0; index < window.shards.size(); ++index) {
     text +=
@@ -155,9 +156,9 @@ std::string FormatProgressLine(const Window& interval, Duration elapsed) {
   std::string line = fmt::format(
       "{:6.1f} s  writes {:7.0f}/s p99 {:6.2f} ms  reads {:7.0f}/s p99 {:6.2f} ms  stall {:6.1f} "
       "ms",
-      ConvertToSeconds(elapsed), ComputeRate(writes.count, interval.duration), ConvertToMillis(writes.p99),
-      ComputeRate(reads.count, interval.duration), ConvertToMillis(reads.p99),
-      ConvertToMillis(GetLongestStall(interval)));
+      ConvertToSeconds(elapsed), ComputeRate(writes.count, interval.duration),
+      ConvertToMillis(writes.p99), ComputeRate(reads.count, interval.duration),
+      ConvertToMillis(reads.p99), ConvertToMillis(GetLongestStall(interval)));
   for (size_t event = 0; event < kEventNames.size(); ++event) {
     const uint64_t count = interval.event_counts[event];
     if (count > 0) line += fmt::format(" {}={}", kEventNames[event], count);
