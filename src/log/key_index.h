@@ -6,26 +6,26 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "log/compaction.h"
+#include "log/key_loader.h"
+#include "log/log_flusher.h"
 #include "log/record.h"
 #include "log/record_log.h"
+#include "log/value_cache.h"
 #include "retention/checkpoint.h"
 
 namespace pinkv {
 
-struct KeyInfo {
-  ValueType type = ValueType::kString;
-  UnixMillis expiry = kNoExpiry;
-  CollectionId collection;  // Zero for a string or an inline collection.
-};
-
 // The key index's part of a checkpoint.
 struct KeyIndexSnapshot {
-  FileSet files;  // Of kind kValueSegment.
-  std::string metadata;
+  FileSet files;         // Of kind kValueSegment, oldest first.
+  std::string metadata;  // The format version of the files. May be empty if there are none.
 };
 
 class KeyIndex {
@@ -38,7 +38,7 @@ class KeyIndex {
   std::optional<KeyInfo> Find(SlotId slot, const KeyDigest& digest) const;
   bool IsCollectionLive(SlotId slot, CollectionId collection) const;
   uint64_t CountKeys(SlotId slot) const;
-  uint64_t CountExpiringKeys() const;
+  uint64_t CountExpiringKeys() const { return expiring_key_count_; }
 
   // The record of an existing key if it is in memory. Valid until the caller suspends or applies.
   // Its `expiry` may be outdated; Find has the current one.
@@ -61,22 +61,77 @@ class KeyIndex {
   void Apply(const ExpiryRecord& record, LogAddress address);
   // Removes all data of `slots`, as the record at `address` orders.
   void DropSlots(const SlotSet& slots, LogAddress address);
-  // Adds another shard's data for `slots`, which are empty here. Nothing is applied meanwhile.
-  Task<Status> ImportSlots(SlotSet slots, KeyIndexSnapshot snapshot, LogAddress address);
 
-  // Begins a checkpoint at `cut`, the applied address, in constant time.
+  // Loads another shard's keys for ImportSlots, while records are applied. Does nothing if `id` is
+  // prepared. Calls may overlap.
+  Task<Status> PrepareImport(ImportId id, KeyIndexSnapshot snapshot);
+  bool IsImportPrepared(ImportId id) const { return imports_.contains(id); }
+  // Replaces the data of `slots` by that of a prepared import, which it consumes. Does no I/O and
+  // no work per key.
+  void ImportSlots(ImportId id, const SlotSet& slots, LogAddress address);
+  // Frees the import if it is prepared.
+  void DiscardImport(ImportId id) { imports_.erase(id); }
+
+  // Begins a checkpoint at `cut`, the applied address, without work per key.
   void Freeze(LogAddress cut);
   // Returns the exact state at the frozen cut, while records are applied. Afterwards the index
-  // reads no log before the cut. May be repeated after kNoSpace.
+  // reads no log before the cut. After kNoSpace it may be repeated, with or without a new Freeze.
+  // It is cancelled only to destroy the index.
   Task<Result<KeyIndexSnapshot>> Flush();
   // Disk bytes of replaced files that the next checkpoint would release.
   uint64_t GetObsoleteBytes() const;
 
+  // Excludes the value cache, and the buffers of a running flush or compaction.
   uint64_t GetIndexMemoryBytes() const;
-  void SetCacheCapacity(uint64_t capacity_bytes);
+  void SetCacheCapacity(uint64_t capacity_bytes) { cache_.SetCapacity(capacity_bytes); }
+
+ private:
+  // The progress of ScanExpired. Both times are lower bounds of expiries.
+  struct ExpiryCycle {
+    SlotId slot;
+    uint32_t cursor = 0;
+    UnixMillis earliest_expiry = 0;                      // Of all keys.
+    UnixMillis earliest_passed_expiry = kMaxUnixMillis;  // Of the keys before (slot, cursor).
+
+    void LowerBounds(UnixMillis expiry) {
+      earliest_expiry = std::min(earliest_expiry, expiry);
+      earliest_passed_expiry = std::min(earliest_passed_expiry, expiry);
+    }
+  };
+
+  KeyIndex(StorageContext& context, RecordLog& log, LogAddress cut);
+
+  uint64_t CountExpiringKeysIn(const SlotSet& slots) const;
+  // Called before the expiry of `entry` changes. A deletion counts as a change to kNoExpiry.
+  void TrackExpiry(const KeyTable& table, const KeyEntry& entry, UnixMillis new_expiry);
+  // Reads from `file`, or from the log if that is null.
+  Task<Result<PutRecord>> ReadFromDisk(SectionFileRef file, KeyEntry entry, Buffer& storage);
+  SectionFileRef GetFile(ValueLocation location) const;
+  Task<> RefreshCachedValues();
+  Task<> RunCompactions();
+
+  StorageContext& context_;
+  RecordLog& log_;
+  KeySpace space_;
+  LogFlusher flusher_;
+  ValueCache cache_;
+  std::vector<std::pair<SlotId, KeyDigest>> keys_to_refresh_;
+  ExpiryCycle expiry_cycle_;
+  uint64_t expiring_key_count_ = 0;
+
+  std::map<ImportId, std::unique_ptr<KeyLoader>> imports_;
+  Semaphore import_mutex_;
+
+  std::optional<Compaction> compaction_;
+  Notifier segments_changed_;
+  // Values of SegmentSet::replaced_bytes at the last Freeze, and at that of the last finished
+  // Flush.
+  uint64_t frozen_replaced_bytes_ = 0;
+  uint64_t released_replaced_bytes_ = 0;
+  TaskScope scope_;
 };
 
-// Reads every key of `snapshot` from disk, with its final expiry, one slot at a time.
+// Reads every key of `snapshot` from disk, with its final expiry, in no particular order.
 Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& snapshot,
                                const std::function<void(const PutRecord&)>& visit);
 
