@@ -1,0 +1,88 @@
+// Fetching an import from another copy of the same shard.
+#include "unit/transfer/transfer_fixture.h"
+
+namespace pinkv {
+namespace {
+
+// The receiver is the target shard's primary.
+class ImportTest : public TransferFixture {
+ protected:
+  ImportTest() {
+    source_.LimitTransferRate(1'000'000);
+    ReplaceSourceFiles(0, 10);
+    request_.lease.slots = SlotSet(SlotId{2}, SlotId{4});
+  }
+
+  Task<Status> FetchImport() {
+    return replica_.node->transfers->FetchImport(receiver_.node->address, id_);
+  }
+
+  void AddImport(Result<Checkpoint> checkpoint) {
+    Unwrap(receiver_.RunTask(receiver_.node->store->AddImport(id_, Unwrap(std::move(checkpoint)))));
+  }
+
+  void ExpectFetchMatchesSource(SpawnedTask<Status>& fetch) {
+    ASSERT_TRUE(simulation_.RunUntil([&] { return fetch.is_finished(); }, 1s));
+    Unwrap(fetch.TakeResult());
+    EXPECT_EQ(replica_.ComputeDigest(*replica_.node->store->FindImport(id_)),
+              ComputeSourceDigest());
+    EXPECT_TRUE(replica_.node->transfers->ListStagedDownloads().empty());
+  }
+
+  static constexpr uint64_t kImportBytes = 30 * kShape.section_bytes;
+  TestHost replica_{simulation_, "replica"};
+  ImportId id_{request_.lease.id.value};
+};
+
+TEST_F(ImportTest, ConcurrentFetchesShareOneTransfer) {
+  AddImport(receiver_.Download(request_));
+  SpawnedTask first(replica_.machine, FetchImport());
+  SpawnedTask second(replica_.machine, FetchImport());
+  ExpectFetchMatchesSource(first);
+  ExpectFetchMatchesSource(second);
+  EXPECT_LT(receiver_.machine.sent_bytes(), kImportBytes * 101 / 100);
+}
+
+TEST_F(ImportTest, SecondFetchContinuesCancelledOne) {
+  AddImport(receiver_.Download(request_));
+  auto first = std::make_unique<SpawnedTask<Status>>(replica_.machine, FetchImport());
+  SpawnedTask second(replica_.machine, FetchImport());
+  simulation_.RunFor(5ms);
+  ASSERT_FALSE(first->is_finished());
+  first.reset();
+  ExpectFetchMatchesSource(second);
+}
+
+TEST_F(ImportTest, RelaysFilesWhileTheyArrive) {
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  receiver_.StartDownload(request_);
+  receiver_.RunDownloadUntil(80);
+  EXPECT_GT(replica_.machine.disk().GetUsedBytes(), kImportBytes / 2);
+  AddImport(receiver_.FinishDownload());
+  ExpectFetchMatchesSource(fetch);
+  EXPECT_LT(receiver_.machine.sent_bytes(), kImportBytes * 101 / 100);
+}
+
+TEST_F(ImportTest, RelayEndsWithTheCheckpointThatTheSourceImported) {
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  Unwrap(receiver_.Download(request_));
+  simulation_.RunFor(500ms);
+  ASSERT_TRUE(simulation_.probe_counts().contains("transfer.import_relayed"));
+  ReplaceSourceFiles(2, 2);
+  AddImport(receiver_.Download(request_));
+  ExpectFetchMatchesSource(fetch);
+}
+
+TEST_F(ImportTest, FailsIfRelayedDownloadIsCancelled) {
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  receiver_.StartDownload(request_);
+  receiver_.RunDownloadUntil(50);
+  receiver_.download.reset();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return fetch.is_finished(); }, 1s));
+  EXPECT_EQ(GetErrorCode(fetch.TakeResult()), ErrorCode::kUnavailable);
+  EXPECT_EQ(GetErrorCode(replica_.RunTask(FetchImport())), ErrorCode::kNotFound);
+  EXPECT_EQ(replica_.node->store->FindImport(id_), nullptr);
+}
+
+}  // namespace
+}  // namespace pinkv

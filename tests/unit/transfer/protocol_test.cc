@@ -1,0 +1,70 @@
+// Invalid messages from a peer.
+#include "unit/transfer/transfer_fixture.h"
+
+namespace pinkv::transfer {
+namespace {
+
+class ProtocolTest : public TransferFixture {
+ protected:
+  // Returns the source's error.
+  Task<Status> SendAfterOffer(std::vector<ReceiverMessage> messages) {
+    const auto connection =
+        Unwrap(co_await receiver_.node->peers->Connect(request_.source, PeerService::kTransfer));
+    connection->Send(OpenRequest{CheckpointRequest{request_.lease}, request_.work_class});
+    CO_RETURN_IF_ERROR(co_await connection->Receive<SourceMessage>());
+    for (const ReceiverMessage& message : messages) connection->Send(message);
+    while (true) CO_RETURN_IF_ERROR(co_await connection->Receive<SourceMessage>());
+  }
+
+  // The mock offers one file of 4 bytes.
+  Result<Checkpoint> DownloadFromMock(const FileHeader& header, std::string_view data) {
+    ++request_.lease.id.value;
+    ++request_.source.endpoint.port;
+    PeerNetwork peers(source_.machine,
+                      Unwrap(source_.machine.network().Listen(request_.source.endpoint)),
+                      /*cluster_id=*/1, request_.source.copy);
+    const auto serve = [&](std::unique_ptr<PeerConnection> connection) -> Task<> {
+      connection->Send(SourceMessage(Offer{.files = {{.live_bytes = 4}}}));
+      connection->Send(SourceMessage(header));
+      connection->Send(SourceMessage(FileData{}), Buffer::CopyPadded(data).Slice(0, data.size()));
+      co_await source_.machine.Sleep(1h);
+    };
+    const SpawnedTask server(source_.machine, peers.Serve(PeerService::kTransfer, serve));
+    return receiver_.Download(request_);
+  }
+};
+
+TEST_F(ProtocolTest, SourceRejectsInvalidRequests) {
+  ReplaceSourceFiles(0, 1);
+  for (const std::vector<ReceiverMessage>& messages :
+       {std::vector<ReceiverMessage>{FileRequest{1, 0}},
+        {FileRequest{0, 1000}},
+        {FileConfirmation{1}},
+        {FileConfirmation{0}, FileRequest{0, 0}}}) {
+    EXPECT_EQ(GetErrorCode(receiver_.RunTask(SendAfterOffer(messages))),
+              ErrorCode::kInvalidArgument);
+  }
+  request_.work_class = WorkClass::kFlush;
+  EXPECT_EQ(GetErrorCode(receiver_.RunTask(SendAfterOffer({}))), ErrorCode::kInvalidArgument);
+  EXPECT_FALSE(source_.node->store->failure());
+}
+
+TEST_F(ProtocolTest, ReceiverRejectsInvalidHeadersAndChunks) {
+  const std::string directory = SectionDirectory{{{.size = 4}}, {ComputeChecksum("data")}}.Encode();
+  const FileHeader valid{0, FileKind::kRangeRun, directory};
+  ASSERT_TRUE(DownloadFromMock(valid, "data"));
+
+  for (const std::string_view data : {"dato", "dat", "data2", ""}) {
+    EXPECT_EQ(GetErrorCode(DownloadFromMock(valid, data)), ErrorCode::kInvalidArgument);
+  }
+  for (const FileHeader& header : {FileHeader{1, FileKind::kRangeRun, directory},
+                                   {0, FileKind::kLogSegment, directory},
+                                   {0, FileKind::kRangeRun, "malformed"},
+                                   {0, FileKind::kRangeRun, SectionDirectory{}.Encode()}}) {
+    EXPECT_EQ(GetErrorCode(DownloadFromMock(header, "data")), ErrorCode::kInvalidArgument);
+  }
+  EXPECT_FALSE(receiver_.node->store->failure());
+}
+
+}  // namespace
+}  // namespace pinkv::transfer
