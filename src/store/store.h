@@ -12,94 +12,70 @@
 
 #include "base/slots.h"
 #include "io/synchronization.h"
+#include "io/task_scope.h"
 #include "log/record_log.h"
 #include "retention/lease_registry.h"
+#include "store/active_expiry.h"
+#include "store/activity_count.h"
+#include "store/applier.h"
+#include "store/content_digest.h"
+#include "store/shard_change.h"
+#include "store/store_options.h"
 
 namespace pinkv {
 
-struct StoreOptions {
-  std::string directory;
-  std::string hash_seed;  // Cluster-wide secret.
-  uint64_t segment_size_bytes = 64 * kMiB;
-  Duration checkpoint_interval = 120s;
-  uint64_t memory_budget_bytes = 256 * kMiB;
-};
+struct ScanPage;
 
-enum class StoreState {
-  kEmpty,     // A new directory. log() is empty and accepts nothing.
-  kSeeding,   // Stores a log from some origin, but has no checkpoint and applies nothing.
-  kComplete,  // Has the whole shard as of applied().
-};
-
-enum class SlotAccess { kNotOwned, kOwned, kHeld };
-
-// The payload of a ControlRecord. Its parts take effect atomically, in this order.
-struct ShardChange {
-  SlotSet dropped_slots;                       // Their data is removed.
-  std::optional<ImportId> import;              // Its files become the data of imported_slots.
-  SlotSet imported_slots;                      // Earlier data of these slots is removed first.
-  std::optional<SlotSet> owned_slots;          // Replaces owned_slots().
-  std::optional<std::string> migration_state;  // Replaces migration_state().
-  bool computes_digest = false;                // Every copy computes a digest at this batch's end.
-};
-
-// Summarizes the owned slots' keys, values, expiries and members, as read from disk.
-struct ContentDigest {
-  uint64_t key_count = 0;
-  uint64_t digest = 0;
-
-  bool operator==(const ContentDigest&) const = default;
-};
-
-struct StoreStatistics {
-  uint64_t key_count = 0;  // In owned slots.
-  uint64_t expiring_key_count = 0;
-  uint64_t disk_bytes = 0;
-  uint64_t index_memory_bytes = 0;  // Memory that cannot be evicted.
-  uint64_t checkpoint_count = 0;    // Published since Open.
-};
-
-class Store {
+// Its transactions, watches and the tasks that await its methods are destroyed before it.
+class Store : private RetainedLog {
  public:
   // Recovers the last checkpoint and the log. Records after the cut are applied once Commit covers
   // them. Fails with kCorruption if anything is missing or damaged.
   static Task<Result<std::unique_ptr<Store>>> Open(Runtime& runtime, BackgroundScheduler& scheduler,
                                                    LeaseBudget& lease_budget, StoreOptions options);
   // Cancels background work and deletes nothing; equivalent to a process crash.
-  ~Store();
+  ~Store() override;
 
-  StoreState state() const;
+  StoreState state() const { return core_.state; }
   // Set by an I/O error or corruption. The store then writes, deletes and serves nothing.
-  const std::optional<Error>& failure() const;
+  const std::optional<Error>& failure() const { return core_.failure; }
   // Notified when the log's end, the durable or applied address, or backpressure changes.
-  Notifier& progress();
+  Notifier& progress() { return core_.progress; }
   // Notified when state(), failure(), is_writing(), slot access or migration_state() changes.
-  Notifier& state_changed();
+  Notifier& state_changed() { return core_.state_changed; }
 
-  StorageContext& context();
-  LeaseRegistry& leases();
+  StorageContext& context() { return core_.context; }
+  LeaseRegistry& leases() { return *core_.leases; }
   StoreStatistics GetStatistics() const;
   // Covers indexes, memtables, caches and buffers. Caches get what the indexes leave.
-  void SetMemoryBudget(uint64_t budget_bytes);
+  void SetMemoryBudget(uint64_t budget_bytes) { resources_.SetMemoryBudget(budget_bytes); }
+  // While set, transactions that add data fail with kLimitExceeded.
+  void SetIndexMemoryExhausted(bool is_exhausted) {
+    resources_.SetIndexMemoryExhausted(is_exhausted);
+  }
 
   // ---- Seeding
 
   // Makes an empty store the complete copy of a new shard that owns `slots`.
   Task<Status> Initialize(SlotSet slots);
-  // In any state: durably discards data and leases, and starts an empty log at `origin`.
+  // In any state: durably discards data, imports and leases, but not staged downloads, and starts
+  // an empty log at `origin`, which becomes commit_address() and applied(). Aborts the running
+  // transactions and waits for them to end. Waits for disk space if necessary.
   Task<Status> BeginSeeding(LogOrigin origin);
   // Completes seeding atomically with another copy's checkpoint, whose files are in
-  // context().files. Fails with kConflict unless the durable log contains its cut.
+  // context().files. Fails with kConflict unless the durable log contains its cut. Appends and
+  // commits may continue meanwhile. Raises commit_address() to the cut.
   Task<Status> InstallCheckpoint(Checkpoint checkpoint);
 
   // ---- Log
 
   // For reading. BeginSeeding replaces the object, so keep no reference across a suspension.
-  const RecordLog& log() const;
+  const RecordLog& log() const { return *core_.log; }
   // RecordLog::ReadBatches, safe against BeginSeeding.
   Task<Result<Buffer>> ReadBatches(LogAddress address, size_t max_bytes);
   // The first import in `batches` whose files are absent. AppendBatches refuses such batches.
   Result<std::optional<ImportId>> FindMissingImport(std::string_view batches) const;
+  // Fails with kUnavailable while the store is empty, is writing or runs a log mutation.
   Status AppendBatches(std::string_view batches);
   // Fails with kCorruption if `address` is below commit_address().
   Task<Status> TruncateTail(LogAddress address);
@@ -109,8 +85,8 @@ class Store {
   void AppendEpochRecord(Epoch epoch);
   // Declares the log committed through the boundary `address` <= log().end(). Never regresses.
   void Commit(LogAddress address);
-  LogAddress commit_address() const;
-  const LogPosition& applied() const;
+  LogAddress commit_address() const { return core_.commit_address; }
+  const LogPosition& applied() const { return core_.applied; }
 
   // ---- Primary role
 
@@ -118,29 +94,44 @@ class Store {
   void StartWriting();
   // Discards the overlay, the open batch and slot holds. Running transactions fail.
   void StopWriting();
-  bool is_writing() const;
+  bool is_writing() const { return core_.is_writing; }
   // The end of the log once the open batch is appended, which happens without further calls.
-  LogAddress GetPendingEnd() const;
+  LogAddress GetPendingEnd() const { return writer_.GetPendingEnd(); }
   // True while uncommitted or unflushed data is at its limit. New writes wait for progress().
-  bool IsOverloaded() const;
+  bool IsOverloaded() const { return resources_.IsOverloaded(); }
   // Logs the current time if keys can expire and the logged time is stale. Returns the address that
   // a replica must apply to see that time.
   LogAddress RefreshLoggedTime();
-  // Each returns the address at which the change is applied.
+
+  // The next four return the address at which the change is applied.
+
+  // Aborts the transactions on the slots that `change` invalidates, and holds those slots until it
+  // is applied. An import must be present, and raises the logged time to that of its checkpoint.
+  // If the store is not writing, nothing is logged and the returned address is never reached.
   LogAddress AppendShardChange(const ShardChange& change);
-  // `records` are another shard's, for slots that are imported but not owned yet. Raises the
-  // logged time to at least `logged_time`.
+  // `records` come from whole batches of another shard, for slots that are imported but not owned
+  // yet. Raises the logged time to at least `logged_time`.
   Result<LogAddress> AppendImportedRecords(std::string_view records, UnixMillis logged_time);
+  // Drops the data of all owned slots, after their holds and running transactions have ended.
+  Task<Result<LogAddress>> DeleteAllKeys() { return writer_.DeleteAllKeys(); }
+  // Makes every copy compute a digest at the returned address. It first waits for the primary's
+  // running checkpoint, so commits never wait for one. A replica that reaches the record during a
+  // checkpoint of its own keeps appending, but applies nothing until that checkpoint is published.
+  Task<Result<LogAddress>> OrderDigest();
 
   // ---- Slots, as of applied()
 
-  const SlotSet& owned_slots() const;
-  const std::string& migration_state() const;
-  UnixMillis logged_time() const;
+  const SlotSet& owned_slots() const { return core_.slots.owned_slots(); }
+  const std::string& migration_state() const { return core_.migration_state; }
+  UnixMillis logged_time() const { return core_.logged_time; }
   // Constant time.
-  SlotAccess GetSlotAccess(SlotId slot) const;
+  SlotAccess GetSlotAccess(SlotId slot) const {
+    return core_.failure ? SlotAccess::kNotOwned : core_.slots.GetAccess(slot);
+  }
+  // Includes expired keys whose deletion is not applied yet. 0 unless the slot is owned.
+  uint64_t CountKeys(SlotId slot) const;
   // Until the matching ReleaseSlots no transaction starts on `slots` and active expiry skips them.
-  // Holds nest. Requires is_writing().
+  // Holds nest. Neither call has an effect unless is_writing().
   void HoldSlots(const SlotSet& slots);
   void ReleaseSlots(const SlotSet& slots);
   // Waits for the transactions on `slots` that started before the hold.
@@ -151,17 +142,73 @@ class Store {
   // Waits until a checkpoint with a cut of at least `minimum_cut` is current, starting one as soon
   // as that address is applied.
   Task<Status> WaitForCheckpoint(LogAddress minimum_cut);
-  // The digest ordered by the ShardChange that ends at `address`. Waits for the computation.
+  // The digest ordered by the ShardChange that ends at `address`. Waits for the computation. Fails
+  // with kNotFound if this copy was seeded, restarted or out of disk space at that point.
   Task<Result<ContentDigest>> GetDigest(LogAddress address);
 
   // Durably retains another shard's files, already in context().files, for an import record. They
   // stay as long as the log holds that record, so that other copies can fetch them.
   Task<Status> AddImport(ImportId id, Checkpoint files);
-  const Checkpoint* FindImport(ImportId id) const;
+  const Checkpoint* FindImport(ImportId id) const { return imports_.Find(id); }
   // The imports that no record in the log names.
-  std::vector<ImportId> ListUnusedImports() const;
+  std::vector<ImportId> ListUnusedImports() const { return imports_.ListUnused(); }
   // Has no effect if a record in the log names the import.
   Task<Status> DiscardImport(ImportId id);
+
+ private:
+  friend class KeyWatch;
+  friend class Transaction;
+  friend Key PrepareKey(Store& store, SlotId slot, std::string_view name);
+  friend Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor,
+                                         size_t count);
+
+  Store(Runtime& runtime, BackgroundScheduler& scheduler, StoreOptions options,
+        std::unique_ptr<FileRegistry> files);
+
+  LogAddress GetFirstAddress() const override;
+  uint64_t CountPinnedBytes(LogAddress leased, LogAddress cut) const override;
+  void ReleaseBefore(LogAddress address) override;
+
+  void HandleFailure(const Error& error);
+  // Ends the primary role and every transaction, and wakes whatever waits for the store.
+  void StopServing();
+
+  // Defined in store_lifecycle.cc.
+  Task<Status> Recover(LeaseBudget& lease_budget);
+  // Runs `operation` in the store's scope, so that cancelling the caller does not cancel it.
+  Task<Status> RunToCompletion(Task<Status> operation, ActivityCount::Guard guard = {});
+  Task<Status> RunInitialization(SlotSet slots);
+  Task<Status> RunSeedingReset(LogOrigin origin);
+  Task<Status> RunInstallation(Checkpoint checkpoint);
+  Task<Status> RunTruncation(LogAddress address);
+  Task<Status> RunImportChange(Task<Status> operation);
+  Task<> CloseIndexes();
+  Task<Status> ReplaceLog(const LogOrigin& origin);
+  Task<Status> AdoptCheckpoint(const Checkpoint& checkpoint, const CheckpointParts& parts);
+  Task<Status> OpenIndexes(const CheckpointParts& parts);
+  void BecomeComplete(const CheckpointMetadata& metadata);
+
+  StoreCore core_;
+  TransactionTable transactions_{core_};
+  WatchTable watches_;
+  ImportTable imports_{core_};
+  ManifestPublisher publisher_{core_, imports_};
+  DigestTable digests_{core_};
+  Checkpointer checkpointer_{core_, publisher_, digests_};
+  LogWriter writer_{core_, transactions_, imports_};
+  Applier applier_{core_, transactions_, watches_, imports_, digests_, checkpointer_, writer_};
+  ResourceMonitor resources_{core_, checkpointer_, writer_};
+  ActiveExpiry expiry_{core_, transactions_, writer_, resources_};
+
+  // Serializes Initialize, BeginSeeding, InstallCheckpoint and TruncateTail.
+  Semaphore lifecycle_mutex_{core_.runtime, 1};
+  ActivityCount log_mutations_{core_.runtime};
+  // Tasks that use the log or the indexes across a suspension, apart from transactions.
+  ActivityCount readers_{core_.runtime};
+  // True while BeginSeeding runs. log() is then the old log, which no new reader may use.
+  bool is_replacing_log_ = false;
+  Notifier operation_finished_{core_.runtime};
+  TaskScope scope_{core_.runtime};
 };
 
 }  // namespace pinkv

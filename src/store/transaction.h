@@ -3,6 +3,10 @@
 // A transaction sees committed state, the primary's uncommitted overlay and its own writes. It may
 // suspend for disk reads; its keys are locked meanwhile, and other keys proceed. A transaction that
 // never suspends takes no lock and allocates nothing. Destruction before Commit rolls it back.
+//
+// A role change, a store failure or the loss of its slot aborts a suspended transaction. It can
+// still be used safely, but its results are meaningless, and ReadValue, CheckSize and Commit fail.
+// A running transaction can delay a replica's log, so it must never wait for a client.
 #pragma once
 
 #include <optional>
@@ -13,6 +17,7 @@
 
 #include "log/key_index.h"
 #include "range/range_index.h"
+#include "store/key_watch.h"
 #include "store/store.h"
 
 namespace pinkv {
@@ -20,11 +25,6 @@ namespace pinkv {
 inline constexpr uint64_t kMaxKeyBytes = 64 * kKiB;
 inline constexpr uint64_t kMaxValueBytes = 64 * kMiB;
 inline constexpr uint64_t kMaxTransactionBytes = 192 * kMiB;
-
-struct Key {
-  std::string_view name;
-  KeyDigest digest;
-};
 
 // Computes the digest and prefetches the index entry. Call it early for a batch of requests.
 Key PrepareKey(Store& store, SlotId slot, std::string_view name);
@@ -38,8 +38,13 @@ struct TransactionOutcome {
 
 class Transaction {
  public:
-  // `keys` are all the keys that it may use, and outlive it.
-  Transaction(Store& store, SlotId slot, std::span<const Key> keys);
+  // `keys` are all the keys that it may use, and outlive it. Read-only transactions share their
+  // locks and must not write.
+  Transaction(Store& store, SlotId slot, std::span<const Key> keys,
+              TransactionMode mode = TransactionMode::kReadWrite)
+      : store_(store), entry_(slot, keys, mode) {}
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
   ~Transaction();
 
   // Starts unless the slot is not kOwned or a key is locked.
@@ -47,13 +52,17 @@ class Transaction {
   // Waits for locks and holds, in arrival order. Fails with kUnavailable if the slot is not owned.
   Task<Status> Begin();
 
-  // Adds the writes to the open batch. After an error nothing was executed: kUnavailable if the
-  // store stopped writing, kLimitExceeded past kMaxTransactionBytes, kNoSpace if the disk is full.
+  // Adds the writes to the open batch and ends the transaction. After an error nothing was
+  // executed: kUnavailable if it was aborted or wrote on a store that is not writing,
+  // kLimitExceeded past kMaxTransactionBytes or the memory limit, kNoSpace if the disk is full.
   Result<TransactionOutcome> Commit();
 
   // Fixed at the start: the time that the primary would log, or a replica's logged time.
-  UnixMillis now() const;
-  Runtime& runtime() const;
+  UnixMillis now() const { return entry_.now; }
+  Runtime& runtime() const { return store_.core_.runtime; }
+  // True if a key of `watch` was written or has expired since it was added, or if the copy's role
+  // or the key's slot changed. Only the keys of this transaction stay unmodified until Commit.
+  bool IsModified(const KeyWatch& watch);
 
   // ---- Keys. An expired key is absent.
 
@@ -61,6 +70,8 @@ class Transaction {
   // The inline value of an existing key. Valid until the transaction next suspends or writes; it
   // may be passed to Put.
   Task<Result<std::string_view>> ReadValue(const Key& key);
+  // The same without a coroutine; nullopt if ReadValue would read the disk or fail.
+  std::optional<std::string_view> ReadCachedValue(const Key& key);
   // Replaces the key without reading it. `value` is empty if info.collection is set.
   void Put(const Key& key, const KeyInfo& info, std::string_view value);
   // Both require an existing key.
@@ -73,14 +84,40 @@ class Transaction {
   CollectionId CreateCollection();
   // Declares that the transaction reads `collection`; pass the result to range_index() queries.
   CollectionKey OpenCollection(CollectionId collection);
-  RangeIndex& range_index();
+  RangeIndex& range_index() { return *store_.core_.ranges; }
   // `existed` and `old_score` must be the current state. nullopt removes.
   void WriteField(CollectionId collection, std::string_view field, bool existed,
                   std::optional<std::string_view> value);
   void WriteScore(CollectionId collection, std::string_view member, std::optional<double> old_score,
                   std::optional<double> new_score);
-  // Fails with kLimitExceeded once the writes exceed kMaxTransactionBytes. For long loops.
+  // Fails with kLimitExceeded once the writes exceed kMaxTransactionBytes, and with kUnavailable
+  // once the transaction cannot commit. Long loops must call it: later writes may be ignored.
   Status CheckSize() const;
+
+ private:
+  void Start();
+  void End();
+  bool IsTooLarge() const { return writes_ && writes_->records().size() > kMaxTransactionBytes; }
+  // The key's state, expired or not.
+  std::optional<KeyInfo> FindState(const KeyDigest& digest);
+  const Overlay::Entry* FindOverlayEntry(const KeyDigest& digest);
+  std::optional<PutRecord> FindCachedRecord(const KeyDigest& digest);
+  std::string_view TrackRead(const Key& key, std::string_view value);
+  WriteSet& PrepareWrite();
+  template <typename MemberRecord>
+  void WriteMember(const MemberRecord& record, bool adds_data);
+  void MarkWatches();
+
+  Store& store_;
+  TransactionEntry entry_;
+  std::unique_ptr<WriteSet> writes_;  // Null until the first write.
+  bool adds_data_ = false;
+  LogAddress required_address_;
+  UnixMillis required_time_ = 0;  // The latest expiry of a key that it treated as absent.
+  // The last value read. Replacing it with a shorter one does not count as adding data.
+  KeyDigest read_digest_;
+  size_t read_size_ = 0;
+  Buffer read_storage_;
 };
 
 struct ScannedKey {

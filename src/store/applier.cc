@@ -1,0 +1,297 @@
+#include "store/applier.h"
+
+#include <algorithm>
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kStepRecordCount = 2048;
+// A record counts as one more for each multiple of this size: its value is copied to the cache.
+constexpr size_t kBytesPerRecordCost = 2 * kKiB;
+constexpr uint64_t kMaxReadBytes = kMiB;
+// A larger batch is assumed to conflict with every running transaction.
+constexpr size_t kMaxConflictScanBytes = 256 * kKiB;
+// RangeIndex::IsOverloaded has no notification.
+constexpr Duration kOverloadPollInterval = 1ms;
+
+}  // namespace
+
+ObjectId Applier::DecodedRecord::GetObjectId() const {
+  return collection == CollectionId{} ? ObjectId::ForKey(slot, digest)
+                                      : ObjectId::ForCollection(slot, collection);
+}
+
+Applier::Applier(StoreCore& core, TransactionTable& transactions, WatchTable& watches,
+                 ImportTable& imports, DigestTable& digests, Checkpointer& checkpointer,
+                 LogWriter& writer)
+    : core_(core),
+      transactions_(transactions),
+      watches_(watches),
+      imports_(imports),
+      digests_(digests),
+      checkpointer_(checkpointer),
+      writer_(writer),
+      committed_(core.runtime),
+      scope_(core.runtime) {}
+
+void Applier::Start() { scope_.Spawn(Run()); }
+
+void Applier::Stop() {
+  scope_.CancelAll();
+  wait_reason_ = WaitReason::kCommit;
+  current_.reset();
+  later_batches_ = {};
+  buffer_ = {};
+  transactions_.SetAdmissionPaused(false);
+}
+
+void Applier::HandleCommit() {
+  if (wait_reason_ != WaitReason::kCommit && wait_reason_ != WaitReason::kDurability) return;
+  wait_reason_ = RunStep();
+  if (wait_reason_ != WaitReason::kCommit) committed_.NotifyAll();
+}
+
+Task<> Applier::Run() {
+  while (core_.IsReadable()) {
+    wait_reason_ = RunStep();
+    const Status status = co_await Wait(wait_reason_);
+    if (!status) core_.context.report_failure(status.error());
+  }
+}
+
+Task<Status> Applier::Wait(WaitReason reason) {
+  switch (reason) {
+    case WaitReason::kCommit:
+      co_await committed_.Wait();
+      break;
+    case WaitReason::kDurability:
+      co_await core_.progress.Wait();
+      break;
+    case WaitReason::kNextTurn:
+      co_await core_.runtime.Yield();
+      break;
+    case WaitReason::kLogRead: {
+      const uint64_t max_bytes = std::min(CountApplicableBytes(), kMaxReadBytes);
+      CO_ASSIGN_OR_RETURN(buffer_,
+                          co_await core_.log->ReadBatches(core_.applied.address, max_bytes));
+      later_batches_ = buffer_.view();
+      break;
+    }
+    case WaitReason::kTransactions:
+      core_.runtime.ReachProbe("store.apply_waits_for_transaction");
+      co_await transactions_.changed().Wait();
+      break;
+    case WaitReason::kRangeIndex:
+      co_await core_.runtime.Sleep(kOverloadPollInterval);
+      break;
+    case WaitReason::kCheckpoint:
+      core_.runtime.ReachProbe("store.digest_waits_for_checkpoint");
+      co_await checkpointer_.changed().Wait();
+      break;
+    case WaitReason::kImport: {
+      const ImportId id = *current_->change->import;
+      if (imports_.Find(id) != nullptr) co_return co_await imports_.Prepare(id);
+      co_return MakeError(ErrorCode::kCorruption, "the files of import {} are missing", id);
+    }
+  }
+  co_return Status{};
+}
+
+Applier::WaitReason Applier::RunStep() {
+  for (size_t cost = 0; core_.IsReadable(); ++cost) {
+    if (!current_) {
+      if (const std::optional<WaitReason> reason = LoadNextBatch()) return *reason;
+    }
+    if (cost >= kStepRecordCount) return WaitReason::kNextTurn;
+    if (const std::optional<WaitReason> reason = CheckPreconditions()) return *reason;
+    if (current_->change) {
+      ApplyShardChange(*current_->change, current_->batch.address + kBatchHeaderBytes);
+    } else {
+      // Each batch gets a whole step's allowance, so that only large batches are split.
+      cost += ApplyRecords(kStepRecordCount);
+      if (!current_->unapplied_records.empty()) {
+        core_.has_partial_batch = true;
+        return WaitReason::kNextTurn;
+      }
+    }
+    FinishBatch();
+  }
+  return WaitReason::kCommit;
+}
+
+std::optional<Applier::WaitReason> Applier::LoadNextBatch() {
+  if (later_batches_.empty()) {
+    buffer_ = {};
+    if (core_.applied.address >= core_.commit_address) return WaitReason::kCommit;
+    const uint64_t byte_count = CountApplicableBytes();
+    if (byte_count == 0) return WaitReason::kDurability;
+    std::optional<Buffer> cached =
+        core_.log->ReadCachedBatches(core_.applied.address, std::min(byte_count, kMaxReadBytes));
+    if (!cached) return WaitReason::kLogRead;
+    buffer_ = std::move(*cached);
+    later_batches_ = buffer_.view();
+  }
+  const auto read_batch = [&]() -> Status {
+    ASSIGN_OR_RETURN(const Batch batch, ReadBatch(later_batches_));
+    PINKV_CHECK(batch.address == core_.applied.address && batch.end.address <= core_.commit_address,
+                "batch=[{}, {}) applied={} commit_address={}", batch.address, batch.end.address,
+                core_.applied.address, core_.commit_address);
+    current_ = CurrentBatch{.batch = batch, .unapplied_records = batch.records};
+    if (batch.has_control_record) {
+      ASSIGN_OR_RETURN(current_->change, ReadShardChange(batch));
+    }
+    return {};
+  };
+  const Status status = read_batch();
+  if (status) return std::nullopt;
+  core_.context.report_failure(status.error());
+  return WaitReason::kCommit;
+}
+
+std::optional<Applier::WaitReason> Applier::CheckPreconditions() {
+  if (transactions_.is_draining()) return WaitReason::kTransactions;
+  if (const std::optional<ShardChange>& change = current_->change) {
+    if (change->import &&
+        (imports_.Find(*change->import) == nullptr || !imports_.IsPrepared(*change->import))) {
+      return WaitReason::kImport;
+    }
+    if (change->computes_digest && checkpointer_.is_running() && !checkpointer_.is_out_of_space()) {
+      return WaitReason::kCheckpoint;
+    }
+  } else if (!core_.is_writing && !current_->batch.records.empty() &&
+             core_.ranges->IsOverloaded()) {
+    // The primary limits admission instead: its records are in memory already.
+    return WaitReason::kRangeIndex;
+  }
+  if (transactions_.running().empty() || !ConflictsWithTransactions()) return std::nullopt;
+  // New transactions would delay the batch indefinitely.
+  transactions_.SetAdmissionPaused(true);
+  return WaitReason::kTransactions;
+}
+
+bool Applier::ConflictsWithTransactions() {
+  if (current_->change) {
+    return transactions_.HasTransactions(current_->change->GetInvalidatedSlots());
+  }
+  if (core_.is_writing) return false;
+  if (current_->unapplied_records.size() > kMaxConflictScanBytes) return true;
+  ObjectSet used_objects;
+  for (const TransactionEntry& entry : transactions_.running()) {
+    for (const Key& key : entry.keys) {
+      used_objects.insert(ObjectId::ForKey(entry.slot, key.digest));
+      const std::optional<KeyInfo> info = core_.keys->Find(entry.slot, key.digest);
+      if (info && info->collection != CollectionId{}) {
+        used_objects.insert(ObjectId::ForCollection(entry.slot, info->collection));
+      }
+    }
+  }
+  DecodedRecord decoded;
+  std::string_view records = current_->unapplied_records;
+  while (!records.empty() && DecodeRecord(records, nullptr, decoded)) {
+    if (used_objects.contains(decoded.GetObjectId())) return true;
+  }
+  return false;
+}
+
+size_t Applier::ApplyRecords(size_t max_count) {
+  CurrentBatch& current = *current_;
+  const std::span<const KeyDigest> digests =
+      writer_.overlay().GetDigests(current.batch.end.address);
+  size_t count = 0;
+  while (!current.unapplied_records.empty() && count < max_count) {
+    size_t window_size = 0;
+    for (; window_size < window_.size() && !current.unapplied_records.empty(); ++window_size) {
+      DecodedRecord& decoded = window_[window_size];
+      const KeyDigest* known_digest =
+          current.key_record_count < digests.size() ? &digests[current.key_record_count] : nullptr;
+      if (!DecodeRecord(current.unapplied_records, known_digest, decoded)) [[unlikely]] {
+        core_.context.report_failure(
+            MakeError(ErrorCode::kCorruption, "malformed log record at address {}", decoded.address)
+                .error());
+        return count;
+      }
+      if (decoded.collection == CollectionId{}) {
+        ++current.key_record_count;
+        core_.keys->Prefetch(decoded.slot, decoded.digest);
+      }
+      count += 1 + decoded.size / kBytesPerRecordCost;
+    }
+    for (const DecodedRecord& decoded : std::span(window_).first(window_size)) ApplyRecord(decoded);
+  }
+  return count;
+}
+
+bool Applier::DecodeRecord(std::string_view& records, const KeyDigest* known_digest,
+                           DecodedRecord& decoded) const {
+  ByteReader reader(records);
+  decoded.address = {current_->batch.end.address.value - records.size()};
+  decoded.record = ReadRecord(reader);
+  if (!reader.ok() || std::holds_alternative<ControlRecord>(decoded.record)) return false;
+  decoded.size = static_cast<uint32_t>(records.size() - reader.remaining().size());
+  records = reader.remaining();
+  decoded.collection = {};
+  std::visit(
+      [&]<typename T>(const T& record) {
+        if constexpr (requires { record.slot; }) decoded.slot = record.slot;
+        if constexpr (std::is_same_v<T, PutRecord>) {
+          decoded.digest =
+              known_digest != nullptr ? *known_digest : core_.hasher.ComputeDigest(record.key);
+        } else if constexpr (requires { record.digest; }) {
+          decoded.digest = record.digest;
+        } else if constexpr (requires { record.collection; }) {
+          decoded.collection = record.collection;
+        }
+      },
+      decoded.record);
+  return true;
+}
+
+void Applier::ApplyRecord(const DecodedRecord& decoded) {
+  // The primary marks a watch when the write enters the overlay.
+  if (!watches_.empty() && !core_.is_writing) watches_.MarkModified(decoded.GetObjectId());
+  std::visit(
+      [&]<typename T>(const T& record) {
+        if constexpr (std::is_same_v<T, PutRecord>) {
+          core_.keys->Apply(record, decoded.digest, decoded.address, decoded.size);
+        } else if constexpr (requires { record.digest; }) {
+          core_.keys->Apply(record, decoded.address);
+        } else if constexpr (requires { record.collection; }) {
+          core_.ranges->Apply(record);
+        }
+      },
+      decoded.record);
+}
+
+void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
+  if (const SlotSet cleared = change.dropped_slots | change.imported_slots; !cleared.empty()) {
+    core_.keys->DropSlots(cleared, address);
+    core_.ranges->DropSlots(cleared);
+  }
+  if (change.import) imports_.Install(*change.import, change.imported_slots, address);
+  if (change.owned_slots) core_.slots.SetOwnedSlots(*change.owned_slots);
+  if (change.migration_state) core_.migration_state = *change.migration_state;
+  watches_.MarkSlotsModified(change.GetInvalidatedSlots());
+  core_.state_changed.NotifyAll();
+}
+
+void Applier::FinishBatch() {
+  const bool computes_digest = current_->change && current_->change->computes_digest;
+  core_.applied = current_->batch.end;
+  core_.logged_time = std::max(core_.logged_time, current_->batch.logged_time);
+  current_.reset();
+  if (std::exchange(core_.has_partial_batch, false)) transactions_.changed().NotifyAll();
+  transactions_.SetAdmissionPaused(false);
+  writer_.HandleAppliedBatch(core_.applied.address);
+  core_.progress.NotifyAll();
+  if (computes_digest && !checkpointer_.is_running()) {
+    digests_.AddRequest(core_.applied.address);
+    checkpointer_.Begin();
+  }
+  checkpointer_.HandleAppliedBatch();
+}
+
+uint64_t Applier::CountApplicableBytes() const {
+  return std::min(core_.commit_address, core_.log->durable_address()) - core_.applied.address;
+}
+
+}  // namespace pinkv

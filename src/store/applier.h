@@ -1,0 +1,98 @@
+// Applies committed, durable batches to the indexes, in log order.
+//
+// No transaction sees a part of a batch. A batch that is too large for one step is applied in
+// several; meanwhile a replica admits no transaction, and the primary's overlay hides the progress.
+// On a replica a batch also waits for the suspended transactions whose keys it changes.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "io/task_scope.h"
+#include "store/checkpointer.h"
+#include "store/log_writer.h"
+#include "store/watch_table.h"
+
+namespace pinkv {
+
+class Applier {
+ public:
+  Applier(StoreCore& core, TransactionTable& transactions, WatchTable& watches,
+          ImportTable& imports, DigestTable& digests, Checkpointer& checkpointer,
+          LogWriter& writer);
+
+  // Requires a complete store.
+  void Start();
+  // May leave a partial batch: the indexes are unusable afterwards.
+  void Stop();
+  // Applies one step at once if it can, and the rest in the background.
+  void HandleCommit();
+
+ private:
+  // What the next step has to wait for.
+  enum class WaitReason {
+    kCommit,
+    kDurability,
+    kNextTurn,
+    kLogRead,
+    kTransactions,
+    kRangeIndex,
+    kCheckpoint,
+    kImport,
+  };
+
+  struct CurrentBatch {
+    Batch batch;
+    std::optional<ShardChange> change;
+    std::string_view unapplied_records;
+    size_t key_record_count = 0;  // Applied so far.
+  };
+
+  struct DecodedRecord {
+    Record record;
+    SlotId slot;
+    KeyDigest digest;         // Of a key record.
+    CollectionId collection;  // Nonzero in a member record.
+    LogAddress address;
+    uint32_t size = 0;
+
+    ObjectId GetObjectId() const;
+  };
+
+  Task<> Run();
+  Task<Status> Wait(WaitReason reason);
+  WaitReason RunStep();
+  // Each returns nullopt if the step can go on.
+  std::optional<WaitReason> LoadNextBatch();
+  std::optional<WaitReason> CheckPreconditions();
+  bool ConflictsWithTransactions();
+  // Returns the number of records applied, which is about `max_count` at most.
+  size_t ApplyRecords(size_t max_count);
+  // Removes the first record from `records`. Returns false unless it is a valid data record.
+  bool DecodeRecord(std::string_view& records, const KeyDigest* known_digest,
+                    DecodedRecord& decoded) const;
+  void ApplyRecord(const DecodedRecord& decoded);
+  void ApplyShardChange(const ShardChange& change, LogAddress address);
+  void FinishBatch();
+  uint64_t CountApplicableBytes() const;
+
+  StoreCore& core_;
+  TransactionTable& transactions_;
+  WatchTable& watches_;
+  ImportTable& imports_;
+  DigestTable& digests_;
+  Checkpointer& checkpointer_;
+  LogWriter& writer_;
+
+  WaitReason wait_reason_ = WaitReason::kCommit;
+  Buffer buffer_;  // Holds committed batches only, so a tail truncation cannot invalidate it.
+  std::string_view later_batches_;
+  std::optional<CurrentBatch> current_;
+  // Records are decoded and their index entries prefetched one window ahead of their application.
+  std::array<DecodedRecord, 32> window_;
+  Notifier committed_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

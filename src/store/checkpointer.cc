@@ -1,0 +1,166 @@
+#include "store/checkpointer.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+// Compaction makes files obsolete without a notification.
+constexpr Duration kPollInterval = 1s;
+// Bounds, in segments, on the log bytes that trigger a checkpoint. The upper one bounds replay.
+constexpr uint64_t kMinLogThresholdSegments = 4;
+constexpr uint64_t kMaxLogThresholdSegments = 16;
+constexpr uint64_t kBatchesPerDiskCheck = 64;
+
+}  // namespace
+
+Checkpointer::Checkpointer(StoreCore& core, ManifestPublisher& publisher, DigestTable& digests)
+    : core_(core),
+      publisher_(publisher),
+      digests_(digests),
+      changed_(core.runtime),
+      scope_(core.runtime) {}
+
+void Checkpointer::Start() {
+  UpdateSchedule();
+  scope_.Spawn(Run());
+}
+
+Task<> Checkpointer::Stop() {
+  while (is_publishing_) co_await changed_.Wait();
+  scope_.CancelAll();
+  frozen_.reset();
+  flushed_keys_.reset();
+  flushed_ranges_.reset();
+  is_requested_ = is_out_of_space_ = false;
+  requested_cut_ = deferred_until_ = {};
+  changed_.NotifyAll();
+}
+
+void Checkpointer::Begin() {
+  PINKV_CHECK(!frozen_ && !core_.has_partial_batch);
+  const LogAddress cut = core_.applied.address;
+  frozen_ = CheckpointMetadata{{core_.applied, TruncateHistory(core_.log->history(), cut)},
+                               core_.logged_time,
+                               core_.slots.owned_slots(),
+                               core_.migration_state};
+  core_.keys->Freeze(cut);
+  core_.ranges->Freeze();
+  is_requested_ = false;
+  changed_.NotifyAll();
+  core_.runtime.ReachProbe("store.checkpoint_begun");
+}
+
+void Checkpointer::BeginIfDue() {
+  if (frozen_ || core_.has_partial_batch || IsDeferred()) return;
+  if (is_requested_ || requested_cut_ > cut_) Begin();
+}
+
+void Checkpointer::HandleAppliedBatch() {
+  if (frozen_) return;
+  // Each commit is padded to a block, so small batches fill segments faster than addresses.
+  is_requested_ |= core_.applied.address - cut_ >= log_threshold_bytes_ ||
+                   (++batch_count_ % kBatchesPerDiskCheck == 0 &&
+                    CountReleasableLogBytes() >= log_threshold_bytes_);
+  BeginIfDue();
+}
+
+void Checkpointer::RequestToFreeSpace() {
+  if (frozen_) return;
+  is_requested_ |=
+      CountReleasableLogBytes() + GetObsoleteBytes() >= core_.options.segment_size_bytes;
+  BeginIfDue();
+}
+
+Task<Status> Checkpointer::WaitForCheckpoint(LogAddress minimum_cut) {
+  while (true) {
+    CO_RETURN_IF_ERROR(core_.CheckReadable());
+    if (cut_ >= minimum_cut) co_return Status{};
+    if (core_.applied.address < minimum_cut) {
+      co_await core_.progress.Wait();
+      continue;
+    }
+    requested_cut_ = std::max(requested_cut_, minimum_cut);
+    BeginIfDue();
+    co_await changed_.Wait();
+  }
+}
+
+Task<> Checkpointer::Run() {
+  const Duration poll_interval =
+      std::clamp<Duration>(core_.options.checkpoint_interval / 4, 1ms, kPollInterval);
+  while (core_.IsReadable()) {
+    if (!frozen_) {
+      const uint64_t obsolete_bytes = GetObsoleteBytes();
+      const bool has_changes = core_.applied.address > cut_ || obsolete_bytes > 0;
+      is_requested_ |= obsolete_bytes >= obsolete_threshold_bytes_ ||
+                       (has_changes && core_.runtime.Now() >= interval_end_);
+      BeginIfDue();
+      if (!frozen_) co_await changed_.WaitFor(poll_interval);
+      continue;
+    }
+    const Status status = co_await FlushAndPublish();
+    if (!status && status.error().code != ErrorCode::kNoSpace) {
+      core_.context.report_failure(status.error());
+      co_return;
+    }
+    if (!status && !is_out_of_space_) LogWarning("checkpoint is delayed: {}", status.error());
+    is_out_of_space_ = !status;
+    changed_.NotifyAll();
+    // Suspending also lets a digest that waits for this checkpoint begin the next one.
+    co_await core_.runtime.Sleep(status ? 0ms : kNoSpaceRetryDelay);
+  }
+}
+
+Task<Status> Checkpointer::FlushAndPublish() {
+  // The frozen memtable occupies memory, so it goes first.
+  if (!flushed_ranges_) {
+    CO_ASSIGN_OR_RETURN(flushed_ranges_, co_await core_.ranges->Flush());
+  }
+  if (!flushed_keys_) {
+    CO_ASSIGN_OR_RETURN(flushed_keys_, co_await core_.keys->Flush());
+  }
+  core_.runtime.ReachProbe("store.checkpoint_flushed");
+  const Checkpoint checkpoint =
+      AssembleCheckpoint({*frozen_, *flushed_keys_, *flushed_ranges_}, core_.hasher);
+  is_publishing_ = true;
+  const Status status = co_await publisher_.PublishCheckpoint(checkpoint);
+  is_publishing_ = false;
+  CO_RETURN_IF_ERROR(status);
+  frozen_.reset();
+  flushed_keys_.reset();
+  flushed_ranges_.reset();
+  ++published_count_;
+  UpdateSchedule();
+  digests_.HandleCheckpoint(checkpoint);
+  co_return Status{};
+}
+
+void Checkpointer::UpdateSchedule() {
+  const Checkpoint& checkpoint = core_.leases->current_checkpoint();
+  uint64_t data_bytes = 0;
+  for (const FileSetEntry& entry : checkpoint.files) {
+    data_bytes += entry.file->data_file()->file().size();
+  }
+  const uint64_t segment_bytes = core_.options.segment_size_bytes;
+  cut_ = checkpoint.cut_address;
+  log_threshold_bytes_ = std::clamp(data_bytes / 8, kMinLogThresholdSegments * segment_bytes,
+                                    kMaxLogThresholdSegments * segment_bytes);
+  obsolete_threshold_bytes_ = std::max(data_bytes / 8, 2 * segment_bytes);
+  // The jitter keeps copies that started together from flushing together.
+  const Duration interval = core_.options.checkpoint_interval;
+  const Duration jitter = interval / 1024 * static_cast<int>(core_.runtime.GetRandom() % 128);
+  interval_end_ = core_.runtime.Now() + interval - jitter;
+}
+
+uint64_t Checkpointer::CountReleasableLogBytes() const {
+  return core_.log->CountBytesBefore(core_.applied.address) - core_.log->CountBytesBefore(cut_);
+}
+
+uint64_t Checkpointer::GetObsoleteBytes() const {
+  return core_.keys->GetObsoleteBytes() + core_.ranges->GetObsoleteBytes();
+}
+
+}  // namespace pinkv

@@ -1,0 +1,76 @@
+// Decides when to take a checkpoint, and takes one at a time while records are applied.
+#pragma once
+
+#include <optional>
+
+#include "io/task_scope.h"
+#include "store/content_digest.h"
+#include "store/manifest_publisher.h"
+
+namespace pinkv {
+
+class Checkpointer {
+ public:
+  Checkpointer(StoreCore& core, ManifestPublisher& publisher, DigestTable& digests);
+
+  // Requires a complete store.
+  void Start();
+  // Abandons the running checkpoint, after waiting for a publication in progress.
+  Task<> Stop();
+
+  uint64_t published_count() const { return published_count_; }
+  // Notified when is_running() or is_out_of_space() changes.
+  Notifier& changed() { return changed_; }
+  bool is_running() const { return frozen_.has_value(); }
+  bool is_out_of_space() const { return is_out_of_space_; }
+  // True if the log since the last cut is so long that writes must wait for a checkpoint.
+  bool IsFarBehind() const { return core_.applied.address - cut_ > 4 * log_threshold_bytes_; }
+
+  // Freezes the indexes at the applied address. Requires !is_running() and no partial batch.
+  void Begin();
+  // Begins a checkpoint if one is due.
+  void HandleAppliedBatch();
+  // Makes a checkpoint due if it would release at least one segment's worth of disk space.
+  void RequestToFreeSpace();
+  Task<Status> WaitForCheckpoint(LogAddress minimum_cut);
+
+  // No checkpoint becomes due until `address` is applied.
+  void DeferUntil(LogAddress address) { deferred_until_ = address; }
+  bool IsDeferred() const { return core_.applied.address < deferred_until_; }
+
+ private:
+  void BeginIfDue();
+  Task<> Run();
+  Task<Status> FlushAndPublish();
+  void UpdateSchedule();
+  uint64_t CountReleasableLogBytes() const;
+  uint64_t GetObsoleteBytes() const;
+
+  StoreCore& core_;
+  ManifestPublisher& publisher_;
+  DigestTable& digests_;
+
+  // Derived from the current checkpoint.
+  LogAddress cut_;
+  uint64_t log_threshold_bytes_ = 0;
+  uint64_t obsolete_threshold_bytes_ = 0;
+  MonotonicTime interval_end_;
+
+  uint64_t batch_count_ = 0;
+  bool is_requested_ = false;
+  LogAddress requested_cut_;
+  LogAddress deferred_until_;
+
+  // The running checkpoint. A part that is flushed stays while another waits for disk space.
+  std::optional<CheckpointMetadata> frozen_;
+  std::optional<KeyIndexSnapshot> flushed_keys_;
+  std::optional<FileSet> flushed_ranges_;
+  bool is_publishing_ = false;
+  bool is_out_of_space_ = false;
+
+  uint64_t published_count_ = 0;
+  Notifier changed_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,258 @@
+#include "store/import_table.h"
+
+#include <algorithm>
+
+#include "base/serialization.h"
+#include "store/shard_change.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint32_t kImportTableFormatVersion = 1;
+
+struct StoredImport {
+  ImportId id;
+  StoredCheckpoint files;
+  std::vector<LogAddress> record_addresses;
+};
+
+struct StoredImportTable {
+  uint64_t log_id = 0;  // The table of any other log than the manifest's is void.
+  std::vector<StoredImport> imports;
+};
+
+}  // namespace
+
+Result<std::vector<ImportRecord>> FindImportRecords(std::string_view batches) {
+  std::vector<ImportRecord> records;
+  while (!batches.empty()) {
+    ASSIGN_OR_RETURN(const Batch batch, ReadBatch(batches));
+    if (!batch.has_control_record) continue;
+    ASSIGN_OR_RETURN(const ShardChange change, ReadShardChange(batch));
+    if (change.import) records.push_back({*change.import, batch.address});
+  }
+  return records;
+}
+
+ImportTable::ImportTable(StoreCore& core)
+    : core_(core),
+      file_(core.runtime, core.options.directory, "imports", kImportTableFormatVersion),
+      mutex_(core.runtime, 1),
+      scope_(core.runtime) {}
+
+Task<Status> ImportTable::Load(uint64_t log_id, const Checkpoint& current) {
+  log_id_ = log_id;
+  recorded_end_ = current.cut_address;
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> content, co_await file_.Read());
+  if (!content) co_return Status{};
+  CO_ASSIGN_OR_RETURN(const auto table, Decode<StoredImportTable>(*content));
+  if (table.log_id != log_id || table.imports.empty()) co_return Status{};
+  for (const StoredImport& stored : table.imports) {
+    Import& import = imports_[stored.id];
+    CO_ASSIGN_OR_RETURN(import.files, co_await OpenCheckpoint(*core_.files, stored.files));
+    CO_ASSIGN_OR_RETURN(import.parts, SplitCheckpoint(import.files, core_.hasher));
+    import.record_addresses.insert(stored.record_addresses.begin(), stored.record_addresses.end());
+    import.is_durable = true;
+  }
+  UpdateUnsharedBytes(current);
+  co_return co_await FindRecordsInLog(current.cut_address);
+}
+
+void ImportTable::Reset(uint64_t log_id) {
+  scope_.CancelAll();
+  log_id_ = log_id;
+  imports_.clear();
+  removed_.clear();
+  recorded_end_ = {};
+  has_unsaved_records_ = false;
+}
+
+Task<Status> ImportTable::Add(ImportId id, Checkpoint files) {
+  if (Find(id) != nullptr) co_return core_.IsReadable() ? co_await Prepare(id) : Status{};
+  Import import{.files = std::move(files)};
+  CO_ASSIGN_OR_RETURN(import.parts, SplitCheckpoint(import.files, core_.hasher));
+  if (core_.IsReadable()) {
+    CO_ASSIGN_OR_RETURN(import.prepared_ranges, co_await LoadIndexes(id, import.parts));
+  }
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  const auto [entry, is_new] = imports_.try_emplace(id, std::move(import));
+  if (!is_new) co_return Status{};
+  Status status = co_await WriteTable();
+  if (status) {
+    entry->second.is_durable = true;
+  } else {
+    if (core_.keys) core_.keys->DiscardImport(id);
+    imports_.erase(entry);
+  }
+  co_return status;
+}
+
+Task<Status> ImportTable::Discard(ImportId id) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  const auto entry = imports_.find(id);
+  if (entry == imports_.end() || !entry->second.record_addresses.empty()) co_return Status{};
+  Remove(entry);
+  Status status = co_await WriteTable();
+  if (!status && scope_.empty()) scope_.Spawn(SaveUntilDurable());
+  co_return status;
+}
+
+const Checkpoint* ImportTable::Find(ImportId id) const {
+  const auto entry = imports_.find(id);
+  return entry != imports_.end() && entry->second.is_durable ? &entry->second.files : nullptr;
+}
+
+std::optional<ImportId> ImportTable::FindMissing(const std::vector<ImportRecord>& records) const {
+  for (const ImportRecord& record : records) {
+    if (Find(record.id) == nullptr) return record.id;
+  }
+  return std::nullopt;
+}
+
+std::vector<ImportId> ImportTable::ListUnused() const {
+  std::vector<ImportId> ids;
+  for (const auto& [id, import] : imports_) {
+    if (import.is_durable && import.record_addresses.empty()) ids.push_back(id);
+  }
+  return ids;
+}
+
+bool ImportTable::IsPrepared(ImportId id) const {
+  return imports_.at(id).prepared_ranges && core_.keys->IsImportPrepared(id);
+}
+
+Task<Status> ImportTable::Prepare(ImportId id) {
+  if (IsPrepared(id)) co_return Status{};
+  CO_ASSIGN_OR_RETURN(RangeImport ranges, co_await LoadIndexes(id, imports_.at(id).parts));
+  const auto entry = imports_.find(id);
+  if (entry == imports_.end()) {
+    core_.keys->DiscardImport(id);
+    co_return MakeError(ErrorCode::kAborted, "import {} was discarded while it was prepared", id);
+  }
+  entry->second.prepared_ranges = std::move(ranges);
+  co_return Status{};
+}
+
+void ImportTable::Install(ImportId id, const SlotSet& slots, LogAddress address) {
+  core_.keys->ImportSlots(id, slots, address);
+  core_.ranges->ImportSlots(slots, *std::exchange(imports_.at(id).prepared_ranges, std::nullopt));
+}
+
+void ImportTable::AddRecord(const ImportRecord& record) {
+  imports_.at(record.id).record_addresses.insert(record.address);
+}
+
+void ImportTable::TruncateRecords(LogAddress address) {
+  for (auto& [id, import] : imports_) {
+    std::set<LogAddress>& addresses = import.record_addresses;
+    addresses.erase(addresses.lower_bound(address), addresses.end());
+  }
+}
+
+void ImportTable::DropReleasedImports() {
+  for (auto entry = imports_.begin(); entry != imports_.end();) {
+    const std::set<LogAddress>& addresses = entry->second.record_addresses;
+    const bool is_released = !addresses.empty() && *addresses.rbegin() < core_.log->first_address();
+    entry = is_released ? Remove(entry) : std::next(entry);
+  }
+  if (!removed_.empty() && scope_.empty()) scope_.Spawn(SaveUntilDurable());
+}
+
+Task<Status> ImportTable::PrepareForCheckpoint(const Checkpoint& next) {
+  UpdateUnsharedBytes(next);
+  for (const auto& [id, import] : imports_) {
+    const auto record = import.record_addresses.lower_bound(recorded_end_);
+    has_unsaved_records_ |= record != import.record_addresses.end() && *record < next.cut_address;
+  }
+  recorded_end_ = next.cut_address;
+  if (has_unsaved_records_) CO_RETURN_IF_ERROR(co_await Save());
+  has_unsaved_records_ = false;
+  co_return Status{};
+}
+
+uint64_t ImportTable::CountPinnedBytes(LogAddress leased, LogAddress cut) const {
+  uint64_t pinned_bytes = 0;
+  for (const auto& [id, import] : imports_) {
+    if (import.record_addresses.empty()) continue;
+    // A release removes the record exactly if it frees more than the segments before the record.
+    const uint64_t earlier_bytes = core_.log->CountBytesBefore(*import.record_addresses.rbegin());
+    if (core_.log->CountBytesBefore(leased) <= earlier_bytes &&
+        core_.log->CountBytesBefore(cut) > earlier_bytes) {
+      pinned_bytes += import.unshared_bytes;
+    }
+  }
+  return pinned_bytes;
+}
+
+Task<Status> ImportTable::FindRecordsInLog(LogAddress address) {
+  while (address < core_.log->end().address) {
+    CO_ASSIGN_OR_RETURN(const Buffer batches, co_await core_.log->ReadBatches(address, kMiB));
+    CO_ASSIGN_OR_RETURN(const auto records, FindImportRecords(batches.view()));
+    if (const std::optional<ImportId> id = FindMissing(records)) {
+      co_return MakeError(ErrorCode::kCorruption, "the import table omits logged import {}", *id);
+    }
+    for (const ImportRecord& record : records) AddRecord(record);
+    address = address + batches.size();
+  }
+  co_return Status{};
+}
+
+Task<Result<RangeImport>> ImportTable::LoadIndexes(ImportId id, CheckpointParts parts) {
+  // The key index comes last because it keeps its preparation, which an error would leak.
+  CO_ASSIGN_OR_RETURN(RangeImport ranges,
+                      co_await PrepareRangeImport(core_.context, std::move(parts.range_files)));
+  CO_RETURN_IF_ERROR(co_await core_.keys->PrepareImport(id, std::move(parts.keys)));
+  co_return ranges;
+}
+
+ImportTable::ImportMap::iterator ImportTable::Remove(ImportMap::iterator entry) {
+  if (core_.keys) core_.keys->DiscardImport(entry->first);
+  removed_.push_back(std::move(entry->second.files));
+  return imports_.erase(entry);
+}
+
+void ImportTable::UpdateUnsharedBytes(const Checkpoint& checkpoint) {
+  if (imports_.empty()) return;
+  std::set<FileId> shared_ids;
+  for (const FileSetEntry& entry : checkpoint.files)
+    shared_ids.insert(entry.file->data_file()->id());
+  for (auto& [id, import] : imports_) {
+    import.unshared_bytes = 0;
+    for (const FileSetEntry& entry : import.files.files) {
+      const DataFile& file = *entry.file->data_file();
+      if (!shared_ids.contains(file.id())) import.unshared_bytes += file.file().size();
+    }
+  }
+}
+
+Task<Status> ImportTable::Save() {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  co_return co_await WriteTable();
+}
+
+Task<> ImportTable::SaveUntilDurable() {
+  while (!removed_.empty() && !core_.failure) {
+    if (!co_await Save()) co_await core_.runtime.Sleep(kNoSpaceRetryDelay);
+  }
+}
+
+Task<Status> ImportTable::WriteTable() {
+  CO_RETURN_IF_ERROR(core_.CheckHealthy());
+  StoredImportTable table{.log_id = log_id_};
+  for (const auto& [id, import] : imports_) {
+    const std::set<LogAddress>& addresses = import.record_addresses;
+    table.imports.push_back({id,
+                             DescribeCheckpoint(import.files),
+                             {addresses.begin(), addresses.lower_bound(recorded_end_)}});
+  }
+  const auto removed_count = std::ssize(removed_);
+  Status status = co_await file_.Write(Encode(table));
+  if (status) {
+    removed_.erase(removed_.begin(), removed_.begin() + removed_count);
+  } else {
+    core_.ReportIfFatal(status.error());
+  }
+  co_return status;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,82 @@
+// ScanKeys. A cursor holds a slot in its high 32 bits and the key index's cursor in the low ones.
+#include <algorithm>
+
+#include "io/combinators.h"
+#include "store/transaction.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kMaxPageKeyCount = 1024;
+constexpr size_t kReadConcurrency = 8;
+
+struct Candidate {
+  SlotId slot;
+  KeyDigest digest;
+  std::optional<ScannedKey> key;  // Stays empty if the key is gone before it is read.
+};
+
+struct CandidatePage {
+  std::vector<Candidate> candidates;
+  uint64_t next_cursor = 0;
+};
+
+CandidatePage FindCandidates(const KeyIndex& keys, const SlotSet& slots, uint64_t cursor,
+                             size_t count) {
+  CandidatePage page;
+  const KeyIndex::KeyVisitor add_candidate = [&](SlotId slot, const KeyDigest& digest,
+                                                 const KeyInfo& /*info*/) {
+    page.candidates.push_back({slot, digest, std::nullopt});
+  };
+  const uint64_t first_slot = cursor >> 32;
+  for (const SlotRange& range : slots.ranges()) {
+    for (uint64_t slot = std::max<uint64_t>(range.first.value, first_slot);
+         slot <= range.last.value; ++slot) {
+      std::optional<uint32_t> position = slot == first_slot ? static_cast<uint32_t>(cursor) : 0;
+      while (position) {
+        if (page.candidates.size() >= count) {
+          page.next_cursor = slot << 32 | *position;
+          return page;
+        }
+        position = keys.Scan(SlotId{static_cast<uint16_t>(slot)}, *position,
+                             count - page.candidates.size(), add_candidate);
+      }
+    }
+  }
+  return page;
+}
+
+Task<Status> ReadCandidate(StoreCore& core, Candidate& candidate) {
+  CO_RETURN_IF_ERROR(core.CheckReadable());
+  const std::optional<KeyInfo> info = core.keys->Find(candidate.slot, candidate.digest);
+  if (!info || (info->expiry != kNoExpiry && info->expiry <= core.logged_time)) co_return Status{};
+  Buffer storage;
+  std::optional<PutRecord> record = core.keys->ReadCached(candidate.slot, candidate.digest);
+  if (!record) {
+    CO_ASSIGN_OR_RETURN(record,
+                        co_await core.keys->Read(candidate.slot, candidate.digest, storage));
+  }
+  candidate.key = ScannedKey{std::string(record->key), info->type};
+  co_return Status{};
+}
+
+}  // namespace
+
+Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count) {
+  StoreCore& core = store.core_;
+  while (core.IsReadable() && core.has_partial_batch) co_await core.progress.Wait();
+  CO_RETURN_IF_ERROR(core.CheckReadable());
+  const ActivityCount::Guard guard = store.readers_.AddOperation();
+  CandidatePage found = FindCandidates(*core.keys, slots & core.slots.owned_slots(), cursor,
+                                       std::clamp<size_t>(count, 1, kMaxPageKeyCount));
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(
+      core.runtime, found.candidates.size(), kReadConcurrency,
+      [&](size_t index) { return ReadCandidate(core, found.candidates[index]); }));
+  ScanPage page{.next_cursor = found.next_cursor};
+  for (Candidate& candidate : found.candidates) {
+    if (candidate.key) page.keys.push_back(std::move(*candidate.key));
+  }
+  co_return page;
+}
+
+}  // namespace pinkv

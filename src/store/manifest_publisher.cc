@@ -1,0 +1,69 @@
+#include "store/manifest_publisher.h"
+
+#include "base/serialization.h"
+
+namespace pinkv {
+
+ManifestPublisher::ManifestPublisher(StoreCore& core, ImportTable& imports)
+    : core_(core),
+      imports_(imports),
+      file_(core.runtime, core.options.directory, "manifest", kManifestFormatVersion) {}
+
+Task<Result<Manifest>> ManifestPublisher::Load() {
+  CO_ASSIGN_OR_RETURN(std::optional<std::string> content, co_await file_.Read());
+  if (!content) {
+    // The first manifest is durable before any data file is created.
+    for (const FileKind kind :
+         {FileKind::kLogSegment, FileKind::kValueSegment, FileKind::kRangeRun}) {
+      if (core_.files->List(kind).empty()) continue;
+      co_return MakeError(ErrorCode::kCorruption, "{} has data files but no manifest",
+                          core_.options.directory);
+    }
+    content = Encode(Manifest{.log_id = core_.runtime.GetRandom()});
+    CO_RETURN_IF_ERROR(co_await file_.Write(*content));
+  }
+  Result<Manifest> manifest = Decode<Manifest>(*content);
+  if (!manifest || manifest->state < StoreState::kEmpty ||
+      manifest->state > StoreState::kComplete) {
+    co_return MakeError(ErrorCode::kCorruption, "the manifest in {} is malformed",
+                        core_.options.directory);
+  }
+  log_id_ = manifest->log_id;
+  co_return manifest;
+}
+
+Task<Status> ManifestPublisher::PublishCheckpoint(const Checkpoint& checkpoint) {
+  CO_RETURN_IF_ERROR(co_await core_.files->SyncDirectory());
+  CO_RETURN_IF_ERROR(co_await imports_.PrepareForCheckpoint(checkpoint));
+  const Manifest manifest{.state = StoreState::kComplete,
+                          .log_id = log_id_,
+                          .checkpoint = DescribeCheckpoint(checkpoint)};
+  co_return co_await Publish(manifest, checkpoint);
+}
+
+Task<Status> ManifestPublisher::PublishSeedingOrigin(const LogOrigin& origin) {
+  const Checkpoint checkpoint{.cut_address = origin.position.address};
+  const Manifest manifest{StoreState::kSeeding, core_.runtime.GetRandom(), origin,
+                          DescribeCheckpoint(checkpoint)};
+  co_return co_await Publish(manifest, checkpoint);
+}
+
+Task<Status> ManifestPublisher::Publish(const Manifest& manifest, Checkpoint checkpoint) {
+  const auto write_manifest = [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(core_.CheckHealthy());
+    core_.runtime.ReachProbe("store.writing_manifest");
+    Status status = co_await file_.Write(Encode(manifest));
+    // Either manifest may be on disk now. The collector must stop before the files of the new one
+    // lose their references.
+    if (!status && status.error().code != ErrorCode::kNoSpace) {
+      core_.context.report_failure(status.error());
+    }
+    co_return status;
+  };
+  CO_RETURN_IF_ERROR(co_await core_.leases->Publish(std::move(checkpoint), write_manifest));
+  log_id_ = manifest.log_id;
+  core_.runtime.ReachProbe("store.manifest_published");
+  co_return Status{};
+}
+
+}  // namespace pinkv

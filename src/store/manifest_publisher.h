@@ -1,0 +1,33 @@
+// Reads the manifest and replaces it, in the order files, directory, manifest.
+#pragma once
+
+#include "io/state_file.h"
+#include "store/import_table.h"
+#include "store/manifest.h"
+
+namespace pinkv {
+
+// Publications neither overlap nor may be cancelled. After kNoSpace nothing has changed.
+class ManifestPublisher {
+ public:
+  ManifestPublisher(StoreCore& core, ImportTable& imports);
+
+  // Creates the manifest of an empty store if the directory holds no data.
+  Task<Result<Manifest>> Load();
+  // Makes the store kComplete on disk. The files of `checkpoint` are synced.
+  Task<Status> PublishCheckpoint(const Checkpoint& checkpoint);
+  // Makes the store kSeeding on disk, with a new, empty log.
+  Task<Status> PublishSeedingOrigin(const LogOrigin& origin);
+
+  uint64_t log_id() const { return log_id_; }
+
+ private:
+  Task<Status> Publish(const Manifest& manifest, Checkpoint checkpoint);
+
+  StoreCore& core_;
+  ImportTable& imports_;
+  StateFile file_;
+  uint64_t log_id_ = 0;
+};
+
+}  // namespace pinkv

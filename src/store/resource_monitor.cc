@@ -1,0 +1,133 @@
+#include "store/resource_monitor.h"
+
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kUsagePollInterval = 1s;
+constexpr Duration kOverloadPollInterval = 1ms;
+// Free space for two log segments and the output of one compaction in each index.
+constexpr uint64_t kReservedSegmentCount = 4;
+
+}  // namespace
+
+ResourceMonitor::ResourceMonitor(StoreCore& core, Checkpointer& checkpointer, LogWriter& writer)
+    : core_(core),
+      checkpointer_(checkpointer),
+      writer_(writer),
+      budget_bytes_(core.options.memory_budget_bytes),
+      overload_reported_(core.runtime),
+      scope_(core.runtime) {}
+
+void ResourceMonitor::Start() {
+  ResizeCaches();
+  scope_.Spawn(MonitorUsage());
+  scope_.Spawn(NotifyWhenOverloadEnds());
+}
+
+void ResourceMonitor::SetMemoryBudget(uint64_t budget_bytes) {
+  budget_bytes_ = budget_bytes;
+  if (ComputeShares() != shares_) ResizeCaches();
+}
+
+void ResourceMonitor::ResizeCaches() {
+  shares_ = ComputeShares();
+  core_.log->SetCacheCapacity(shares_.log_cache_bytes);
+  if (core_.keys) core_.keys->SetCacheCapacity(shares_.value_cache_bytes);
+  if (core_.ranges) core_.ranges->SetMemoryBudget(shares_.range_index_bytes);
+  core_.progress.NotifyAll();
+}
+
+bool ResourceMonitor::IsOverloaded() const {
+  if (!core_.is_writing) {
+    return core_.log->end().address - core_.log->durable_address() >= shares_.pending_bytes;
+  }
+  // A write that would wait for disk space fails in CheckWrite instead.
+  if (core_.log->is_out_of_space()) return false;
+  if (writer_.GetPendingEnd() - core_.applied.address >= shares_.pending_bytes) return true;
+  if (!IsBackgroundWorkBehind() || IsDiskFull()) return false;
+  overload_reported_.NotifyAll();
+  return true;
+}
+
+Status ResourceMonitor::CheckWrite(bool adds_data) const {
+  if (core_.log->is_out_of_space() || (IsDiskFull() && (adds_data || IsBackgroundWorkBehind())))
+      [[unlikely]] {
+    return MakeError(ErrorCode::kNoSpace,
+                     "the disk is nearly full: {} bytes are reserved for checkpoints and deletions",
+                     reserved_disk_bytes_);
+  }
+  if (adds_data && is_index_memory_exhausted_) [[unlikely]] {
+    return MakeError(ErrorCode::kLimitExceeded, "the indexes have reached the node's memory limit");
+  }
+  return {};
+}
+
+Task<> ResourceMonitor::MonitorUsage() {
+  std::optional<LogAddress> checked_end;
+  while (!core_.failure) {
+    if (ComputeShares() != shares_) ResizeCaches();
+    const LogAddress end = core_.log->end().address;
+    const bool is_idle = std::exchange(checked_end, end) == end;
+    if (is_idle) writer_.overlay().ReleaseSpareMemory();
+    if (!is_idle || IsDiskFull()) co_await CheckDiskSpace();
+
+    const LogAddress next_end = end + core_.options.segment_size_bytes / 2;
+    const MonotonicTime deadline =
+        core_.runtime.Now() + (IsDiskFull() ? kNoSpaceRetryDelay : kUsagePollInterval);
+    // Each notification may stand for a commit, which is padded to a block.
+    for (uint64_t padding_bytes = 0;
+         core_.log->end().address + padding_bytes < next_end && core_.runtime.Now() < deadline;
+         padding_bytes += kBlockSize) {
+      co_await core_.progress.Wait(deadline);
+    }
+  }
+}
+
+// Flushes and merges catch up without a notification of their own.
+Task<> ResourceMonitor::NotifyWhenOverloadEnds() {
+  while (true) {
+    while (core_.is_writing && IsBackgroundWorkBehind() && !IsDiskFull()) {
+      co_await core_.runtime.Sleep(kOverloadPollInterval);
+    }
+    core_.progress.NotifyAll();
+    co_await overload_reported_.Wait();
+  }
+}
+
+Task<> ResourceMonitor::CheckDiskSpace() {
+  const Result<uint64_t> free_bytes =
+      co_await core_.runtime.file_system().GetFreeBytes(core_.options.directory);
+  if (!free_bytes) {
+    core_.ReportIfFatal(free_bytes.error());
+    co_return;
+  }
+  const bool was_full = IsDiskFull();
+  free_disk_bytes_ = *free_bytes;
+  // The next checkpoint may copy all of the log since the cut before it releases any of it.
+  const LogAddress end = core_.log->end().address;
+  reserved_disk_bytes_ = kReservedSegmentCount * core_.options.segment_size_bytes +
+                         (end - std::min(end, core_.leases->current_checkpoint().cut_address));
+  if (!IsDiskFull() || !core_.IsReadable()) co_return;
+  if (!was_full) {
+    LogWarning("{}: {} bytes of disk space are free and {} are reserved; refusing to add data",
+               core_.options.directory, free_disk_bytes_, reserved_disk_bytes_);
+  }
+  checkpointer_.RequestToFreeSpace();
+}
+
+MemoryShares ResourceMonitor::ComputeShares() const {
+  return DivideMemoryBudget(budget_bytes_, core_.keys ? core_.keys->GetIndexMemoryBytes() : 0,
+                            core_.ranges ? core_.ranges->GetIndexMemoryBytes() : 0);
+}
+
+bool ResourceMonitor::IsBackgroundWorkBehind() const {
+  return core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind();
+}
+
+bool ResourceMonitor::IsDiskFull() const {
+  return free_disk_bytes_ < reserved_disk_bytes_ || checkpointer_.is_out_of_space();
+}
+
+}  // namespace pinkv

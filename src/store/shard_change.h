@@ -1,0 +1,28 @@
+// The payload of a ControlRecord: Encode(ShardChange). It is the only record of its batch.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/slots.h"
+#include "log/batch.h"
+
+namespace pinkv {
+
+// Its parts take effect atomically, in this order.
+struct ShardChange {
+  SlotSet dropped_slots;                       // Their data is removed.
+  std::optional<ImportId> import;              // Its files become the data of imported_slots.
+  SlotSet imported_slots;                      // Earlier data of these slots is removed first.
+  std::optional<SlotSet> owned_slots;          // Replaces owned_slots().
+  std::optional<std::string> migration_state;  // Replaces migration_state().
+  bool computes_digest = false;                // Every copy computes a digest at this batch's end.
+
+  // The slots whose data it removes, and those that it leaves without ownership.
+  SlotSet GetInvalidatedSlots() const;
+};
+
+// Requires batch.has_control_record.
+Result<ShardChange> ReadShardChange(const Batch& batch);
+
+}  // namespace pinkv

@@ -1,0 +1,184 @@
+#include "store/store.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+// How far a replica's view of expiry may lag the primary's clock. Each refresh costs one commit.
+constexpr UnixMillis kMaxLoggedTimeLagMillis = 10;
+
+}  // namespace
+
+Store::Store(Runtime& runtime, BackgroundScheduler& scheduler, StoreOptions options,
+             std::unique_ptr<FileRegistry> files)
+    : core_(runtime, scheduler, std::move(options), std::move(files),
+            [this](const Error& error) { HandleFailure(error); }) {}
+
+Store::~Store() { core_.files->StopCollecting(); }
+
+StoreStatistics Store::GetStatistics() const {
+  StoreStatistics statistics{.disk_bytes = core_.files->GetDiskBytes(),
+                             .checkpoint_count = checkpointer_.published_count()};
+  if (!core_.IsReadable()) return statistics;
+  for (const SlotId slot : owned_slots().ToVector()) {
+    statistics.key_count += core_.keys->CountKeys(slot);
+  }
+  statistics.expiring_key_count = core_.keys->CountExpiringKeys();
+  statistics.index_memory_bytes =
+      core_.keys->GetIndexMemoryBytes() + core_.ranges->GetIndexMemoryBytes();
+  return statistics;
+}
+
+uint64_t Store::CountKeys(SlotId slot) const {
+  return GetSlotAccess(slot) == SlotAccess::kNotOwned ? 0 : core_.keys->CountKeys(slot);
+}
+
+Task<Result<Buffer>> Store::ReadBatches(LogAddress address, size_t max_bytes) {
+  CO_RETURN_IF_ERROR(core_.CheckHealthy());
+  if (is_replacing_log_ || address >= log().end().address) {
+    co_return MakeError(ErrorCode::kNotFound, "the log has no batch at address {}", address);
+  }
+  const ActivityCount::Guard guard = readers_.AddOperation();
+  Result<Buffer> batches = co_await core_.log->ReadBatches(address, max_bytes);
+  if (!batches) core_.ReportIfFatal(batches.error());
+  co_return batches;
+}
+
+Result<std::optional<ImportId>> Store::FindMissingImport(std::string_view batches) const {
+  ASSIGN_OR_RETURN(const std::vector<ImportRecord> records, FindImportRecords(batches));
+  return imports_.FindMissing(records);
+}
+
+Status Store::AppendBatches(std::string_view batches) {
+  RETURN_IF_ERROR(core_.CheckHealthy());
+  if (state() == StoreState::kEmpty || is_writing() || !log_mutations_.is_idle()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the log accepts no batches while the copy is empty, primary or resetting");
+  }
+  ASSIGN_OR_RETURN(const std::vector<ImportRecord> records, FindImportRecords(batches));
+  if (const std::optional<ImportId> id = imports_.FindMissing(records)) {
+    return MakeError(ErrorCode::kNotFound, "the files of import {} are absent", *id);
+  }
+  const LogAddress previous_end = log().end().address;
+  Status status = core_.log->AppendBatches(batches);
+  // After an error the log may hold a prefix of `batches`.
+  for (const ImportRecord& record : records) {
+    if (record.address >= previous_end && record.address < log().end().address) {
+      imports_.AddRecord(record);
+    }
+  }
+  return status;
+}
+
+void Store::AppendEpochRecord(Epoch epoch) {
+  if (core_.failure) return;
+  PINKV_CHECK(state() != StoreState::kEmpty && !is_writing() && log_mutations_.is_idle());
+  PINKV_CHECK(epoch > log().end().epoch, "epoch={} last_epoch={}", epoch, log().end().epoch);
+  core_.log->AppendRecords(epoch, core_.logged_time, /*has_control_record=*/false, {});
+}
+
+void Store::Commit(LogAddress address) {
+  if (address <= core_.commit_address || core_.failure) return;
+  PINKV_CHECK(address <= log().end().address, "address={} log_end={}", address,
+              log().end().address);
+  core_.commit_address = address;
+  applier_.HandleCommit();
+}
+
+void Store::StartWriting() {
+  if (core_.failure || is_writing()) return;
+  PINKV_CHECK(state() == StoreState::kComplete && log_mutations_.is_idle());
+  PINKV_CHECK(applied() == log().end(), "applied={} log_end={}", applied().address,
+              log().end().address);
+  writer_.Start();
+  watches_.MarkAllModified();
+  core_.state_changed.NotifyAll();
+}
+
+void Store::StopWriting() {
+  if (is_writing()) StopServing();
+}
+
+LogAddress Store::RefreshLoggedTime() {
+  if (!is_writing() || core_.keys->CountExpiringKeys() == 0) return applied().address;
+  return writer_.RequireLoggedTime(writer_.AdvanceTime() - kMaxLoggedTimeLagMillis);
+}
+
+LogAddress Store::AppendShardChange(const ShardChange& change) {
+  if (!is_writing()) return {std::numeric_limits<uint64_t>::max()};
+  return writer_.AppendShardChange(change);
+}
+
+Result<LogAddress> Store::AppendImportedRecords(std::string_view records, UnixMillis logged_time) {
+  return writer_.AppendImportedRecords(records, logged_time);
+}
+
+Task<Result<LogAddress>> Store::OrderDigest() {
+  while (true) {
+    CO_RETURN_IF_ERROR(writer_.CheckWriting());
+    if (checkpointer_.is_out_of_space()) {
+      co_return MakeError(ErrorCode::kNoSpace, "the disk has no space for a digest's checkpoint");
+    }
+    if (!checkpointer_.is_running() && !checkpointer_.IsDeferred()) break;
+    co_await (checkpointer_.is_running() ? checkpointer_.changed() : core_.progress).Wait();
+  }
+  const LogAddress address = writer_.AppendShardChange({.computes_digest = true});
+  checkpointer_.DeferUntil(address);
+  co_return address;
+}
+
+void Store::HoldSlots(const SlotSet& slots) {
+  if (is_writing()) core_.slots.AddHold(slots);
+}
+
+void Store::ReleaseSlots(const SlotSet& slots) { core_.slots.RemoveHold(slots); }
+
+Task<> Store::WaitForTransactions(SlotSet slots) {
+  return transactions_.WaitForTransactions(std::move(slots));
+}
+
+Task<Status> Store::WaitForCheckpoint(LogAddress minimum_cut) {
+  return checkpointer_.WaitForCheckpoint(minimum_cut);
+}
+
+Task<Result<ContentDigest>> Store::GetDigest(LogAddress address) {
+  return digests_.WaitForDigest(address);
+}
+
+LogAddress Store::GetFirstAddress() const { return log().first_address(); }
+
+uint64_t Store::CountPinnedBytes(LogAddress leased, LogAddress cut) const {
+  if (is_replacing_log_ || leased >= cut) return 0;
+  return log().CountBytesBefore(cut) - log().CountBytesBefore(leased) +
+         imports_.CountPinnedBytes(leased, cut);
+}
+
+void Store::ReleaseBefore(LogAddress address) {
+  if (is_replacing_log_ || core_.failure) return;
+  core_.log->ReleaseBefore(address);
+  imports_.DropReleasedImports();
+}
+
+void Store::HandleFailure(const Error& error) {
+  if (core_.failure) return;
+  LogError("the shard copy in {} has stopped: {}", core_.options.directory, error);
+  core_.failure = error;
+  core_.files->StopCollecting();
+  StopServing();
+}
+
+void Store::StopServing() {
+  writer_.Stop();
+  watches_.MarkAllModified();
+  // The record that orders a digest may be truncated now.
+  checkpointer_.DeferUntil({});
+  checkpointer_.changed().NotifyAll();
+  core_.progress.NotifyAll();
+  core_.state_changed.NotifyAll();
+}
+
+}  // namespace pinkv

@@ -1,0 +1,82 @@
+// The state that the components of one Store share. Internal to src/store.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/check.h"
+#include "log/key_index.h"
+#include "log/record_log.h"
+#include "range/range_index.h"
+#include "retention/lease_registry.h"
+#include "store/slot_table.h"
+#include "store/store_options.h"
+
+namespace pinkv {
+
+// Delay before an operation that failed with kNoSpace is repeated.
+inline constexpr Duration kNoSpaceRetryDelay = 100ms;
+
+struct StoreCore {
+  StoreCore(Runtime& runtime, BackgroundScheduler& scheduler, StoreOptions store_options,
+            std::unique_ptr<FileRegistry> file_registry,
+            std::function<void(const Error&)> report_failure)
+      : runtime(runtime),
+        options(std::move(store_options)),
+        hasher(options.hash_seed),
+        files(std::move(file_registry)),
+        context{runtime,
+                scheduler,
+                *files,
+                hasher,
+                options.segment_size_bytes,
+                std::move(report_failure)} {}
+
+  // True if `keys` and `ranges` exist and may be used.
+  bool IsReadable() const { return state == StoreState::kComplete && !failure; }
+  Status CheckReadable() const {
+    RETURN_IF_ERROR(CheckHealthy());
+    if (IsReadable()) return {};
+    return MakeError(ErrorCode::kUnavailable, "the shard copy is not seeded");
+  }
+  Status CheckHealthy() const {
+    if (failure) return std::unexpected(*failure);
+    return {};
+  }
+  // Stops the store if `error`, from an operation on its own files, is kIo or kCorruption.
+  void ReportIfFatal(const Error& error) const {
+    if (error.code == ErrorCode::kIo || error.code == ErrorCode::kCorruption) {
+      context.report_failure(error);
+    }
+  }
+
+  Runtime& runtime;
+  const StoreOptions options;
+  const KeyHasher hasher;
+  const std::unique_ptr<FileRegistry> files;
+  StorageContext context;
+  Notifier progress{runtime};
+  Notifier state_changed{runtime};
+
+  StoreState state = StoreState::kEmpty;
+  std::optional<Error> failure;
+  bool is_writing = false;
+  LogAddress commit_address;
+
+  // The shard as of `applied`.
+  LogPosition applied;
+  UnixMillis logged_time = 0;
+  SlotTable slots{state_changed};
+  std::string migration_state;
+  // True while the indexes also hold a part of the batch that follows `applied`.
+  bool has_partial_batch = false;
+
+  std::unique_ptr<RecordLog> log;
+  std::unique_ptr<KeyIndex> keys;
+  std::unique_ptr<RangeIndex> ranges;
+  std::unique_ptr<LeaseRegistry> leases;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,34 @@
+// Configuration and summary state of a Store.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+
+namespace pinkv {
+
+struct StoreOptions {
+  std::string directory;
+  std::string hash_seed;  // Cluster-wide secret.
+  uint64_t segment_size_bytes = 64 * kMiB;
+  Duration checkpoint_interval = 120s;
+  uint64_t memory_budget_bytes = 256 * kMiB;
+};
+
+// The numeric values are part of the manifest format.
+enum class StoreState {
+  kEmpty,     // A new directory. log() is empty and accepts nothing.
+  kSeeding,   // Stores a log from some origin, but has no checkpoint and applies nothing.
+  kComplete,  // Has the whole shard as of applied().
+};
+
+struct StoreStatistics {
+  uint64_t key_count = 0;  // In owned slots.
+  uint64_t expiring_key_count = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t index_memory_bytes = 0;  // Memory that cannot be evicted.
+  uint64_t checkpoint_count = 0;    // Published since Open.
+};
+
+}  // namespace pinkv

@@ -1,0 +1,88 @@
+// Admits transactions and tracks the running ones.
+//
+// Locks are lazy. Only one task runs at a time, so when any other code finds a transaction in the
+// table, that transaction has suspended. Its locks are taken at that moment, before anything can
+// conflict with it. Invariant: every running transaction but the newest has its locks.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "store/key_locks.h"
+#include "store/store_core.h"
+
+namespace pinkv {
+
+enum class TransactionMode { kReadWrite, kReadOnly };
+
+// Linked while the transaction runs.
+struct TransactionEntry : IntrusiveListHook {
+  TransactionEntry(SlotId slot, std::span<const Key> keys, TransactionMode mode)
+      : slot(slot), mode(mode), keys(keys) {}
+
+  SlotId slot;
+  TransactionMode mode;
+  bool is_aborted = false;  // It keeps its locks until it ends, but cannot commit.
+  std::span<const Key> keys;
+  UnixMillis now = 0;
+  // Cache of the last time at which none of its unexpired keys has expired.
+  std::optional<UnixMillis> time_limit;
+  std::optional<KeyLock> lock;
+};
+
+class TransactionTable {
+ public:
+  explicit TransactionTable(StoreCore& core) : core_(core), changed_(core.runtime) {}
+
+  IntrusiveList<TransactionEntry>& running() { return running_; }
+  // Notified when a transaction ends and when admission resumes.
+  Notifier& changed() { return changed_; }
+  // True from AbortAndDrain until the aborted transactions have ended.
+  bool is_draining() const { return is_draining_; }
+
+  // True if a transaction could start now.
+  bool CanStart(SlotId slot, std::span<const Key> keys, TransactionMode mode) {
+    if (core_.slots.GetAccess(slot) != SlotAccess::kOwned || !IsAdmitting()) return false;
+    LockSuspendedTransaction();
+    return locks_.empty() || locks_.IsAvailable(slot, keys, GetLockMode(mode));
+  }
+  // Waits until `entry` has its locks and may start.
+  Task<Status> WaitForAdmission(TransactionEntry& entry);
+  // Follows CanStart or WaitForAdmission without a suspension.
+  void Start(TransactionEntry& entry) { running_.push_back(entry); }
+  void End(TransactionEntry& entry);
+
+  // No transaction starts while admission is paused.
+  void SetAdmissionPaused(bool is_paused);
+  void AbortTransactions(const SlotSet& slots);
+  // Aborts every transaction and admits none until they have ended. The range index's staged
+  // records are discarded only then, because a suspended query may depend on them.
+  void AbortAndDrain();
+  bool HasTransactions(const SlotSet& slots) const;
+  Task<> WaitForTransactions(SlotSet slots);
+
+ private:
+  bool IsAdmitting() const {
+    // On the primary the overlay and the staged records cover a partly applied batch.
+    return !is_paused_ && !is_draining_ && !core_.failure &&
+           (core_.is_writing || !core_.has_partial_batch);
+  }
+  LockMode GetLockMode(TransactionMode mode) const {
+    return core_.is_writing && mode == TransactionMode::kReadWrite ? LockMode::kExclusive
+                                                                   : LockMode::kShared;
+  }
+  void LockSuspendedTransaction() {
+    if (!running_.empty() && !running_.back().lock) RequestLock(running_.back());
+  }
+  void RequestLock(TransactionEntry& entry);
+  void FinishDraining();
+
+  StoreCore& core_;
+  KeyLockTable locks_;
+  IntrusiveList<TransactionEntry> running_;
+  bool is_paused_ = false;
+  bool is_draining_ = false;
+  Notifier changed_;
+};
+
+}  // namespace pinkv
