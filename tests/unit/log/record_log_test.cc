@@ -1,0 +1,274 @@
+#include "unit/log/storage_fixture.h"
+
+namespace pinkv {
+namespace {
+
+// Keeps the expected bytes and batch boundaries beside the log.
+struct LogModel : StorageFixture {
+  explicit LogModel(uint64_t seed = 1) : StorageFixture(seed) { Unwrap(Open()); }
+
+  Status Open() {
+    RETURN_IF_ERROR(OpenLog(boundaries[cut_index]));
+    log->SetCacheCapacity(0);
+    files->StartCollecting();
+    return {};
+  }
+
+  Status Restart(bool loses_power = false) {
+    CloseLog(loses_power);
+    return Open();
+  }
+
+  // The content depends only on the arguments, so identical batches recur after a truncation.
+  void Append(size_t size, Epoch epoch = {1}) {
+    const std::string records(size, static_cast<char>(size));
+    LogOrigin end = boundaries.back();
+    epoch = std::max(epoch, end.position.epoch);
+    const size_t offset = bytes.size();
+    AdvanceOrigin(end, AppendBatch(bytes, end.position, epoch, 0, false, records));
+    boundaries.push_back(end);
+    if (random.DrawBool(0.5)) {
+      log->AppendRecords(epoch, 0, false, records);
+    } else {
+      Unwrap(log->AppendBatches(std::string_view(bytes).substr(offset)));
+    }
+  }
+
+  // Each batch takes one write and one block. A 64 KiB segment holds 14.
+  void AppendDurableBatches(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      Append(100);
+      WaitUntilDurable();
+    }
+    simulation.RunFor(1s);
+  }
+
+  size_t FindBoundary(LogAddress address) const {
+    const auto get_address = [](const LogOrigin& origin) { return origin.position.address; };
+    return std::ranges::lower_bound(boundaries, address, {}, get_address) - boundaries.begin();
+  }
+
+  size_t DrawBoundary(LogAddress first, LogAddress last) {
+    return FindBoundary(first) + random.DrawBelow(FindBoundary(last) - FindBoundary(first) + 1);
+  }
+
+  LogAddress GetCut() const { return boundaries[cut_index].position.address; }
+
+  // Checks that the log is a prefix of the model, and shortens the model to it.
+  void AdoptEnd() {
+    ASSERT_LE(log->end().address.value, bytes.size());
+    boundaries.resize(FindBoundary(log->end().address) + 1);
+    bytes.resize(log->end().address.value);
+    ASSERT_EQ(log->end(), boundaries.back().position);
+    ASSERT_EQ(log->history(), boundaries.back().history);
+  }
+
+  void CheckContent() {
+    ASSERT_LE(log->first_address(), GetCut());
+    for (LogAddress address = log->first_address(); address.value < bytes.size();) {
+      const size_t max_bytes = random.DrawBelow(100'000);
+      const Buffer batches = Unwrap(RunTask(log->ReadBatches(address, max_bytes)));
+      ASSERT_TRUE(batches.view() == std::string_view(bytes).substr(address.value, batches.size()));
+      ASSERT_LE(batches.size(), std::max(max_bytes, PeekBatchSize(batches.view())));
+      address = address + batches.size();
+      ASSERT_EQ(boundaries[FindBoundary(address)].position.address, address);
+    }
+  }
+
+  void CrashAndCheck(LogAddress durable_address) {
+    Unwrap(Restart(random.DrawBool(0.7)));
+    ASSERT_GE(log->end().address, durable_address);
+    AdoptEnd();
+    CheckContent();
+  }
+
+  void TruncateAtRandom() {
+    const LogAddress address =
+        boundaries[DrawBoundary(GetCut(), log->end().address)].position.address;
+    const LogAddress durable_address = std::min(address, log->durable_address());
+    if (random.DrawBool(0.7)) {
+      Unwrap(RunTask(log->TruncateTail(address)));
+      ASSERT_EQ(log->end().address, address);
+      return AdoptEnd();
+    }
+    {
+      const SpawnedTask<Status> truncation(machine, log->TruncateTail(address));
+      simulation.RunFor(random.DrawDuration(0us, 1ms));
+    }
+    CrashAndCheck(durable_address);
+  }
+
+  std::string GetSegmentPath(size_t index) const {
+    return files->List(FileKind::kLogSegment).at(index)->path();
+  }
+
+  std::string bytes;
+  std::vector<LogOrigin> boundaries = {LogOrigin{}};
+  size_t cut_index = 0;
+};
+
+TEST(RecordLogModelTest, RecoversADurablePrefixAfterAnyCrash) {
+  uint64_t recycled_count = 0;
+  for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    LogModel model(seed);
+    SeededRandom& random = model.random;
+    for (uint64_t step = 0; step < 400 && !HasFailure(); ++step) {
+      const uint64_t choice = random.DrawBelow(100);
+      if (choice < 85) {
+        const size_t random_size = random.DrawBelow(choice < 2 ? 300'000 : 6000);
+        model.Append(seed % 3 == 0 ? 3000 : random_size, Epoch{1 + step / 100});
+      } else if (choice < 90) {
+        model.cut_index = model.DrawBoundary(model.GetCut(), model.log->durable_address());
+        model.log->ReleaseBefore(model.GetCut());
+      } else if (choice < 95) {
+        model.TruncateAtRandom();
+      } else if (choice < 98) {
+        model.CrashAndCheck(model.log->durable_address());
+      } else {
+        model.CheckContent();
+      }
+      model.simulation.RunFor(random.DrawDuration(0us, random.DrawBool(0.9) ? 300us : 20ms));
+    }
+    recycled_count += model.simulation.probe_counts().count("collector.segment_recycled");
+  }
+  EXPECT_GT(recycled_count, 100U);
+}
+
+struct RecordLogTest : testing::Test, LogModel {
+  void DamageBlock(size_t segment_index, uint64_t block_index) {
+    disk.FlipBit(GetSegmentPath(segment_index), block_index * kBlockSize + 13);
+  }
+  void RemoveSegment(size_t index) {
+    Unwrap(RunTask(disk.Remove(GetSegmentPath(index))));
+    Unwrap(RunTask(files->SyncDirectory()));
+  }
+};
+
+TEST_F(RecordLogTest, WritesOneTurnsBatchesOnce) {
+  AppendDurableBatches(1);
+  const DiskCounters before = disk.counters();
+  for (int index = 0; index < 50; ++index) Append(200);
+  WaitUntilDurable();
+  EXPECT_EQ(disk.counters().write_count, before.write_count + 1);
+  EXPECT_EQ(disk.counters().sync_count, before.sync_count);
+}
+
+TEST_F(RecordLogTest, IdleLogUsesLittleDisk) {
+  segment_size_bytes = 64 * kMiB;
+  Unwrap(Restart());
+  AppendDurableBatches(3);
+  EXPECT_LE(disk.GetUsedBytes(), 4 * kMiB);
+}
+
+TEST_F(RecordLogTest, NewLogIdYieldsAnEmptyLog) {
+  AppendDurableBatches(20);
+  CloseLog();
+  Unwrap(OpenLog({}, kLogId + 1));
+  EXPECT_EQ(log->end(), LogPosition{});
+}
+
+TEST_F(RecordLogTest, ReleasesWholeSegments) {
+  AppendDurableBatches(40);
+  const LogAddress address = boundaries[30].position.address;
+  EXPECT_EQ(log->CountBytesBefore(address), 2 * segment_size_bytes);
+  log->ReleaseBefore(address);
+  EXPECT_EQ(log->first_address(), boundaries[28].position.address);
+  EXPECT_EQ(GetErrorCode(RunTask(log->ReadBatches({}, kKiB))), ErrorCode::kNotFound);
+}
+
+TEST_F(RecordLogTest, ResumesAfterSpaceIsFreed) {
+  AppendDurableBatches(1);
+  disk.options().capacity_bytes = disk.GetUsedBytes();
+  Append(300'000);
+  simulation.RunFor(5s);
+  EXPECT_TRUE(log->is_out_of_space());
+  EXPECT_EQ(log->durable_address(), boundaries[1].position.address);
+  disk.options().capacity_bytes = kGiB;
+  WaitUntilDurable();
+  EXPECT_FALSE(log->is_out_of_space());
+  CrashAndCheck(log->end().address);
+}
+
+TEST_F(RecordLogTest, StopsAfterAWriteError) {
+  AppendDurableBatches(1);
+  disk.options().write_error_probability = 1;
+  Append(100);
+  simulation.RunFor(1s);
+  disk.options().write_error_probability = 0;
+  Append(100);
+  simulation.RunFor(1s);
+  EXPECT_EQ(log->durable_address(), boundaries[1].position.address);
+  EXPECT_EQ(std::exchange(failure, std::nullopt).value_or(Error{}).code, ErrorCode::kIo);
+}
+
+TEST_F(RecordLogTest, DamageInTheLastWriteIsATornTail) {
+  AppendDurableBatches(5);
+  Append(10'000);
+  WaitUntilDurable();
+  DamageBlock(0, 6);
+  Unwrap(Restart());
+  EXPECT_EQ(log->end(), boundaries[5].position);
+}
+
+TEST_F(RecordLogTest, DamageBeforeTheLastWriteIsCorruption) {
+  AppendDurableBatches(5);
+  DamageBlock(0, 4);
+  EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
+}
+
+TEST_F(RecordLogTest, DamageAtTheEndOfAnOlderSegmentIsCorruption) {
+  AppendDurableBatches(15);
+  DamageBlock(0, 14);
+  EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
+}
+
+TEST_F(RecordLogTest, DamagedHeaderIsCorruption) {
+  AppendDurableBatches(2);
+  DamageBlock(0, 0);
+  EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
+}
+
+TEST_F(RecordLogTest, MissingMiddleSegmentIsCorruption) {
+  AppendDurableBatches(40);
+  RemoveSegment(1);
+  EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
+}
+
+TEST_F(RecordLogTest, MissingNewestSegmentIsCorruption) {
+  AppendDurableBatches(40);
+  RemoveSegment(2);
+  EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
+}
+
+TEST_F(RecordLogTest, TruncatedFileIsCorruption) {
+  AppendDurableBatches(10);
+  Unwrap(RunTask(files->List(FileKind::kLogSegment)[0]->file().Truncate(5 * kBlockSize)));
+  EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
+}
+
+TEST_F(RecordLogTest, LogThatEndsBeforeTheCutIsCorruption) {
+  AppendDurableBatches(5);
+  cut_index = 5;
+  DamageBlock(0, 5);
+  EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
+}
+
+TEST_F(RecordLogTest, GapBeforeTheCutLeavesTheContiguousSuffix) {
+  AppendDurableBatches(50);
+  cut_index = 45;
+  RemoveSegment(1);
+  CrashAndCheck(log->end().address);
+  EXPECT_EQ(log->first_address(), boundaries[28].position.address);
+}
+
+TEST_F(RecordLogTest, ReadDetectsLaterDamage) {
+  AppendDurableBatches(5);
+  Unwrap(Restart());
+  DamageBlock(0, 1);
+  EXPECT_EQ(GetErrorCode(RunTask(log->ReadBatches({}, kKiB))), ErrorCode::kCorruption);
+  EXPECT_EQ(GetErrorCode(RunTask(log->ReadBytes({60}, 10))), ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace pinkv
