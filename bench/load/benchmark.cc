@@ -173,7 +173,7 @@ class Benchmark {
       last_progress_line = control_.Now();
       std::string buffer;
       console_.print_line(
-          fmt::format("{} {:3}% of {} requests, from {}", stage,
+          fmt::format("{} {:3}% of {} requests (first key {})", stage,
                       std::min<uint64_t>(100, 100 * shared->next_index / std::max(scan.count, 1U)),
                       scan.count, scan.keyspace->FormatKey(0, buffer)));
     }

@@ -9,7 +9,7 @@ namespace {
 bool IsClusterDisabled(ReplyView reply) {
   return reply.type() == ReplyType::kError &&
          (reply.text().contains("cluster support disabled") ||
-          reply.text().contains("cluster mode is not enabled"));
+          reply.text().contains("Cluster mode is not enabled"));
 }
 
 // [first slot, last slot, [host, port, id, ...], ...]

@@ -25,6 +25,11 @@ Result<Endpoint> ParseRedirectTarget(std::string_view error, const Endpoint& sen
   return ParseEndpoint(target.starts_with(':') ? sender.host + target : target);
 }
 
+bool ClaimsInvalidCommand(std::string_view error) {
+  return error.starts_with("WRONGTYPE") || error.starts_with("ERR unknown command") ||
+         error.starts_with("ERR syntax") || error.starts_with("ERR wrong number");
+}
+
 std::string DescribeCommand(const Command& command) {
   std::string buffer;
   return fmt::format("{} {}", GetActionName(command.action),
@@ -185,7 +190,7 @@ void Worker::CheckResponse(const AttemptResult& result) {
   const Command& command = result.request.command;
   const Response& response = result.response;
   Verdict verdict = command.keyspace->FinishCommand(command, result.ticket, response);
-  if (result.error.starts_with("WRONGTYPE")) verdict = MakeWrongAnswer("the key changed its type");
+  if (ClaimsInvalidCommand(result.error)) verdict = MakeWrongAnswer("the command is valid");
   if (verdict) [[likely]]
     return;
   Violation& violation = verdict.error();

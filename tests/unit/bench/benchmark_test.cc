@@ -147,6 +147,11 @@ TEST_F(BenchmarkTest, RetriesRefusedWrites) {
   EXPECT_EQ(CountRequests(report.total), report.total.generator_lag.count);
 }
 
+TEST_F(BenchmarkTest, RejectionOfValidCommandIsWrongAnswer) {
+  Intercept("HDEL", 1, [](const Arguments&) { return "-ERR unknown command 'HDEL'\r\n"; });
+  RunExpectingExitCode(kExitViolation);
+}
+
 TEST_F(BenchmarkTest, ReplicaReadsSurviveReplicaFailure) {
   options_.workload = "session";
   options_.reads_from_replicas = true;
