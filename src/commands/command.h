@@ -85,6 +85,7 @@ struct CommandContext {
   Arguments arguments;
   std::span<const Key> keys;  // One per name from AppendKeyNames, in order, duplicates included.
   ReplyWriter& reply;
+  uint64_t iterations_since_yield = 0;  // Maintained by PaceLoop.
 };
 
 // Call it through ExecuteCommand.

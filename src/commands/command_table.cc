@@ -8,6 +8,7 @@
 #include "base/encoding.h"
 #include "commands/arguments.h"
 #include "commands/errors.h"
+#include "commands/families.h"
 #include "commands/unsupported_commands.h"
 
 namespace pinkv {
@@ -54,7 +55,26 @@ std::unexpected<Error> MakeUnknownCommandError(Arguments arguments) {
 
 }  // namespace
 
-CommandTable::CommandTable() = default;
+CommandTable::CommandTable() {
+  const auto add_family = [this](std::span<const Command> commands, uint32_t category) {
+    for (Command command : commands) {
+      command.categories |= category;
+      Add(command);
+    }
+  };
+  add_family(GetKeyCommands(), AclCategory::kKeyspace);
+  add_family(GetExpiryCommands(), AclCategory::kKeyspace);
+  add_family(GetDumpCommands(), AclCategory::kKeyspace);
+  add_family(GetStringCommands(), AclCategory::kString);
+  add_family(GetStringEditCommands(), AclCategory::kString);
+  add_family(GetSubsequenceCommands(), AclCategory::kString);
+  add_family(GetHashCommands(), AclCategory::kHash);
+  add_family(GetSetCommands(), AclCategory::kSet);
+  add_family(GetSetAlgebraCommands(), AclCategory::kSet);
+  add_family(GetSortedSetCommands(), AclCategory::kSortedSet);
+  add_family(GetSortedSetRangeCommands(), AclCategory::kSortedSet);
+  add_family(GetSortedSetAlgebraCommands(), AclCategory::kSortedSet);
+}
 
 void CommandTable::Add(Command command) {
   command.categories |= GetImpliedCategories(command.flags);

@@ -15,6 +15,7 @@ inline constexpr std::string_view kSyntaxError = "ERR syntax error";
 inline constexpr std::string_view kNotAnIntegerError =
     "ERR value is not an integer or out of range";
 inline constexpr std::string_view kNotAFloatError = "ERR value is not a valid float";
+inline constexpr std::string_view kInvalidKeyCountError = "ERR numkeys should be greater than 0";
 inline constexpr std::string_view kWrongTypeError =
     "WRONGTYPE Operation against a key holding the wrong kind of value";
 inline constexpr std::string_view kBusyKeyError = "BUSYKEY Target key name already exists.";

@@ -50,12 +50,17 @@ std::optional<int64_t> ParseInteger(std::string_view text) {
   return value;
 }
 
-std::optional<double> ParseDouble(std::string_view text) {
+std::optional<double> ParseSaturatingDouble(std::string_view text) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   double value = 0;
   const auto [end, error] = fast_float::from_chars(text.begin(), text.end(), value);
   if (error != std::errc() || end != text.end() || std::isnan(value)) return std::nullopt;
-  if (value == 0 || std::isinf(value)) {
+  return value;
+}
+
+std::optional<double> ParseDouble(std::string_view text) {
+  const std::optional<double> value = ParseSaturatingDouble(text);
+  if (value && (*value == 0 || std::isinf(*value))) {
     const bool has_nonzero_significand = text.find_first_of("123456789") < text.find_first_of("eE");
     if (has_nonzero_significand) return std::nullopt;
   }

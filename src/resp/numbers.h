@@ -15,6 +15,8 @@ std::optional<int64_t> ParseInteger(std::string_view text);
 // Both accept infinities, and reject NaN, whitespace, overflow and underflow to zero.
 std::optional<double> ParseDouble(std::string_view text);
 std::optional<long double> ParseLongDouble(std::string_view text);
+// Like ParseDouble, but overflow gives an infinity and underflow gives zero.
+std::optional<double> ParseSaturatingDouble(std::string_view text);
 
 using DoubleBuffer = std::array<char, 32>;
 // The shortest digits that parse back to `value`, which is not NaN. May point into `buffer`.

@@ -1,0 +1,246 @@
+#include "commands/collection.h"
+
+#include <boost/container/static_vector.hpp>
+
+#include <limits>
+
+#include "commands/handler_support.h"
+
+namespace pinkv {
+namespace {
+
+// Divides a scan of the range index into steps of about 100 microseconds.
+class ScanStep {
+ public:
+  // Returns whether the step has room for another member.
+  bool AddMember(const Member& member) {
+    cost_ += kCostPerMember + member.name.size() + member.value.size();
+    return !is_full();
+  }
+  bool is_full() const { return cost_ >= 1024 * kCostPerMember; }
+
+ private:
+  // In units of the time to copy one byte.
+  static constexpr size_t kCostPerMember = 256;
+
+  size_t cost_ = 0;
+};
+
+double RemoveNegativeZero(double score) { return score + 0.0; }
+
+}  // namespace
+
+RankRange RankRange::Slice(Direction direction, uint64_t offset, uint64_t count) const {
+  offset = std::min(offset, size());
+  count = std::min(count, size() - offset);
+  const uint64_t first = direction == Direction::kAscending ? begin + offset : end - offset - count;
+  return {first, first + count};
+}
+
+ReadyOrTask<Status> Collection::Open() {
+  is_key_modified_ = false;
+  ASSIGN_OR_RETURN(const auto info, FindKey(transaction_, key_, info_.type));
+  if (!info) return Status();
+  info_ = *info;
+  if (is_indexed()) {
+    index_key_ = transaction_.OpenCollection(info_.collection);
+    return Status();
+  }
+  if (const auto value = transaction_.ReadCachedValue(key_)) return inline_members_.Load(*value);
+  return ReadInlineMembers();
+}
+
+Task<Status> Collection::ReadInlineMembers() {
+  CO_ASSIGN_OR_RETURN(const std::string_view value, co_await transaction_.ReadValue(key_));
+  co_return inline_members_.Load(value);
+}
+
+ReadyOrTask<Result<uint64_t>> Collection::CountMembers() {
+  if (is_indexed()) return transaction_.range_index().CountMembers(index_key_);
+  return inline_members_.member_count();
+}
+
+ReadyOrTask<Result<std::optional<Member>>> Collection::Find(std::string_view name) {
+  if (name.size() > kMaxMemberNameBytes) return std::nullopt;
+  if (is_indexed()) return FindIndexed(name);
+  std::optional<Member> member = inline_members_.Find(name);
+  if (member) member->name = name;
+  return member;
+}
+
+Task<Result<std::optional<Member>>> Collection::FindIndexed(std::string_view name) {
+  RangeIndex& index = transaction_.range_index();
+  if (is_sorted()) {
+    CO_ASSIGN_OR_RETURN(const auto score, co_await index.GetScore(index_key_, name));
+    if (!score) co_return std::nullopt;
+    co_return Member{.name = name, .score = *score};
+  }
+  CO_ASSIGN_OR_RETURN(auto value, co_await index.GetField(index_key_, name));
+  if (!value) co_return std::nullopt;
+  found_value_ = std::move(*value);
+  co_return Member{.name = name, .value = found_value_};
+}
+
+ReadyOrTask<Result<uint64_t>> Collection::CountBelow(const Member& bound) {
+  if (!is_indexed()) return inline_members_.CountBelow(bound);
+  return transaction_.range_index().CountScoresBelow(index_key_, RemoveNegativeZero(bound.score),
+                                                     bound.name);
+}
+
+ReadyOrTask<Status> Collection::ScanRanks(RankRange range, Direction direction, Visitor visit) {
+  if (range.size() == 0) return Status();
+  if (is_indexed()) return ScanIndexedRanks(range, direction, visit);
+  ScanInlineRanks(range, direction, visit);
+  return Status();
+}
+
+void Collection::ScanInlineRanks(RankRange range, Direction direction, Visitor visit) const {
+  boost::container::static_vector<Member, kMaxInlineMembers> stack;
+  uint64_t rank = 0;
+  inline_members_.Scan([&](const Member& member) {
+    if (rank++ < range.begin) return true;
+    if (direction == Direction::kAscending) return visit(member) && rank < range.end;
+    stack.push_back(member);
+    return rank < range.end;
+  });
+  while (!stack.empty() && visit(stack.back())) stack.pop_back();
+}
+
+Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, Visitor visit) {
+  RangeIndex& index = transaction_.range_index();
+  const bool is_ascending = direction == Direction::kAscending;
+  ScanStep step;
+  const auto visit_member = [&](const Member& member) {
+    is_ascending ? ++range.begin : --range.end;
+    if (!visit(member)) range = {};
+    return range.size() > 0 && step.AddMember(member);
+  };
+  const auto visit_score = [&](std::string_view name, double score) {
+    return visit_member({.name = name, .score = score});
+  };
+  const auto visit_field = [&](std::string_view name, std::string_view value) {
+    return visit_member({.name = name, .value = value});
+  };
+  for (;; step = {}) {
+    const uint64_t rank = is_ascending ? range.begin : range.end - 1;
+    Task<Status> scan = is_sorted() ? index.ScanScores(index_key_, rank, direction, visit_score)
+                                    : index.ScanFields(index_key_, rank, direction, visit_field);
+    CO_RETURN_IF_ERROR(co_await scan);
+    if (range.size() == 0) co_return {};
+    co_await transaction_.runtime().Yield();
+    CO_RETURN_IF_ERROR(transaction_.CheckSize());
+    if (!step.is_full()) {
+      co_return MakeError(ErrorCode::kCorruption, "collection {} has no members at ranks [{}, {})",
+                          info_.collection, range.begin, range.end);
+    }
+  }
+}
+
+Task<Result<uint64_t>> Collection::ScanFromCursor(uint64_t cursor, uint64_t count, Visitor visit) {
+  if (!is_indexed()) {
+    inline_members_.Scan(visit);
+    co_return 0;
+  }
+  if (cursor > std::numeric_limits<uint32_t>::max()) co_return 0;
+  RangeIndex& index = transaction_.range_index();
+  auto last_hash = static_cast<uint32_t>(cursor);
+  CO_ASSIGN_OR_RETURN(const uint64_t rank, co_await index.CountFieldsBelow(index_key_, last_hash));
+
+  // The cursor is the lowest hash that is left, so a page never ends between equal hashes.
+  uint64_t next_cursor = 0;
+  uint64_t visited_count = 0;
+  ScanStep step;
+  const auto visit_field = [&](std::string_view name, std::string_view value) {
+    const uint32_t hash = HashField(name);
+    if (hash != last_hash && (visited_count >= count || step.is_full())) {
+      next_cursor = hash;
+      return false;
+    }
+    const Member member = is_sorted()
+                              ? Member{.name = name, .score = LoadFixed<double>(value.begin())}
+                              : Member{.name = name, .value = value};
+    last_hash = hash;
+    ++visited_count;
+    step.AddMember(member);
+    return visit(member);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await index.ScanFields(index_key_, rank, Direction::kAscending, visit_field));
+  co_return next_cursor;
+}
+
+Status Collection::Write(const std::optional<Member>& current, Member updated) {
+  if (updated.name.size() > kMaxMemberNameBytes) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "field or member of {} bytes exceeds the limit of {} bytes",
+                     updated.name.size(), kMaxMemberNameBytes);
+  }
+  updated.score = RemoveNegativeZero(updated.score);
+  if (is_indexed()) {
+    WriteIndexed(current, updated);
+    return {};
+  }
+  is_key_modified_ = true;
+  if (!inline_members_.Write(updated, current.has_value())) {
+    MoveToRangeIndex();
+    WriteIndexed(std::nullopt, updated);
+  }
+  return {};
+}
+
+void Collection::MoveToRangeIndex() {
+  info_.collection = transaction_.CreateCollection();
+  index_key_ = transaction_.OpenCollection(info_.collection);
+  inline_members_.Scan([this](const Member& member) {
+    WriteIndexed(std::nullopt, member);
+    return true;
+  });
+}
+
+void Collection::WriteIndexed(const std::optional<Member>& current, const Member& updated) {
+  if (is_sorted()) {
+    const auto old_score = current ? std::optional(current->score) : std::nullopt;
+    transaction_.WriteScore(info_.collection, updated.name, old_score, updated.score);
+  } else {
+    transaction_.WriteField(info_.collection, updated.name, current.has_value(), updated.value);
+  }
+}
+
+void Collection::Remove(const Member& current) {
+  if (!is_indexed()) {
+    is_key_modified_ = true;
+    inline_members_.Remove(current.name);
+    return;
+  }
+  has_indexed_removals_ = true;
+  if (is_sorted()) {
+    transaction_.WriteScore(info_.collection, current.name, current.score, std::nullopt);
+  } else {
+    transaction_.WriteField(info_.collection, current.name, /*existed=*/true, std::nullopt);
+  }
+}
+
+void Collection::Clear() {
+  info_.collection = {};
+  inline_members_.Clear();
+  is_key_modified_ = true;
+  has_indexed_removals_ = false;
+}
+
+ReadyOrTask<Status> Collection::Save() {
+  if (is_key_modified_ && exists()) {
+    transaction_.Put(key_, info_, is_indexed() ? std::string_view() : inline_members_.encoded());
+  } else if (is_key_modified_) {
+    DeleteIfPresent(transaction_, key_);
+  }
+  if (has_indexed_removals_) return DeleteIfEmpty();
+  return Status();
+}
+
+Task<Status> Collection::DeleteIfEmpty() {
+  CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await CountMembers());
+  if (member_count == 0) DeleteIfPresent(transaction_, key_);
+  co_return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,53 @@
+// What the handlers of all families share.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "commands/arguments.h"
+#include "commands/command.h"
+#include "commands/errors.h"
+#include "commands/ready_or_task.h"
+
+namespace pinkv {
+
+inline constexpr uint32_t kSlowRead = CommandFlag::kReadOnly;
+inline constexpr uint32_t kFastRead = kSlowRead | CommandFlag::kFast;
+inline constexpr uint32_t kSlowWrite = CommandFlag::kWrite;
+inline constexpr uint32_t kFastWrite = kSlowWrite | CommandFlag::kFast;
+inline constexpr uint32_t kSlowInsert = kSlowWrite | CommandFlag::kDenyOom;
+inline constexpr uint32_t kFastInsert = kFastWrite | CommandFlag::kDenyOom;
+
+// Makes a CommandHandler of a function that has further parameters.
+template <auto kFunction, auto... kArguments>
+Task<Status> Bind(CommandContext& context) {
+  return kFunction(context, kArguments...);
+}
+
+// Every loop whose length depends on a request or on data awaits this in each iteration. It
+// enforces the reply and transaction limits, and periodically yields to the event loop.
+ReadyOrTask<Status> PaceLoop(CommandContext& context, uint64_t iteration_count = 1);
+
+// Fails with WRONGTYPE if the key exists with another type.
+Result<std::optional<KeyInfo>> FindKey(Transaction& transaction, const Key& key, ValueType type);
+
+// Transaction::ReadValue, without a coroutine frame if the value is in memory.
+ReadyOrTask<Result<std::string_view>> ReadValue(Transaction& transaction, const Key& key);
+
+struct StoredString {
+  std::optional<std::string_view> value;  // Valid until the transaction next suspends or writes.
+  UnixMillis expiry = kNoExpiry;
+};
+
+// Fails with WRONGTYPE if the key is a collection.
+ReadyOrTask<Result<StoredString>> ReadString(Transaction& transaction, const Key& key);
+
+// Returns whether the key existed.
+bool DeleteIfPresent(Transaction& transaction, const Key& key);
+
+// Both fail with a user error if the sum is not representable.
+Result<int64_t> AddIntegers(int64_t value, int64_t increment);
+Result<std::string> AddAndFormatFloats(long double value, long double increment);
+
+}  // namespace pinkv

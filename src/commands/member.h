@@ -1,0 +1,49 @@
+// One element of a hash, set or sorted set, and its encoding (docs/formats/inline-values.md).
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <string_view>
+
+#include "base/encoding.h"
+#include "log/record.h"
+
+namespace pinkv {
+
+// Applies to a hash field's name and to a member of a set or sorted set.
+inline constexpr uint64_t kMaxMemberNameBytes = 64 * kKiB;
+
+struct Member {
+  std::string_view name;
+  std::string_view value;  // Hashes only.
+  double score = 0;        // Sorted sets only.
+};
+
+// The order of a sorted set.
+struct ScoreOrder {
+  bool operator()(const Member& left, const Member& right) const {
+    return left.score != right.score ? left.score < right.score : left.name < right.name;
+  }
+};
+
+size_t GetEncodedSize(ValueType type, const Member& member);
+// Writes GetEncodedSize(type, member) bytes.
+void EncodeMember(ValueType type, const Member& member, char* output);
+
+// Invalid input clears reader.ok().
+inline Member ReadMember(ValueType type, ByteReader& reader) {
+  Member member{.name = reader.ReadLengthPrefixed()};
+  if (type == ValueType::kHash) {
+    member.value = reader.ReadLengthPrefixed();
+  } else if (type == ValueType::kSortedSet) {
+    const std::string_view bytes = reader.ReadLengthPrefixed();
+    if (bytes.size() > sizeof(double)) reader.MarkInvalid();
+    uint64_t bits = 0;
+    for (const char byte : bytes) bits = bits >> 8 | uint64_t{static_cast<uint8_t>(byte)} << 56;
+    member.score = std::bit_cast<double>(bits);
+  }
+  return member;
+}
+
+}  // namespace pinkv

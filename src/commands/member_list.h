@@ -1,0 +1,46 @@
+// Members that a command holds in memory between reading and writing them.
+#pragma once
+
+#include <deque>
+#include <memory_resource>
+
+#include "base/result.h"
+#include "commands/collection.h"
+#include "commands/command.h"
+
+namespace pinkv {
+
+inline constexpr uint64_t kMaxIntermediateBytes = 256 * kMiB;
+
+// Owns the members' bytes. Growth never moves a member.
+class MemberList {
+ public:
+  // Copies the member. Returns false once the list exceeds kMaxIntermediateBytes.
+  bool Add(const Member& member);
+  // Fails with kLimitExceeded if Add has returned false.
+  Status CheckSize() const;
+
+  std::deque<Member>& members() { return members_; }
+  const std::deque<Member>& members() const { return members_; }
+  uint64_t size_bytes() const { return size_bytes_; }
+
+ private:
+  std::pmr::monotonic_buffer_resource arena_;
+  std::deque<Member> members_;
+  uint64_t size_bytes_ = 0;
+};
+
+// Adds a bounded number of the lowest members of `range` to the empty `batch`, and drops their
+// ranks from `range`.
+Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& batch);
+
+// The caller saves the collection after these. InsertMembers requires distinct, absent members.
+Task<Status> InsertMembers(CommandContext& context, Collection& collection, const MemberList& list);
+Task<Status> RemoveMembers(CommandContext& context, Collection& collection, const MemberList& list);
+Task<Status> RemoveRanks(CommandContext& context, Collection& collection, RankRange range);
+
+// Replaces `destination_key`, which may be the source's key, with the members of `range`.
+Task<Status> CopyRanks(CommandContext& context, Collection& source, RankRange range,
+                       const Key& destination_key);
+
+}  // namespace pinkv

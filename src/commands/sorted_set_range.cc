@@ -1,0 +1,87 @@
+#include "commands/sorted_set_range.h"
+
+#include <cmath>
+#include <limits>
+#include <string>
+
+#include "commands/arguments.h"
+#include "resp/numbers.h"
+
+namespace pinkv {
+namespace {
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+RankRange ClampRanks(int64_t first, int64_t last, int64_t member_count) {
+  if (first < 0) first = std::max<int64_t>(first + member_count, 0);
+  last = last < 0 ? last + member_count : std::min(last, member_count - 1);
+  if (first > last) return {};
+  return {static_cast<uint64_t>(first), static_cast<uint64_t>(last) + 1};
+}
+
+}  // namespace
+
+Result<SortedSetRange> SortedSetRange::Parse(RangeKind kind, std::string_view minimum,
+                                             std::string_view maximum) {
+  SortedSetRange range;
+  range.kind_ = kind;
+  ASSIGN_OR_RETURN(range.minimum_, ParseBound(kind, minimum));
+  ASSIGN_OR_RETURN(range.maximum_, ParseBound(kind, maximum));
+  return range;
+}
+
+Result<SortedSetRange::Bound> SortedSetRange::ParseBound(RangeKind kind,
+                                                         std::string_view argument) {
+  Bound bound{.is_exclusive = argument.starts_with('(')};
+  if (kind == RangeKind::kRank) {
+    ASSIGN_OR_RETURN(bound.rank, ParseIntegerArgument(argument));
+  } else if (kind == RangeKind::kScore) {
+    if (bound.is_exclusive) argument.remove_prefix(1);
+    const std::optional<double> score = ParseSaturatingDouble(argument.empty() ? "0" : argument);
+    if (!score) return MakeUserError("ERR min or max is not a float");
+    bound.score = *score;
+  } else if (argument == "-" || argument == "+") {
+    bound = {.score = argument == "-" ? -kInfinity : kInfinity};
+  } else if (bound.is_exclusive || argument.starts_with('[')) {
+    // No stored name is longer, so the remaining bytes cannot change a comparison.
+    bound.name = argument.substr(1, kMaxMemberNameBytes + 1);
+  } else {
+    return MakeUserError("ERR min or max not valid string range item");
+  }
+  return bound;
+}
+
+Task<Result<RankRange>> SortedSetRange::Resolve(Collection& set) const {
+  if (!set.exists()) co_return RankRange{};
+  if (kind_ == RangeKind::kRank) {
+    CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await set.CountMembers());
+    co_return ClampRanks(minimum_.rank, maximum_.rank, static_cast<int64_t>(member_count));
+  }
+  CO_ASSIGN_OR_RETURN(const auto begin, co_await CountUpTo(set, minimum_, minimum_.is_exclusive));
+  CO_ASSIGN_OR_RETURN(const auto end, co_await CountUpTo(set, maximum_, !maximum_.is_exclusive));
+  co_return RankRange{begin, std::max(begin, end)};
+}
+
+Task<Result<uint64_t>> SortedSetRange::CountUpTo(Collection& set, Bound bound,
+                                                 bool includes_equal) const {
+  const bool is_name = kind_ == RangeKind::kName;
+  if (bound.score == -kInfinity && (is_name || !includes_equal)) co_return 0;
+  if (bound.score == kInfinity && (is_name || includes_equal)) {
+    co_return co_await set.CountMembers();
+  }
+  // Members up to and including a bound are the members below its successor.
+  std::string name(bound.name);
+  if (is_name) {
+    const auto take_score = [&](const Member& member) {
+      bound.score = member.score;
+      return false;
+    };
+    CO_RETURN_IF_ERROR(co_await set.ScanRanks({0, 1}, Direction::kAscending, take_score));
+    if (includes_equal) name.push_back('\0');
+  } else if (includes_equal) {
+    bound.score = std::nextafter(bound.score, kInfinity);
+  }
+  co_return co_await set.CountBelow({.name = name, .score = bound.score});
+}
+
+}  // namespace pinkv
