@@ -30,6 +30,9 @@ Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& bat
     return batch.Add(member) && batch.size_bytes() < kBatchBytes;
   };
   CO_RETURN_IF_ERROR(co_await collection.ScanRanks(range, Direction::kAscending, add));
+  if (batch.members().empty()) {
+    co_return MakeError(ErrorCode::kCorruption, "collection has no member at rank {}", range.begin);
+  }
   range.begin += batch.members().size();
   co_return {};
 }

@@ -30,7 +30,7 @@ class MemberList {
   uint64_t size_bytes_ = 0;
 };
 
-// Adds a bounded number of the lowest members of `range` to the empty `batch`, and drops their
+// Adds a bounded number of the lowest members of a nonempty `range` to the empty `batch`, and drops their
 // ranks from `range`.
 Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& batch);
 
