@@ -30,8 +30,8 @@ class MemberList {
   uint64_t size_bytes_ = 0;
 };
 
-// Adds a bounded number of the lowest members of a nonempty `range` to the empty `batch`, and drops their
-// ranks from `range`.
+// Adds a bounded number of the lowest members of a nonempty `range` to the empty `batch`, and drops
+// their ranks from `range`.
 Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& batch);
 
 // The caller saves the collection after these. InsertMembers requires distinct, absent members.

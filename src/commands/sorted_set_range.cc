@@ -21,12 +21,18 @@ RankRange ClampRanks(int64_t first, int64_t last, int64_t member_count) {
 
 }  // namespace
 
-Result<SortedSetRange> SortedSetRange::Parse(RangeKind kind, std::string_view minimum,
-                                             std::string_view maximum) {
+Result<SortedSetRange> SortedSetRange::Parse(RangeKind kind, Direction direction,
+                                             std::string_view start, std::string_view stop) {
   SortedSetRange range;
   range.kind_ = kind;
-  ASSIGN_OR_RETURN(range.minimum_, ParseBound(kind, minimum));
-  ASSIGN_OR_RETURN(range.maximum_, ParseBound(kind, maximum));
+  ASSIGN_OR_RETURN(range.minimum_, ParseBound(kind, start));
+  ASSIGN_OR_RETURN(range.maximum_, ParseBound(kind, stop));
+  if (direction == Direction::kDescending) {
+    std::swap(range.minimum_, range.maximum_);
+    // Descending rank 0 is ascending rank -1, and the reverse.
+    range.minimum_.rank = -1 - range.minimum_.rank;
+    range.maximum_.rank = -1 - range.maximum_.rank;
+  }
   return range;
 }
 

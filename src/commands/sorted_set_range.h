@@ -11,9 +11,10 @@ enum class RangeKind { kRank, kScore, kName };
 
 class SortedSetRange {
  public:
-  // The arguments outlive the range. Failures are user errors.
-  static Result<SortedSetRange> Parse(RangeKind kind, std::string_view minimum,
-                                      std::string_view maximum);
+  // `start` and `stop` are in the order of `direction`, and outlive the range. Failures are user
+  // errors.
+  static Result<SortedSetRange> Parse(RangeKind kind, Direction direction, std::string_view start,
+                                      std::string_view stop);
 
   // Names are compared among the members that have the lowest score.
   Task<Result<RankRange>> Resolve(Collection& set) const;

@@ -60,9 +60,8 @@ Result<RangeQuery> ParseRangeQuery(Arguments arguments, RangeSyntax syntax) {
   }
   if (kind == kRank) query.offset = 0;
   query.direction = syntax.direction.value_or(kAscending);
-  const size_t minimum_index = kind != kRank && query.direction == kDescending ? 1 : 0;
-  ASSIGN_OR_RETURN(query.range, SortedSetRange::Parse(kind, arguments[minimum_index],
-                                                      arguments[1 - minimum_index]));
+  ASSIGN_OR_RETURN(query.range,
+                   SortedSetRange::Parse(kind, query.direction, arguments[0], arguments[1]));
   return query;
 }
 
@@ -94,8 +93,9 @@ Task<Status> HandleRangeBy(CommandContext& context, RangeKind kind, Direction di
 }
 
 Task<Status> CountOrRemoveRange(CommandContext& context, RangeKind kind, bool removes) {
-  CO_ASSIGN_OR_RETURN(const auto range,
-                      SortedSetRange::Parse(kind, context.arguments[2], context.arguments[3]));
+  CO_ASSIGN_OR_RETURN(
+      const auto range,
+      SortedSetRange::Parse(kind, kAscending, context.arguments[2], context.arguments[3]));
   Collection set(context.transaction, context.keys[0], ValueType::kSortedSet);
   CO_RETURN_IF_ERROR(co_await set.Open());
   CO_ASSIGN_OR_RETURN(const RankRange ranks, co_await range.Resolve(set));
