@@ -1,0 +1,94 @@
+#include "commands/command_table.h"
+
+#include <absl/strings/ascii.h>
+#include <gmock/gmock.h>
+
+#include "commands/glob.h"
+#include "commands/introspection.h"
+#include "unit/commands/command_fixture.h"
+
+namespace pinkv {
+namespace {
+
+class CommandTableTest : public testing::Test {
+ protected:
+  CommandTableTest() {
+    table.Add({.name = "command", .arity = -1});
+    table.Add({.name = "command|count", .arity = 2});
+  }
+
+  // The command's name, or the error reply.
+  std::string Resolve(const std::vector<std::string_view>& arguments) const {
+    const Result<const Command*> command = table.Resolve(arguments);
+    return command ? std::string((*command)->name) : command.error().message;
+  }
+
+  std::string Introspect(decltype(WriteCommandInfo) write, std::string_view line) const {
+    const Request request = ParseRequest(line);
+    std::string output;
+    ReplyWriter reply(output, Protocol::kResp2);
+    write(table, std::vector<std::string_view>(request.begin(), request.end()), reply);
+    return RenderEncodedReply(output);
+  }
+
+  CommandTable table;
+};
+
+TEST_F(CommandTableTest, FindsEveryCommandInUpperCaseAndNoMisspelling) {
+  for (const CommandTable::Entry& entry : table.entries()) {
+    const std::string name = absl::AsciiStrToUpper(std::string(entry.command.name));
+    EXPECT_EQ(table.Find(name), &entry) << name;
+    for (size_t index = 0; index <= name.size(); ++index) {
+      EXPECT_EQ(table.Find(std::string(name).replace(index, 1, "#")), nullptr) << name;
+    }
+  }
+  EXPECT_EQ(table.Find(""), nullptr);
+}
+
+TEST_F(CommandTableTest, ResolvesSubcommandsAndChecksArity) {
+  EXPECT_EQ(Resolve({"COMMAND"}), "command");
+  EXPECT_EQ(Resolve({"command", "COUNT"}), "command|count");
+  EXPECT_EQ(Resolve({"command", "x"}), "ERR unknown subcommand 'x'. Try COMMAND HELP.");
+  EXPECT_EQ(Resolve({"object"}), "ERR wrong number of arguments for 'object' command");
+  EXPECT_EQ(Resolve({"get", "a", "b"}), "ERR wrong number of arguments for 'get' command");
+  EXPECT_EQ(Resolve({"x", "a"}), "ERR unknown command 'x', with args beginning with: 'a' ");
+  EXPECT_EQ(Resolve({"LPUSH", "a"}), "ERR command 'LPUSH' is not supported: pinkv has no lists");
+}
+
+TEST_F(CommandTableTest, DescribesCommands) {
+  EXPECT_EQ(Introspect(WriteCommandInfo, "command info GET absent"),
+            "[[get :2 [+readonly +fast] :1 :1 :1 [+@read +@string +@fast] [] "
+            "[[flags [+RO +access] begin_search [type index spec [index :1]] "
+            "find_keys [type range spec [lastkey :0 keystep :1 limit :0]]]] []] nil]");
+  EXPECT_THAT(Introspect(WriteCommandInfo, "command"),
+              testing::HasSubstr("[zunionstore :-4 [+write +denyoom +movablekeys] :1 :1 :1 "));
+  EXPECT_EQ(Introspect(WriteCommandList, "command list filterby pattern COMM*"),
+            "[command command|count]");
+  EXPECT_EQ(Introspect(WriteCommandList, "command list filterby aclcat dangerous"), "[restore]");
+}
+
+TEST_F(CommandTableTest, ExtractsKeys) {
+  const auto get_keys = [this](const std::string& line) {
+    return Introspect(WriteCommandKeys, "command getkeys " + line);
+  };
+  EXPECT_EQ(get_keys("mset a 1 b 2"), "[a b]");
+  EXPECT_EQ(get_keys("msetex 2 a 1 b 2 ex 5"), "[a b]");
+  EXPECT_EQ(get_keys("zunionstore d 2 a b weights 1 2"), "[d a b]");
+  EXPECT_EQ(get_keys("object encoding a"), "[a]");
+  EXPECT_EQ(get_keys("zunion 2 a"), "-ERR Invalid arguments specified for command");
+  EXPECT_EQ(get_keys("command count"), "-ERR The command has no key arguments");
+}
+
+TEST(GlobTest, MatchesPatterns) {
+  for (const char* pattern : {"*", "c?rt:*", "*t*2", "[a-c]art:[^0]2", "[d-a]*", "\\cart:42**"}) {
+    EXPECT_TRUE(MatchesGlob(pattern, "cart:42")) << pattern;
+  }
+  for (const char* pattern : {"", "cart", "*4", "[^c]*", "cart:42?", "\\*", "[", "*\\"}) {
+    EXPECT_FALSE(MatchesGlob(pattern, "cart:42")) << pattern;
+  }
+  // A recursive matcher would not terminate.
+  EXPECT_FALSE(MatchesGlob("*a*a*a*a*a*a*a*a*a*a*a*a*a*a*b", std::string(1000, 'a')));
+}
+
+}  // namespace
+}  // namespace pinkv
