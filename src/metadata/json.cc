@@ -24,4 +24,9 @@ std::string FormatJson(const Json& json, int indent) {
   return json.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 
+std::string FormatVersionedJson(Json object, int format_version) {
+  object["version"] = format_version;
+  return FormatJson(object);
+}
+
 }  // namespace pinkv

@@ -60,4 +60,19 @@ Result<T> ParseJson(std::string_view text) {
                       [](const Json& json) { return Result<T>(std::in_place, json.get<T>()); });
 }
 
+// An object with an additional "version" field, on one line.
+std::string FormatVersionedJson(Json object, int format_version);
+
+// Fails with kUnsupportedVersion unless the "version" field is `format_version`.
+template <typename T>
+Result<T> ParseVersionedJson(std::string_view text, int format_version) {
+  return ParseJson<T>(text, [&](const Json& json) -> Result<T> {
+    if (const int version = json.at("version"); version != format_version) {
+      return MakeError(ErrorCode::kUnsupportedVersion, "format version is {}, expected {}", version,
+                       format_version);
+    }
+    return json.get<T>();
+  });
+}
+
 }  // namespace pinkv

@@ -61,20 +61,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state
 
 template <typename Record>
 std::string EncodeRecord(const Record& record) {
-  Json json = record;
-  json["version"] = kRecordFormatVersion;
-  return FormatJson(json);
+  return FormatVersionedJson(record, kRecordFormatVersion);
 }
 
 template <typename Record>
 Result<Record> DecodeRecord(std::string_view key, std::string_view value) {
-  auto record = ParseJson<Record>(value, [](const Json& json) -> Result<Record> {
-    if (const int version = json.at("version"); version != kRecordFormatVersion) {
-      return MakeError(ErrorCode::kUnsupportedVersion, "format version is {}, expected {}", version,
-                       kRecordFormatVersion);
-    }
-    return json.get<Record>();
-  });
+  auto record = ParseVersionedJson<Record>(value, kRecordFormatVersion);
   if (!record) return MakeError(record.error().code, "etcd key {:?}: {}", key, record.error());
   if (GetRecordKey(*record) != key) {
     return MakeError(ErrorCode::kCorruption, "etcd key {:?} holds the record of {:?}", key,

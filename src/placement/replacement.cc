@@ -115,6 +115,11 @@ std::optional<PlanStep> PlanReplacement(const PlanInputs& inputs,
   return PlanCompletion(inputs, operation);
 }
 
+Status CheckReplacement(const ClusterView& view, const OperationRecord& operation) {
+  RETURN_IF_ERROR(EditPlacements(view, operation));
+  return {};
+}
+
 void SumSyncProgress(const ClusterView& view, OperationRecord& replacement) {
   std::map<ShardId, const OperationRecord*> latest_syncs;
   for (const auto& [id, operation] : view.operations) {

@@ -12,6 +12,9 @@ namespace pinkv {
 std::optional<PlanStep> PlanReplacement(const PlanInputs& inputs,
                                         const Versioned<OperationRecord>& operation);
 
+// Fails if PlanReplacement would fail the operation in its first step.
+Status CheckReplacement(const ClusterView& view, const OperationRecord& operation);
+
 // Sets the byte counts and the detail of `replacement` from the syncs that it caused.
 void SumSyncProgress(const ClusterView& view, OperationRecord& replacement);
 

@@ -1,0 +1,16 @@
+// Sends a `PINKV <subcommand>` to a seed port or a client port.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/runtime.h"
+
+namespace pinkv {
+
+// Returns the JSON reply. An error reply fails with kAborted and the server's message; after any
+// other error it is unknown whether the command ran.
+Task<Result<std::string>> CallAdminCommand(Runtime& runtime, Endpoint endpoint,
+                                           std::vector<std::string> arguments, Duration timeout);
+
+}  // namespace pinkv

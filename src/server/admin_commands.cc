@@ -1,0 +1,157 @@
+#include "server/admin_commands.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "server/cluster_status.h"
+#include "server/operation_requests.h"
+#include "server/verification.h"
+
+namespace pinkv {
+namespace {
+
+using Parameters = std::span<const std::string>;
+// Json converts implicitly from too many types to be the value of a Result.
+using Reply = Task<Result<std::string>>;
+
+Result<uint64_t> ParseNumber(std::string_view name, const std::string& text) {
+  uint64_t number = 0;
+  if (absl::SimpleAtoi(text, &number)) return number;
+  return MakeError(ErrorCode::kInvalidArgument, "{} is {:?}, expected a number", name, text);
+}
+
+// The caller names the copy, because another one may have taken over the port.
+Result<ServedCopy*> FindCopy(ClientContext& context, const std::string& id) {
+  if (context.copy != nullptr && fmt::format("{:016x}", context.copy->id) == id)
+    return context.copy;
+  return MakeError(ErrorCode::kNotFound, "port {} does not belong to copy {:?}",
+                   context.endpoint.port, id);
+}
+
+Result<std::string> FormatOperation(ClientContext& context, Result<OperationRecord> operation) {
+  RETURN_IF_ERROR(operation);
+  return FormatJson(BuildOperationStatus(*context.cluster.view(), std::move(*operation)));
+}
+
+Reply HandleStatus(ClientContext& context, Parameters /*parameters*/) {
+  co_return FormatJson(co_await CollectClusterStatus(*context.loop));
+}
+
+Reply HandleNodeStatus(ClientContext& context, Parameters /*parameters*/) {
+  co_return FormatJson(co_await CollectNodeReport(*context.loop));
+}
+
+Reply HandleTopology(ClientContext& context, Parameters /*parameters*/) {
+  const ClusterView& view = *context.cluster.view();
+  Json topology = {
+      {"revision", view.revision}, {"seeds", Json::array()}, {"shards", Json::array()}};
+  for (const auto& [name, node] : view.nodes)
+    topology["seeds"].push_back(node.record.seed_endpoint);
+  for (const auto& [id, shard] : view.shards) topology["shards"].push_back(id);
+  co_return FormatJson(topology);
+}
+
+// It reads etcd, so that a node with a stale view fails and the caller asks another node.
+Reply HandleOperation(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const uint64_t id, ParseNumber("OPERATION_ID", parameters[0]));
+  const auto operation = co_await FetchRecord<OperationRecord>(*context.loop->metadata, {id});
+  if (!operation && operation.error().code == ErrorCode::kNotFound) co_return FormatJson(nullptr);
+  CO_RETURN_IF_ERROR(operation);
+  co_return FormatOperation(context, operation->record);
+}
+
+Reply HandleMigrate(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const SlotSet slots, ParseSlots(parameters[0]));
+  CO_ASSIGN_OR_RETURN(const ShardId target, ParseShardId(*context.cluster.view(), parameters[1]));
+  co_return FormatOperation(context, co_await RequestMigration(*context.loop, slots, target));
+}
+
+Reply HandleReplaceNode(ClientContext& context, Parameters parameters) {
+  co_return FormatOperation(
+      context, co_await RequestReplacement(*context.loop, parameters[0], parameters[1]));
+}
+
+Reply HandleFailover(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const ShardId shard, ParseShardId(*context.cluster.view(), parameters[0]));
+  const auto node = parameters.size() > 1 ? std::optional(parameters[1]) : std::nullopt;
+  co_return FormatOperation(context, co_await RequestFailover(*context.loop, shard, node));
+}
+
+Reply HandleVerify(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const ShardId shard, ParseShardId(*context.cluster.view(), parameters[0]));
+  CO_ASSIGN_OR_RETURN(const auto verification, co_await VerifyShard(*context.loop, shard));
+  co_return FormatJson(verification);
+}
+
+Reply HandleOrderDigest(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(auto* copy, FindCopy(context, parameters[0]));
+  CO_ASSIGN_OR_RETURN(const LogAddress address, co_await OrderDigest(*copy));
+  co_return FormatJson(address);
+}
+
+Reply HandlePollDigest(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(auto* copy, FindCopy(context, parameters[0]));
+  CO_ASSIGN_OR_RETURN(const uint64_t address, ParseNumber("ADDRESS", parameters[1]));
+  CO_ASSIGN_OR_RETURN(const CopyDigest digest,
+                      co_await PollDigest(*context.loop, *copy, {address}));
+  co_return FormatJson(digest);
+}
+
+struct Subcommand {
+  std::string_view name;
+  std::string_view usage;
+  size_t min_parameter_count;
+  size_t max_parameter_count;
+  Reply (*handler)(ClientContext&, Parameters);
+};
+
+constexpr auto kSubcommands = std::to_array<Subcommand>({
+    {"status", "STATUS", 0, 0, HandleStatus},
+    {"node-status", "NODE-STATUS", 0, 0, HandleNodeStatus},
+    {"topology", "TOPOLOGY", 0, 0, HandleTopology},
+    {"operation", "OPERATION OPERATION_ID", 1, 1, HandleOperation},
+    {"migrate", "MIGRATE SLOTS SHARD", 2, 2, HandleMigrate},
+    {"replace-node", "REPLACE-NODE OLD NEW", 2, 2, HandleReplaceNode},
+    {"failover", "FAILOVER SHARD [NODE]", 1, 2, HandleFailover},
+    {"verify", "VERIFY SHARD", 1, 1, HandleVerify},
+    {"order-digest", "ORDER-DIGEST COPY_ID", 1, 1, HandleOrderDigest},
+    {"poll-digest", "POLL-DIGEST COPY_ID ADDRESS", 2, 2, HandlePollDigest},
+});
+
+// Bounds parsing time and the length of error messages.
+constexpr size_t kMaxArgumentBytes = 4096;
+
+}  // namespace
+
+Task<Result<std::string>> ExecuteAdminCommand(ClientContext& context,
+                                              std::vector<std::string> arguments) {
+  for (const std::string& argument : arguments) {
+    if (argument.size() > kMaxArgumentBytes) {
+      co_return MakeError(ErrorCode::kLimitExceeded,
+                          "a PINKV argument has {} bytes, the limit is {}", argument.size(),
+                          kMaxArgumentBytes);
+    }
+  }
+  const std::string name = arguments.empty() ? "" : absl::AsciiStrToLower(arguments.front());
+  const auto* subcommand = std::ranges::find(kSubcommands, name, &Subcommand::name);
+  if (subcommand == kSubcommands.end()) {
+    std::vector<std::string_view> names;
+    std::ranges::transform(kSubcommands, std::back_inserter(names), &Subcommand::name);
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "unknown PINKV subcommand {:?}, expected one of: {}", name,
+                        fmt::join(names, ", "));
+  }
+  const Parameters parameters = Parameters(arguments).subspan(1);
+  if (parameters.size() < subcommand->min_parameter_count ||
+      parameters.size() > subcommand->max_parameter_count) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "wrong number of arguments, expected PINKV {}",
+                        subcommand->usage);
+  }
+  co_return co_await subcommand->handler(context, parameters);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,16 @@
+// The document that `pinkv status --json` prints. See docs/operations.md.
+#pragma once
+
+#include "metadata/cluster_view.h"
+#include "server/node_report.h"
+
+namespace pinkv {
+
+// Membership and roles come from `view`; liveness, lag and sizes come from `reports`.
+Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports);
+Json BuildOperationStatus(const ClusterView& view, OperationRecord operation);
+
+// Asks every node for its report. It needs no answer from any of them, or from etcd.
+Task<Json> CollectClusterStatus(NodeLoop& loop);
+
+}  // namespace pinkv

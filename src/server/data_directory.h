@@ -1,0 +1,72 @@
+// A node's data directory: its identity and its copies. See docs/formats/data-directory.md.
+//
+// Invariants:
+//   - The directory is bound to a cluster before it holds a copy.
+//   - At most one directory per shard is neither damaged nor removed.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "io/runtime.h"
+
+namespace pinkv {
+
+struct CopyIdentity {
+  ShardId shard;
+  CopyId id;
+  uint16_t client_port = 0;
+
+  bool operator==(const CopyIdentity&) const = default;
+  uint16_t peer_port() const { return client_port + 1; }
+};
+
+struct DataDirectoryContents {
+  std::map<ShardId, CopyIdentity> copies;
+  std::vector<CopyIdentity> damaged_copies;  // Without ports.
+  std::vector<std::string> removed_paths;    // Their deletion was interrupted.
+};
+
+class DataDirectory {
+ public:
+  DataDirectory(Runtime& runtime, std::string path, std::string node_name)
+      : runtime_(runtime), path_(std::move(path)), owner_{.node_name = std::move(node_name)} {}
+
+  // Creates the directory if necessary. A copy without an intact identity file is marked as
+  // damaged. Fails with kConflict if the directory belongs to another node.
+  Task<Result<DataDirectoryContents>> Open();
+
+  // 0 until the directory is bound.
+  uint64_t cluster_id() const { return owner_.cluster_id; }
+  Task<Status> BindToCluster(uint64_t cluster_id);
+
+  std::string GetCopyPath(const CopyIdentity& copy) const;
+  std::string GetDamagedCopyPath(const CopyIdentity& copy) const;
+
+  // Durably creates the copy's directory, or updates its port.
+  Task<Status> SaveCopy(CopyIdentity copy);
+  // Durably moves a closed copy to GetDamagedCopyPath. It may be repeated after an error.
+  Task<Status> MarkDamaged(CopyIdentity copy);
+
+ private:
+  struct Owner {
+    std::string node_name;
+    uint64_t cluster_id = 0;
+  };
+  struct CopyFile {
+    Owner owner;
+    CopyIdentity copy;
+  };
+
+  Status AdoptOwner(const Owner& stored, const std::string& path);
+  Task<Status> LoadEntry(std::string name, DataDirectoryContents& contents);
+
+  Runtime& runtime_;
+  std::string path_;
+  Owner owner_;
+};
+
+}  // namespace pinkv

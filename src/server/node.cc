@@ -1,0 +1,117 @@
+#include "server/node.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "placement/planner.h"
+#include "server/client_server.h"
+#include "server/copy_supervisor.h"
+#include "server/listen_retry.h"
+#include "server/memory_budget.h"
+#include "server/node_registration.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kResignTimeout = 5s;
+// After the handovers, clients get MOVED for this long and refresh their slot maps.
+constexpr Duration kShutdownGracePeriod = 500ms;
+
+// Returns the number of copies that serve clients.
+Task<size_t> ResignCopies(NodeLoop& loop) {
+  loop.BeginShutdown();
+  const MonotonicTime deadline = loop.runtime.Now() + kResignTimeout;
+  while (loop.unresigned_copy_count > 0) {
+    if (co_await loop.shutdown_changed.Wait(deadline)) continue;
+    LogWarning("{} copies did not hand over their role in time", loop.unresigned_copy_count);
+    break;
+  }
+  co_return loop.open_copies.size();
+}
+
+}  // namespace
+
+Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
+           const MetadataStoreFactory& create_metadata_store)
+    : state_{.options = options,
+             .facts = {.name = options.name,
+                       .zone = options.zone,
+                       .seed_endpoint = {options.advertised_host, options.port},
+                       .data_directory = options.data_directory,
+                       .process_id = options.process_id,
+                       .started_at = runtimes[kControlLoopIndex]->GetUnixTime(),
+                       .memory_limit_bytes = options.memory_bytes,
+                       .thread_count = runtimes.size()}},
+      directory_(*runtimes[kControlLoopIndex], options.data_directory, options.name) {
+  for (Runtime* runtime : runtimes) {
+    loops_.push_back(std::make_shared<NodeLoop>(state_, *runtime, create_metadata_store(*runtime)));
+    state_.loops.push_back({runtime, loops_.back()});
+  }
+}
+
+Task<Status> Node::Run() {
+  NodeLoop& loop = control_loop();
+  CO_ASSIGN_OR_RETURN(const DataDirectoryContents contents, co_await directory_.Open());
+  CO_ASSIGN_OR_RETURN(
+      const auto listener,
+      co_await ListenWithRetry(loop.runtime, loop.GetBindEndpoint(state_.options.port)));
+  LogInfo("node {} listens on {}", state_.options.name, state_.facts.seed_endpoint.ToString());
+  ClientContext client_context = loop.MakeClientContext(state_.options.port, nullptr);
+  TaskScope scope(loop.runtime);
+  scope.Spawn(ServeClients(client_context, *listener));
+  co_return co_await Race(loop.runtime, RegisterAndRunCopies(contents), WaitForShutdown());
+}
+
+void Node::RequestShutdown() {
+  const NodeState::LoopHandle& handle = state_.loops[kControlLoopIndex];
+  handle.runtime->Post([target = handle.loop] {
+    if (const auto loop = target.lock()) loop->BeginShutdown();
+  });
+}
+
+// If etcd loses its data or holds another cluster, the copies keep serving from the last view.
+void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
+  if (const Status status = CheckClusterId(directory_.cluster_id(), view->cluster); !status) {
+    LogError("ignoring revision {} of etcd: {}", view->revision, status.error());
+    return;
+  }
+  for (const NodeState::LoopHandle& handle : state_.loops) {
+    handle.runtime->Post([target = handle.loop, view] {
+      if (const auto loop = target.lock()) loop->cluster.Update(view);
+    });
+  }
+}
+
+Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
+  NodeLoop& loop = control_loop();
+  CO_ASSIGN_OR_RETURN(const Revision revision,
+                      co_await RegisterNode(loop, directory_.cluster_id()));
+  TaskScope scope(loop.runtime);
+  scope.Spawn(
+      WatchCluster(loop.runtime, *loop.metadata, [this](const auto& view) { PublishView(view); }));
+  scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, state_.options.name));
+  scope.Spawn(BalanceMemory(loop));
+
+  const auto run_copies = [&]() -> Task<Status> {
+    while (!loop.cluster.view()->cluster) co_await loop.cluster.changed().Wait();
+    const ClusterRecord cluster = *loop.cluster.view()->cluster;
+    if (directory_.cluster_id() == 0) {
+      CO_RETURN_IF_ERROR(co_await directory_.BindToCluster(cluster.cluster_id));
+    }
+    CopySupervisor supervisor(loop, directory_, cluster, contents);
+    co_return std::unexpected(co_await supervisor.Run());
+  };
+  co_return co_await Race(loop.runtime, run_copies(), WaitForRegistrationLoss(loop, revision));
+}
+
+Task<Status> Node::WaitForShutdown() {
+  NodeLoop& loop = control_loop();
+  while (!loop.is_stopping) co_await loop.shutdown_changed.Wait();
+  LogInfo("node {} hands over its primary roles and stops", state_.options.name);
+  const std::vector<size_t> copy_counts = co_await loop.CallOnAllLoops<size_t>(ResignCopies);
+  if (std::ranges::max(copy_counts) > 0) co_await loop.runtime.Sleep(kShutdownGracePeriod);
+  co_return {};
+}
+
+}  // namespace pinkv

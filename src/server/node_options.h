@@ -1,0 +1,29 @@
+// The settings of one node. See docs/operations.md.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+
+namespace pinkv {
+
+// Copies take (client, peer) port pairs from the seed port plus this offset upward.
+inline constexpr uint16_t kCopyPortOffset = 10;
+
+struct NodeOptions {
+  std::string name;
+  std::string data_directory;
+  std::string zone;
+  std::string bind_address = "127.0.0.1";
+  std::string advertised_host = "127.0.0.1";
+  uint16_t port = 7000;
+  uint64_t memory_bytes = 2 * kGiB;
+  uint64_t lease_cap_bytes = 10 * kGiB;
+  Duration checkpoint_interval = 120s;
+  uint64_t segment_size_bytes = 64 * kMiB;
+  uint64_t max_transfer_bytes_per_second = 0;  // 0 means no ceiling.
+  int64_t process_id = 0;                      // Only reported.
+};
+
+}  // namespace pinkv

@@ -1,0 +1,97 @@
+#include "server/node_report.h"
+
+#include <map>
+#include <utility>
+
+#include "server/admin_client.h"
+#include "server/node_loop.h"
+
+namespace pinkv {
+namespace {
+
+// `pinkv status` takes this long when a node is paused.
+constexpr Duration kNodeReportTimeout = 750ms;
+constexpr size_t kMaxConcurrentReports = 512;
+
+CopyReport MakeCopyReport(const ServedCopy& copy) {
+  ReplicationStatus replication = copy.replicator.GetStatus();
+  const StoreStatistics statistics = copy.store.GetStatistics();
+  CopyReport report{.shard = copy.shard,
+                    .id = copy.id,
+                    .is_primary = replication.role == ServingRole::kPrimary,
+                    .is_serving = replication.role != ServingRole::kNone,
+                    .epoch = replication.epoch,
+                    .detail = std::move(replication.detail),
+                    .store = {.first_address = copy.store.log().first_address(),
+                              .applied_address = copy.store.applied().address,
+                              .end_address = copy.store.log().end().address,
+                              .key_count = statistics.key_count,
+                              .disk_bytes = statistics.disk_bytes,
+                              .index_memory_bytes = statistics.index_memory_bytes,
+                              .checkpoint_count = statistics.checkpoint_count},
+                    .followers = std::move(replication.followers)};
+  for (const LeaseStatus& lease : copy.store.leases().GetStatus()) {
+    report.leases.push_back({lease.holder, lease.is_checkpoint_lease ? "checkpoint" : "log",
+                             lease.address, lease.pinned_bytes, lease.idle_time / 1ms});
+  }
+  return report;
+}
+
+Task<std::vector<CopyReport>> CollectCopyReports(NodeLoop& loop) {
+  std::vector<CopyReport> reports;
+  reports.reserve(loop.closed_copy_details.size() + loop.open_copies.size());
+  for (const auto& [shard, detail] : loop.closed_copy_details) {
+    reports.push_back({.shard = shard, .detail = detail});
+  }
+  for (const auto& [shard, copy] : loop.open_copies) reports.push_back(MakeCopyReport(*copy));
+  co_return reports;
+}
+
+}  // namespace
+
+Task<NodeReport> CollectNodeReport(NodeLoop& loop) {
+  // The control loop is first, so the report of an open copy replaces that of the closed one.
+  std::map<ShardId, CopyReport> copies;
+  for (auto& reports : co_await loop.CallOnAllLoops<std::vector<CopyReport>>(CollectCopyReports)) {
+    for (CopyReport& copy : reports) copies[copy.shard] = std::move(copy);
+  }
+  const NodeState& node = loop.node;
+  NodeReport report{.name = node.facts.name,
+                    .pid = node.facts.process_id,
+                    .started_at = node.facts.started_at,
+                    .version = PINKV_VERSION,
+                    .data_dir = node.facts.data_directory,
+                    .revision = loop.cluster.view()->revision,
+                    .lease_bytes = node.lease_budget.GetPinnedBytes(),
+                    .lease_cap_bytes = node.lease_budget.cap_bytes(),
+                    .leases_revoked = node.lease_budget.GetRevokedCount(),
+                    .connection_count = node.counters.open_connection_count};
+  for (auto& [shard, copy] : copies) report.copies.push_back(std::move(copy));
+  co_return report;
+}
+
+Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node) {
+  CO_ASSIGN_OR_RETURN(
+      const std::string reply,
+      co_await CallAdminCommand(runtime, node.seed_endpoint, {"node-status"}, kNodeReportTimeout));
+  CO_ASSIGN_OR_RETURN(NodeReport report, ParseJson<NodeReport>(reply));
+  if (report.name != node.name) {
+    co_return MakeError(ErrorCode::kNotFound, "{} now belongs to node {:?}",
+                        node.seed_endpoint.ToString(), report.name);
+  }
+  co_return report;
+}
+
+Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view) {
+  NodeReports reports;
+  auto next_node = view.nodes.begin();
+  const auto fetch_report = [&](size_t /*index*/) -> Task<Status> {
+    const NodeRecord& node = (next_node++)->second.record;
+    reports.emplace(node.name, co_await FetchNodeReport(runtime, node));
+    co_return {};
+  };
+  (void)co_await RunConcurrently(runtime, view.nodes.size(), kMaxConcurrentReports, fetch_report);
+  co_return reports;
+}
+
+}  // namespace pinkv

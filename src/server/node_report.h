@@ -1,0 +1,85 @@
+// What only a node itself knows about its state: the reply to `PINKV NODE-STATUS`.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "io/runtime.h"
+#include "metadata/cluster_view.h"
+#include "metadata/json.h"
+#include "replication/replicator.h"
+
+namespace pinkv {
+
+class NodeLoop;
+
+struct LeaseReport {
+  std::string holder;
+  std::string type;  // "checkpoint" or "log".
+  LogAddress address;
+  uint64_t pinned_bytes = 0;
+  int64_t idle_ms = 0;
+};
+
+struct StoreReport {
+  LogAddress first_address;
+  LogAddress applied_address;
+  LogAddress end_address;
+  uint64_t key_count = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t index_memory_bytes = 0;
+  uint64_t checkpoint_count = 0;
+};
+
+struct CopyReport {
+  ShardId shard;
+  CopyId id;  // Zero while the copy is not open.
+  bool is_primary = false;
+  bool is_serving = false;  // As primary or as replica.
+  Epoch epoch;
+  std::string detail;  // Why it does not serve.
+  StoreReport store;
+  std::vector<ReplicationStatus::Follower> followers;
+  std::vector<LeaseReport> leases;
+};
+
+struct NodeReport {
+  std::string name;
+  int64_t pid = 0;
+  UnixMillis started_at = 0;
+  std::string version;
+  std::string data_dir;
+  Revision revision = 0;  // Of its ClusterView.
+  uint64_t lease_bytes = 0;
+  uint64_t lease_cap_bytes = 0;
+  uint64_t leases_revoked = 0;
+  uint64_t connection_count = 0;
+  std::vector<CopyReport> copies;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicationStatus::Follower, copy, is_caught_up, lag_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LeaseReport, holder, type, address, pinned_bytes,
+                                                idle_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, applied_address,
+                                                end_address, key_count, disk_bytes,
+                                                index_memory_bytes, checkpoint_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primary, is_serving,
+                                                epoch, detail, store, followers, leases)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, pid, started_at, version,
+                                                data_dir, revision, lease_bytes, lease_cap_bytes,
+                                                leases_revoked, connection_count, copies)
+
+// Asks every event loop of this node.
+Task<NodeReport> CollectNodeReport(NodeLoop& loop);
+
+// Asks the seed port of `node`, with a short timeout.
+Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node);
+
+// By node name.
+using NodeReports = std::map<std::string, Result<NodeReport>>;
+// Asks all nodes in `view` concurrently.
+Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view);
+
+}  // namespace pinkv
