@@ -41,6 +41,10 @@ foreach(module IN LISTS PINKV_MODULES)
   set(previous_library pinkv_${module})
 endforeach()
 
+add_executable(pinkv src/cli/main.cc)
+target_link_libraries(pinkv PRIVATE pinkv_cli)
+install(TARGETS pinkv)
+
 enable_testing()
 add_subdirectory(tests)
 add_subdirectory(bench)

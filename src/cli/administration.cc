@@ -1,0 +1,199 @@
+#include "cli/administration.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <utility>
+
+#include "cli/progress_meter.h"
+#include "cli/quantities.h"
+#include "cli/status_text.h"
+#include "server/verification.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kCommandTimeout = 15s;
+constexpr Duration kPollTimeout = 3s;
+constexpr Duration kPollInterval = 100ms;
+// Waiting ends when no node has answered for this long.
+constexpr Duration kUnreachableTimeout = 60s;
+// The node that coordinates a verification detects unresponsive copies itself.
+constexpr Duration kVerificationTimeout = 24h;
+constexpr size_t kConcurrentVerifications = 8;
+
+struct OperationProgress {
+  std::string id;
+  std::string title;
+  std::string state;
+  std::string detail;
+  uint64_t bytes_done = 0;
+  uint64_t bytes_total = 0;
+};
+
+// Rewrites one line on a terminal. Otherwise prints a line every two seconds.
+class ProgressLine {
+ public:
+  explicit ProgressLine(Executor& executor)
+      : executor_(executor), last_print_time_(executor.Now()) {}
+  ~ProgressLine() {
+    if (is_terminal_) std::fputs("\r\033[K", stderr);
+  }
+
+  void Show(std::string_view text) {
+    if (is_terminal_) {
+      // Line wrapping is off while the text is written.
+      fmt::print(stderr, "\r\033[K\033[?7l  {}\033[?7h", text);
+    } else if (executor_.Now() - last_print_time_ >= 2s) {
+      fmt::print(stderr, "  {}\n", text);
+      last_print_time_ = executor_.Now();
+    }
+  }
+
+ private:
+  Executor& executor_;
+  MonotonicTime last_print_time_;
+  bool is_terminal_ = isatty(STDERR_FILENO) != 0;
+};
+
+Task<Result<OperationProgress>> CallOperationCommand(ClusterClient& client,
+                                                     std::vector<std::string> command,
+                                                     Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const std::string reply, co_await client.Call(std::move(command), timeout));
+  co_return ParseJson<OperationProgress>(reply, [](const Json& json) -> Result<OperationProgress> {
+    if (json.is_null())
+      return MakeError(ErrorCode::kNotFound, "the operation's record was deleted");
+    const std::string id = json.at("id");
+    return OperationProgress{
+        .id = id,
+        .title = fmt::format("operation {} ({}: {})", id, json.at("type").get<std::string>(),
+                             DescribeOperation(json)),
+        .state = json.at("state"),
+        .detail = json.at("detail"),
+        .bytes_done = json.at("bytes_done"),
+        .bytes_total = json.at("bytes_total")};
+  });
+}
+
+Task<Result<OperationProgress>> PollOperation(ClusterClient& client, std::string id,
+                                              ProgressLine& line) {
+  Runtime& runtime = client.runtime();
+  MonotonicTime last_answer_time = runtime.Now();
+  while (true) {
+    co_await runtime.Sleep(kPollInterval);
+    auto progress = co_await CallOperationCommand(client, {"operation", id}, kPollTimeout);
+    if (progress || progress.error().code == ErrorCode::kNotFound) co_return progress;
+    line.Show(progress.error().message);
+    const Status status = co_await client.SelectOtherNode();
+    if (status) last_answer_time = runtime.Now();
+    if (runtime.Now() - last_answer_time > kUnreachableTimeout) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "stopped waiting for operation {}, which is not cancelled: {}", id,
+                          status.error());
+    }
+  }
+}
+
+Task<Result<OperationProgress>> WaitForOperation(ClusterClient& client,
+                                                 OperationProgress progress) {
+  ProgressMeter meter;
+  ProgressLine line(client.runtime());
+  while (progress.state == "queued" || progress.state == "running") {
+    std::string text = progress.state;
+    if (progress.bytes_total > 0) {
+      text +=
+          ": " + meter.AddSample(client.runtime().Now(), progress.bytes_done, progress.bytes_total);
+    }
+    line.Show(progress.detail.empty() ? text : fmt::format("{}; {}", text, progress.detail));
+    CO_ASSIGN_OR_RETURN(progress, co_await PollOperation(client, progress.id, line));
+  }
+  co_return progress;
+}
+
+// A paused node keeps its connections open, so only another request reveals it.
+Task<Result<std::string>> FailWhenUnresponsive(ClusterClient& client) {
+  while (true) {
+    co_await client.runtime().Sleep(kPollTimeout);
+    CO_RETURN_IF_ERROR(co_await client.Call({"topology"}, kCommandTimeout));
+  }
+}
+
+Task<Result<ShardVerification>> CallVerify(ClusterClient& client, ShardId shard) {
+  auto call = client.Call({"verify", std::to_string(shard.value)}, kVerificationTimeout);
+  CO_ASSIGN_OR_RETURN(const std::string reply, co_await Race(client.runtime(), std::move(call),
+                                                             FailWhenUnresponsive(client)));
+  co_return ParseJson<ShardVerification>(reply);
+}
+
+std::string FormatVerification(const ShardVerification& verification) {
+  if (verification.IsConsistent()) {
+    const CopyDigest& copy = verification.copies.front();
+    return fmt::format("{} copies match at address {}: {} keys, digest {}",
+                       verification.copies.size(), verification.address, copy.key_count,
+                       copy.digest);
+  }
+  ShardVerification checked = verification;
+  std::erase_if(checked.copies, [](const CopyDigest& copy) { return copy.digest.empty(); });
+  std::string text =
+      fmt::format("{} at address {}",
+                  checked.copies.empty() || checked.IsConsistent() ? "INCOMPLETE" : "MISMATCH",
+                  verification.address);
+  for (const CopyDigest& copy : verification.copies) {
+    text += copy.digest.empty()
+                ? fmt::format("\n  {}: not checked: {}", copy.node, copy.error)
+                : fmt::format("\n  {}: {} keys, digest {}", copy.node, copy.key_count, copy.digest);
+  }
+  return text;
+}
+
+}  // namespace
+
+Task<Status> PrintStatus(ClusterClient& client, StatusFormat format) {
+  CO_ASSIGN_OR_RETURN(const std::string reply, co_await client.Call({"status"}, kCommandTimeout));
+  co_return ParseJson<void>(reply, [&](const Json& status) {
+    fmt::print("{}", format == StatusFormat::kJson
+                         ? FormatJson(status, 2) + "\n"
+                         : FormatClusterStatus(status, format == StatusFormat::kFullText));
+    return Status();
+  });
+}
+
+Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> command, bool waits) {
+  const MonotonicTime start_time = client.runtime().Now();
+  CO_ASSIGN_OR_RETURN(OperationProgress progress,
+                      co_await CallOperationCommand(client, std::move(command), kCommandTimeout));
+  fmt::print("Started {}.\n", progress.title);
+  if (!waits) co_return {};
+  CO_ASSIGN_OR_RETURN(progress, co_await WaitForOperation(client, progress));
+  if (progress.state != "succeeded") {
+    co_return MakeError(ErrorCode::kAborted, "{} {}: {}", progress.title, progress.state,
+                        progress.detail);
+  }
+  fmt::print("Operation {} succeeded in {}{}.\n", progress.id,
+             FormatDuration(client.runtime().Now() - start_time),
+             progress.bytes_total > 0 ? " and moved " + FormatSize(progress.bytes_total) : "");
+  co_return {};
+}
+
+Task<Status> VerifyShards(ClusterClient& client, std::vector<ShardId> shards) {
+  if (shards.empty()) co_return MakeError(ErrorCode::kNotFound, "the cluster has no shards");
+  size_t failure_count = 0;
+  const auto verify_shard = [&](size_t index) -> Task<Status> {
+    const auto verification = co_await CallVerify(client, shards[index]);
+    if (!verification || !verification->IsConsistent()) ++failure_count;
+    fmt::print("shard {}: {}\n", shards[index],
+               verification ? FormatVerification(*verification)
+                            : "NOT CHECKED: " + verification.error().message);
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(client.runtime(), shards.size(),
+                                              kConcurrentVerifications, verify_shard));
+  if (failure_count > 0) {
+    co_return MakeError(ErrorCode::kAborted, "verification failed for {} of {} shards",
+                        failure_count, shards.size());
+  }
+  fmt::print("Verified {} shards.\n", shards.size());
+  co_return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,22 @@
+// The commands that inspect or change a running cluster. They print to standard output.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/cluster_client.h"
+
+namespace pinkv {
+
+enum class StatusFormat { kText, kFullText, kJson };
+
+Task<Status> PrintStatus(ClusterClient& client, StatusFormat format);
+
+// Sends a command that starts an operation. With `waits`, shows its progress on standard error and
+// fails unless it succeeds.
+Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> command, bool waits);
+
+// Fails if the copies of a shard differ, or if a copy could not be checked.
+Task<Status> VerifyShards(ClusterClient& client, std::vector<ShardId> shards);
+
+}  // namespace pinkv

@@ -1,0 +1,36 @@
+// Sends administration commands to whichever node of a cluster answers.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "io/runtime.h"
+
+namespace pinkv {
+
+class ClusterClient {
+ public:
+  // `seeds` is "HOST:PORT[,HOST:PORT...]".
+  static Task<Result<ClusterClient>> Connect(Runtime& runtime, std::string seeds);
+
+  Runtime& runtime() const { return *runtime_; }
+  const std::vector<ShardId>& shards() const { return shards_; }
+
+  // Sends the command once, to the selected node.
+  Task<Result<std::string>> Call(std::vector<std::string> arguments, Duration timeout);
+  // After a failed call: selects another node, or the same one if no other answers.
+  Task<Status> SelectOtherNode();
+
+ private:
+  explicit ClusterClient(Runtime& runtime) : runtime_(&runtime) {}
+
+  Task<Status> SelectNode();
+
+  Runtime* runtime_;
+  // The given seeds, then those that the cluster reported. The first one is selected.
+  std::vector<Endpoint> seeds_;
+  std::vector<ShardId> shards_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,308 @@
+#include "cli/command_line.h"
+
+#include <CLI/CLI.hpp>
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <span>
+#include <system_error>
+
+#include "cli/administration.h"
+#include "cli/local_cluster.h"
+#include "cli/node_process.h"
+#include "cli/quantities.h"
+#include "io/uring_runtime.h"
+#include "metadata/etcd_client.h"
+#include "placement/initialization.h"
+#include "server/operation_requests.h"
+
+namespace pinkv {
+namespace {
+
+constexpr int kFailureExitCode = 1;
+constexpr int kUsageExitCode = 2;
+constexpr uint32_t kMaxNodeCount = 10'000;
+
+Status RunOnEventLoop(const std::function<Task<Status>(Runtime&)>& function) {
+  ASSIGN_OR_RETURN(const auto runtime, UringRuntime::Create());
+  return runtime->RunTask(function(*runtime));
+}
+
+// CLI11 would read "010" as octal.
+template <typename Target>
+CLI::Option* AddCountOption(CLI::App& command, const std::string& name, Target& target,
+                            uint32_t minimum, uint32_t maximum, const std::string& description) {
+  const auto assign = [=, &target](const std::string& text) {
+    const Result<uint64_t> count = ParseCount(text);
+    if (!count || *count < minimum || *count > maximum) {
+      throw CLI::ValidationError(
+          name, fmt::format("expected an integer from {} to {}, got {:?}", minimum, maximum, text));
+    }
+    target = static_cast<uint32_t>(*count);
+  };
+  return command.add_option_function<std::string>(name, assign, description)->type_name("N");
+}
+
+void AddNodeFlags(CLI::App& command, NodeFlags& flags) {
+  const auto add_flag = [&](const std::string& name, std::string_view value_name,
+                            std::string_view description) {
+    const auto assign = [name, &flags](const std::string& value) { flags[name] = value; };
+    command.add_option_function<std::string>("--" + name, assign, std::string(description))
+        ->type_name(std::string(value_name))
+        ->take_last();
+  };
+  add_flag(kConfigFlag, "FILE.toml", "File of settings, named like these flags, which override it");
+  for (const SettingDefinition& setting : GetSettingDefinitions()) {
+    add_flag(std::string(setting.name), setting.value_name, setting.description);
+  }
+}
+
+class CommandLine {
+ public:
+  CommandLine() {
+    application_.set_version_flag("--version", "pinkv " PINKV_VERSION);
+    application_.require_subcommand(0, 1);
+    DefineNodeCommand();
+    DefineInitCommand();
+    DefineLocalCommands();
+    DefineInspectionCommands();
+    DefineOperationCommands();
+  }
+
+  int Run(std::span<const char* const> arguments) {
+    Status status;
+    try {
+      Parse(arguments);
+      status = RunAction();
+    } catch (const CLI::Success& request) {
+      return application_.exit(request);
+    } catch (const CLI::Error& error) {
+      status = MakeError(ErrorCode::kInvalidArgument, "{}\nRun with --help for the usage.",
+                         error.what());
+    } catch (const std::system_error& error) {
+      status = MakeError(ErrorCode::kIo, "{}", error.what());
+    }
+    if (status) return 0;
+    std::fputs(fmt::format("pinkv: error: {}\n", status.error()).c_str(), stderr);
+    return status.error().code == ErrorCode::kInvalidArgument ? kUsageExitCode : kFailureExitCode;
+  }
+
+ private:
+  using AdminAction = std::function<Task<Status>(ClusterClient&)>;
+
+  void Parse(std::span<const char* const> arguments) {
+    const auto separator = std::ranges::find(arguments, std::string_view("--"));
+    application_.parse(static_cast<int>(separator - arguments.begin()), arguments.data());
+    if (separator == arguments.end()) return;
+    if (!local_up_command_->parsed())
+      throw CLI::ValidationError("only `pinkv local up` takes arguments after --");
+    CLI::App node_command;
+    AddNodeFlags(node_command, local_request_.node_flags);
+    node_command.parse(static_cast<int>(arguments.end() - separator), &*separator);
+  }
+
+  Status RunAction() {
+    const CLI::App* command = &application_;
+    while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+    if (actions_.contains(command)) return actions_.at(command)();
+    return MakeError(ErrorCode::kInvalidArgument, "a subcommand is required\n{}",
+                     application_.help());
+  }
+
+  CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                       std::function<Status()> action) {
+    CLI::App* command = parent.add_subcommand(name, description);
+    actions_[command] = std::move(action);
+    return *command;
+  }
+
+  CLI::App& AddAdminCommand(const std::string& name, const std::string& description,
+                            const AdminAction& action) {
+    CLI::App& command = AddCommand(application_, name, description, [this, action] {
+      return RunOnEventLoop([&](Runtime& runtime) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(ClusterClient client, co_await ClusterClient::Connect(runtime, seeds_));
+        co_return co_await action(client);
+      });
+    });
+    command.add_option("--seed", seeds_, "Any nodes of the cluster (default: 127.0.0.1:7000)")
+        ->type_name("HOST:PORT[,...]");
+    return command;
+  }
+
+  CLI::App& AddLocalCommand(CLI::App& local, const std::string& name,
+                            const std::string& description,
+                            const std::function<Task<Status>(Runtime&)>& action) {
+    CLI::App& command =
+        AddCommand(local, name, description, [action] { return RunOnEventLoop(action); });
+    command.add_option("--dir", directory_, "Directory for data, logs and pid files")
+        ->type_name("DIR")
+        ->required();
+    const auto assign_timeout = [this](const std::string& text) {
+      const Result<Duration> timeout = ParseDuration(text);
+      if (!timeout) throw CLI::ValidationError("--timeout", timeout.error().message);
+      timeout_ = *timeout;
+    };
+    command
+        .add_option_function<std::string>("--timeout", assign_timeout,
+                                          "Limit on each wait (default: 120s)")
+        ->type_name("DURATION");
+    return command;
+  }
+
+  void DefineNodeCommand() {
+    CLI::App& command = AddCommand(application_, "node", "Run a node", [this]() -> Status {
+      ASSIGN_OR_RETURN(NodeConfiguration configuration, LoadNodeConfiguration(node_flags_));
+      if (!checks_only_) return RunNodeProcess(std::move(configuration));
+      fmt::print("{}", FormatNodeConfiguration(configuration));
+      return {};
+    });
+    AddNodeFlags(command, node_flags_);
+    command.add_flag("--check", checks_only_, "Validate and print the settings, then exit");
+  }
+
+  void DefineInitCommand() {
+    CLI::App& command = AddCommand(application_, "init", "Create a cluster in etcd", [this] {
+      return RunOnEventLoop([&](Runtime& runtime) -> Task<Status> {
+        const auto endpoints = ParseEtcdUrls(etcd_urls_);
+        if (!endpoints)
+          co_return MakeError(ErrorCode::kInvalidArgument, "--etcd: {}", endpoints.error());
+        EtcdClient etcd(runtime, *endpoints);
+        CO_RETURN_IF_ERROR(co_await InitializeCluster(runtime, etcd, shard_count_, node_count_));
+        fmt::print(
+            "The cluster has {} shards. They are placed once at least {} nodes are running.\n",
+            shard_count_, GetRequiredNodeCount({.initial_node_count = node_count_}));
+        co_return {};
+      });
+    });
+    command.add_option("--etcd", etcd_urls_, "Client URLs of the etcd members")
+        ->type_name("URL[,URL]")
+        ->required();
+    AddCountOption(command, "--shards", shard_count_, 1, kMaxShardCount, "Number of shards")
+        ->required();
+    AddCountOption(command, "--nodes", node_count_, kCopiesPerShard, kMaxNodeCount,
+                   "Place the shards when this many nodes are registered (default: 3 s after the "
+                   "last registration)");
+  }
+
+  void DefineLocalCommands() {
+    CLI::App& local = *application_.add_subcommand("local", "Manage a cluster on this machine");
+    CLI::App& up =
+        AddLocalCommand(local, "up", "Start or resume the cluster; flags after -- go to every node",
+                        [this](Runtime& runtime) {
+                          return StartLocalCluster(runtime, directory_, local_request_, timeout_);
+                        });
+    local_up_command_ = &up;
+    AddCountOption(up, "--nodes", local_request_.node_count, kCopiesPerShard, kMaxNodeCount,
+                   "Number of nodes (default: 4)");
+    AddCountOption(up, "--shards", local_request_.shard_count, 1, kMaxShardCount,
+                   "Number of shards (default: 4)");
+    AddCountOption(up, "--port", local_request_.port, 1, 65535,
+                   "Seed port of the first node; all other ports are above it (default: 7000)");
+    AddLocalCommand(
+        local, "add-node", "Start one more node and print its name",
+        [this](Runtime& runtime) { return AddLocalNode(runtime, directory_, timeout_); });
+    CLI::App& start_node =
+        AddLocalCommand(local, "start-node", "Restart a stopped node", [this](Runtime& runtime) {
+          return StartLocalNode(runtime, directory_, node_name_, timeout_);
+        });
+    start_node.add_option("NAME", node_name_, "Name of the node")->required();
+    AddLocalCommand(local, "down", "Stop the cluster and keep its data",
+                    [this](Runtime& /*runtime*/) -> Task<Status> {
+                      co_return StopLocalCluster(directory_, timeout_);
+                    });
+  }
+
+  void DefineInspectionCommands() {
+    CLI::App& status = AddAdminCommand(
+        "status", "Show nodes, shards, leases and operations", [this](ClusterClient& client) {
+          const StatusFormat text_format =
+              lists_all_ ? StatusFormat::kFullText : StatusFormat::kText;
+          return PrintStatus(client, prints_json_ ? StatusFormat::kJson : text_format);
+        });
+    status.add_flag("--json", prints_json_, "Print everything as JSON");
+    status.add_flag("--all", lists_all_, "List every node, shard, lease and operation");
+
+    CLI::App& verify = AddAdminCommand(
+        "verify", "Compare the content of each shard's copies", [this](ClusterClient& client) {
+          return VerifyShards(client, shard_ ? std::vector{ShardId{*shard_}} : client.shards());
+        });
+    AddShardOption(verify, "--shard", "Verify only this shard");
+  }
+
+  void DefineOperationCommands() {
+    CLI::App& migrate =
+        AddAdminCommand("migrate", "Move slots to a shard", [this](ClusterClient& client) {
+          return RunOperation(client, {"migrate", slots_, std::to_string(*shard_)}, waits_);
+        });
+    migrate.add_option("--slots", slots_, "Slots to move")
+        ->type_name("FIRST[-LAST][,...]")
+        ->required()
+        ->check([](const std::string& text) {
+          const Result<SlotSet> slots = ParseSlots(text);
+          return slots ? "" : slots.error().message;
+        });
+    AddShardOption(migrate, "--to-shard", "Shard that receives the slots")->required();
+
+    CLI::App& replace = AddAdminCommand(
+        "replace-node", "Move all copies of a node to another node", [this](ClusterClient& client) {
+          return RunOperation(client, {"replace-node", old_node_name_, node_name_}, waits_);
+        });
+    replace.add_option("OLD", old_node_name_, "Node to replace; it may be down")->required();
+    replace.add_option("NEW", node_name_, "Node that receives the copies")->required();
+    for (CLI::App* command : {&migrate, &replace}) {
+      command->add_flag("--wait", waits_,
+                        "Show progress, and exit 0 when the operation has succeeded");
+    }
+
+    CLI::App& failover = AddAdminCommand(
+        "failover", "Hand a shard's primary role to a replica", [this](ClusterClient& client) {
+          std::vector<std::string> command = {"failover", std::to_string(*shard_)};
+          if (!node_name_.empty()) command.push_back(node_name_);
+          return RunOperation(client, std::move(command), waits_for_failover_);
+        });
+    AddShardOption(failover, "--shard", "Shard whose primary changes")->required();
+    failover
+        .add_option("--to-node", node_name_,
+                    "New primary (default: the replica's node with the fewest primaries)")
+        ->type_name("NAME");
+    failover.add_flag("--wait,!--no-wait", waits_for_failover_,
+                      "Wait for the new primary (default)");
+  }
+
+  CLI::Option* AddShardOption(CLI::App& command, const std::string& name,
+                              const std::string& description) {
+    return AddCountOption(command, name, shard_, 0, UINT32_MAX, description)->type_name("ID");
+  }
+
+  CLI::App application_{"A sharded, replicated key-value store for Redis Cluster clients.",
+                        "pinkv"};
+  std::map<const CLI::App*, std::function<Status()>> actions_;
+  const CLI::App* local_up_command_ = nullptr;
+
+  NodeFlags node_flags_;
+  bool checks_only_ = false;
+  std::string etcd_urls_;
+  uint32_t shard_count_ = 0;
+  uint32_t node_count_ = 0;
+  std::string directory_;
+  LocalClusterRequest local_request_;
+  Duration timeout_ = 120s;
+  std::string seeds_ = "127.0.0.1:7000";
+  bool prints_json_ = false;
+  bool lists_all_ = false;
+  std::string slots_;
+  std::optional<uint32_t> shard_;
+  std::string old_node_name_;
+  std::string node_name_;
+  bool waits_ = false;
+  bool waits_for_failover_ = true;
+};
+
+}  // namespace
+
+int RunCommandLine(int argument_count, const char* const* arguments) {
+  return CommandLine().Run({arguments, static_cast<size_t>(argument_count)});
+}
+
+}  // namespace pinkv

@@ -1,0 +1,26 @@
+// Blocking access to the small files of the command line: configuration, pid, log and lock files.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "io/posix.h"
+
+namespace pinkv {
+
+// The absolute form of `path`, without symbolic links or a trailing slash. It need not exist.
+Result<std::string> ResolvePath(const std::string& path);
+
+// The content from `offset` on. Fails with kNotFound, or with kLimitExceeded beyond 1 MiB.
+Result<std::string> ReadTextFile(const std::string& path, uint64_t offset = 0);
+// Replaces the file atomically.
+Status WriteTextFile(const std::string& path, std::string_view text);
+
+// Locks `directory` until the descriptor is closed or the process ends. Fails with kConflict if
+// another process still holds the lock after `timeout`.
+Result<FileDescriptor> LockDirectory(const std::string& directory, Duration timeout);
+
+}  // namespace pinkv

@@ -1,0 +1,238 @@
+#include "cli/node_configuration.h"
+
+#define TOML_EXCEPTIONS 0
+#include <absl/strings/ascii.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <sstream>
+#include <utility>
+
+#include "cli/files.h"
+#include "cli/quantities.h"
+#include "metadata/etcd_client.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kMaxNameLength = 63;
+constexpr uint64_t kMaxSizeBytes = kMiB * kGiB;
+constexpr auto kLogLevelNames =
+    std::to_array<std::string_view>({"debug", "info", "warning", "error"});
+
+// Stores `value` in `target` if it is within [minimum, maximum].
+template <typename T, typename Target>
+Status AssignInRange(Target& target, const Result<T>& value, std::type_identity_t<T> minimum,
+                     std::type_identity_t<T> maximum,
+                     std::string (*format)(std::type_identity_t<T>)) {
+  RETURN_IF_ERROR(value);
+  if (*value < minimum || *value > maximum) {
+    return MakeError(ErrorCode::kInvalidArgument, "expected {} to {}, got {}", format(minimum),
+                     format(maximum), format(*value));
+  }
+  target = static_cast<Target>(*value);
+  return {};
+}
+
+Status AssignName(std::string& target, const std::string& value) {
+  const auto is_allowed = [](char byte) {
+    return absl::ascii_isalnum(byte) || std::string_view("._-").contains(byte);
+  };
+  if (value.empty() || value.size() > kMaxNameLength || !std::ranges::all_of(value, is_allowed)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "expected 1 to {} letters, digits, dots, dashes or underscores, got {:?}",
+                     kMaxNameLength, value);
+  }
+  target = value;
+  return {};
+}
+
+Status AssignHost(std::string& target, const std::string& value) {
+  const auto endpoint = ParseEndpoint(value + ":0");
+  if (!endpoint || std::ranges::count(value, ':') == 1 || endpoint->host.contains(']')) {
+    return MakeError(ErrorCode::kInvalidArgument, "expected a host without a port, got {:?}",
+                     value);
+  }
+  target = endpoint->host;
+  return {};
+}
+
+using Value = const std::string&;
+using Output = NodeConfiguration&;
+
+constexpr auto kSettings = std::to_array<SettingDefinition>({
+    {"name", "NAME", "Unique name of this node (required)",
+     [](Value value, Output output) { return AssignName(output.node.name, value); }},
+    {"data-dir", "DIR", "Directory for this node's data (required)",
+     [](Value value, Output output) -> Status {
+       ASSIGN_OR_RETURN(output.node.data_directory, ResolvePath(value));
+       return {};
+     }},
+    {"etcd", "URL[,URL]", "Client URLs of the etcd members (required)",
+     [](Value value, Output output) -> Status {
+       ASSIGN_OR_RETURN(output.etcd_endpoints, ParseEtcdUrls(value));
+       return {};
+     }},
+    {"port", "PORT", "Seed port; shard copies use the ports from PORT+10 upward (required)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.port, ParseCount(value), 1, 65534 - kCopyPortOffset,
+                            std::to_string);
+     }},
+    {"bind", "ADDR", "Address to listen on (default: 127.0.0.1)",
+     [](Value value, Output output) { return AssignHost(output.node.bind_address, value); }},
+    {"advertise", "HOST", "Host that clients and peers connect to (default: the bind address)",
+     [](Value value, Output output) { return AssignHost(output.node.advertised_host, value); }},
+    {"zone", "ZONE", "Failure domain; a shard's copies are placed in different zones",
+     [](Value value, Output output) { return AssignName(output.node.zone, value); }},
+    {"threads", "N", "Number of event loops (default: one per core)",
+     [](Value value, Output output) {
+       return AssignInRange(output.thread_count, ParseCount(value), 1, 1024, std::to_string);
+     }},
+    {"memory", "SIZE", "Memory limit of the process (default: 2GiB)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.memory_bytes, ParseSize(value), 32 * kMiB, kMaxSizeBytes,
+                            FormatSize);
+     }},
+    {"lease-cap", "SIZE", "Limit on disk space that only leases keep in use (default: 10GiB)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.lease_cap_bytes, ParseSize(value), 0, kMaxSizeBytes,
+                            FormatSize);
+     }},
+    {"checkpoint-interval", "DURATION", "Time between the checkpoints of a copy (default: 120s)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.checkpoint_interval, ParseDuration(value), 10ms, 24h,
+                            FormatDuration);
+     }},
+    {"segment-size", "SIZE", "Size of a log segment, rounded up to 4KiB (default: 64MiB)",
+     [](Value value, Output output) -> Status {
+       uint64_t& size = output.node.segment_size_bytes;
+       RETURN_IF_ERROR(AssignInRange(size, ParseSize(value), 64 * kKiB, kGiB, FormatSize));
+       size = AlignUp(size, kBlockSize);
+       return {};
+     }},
+    {"max-transfer-rate", "SIZE",
+     "Bytes per second for syncs and migrations (default: 0, no ceiling)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.max_transfer_bytes_per_second, ParseSize(value), 0,
+                            kMaxSizeBytes, FormatSize);
+     }},
+    {"log-level", "LEVEL", "debug, info, warning or error (default: info)",
+     [](Value value, Output output) -> Status {
+       const auto* name = std::ranges::find(kLogLevelNames, value);
+       if (name == kLogLevelNames.end()) {
+         return MakeError(ErrorCode::kInvalidArgument, "expected one of {}, got {:?}",
+                          fmt::join(kLogLevelNames, ", "), value);
+       }
+       output.log_level = static_cast<LogLevel>(name - kLogLevelNames.begin());
+       return {};
+     }},
+});
+
+struct Assignment {
+  std::string name;
+  std::optional<std::string> value;  // nullopt for an unsupported TOML type.
+  std::string origin;
+};
+
+std::optional<std::string> ConvertToText(const toml::node& node) {
+  if (node.is_string()) return node.as_string()->get();
+  if (node.is_integer()) return std::to_string(node.as_integer()->get());
+  return std::nullopt;
+}
+
+Result<std::vector<Assignment>> ReadConfigurationFile(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path));
+  const toml::parse_result document = toml::parse(text);
+  if (!document) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: invalid TOML: {}", path,
+                     document.error().source().begin.line, document.error().description());
+  }
+  std::vector<Assignment> assignments;
+  for (const auto& [key, node] : document.table()) {
+    std::optional<std::string> value = ConvertToText(node);
+    if (key == "etcd" && node.is_array() && node.is_homogeneous<std::string>()) {
+      std::vector<std::string> urls;
+      for (const toml::node& url : *node.as_array()) urls.push_back(url.as_string()->get());
+      value = fmt::format("{}", fmt::join(urls, ","));
+    }
+    assignments.push_back({std::string(key.str()), std::move(value),
+                           fmt::format("{}:{}: {:?}", path, key.source().begin.line, key.str())});
+  }
+  return assignments;
+}
+
+Status ApplyAssignment(const Assignment& assignment, NodeConfiguration& configuration) {
+  const auto* setting = std::ranges::find(kSettings, assignment.name, &SettingDefinition::name);
+  if (setting == kSettings.end()) {
+    std::array<std::string_view, kSettings.size()> names;
+    std::ranges::transform(kSettings, names.begin(), &SettingDefinition::name);
+    return MakeError(ErrorCode::kInvalidArgument, "unknown setting, expected one of {}",
+                     fmt::join(names, ", "));
+  }
+  if (!assignment.value)
+    return MakeError(ErrorCode::kInvalidArgument, "expected a string or an integer");
+  return setting->apply(*assignment.value, configuration);
+}
+
+}  // namespace
+
+std::span<const SettingDefinition> GetSettingDefinitions() { return kSettings; }
+
+Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags) {
+  std::vector<Assignment> assignments;
+  if (flags.contains(kConfigFlag)) {
+    ASSIGN_OR_RETURN(assignments, ReadConfigurationFile(flags.at(kConfigFlag)));
+  }
+  for (const auto& [name, value] : flags) {
+    if (name != kConfigFlag) assignments.push_back({name, value, "--" + name});
+  }
+  NodeConfiguration configuration;
+  std::set<std::string_view> assigned_names;
+  for (const Assignment& assignment : assignments) {
+    if (const Status status = ApplyAssignment(assignment, configuration); !status) {
+      return MakeError(ErrorCode::kInvalidArgument, "{}: {}", assignment.origin, status.error());
+    }
+    assigned_names.insert(assignment.name);
+  }
+  for (const std::string_view name : {"name", "data-dir", "etcd", "port"}) {
+    if (!assigned_names.contains(name)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "--{} is required, as a flag or in the configuration file", name);
+    }
+  }
+  NodeOptions& node = configuration.node;
+  if (!assigned_names.contains("advertise")) node.advertised_host = node.bind_address;
+  if (node.advertised_host == "0.0.0.0" || node.advertised_host == "::") {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "clients cannot connect to {}; set --advertise to this machine's address",
+                     node.advertised_host);
+  }
+  return configuration;
+}
+
+std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
+  const NodeOptions& node = configuration.node;
+  toml::array urls;
+  for (const Endpoint& endpoint : configuration.etcd_endpoints)
+    urls.push_back("http://" + endpoint.ToString());
+  toml::table table{{"name", node.name},
+                    {"data-dir", node.data_directory},
+                    {"etcd", urls},
+                    {"port", node.port},
+                    {"bind", node.bind_address},
+                    {"advertise", node.advertised_host},
+                    {"memory", static_cast<int64_t>(node.memory_bytes)},
+                    {"lease-cap", static_cast<int64_t>(node.lease_cap_bytes)},
+                    {"checkpoint-interval", fmt::format("{}ms", node.checkpoint_interval / 1ms)},
+                    {"segment-size", static_cast<int64_t>(node.segment_size_bytes)},
+                    {"max-transfer-rate", static_cast<int64_t>(node.max_transfer_bytes_per_second)},
+                    {"log-level", kLogLevelNames.at(std::to_underlying(configuration.log_level))}};
+  if (!node.zone.empty()) table.insert("zone", node.zone);
+  if (configuration.thread_count > 0)
+    table.insert("threads", static_cast<int64_t>(configuration.thread_count));
+  return (std::ostringstream() << table << '\n').str();
+}
+
+}  // namespace pinkv

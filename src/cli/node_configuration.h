@@ -1,0 +1,44 @@
+// The settings of `pinkv node`. A flag and a key of the configuration file have the same name.
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/logging.h"
+#include "io/network.h"
+#include "server/node_options.h"
+
+namespace pinkv {
+
+struct NodeConfiguration {
+  NodeOptions node;
+  std::vector<Endpoint> etcd_endpoints;
+  size_t thread_count = 0;  // 0 means one per core.
+  LogLevel log_level = LogLevel::kInfo;
+};
+
+struct SettingDefinition {
+  std::string_view name;
+  std::string_view value_name;
+  std::string_view description;
+  Status (*apply)(const std::string& value, NodeConfiguration& configuration);
+};
+
+// Values by flag name, without the leading dashes.
+using NodeFlags = std::map<std::string, std::string>;
+// The flag that names the configuration file. It is not a setting.
+inline constexpr const char* kConfigFlag = "config";
+
+std::span<const SettingDefinition> GetSettingDefinitions();
+
+// Flags override the file. An error names the setting and where it came from.
+Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags);
+
+// A configuration file with the same effect.
+std::string FormatNodeConfiguration(const NodeConfiguration& configuration);
+
+}  // namespace pinkv

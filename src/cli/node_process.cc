@@ -1,0 +1,125 @@
+#include "cli/node_process.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "cli/files.h"
+#include "io/uring_runtime.h"
+#include "metadata/etcd_client.h"
+#include "server/node.h"
+
+namespace pinkv {
+namespace {
+
+// A killed process holds its lock until the kernel has released its memory.
+constexpr Duration kLockTimeout = 2s;
+
+using Runtimes = std::vector<std::unique_ptr<UringRuntime>>;
+
+sigset_t BlockStopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGTERM, SIGINT, SIGQUIT}) sigaddset(&signals, signal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+// Every data file and every connection has a descriptor.
+Status RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    if (setrlimit(RLIMIT_NOFILE, &limit) == 0) return {};
+  }
+  return MakeSystemError(ErrorCode::kLimitExceeded, errno, "cannot raise", "RLIMIT_NOFILE");
+}
+
+Status RunControlLoop(Node& node, UringRuntime& runtime) {
+  Status status;
+  const auto run_node = [&]() -> Task<> {
+    status = co_await node.Run();
+    runtime.Stop();
+  };
+  const SpawnedTask<void> task(runtime, run_node());
+  runtime.Run();
+  return status;
+}
+
+Status RunThreads(Node& node, const Runtimes& runtimes, const sigset_t& stop_signals) {
+  const pthread_t signal_thread = pthread_self();
+  Status status;
+  std::vector<std::jthread> threads;
+  threads.reserve(runtimes.size());
+  for (size_t index = 0; index < runtimes.size(); ++index) {
+    threads.emplace_back([&, index] {
+      pthread_setname_np(pthread_self(), fmt::format("pinkv-loop-{}", index).c_str());
+      if (index == kControlLoopIndex) {
+        status = RunControlLoop(node, *runtimes[index]);
+        pthread_kill(signal_thread, SIGQUIT);
+      } else {
+        runtimes[index]->Run();
+      }
+      node.CloseLoop(index);
+      runtimes[index]->Shutdown();
+    });
+  }
+  int signal = 0;
+  sigwait(&stop_signals, &signal);
+  if (signal != SIGQUIT) {
+    node.RequestShutdown();
+    sigwait(&stop_signals, &signal);
+  }
+  for (const auto& runtime : runtimes) runtime->Stop();
+  threads.clear();
+  return status;
+}
+
+}  // namespace
+
+Status RunNodeProcess(NodeConfiguration configuration) {
+  SetLogLevel(configuration.log_level);
+  const sigset_t stop_signals = BlockStopSignals();
+  // A write to a closed log pipe, or beyond RLIMIT_FSIZE, fails instead of ending the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  RETURN_IF_ERROR(RaiseOpenFileLimit());
+
+  NodeOptions& options = configuration.node;
+  options.process_id = getpid();
+  {
+    ASSIGN_OR_RETURN(const auto runtime, UringRuntime::Create());
+    RETURN_IF_ERROR(
+        runtime->RunTask(runtime->file_system().CreateDirectories(options.data_directory)));
+  }
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(options.data_directory, kLockTimeout));
+
+  Runtimes runtimes(configuration.thread_count > 0 ? configuration.thread_count
+                                                   : CountAvailableCores());
+  std::vector<Runtime*> runtime_pointers;
+  for (auto& runtime : runtimes) {
+    ASSIGN_OR_RETURN(runtime, UringRuntime::Create());
+    runtime_pointers.push_back(runtime.get());
+  }
+  Node node(options, runtime_pointers, [&](Runtime& runtime) {
+    return std::make_unique<EtcdClient>(runtime, configuration.etcd_endpoints);
+  });
+  RETURN_IF_ERROR(RunThreads(node, runtimes, stop_signals));
+  LogInfo("node {} stopped", options.name);
+  return {};
+}
+
+size_t CountAvailableCores() {
+  cpu_set_t cores;
+  // The call fails on a machine with more cores than cpu_set_t holds.
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return CPU_SETSIZE;
+  return CPU_COUNT(&cores);
+}
+
+}  // namespace pinkv

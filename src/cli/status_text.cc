@@ -1,0 +1,184 @@
+#include "cli/status_text.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "cli/quantities.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kMaxRoutineRows = 16;
+constexpr size_t kRecentOperationCount = 5;
+
+class Table {
+ public:
+  explicit Table(std::vector<std::string> header) : rows_{std::move(header)} {}
+
+  void AddRow(std::vector<std::string> row) { rows_.push_back(std::move(row)); }
+
+  // Empty if there is no row; otherwise it starts with a blank line.
+  std::string Format() const {
+    if (rows_.size() == 1) return "";
+    std::vector<size_t> widths(rows_.front().size());
+    for (const auto& row : rows_) {
+      for (size_t index = 0; index < row.size(); ++index)
+        widths[index] = std::max(widths[index], row[index].size());
+    }
+    std::string text = "\n";
+    for (const auto& row : rows_) {
+      for (size_t index = 0; index < row.size(); ++index)
+        text += fmt::format("{:{}}  ", row[index], widths[index]);
+      absl::StripTrailingAsciiWhitespace(&text);
+      text += '\n';
+    }
+    return text;
+  }
+
+ private:
+  std::vector<std::vector<std::string>> rows_;
+};
+
+std::string GetText(const Json& object, const char* key) {
+  const Json value = object.value(key, Json());
+  if (value.is_null()) return "-";
+  return value.is_string() ? value.get<std::string>() : FormatJson(value);
+}
+
+size_t CountTrue(const Json& objects, const char* key) {
+  return std::count_if(objects.begin(), objects.end(),
+                       [&](const Json& object) { return object.at(key) == true; });
+}
+
+std::string FormatSummary(const Json& status) {
+  const Json& nodes = status.at("nodes");
+  const Json& shards = status.at("shards");
+  const size_t serving_count = CountTrue(shards, "serving");
+  std::string_view state = serving_count == shards.size() ? "degraded" : "unavailable";
+  if (status.at("healthy")) state = "healthy";
+  if (!status.at("initialized")) state = "not initialized (run `pinkv init`)";
+  return fmt::format(
+      "Cluster {}: {} of {} nodes up; {} of {} shards serving, {} with three current copies.\n{}",
+      state, CountTrue(nodes, "up"), nodes.size(), serving_count, shards.size(),
+      CountTrue(shards, "healthy"),
+      status.at("etcd_reachable")
+          ? ""
+          : "etcd is unreachable: the configuration may be stale, and failovers wait.\n");
+}
+
+std::string FormatNodes(const Json& status, bool lists_all) {
+  struct Totals {
+    size_t copy_count = 0;
+    size_t primary_count = 0;
+    uint64_t disk_bytes = 0;
+  };
+  std::map<std::string, Totals> totals_by_node;
+  for (const Json& shard : status.at("shards")) {
+    for (const Json& copy : shard.at("copies")) {
+      Totals& totals = totals_by_node[GetText(copy, "node")];
+      ++totals.copy_count;
+      totals.primary_count += copy.at("role") == "primary" ? 1 : 0;
+      totals.disk_bytes += copy.value("disk_bytes", uint64_t{0});
+    }
+  }
+  Table table({"NODE", "ADDRESS", "ZONE", "STATE", "COPIES", "PRIMARIES", "DISK", "LEASED"});
+  for (const Json& node : status.at("nodes")) {
+    const bool is_up = node.at("up");
+    const bool is_retired = node.at("retired");
+    if (!lists_all && status.at("nodes").size() > kMaxRoutineRows && (is_up || is_retired))
+      continue;
+    const Totals& totals = totals_by_node[GetText(node, "name")];
+    const std::string leased = fmt::format("{} of {}", FormatSize(node.at("lease_bytes")),
+                                           FormatSize(node.at("lease_cap_bytes")));
+    table.AddRow({GetText(node, "name"), GetText(node, "address"),
+                  node.at("zone") == "" ? "-" : GetText(node, "zone"),
+                  fmt::format("{}{}", is_up ? "up" : "down", is_retired ? ",retired" : ""),
+                  std::to_string(totals.copy_count), std::to_string(totals.primary_count),
+                  is_up ? FormatSize(totals.disk_bytes) : "-", is_up ? leased : "-"});
+  }
+  return table.Format();
+}
+
+std::string FormatSlots(const Json& ranges) {
+  const auto slots = ranges.get<SlotSet>();
+  if (slots.empty()) return "none";
+  return ranges.size() <= 3 ? slots.ToString()
+                            : fmt::format("{} in {} ranges", slots.size(), ranges.size());
+}
+
+std::string FormatShards(const Json& shards, bool lists_all) {
+  Table table({"SHARD", "EPOCH", "SLOTS", "KEYS", "PRIMARY", "REPLICAS", "LAG", "STATE"});
+  for (const Json& shard : shards) {
+    const std::string detail = GetText(shard, "detail");
+    if (!lists_all && shards.size() > kMaxRoutineRows && detail.empty()) continue;
+    Json primary = Json::object();
+    std::vector<std::string> replicas;
+    uint64_t lag_bytes = 0;
+    for (const Json& copy : shard.at("copies")) {
+      lag_bytes = std::max(lag_bytes, copy.at("lag_bytes").get<uint64_t>());
+      if (copy.at("role") == "primary") {
+        primary = copy;
+      } else {
+        replicas.push_back(GetText(copy, "node") +
+                           (copy.at("role") == "learner" ? "(learner)" : ""));
+      }
+    }
+    table.AddRow({GetText(shard, "id"), GetText(shard, "epoch"), FormatSlots(shard.at("slots")),
+                  GetText(primary, "key_count"), GetText(primary, "node"),
+                  fmt::format("{}", fmt::join(replicas, ",")), FormatSize(lag_bytes),
+                  detail.empty() ? "healthy" : detail});
+  }
+  return table.Format();
+}
+
+std::string FormatLeases(const Json& leases, bool lists_all) {
+  Table table({"LEASE ON", "SHARD", "HOLDER", "TYPE", "PINNED", "IDLE"});
+  for (const Json& lease : leases) {
+    if (!lists_all && lease.at("pinned_bytes") == 0 && lease.at("type") == "log") continue;
+    table.AddRow({GetText(lease, "node"), GetText(lease, "shard"), GetText(lease, "holder"),
+                  GetText(lease, "type"), FormatSize(lease.at("pinned_bytes")),
+                  FormatDuration(lease.at("idle_ms").get<int64_t>() * 1ms)});
+  }
+  return table.Format();
+}
+
+std::string FormatOperations(const Json& operations, bool lists_all) {
+  Table table({"OPERATION", "TYPE", "SUBJECT", "STATE", "ATTEMPT", "PROGRESS", "DETAIL"});
+  for (size_t index = 0; index < operations.size(); ++index) {
+    const Json& operation = operations[index];
+    const bool is_active = operation.at("state") == "queued" || operation.at("state") == "running";
+    if (!lists_all && !is_active && index + kRecentOperationCount < operations.size()) continue;
+    table.AddRow({GetText(operation, "id"), GetText(operation, "type"),
+                  DescribeOperation(operation), GetText(operation, "state"),
+                  GetText(operation, "attempt"),
+                  FormatProgress(operation.at("bytes_done"), operation.at("bytes_total")),
+                  GetText(operation, "detail")});
+  }
+  return table.Format();
+}
+
+}  // namespace
+
+std::string FormatClusterStatus(const Json& status, bool lists_all) {
+  return FormatSummary(status) + FormatNodes(status, lists_all) +
+         FormatShards(status.at("shards"), lists_all) +
+         FormatLeases(status.at("leases"), lists_all) +
+         FormatOperations(status.at("operations"), lists_all);
+}
+
+std::string DescribeOperation(const Json& operation) {
+  const std::string shard = GetText(operation, "shard");
+  const std::string source = GetText(operation, "source_node");
+  const std::string target = GetText(operation, "target_node");
+  if (operation.at("type") == "migration") {
+    return fmt::format("slots {} to shard {}", FormatSlots(operation.at("slots")), shard);
+  }
+  if (operation.at("shard").is_null()) return fmt::format("{} to {}", source, target);
+  return fmt::format("shard {}{} to {}", shard, source.empty() ? "" : " from " + source, target);
+}
+
+}  // namespace pinkv
