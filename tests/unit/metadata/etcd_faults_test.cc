@@ -1,0 +1,114 @@
+// EtcdClient against a scripted gateway, for faults that a real etcd does not produce on demand.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "metadata/etcd_client.h"
+#include "simulation/environment/simulation.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kStreamHeader = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+
+std::string MakeResponse(std::string_view body) {
+  return fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
+}
+
+class EtcdFaultsTest : public testing::Test {
+ protected:
+  EtcdFaultsTest() {
+    for (const uint16_t port : {1, 2}) scope_.Spawn(AcceptConnections(port));
+  }
+
+  Task<> AcceptConnections(uint16_t port) {
+    const auto listener = server_.network().Listen({"etcd", port}).value();
+    while (true) scope_.Spawn(ServeConnection((co_await listener->Accept()).value()));
+  }
+
+  // Sends each response one byte at a time. An empty response closes the connection.
+  Task<> ServeConnection(std::unique_ptr<Socket> socket) {
+    while (co_await socket->Receive()) {
+      if (!socket->input().ends_with('}') ||
+          std::ranges::count(socket->input(), '{') != std::ranges::count(socket->input(), '}')) {
+        continue;
+      }
+      const std::string response = respond_(requests_.emplace_back(socket->input()));
+      socket->Consume(socket->input().size());
+      if (response.empty()) co_return;
+      for (const char& byte : response) {
+        socket->Send({&byte, 1});
+        co_await server_.Sleep(1ms);
+      }
+    }
+  }
+
+  Simulation simulation_{1};
+  SimulatedMachine& server_ = simulation_.AddMachine("etcd");
+  SimulatedMachine& machine_ = simulation_.AddMachine("node");
+  EtcdClient client_{machine_, {{"etcd", 1}, {"etcd", 2}}};
+  std::function<std::string(const std::string&)> respond_;
+  std::vector<std::string> requests_;
+  TaskScope scope_{server_};
+};
+
+TEST_F(EtcdFaultsTest, AnUnclearResponseIsNeitherAConflictNorRetried) {
+  for (const std::string& response :
+       {std::string(), std::string("HTTP/1.1 200 OK\r\n"), std::string("-ERR not HTTP\r\n\r\n"),
+        std::string("HTTP/1.1 200 OK\r\nContent-Length: 999999999999999\r\n\r\n{"),
+        MakeResponse("{}"), MakeResponse("[1]"), MakeResponse(R"({"header":{"revision":"x"}})")}) {
+    requests_.clear();
+    respond_ = [&](const std::string& /*request*/) { return response; };
+    const auto revision = simulation_.RunTask(machine_, client_.Commit({{}, {{"key", "value"}}}));
+    ASSERT_FALSE(revision) << response;
+    EXPECT_THAT(revision.error().code,
+                testing::AnyOf(ErrorCode::kUnavailable, ErrorCode::kTimeout));
+    EXPECT_EQ(requests_.size(), 1) << response;
+  }
+}
+
+TEST_F(EtcdFaultsTest, AReadIsRepeatedOnTheNextEndpoint) {
+  respond_ = [](const std::string& request) {
+    return request.contains("etcd:1") ? "" : MakeResponse(R"({"header":{"revision":"7"}})");
+  };
+  EXPECT_EQ(simulation_.RunTask(machine_, client_.List("a"))->revision, 7);
+  EXPECT_EQ(simulation_.RunTask(machine_, client_.List("a"))->revision, 7);
+  EXPECT_EQ(requests_.size(), 3);
+}
+
+TEST_F(EtcdFaultsTest, ASilentWatchIsReopenedOnlyAfterItMissedARevision) {
+  Revision revision = 5;
+  int watch_count = 0;
+  respond_ = [&](const std::string& request) {
+    if (!request.contains("/v3/watch"))
+      return MakeResponse(fmt::format(R"({{"header":{{"revision":"{}"}}}})", revision));
+    EXPECT_THAT(request, HasSubstr(R"("start_revision":"6")"));
+    if (++watch_count == 1) return std::string(kStreamHeader);
+    const std::string line = R"({"result":{"events":[{"kv":{"key":"YQ==","mod_revision":"6"}}]}})";
+    return fmt::format("{}{:x}\r\n{}\n\r\n", kStreamHeader, line.size() + 1, line);
+  };
+  std::vector<MetadataEntry> delivered;
+  SpawnedTask<Error> watch(
+      machine_, client_.Watch("a", 5, [&](auto entries) { delivered = std::move(entries); }));
+  simulation_.RunFor(60s);
+  EXPECT_EQ(watch_count, 1);
+
+  revision = 6;
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !delivered.empty(); }, 6s));
+  EXPECT_EQ(delivered[0].key, "a");
+
+  revision = 2;
+  ASSERT_TRUE(simulation_.RunUntil([&] { return watch.is_finished(); }, 6s));
+  EXPECT_THAT(watch.TakeResult().message, HasSubstr("fell from 6 to 2"));
+}
+
+TEST(ParseEtcdUrlsTest, AcceptsOnlyHttpUrlsWithAPort) {
+  EXPECT_EQ(ParseEtcdUrls("http://a:1/, b:2"), (std::vector<Endpoint>{{"a", 1}, {"b", 2}}));
+  for (const char* urls : {"", "http://a", "https://a:1", "http://a:1/v3", "a:1,", "a:99999"}) {
+    EXPECT_FALSE(ParseEtcdUrls(urls)) << urls;
+  }
+}
+
+}  // namespace
+}  // namespace pinkv
