@@ -1,8 +1,11 @@
 // One copy's part in slot migrations, as source and as target (P3).
 #pragma once
 
+#include <memory>
 #include <optional>
 
+#include "migration/import_staging.h"
+#include "migration/migration_state.h"
 #include "replication/replicator.h"
 
 namespace pinkv {
@@ -19,6 +22,22 @@ class Migrator {
   bool IsAwaitingActivation(SlotId slot) const;
   // The shard that this one handed `slot` to, while the routing map may still lack that handoff.
   std::optional<ShardId> FindHandoffTarget(SlotId slot) const;
+
+ private:
+  struct PrimaryTasks;
+
+  // The state as of the applied address. Stops the copy if it cannot be decoded.
+  const MigrationState& GetCommittedState() const;
+  Task<> FollowRole();
+  Task<> AnswerRequest(std::unique_ptr<PeerConnection> connection);
+
+  CopyContext& context_;
+  Replicator& replicator_;
+  mutable std::string encoded_state_;
+  mutable MigrationState decoded_state_;
+  ImportKeeper imports_;
+  std::unique_ptr<PrimaryTasks> primary_tasks_;
+  TaskScope scope_;
 };
 
 }  // namespace pinkv

@@ -1,0 +1,75 @@
+// Messages of PeerService::kMigration. See docs/formats/peer-protocol.md.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "base/identifiers.h"
+#include "base/slots.h"
+#include "base/units.h"
+
+namespace pinkv {
+
+// ---- Requests. The target shard's primary sends one at the start of each connection.
+
+// To the source's primary: which of `slots` to move in one run.
+struct PlanExportRequest {
+  SlotSet slots;
+};
+
+struct ExportPlan {
+  SlotSet slots;
+  LogAddress minimum_cut;
+};
+
+// To a member of the target shard: fetch the import's files from the primary, answer Staged, and
+// keep them while the connection is open.
+struct StageRequest {
+  ImportId id;
+};
+
+struct Staged {};
+
+// To the source's primary: answered by a stream of TailMessage.
+struct TailRequest {
+  ImportId id;
+  ShardId target;
+  SlotSet slots;
+  LogAddress from;
+};
+
+// To the source's primary: ends the import's tail stream, and is answered by its final Decision.
+struct DecisionRequest {
+  ImportId id;
+  bool releases_lease = false;
+};
+
+using MigrationRequest =
+    std::variant<PlanExportRequest, StageRequest, TailRequest, DecisionRequest>;
+
+// ---- The tail stream
+
+// The payload holds the slots' committed records up to the source's address `end`.
+struct TailRecords {
+  LogAddress end;
+  UnixMillis logged_time = 0;
+};
+
+// The target answers TailCommitted once everything before this message is committed in its shard,
+// followed by a prepare record if `prepares` is set.
+struct CommitTail {
+  uint64_t sequence = 0;
+  bool prepares = false;
+};
+
+struct TailCommitted {
+  uint64_t sequence = 0;
+};
+
+struct Decision {
+  std::optional<uint64_t> generation;  // Present if the handoff is committed.
+};
+
+using TailMessage = std::variant<TailRecords, CommitTail, Decision>;
+
+}  // namespace pinkv

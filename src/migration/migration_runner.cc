@@ -1,0 +1,124 @@
+#include "migration/migration_runner.h"
+
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 3s;
+constexpr Duration kReportInterval = 500ms;
+
+}  // namespace
+
+MigrationRunner::MigrationRunner(OwnershipLog& log, std::multiset<ImportId>& active_imports)
+    : log_(log), context_(log.context()), importer_(log, active_imports), scope_(context_.runtime) {
+  scope_.Spawn(Run());
+}
+
+Task<> MigrationRunner::Run() {
+  while (true) {
+    co_await SettleImport();
+    std::optional<OperationRecord> next;
+    while (!(next = FindNextOperation())) co_await context_.cluster.changed().Wait();
+    if (next->id != operation_.id) {
+      operation_ = std::move(*next);
+      operation_.bytes_done = 0;
+    }
+    progress_ = {};
+    if (co_await Race(context_.runtime, ImportAllSlots(), ReportProgress())) {
+      // If this write fails, the operation is found again, with nothing left to move.
+      (void)co_await WriteOperation(OperationState::kSucceeded);
+    }
+    co_await context_.cluster.changed().WaitFor(kMinRetryDelay);
+  }
+}
+
+// An operation waits for older ones that share a slot with it, whatever their target is.
+std::optional<OperationRecord> MigrationRunner::FindNextOperation() const {
+  SlotSet busy_slots;
+  for (const auto& [id, versioned] : context_.cluster.view()->operations) {
+    const OperationRecord& operation = versioned.record;
+    if (operation.type != OperationType::kMigration || operation.IsFinished()) continue;
+    if (operation.shard == context_.shard && (operation.slots & busy_slots).empty())
+      return operation;
+    busy_slots = busy_slots | operation.slots;
+  }
+  return {};
+}
+
+Task<> MigrationRunner::SettleImport() {
+  while (true) {
+    const Status status = co_await importer_.Settle();
+    if (status) co_return;
+    operation_.detail = fmt::format("waiting for the source's decision: {}", status.error());
+    co_await context_.runtime.Sleep(kMinRetryDelay);
+  }
+}
+
+Task<Status> MigrationRunner::ImportAllSlots() {
+  Duration retry_delay = kMinRetryDelay;
+  while (!(operation_.slots - log_.pending().owned_slots).empty()) {
+    if (retry_delay != kMinRetryDelay || operation_.bytes_done == 0) ++operation_.attempt;
+    const Status status =
+        co_await ImportFromOneSource(operation_.slots - log_.pending().owned_slots);
+    operation_.detail = status ? "" : status.error().message;
+    const TransferProgress finished = std::exchange(progress_, {});
+    if (status) {
+      operation_.bytes_done += finished.bytes_total;
+      retry_delay = kMinRetryDelay;
+      continue;
+    }
+    LogWarning("{}: attempt {} of migration {} failed: {}", context_.GetName(), operation_.attempt,
+               operation_.id, status.error());
+    co_await SettleImport();
+    co_await context_.runtime.Sleep(retry_delay);
+    retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+  }
+  // Success means that clients can find the new owner.
+  const std::vector<SlotId> slots = operation_.slots.ToVector();
+  while (std::ranges::any_of(slots, [&](SlotId slot) {
+    return context_.cluster.view()->FindSlotOwner(slot) != context_.shard;
+  })) {
+    if (!co_await context_.cluster.changed().WaitFor(kMaxRetryDelay)) {
+      co_return MakeError(ErrorCode::kTimeout, "the routing map lacks the migrated slots");
+    }
+  }
+  co_return {};
+}
+
+Task<Status> MigrationRunner::ImportFromOneSource(const SlotSet& missing_slots) {
+  const SlotId first = missing_slots.ranges().front().first;
+  const std::optional<ShardId> source = context_.cluster.view()->FindSlotOwner(first);
+  if (!source || source == context_.shard) {
+    co_return MakeError(ErrorCode::kUnavailable, "the routing map lacks the owner of slot {}",
+                        first);
+  }
+  co_return co_await importer_.Import(*source, missing_slots, progress_);
+}
+
+Task<Status> MigrationRunner::ReportProgress() {
+  while (true) {
+    const Status status = co_await WriteOperation(progress_.is_queued ? OperationState::kQueued
+                                                                      : OperationState::kRunning);
+    if (!status && (status.error().code == ErrorCode::kAborted ||
+                    status.error().code == ErrorCode::kNotFound)) {
+      co_return status;
+    }
+    co_await context_.runtime.Sleep(kReportInterval);
+  }
+}
+
+Task<Status> MigrationRunner::WriteOperation(OperationState state) {
+  co_return co_await UpdateOperation(
+      context_.metadata, operation_.id, [&](OperationRecord& record) {
+        record.state = state;
+        record.attempt = operation_.attempt;
+        record.bytes_done = operation_.bytes_done + progress_.bytes_done;
+        record.bytes_total = operation_.bytes_done + progress_.bytes_total;
+        record.detail = progress_.is_queued ? progress_.queue_reason : operation_.detail;
+        if (record.IsFinished()) record.finished_at = context_.runtime.GetUnixTime();
+      });
+}
+
+}  // namespace pinkv

@@ -1,0 +1,85 @@
+#include "migration/migration_state.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/serialization.h"
+
+namespace pinkv {
+
+const Handoff* MigrationState::FindHandoff(ImportId id) const {
+  const auto handoff = std::ranges::find(handoffs, id, &Handoff::id);
+  return handoff == handoffs.end() ? nullptr : &*handoff;
+}
+
+SlotSet MigrationState::GetHandedOffSlots() const {
+  SlotSet slots;
+  for (const Handoff& handoff : handoffs) slots = slots | handoff.slots;
+  return slots;
+}
+
+std::vector<SlotClaim> MigrationState::GetClaims(const SlotSet& owned_slots) const {
+  std::vector<SlotClaim> claims = generations;
+  SlotSet initial_slots = owned_slots | GetHandedOffSlots();
+  for (const SlotClaim& claim : generations) initial_slots = initial_slots - claim.slots;
+  if (!initial_slots.empty()) claims.insert(claims.begin(), {initial_slots, 0});
+  return claims;
+}
+
+Result<MigrationState> DecodeMigrationState(std::string_view encoded) {
+  return encoded.empty() ? MigrationState{} : Decode<MigrationState>(encoded);
+}
+
+ShardChange Ownership::BeginImport(IncomingSlots incoming) {
+  PINKV_CHECK(!state.incoming);
+  PINKV_CHECK((incoming.slots & (owned_slots | state.GetHandedOffSlots())).empty());
+  state.incoming = std::move(incoming);
+  return {.import = state.incoming->id,
+          .imported_slots = state.incoming->slots,
+          .migration_state = Encode(state)};
+}
+
+ShardChange Ownership::PrepareImport() {
+  state.incoming.value().is_prepared = true;
+  return {.migration_state = Encode(state)};
+}
+
+ShardChange Ownership::ActivateImport(uint64_t generation) {
+  const IncomingSlots incoming = std::exchange(state.incoming, {}).value();
+  PINKV_CHECK(incoming.is_prepared);
+  owned_slots = owned_slots | incoming.slots;
+  const auto claim = std::ranges::find(state.generations, generation, &SlotClaim::generation);
+  if (claim == state.generations.end()) {
+    state.generations.push_back({incoming.slots, generation});
+  } else {
+    claim->slots = claim->slots | incoming.slots;
+  }
+  return {.owned_slots = owned_slots, .migration_state = Encode(state)};
+}
+
+ShardChange Ownership::AbortImport() {
+  IncomingSlots incoming = std::exchange(state.incoming, {}).value();
+  return {.dropped_slots = std::move(incoming.slots), .migration_state = Encode(state)};
+}
+
+ShardChange Ownership::HandOff(ImportId id, ShardId target, const SlotSet& slots) {
+  PINKV_CHECK((slots - owned_slots).empty());
+  uint64_t generation = 1;
+  for (const SlotClaim& claim : state.generations) {
+    if (!(claim.slots & slots).empty()) generation = std::max(generation, claim.generation + 1);
+  }
+  owned_slots = owned_slots - slots;
+  state.handoffs.push_back({id, target, slots, generation});
+  return {.owned_slots = owned_slots, .migration_state = Encode(state)};
+}
+
+ShardChange Ownership::FinishHandoff(ImportId id) {
+  PINKV_CHECK(state.FindHandoff(id) != nullptr);
+  SlotSet slots = state.FindHandoff(id)->slots;
+  std::erase_if(state.handoffs, [&](const Handoff& handoff) { return handoff.id == id; });
+  for (SlotClaim& claim : state.generations) claim.slots = claim.slots - slots;
+  std::erase_if(state.generations, [](const SlotClaim& claim) { return claim.slots.empty(); });
+  return {.dropped_slots = std::move(slots), .migration_state = Encode(state)};
+}
+
+}  // namespace pinkv

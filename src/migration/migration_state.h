@@ -1,0 +1,56 @@
+// A shard's migration state, which its log replicates, and the transitions of it. Pure.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "metadata/records.h"
+#include "store/store.h"
+
+namespace pinkv {
+
+// Slots whose data is in this shard, but which the source still owns or is about to hand off.
+struct IncomingSlots {
+  ImportId id;
+  ShardId source;
+  SlotSet slots;
+  bool is_prepared = false;  // From here on only the source can say who owns them.
+};
+
+// Slots that this shard has handed off. Kept, with their data, until the target has activated them.
+struct Handoff {
+  ImportId id;
+  ShardId target;
+  SlotSet slots;
+  uint64_t generation = 0;
+};
+
+struct MigrationState {
+  // The generations of owned and handed-off slots. Slots of generation 0 are omitted.
+  std::vector<SlotClaim> generations;
+  std::optional<IncomingSlots> incoming;
+  std::vector<Handoff> handoffs;
+
+  const Handoff* FindHandoff(ImportId id) const;
+  SlotSet GetHandedOffSlots() const;
+  // Includes handed-off slots, so the routing map has no gap before the target claims them.
+  std::vector<SlotClaim> GetClaims(const SlotSet& owned_slots) const;
+};
+
+// An empty string is the initial state.
+Result<MigrationState> DecodeMigrationState(std::string_view encoded);
+
+// Each transition updates the members and returns the change to log.
+struct Ownership {
+  SlotSet owned_slots;
+  MigrationState state;
+
+  ShardChange BeginImport(IncomingSlots incoming);
+  ShardChange PrepareImport();
+  ShardChange ActivateImport(uint64_t generation);
+  ShardChange AbortImport();
+  ShardChange HandOff(ImportId id, ShardId target, const SlotSet& slots);
+  ShardChange FinishHandoff(ImportId id);
+};
+
+}  // namespace pinkv

@@ -1,0 +1,90 @@
+#include "migration/migrator.h"
+
+#include "migration/migration_runner.h"
+#include "migration/route_publisher.h"
+#include "migration/slot_exporter.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+
+struct Migrator::PrimaryTasks {
+  PrimaryTasks(OwnershipLog ownership_log, std::multiset<ImportId>& active_imports)
+      : log(std::move(ownership_log)), exporter(log), runner(log, active_imports), publisher(log) {}
+
+  OwnershipLog log;
+  SlotExporter exporter;
+  MigrationRunner runner;
+  RoutePublisher publisher;
+};
+
+Migrator::Migrator(CopyContext& context, Replicator& replicator)
+    : context_(context),
+      replicator_(replicator),
+      imports_(context, replicator),
+      scope_(context.runtime) {
+  scope_.Spawn(FollowRole());
+  scope_.Spawn(context.peers.Serve(PeerService::kMigration,
+                                   std::bind_front(&Migrator::AnswerRequest, this)));
+}
+
+Migrator::~Migrator() = default;
+
+const MigrationState& Migrator::GetCommittedState() const {
+  if (const std::string& encoded = context_.store.migration_state(); encoded != encoded_state_) {
+    if (Result<MigrationState> state = DecodeMigrationState(encoded)) {
+      encoded_state_ = encoded;
+      decoded_state_ = std::move(*state);
+    } else {
+      context_.store.context().report_failure(
+          {ErrorCode::kUnsupportedVersion, "the log holds migration state of an unknown format"});
+    }
+  }
+  return decoded_state_;
+}
+
+bool Migrator::IsAwaitingActivation(SlotId slot) const {
+  const auto& incoming = GetCommittedState().incoming;
+  return incoming && incoming->is_prepared && incoming->slots.Contains(slot);
+}
+
+std::optional<ShardId> Migrator::FindHandoffTarget(SlotId slot) const {
+  for (const Handoff& handoff : GetCommittedState().handoffs) {
+    if (handoff.slots.Contains(slot)) return handoff.target;
+  }
+  return {};
+}
+
+// A new primary has applied its whole log, so the committed state is also the pending state.
+Task<> Migrator::FollowRole() {
+  Store& store = context_.store;
+  while (true) {
+    if (primary_tasks_ && !primary_tasks_->log.is_current()) primary_tasks_.reset();
+    const MigrationState& state = GetCommittedState();
+    if (!primary_tasks_ && store.is_writing() && !store.failure()) {
+      primary_tasks_ = std::make_unique<PrimaryTasks>(
+          OwnershipLog(context_, replicator_, {store.owned_slots(), state}),
+          imports_.active_imports());
+    }
+    co_await store.state_changed().Wait();
+  }
+}
+
+Task<> Migrator::AnswerRequest(std::unique_ptr<PeerConnection> connection) {
+  auto request =
+      co_await WithTimeout(context_.runtime, kPeerTimeout, connection->Receive<MigrationRequest>());
+  if (!request) co_return;
+  if (const auto* stage = std::get_if<StageRequest>(&*request)) {
+    co_await imports_.Answer(*stage, *connection);
+  } else if (!primary_tasks_) {
+    co_await connection->Reply<Decision>(
+        MakeError(ErrorCode::kUnavailable, "{} is not the primary", context_.GetName()));
+  } else if (auto* plan = std::get_if<PlanExportRequest>(&*request)) {
+    primary_tasks_->exporter.Accept(std::move(*plan), std::move(connection));
+  } else if (auto* tail = std::get_if<TailRequest>(&*request)) {
+    primary_tasks_->exporter.Accept(std::move(*tail), std::move(connection));
+  } else {
+    primary_tasks_->exporter.Accept(std::get<DecisionRequest>(*request), std::move(connection));
+  }
+}
+
+}  // namespace pinkv

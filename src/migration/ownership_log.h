@@ -1,0 +1,37 @@
+// A primary's access to its log for migrations, valid for one epoch.
+//
+// The object may briefly outlive the primary role, so every method checks that role itself.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "migration/migration_state.h"
+#include "replication/replicator.h"
+
+namespace pinkv {
+
+class OwnershipLog {
+ public:
+  // `committed` is the state at the end of the log.
+  OwnershipLog(CopyContext& context, Replicator& replicator, Ownership committed);
+
+  CopyContext& context() const { return context_; }
+  // The state after every appended change, committed or not.
+  const Ownership& pending() const { return pending_; }
+  bool is_current() const { return context_.store.is_writing() && replicator_.epoch() == epoch_; }
+
+  // Fails with kUnavailable unless the copy serves as primary of this epoch.
+  Status CheckPrimary() const;
+  // Applies `transition` to pending() and appends its change.
+  Status Append(absl::FunctionRef<ShardChange(Ownership&)> transition);
+  // Waits until everything appended so far is committed and a voter has confirmed the epoch.
+  Task<Status> WaitForCommit();
+
+ private:
+  CopyContext& context_;
+  Replicator& replicator_;
+  Epoch epoch_;
+  Ownership pending_;
+};
+
+}  // namespace pinkv

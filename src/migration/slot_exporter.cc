@@ -1,0 +1,67 @@
+#include "migration/slot_exporter.h"
+
+#include "migration/export_stream.h"
+
+namespace pinkv {
+namespace {
+
+// A run pins the source's log while its files are copied, so a large migration takes several.
+constexpr uint64_t kTargetRunBytes = 4 * kGiB;
+
+}  // namespace
+
+Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
+  RETURN_IF_ERROR(log_.CheckPrimary());
+  const Store& store = log_.context().store;
+  const SlotSet exportable = slots & store.owned_slots() & log_.pending().owned_slots;
+  if (exportable.empty()) {
+    return MakeError(ErrorCode::kConflict, "shard {} owns none of the slots {}",
+                     log_.context().shard, slots.ToString());
+  }
+  const uint64_t bytes_per_slot = store.GetStatistics().disk_bytes / store.owned_slots().size() + 1;
+  const size_t slot_count =
+      std::clamp<size_t>(kTargetRunBytes / bytes_per_slot, 1, exportable.size());
+  const SlotId last = exportable.ToVector()[slot_count - 1];
+  return ExportPlan{exportable & SlotSet(SlotId{0}, last), store.applied().address};
+}
+
+Task<> SlotExporter::Answer(PlanExportRequest request, std::unique_ptr<PeerConnection> connection) {
+  co_await connection->Reply(PlanExport(request.slots));
+}
+
+Task<> SlotExporter::Answer(TailRequest request, std::unique_ptr<PeerConnection> connection) {
+  const ImportId id = request.id;
+  const uint64_t stream = authorized_streams_[id] = ++stream_count_;
+  const auto is_authorized = [&] {
+    const auto entry = authorized_streams_.find(id);
+    return entry != authorized_streams_.end() && entry->second == stream;
+  };
+  const Result<uint64_t> generation =
+      co_await StreamAndHandOff(log_, *connection, std::move(request), is_authorized);
+  if (is_authorized()) authorized_streams_.erase(id);
+  if (generation) {
+    log_.context().store.leases().ReleaseLease(LeaseId{id.value});
+    co_await connection->Reply<TailMessage>(Decision{*generation});
+  } else {
+    co_await connection->Reply<TailMessage>(std::unexpected(generation.error()));
+  }
+}
+
+// A handoff is either in this primary's log already, or needs a stream that this call revokes. A
+// stream that opens later needs a new prepare record from the shard that is asking.
+Task<Result<Decision>> SlotExporter::Decide(ImportId id) {
+  authorized_streams_.erase(id);
+  Decision decision;
+  if (const Handoff* handoff = log_.pending().state.FindHandoff(id)) {
+    decision.generation = handoff->generation;
+  }
+  CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
+  co_return decision;
+}
+
+Task<> SlotExporter::Answer(DecisionRequest request, std::unique_ptr<PeerConnection> connection) {
+  if (request.releases_lease) log_.context().store.leases().ReleaseLease(LeaseId{request.id.value});
+  co_await connection->Reply(co_await Decide(request.id));
+}
+
+}  // namespace pinkv

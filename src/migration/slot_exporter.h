@@ -1,0 +1,34 @@
+// Answers the requests of target shards, while this copy is its shard's primary.
+#pragma once
+
+#include <map>
+
+#include "migration/messages.h"
+#include "migration/ownership_log.h"
+
+namespace pinkv {
+
+class SlotExporter {
+ public:
+  explicit SlotExporter(OwnershipLog& log) : log_(log), scope_(log.context().runtime) {}
+
+  template <typename Request>
+  void Accept(Request request, std::unique_ptr<PeerConnection> connection) {
+    scope_.Spawn(Answer(std::move(request), std::move(connection)));
+  }
+
+ private:
+  Task<> Answer(PlanExportRequest request, std::unique_ptr<PeerConnection> connection);
+  Task<> Answer(TailRequest request, std::unique_ptr<PeerConnection> connection);
+  Task<> Answer(DecisionRequest request, std::unique_ptr<PeerConnection> connection);
+  Result<ExportPlan> PlanExport(const SlotSet& slots) const;
+  Task<Result<Decision>> Decide(ImportId id);
+
+  OwnershipLog& log_;
+  // The one stream that may hand off each import.
+  std::map<ImportId, uint64_t> authorized_streams_;
+  uint64_t stream_count_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

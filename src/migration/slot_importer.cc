@@ -1,0 +1,183 @@
+#include "migration/slot_importer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/logging.h"
+#include "migration/import_staging.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+// How long a broken tail stream is retried without progress before the files are given up.
+constexpr Duration kTailRetryTimeout = 15s;
+
+// Fails once the source has been silent for kPeerTimeout, or etcd names another primary for it.
+Task<Result<uint64_t>> WatchSource(CopyContext& context, const PeerConnection& connection,
+                                   const bool& is_receiving, std::function<bool()> is_primary) {
+  uint64_t received_bytes = 0;
+  Duration silence{};
+  while (silence < kPeerTimeout && is_primary()) {
+    co_await context.runtime.Sleep(kHeartbeatInterval);
+    const bool is_silent =
+        std::exchange(received_bytes, connection.received_bytes()) == connection.received_bytes();
+    silence = is_silent && is_receiving ? silence + kHeartbeatInterval : Duration{};
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "the source's primary is silent or was replaced");
+}
+
+}  // namespace
+
+Result<PeerAddress> SlotImporter::FindSourcePrimary(ShardId source) const {
+  const auto& shards = context_.cluster.view()->shards;
+  if (const auto entry = shards.find(source); entry != shards.end()) {
+    const ShardRecord& record = entry->second.record;
+    if (const Member* primary = record.FindMember(record.primary)) return primary->GetPeerAddress();
+  }
+  return MakeError(ErrorCode::kUnavailable, "shard {} has no primary", source);
+}
+
+template <typename Response>
+Task<Result<Response>> SlotImporter::CallSource(ShardId source, MigrationRequest request) {
+  CO_ASSIGN_OR_RETURN(PeerAddress primary, FindSourcePrimary(source));
+  co_return co_await context_.peers.Call<Response>(std::move(primary), PeerService::kMigration,
+                                                   std::move(request), kPeerTimeout);
+}
+
+Task<Status> SlotImporter::Import(ShardId source, SlotSet slots, TransferProgress& progress) {
+  if (!(slots & log_.pending().state.GetHandedOffSlots()).empty()) {
+    co_return MakeError(ErrorCode::kConflict, "an earlier handoff of these slots is not finished");
+  }
+  CO_ASSIGN_OR_RETURN(const ExportPlan plan,
+                      co_await CallSource<ExportPlan>(source, PlanExportRequest{slots}));
+  const IncomingSlots incoming{ImportId{context_.runtime.GetRandom()}, source, plan.slots & slots};
+  leased_run_ = incoming;
+  CO_ASSIGN_OR_RETURN(LogAddress tail_address,
+                      co_await ImportFiles(incoming, plan.minimum_cut, progress));
+
+  MonotonicTime deadline = context_.runtime.Now() + kTailRetryTimeout;
+  while (true) {
+    const LogAddress previous_address = tail_address;
+    const Result<uint64_t> generation = co_await FollowTail(incoming, tail_address);
+    if (generation) co_return co_await Activate(*generation);
+    context_.runtime.ReachProbe("migration.tail_broken");
+    if (log_.pending().state.incoming->is_prepared) {
+      const auto decision = co_await CallSource<Decision>(source, DecisionRequest{incoming.id});
+      if (decision && decision->generation) co_return co_await Activate(*decision->generation);
+    }
+    if (tail_address > previous_address) deadline = context_.runtime.Now() + kTailRetryTimeout;
+    const ErrorCode code = generation.error().code;
+    if ((code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout) ||
+        context_.runtime.Now() >= deadline) {
+      co_return std::unexpected(generation.error());
+    }
+    co_await context_.runtime.Sleep(kRetryDelay);
+  }
+}
+
+Task<Result<LogAddress>> SlotImporter::ImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
+                                                   TransferProgress& progress) {
+  const auto active = active_imports_.insert(incoming.id);
+  const absl::Cleanup deactivate = [&] { active_imports_.erase(active); };
+  CO_ASSIGN_OR_RETURN(PeerAddress primary, FindSourcePrimary(incoming.source));
+  const DownloadRequest request{.source = std::move(primary),
+                                .lease = {.id = LeaseId{incoming.id.value},
+                                          .holder = context_.self.node,
+                                          .slots = incoming.slots,
+                                          .minimum_cut = minimum_cut,
+                                          .pins_log = true}};
+  StagingRequests staging(context_, incoming.id);
+  context_.runtime.ReachProbe("migration.copying");
+  CO_ASSIGN_OR_RETURN(Checkpoint files,
+                      co_await context_.transfers.DownloadCheckpoint(request, progress));
+  const LogAddress cut = files.cut_address;
+  CO_RETURN_IF_ERROR(co_await context_.store.AddImport(incoming.id, std::move(files)));
+  CO_RETURN_IF_ERROR(co_await context_.transfers.DiscardStagedFiles(request.lease.id));
+  context_.runtime.ReachProbe("migration.copied");
+
+  co_await staging.WaitForVoters();
+  CO_RETURN_IF_ERROR(
+      log_.Append([&](Ownership& ownership) { return ownership.BeginImport(incoming); }));
+  context_.runtime.ReachProbe("migration.importing");
+  CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
+  co_return cut;
+}
+
+Task<Status> SlotImporter::AppendTail(std::string_view records, UnixMillis logged_time) {
+  Store& store = context_.store;
+  while (store.IsOverloaded()) co_await store.progress().Wait();
+  CO_RETURN_IF_ERROR(log_.CheckPrimary());
+  CO_RETURN_IF_ERROR(store.AppendImportedRecords(records, logged_time));
+  co_return {};
+}
+
+Task<Result<uint64_t>> SlotImporter::FollowTail(const IncomingSlots& incoming,
+                                                LogAddress& tail_address) {
+  CO_ASSIGN_OR_RETURN(const PeerAddress primary, FindSourcePrimary(incoming.source));
+  CO_ASSIGN_OR_RETURN(
+      const auto connection,
+      co_await WithTimeout(context_.runtime, kPeerTimeout,
+                           context_.peers.Connect(primary, PeerService::kMigration)));
+  connection->Send(
+      MigrationRequest(TailRequest{incoming.id, context_.shard, incoming.slots, tail_address}));
+
+  bool is_receiving = false;
+  const auto receive_messages = [&]() -> Task<Result<uint64_t>> {
+    while (true) {
+      is_receiving = true;
+      CO_ASSIGN_OR_RETURN(const TailMessage message, co_await connection->Receive<TailMessage>());
+      is_receiving = false;
+      if (const auto* records = std::get_if<TailRecords>(&message)) {
+        CO_RETURN_IF_ERROR(co_await AppendTail(connection->payload(), records->logged_time));
+        tail_address = records->end;
+      } else if (const auto* commit = std::get_if<CommitTail>(&message)) {
+        if (commit->prepares) {
+          CO_RETURN_IF_ERROR(log_.Append(std::mem_fn(&Ownership::PrepareImport)));
+          context_.runtime.ReachProbe("migration.preparing");
+        }
+        CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
+        connection->Send(TailCommitted{commit->sequence});
+        if (commit->prepares) context_.runtime.ReachProbe("migration.prepared");
+      } else if (const auto generation = std::get<Decision>(message).generation;
+                 generation && log_.pending().state.incoming->is_prepared) {
+        co_return *generation;
+      } else {
+        co_return MakeError(ErrorCode::kInvalidArgument, "unexpected decision in the tail stream");
+      }
+    }
+  };
+  co_return co_await Race(context_.runtime, receive_messages(),
+                          WatchSource(context_, *connection, is_receiving, [&] {
+                            return FindSourcePrimary(incoming.source) == primary;
+                          }));
+}
+
+Task<Status> SlotImporter::Activate(uint64_t generation) {
+  leased_run_.reset();
+  CO_RETURN_IF_ERROR(
+      log_.Append([&](Ownership& ownership) { return ownership.ActivateImport(generation); }));
+  context_.runtime.ReachProbe("migration.activating");
+  co_return co_await log_.WaitForCommit();
+}
+
+Task<Status> SlotImporter::Settle() {
+  const std::optional<IncomingSlots> incoming = log_.pending().state.incoming;
+  const std::optional<IncomingSlots> run = incoming ? incoming : leased_run_;
+  if (!run) co_return {};
+  leased_run_.reset();
+  context_.runtime.ReachProbe("migration.settling");
+  const auto decision = co_await CallSource<Decision>(
+      run->source, DecisionRequest{.id = run->id, .releases_lease = true});
+  if (!incoming) co_return {};
+  // Without a prepare record there can be no handoff, so the source's answer is not needed.
+  if (incoming->is_prepared) {
+    if (!decision) co_return std::unexpected(decision.error());
+    if (decision->generation) co_return co_await Activate(*decision->generation);
+  }
+  CO_RETURN_IF_ERROR(log_.Append(std::mem_fn(&Ownership::AbortImport)));
+  context_.runtime.ReachProbe("migration.aborting");
+  co_return co_await log_.WaitForCommit();
+}
+
+}  // namespace pinkv
