@@ -98,14 +98,15 @@ class ExportStream {
   Task<Status> TryHandOff(Duration hold_timeout) {
     CO_RETURN_IF_ERROR(log_.CheckPrimary());
     const MonotonicTime start = runtime_.Now();
-    const uint64_t flush_count = store_.flush_count();
+    const uint64_t held_generation = log_.pending().state.GetGeneration(request_.slots);
     store_.HoldSlots(request_.slots);
     const absl::Cleanup release = [&] {
       if (log_.is_current()) store_.ReleaseSlots(request_.slots);
     };
     runtime_.ReachProbe("migration.holding");
     CO_RETURN_IF_ERROR(co_await WithTimeout(runtime_, hold_timeout, Prepare()));
-    if (!may_hand_off_() || store_.flush_count() != flush_count ||
+    // A hold stops every change to the slots except another stream's handoff.
+    if (!may_hand_off_() || log_.pending().state.GetGeneration(request_.slots) != held_generation ||
         !(request_.slots - log_.pending().owned_slots).empty()) {
       co_return MakeError(ErrorCode::kConflict, "the handoff of slots {} was superseded",
                           request_.slots.ToString());
@@ -114,7 +115,7 @@ class ExportStream {
     CO_RETURN_IF_ERROR(log_.Append([&](Ownership& ownership) {
       return ownership.HandOff(request_.id, request_.target, request_.slots);
     }));
-    generation_ = log_.pending().state.FindHandoff(request_.id)->generation;
+    generation_ = log_.pending().state.handoffs.back().generation;
     runtime_.ReachProbe("migration.deciding");
     CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
     LogInfo("{}: handed slots {} to shard {} after a hold of {} us", log_.context().GetName(),

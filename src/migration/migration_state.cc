@@ -18,6 +18,14 @@ SlotSet MigrationState::GetHandedOffSlots() const {
   return slots;
 }
 
+uint64_t MigrationState::GetGeneration(const SlotSet& slots) const {
+  uint64_t generation = 0;
+  for (const SlotClaim& claim : generations) {
+    if (!(claim.slots & slots).empty()) generation = std::max(generation, claim.generation);
+  }
+  return generation;
+}
+
 std::vector<SlotClaim> MigrationState::GetClaims(const SlotSet& owned_slots) const {
   std::vector<SlotClaim> claims = generations;
   SlotSet initial_slots = owned_slots | GetHandedOffSlots();
@@ -64,12 +72,8 @@ ShardChange Ownership::AbortImport() {
 
 ShardChange Ownership::HandOff(ImportId id, ShardId target, const SlotSet& slots) {
   PINKV_CHECK((slots - owned_slots).empty());
-  uint64_t generation = 1;
-  for (const SlotClaim& claim : state.generations) {
-    if (!(claim.slots & slots).empty()) generation = std::max(generation, claim.generation + 1);
-  }
   owned_slots = owned_slots - slots;
-  state.handoffs.push_back({id, target, slots, generation});
+  state.handoffs.push_back({id, target, slots, state.GetGeneration(slots) + 1});
   return {.owned_slots = owned_slots, .migration_state = Encode(state)};
 }
 

@@ -33,6 +33,8 @@ struct MigrationState {
 
   const Handoff* FindHandoff(ImportId id) const;
   SlotSet GetHandedOffSlots() const;
+  // The highest generation among `slots`.
+  uint64_t GetGeneration(const SlotSet& slots) const;
   // Includes handed-off slots, so the routing map has no gap before the target claims them.
   std::vector<SlotClaim> GetClaims(const SlotSet& owned_slots) const;
 };

@@ -1,0 +1,85 @@
+#include "migration/migration_state.h"
+
+#include <gtest/gtest.h>
+
+#include "base/serialization.h"
+#include "migration/tail_filter.h"
+
+namespace pinkv {
+namespace {
+
+const SlotSet kMoved(SlotId{5}, SlotId{6});
+const SlotSet kInitial(SlotId{0}, SlotId{9});
+
+uint64_t MoveSlots(Ownership& source, Ownership& target, ImportId id) {
+  target.BeginImport({.id = id, .slots = kMoved});
+  target.PrepareImport();
+  source.HandOff(id, ShardId{1}, kMoved);
+  const uint64_t generation = source.state.FindHandoff(id)->generation;
+  target.ActivateImport(generation);
+  return generation;
+}
+
+TEST(MigrationStateTest, SourceKeepsClaimAndDataUntilTheHandoffIsFinished) {
+  Ownership source{kInitial};
+  Ownership target;
+  MoveSlots(source, target, ImportId{1});
+  EXPECT_EQ(source.owned_slots, kInitial - kMoved);
+  EXPECT_EQ(source.state.GetClaims(source.owned_slots), (std::vector<SlotClaim>{{kInitial, 0}}));
+  EXPECT_EQ(target.state.GetClaims(target.owned_slots), (std::vector<SlotClaim>{{kMoved, 1}}));
+  EXPECT_EQ(source.FinishHandoff(ImportId{1}).dropped_slots, kMoved);
+  EXPECT_EQ(source.state.GetClaims(source.owned_slots),
+            (std::vector<SlotClaim>{{kInitial - kMoved, 0}}));
+}
+
+TEST(MigrationStateTest, GenerationRisesWhenSlotsReturn) {
+  Ownership first{kInitial};
+  Ownership second;
+  EXPECT_EQ(MoveSlots(first, second, ImportId{1}), 1U);
+  first.FinishHandoff(ImportId{1});
+  EXPECT_EQ(MoveSlots(second, first, ImportId{2}), 2U);
+  EXPECT_EQ(first.owned_slots, kInitial);
+}
+
+TEST(MigrationStateTest, AbortDropsTheImportedData) {
+  Ownership target;
+  target.BeginImport({.id = ImportId{1}, .slots = kMoved});
+  const ShardChange change = target.AbortImport();
+  EXPECT_EQ(change.dropped_slots, kMoved);
+  EXPECT_FALSE(DecodeMigrationState(*change.migration_state)->incoming);
+}
+
+std::string MakeBatch(std::initializer_list<Record> records) {
+  std::string encoded;
+  for (const Record& record : records) AppendRecord(encoded, record);
+  std::string batch;
+  AppendBatch(batch, {}, Epoch{1}, /*logged_time=*/77, /*has_control_record=*/true, encoded);
+  return batch;
+}
+
+TEST(TailFilterTest, SelectsOnlyTheMigratingSlots) {
+  const PutRecord selected{.slot = SlotId{5}, .key = "a", .value = "1"};
+  const std::string change = Encode(ShardChange{.dropped_slots = SlotSet(SlotId{9})});
+  const std::string batch =
+      MakeBatch({DeleteRecord{.slot = SlotId{4}}, selected, ControlRecord{change}});
+  std::string output;
+  const TailRecords tail = FilterBatches(batch, kMoved, output).value();
+  std::string expected;
+  AppendRecord(expected, selected);
+  EXPECT_EQ(output, expected);
+  EXPECT_EQ(tail.end, LogAddress{batch.size()});
+  EXPECT_EQ(tail.logged_time, 77);
+}
+
+TEST(TailFilterTest, RejectsFlushAndLossOfOwnership) {
+  for (const ShardChange& change :
+       {ShardChange{.dropped_slots = kInitial}, ShardChange{.owned_slots = SlotSet(SlotId{5})}}) {
+    std::string output;
+    EXPECT_EQ(
+        FilterBatches(MakeBatch({ControlRecord{Encode(change)}}), kMoved, output).error().code,
+        ErrorCode::kConflict);
+  }
+}
+
+}  // namespace
+}  // namespace pinkv
