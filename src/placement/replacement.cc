@@ -75,6 +75,19 @@ bool MatchesPlacement(const ShardRecord& shard, const PlacementRecord& placement
                              [&](const std::string& node) { return shard.HasVoterOn(node); });
 }
 
+std::map<ShardId, const OperationRecord*> FindLatestSyncs(const ClusterView& view,
+                                                          const OperationRecord& replacement) {
+  std::map<ShardId, const OperationRecord*> latest_syncs;
+  for (const auto& [id, operation] : view.operations) {
+    const OperationRecord& sync = operation.record;
+    if (id > replacement.id && sync.type == OperationType::kSync &&
+        std::ranges::count(replacement.moved_shards, sync.shard) > 0) {
+      latest_syncs[sync.shard] = &sync;
+    }
+  }
+  return latest_syncs;
+}
+
 std::optional<PlanStep> PlanCompletion(const PlanInputs& inputs,
                                        Versioned<OperationRecord> operation) {
   OperationRecord& record = operation.record;
@@ -95,6 +108,9 @@ std::optional<PlanStep> PlanCompletion(const PlanInputs& inputs,
         !MatchesPlacement(shard.record, placement->second.record)) {
       return std::nullopt;
     }
+  }
+  for (const auto& [shard, sync] : FindLatestSyncs(inputs.view, record)) {
+    if (!sync->IsFinished()) return std::nullopt;
   }
   SumSyncProgress(inputs.view, record);
   record.bytes_done = record.bytes_total;
@@ -121,16 +137,8 @@ Status CheckReplacement(const ClusterView& view, const OperationRecord& operatio
 }
 
 void SumSyncProgress(const ClusterView& view, OperationRecord& replacement) {
-  std::map<ShardId, const OperationRecord*> latest_syncs;
-  for (const auto& [id, operation] : view.operations) {
-    const OperationRecord& sync = operation.record;
-    if (id > replacement.id && sync.type == OperationType::kSync &&
-        std::ranges::count(replacement.moved_shards, sync.shard) > 0) {
-      latest_syncs[sync.shard] = &sync;
-    }
-  }
   replacement.bytes_done = replacement.bytes_total = 0;
-  for (const auto& [shard, sync] : latest_syncs) {
+  for (const auto& [shard, sync] : FindLatestSyncs(view, replacement)) {
     replacement.bytes_done += sync->bytes_done;
     replacement.bytes_total += sync->bytes_total;
     if (!sync->IsFinished() && !sync->detail.empty()) {

@@ -1,33 +1,25 @@
 #include "unit/metadata/etcd_cluster.h"
 
-#include <gtest/gtest.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
 #include <utility>
 
 #include "base/check.h"
+#include "unit/port_block.h"
 
 namespace pinkv {
 
 EtcdCluster::EtcdCluster(Runtime& runtime, size_t member_count)
-    : directory_(testing::TempDir() + "pinkv-etcd-XXXXXX"), process_ids_(member_count) {
-  PINKV_CHECK(mkdtemp(directory_.data()) != nullptr);
-  for (uint16_t port = 23000; !port_reservation_; port += 10) {
-    PINKV_CHECK(port < 23300, "no block of ports is free");
-    if (auto listener = runtime.network().Listen({"127.0.0.1", port}))
-      port_reservation_ = std::move(*listener);
-  }
+    : port_block_(ReservePortBlock(runtime)), process_ids_(member_count) {
   for (size_t index = 0; index < member_count; ++index) StartMember(index);
 }
 
 EtcdCluster::~EtcdCluster() {
   for (size_t index = 0; index < process_ids_.size(); ++index) KillMember(index);
-  std::filesystem::remove_all(directory_);
 }
 
 std::vector<Endpoint> EtcdCluster::GetEndpoints() const {
@@ -48,7 +40,7 @@ void EtcdCluster::StartMember(size_t index) {
   std::vector<std::string> arguments = {
       "etcd",
       fmt::format("--name=m{}", index),
-      fmt::format("--data-dir={}/m{}", directory_, index),
+      fmt::format("--data-dir={}/m{}", directory_.path(), index),
       "--listen-client-urls=" + client_url,
       "--advertise-client-urls=" + client_url,
       "--listen-peer-urls=" + get_peer_url(index),
@@ -57,7 +49,7 @@ void EtcdCluster::StartMember(size_t index) {
       "--heartbeat-interval=30",
       "--election-timeout=300",
       "--logger=zap",
-      fmt::format("--log-outputs={}/m{}.log", directory_, index)};
+      fmt::format("--log-outputs={}/m{}.log", directory_.path(), index)};
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(),
                          [](std::string& text) { return text.data(); });
@@ -85,7 +77,7 @@ void EtcdCluster::PauseMember(size_t index) {
 }
 
 Endpoint EtcdCluster::GetEndpoint(size_t port_offset) const {
-  return {"127.0.0.1", static_cast<uint16_t>(port_reservation_->port() + port_offset)};
+  return {"127.0.0.1", static_cast<uint16_t>(port_block_->port() + port_offset)};
 }
 
 }  // namespace pinkv

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/runtime.h"
+#include "unit/temporary_directory.h"
 
 namespace pinkv {
 
@@ -27,9 +28,8 @@ class EtcdCluster {
  private:
   Endpoint GetEndpoint(size_t port_offset) const;
 
-  // Holding the first port of a block reserves the block against concurrent tests.
-  std::unique_ptr<Listener> port_reservation_;
-  std::string directory_;
+  std::unique_ptr<Listener> port_block_;
+  TemporaryDirectory directory_;
   std::vector<pid_t> process_ids_;
 };
 

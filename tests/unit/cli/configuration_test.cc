@@ -1,0 +1,90 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cli/files.h"
+#include "cli/node_configuration.h"
+#include "cli/progress_meter.h"
+#include "cli/quantities.h"
+#include "unit/temporary_directory.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kRequiredSettings =
+    "name = 'a'\ndata-dir = '/d'\netcd = 'http://e:1'\nport = 7000\n";
+
+Result<NodeConfiguration> LoadFile(std::string_view text, NodeFlags flags = {}) {
+  const TemporaryDirectory directory;
+  flags[kConfigFlag] = directory.path() + "/node.toml";
+  RETURN_IF_ERROR(WriteTextFile(flags[kConfigFlag], text));
+  return LoadNodeConfiguration(flags);
+}
+
+TEST(QuantitiesTest, ParsesUnits) {
+  EXPECT_EQ(ParseSize("4096"), 4096U);
+  EXPECT_EQ(ParseSize("150MB"), 150'000'000U);
+  EXPECT_EQ(ParseSize(" 1.5 gib "), 1536 * kMiB);
+  for (const char* text : {"", "GiB", "-1", "2G", "1,5GiB", "1e3", "nan", "inf", "99999999TiB"})
+    EXPECT_FALSE(ParseSize(text)) << text;
+  EXPECT_EQ(ParseDuration("0.25s"), 250ms);
+  EXPECT_EQ(ParseDuration("2m"), 120s);
+  for (const char* text : {"120", "s", "1m30s", "-1s"}) EXPECT_FALSE(ParseDuration(text)) << text;
+}
+
+TEST(NodeConfigurationTest, FlagsOverrideAFileWithByteOrderMarkAndCrlf) {
+  const auto configuration = LoadFile(
+      "\xef\xbb\xbfname = \"a\"\r\ndata-dir = '/d/'\r\netcd = ['http://e:1', 'f:2']\r\n"
+      "port = 7000\r\nmemory = '1GiB'  # comment\r\nbind = '127.0.0.2'\r\n",
+      {{"memory", "3GiB"}, {"segment-size", "1MB"}, {"zone", "z"}, {"threads", "2"}});
+  ASSERT_TRUE(configuration) << configuration.error().message;
+  EXPECT_EQ(configuration->node.name, "a");
+  EXPECT_EQ(configuration->node.data_directory, "/d");
+  EXPECT_EQ(configuration->node.memory_bytes, 3 * kGiB);
+  EXPECT_EQ(configuration->node.segment_size_bytes, 245 * 4096);
+  EXPECT_EQ(configuration->node.advertised_host, "127.0.0.2");
+  EXPECT_EQ(configuration->etcd_endpoints, (std::vector<Endpoint>{{"e", 1}, {"f", 2}}));
+  const std::string text = FormatNodeConfiguration(*configuration);
+  EXPECT_EQ(FormatNodeConfiguration(LoadFile(text).value()), text);
+}
+
+TEST(NodeConfigurationTest, BindsToLoopbackByDefault) {
+  EXPECT_EQ(LoadFile(kRequiredSettings).value().node.bind_address, "127.0.0.1");
+}
+
+TEST(NodeConfigurationTest, AnErrorNamesTheSettingAndItsOrigin) {
+  const std::map<std::string, std::string> expected_errors = {
+      {"memroy = '1GiB'", "node.toml:5: \"memroy\": unknown setting"},
+      {"[node]", "node.toml:5: \"node\": unknown setting"},
+      {"memory = 2GiB", "node.toml:5: invalid TOML"},
+      {"memory = true", "\"memory\": expected a string or an integer"},
+      {"memory = 2", "\"memory\": expected 32.0 MiB to"},
+      {"threads = 0", "\"threads\": expected 1 to 1024, got 0"},
+      {"checkpoint-interval = 120", "expected a duration with the unit"},
+      {"advertise = 'host:7000'", "expected a host without a port"},
+      {"bind = '0.0.0.0'", "set --advertise"},
+      {"zone = 'a/b'", "\"zone\": expected 1 to 63 letters"},
+  };
+  for (const auto& [line, expected] : expected_errors) {
+    const auto configuration = LoadFile(std::string(kRequiredSettings) + line);
+    ASSERT_FALSE(configuration) << line;
+    EXPECT_THAT(configuration.error().message, HasSubstr(expected));
+  }
+  EXPECT_THAT(LoadFile(kRequiredSettings, {{"port", "65530"}}).error().message,
+              HasSubstr("--port: "));
+  EXPECT_THAT(LoadFile("name = 'a'").error().message, HasSubstr("--data-dir is required"));
+}
+
+TEST(ProgressMeterTest, EstimatesTheTimeLeftFromRecentProgress) {
+  ProgressMeter meter;
+  const MonotonicTime start;
+  EXPECT_EQ(meter.AddSample(start, 0, kGiB), "0 B of 1.0 GiB (0%)");
+  EXPECT_EQ(meter.AddSample(start + 2s, 16 * kMiB, kGiB),
+            "16.0 MiB of 1.0 GiB (1%), 8.0 MiB/s, 2 min 6 s left");
+  EXPECT_EQ(meter.AddSample(start + 20s, 16 * kMiB, kGiB), "16.0 MiB of 1.0 GiB (1%)");
+  EXPECT_EQ(meter.AddSample(start + 21s, kMiB, kGiB), "1.0 MiB of 1.0 GiB (0%)");
+}
+
+}  // namespace
+}  // namespace pinkv

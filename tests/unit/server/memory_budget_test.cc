@@ -1,0 +1,25 @@
+#include "server/memory_budget.h"
+
+#include <gtest/gtest.h>
+
+#include "base/units.h"
+
+namespace pinkv {
+namespace {
+
+TEST(MemoryBudgetTest, BudgetsLeaveAReserveUntilTheIndexesAreFull) {
+  for (const uint64_t limit : {32 * kMiB, 256 * kMiB, 64 * kGiB}) {
+    for (const size_t copy_count : {1, 4, 180}) {
+      for (uint64_t index_bytes = 0; index_bytes <= 2 * limit; index_bytes += limit / 16) {
+        const MemoryShare share = ComputeMemoryShare(limit, index_bytes, copy_count);
+        const uint64_t total_budget = index_bytes + copy_count * share.share_bytes;
+        EXPECT_GT(share.share_bytes, 0);
+        EXPECT_GE(share.is_exhausted ? index_bytes : total_budget, limit * 2 / 5);
+        if (!share.is_exhausted) EXPECT_LE(total_budget, limit * 85 / 100);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace pinkv
