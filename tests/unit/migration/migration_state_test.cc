@@ -21,7 +21,7 @@ uint64_t MoveSlots(Ownership& source, Ownership& target, ImportId id) {
 }
 
 TEST(MigrationStateTest, SourceKeepsClaimAndDataUntilTheHandoffIsFinished) {
-  Ownership source{kInitial};
+  Ownership source{.owned_slots = kInitial};
   Ownership target;
   MoveSlots(source, target, ImportId{1});
   EXPECT_EQ(source.owned_slots, kInitial - kMoved);
@@ -33,7 +33,7 @@ TEST(MigrationStateTest, SourceKeepsClaimAndDataUntilTheHandoffIsFinished) {
 }
 
 TEST(MigrationStateTest, GenerationRisesWhenSlotsReturn) {
-  Ownership first{kInitial};
+  Ownership first{.owned_slots = kInitial};
   Ownership second;
   EXPECT_EQ(MoveSlots(first, second, ImportId{1}), 1U);
   first.FinishHandoff(ImportId{1});
