@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kDefaultBudgetBytes = 32 * kMiB;
 constexpr uint64_t kMinMemtableBytes = 16 * kKiB;
 constexpr uint64_t kMaxMemtableBytes = 64 * kMiB;
+constexpr uint64_t kMaxEdgeCacheBytes = 2 * kMiB;
 constexpr size_t kMaxQueuedMemtables = 4;
 constexpr size_t kMaxRunCount = 24;
 
@@ -43,6 +44,7 @@ void RangeIndex::Stage(const FieldRecord& record) {
 }
 
 void RangeIndex::Stage(const ScoreRecord& record) {
+  edges_.Write(record);
   ++stage_count_;
   active_.Stage(record);
 }
@@ -52,11 +54,13 @@ bool RangeIndex::HasStagedRecords(CollectionKey collection) const {
 }
 
 void RangeIndex::Unstage(CollectionKey collection, size_t record_count) {
+  edges_.Erase(collection);
   active_.Unstage(collection, record_count);
   RotateMemtableIfFull();
 }
 
 void RangeIndex::DiscardStagedRecords() {
+  edges_.Clear();
   active_.DiscardStagedRecords();
   RotateMemtableIfFull();
 }
@@ -67,11 +71,12 @@ void RangeIndex::Apply(const FieldRecord& record) {
 }
 
 void RangeIndex::Apply(const ScoreRecord& record) {
-  active_.Apply(record);
+  if (active_.Apply(record)) edges_.Write(record);
   RotateMemtableIfFull();
 }
 
 void RangeIndex::DropSlots(const SlotSet& slots) {
+  edges_.Clear();
   active_.DropSlots(slots);
   flush_queue_.DropSlots(slots);
   runs_.DropSlots(slots);
@@ -115,7 +120,10 @@ uint64_t RangeIndex::GetObsoleteBytes() const {
 void RangeIndex::SetMemoryBudget(uint64_t budget_bytes) {
   // One memtable takes writes while another is flushed.
   memtable_limit_bytes_ = std::clamp(budget_bytes / 4, kMinMemtableBytes, kMaxMemtableBytes);
-  cache_.SetCapacity(budget_bytes - std::min(budget_bytes, 2 * memtable_limit_bytes_));
+  const uint64_t cache_bytes = budget_bytes - std::min(budget_bytes, 2 * memtable_limit_bytes_);
+  const uint64_t edge_bytes = std::min(cache_bytes / 8, kMaxEdgeCacheBytes);
+  edges_.SetCapacity(edge_bytes);
+  cache_.SetCapacity(cache_bytes - edge_bytes);
   RotateMemtableIfFull();
 }
 

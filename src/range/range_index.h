@@ -16,6 +16,7 @@
 #include "log/record.h"
 #include "log/storage_context.h"
 #include "range/active_memtable.h"
+#include "range/edge_cache.h"
 #include "range/flush_queue.h"
 #include "range/key_encoding.h"
 #include "retention/checkpoint.h"
@@ -122,6 +123,7 @@ class RangeIndex {
   uint64_t wasted_work_ = 0;
   FileSet checkpoint_files_;  // From Open or the last Flush, until the next Freeze.
   range::BlockCache cache_;
+  range::EdgeCache edges_;
   range::ActiveMemtable active_;
   range::RunSet runs_;
   range::FlushQueue flush_queue_;

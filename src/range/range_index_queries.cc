@@ -44,11 +44,18 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
                                        : Scanner::VisitResult::kSeekAgain;
   };
   Scanner scanner(key_count, static_cast<int64_t>(rank), direction);
+  const bool is_by_score = space.ordering == Ordering::kByScore;
+  const auto find_edge = [&] {
+    return is_by_score ? edges_.Find(space.collection, direction) : nullptr;
+  };
+  if (const auto* edge = find_edge(); edge && scanner.VisitEdge(*edge, visit_entry)) co_return {};
+
   BlockLoader blocks(context_, cache_);
   uint64_t read_ahead_bytes = 0;
   while (true) {
     const uint64_t entry_count = scanner.entry_count();
-    const Scanner::Outcome outcome = scanner.RunAttempt(GetSlices(space), blocks, visit_entry);
+    const Scanner::Outcome outcome =
+        scanner.RunAttempt(GetSlices(space), blocks, find_edge(), visit_entry);
     if (outcome == Scanner::Outcome::kFinished) break;
     if (outcome == Scanner::Outcome::kInconsistent) {
       co_return MakeError(ErrorCode::kAborted,
@@ -64,6 +71,7 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
     }
     if (scanner.TakeYieldRequest()) co_await context_.runtime.Yield();
   }
+  if (is_by_score && scanner.NeedsEdge()) edges_.Add(space.collection, direction);
   RecordWastedWork(scanner.wasted_work());
   co_return {};
 }

@@ -5,16 +5,31 @@ namespace {
 
 // An offset query costs about as much as passing this many entries.
 constexpr int64_t kSeekWork = 512;
-constexpr uint64_t kWorkPerStep = 8192;
+constexpr uint64_t kWorkPerStep = 4096;
+constexpr uint64_t kEdgeThreshold = 16;
 
 }  // namespace
 
 Scanner::Scanner(int64_t key_count, int64_t rank, Direction direction)
     : key_count_(key_count),
       direction_(direction),
-      next_offset_(direction == Direction::kAscending ? rank : key_count - 1 - rank) {}
+      next_offset_(direction == Direction::kAscending ? rank : key_count - 1 - rank),
+      starts_near_end_(next_offset_ < kSeekWork / 2) {}
 
-Scanner::Outcome Scanner::RunAttempt(const Slices& slices, BlockLoader& blocks, Visitor visit) {
+bool Scanner::VisitEdge(const Edge& edge, Visitor visit) {
+  boundary_offset_ = std::ssize(edge.keys());
+  for (auto key = std::next(edge.keys().begin(), std::min(next_offset_, boundary_offset_));
+       key != edge.keys().end(); ++key) {
+    if (visit({.key = *key}) == VisitResult::kStop || ++next_offset_ == key_count_) return true;
+  }
+  if (const auto& key = edge.last_covered_key()) {
+    SetBoundary(*key, direction_ == Direction::kAscending);
+  }
+  return false;
+}
+
+Scanner::Outcome Scanner::RunAttempt(const Slices& slices, BlockLoader& blocks, Edge* edge,
+                                     Visitor visit) {
   const bool needs_seek =
       next_offset_ - boundary_offset_ > kSeekWork || consecutive_cancelled_count_ >= kSeekWork;
   if (needs_seek && !SeekByRank(slices, blocks)) {
@@ -30,6 +45,7 @@ Scanner::Outcome Scanner::RunAttempt(const Slices& slices, BlockLoader& blocks, 
       is_interrupted |= ++consecutive_cancelled_count_ >= kSeekWork;
     } else {
       consecutive_cancelled_count_ = 0;
+      if (edge != nullptr && boundary_offset_ == std::ssize(edge->keys())) edge->Extend(entry.key);
       if (boundary_offset_++ == next_offset_) {
         const VisitResult result = visit(entry);
         if (result == VisitResult::kStop || ++next_offset_ == key_count_) return Outcome::kFinished;
@@ -43,6 +59,8 @@ Scanner::Outcome Scanner::RunAttempt(const Slices& slices, BlockLoader& blocks, 
   }
   return cursor.is_blocked() ? Outcome::kInterrupted : Outcome::kInconsistent;
 }
+
+bool Scanner::NeedsEdge() const { return starts_near_end_ && wasted_work_ >= kEdgeThreshold; }
 
 bool Scanner::TakeYieldRequest() {
   if (work_since_yield_ < kWorkPerStep) return false;

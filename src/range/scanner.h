@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "range/edge_cache.h"
 #include "range/queries.h"
 
 namespace pinkv::range {
@@ -26,8 +27,13 @@ class Scanner {
   // Starts at ascending rank `rank`. Requires rank < key_count.
   Scanner(int64_t key_count, int64_t rank, Direction direction);
 
-  // Visits keys until the scan ends, a block is missing, or it has done a step of work.
-  Outcome RunAttempt(const Slices& slices, BlockLoader& blocks, Visitor visit);
+  // Visits the keys that `edge` holds, before the first attempt. Returns true if the scan ended.
+  bool VisitEdge(const Edge& edge, Visitor visit);
+  // Visits keys until the scan ends, a block is missing, or it has done a step of work. Extends
+  // `edge` unless that is null.
+  Outcome RunAttempt(const Slices& slices, BlockLoader& blocks, Edge* edge, Visitor visit);
+  // Whether an edge would have saved work in this scan.
+  bool NeedsEdge() const;
 
   // The entries that the cursor has passed, live or not.
   uint64_t entry_count() const { return entry_count_; }
@@ -46,6 +52,7 @@ class Scanner {
   // Both count live keys from the start of the key space in direction_.
   int64_t next_offset_;          // Of the next key to visit.
   int64_t boundary_offset_ = 0;  // Of the first live key after boundary_.
+  bool starts_near_end_;
   std::optional<std::string> boundary_;
   uint64_t consecutive_cancelled_count_ = 0;
   uint64_t entry_count_ = 0;
