@@ -30,11 +30,13 @@ bool Block::Verify(std::string_view bytes, uint64_t checksum_seed, Ordering orde
 }
 
 size_t Block::FindLowerBound(std::string_view key) const {
-  if (count_ > 1) PrefetchBytes(data_, data_size_ + count_ * sizeof(DirectoryEntry));
+  const uint64_t word = LoadKeyWord(key, 0);
   size_t low = 0;
   for (size_t high = count_; low < high;) {
     const size_t middle = (low + high) / 2;
-    if (GetKey(middle) < key) {
+    const std::string_view candidate = GetKey(middle);
+    const uint64_t candidate_word = LoadKeyWord(candidate, 0);
+    if (candidate_word != word ? candidate_word < word : candidate < key) {
       low = middle + 1;
     } else {
       high = middle;

@@ -11,6 +11,7 @@ constexpr uint64_t kFormatVersion = 1;
 void DecodeBlocks(ByteReader& reader, size_t block_count, BlockGroup& group) {
   if (block_count == 0 || block_count > kMaxBlocksPerGroup) return reader.MarkInvalid();
   group.blocks.reserve(block_count);
+  group.separator_words.reserve(block_count);
   while (group.blocks.size() < block_count) {
     const std::string_view separator = reader.ReadLengthPrefixed();
     const uint64_t size = reader.ReadVarint();
@@ -23,16 +24,16 @@ void DecodeBlocks(ByteReader& reader, size_t block_count, BlockGroup& group) {
 }  // namespace
 
 size_t BlockGroup::GetMemoryBytes() const {
-  return sizeof(BlockGroup) + blocks.capacity() * sizeof(BlockInfo) + separators.capacity() +
-         filter.capacity();
+  return sizeof(BlockGroup) + blocks.capacity() * (sizeof(BlockInfo) + sizeof(uint64_t)) +
+         separators.capacity() + filter.capacity();
 }
 
 void BlockGroup::AddBlock(std::string_view separator, size_t size, BlockWeights weights) {
   separators.append(separator);
+  separator_words.push_back(LoadKeyWord(separator, 0));
   const int32_t weight_before =
       blocks.empty() ? 0 : blocks.back().weight_before + blocks.back().weights.total;
-  blocks.push_back({.separator_prefix = KeyPrefix(separator),
-                    .separator_end = static_cast<uint32_t>(separators.size()),
+  blocks.push_back({.separator_end = static_cast<uint32_t>(separators.size()),
                     .offset = GetDataSize(),
                     .size = static_cast<uint32_t>(size),
                     .weight_before = weight_before,

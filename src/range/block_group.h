@@ -13,7 +13,6 @@
 namespace pinkv::range {
 
 struct BlockInfo {
-  KeyPrefix separator_prefix;
   uint32_t separator_end = 0;  // In BlockGroup::separators.
   uint32_t offset = 0;         // From the start of the group.
   uint32_t size = 0;
@@ -40,6 +39,7 @@ struct BlockGroup : std::enable_shared_from_this<BlockGroup> {
   uint64_t offset_in_section = 0;
   uint32_t index_size = 0;
   std::vector<BlockInfo> blocks;
+  std::vector<uint64_t> separator_words;  // LoadKeyWord of each separator, for binary search.
   std::string separators;
   std::string filter;
 };

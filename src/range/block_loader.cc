@@ -6,7 +6,11 @@ namespace pinkv::range {
 
 std::optional<Block> BlockLoader::Fetch(const RunSlice& /*slice*/, BlockPosition position) {
   const BlockInfo& info = position.info();
-  if (info.cached.is_cached()) return Block({info.cached.AccessBytes(), info.size});
+  if (info.cached.is_cached()) {
+    const char* bytes = info.cached.AccessBytes();
+    PrefetchBytes(bytes, std::min<size_t>(info.size, kTargetBlockBytes));
+    return Block({bytes, info.size});
+  }
   missing_.push_back({position.group().shared_from_this(), *position.extent, position.block_index});
   return std::nullopt;
 }

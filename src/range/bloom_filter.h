@@ -18,5 +18,6 @@ inline uint64_t ComputeFilterHash(CollectionId collection, std::string_view key)
 std::string BuildBloomFilter(std::span<const uint64_t> hashes);
 // False if `hash` was not added. Accepts any bytes as `filter`.
 bool MayContain(std::string_view filter, uint64_t hash);
+void PrefetchFilterLine(std::string_view filter, uint64_t hash);
 
 }  // namespace pinkv::range

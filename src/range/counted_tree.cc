@@ -95,6 +95,10 @@ struct CountedTree::Leaf : Node {
   bool HasKeyAt(size_t index, const Probe& probe) const {
     return index < count && probe.CompareTo(items[index]) == 0;
   }
+  void PrefetchForScan() const {
+    for (size_t index = 0; index < count; ++index) __builtin_prefetch(items[index].payload);
+    if (next != nullptr) PrefetchBytes(next, sizeof(Leaf));
+  }
   Entry GetEntry(size_t index) const {
     return {items[index].payload->key(), items[index].payload->value(), weights[index]};
   }
@@ -126,6 +130,7 @@ void CountedTree::Cursor::Advance(Direction direction) {
     if (++index_ < leaf_->count) return;
     leaf_ = leaf_->next;
     index_ = 0;
+    if (leaf_ != nullptr) leaf_->PrefetchForScan();
   } else if (index_ > 0) {
     --index_;
   } else {

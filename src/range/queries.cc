@@ -9,16 +9,27 @@ std::optional<std::string_view> GetValue(const Entry& entry) {
   return entry.weight < 0 ? std::nullopt : std::optional(entry.value);
 }
 
+// The weight of the memtables' other key spaces that CountedTree::SumWeightsBelow includes.
+int64_t SumLowerSpaces(const Slices& slices) {
+  int64_t sum = 0;
+  for (const MemtableSlice& slice : slices.memtables) {
+    sum += slice.tree->SumWeightsBelow(slice.space, "");
+  }
+  return sum;
+}
+
 // The rank of one key: first bounded from memtables and block indexes, then exact on demand.
 class RankEstimate {
  public:
-  RankEstimate(const Slices& slices, std::string_view key) : slices_(slices), key_(key) {
+  // `lower_space_weight` is the result of SumLowerSpaces.
+  RankEstimate(const Slices& slices, int64_t lower_space_weight, std::string_view key)
+      : slices_(slices), key_(key), known_weight_(-lower_space_weight) {
+    // The memtable searches overlap the prefetches that FindBlock starts.
+    for (const RunSlice& slice : slices.runs) positions_.push_back(slice.FindBlock(key));
     for (const MemtableSlice& slice : slices.memtables) {
-      known_weight_ += slice.tree->SumWeightsBelow(slice.space, key) -
-                       slice.tree->SumWeightsBelow(slice.space, "");
+      known_weight_ += slice.tree->SumWeightsBelow(slice.space, key);
     }
-    for (const RunSlice& slice : slices.runs) {
-      const BlockPosition position = positions_.emplace_back(slice.FindBlock(key));
+    for (const BlockPosition& position : positions_) {
       known_weight_ += position.GetWeightBefore();
       min_block_weight_ += position.info().weights.minimum;
       max_block_weight_ += position.info().weights.maximum;
@@ -68,8 +79,13 @@ std::optional<std::string_view> FindValue(const Slices& slices, BlockLoader& blo
     if (const auto entry = slice.tree->Find(slice.space, key)) return GetValue(*entry);
   }
   const uint64_t hash = ComputeFilterHash(collection, key);
+  absl::InlinedVector<const Extent*, 8> extents;
   for (const RunSlice& slice : slices.runs) {
-    const Extent& extent = slice.FindExtent(key);
+    PrefetchFilterLine(extents.emplace_back(&slice.FindExtent(key))->group->filter, hash);
+  }
+  for (size_t run_index = 0; run_index < extents.size(); ++run_index) {
+    const RunSlice& slice = slices.runs[run_index];
+    const Extent& extent = *extents[run_index];
     if (!MayContain(extent.group->filter, hash)) continue;
     const std::optional<Block> block = blocks.Fetch(slice, RunSlice::FindBlock(extent, key));
     if (!block) break;
@@ -81,7 +97,7 @@ std::optional<std::string_view> FindValue(const Slices& slices, BlockLoader& blo
 }
 
 int64_t CountKeysBelow(const Slices& slices, BlockLoader& blocks, std::string_view key) {
-  return RankEstimate(slices, key).ComputeRank(blocks);
+  return RankEstimate(slices, SumLowerSpaces(slices), key).ComputeRank(blocks);
 }
 
 std::optional<std::string_view> FindKeyAtRank(const Slices& slices, BlockLoader& blocks,
@@ -89,10 +105,11 @@ std::optional<std::string_view> FindKeyAtRank(const Slices& slices, BlockLoader&
   // The key is in [low, high). Each layer narrows the interval to one block or one entry.
   std::string_view low;
   std::optional<std::string_view> high;
+  const int64_t lower_space_weight = SumLowerSpaces(slices);
   const auto narrow = [&](std::string_view key) {
     if (key <= low || blocks.has_missing_blocks()) return true;
     if (high && key >= *high) return false;
-    const bool is_low = RankEstimate(slices, key).IsAtMost(rank, blocks);
+    const bool is_low = RankEstimate(slices, lower_space_weight, key).IsAtMost(rank, blocks);
     (is_low ? low : high.emplace()) = key;
     return is_low;
   };

@@ -43,6 +43,7 @@ bool SlotRun::AddGroup(const GroupIndex& index) {
     extents.push_back({.collection = stored.collection,
                        .group = &group,
                        .weight_base = weight_before - group.blocks[first_block].weight_before,
+                       .separator_word = group.separator_words[first_block],
                        .first_block = first_block,
                        .last_block = static_cast<uint16_t>(first_block + stored.block_count - 1),
                        .ordering = stored.ordering});
@@ -68,8 +69,13 @@ std::span<const Extent> Run::FindExtents(const KeySpace& space) const {
   if (slot == slots_.end() || *slot != space.collection.slot) return {};
   const std::vector<Extent>& extents = parts_[slot - slots_.begin()]->extents;
   const std::pair key(space.collection.id.value, space.ordering);
-  const auto first = std::ranges::lower_bound(extents, key, {}, kGetSortKey);
-  return {first, std::ranges::upper_bound(extents, key, {}, kGetSortKey)};
+  const auto is_below = [&](const Extent& extent) { return kGetSortKey(extent) < key; };
+  const auto is_equal = [&](const Extent& extent) { return kGetSortKey(extent) == key; };
+  // A slot's only sorted set needs one search instead of two.
+  const auto first =
+      is_equal(extents.front()) ? extents.begin() : std::ranges::partition_point(extents, is_below);
+  return {first, is_equal(extents.back()) ? extents.end()
+                                          : std::partition_point(first, extents.end(), is_equal)};
 }
 
 void Run::ListFiles() {

@@ -3,10 +3,19 @@
 namespace pinkv::range {
 namespace {
 
-bool StartsAtOrBelow(const BlockGroup& group, const BlockInfo& block, KeyPrefix prefix,
-                     std::string_view key) {
-  if (block.separator_prefix != prefix) return block.separator_prefix < prefix;
-  return group.GetSeparator(&block - group.blocks.data()) <= key;
+// The last element that satisfies the monotone `is_low`, or else the first. The loop has no
+// data-dependent branch, and prefetches both candidates for the next comparison.
+template <typename T, typename Predicate>
+const T& FindLastLow(std::span<const T> elements, Predicate is_low) {
+  const T* first = elements.data();
+  for (size_t count = elements.size(); count > 1;) {
+    const size_t half = count / 2;
+    count -= half;
+    __builtin_prefetch(first + count / 2);
+    __builtin_prefetch(first + half + count / 2);
+    first += __builtin_unpredictable(is_low(first[half])) ? half : 0;
+  }
+  return *first;
 }
 
 }  // namespace
@@ -17,19 +26,26 @@ int64_t RunSlice::GetTotalWeight() const {
 }
 
 const Extent& RunSlice::FindExtent(std::string_view key) const {
-  const KeyPrefix prefix(key);
-  return *--std::partition_point(extents.begin() + 1, extents.end(), [&](const Extent& extent) {
-    return StartsAtOrBelow(*extent.group, extent.group->blocks[extent.first_block], prefix, key);
+  const uint64_t word = LoadKeyWord(key, 0);
+  return FindLastLow(extents, [&](const Extent& extent) {
+    if (extent.separator_word != word) [[likely]]
+      return extent.separator_word < word;
+    return extent.group->GetSeparator(extent.first_block) <= key;
   });
 }
 
 BlockPosition RunSlice::FindBlock(const Extent& extent, std::string_view key) {
-  const KeyPrefix prefix(key);
-  const BlockInfo* blocks = extent.group->blocks.data();
-  const BlockInfo* next = std::partition_point(
-      blocks + extent.first_block + 1, blocks + extent.last_block + 1,
-      [&](const BlockInfo& block) { return StartsAtOrBelow(*extent.group, block, prefix, key); });
-  return {&extent, static_cast<size_t>(next - blocks - 1)};
+  const uint64_t word = LoadKeyWord(key, 0);
+  const uint64_t* words = extent.group->separator_words.data();
+  const std::span candidates(words + extent.first_block, words + extent.last_block + 1);
+  const uint64_t& found = FindLastLow(candidates, [&](const uint64_t& separator_word) {
+    if (separator_word != word) [[likely]]
+      return separator_word < word;
+    return extent.group->GetSeparator(&separator_word - words) <= key;
+  });
+  const BlockPosition position{&extent, static_cast<size_t>(&found - words)};
+  __builtin_prefetch(&position.info());
+  return position;
 }
 
 BlockPosition RunSlice::GetFirstBlock(Direction direction) const {

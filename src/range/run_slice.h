@@ -14,6 +14,7 @@ struct Extent {
   const BlockGroup* group = nullptr;
   // Added to BlockInfo::weight_before, gives the key space's weight before a block in this run.
   int64_t weight_base = 0;
+  uint64_t separator_word = 0;  // Of the first block.
   uint16_t first_block = 0;
   uint16_t last_block = 0;
   Ordering ordering = Ordering::kByField;

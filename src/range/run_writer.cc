@@ -92,6 +92,7 @@ void RunWriter::FinishGroup() {
   group.filter = BuildBloomFilter(field_hashes_);
   field_hashes_.clear();
   group.blocks.shrink_to_fit();
+  group.separator_words.shrink_to_fit();
   group.separators.shrink_to_fit();
   const std::string bytes = EncodeGroupIndex(index_);
   file_->Append(bytes);
