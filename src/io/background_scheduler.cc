@@ -1,23 +1,113 @@
+// The scheduler simulates a server that divides the controller's rate continuously between the
+// classes with a backlog. A step starts when the earlier steps of its class have been served.
+// Waiters compute their own start time, so threads never wake each other, and cancellation needs
+// no bookkeeping: a cancelled step only leaves its share unused.
 #include "io/background_scheduler.h"
 
 #include <algorithm>
 
 namespace pinkv {
+namespace {
 
-BackgroundScheduler::BackgroundScheduler(uint64_t max_transfer_bytes_per_second)
-    : max_transfer_bytes_per_second_(max_transfer_bytes_per_second) {}
+// Indexed by WorkClass.
+constexpr std::array kWeights = {16.0, 8.0, 4.0, 2.0, 1.0};
+// A waiter notices a higher rate after at most this long.
+constexpr Duration kMaxSleepDuration = 10ms;
 
-Task<> BackgroundScheduler::Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count) {
-  MonotonicTime start = runtime.Now();
-  if (max_transfer_bytes_per_second_ != 0 &&
-      (work_class == WorkClass::kRepair || work_class == WorkClass::kRebalance)) {
-    const std::lock_guard lock(mutex_);
-    start = std::max(start, next_transfer_time_);
-    next_transfer_time_ = start + Duration(1s) * byte_count / max_transfer_bytes_per_second_;
-  }
-  co_await runtime.SleepUntil(start);
+bool IsTransfer(size_t class_index) {
+  const auto work_class = static_cast<WorkClass>(class_index);
+  return work_class == WorkClass::kRepair || work_class == WorkClass::kRebalance;
 }
 
-void BackgroundScheduler::ReportCommitLatency(Runtime& /*runtime*/, Duration /*latency*/) {}
+}  // namespace
+
+BackgroundScheduler::BackgroundScheduler(uint64_t max_transfer_bytes_per_second)
+    : max_transfer_rate_(max_transfer_bytes_per_second == 0
+                             ? RateController::kMaxRate
+                             : static_cast<double>(max_transfer_bytes_per_second)) {
+  static_assert(kWeights.size() == kClassCount);
+}
+
+Task<> BackgroundScheduler::Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count) {
+  const auto class_index = static_cast<size_t>(work_class);
+  const double position = EnqueueStep(runtime.Now(), class_index, byte_count);
+  co_await runtime.Yield();
+  while (const auto delay = ComputeDelay(runtime.Now(), class_index, position)) {
+    co_await runtime.Sleep(*delay);
+  }
+}
+
+void BackgroundScheduler::ReportCommitLatency(Runtime& runtime, Duration latency) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(runtime.Now());
+  controller_.RecordCommit(served_until_, latency);
+}
+
+double BackgroundScheduler::EnqueueStep(MonotonicTime now, size_t class_index,
+                                        uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(now);
+  const double position = requested_bytes_[class_index];
+  requested_bytes_[class_index] += static_cast<double>(byte_count);
+  return position;
+}
+
+std::optional<Duration> BackgroundScheduler::ComputeDelay(MonotonicTime now, size_t class_index,
+                                                          double position) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(now);
+  const double remaining_bytes = position - served_bytes_[class_index];
+  if (remaining_bytes <= 0) return std::nullopt;
+  using Seconds = std::chrono::duration<double>;
+  const Seconds delay(remaining_bytes / ComputeClassRates()[class_index]);
+  return std::chrono::ceil<Duration>(std::min<Seconds>(delay, kMaxSleepDuration));
+}
+
+BackgroundScheduler::PerClass BackgroundScheduler::ComputeClassRates() const {
+  double transfer_weight = 0;
+  double local_weight = 0;
+  for (size_t index = 0; index < kClassCount; ++index) {
+    if (GetBacklog(index) > 0)
+      (IsTransfer(index) ? transfer_weight : local_weight) += kWeights[index];
+  }
+  const double total_rate = controller_.GetRate(served_until_);
+  const double transfer_rate =
+      transfer_weight == 0
+          ? 0
+          : std::min(total_rate * transfer_weight / (transfer_weight + local_weight),
+                     max_transfer_rate_);
+  PerClass rates{};
+  for (size_t index = 0; index < kClassCount; ++index) {
+    if (GetBacklog(index) <= 0) continue;
+    rates[index] =
+        kWeights[index] * (IsTransfer(index) ? transfer_rate / transfer_weight
+                                             : (total_rate - transfer_rate) / local_weight);
+  }
+  return rates;
+}
+
+void BackgroundScheduler::ServeUntil(MonotonicTime now) {
+  // Each loop caches the time, so `now` may be behind that of another loop.
+  if (now <= served_until_) return;
+  // Each iteration ends at `now`, or when a class has no backlog left and the shares change.
+  for (double remaining_seconds = ToFractionalSeconds(now - served_until_);
+       remaining_seconds > 0;) {
+    const PerClass rates = ComputeClassRates();
+    double seconds = remaining_seconds;
+    for (size_t index = 0; index < kClassCount; ++index) {
+      if (rates[index] > 0) seconds = std::min(seconds, GetBacklog(index) / rates[index]);
+    }
+    for (size_t index = 0; index < kClassCount; ++index) {
+      if (rates[index] <= 0) continue;
+      const bool is_drained = GetBacklog(index) / rates[index] <= seconds;
+      const double byte_count = rates[index] * seconds;
+      served_bytes_[index] =
+          is_drained ? requested_bytes_[index] : served_bytes_[index] + byte_count;
+      controller_.RecordBackgroundBytes(byte_count);
+    }
+    remaining_seconds -= seconds;
+  }
+  served_until_ = now;
+}
 
 }  // namespace pinkv

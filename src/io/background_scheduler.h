@@ -1,14 +1,17 @@
 // Paces a node's background I/O, so that it leaves room for commits.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 
+#include "io/rate_controller.h"
 #include "io/runtime.h"
 
 namespace pinkv {
 
-// In order of decreasing priority.
+// In order of decreasing priority. Under contention each class gets twice the rate of the next.
 enum class WorkClass {
   kFlush,   // Checkpoint output. Client writes stall if it falls behind.
   kRepair,  // A transfer that restores a missing copy.
@@ -33,9 +36,28 @@ class BackgroundScheduler {
   void ReportCommitLatency(Runtime& runtime, Duration latency);
 
  private:
-  const uint64_t max_transfer_bytes_per_second_;
+  static constexpr size_t kClassCount = static_cast<size_t>(WorkClass::kMaintenance) + 1;
+  using PerClass = std::array<double, kClassCount>;
+
+  // Returns the value of `served_bytes_` at which the step may start.
+  double EnqueueStep(MonotonicTime now, size_t class_index, uint64_t byte_count);
+  // Returns nullopt once `position` is reached.
+  std::optional<Duration> ComputeDelay(MonotonicTime now, size_t class_index, double position);
+
+  // These three require `mutex_`.
+  void ServeUntil(MonotonicTime now);
+  PerClass ComputeClassRates() const;
+  double GetBacklog(size_t class_index) const {
+    return requested_bytes_[class_index] - served_bytes_[class_index];
+  }
+
+  const double max_transfer_rate_;
   std::mutex mutex_;
-  MonotonicTime next_transfer_time_;
+  RateController controller_;
+  MonotonicTime served_until_;
+  // Both are cumulative.
+  PerClass requested_bytes_{};
+  PerClass served_bytes_{};
 };
 
 }  // namespace pinkv

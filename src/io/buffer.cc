@@ -1,17 +1,17 @@
 #include "io/buffer.h"
 
 #include <algorithm>
-#include <new>
 
 #include "base/check.h"
 #include "base/units.h"
+#include "io/memory_pool.h"
 
 namespace pinkv {
 
 Buffer Buffer::Allocate(size_t size) {
-  static constexpr std::align_val_t kAlignment{kBlockSize};
-  return {std::shared_ptr<char>(static_cast<char*>(::operator new(size, kAlignment)),
-                                [](char* data) { ::operator delete(data, kAlignment); }),
+  const size_t capacity = std::max(size, kBlockSize);
+  return {std::shared_ptr<char>(static_cast<char*>(AllocatePooled(capacity)),
+                                [capacity](char* data) { FreePooled(data, capacity); }),
           size};
 }
 

@@ -14,6 +14,8 @@
 #include <optional>
 #include <utility>
 
+#include "io/memory_pool.h"
+
 namespace pinkv {
 
 template <typename T>
@@ -46,7 +48,7 @@ class [[nodiscard]] Task {
     }
   };
 
-  struct Promise : TaskResult<T> {
+  struct Promise : TaskResult<T>, PoolAllocated {
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }

@@ -42,7 +42,7 @@ class TaskScope {
     }
   };
 
-  struct Promise : IntrusiveListHook {
+  struct Promise : IntrusiveListHook, PoolAllocated {
     Promise(TaskScope& scope, Task<>& /*task*/) : executor(scope.executor_) {
       scope.roots_.push_back(*this);
     }

@@ -108,6 +108,7 @@ class EventLoop final : public UringRuntime {
     size_t count = ring_->Poll(timeout);
     for (size_t total = count;
          count >= IoRing::kCompletionBatchSize && total < max_completion_count; total += count) {
+      sockets_.PrepareOperations();  // Restarts the receives that ran out of buffers.
       count = ring_->Poll(0s);
     }
   }

@@ -1,0 +1,165 @@
+#include "io/background_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+
+#include "simulation/environment/simulation.h"
+
+namespace pinkv {
+namespace {
+
+struct Measurement {
+  double total_mib_per_second = 0;
+  std::map<WorkClass, double> mib_per_second;
+  Duration commit_p99 = 0s;
+};
+
+class BackgroundSchedulerTest : public testing::Test {
+ protected:
+  // At 1,000 commits per second.
+  static constexpr double kCommitMibPerSecond = 31.25;
+
+  void ThrottleDisk(uint64_t mib_per_second) {
+    disk_options.bytes_per_second = mib_per_second * kMiB;
+    disk_options.burst_duration = 20ms;
+  }
+
+  void StartWorkers(WorkClass work_class) {
+    for (int index = 0; index < 8; ++index) scope.Spawn(RunWorker(work_class));
+  }
+
+  Task<> RunWorker(WorkClass work_class) {
+    while (true) {
+      co_await scheduler->Acquire(machine, work_class, zeros.size());
+      EXPECT_TRUE(co_await file->Write(0, zeros, WriteMode::kDurable));
+      written_bytes[work_class] += zeros.size();
+    }
+  }
+
+  Task<> Commit() {
+    const MonotonicTime start = machine.Now();
+    EXPECT_TRUE(co_await file->Write(0, zeros.Slice(0, 32 * kKiB), WriteMode::kDurable));
+    latencies.push_back(machine.Now() - start);
+    scheduler->ReportCommitLatency(machine, latencies.back());
+  }
+
+  Task<> CommitOpenLoop() {
+    for (MonotonicTime time = machine.Now();; time += 1ms) {
+      co_await machine.SleepUntil(time);
+      scope.Spawn(Commit());
+    }
+  }
+
+  Measurement Measure(Duration warmup, Duration duration) {
+    simulation.RunFor(warmup);
+    latencies.clear();
+    written_bytes.clear();
+    simulation.RunFor(duration);
+    Measurement result;
+    for (const auto& [work_class, byte_count] : written_bytes) {
+      const double rate = static_cast<double>(byte_count) / kMiB / ToFractionalSeconds(duration);
+      result.mib_per_second[work_class] = rate;
+      result.total_mib_per_second += rate;
+    }
+    std::ranges::sort(latencies);
+    if (!latencies.empty()) result.commit_p99 = latencies[latencies.size() * 99 / 100];
+    fmt::print("background {:.1f} MiB/s, commit p99 {} us\n", result.total_mib_per_second,
+               result.commit_p99 / 1us);
+    return result;
+  }
+
+  void ExpectSpareBandwidthIsUsed(uint64_t disk_mib_per_second, Duration warmup) {
+    ThrottleDisk(disk_mib_per_second);
+    const Measurement result = Measure(warmup, 20s);
+    EXPECT_GE(result.total_mib_per_second,
+              0.8 * (static_cast<double>(disk_mib_per_second) - kCommitMibPerSecond));
+    EXPECT_LE(result.commit_p99, disk_options.max_latency * 5 / 4);
+  }
+
+  Simulation simulation{1};
+  SimulatedMachine& machine = simulation.AddMachine("a");
+  DiskOptions& disk_options = machine.disk().options();
+  std::optional<BackgroundScheduler> scheduler{std::in_place};
+  std::unique_ptr<File> file =
+      simulation.RunTask(machine, machine.disk().OpenFile("/file", OpenMode::kCreateNew)).value();
+  const Buffer zeros = Buffer::CopyPadded(std::string(kBackgroundStepBytes, '\0'));
+  std::map<WorkClass, uint64_t> written_bytes;
+  std::vector<Duration> latencies;
+  TaskScope scope{machine};
+};
+
+TEST_F(BackgroundSchedulerTest, DoesNotPaceWithoutCommits) {
+  ThrottleDisk(1000);
+  StartWorkers(WorkClass::kRebalance);
+  EXPECT_GT(Measure(0s, 200ms).total_mib_per_second, 950);
+}
+
+TEST_F(BackgroundSchedulerTest, AcceleratesOnFastDisk) {
+  ThrottleDisk(2000);
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRebalance);
+  EXPECT_GT(Measure(0s, 1s).total_mib_per_second, 500);
+}
+
+TEST_F(BackgroundSchedulerTest, FollowsChangingThrottle) {
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRepair);
+  ExpectSpareBandwidthIsUsed(150, 2s);
+  ExpectSpareBandwidthIsUsed(60, 2s);
+  ExpectSpareBandwidthIsUsed(200, 60s);
+}
+
+TEST_F(BackgroundSchedulerTest, IgnoresLatencyThatBackgroundWorkDoesNotCause) {
+  scheduler.emplace(200 * kMiB);
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRepair);
+  simulation.RunFor(1s);
+  disk_options.min_latency = 2ms;
+  disk_options.max_latency = 6ms;
+  EXPECT_GT(Measure(0s, 5s).total_mib_per_second, 180);
+}
+
+TEST_F(BackgroundSchedulerTest, IsolatedStallsDoNotCompound) {
+  scheduler.emplace(200 * kMiB);
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRepair);
+  for (Duration delay = 1s; delay < 20s; delay += 1s) {
+    simulation.clock().ScheduleAfter(delay, [this] { machine.disk().Stall(50ms); });
+  }
+  EXPECT_GT(Measure(15s, 5s).total_mib_per_second, 150);
+}
+
+TEST_F(BackgroundSchedulerTest, SharesRateByPriorityWithoutStarvation) {
+  ThrottleDisk(50);
+  scope.Spawn(CommitOpenLoop());
+  for (const WorkClass work_class : {WorkClass::kFlush, WorkClass::kRepair, WorkClass::kCompaction,
+                                     WorkClass::kRebalance, WorkClass::kMaintenance}) {
+    StartWorkers(work_class);
+  }
+  const Measurement result = Measure(5s, 20s);
+  EXPECT_GE(result.total_mib_per_second, 0.99 * RateController::kMinRate / kMiB);
+  ASSERT_EQ(result.mib_per_second.size(), 5);
+  double expected_rate = result.total_mib_per_second * 16 / 31;
+  for (const auto& [work_class, rate] : result.mib_per_second) {
+    EXPECT_NEAR(rate, expected_rate, expected_rate / 10);
+    expected_rate /= 2;
+  }
+}
+
+TEST_F(BackgroundSchedulerTest, CeilingLimitsOnlyTransfers) {
+  scheduler.emplace(10 * kMiB);
+  ThrottleDisk(200);
+  for (const auto work_class :
+       {WorkClass::kRepair, WorkClass::kRebalance, WorkClass::kCompaction}) {
+    StartWorkers(work_class);
+  }
+  auto rates = Measure(0s, 5s).mib_per_second;
+  EXPECT_NEAR(rates[WorkClass::kRepair], 8, 0.1);
+  EXPECT_NEAR(rates[WorkClass::kRebalance], 2, 0.1);
+  EXPECT_GT(rates[WorkClass::kCompaction], 180);
+}
+
+}  // namespace
+}  // namespace pinkv
