@@ -62,7 +62,7 @@ class ByteReader {
       MarkInvalid();
       return {};
     }
-    const std::string_view bytes(input_.data(), size);
+    const std::string_view bytes = input_.substr(0, size);
     input_.remove_prefix(size);
     return bytes;
   }

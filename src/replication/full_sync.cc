@@ -91,6 +91,8 @@ const Member* FullSync::ChooseSource(bool keeps_source) const {
 
 Task<Status> FullSync::DownloadAndInstall(PeerAddress source) {
   Store& store = context_.store;
+  // The store is already kSeeding while BeginSeeding replaces its log.
+  co_await store.WaitForLogMutations();
   const bool restores_copy =
       GetReplicaVoters(metadata_.record()).size() + 1 < metadata_.placement().nodes.size();
   const DownloadRequest request{
