@@ -81,12 +81,13 @@ KeyEntry* KeyTable::Find(const KeyDigest& digest) const {
 }
 
 std::pair<KeyEntry&, bool> KeyTable::FindOrInsert(const KeyDigest& digest) {
-  if (key_count_ > ((uint64_t{1} << depth_) + children_.size() / 2) * kMeanPartitionKeys) {
-    SplitNextPartition();
-  }
   Partition& partition = GetPartition(digest.words[0]);
   uint32_t index = partition.FindLowerBound(digest);
   if (partition.HasDigestAt(index, digest)) return {partition.entries[index], false};
+  if (key_count_ > ((uint64_t{1} << depth_) + child_count_ / 2) * kMeanPartitionKeys) {
+    SplitNextPartition();
+    return FindOrInsert(digest);
+  }
 
   const uint32_t new_key_count = partition.key_count + 1;
   if (partition.capacity < ComputeMinCapacity(new_key_count)) {
@@ -141,20 +142,21 @@ void KeyTable::FillPartition(Partition& partition, std::span<const KeyEntry> ent
 }
 
 void KeyTable::SplitNextPartition() {
-  const size_t child_count = size_t{2} << depth_;
-  children_.reserve(child_count);
-  Partition& parent = depth_ == 0 ? root_ : partitions_[children_.size() / 2];
+  const size_t final_child_count = size_t{2} << depth_;
+  if (!children_) children_ = std::make_unique<Partition[]>(final_child_count);
+  Partition& parent = depth_ == 0 ? root_ : partitions_[child_count_ / 2];
   const std::span<const KeyEntry> entries = TakeEntries(parent);
   const auto middle = std::ranges::partition_point(
       entries, [&](const KeyEntry& entry) { return (entry.digest.words[0] << depth_) >> 31 == 0; });
   for (const auto half : {std::span(entries.begin(), middle), std::span(middle, entries.end())}) {
-    Partition& child = children_.emplace_back();
+    Partition& child = children_[child_count_++];
     child.depth = depth_ + 1;
     child.earliest_expiry = parent.earliest_expiry;
     FillPartition(child, half, half.size());
   }
-  if (children_.size() == child_count) {
-    partitions_ = std::exchange(children_, {});
+  if (child_count_ == final_child_count) {
+    partitions_ = std::move(children_);
+    child_count_ = 0;
     ++depth_;
   }
   AccountMemory();
@@ -213,7 +215,8 @@ void KeyTable::AccountMemory() {
   const auto measure_map = [](const auto& map) {
     return sizeof(map) + map.capacity() * (sizeof(*map.begin()) + 1);
   };
-  uint64_t size = sizeof(*this) + (partitions_.size() + children_.capacity()) * sizeof(Partition);
+  const uint64_t partition_count = ((partitions_ ? 1UZ : 0) + (children_ ? 2 : 0)) << depth_;
+  uint64_t size = sizeof(*this) + partition_count * sizeof(Partition);
   if (side_maps_) {
     size += measure_map(side_maps_->infos) + measure_map(side_maps_->reference_counts);
   }

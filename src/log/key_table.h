@@ -15,7 +15,6 @@
 #include <limits>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "log/entry_pool.h"
 
@@ -25,7 +24,7 @@ inline constexpr UnixMillis kMaxUnixMillis = std::numeric_limits<UnixMillis>::ma
 
 // An insertion or removal in any table of the pool invalidates every KeyEntry pointer. A table is
 // destroyed only after Drain has emptied it, or together with the pool.
-class KeyTable {
+class alignas(kCacheLineBytes) KeyTable {
  public:
   using EntryVisitor = absl::FunctionRef<void(const KeyEntry&)>;
 
@@ -87,11 +86,11 @@ class KeyTable {
   };
 
   template <typename Self>
-  auto& GetPartition(this Self& self, uint64_t word) {
+  auto GetPartition(this Self& self, uint64_t word) -> decltype((self.root_)) {
     if (self.depth_ == 0) return self.root_;
     const uint64_t child_index = word >> (31 - self.depth_);
-    return child_index < self.children_.size() ? self.children_[child_index]
-                                               : self.partitions_[child_index / 2];
+    return child_index < self.child_count_ ? self.children_[child_index]
+                                           : self.partitions_[child_index / 2];
   }
 
   std::span<const KeyEntry> TakeEntries(Partition& partition);
@@ -100,13 +99,14 @@ class KeyTable {
   void ClearInfo(const KeyEntry& entry);
   void AccountMemory();
 
+  // A lookup reads only the first cache line, which ends with key_count_.
   Partition root_;  // The only partition while depth_ is 0.
   uint32_t depth_ = 0;
+  uint32_t child_count_ = 0;
+  std::unique_ptr<Partition[]> partitions_;  // 2^depth_ of them.
+  std::unique_ptr<Partition[]> children_;    // They replace the first child_count_ / 2 partitions.
   uint64_t key_count_ = 0;
   uint64_t expiring_key_count_ = 0;
-  // The halves of the first children_.size() / 2 of the 2^depth_ partitions. Never reallocated.
-  std::vector<Partition> children_;
-  std::vector<Partition> partitions_;
   std::unique_ptr<SideMaps> side_maps_;
   EntryPool& pool_;
   uint64_t accounted_bytes_ = 0;

@@ -18,6 +18,7 @@ void LogFlusher::DropSlots(const SlotSet& slots, LogAddress address) {
 
 void LogFlusher::Freeze(LogAddress cut) {
   PINKV_CHECK(cut >= frozen_cut_ && cut >= needed_end_, "cut {} is not the applied address", cut);
+  needed_records_.CompleteErasures();
   frozen_cut_ = cut;
   frozen_files_ = space_.segments().GetListedFiles();
   for (const Drop& drop : std::exchange(drops_after_cut_, {})) {

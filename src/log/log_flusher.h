@@ -36,7 +36,7 @@ class LogFlusher {
     if (!entry.location().is_in_log()) return true;
     const LogAddress address = entry.location().GetAddress(flushed_address_);
     if (address < frozen_cut_) return true;
-    needed_records_.Erase(address);
+    needed_records_.QueueErasure(address);
     return entry.replaces_flushed_record;
   }
   void DropSlots(const SlotSet& slots, LogAddress address);

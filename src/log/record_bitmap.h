@@ -20,8 +20,19 @@ class RecordBitmap {
     (*pages_[index])[GetBitIndex(address)] = true;
   }
 
-  // Requires Contains(address).
-  void Erase(LogAddress address) { (*pages_[GetPageIndex(address)])[GetBitIndex(address)] = false; }
+  // Requires Contains(address). Takes effect at the latest in CompleteErasures, where the cache
+  // misses of many erasures overlap.
+  void QueueErasure(LogAddress address) {
+    if (queued_erasures_.size() == kMaxQueuedErasures) CompleteErasures();
+    queued_erasures_.push_back(address);
+  }
+
+  void CompleteErasures() {
+    for (const LogAddress address : queued_erasures_) {
+      (*pages_[GetPageIndex(address)])[GetBitIndex(address)] = false;
+    }
+    queued_erasures_.clear();
+  }
 
   bool Contains(LogAddress address) const {
     const size_t index = GetPageIndex(address);
@@ -40,6 +51,7 @@ class RecordBitmap {
 
  private:
   static constexpr uint64_t kAddressesPerPage = 2 * kMiB;
+  static constexpr size_t kMaxQueuedErasures = 128;
   using Page = std::bitset<kAddressesPerPage / kMinKeyRecordBytes>;
 
   size_t GetPageIndex(LogAddress address) const {
@@ -51,6 +63,7 @@ class RecordBitmap {
 
   uint64_t first_page_;
   std::vector<std::unique_ptr<Page>> pages_;
+  std::vector<LogAddress> queued_erasures_;
 };
 
 }  // namespace pinkv
