@@ -62,6 +62,55 @@ TEST_F(KeyIndexTest, HotKeyStaysCachedAcrossFlushesAndCompactions) {
   EXPECT_EQ(CountDiskReads(1), 1U);
 }
 
+TEST_F(KeyIndexTest, ReadThatOverlapsAWriteDoesNotCacheTheOldValue) {
+  Put(0, 256);
+  TakeCheckpoint();
+  Unwrap(Restart());
+  Put(0, 256);
+  AppendOpenBatch();
+  WaitUntilDurable();
+
+  const KeyId id = GetKeyId(0);
+  Buffer storage;
+  disk.Stall(1s);
+  SpawnedTask<Result<PutRecord>> read(machine, index->Read(id.first, id.second, storage));
+  simulation.RunFor(1ms);
+  ApplyNextBatch();
+  simulation.RunFor(2s);
+  EXPECT_EQ(Unwrap(read.TakeResult()).value, published.keys[id].value);
+  CheckKey(id);
+}
+
+TEST_F(KeyIndexTest, RecordsAppliedInEveryTurnDoNotDisturbFlushOrCompaction) {
+  constexpr uint64_t kKeyCount = 5000;
+  context->segment_size_bytes = kMiB;
+  const auto apply_in_every_turn = [&]() -> Task<> {
+    while (applied.origin.position != log->end()) {
+      ApplyNextBatch();
+      co_await machine.Yield();
+    }
+  };
+  disk.options().min_latency = disk.options().max_latency = 0us;
+  for (int round = 0; round < 8; ++round) {
+    PutRange(round % 2 * 2000, round % 2 * 2000 + 3000, 20);
+    Commit();
+    for (UnixMillis batch = 0; batch < 300; ++batch) {
+      Put(random.DrawBelow(kKeyCount), 20);
+      Delete(random.DrawBelow(kKeyCount));
+      Expire(random.DrawBelow(kKeyCount), batch);
+      AppendOpenBatch();
+    }
+    WaitUntilDurable();
+    BeginCheckpoint();
+    RunTask(apply_in_every_turn());
+    ASSERT_TRUE(flush->is_finished());
+    Unwrap(FinishCheckpoint());
+  }
+  EXPECT_GT(CountProbes("key_index.compacted"), 0U);
+  index->SetCacheCapacity(0);
+  CheckAllKeys();
+}
+
 TEST_F(KeyIndexTest, FlushOmitsWhatIsSupersededBeforeTheCut) {
   for (UnixMillis round = 1; round < 1000; ++round) {
     Put(0, 256);
