@@ -7,7 +7,7 @@
 namespace pinkv {
 namespace {
 
-enum class RecordKind : uint8_t { kPut = 1, kDelete, kExpiry, kField, kScore, kControl };
+enum class RecordKind : uint8_t { kInvalid, kPut, kDelete, kExpiry, kField, kScore, kControl };
 
 struct RecordHeader {
   RecordKind kind;
@@ -125,6 +125,8 @@ Record ReadRecord(ByteReader& reader) {
   const auto header = reader.ReadFixed<RecordHeader>();
   if (header.slot.value < kSlotCount) {
     switch (header.kind) {
+      case RecordKind::kInvalid:
+        break;
       case RecordKind::kPut:
         return ReadPut(reader, header);
       case RecordKind::kDelete:
