@@ -28,7 +28,7 @@ struct Batch {
   LogAddress address;
   uint64_t previous_checksum = 0;
   LogPosition end;
-  UnixMillis logged_time = 0;  // Never decreases along the log.
+  UnixMillis logged_time = 0;  // The shard's logged time is the maximum so far.
   bool has_control_record = false;
   std::string_view records;  // Ends at end.address. Empty in an epoch record or a time record.
 };

@@ -26,6 +26,12 @@ Task<Result<std::unique_ptr<RecordLog>>> RecordLog::Open(StorageContext& context
       new RecordLog(context, log_id, std::move(recovered), changed));
 }
 
+std::unique_ptr<RecordLog> RecordLog::Create(StorageContext& context, uint64_t log_id,
+                                             LogOrigin origin, Notifier& changed) {
+  return std::unique_ptr<RecordLog>(
+      new RecordLog(context, log_id, {.end = std::move(origin)}, changed));
+}
+
 RecordLog::RecordLog(StorageContext& context, uint64_t log_id, RecoveredLog recovered,
                      Notifier& changed)
     : context_(context),

@@ -32,6 +32,10 @@ class RecordLog {
   // `changed` is notified whenever end(), durable_address() or is_out_of_space() changes.
   static Task<Result<std::unique_ptr<RecordLog>>> Open(StorageContext& context, uint64_t log_id,
                                                        LogOrigin origin, Notifier& changed);
+  // An empty log at `origin`, for a `log_id` that was never used. Reads nothing, so unlike Open it
+  // may be called while another log uses the same files.
+  static std::unique_ptr<RecordLog> Create(StorageContext& context, uint64_t log_id,
+                                           LogOrigin origin, Notifier& changed);
 
   LogAddress first_address() const { return first_address_; }
   LogAddress durable_address() const { return durable_address_; }

@@ -168,6 +168,18 @@ TEST_F(RecordLogTest, NewLogIdYieldsAnEmptyLog) {
   EXPECT_EQ(log->end(), LogPosition{});
 }
 
+TEST_F(RecordLogTest, CreatedLogReplacesARunningOne) {
+  AppendDurableBatches(20);
+  const LogOrigin origin = boundaries[3];
+  log = RecordLog::Create(*context, kLogId + 1, origin, log_changed);
+  EXPECT_EQ(log->first_address(), origin.position.address);
+  AdoptEnd();
+  AppendDurableBatches(2);
+  CloseLog(/*loses_power=*/true);
+  Unwrap(OpenLog(origin, kLogId + 1));
+  EXPECT_EQ(log->end(), boundaries[5].position);
+}
+
 TEST_F(RecordLogTest, ReleasesWholeSegments) {
   AppendDurableBatches(40);
   const LogAddress address = boundaries[30].position.address;
