@@ -12,6 +12,7 @@ constexpr Duration kLatencyTolerance = 500us;
 // One commit this slow starts a probe. Otherwise it takes two congested windows in a row.
 // It also limits the baseline, because a long queue may drain too slowly for a probe to notice.
 constexpr Duration kStallLatency = 20ms;
+constexpr double kProbeRate = RateController::kMinRate / 8;
 // A probe waits up to this multiple of the congested latency for the disk's queue to drain.
 constexpr int kProbeLatencyRatio = 10;
 constexpr Duration kMaxProbeDuration = 1s;
@@ -27,7 +28,7 @@ constexpr int kBaselineSmoothingWindowCount = 8;
 
 double RateController::GetRate(MonotonicTime now) const {
   if (IsIdle(now)) return kMaxRate;
-  return probe_deadline_ ? kMinRate : ComputePacingRate();
+  return probe_deadline_ ? kProbeRate : ComputePacingRate();
 }
 
 bool RateController::IsIdle(MonotonicTime now) const {
@@ -87,7 +88,7 @@ void RateController::FinishPacingWindow(MonotonicTime now) {
   }
   congested_window_.reset();
   // A rate that is not used is not known to be safe.
-  if (window_.GetThroughput() >= ComputePacingRate() / 2) {
+  if (!IsCongested(window_) && window_.GetThroughput() >= ComputePacingRate() / 2) {
     recovery_progress_ +=
         ToFractionalSeconds(window_.duration) / ToFractionalSeconds(recovery_duration_);
   }

@@ -1,7 +1,7 @@
 // Finds the background I/O rate just below the one at which commit latency rises.
 //
-// High latency alone does not lower the rate. The controller first probes: it drops to the minimum
-// rate briefly, and blames background work only if latency then recovers. After a decrease the
+// High latency alone does not lower the rate. The controller first probes: it almost stops the
+// background work briefly, and blames that work only if latency then recovers. After a decrease the
 // rate follows a cubic curve, flat just below the rate that caused congestion and steep beyond it.
 // See journal/background-pacing.md.
 #pragma once
