@@ -12,11 +12,13 @@ using PlacementsByFirstNode = std::map<std::string, std::vector<PlacementRecord*
 
 // Chooses the first node of `placement`. A breadth-first search follows placements that could have
 // another first node, and shifts them along the path to the least loaded node that it reaches.
-void AssignFirstNode(PlacementRecord& placement, PlacementsByFirstNode& assigned) {
+// It stops early at a node with at most `average_load` primaries.
+void AssignFirstNode(PlacementRecord& placement, PlacementsByFirstNode& assigned,
+                     size_t average_load) {
   std::map<std::string, PlacementRecord*> reached_through;
   std::vector<PlacementRecord*> queue = {&placement};
   std::string best = placement.nodes.front();
-  for (size_t index = 0; index < queue.size() && !assigned[best].empty(); ++index) {
+  for (size_t index = 0; index < queue.size() && assigned[best].size() > average_load; ++index) {
     for (const std::string& node : queue[index]->nodes) {
       if (!reached_through.emplace(node, queue[index]).second) continue;
       if (assigned[node].size() < assigned[best].size()) best = node;
@@ -37,51 +39,58 @@ void AssignFirstNode(PlacementRecord& placement, PlacementsByFirstNode& assigned
 
 }  // namespace
 
-NodeSelector::NodeSelector(const ClusterView& view, std::span<const std::string> excluded_nodes)
-    : view_(view) {
+NodeSelector::NodeSelector(const ClusterView& view, std::span<const std::string> excluded_nodes) {
+  std::map<std::string_view, size_t> zone_indexes;
   for (const auto& [name, node] : view.nodes) {
+    const size_t index = indexes_by_name_[name] = nodes_.size();
+    const std::string& zone = node.record.zone;
+    nodes_.push_back(
+        {.record = &node.record,
+         .zone_index = zone.empty() ? index : zone_indexes.emplace(zone, index).first->second});
     if (!node.record.is_retired && std::ranges::count(excluded_nodes, name) == 0) {
-      candidates_.push_back(&node.record);
+      candidates_.push_back(index);
     }
   }
   for (const auto& [shard, placement] : view.placements) {
-    const std::span nodes = placement.record.nodes;
-    for (size_t index = 0; index < nodes.size(); ++index) {
-      CountCopy(nodes[index], nodes.first(index));
+    for (auto indexes = FindIndexes(placement.record.nodes); !indexes.empty(); indexes.pop_back()) {
+      CountCopy(indexes.back(), std::span(indexes).first(indexes.size() - 1));
     }
   }
 }
 
 std::optional<std::string> NodeSelector::SelectNode(std::span<const std::string> peers) {
-  std::vector<std::string_view> peer_zones;
-  for (const std::string& peer : peers) {
-    const auto node = view_.nodes.find(peer);
-    if (node != view_.nodes.end()) peer_zones.push_back(node->second.record.zone);
+  const std::vector<size_t> peer_indexes = FindIndexes(peers);
+  std::vector<size_t> zone_counts(nodes_.size());
+  std::vector<size_t> shared_shard_counts(nodes_.size());
+  std::vector<size_t> eligible = candidates_;
+  for (const size_t peer : peer_indexes) {
+    std::erase(eligible, peer);
+    ++zone_counts[nodes_[peer].zone_index];
+    for (const size_t index : nodes_[peer].peer_indexes) ++shared_shard_counts[index];
   }
-  std::optional<std::tuple<size_t, size_t, size_t, std::string_view>> best;
-  for (const NodeRecord* node : candidates_) {
-    if (std::ranges::count(peers, node->name) > 0) continue;
-    const size_t zone_count = node->zone.empty() ? 0 : std::ranges::count(peer_zones, node->zone);
-    size_t shared_count = 0;
-    for (const std::string& peer : peers) {
-      const auto& counts = shared_shard_counts_[peer];
-      if (counts.contains(node->name)) shared_count += counts.at(node->name);
-    }
-    const std::tuple cost(zone_count, copy_counts_[node->name], shared_count,
-                          std::string_view(node->name));
-    if (!best || cost < *best) best = cost;
-  }
-  if (!best) return std::nullopt;
-  std::string name(std::get<std::string_view>(*best));
-  CountCopy(name, peers);
-  return name;
+  if (eligible.empty()) return std::nullopt;
+  const size_t best = std::ranges::min(eligible, {}, [&](size_t index) {
+    const NodeLoad& node = nodes_[index];
+    return std::tuple(zone_counts[node.zone_index], node.copy_count, shared_shard_counts[index]);
+  });
+  CountCopy(best, peer_indexes);
+  return nodes_[best].record->name;
 }
 
-void NodeSelector::CountCopy(const std::string& node, std::span<const std::string> peers) {
-  ++copy_counts_[node];
-  for (const std::string& peer : peers) {
-    ++shared_shard_counts_[node][peer];
-    ++shared_shard_counts_[peer][node];
+std::vector<size_t> NodeSelector::FindIndexes(std::span<const std::string> names) const {
+  std::vector<size_t> indexes;
+  for (const std::string& name : names) {
+    const auto entry = indexes_by_name_.find(name);
+    if (entry != indexes_by_name_.end()) indexes.push_back(entry->second);
+  }
+  return indexes;
+}
+
+void NodeSelector::CountCopy(size_t index, std::span<const size_t> peer_indexes) {
+  ++nodes_[index].copy_count;
+  for (const size_t peer : peer_indexes) {
+    nodes_[index].peer_indexes.push_back(peer);
+    nodes_[peer].peer_indexes.push_back(index);
   }
 }
 
@@ -94,7 +103,9 @@ std::vector<PlacementRecord> PlaceShards(NodeSelector& selector, std::span<const
     placements.push_back({.id = shard, .nodes = std::move(nodes)});
   }
   PlacementsByFirstNode assigned;
-  for (PlacementRecord& placement : placements) AssignFirstNode(placement, assigned);
+  for (size_t index = 0; index < placements.size(); ++index) {
+    AssignFirstNode(placements[index], assigned, index / selector.candidate_count());
+  }
   return placements;
 }
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
-#include <utility>
+#include <string_view>
 #include <vector>
 
 #include "metadata/cluster_view.h"
@@ -24,13 +24,21 @@ class NodeSelector {
   std::optional<std::string> SelectNode(std::span<const std::string> peers);
 
  private:
-  void CountCopy(const std::string& node, std::span<const std::string> peers);
+  struct NodeLoad {
+    const NodeRecord* record;
+    size_t zone_index = 0;  // A node without a zone has an index of its own.
+    size_t copy_count = 0;
+    // One entry per shared shard. Sharing few with any one node gives a rebuild many sources.
+    std::vector<size_t> peer_indexes;
+  };
 
-  const ClusterView& view_;
-  std::vector<const NodeRecord*> candidates_;
-  std::map<std::string, size_t> copy_counts_;
-  // How many shards two nodes share. Keeping it low lets a rebuild draw on many sources.
-  std::map<std::string, std::map<std::string, size_t>> shared_shard_counts_;
+  // Omits the names that are not registered.
+  std::vector<size_t> FindIndexes(std::span<const std::string> names) const;
+  void CountCopy(size_t index, std::span<const size_t> peer_indexes);
+
+  std::vector<NodeLoad> nodes_;
+  std::map<std::string_view, size_t> indexes_by_name_;
+  std::vector<size_t> candidates_;
 };
 
 // Placements for new shards, whose first nodes are spread as evenly as their node sets allow.

@@ -16,28 +16,29 @@ constexpr size_t kPlacementsPerTransaction = MetadataTransaction::kMaxOperations
 // An operation edits each placement once, so two opposite replacements cannot alternate forever.
 Result<std::vector<Versioned<PlacementRecord>>> EditPlacements(const ClusterView& view,
                                                                const OperationRecord& operation) {
+  std::vector<Versioned<PlacementRecord>> edited;
+  for (const auto& [shard, placement] : view.placements) {
+    if (placement.record.HasNode(operation.source_node) &&
+        std::ranges::count(operation.moved_shards, shard) == 0) {
+      edited.push_back(placement);
+    }
+  }
+  if (edited.empty()) return edited;
   std::vector<std::string> excluded_nodes = operation.excluded_nodes;
   excluded_nodes.push_back(operation.source_node);
   NodeSelector selector(view, excluded_nodes);
-  std::vector<Versioned<PlacementRecord>> edited;
-  for (const auto& [shard, placement] : view.placements) {
-    if (!placement.record.HasNode(operation.source_node) ||
-        std::ranges::count(operation.moved_shards, shard) > 0) {
-      continue;
-    }
-    std::vector<std::string>& nodes = edited.emplace_back(placement).record.nodes;
-    std::vector<std::string> peers = nodes;
+  for (auto& [placement, revision] : edited) {
+    std::vector<std::string> peers = placement.nodes;
     std::erase(peers, operation.source_node);
-    const auto successor = placement.record.HasNode(operation.target_node)
-                               ? selector.SelectNode(peers)
-                               : operation.target_node;
+    const auto successor = placement.HasNode(operation.target_node) ? selector.SelectNode(peers)
+                                                                    : operation.target_node;
     if (!successor) {
       return MakeError(ErrorCode::kConflict,
                        "shard {} already has a copy on {}, and no other node can take the copy on "
                        "{}; add a node",
-                       shard, operation.target_node, operation.source_node);
+                       placement.id, operation.target_node, operation.source_node);
     }
-    std::ranges::replace(nodes, operation.source_node, *successor);
+    std::ranges::replace(placement.nodes, operation.source_node, *successor);
   }
   return edited;
 }
