@@ -31,12 +31,12 @@ Task<> RoutePublisher::PublishRoutes() {
     const Result<MigrationState> state = DecodeMigrationState(store.migration_state());
     if (state && published != view->routes.end()) {
       const auto& [current, revision] = published->second;
-      RoutingRecord next{context_.shard, state->GetClaims(store.owned_slots()),
-                         store.applied().address};
+      const RoutingRecord next{context_.shard, state->GetClaims(store.owned_slots()),
+                               store.applied().address};
       if (next.claims != current.claims && next.address > current.address) {
         context_.runtime.ReachProbe("migration.publishing_route");
         // The next pass compares with the view again, whatever the outcome is.
-        (void)co_await SwapRecord(context_.metadata, std::move(next), revision);
+        (void)co_await SwapRecord(context_.metadata, next, revision);
       }
     }
     co_await store.state_changed().WaitFor(kRetryDelay);
