@@ -9,6 +9,7 @@ namespace {
 
 // Compaction makes files obsolete without a notification.
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kFullDiskInterval = 1s;
 // Bounds, in segments, on the log bytes that trigger a checkpoint. The upper one bounds replay.
 constexpr uint64_t kMinLogThresholdSegments = 4;
 constexpr uint64_t kMaxLogThresholdSegments = 16;
@@ -69,8 +70,11 @@ void Checkpointer::HandleAppliedBatch() {
 
 void Checkpointer::RequestToFreeSpace() {
   if (frozen_) return;
-  is_requested_ |=
-      CountReleasableLogBytes() + GetObsoleteBytes() >= core_.options.segment_size_bytes;
+  const uint64_t obsolete_bytes = GetObsoleteBytes();
+  // A few bytes of log can delete a lot of data, which compaction reclaims only after a checkpoint.
+  const bool has_changes = core_.applied.address > cut_ || obsolete_bytes > 0;
+  is_requested_ |= CountReleasableLogBytes() + obsolete_bytes >= core_.options.segment_size_bytes ||
+                   (has_changes && core_.runtime.Now() >= publication_time_ + kFullDiskInterval);
   BeginIfDue();
 }
 
@@ -152,7 +156,8 @@ void Checkpointer::UpdateSchedule() {
   // The jitter keeps copies that started together from flushing together.
   const Duration interval = core_.options.checkpoint_interval;
   const Duration jitter = interval / 1024 * static_cast<int>(core_.runtime.GetRandom() % 128);
-  interval_end_ = core_.runtime.Now() + interval - jitter;
+  publication_time_ = core_.runtime.Now();
+  interval_end_ = publication_time_ + interval - jitter;
 }
 
 uint64_t Checkpointer::CountReleasableLogBytes() const {

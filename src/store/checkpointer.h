@@ -30,7 +30,7 @@ class Checkpointer {
   void Begin();
   // Begins a checkpoint if one is due.
   void HandleAppliedBatch();
-  // Makes a checkpoint due if it would release at least one segment's worth of disk space.
+  // Called repeatedly while the disk is nearly full. Begins a checkpoint if that may free space.
   void RequestToFreeSpace();
   Task<Status> WaitForCheckpoint(LogAddress minimum_cut);
 
@@ -54,6 +54,7 @@ class Checkpointer {
   LogAddress cut_;
   uint64_t log_threshold_bytes_ = 0;
   uint64_t obsolete_threshold_bytes_ = 0;
+  MonotonicTime publication_time_;
   MonotonicTime interval_end_;
 
   uint64_t batch_count_ = 0;

@@ -1,0 +1,118 @@
+// Seeding, tail truncation and content digests.
+#include <gtest/gtest.h>
+
+#include "unit/store/store_test_support.h"
+
+namespace pinkv {
+namespace {
+
+class SeedingTest : public testing::Test, public StorePair {
+ protected:
+  SeedingTest() { SetAndApply("key", "1"); }
+
+  void SetAndApply(const std::string& name, const std::string& value) {
+    primary().RunOrDie(SetString(primary().store(), name, value));
+    Replicate();
+    primary().RunOrDie(primary().WaitUntilApplied(primary().store().commit_address()));
+  }
+
+  void RestartFollower() {
+    follower().LosePower();
+    follower().RunOrDie(follower().Open());
+  }
+};
+
+TEST_F(SeedingTest, EmptyStoreStaysEmptyAndAcceptsNoBatches) {
+  SimulatedStore copy(simulation(), "empty");
+  simulation().RunFor(1s);
+  copy.LosePower();
+  copy.RunOrDie(copy.Open());
+  EXPECT_EQ(copy.store().state(), StoreState::kEmpty);
+  const Buffer batches = primary().RunOrDie(primary().store().ReadBatches({}, kMiB));
+  EXPECT_EQ(GetErrorCode(copy.store().AppendBatches(batches.view())), ErrorCode::kUnavailable);
+}
+
+TEST_F(SeedingTest, CutOutsideTheLogIsRejected) {
+  follower().RunOrDie(BeginSeeding());
+  Store& store = follower().store();
+  EXPECT_EQ(store.commit_address(), primary().store().applied().address);
+  EXPECT_EQ(
+      GetErrorCode(follower().Run(store.InstallCheckpoint(CopyCheckpoint(primary(), follower())))),
+      ErrorCode::kConflict);
+  EXPECT_EQ(GetErrorCode(follower().Run(ReadKey(store, "key"))), ErrorCode::kUnavailable);
+  FinishSeeding();
+  EXPECT_EQ(GetString(follower(), "key"), "1");
+}
+
+TEST_F(SeedingTest, WaitsForAbortedTransactionsAndSurvivesCancellation) {
+  KeyTransaction reader(follower().store(), "key", TransactionMode::kReadOnly);
+  ASSERT_TRUE(reader->TryBegin());
+  {
+    const SpawnedTask seeding(follower().machine(), BeginSeeding());
+    simulation().RunFor(1s);
+    EXPECT_FALSE(seeding.is_finished());
+  }
+  EXPECT_TRUE(reader->Find(reader.key));
+  EXPECT_EQ(GetErrorCode(reader->Commit()), ErrorCode::kUnavailable);
+  follower().Run(follower().store().WaitForLogMutations());
+  EXPECT_EQ(follower().store().log().first_address(), primary().store().applied().address);
+}
+
+TEST_F(SeedingTest, PowerLossAtAnyStepLeavesAllDataOrNone) {
+  for (int attempt = 0; attempt < 60; ++attempt) {
+    const std::string value = std::to_string(attempt);
+    SetAndApply("key", value);
+    primary().TakeCheckpoint();
+    Task<Status> operation = BeginSeeding();
+    if (attempt % 2 == 1) {
+      follower().RunOrDie(std::move(operation));
+      operation = follower().store().InstallCheckpoint(CopyCheckpoint(primary(), follower()));
+    }
+    {
+      const SpawnedTask interrupted(follower().machine(), std::move(operation));
+      simulation().RunFor(attempt * 60us);
+    }
+    RestartFollower();
+    if (follower().store().state() == StoreState::kSeeding) {
+      EXPECT_TRUE(follower().store().owned_slots().empty());
+      FinishSeeding();
+    }
+    ReplicateAndApply();
+    EXPECT_EQ(GetString(follower(), "key"), value);
+  }
+}
+
+TEST_F(SeedingTest, CommittedRecordsCannotBeTruncated) {
+  EXPECT_EQ(GetErrorCode(follower().Run(follower().store().TruncateTail({}))),
+            ErrorCode::kCorruption);
+  EXPECT_EQ(follower().store().log().end(), primary().store().log().end());
+}
+
+TEST_F(SeedingTest, DigestDependsOnContentAndNotOnHistory) {
+  primary().RunOrDie(IncrementScore(primary().store(), "board", "member"));
+  const ContentDigest original = ComputeDigests().first;
+  EXPECT_EQ(original.key_count, 2);
+  SetAndApply("key", "2");
+  EXPECT_NE(ComputeDigests().second, original);
+  SetAndApply("key", "1");
+  follower().RunOrDie(BeginSeeding());
+  FinishSeeding();
+  EXPECT_EQ(ComputeDigests(), std::pair(original, original));
+  primary().RunOrDie(IncrementScore(primary().store(), "board", "member"));
+  EXPECT_NE(ComputeDigests().second, original);
+  EXPECT_EQ(GetErrorCode(primary().Run(primary().store().GetDigest({}))), ErrorCode::kNotFound);
+}
+
+TEST_F(SeedingTest, DigestIsNotLoggedDuringThePrimarysCheckpoint) {
+  Store& store = primary().store();
+  const LogAddress cut = store.applied().address;
+  const SpawnedTask checkpoint(primary().machine(), store.WaitForCheckpoint(cut));
+  const LogAddress address = primary().RunOrDie(store.OrderDigest());
+  EXPECT_EQ(store.leases().current_checkpoint().cut_address, cut);
+  SetAndApply("later", "1");
+  EXPECT_EQ(primary().RunOrDie(store.GetDigest(address)).key_count, 1);
+  EXPECT_FALSE(simulation().probe_counts().contains("store.digest_waits_for_checkpoint"));
+}
+
+}  // namespace
+}  // namespace pinkv
