@@ -71,7 +71,7 @@ Task<> ResourceMonitor::MonitorUsage() {
     const LogAddress end = core_.log->end().address;
     const bool is_idle = std::exchange(checked_end, end) == end;
     if (is_idle) writer_.overlay().ReleaseSpareMemory();
-    if (!is_idle || IsDiskFull()) co_await CheckDiskSpace();
+    if (!is_idle || IsDiskSpaceLow()) co_await CheckDiskSpace();
 
     const LogAddress next_end = end + core_.options.segment_size_bytes / 2;
     const MonotonicTime deadline =
@@ -109,12 +109,11 @@ Task<> ResourceMonitor::CheckDiskSpace() {
   const LogAddress end = core_.log->end().address;
   reserved_disk_bytes_ = kReservedSegmentCount * core_.options.segment_size_bytes +
                          (end - std::min(end, core_.leases->current_checkpoint().cut_address));
-  if (!IsDiskFull() || !core_.IsReadable()) co_return;
-  if (!was_full) {
+  if (IsDiskFull() && !was_full) {
     LogWarning("{}: {} bytes of disk space are free and {} are reserved; refusing to add data",
                core_.options.directory, free_disk_bytes_, reserved_disk_bytes_);
   }
-  checkpointer_.RequestToFreeSpace();
+  if (IsDiskSpaceLow() && core_.IsReadable()) checkpointer_.RequestToFreeSpace();
 }
 
 MemoryShares ResourceMonitor::ComputeShares() const {
@@ -125,6 +124,9 @@ MemoryShares ResourceMonitor::ComputeShares() const {
 bool ResourceMonitor::IsBackgroundWorkBehind() const {
   return core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind();
 }
+
+// Checkpoints start to free space well before writes are refused.
+bool ResourceMonitor::IsDiskSpaceLow() const { return free_disk_bytes_ < 4 * reserved_disk_bytes_; }
 
 bool ResourceMonitor::IsDiskFull() const {
   return free_disk_bytes_ < reserved_disk_bytes_ || checkpointer_.is_out_of_space();

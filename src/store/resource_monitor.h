@@ -30,7 +30,8 @@ class ResourceMonitor {
   Task<> CheckDiskSpace();
   MemoryShares ComputeShares() const;
   bool IsBackgroundWorkBehind() const;
-  bool IsDiskFull() const;
+  bool IsDiskSpaceLow() const;
+bool IsDiskFull() const;
 
   StoreCore& core_;
   Checkpointer& checkpointer_;
