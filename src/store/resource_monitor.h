@@ -31,7 +31,7 @@ class ResourceMonitor {
   MemoryShares ComputeShares() const;
   bool IsBackgroundWorkBehind() const;
   bool IsDiskSpaceLow() const;
-bool IsDiskFull() const;
+  bool IsDiskFull() const;
 
   StoreCore& core_;
   Checkpointer& checkpointer_;

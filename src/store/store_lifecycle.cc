@@ -96,7 +96,7 @@ Task<Status> Store::RunSeedingReset(LogOrigin origin) {
   const Semaphore::Permit permit = co_await lifecycle_mutex_.Acquire();
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   is_replacing_log_ = true;
-  core_.state = StoreState::kSeeding;
+  core_.state = StoreState::kEmpty;
   core_.slots.SetOwnedSlots({});
   core_.migration_state.clear();
   StopServing();
@@ -109,6 +109,7 @@ Task<Status> Store::RunSeedingReset(LogOrigin origin) {
   // The indexes are gone, so there is no earlier state to return to.
   if (!status) HandleFailure(status.error());
   is_replacing_log_ = false;
+  core_.state = StoreState::kSeeding;
   core_.state_changed.NotifyAll();
   co_return status;
 }
@@ -152,7 +153,7 @@ Task<Status> Store::RunTruncation(LogAddress address) {
 Task<Status> Store::RunImportChange(Task<Status> operation) {
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   const ActivityCount::Guard guard = readers_.AddOperation();
-  if (state() != StoreState::kEmpty && !is_replacing_log_) {
+  if (state() != StoreState::kEmpty) {
     CO_RETURN_IF_ERROR(co_await operation);
     if (!is_replacing_log_) co_return Status{};
   }

@@ -18,7 +18,7 @@ struct StoreOptions {
 
 // The numeric values are part of the manifest format.
 enum class StoreState {
-  kEmpty,     // A new directory. log() is empty and accepts nothing.
+  kEmpty,     // A new directory, or BeginSeeding is in progress. log() accepts nothing.
   kSeeding,   // Stores a log from some origin, but has no checkpoint and applies nothing.
   kComplete,  // Has the whole shard as of applied().
 };

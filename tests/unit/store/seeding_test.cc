@@ -51,6 +51,7 @@ TEST_F(SeedingTest, WaitsForAbortedTransactionsAndSurvivesCancellation) {
     const SpawnedTask seeding(follower().machine(), BeginSeeding());
     simulation().RunFor(1s);
     EXPECT_FALSE(seeding.is_finished());
+    EXPECT_EQ(follower().store().state(), StoreState::kEmpty);
   }
   EXPECT_TRUE(reader->Find(reader.key));
   EXPECT_EQ(GetErrorCode(reader->Commit()), ErrorCode::kUnavailable);
