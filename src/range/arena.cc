@@ -14,7 +14,9 @@ void* Arena::Allocate(size_t size) {
     if (head != nullptr) return std::exchange(head, *static_cast<void**>(head));
   }
   if (size > available_bytes_) {
-    const size_t chunk_size = std::clamp<size_t>(reserved_bytes_ / 16, 4 * kKiB, kMiB);
+    const size_t chunk_size = reserved_bytes_ >= 4 * kHugePageBytes
+                                  ? kHugePageBytes
+                                  : std::max<size_t>(reserved_bytes_ / 16, 4 * kKiB);
     if (size > chunk_size / 2) return AddChunk(size);
     next_ = AddChunk(chunk_size);
     available_bytes_ = chunk_size;
@@ -31,7 +33,7 @@ void Arena::Free(void* memory, size_t size) {
 
 char* Arena::AddChunk(size_t size) {
   reserved_bytes_ += size;
-  return chunks_.emplace_back(std::make_unique_for_overwrite<char[]>(size)).get();
+  return chunks_.emplace_back(size).data();
 }
 
 }  // namespace pinkv::range

@@ -2,8 +2,9 @@
 #pragma once
 
 #include <array>
-#include <memory>
 #include <vector>
+
+#include "base/memory_block.h"
 
 namespace pinkv::range {
 
@@ -22,7 +23,7 @@ class Arena {
 
   char* AddChunk(size_t size);
 
-  std::vector<std::unique_ptr<char[]>> chunks_;
+  std::vector<MemoryBlock> chunks_;
   std::array<void*, kMaxReusedBytes / kAlignment + 1> free_lists_{};
   char* next_ = nullptr;
   size_t available_bytes_ = 0;

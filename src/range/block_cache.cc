@@ -3,7 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "range/block.h"
+
 namespace pinkv::range {
+namespace {
+
+constexpr size_t kFrameBytes = kTargetBlockBytes + kCacheLineBytes;
+constexpr size_t kFramesPerPage = kHugePageBytes / kFrameBytes;
+// A smaller cache stays on the heap, so that its last huge page cannot dominate its size.
+constexpr size_t kMinUsedBytesForFrames = 4 * kHugePageBytes;
+
+}  // namespace
 
 BlockCache::Handle::Handle(Handle&& other) noexcept
     : header_(std::exchange(other.header_, nullptr)) {
@@ -15,11 +25,8 @@ void BlockCache::Handle::EvictUnlessPinned() {
 }
 
 void BlockCache::Handle::Evict() {
-  if (header_ == nullptr) return;
-  header_->cache->used_bytes_ -= header_->allocation_size;
-  --header_->cache->block_count_;
-  header_->~Header();
-  ::operator delete(std::exchange(header_, nullptr));
+  if (header_ != nullptr) header_->cache->Free(header_);
+  header_ = nullptr;
 }
 
 BlockCache::~BlockCache() {
@@ -28,9 +35,13 @@ BlockCache::~BlockCache() {
 
 void BlockCache::Insert(Handle& handle, std::string_view bytes) {
   if (handle.is_cached()) return;
-  const size_t allocation_size = sizeof(Header) + bytes.size();
+  const size_t size = sizeof(Header) + bytes.size();
+  const bool is_frame =
+      used_bytes_ >= kMinUsedBytesForFrames && size <= kFrameBytes && size >= kFrameBytes * 7 / 8;
+  const size_t allocation_size = is_frame ? kFrameBytes : size;
   EvictFor(allocation_size);
-  auto* header = new (::operator new(allocation_size)) Header;
+  auto* header = new (is_frame ? AllocateFrame() : ::operator new(allocation_size)) Header;
+  header->is_frame = is_frame;
   header->cache = this;
   header->handle = &handle;
   header->allocation_size = static_cast<uint32_t>(allocation_size);
@@ -62,6 +73,34 @@ void BlockCache::EvictFor(uint64_t incoming_bytes) {
       skipped_count = 0;
     }
   }
+  // Unused pages are kept within the capacity, because the kernel zeroes each new one.
+  const uint64_t heap_bytes = used_bytes_ - frame_count_ * kFrameBytes;
+  while (pages_.size() * kFramesPerPage >= frame_count_ + kFramesPerPage + (incoming_bytes > 0) &&
+         heap_bytes + pages_.size() * kHugePageBytes > capacity_bytes_) {
+    pages_.pop_back();
+  }
+}
+
+char* BlockCache::GetFrame(size_t frame_index) const {
+  return pages_[frame_index / kFramesPerPage].data() + frame_index % kFramesPerPage * kFrameBytes;
+}
+
+char* BlockCache::AllocateFrame() {
+  if (frame_count_ == pages_.size() * kFramesPerPage) pages_.emplace_back(kHugePageBytes);
+  return GetFrame(frame_count_++);
+}
+
+void BlockCache::Free(Header* header) {
+  used_bytes_ -= header->allocation_size;
+  --block_count_;
+  header->unlink();
+  if (!header->is_frame) return ::operator delete(header);
+  auto* last = reinterpret_cast<Header*>(GetFrame(--frame_count_));
+  if (last == header) return;
+  *header = *last;  // Does not copy the list links.
+  header->swap_nodes(*last);
+  header->handle->header_ = header;
+  std::memcpy(static_cast<void*>(header + 1), last + 1, kFrameBytes - sizeof(Header));
 }
 
 }  // namespace pinkv::range

@@ -1,12 +1,15 @@
 // Verified blocks in memory, with CLOCK eviction.
 //
-// A block index points directly at its cached blocks, so a hit needs no hash lookup. A lookup
-// evicts nothing: a view of a block stays valid until its reader suspends.
+// A block index points directly at its cached blocks, so a hit needs no hash lookup. In a large
+// cache, full blocks occupy a dense array of frames on huge pages; an eviction moves the last frame
+// into the gap. A lookup evicts nothing, so a view of a block is valid until its reader suspends.
 #pragma once
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
+#include "base/memory_block.h"
 #include "io/executor.h"
 
 namespace pinkv::range {
@@ -63,11 +66,17 @@ class BlockCache {
     uint32_t allocation_size = 0;
     uint32_t pin_count = 0;
     bool is_referenced = false;
+    bool is_frame = false;
   };
 
   void EvictFor(uint64_t incoming_bytes);
+  char* GetFrame(size_t frame_index) const;
+  char* AllocateFrame();
+  void Free(Header* header);
 
   IntrusiveList<Header> clock_;
+  std::vector<MemoryBlock> pages_;
+  size_t frame_count_ = 0;
   size_t block_count_ = 0;
   uint64_t capacity_bytes_ = 0;
   uint64_t used_bytes_ = 0;

@@ -8,7 +8,7 @@ std::optional<Block> BlockLoader::Fetch(const RunSlice& /*slice*/, BlockPosition
   const BlockInfo& info = position.info();
   if (info.cached.is_cached()) {
     const char* bytes = info.cached.AccessBytes();
-    PrefetchBytes(bytes, std::min<size_t>(info.size, kTargetBlockBytes));
+    PrefetchMemory(bytes, 0, std::min<ptrdiff_t>(info.size, kTargetBlockBytes));
     return Block({bytes, info.size});
   }
   missing_.push_back({position.group().shared_from_this(), *position.extent, position.block_index});

@@ -97,7 +97,7 @@ struct CountedTree::Leaf : Node {
   }
   void PrefetchForScan() const {
     for (size_t index = 0; index < count; ++index) __builtin_prefetch(items[index].payload);
-    if (next != nullptr) PrefetchBytes(next, sizeof(Leaf));
+    if (next != nullptr) PrefetchMemory(next, 0, sizeof(Leaf));
   }
   Entry GetEntry(size_t index) const {
     return {items[index].payload->key(), items[index].payload->value(), weights[index]};
@@ -149,7 +149,7 @@ CountedTree::Leaf* CountedTree::Descend(const Probe& probe, Visitor visit) const
     auto* inner = static_cast<Inner*>(node);
     const size_t child_index = inner->FindPartitionPoint(1, is_low) - 1;
     node = inner->children[child_index];
-    if (level <= 2) PrefetchBytes(node, level == 1 ? sizeof(Leaf) : sizeof(Inner));
+    if (level <= 2) PrefetchMemory(node, 0, level == 1 ? sizeof(Leaf) : sizeof(Inner));
     visit(inner, child_index);
   }
   return static_cast<Leaf*>(node);

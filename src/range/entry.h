@@ -75,11 +75,4 @@ struct KeyPrefix {
   auto operator<=>(const KeyPrefix&) const = default;
 };
 
-// Overlaps the cache misses of a binary search over `size` bytes.
-inline void PrefetchBytes(const void* address, size_t size) {
-  for (size_t offset = 0; offset < size; offset += 64) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset);
-  }
-}
-
 }  // namespace pinkv::range
