@@ -45,7 +45,7 @@ void BlockCache::Insert(Handle& handle, std::string_view bytes) {
   header->cache = this;
   header->handle = &handle;
   header->allocation_size = static_cast<uint32_t>(allocation_size);
-  std::copy(bytes.begin(), bytes.end(), reinterpret_cast<char*>(header + 1));
+  std::copy(bytes.begin(), bytes.end(), header->bytes());
   handle.header_ = header;
   clock_.push_back(*header);
   ++block_count_;
@@ -100,7 +100,7 @@ void BlockCache::Free(Header* header) {
   *header = *last;  // Does not copy the list links.
   header->swap_nodes(*last);
   header->handle->header_ = header;
-  std::memcpy(static_cast<void*>(header + 1), last + 1, kFrameBytes - sizeof(Header));
+  std::memcpy(header->bytes(), last->bytes(), kFrameBytes - sizeof(Header));
 }
 
 }  // namespace pinkv::range

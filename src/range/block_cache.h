@@ -29,7 +29,7 @@ class BlockCache {
     // Marks the block as recently used. Requires is_cached().
     const char* AccessBytes() const {
       header_->is_referenced = true;
-      return reinterpret_cast<const char*>(header_ + 1);
+      return header_->bytes();
     }
     // A pinned block stays cached, even beyond the capacity. Both require is_cached().
     void Pin() { ++header_->pin_count; }
@@ -61,6 +61,8 @@ class BlockCache {
  private:
   // Followed in memory by the block.
   struct Header : IntrusiveListHook {
+    char* bytes() { return reinterpret_cast<char*>(this + 1); }
+
     BlockCache* cache = nullptr;
     Handle* handle = nullptr;
     uint32_t allocation_size = 0;

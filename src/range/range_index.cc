@@ -25,7 +25,8 @@ Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet fi
 RangeIndex::RangeIndex(StorageContext& context, LivenessCheck is_live)
     : context_(context),
       runs_(context, cache_, std::move(is_live)),
-      flush_queue_(context, cache_, runs_) {
+      flush_queue_(context, cache_, runs_),
+      shrink_task_(context.runtime) {
   SetMemoryBudget(kDefaultBudgetBytes);
 }
 
@@ -123,7 +124,11 @@ void RangeIndex::SetMemoryBudget(uint64_t budget_bytes) {
   const uint64_t cache_bytes = budget_bytes - std::min(budget_bytes, 2 * memtable_limit_bytes_);
   const uint64_t edge_bytes = std::min(cache_bytes / 8, kMaxEdgeCacheBytes);
   edges_.SetCapacity(edge_bytes);
-  cache_.SetCapacity(cache_bytes - edge_bytes);
+  target_cache_bytes_ = cache_bytes - edge_bytes;
+  ResizeCacheStep();
+  if (cache_.capacity_bytes() > target_cache_bytes_ && shrink_task_.empty()) {
+    shrink_task_.Spawn(ShrinkCache());
+  }
   RotateMemtableIfFull();
 }
 
@@ -148,6 +153,17 @@ RangeStatistics RangeIndex::GetStatistics() const {
 void RangeIndex::RotateMemtableIfFull() {
   if (active_.GetMemoryBytes() >= memtable_limit_bytes_ && active_.IsRotationCheap()) {
     flush_queue_.Add(active_.Rotate());
+  }
+}
+
+void RangeIndex::ResizeCacheStep() {
+  const uint64_t current_bytes = std::min(cache_.used_bytes(), cache_.capacity_bytes());
+  cache_.SetCapacity(std::max(target_cache_bytes_, current_bytes - std::min(current_bytes, kMiB)));
+}
+
+Task<> RangeIndex::ShrinkCache() {
+  for (; cache_.capacity_bytes() > target_cache_bytes_; ResizeCacheStep()) {
+    co_await context_.runtime.Yield();
   }
 }
 

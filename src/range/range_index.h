@@ -114,11 +114,15 @@ class RangeIndex {
   template <typename Visitor>
   Task<Status> Scan(range::KeySpace space, uint64_t rank, Direction direction, Visitor visit);
   void RotateMemtableIfFull();
+  // Moves the cache capacity toward its target, by a bounded number of evictions.
+  void ResizeCacheStep();
+  Task<> ShrinkCache();
   // Requests a full merge once scans have spent as much on cancelled entries as it would cost.
   void RecordWastedWork(uint64_t entry_count);
 
   StorageContext& context_;
   uint64_t memtable_limit_bytes_ = 0;
+  uint64_t target_cache_bytes_ = 0;
   uint64_t stage_count_ = 0;  // Tells a scan that its visitor wrote.
   uint64_t wasted_work_ = 0;
   FileSet checkpoint_files_;  // From Open or the last Flush, until the next Freeze.
@@ -127,6 +131,7 @@ class RangeIndex {
   range::ActiveMemtable active_;
   range::RunSet runs_;
   range::FlushQueue flush_queue_;
+  TaskScope shrink_task_;
 };
 
 // Reads `files` from disk and returns a digest of their live collections that does not depend on

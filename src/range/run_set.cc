@@ -5,6 +5,7 @@
 namespace pinkv::range {
 namespace {
 
+constexpr Duration kDiskSpaceTimeout = 5min;
 constexpr Duration kLivenessScanInterval = 5s;
 // With this pause after each step, a liveness scan takes about 1% of the event loop.
 constexpr Duration kLivenessStepPause = 10ms;
@@ -37,7 +38,7 @@ void RunSet::Import(std::span<const RunRef> runs) {
 void RunSet::DropSlots(const SlotSet& slots) {
   for (auto& [merge_id, dropped_slots] : merges_) dropped_slots = dropped_slots | slots;
   for (LiveRun& live : runs_) {
-    RunRef remainder = RemoveSlots(live.run, slots);
+    RunRef remainder = DiscardSlots(live.run, slots);
     if (remainder != live.run) live = {.run = std::move(remainder), .merge_id = live.merge_id};
   }
   StartBackgroundWork();
@@ -99,6 +100,7 @@ void RunSet::StartBackgroundWork() {
 
 Task<> RunSet::RunMerge(uint64_t merge_id) {
   while (true) {
+    co_await WaitForDiskSpace(merge_id);
     std::vector<RunRef> inputs;
     for (const LiveRun& live : runs_) {
       if (live.merge_id == merge_id) inputs.push_back(live.run);
@@ -106,13 +108,29 @@ Task<> RunSet::RunMerge(uint64_t merge_id) {
     Result<RunRef> output = co_await WriteMergedRun(merge_id, inputs);
     if (output) {
       InstallMergedRun(merge_id, *output);
-      for (const RunRef& input : inputs) co_await EvictBlocks(*input);
+      for (const RunRef& input : inputs) co_await EvictBlocks(input, SlotSet::All());
       co_return;
     }
     if (output.error().code != ErrorCode::kNoSpace) {
       co_return context_.report_failure(output.error());
     }
     co_await context_.runtime.Sleep(kOutOfSpaceRetryInterval);
+  }
+}
+
+// A merge that fills the disk makes client writes fail. It is still attempted after a timeout,
+// because cancelled entries can make the output much smaller than the inputs.
+Task<> RunSet::WaitForDiskSpace(uint64_t merge_id) {
+  Runtime& runtime = context_.runtime;
+  for (const MonotonicTime deadline = runtime.Now() + kDiskSpaceTimeout;
+       runtime.Now() < deadline;) {
+    uint64_t input_bytes = 0;
+    for (const RunSummary& run : Summarize()) {
+      if (run.merge_id == merge_id) input_bytes += run.live_bytes;
+    }
+    const auto free_bytes = co_await runtime.file_system().GetFreeBytes(context_.files.directory());
+    if (!free_bytes || *free_bytes >= input_bytes) break;
+    co_await runtime.Sleep(kOutOfSpaceRetryInterval);
   }
 }
 
@@ -133,17 +151,24 @@ Task<Result<RunRef>> RunSet::WriteMergedRun(uint64_t merge_id, std::span<const R
 void RunSet::InstallMergedRun(uint64_t merge_id, const RunRef& output) {
   written_bytes_ += output->disk_bytes();
   const auto is_input = [&](const LiveRun& live) { return live.merge_id == merge_id; };
-  *std::ranges::find_if(runs_, is_input) = {.run = RemoveSlots(output, merges_.at(merge_id))};
+  *std::ranges::find_if(runs_, is_input) = {.run = DiscardSlots(output, merges_.at(merge_id))};
   std::erase_if(runs_, is_input);
   merges_.erase(merge_id);
   context_.runtime.ReachProbe("range.merged");
   StartBackgroundWork();
 }
 
+RunRef RunSet::DiscardSlots(const RunRef& run, const SlotSet& slots) {
+  RunRef remainder = RemoveSlots(run, slots);
+  if (remainder != run) tasks_.Spawn(EvictBlocks(run, slots));
+  return remainder;
+}
+
 // Destroying a run evicts its blocks too, but in one long step.
-Task<> RunSet::EvictBlocks(const Run& run) {
+Task<> RunSet::EvictBlocks(RunRef run, SlotSet slots) {
   size_t block_count = 0;
-  for (const SlotRunRef& part : run.parts()) {
+  for (const SlotRunRef& part : run->parts()) {
+    if (!slots.Contains(part->slot)) continue;
     for (const auto& group : part->groups) {
       for (const BlockInfo& block : group->blocks) block.cached.EvictUnlessPinned();
       block_count += group->blocks.size();
@@ -159,7 +184,6 @@ Task<> RunSet::ScanLiveness() {
   while (!runs_.empty()) {
     co_await context_.runtime.Sleep(kLivenessScanInterval);
     for (size_t index = 0; index < runs_.size(); ++index) {
-      if (runs_[index].merge_id != 0) continue;
       const RunRef run = runs_[index].run;
       const uint64_t dead_bytes = co_await MeasureDeadCollections(*run);
       const auto live = std::ranges::find(runs_, run, &LiveRun::run);

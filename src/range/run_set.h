@@ -47,7 +47,10 @@ class RunSet {
   Task<> RunMerge(uint64_t merge_id);
   Task<Result<RunRef>> WriteMergedRun(uint64_t merge_id, std::span<const RunRef> inputs);
   void InstallMergedRun(uint64_t merge_id, const RunRef& output);
-  Task<> EvictBlocks(const Run& run);
+  Task<> WaitForDiskSpace(uint64_t merge_id);
+  // Returns `run` without `slots`, and evicts their blocks in the background.
+  RunRef DiscardSlots(const RunRef& run, const SlotSet& slots);
+  Task<> EvictBlocks(RunRef run, SlotSet slots);
   Task<> ScanLiveness();
   Task<uint64_t> MeasureDeadCollections(const Run& run);
 

@@ -19,7 +19,7 @@ void VerifyProbe(const CountedTree& tree, const TreeModel& model,
   for (auto entry = model.begin(); entry != bound; ++entry) expected_sum += entry->second;
   EXPECT_EQ(tree.SumWeightsBelow(space, key), expected_sum);
 
-  const auto verify_scan = [&](Direction direction, auto expected, auto end) {
+  const auto verify_scan = [&](Direction direction, auto expected, const auto& end) {
     CountedTree::Cursor cursor = tree.Seek(space, key, direction);
     for (; expected != end && expected->first.first == space; ++expected) {
       ASSERT_TRUE(cursor.IsValid());

@@ -91,6 +91,63 @@ TEST_F(RangeIndexTest, MemoryStaysWithinTheBudget) {
   EXPECT_LE(statistics.memtable_bytes + statistics.cache_bytes, 64 * kKiB);
 }
 
+TEST_F(RangeIndexTest, LargeCacheShrinksInSteps) {
+  index().SetMemoryBudget(64 * kMiB);
+  AddMembers(harness, kLeaderboard, 0, 100'000);
+  TakeIdleCheckpoint();
+  index().SetMemoryBudget(kMiB);
+  EXPECT_GT(index().GetStatistics().cache_bytes, 4 * kMiB);
+  simulation.RunFor(1s);
+  EXPECT_LT(index().GetStatistics().cache_bytes, kMiB);
+}
+
+TEST_F(RangeIndexTest, ManySmallCollectionsNeedAtMostFourBytesPerMember) {
+  constexpr uint64_t kCollectionCount = 1000;
+  for (int number = 0; number < 200; ++number) {
+    for (uint64_t id = 1; id <= kCollectionCount; ++id) {
+      AddMembers(harness, {SlotId{static_cast<uint16_t>(id % 4)}, CollectionId{id}}, number, 1);
+    }
+  }
+  TakeIdleCheckpoint();
+  EXPECT_LE(index().GetIndexMemoryBytes(), 4 * 200 * kCollectionCount);
+}
+
+TEST_F(RangeIndexTest, RepeatedTopQueryReadsNoBlockAndSeesWrites) {
+  AddMembers(harness, kLeaderboard, 0, 50'000);
+  TakeIdleCheckpoint();
+  for (int number = 49'900; number < 50'000; ++number) {
+    harness.ApplyScore(kLeaderboard, FormatMember(number), number, {});
+  }
+  const auto read_top = [&] {
+    return harness.ReadScores(kLeaderboard, 49'899, Direction::kDescending, 100);
+  };
+  ScoredMembers expected = ListMembers(49'899, 100, -1);
+  EXPECT_EQ(read_top(), expected);
+  EXPECT_EQ(read_top(), expected);
+  harness.ReadScores(kLeaderboard, 0, Direction::kAscending, 45'000);  // Evicts the top blocks.
+  harness.ApplyScore(kLeaderboard, FormatMember(1), 1, 1e6);
+  expected.pop_back();
+  expected.emplace(expected.begin(), 1e6, FormatMember(1));
+  EXPECT_EQ(CountDiskReads([&] { EXPECT_EQ(read_top(), expected); }), 0);
+}
+
+TEST_F(RangeIndexTest, MergeWaitsForDiskSpace) {
+  index().SetMemoryBudget(64 * kMiB);
+  AddMembers(harness, kLeaderboard, 0, 10'000);
+  AddMembers(harness, kOther, 0, 10'000);
+  const FileSet checkpoint = TakeIdleCheckpoint();
+  simulation.RunFor(10s);
+  const uint64_t disk_bytes = index().GetStatistics().disk_bytes;
+  const uint64_t written_bytes = disk().counters().written_bytes;
+  disk().options().capacity_bytes = disk().GetUsedBytes() + 200 * kKiB;
+  harness.live_collections.erase(kOther);
+  simulation.RunFor(60s);
+  EXPECT_EQ(disk().counters().written_bytes, written_bytes);
+  disk().options().capacity_bytes = kGiB;
+  harness.WaitUntilIdle();
+  EXPECT_LT(index().GetStatistics().disk_bytes, disk_bytes * 6 / 10);
+}
+
 TEST_F(RangeIndexTest, ScanSkipsCancelledEntriesWithoutReadingThem) {
   index().SetMemoryBudget(256 * kMiB);
   AddMembers(harness, kLeaderboard, 0, 100'000);
