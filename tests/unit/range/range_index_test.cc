@@ -240,6 +240,30 @@ TEST_F(RangeIndexTest, RepeatedImportsAddNoRunsAndRewriteNothing) {
   EXPECT_EQ(target.index->GetStatistics().written_bytes, 0);
 }
 
+TEST_F(RangeIndexTest, SlotReturnsDuringFlushesAndMergesOfItsOldData) {
+  index().SetMemoryBudget(128 * kKiB);
+  const SlotSet slots(kLeaderboard.slot);
+  AddMembers(harness, kLeaderboard, 0, 100);
+  const RangeImport import =
+      harness.RunChecked(PrepareRangeImport(harness.context, TakeIdleCheckpoint()));
+  const auto read_all = [&](CollectionKey collection) {
+    return harness.ReadScores(collection, 0, Direction::kAscending, SIZE_MAX);
+  };
+  for (int repetition = 0; repetition < 50; ++repetition) {
+    AddMembers(harness, kOther, repetition * 10, 10);
+    AddMembers(harness, kLeaderboard, 100, 1000 + repetition * 20);
+    index().Freeze();
+    simulation.RunFor(repetition * 50us);
+    index().DropSlots(slots);
+    ASSERT_TRUE(read_all(kLeaderboard).empty());
+    index().ImportSlots(slots, import);
+    ASSERT_EQ(read_all(kLeaderboard), ListMembers(0, 100, 1));
+    harness.WaitUntilIdle();
+    ASSERT_EQ(read_all(kLeaderboard), ListMembers(0, 100, 1));
+  }
+  EXPECT_EQ(read_all(kOther), ListMembers(0, 500, 1));
+}
+
 TEST_F(RangeIndexTest, StoresTheLargestFieldAndValue) {
   const std::string field(64 * kKiB, 'f');
   const std::string value(64 * kMiB, 'v');
