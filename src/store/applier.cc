@@ -195,15 +195,16 @@ bool Applier::ConflictsWithTransactions() {
 
 size_t Applier::ApplyRecords(size_t max_count) {
   CurrentBatch& current = *current_;
-  const std::span<const KeyDigest> digests =
-      writer_.overlay().GetDigests(current.batch.end.address);
+  const Overlay& overlay = writer_.overlay();
+  const size_t known_digest_count = overlay.CountKeyRecords(current.batch.end.address);
   size_t count = 0;
   while (!current.unapplied_records.empty() && count < max_count) {
     size_t window_size = 0;
     for (; window_size < window_.size() && !current.unapplied_records.empty(); ++window_size) {
       DecodedRecord& decoded = window_[window_size];
-      const KeyDigest* known_digest =
-          current.key_record_count < digests.size() ? &digests[current.key_record_count] : nullptr;
+      const KeyDigest* known_digest = current.key_record_count < known_digest_count
+                                          ? &overlay.GetDigest(current.key_record_count)
+                                          : nullptr;
       if (!DecodeRecord(current.unapplied_records, known_digest, decoded)) [[unlikely]] {
         core_.context.report_failure(
             MakeError(ErrorCode::kCorruption, "malformed log record at address {}", decoded.address)

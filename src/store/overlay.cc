@@ -5,8 +5,10 @@
 namespace pinkv {
 namespace {
 
-constexpr size_t kMaxSpareBatchCount = 8;
-constexpr size_t kMaxSpareBatchBytes = 256 * kKiB;
+constexpr size_t kMinRingSize = 64;
+constexpr size_t kBucketsPerNode = 2;
+constexpr size_t kMaxSpareBufferCount = 32;
+constexpr size_t kMaxSpareBufferBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -19,63 +21,71 @@ std::optional<PutRecord> Overlay::FindPutRecord(const Entry& entry) const {
 }
 
 void Overlay::OpenBatch(LogAddress records_address) {
-  if (spare_batches_.empty()) {
-    batches_.emplace_back();
-  } else {
-    batches_.push_back(std::move(spare_batches_.back()));
-    spare_batches_.pop_back();
-  }
-  batches_.back().records_address = records_address;
+  batches_.push_back({.records_address = records_address});
+  if (spare_buffers_.empty()) return;
+  batches_.back().records = std::move(spare_buffers_.back());
+  spare_buffers_.pop_back();
 }
 
 void Overlay::AddWrites(SlotId slot, const WriteSet& writes) {
   PendingBatch& batch = batches_.back();
   const LogAddress address = batch.GetEnd();
   batch.records.append(writes.records());
-  const LogAddress end = batch.GetEnd();
+  batch.key_record_count += writes.key_writes().size();
   for (const KeyWrite& write : writes.key_writes()) {
-    batch.slots.push_back(slot);
-    batch.digests.push_back(write.digest);
-    Entry& entry = entries_[ObjectId::ForKey(slot, write.digest)];
-    entry.info = write.info;
-    entry.end = end;
+    if (end_sequence_ - first_sequence_ == ring_.size()) GrowRing();
+    Node& node = ring_[GetRingIndex(end_sequence_)];
+    node = {
+        .digest = write.digest, .slot = slot, .entry = {.info = write.info, .end = batch.GetEnd()}};
+    const Node* previous = LinkNode(end_sequence_++);
     if (write.put_offset != KeyWrite::kValueUnchanged) {
-      entry.put_address = address + write.put_offset;
+      node.entry.put_address = address + write.put_offset;
+    } else if (previous != nullptr) {
+      node.entry.put_address = previous->entry.put_address;
     }
   }
-}
-
-std::span<const KeyDigest> Overlay::GetDigests(LogAddress end) const {
-  if (!IsOldestBatch(end)) return {};
-  return batches_.front().digests;
 }
 
 void Overlay::RemoveAppliedBatch(LogAddress end) {
   if (!IsOldestBatch(end)) return;
   PendingBatch& batch = batches_.front();
-  for (size_t index = 0; index < batch.digests.size(); ++index) {
-    const auto entry = entries_.find(ObjectId::ForKey(batch.slots[index], batch.digests[index]));
-    if (entry != entries_.end() && entry->second.end <= end) entries_.erase(entry);
-  }
-  if (spare_batches_.size() < kMaxSpareBatchCount &&
-      batch.records.capacity() <= kMaxSpareBatchBytes) {
+  first_sequence_ += batch.key_record_count;
+  if (batch.records.capacity() <= kMaxSpareBufferBytes &&
+      spare_buffers_.size() < kMaxSpareBufferCount) {
     batch.records.clear();
-    batch.slots.clear();
-    batch.digests.clear();
-    spare_batches_.push_back(std::move(batch));
+    spare_buffers_.push_back(std::move(batch.records));
   }
   batches_.pop_front();
 }
 
 void Overlay::ReleaseSpareMemory() {
-  spare_batches_.clear();
-  if (entries_.empty()) entries_.rehash(0);
+  if (batches_.empty() && !ring_.empty()) Clear();
 }
 
-void Overlay::Clear() {
-  entries_.clear();
-  batches_.clear();
-  ReleaseSpareMemory();
+void Overlay::Clear() { *this = Overlay(); }
+
+const Overlay::Node* Overlay::LinkNode(uint64_t sequence) {
+  Node& node = ring_[GetRingIndex(sequence)];
+  node.next_sequence = std::exchange(buckets_[GetBucketIndex(node.digest)], sequence);
+  for (uint64_t* link = &node.next_sequence; *link >= first_sequence_;) {
+    Node& older = ring_[GetRingIndex(*link)];
+    if (older.digest == node.digest && older.slot == node.slot) {
+      *link = older.next_sequence;
+      return &older;
+    }
+    link = &older.next_sequence;
+  }
+  return nullptr;
+}
+
+void Overlay::GrowRing() {
+  const std::vector<Node> old_ring =
+      std::exchange(ring_, std::vector<Node>(std::max(kMinRingSize, 2 * ring_.size())));
+  buckets_.assign(kBucketsPerNode * ring_.size(), 0);
+  for (uint64_t sequence = first_sequence_; sequence < end_sequence_; ++sequence) {
+    ring_[GetRingIndex(sequence)] = old_ring[sequence & (old_ring.size() - 1)];
+    LinkNode(sequence);
+  }
 }
 
 }  // namespace pinkv

@@ -7,6 +7,7 @@ namespace pinkv {
 Key PrepareKey(Store& store, SlotId slot, std::string_view name) {
   const Key key{name, store.core_.hasher.ComputeDigest(name)};
   if (store.core_.keys) store.core_.keys->Prefetch(slot, key.digest);
+  store.writer_.overlay().Prefetch(key.digest);
   return key;
 }
 
