@@ -23,15 +23,18 @@ T GetOrDie(Result<T> result) {
 // A primary that commits whatever is durable on its own disk.
 class StoreBenchmark {
  public:
-  explicit StoreBenchmark(uint64_t key_count) : key_count_(key_count) {
+  explicit StoreBenchmark(const benchmark::State& state)
+      : key_count_(state.range(0)), slot_count_(state.range(1)) {
     std::ranges::generate(value_, [&] { return static_cast<char>(random_()); });
-    store_ = GetOrDie(runtime_->RunTask(Store::Open(
-        *runtime_, scheduler_, lease_budget_,
-        {.directory = directory_, .hash_seed = "benchmark", .memory_budget_bytes = kGiB})));
+    store_ =
+        GetOrDie(runtime_->RunTask(Store::Open(*runtime_, scheduler_, lease_budget_,
+                                               {.directory = directory_,
+                                                .hash_seed = "benchmark",
+                                                .memory_budget_bytes = state.range(2) * kMiB})));
     GetOrDie(runtime_->RunTask(store_->Initialize(SlotSet::All())));
     store_->StartWriting();
-    for (uint64_t index = 0; index < key_count;) {
-      runtime_->RunTask(RunTurn([&] { return index++ % key_count; }, &StoreBenchmark::SetKey));
+    for (uint64_t index = 0; index < key_count_;) {
+      runtime_->RunTask(RunTurn([&] { return index++ % key_count_; }, &StoreBenchmark::SetKey));
     }
   }
   StoreBenchmark(const StoreBenchmark&) = delete;
@@ -73,7 +76,7 @@ class StoreBenchmark {
     for (Request& request : requests_) {
       StoreFixed<uint64_t>(request.name.data(), draw_key_index());
       const std::string_view name(request.name.data(), request.name.size());
-      request.slot = ComputeSlot(name);
+      request.slot = {static_cast<uint16_t>(ComputeSlot(name).value % slot_count_)};
       request.key = PrepareKey(*store_, request.slot, name);
     }
     for (const Request& request : requests_) {
@@ -85,6 +88,7 @@ class StoreBenchmark {
   }
 
   uint64_t key_count_;
+  uint64_t slot_count_;
   std::unique_ptr<UringRuntime> runtime_ = GetOrDie(UringRuntime::Create());
   std::mt19937_64 random_{runtime_->GetRandom()};
   std::string value_ = std::string(kValueBytes, 0);
@@ -97,14 +101,25 @@ class StoreBenchmark {
 };
 
 void SetUniformKeys(benchmark::State& state) {
-  StoreBenchmark(state.range(0)).Run(state, &StoreBenchmark::SetKey);
+  StoreBenchmark(state).Run(state, &StoreBenchmark::SetKey);
 }
-BENCHMARK(SetUniformKeys)->Arg(1'000)->Arg(1'000'000)->Iterations(5'000'000);
+BENCHMARK(SetUniformKeys)
+    ->ArgNames({"keys", "slots", "memory_mib"})
+    ->Args({1'000, 68, 1024})
+    ->Args({1'000'000, 68, 1024})
+    ->Args({1'000'000, kSlotCount, 1024})
+    ->Args({1'000'000, 68, 64})
+    ->Iterations(5'000'000);
 
 void GetCachedKeys(benchmark::State& state) {
-  StoreBenchmark(state.range(0)).Run(state, &StoreBenchmark::GetKey);
+  StoreBenchmark(state).Run(state, &StoreBenchmark::GetKey);
 }
-BENCHMARK(GetCachedKeys)->Arg(1'000)->Arg(1'000'000)->Iterations(5'000'000);
+BENCHMARK(GetCachedKeys)
+    ->ArgNames({"keys", "slots", "memory_mib"})
+    ->Args({1'000, 68, 1024})
+    ->Args({1'000'000, 68, 1024})
+    ->Args({1'000'000, kSlotCount, 1024})
+    ->Iterations(5'000'000);
 
 // What each transaction would pay if locks were not lazy.
 void LockUncontendedKey(benchmark::State& state) {

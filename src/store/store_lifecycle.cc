@@ -176,16 +176,11 @@ Task<Status> Store::ReplaceLog(const LogOrigin& origin) {
   CO_RETURN_IF_ERROR(co_await core_.leases->RevokeAll());
   CO_RETURN_IF_ERROR(co_await publisher_.PublishSeedingOrigin(origin));
   imports_.Reset(publisher_.log_id());
-  CO_ASSIGN_OR_RETURN(auto new_log, co_await RecordLog::Open(core_.context, publisher_.log_id(),
-                                                             origin, core_.progress));
-  // Destroying the old log cancels its writes. Its segments are not recycled until those are over.
-  const std::vector<FileRef> old_segments = core_.files->List(FileKind::kLogSegment);
-  core_.log = std::move(new_log);
+  core_.log = RecordLog::Create(core_.context, publisher_.log_id(), origin, core_.progress);
   core_.applied = origin.position;
   core_.commit_address = origin.position.address;
   core_.logged_time = 0;
   resources_.ResizeCaches();
-  co_await core_.runtime.file_system().WaitForCancelledOperations();
   co_return Status{};
 }
 
