@@ -44,9 +44,10 @@ struct ClientContext {
   ClusterViewCache& cluster;
   const NodeFacts& node;
   NodeCounters& counters;
-  Endpoint endpoint;           // Of this port, as advertised.
-  ServedCopy* copy = nullptr;  // Null on the seed port.
-  NodeLoop* loop = nullptr;    // Used by ExecuteAdminCommand only.
+  Endpoint endpoint;                    // Of this port, as advertised.
+  ServedCopy* copy = nullptr;           // Null on the seed port.
+  NodeLoop* loop = nullptr;             // Used by ExecuteAdminCommand only.
+  size_t max_connection_count = 10000;  // Of this port.
 };
 
 }  // namespace pinkv

@@ -1,0 +1,173 @@
+#include "server/client_connection.h"
+
+#include "base/logging.h"
+#include "io/combinators.h"
+#include "server/multi_commands.h"
+#include "server/request_execution.h"
+
+namespace pinkv {
+namespace {
+
+// A unit of work is one request, or one KiB of a request or a reply: about a microsecond.
+constexpr size_t kMaxConnectionWorkPerTurn = 256;
+constexpr size_t kMaxPortWorkPerTurn = 4096;
+constexpr Duration kLingerIdleTimeout = 50ms;
+constexpr Duration kMaxLingerTime = 2s;
+
+// Fails if the connection is broken, or if the client reads nothing for kOutputTimeout.
+Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_queued_bytes) {
+  while (socket.queued_output_bytes() > max_queued_bytes) {
+    const size_t queued_bytes = socket.queued_output_bytes();
+    const Status status =
+        co_await WithTimeout(runtime, kOutputTimeout, socket.WaitForOutput(max_queued_bytes));
+    if (status || status.error().code != ErrorCode::kTimeout) co_return status;
+    if (socket.queued_output_bytes() == queued_bytes) {
+      LogWarning("client {} has not read any of {} reply bytes for {} s",
+                 socket.GetPeerEndpoint().ToString(), queued_bytes, kOutputTimeout / 1s);
+      co_return status;
+    }
+  }
+  co_return {};
+}
+
+class RequestPipeline {
+ public:
+  explicit RequestPipeline(ClientSession& session)
+      : session_(session), port_(session.port), runtime_(port_.context.runtime) {}
+
+  // Executes requests until the input ends or the reply queue is closed, and then closes the queue.
+  Task<> Run() {
+    Socket& socket = session_.socket;
+    while (!session_.replies.is_closed()) {
+      if (IsYieldDue() && !socket.input().empty()) co_await YieldToOtherTasks();
+      const size_t size = batch_.Parse(socket.input(), port_.commands, port_.FindStore());
+      if (size > 0 || batch_.rejection()) {
+        socket.Consume(size);
+        AddWork(std::max<size_t>(batch_.requests().size(), 1) + size / kKiB);
+        co_await ExecuteBatch();
+        continue;
+      }
+      if (!co_await socket.Receive()) break;
+      session_.routing = {};
+      session_.last_input_time = runtime_.Now();
+      work_since_yield_ = 0;
+    }
+    session_.replies.Close();
+  }
+
+ private:
+  Task<> ExecuteBatch() {
+    ReplyQueue& replies = session_.replies;
+    for (size_t index = 0; index < batch_.requests().size(); ++index) {
+      if (IsOutputFull()) co_await WaitForOutputCapacity();
+      if (replies.is_closed()) co_return;
+      const Request request = batch_.requests().GetRequest(index);
+      session_.last_command = request.command;
+      ++port_.request_count;
+      const MonotonicTime start_time = runtime_.Now();
+      ReplyWriter reply = replies.CreateWriter(session_.protocol);
+      const auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
+      const ReplyCondition condition = co_await execute(session_, request, reply);
+      AddWork(reply.size() / kKiB);
+      replies.FinishReply(condition);
+      const Duration duration = runtime_.Now() - start_time;
+      if (duration >= kSlowLogThreshold) LogSlowRequest(request, duration);
+    }
+    if (const auto& rejection = batch_.rejection()) {
+      if (IsOutputFull()) co_await WaitForOutputCapacity();
+      if (replies.is_closed()) co_return;
+      replies.CreateWriter(session_.protocol).WriteError(rejection->reply);
+      replies.FinishReply();
+      if (session_.multi) session_.multi->has_rejected_command = true;
+      if (rejection->is_protocol_error) replies.Close();
+    }
+  }
+
+  bool IsOutputFull() const {
+    return session_.replies.IsFull() ||
+           session_.socket.queued_output_bytes() > kMaxUnreadOutputBytes;
+  }
+
+  Task<> WaitForOutputCapacity() {
+    co_await session_.replies.WaitForCapacity();
+    if (!co_await WaitForClientToRead(runtime_, session_.socket, kMaxUnreadOutputBytes)) {
+      session_.replies.Close();
+    }
+  }
+
+  void AddWork(size_t work) {
+    work_since_yield_ += work;
+    port_.work_since_yield += work;
+  }
+
+  bool IsYieldDue() const {
+    return work_since_yield_ >= kMaxConnectionWorkPerTurn ||
+           port_.work_since_yield >= kMaxPortWorkPerTurn;
+  }
+
+  // Connections resume in the order in which they yielded. The first one renews the port's budget.
+  Task<> YieldToOtherTasks() {
+    work_since_yield_ = 0;
+    do {
+      const uint64_t yield_count = port_.yield_count;
+      co_await runtime_.Yield();
+      if (port_.yield_count == yield_count) {
+        ++port_.yield_count;
+        port_.work_since_yield = 0;
+      }
+    } while (IsYieldDue());
+  }
+
+  void LogSlowRequest(const Request& request, Duration duration) {
+    if (request.command->flags & (CommandFlag::kSkipSlowLog | CommandFlag::kBlocking)) return;
+    port_.slow_log.Add({.finished_at = runtime_.GetUnixTime(),
+                        .duration = duration,
+                        .client_address = session_.socket.GetPeerEndpoint().ToString(),
+                        .client_name = session_.name},
+                       request.arguments);
+  }
+
+  ClientSession& session_;
+  ClientPort& port_;
+  Runtime& runtime_;
+  RequestBatch batch_;
+  size_t work_since_yield_ = 0;
+};
+
+}  // namespace
+
+Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id) {
+  Runtime& runtime = port.context.runtime;
+  {
+    ClientSession session(port, socket, client_id);
+    RequestPipeline pipeline(session);
+    TaskScope scope(runtime);
+    scope.Spawn(pipeline.Run());
+    co_await session.replies.SendUntilClosed();
+  }
+  co_await FinishOutput(runtime, socket);
+}
+
+Task<> FinishOutput(Runtime& runtime, Socket& socket) {
+  // Input is discarded meanwhile: a client may not read before it has written everything, and
+  // closing a socket with unread input resets the connection, which can destroy sent replies.
+  std::optional<MonotonicTime> last_input_time;
+  const auto discard_input = [&]() -> Task<> {
+    do {
+      if (!socket.input().empty()) last_input_time = runtime.Now();
+      socket.Consume(socket.input().size());
+    } while (co_await socket.Receive());
+    last_input_time.reset();
+  };
+  TaskScope scope(runtime);
+  scope.Spawn(discard_input());
+  co_await runtime.Yield();
+  if (!co_await WaitForClientToRead(runtime, socket, 0)) co_return;
+  const MonotonicTime deadline = runtime.Now() + kMaxLingerTime;
+  while (last_input_time &&
+         runtime.Now() < std::min(deadline, *last_input_time + kLingerIdleTimeout)) {
+    co_await runtime.Sleep(kLingerIdleTimeout);
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,97 @@
+// The state of a client port and of each of its connections.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "server/reply_queue.h"
+#include "server/request_batch.h"
+#include "server/request_router.h"
+#include "server/server_command.h"
+#include "server/slow_log.h"
+#include "store/key_watch.h"
+
+namespace pinkv {
+
+struct ClientSession;
+
+// Shared by the connections of one port, and outlives them.
+struct ClientPort {
+  explicit ClientPort(ClientContext& context) : context(context), router(context) {}
+
+  // Null on the seed port.
+  Store* FindStore() const { return context.copy != nullptr ? &context.copy->store : nullptr; }
+
+  ClientContext& context;
+  const ServerCommandTable commands;
+  RequestRouter router;
+  SlowLog slow_log;
+  std::map<uint64_t, ClientSession*> sessions;  // By id.
+  size_t connection_count = 0;
+  uint64_t accepted_connection_count = 0;
+  uint64_t rejected_connection_count = 0;
+  uint64_t request_count = 0;
+  // The work of all connections since the port last yielded, and the number of those yields.
+  size_t work_since_yield = 0;
+  uint64_t yield_count = 0;
+};
+
+// The commands between MULTI and EXEC.
+struct MultiBlock {
+  RequestList requests;
+  std::deque<std::string> argument_storage;
+  size_t size_bytes = 0;
+  std::optional<SlotId> slot;
+  bool has_write_command = false;
+  bool has_several_slots = false;
+  bool has_rejected_command = false;
+};
+
+// Applies to the requests that have been received so far, and is reset when more arrive.
+struct RoutingState {
+  enum ReadIndex { kNotRequested, kApplied, kFailed };
+
+  ReadIndex read_index = kNotRequested;
+  // Shared by consecutive requests, so that a pipeline fails after one timeout.
+  MonotonicTime deadline = kNoDeadline;
+};
+
+struct ClientSession {
+  ClientSession(ClientPort& port, Socket& socket, uint64_t id)
+      : port(port), socket(socket), replies(port.context, port.router, socket), id(id) {
+    port.sessions[id] = this;
+  }
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+  ~ClientSession() { port.sessions.erase(id); }
+
+  void ClearWatch() {
+    watch.reset();
+    watched_key_count = 0;
+  }
+
+  ClientPort& port;
+  Socket& socket;
+  ReplyQueue replies;
+  Protocol protocol = Protocol::kResp2;
+  bool allows_replica_reads = false;
+  RoutingState routing;
+  std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
+  const Command* last_command = nullptr;
+  LogAddress last_write_address;
+  MonotonicTime last_input_time = port.context.runtime.Now();
+
+  std::unique_ptr<KeyWatch> watch;
+  size_t watched_key_count = 0;
+  SlotId watched_slot;  // Of the last WATCH.
+  uint64_t id;
+  MonotonicTime connect_time = last_input_time;
+  std::string name;
+  std::string library_name;
+  std::string library_version;
+};
+
+}  // namespace pinkv

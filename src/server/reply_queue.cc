@@ -1,0 +1,102 @@
+#include "server/reply_queue.h"
+
+#include <algorithm>
+
+namespace pinkv {
+
+// An empty queue releases a larger allocation.
+constexpr size_t kMaxRetainedBytes = 64 * kKiB;
+
+void ReplyQueue::FinishReply(const ReplyCondition& condition) {
+  replies_.push_back({condition, bytes_.size() - finished_size_});
+  finished_size_ = bytes_.size();
+  has_writer_ = false;
+  if (sent_reply_count_ > 0) DiscardSentReplies();
+  finished_.NotifyAll();
+}
+
+Task<> ReplyQueue::WaitForCapacity() {
+  while (IsFull()) co_await sent_.Wait();
+}
+
+Task<> ReplyQueue::WaitUntilEmpty() {
+  while (reply_count() > 0) co_await sent_.Wait();
+}
+
+void ReplyQueue::Close() {
+  is_closed_ = true;
+  finished_.NotifyAll();
+}
+
+Task<> ReplyQueue::SendUntilClosed() {
+  while (true) {
+    SendPassedReplies();
+    if (reply_count() == 0) {
+      if (is_closed_) co_return;
+      routing_deadline_ = kNoDeadline;
+      co_await finished_.Wait();
+      continue;
+    }
+    const HeldReply reply = replies_[sent_reply_count_];
+    const BarrierState state =
+        co_await context_.copy->replicator.WaitForBarrier(reply.condition.barrier);
+    if (state == BarrierState::kPassed) {
+      routing_deadline_ = kNoDeadline;
+    } else if (reply.condition.kind == ReplyCondition::kRead) {
+      co_await RedirectFailedRead(reply);
+    } else {
+      context_.runtime.ReachProbe("client.write_outcome_unknown");
+      is_closed_ = true;
+      co_return;
+    }
+  }
+}
+
+void ReplyQueue::SendPassedReplies() {
+  size_t size = 0;
+  for (; sent_reply_count_ < replies_.size(); ++sent_reply_count_) {
+    const auto& [condition, reply_size] = replies_[sent_reply_count_];
+    if (condition.kind != ReplyCondition::kNone &&
+        context_.copy->replicator.GetBarrierState(condition.barrier) != BarrierState::kPassed) {
+      break;
+    }
+    size += reply_size;
+  }
+  if (size == 0) return;
+  socket_.Send(std::string_view(bytes_).substr(sent_size_, size));
+  sent_size_ += size;
+  DiscardSentReplies();
+}
+
+Task<> ReplyQueue::RedirectFailedRead(HeldReply reply) {
+  context_.runtime.ReachProbe("client.read_unconfirmed");
+  routing_deadline_ = std::min(routing_deadline_, context_.runtime.Now() + kRoutingTimeout);
+  const SlotId slot = reply.condition.slot;
+  const auto find_route = [&] { return router_.FindRoute(slot, /*allows_replica=*/false); };
+  while (!find_route().IsKnown() && context_.runtime.Now() < routing_deadline_) {
+    co_await router_.changed().Wait(routing_deadline_);
+  }
+  socket_.Send(fmt::format("-{}\r\n", FormatRouteError(find_route(), slot)));
+  ++sent_reply_count_;
+  sent_size_ += reply.size;
+  DiscardSentReplies();
+}
+
+// Moves no more than was sent, which keeps the total cost linear.
+void ReplyQueue::DiscardSentReplies() {
+  sent_.NotifyAll();
+  if (has_writer_) return;
+  if (2 * sent_size_ >= bytes_.size()) {
+    bytes_.erase(0, sent_size_);
+    finished_size_ -= std::exchange(sent_size_, 0);
+  }
+  if (2 * sent_reply_count_ >= replies_.size()) {
+    const auto count = static_cast<ptrdiff_t>(std::exchange(sent_reply_count_, 0));
+    replies_.erase(replies_.begin(), replies_.begin() + count);
+  }
+  if (!replies_.empty()) return;
+  if (bytes_.capacity() > kMaxRetainedBytes) bytes_.shrink_to_fit();
+  if (replies_.capacity() * sizeof(HeldReply) > kMaxRetainedBytes) replies_.shrink_to_fit();
+}
+
+}  // namespace pinkv

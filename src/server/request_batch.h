@@ -1,0 +1,85 @@
+// Parses several requests ahead of their execution, so that their index lookups overlap.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "commands/command_table.h"
+#include "resp/request_parser.h"
+
+namespace pinkv {
+
+inline constexpr std::string_view kCrossSlotError =
+    "CROSSSLOT Keys in request don't hash to the same slot";
+
+// A request with a known command, a valid argument count, and keys in at most one slot.
+struct Request {
+  const Command* command = nullptr;
+  Arguments arguments;
+  std::span<const Key> keys;
+  SlotId slot;  // Meaningful if there are keys.
+};
+
+// Stores requests in contiguous arrays. It does not own the bytes of their arguments.
+class RequestList {
+ public:
+  // The arguments of the next request are appended here.
+  std::vector<std::string_view>& arguments() { return arguments_; }
+  // Makes a request of the arguments appended since the last call, if any. `store` is null on the
+  // seed port. The message of an error is the reply; nothing may be added after one.
+  Status AddRequest(const CommandTable& table, Store* store);
+  void Clear();
+
+  size_t size() const { return entries_.size(); }
+  // Valid until the list changes.
+  Request GetRequest(size_t index) const {
+    const Entry& entry = entries_[index];
+    return {entry.command,
+            {&arguments_[entry.argument_offset], entry.argument_count},
+            {keys_.data() + entry.key_offset, entry.key_count},
+            entry.slot};
+  }
+  // The keys of all requests.
+  std::span<const Key> keys() const { return keys_; }
+
+ private:
+  struct Entry {
+    const Command* command;
+    size_t argument_offset;
+    size_t argument_count;
+    size_t key_offset;
+    size_t key_count;
+    SlotId slot;
+  };
+
+  std::vector<Entry> entries_;
+  std::vector<std::string_view> arguments_;
+  size_t assigned_argument_count_ = 0;
+  std::vector<Key> keys_;
+  std::vector<std::string_view> key_names_;
+};
+
+class RequestBatch {
+ public:
+  // A request that ended the batch and is answered with an error.
+  struct Rejection {
+    std::string reply;
+    bool is_protocol_error = false;
+  };
+
+  // Replaces the batch with the first requests of `input`, and returns their encoded size.
+  size_t Parse(std::string_view input, const CommandTable& table, Store* store);
+
+  const RequestList& requests() const { return requests_; }
+  // Follows requests().
+  const std::optional<Rejection>& rejection() const { return rejection_; }
+
+ private:
+  RequestParser parser_;
+  RequestList requests_;
+  std::optional<Rejection> rejection_;
+};
+
+}  // namespace pinkv

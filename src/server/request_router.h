@@ -1,0 +1,53 @@
+// Decides where a request for a slot runs: on this port's copy, elsewhere, or not yet.
+//
+// A copy's own log and replication stream are newer than the cluster view, so they take precedence.
+// Where the view contradicts them or names this port, the request waits instead of being
+// redirected.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "server/client_context.h"
+#include "server/topology.h"
+
+namespace pinkv {
+
+// How long a request waits for a route before it gets CLUSTERDOWN or TRYAGAIN.
+inline constexpr Duration kRoutingTimeout = 8s;
+
+struct Route {
+  enum Kind { kPrimary, kReplica, kRedirect, kSlotInTransit, kNoPrimary };
+
+  Kind kind = kNoPrimary;
+  const Member* target = nullptr;  // For kRedirect. Valid until the task suspends.
+
+  bool IsLocal() const { return kind == kPrimary || kind == kReplica; }
+  bool IsKnown() const { return IsLocal() || kind == kRedirect; }
+};
+
+// The error reply for a request that was not executed.
+std::string FormatRouteError(const Route& route, SlotId slot);
+
+class RequestRouter {
+ public:
+  explicit RequestRouter(ClientContext& context);
+
+  Route FindRoute(SlotId slot, bool allows_replica) const;
+  // Notified when the result of FindRoute may have changed.
+  Notifier& changed() { return changed_; }
+  // Valid until the task suspends.
+  const Topology& GetTopology();
+
+ private:
+  Route RouteToShard(std::optional<ShardId> shard) const;
+  Route RouteToMember(const Member* primary) const;
+  Task<> ForwardChanges(Notifier& source);
+
+  ClientContext& context_;
+  Notifier changed_;
+  std::optional<Topology> topology_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv
