@@ -1,0 +1,79 @@
+"""A running pinkv-bench process."""
+
+import json
+import re
+import signal
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness.build import Build, CommandError, JsonObject
+from harness.polling import wait_until
+
+_QUOTED_OUTPUT_LENGTH = 6000
+
+
+class LoadGenerator:
+    """Starts pinkv-bench, with its output and its JSON report in `output_directory`."""
+
+    def __init__(self, build: Build, flags: Sequence[object], output_directory: Path) -> None:
+        self.output_path = output_directory / "output.txt"
+        self._report_path = output_directory / "report.json"
+        command = [build.pinkv_bench, "--json", self._report_path, *flags]
+        with self.output_path.open("w") as output:
+            # The process ends with the thread that starts it, even if that thread is killed.
+            self.process = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", *map(str, command)],
+                stdout=output,
+                stderr=subprocess.STDOUT,
+                process_group=0,
+            )
+
+    def close(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def wait_for_output(self, pattern: str, timeout: float = 600) -> re.Match[str]:
+        """Waits for a line that starts with `pattern`. Raises CommandError if the process exits."""
+
+        def find_line() -> re.Match[str] | None:
+            has_exited = self.process.poll() is not None
+            match = re.search(f"^{pattern}", self.output_path.read_text(), re.MULTILINE)
+            if has_exited and not match:
+                raise self._make_exit_error()
+            return match
+
+        return wait_until(find_line, f"pinkv-bench prints {pattern!r}", timeout, interval=0.02)
+
+    def wait_for_measurement(self, timeout: float = 600) -> None:
+        """Waits until the preload and the warm-up have ended."""
+        self.wait_for_output("measurement started", timeout)
+
+    def get_leaderboard_slot(self) -> int:
+        return int(self.wait_for_output(r"leaderboard slot=(\d+) ")[1])
+
+    def start_phase(self) -> int:
+        """Starts the next phase, and returns its index in the report's `phases`."""
+        index = len(re.findall(r"phase \d+ started", self.output_path.read_text())) + 1
+        self.process.send_signal(signal.SIGUSR1)
+        self.wait_for_output(f"phase {index} started")
+        return index
+
+    def stop_load(self, check: bool = True, timeout: float = 600) -> JsonObject:
+        """Ends the measurement, then calls wait_for_report."""
+        if "measurement ended" not in self.output_path.read_text():
+            self.process.send_signal(signal.SIGINT)
+        return self.wait_for_report(check, timeout)
+
+    def wait_for_report(self, check: bool = True, timeout: float = 600) -> JsonObject:
+        """Waits for the read-back. With `check`, a run that did not pass raises CommandError."""
+        exit_code = self.process.wait(timeout)
+        report_text = self._report_path.read_text() if self._report_path.exists() else ""
+        if (check and exit_code != 0) or not report_text:
+            raise self._make_exit_error()
+        report: JsonObject = json.loads(report_text)
+        return report
+
+    def _make_exit_error(self) -> CommandError:
+        output = self.output_path.read_text()[-_QUOTED_OUTPUT_LENGTH:]
+        return CommandError(f"pinkv-bench exited with {self.process.returncode}:\n{output}")

@@ -1,0 +1,16 @@
+"""Resource usage of a process, from /proc."""
+
+import os
+from pathlib import Path
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Returns the user and system time of all threads, io_uring workers included."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    user_ticks, system_ticks = map(int, fields[11:13])
+    return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
+
+
+def read_peak_resident_bytes(pid: int) -> int:
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) * 1024 for line in lines if line.startswith("VmHWM:"))
