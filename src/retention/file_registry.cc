@@ -199,6 +199,8 @@ FileRef FileRegistry::TakeRecycledSegment(uint64_t size) {
     DataFile& recycled = *recycled_.front();
     FileRef segment = Register(recycled.id(), recycled.kind(), std::move(recycled.file_));
     recycled_.erase(recycled_.begin());
+    // List must not return it, because the rename moves its File to another DataFile.
+    segment->kind_ = FileKind::kSpareSegment;
     if (segment->file().size() == size) return segment;
   }
   return nullptr;

@@ -27,7 +27,7 @@ enum class FileKind : uint8_t {
   kLogSegment,    // Part of the record log. Recycled.
   kValueSegment,  // Immutable SectionFile of keys and values.
   kRangeRun,      // Immutable SectionFile of the range index.
-  kSpareSegment,  // A future log segment while it is filled with zeros.
+  kSpareSegment,  // Internal: a future log segment while it is filled with zeros or renamed.
 };
 
 // An open data file.

@@ -263,7 +263,8 @@ Task<> LeaseRegistry::ReleaseHeldData(absl::flat_hash_set<FileId> leased_ids,
   }
   std::erase_if(held_files_, [&](const auto& entry) { return !leased_ids.contains(entry.first); });
 
-  // The log drops its oldest segments, and file ids are in creation order.
+  // The log drops its oldest segments, and file ids are in creation order. The bytes of an import
+  // that goes with them select a live segment too, so its deletion gets all of kReaderTimeout.
   const LogAddress needed_address = std::min(leased_address, current_.checkpoint.cut_address);
   uint64_t log_bytes = leases_.CountLogBytes(held_address_, needed_address);
   uncollected_bytes_ += log_bytes;

@@ -89,6 +89,17 @@ TEST_F(FileRegistryTest, CancelledWriteCompletesBeforeItsSegmentIsReused) {
   EXPECT_TRUE(disk_.ReadFile(segment->path())->starts_with("new"));
 }
 
+TEST_F(FileRegistryTest, SegmentIsNotListedWhileItIsRenamed) {
+  files_->StartCollecting();
+  AcquireSegment();
+  simulation_.RunFor(1s);
+  disk_.Stall(1s);
+  const SpawnedTask acquisition(machine_, files_->AcquireLogSegment(kTestFileBytes));
+  simulation_.RunFor(1ms);
+  ASSERT_TRUE(simulation_.probe_counts().contains("collector.segment_recycled"));
+  EXPECT_TRUE(files_->List(FileKind::kLogSegment).empty());
+}
+
 TEST_F(FileRegistryTest, AcquiredSegmentSurvivesPowerLoss) {
   const std::string path = AcquireSegment()->path();
   files_.reset();
