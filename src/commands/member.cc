@@ -18,7 +18,7 @@ char* WriteLengthPrefixed(char* output, std::string_view bytes) {
   size_t length = bytes.size();
   for (; length >= 0x80; length >>= 7) *output++ = static_cast<char>(length | 0x80);
   *output++ = static_cast<char>(length);
-  return std::ranges::copy(bytes, output).out;
+  return output + bytes.copy(output, bytes.size());
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // One element of a hash, set or sorted set, and its encoding (docs/formats/inline-values.md).
 #pragma once
 
-#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <string_view>
@@ -31,13 +30,21 @@ size_t GetEncodedSize(ValueType type, const Member& member);
 // Writes GetEncodedSize(type, member) bytes.
 void EncodeMember(ValueType type, const Member& member, char* output);
 
+// ByteReader::ReadLengthPrefixed, with one-byte lengths inlined into the search loops.
+[[gnu::always_inline]] inline std::string_view ReadMemberPart(ByteReader& reader) {
+  if (!reader.empty() && static_cast<uint8_t>(reader.remaining().front()) < 0x80) [[likely]] {
+    return reader.ReadBytes(reader.ReadFixed<uint8_t>());
+  }
+  return reader.ReadLengthPrefixed();
+}
+
 // Invalid input clears reader.ok().
-inline Member ReadMember(ValueType type, ByteReader& reader) {
-  Member member{.name = reader.ReadLengthPrefixed()};
+[[gnu::always_inline]] inline Member ReadMember(ValueType type, ByteReader& reader) {
+  Member member{.name = ReadMemberPart(reader)};
   if (type == ValueType::kHash) {
-    member.value = reader.ReadLengthPrefixed();
+    member.value = ReadMemberPart(reader);
   } else if (type == ValueType::kSortedSet) {
-    const std::string_view bytes = reader.ReadLengthPrefixed();
+    const std::string_view bytes = ReadMemberPart(reader);
     if (bytes.size() > sizeof(double)) reader.MarkInvalid();
     uint64_t bits = 0;
     for (const char byte : bytes) bits = bits >> 8 | uint64_t{static_cast<uint8_t>(byte)} << 56;

@@ -12,8 +12,8 @@ constexpr uint64_t kBatchBytes = 48 * kKiB;
 bool MemberList::Add(const Member& member) {
   const size_t size = member.name.size() + member.value.size();
   char* name = static_cast<char*>(arena_.allocate(size, 1));
-  char* value = std::ranges::copy(member.name, name).out;
-  char* end = std::ranges::copy(member.value, value).out;
+  char* value = name + member.name.copy(name, member.name.size());
+  char* end = value + member.value.copy(value, member.value.size());
   members_.push_back({{name, value}, {value, end}, member.score});
   size_bytes_ += sizeof(Member) + size;
   return size_bytes_ <= kMaxIntermediateBytes;

@@ -38,6 +38,10 @@ Result<ScanOptions> ParseScanOptions(Arguments arguments,
     const bool has_operand = index + 1 < arguments.size();
     if (IsKeyword(option, "match") && has_operand) {
       options.pattern = arguments[++index];
+      if (options.pattern.size() > kMaxPatternBytes) {
+        return MakeUserError(
+            fmt::format("ERR pattern exceeds the limit of {} bytes", kMaxPatternBytes));
+      }
     } else if (IsKeyword(option, "count") && has_operand) {
       ASSIGN_OR_RETURN(const int64_t count, ParseIntegerArgument(arguments[++index]));
       if (count < 1) return MakeUserError(kSyntaxError);

@@ -8,6 +8,9 @@
 
 namespace pinkv {
 
+// Bounds the time to match one page, during which the event loop does nothing else.
+inline constexpr size_t kMaxPatternBytes = 1024;
+
 struct ScanOptions {
   std::string_view pattern = "*";
   uint64_t count = 10;

@@ -1,6 +1,5 @@
 #include "resp/reply_writer.h"
 
-#include <algorithm>
 #include <array>
 #include <charconv>
 
@@ -46,7 +45,7 @@ void ReplyWriter::WriteDouble(double value) {
 void ReplyWriter::WriteBulkString(std::string_view bytes) {
   AppendEncoded(output_, kMaxNumberLineBytes + bytes.size() + 2, [&](char* output) {
     output = EncodeNumberLine(output, '$', std::ssize(bytes));
-    return EncodeLineEnd(std::ranges::copy(bytes, output).out);
+    return EncodeLineEnd(output + bytes.copy(output, bytes.size()));
   });
 }
 

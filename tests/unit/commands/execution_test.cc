@@ -37,6 +37,8 @@ TEST_F(CommandTest, SizeLimitsGiveClearErrors) {
   EXPECT_EQ(Execute("setrange a 5000 x"), ":5001");
   EXPECT_THAT(Execute("lcs a a"), HasSubstr("table cells"));
   EXPECT_EQ(ExecuteRequest({"hset", "h", "field", std::string(kMiB, 'x')}), ":1");
+  EXPECT_THAT(Execute("hscan h 0 match " + std::string(kMaxPatternBytes + 1, '*')),
+              HasSubstr("pattern exceeds"));
   EXPECT_THAT(Execute("hrandfield h -2000000"), HasSubstr("out of range"));
   EXPECT_THAT(Execute("hrandfield h -1000000 withvalues"), HasSubstr("reply exceeds the limit"));
 }
