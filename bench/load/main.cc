@@ -1,13 +1,12 @@
 // pinkv-bench: threads, signals and output files around RunBenchmark.
 
-#include <sys/resource.h>
-
 #include <csignal>
 #include <cstring>
 #include <fstream>
 #include <iostream>
 #include <thread>
 
+#include "io/posix.h"
 #include "io/uring_runtime.h"
 #include "load/benchmark.h"
 #include "load/command_line.h"
@@ -30,13 +29,6 @@ Console CreateConsole() {
     return number == SIGUSR1 ? Signal::kNextPhase : Signal::kStop;
   };
   return {.poll_signal = poll_signal, .print_line = PrintLine};
-}
-
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 Result<Report> RunOnThreads(const Options& options) {
@@ -74,7 +66,7 @@ Result<int> RunCommandLine(const std::vector<std::string>& arguments) {
   if (!options->json_path.empty()) json_file.open(options->json_path);
   RETURN_IF_ERROR(check_json_file());
 
-  RaiseOpenFileLimit();
+  RETURN_IF_ERROR(RaiseOpenFileLimit());
   ASSIGN_OR_RETURN(const Report report, RunOnThreads(*options));
   PrintLine(FormatTextReport(report));
   if (json_file.is_open()) json_file << FormatJsonReport(report, *options) << '\n' << std::flush;

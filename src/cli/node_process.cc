@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 #include <sched.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -29,16 +28,6 @@ sigset_t BlockStopSignals() {
   for (const int signal : {SIGTERM, SIGINT, SIGQUIT}) sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
-}
-
-// Every data file and every connection has a descriptor.
-Status RaiseOpenFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    if (setrlimit(RLIMIT_NOFILE, &limit) == 0) return {};
-  }
-  return MakeSystemError(ErrorCode::kLimitExceeded, errno, "cannot raise", "RLIMIT_NOFILE");
 }
 
 Status RunControlLoop(Node& node, UringRuntime& runtime) {
@@ -89,6 +78,7 @@ Status RunNodeProcess(NodeConfiguration configuration) {
   // A write to a closed log pipe, or beyond RLIMIT_FSIZE, fails instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  // Every data file and every connection has a descriptor.
   RETURN_IF_ERROR(RaiseOpenFileLimit());
 
   NodeOptions& options = configuration.node;

@@ -95,7 +95,7 @@ std::string FormatNodes(const Json& status, bool lists_all) {
     const std::string leased = fmt::format("{} of {}", FormatSize(node.at("lease_bytes")),
                                            FormatSize(node.at("lease_cap_bytes")));
     table.AddRow({GetText(node, "name"), GetText(node, "address"),
-                  node.at("zone") == "" ? "-" : GetText(node, "zone"),
+                  GetText(node, "zone").empty() ? "-" : GetText(node, "zone"),
                   fmt::format("{}{}", is_up ? "up" : "down", is_retired ? ",retired" : ""),
                   std::to_string(totals.copy_count), std::to_string(totals.primary_count),
                   is_up ? FormatSize(totals.disk_bytes) : "-", is_up ? leased : "-"});

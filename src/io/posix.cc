@@ -1,5 +1,6 @@
 #include "io/posix.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -24,6 +25,15 @@ std::unexpected<Error> MakeFileError(int error_number, std::string_view operatio
   if (error_number == EEXIST) code = ErrorCode::kAlreadyExists;
   if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::kNoSpace;
   return MakeSystemError(code, error_number, operation, path);
+}
+
+Status RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    if (setrlimit(RLIMIT_NOFILE, &limit) == 0) return {};
+  }
+  return MakeSystemError(ErrorCode::kLimitExceeded, errno, "cannot raise", "RLIMIT_NOFILE");
 }
 
 }  // namespace pinkv

@@ -30,4 +30,7 @@ std::unexpected<Error> MakeSystemError(ErrorCode code, int error_number, std::st
 std::unexpected<Error> MakeFileError(int error_number, std::string_view operation,
                                      std::string_view path);
 
+// Raises the process's limit on open descriptors to its hard limit.
+Status RaiseOpenFileLimit();
+
 }  // namespace pinkv

@@ -135,7 +135,9 @@ class NodeTest : public testing::Test {
   }
 
   void ExpectIntactData() {
-    ASSERT_TRUE(WaitUntil([&] { return GetStatus()["shards"][0]["detail"] == ""; }));
+    ASSERT_TRUE(WaitUntilHealthy());
+    ASSERT_TRUE(
+        WaitUntil([&] { return GetStatus()["shards"][0]["detail"].get<std::string>().empty(); }));
     const ShardVerification verification = Verify();
     EXPECT_TRUE(verification.IsConsistent()) << Json(verification);
     EXPECT_EQ(verification.copies.size(), kCopiesPerShard);
