@@ -17,3 +17,5 @@ foreach(module IN LISTS PINKV_MODULES ITEMS bench)
   endif()
 endforeach()
 add_dependencies(cli_test pinkv)
+
+add_subdirectory(simulation)

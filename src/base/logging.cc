@@ -1,11 +1,14 @@
 #include "base/logging.h"
 
 #include <spdlog/logger.h>
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include <array>
 #include <memory>
 #include <utility>
+
+#include "base/log_clock.h"
 
 namespace pinkv {
 namespace {
@@ -21,7 +24,30 @@ spdlog::level::level_enum ConvertLevel(LogLevel level) {
   return kLevels[std::to_underlying(level)];
 }
 
+class TimeFormatter final : public spdlog::custom_flag_formatter {
+ public:
+  explicit TimeFormatter(std::function<std::string()> format_time)
+      : format_time_(std::move(format_time)) {}
+
+  void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*time*/,
+              spdlog::memory_buf_t& output) override {
+    output.append(format_time_());
+  }
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<TimeFormatter>(format_time_);
+  }
+
+ private:
+  std::function<std::string()> format_time_;
+};
+
 }  // namespace
+
+void SetLogClock(std::function<std::string()> format_time) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>();
+  formatter->add_flag<TimeFormatter>('*', std::move(format_time)).set_pattern("[%*] [%l] %v");
+  GetLogger().set_formatter(std::move(formatter));
+}
 
 void SetLogLevel(LogLevel level) { GetLogger().set_level(ConvertLevel(level)); }
 

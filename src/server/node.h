@@ -33,6 +33,9 @@ class Node {
   // after its runtime has stopped.
   void CloseLoop(size_t index) { loops_[index].reset(); }
 
+  // For inspection, each on its own thread.
+  std::span<const std::shared_ptr<NodeLoop>> loops() const { return loops_; }
+
  private:
   NodeLoop& control_loop() { return *loops_[kControlLoopIndex]; }
 

@@ -4,22 +4,12 @@
 
 #include "base/serialization.h"
 #include "store/shard_change.h"
+#include "store/stored_imports.h"
 
 namespace pinkv {
 namespace {
 
 constexpr uint32_t kImportTableFormatVersion = 1;
-
-struct StoredImport {
-  ImportId id;
-  StoredCheckpoint files;
-  std::vector<LogAddress> record_addresses;
-};
-
-struct StoredImportTable {
-  uint64_t log_id = 0;  // The table of any other log than the manifest's is void.
-  std::vector<StoredImport> imports;
-};
 
 }  // namespace
 

@@ -21,6 +21,13 @@ class SeededRandom {
   Duration DrawDuration(Duration min, Duration max) {
     return min + Duration(DrawBelow((max - min).count() + 1));
   }
+  uint64_t DrawBetween(uint64_t min, uint64_t max) { return min + DrawBelow(max - min + 1); }
+  // Requires a random-access range that is not empty.
+  auto& DrawElement(auto& range) { return range[DrawBelow(std::size(range))]; }
+  template <typename T>
+  T DrawOneOf(std::initializer_list<T> values) {
+    return values.begin()[DrawBelow(values.size())];
+  }
   bool DrawBool(double probability) {
     return probability > 0 && static_cast<double>(DrawBits() >> 11) * 0x1p-53 < probability;
   }

@@ -51,6 +51,9 @@ class SimulatedDisk final : public FileSystem {
  public:
   // Called just before `path` is renamed to `new_path`, or removed if `new_path` is empty.
   using UnlinkObserver = std::function<void(const std::string& path, const std::string& new_path)>;
+  // Called when a WriteMode::kDurable write has succeeded. `path` is the name at open.
+  using DurableWriteObserver =
+      std::function<void(const std::string& path, uint64_t offset, std::string_view bytes)>;
 
   SimulatedDisk(Executor& executor, SimulatedClock& clock, SeededRandom& random);
 
@@ -86,6 +89,11 @@ class SimulatedDisk final : public FileSystem {
   uint64_t GetUsedBytes(std::string_view path = "") const;
   // Returns nullopt if `path` is not a file.
   std::optional<std::string> ReadFile(std::string_view path) const;
+  // Null if `path` does not exist.
+  std::shared_ptr<Inode> FindInode(std::string_view path) const;
+  void SetDurableWriteObserver(DurableWriteObserver observer) {
+    durable_write_observer_ = std::move(observer);
+  }
   void SetUnlinkObserver(UnlinkObserver observer) { unlink_observer_ = std::move(observer); }
 
  private:
@@ -120,8 +128,6 @@ class SimulatedDisk final : public FileSystem {
 
   void Submit(uint64_t byte_count, PendingOperation operation);
   void Complete(uint64_t operation_id);
-  // Null if `path` does not exist.
-  std::shared_ptr<Inode> FindInode(std::string_view path) const;
   Result<std::shared_ptr<Inode>> ResolvePath(std::string_view path) const;
   Result<std::shared_ptr<Inode>> ResolveDirectory(std::string_view path) const;
   // Renames `path`, or removes it if `new_path` is empty.
@@ -134,6 +140,7 @@ class SimulatedDisk final : public FileSystem {
   DiskOptions options_;
   DiskCounters counters_;
   UnlinkObserver unlink_observer_;
+  DurableWriteObserver durable_write_observer_;
   std::shared_ptr<Inode> root_ = std::make_shared<Inode>(/*is_directory=*/true);
   std::map<uint64_t, PendingOperation> pending_;
   uint64_t next_operation_id_ = 0;

@@ -67,7 +67,9 @@ Status SimulatedFile::Descriptor::Write(uint64_t offset, std::string_view bytes,
     inode->Write(offset, bytes.substr(0, block_count * kBlockSize), /*is_durable=*/false);
     return status;
   }
-  inode->Write(offset, bytes, mode == WriteMode::kDurable && !disk.is_losing_power_);
+  const bool is_durable = mode == WriteMode::kDurable && !disk.is_losing_power_;
+  inode->Write(offset, bytes, is_durable);
+  if (is_durable && disk.durable_write_observer_) disk.durable_write_observer_(path, offset, bytes);
   ++disk.counters_.write_count;
   disk.counters_.written_bytes += bytes.size();
   return {};

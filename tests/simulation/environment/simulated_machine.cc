@@ -80,6 +80,7 @@ void SimulatedMachine::RunScheduledTurn() {
   if (!is_paused_) {
     for (auto& function : std::exchange(posted_, {})) function();
     RunTurn();
+    if (turn_observer_) turn_observer_();
   }
   // The turn may have paused the machine.
   if (!is_paused_) tcp_stack_.FlushOutput();

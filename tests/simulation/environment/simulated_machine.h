@@ -51,6 +51,9 @@ class SimulatedMachine final : public Runtime {
   // `offset` may be negative.
   void JumpWallClock(Duration offset) { wall_clock_offset_ += offset; }
 
+  // Called after each turn, outside of every task and before the turn's output is sent.
+  void SetTurnObserver(std::function<void()> observer) { turn_observer_ = std::move(observer); }
+
  private:
   void HandleActivation() override { ScheduleTurn(); }
   void ScheduleTurn();
@@ -71,6 +74,7 @@ class SimulatedMachine final : public Runtime {
   Duration stopped_duration_ = 0s;
   Duration wall_clock_offset_ = 1'800'000'000s;
   std::vector<std::move_only_function<void()>> posted_;
+  std::function<void()> turn_observer_;
 };
 
 }  // namespace pinkv

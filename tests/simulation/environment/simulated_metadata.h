@@ -49,6 +49,9 @@ class SimulatedMetadata {
   MetadataEntry Get(const std::string& key) const;
   MetadataSnapshot List(const std::string& prefix) const;
   Result<Revision> Commit(const MetadataTransaction& transaction);
+  // Every write and deletion so far, in order.
+  const std::vector<MetadataEntry>& history() const { return history_; }
+  bool has_pending_transactions() const { return !scope_.empty(); }
 
  private:
   class Client;

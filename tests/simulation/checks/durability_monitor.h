@@ -1,0 +1,31 @@
+// Records on which disks each token has become durable, by parsing the writes to log segments (P1).
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "simulation/checks/words.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace pinkv {
+
+class DurabilityMonitor {
+ public:
+  explicit DurabilityMonitor(SimulatedCluster& cluster);
+
+  bool IsOnTwoDisks(Word token) const;
+
+ private:
+  struct Holders {
+    const SimulatedNode* first_node;
+    bool has_second_node = false;
+  };
+
+  void ScanWrite(const SimulatedNode& node, const std::string& path, uint64_t offset,
+                 std::string_view bytes);
+
+  // By copy directory: the last log bytes, in which a token's header may have begun.
+  absl::flat_hash_map<std::string, std::string> unscanned_bytes_;
+  absl::flat_hash_map<Word, Holders> holders_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,149 @@
+#include "simulation/checks/key_history.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kMaxEntryCount = 64;
+constexpr ptrdiff_t kMaxUndecidedWriteCount = 5;
+
+constexpr uint64_t MakeBit(size_t index) { return uint64_t{1} << index; }
+
+}  // namespace
+
+bool KeyHistory::CanBegin(bool is_write) const {
+  const auto is_undecided_write = [](const Entry& entry) {
+    return entry.IsUnknownWrite() ||
+           (entry.outcome == CommandOutcome::kInFlight && entry.command.IsWrite());
+  };
+  return entries_.size() < kMaxEntryCount &&
+         (!is_write ||
+          std::ranges::count_if(entries_, is_undecided_write) < kMaxUndecidedWriteCount);
+}
+
+size_t KeyHistory::CountUnknownWrites() const {
+  return std::ranges::count_if(entries_, &Entry::IsUnknownWrite);
+}
+
+size_t KeyHistory::Begin(KeyCommand command, uint64_t pipeline_id, UnixMillis start_time) {
+  PINKV_CHECK(CanBegin(command.IsWrite()));
+  Entry entry{.command = std::move(command), .pipeline_id = pipeline_id, .min_time = start_time};
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    Entry& earlier = entries_[index];
+    if (earlier.pipeline_id == pipeline_id) earlier.successors |= MakeBit(entries_.size());
+    if (earlier.pipeline_id == pipeline_id || earlier.outcome == CommandOutcome::kExecuted) {
+      entry.predecessors |= MakeBit(index);
+    }
+  }
+  entries_.push_back(std::move(entry));
+  ++in_flight_count_;
+  return entries_.size() - 1;
+}
+
+Status KeyHistory::Finish(size_t index, CommandOutcome outcome, Words reply, ClockBounds bounds) {
+  Entry& entry = entries_.at(index);
+  entry.outcome = outcome;
+  entry.reply = std::move(reply);
+  entry.min_time += bounds.min_offset;
+  entry.max_time = bounds.max_time;
+  if (--in_flight_count_ > 0) return {};
+  std::set<State> states = FindFinalStates(bounds.max_time);
+  if (states.empty()) {
+    return MakeError(ErrorCode::kConflict, "no order explains the replies{}", DescribeSegment());
+  }
+  StartSegment(std::move(states));
+  return {};
+}
+
+std::set<KeyHistory::State> KeyHistory::FindFinalStates(UnixMillis max_time) const {
+  EntryMask executed = 0;
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    if (entries_[index].outcome == CommandOutcome::kExecuted) executed |= MakeBit(index);
+  }
+  std::set<State> final_states;
+  std::set<State> visited;
+  std::vector<const State*> stack;
+  const auto apply_entry = [&](State state, size_t index) {
+    const Entry& entry = entries_[index];
+    if (state.model.Execute(entry.command) != entry.reply && !entry.IsUnknownWrite()) return;
+    state.applied |= MakeBit(index);
+    if ((executed & ~state.applied) == 0) {
+      final_states.insert(std::move(state));
+    } else if (const auto [position, is_new] = visited.insert(std::move(state)); is_new) {
+      stack.push_back(&*position);
+    }
+  };
+
+  if (executed == 0) return states_;
+  for (const State& state : states_) stack.push_back(&state);
+  while (!stack.empty()) {
+    const State& state = *stack.back();
+    stack.pop_back();
+    for (size_t index = 0; index < entries_.size(); ++index) {
+      const Entry& entry = entries_[index];
+      if ((entry.outcome != CommandOutcome::kExecuted && !entry.IsUnknownWrite()) ||
+          (state.applied & (MakeBit(index) | entry.successors)) != 0 ||
+          (entry.predecessors & executed & ~state.applied) != 0) {
+        continue;
+      }
+      const UnixMillis expiry = state.model.expiry;
+      if (expiry == 0 || expiry > entry.min_time) apply_entry(state, index);
+      if (expiry != 0 && expiry <= (entry.IsUnknownWrite() ? max_time : entry.max_time)) {
+        apply_entry({.applied = state.applied}, index);
+      }
+    }
+  }
+  return final_states;
+}
+
+void KeyHistory::StartSegment(std::set<State> states) {
+  EntryMask always_applied = ~EntryMask{0};
+  for (const State& state : states) always_applied &= state.applied;
+  std::vector<size_t> kept_indexes;
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    if (entries_[index].IsUnknownWrite() && (always_applied & MakeBit(index)) == 0) {
+      kept_indexes.push_back(index);
+    }
+  }
+  const auto renumber = [&](EntryMask mask) {
+    EntryMask renumbered = 0;
+    for (size_t index = 0; index < kept_indexes.size(); ++index) {
+      if ((mask & MakeBit(kept_indexes[index])) != 0) renumbered |= MakeBit(index);
+    }
+    return renumbered;
+  };
+
+  std::vector<Entry> old_entries = std::exchange(entries_, {});
+  for (const size_t index : kept_indexes) {
+    Entry& entry = entries_.emplace_back(std::move(old_entries[index]));
+    entry.predecessors = 0;
+    entry.successors = renumber(entry.successors);
+  }
+  states_.clear();
+  while (!states.empty()) {
+    auto node = states.extract(states.begin());
+    node.value().applied = renumber(node.value().applied);
+    states_.insert(std::move(node));
+  }
+}
+
+std::string KeyHistory::DescribeSegment() const {
+  constexpr std::array kOutcomeNames = {"in flight", "replied", "rejected", "unknown"};
+  std::string text;
+  for (const State& state : states_) {
+    text += fmt::format("\n  from {} (applied {:#b})", state.model.ToString(), state.applied);
+  }
+  for (const Entry& entry : entries_) {
+    text += fmt::format("\n  pipeline {}, clock {} to {}: {} {} {}", entry.pipeline_id,
+                        entry.min_time, entry.max_time, entry.command.ToString(),
+                        kOutcomeNames.at(std::to_underlying(entry.outcome)),
+                        DescribeWords(entry.reply));
+  }
+  return text;
+}
+
+}  // namespace pinkv

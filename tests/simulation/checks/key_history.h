@@ -1,0 +1,70 @@
+// Checks online that the commands on one key are linearizable.
+//
+// Whenever no command is in flight, it searches all orders of the commands since the last such
+// moment, and keeps the set of states in which the key can be. An order respects real time and each
+// pipeline. A write with an unknown outcome may take effect at any later time, or never. A rejected
+// command never takes effect. A key expires once, between the clock bounds of its commands.
+#pragma once
+
+#include <set>
+
+#include "simulation/checks/key_model.h"
+
+namespace pinkv {
+
+enum class CommandOutcome { kInFlight, kExecuted, kRejected, kUnknown };
+
+// Bounds on the time with which the server compared a key's expiry during a command.
+struct ClockBounds {
+  int64_t min_offset = 0;  // In milliseconds, relative to the command's start_time.
+  UnixMillis max_time = 0;
+};
+
+class KeyHistory {
+ public:
+  // The limits on commands between checks, and on undecided writes, bound the search.
+  bool CanBegin(bool is_write) const;
+  // Writes whose outcome no reply has revealed.
+  size_t CountUnknownWrites() const;
+
+  // Commands with the same `pipeline_id` execute in the order of these calls. Returns the index for
+  // Finish.
+  size_t Begin(KeyCommand command, uint64_t pipeline_id, UnixMillis start_time);
+  // Fails if no order explains the replies.
+  Status Finish(size_t index, CommandOutcome outcome, Words reply, ClockBounds bounds);
+
+ private:
+  // Bit i stands for entries_[i].
+  using EntryMask = uint64_t;
+
+  struct Entry {
+    KeyCommand command;
+    uint64_t pipeline_id = 0;
+    UnixMillis min_time = 0;
+    UnixMillis max_time = 0;
+    EntryMask predecessors = 0;  // Those that were executed come first.
+    EntryMask successors = 0;    // The later commands of its pipeline.
+    CommandOutcome outcome = CommandOutcome::kInFlight;
+    Words reply;
+
+    bool IsUnknownWrite() const { return outcome == CommandOutcome::kUnknown && command.IsWrite(); }
+  };
+
+  struct State {
+    EntryMask applied = 0;
+    KeyModel model;
+
+    auto operator<=>(const State&) const = default;
+  };
+
+  std::set<State> FindFinalStates(UnixMillis max_time) const;
+  // Drops every entry but the unknown writes that some state has not applied.
+  void StartSegment(std::set<State> states);
+  std::string DescribeSegment() const;
+
+  std::vector<Entry> entries_;
+  std::set<State> states_{State{}};
+  size_t in_flight_count_ = 0;
+};
+
+}  // namespace pinkv

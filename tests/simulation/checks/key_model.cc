@@ -1,0 +1,172 @@
+#include "simulation/checks/key_model.h"
+
+#include <algorithm>
+#include <array>
+
+namespace pinkv {
+namespace {
+
+using Pair = std::pair<Word, Word>;
+using Pairs = std::vector<Pair>;
+
+struct OpcodeTraits {
+  std::string_view name;
+  bool is_write;
+};
+
+// Indexed by Opcode.
+constexpr auto kOpcodeTraits = std::to_array<OpcodeTraits>(
+    {{"GET", false},      {"SET", true},     {"INCRBY", true},       {"DEL", true},
+     {"PEXPIREAT", true}, {"PERSIST", true}, {"PEXPIRETIME", false}, {"HSET", true},
+     {"HDEL", true},      {"HGET", false},   {"HLEN", false},        {"HGETALL", false},
+     {"ZADD", true},      {"ZINCRBY", true}, {"ZREM", true},         {"ZPOPMIN", true},
+     {"ZSCORE", false},   {"ZRANK", false},  {"ZCARD", false},       {"ZRANGE", false}});
+
+const OpcodeTraits& GetTraits(Opcode opcode) {
+  return kOpcodeTraits.at(std::to_underlying(opcode));
+}
+
+Words Flatten(const Pairs& pairs) {
+  Words words;
+  words.reserve(2 * pairs.size());
+  for (const auto& [first, second] : pairs) {
+    words.push_back(first);
+    words.push_back(second);
+  }
+  return words;
+}
+
+Word GetMember(const Pairs& members, Word member) {
+  const auto entry = std::ranges::lower_bound(members, member, {}, &Pair::first);
+  return entry != members.end() && entry->first == member ? entry->second : kNullWord;
+}
+
+// Adds the member with the value 0 if it is absent.
+Word& EmplaceMember(Pairs& members, Word member) {
+  const auto entry = std::ranges::lower_bound(members, member, {}, &Pair::first);
+  if (entry != members.end() && entry->first == member) return entry->second;
+  return members.emplace(entry, member, 0)->second;
+}
+
+void RemoveMember(Pairs& members, Word member) {
+  const auto range = std::ranges::equal_range(members, member, {}, &Pair::first);
+  members.erase(range.begin(), range.end());
+}
+
+Pair GetScoreOrder(const Pair& entry) { return {entry.second, entry.first}; }
+
+Pairs SelectRanks(Pairs members, Word begin, Word end) {
+  std::ranges::sort(members, {}, GetScoreOrder);
+  return {members.begin() + std::min(begin, std::ssize(members)),
+          members.begin() + std::min(end, std::ssize(members))};
+}
+
+Word ComputeRank(const Pairs& members, Word member) {
+  const Pair order(GetMember(members, member), member);
+  if (order.first == kNullWord) return kNullWord;
+  return std::ranges::count_if(members,
+                               [&](const Pair& entry) { return GetScoreOrder(entry) < order; });
+}
+
+Words ExecuteCollectionCommand(Pairs& members, Opcode opcode, const Words& arguments) {
+  const Word old_size = std::ssize(members);
+  switch (opcode) {
+    case Opcode::kHSet:
+    case Opcode::kZAdd:
+      for (size_t index = opcode == Opcode::kZAdd ? 1 : 0; index < arguments.size(); index += 2) {
+        EmplaceMember(members, arguments[index]) = arguments[index ^ 1];
+      }
+      return {std::ssize(members) - old_size};
+    case Opcode::kZIncrBy:
+      return {EmplaceMember(members, arguments[1]) += arguments[0]};
+    case Opcode::kHDel:
+    case Opcode::kZRem:
+      for (const Word member : arguments) RemoveMember(members, member);
+      return {old_size - std::ssize(members)};
+    case Opcode::kZPopMin: {
+      const Pairs popped = SelectRanks(members, 0, arguments[0]);
+      for (const Pair& entry : popped) RemoveMember(members, entry.first);
+      return Flatten(popped);
+    }
+    case Opcode::kHGet:
+    case Opcode::kZScore:
+      return {GetMember(members, arguments[0])};
+    case Opcode::kHLen:
+    case Opcode::kZCard:
+      return {old_size};
+    case Opcode::kHGetAll:
+      return Flatten(members);
+    case Opcode::kZRank:
+      return {ComputeRank(members, arguments[0])};
+    case Opcode::kZRange:
+      return Flatten(SelectRanks(members, arguments[0], arguments[1] + 1));
+    default:
+      std::unreachable();
+  }
+}
+
+}  // namespace
+
+bool KeyCommand::IsWrite() const { return GetTraits(opcode).is_write; }
+
+void KeyCommand::AppendTo(std::string& requests, std::string_view key) const {
+  std::vector<std::string> texts(arguments.size());
+  std::ranges::transform(arguments, texts.begin(), FormatWord);
+  std::vector<std::string_view> request = {GetTraits(opcode).name, key};
+  request.insert(request.end(), texts.begin(), texts.end());
+  if (opcode == Opcode::kSet && arguments.size() == 2) request.insert(request.end() - 1, "PXAT");
+  if (opcode == Opcode::kZRange) request.emplace_back("WITHSCORES");
+  AppendRequest(requests, request);
+}
+
+Result<Words> KeyCommand::ParseReply(ReplyView reply) const {
+  ASSIGN_OR_RETURN(Words words, ParseWords(reply));
+  if (opcode != Opcode::kHGetAll || words.size() % 2 != 0) return words;
+  Pairs fields;
+  for (size_t index = 0; index < words.size(); index += 2) {
+    fields.emplace_back(words[index], words[index + 1]);
+  }
+  std::ranges::sort(fields);
+  return Flatten(fields);
+}
+
+std::string KeyCommand::ToString() const {
+  return fmt::format("{} {}", GetTraits(opcode).name, DescribeWords(arguments));
+}
+
+Words KeyModel::Execute(const KeyCommand& command) {
+  const Words& arguments = command.arguments;
+  const bool exists = value != kNullWord || !members.empty();
+  switch (command.opcode) {
+    case Opcode::kGet:
+      return {value};
+    case Opcode::kSet:
+      *this = {.value = arguments[0], .expiry = arguments.size() == 2 ? arguments[1] : 0};
+      return {kOkWord};
+    case Opcode::kIncrBy:
+      value = (exists ? value : 0) + arguments[0];
+      return {value};
+    case Opcode::kDel:
+      *this = {};
+      return {exists};
+    case Opcode::kPExpireAt:
+      if (exists) expiry = arguments[0];
+      return {exists};
+    case Opcode::kPersist:
+      return {std::exchange(expiry, 0) != 0};
+    case Opcode::kPExpireTime:
+      if (!exists) return {-2};
+      return {expiry == 0 ? -1 : expiry};
+    default:
+      Words reply = ExecuteCollectionCommand(members, command.opcode, arguments);
+      if (members.empty()) expiry = 0;
+      return reply;
+  }
+}
+
+std::string KeyModel::ToString() const {
+  return fmt::format("{} with expiry {}",
+                     DescribeWords(members.empty() ? Words{value} : Flatten(members)), expiry);
+}
+
+}  // namespace pinkv

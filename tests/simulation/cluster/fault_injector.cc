@@ -1,0 +1,226 @@
+#include "simulation/cluster/fault_injector.h"
+
+#include "base/logging.h"
+
+namespace pinkv {
+
+std::string_view GetName(FaultKind kind) {
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"crash", "power loss", "cluster power loss", "shutdown", "pause", "clock jump", "isolation",
+       "partition", "connection reset", "link delay", "empty disk", "rolled-back disk",
+       "flipped bit", "full disk", "disk errors", "disk stall", "etcd outage", "etcd unreachable",
+       "etcd unreliable"});
+  static_assert(kNames.size() == kFaultKindCount);
+  return kNames.at(std::to_underlying(kind));
+}
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster)
+    : cluster_(cluster), random_(cluster.random()) {
+  cluster.AddProbeObserver(std::bind_front(&FaultInjector::HandleProbe, this));
+}
+
+bool FaultInjector::Inject(FaultKind kind, SimulatedNode& node, Duration duration) {
+  Repair repair = is_healed_ ? nullptr : StartFault(kind, node, duration);
+  if (!repair) return false;
+  const uint64_t id = ++fault_count_;
+  LogInfo("simulator: fault {} begins: {} on {} for {} ms", id, GetName(kind), node.name(),
+          duration / 1ms);
+  repairs_[id] = std::move(repair);
+  cluster_.simulation().clock().ScheduleAfter(duration, [this, id] {
+    if (const auto entry = repairs_.extract(id)) {
+      LogInfo("simulator: fault {} ends", id);
+      entry.mapped()();
+    }
+  });
+  return true;
+}
+
+void FaultInjector::SaveSnapshot(SimulatedNode& node) {
+  if (!HasCorruptFile()) snapshots_[node.name()] = node.disk().TakeSnapshot();
+}
+
+void FaultInjector::RunAtProbe(std::string_view probe, ProbeAction action, uint64_t skip_count) {
+  triggers_.emplace(probe, Trigger{std::move(action), skip_count});
+}
+
+void FaultInjector::HealPermanently() {
+  LogInfo("simulator: all faults end");
+  is_healed_ = true;
+  triggers_.clear();
+  for (const auto& [id, repair] : std::exchange(repairs_, {})) repair();
+  for (SimulatedNode& node : cluster_.nodes()) node.Start();
+}
+
+bool FaultInjector::HasDelayedEffects() const {
+  const auto is_restarting = [](const SimulatedNode& node) {
+    return !node.is_running() || node.is_stopping();
+  };
+  return cluster_.simulation().clock().now() < stall_end_time_ ||
+         cluster_.metadata().has_pending_transactions() ||
+         std::ranges::any_of(cluster_.nodes(), is_restarting);
+}
+
+bool FaultInjector::HasCorruptFile() const { return !corrupt_file_.expired(); }
+
+FaultInjector::Repair FaultInjector::StartFault(FaultKind kind, SimulatedNode& node,
+                                                Duration duration) {
+  SimulatedMetadata& metadata = cluster_.metadata();
+  switch (kind) {
+    case FaultKind::kCrash:
+      node.Crash();
+      return [&node] { node.Start(); };
+    case FaultKind::kPowerLoss:
+      node.LosePower();
+      return [&node] { node.Start(); };
+    case FaultKind::kClusterPowerLoss:
+      for (SimulatedNode& other : cluster_.nodes()) {
+        Inject(FaultKind::kPowerLoss, other, random_.DrawDuration(0s, duration));
+      }
+      return [] {};
+    case FaultKind::kShutdown:
+      node.RequestShutdown();
+      return [] {};
+    case FaultKind::kPause:
+      node.machine().Pause(/*stop_clock=*/random_.DrawBool(0.7));
+      return [&node] { node.machine().Resume(); };
+    case FaultKind::kClockJump:
+      return JumpClock(node);
+    case FaultKind::kIsolation:
+    case FaultKind::kPartition:
+    case FaultKind::kLinkDelay:
+      return DegradeLinks(kind, node);
+    case FaultKind::kConnectionReset:
+      for (const SimulatedNode& other : cluster_.nodes()) {
+        cluster_.simulation().network().ResetConnections(node.name(), other.name());
+      }
+      return [] {};
+    case FaultKind::kEmptyDisk:
+    case FaultKind::kRolledBackDisk:
+    case FaultKind::kFlippedBit:
+      return DamageDisk(kind, node);
+    case FaultKind::kFullDisk:
+    case FaultKind::kDiskErrors:
+      return DegradeDisk(kind, node);
+    case FaultKind::kDiskStall:
+      node.disk().Stall(duration);
+      stall_end_time_ = std::max(stall_end_time_, cluster_.simulation().clock().now() + duration);
+      return [] {};
+    case FaultKind::kEtcdOutage:
+      metadata.SetAvailable(false);
+      return [&metadata] { metadata.SetAvailable(true); };
+    case FaultKind::kEtcdUnreachable:
+      metadata.SetReachable(node.machine(), false);
+      return [&metadata, &node] { metadata.SetReachable(node.machine(), true); };
+    case FaultKind::kEtcdUnreliable:
+      return DegradeEtcd();
+  }
+  std::unreachable();
+}
+
+FaultInjector::Repair FaultInjector::JumpClock(SimulatedNode& node) {
+  const auto jump = [this, &node](Duration change) {
+    node.machine().JumpWallClock(change);
+    const Duration offset =
+        1ms * (node.machine().GetUnixTime() - cluster_.client_machine().GetUnixTime());
+    min_clock_offset_ = std::min(min_clock_offset_, offset);
+    max_clock_offset_ = std::max(max_clock_offset_, offset);
+  };
+  const Duration change =
+      random_.DrawOneOf<Duration>({20ms, 300ms, 2s, 1h}) * random_.DrawOneOf({-1, 1});
+  jump(change);
+  return std::bind_front(jump, -change);
+}
+
+FaultInjector::Repair FaultInjector::DegradeLinks(FaultKind kind, SimulatedNode& node) {
+  std::vector<std::pair<std::string, std::string>> links;
+  for (const SimulatedNode& other : cluster_.nodes()) {
+    if (&other == &node) continue;
+    links.emplace_back(node.name(), other.name());
+    links.emplace_back(other.name(), node.name());
+  }
+  if (kind != FaultKind::kIsolation) {
+    links.emplace_back(node.name(), cluster_.client_machine().host());
+    links.emplace_back(cluster_.client_machine().host(), node.name());
+    std::erase_if(links, [&](const auto&) { return random_.DrawBool(0.5); });
+  }
+  const auto delay = random_.DrawOneOf<Duration>({5ms, 50ms, 300ms, 1500ms});
+  const auto set_degraded = [=, &network = cluster_.simulation().network()](bool is_degraded) {
+    for (const auto& [from, to] : links) {
+      if (kind == FaultKind::kLinkDelay) {
+        network.SetLinkDelay(from, to, is_degraded ? delay : 0s);
+      } else if (is_degraded) {
+        network.BlockLink(from, to);
+      } else {
+        network.UnblockLink(from, to);
+      }
+    }
+  };
+  set_degraded(true);
+  return std::bind_front(set_degraded, false);
+}
+
+FaultInjector::Repair FaultInjector::DamageDisk(FaultKind kind, SimulatedNode& node) {
+  if (HasCorruptFile() || (has_damaged_disk_ && !cluster_.IsHealthy())) return nullptr;
+  if (kind == FaultKind::kRolledBackDisk && !snapshots_.contains(node.name())) return nullptr;
+  if (kind == FaultKind::kFlippedBit && !FlipRandomBit(node)) return nullptr;
+  has_damaged_disk_ = true;
+  if (kind != FaultKind::kFlippedBit || random_.DrawBool(0.5)) node.Crash();
+  if (kind == FaultKind::kEmptyDisk) node.disk().Wipe();
+  if (kind == FaultKind::kRolledBackDisk) node.disk().RestoreSnapshot(snapshots_.at(node.name()));
+  return [&node] { node.Start(); };
+}
+
+bool FaultInjector::FlipRandomBit(SimulatedNode& node) {
+  std::vector<std::pair<std::string, uint64_t>> files;
+  std::ranges::copy_if(node.disk().ListFiles(), std::back_inserter(files),
+                       [](const auto& file) { return file.second > 0; });
+  if (files.empty()) return false;
+  const auto& [path, size] = random_.DrawElement(files);
+  // Most blocks of a small cluster are padding after their first bytes.
+  uint64_t offset = random_.DrawBelow(size);
+  if (random_.DrawBool(0.7)) offset = AlignDown(offset, kBlockSize) + offset % 64;
+  LogInfo("simulator: flipping a bit at offset {} of {}", offset, path);
+  node.FlipBit(path, offset, static_cast<int>(random_.DrawBelow(8)));
+  corrupt_file_ = node.disk().FindInode(path);
+  return true;
+}
+
+FaultInjector::Repair FaultInjector::DegradeDisk(FaultKind kind, SimulatedNode& node) {
+  DiskOptions& options = node.disk().options();
+  if (kind == FaultKind::kFullDisk) {
+    options.capacity_bytes =
+        node.disk().GetUsedBytes() + random_.DrawOneOf<uint64_t>({0, 16 * kKiB, 200 * kKiB, kMiB});
+  } else {
+    for (double* probability : {&options.read_error_probability, &options.write_error_probability,
+                                &options.sync_error_probability}) {
+      *probability = random_.DrawOneOf({0.0, 0.02, 0.2, 1.0});
+    }
+  }
+  return [this, &options] { options = cluster_.options().disk; };
+}
+
+FaultInjector::Repair FaultInjector::DegradeEtcd() {
+  MetadataFaults& faults = cluster_.metadata().faults();
+  faults.max_latency = random_.DrawOneOf<Duration>({faults.max_latency, 50ms, 400ms});
+  faults.timeout = random_.DrawOneOf<Duration>({20ms, 300ms, 2s});
+  faults.max_late_write_delay = random_.DrawOneOf<Duration>({10ms, 500ms, 5s});
+  for (double* probability : {&faults.lost_message_probability, &faults.late_write_probability,
+                              &faults.broken_watch_probability}) {
+    *probability = random_.DrawOneOf({0.0, 0.2, 0.6});
+  }
+  return [this, &faults] { faults = cluster_.options().metadata; };
+}
+
+void FaultInjector::HandleProbe(SimulatedNode& node, std::string_view probe) {
+  const auto trigger = triggers_.lower_bound(probe);
+  if (trigger == triggers_.end() || trigger->first != probe) return;
+  if (trigger->second.skip_count-- > 0) return;
+  node.machine().Pause();
+  cluster_.simulation().clock().ScheduleAfter(
+      0s, [&node, action = std::move(triggers_.extract(trigger).mapped().action)] {
+        node.machine().Resume();
+        action(node);
+      });
+}
+
+}  // namespace pinkv

@@ -1,0 +1,99 @@
+// Injects faults into a cluster and ends them. Faults may overlap.
+//
+// Invariant: at most one disk is lost, corrupt or rolled back at a time. It counts as such until
+// its corrupt file is gone and every shard is healthy again.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace pinkv {
+
+enum class FaultKind {
+  kCrash,
+  kPowerLoss,
+  kClusterPowerLoss,
+  kShutdown,
+  kPause,
+  kClockJump,
+  kIsolation,  // From every other node; clients still reach it.
+  kPartition,  // A random subset of the node's links, each in one direction.
+  kConnectionReset,
+  kLinkDelay,
+  kEmptyDisk,
+  kRolledBackDisk,
+  kFlippedBit,
+  kFullDisk,
+  kDiskErrors,
+  kDiskStall,
+  kEtcdOutage,
+  kEtcdUnreachable,
+  kEtcdUnreliable,  // Unknown outcomes, late writes and broken watches.
+};
+inline constexpr size_t kFaultKindCount = std::to_underlying(FaultKind::kEtcdUnreliable) + 1;
+
+std::string_view GetName(FaultKind kind);
+
+class FaultInjector {
+ public:
+  // Runs outside of every task, before anything that `node` sent in the probe's turn leaves it.
+  using ProbeAction = std::function<void(SimulatedNode& node)>;
+
+  explicit FaultInjector(SimulatedCluster& cluster);
+
+  // Starts a fault that ends after `duration`. Returns false, without an effect, if it would damage
+  // a second disk or has nothing to act on. Call it outside of every task.
+  bool Inject(FaultKind kind, SimulatedNode& node, Duration duration);
+  // Saves the state to which kRolledBackDisk returns, unless it may contain a flipped bit.
+  void SaveSnapshot(SimulatedNode& node);
+
+  // Calls `action` once, right after a node reaches `probe` for the (skip_count + 1)th time.
+  void RunAtProbe(std::string_view probe, ProbeAction action, uint64_t skip_count = 0);
+  bool has_pending_probe_actions() const { return !triggers_.empty(); }
+
+  // Ends every fault, starts every node, and refuses further faults.
+  void HealPermanently();
+  // True while a disk stall, a shutdown or a late etcd write has yet to finish.
+  bool HasDelayedEffects() const;
+
+  // True while a file with a flipped bit is on a disk.
+  bool HasCorruptFile() const;
+  // The extremes so far of any node's wall clock relative to the clients' clock.
+  Duration min_clock_offset() const { return min_clock_offset_; }
+  Duration max_clock_offset() const { return max_clock_offset_; }
+
+ private:
+  using Repair = std::function<void()>;
+  struct Trigger {
+    ProbeAction action;
+    uint64_t skip_count;
+  };
+
+  // Each returns what ends the fault, or null if it injected nothing.
+  Repair StartFault(FaultKind kind, SimulatedNode& node, Duration duration);
+  Repair JumpClock(SimulatedNode& node);
+  Repair DegradeLinks(FaultKind kind, SimulatedNode& node);
+  Repair DamageDisk(FaultKind kind, SimulatedNode& node);
+  Repair DegradeDisk(FaultKind kind, SimulatedNode& node);
+  Repair DegradeEtcd();
+  bool FlipRandomBit(SimulatedNode& node);
+  void HandleProbe(SimulatedNode& node, std::string_view probe);
+
+  SimulatedCluster& cluster_;
+  SeededRandom& random_;
+  bool is_healed_ = false;
+  uint64_t fault_count_ = 0;
+  std::map<uint64_t, Repair> repairs_;
+  std::multimap<std::string, Trigger, std::less<>> triggers_;
+  std::map<std::string, DiskSnapshot> snapshots_;
+  bool has_damaged_disk_ = false;
+  std::weak_ptr<Inode> corrupt_file_;
+  MonotonicTime stall_end_time_;
+  Duration min_clock_offset_ = 0s;
+  Duration max_clock_offset_ = 0s;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,85 @@
+// The probes at which faults are injected. The fixed seed set must hit each protocol step.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+namespace pinkv {
+
+// Of failover, voter changes, full sync and slot handoff. Sorted.
+inline constexpr auto kProtocolSteps = std::to_array<std::string_view>({
+    "failover.activated",
+    "failover.activating",
+    "failover.fetching_log",
+    "failover.promised",
+    "failover.recovered",
+    "failover.reserved",
+    "failover.reserving",
+    "failover.sealed",
+    "failover.serving",
+    "failover.superseding_reservation",
+    "membership.changed",
+    "membership.demoting",
+    "membership.swapping",
+    "migration.aborting",
+    "migration.activating",
+    "migration.catching_up",
+    "migration.copied",
+    "migration.copying",
+    "migration.decided",
+    "migration.deciding",
+    "migration.dropping",
+    "migration.hold_timed_out",
+    "migration.holding",
+    "migration.importing",
+    "migration.prepared",
+    "migration.preparing",
+    "migration.publishing_route",
+    "migration.settling",
+    "migration.tail_broken",
+    "replication.missing_import",
+    "replication.truncate_tail",
+    "sync.begin_seeding",
+    "sync.downloaded",
+    "sync.downloading",
+    "sync.installed",
+    "transfer.file_staged",
+    "transfer.import_relayed",
+    "transfer.offered",
+});
+static_assert(std::ranges::is_sorted(kProtocolSteps));
+
+// Of storage, retention and the supervision of copies.
+inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
+    "collector.file_deleted",
+    "collector.segment_recycled",
+    "key_index.compacted",
+    "key_index.segment_flushed",
+    "lease.pinned",
+    "lease.publication_charged",
+    "lease.resumed",
+    "lease.revoked",
+    "lease.table_written",
+    "log.segment_activated",
+    "log.truncating",
+    "node.copy_damaged",
+    "node.copy_removed",
+    "node.copy_reopened",
+    "node.copy_saved",
+    "range.flushed",
+    "range.merged",
+    "retention.table_removed",
+    "store.checkpoint_begun",
+    "store.checkpoint_flushed",
+    "store.manifest_published",
+    "store.writing_manifest",
+    "transfer.file_resumed",
+    "transfer.file_reused",
+});
+
+inline bool IsProtocolStep(std::string_view probe) {
+  return std::ranges::binary_search(kProtocolSteps, probe);
+}
+
+}  // namespace pinkv

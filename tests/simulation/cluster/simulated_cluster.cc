@@ -1,0 +1,171 @@
+#include "simulation/cluster/simulated_cluster.h"
+
+#include "base/checksum.h"
+#include "base/log_clock.h"
+#include "base/logging.h"
+#include "placement/initialization.h"
+#include "server/admin_client.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kMinPollInterval = 5ms;
+constexpr Duration kAdminTimeout = 30s;
+
+std::string DescribeCopy(const ServedCopy& copy) {
+  const ReplicationStatus status = copy.replicator.GetStatus();
+  const Store& store = copy.store;
+  return fmt::format(
+      "epoch {}, log [{}, {}], durable {}, committed {}, applied {}, slots {{{}}}: {}",
+      status.epoch, store.log().first_address(), store.log().end().address,
+      store.log().durable_address(), store.commit_address(), store.applied().address,
+      store.owned_slots().ToString(),
+      status.role == ServingRole::kNone ? status.detail : "serving");
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(ClusterOptions options)
+    : options_(std::move(options)),
+      simulation_(options_.seed),
+      start_time_(simulation_.clock().now()),
+      metadata_(simulation_.AddMachine("etcd"), random().DrawBits()),
+      client_machine_(simulation_.AddMachine("client")) {
+  SetLogClock([this] {
+    return fmt::format("{:10.6f}", std::chrono::duration<double>(GetElapsedTime()).count());
+  });
+  simulation_.network().options() = options_.network;
+  metadata_.faults() = options_.metadata;
+  simulation_.SetProbeObserver([this](SimulatedMachine& machine, std::string_view name) {
+    LogDebug("simulator: {} reached {}", machine.host(), name);
+    AddToTrace(name);
+    for (const ProbeObserver& observer : probe_observers_) observer(GetNode(machine.host()), name);
+  });
+
+  const auto client = metadata_.CreateClient(client_machine_);
+  const Status status = simulation_.RunTask(
+      client_machine_,
+      InitializeCluster(client_machine_, *client, options_.shard_count, options_.node_count));
+  PINKV_CHECK(status, "{}", status.error());
+  for (size_t index = 0; index < options_.node_count; ++index) {
+    NodeOptions node_options = options_.node;
+    node_options.name = node_options.advertised_host = fmt::format("n{}", index);
+    node_options.data_directory = "/" + node_options.name;
+    SimulatedNode& node =
+        nodes_.emplace_back(simulation_, metadata_, node_options, options_.loops_per_node);
+    node.disk().options() = options_.disk;
+    node.Start();
+  }
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  SetLogClock([] { return "ended"; });
+}
+
+SimulatedNode& SimulatedCluster::GetNode(std::string_view name) {
+  const auto node = std::ranges::find(nodes_, name, &SimulatedNode::name);
+  PINKV_CHECK(node != nodes_.end(), "unknown node {}", name);
+  return *node;
+}
+
+const ClusterView& SimulatedCluster::GetView() {
+  const auto changes = std::span(metadata_.history()).subspan(applied_change_count_);
+  applied_change_count_ += changes.size();
+  if (!changes.empty()) view_.ApplyChanges(changes);
+  return view_;
+}
+
+SimulatedNode& SimulatedCluster::GetPrimaryNode(ShardId shard) {
+  const ShardRecord& record = GetShard(shard);
+  return GetNode(record.FindMember(record.primary)->node);
+}
+
+ServedCopy* SimulatedCluster::FindCopy(ShardId shard, const Member& member) {
+  ServedCopy* copy = GetNode(member.node).FindCopy(shard);
+  return copy != nullptr && copy->id == member.copy ? copy : nullptr;
+}
+
+bool SimulatedCluster::IsHealthy() {
+  return std::ranges::all_of(GetView().shards, [&](const auto& entry) {
+    const ShardRecord& shard = entry.second.record;
+    const auto is_serving = [&](const Member& member) {
+      const ServedCopy* copy = FindCopy(shard.id, member);
+      return copy != nullptr && member.is_voter &&
+             copy->replicator.epoch() == shard.reserved_epoch &&
+             copy->replicator.role() ==
+                 (member.copy == shard.primary ? ServingRole::kPrimary : ServingRole::kReplica);
+    };
+    return shard.members.size() >= kCopiesPerShard &&
+           std::ranges::all_of(shard.members, is_serving);
+  });
+}
+
+bool SimulatedCluster::IsSettled() {
+  const auto is_finished = [](const auto& entry) { return entry.second.record.IsFinished(); };
+  const auto matches_placement = [&](const auto& entry) {
+    return std::ranges::all_of(GetShard(entry.first).members, [&](const Member& member) {
+      return entry.second.record.HasNode(member.node);
+    });
+  };
+  const auto has_current_view = [&](const SimulatedNode& node) {
+    return node.GetViewRevision() >= metadata_.history().back().revision;
+  };
+  return IsHealthy() && std::ranges::all_of(nodes_, has_current_view) &&
+         std::ranges::all_of(GetView().operations, is_finished) &&
+         std::ranges::all_of(GetView().placements, matches_placement);
+}
+
+std::string SimulatedCluster::DescribeState() {
+  const ClusterView& view = GetView();
+  std::string text;
+  for (const auto& [id, versioned] : view.shards) {
+    const ShardRecord& shard = versioned.record;
+    text += fmt::format("\nshard {}: epoch {}, reserved {}", id, shard.epoch, shard.reserved_epoch);
+    if (view.placements.contains(id)) {
+      text += fmt::format(", placed on {}", fmt::join(view.placements.at(id).record.nodes, " "));
+    }
+    for (const Member& member : shard.members) {
+      const ServedCopy* copy = FindCopy(id, member);
+      const char* role = member.is_voter ? "replica" : "learner";
+      text += fmt::format("\n  {} {:016x} {}: {}", member.node, member.copy,
+                          member.copy == shard.primary ? "primary" : role,
+                          copy != nullptr ? DescribeCopy(*copy) : "not open");
+    }
+  }
+  for (const auto& [id, route] : view.routes) text += "\nroute " + EncodeRecord(route.record);
+  for (const auto& [id, operation] : view.operations) {
+    if (!operation.record.IsFinished()) text += "\noperation " + EncodeRecord(operation.record);
+  }
+  return text;
+}
+
+void SimulatedCluster::AddToTrace(std::string_view bytes) {
+  trace_hash_ = ComputeChecksum(bytes, trace_hash_ + GetElapsedTime().count());
+}
+
+void SimulatedCluster::WaitUntil(std::string_view description,
+                                 const std::function<bool()>& condition, Duration timeout) {
+  for (Duration elapsed = 0s; !condition();) {
+    PINKV_CHECK(elapsed < timeout, "liveness: waited {} s until {}{}", timeout / 1s, description,
+                DescribeState());
+    const Duration interval = std::max(kMinPollInterval, elapsed / 16);
+    simulation_.RunFor(interval);
+    elapsed += interval;
+  }
+}
+
+void SimulatedCluster::WaitUntilSettled() {
+  WaitUntil("all shards are healthy and all operations finished", [&] { return IsSettled(); });
+}
+
+std::string SimulatedCluster::RunAdminCommand(const std::vector<std::string>& arguments) {
+  const auto node = std::ranges::find_if(nodes_, &SimulatedNode::is_running);
+  PINKV_CHECK(node != nodes_.end(), "no node is running");
+  const Result<std::string> reply = simulation_.RunTask(
+      client_machine_,
+      CallAdminCommand(client_machine_, node->GetSeedEndpoint(), arguments, kAdminTimeout));
+  PINKV_CHECK(reply, "PINKV {}: {}{}", fmt::join(arguments, " "), reply.error(), DescribeState());
+  return *reply;
+}
+
+}  // namespace pinkv

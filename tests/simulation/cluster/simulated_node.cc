@@ -1,0 +1,76 @@
+#include "simulation/cluster/simulated_node.h"
+
+#include "base/logging.h"
+
+namespace pinkv {
+
+constexpr Duration kRestartDelay = 200ms;
+
+SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedMetadata& metadata,
+                             NodeOptions options, size_t loop_count)
+    : simulation_(simulation),
+      metadata_(metadata),
+      options_(std::move(options)),
+      loop_count_(loop_count),
+      machine_(simulation.AddMachine(options_.name)),
+      process_(machine_) {}
+
+Revision SimulatedNode::GetViewRevision() const {
+  // The last loop receives each view last.
+  return is_running() ? node_->loops().back()->cluster.view()->revision : 0;
+}
+
+void SimulatedNode::Start() {
+  if (is_running()) return;
+  ++options_.process_id;
+  node_ = std::make_unique<Node>(options_, std::vector<Runtime*>(loop_count_, &machine_),
+                                 [&](Runtime& runtime) { return metadata_.CreateClient(runtime); });
+  process_.Spawn(RunProcess());
+}
+
+void SimulatedNode::Crash() {
+  DestroyProcess();
+  machine_.CrashProcess();
+}
+
+void SimulatedNode::LosePower() {
+  DestroyProcess();
+  machine_.LosePower();
+}
+
+void SimulatedNode::RequestShutdown() {
+  if (!is_running()) return;
+  is_stopping_ = true;
+  node_->RequestShutdown();
+}
+
+void SimulatedNode::FlipBit(const std::string& path, uint64_t offset, int bit_index) {
+  disk().FlipBit(path, offset, bit_index);
+  corrupted_directories_.insert(path.substr(0, path.rfind('/')));
+}
+
+ServedCopy* SimulatedNode::FindCopy(ShardId shard) const {
+  ServedCopy* found = nullptr;
+  VisitCopies([&](ServedCopy& copy) {
+    if (copy.shard == shard) found = &copy;
+  });
+  return found;
+}
+
+Task<> SimulatedNode::RunProcess() {
+  const Status status = co_await node_->Run();
+  LogInfo("simulator: {} exited{}", name(), status ? "" : ": " + status.error().message);
+  simulation_.clock().ScheduleAfter(0s, [this] {
+    if (!is_running() || !process_.empty()) return;
+    Crash();
+    simulation_.clock().ScheduleAfter(kRestartDelay, [this] { Start(); });
+  });
+}
+
+void SimulatedNode::DestroyProcess() {
+  process_.CancelAll();
+  node_.reset();
+  is_stopping_ = false;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,68 @@
+// A production Node on a simulated machine, and the service manager that restarts it.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+
+#include "server/node.h"
+#include "simulation/environment/simulated_metadata.h"
+#include "simulation/environment/simulation.h"
+
+namespace pinkv {
+
+class SimulatedNode {
+ public:
+  // Adds a machine named options.name. Its `loop_count` event loops share one executor.
+  SimulatedNode(Simulation& simulation, SimulatedMetadata& metadata, NodeOptions options,
+                size_t loop_count);
+
+  const NodeOptions& options() const { return options_; }
+  const std::string& name() const { return options_.name; }
+  Endpoint GetSeedEndpoint() const { return {options_.advertised_host, options_.port}; }
+  SimulatedMachine& machine() const { return machine_; }
+  SimulatedDisk& disk() const { return machine_.disk(); }
+  bool is_running() const { return node_ != nullptr; }
+  bool is_stopping() const { return is_stopping_; }
+  // The lowest etcd revision that its event loops have seen; 0 unless it is running.
+  Revision GetViewRevision() const;
+
+  // The next four are called outside of every task. Start has no effect on a running node.
+  void Start();
+  void Crash();
+  void LosePower();
+  // As after SIGTERM. A node that exits, for this reason or with an error, is started again.
+  void RequestShutdown();
+
+  // SimulatedDisk::FlipBit. The checks then no longer rely on the files of that directory.
+  void FlipBit(const std::string& path, uint64_t offset, int bit_index);
+  bool HasFlippedBit(const std::string& directory) const {
+    return corrupted_directories_.contains(directory);
+  }
+
+  // Calls `visit(ServedCopy&)` for each open copy.
+  void VisitCopies(const auto& visit) const {
+    if (!node_) return;
+    for (const auto& loop : node_->loops()) {
+      for (const auto& [shard, copy] : loop->open_copies) visit(*copy);
+    }
+  }
+  // Null unless a copy of `shard` is open. Valid until the simulation runs again.
+  ServedCopy* FindCopy(ShardId shard) const;
+
+ private:
+  Task<> RunProcess();
+  void DestroyProcess();
+
+  Simulation& simulation_;
+  SimulatedMetadata& metadata_;
+  NodeOptions options_;
+  size_t loop_count_;
+  SimulatedMachine& machine_;
+  std::set<std::string> corrupted_directories_;
+  bool is_stopping_ = false;
+  std::unique_ptr<Node> node_;
+  TaskScope process_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,91 @@
+#include "simulation/runner/checked_cluster.h"
+
+#include "simulation/checks/retention_checks.h"
+#include "simulation/workload/simulated_operator.h"
+
+namespace pinkv {
+
+// An abandoned checkpoint lease expires after a minute.
+constexpr Duration kCollectionTimeout = 90s;
+
+CheckedCluster::CheckedCluster(const CheckedClusterOptions& options)
+    : SimulatedCluster(options.cluster),
+      runs_prefix_workload_(options.runs_prefix_workload),
+      faults_(*this),
+      state_monitor_(*this),
+      traffic_(*this, options.traffic),
+      key_workload_(traffic_, faults_, options.keys),
+      prefix_workload_(traffic_),
+      clients_(client_machine()) {
+  EnforceRetention(*this);
+}
+
+void CheckedCluster::StartClients() {
+  key_workload_.SpawnClients(clients_);
+  if (runs_prefix_workload_) prefix_workload_.SpawnClients(clients_);
+}
+
+void CheckedCluster::StopClients() {
+  traffic_.Stop();
+  WaitUntil("the clients have stopped", [&] { return clients_.empty(); });
+}
+
+void CheckedCluster::HealAndCheckConvergence() {
+  faults_.HealPermanently();
+  StopClients();
+  WaitUntil("no fault has a delayed effect", [&] { return !faults_.HasDelayedEffects(); });
+  WaitUntilSettled();
+  WaitUntil("the routing map matches the logs", [&] { return DoRoutesMatchLogs(); });
+  clients_.Spawn(key_workload_.ReadAllKeys());
+  clients_.Spawn(prefix_workload_.ReadAndWriteAllSlots());
+  WaitUntil("all keys are read back", [&] { return clients_.empty(); });
+  VerifyShards();
+  WaitUntilFilesAreCollected();
+  CheckStatus();
+}
+
+bool CheckedCluster::DoRoutesMatchLogs() {
+  SlotSet routed_slots;
+  for (const auto& [shard, route] : GetView().routes) {
+    SlotSet claimed_slots;
+    for (const SlotClaim& claim : route.record.claims) claimed_slots = claimed_slots | claim.slots;
+    if (claimed_slots != state_monitor_.GetOwnedSlots(shard)) return false;
+    routed_slots = routed_slots | claimed_slots;
+  }
+  return routed_slots == SlotSet::All();
+}
+
+void CheckedCluster::VerifyShards() {
+  for (ShardId shard; shard.value < options().shard_count; ++shard.value) {
+    // The digest may be the first to read a flipped bit. That copy is then seeded again.
+    for (bool may_fail = faults_.HasCorruptFile();; may_fail = false) {
+      WaitUntilSettled();
+      const std::string reply = RunAdminCommand({"verify", std::to_string(shard.value)});
+      if (CheckVerification(reply).IsConsistent()) break;
+      PINKV_CHECK(may_fail, "verify failed for shard {}: {}", shard, reply);
+    }
+  }
+}
+
+void CheckedCluster::CheckStatus() {
+  WaitUntilSettled();
+  const std::string status = RunAdminCommand({"status"});
+  PINKV_CHECK(Json::parse(status).at("healthy") == true, "status is not healthy: {}", status);
+  for (const auto& [id, operation] : GetView().operations) {
+    PINKV_CHECK(operation.record.type != OperationType::kMigration ||
+                    operation.record.state != OperationState::kFailed,
+                "a migration failed: {}", EncodeRecord(operation.record));
+  }
+}
+
+void CheckedCluster::WaitUntilFilesAreCollected() {
+  const Duration deadline = GetElapsedTime() + kCollectionTimeout;
+  WaitUntil("no file is leaked", [&] {
+    const Status status = CheckNoLeakedFiles(*this);
+    PINKV_CHECK(status || GetElapsedTime() < deadline, "leak: {}{}", status.error(),
+                DescribeState());
+    return status.has_value();
+  });
+}
+
+}  // namespace pinkv

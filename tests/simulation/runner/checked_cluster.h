@@ -1,0 +1,48 @@
+// A simulated cluster under client load, with P1 to P5 checked continuously. A violation aborts the
+// process with a message that names the promise. Random seeds and scripted scenarios both use it.
+#pragma once
+
+#include "simulation/checks/state_monitor.h"
+#include "simulation/workload/key_workload.h"
+#include "simulation/workload/prefix_workload.h"
+
+namespace pinkv {
+
+struct CheckedClusterOptions {
+  ClusterOptions cluster;
+  TrafficOptions traffic;
+  KeyWorkloadOptions keys;
+  bool runs_prefix_workload = true;
+};
+
+class CheckedCluster : public SimulatedCluster {
+ public:
+  explicit CheckedCluster(const CheckedClusterOptions& options);
+
+  FaultInjector& faults() { return faults_; }
+  Traffic& traffic() { return traffic_; }
+
+  void StartClients();
+  // Waits for the pipelines in flight. Clients cannot be started again.
+  void StopClients();
+
+  // Ends all faults and requires that every operation finishes, every shard becomes healthy, the
+  // routing map matches the logs, all data reads back, `verify` passes and no file is leaked.
+  void HealAndCheckConvergence();
+
+ private:
+  bool DoRoutesMatchLogs();
+  void VerifyShards();
+  void CheckStatus();
+  void WaitUntilFilesAreCollected();
+
+  bool runs_prefix_workload_;
+  FaultInjector faults_;
+  StateMonitor state_monitor_;
+  Traffic traffic_;
+  KeyWorkload key_workload_;
+  PrefixWorkload prefix_workload_;
+  TaskScope clients_;
+};
+
+}  // namespace pinkv

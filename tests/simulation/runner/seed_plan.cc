@@ -1,0 +1,101 @@
+#include "simulation/runner/seed_plan.h"
+
+namespace pinkv {
+namespace {
+
+// Never empty.
+template <typename T>
+std::vector<T> DrawSubset(SeededRandom& random, const std::vector<T>& values, double probability) {
+  std::vector<T> subset = {random.DrawElement(values)};
+  for (const T& value : values) {
+    if (random.DrawBool(probability)) subset.push_back(value);
+  }
+  return subset;
+}
+
+ClusterOptions DrawClusterOptions(SeededRandom& random) {
+  ClusterOptions options{.seed = random.DrawBits(),
+                         .node_count = random.DrawOneOf({3U, 4U, 4U, 4U, 5U, 5U, 6U}),
+                         .shard_count = random.DrawOneOf({1U, 2U, 2U, 2U, 2U, 3U, 3U, 4U}),
+                         .loops_per_node = random.DrawOneOf({1U, 1U, 2U})};
+  options.node = {
+      .memory_bytes = random.DrawOneOf({16 * kMiB, 32 * kMiB, 256 * kMiB}),
+      .lease_cap_bytes = random.DrawOneOf({64 * kKiB, 512 * kKiB, 2 * kMiB, kGiB}),
+      .checkpoint_interval = random.DrawOneOf<Duration>({200ms, 1s, 1s, 3s}),
+      .segment_size_bytes = random.DrawOneOf({64 * kKiB, 128 * kKiB, 256 * kKiB}),
+      .max_transfer_bytes_per_second = random.DrawOneOf<uint64_t>({0, 0, 100 * kKiB, kMiB})};
+  options.disk.max_latency = random.DrawOneOf<Duration>({100us, 400us, 2ms, 8ms});
+  options.network = {.max_latency = random.DrawOneOf<Duration>({60us, 250us, 1ms, 5ms}),
+                     .socket_buffer_bytes = random.DrawOneOf({16 * kKiB, 512 * kKiB}),
+                     .fragmentation_probability = random.DrawOneOf({0.0, 0.1})};
+  options.metadata.max_latency = random.DrawOneOf<Duration>({500us, 2ms, 20ms});
+  return options;
+}
+
+KeyWorkloadOptions DrawKeyWorkloadOptions(SeededRandom& random) {
+  return {.client_count = random.DrawBetween(1, 4),
+          .keys_per_hash_tag = random.DrawOneOf({2U, 6U, 16U}),
+          .kinds = DrawSubset(random, KeyWorkloadOptions{}.kinds, 0.6),
+          .max_value_bytes = random.DrawOneOf<uint16_t>({20, 1000, 1000, 30'000}),
+          .max_pipeline_size = random.DrawOneOf({1U, 3U, 6U}),
+          .expiring_key_probability = random.DrawOneOf({0.0, 0.2, 0.8}),
+          .multi_probability = random.DrawOneOf({0.0, 0.1, 0.3}),
+          .read_only_pipeline_probability = random.DrawOneOf({0.2, 0.5})};
+}
+
+OperatorOptions DrawOperatorOptions(SeededRandom& random) {
+  using enum OperatorAction;
+  return {
+      .actions = DrawSubset<OperatorAction>(random,
+                                            {kMigrate, kMigrate, kMigrate, kReplaceNode,
+                                             kReplaceNode, kFailover, kVerify, kCancelMigration},
+                                            0.45),
+      .mean_interval = random.DrawOneOf<Duration>({300ms, 700ms, 1500ms})};
+}
+
+}  // namespace
+
+std::string SeedPlan::ToString() const {
+  const ClusterOptions& cluster = options.cluster;
+  std::vector<std::string_view> fault_names(fault_kinds.size());
+  std::ranges::transform(fault_kinds, fault_names.begin(),
+                         [](FaultKind kind) { return GetName(kind); });
+  return fmt::format(
+      "{} ms, {} nodes, {} shards, memory {}, segment size {}, lease cap {}, checkpoint interval "
+      "{} ms, transfer rate {}, latency of disk {} us, network {} us and etcd {} us, faults [{}]",
+      duration / 1ms, cluster.node_count, cluster.shard_count, cluster.node.memory_bytes,
+      cluster.node.segment_size_bytes, cluster.node.lease_cap_bytes,
+      cluster.node.checkpoint_interval / 1ms, cluster.node.max_transfer_bytes_per_second,
+      cluster.disk.max_latency / 1us, cluster.network.max_latency / 1us,
+      cluster.metadata.max_latency / 1us, fmt::join(fault_names, ", "));
+}
+
+SeedPlan DrawSeedPlan(uint64_t seed) {
+  SeededRandom random(seed);
+  const bool has_faults = random.DrawBool(0.88);
+  SeedPlan plan{
+      .options = {.cluster = DrawClusterOptions(random),
+                  .traffic = {.hash_tag_count = random.DrawBetween(1, 6),
+                              .think_time = random.DrawOneOf<Duration>({20ms, 50ms, 100ms}),
+                              .burst_size = random.DrawOneOf({0U, 2U, 5U}),
+                              .allows_errors = has_faults},
+                  .keys = DrawKeyWorkloadOptions(random),
+                  .runs_prefix_workload = random.DrawBool(0.5)},
+      .operations = DrawOperatorOptions(random),
+      .duration =
+          random.DrawBool(0.02) ? random.DrawDuration(20s, 60s) : random.DrawDuration(2s, 8s)};
+  if (!has_faults) return plan;
+
+  std::vector<FaultKind> all_kinds(kFaultKindCount);
+  for (size_t index = 0; index < kFaultKindCount; ++index) {
+    all_kinds[index] = static_cast<FaultKind>(index);
+  }
+  plan.fault_kinds = DrawSubset(random, all_kinds, random.DrawOneOf({0.1, 0.25, 0.6}));
+  plan.has_bootstrap_faults = random.DrawBool(0.1);
+  plan.mean_fault_interval = random.DrawOneOf<Duration>({250ms, 700ms, 2s});
+  plan.max_fault_duration = random.DrawOneOf<Duration>({300ms, 1500ms, 6s});
+  plan.step_fault_probability = random.DrawOneOf({0.0, 0.05, 0.15, 0.3});
+  return plan;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,111 @@
+#include "simulation/runner/seed_run.h"
+
+#include "base/logging.h"
+#include "simulation/cluster/protocol_steps.h"
+#include "simulation/runner/seed_plan.h"
+
+namespace pinkv {
+namespace {
+
+class SeedRun {
+ public:
+  explicit SeedRun(SeedPlan plan)
+      : plan_(std::move(plan)), cluster_(plan_.options), random_(cluster_.random()) {}
+
+  SeedReport Run() {
+    LogInfo("simulator: {}", plan_.ToString());
+    if (!plan_.has_bootstrap_faults) cluster_.WaitUntilSettled();
+    cluster_.StartClients();
+    if (!plan_.fault_kinds.empty()) ScheduleFaults();
+    TaskScope operator_scope(cluster_.client_machine());
+    operator_scope.Spawn(RunOperator(cluster_.traffic(), plan_.operations));
+    cluster_.simulation().RunFor(plan_.duration);
+    operator_scope.CancelAll();
+    cluster_.HealAndCheckConvergence();
+    return FinishReport();
+  }
+
+ private:
+  void ScheduleAtRandomTime(Duration max_delay, SimulatedClock::Callback callback) {
+    cluster_.simulation().clock().ScheduleAfter(random_.DrawDuration(0s, max_delay),
+                                                std::move(callback));
+  }
+
+  SimulatedNode& DrawNode() { return random_.DrawElement(cluster_.nodes()); }
+
+  void ScheduleFaults() {
+    for (int64_t count = plan_.duration / plan_.mean_fault_interval; count > 0; --count) {
+      ScheduleAtRandomTime(plan_.duration, [this] { InjectFault(DrawNode()); });
+    }
+    if (std::ranges::count(plan_.fault_kinds, FaultKind::kRolledBackDisk) > 0) {
+      for (int64_t count = plan_.duration / 200ms; count > 0; --count) {
+        ScheduleAtRandomTime(plan_.duration,
+                             [this] { cluster_.faults().SaveSnapshot(DrawNode()); });
+      }
+    }
+    for (const std::string_view step : kProtocolSteps) ScheduleStepFault(step);
+    for (const std::string_view step : kStorageSteps) ScheduleStepFault(step);
+  }
+
+  void ScheduleStepFault(std::string_view step) {
+    if (!random_.DrawBool(plan_.step_fault_probability)) return;
+    const auto inject = [this, step](SimulatedNode& node) {
+      if (random_.DrawBool(0.3)) {
+        // Lands between this step and the next one, when some of its messages have arrived.
+        ScheduleAtRandomTime(2 * (plan_.options.cluster.network.max_latency +
+                                  plan_.options.cluster.disk.max_latency),
+                             [this, &node] { InjectFault(node); });
+      } else if (InjectFault(random_.DrawBool(0.6) ? node : DrawNode())) {
+        ++report_.faulted_probes[std::string(step)];
+      }
+    };
+    const Duration max_delay = plan_.has_bootstrap_faults ? 0s : plan_.duration * 3 / 4;
+    ScheduleAtRandomTime(max_delay, [=, this] { cluster_.faults().RunAtProbe(step, inject); });
+  }
+
+  bool InjectFault(SimulatedNode& node) {
+    const FaultKind kind = random_.DrawElement(plan_.fault_kinds);
+    const Duration max_duration = plan_.max_fault_duration / random_.DrawOneOf({1, 1, 5, 50});
+    if (!cluster_.faults().Inject(kind, node, random_.DrawDuration(0s, max_duration))) return false;
+    ++report_.totals[fmt::format("faults: {}", GetName(kind))];
+    return true;
+  }
+
+  SeedReport FinishReport() {
+    const TrafficCounters& counters = cluster_.traffic().counters();
+    report_.totals.insert({{"commands: executed", counters.executed_count},
+                           {"commands: executed on replicas", counters.replica_read_count},
+                           {"commands: rejected", counters.rejected_count},
+                           {"commands: unanswered", counters.unanswered_count},
+                           {"seeds without faults", plan_.fault_kinds.empty() ? 1 : 0},
+                           {"virtual milliseconds", cluster_.GetElapsedTime() / 1ms}});
+    for (const auto& [id, operation] : cluster_.GetView().operations) {
+      ++report_.totals[fmt::format("operations: {} {}", GetName(operation.record.type),
+                                   GetName(operation.record.state))];
+    }
+    const Simulation::ProbeCounts& probe_counts = cluster_.simulation().probe_counts();
+    report_.reached_probes.insert(probe_counts.begin(), probe_counts.end());
+    // Every latency is drawn from this generator, so its state reflects the number of events.
+    report_.trace_hash = cluster_.trace_hash() ^ random_.DrawBits();
+    return report_;
+  }
+
+  const SeedPlan plan_;
+  CheckedCluster cluster_;
+  SeededRandom& random_;
+  SeedReport report_;
+};
+
+}  // namespace
+
+void SeedReport::Add(const SeedReport& other) {
+  trace_hash += other.trace_hash;
+  for (const auto counts :
+       {&SeedReport::totals, &SeedReport::reached_probes, &SeedReport::faulted_probes}) {
+    for (const auto& [name, count] : other.*counts) (this->*counts)[name] += count;
+  }
+}
+
+SeedReport RunSeed(uint64_t seed) { return SeedRun(DrawSeedPlan(seed)).Run(); }
+
+}  // namespace pinkv

@@ -1,0 +1,93 @@
+#include "simulation/workload/command_generator.h"
+
+#include "commands/inline_collection.h"
+
+namespace pinkv {
+
+KeyCommand MakeFullRead(KeyKind kind) {
+  if (kind == KeyKind::kSortedSet) return {Opcode::kZRange, {0, INT32_MAX}};
+  return {.opcode = kind == KeyKind::kHash ? Opcode::kHGetAll : Opcode::kGet};
+}
+
+KeyShape CommandGenerator::DrawShape(KeyKind kind, uint16_t max_value_bytes, bool uses_expiry) {
+  const auto [member_count, member_padding_bytes] =
+      random_.DrawOneOf<std::pair<uint32_t, uint16_t>>({{5, 0},
+                                                        {12, kMaxInlineBytes / 6},
+                                                        {kMaxInlineMembers + 20, 0},
+                                                        {2 * kMaxInlineMembers, 20}});
+  return {kind, member_count, member_padding_bytes, max_value_bytes, uses_expiry};
+}
+
+KeyCommand CommandGenerator::DrawRead(const KeyShape& shape) {
+  if (shape.uses_expiry && random_.DrawBool(0.2)) return {.opcode = Opcode::kPExpireTime};
+  const bool is_hash = shape.kind == KeyKind::kHash;
+  if ((!is_hash && shape.kind != KeyKind::kSortedSet) || random_.DrawBool(0.1)) {
+    return MakeFullRead(shape.kind);
+  }
+  if (random_.DrawBool(0.2)) return {.opcode = is_hash ? Opcode::kHLen : Opcode::kZCard};
+  if (is_hash) return {Opcode::kHGet, {DrawMember(shape)}};
+  if (random_.DrawBool(0.6)) {
+    return {random_.DrawOneOf({Opcode::kZScore, Opcode::kZRank}), {DrawMember(shape)}};
+  }
+  const Word first_rank = DrawInteger(0, shape.member_count / 2);
+  return {Opcode::kZRange, {first_rank, first_rank + DrawInteger(0, 5)}};
+}
+
+KeyCommand CommandGenerator::DrawWrite(const KeyShape& shape, UnixMillis now) {
+  if (random_.DrawBool(shape.kind == KeyKind::kString ? 0.15 : 0.03)) {
+    return {.opcode = Opcode::kDel};
+  }
+  if (shape.uses_expiry && random_.DrawBool(0.2)) {
+    if (random_.DrawBool(0.25)) return {.opcode = Opcode::kPersist};
+    return {Opcode::kPExpireAt, {DrawExpiry(now)}};
+  }
+  if (shape.kind == KeyKind::kCounter) return {Opcode::kIncrBy, {DrawInteger(1, 1'000'000)}};
+  if (shape.kind != KeyKind::kString) return DrawCollectionWrite(shape);
+  KeyCommand command{Opcode::kSet, {DrawValue(shape.max_value_bytes)}};
+  if (shape.uses_expiry && random_.DrawBool(0.5)) command.arguments.push_back(DrawExpiry(now));
+  return command;
+}
+
+KeyCommand CommandGenerator::DrawCollectionWrite(const KeyShape& shape) {
+  const bool is_hash = shape.kind == KeyKind::kHash;
+  if (random_.DrawBool(0.15)) return {is_hash ? Opcode::kHDel : Opcode::kZRem, DrawMembers(shape)};
+  if (!is_hash && random_.DrawBool(0.4)) {
+    if (random_.DrawBool(0.2)) return {Opcode::kZPopMin, {DrawInteger(1, 3)}};
+    return {Opcode::kZIncrBy, {DrawInteger(-50, 50), DrawMember(shape)}};
+  }
+  KeyCommand command{.opcode = is_hash ? Opcode::kHSet : Opcode::kZAdd};
+  for (const Word member : DrawMembers(shape)) {
+    command.arguments.push_back(is_hash ? member : DrawInteger(-100, 100));
+    command.arguments.push_back(is_hash ? DrawValue(shape.member_padding_bytes) : member);
+  }
+  return command;
+}
+
+Word CommandGenerator::DrawInteger(Word min, Word max) {
+  return min + static_cast<Word>(random_.DrawBelow(max - min + 1));
+}
+
+Word CommandGenerator::DrawValue(uint16_t max_bytes) {
+  return MakeToken(++last_serial_, random_.DrawBetween(0, max_bytes));
+}
+
+Words CommandGenerator::DrawMembers(const KeyShape& shape) {
+  Words members(random_.DrawBool(0.15)
+                    ? random_.DrawBetween(shape.member_count / 2, shape.member_count)
+                    : random_.DrawBetween(1, 3));
+  uint64_t index = random_.DrawBelow(shape.member_count);
+  for (Word& member : members) {
+    member = MakeToken(index++ % shape.member_count, shape.member_padding_bytes);
+  }
+  return members;
+}
+
+Word CommandGenerator::DrawMember(const KeyShape& shape) {
+  return MakeToken(random_.DrawBelow(shape.member_count), shape.member_padding_bytes);
+}
+
+UnixMillis CommandGenerator::DrawExpiry(UnixMillis now) {
+  return now + DrawInteger(1, random_.DrawOneOf({50, 500, 4000, 100'000'000}));
+}
+
+}  // namespace pinkv

@@ -1,0 +1,64 @@
+// Clients that share strings, counters, hashes and sorted sets. The process aborts if a key's
+// history is not linearizable, or if a value is acknowledged before two disks have it.
+#pragma once
+
+#include <deque>
+
+#include "simulation/checks/durability_monitor.h"
+#include "simulation/cluster/fault_injector.h"
+#include "simulation/workload/command_generator.h"
+#include "simulation/workload/simulated_client.h"
+
+namespace pinkv {
+
+struct KeyWorkloadOptions {
+  size_t client_count = 3;
+  size_t keys_per_hash_tag = 8;
+  std::vector<KeyKind> kinds = {KeyKind::kString, KeyKind::kCounter, KeyKind::kHash,
+                                KeyKind::kSortedSet};
+  uint16_t max_value_bytes = 2000;
+  size_t max_pipeline_size = 4;
+  double expiring_key_probability = 0.25;
+  double multi_probability = 0.15;
+  double read_only_pipeline_probability = 0.4;
+};
+
+class KeyWorkload {
+ public:
+  KeyWorkload(Traffic& traffic, const FaultInjector& faults, KeyWorkloadOptions options);
+
+  // The clients end when the traffic stops.
+  void SpawnClients(TaskScope& scope);
+  // Reads every key that was ever used, with its expiry. No client may be running.
+  Task<> ReadAllKeys();
+
+ private:
+  struct WorkloadKey {
+    const HashTag* tag;
+    std::string name;
+    KeyShape shape;
+    KeyHistory history;
+  };
+
+  Task<> RunClient(bool uses_replicas);
+  // Its completions are empty if the drawn keys accept no further command.
+  ClientRequest DrawRequest(const HashTag& tag, bool is_read_only, uint64_t pipeline_id);
+  WorkloadKey& DrawKey(const HashTag& tag, bool is_write);
+  WorkloadKey* CreateKey(const HashTag& tag);
+  void AddCommand(ClientRequest& request, WorkloadKey& key, KeyCommand command,
+                  uint64_t pipeline_id);
+  void CheckDurability(const WorkloadKey& key, const KeyCommand& command) const;
+
+  Traffic& traffic_;
+  const FaultInjector& faults_;
+  KeyWorkloadOptions options_;
+  SeededRandom& random_;
+  CommandGenerator generator_;
+  DurabilityMonitor durability_;
+  std::deque<WorkloadKey> keys_;
+  // The first keys_per_hash_tag keys of each tag are writable. The others are only read.
+  std::map<std::string, std::vector<WorkloadKey*>> keys_by_tag_;
+  uint64_t pipeline_count_ = 0;
+};
+
+}  // namespace pinkv

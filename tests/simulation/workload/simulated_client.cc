@@ -1,0 +1,186 @@
+#include "simulation/workload/simulated_client.h"
+
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kRefreshInterval = 1s;
+constexpr Duration kFaultFreeTimeout = 5s;
+// The default of redis-py and ioredis.
+constexpr size_t kMaxRedirectCount = 16;
+constexpr auto kRejectionPrefixes =
+    std::to_array<std::string_view>({"TRYAGAIN ", "CLUSTERDOWN ", "LOADING ", "OOM ", "ERR "});
+
+}  // namespace
+
+SimulatedClient::SimulatedClient(Traffic& traffic, bool uses_replicas)
+    : traffic_(traffic),
+      machine_(traffic.cluster().client_machine()),
+      random_(traffic.cluster().random()),
+      uses_replicas_(uses_replicas),
+      timeout_(traffic.options().allows_errors ? random_.DrawOneOf<Duration>({300ms, 1s, 4s})
+                                               : kFaultFreeTimeout) {}
+
+Task<const HashTag*> SimulatedClient::WaitForNextHashTag() {
+  if (!co_await traffic_.WaitForNextPipeline(redirect_.has_value())) co_return nullptr;
+  co_return redirect_ ? tag_ : &random_.DrawElement(traffic_.hash_tags());
+}
+
+Task<bool> SimulatedClient::Connect(const HashTag& tag, bool is_read_only) {
+  const Status status =
+      co_await WithTimeout(machine_, timeout_, SelectConnection(tag, is_read_only));
+  if (!status) HandleConnectionError(status.error());
+  co_return status.has_value();
+}
+
+const HashTag& SimulatedClient::DrawColocatedHashTag() {
+  const HashTag& tag = random_.DrawElement(traffic_.hash_tags());
+  const bool is_colocated = std::ranges::equal(FindEndpoints(tag.slot), FindEndpoints(tag_->slot));
+  return is_colocated || random_.DrawBool(0.05) ? tag : *tag_;
+}
+
+Task<bool> SimulatedClient::Exchange(std::vector<ClientRequest> requests) {
+  Socket& socket = *connections_.at(endpoint_).socket;
+  for (const ClientRequest& request : requests) {
+    if (request.completions.size() > 1) socket.Send("*1\r\n$5\r\nMULTI\r\n");
+    socket.Send(request.encoded_commands);
+    if (request.completions.size() > 1) socket.Send("*1\r\n$4\r\nEXEC\r\n");
+  }
+  has_rejection_ = false;
+  std::span<const ClientRequest> remaining = requests;
+  const Status status = co_await WithTimeout(machine_, timeout_, CompleteRequests(remaining));
+  if (!status) HandleConnectionError(status.error());
+  for (const ClientRequest& request : remaining) {
+    traffic_.counters().unanswered_count += request.completions.size();
+    for (const auto& complete : request.completions) complete(CommandOutcome::kUnknown, {});
+  }
+  redirect_count_ = redirect_ ? redirect_count_ + 1 : 0;
+  if (redirect_count_ >= kMaxRedirectCount) {
+    ReportError(fmt::format("slot {} was redirected {} times", tag_->slot, redirect_count_));
+    redirect_.reset();
+  }
+  co_return status && !has_rejection_;
+}
+
+std::span<const Endpoint> SimulatedClient::FindEndpoints(SlotId slot) const {
+  for (const auto& [range, endpoints] : slot_map_) {
+    if (range.first <= slot && slot <= range.last) return endpoints;
+  }
+  return {};
+}
+
+Task<Status> SimulatedClient::SelectConnection(const HashTag& tag, bool is_read_only) {
+  is_on_replica_ = false;
+  const std::optional<Endpoint> redirect = std::exchange(redirect_, {});
+  if (std::exchange(tag_, &tag) == &tag && redirect) co_return co_await OpenConnection(*redirect);
+  if (machine_.Now() >= refresh_time_) CO_RETURN_IF_ERROR(co_await RefreshSlotMap());
+  const std::span<const Endpoint> endpoints = FindEndpoints(tag.slot);
+  if (endpoints.empty()) {
+    co_return MakeError(ErrorCode::kNotFound, "CLUSTER SLOTS omits slot {}", tag.slot);
+  }
+  const size_t index = uses_replicas_ && is_read_only ? random_.DrawBelow(endpoints.size()) : 0;
+  is_on_replica_ = index > 0;
+  co_return co_await OpenConnection(endpoints[index]);
+}
+
+Task<Status> SimulatedClient::OpenConnection(Endpoint endpoint) {
+  endpoint_ = std::move(endpoint);
+  Connection& connection = connections_[endpoint_];
+  if (connection.socket) {
+    // Like a connection pool, it notices that an idle connection was closed.
+    const Status status = co_await WithTimeout(machine_, 0s, connection.socket->Receive());
+    PINKV_CHECK(!status, "{} sent an unsolicited reply", endpoint_.ToString());
+    if (status.error().code == ErrorCode::kTimeout) co_return {};
+    connection = {};
+  }
+  CO_ASSIGN_OR_RETURN(connection.socket, co_await machine_.network().Connect(endpoint_));
+  if (!uses_replicas_) co_return {};
+  connection.socket->Send("*1\r\n$8\r\nREADONLY\r\n");
+  CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveNextReply());
+  PINKV_CHECK(reply.text() == "OK", "READONLY replied {}", reply.ToString());
+  co_return {};
+}
+
+Task<Status> SimulatedClient::RefreshSlotMap() {
+  refresh_time_ = machine_.Now() + kRefreshInterval;
+  const bool asks_last_copy = connections_.contains(endpoint_) && random_.DrawBool(0.5);
+  CO_RETURN_IF_ERROR(co_await OpenConnection(
+      asks_last_copy ? endpoint_
+                     : random_.DrawElement(traffic_.cluster().nodes()).GetSeedEndpoint()));
+  connections_.at(endpoint_).socket->Send("*2\r\n$7\r\nCLUSTER\r\n$5\r\nSLOTS\r\n");
+  CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveNextReply());
+  slot_map_.clear();
+  for (const ReplyView entry : reply) {
+    auto& [range, endpoints] = slot_map_.emplace_back();
+    range = {SlotId{static_cast<uint16_t>(entry[0].integer())},
+             SlotId{static_cast<uint16_t>(entry[1].integer())}};
+    for (size_t index = 2; index < entry.size(); ++index) {
+      endpoints.emplace_back(std::string(entry[index][0].text()), entry[index][1].integer());
+    }
+  }
+  co_return {};
+}
+
+Task<Result<ReplyView>> SimulatedClient::ReceiveNextReply() {
+  Connection& connection = connections_.at(endpoint_);
+  return ReceiveReply(*connection.socket, connection.parser);
+}
+
+Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& remaining) {
+  TrafficCounters& counters = traffic_.counters();
+  for (; !remaining.empty(); remaining = remaining.subspan(1)) {
+    const auto& completions = remaining.front().completions;
+    const bool is_multi = completions.size() > 1;
+    for (size_t index = 0; is_multi && index <= completions.size(); ++index) {
+      CO_ASSIGN_OR_RETURN(const ReplyView queued, co_await ReceiveNextReply());
+      if (queued.type() == ReplyType::kError) HandleErrorReply(queued.text());
+    }
+    CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveNextReply());
+    traffic_.cluster().AddToTrace(reply.text());
+    if (reply.type() == ReplyType::kError) {
+      if (!has_rejection_ || !reply.text().starts_with("EXECABORT ")) {
+        HandleErrorReply(reply.text());
+      }
+      counters.rejected_count += completions.size();
+      for (const auto& complete : completions) complete(CommandOutcome::kRejected, {});
+      continue;
+    }
+    PINKV_CHECK(!is_multi || reply.size() == completions.size(), "EXEC: {}", reply.ToString());
+    counters.executed_count += completions.size();
+    if (is_on_replica_) counters.replica_read_count += completions.size();
+    for (size_t index = 0; index < completions.size(); ++index) {
+      completions[index](CommandOutcome::kExecuted, is_multi ? reply[index] : reply);
+    }
+  }
+  co_return {};
+}
+
+void SimulatedClient::HandleErrorReply(std::string_view text) {
+  has_rejection_ = true;
+  if (!text.starts_with("MOVED ")) {
+    const auto is_prefix = [&](std::string_view prefix) { return text.starts_with(prefix); };
+    PINKV_CHECK(std::ranges::any_of(kRejectionPrefixes, is_prefix), "unexpected error {:?}", text);
+    return ReportError(text);
+  }
+  LogDebug("client: {} replied {}", endpoint_.ToString(), text);
+  // A client that keeps its stale slot map sends requests to former owners and primaries.
+  if (random_.DrawBool(0.5)) refresh_time_ = {};
+  if (text.starts_with(fmt::format("MOVED {} ", tag_->slot))) {
+    redirect_ = ParseEndpoint(text.substr(text.rfind(' ') + 1)).value();
+  }
+}
+
+void SimulatedClient::HandleConnectionError(const Error& error) {
+  ReportError(error.message);
+  connections_.erase(endpoint_);
+  refresh_time_ = {};
+}
+
+void SimulatedClient::ReportError(std::string_view message) {
+  PINKV_CHECK(traffic_.options().allows_errors, "client error without a fault, from {}: {}",
+              endpoint_.ToString(), message);
+  LogDebug("client: error from {}: {}", endpoint_.ToString(), message);
+}
+
+}  // namespace pinkv

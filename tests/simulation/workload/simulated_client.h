@@ -1,0 +1,72 @@
+// A cluster client with a cached slot map and one pipeline at a time. It never repeats a request.
+#pragma once
+
+#include <map>
+
+#include "resp/reply_parser.h"
+#include "simulation/checks/key_history.h"
+#include "simulation/workload/traffic.h"
+
+namespace pinkv {
+
+// One command, or several that execute as a MULTI block.
+struct ClientRequest {
+  // `reply` is present exactly if the outcome is kExecuted.
+  using Completion = std::function<void(CommandOutcome outcome, std::optional<ReplyView> reply)>;
+
+  std::string encoded_commands;
+  std::vector<Completion> completions;  // One for each command.
+};
+
+class SimulatedClient {
+ public:
+  // With `uses_replicas`, every connection is in READONLY mode.
+  SimulatedClient(Traffic& traffic, bool uses_replicas);
+
+  // Waits until the next pipeline is due. Returns the hash tag that was redirected, or else a
+  // random one, or null once the traffic is stopped.
+  Task<const HashTag*> WaitForNextHashTag();
+  // Selects the connection for Exchange. Returns false if there is none.
+  Task<bool> Connect(const HashTag& tag, bool is_read_only);
+  // A random hash tag that the slot map assigns to the shard of the connected one. Rarely another.
+  const HashTag& DrawColocatedHashTag();
+  // Sends `requests` as one pipeline, and calls each completion when its outcome is determined.
+  // Returns true if all were executed.
+  Task<bool> Exchange(std::vector<ClientRequest> requests);
+
+ private:
+  struct Connection {
+    std::unique_ptr<Socket> socket;
+    ReplyParser parser;
+  };
+
+  // The primary comes first. Empty if the slot map lacks the slot.
+  std::span<const Endpoint> FindEndpoints(SlotId slot) const;
+  Task<Status> SelectConnection(const HashTag& tag, bool is_read_only);
+  Task<Status> OpenConnection(Endpoint endpoint);
+  Task<Status> RefreshSlotMap();
+  Task<Result<ReplyView>> ReceiveNextReply();
+  Task<Status> CompleteRequests(std::span<const ClientRequest>& remaining);
+  void HandleErrorReply(std::string_view text);
+  void HandleConnectionError(const Error& error);
+  void ReportError(std::string_view message);
+
+  Traffic& traffic_;
+  SimulatedMachine& machine_;
+  SeededRandom& random_;
+  bool uses_replicas_;
+  Duration timeout_;
+  std::vector<std::pair<SlotRange, std::vector<Endpoint>>> slot_map_;
+  MonotonicTime refresh_time_;
+  std::map<Endpoint, Connection> connections_;
+
+  // Of the current pipeline.
+  const HashTag* tag_ = nullptr;
+  Endpoint endpoint_;
+  bool is_on_replica_ = false;
+  bool has_rejection_ = false;
+  std::optional<Endpoint> redirect_;
+  size_t redirect_count_ = 0;
+};
+
+}  // namespace pinkv

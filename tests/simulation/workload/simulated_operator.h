@@ -1,0 +1,25 @@
+// An operator who requests operations without waiting for earlier ones.
+#pragma once
+
+#include "server/verification.h"
+#include "simulation/workload/traffic.h"
+
+namespace pinkv {
+
+enum class OperatorAction { kMigrate, kReplaceNode, kFailover, kVerify, kCancelMigration };
+
+struct OperatorOptions {
+  std::vector<OperatorAction> actions;  // Drawn uniformly, so repetition is a weight.
+  Duration mean_interval = 1s;
+};
+
+// Runs until it is cancelled. Requires at least one action.
+Task<> RunOperator(Traffic& traffic, OperatorOptions options);
+
+// Marks the oldest unfinished migration, if any, as cancelled in etcd.
+void CancelMigration(SimulatedCluster& cluster);
+
+// Parses the reply of PINKV VERIFY. Aborts the process if two copies report different content.
+ShardVerification CheckVerification(const std::string& reply);
+
+}  // namespace pinkv

@@ -1,0 +1,53 @@
+// What the simulated clients share: their slots, their pacing and their counters.
+#pragma once
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace pinkv {
+
+struct TrafficOptions {
+  size_t hash_tag_count = 4;
+  // The mean pause between two pipelines of one client.
+  Duration think_time = 20ms;
+  // A step of a failover, sync or handoff makes the clients send this many pipelines without pause.
+  size_t burst_size = 4;
+  // If false, any error but MOVED, a disconnect, a timeout or a redirect loop aborts the process.
+  bool allows_errors = true;
+};
+
+struct HashTag {
+  std::string text;  // With its braces.
+  SlotId slot;
+};
+
+struct TrafficCounters {
+  uint64_t executed_count = 0;
+  uint64_t replica_read_count = 0;  // Executed by a copy that the client took for a replica.
+  uint64_t rejected_count = 0;
+  uint64_t unanswered_count = 0;
+};
+
+class Traffic {
+ public:
+  Traffic(SimulatedCluster& cluster, TrafficOptions options);
+
+  SimulatedCluster& cluster() { return cluster_; }
+  const TrafficOptions& options() const { return options_; }
+  const std::vector<HashTag>& hash_tags() const { return hash_tags_; }
+  TrafficCounters& counters() { return counters_; }
+
+  // Waits until a client's next pipeline is due. Returns false once the traffic is stopped.
+  Task<bool> WaitForNextPipeline(bool follows_redirect);
+  void Stop();
+
+ private:
+  SimulatedCluster& cluster_;
+  TrafficOptions options_;
+  std::vector<HashTag> hash_tags_;
+  TrafficCounters counters_;
+  size_t remaining_burst_size_ = 0;
+  bool is_stopped_ = false;
+  Notifier changed_;
+};
+
+}  // namespace pinkv
