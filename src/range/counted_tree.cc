@@ -82,6 +82,19 @@ struct CountedTree::Node {
     return std::partition_point(items.begin() + first_index, items.begin() + count, is_low) -
            items.begin();
   }
+
+  // FindPartitionPoint for a predicate that compares with `probe`. Counting first words has no
+  // unpredictable branch and no dependent load, and usually leaves at most one item to compare.
+  template <typename Predicate>
+  [[gnu::always_inline]] size_t Search(size_t first_index, const Probe& probe,
+                                       Predicate is_low) const {
+    size_t low = first_index;
+    for (size_t index = first_index; index < count; ++index) {
+      low += static_cast<size_t>(items[index].prefix[0] < probe.prefix[0]);
+    }
+    if (low == count || !is_low(items[low])) return low;
+    return FindPartitionPoint(low + 1, is_low);
+  }
 };
 
 struct CountedTree::Leaf : Node {
@@ -90,7 +103,7 @@ struct CountedTree::Leaf : Node {
   Leaf* next = nullptr;
 
   size_t FindLowerBound(const Probe& probe) const {
-    return FindPartitionPoint(0, [&](const Item& item) { return probe.CompareTo(item) > 0; });
+    return Search(0, probe, [&](const Item& item) { return probe.CompareTo(item) > 0; });
   }
   bool HasKeyAt(size_t index, const Probe& probe) const {
     return index < count && probe.CompareTo(items[index]) == 0;
@@ -147,7 +160,7 @@ CountedTree::Leaf* CountedTree::Descend(const Probe& probe, Visitor visit) const
   Node* node = root_;
   for (size_t level = inner_level_count_; level > 0; --level) {
     auto* inner = static_cast<Inner*>(node);
-    const size_t child_index = inner->FindPartitionPoint(1, is_low) - 1;
+    const size_t child_index = inner->Search(1, probe, is_low) - 1;
     node = inner->children[child_index];
     if (level <= 2) PrefetchMemory(node, 0, level == 1 ? sizeof(Leaf) : sizeof(Inner));
     visit(inner, child_index);
