@@ -37,6 +37,7 @@ TopologyShard DescribeShard(const ClientContext& context, const ShardRecord& rec
       shard.voters.push_back(member);
     }
   }
+  std::ranges::sort(std::span(shard.voters).subspan(1), {}, &Member::copy);
   return shard;
 }
 
