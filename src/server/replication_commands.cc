@@ -85,7 +85,7 @@ Task<Status> HandleWait(ServerRequest& request) {
 Task<Status> HandleWaitForDisks(ServerRequest& request) {
   CO_ASSIGN_OR_RETURN(const int64_t local_count, ParseIntegerArgument(request.arguments[1]));
   if (local_count != 0 && local_count != 1) {
-    co_return MakeUserError("ERR value is out of range, must be between 0 and 1");
+    co_return MakeUserError("ERR value is out of range, value must between 0 and 1");
   }
   CO_ASSIGN_OR_RETURN(const int64_t count,
                       co_await WaitForReplicas(request, request.arguments.subspan(2)));
