@@ -1,0 +1,179 @@
+"""Generates seeded requests for every data command, with edge values and malformed arguments."""
+
+import random
+import re
+
+KEYS_BY_TYPE = {
+    kind: [f"{{diff}}{kind}{index}" for index in range(3)]
+    for kind in ("string", "hash", "set", "zset")
+}
+GENERAL_KEYS = [key for keys in KEYS_BY_TYPE.values() for key in keys]
+# Lexicographic ranges are defined only if all scores are equal, so this key has its own requests.
+LEXICOGRAPHIC_KEY = "{diff}lex"
+ALL_KEYS = [*GENERAL_KEYS, LEXICOGRAPHIC_KEY]
+
+EDGE_INTEGERS = [str(value) for value in (2**63 - 1, -(2**63), 2**63, 1000, -1000)]
+EDGE_FLOATS = ["inf", "-inf", "+inf", "-0", "1e308", "5e-324", "1e-7", "0.1", "3e18", "1e21", ".5"]
+EDGE_NAMES = ["", "m1\0", "\xff", "a\r\nb", "7", "m" * 200]
+INVALID_ARGUMENTS = ["", "x", "0", "-1", "2", "01", "1.5", "nan", "(", "nx", "limit", "withscores"]
+
+# In a template, an upper-case word is a placeholder, a|b is a choice, [x] is optional and <x>
+# occurs one to four times.
+MUTABLE_TEMPLATES = """
+del|unlink KEY [KEY]
+exists|touch <KEY>
+type|ttl|pttl|expiretime|pexpiretime|persist KEY
+rename|renamenx|copy STRING STRING
+rename|renamenx|copy HASH HASH
+copy SET SET [replace]
+copy ZSET ZSET [replace]
+get|getdel|strlen|incr|decr STRING
+set STRING VALUE [nx|xx] [get] [keepttl]
+set STRING VALUE ifeq VALUE [get]
+setnx|getset|append|delifeq STRING VALUE
+mget <STRING>
+mset|msetnx <STRING VALUE>
+incrby|decrby STRING INTEGER
+incrbyfloat STRING FLOAT
+getrange|substr STRING INTEGER INTEGER
+setrange STRING COUNT VALUE
+hset|hmset HASH <NAME VALUE>
+hsetnx HASH NAME VALUE
+hget|hexists|hstrlen HASH NAME
+hmget|hdel HASH <NAME>
+hgetall|hkeys|hvals|hlen HASH
+hincrby HASH NAME INTEGER
+hincrbyfloat HASH NAME FLOAT
+sadd SET <NAME>
+srem|smismember SET <NAME>
+sismember SET NAME
+scard|smembers SET
+smove SET SET NAME
+sunion|sinter|sdiff <SET>
+sunionstore|sinterstore|sdiffstore SET <SET>
+sintercard 2 SET SET [limit COUNT]
+zadd ZSET <FLOAT NAME>
+zadd ZSET [nx|xx] [gt|lt] [ch] <FLOAT NAME>
+zadd ZSET [nx|xx|gt|lt] incr FLOAT NAME
+zincrby ZSET FLOAT NAME
+zrem|zmscore ZSET <NAME>
+zscore ZSET NAME
+zcard ZSET
+zrank|zrevrank ZSET NAME [withscore]
+zpopmin|zpopmax ZSET [COUNT]
+zmpop 2 ZSET ZSET min|max [count COUNT]
+zrange|zrevrange ZSET INTEGER INTEGER [rev] [withscores]
+zrange ZSET BOUND BOUND byscore [rev] [limit INTEGER INTEGER] [withscores]
+zrangebyscore|zrevrangebyscore ZSET BOUND BOUND [withscores] [limit INTEGER INTEGER]
+zrangestore ZSET ZSET INTEGER INTEGER [rev]
+zrangestore ZSET ZSET BOUND BOUND byscore [rev] [limit INTEGER INTEGER]
+zcount|zremrangebyscore ZSET BOUND BOUND
+zremrangebyrank ZSET INTEGER INTEGER
+zunion|zinter 2 ZSET ZSET|SET [weights FLOAT FLOAT] [aggregate sum|min|max] [withscores]
+zunionstore|zinterstore ZSET 3 ZSET ZSET ZSET|SET [weights FLOAT FLOAT 2] [aggregate sum|min|max]
+zdiff 2 ZSET|SET ZSET [withscores]
+zdiffstore ZSET 2 ZSET ZSET|SET
+zintercard 2 ZSET ZSET|SET [limit COUNT]
+zrangebylex|zrevrangebylex LEXKEY LEXBOUND LEXBOUND [limit INTEGER INTEGER]
+zrange LEXKEY LEXBOUND LEXBOUND bylex [rev]
+zlexcount|zremrangebylex LEXKEY LEXBOUND LEXBOUND
+""".strip().splitlines()
+
+# A mutation would make these depend on the clock, or reach a difference in docs/commands.md.
+FIXED_TEMPLATES = """
+expire|pexpire KEY TTL [nx|xx]
+expireat|pexpireat KEY TIME [nx|xx] [gt|lt|x]
+setex|psetex STRING TTL VALUE
+set STRING VALUE [nx|xx] ex|px TTL [get|keepttl]
+set STRING VALUE exat|pxat TIME [get]
+getex STRING [ex|px TTL] [exat|pxat TIME] [persist]
+msetex 2 STRING VALUE STRING VALUE [nx|xx] [pxat TIME] [keepttl]
+lcs STRING STRING [len] [idx] [minmatchlen COUNT] [withmatchlen]
+hgetdel HASH fields 2|COUNT NAME NAME
+hset HASH NAME VALUE|VALUE|LARGEVALUE
+zadd LEXKEY <3 NAME>
+dump KEY
+spop|srandmember SET [COUNT]
+hrandfield HASH [COUNT] [withvalues]
+zrandmember ZSET [COUNT] [withscores]
+hscan HASH 0 [match PATTERN] [count 0|50] [novalues]
+sscan SET 0 [match PATTERN] [count 0|50]
+zscan ZSET 0 [match PATTERN] [count 0|50] [noscores]
+""".strip().splitlines()
+
+GROWTH_TEMPLATES = [
+    ("hset HASH", "NAME VALUE"),
+    ("sadd SET", "NAME"),
+    ("zadd ZSET", "FLOAT NAME"),
+    ("zadd LEXKEY", "3 NAME"),
+]
+
+
+def list_generated_commands():
+    templates = MUTABLE_TEMPLATES + FIXED_TEMPLATES
+    return {name for template in templates for name in template.split()[0].split("|")}
+
+
+class CommandGenerator:
+    """Draws members from `name_count` names, which determines the size of the collections."""
+
+    def __init__(self, seed, name_count):
+        self.random = random.Random(seed)
+        self.name_count = name_count
+        choice, randint = self.random.choice, self.random.randint
+        self.placeholders = {
+            **{kind.upper(): lambda kind=kind: self.generate_key(kind) for kind in KEYS_BY_TYPE},
+            "KEY": lambda: choice(GENERAL_KEYS),
+            "LEXKEY": lambda: LEXICOGRAPHIC_KEY,
+            "NAME": self.generate_name,
+            "VALUE": lambda: self.mix(randint(-2, 3), EDGE_NAMES + EDGE_INTEGERS + ["1.25"]),
+            "LARGEVALUE": lambda: "v" * randint(1000, 5000),
+            "COUNT": lambda: str(randint(-2, 8)),
+            "INTEGER": lambda: self.mix(randint(-6, 12), EDGE_INTEGERS),
+            "FLOAT": self.generate_float,
+            "BOUND": lambda: choice(["", "("]) + self.generate_float(),
+            "LEXBOUND": lambda: self.mix(choice("[(") + self.generate_name(), ["-", "+"]),
+            "PATTERN": lambda: choice(["*", "m1*", "m?", "*[2-4]", "m[^1]*", "\\m*0"]),
+            "TTL": lambda: self.mix(randint(1, 9) * 10**8, ["0", "-1", "x", str(2**63 - 1)]),
+            "TIME": lambda: self.mix(10**13 + randint(0, 3), ["0", "-1", "1", "x"]),
+        }
+
+    def mix(self, common_value, edge_values):
+        return self.random.choice(edge_values) if self.random.random() < 0.2 else str(common_value)
+
+    def generate_key(self, kind):
+        is_any_type = self.random.random() < 0.03
+        return self.random.choice(GENERAL_KEYS if is_any_type else KEYS_BY_TYPE[kind])
+
+    def generate_name(self):
+        return self.mix(f"m{self.random.randrange(self.name_count)}", EDGE_NAMES)
+
+    def generate_float(self):
+        return self.mix(self.random.randint(-20, 20) / self.random.choice([1, 4, 7]), EDGE_FLOATS)
+
+    def expand_template(self, template):
+        def repeat_group(match):
+            count = self.random.randint(0, 1) if match[1] == "[" else self.random.randint(1, 4)
+            return " ".join([match[2]] * count)
+
+        words = re.sub(r"([\[<])(.*?)[\]>]", repeat_group, template).split()
+        words = [self.random.choice(word.split("|")) for word in words]
+        return [self.placeholders[word]() if word.isupper() else word for word in words]
+
+    def generate_request(self):
+        """Returns the arguments as Latin-1 strings."""
+        if self.random.random() < 0.04:
+            prefix, member = self.random.choice(GROWTH_TEMPLATES)
+            return self.expand_template(prefix + f" {member}" * self.name_count)
+        template = self.random.choice(MUTABLE_TEMPLATES + FIXED_TEMPLATES)
+        request = self.expand_template(template)
+        if template in MUTABLE_TEMPLATES and self.random.random() < 0.15:
+            # Inserts, replaces or removes one argument.
+            index = self.random.randint(2 if request[1] in ALL_KEYS else 1, len(request))
+            replacement = self.random.sample(INVALID_ARGUMENTS, self.random.randint(0, 1))
+            request[index : index + self.random.randint(0, 1)] = replacement
+        if "range" in request[0] and "limit" in request[:-1]:
+            # Valkey's result for a negative offset depends on its encoding of the sorted set.
+            index = request.index("limit") + 1
+            request[index] = request[index].lstrip("-")
+        return request

@@ -1,0 +1,94 @@
+"""Compares the data commands with a real Valkey, across a migration and a restart."""
+
+import subprocess
+from contextlib import closing
+
+import pytest
+
+from command_generator import ALL_KEYS, CommandGenerator, list_generated_commands
+from harness import compute_slot, reserve_ports, wait_until
+from reply_comparison import ReplyComparison, WireConnection
+
+pytestmark = pytest.mark.conda
+
+REQUESTS_PER_PHASE = 2500
+REQUESTS_PER_CONTENT_CHECK = 250
+RANGE_INDEX_ENCODINGS = {"hashtable", "skiplist"}
+
+
+@pytest.fixture
+def valkey_address(tmp_path):
+    """One Valkey server in cluster mode that owns every slot."""
+    log_file = tmp_path / "valkey.log"
+    log_file.touch()
+    with reserve_ports(2) as (port, bus_port):
+        flags = f"--bind 127.0.0.1 --port {port} --cluster-enabled yes --cluster-port {bus_port}"
+        command = ["valkey-server", *flags.split(), "--save", "", "--logfile", log_file]
+        address = f"127.0.0.1:{port}"
+        with subprocess.Popen(command, cwd=tmp_path) as server:
+            try:
+                wait_until(lambda: "Ready to accept" in log_file.read_text(), "Valkey listens")
+                with closing(WireConnection(address, 2)) as connection:
+                    connection.execute_command("cluster", "addslotsrange", "0", "16383")
+                wait_until(lambda: "state changed: ok" in log_file.read_text(), "Valkey serves")
+                yield address
+            finally:
+                server.kill()
+
+
+def compare_requests(comparison, generator):
+    """Returns the encodings that pinkv's keys had."""
+    encodings = set()
+    for index in range(REQUESTS_PER_PHASE + 1):
+        if index > 0:
+            comparison.check_request(generator.generate_request())
+        if index % REQUESTS_PER_CONTENT_CHECK == 0:
+            for key in ALL_KEYS:
+                comparison.check_content(key)
+                encodings.add(comparison.pinkv.execute_command("object", "encoding", key).value)
+    return encodings
+
+
+@pytest.mark.parametrize(
+    ("seed", "protocol", "name_count"), [(1, 2, 8), (2, 3, 8), (3, 2, 400), (4, 3, 200)]
+)
+def test_replies_match_valkey(cluster, valkey_address, seed, protocol, name_count):
+    generator = CommandGenerator(seed, name_count)
+    slot = compute_slot(ALL_KEYS[0])
+    with (
+        closing(WireConnection(cluster.get_seeds()[0], protocol)) as pinkv,
+        closing(WireConnection(valkey_address, protocol)) as valkey,
+    ):
+        comparison = ReplyComparison(pinkv, valkey)
+        encodings = compare_requests(comparison, generator)
+
+        cluster.migrate_slots(slot, 1 - cluster.find_shard(slot))
+        encodings |= compare_requests(comparison, generator)
+
+        for name in cluster.node_names:
+            cluster.kill_node(name)
+        cluster.start_cluster()
+        pinkv.connect(cluster.get_seeds()[0])
+        encodings |= compare_requests(comparison, generator)
+    assert encodings >= (RANGE_INDEX_ENCODINGS if name_count > 128 else {"listpack"})
+
+
+def test_command_table_matches_valkey_and_the_generator(shared_cluster, valkey_address):
+    def describe_commands(address):
+        """Maps each name to its arity, flags, key positions and ACL categories."""
+        with closing(WireConnection(address, 3)) as connection:
+            rows = connection.execute_command("command").value
+        return {row.value[0].value: [field.flatten() for field in row.value[1:7]] for row in rows}
+
+    actual = describe_commands(shared_cluster.get_seeds()[0])
+    expected = describe_commands(valkey_address)
+    data_commands = {
+        name
+        for name, (_, flags, first_key, _, _, categories) in actual.items()
+        if (first_key != ["0"] or "movablekeys" in flags)
+        and not {"@transaction", "@scripting"} & set(categories)
+    }
+    # ReplyComparison follows each DUMP with a RESTORE.
+    assert data_commands == list_generated_commands() | {"restore"}
+    for name in data_commands:
+        assert actual[name] == expected[name], name
