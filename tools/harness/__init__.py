@@ -1,6 +1,6 @@
 """Drives local pinkv clusters through the public commands, for tests and benchmarks."""
 
-from harness.build import REPOSITORY_ROOT, Build, CommandError
+from harness.build import REPOSITORY_ROOT, Build, CommandError, JsonObject
 from harness.cluster import LocalCluster
 from harness.load import LoadGenerator
 from harness.polling import wait_until
@@ -13,6 +13,7 @@ __all__ = [
     "ClusterClient",
     "CommandError",
     "Connection",
+    "JsonObject",
     "LoadGenerator",
     "LocalCluster",
     "ReplyError",

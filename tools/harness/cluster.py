@@ -148,6 +148,10 @@ class LocalCluster:
                 crashes.append(self._describe_exit(name))
         return crashes
 
+    def check_for_crashes(self) -> None:
+        if crashes := self.find_crashes():
+            raise RuntimeError("\n".join(crashes))
+
     # Administration
 
     def get_seeds(self) -> list[str]:
@@ -165,9 +169,12 @@ class LocalCluster:
         status: JsonObject = json.loads(self.run_admin_command("status", "--json").stdout)
         return status
 
+    def is_healthy(self) -> bool:
+        return bool(self.get_status()["healthy"])
+
     def wait_until_healthy(self, timeout: float = 120) -> None:
         try:
-            wait_until(lambda: self.get_status()["healthy"], "the cluster is healthy", timeout)
+            wait_until(self.is_healthy, "the cluster is healthy", timeout)
         except TimeoutError as error:
             raise TimeoutError(f"{error}\n{self.run_admin_command('status').stdout}") from None
 

@@ -35,15 +35,17 @@ class LoadGenerator:
 
     def wait_for_output(self, pattern: str, timeout: float = 600) -> re.Match[str]:
         """Waits for a line that starts with `pattern`. Raises CommandError if the process exits."""
+        description = f"pinkv-bench prints {pattern!r}"
+        return wait_until(lambda: self._find_line(pattern), description, timeout, interval=0.02)
 
-        def find_line() -> re.Match[str] | None:
-            has_exited = self.process.poll() is not None
-            match = re.search(f"^{pattern}", self.output_path.read_text(), re.MULTILINE)
-            if has_exited and not match:
-                raise self._make_exit_error()
-            return match
+    def read_last_line(self) -> str:
+        return self.output_path.read_text().rstrip().rpartition("\n")[2]
 
-        return wait_until(find_line, f"pinkv-bench prints {pattern!r}", timeout, interval=0.02)
+    def has_exited(self) -> bool:
+        return self.process.poll() is not None
+
+    def has_measurement_started(self) -> bool:
+        return self._find_line("measurement started") is not None
 
     def wait_for_measurement(self, timeout: float = 600) -> None:
         """Waits until the preload and the warm-up have ended."""
@@ -59,10 +61,14 @@ class LoadGenerator:
         self.wait_for_output(f"phase {index} started")
         return index
 
-    def stop_load(self, check: bool = True, timeout: float = 600) -> JsonObject:
-        """Ends the measurement, then calls wait_for_report."""
-        if "measurement ended" not in self.output_path.read_text():
+    def end_measurement(self) -> None:
+        """Waits for the outstanding requests. The read-back starts afterwards."""
+        if not self._find_line("measurement ended"):
             self.process.send_signal(signal.SIGINT)
+            self.wait_for_output("measurement ended")
+
+    def stop_load(self, check: bool = True, timeout: float = 600) -> JsonObject:
+        self.end_measurement()
         return self.wait_for_report(check, timeout)
 
     def wait_for_report(self, check: bool = True, timeout: float = 600) -> JsonObject:
@@ -73,6 +79,13 @@ class LoadGenerator:
             raise self._make_exit_error()
         report: JsonObject = json.loads(report_text)
         return report
+
+    def _find_line(self, pattern: str) -> re.Match[str] | None:
+        has_exited = self.has_exited()
+        match = re.search(f"^{pattern}", self.output_path.read_text(), re.MULTILINE)
+        if has_exited and not match:
+            raise self._make_exit_error()
+        return match
 
     def _make_exit_error(self) -> CommandError:
         output = self.output_path.read_text()[-_QUOTED_OUTPUT_LENGTH:]

@@ -22,19 +22,20 @@ _DEFAULT_RANGE = "25000-29999"
 
 def _lock_ports(ports: range) -> ExitStack | None:
     """Returns the locks, or None if a port is reserved or has a listener."""
-    with ExitStack() as locks:
-        try:
-            for port in ports[::_BLOCK_SIZE]:
-                locks.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0pinkv-ports-{port}")
-            for port in ports:
-                with socket.socket() as probe:
-                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                    probe.bind((LOOPBACK_HOST, port))
-        except OSError as error:
-            if error.errno != errno.EADDRINUSE:
-                raise
-            return None
-        return locks.pop_all()
+    locks = ExitStack()
+    try:
+        for port in ports[::_BLOCK_SIZE]:
+            locks.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0pinkv-ports-{port}")
+        for port in ports:
+            with socket.socket() as probe:
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                probe.bind((LOOPBACK_HOST, port))
+    except OSError as error:
+        locks.close()
+        if error.errno != errno.EADDRINUSE:
+            raise
+        return None
+    return locks
 
 
 def _lock_free_ports(port_count: int) -> tuple[range, ExitStack] | None:

@@ -1,0 +1,1 @@
+"""The parts that bench/main-job and bench/moving-shard share."""

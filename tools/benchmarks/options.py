@@ -1,0 +1,89 @@
+"""The common flags, and the cluster and load settings that follow from them."""
+
+import argparse
+import re
+from pathlib import Path
+
+from harness import Build, LocalCluster
+
+MIB = 1 << 20
+DATA_TO_MEMORY_RATIO = 4
+MIN_CHECKPOINTS_PER_SYNC = 10
+# The interval starts when a checkpoint is published, so it has to leave time for the flush.
+_CHECKPOINT_INTERVALS_PER_SYNC = 2.5 * MIN_CHECKPOINTS_PER_SYNC
+_SEGMENTS_PER_SHARD = 128
+_SIZE_UNITS = {"KB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 1 << 10, "MiB": MIB, "GiB": 1 << 30}
+
+
+class Options(argparse.Namespace):
+    shard_size: int
+    members: int
+    transfer_rate: int
+    rate: int
+    workload: str
+    build_dir: Path
+    data_dir: Path | None
+    json: Path | None
+
+
+def parse_size(text: str) -> int:
+    if match := re.fullmatch(rf"([1-9]\d*)({'|'.join(_SIZE_UNITS)})", text):
+        return int(match[1]) * _SIZE_UNITS[match[2]]
+    raise argparse.ArgumentTypeError(f"{text!r} is not a size such as 256MB or 2GiB")
+
+
+def parse_count(text: str) -> int:
+    if re.fullmatch(r"[1-9]\d*", text):
+        return int(text)
+    raise argparse.ArgumentTypeError(f"{text!r} is not a positive integer")
+
+
+def create_parser(description: str) -> argparse.ArgumentParser:
+    """Returns a parser of all Options except `rate`."""
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add_flag = parser.add_argument
+    add_flag("--shard-size", type=parse_size, default="2GB", help="bytes of values per shard")
+    add_flag("--members", type=parse_count, default=10_000_000, help="leaderboard members")
+    add_flag("--transfer-rate", type=parse_size, default="150MB", help="bytes/s of a move")
+    add_flag("--workload", default="mixed", help="the --workload of pinkv-bench")
+    add_flag("--build-dir", type=Path, default=Build().directory, help="location of pinkv")
+    add_flag("--data-dir", type=Path, help="parent of the temporary data, instead of TMPDIR")
+    add_flag("--json", type=Path, help="write the gates, the figures and the load reports here")
+    return parser
+
+
+def compute_memory_limit(options: Options, shard_count: int) -> int:
+    """Returns the --memory of a node that has a copy of every shard."""
+    return shard_count * options.shard_size // DATA_TO_MEMORY_RATIO
+
+
+def create_cluster(options: Options, shard_count: int, max_transfer_rate: int) -> LocalCluster:
+    """Returns three nodes whose settings keep the same ratios at every `shard_size`."""
+    sync_seconds = shard_count * options.shard_size / max_transfer_rate
+    checkpoint_interval_ms = round(1000 * sync_seconds / _CHECKPOINT_INTERVALS_PER_SYNC)
+    node_flags = (
+        f"--threads={shard_count}",
+        f"--memory={compute_memory_limit(options, shard_count)}",
+        f"--max-transfer-rate={max_transfer_rate}",
+        f"--checkpoint-interval={checkpoint_interval_ms}ms",
+        f"--segment-size={max(1, round(options.shard_size / _SEGMENTS_PER_SHARD / MIB))}MiB",
+    )
+    return LocalCluster(
+        Build(options.build_dir),
+        shard_count=shard_count,
+        node_flags=node_flags,
+        spare_node_count=1,
+        parent_directory=options.data_dir,
+    )
+
+
+def list_load_flags(options: Options, shard_count: int) -> list[str]:
+    """Returns flags for a pinkv-bench that runs until it is stopped."""
+    return [
+        f"--data-size={shard_count * options.shard_size}",
+        f"--members={options.members}",
+        f"--workload={options.workload}",
+        "--duration=24h",
+    ]
