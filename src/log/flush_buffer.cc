@@ -5,7 +5,6 @@
 namespace pinkv {
 namespace {
 
-constexpr uint64_t kMaxBufferedRecordBytes = 32 * kMiB;
 constexpr ptrdiff_t kPrefetchedItemBytes = 6 * kCacheLineBytes;
 constexpr size_t kSortedItemsPerStep = 16 * kEntriesPerStep;
 
@@ -13,7 +12,7 @@ constexpr size_t kSortedItemsPerStep = 16 * kEntriesPerStep;
 
 FlushBuffer::FlushBuffer(StorageContext& context, uint64_t log_bytes)
     : context_(context),
-      max_record_bytes_(std::min(GetTargetSegmentBytes(context), kMaxBufferedRecordBytes)),
+      max_record_bytes_(std::min(GetTargetSegmentBytes(context), context.flush_buffer_bytes)),
       block_bytes_(std::min({log_bytes, max_record_bytes_, kHugePageBytes})) {}
 
 void FlushBuffer::AddPut(const PutRecord& record, std::string_view encoded, LogAddress address) {

@@ -12,6 +12,7 @@ namespace pinkv {
 
 // How long background work waits before it retries after kNoSpace.
 inline constexpr Duration kOutOfSpaceRetryInterval = 100ms;
+inline constexpr uint64_t kMaxFlushBufferBytes = 32 * kMiB;
 
 struct StorageContext {
   Runtime& runtime;
@@ -22,6 +23,8 @@ struct StorageContext {
   uint64_t segment_size_bytes = 0;
   // Stops the copy. Called for kIo and kCorruption; background work retries after kNoSpace.
   std::function<void(const Error&)> report_failure;
+  // Memory in which a checkpoint sorts records by slot. It also limits the segments that it writes.
+  uint64_t flush_buffer_bytes = kMaxFlushBufferBytes;
 };
 
 }  // namespace pinkv

@@ -114,7 +114,7 @@ Task<> Checkpointer::Run() {
     is_out_of_space_ = !status;
     changed_.NotifyAll();
     // Suspending also lets a digest that waits for this checkpoint begin the next one.
-    co_await core_.runtime.Sleep(status ? 0ms : kNoSpaceRetryDelay);
+    co_await core_.runtime.Sleep(status ? 0ms : kOutOfSpaceRetryInterval);
   }
 }
 

@@ -222,7 +222,7 @@ Task<Status> ImportTable::Save() {
 
 Task<> ImportTable::SaveUntilDurable() {
   while (!removed_.empty() && !core_.failure) {
-    if (!co_await Save()) co_await core_.runtime.Sleep(kNoSpaceRetryDelay);
+    if (!co_await Save()) co_await core_.runtime.Sleep(kOutOfSpaceRetryInterval);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/units.h"
+#include "log/storage_context.h"
 
 namespace pinkv {
 
@@ -17,8 +17,11 @@ MemoryShares DivideMemoryBudget(uint64_t budget_bytes, uint64_t key_index_bytes,
   MemoryShares shares;
   shares.pending_bytes = std::min(available_bytes / 16, 16 * kMiB);
   shares.log_cache_bytes = std::min(available_bytes / 8, 64 * kMiB);
+  const uint64_t flush_share_bytes = std::min(available_bytes / 4, kMaxFlushBufferBytes);
+  // Smaller segments would all be merged again.
+  shares.flush_buffer_bytes = std::max(flush_share_bytes, 4 * kMiB);
   // The overlay's table and batches take about twice the pending bytes.
-  available_bytes -= 2 * shares.pending_bytes + shares.log_cache_bytes;
+  available_bytes -= 2 * shares.pending_bytes + shares.log_cache_bytes + flush_share_bytes;
 
   // A key takes about ten times the resident memory of a member, so this compares their numbers.
   const uint64_t weighted_range_bytes = 10 * range_index_bytes;

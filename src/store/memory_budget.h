@@ -8,6 +8,7 @@ namespace pinkv {
 struct MemoryShares {
   uint64_t pending_bytes = 0;  // Limit on log bytes that are not yet applied or durable.
   uint64_t log_cache_bytes = 0;
+  uint64_t flush_buffer_bytes = 0;
   uint64_t value_cache_bytes = 0;
   uint64_t range_index_bytes = 0;
 

@@ -34,6 +34,7 @@ void ResourceMonitor::SetMemoryBudget(uint64_t budget_bytes) {
 void ResourceMonitor::ResizeCaches() {
   shares_ = ComputeShares();
   core_.log->SetCacheCapacity(shares_.log_cache_bytes);
+  core_.context.flush_buffer_bytes = shares_.flush_buffer_bytes;
   if (core_.keys) core_.keys->SetCacheCapacity(shares_.value_cache_bytes);
   if (core_.ranges) core_.ranges->SetMemoryBudget(shares_.range_index_bytes);
   core_.progress.NotifyAll();
@@ -75,7 +76,7 @@ Task<> ResourceMonitor::MonitorUsage() {
 
     const LogAddress next_end = end + core_.options.segment_size_bytes / 2;
     const MonotonicTime deadline =
-        core_.runtime.Now() + (IsDiskFull() ? kNoSpaceRetryDelay : kUsagePollInterval);
+        core_.runtime.Now() + (IsDiskFull() ? kOutOfSpaceRetryInterval : kUsagePollInterval);
     // Each notification may stand for a commit, which is padded to a block.
     for (uint64_t padding_bytes = 0;
          core_.log->end().address + padding_bytes < next_end && core_.runtime.Now() < deadline;

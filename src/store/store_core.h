@@ -16,9 +16,6 @@
 
 namespace pinkv {
 
-// Delay before an operation that failed with kNoSpace is repeated.
-inline constexpr Duration kNoSpaceRetryDelay = 100ms;
-
 struct StoreCore {
   StoreCore(Runtime& runtime, BackgroundScheduler& scheduler, StoreOptions store_options,
             std::unique_ptr<FileRegistry> file_registry,

@@ -103,7 +103,7 @@ Task<Status> Store::RunSeedingReset(LogOrigin origin) {
   co_await CloseIndexes();
   Status status = co_await ReplaceLog(origin);
   while (!status && status.error().code == ErrorCode::kNoSpace && !core_.failure) {
-    co_await core_.runtime.Sleep(kNoSpaceRetryDelay);
+    co_await core_.runtime.Sleep(kOutOfSpaceRetryInterval);
     status = co_await ReplaceLog(origin);
   }
   // The indexes are gone, so there is no earlier state to return to.
