@@ -108,6 +108,10 @@ std::vector<FileRef> FileRegistry::List(FileKind kind) const {
 }
 
 Task<Result<FileRef>> FileRegistry::Create(FileKind kind) {
+  return RunDespiteCancellation(CreateAndRegister(kind));
+}
+
+Task<Result<FileRef>> FileRegistry::CreateAndRegister(FileKind kind) {
   const FileId id = AllocateId();
   CO_ASSIGN_OR_RETURN(auto file, co_await runtime_.file_system().OpenFile(MakePath(id, kind),
                                                                           OpenMode::kCreateNew));
@@ -125,7 +129,10 @@ Task<Result<FileRef>> FileRegistry::AcquireLogSegment(uint64_t size) {
   } else {
     CO_ASSIGN_OR_RETURN(segment, co_await CreateZeroedSegment(size));
   }
+  co_return co_await RunDespiteCancellation(RenameToLogSegment(std::move(segment)));
+}
 
+Task<Result<FileRef>> FileRegistry::RenameToLogSegment(FileRef segment) {
   const FileId id = AllocateId();
   CO_RETURN_IF_ERROR(
       co_await runtime_.file_system().Rename(segment->path(), MakePath(id, FileKind::kLogSegment)));
@@ -166,6 +173,19 @@ Task<> FileRegistry::WaitForCollection(std::vector<FileId> ids, MonotonicTime re
       co_await changed_.Wait(is_referenced ? reader_deadline : kNoDeadline);
     }
   }
+}
+
+Task<Result<FileRef>> FileRegistry::RunDespiteCancellation(Task<Result<FileRef>> operation) {
+  using SharedResult = std::shared_ptr<std::optional<Result<FileRef>>>;
+  const auto run = [](Task<Result<FileRef>> task, SharedResult output,
+                      Notifier& finished) -> Task<> {
+    *output = co_await task;
+    finished.NotifyAll();
+  };
+  const auto result = std::make_shared<SharedResult::element_type>();
+  scope_.Spawn(run(std::move(operation), result, changed_));
+  while (!result->has_value()) co_await changed_.Wait();
+  co_return std::move(**result);
 }
 
 FileId FileRegistry::AllocateId() {

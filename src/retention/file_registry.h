@@ -102,6 +102,10 @@ class FileRegistry {
 
   FileRegistry(Runtime& runtime, BackgroundScheduler& scheduler, std::string directory);
 
+  Task<Result<FileRef>> CreateAndRegister(FileKind kind);
+  Task<Result<FileRef>> RenameToLogSegment(FileRef segment);
+  // A new name must be registered even if the caller is cancelled, or it is never collected.
+  Task<Result<FileRef>> RunDespiteCancellation(Task<Result<FileRef>> operation);
   FileId AllocateId();
   std::string MakePath(FileId id, FileKind kind) const;
   FileRef Register(FileId id, FileKind kind, std::unique_ptr<File> file);

@@ -100,6 +100,18 @@ TEST_F(FileRegistryTest, SegmentIsNotListedWhileItIsRenamed) {
   EXPECT_TRUE(files_->List(FileKind::kLogSegment).empty());
 }
 
+TEST_F(FileRegistryTest, CancelledAcquisitionLeavesNoUnregisteredFile) {
+  files_->StartCollecting();
+  for (Duration delay = 0s; delay < 2ms; delay += 20us) {
+    {
+      const SpawnedTask cancelled(machine_, files_->AcquireLogSegment(kTestFileBytes));
+      simulation_.RunFor(delay);
+    }
+    simulation_.RunFor(10s);
+    ASSERT_EQ(disk_.ListFiles().size() * kTestFileBytes, files_->GetDiskBytes());
+  }
+}
+
 TEST_F(FileRegistryTest, AcquiredSegmentSurvivesPowerLoss) {
   const std::string path = AcquireSegment()->path();
   files_.reset();

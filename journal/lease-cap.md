@@ -1,0 +1,47 @@
+# Per-file references, and a cap that is checked before each publication
+
+## Problem
+
+A sync of 150 GB at 150 MB/s takes 17 minutes, and the source publishes about nine checkpoints in
+that time. Its files must stay (P4), but a stalled receiver must not fill the disk (P5).
+
+## What a lease keeps (reasoned)
+
+| Option | Result |
+| --- | --- |
+| Stop cleanup at the oldest leased checkpoint, as Garnet does | Also keeps the nine checkpoints in between, which nobody reads, and cannot shrink as the sync advances. |
+| Compare with the cap at each checkpoint and revoke afterwards, as PostgreSQL does | Overshoots by whatever accumulated since the last comparison. |
+| **Reference each file; charge before the step that makes it obsolete** | Pins only unconfirmed files of one checkpoint. |
+
+"Continuously" turned out to need one check. The current checkpoint references every file that a new
+lease can pin, so only a publication can leave a byte to leases alone.
+
+## Decisions
+
+- **Bytes stay charged until they are deleted.** If revocation lowered the charge, another copy could
+  publish while the revoked files were still on disk.
+- **A shared byte belongs to the lease of highest priority.** Revoking simply the youngest lease can
+  free nothing. With this attribution such a lease has no bytes and is not selected.
+- **No revocation messages between event loops.** Each copy records its claims under one mutex, and any
+  loop computes the same victim from them. A publisher only wakes the owner. After 2 s it revokes its
+  own leases instead, so a blocked loop cannot stop another copy's checkpoints.
+- **Full disk.** Replacing the table needs space, exactly when revocation is needed. Two preallocated
+  slots would avoid that, but a damaged newer slot looks like a torn write, and the older one names
+  deleted files. We remove the table instead, which only risks the other leases at a restart.
+- **Log leases** are written when that frees a segment. A test makes 1,000 updates and sees no write.
+- **Admission** projects one checkpoint's obsolete bytes. Projecting the whole lease would allow one
+  150 GB sync at a time under a 10 GiB cap. The estimate is low; a revocation corrects it.
+
+## Measured (simulated)
+
+`ConcurrentSyncTest`: ten syncs of 12 MiB from a source limited to 1 MiB/s, a 3 MiB cap, three of 48
+files replaced every 2 s, receivers paused in turn, and an eleventh that never resumes. In three
+seeds all ten finish, with 6 revocations each, and 111%, 106% and 106% of the data is sent. The test
+fails in all three seeds if admission is disabled, and likewise if the cap check is.
+
+## Bugs
+
+- A recycled segment was listed as a log segment during its rename, and a concurrent log recovery
+  dereferenced its moved file object. Found while testing the store's seeding.
+- Cancelling a creation or a rename left a name that the collector did not know until a restart. Both
+  now run in the registry's own task scope.
