@@ -9,8 +9,8 @@ constexpr size_t kStepRecordCount = 2048;
 // A record counts as one more for each multiple of this size: its value is copied to the cache.
 constexpr size_t kBytesPerRecordCost = 2 * kKiB;
 constexpr uint64_t kMaxReadBytes = kMiB;
-// A larger batch is assumed to conflict with every running transaction.
-constexpr size_t kMaxConflictScanBytes = 256 * kKiB;
+// A larger batch is applied in several steps, and is assumed to conflict with every transaction.
+constexpr size_t kMaxSmallBatchBytes = 96 * kKiB;
 // RangeIndex::IsOverloaded has no notification.
 constexpr Duration kOverloadPollInterval = 1ms;
 
@@ -107,8 +107,7 @@ Applier::WaitReason Applier::RunStep() {
     if (current_->change) {
       ApplyShardChange(*current_->change, current_->batch.address + kBatchHeaderBytes);
     } else {
-      // Each batch gets a whole step's allowance, so that only large batches are split.
-      cost += ApplyRecords(kStepRecordCount);
+      cost += ApplyRecords();
       if (!current_->unapplied_records.empty()) {
         core_.has_partial_batch = true;
         return WaitReason::kNextTurn;
@@ -174,7 +173,7 @@ bool Applier::ConflictsWithTransactions() {
     return transactions_.HasTransactions(current_->change->GetInvalidatedSlots());
   }
   if (core_.is_writing) return false;
-  if (current_->unapplied_records.size() > kMaxConflictScanBytes) return true;
+  if (current_->unapplied_records.size() > kMaxSmallBatchBytes) return true;
   ObjectSet used_objects;
   for (const TransactionEntry& entry : transactions_.running()) {
     for (const Key& key : entry.keys) {
@@ -193,12 +192,13 @@ bool Applier::ConflictsWithTransactions() {
   return false;
 }
 
-size_t Applier::ApplyRecords(size_t max_count) {
+size_t Applier::ApplyRecords() {
   CurrentBatch& current = *current_;
+  const bool is_large = current.batch.records.size() > kMaxSmallBatchBytes;
   const Overlay& overlay = writer_.overlay();
   const size_t known_digest_count = overlay.CountKeyRecords(current.batch.end.address);
   size_t count = 0;
-  while (!current.unapplied_records.empty() && count < max_count) {
+  while (!current.unapplied_records.empty() && (!is_large || count < kStepRecordCount)) {
     size_t window_size = 0;
     for (; window_size < window_.size() && !current.unapplied_records.empty(); ++window_size) {
       DecodedRecord& decoded = window_[window_size];
@@ -217,7 +217,10 @@ size_t Applier::ApplyRecords(size_t max_count) {
       }
       count += 1 + decoded.size / kBytesPerRecordCost;
     }
-    for (const DecodedRecord& decoded : std::span(window_).first(window_size)) ApplyRecord(decoded);
+    for (const DecodedRecord& decoded : std::span(window_).first(window_size)) {
+      if (is_large) TrackCollection(decoded);
+      ApplyRecord(decoded);
+    }
   }
   return count;
 }
@@ -245,6 +248,15 @@ bool Applier::DecodeRecord(std::string_view& records, const KeyDigest* known_dig
       },
       decoded.record);
   return true;
+}
+
+void Applier::TrackCollection(const DecodedRecord& decoded) {
+  CollectionId collection = decoded.collection;
+  if (collection == CollectionId{}) {
+    collection = core_.keys->Find(decoded.slot, decoded.digest).value_or(KeyInfo{}).collection;
+  }
+  if (collection == CollectionId{}) return;
+  core_.partial_batch_collections.insert(ObjectId::ForCollection(decoded.slot, collection));
 }
 
 void Applier::ApplyRecord(const DecodedRecord& decoded) {
@@ -280,6 +292,7 @@ void Applier::FinishBatch() {
   core_.applied = current_->batch.end;
   core_.logged_time = std::max(core_.logged_time, current_->batch.logged_time);
   current_.reset();
+  if (!core_.partial_batch_collections.empty()) core_.partial_batch_collections.clear();
   if (std::exchange(core_.has_partial_batch, false)) transactions_.changed().NotifyAll();
   transactions_.SetAdmissionPaused(false);
   writer_.HandleAppliedBatch(core_.applied.address);

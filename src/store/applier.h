@@ -67,11 +67,13 @@ class Applier {
   std::optional<WaitReason> LoadNextBatch();
   std::optional<WaitReason> CheckPreconditions();
   bool ConflictsWithTransactions();
-  // Returns the number of records applied, which is about `max_count` at most.
-  size_t ApplyRecords(size_t max_count);
+  // Applies a whole small batch or one step of a large one, and returns the cost in records.
+  size_t ApplyRecords();
   // Removes the first record from `records`. Returns false unless it is a valid data record.
   bool DecodeRecord(std::string_view& records, const KeyDigest* known_digest,
                     DecodedRecord& decoded) const;
+  // Precedes ApplyRecord in a batch that may be split.
+  void TrackCollection(const DecodedRecord& decoded);
   void ApplyRecord(const DecodedRecord& decoded);
   void ApplyShardChange(const ShardChange& change, LogAddress address);
   void FinishBatch();

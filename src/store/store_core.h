@@ -11,6 +11,7 @@
 #include "log/record_log.h"
 #include "range/range_index.h"
 #include "retention/lease_registry.h"
+#include "store/key.h"
 #include "store/slot_table.h"
 #include "store/store_options.h"
 
@@ -69,6 +70,9 @@ struct StoreCore {
   std::string migration_state;
   // True while the indexes also hold a part of the batch that follows `applied`.
   bool has_partial_batch = false;
+  // The collections that the partial batch has written or detached from their key. The rest of the
+  // batch may attach them to one.
+  ObjectSet partial_batch_collections;
 
   std::unique_ptr<RecordLog> log;
   std::unique_ptr<KeyIndex> keys;

@@ -170,6 +170,7 @@ Task<> Store::CloseIndexes() {
   core_.ranges.reset();
   core_.keys.reset();
   core_.has_partial_batch = false;
+  core_.partial_batch_collections.clear();
 }
 
 Task<Status> Store::ReplaceLog(const LogOrigin& origin) {
@@ -200,9 +201,11 @@ Task<Status> Store::AdoptCheckpoint(const Checkpoint& checkpoint, const Checkpoi
 Task<Status> Store::OpenIndexes(const CheckpointParts& parts) {
   CO_ASSIGN_OR_RETURN(core_.keys, co_await KeyIndex::Open(core_.context, *core_.log, parts.keys,
                                                           parts.metadata.cut.position.address));
-  // Within a batch a collection can be without a key for a while.
+  // A collection that was once reported dead must stay so: merges may have dropped parts of it.
   const auto is_live = [this](CollectionKey collection) {
-    return core_.has_partial_batch || core_.keys->IsCollectionLive(collection.slot, collection.id);
+    return core_.keys->IsCollectionLive(collection.slot, collection.id) ||
+           core_.partial_batch_collections.contains(
+               ObjectId::ForCollection(collection.slot, collection.id));
   };
   CO_ASSIGN_OR_RETURN(core_.ranges,
                       co_await RangeIndex::Open(core_.context, parts.range_files, is_live));

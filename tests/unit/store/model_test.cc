@@ -312,7 +312,7 @@ TEST_P(StoreModelTest, BothCopiesMatchTheModel) {
   EXPECT_GT(transaction_count_, kStepCount);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range<uint64_t>(0, 24));
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range<uint64_t>(0, 32));
 
 }  // namespace
 }  // namespace pinkv
