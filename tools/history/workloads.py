@@ -1,0 +1,203 @@
+"""The three kinds of object. Each is designed so that its history can be checked without search."""
+
+import hashlib
+import itertools
+import random
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from harness import wait_until
+from history.client import Command, RoutingClient
+from history.operation import ACKNOWLEDGED, REFUSED, HistoryWriter, Operation
+
+LEADERBOARD_MEMBER_COUNT = 2000  # Far above the size at which a set moves to the range index.
+
+
+@dataclass
+class Session:
+    """The state of one client process."""
+
+    name: str
+    client: RoutingClient
+    generator: random.Random
+    writer: HistoryWriter
+
+
+def _retry_until_acknowledged(send_request: Callable[[], Operation], description: str) -> None:
+    wait_until(lambda: send_request().outcome == ACKNOWLEDGED, f"{description} is acknowledged")
+
+
+class Workload:
+    """One session's requests to one object."""
+
+    def __init__(self, session: Session, object_name: str, keys: Sequence[str]) -> None:
+        self.object_name = object_name
+        self._session = session
+        self._client = session.client
+        self._generator = session.generator
+        self._keys = keys
+        self._unique_names: Iterator[str] = (f"{session.name}.{n}" for n in itertools.count())
+
+    def initialize_object(self) -> None:
+        """Runs in one session, before the others start."""
+
+    def send_write(self) -> Operation:
+        raise NotImplementedError
+
+    def send_read(self) -> Operation:
+        raise NotImplementedError
+
+    def read_final_state(self, operations: Sequence[Operation]) -> None:
+        """Runs in one session, after the others have ended with the history `operations`."""
+        raise NotImplementedError
+
+    def _record_operation(self, operation: Operation) -> Operation:
+        self._session.writer.append_operation(self.object_name, operation)
+        return operation
+
+
+class RegisterWorkload(Workload):
+    """A string. Each write stores a unique value and returns the value that it replaced."""
+
+    def send_write(self) -> Operation:
+        name = next(self._unique_names)
+        return self._send("write", name, ["SET", self._keys[0], self._make_value(name), "GET"])
+
+    def send_read(self) -> Operation:
+        return self._send("read", None, ["GET", self._keys[0]])
+
+    def read_final_state(self, operations: Sequence[Operation]) -> None:
+        _retry_until_acknowledged(self.send_read, f"a read of {self.object_name}")
+
+    def _make_value(self, name: str) -> str:
+        digest = hashlib.shake_128(f"{self._keys[0]} {name}".encode())
+        return f"{name} {digest.hexdigest(8 + 2 * digest.digest(1)[0])}"
+
+    def _send(self, kind: str, argument: str | None, command: Command) -> Operation:
+        response = self._client.send_command(self._keys[0], kind == "read", command)
+        name = str(response.result).partition(" ")[0]
+        # An intact value is recorded by its name, and any other in full.
+        if response.result == self._make_value(name):
+            response = response._replace(result=name)
+        elif response.outcome == ACKNOWLEDGED and response.result is not None:
+            response = response._replace(result=repr(response.result))
+        return self._record_operation(response.make_operation(kind, self._keys[0], argument))
+
+
+class LeaderboardWorkload(Workload):
+    """A sorted set with a version, which each write increments and each read returns.
+
+    A write also copies its version to a receipt key. The session takes a new receipt key after an
+    unknown outcome, so the old one finally shows whether and when that write was executed.
+    """
+
+    def __init__(self, session: Session, object_name: str, keys: Sequence[str]) -> None:
+        super().__init__(session, object_name, keys)
+        self._key = keys[0]
+        self._version_key = f"{self._key}:version"
+        self._receipt_name = next(self._unique_names)
+
+    def initialize_object(self) -> None:
+        pairs = ((self._choose_score(), f"m{n}") for n in range(LEADERBOARD_MEMBER_COUNT))
+        command = ["ZADD", *(str(field) for pair in pairs for field in pair)]
+        _retry_until_acknowledged(partial(self._write, [command]), f"ZADD {self._key}")
+
+    def send_write(self) -> Operation:
+        commands: list[Command] = [
+            ["ZINCRBY", self._generator.randint(-20, 50), self._choose_member()],
+            ["ZADD", self._choose_score(), self._choose_member()],
+            ["ZREM", self._choose_member()],
+            ["ZPOPMAX"],
+        ]
+        return self._write(self._generator.choices(commands, weights=(6, 3, 1, 1), k=2))
+
+    def send_read(self) -> Operation:
+        offset = self._generator.choice((0, self._generator.randrange(LEADERBOARD_MEMBER_COUNT)))
+        return self._read(
+            [
+                ["ZCARD"],
+                ["ZSCORE", self._choose_member()],
+                ["ZREVRANK", self._choose_member()],
+                ["ZCOUNT", *sorted((self._choose_score(), self._choose_score()))],
+                ["ZREVRANGE", offset, offset + 4, "WITHSCORES"],
+            ]
+        )
+
+    def read_final_state(self, operations: Sequence[Operation]) -> None:
+        commands: list[Command] = [["ZREVRANGE", 0, LEADERBOARD_MEMBER_COUNT, "WITHSCORES"]]
+        commands += [["ZREVRANK", f"m{n}"] for n in range(LEADERBOARD_MEMBER_COUNT)]
+        _retry_until_acknowledged(partial(self._read, commands), f"a read of {self.object_name}")
+        for operation in operations:
+            if operation.kind == "write" and operation.outcome not in (ACKNOWLEDGED, REFUSED):
+                name = operation.argument[0]
+                _retry_until_acknowledged(partial(self._read_receipt, name), f"a read of {name}")
+
+    def _choose_member(self) -> str:
+        return f"m{int(LEADERBOARD_MEMBER_COUNT * self._generator.random() ** 2)}"
+
+    def _choose_score(self) -> int:
+        return self._generator.randrange(1000)
+
+    def _insert_key(self, commands: Sequence[Command]) -> list[Command]:
+        return [[name, self._key, *arguments] for name, *arguments in commands]
+
+    def _write(self, commands: Sequence[Command]) -> Operation:
+        transaction: list[Command] = [
+            ["INCR", self._version_key],
+            *self._insert_key(commands),
+            ["COPY", self._version_key, f"{self._key}:{self._receipt_name}", "REPLACE"],
+        ]
+        response = self._client.send_transaction(self._key, False, transaction)
+        operation = response.make_operation("write", self._key, [self._receipt_name, commands])
+        if response.outcome not in (ACKNOWLEDGED, REFUSED):
+            self._receipt_name = next(self._unique_names)
+        return self._record_operation(operation)
+
+    def _read(self, commands: Sequence[Command]) -> Operation:
+        transaction = [["GET", self._version_key], *self._insert_key(commands)]
+        response = self._client.send_transaction(self._key, True, transaction)
+        return self._record_operation(response.make_operation("read", self._key, commands))
+
+    def _read_receipt(self, name: str) -> Operation:
+        response = self._client.send_command(self._key, True, ["GET", f"{self._key}:{name}"])
+        return self._record_operation(response.make_operation("receipt", self._key, name))
+
+
+class SequenceWorkload(Workload):
+    """Keys in different slots with one writer, who raises them to a round number in a pipeline.
+
+    Readers pipeline the reverse order. ZADD GT keeps a delayed write from lowering a key.
+    """
+
+    _round_number = 0
+
+    def send_write(self) -> Operation:
+        self._round_number += 1
+        key = self._generator.choice(self._keys)
+        return self._send("write", self._round_number, self._find_keys_in_same_shard(key))
+
+    def send_read(self) -> Operation:
+        return self._read(self._find_keys_in_same_shard(self._generator.choice(self._keys))[::-1])
+
+    def read_final_state(self, operations: Sequence[Operation]) -> None:
+        for key in self._keys:
+            _retry_until_acknowledged(partial(self._read, [key]), f"a read of {key}")
+
+    def _find_keys_in_same_shard(self, key: str) -> list[str]:
+        primaries = {other: self._client.get_addresses(other)[0] for other in self._keys}
+        return [other for other in self._keys if primaries[other] == primaries[key]]
+
+    def _read(self, keys: Sequence[str]) -> Operation:
+        return self._send("read", next(self._unique_names), keys)
+
+    def _send(self, kind: str, argument: int | str, keys: Sequence[str]) -> Operation:
+        is_read = kind == "read"
+        commands: list[Command] = [
+            ["ZSCORE", key, "round"] if is_read else ["ZADD", key, "GT", argument, "round"]
+            for key in keys
+        ]
+        route = self._client.choose_route(keys[0], is_read)
+        for key, response in zip(keys, self._client.send_pipeline(route, commands), strict=True):
+            operation = self._record_operation(response.make_operation(kind, key, argument))
+        return operation
