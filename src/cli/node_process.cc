@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cli/files.h"
+#include "cli/memory_sampler.h"
 #include "io/uring_runtime.h"
 #include "metadata/etcd_client.h"
 #include "server/node.h"
@@ -19,6 +20,8 @@ namespace {
 
 // A killed process holds its lock until the kernel has released its memory.
 constexpr Duration kLockTimeout = 2s;
+// Of the memory limit. It is above the target of BalanceMemory, so a steady node never trims.
+constexpr uint64_t kTrimThresholdPercent = 88;
 
 using Runtimes = std::vector<std::unique_ptr<UringRuntime>>;
 
@@ -100,6 +103,9 @@ Status RunNodeProcess(NodeConfiguration configuration) {
   Node node(options, runtime_pointers, [&](Runtime& runtime) {
     return std::make_unique<EtcdClient>(runtime, configuration.etcd_endpoints);
   });
+  const std::jthread memory_sampler =
+      StartMemorySampler(options.memory_bytes / 100 * kTrimThresholdPercent,
+                         [&](uint64_t bytes) { node.ReportResidentMemory(bytes); });
   RETURN_IF_ERROR(RunThreads(node, runtimes, stop_signals));
   LogInfo("node {} stopped", options.name);
   return {};

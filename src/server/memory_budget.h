@@ -17,7 +17,14 @@ struct MemoryShare {
 };
 
 // Part of `limit_bytes` is reserved for connections, transfers, code and allocator overhead.
-MemoryShare ComputeMemoryShare(uint64_t limit_bytes, uint64_t total_index_bytes, size_t copy_count);
+// `correction_bytes` are withheld from the shares too, down to a minimum.
+MemoryShare ComputeMemoryShare(uint64_t limit_bytes, uint64_t total_index_bytes, size_t copy_count,
+                               uint64_t correction_bytes = 0);
+
+// The next correction, for memory that the budgets do not count. It rises quickly while
+// `resident_bytes` exceeds 85% of the limit, and otherwise falls slowly.
+uint64_t AdjustMemoryCorrection(uint64_t correction_bytes, uint64_t limit_bytes,
+                                uint64_t resident_bytes);
 
 // Keeps the budgets of the open copies current. Runs on the control loop and never returns.
 Task<> BalanceMemory(NodeLoop& control_loop);

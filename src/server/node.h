@@ -29,6 +29,9 @@ class Node {
   // Makes Run hand over the primary roles, redirect clients briefly, and return. Thread-safe.
   void RequestShutdown();
 
+  // Lets the node shrink its caches when the process nears the memory limit. Thread-safe.
+  void ReportResidentMemory(uint64_t bytes) { state_.resident_bytes = bytes; }
+
   // Destroys the copies and connections of one loop. With one thread per loop, each thread calls it
   // after its runtime has stopped.
   void CloseLoop(size_t index) { loops_[index].reset(); }

@@ -1,6 +1,7 @@
 // The part of a node that runs on one event loop, and calls between its loops.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -27,6 +28,7 @@ struct NodeState {
   NodeOptions options;
   NodeFacts facts;
   NodeCounters counters;
+  std::atomic<uint64_t> resident_bytes = 0;
   BackgroundScheduler scheduler{options.max_transfer_bytes_per_second};
   LeaseBudget lease_budget{options.lease_cap_bytes};
   std::vector<LoopHandle> loops;

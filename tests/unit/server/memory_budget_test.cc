@@ -21,5 +21,21 @@ TEST(MemoryBudgetTest, BudgetsLeaveAReserveUntilTheIndexesAreFull) {
   }
 }
 
+TEST(MemoryBudgetTest, CachesAbsorbUncountedMemoryAndRecoverAfterwards) {
+  constexpr uint64_t kIndexBytes = 100 * kMiB;
+  uint64_t correction_bytes = 0;
+  for (const uint64_t uncounted_bytes : {500 * kMiB, 10 * kMiB}) {
+    uint64_t resident_bytes = 0;
+    for (int round = 0; round < 300; ++round) {
+      const MemoryShare share = ComputeMemoryShare(kGiB, kIndexBytes, 1, correction_bytes);
+      ASSERT_FALSE(share.is_exhausted);
+      resident_bytes = kIndexBytes + share.share_bytes + uncounted_bytes;
+      correction_bytes = AdjustMemoryCorrection(correction_bytes, kGiB, resident_bytes);
+    }
+    EXPECT_GT(resident_bytes, kGiB * 80 / 100);
+    EXPECT_LT(resident_bytes, kGiB * 86 / 100);
+  }
+}
+
 }  // namespace
 }  // namespace pinkv

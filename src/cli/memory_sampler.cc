@@ -1,0 +1,44 @@
+#include "cli/memory_sampler.h"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <utility>
+
+#include "base/units.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kSampleInterval = 50ms;
+// Trimming locks each arena in turn, which delays that event loop's allocations.
+constexpr Duration kMinTrimInterval = 1s;
+
+// 0 if /proc is unavailable.
+uint64_t ReadResidentBytes() {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace
+
+std::jthread StartMemorySampler(uint64_t trim_threshold_bytes,
+                                std::function<void(uint64_t)> report) {
+  return std::jthread(
+      [trim_threshold_bytes, report = std::move(report)](const std::stop_token& stop) {
+        for (Duration since_trim = 0s; !stop.stop_requested(); since_trim += kSampleInterval) {
+          const uint64_t resident_bytes = ReadResidentBytes();
+          report(resident_bytes);
+          if (resident_bytes > trim_threshold_bytes && since_trim >= kMinTrimInterval) {
+            malloc_trim(0);
+            since_trim = 0s;
+          }
+          std::this_thread::sleep_for(kSampleInterval);
+        }
+      });
+}
+
+}  // namespace pinkv

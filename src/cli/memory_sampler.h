@@ -1,0 +1,16 @@
+// Measures the process's resident memory on a thread of its own.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <thread>
+
+namespace pinkv {
+
+// Calls `report` with the size in bytes, several times a second. Above `trim_threshold_bytes` it
+// also makes the allocator return free pages, without which a smaller cache would not lower the
+// size.
+std::jthread StartMemorySampler(uint64_t trim_threshold_bytes,
+                                std::function<void(uint64_t)> report);
+
+}  // namespace pinkv
