@@ -55,18 +55,33 @@ Status WriteTextFile(const std::string& path, std::string_view text) {
   return {};
 }
 
-Result<FileDescriptor> LockDirectory(const std::string& directory, Duration timeout) {
-  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!descriptor.is_valid()) return MakeFileError(errno, "cannot open", directory);
+Result<FileDescriptor> LockPath(const std::string& path, Duration timeout) {
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_valid()) return MakeFileError(errno, "cannot open", path);
   for (Duration waited = 0s; flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0;
        waited += kLockPollInterval) {
-    if (errno != EWOULDBLOCK) return MakeFileError(errno, "cannot lock", directory);
+    if (errno != EWOULDBLOCK) return MakeFileError(errno, "cannot lock", path);
     if (waited >= timeout) {
-      return MakeError(ErrorCode::kConflict, "{} is locked by another pinkv process", directory);
+      return MakeError(ErrorCode::kConflict, "{} is locked by another pinkv process", path);
     }
     std::this_thread::sleep_for(kLockPollInterval);
   }
   return descriptor;
+}
+
+Status WaitForWritesOfExitedProcesses(const std::string& directory, Duration timeout) {
+  constexpr auto kOptions = std::filesystem::directory_options::skip_permission_denied;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, kOptions, error), end;
+       !error && entry != end; entry.increment(error)) {
+    // The node opens its files for reading and writing, so any other file is not one of them.
+    std::error_code type_error;
+    if (entry->is_regular_file(type_error) && access(entry->path().c_str(), R_OK | W_OK) == 0) {
+      RETURN_IF_ERROR(LockPath(entry->path(), timeout));
+    }
+  }
+  if (error) return MakeFileError(error.value(), "cannot list", directory);
+  return {};
 }
 
 }  // namespace pinkv

@@ -19,8 +19,13 @@ Result<std::string> ReadTextFile(const std::string& path, uint64_t offset = 0);
 // Replaces the file atomically.
 Status WriteTextFile(const std::string& path, std::string_view text);
 
-// Locks `directory` until the descriptor is closed or the process ends. Fails with kConflict if
-// another process still holds the lock after `timeout`.
-Result<FileDescriptor> LockDirectory(const std::string& directory, Duration timeout);
+// Locks a file or directory until the descriptor is closed or the process ends. Fails with
+// kConflict if another process still holds the lock after `timeout`.
+Result<FileDescriptor> LockPath(const std::string& path, Duration timeout);
+
+// The kernel completes a killed process's io_uring writes after it has released that process's lock
+// on `directory`. This waits until no file below `directory` has such a write, at most `timeout`
+// for each file.
+Status WaitForWritesOfExitedProcesses(const std::string& directory, Duration timeout);
 
 }  // namespace pinkv

@@ -197,7 +197,7 @@ struct LockedLayout {
 
 Result<LockedLayout> LockAndLoadLayout(const std::string& directory, Duration timeout) {
   ASSIGN_OR_RETURN(const std::string path, ResolvePath(directory));
-  ASSIGN_OR_RETURN(FileDescriptor lock, LockDirectory(path, timeout));
+  ASSIGN_OR_RETURN(FileDescriptor lock, LockPath(path, timeout));
   ASSIGN_OR_RETURN(LocalLayout layout, LoadLocalLayout(path));
   return LockedLayout{std::move(lock), std::move(layout)};
 }
@@ -208,7 +208,7 @@ Task<Status> StartLocalCluster(Runtime& runtime, std::string directory, LocalClu
                                Duration timeout) {
   CO_ASSIGN_OR_RETURN(directory, ResolvePath(directory));
   CO_RETURN_IF_ERROR(co_await runtime.file_system().CreateDirectories(directory));
-  CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory, timeout));
+  CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(directory, timeout));
   CO_ASSIGN_OR_RETURN(const LocalLayout layout, ResolveLocalLayout(directory, request));
   Launcher launcher(runtime, layout, timeout);
   CO_RETURN_IF_ERROR(co_await StartStoppedProcesses(runtime, layout, launcher));

@@ -20,6 +20,7 @@ namespace {
 
 // A killed process holds its lock until the kernel has released its memory.
 constexpr Duration kLockTimeout = 2s;
+constexpr Duration kPendingWriteTimeout = 60s;
 // Of the memory limit. It is above the target of BalanceMemory, so a steady node never trims.
 constexpr uint64_t kTrimThresholdPercent = 88;
 
@@ -91,7 +92,8 @@ Status RunNodeProcess(NodeConfiguration configuration) {
     RETURN_IF_ERROR(
         runtime->RunTask(runtime->file_system().CreateDirectories(options.data_directory)));
   }
-  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(options.data_directory, kLockTimeout));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(options.data_directory, kLockTimeout));
+  RETURN_IF_ERROR(WaitForWritesOfExitedProcesses(options.data_directory, kPendingWriteTimeout));
 
   Runtimes runtimes(configuration.thread_count > 0 ? configuration.thread_count
                                                    : CountAvailableCores());

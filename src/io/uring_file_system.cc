@@ -1,6 +1,7 @@
 #include "io/uring_file_system.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -28,6 +29,9 @@ Result<OpenResult> OpenBlocking(const std::string& path, OpenMode mode) {
   if (!descriptor.is_valid() || fstat(descriptor.get(), &status) != 0) {
     return MakeFileError(errno, errno == EINVAL ? "open with O_DIRECT" : "open", path);
   }
+  // A submitted write outlives a killed process, and keeps this lock until it completes. The next
+  // process waits for that in WaitForWritesOfExitedProcesses.
+  if (flock(descriptor.get(), LOCK_SH | LOCK_NB) != 0) return MakeFileError(errno, "lock", path);
   return OpenResult{std::move(descriptor), static_cast<uint64_t>(status.st_size)};
 }
 
