@@ -10,7 +10,8 @@ from history.operation import ACKNOWLEDGED, MOVES_OBJECT, UNKNOWN, Operation
 from history.workloads import Session
 
 MOVE_KINDS = ("migrate", "failover", "replace-node")
-_MIGRATED_SLOT_COUNT = 1024
+# Most migrations are small, so that a fault often coincides with a handoff.
+_MIGRATED_SLOT_COUNTS = (1, 1, 1, 1, 1, 16, 16, 256)
 _REQUEST_TIMEOUT_SECONDS = 2
 _POLL_INTERVAL_SECONDS = 0.05
 
@@ -67,8 +68,9 @@ class Mover:
         shard_id = self._generator.choice(shard_ids)
         if kind == "failover":
             return [shard_id]
-        first_slot = slot - slot % _MIGRATED_SLOT_COUNT
-        return [f"{first_slot}-{first_slot + _MIGRATED_SLOT_COUNT - 1}", shard_id]
+        slot_count = self._generator.choice(_MIGRATED_SLOT_COUNTS)
+        first_slot = slot - slot % slot_count
+        return [f"{first_slot}-{first_slot + slot_count - 1}", shard_id]
 
     @staticmethod
     def _call_admin_command(seed: str, *arguments: Any) -> Any:

@@ -57,10 +57,10 @@ class HistoryWriter:
             file.close()
 
 
-def load_operations(object_directory: Path) -> list[Operation]:
+def load_operations(object_directory: Path, client_pattern: str = "*") -> list[Operation]:
     """Returns each client's operations in the order in which it sent them."""
     operations: list[Operation] = []
-    for path in sorted(object_directory.glob("*.jsonl")):
+    for path in sorted(object_directory.glob(f"{client_pattern}.jsonl")):
         with path.open() as file:
             operations.extend(Operation(*json.loads(line)) for line in file)
     return operations

@@ -6,10 +6,11 @@ import os
 import random
 import signal
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from typing import Any
 
 from harness import compute_slot, wait_until
 from history.client import RoutingClient
@@ -25,9 +26,9 @@ from history.workloads import (
 
 # The kind of object, its workload, the number of objects, and the number of keys in each.
 _OBJECT_KINDS = (
+    ("sequence", SequenceWorkload, 3, 16),  # Written by the clients with the shortest timeouts.
     ("register", RegisterWorkload, 6, 1),
     ("leaderboard", LeaderboardWorkload, 4, 1),
-    ("sequence", SequenceWorkload, 4, 12),
 )
 # A client with a short timeout moves on to a new primary. One with a long timeout is still waiting
 # for the old primary when that resumes.
@@ -94,11 +95,11 @@ class Recorder:
 
     def wait_for_writes(self) -> None:
         """Waits until every object has acknowledged a write that was sent after this call."""
-        self._wait_for_progress(lambda: self._write_times_ns[:], "every object accepts writes")
+        self._wait_for_progress(self._write_times_ns, "every object accepts writes")
 
     def wait_for_moves(self) -> None:
         """Waits until a move of each kind has started after this call and succeeded."""
-        self._wait_for_progress(lambda: self._move_times_ns[:], "a move of each kind succeeds")
+        self._wait_for_progress(self._move_times_ns, "a move of each kind succeeds")
 
     def finish_recording(self) -> None:
         """Stops the clients and reads every object's final state, which needs a serving cluster."""
@@ -115,12 +116,12 @@ class Recorder:
             process.kill()
             process.join()
 
-    def _wait_for_progress(self, get_times_ns: Callable[[], list[int]], description: str) -> None:
+    def _wait_for_progress(self, times_ns: Iterable[Any], description: str) -> None:
         start_ns = time.monotonic_ns()
 
         def has_progressed() -> bool:
             self._check_processes()
-            return all(time_ns > start_ns for time_ns in get_times_ns())
+            return all(time_ns > start_ns for time_ns in times_ns)
 
         wait_until(has_progressed, description)
 
@@ -173,7 +174,7 @@ class Recorder:
     def _run_mover(self, index: int) -> None:
         kind = self._move_kinds[index]
         slots = [compute_slot(keys[0]) for _, _, keys in self._objects]
-        with self._open_session(kind) as session:
+        with self._open_session(f"{kind}-{index}") as session:
             mover = Mover(session, self._seeds, slots, self._is_stopped)
             while not self._is_stopped():
                 start_ns = time.monotonic_ns()

@@ -9,6 +9,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import groupby
+from operator import attrgetter
 
 from history.operation import ACKNOWLEDGED, REFUSED, Operation, Violation
 from history.real_time import check_real_time_order
@@ -25,7 +26,7 @@ def check_sequence(operations: Sequence[Operation]) -> Iterator[Violation]:
         versions[write.key].append((write.argument, write))
 
     reads = (item for item in operations if item.kind == "read" and item.outcome == ACKNOWLEDGED)
-    for _, pipeline in groupby(reads, key=lambda read: read.argument):
+    for _, pipeline in groupby(reads, key=attrgetter("argument")):
         newest_index = -1
         for read in pipeline:
             seen_index = write_indexes.get((read.key, read.result), -1)

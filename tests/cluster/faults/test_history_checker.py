@@ -1,0 +1,187 @@
+"""Each rule of the history checker accepts a valid history and rejects a violating one."""
+
+import itertools
+import random
+from contextlib import closing
+
+import pytest
+from fault_run import run_checked_load
+
+from harness import compute_slot
+from history.checker import check_history
+from history.leaderboard_check import check_leaderboard
+from history.operation import (
+    ACKNOWLEDGED,
+    FAILED,
+    REFUSED,
+    UNKNOWN,
+    HistoryWriter,
+    Operation,
+    load_operations,
+)
+from history.ownership_check import check_ownership
+from history.register_check import check_register
+from history.sequence_check import check_sequence
+
+
+def make_write(start, argument, result=None, outcome=ACKNOWLEDGED, end=None, key="a"):
+    return Operation("write", key, argument, result, outcome, start, end or start + 1)
+
+
+def make_read(start, result, argument=None, key="a", shard_id=0):
+    return Operation("read", key, argument, result, ACKNOWLEDGED, start, start + 1, shard_id)
+
+
+def make_receipt(name, version):
+    return Operation("receipt", "a", name, version, ACKNOWLEDGED, 100, 101)
+
+
+def get_rules(violations):
+    return " ".join(sorted({violation.rule for violation in violations}))
+
+
+WRITE_X = make_write(0, "x")
+UNKNOWN_X = make_write(0, "x", outcome=UNKNOWN)
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "operations"),
+    [
+        ("", [WRITE_X, make_write(2, "y", "x"), make_read(3, "x"), make_read(4, "y")]),
+        ("", [UNKNOWN_X, make_write(2, "y"), make_read(4, "y"), make_read(6, "x")]),
+        ("stale-read", [WRITE_X, make_read(2, None)]),
+        ("backward-read", [make_write(0, "x", end=9), make_read(2, "x"), make_read(4, None)]),
+        ("backward-read", [UNKNOWN_X, make_read(2, "x"), make_read(4, None)]),
+        ("lost-write", [WRITE_X, make_write(2, "y")]),
+        ("refused-write", [make_write(0, "x", outcome=REFUSED), make_read(2, "x")]),
+        ("unwritten-value", [WRITE_X, make_read(2, "z")]),
+        ("linearizability", [make_read(0, "x"), make_write(2, "x", outcome=UNKNOWN)]),
+        ("linearizability", [make_write(0, "x", "y"), make_write(2, "y")]),
+        ("linearizability", [make_write(0, "x", "x")]),
+    ],
+)
+def test_register_rules(expected_rules, operations):
+    assert get_rules(check_register(operations)) == expected_rules
+
+
+def search_linearization(operations, value=None):
+    if all(operation.outcome != ACKNOWLEDGED for operation in operations):
+        return True
+    deadline = min(operation.latest_effect_ns for operation in operations)
+    return any(
+        search_linearization(
+            operations[:index] + operations[index + 1 :],
+            operation.argument if operation.kind == "write" else value,
+        )
+        for index, operation in enumerate(operations)
+        if operation.start_ns <= deadline
+        and (operation.outcome == UNKNOWN or operation.result == value)
+    )
+
+
+def test_register_check_agrees_with_exhaustive_search():
+    generator = random.Random(1)
+    verdicts = []
+    for _ in range(20_000):
+        values = [None]
+        operations = []
+        for index in range(7):
+            start, end = 10 + index - generator.randrange(3), 10 + index + generator.randrange(3)
+            result = generator.choice(values) if generator.random() < 0.25 else values[-1]
+            if generator.random() < 0.5:
+                operations.append(make_read(start, result)._replace(end_ns=end))
+            else:
+                values.append(str(index))
+                outcome = generator.choice((ACKNOWLEDGED, UNKNOWN))
+                operations.append(make_write(start, values[-1], result, outcome, end))
+        generator.shuffle(operations)
+        verdicts.append(search_linearization(operations))
+        assert verdicts[-1] == (not get_rules(check_register(operations))), operations
+    assert min(verdicts.count(True), verdicts.count(False)) > 2000
+
+
+ADD_MEMBERS = make_write(0, ["r1", [["ZADD", 5, "p", 5, "q", 1, "r"]]], [1, 3, 1])
+INCREMENT = ["r1", [["ZINCRBY", 9, "r"]]]
+UNKNOWN_INCREMENT = make_write(2, INCREMENT, outcome=UNKNOWN)
+RANK = [["ZREVRANK", "r"]]
+TOP_TWO = [["ZREVRANGE", 0, 1, "WITHSCORES"]]
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "operations"),
+    [
+        ("", [make_read(2, ["1", ["q", "5", "p", "5"]], TOP_TWO)]),
+        ("", [UNKNOWN_INCREMENT, make_read(4, ["2", 0], RANK), make_receipt("r1", "2")]),
+        ("", [UNKNOWN_INCREMENT, make_read(4, ["1", 2], RANK), make_receipt("r1", "1")]),
+        ("leaderboard-content", [make_read(2, ["1", ["p", "5", "q", "5"]], TOP_TWO)]),
+        ("leaderboard-content", [make_read(2, ["1", 1], RANK)]),
+        ("leaderboard-content", [make_write(2, INCREMENT, [2, "9", 1])]),
+        ("lost-write", [make_write(2, INCREMENT, [1, "9", 1])]),
+        ("lost-write", [UNKNOWN_INCREMENT, make_receipt("r1", None)]),
+        ("stale-read", [make_write(2, INCREMENT, [2, "10", 1]), make_read(4, ["1", 2], RANK)]),
+        ("refused-write", [make_write(2, INCREMENT, None, REFUSED), make_read(4, ["2", 0], RANK)]),
+        ("incomplete-history", [UNKNOWN_INCREMENT]),
+    ],
+)
+def test_leaderboard_rules(expected_rules, operations):
+    assert get_rules(check_leaderboard([ADD_MEMBERS, *operations])) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "result_b", "result_a"),
+    [
+        ("", "1", "1"),
+        ("", None, "2"),
+        ("prefix-order", "1", None),
+        ("prefix-order", "2", "1"),
+        ("refused-write", "2", "3"),
+        ("unwritten-value", "2", "4"),
+    ],
+)
+def test_sequence_rules(expected_rules, result_b, result_a):
+    """All operations overlap, so each key by itself is linearizable."""
+    writes = [make_write(0, n, end=9, key=key) for n, key in itertools.product((1, 2), "ab")]
+    writes.append(make_write(0, 3, outcome=REFUSED))
+    reads = [make_read(2, result_b, "pipeline", "b"), make_read(2, result_a, "pipeline", "a")]
+    assert get_rules(check_sequence(writes + reads)) == expected_rules
+
+
+def test_sequence_read_must_not_go_backward_across_pipelines():
+    operations = [make_write(0, 1, end=9), make_read(2, "1", "p1"), make_read(4, None, "p2")]
+    assert get_rules(check_sequence(operations)) == "backward-read"
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "shard_ids", "migration_start", "migrated_key"),
+    [
+        ("", [0, 0, 1, 1], 10, "a"),
+        ("two-owners", [0, 1, 0, 1], 10, "a"),
+        ("two-owners", [0, 2], 10, "a"),
+        ("two-owners", [0, 1], 0, "a"),
+        ("two-owners", [0, 1], 20, "a"),
+        ("two-owners", [0, 1], 10, "b"),
+    ],
+)
+def test_ownership_rule(expected_rules, shard_ids, migration_start, migrated_key):
+    slot = compute_slot(migrated_key)
+    move = make_write(migration_start, [f"{slot}-{slot}", 1], end=migration_start + 9)
+    answers = [make_read(10 + 2 * n, None, shard_id=shard) for n, shard in enumerate(shard_ids)]
+    assert get_rules(check_ownership(answers, [move._replace(kind="migrate")])) == expected_rules
+
+
+def test_empty_or_unfinished_history_and_unexpected_error_are_violations(tmp_path):
+    assert get_rules(check_history(tmp_path).violations) == "incomplete-history"
+    with closing(HistoryWriter(tmp_path, "c0")) as writer:
+        writer.append_operation("register-0", WRITE_X)
+        writer.append_operation("register-0", make_write(2, "y", "WRONGTYPE", FAILED))
+    assert get_rules(check_history(tmp_path).violations) == "incomplete-history unexpected-error"
+
+
+def test_unrecorded_change_to_a_real_cluster_is_detected(cluster):
+    def record_with_extra_member():
+        with run_checked_load(cluster, move_kinds=()) as run:
+            key = load_operations(run.recorder.directory / "leaderboard-0", "initial")[0].key
+            cluster.create_client().execute_command("ZADD", key, 0, "unrecorded")
+
+    with pytest.raises(AssertionError, match="leaderboard-content"):
+        record_with_extra_member()

@@ -1,0 +1,108 @@
+"""Processes are killed, paused and restarted under load, while moves run."""
+
+import fcntl
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+from copy_directory import list_copy_directories
+from fault_run import run_checked_load
+
+ROUND_COUNT = 4
+
+
+@pytest.fixture(params=[1, 2], ids="seed{}".format)
+def start_run(request, start_cluster):
+    cluster = start_cluster(node_count=4, shard_count=3, spare_node_count=0)
+    return lambda **options: run_checked_load(cluster, request.param, **options)
+
+
+@pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGTERM"])
+def test_shards_serve_while_a_node_is_down(start_run, signal_name):
+    with start_run() as run:
+        for _ in range(ROUND_COUNT):
+            run.cluster.wait_until_healthy()
+            name = run.choose_node()
+            run.cluster.kill_node(name, signal.Signals[signal_name])
+            run.recorder.wait_for_writes()
+            run.cluster.start_node(name)
+            time.sleep(run.generator.uniform(0, 2))
+
+
+def test_shards_serve_while_a_node_is_paused(start_run):
+    with start_run() as run:
+        for _ in range(ROUND_COUNT):
+            run.cluster.wait_until_healthy()
+            name = run.choose_node()
+            run.cluster.pause_node(name)
+            run.recorder.wait_for_writes()
+            run.cluster.resume_node(name)
+            time.sleep(run.generator.uniform(0, 2))
+
+
+def test_overlapping_crashes_and_pauses(start_run):
+    with start_run() as run:
+        cluster = run.cluster
+        faults = [
+            (cluster.kill_node, cluster.start_node),
+            (cluster.pause_node, cluster.resume_node),
+        ]
+        recoveries = {}
+        for _ in range(40):
+            name = run.generator.choice([*cluster.node_names, *recoveries, *recoveries])
+            if name in recoveries:
+                recoveries.pop(name)(name)
+            else:
+                inject_fault, recoveries[name] = run.generator.choice(faults)
+                inject_fault(name)
+            time.sleep(run.generator.uniform(0, 0.7))
+        for name, recover_node in recoveries.items():
+            recover_node(name)
+
+
+def test_all_nodes_and_etcd_are_killed_at_once(start_run):
+    with start_run() as run:
+        for _ in range(ROUND_COUNT):
+            time.sleep(run.generator.uniform(0, 2))
+            for inject_fault in (run.cluster.pause_node, run.cluster.kill_node):
+                for name in (*run.cluster.node_names, "etcd"):
+                    inject_fault(name)
+            run.cluster.start_cluster()
+            run.recorder.wait_for_writes()
+
+
+def test_shards_serve_without_etcd(start_run):
+    with start_run(move_kinds=()) as run:
+        for inject_fault in (run.cluster.pause_node, run.cluster.kill_node):
+            inject_fault("etcd")
+            time.sleep(6)
+            run.recorder.wait_for_writes()
+        run.cluster.start_cluster()
+
+
+def test_etcd_executes_delayed_requests_after_a_pause(start_run):
+    with start_run() as run:
+        for _ in range(ROUND_COUNT):
+            name = run.choose_node()
+            run.cluster.kill_node(name)
+            time.sleep(run.generator.uniform(0, 0.05))
+            run.cluster.pause_node("etcd")
+            time.sleep(run.generator.uniform(1, 5))
+            run.cluster.resume_node("etcd")
+            run.cluster.start_node(name)
+            run.recorder.wait_for_writes()
+
+
+def test_restart_waits_for_the_writes_of_a_killed_process(cluster):
+    """A pending write keeps its file description, and thereby the lock that the node took on it."""
+    path = min(list_copy_directories(cluster.directory / "n1")[0].glob("*.log"))
+    with ThreadPoolExecutor() as executor, path.open("rb") as file:
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        cluster.kill_node("n1")
+        fcntl.flock(file, fcntl.LOCK_SH)
+        restart = executor.submit(cluster.start_node, "n1")
+        assert not wait([restart], timeout=3).done
+    restart.result()
+    cluster.wait_until_healthy()
