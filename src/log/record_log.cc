@@ -180,7 +180,7 @@ void RecordLog::AbandonWrittenBytes(LogAddress end) {
 size_t RecordLog::CountReleasableSegments(LogAddress address) const {
   size_t count = 0;
   while (count + 1 < segments_.size() &&
-         segments_[count + 1]->header().first_boundary <= std::min(address, durable_address_)) {
+         segments_[count + 1]->header().first_boundary < std::min(address, durable_address_)) {
     ++count;
   }
   return count;

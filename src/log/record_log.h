@@ -62,7 +62,8 @@ class RecordLog {
 
   // Durably removes everything from the boundary `address` on. No append may overlap the call.
   Task<Status> TruncateTail(LogAddress address);
-  // Drops the segments that end at or before the boundary `address`, except the newest one.
+  // Drops the segments before the batch that ends at the boundary `address`. Keeping that batch
+  // makes the result independent of whether a later segment begins at `address`.
   void ReleaseBefore(LogAddress address);
   // Disk bytes of the segments that ReleaseBefore(address) drops.
   uint64_t CountBytesBefore(LogAddress address) const;

@@ -66,11 +66,12 @@ std::vector<Segment> ReadSegmentChain(const Inode::Entries& entries, uint64_t lo
   return chain;
 }
 
+// An address keeps the log from the batch that ends at it.
 void AddLogSegments(const std::vector<Segment>& chain, LogAddress from, std::set<FileId>& ids) {
   if (from == kNoLeasedAddress) return;
   for (const Segment& segment : chain) {
     ids.insert(segment.id);
-    if (segment.header.first_boundary <= from) return;
+    if (segment.header.first_boundary < from) return;
   }
 }
 
