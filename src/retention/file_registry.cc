@@ -160,6 +160,11 @@ void FileRegistry::StopCollecting() {
   changed_.NotifyAll();
 }
 
+void FileRegistry::ReportFailure(const Error& error) {
+  StopCollecting();
+  if (failure_handler_) failure_handler_(error);
+}
+
 Task<> FileRegistry::WaitForCollection(std::vector<FileId> ids, MonotonicTime reader_deadline) {
   ++collection_waiter_count_;
   const absl::Cleanup resume_pacing = [this] { --collection_waiter_count_; };

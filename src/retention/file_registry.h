@@ -9,6 +9,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -87,6 +88,11 @@ class FileRegistry {
   void StartCollecting();
   // Final. Called before shutdown, and after an error that leaves a durable table uncertain.
   void StopCollecting();
+  // Stops collecting, and passes `error` to the handler so that the owner stops the whole copy.
+  void ReportFailure(const Error& error);
+  void SetFailureHandler(std::function<void(const Error&)> handler) {
+    failure_handler_ = std::move(handler);
+  }
   bool is_stopped() const { return phase_ == Phase::kStopped; }
   // Suspends the pacing of deletions, and waits until the files `ids` are deleted or recycled. Does
   // not wait for a file that is still referenced at `reader_deadline`, or while not collecting.
@@ -119,6 +125,7 @@ class FileRegistry {
   BackgroundScheduler& scheduler_;
   std::string directory_;
   Phase phase_ = Phase::kRecovering;
+  std::function<void(const Error&)> failure_handler_;
   FileId last_id_;
   uint64_t segment_size_ = 0;  // Of the last AcquireLogSegment. Only this size is recycled.
   // Null after destruction. Shared with the FileRefs.

@@ -16,8 +16,9 @@ Task<Result<ReferenceTable::Outcome>> ReferenceTable::Replace(std::string conten
     }
     if (status) co_return Outcome::kRemoved;
   }
-  files_.StopCollecting();
-  co_return MakeError(ErrorCode::kIo, "{}", status.error());
+  const Error error{ErrorCode::kIo, status.error().message};
+  files_.ReportFailure(error);
+  co_return std::unexpected(error);
 }
 
 }  // namespace pinkv

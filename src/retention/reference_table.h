@@ -30,7 +30,7 @@ class ReferenceTable {
   }
 
   // Durably discards the previous content: replaces it or, if the disk is full, removes the table.
-  // An error leaves the table uncertain and stops the collector. One call at a time.
+  // An error leaves the table uncertain and stops the copy. One call at a time.
   Task<Result<Outcome>> Replace(std::string content);
 
  private:

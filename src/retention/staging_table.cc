@@ -84,7 +84,6 @@ Task<> StagingTable::RunWriter() {
     write_status_ = co_await WriteTable();
     changed_.NotifyAll();
   }
-  files_.StopCollecting();
 }
 
 Task<Status> StagingTable::WriteTable() {

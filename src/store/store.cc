@@ -16,7 +16,9 @@ constexpr UnixMillis kMaxLoggedTimeLagMillis = 10;
 Store::Store(Runtime& runtime, BackgroundScheduler& scheduler, StoreOptions options,
              std::unique_ptr<FileRegistry> files)
     : core_(runtime, scheduler, std::move(options), std::move(files),
-            [this](const Error& error) { HandleFailure(error); }) {}
+            [this](const Error& error) { HandleFailure(error); }) {
+  core_.files->SetFailureHandler(core_.context.report_failure);
+}
 
 Store::~Store() { core_.files->StopCollecting(); }
 
