@@ -31,7 +31,8 @@ Task<Result<Registration>> RegisterCopy(CopyContext& context, ShardMetadata& met
   const Member self = DescribeSelf(context, record);
   const size_t listed_count =
       std::erase_if(record.members, [&](const Member& member) { return member.copy == self.copy; });
-  if (listed_count == 0 && !IsPlaced(metadata.placement(), self.node)) {
+  if (listed_count == 0 && !IsPlaced(metadata.placement(), self.node) &&
+      !IsCurrentVoterOn(record, self.node)) {
     co_return Registration::kRemoved;
   }
   record.members.push_back(self);

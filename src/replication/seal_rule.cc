@@ -10,6 +10,12 @@ bool IsSuperseded(const ShardRecord& record, const Member& member) {
   return newest != record.members.rend() && newest->copy != member.copy;
 }
 
+bool IsCurrentVoterOn(const ShardRecord& record, std::string_view node) {
+  return std::ranges::any_of(record.members, [&](const Member& member) {
+    return member.is_voter && member.node == node && !IsSuperseded(record, member);
+  });
+}
+
 Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed) {
   if (record.epoch == Epoch{}) return {};
   const Member* primary = record.FindMember(record.primary);

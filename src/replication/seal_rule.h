@@ -14,6 +14,10 @@ using SealedMembers = std::map<CopyId, bool>;
 // True if a later incarnation has registered on the member's node, so its disk is gone.
 bool IsSuperseded(const ShardRecord& record, const Member& member);
 
+// True if the newest incarnation on `node` is a voter. If the node has lost that copy, it must
+// register a new one even outside the placement: the seal rule may be waiting for the old one.
+bool IsCurrentVoterOn(const ShardRecord& record, std::string_view node);
+
 // Succeeds if `sealed` prevents further commits in the active epoch and includes a log with every
 // committed record: for each pair of the primary and another voter, a trusted member or both have
 // replied. A superseded member counts as an untrusted, empty reply beside a real one. The error

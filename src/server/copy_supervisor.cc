@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "replication/seal_rule.h"
 #include "server/copy_runner.h"
 #include "server/listen_retry.h"
 #include "server/memory_budget.h"
@@ -30,8 +31,11 @@ CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, Cluster
 
 Task<Error> CopySupervisor::Run() {
   while (!fatal_error_) {
-    for (const auto& [shard, placement] : loop_.cluster.view()->placements) {
-      if (placement.record.HasNode(loop_.node.options.name) && !copies_.contains(shard)) {
+    const ClusterView& view = *loop_.cluster.view();
+    const std::string& node = loop_.node.options.name;
+    for (const auto& [shard, placement] : view.placements) {
+      if (copies_.contains(shard) || !view.shards.contains(shard)) continue;
+      if (placement.record.HasNode(node) || IsCurrentVoterOn(view.shards.at(shard).record, node)) {
         StartCopy({.shard = shard, .id = {loop_.runtime.GetRandom() | 1}}, /*is_saved=*/false);
       }
     }
