@@ -42,7 +42,8 @@ std::optional<PlanStep> PlanFirstPlacements(const PlanInputs& inputs) {
 
   const ClusterView nodes_only{.nodes = view.nodes};
   NodeSelector selector(nodes_only);
-  if (selector.candidate_count() < GetRequiredNodeCount(*view.cluster) ||
+  if (view.nodes.size() < GetRequiredNodeCount(*view.cluster) ||
+      selector.candidate_count() < kCopiesPerShard ||
       (view.cluster->initial_node_count == 0 && !inputs.is_node_registry_stable)) {
     return std::nullopt;
   }
