@@ -20,7 +20,7 @@ constexpr Duration kShortBalanceInterval = 100ms;
 Task<uint64_t> SumIndexMemory(NodeLoop& loop) {
   uint64_t index_bytes = 0;
   for (const auto& [shard, copy] : loop.open_copies) {
-    index_bytes += copy->store.GetStatistics().index_memory_bytes;
+    index_bytes += copy->store.GetIndexMemoryBytes();
   }
   co_return index_bytes;
 }
@@ -28,7 +28,7 @@ Task<uint64_t> SumIndexMemory(NodeLoop& loop) {
 Task<Status> ApplyMemoryShare(NodeLoop& loop, MemoryShare share) {
   for (const auto& [shard, copy] : loop.open_copies) {
     Store& store = copy->store;
-    store.SetMemoryBudget(store.GetStatistics().index_memory_bytes + share.share_bytes);
+    store.SetMemoryBudget(store.GetIndexMemoryBytes() + share.share_bytes);
     store.SetIndexMemoryExhausted(share.is_exhausted);
   }
   co_return {};

@@ -30,9 +30,13 @@ StoreStatistics Store::GetStatistics() const {
     statistics.key_count += core_.keys->CountKeys(slot);
   }
   statistics.expiring_key_count = core_.keys->CountExpiringKeys();
-  statistics.index_memory_bytes =
-      core_.keys->GetIndexMemoryBytes() + core_.ranges->GetIndexMemoryBytes();
+  statistics.index_memory_bytes = GetIndexMemoryBytes();
   return statistics;
+}
+
+uint64_t Store::GetIndexMemoryBytes() const {
+  if (!core_.IsReadable()) return 0;
+  return core_.keys->GetIndexMemoryBytes() + core_.ranges->GetIndexMemoryBytes();
 }
 
 uint64_t Store::CountKeys(SlotId slot) const {

@@ -46,7 +46,9 @@ class Store : private RetainedLog {
 
   StorageContext& context() { return core_.context; }
   LeaseRegistry& leases() { return *core_.leases; }
+  // Visits every owned slot.
   StoreStatistics GetStatistics() const;
+  uint64_t GetIndexMemoryBytes() const;
   // Covers indexes, memtables, caches and buffers. Caches get what the indexes leave.
   void SetMemoryBudget(uint64_t budget_bytes) { resources_.SetMemoryBudget(budget_bytes); }
   // While set, transactions that add data fail with kLimitExceeded.
