@@ -4,16 +4,33 @@
 
 namespace pinkv {
 
-DurabilityMonitor::DurabilityMonitor(SimulatedCluster& cluster) {
+DurabilityMonitor::DurabilityMonitor(SimulatedCluster& cluster) : cluster_(cluster) {
   for (SimulatedNode& node : cluster.nodes()) {
     node.disk().SetDurableWriteObserver(
         std::bind_front(&DurabilityMonitor::ScanWrite, this, std::cref(node)));
   }
 }
 
-bool DurabilityMonitor::IsOnTwoDisks(Word token) const {
-  const auto holders = holders_.find(token);
-  return holders != holders_.end() && holders->second.has_second_node;
+bool DurabilityMonitor::IsOnTwoDisks(Word token) {
+  const auto has_two_holders = [&] {
+    const auto holders = holders_.find(token);
+    return holders != holders_.end() && holders->second.has_second_node;
+  };
+  if (!has_two_holders()) ScanDurableFiles();
+  return has_two_holders();
+}
+
+void DurabilityMonitor::ScanDurableFiles() {
+  auto saved_bytes = std::exchange(unscanned_bytes_, {});
+  for (const SimulatedNode& node : cluster_.nodes()) {
+    for (const auto& [path, size] : node.disk().ListFiles()) {
+      const FileContent& content = node.disk().FindInode(path)->durable_content();
+      std::string bytes(content.size(), '\0');
+      content.Read(0, bytes.size(), bytes.data());
+      ScanWrite(node, path, 0, bytes);
+    }
+  }
+  unscanned_bytes_ = std::move(saved_bytes);
 }
 
 void DurabilityMonitor::ScanWrite(const SimulatedNode& node, const std::string& path,

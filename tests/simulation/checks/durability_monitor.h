@@ -12,7 +12,7 @@ class DurabilityMonitor {
  public:
   explicit DurabilityMonitor(SimulatedCluster& cluster);
 
-  bool IsOnTwoDisks(Word token) const;
+  bool IsOnTwoDisks(Word token);
 
  private:
   struct Holders {
@@ -20,9 +20,12 @@ class DurabilityMonitor {
     bool has_second_node = false;
   };
 
+  // Finds the writes that became durable later, by a sync or by surviving a power loss.
+  void ScanDurableFiles();
   void ScanWrite(const SimulatedNode& node, const std::string& path, uint64_t offset,
                  std::string_view bytes);
 
+  SimulatedCluster& cluster_;
   // By copy directory: the last log bytes, in which a token's header may have begun.
   absl::flat_hash_map<std::string, std::string> unscanned_bytes_;
   absl::flat_hash_map<Word, Holders> holders_;

@@ -24,7 +24,8 @@ Status CheckNoLeakedFiles(const std::string& directory, const Inode::Entries& en
     const std::optional<FileId> id = ParseDataFileName(name);
     if (!id || files.manifest_files.contains(*id) || files.imported_files.contains(*id)) continue;
     if (!name.ends_with(".log") || ++unused_segment_count > kMaxUnusedSegmentCount) {
-      return MakeError(ErrorCode::kConflict, "nothing needs {}/{}", directory, name);
+      return MakeError(ErrorCode::kConflict, "nothing needs {}/{} of {} bytes", directory, name,
+                       file->content().size());
     }
   }
   return {};

@@ -50,6 +50,7 @@ class Inode {
   bool is_directory() const { return is_directory_; }
   const FileContent& content() const { return current_.content; }
   const Entries& entries() const { return current_.entries; }
+  const FileContent& durable_content() const { return durable_.content; }
   const Entries& durable_entries() const { return durable_.entries; }
   // The number of changes so far. A sync covers those that were made before it started.
   uint64_t change_count() const { return synced_change_count_ + unsynced_.size(); }

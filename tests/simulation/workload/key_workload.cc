@@ -116,7 +116,7 @@ void KeyWorkload::AddCommand(ClientRequest& request, WorkloadKey& key, KeyComman
   });
 }
 
-void KeyWorkload::CheckDurability(const WorkloadKey& key, const KeyCommand& command) const {
+void KeyWorkload::CheckDurability(const WorkloadKey& key, const KeyCommand& command) {
   // A SET whose expiry has passed logs no value.
   const bool logs_new_token = command.opcode == Opcode::kHSet ||
                               (command.opcode == Opcode::kSet && command.arguments.size() == 1);

@@ -47,7 +47,7 @@ class KeyWorkload {
   WorkloadKey* CreateKey(const HashTag& tag);
   void AddCommand(ClientRequest& request, WorkloadKey& key, KeyCommand command,
                   uint64_t pipeline_id);
-  void CheckDurability(const WorkloadKey& key, const KeyCommand& command) const;
+  void CheckDurability(const WorkloadKey& key, const KeyCommand& command);
 
   Traffic& traffic_;
   const FaultInjector& faults_;
