@@ -299,7 +299,11 @@ Task<Status> RemoveCopyDirectory(Runtime& runtime, BackgroundScheduler& schedule
   FileSystem& file_system = runtime.file_system();
   co_await file_system.WaitForCancelledOperations();
   const auto listing = co_await file_system.ListDirectory(directory);
-  if (!listing && listing.error().code == ErrorCode::kNotFound) co_return {};
+  if (!listing && listing.error().code == ErrorCode::kNotFound) {
+    if (directory.ends_with(kSuffix)) co_return {};
+    // An earlier attempt may have failed after the rename.
+    co_return co_await RemoveCopyDirectory(runtime, scheduler, directory + std::string(kSuffix));
+  }
   CO_RETURN_IF_ERROR(listing);
 
   if (!directory.ends_with(kSuffix)) {
