@@ -298,7 +298,12 @@ Task<> KeyIndex::RunCompactions() {
     co_await context_.runtime.Yield();
     co_await space_.WaitForRetiredTables();
     std::vector<SegmentUsage> usages;
-    for (const SegmentHandle handle : segments.listed()) usages.push_back(segments[handle].usage);
+    for (const SegmentHandle handle : segments.listed()) {
+      SegmentUsage& usage = usages.emplace_back(segments[handle].usage);
+      // Markers of dropped slots are garbage too.
+      if (usage.live_bytes == 0 && !HasLiveSection(segments[handle].content))
+        usage.marker_bytes = 0;
+    }
     std::vector<SegmentHandle> inputs;
     for (const size_t index : SelectCompactionInputs(usages, GetTargetSegmentBytes(context_))) {
       inputs.push_back(segments.listed()[index]);
