@@ -13,7 +13,7 @@ namespace {
 class ScanStep {
  public:
   // Returns whether the step has room for another member.
-  bool AddMember(const Member& member) {
+  bool AddMember(const CollectionMember& member) {
     cost_ += kCostPerMember + member.name.size() + member.value.size();
     return !is_full();
   }
@@ -60,28 +60,28 @@ ReadyOrTask<Result<uint64_t>> Collection::CountMembers() {
   return inline_members_.member_count();
 }
 
-ReadyOrTask<Result<std::optional<Member>>> Collection::Find(std::string_view name) {
+ReadyOrTask<Result<std::optional<CollectionMember>>> Collection::Find(std::string_view name) {
   if (name.size() > kMaxMemberNameBytes) return std::nullopt;
   if (is_indexed()) return FindIndexed(name);
-  std::optional<Member> member = inline_members_.Find(name);
+  std::optional<CollectionMember> member = inline_members_.Find(name);
   if (member) member->name = name;
   return member;
 }
 
-Task<Result<std::optional<Member>>> Collection::FindIndexed(std::string_view name) {
+Task<Result<std::optional<CollectionMember>>> Collection::FindIndexed(std::string_view name) {
   RangeIndex& index = transaction_.range_index();
   if (is_sorted()) {
     CO_ASSIGN_OR_RETURN(const auto score, co_await index.GetScore(index_key_, name));
     if (!score) co_return std::nullopt;
-    co_return Member{.name = name, .score = *score};
+    co_return CollectionMember{.name = name, .score = *score};
   }
   CO_ASSIGN_OR_RETURN(auto value, co_await index.GetField(index_key_, name));
   if (!value) co_return std::nullopt;
   found_value_ = std::move(*value);
-  co_return Member{.name = name, .value = found_value_};
+  co_return CollectionMember{.name = name, .value = found_value_};
 }
 
-ReadyOrTask<Result<uint64_t>> Collection::CountBelow(const Member& bound) {
+ReadyOrTask<Result<uint64_t>> Collection::CountBelow(const CollectionMember& bound) {
   if (!is_indexed()) return inline_members_.CountBelow(bound);
   return transaction_.range_index().CountScoresBelow(index_key_, RemoveNegativeZero(bound.score),
                                                      bound.name);
@@ -95,9 +95,9 @@ ReadyOrTask<Status> Collection::ScanRanks(RankRange range, Direction direction, 
 }
 
 void Collection::ScanInlineRanks(RankRange range, Direction direction, Visitor visit) const {
-  boost::container::static_vector<Member, kMaxInlineMembers> stack;
+  boost::container::static_vector<CollectionMember, kMaxInlineMembers> stack;
   uint64_t rank = 0;
-  inline_members_.Scan([&](const Member& member) {
+  inline_members_.Scan([&](const CollectionMember& member) {
     if (rank++ < range.begin) return true;
     if (direction == Direction::kAscending) return visit(member) && rank < range.end;
     stack.push_back(member);
@@ -110,7 +110,7 @@ Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, 
   RangeIndex& index = transaction_.range_index();
   const bool is_ascending = direction == Direction::kAscending;
   ScanStep step;
-  const auto visit_member = [&](const Member& member) {
+  const auto visit_member = [&](const CollectionMember& member) {
     is_ascending ? ++range.begin : --range.end;
     if (!visit(member)) range = {};
     return range.size() > 0 && step.AddMember(member);
@@ -156,9 +156,9 @@ Task<Result<uint64_t>> Collection::ScanFromCursor(uint64_t cursor, uint64_t coun
       next_cursor = hash;
       return false;
     }
-    const Member member = is_sorted()
-                              ? Member{.name = name, .score = LoadFixed<double>(value.begin())}
-                              : Member{.name = name, .value = value};
+    const CollectionMember member =
+        is_sorted() ? CollectionMember{.name = name, .score = LoadFixed<double>(value.begin())}
+                    : CollectionMember{.name = name, .value = value};
     last_hash = hash;
     ++visited_count;
     step.AddMember(member);
@@ -169,7 +169,7 @@ Task<Result<uint64_t>> Collection::ScanFromCursor(uint64_t cursor, uint64_t coun
   co_return next_cursor;
 }
 
-Status Collection::Write(const std::optional<Member>& current, Member updated) {
+Status Collection::Write(const std::optional<CollectionMember>& current, CollectionMember updated) {
   if (updated.name.size() > kMaxMemberNameBytes) {
     return MakeError(ErrorCode::kLimitExceeded,
                      "field or member of {} bytes exceeds the limit of {} bytes",
@@ -191,13 +191,14 @@ Status Collection::Write(const std::optional<Member>& current, Member updated) {
 void Collection::MoveToRangeIndex() {
   info_.collection = transaction_.CreateCollection();
   index_key_ = transaction_.OpenCollection(info_.collection);
-  inline_members_.Scan([this](const Member& member) {
+  inline_members_.Scan([this](const CollectionMember& member) {
     WriteIndexed(std::nullopt, member);
     return true;
   });
 }
 
-void Collection::WriteIndexed(const std::optional<Member>& current, const Member& updated) {
+void Collection::WriteIndexed(const std::optional<CollectionMember>& current,
+                              const CollectionMember& updated) {
   if (is_sorted()) {
     const auto old_score = current ? std::optional(current->score) : std::nullopt;
     transaction_.WriteScore(info_.collection, updated.name, old_score, updated.score);
@@ -206,7 +207,7 @@ void Collection::WriteIndexed(const std::optional<Member>& current, const Member
   }
 }
 
-void Collection::Remove(const Member& current) {
+void Collection::Remove(const CollectionMember& current) {
   if (!is_indexed()) {
     is_key_modified_ = true;
     inline_members_.Remove(current.name);

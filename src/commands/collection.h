@@ -32,7 +32,7 @@ struct RankRange {
 class Collection {
  public:
   // The member is valid during the call, which must not write. Returning false ends the scan.
-  using Visitor = absl::FunctionRef<bool(const Member&)>;
+  using Visitor = absl::FunctionRef<bool(const CollectionMember&)>;
 
   // Without Open it is a new, empty collection, with which Save replaces the key and its expiry.
   Collection(Transaction& transaction, const Key& key, ValueType type)
@@ -49,9 +49,9 @@ class Collection {
 
   ReadyOrTask<Result<uint64_t>> CountMembers();
   // The result's name is `name`. Its value is valid until the next Find or edit.
-  ReadyOrTask<Result<std::optional<Member>>> Find(std::string_view name);
+  ReadyOrTask<Result<std::optional<CollectionMember>>> Find(std::string_view name);
   // Sorted sets: the number of members that precede `bound`.
-  ReadyOrTask<Result<uint64_t>> CountBelow(const Member& bound);
+  ReadyOrTask<Result<uint64_t>> CountBelow(const CollectionMember& bound);
   // Requires range.end <= CountMembers(). A long scan yields to the event loop.
   ReadyOrTask<Status> ScanRanks(RankRange range, Direction direction, Visitor visit);
   // Visits about `count` members from `cursor`, and returns the next cursor, or 0 at the end. A
@@ -60,8 +60,8 @@ class Collection {
 
   // `current` is the member's present state, from Find or a copy from a scan. Fails with
   // kLimitExceeded if the name exceeds kMaxMemberNameBytes.
-  Status Write(const std::optional<Member>& current, Member updated);
-  void Remove(const Member& current);
+  Status Write(const std::optional<CollectionMember>& current, CollectionMember updated);
+  void Remove(const CollectionMember& current);
   // Takes constant time.
   void Clear();
   // Call it once, after the last edit. Deletes the key if no member is left.
@@ -75,9 +75,10 @@ class Collection {
   void ScanInlineRanks(RankRange range, Direction direction, Visitor visit) const;
   void MoveToRangeIndex();
 
-  Task<Result<std::optional<Member>>> FindIndexed(std::string_view name);
+  Task<Result<std::optional<CollectionMember>>> FindIndexed(std::string_view name);
   Task<Status> ScanIndexedRanks(RankRange range, Direction direction, Visitor visit);
-  void WriteIndexed(const std::optional<Member>& current, const Member& updated);
+  void WriteIndexed(const std::optional<CollectionMember>& current,
+                    const CollectionMember& updated);
   Task<Status> DeleteIfEmpty();
 
   Transaction& transaction_;

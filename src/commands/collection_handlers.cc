@@ -131,7 +131,7 @@ Task<Status> HandleMemberScan(CommandContext& context, ValueType type) {
   const Arguments arguments = collection.exists() ? context.arguments.subspan(3) : Arguments();
   CO_ASSIGN_OR_RETURN(const ScanOptions options, ParseScanOptions(arguments, type));
   MemberList page;
-  const auto add_if_matching = [&](const Member& member) {
+  const auto add_if_matching = [&](const CollectionMember& member) {
     return !MatchesGlob(options.pattern, member.name) || page.Add(member);
   };
   CO_ASSIGN_OR_RETURN(cursor,
@@ -143,7 +143,7 @@ Task<Status> HandleMemberScan(CommandContext& context, ValueType type) {
   reply.WriteArrayHeader(2);
   reply.WriteBulkString(fmt::to_string(cursor));
   reply.WriteArrayHeader(page.members().size() * (has_values ? 2 : 1));
-  for (const Member& member : page.members()) {
+  for (const CollectionMember& member : page.members()) {
     reply.WriteBulkString(member.name);
     if (!has_values) continue;
     DoubleBuffer buffer;
@@ -189,14 +189,14 @@ Result<std::optional<uint64_t>> ParsePopCount(Arguments arguments) {
 Task<Status> SampleDistinctMembers(CommandContext& context, Collection& collection,
                                    uint64_t member_count, uint64_t sample_count,
                                    Collection::Visitor visit) {
-  const auto visit_sample = [&](const Member& member) {
+  const auto visit_sample = [&](const CollectionMember& member) {
     sample_count = visit(member) ? sample_count - 1 : 0;
     return sample_count > 0;
   };
   if (sample_count > 1 && sample_count * kMembersPerSeek >= member_count) {
     // Selection sampling, in one scan.
     uint64_t remaining_count = member_count;
-    const auto select = [&](const Member& member) {
+    const auto select = [&](const CollectionMember& member) {
       return GetRandomBelow(context, remaining_count--) >= sample_count || visit_sample(member);
     };
     co_return co_await collection.ScanRanks({0, member_count}, Direction::kAscending, select);

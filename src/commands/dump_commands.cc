@@ -37,7 +37,7 @@ Task<Status> AppendMembers(CommandContext& context, ValueType type, std::string&
   Collection collection(context.transaction, context.keys[0], type);
   CO_RETURN_IF_ERROR(co_await collection.Open());
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await collection.CountMembers());
-  const auto append = [&](const Member& member) {
+  const auto append = [&](const CollectionMember& member) {
     const size_t offset = payload.size();
     payload.resize(offset + GetEncodedSize(type, member));
     EncodeMember(type, member, payload.data() + offset);
@@ -110,7 +110,7 @@ Task<Result<Payload>> ValidatePayload(CommandContext& context, std::string_view 
     co_return MakeUserError(kBadDataError);
   }
   for (ByteReader reader(payload.body); !reader.empty();) {
-    const Member member = ReadMember(payload.type, reader);
+    const CollectionMember member = ReadMember(payload.type, reader);
     if (!reader.ok() || std::isnan(member.score) || member.name.size() > kMaxMemberNameBytes) {
       co_return MakeUserError(kBadDataError);
     }
@@ -122,7 +122,7 @@ Task<Result<Payload>> ValidatePayload(CommandContext& context, std::string_view 
 Task<Status> RestoreMembers(CommandContext& context, Payload payload) {
   Collection collection(context.transaction, context.keys[0], payload.type);
   for (ByteReader reader(payload.body); !reader.empty();) {
-    const Member member = ReadMember(payload.type, reader);
+    const CollectionMember member = ReadMember(payload.type, reader);
     CO_ASSIGN_OR_RETURN(const auto duplicate, co_await collection.Find(member.name));
     CO_RETURN_IF_ERROR(collection.Write(duplicate, member));
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));

@@ -28,7 +28,8 @@ Task<Status> HandleSetFields(CommandContext& context, bool replies_with_count) {
 }
 
 // What a command does with the field that argument 2 names.
-using FieldAction = Status (*)(CommandContext&, Collection& hash, const std::optional<Member>&);
+using FieldAction = Status (*)(CommandContext&, Collection& hash,
+                               const std::optional<CollectionMember>&);
 
 template <FieldAction kAction>
 Task<Status> HandleField(CommandContext& context) {
@@ -39,17 +40,20 @@ Task<Status> HandleField(CommandContext& context) {
   co_return co_await hash.Save();
 }
 
-Status SetIfAbsent(CommandContext& context, Collection& hash, const std::optional<Member>& field) {
+Status SetIfAbsent(CommandContext& context, Collection& hash,
+                   const std::optional<CollectionMember>& field) {
   context.reply.WriteInteger(!field);
   return field ? Status() : hash.Write(field, {context.arguments[2], context.arguments[3]});
 }
 
-Status WriteExistence(CommandContext& context, Collection&, const std::optional<Member>& field) {
+Status WriteExistence(CommandContext& context, Collection&,
+                      const std::optional<CollectionMember>& field) {
   context.reply.WriteInteger(field.has_value());
   return {};
 }
 
-Status WriteLength(CommandContext& context, Collection&, const std::optional<Member>& field) {
+Status WriteLength(CommandContext& context, Collection&,
+                   const std::optional<CollectionMember>& field) {
   context.reply.WriteInteger(field ? field->value.size() : 0);
   return {};
 }

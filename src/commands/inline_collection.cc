@@ -33,7 +33,7 @@ Status InlineCollection::Load(std::string_view encoded) {
   return {};
 }
 
-std::optional<Member> InlineCollection::Find(std::string_view name) {
+std::optional<CollectionMember> InlineCollection::Find(std::string_view name) {
   if (!SearchRange(name, match_offset_, size_) && !SearchRange(name, kHeaderBytes, match_offset_)) {
     return std::nullopt;
   }
@@ -41,7 +41,7 @@ std::optional<Member> InlineCollection::Find(std::string_view name) {
   return ReadMember(type_, reader);
 }
 
-bool InlineCollection::Write(const Member& member, bool exists) {
+bool InlineCollection::Write(const CollectionMember& member, bool exists) {
   if (exists) Remove(member.name);
   const size_t member_size = GetEncodedSize(type_, member);
   if (member_count() >= kMaxInlineMembers || size_ + member_size > kMaxInlineBytes) return false;
@@ -74,7 +74,7 @@ void InlineCollection::Clear() {
   size_ = match_offset_ = kHeaderBytes;
 }
 
-InlineCollection::Position InlineCollection::FindLowerBound(const Member& bound) const {
+InlineCollection::Position InlineCollection::FindLowerBound(const CollectionMember& bound) const {
   Position position;
   ByteReader reader = ReadFrom(kHeaderBytes);
   while (!reader.empty() && ScoreOrder()(ReadMember(ValueType::kSortedSet, reader), bound)) {

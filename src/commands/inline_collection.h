@@ -27,9 +27,9 @@ class InlineCollection {
   std::string_view encoded() const { return {bytes_.data(), size_}; }
   size_t member_count() const { return static_cast<uint8_t>(bytes_[kCountOffset]); }
 
-  std::optional<Member> Find(std::string_view name);
+  std::optional<CollectionMember> Find(std::string_view name);
   // The number of members that precede `bound` in ScoreOrder.
-  size_t CountBelow(const Member& bound) const { return FindLowerBound(bound).rank; }
+  size_t CountBelow(const CollectionMember& bound) const { return FindLowerBound(bound).rank; }
   // Calls `visit(member)` in order until it returns false.
   void Scan(auto visit) const {
     for (ByteReader reader = ReadFrom(kHeaderBytes); !reader.empty();) {
@@ -39,7 +39,7 @@ class InlineCollection {
 
   // Adds the member, or replaces it if it `exists`. Returns false if the result would exceed a
   // threshold; the member is then absent.
-  [[nodiscard]] bool Write(const Member& member, bool exists);
+  [[nodiscard]] bool Write(const CollectionMember& member, bool exists);
   // Requires an existing member.
   void Remove(std::string_view name);
   void Clear();
@@ -57,7 +57,7 @@ class InlineCollection {
     return ByteReader({bytes_.data() + offset, size_ - offset});
   }
   size_t GetOffset(const ByteReader& reader) const { return size_ - reader.remaining().size(); }
-  Position FindLowerBound(const Member& bound) const;
+  Position FindLowerBound(const CollectionMember& bound) const;
   // Searches the members that start in [begin, end), and sets match_offset_ on success.
   bool SearchRange(std::string_view name, size_t begin, size_t end);
 

@@ -4,7 +4,7 @@ namespace pinkv {
 namespace {
 
 // The hash value, or the score without its low-order zero bytes. Points into `member`.
-std::string_view GetPayload(ValueType type, const Member& member) {
+std::string_view GetPayload(ValueType type, const CollectionMember& member) {
   if (type == ValueType::kHash) return member.value;
   const std::string_view bytes(reinterpret_cast<const char*>(&member.score), sizeof(double));
   return bytes.substr(std::countr_zero(std::bit_cast<uint64_t>(member.score)) / 8);
@@ -23,12 +23,12 @@ char* WriteLengthPrefixed(char* output, std::string_view bytes) {
 
 }  // namespace
 
-size_t GetEncodedSize(ValueType type, const Member& member) {
+size_t GetEncodedSize(ValueType type, const CollectionMember& member) {
   return GetLengthPrefixedSize(member.name) +
          (type == ValueType::kSet ? 0 : GetLengthPrefixedSize(GetPayload(type, member)));
 }
 
-void EncodeMember(ValueType type, const Member& member, char* output) {
+void EncodeMember(ValueType type, const CollectionMember& member, char* output) {
   output = WriteLengthPrefixed(output, member.name);
   if (type != ValueType::kSet) WriteLengthPrefixed(output, GetPayload(type, member));
 }

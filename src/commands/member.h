@@ -13,7 +13,7 @@ namespace pinkv {
 // Applies to a hash field's name and to a member of a set or sorted set.
 inline constexpr uint64_t kMaxMemberNameBytes = 64 * kKiB;
 
-struct Member {
+struct CollectionMember {
   std::string_view name;
   std::string_view value;  // Hashes only.
   double score = 0;        // Sorted sets only.
@@ -21,14 +21,14 @@ struct Member {
 
 // The order of a sorted set.
 struct ScoreOrder {
-  bool operator()(const Member& left, const Member& right) const {
+  bool operator()(const CollectionMember& left, const CollectionMember& right) const {
     return left.score != right.score ? left.score < right.score : left.name < right.name;
   }
 };
 
-size_t GetEncodedSize(ValueType type, const Member& member);
+size_t GetEncodedSize(ValueType type, const CollectionMember& member);
 // Writes GetEncodedSize(type, member) bytes.
-void EncodeMember(ValueType type, const Member& member, char* output);
+void EncodeMember(ValueType type, const CollectionMember& member, char* output);
 
 // ByteReader::ReadLengthPrefixed, with one-byte lengths inlined into the search loops.
 [[gnu::always_inline]] inline std::string_view ReadMemberPart(ByteReader& reader) {
@@ -39,8 +39,8 @@ void EncodeMember(ValueType type, const Member& member, char* output);
 }
 
 // Invalid input clears reader.ok().
-[[gnu::always_inline]] inline Member ReadMember(ValueType type, ByteReader& reader) {
-  Member member{.name = ReadMemberPart(reader)};
+[[gnu::always_inline]] inline CollectionMember ReadMember(ValueType type, ByteReader& reader) {
+  CollectionMember member{.name = ReadMemberPart(reader)};
   if (type == ValueType::kHash) {
     member.value = ReadMemberPart(reader);
   } else if (type == ValueType::kSortedSet) {

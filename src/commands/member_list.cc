@@ -9,13 +9,13 @@ constexpr uint64_t kBatchBytes = 48 * kKiB;
 
 }  // namespace
 
-bool MemberList::Add(const Member& member) {
+bool MemberList::Add(const CollectionMember& member) {
   const size_t size = member.name.size() + member.value.size();
   char* name = static_cast<char*>(arena_.allocate(size, 1));
   char* value = name + member.name.copy(name, member.name.size());
   char* end = value + member.value.copy(value, member.value.size());
   members_.push_back({{name, value}, {value, end}, member.score});
-  size_bytes_ += sizeof(Member) + size;
+  size_bytes_ += sizeof(CollectionMember) + size;
   return size_bytes_ <= kMaxIntermediateBytes;
 }
 
@@ -26,7 +26,7 @@ Status MemberList::CheckSize() const {
 }
 
 Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& batch) {
-  const auto add = [&](const Member& member) {
+  const auto add = [&](const CollectionMember& member) {
     return batch.Add(member) && batch.size_bytes() < kBatchBytes;
   };
   CO_RETURN_IF_ERROR(co_await collection.ScanRanks(range, Direction::kAscending, add));
@@ -39,7 +39,7 @@ Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& bat
 
 Task<Status> InsertMembers(CommandContext& context, Collection& collection,
                            const MemberList& list) {
-  for (const Member& member : list.members()) {
+  for (const CollectionMember& member : list.members()) {
     CO_RETURN_IF_ERROR(collection.Write(std::nullopt, member));
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
@@ -48,7 +48,7 @@ Task<Status> InsertMembers(CommandContext& context, Collection& collection,
 
 Task<Status> RemoveMembers(CommandContext& context, Collection& collection,
                            const MemberList& list) {
-  for (const Member& member : list.members()) {
+  for (const CollectionMember& member : list.members()) {
     collection.Remove(member);
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }

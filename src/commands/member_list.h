@@ -16,17 +16,17 @@ inline constexpr uint64_t kMaxIntermediateBytes = 256 * kMiB;
 class MemberList {
  public:
   // Copies the member. Returns false once the list exceeds kMaxIntermediateBytes.
-  bool Add(const Member& member);
+  bool Add(const CollectionMember& member);
   // Fails with kLimitExceeded if Add has returned false.
   Status CheckSize() const;
 
-  std::deque<Member>& members() { return members_; }
-  const std::deque<Member>& members() const { return members_; }
+  std::deque<CollectionMember>& members() { return members_; }
+  const std::deque<CollectionMember>& members() const { return members_; }
   uint64_t size_bytes() const { return size_bytes_; }
 
  private:
   std::pmr::monotonic_buffer_resource arena_;
-  std::deque<Member> members_;
+  std::deque<CollectionMember> members_;
   uint64_t size_bytes_ = 0;
 };
 

@@ -20,7 +20,7 @@ class MemberWriter {
   }
 
   // Returns false past kMaxReplyBytes, which makes ExecuteCommand fail.
-  bool operator()(const Member& member) const {
+  bool operator()(const CollectionMember& member) const {
     using enum MemberParts;
     if (nests_pairs_) reply_.WriteArrayHeader(2);
     if (parts_ == kName || is_pair()) reply_.WriteBulkString(member.name);

@@ -13,7 +13,7 @@ namespace {
 // Valkey defines inf * 0 and inf - inf as 0.
 double ReplaceNanWithZero(double score) { return std::isnan(score) ? 0 : score; }
 
-double GetWeightedScore(const SetOperand& operand, const Member& member) {
+double GetWeightedScore(const SetOperand& operand, const CollectionMember& member) {
   return operand.weight * (operand.type == ValueType::kSet ? 1 : member.score);
 }
 
@@ -40,7 +40,7 @@ Task<Status> EvaluateUnion(CommandContext& context, const SetExpression& express
     for (RankRange unread{0, operand.member_count}; unread.size() > 0;) {
       MemberList batch;
       CO_RETURN_IF_ERROR(co_await ReadBatch(collection, unread, batch));
-      for (const Member& member : batch.members()) {
+      for (const CollectionMember& member : batch.members()) {
         const double score = ReplaceNanWithZero(GetWeightedScore(operand, member));
         const auto entry = totals.lower_bound(member.name);
         if (entry != totals.end() && entry->first == member.name) {
@@ -59,12 +59,12 @@ Task<Status> EvaluateUnion(CommandContext& context, const SetExpression& express
 
 // Keeps the candidates that `operand` contains (intersection) or lacks (difference).
 Task<Status> FilterCandidates(CommandContext& context, const SetExpression& expression,
-                              const SetOperand& operand, std::deque<Member>& candidates) {
+                              const SetOperand& operand, std::deque<CollectionMember>& candidates) {
   Collection collection(context.transaction, *operand.key, operand.type);
   CO_RETURN_IF_ERROR(co_await collection.Open());
   const bool keeps_matches = expression.set_operator == SetOperator::kIntersection;
   size_t kept_count = 0;
-  for (Member candidate : candidates) {
+  for (CollectionMember candidate : candidates) {
     CO_ASSIGN_OR_RETURN(const auto match, co_await collection.Find(candidate.name));
     if (match) {
       candidate.score =
@@ -86,9 +86,9 @@ Task<Status> FilterFirstOperand(CommandContext& context, const SetExpression& ex
   for (RankRange unread{0, first.member_count}; unread.size() > 0;) {
     MemberList batch;
     CO_RETURN_IF_ERROR(co_await ReadBatch(collection, unread, batch));
-    std::deque<Member>& candidates = batch.members();
+    std::deque<CollectionMember>& candidates = batch.members();
     CO_RETURN_IF_ERROR(co_await PaceLoop(context, candidates.size()));
-    for (Member& member : candidates) {
+    for (CollectionMember& member : candidates) {
       member.score = ReplaceNanWithZero(GetWeightedScore(first, member));
     }
     for (const SetOperand& operand : std::span(expression.operands).subspan(1)) {
@@ -124,7 +124,7 @@ Task<Status> EvaluateSetExpression(CommandContext& context, SetExpression expres
   if (expression.set_operator == SetOperator::kUnion) {
     co_return co_await EvaluateUnion(context, expression, result);
   }
-  const auto add = [&](const Member& member) { return result.Add(member); };
+  const auto add = [&](const CollectionMember& member) { return result.Add(member); };
   CO_RETURN_IF_ERROR(co_await FilterFirstOperand(context, expression, add));
   co_return result.CheckSize();
 }
@@ -133,7 +133,7 @@ Task<Result<uint64_t>> CountIntersection(CommandContext& context, SetExpression 
                                          uint64_t limit) {
   SortOperandsBySize(expression);
   uint64_t member_count = 0;
-  const auto count_member = [&](const Member&) { return ++member_count < limit; };
+  const auto count_member = [&](const CollectionMember&) { return ++member_count < limit; };
   CO_RETURN_IF_ERROR(co_await FilterFirstOperand(context, expression, count_member));
   co_return member_count;
 }

@@ -63,7 +63,7 @@ Task<Result<MemberParts>> ParseAndEvaluate(CommandContext& context, ValueType ty
 }
 
 Task<Status> WriteMembers(CommandContext& context, const auto& members, MemberWriter writer) {
-  for (const Member& member : members) {
+  for (const CollectionMember& member : members) {
     writer(member);
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
@@ -80,7 +80,7 @@ Task<Status> HandleQuery(CommandContext& context, ValueType type, SetOperator se
     co_return co_await WriteMembers(context, result.members(), writer);
   }
   // Unlike std::sort, insertion into a B-tree can yield.
-  absl::btree_set<Member, ScoreOrder> sorted;
+  absl::btree_set<CollectionMember, ScoreOrder> sorted;
   for (auto& members = result.members(); !members.empty(); members.pop_front()) {
     sorted.insert(members.front());
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));

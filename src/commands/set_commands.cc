@@ -56,7 +56,9 @@ Task<Status> HandlePop(CommandContext& context) {
   }
   MemberList popped;
   const MemberWriter writer(context.reply, MemberParts::kName);
-  const auto pop = [&](const Member& member) { return popped.Add(member) && writer(member); };
+  const auto pop = [&](const CollectionMember& member) {
+    return popped.Add(member) && writer(member);
+  };
   CO_RETURN_IF_ERROR(co_await SampleDistinctMembers(context, set, member_count, pop_count, pop));
   CO_RETURN_IF_ERROR(popped.CheckSize());
   CO_RETURN_IF_ERROR(co_await RemoveMembers(context, set, popped));

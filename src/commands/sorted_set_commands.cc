@@ -54,7 +54,8 @@ Result<AddOptions> ParseAddOptions(Arguments arguments, bool increments) {
 
 // nullopt if a condition prevents the write. An increment can produce NaN.
 std::optional<double> ComputeNewScore(const AddOptions& options,
-                                      const std::optional<Member>& current, double operand) {
+                                      const std::optional<CollectionMember>& current,
+                                      double operand) {
   if (current ? options.if_absent : options.if_present) return std::nullopt;
   if (!current) return operand;
   const double score = options.increments ? current->score + operand : operand;
@@ -133,7 +134,9 @@ Task<Status> PopMembers(CommandContext& context, const Key& key, Direction direc
   const MemberWriter writer(context.reply, MemberParts::kNameAndScore, nests_pairs);
   writer.WriteArrayHeader(range.size());
   MemberList popped;
-  const auto pop = [&](const Member& member) { return popped.Add(member) && writer(member); };
+  const auto pop = [&](const CollectionMember& member) {
+    return popped.Add(member) && writer(member);
+  };
   CO_RETURN_IF_ERROR(co_await set.ScanRanks(range, direction, pop));
   CO_RETURN_IF_ERROR(popped.CheckSize());
   CO_RETURN_IF_ERROR(co_await RemoveMembers(context, set, popped));

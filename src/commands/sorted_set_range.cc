@@ -78,7 +78,7 @@ Task<Result<uint64_t>> SortedSetRange::CountUpTo(Collection& set, Bound bound,
   // Members up to and including a bound are the members below its successor.
   std::string name(bound.name);
   if (is_name) {
-    const auto take_score = [&](const Member& member) {
+    const auto take_score = [&](const CollectionMember& member) {
       bound.score = member.score;
       return false;
     };
