@@ -42,16 +42,18 @@ Task<Result<CopyDigest>> FetchDigest(NodeLoop& loop, const Member& member, LogAd
             {"poll-digest", fmt::format("{:016x}", member.copy), std::to_string(address.value)},
             kCallTimeout));
     Result<CopyDigest> digest = ParseJson<CopyDigest>(reply);
-    if (!digest || !digest->digest.empty()) co_return digest;
+    if (!digest || !digest->digest.empty() || !digest->error.empty()) co_return digest;
   }
 }
 
+// Sets `is_skipped` if a copy applied the record without computing a digest.
 Task<ShardVerification> CollectDigests(NodeLoop& loop, const ClusterView& view, ShardId shard,
-                                       LogAddress address) {
+                                       LogAddress address, bool& is_skipped) {
   const std::vector<Member>& members = view.shards.at(shard).record.members;
   ShardVerification verification{address, std::vector<CopyDigest>(members.size())};
   const auto fetch_digest = [&](size_t index) -> Task<Status> {
     const auto digest = co_await FetchDigest(loop, members[index], address);
+    is_skipped |= digest && !digest->error.empty();
     verification.copies[index] =
         digest ? *digest : CopyDigest{.node = members[index].node, .error = digest.error().message};
     co_return {};
@@ -100,6 +102,9 @@ Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress
     co_return CopyDigest{.node = node,
                          .key_count = digest->key_count,
                          .digest = fmt::format("{:016x}", digest->digest)};
+  if (digest.error().code == ErrorCode::kNotFound) {
+    co_return CopyDigest{.node = node, .error = digest.error().message};
+  }
   if (digest.error().code != ErrorCode::kTimeout) co_return std::unexpected(digest.error());
   if (applied_before < address && store.applied().address == applied_before) {
     co_return MakeError(ErrorCode::kUnavailable, "it has stopped at address {}, before {}",
@@ -115,8 +120,13 @@ Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard) {
     const ShardRecord& record = view->shards.at(shard).record;
     const auto address = co_await Race(loop.runtime, CallOrderDigest(loop, record),
                                        FailOnNewEpoch(loop.cluster, record));
-    if (address) co_return co_await CollectDigests(loop, *view, shard, *address);
-    if (loop.runtime.Now() >= deadline) co_return std::unexpected(address.error());
+    if (address) {
+      bool is_skipped = false;
+      auto verification = co_await CollectDigests(loop, *view, shard, *address, is_skipped);
+      if (!is_skipped || loop.runtime.Now() >= deadline) co_return verification;
+    } else if (loop.runtime.Now() >= deadline) {
+      co_return std::unexpected(address.error());
+    }
     co_await loop.runtime.Sleep(kRetryDelay);
   }
   co_return MakeError(ErrorCode::kNotFound, "shard {} does not exist", shard);

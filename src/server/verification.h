@@ -35,6 +35,7 @@ Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress
 
 // Calls the two above on the shard's client ports. A placed copy that is not a member, or that
 // stops answering, has an error. Fails if the shard has no primary for several seconds.
+// Within that time it starts again if a copy has skipped the digest, for example on a full disk.
 Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard);
 
 }  // namespace pinkv
