@@ -66,12 +66,11 @@ std::vector<Segment> ReadSegmentChain(const Inode::Entries& entries, uint64_t lo
   return chain;
 }
 
-// An address keeps the log from the batch that ends at it.
 void AddLogSegments(const std::vector<Segment>& chain, LogAddress from, std::set<FileId>& ids) {
   if (from == kNoLeasedAddress) return;
   for (const Segment& segment : chain) {
     ids.insert(segment.id);
-    if (segment.header.first_boundary < from) return;
+    if (segment.header.first_boundary <= from) return;
   }
 }
 
@@ -106,7 +105,9 @@ CopyFiles ReadCopyFiles(const Inode::Entries& entries) {
   const auto manifest = ReadTable<Manifest>(entries, "manifest");
   const std::vector<Segment> chain = ReadSegmentChain(entries, manifest.log_id);
   AddCheckpointFiles(manifest.checkpoint, files.manifest_files);
-  AddLogSegments(chain, manifest.checkpoint.cut_address, files.manifest_files);
+  // A checkpoint also keeps the batch that ends at its cut.
+  const uint64_t cut = manifest.checkpoint.cut_address.value;
+  AddLogSegments(chain, LogAddress{std::max<uint64_t>(cut, 1) - 1}, files.manifest_files);
 
   const auto leases = ReadTable<StoredLeases>(entries, "leases");
   files.checkpoint_lease_count = leases.checkpoint_leases.size();

@@ -1,5 +1,6 @@
 #include "simulation/runner/checked_cluster.h"
 
+#include "replication/timeouts.h"
 #include "simulation/checks/retention_checks.h"
 #include "simulation/workload/simulated_operator.h"
 
@@ -69,8 +70,11 @@ void CheckedCluster::VerifyShards() {
 
 void CheckedCluster::CheckStatus() {
   WaitUntilSettled();
-  const std::string status = RunAdminCommand({"status"});
-  PINKV_CHECK(Json::parse(status).at("healthy") == true, "status is not healthy: {}", status);
+  // A primary samples its replicas' lag at each heartbeat.
+  WaitUntil(
+      "status reports a healthy cluster",
+      [&] { return Json::parse(RunAdminCommand({"status"})).at("healthy") == true; },
+      4 * kHeartbeatInterval);
   for (const auto& [id, operation] : GetView().operations) {
     PINKV_CHECK(operation.record.type != OperationType::kMigration ||
                     operation.record.state != OperationState::kFailed,
