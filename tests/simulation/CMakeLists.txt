@@ -4,3 +4,18 @@ target_link_libraries(simulated_cluster PUBLIC pinkv_server simulated_environmen
 
 add_executable(pinkv-simulator main.cc)
 target_link_libraries(pinkv-simulator PRIVATE simulated_cluster)
+
+file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cc)
+add_executable(simulation_test ${scenario_sources})
+target_link_libraries(simulation_test PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
+gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+
+add_test(NAME Simulator.FixedSeeds
+    COMMAND pinkv-simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/seeds.txt --jobs 4
+        --require-coverage)
+set_tests_properties(Simulator.FixedSeeds PROPERTIES PROCESSORS 4 TIMEOUT 1800)
+
+# The two runs have different address space layouts, and group the seeds into different workers.
+add_test(NAME Simulator.IsDeterministic
+    COMMAND sh -exc [[first=$("$0" --seeds 1-12) second=$("$0" --seeds 1-12 --jobs 6)
+                      test "$first" = "$second"]] $<TARGET_FILE:pinkv-simulator>)

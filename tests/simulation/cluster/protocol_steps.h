@@ -50,6 +50,16 @@ inline constexpr auto kProtocolSteps = std::to_array<std::string_view>({
 });
 static_assert(std::ranges::is_sorted(kProtocolSteps));
 
+// The protocol steps that only an earlier fault leads to.
+inline constexpr auto kRareSteps = std::to_array<std::string_view>({
+    "failover.superseding_reservation",
+    "migration.aborting",
+    "migration.hold_timed_out",
+    "migration.tail_broken",
+    "replication.missing_import",
+    "replication.truncate_tail",
+});
+
 // Of storage, retention and the supervision of copies.
 inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
     "collector.file_deleted",

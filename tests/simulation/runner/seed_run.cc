@@ -45,6 +45,10 @@ class SeedRun {
     }
     for (const std::string_view step : kProtocolSteps) ScheduleStepFault(step);
     for (const std::string_view step : kStorageSteps) ScheduleStepFault(step);
+    for (const std::string_view step : kRareSteps) {
+      if (random_.DrawBool(0.2)) continue;
+      cluster_.faults().RunAtProbe(step, std::bind_front(&SeedRun::InjectStepFault, this, step));
+    }
   }
 
   void ScheduleStepFault(std::string_view step) {
@@ -55,12 +59,18 @@ class SeedRun {
         ScheduleAtRandomTime(2 * (plan_.options.cluster.network.max_latency +
                                   plan_.options.cluster.disk.max_latency),
                              [this, &node] { InjectFault(node); });
-      } else if (InjectFault(random_.DrawBool(0.6) ? node : DrawNode())) {
-        ++report_.faulted_probes[std::string(step)];
+      } else {
+        InjectStepFault(step, node);
       }
     };
     const Duration max_delay = plan_.has_bootstrap_faults ? 0s : plan_.duration * 3 / 4;
     ScheduleAtRandomTime(max_delay, [=, this] { cluster_.faults().RunAtProbe(step, inject); });
+  }
+
+  void InjectStepFault(std::string_view step, SimulatedNode& node) {
+    if (InjectFault(random_.DrawBool(0.6) ? node : DrawNode())) {
+      ++report_.faulted_probes[std::string(step)];
+    }
   }
 
   bool InjectFault(SimulatedNode& node) {

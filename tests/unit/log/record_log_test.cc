@@ -189,6 +189,15 @@ TEST_F(RecordLogTest, ReleasesWholeSegments) {
   EXPECT_EQ(GetErrorCode(RunTask(log->ReadBatches({}, kKiB))), ErrorCode::kNotFound);
 }
 
+TEST_F(RecordLogTest, NewSegmentDoesNotChangeWhatAnAddressReleases) {
+  for (int batch_count = 1; batch_count <= 30; ++batch_count) {
+    const LogAddress address = log->end().address;
+    const uint64_t releasable_bytes = log->CountBytesBefore(address);
+    AppendDurableBatches(1);
+    EXPECT_EQ(log->CountBytesBefore(address), releasable_bytes) << batch_count;
+  }
+}
+
 TEST_F(RecordLogTest, ResumesAfterSpaceIsFreed) {
   AppendDurableBatches(1);
   disk.options().capacity_bytes = disk.GetUsedBytes();

@@ -1,0 +1,14 @@
+# Bugs, and what found them
+
+Seed numbers refer to the code of the time; a seed's run changes with the code.
+
+| Bug | Effect | Found by | Fix | Test |
+| --- | --- | --- | --- | --- |
+| A log segment that began exactly at the checkpoint's cut made its predecessor obsolete, outside a publication | P5: leases held a segment more than was checked against the cap | Simulator, cap check on the disk: 133 of the first 3,000 seeds | A checkpoint keeps the segment of the batch that ends at its cut, so only a publication makes a segment obsolete | `RecordLogTest.NewSegmentDoesNotChangeWhatAnAddressReleases` |
+| A node that lost its disk after leaving the placement created no new copy, and only a new copy tells the seal rule that the old one is gone | The shard was down forever once the other member of a pair had restarted | Simulator, convergence: seeds 84, 279, 1630, 2521 | A node also creates a copy while the configuration has a voter on it | `ShardRecoversIfANodeLosesItsDiskWhileItIsReplaced` |
+| A failed lease table write stopped the collector, but not the copy | Without a later checkpoint, every sync or import to that copy failed forever | Simulator, convergence: seeds 412, 1801, 2327 | The error stops the copy at once, which then reopens | `FailedLeaseTableWriteReopensAnIdleCopy` |
+| The removal of a copy, retried after its rename, found nothing and succeeded | The whole copy stayed on disk until a restart | Simulator, leak check: seed 2770 | The retry continues under the new name | `RemovalOfACopyResumesAfterAFailedDirectorySync` |
+| Tombstones of dropped slots counted as retained bytes | Their segment stayed after all its slots had migrated | Simulator, leak check: seed 21 and others | A segment without a live section is garbage | `SegmentWithOnlyTombstonesGoesWithItsSlot` |
+| A retired node did not count towards `init`'s node count | A replacement before the first placement left all shards unplaced | Simulator, convergence: seed 498 | All registered nodes count; three must be eligible | `ShardsArePlacedIfANodeIsReplacedFirst` |
+| A copy skips a digest until its checkpoint has been retried after a full disk | `verify` failed on a healthy shard | Simulator: seeds 773, 3898, 9128 | `verify` starts again for up to 10 s | `VerifyIsRepeatedIfACopySkipsTheDigest` |
+| Two different structs were named `pinkv::Member` | Undefined behavior: the linker may mix their template instantiations | A compile error in the first file that included both | Renamed one to `CollectionMember` | `tests/simulation/scenarios/scenario.cc` includes both |

@@ -1,0 +1,52 @@
+# The whole-cluster simulator
+
+## Problem
+
+P1 to P5 depend on interleavings that real processes reach rarely and never twice. We need 100,000
+runs a day on a shared machine, so a run may cost about 0.1 CPU seconds, and a failure must repeat.
+
+## Checking histories
+
+| Option | Verdict | Evidence |
+| --- | --- | --- |
+| Take the order from the committed log | Rejected. It trusts the system under test, and a record does not say which client sent it. | Reasoned |
+| Search each key's whole history at the end | Rejected. It reports a violation long after the log lines that explain it. | Reasoned |
+| Search whenever a key has no command in flight, and carry the set of possible states | Chosen. A failure prints at most 64 commands. | Not among the 50 hottest functions |
+
+A write with an unknown outcome stays open forever and doubles the state set, so a key with three of
+them becomes read-only and a new key replaces it. Values are 64-bit tokens that expand to bytes, which
+keeps a state small and still verifies every byte of a reply. The same tokens, found in durable log
+blocks, show that two disks hold a value when it is acknowledged.
+
+## Other decisions
+
+- **A violation aborts the process.** Failed invariants of the production code, sanitizer reports and
+  failed checks then take one path. Worker processes run up to 32 seeds, and the parent requeues the rest.
+- **Traffic is sparse, with bursts at protocol steps.** A handoff lasts a few milliseconds, which
+  uniform traffic within the CPU budget would rarely hit. A seed executes about 1,200 commands.
+- **Rare steps are always armed.** With one probability for all steps, 3,000 seeds put 3 faults at
+  `failover.superseding_reservation`. The coverage of the fixed set would then depend on luck after every change.
+- **Retention is judged from the tables on disk**, also as a power loss would leave them.
+
+## Cost
+
+The first 3,000 seeds took 0.13 CPU seconds each. The profile's top three entries of production code, 12% together,
+counted the keys of every slot four times a second only to read a memory figure. Without that, and
+without the leaks that made seeds wait 90 virtual seconds, a seed takes 0.11. The rest is flat: no
+function is above 4%.
+
+## What it found
+
+See bugs-found.md. No seed lost an acknowledged write, gave a wrong answer or had two owners. The
+convergence and leak checks found most bugs: each was an error path that never ended.
+
+Three checks were wrong at first:
+
+- The two-disk check saw only successful durable writes. Recovery can also find and sync a write that
+  was in flight. The check now falls back to the durable content of the files.
+- After the checkpoint was made to keep the batch before its cut, the checker applied that rule to
+  leases too, and blamed them for a segment that they never held.
+- `status` was read once, immediately after convergence, before the primary's next lag samples.
+
+A scenario at 4 KiB/s showed a cost, not a violation: a migration's lease is on the source's primary
+only. After a failover there, the successor has truncated the log, and the copy starts again from zero.

@@ -1,0 +1,109 @@
+// The simulator's checks must reject wrong histories and wrong disks.
+#include <gmock/gmock.h>
+
+#include "simulation/checks/retention_checks.h"
+#include "simulation/runner/worker_processes.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+using enum CommandOutcome;
+
+class KeyHistoryTest : public testing::Test {
+ protected:
+  bool Record(KeyCommand command, CommandOutcome outcome, Words reply = {}, UnixMillis time = 1) {
+    const size_t index = history.Begin(std::move(command), ++pipeline_count, time);
+    return history.Finish(index, outcome, std::move(reply), {-10, time}).has_value();
+  }
+  bool RecordGet(Word value, UnixMillis time = 1) { return Record({}, kExecuted, {value}, time); }
+
+  KeyHistory history;
+  uint64_t pipeline_count = 0;
+};
+
+TEST_F(KeyHistoryTest, RejectsALostWrite) {
+  EXPECT_TRUE(Record({Opcode::kSet, {1}}, kExecuted, {kOkWord}));
+  EXPECT_FALSE(RecordGet(kNullWord));
+}
+
+TEST_F(KeyHistoryTest, RejectsTheEffectOfARejectedWrite) {
+  EXPECT_TRUE(Record({Opcode::kSet, {1}}, kRejected));
+  EXPECT_FALSE(RecordGet(1));
+}
+
+TEST_F(KeyHistoryTest, UnknownWriteTakesEffectLateButOnlyOnce) {
+  EXPECT_TRUE(Record({Opcode::kIncrBy, {5}}, kUnknown));
+  EXPECT_TRUE(RecordGet(kNullWord));
+  EXPECT_TRUE(RecordGet(5));
+  EXPECT_FALSE(RecordGet(10));
+}
+
+TEST_F(KeyHistoryTest, RejectsReadsThatGoBackwardDuringAWrite) {
+  const size_t write = history.Begin({Opcode::kSet, {1}}, 0, 1);
+  EXPECT_TRUE(RecordGet(1));
+  EXPECT_TRUE(RecordGet(kNullWord));
+  EXPECT_FALSE(history.Finish(write, kExecuted, {kOkWord}, {0, 1}));
+}
+
+TEST_F(KeyHistoryTest, KeyExpiresOnceAndWithinTheClockBounds) {
+  const auto set_key = [&] {
+    history = {};
+    EXPECT_TRUE(Record({Opcode::kSet, {1, 100}}, kExecuted, {kOkWord}));
+  };
+  set_key();
+  EXPECT_FALSE(RecordGet(kNullWord, 99));
+  set_key();
+  EXPECT_FALSE(RecordGet(1, 110));
+  set_key();
+  EXPECT_TRUE(RecordGet(1, 101));
+  EXPECT_TRUE(RecordGet(kNullWord, 102));
+  EXPECT_FALSE(RecordGet(1, 103));
+}
+
+TEST(PrefixCheckerTest, GapIsAViolationOnlyIfTheMissingWriteIsAcknowledged) {
+  for (const CommandOutcome outcome : {kExecuted, kRejected}) {
+    PrefixChecker checker(2);
+    checker.BeginWrite(0, 1);
+    checker.BeginWrite(1, 2);
+    EXPECT_TRUE(checker.RecordRead(1, 2, 2));
+    EXPECT_TRUE(checker.RecordRead(0, 0, 2));
+    EXPECT_TRUE(checker.FinishWrite(0, 1, outcome));
+    EXPECT_EQ(checker.FinishWrite(1, 2, kExecuted).has_value(), outcome == kRejected);
+  }
+}
+
+TEST(RetentionChecksTest, ReportLeasedAndLeakedFiles) {
+  Scenario scenario("a stopped replica pins the log", {.shard_count = 1});
+  scenario.StartLoad();
+  scenario.InjectFault(FaultKind::kCrash, scenario.FindReplicaNode(), 1h);
+  scenario.RunFor(5s);
+  const SimulatedNode& primary = scenario.GetPrimaryNode({0});
+  std::vector<std::string> messages;
+  for (const auto& [path, size] : primary.disk().ListFiles()) {
+    if (const Status status = CheckDeletion(primary, path); !status) {
+      messages.push_back(status.error().message);
+    }
+  }
+  EXPECT_THAT(messages, testing::Contains(testing::StartsWith("a lease needs")));
+  EXPECT_THAT(messages, testing::Contains(testing::StartsWith("the manifest needs")));
+  EXPECT_FALSE(CheckNoLeakedFiles(scenario));
+}
+
+TEST(WorkerProcessesTest, CrashIsReportedWithItsSeedAndTheOthersRun) {
+  const auto run_seed = [](uint64_t seed) {
+    PINKV_CHECK(seed != 2, "injected failure");
+    return SeedReport{.trace_hash = seed};
+  };
+  std::vector<uint64_t> hashes;
+  RunSeedsInWorkers({1, 2, 3, 4, 5, 6}, {}, run_seed, [&](uint64_t seed, const auto& report) {
+    if (report) return hashes.push_back(report->trace_hash);
+    EXPECT_EQ(seed, 2);
+    EXPECT_THAT(report.error().message, testing::HasSubstr("injected failure"));
+    hashes.push_back(0);
+  });
+  EXPECT_THAT(hashes, testing::ElementsAre(1, 0, 3, 4, 5, 6));
+}
+
+}  // namespace
+}  // namespace pinkv

@@ -1,0 +1,145 @@
+// Slot migration, with a fault at each of its steps in turn.
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.h"
+#include "simulation/workload/simulated_operator.h"
+
+namespace pinkv {
+namespace {
+
+constexpr std::array kMigrationSteps = {
+    "migration.copying",   "transfer.file_staged",  "migration.copied",
+    "migration.importing", "migration.catching_up", "migration.holding",
+    "migration.preparing", "migration.prepared",    "migration.deciding",
+    "migration.decided",   "migration.activating",  "migration.publishing_route",
+    "migration.dropping"};
+
+// A migration of a loaded slot with a sorted set, stopped right after `step`.
+class InterruptedMigration : public Scenario {
+ public:
+  InterruptedMigration(std::string_view variant, std::string_view step)
+      : Scenario(fmt::format("{} at {}", variant, step), {.node_count = 6}) {
+    CreateSortedSet(key, 1000);
+    StartLoad();
+    RequestMigration();
+    RunUntilProbe(step, [](auto&) {});
+  }
+
+  void ExpectCompletion(size_t member_count = 1000) {
+    WaitUntilSettled();
+    HealAndCheckConvergence();
+    EXPECT_EQ(GetOwner(), target_shard());
+    EXPECT_EQ(CallPrimary({"ZCARD", key}), std::to_string(member_count));
+    EXPECT_EQ(CallPrimary({"ZRANK", key, "999"}), std::to_string(member_count - 1));
+  }
+
+  const std::string key = MakeKey("leaderboard");
+};
+
+using MigrationScenario = testing::TestWithParam<const char*>;
+
+// The message that the step has just queued is discarded.
+TEST_P(MigrationScenario, DroppedMessageLeavesOneOwner) {
+  for (const Duration partition_duration : {0s, 3s}) {
+    InterruptedMigration scenario(fmt::format("reset and {} s partition", partition_duration / 1s),
+                                  GetParam());
+    const std::string source = scenario.GetPrimaryNode(scenario.source_shard()).name();
+    const std::string target = scenario.GetPrimaryNode(scenario.target_shard()).name();
+    SimulatedNetwork& network = scenario.simulation().network();
+    network.ResetConnections(source, target);
+    network.BlockLink(source, target);
+    scenario.RunFor(partition_duration);
+    network.HealLinks();
+    scenario.ExpectCompletion();
+  }
+}
+
+TEST_P(MigrationScenario, FinishesUnaidedWhenEitherPrimaryFails) {
+  for (const bool is_source : {true, false}) {
+    for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPowerLoss, FaultKind::kPause}) {
+      InterruptedMigration scenario(
+          fmt::format("{} of the {}", GetName(kind), is_source ? "source" : "target"), GetParam());
+      const ShardId shard = is_source ? scenario.source_shard() : scenario.target_shard();
+      scenario.InjectFault(kind, scenario.GetPrimaryNode(shard), 1500ms);
+      scenario.RunFor(1500ms);
+      EXPECT_GT(scenario.GetShard(shard).epoch, Epoch{1});
+      scenario.ExpectCompletion();
+    }
+  }
+}
+
+TEST_P(MigrationScenario, DataSurvivesWhenNoCopyOfTheTargetCanStore) {
+  for (const FaultKind kind : {FaultKind::kFullDisk, FaultKind::kDiskErrors}) {
+    InterruptedMigration scenario(fmt::format("{} on the target", GetName(kind)), GetParam());
+    for (const Member& member : scenario.GetShard(scenario.target_shard()).members) {
+      SimulatedNode& node = scenario.GetNode(member.node);
+      ASSERT_EQ(node.FindCopy(scenario.source_shard()), nullptr);
+      scenario.InjectFault(kind, node, 2s);
+      if (kind == FaultKind::kFullDisk) node.disk().options().capacity_bytes = 0;
+      if (kind == FaultKind::kDiskErrors) node.disk().options().write_error_probability = 1;
+    }
+    scenario.RunFor(2s);
+    scenario.ExpectCompletion();
+  }
+}
+
+TEST_P(MigrationScenario, ReplicasHaveTheRangeIndexWhenTheTargetPrimaryIsDestroyed) {
+  InterruptedMigration scenario("destroyed target primary", GetParam());
+  scenario.InjectFault(FaultKind::kEmptyDisk, scenario.GetPrimaryNode(scenario.target_shard()), 1h);
+  scenario.RunFor(1s);
+  scenario.WaitUntil("the target owns the slot",
+                     [&] { return scenario.GetOwner() == scenario.target_shard(); });
+  EXPECT_EQ(scenario.CallPrimary({"ZRANK", scenario.key, "999"}), "999");
+  scenario.faults().HealPermanently();
+  scenario.ExpectCompletion();
+}
+
+TEST_P(MigrationScenario, RetryAfterAbortHasNoLeftovers) {
+  InterruptedMigration scenario("abort", GetParam());
+  CancelMigration(scenario);
+  // The successor finds the operation cancelled, so it aborts unless the handoff is committed.
+  scenario.InjectFault(FaultKind::kCrash, scenario.GetPrimaryNode(scenario.target_shard()), 500ms);
+  const bool is_decided = scenario.GetProbeCount("migration.deciding") > 0;
+  scenario.RunFor(1s);
+  scenario.WaitUntilSettled();
+  EXPECT_EQ(scenario.GetOwner(), is_decided ? scenario.target_shard() : scenario.source_shard());
+  EXPECT_EQ(scenario.CallPrimary({"ZREMRANGEBYRANK", scenario.key, "0", "399"}), "400");
+  scenario.RequestMigration();
+  scenario.ExpectCompletion(600);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachStep, MigrationScenario, testing::ValuesIn(kMigrationSteps));
+
+TEST(MigrationExpiryScenario, KeyArrivesWholeIfItsExpiryIsExtendedAfterTheCut) {
+  for (const std::vector<std::string>& extension :
+       {std::vector<std::string>{"PERSIST"}, {"EXPIRE", "3600"}}) {
+    ClusterOptions options;
+    options.node.max_transfer_bytes_per_second = 32 * kKiB;
+    Scenario scenario(extension.front(), options);
+    const std::array keys = {scenario.MakeKey("string"), scenario.MakeKey("leaderboard")};
+    scenario.CallPrimary({"SET", keys[0], std::string(20'000, 'x')});
+    scenario.CreateSortedSet(keys[1], 1000);
+    for (const std::string& key : keys) scenario.CallPrimary({"PEXPIRE", key, "500"});
+    const Duration old_deadline = scenario.GetElapsedTime() + 500ms;
+    scenario.StartClients();
+    scenario.RequestMigration();
+    scenario.RunUntilProbe("lease.pinned", [](auto&) {});
+    for (const std::string& key : keys) {
+      std::vector<std::string> command = extension;
+      command.insert(command.begin() + 1, key);
+      ASSERT_EQ(scenario.CallPrimary(command), "1");
+    }
+    scenario.RunUntilProbe("migration.importing", [](auto&) {});
+    ASSERT_GT(scenario.GetElapsedTime(), old_deadline);
+    // Active expiry and checkpoints now run on the target while it lacks the extension.
+    scenario.InjectFault(FaultKind::kPause, scenario.GetPrimaryNode(scenario.source_shard()), 2s);
+    scenario.RunFor(2s);
+    scenario.HealAndCheckConvergence();
+    EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+    EXPECT_EQ(scenario.CallPrimary({"STRLEN", keys[0]}), "20000");
+    EXPECT_EQ(scenario.CallPrimary({"ZCARD", keys[1]}), "1000");
+  }
+}
+
+}  // namespace
+}  // namespace pinkv

@@ -1,0 +1,88 @@
+// One script for each bug that a seed has found. See journal/bugs-found.md.
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.h"
+#include "simulation/workload/simulated_operator.h"
+
+namespace pinkv {
+namespace {
+
+constexpr ShardId kShard{0};
+
+TEST(RegressionScenario, FailedLeaseTableWriteReopensAnIdleCopy) {
+  Scenario scenario("failed lease table write");
+  scenario.RunFor(3s);
+  scenario.RequestMigration();
+  scenario.RunUntilProbe("lease.pinned", [&](SimulatedNode& node) {
+    scenario.InjectFault(FaultKind::kDiskErrors, node, 5ms);
+    node.disk().options() = {.write_error_probability = 1};
+  });
+  scenario.RunFor(1s);
+  EXPECT_EQ(scenario.GetProbeCount("node.copy_reopened"), 1);
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(RegressionScenario, ShardRecoversIfANodeLosesItsDiskWhileItIsReplaced) {
+  Scenario scenario("empty disk outside the placement", {.shard_count = 1});
+  scenario.StartLoad();
+  SimulatedNode& old_node = scenario.FindReplicaNode();
+  scenario.SubmitAdminCommand({"replace-node", old_node.name(), scenario.FindSpareNode().name()});
+  scenario.RunUntilProbe("sync.begin_seeding", [&](auto&) {
+    scenario.InjectFault(FaultKind::kEmptyDisk, old_node, 0s);
+    scenario.InjectFault(FaultKind::kCrash, scenario.GetPrimaryNode(kShard), 0s);
+  });
+  scenario.HealAndCheckConvergence();
+  EXPECT_FALSE(scenario.GetShard(kShard).HasVoterOn(old_node.name()));
+}
+
+TEST(RegressionScenario, RemovalOfACopyResumesAfterAFailedDirectorySync) {
+  Scenario scenario("failed removal", {.shard_count = 1});
+  SimulatedNode& old_node = scenario.FindReplicaNode();
+  scenario.SubmitAdminCommand({"replace-node", old_node.name(), scenario.FindSpareNode().name()});
+  scenario.RunUntilProbe("node.copy_removed", [&](SimulatedNode& node) {
+    scenario.InjectFault(FaultKind::kDiskErrors, node, 50ms);
+    node.disk().options() = {.sync_error_probability = 1};
+  });
+  scenario.RunFor(2s);
+  EXPECT_EQ(old_node.disk().ListFiles().size(), 1) << "only the node's identity may remain";
+}
+
+TEST(RegressionScenario, SegmentWithOnlyTombstonesGoesWithItsSlot) {
+  Scenario scenario("tombstones of a migrated slot");
+  // Live data that stays on the source keeps the tombstone below every compaction threshold.
+  std::string other_key = "other";
+  while (scenario.GetView().FindSlotOwner(ComputeSlot(other_key)) != scenario.source_shard()) {
+    other_key += '+';
+  }
+  scenario.CallPrimary({"SET", other_key, std::string(10'000, 'x')});
+  scenario.CallPrimary({"SET", scenario.MakeKey("deleted"), "value"});
+  scenario.RunFor(2s);
+  EXPECT_EQ(scenario.CallPrimary({"DEL", scenario.MakeKey("deleted")}), "1");
+  scenario.RunFor(2s);
+  scenario.RequestMigration();
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(RegressionScenario, VerifyIsRepeatedIfACopySkipsTheDigest) {
+  Scenario scenario("verify after a full disk", {.shard_count = 1});
+  scenario.CallPrimary({"SET", "key", "value"});
+  SimulatedNode& replica = scenario.FindReplicaNode();
+  scenario.InjectFault(FaultKind::kFullDisk, replica, 2200ms);
+  replica.disk().options().capacity_bytes = 0;
+  scenario.RunFor(2s);
+  EXPECT_TRUE(CheckVerification(scenario.RunAdminCommand({"verify", "0"})).IsConsistent());
+}
+
+TEST(RegressionScenario, ShardsArePlacedIfANodeIsReplacedFirst) {
+  SimulatedCluster cluster({.node_count = 5, .shard_count = 1});
+  cluster.GetNode("n4").Crash();
+  cluster.simulation().RunFor(100ms);
+  cluster.RunAdminCommand({"replace-node", "n1", "n2"});
+  cluster.simulation().RunFor(1s);
+  cluster.GetNode("n4").Start();
+  cluster.WaitUntilSettled();
+  EXPECT_FALSE(cluster.GetShard(kShard).HasVoterOn("n1"));
+}
+
+}  // namespace
+}  // namespace pinkv

@@ -1,0 +1,119 @@
+// Failover and full sync, with a fault at each of their steps in turn.
+#include <gmock/gmock.h>
+
+#include "replication/timeouts.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+constexpr ShardId kShard{0};
+constexpr std::array kFailoverSteps = {
+    "failover.reserving", "failover.reserved",   "failover.promised",  "failover.sealed",
+    "failover.recovered", "failover.activating", "failover.activated", "failover.serving"};
+constexpr std::array kSyncSteps = {"sync.begin_seeding", "sync.downloading",     "lease.pinned",
+                                   "transfer.offered",   "transfer.file_staged", "sync.downloaded",
+                                   "sync.installed"};
+
+TEST(ReplicationScenario, SyncFromReplicaKeepsItsTailWhenThePrimaryChanges) {
+  for (const char* step : kSyncSteps) {
+    for (const FaultKind kind : {FaultKind::kPowerLoss, FaultKind::kShutdown}) {
+      ClusterOptions options{.shard_count = 1};
+      options.node.checkpoint_interval = 200ms;
+      options.node.max_transfer_bytes_per_second = 20 * kKiB;
+      Scenario scenario(fmt::format("{} of the primary at {}", GetName(kind), step), options);
+      scenario.StartLoad();
+      scenario.SubmitAdminCommand(
+          {"replace-node", scenario.FindReplicaNode().name(), scenario.FindSpareNode().name()});
+      scenario.RunUntilProbe(
+          step, [&](auto&) { scenario.InjectFault(kind, scenario.GetPrimaryNode(kShard), 2s); });
+      scenario.RunFor(3s);
+      scenario.HealAndCheckConvergence();
+      EXPECT_GT(scenario.GetShard(kShard).epoch, Epoch{1});
+      EXPECT_EQ(scenario.GetProbeCount("sync.begin_seeding"), 1);
+    }
+  }
+}
+
+// The node is back before anyone suspects it.
+void ExpectEmptyPrimaryToSyncBeforeVoting(Scenario& scenario) {
+  SimulatedNode& node = scenario.GetPrimaryNode(kShard);
+  const CopyId lost_copy = node.FindCopy(kShard)->id;
+  scenario.InjectFault(FaultKind::kEmptyDisk, node, 0s);
+  scenario.RunUntilProbe("sync.downloaded", [&](SimulatedNode& receiver) {
+    ASSERT_EQ(receiver.name(), node.name());
+    const ServedCopy& copy = *node.FindCopy(kShard);
+    EXPECT_EQ(copy.replicator.role(), ServingRole::kNone);
+    EXPECT_FALSE(scenario.GetShard(kShard).FindMember(copy.id)->is_voter);
+  });
+  scenario.HealAndCheckConvergence();
+  EXPECT_EQ(scenario.GetShard(kShard).FindMember(lost_copy), nullptr);
+}
+
+TEST(ReplicationScenario, PrimaryWithEmptyDiskNeitherLeadsNorVotes) {
+  Scenario scenario("empty primary", {.shard_count = 1});
+  scenario.StartLoad();
+  ExpectEmptyPrimaryToSyncBeforeVoting(scenario);
+}
+
+TEST(ReplicationScenario, PrimaryThatLosesItsDiskDuringHandoverNeitherLeadsNorVotes) {
+  for (const char* step : kFailoverSteps) {
+    Scenario scenario(fmt::format("empty primary at {}", step), {.shard_count = 1});
+    scenario.StartLoad();
+    scenario.SubmitAdminCommand({"failover", "0"});
+    scenario.RunUntilProbe(step, [](auto&) {});
+    ExpectEmptyPrimaryToSyncBeforeVoting(scenario);
+  }
+}
+
+TEST(ReplicationScenario, TwoQuickFailoversTruncateDivergentTails) {
+  for (const char* step : kFailoverSteps) {
+    for (const FaultKind kind : {FaultKind::kIsolation, FaultKind::kPause, FaultKind::kCrash}) {
+      Scenario scenario(fmt::format("{} of the successor at {}", GetName(kind), step),
+                        {.shard_count = 1});
+      scenario.StartLoad();
+      SimulatedNode& primary = scenario.GetPrimaryNode(kShard);
+      scenario.InjectFault(FaultKind::kIsolation, primary, 1500ms);
+      // Clients may all be blocked in reads, so the script itself adds to the uncommitted tail.
+      primary.FindCopy(kShard)->store.AppendShardChange({});
+      scenario.InjectFault(FaultKind::kConnectionReset, primary, 0s);
+      SimulatedNode* successor = nullptr;
+      scenario.RunUntilProbe(step, [&](SimulatedNode& node) { successor = &node; });
+      // The end of the first isolation also opens one of the successor's links.
+      for (int repetition = 0; repetition < 2; ++repetition) {
+        scenario.InjectFault(kind, *successor, 2s);
+        scenario.RunFor(2s);
+      }
+      scenario.HealAndCheckConvergence();
+      EXPECT_GT(scenario.GetShard(kShard).epoch, Epoch{1});
+      // Before the second epoch's record is on two disks, the first tail may still be recovered.
+      const auto& starts = primary.FindCopy(kShard)->store.log().history().starts;
+      if (std::string_view(step) == "failover.serving") {
+        EXPECT_GE(starts.size(), 3);
+        EXPECT_GE(scenario.GetProbeCount("replication.truncate_tail"), 1);
+      }
+      EXPECT_EQ(scenario.GetProbeCount("sync.begin_seeding"), 0);
+    }
+  }
+}
+
+TEST(ReplicationScenario, ReplicaThatCannotApplyRedirectsByItsDeadline) {
+  for (const FaultKind kind : {FaultKind::kDiskStall, FaultKind::kIsolation}) {
+    Scenario scenario(fmt::format("replica read during {}", GetName(kind)), {.shard_count = 1});
+    SimulatedNode& replica = scenario.FindReplicaNode();
+    scenario.CallPrimary({"SET", "key", "a"});
+    EXPECT_EQ(scenario.CallCopy(replica, kShard, {"STRLEN", "key"}), "1");
+    scenario.InjectFault(kind, replica, 5s);
+    scenario.CallPrimary({"SET", "key", "ab"});
+
+    const Duration start = scenario.GetElapsedTime();
+    EXPECT_THAT(scenario.CallCopy(replica, kShard, {"STRLEN", "key"}),
+                testing::ContainsRegex("MOVED [0-9]+ " + scenario.GetPrimaryNode(kShard).name()));
+    EXPECT_LE(scenario.GetElapsedTime() - start, kReadIndexTimeout + 10ms);
+    scenario.HealAndCheckConvergence();
+    EXPECT_EQ(scenario.CallCopy(replica, kShard, {"STRLEN", "key"}), "2");
+  }
+}
+
+}  // namespace
+}  // namespace pinkv
