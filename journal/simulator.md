@@ -46,7 +46,8 @@ Three checks were wrong at first:
   was in flight. The check now falls back to the durable content of the files.
 - After the checkpoint was made to keep the batch before its cut, the checker applied that rule to
   leases too, and blamed them for a segment that they never held.
-- `status` was read once, immediately after convergence, before the primary's next lag samples.
+- `status` was read once, immediately after convergence, before the primary's next lag samples. In
+  one seed, packets that a fault had delayed were still in flight then.
 
 A scenario at 4 KiB/s showed a cost, not a violation: a migration's lease is on the source's primary
 only. After a failover there, the successor has truncated the log, and the copy starts again from zero.

@@ -55,7 +55,7 @@ bool FaultInjector::HasDelayedEffects() const {
   const auto is_restarting = [](const SimulatedNode& node) {
     return !node.is_running() || node.is_stopping();
   };
-  return cluster_.simulation().clock().now() < stall_end_time_ ||
+  return cluster_.simulation().clock().now() < delayed_effect_end_ ||
          cluster_.metadata().has_pending_transactions() ||
          std::ranges::any_of(cluster_.nodes(), is_restarting);
 }
@@ -103,7 +103,7 @@ FaultInjector::Repair FaultInjector::StartFault(FaultKind kind, SimulatedNode& n
       return DegradeDisk(kind, node);
     case FaultKind::kDiskStall:
       node.disk().Stall(duration);
-      stall_end_time_ = std::max(stall_end_time_, cluster_.simulation().clock().now() + duration);
+      RecordDelayedEffect(duration);
       return [] {};
     case FaultKind::kEtcdOutage:
       metadata.SetAvailable(false);
@@ -156,7 +156,10 @@ FaultInjector::Repair FaultInjector::DegradeLinks(FaultKind kind, SimulatedNode&
     }
   };
   set_degraded(true);
-  return std::bind_front(set_degraded, false);
+  return [=, this] {
+    set_degraded(false);
+    if (kind == FaultKind::kLinkDelay) RecordDelayedEffect(delay);
+  };
 }
 
 FaultInjector::Repair FaultInjector::DamageDisk(FaultKind kind, SimulatedNode& node) {
@@ -209,6 +212,10 @@ FaultInjector::Repair FaultInjector::DegradeEtcd() {
     *probability = random_.DrawOneOf({0.0, 0.2, 0.6});
   }
   return [this, &faults] { faults = cluster_.options().metadata; };
+}
+
+void FaultInjector::RecordDelayedEffect(Duration delay) {
+  delayed_effect_end_ = std::max(delayed_effect_end_, cluster_.simulation().clock().now() + delay);
 }
 
 void FaultInjector::HandleProbe(SimulatedNode& node, std::string_view probe) {

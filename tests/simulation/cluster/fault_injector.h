@@ -56,7 +56,7 @@ class FaultInjector {
 
   // Ends every fault, starts every node, and refuses further faults.
   void HealPermanently();
-  // True while a disk stall, a shutdown or a late etcd write has yet to finish.
+  // True while a disk stall, a delayed packet, a shutdown or a late etcd write has yet to finish.
   bool HasDelayedEffects() const;
 
   // True while a file with a flipped bit is on a disk.
@@ -80,6 +80,7 @@ class FaultInjector {
   Repair DegradeDisk(FaultKind kind, SimulatedNode& node);
   Repair DegradeEtcd();
   bool FlipRandomBit(SimulatedNode& node);
+  void RecordDelayedEffect(Duration delay);
   void HandleProbe(SimulatedNode& node, std::string_view probe);
 
   SimulatedCluster& cluster_;
@@ -91,7 +92,7 @@ class FaultInjector {
   std::map<std::string, DiskSnapshot> snapshots_;
   bool has_damaged_disk_ = false;
   std::weak_ptr<Inode> corrupt_file_;
-  MonotonicTime stall_end_time_;
+  MonotonicTime delayed_effect_end_;
   Duration min_clock_offset_ = 0s;
   Duration max_clock_offset_ = 0s;
 };
