@@ -22,7 +22,7 @@ list(TRANSFORM ABSEIL_ARCHIVES REPLACE "(.+)" "libabsl_\\1.a")
 add_library(pinkv_dependencies INTERFACE)
 target_include_directories(pinkv_dependencies INTERFACE src)
 target_link_libraries(pinkv_dependencies INTERFACE
-    Boost::headers Threads::Threads liburing.a ${ABSEIL_ARCHIVES})
+    Boost::headers Threads::Threads liburing.a libssl.a libcrypto.a ${ABSEIL_ARCHIVES})
 
 # Each module links only the modules before it.
 set(PINKV_MODULES base io retention log range store rpc metadata transfer replication migration

@@ -35,7 +35,7 @@ class Benchmark {
         workload_(workload),
         console_(std::move(console)),
         workers_(worker_runtimes_.size()),
-        monitor_(control, options.seeds, [this] { PublishTopology(); }),
+        monitor_(control, options.seeds, options.credentials, [this] { PublishTopology(); }),
         interval_(control),
         phase_(control),
         total_(control) {

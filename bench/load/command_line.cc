@@ -16,6 +16,7 @@ constexpr double kMaxSeconds = 7 * 24 * 3600;
 // Flags that are parsed after CLI11 has read them.
 struct TextFlags {
   std::vector<std::string> seeds = {"127.0.0.1:7000"};
+  ClientCredentialFlags credentials;
   std::string slots;
   std::string isolated_slots;
   std::string value_size;
@@ -119,6 +120,7 @@ Status ApplyTextFlags(const TextFlags& text, Options& options) {
   for (const std::string& seed : text.seeds) {
     ASSIGN_OR_RETURN(options.seeds.emplace_back(), ParseEndpoint(seed));
   }
+  ASSIGN_OR_RETURN(options.credentials, LoadClientCredentials(text.credentials));
   ASSIGN_OR_RETURN(dataset.slots, ParseSlotRange("--slots", text.slots));
   if (!text.isolated_slots.empty()) {
     ASSIGN_OR_RETURN(options.isolated_slots,
@@ -157,6 +159,14 @@ Result<std::optional<Options>> ParseCommandLine(const std::vector<std::string>& 
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", text.seeds, "HOST:PORT[,HOST:PORT]")->delimiter(',');
   app.option_defaults()->take_last();
+  app.add_option("--user", text.credentials.user, "User for AUTH");
+  app.add_option("--password-file", text.credentials.password_file,
+                 "Its password (or PINKV_PASSWORD)")
+      ->check(CLI::ExistingFile);
+  app.add_option("--tls-ca-file", text.credentials.tls_ca_file,
+                 "Use TLS, and trust these authorities")
+      ->envname("PINKV_TLS_CA_FILE")
+      ->check(CLI::ExistingFile);
   AddDatasetFlags(app, options.dataset, text);
   AddLoadFlags(app, options, text);
   AddRunFlags(app, options);

@@ -83,8 +83,10 @@ Task<> ConnectionPool::MaintainConnections() {
 
 Task<Status> ConnectionPool::OpenConnection() {
   Runtime& runtime = context_.runtime;
-  CO_ASSIGN_OR_RETURN(auto socket, co_await WithTimeout(runtime, kConnectTimeout,
-                                                        runtime.network().Connect(endpoint_)));
+  CO_ASSIGN_OR_RETURN(
+      auto socket,
+      co_await WithTimeout(runtime, kConnectTimeout,
+                           ConnectAndLogIn(runtime, endpoint_, context_.options.credentials)));
   const auto on_progress = [this](Connection& connection) {
     if (!connection.is_open()) --open_count_;
     UpdateAvailability(connection);

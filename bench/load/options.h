@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "io/network.h"
 #include "load/value_codec.h"
+#include "resp/client_login.h"
 
 namespace pinkv::bench {
 
@@ -33,6 +34,7 @@ enum class Durability { kNone, kWaitAof, kWait };
 struct Options {
   std::vector<std::string> arguments;  // The command line, for the report.
   std::vector<Endpoint> seeds;
+  ClientCredentials credentials;
   DatasetOptions dataset;
   std::string workload = "mixed";
   double zipf_exponent = 0.99;

@@ -11,9 +11,10 @@ constexpr Duration kQueryTimeout = 2s;
 }  // namespace
 
 TopologyMonitor::TopologyMonitor(Runtime& runtime, std::vector<Endpoint> seeds,
-                                 std::function<void()> on_refresh)
+                                 ClientCredentials credentials, std::function<void()> on_refresh)
     : runtime_(runtime),
       seeds_(std::move(seeds)),
+      credentials_(std::move(credentials)),
       on_refresh_(std::move(on_refresh)),
       tasks_(runtime) {
   tasks_.Spawn(PollServers());
@@ -56,7 +57,8 @@ Task<> TopologyMonitor::RefreshFrom(Endpoint endpoint) {
 }
 
 Task<Status> TopologyMonitor::QueryServer(Endpoint endpoint) {
-  CO_ASSIGN_OR_RETURN(const auto socket, co_await runtime_.network().Connect(endpoint));
+  CO_ASSIGN_OR_RETURN(const auto socket,
+                      co_await ConnectAndLogIn(runtime_, endpoint, credentials_));
   std::string request;
   AppendRequest(request, {"CLUSTER", "SLOTS"});
   socket->Send(request);

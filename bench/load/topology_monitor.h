@@ -11,13 +11,15 @@
 #include "io/runtime.h"
 #include "io/task_scope.h"
 #include "load/topology.h"
+#include "resp/client_login.h"
 
 namespace pinkv::bench {
 
 class TopologyMonitor {
  public:
   // Calls `on_refresh` after each successful query.
-  TopologyMonitor(Runtime& runtime, std::vector<Endpoint> seeds, std::function<void()> on_refresh);
+  TopologyMonitor(Runtime& runtime, std::vector<Endpoint> seeds, ClientCredentials credentials,
+                  std::function<void()> on_refresh);
 
   const Topology& topology() const { return topology_; }
   // Thread-safe.
@@ -31,6 +33,7 @@ class TopologyMonitor {
 
   Runtime& runtime_;
   std::vector<Endpoint> seeds_;
+  ClientCredentials credentials_;
   std::function<void()> on_refresh_;
   Topology topology_;
   std::atomic<bool> is_refresh_requested_ = true;

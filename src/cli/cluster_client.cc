@@ -24,9 +24,11 @@ struct Topology {
   std::vector<ShardId> shards;
 };
 
-Task<Result<Topology>> FetchTopology(Runtime& runtime, Endpoint seed) {
-  CO_ASSIGN_OR_RETURN(const std::string reply,
-                      co_await CallAdminCommand(runtime, seed, {"topology"}, kTopologyTimeout));
+Task<Result<Topology>> FetchTopology(Runtime& runtime, Endpoint seed,
+                                     const AdminCredentials& credentials) {
+  CO_ASSIGN_OR_RETURN(
+      const std::string reply,
+      co_await CallAdminCommand(runtime, seed, {"topology"}, kTopologyTimeout, credentials));
   co_return ParseJson<Topology>(reply, [&](const Json& json) -> Result<Topology> {
     if (json.at("revision") != 0) return Topology{json.at("seeds"), json.at("shards")};
     return MakeError(ErrorCode::kUnavailable, "{} has not reached etcd since it started",
@@ -36,8 +38,10 @@ Task<Result<Topology>> FetchTopology(Runtime& runtime, Endpoint seed) {
 
 }  // namespace
 
-Task<Result<ClusterClient>> ClusterClient::Connect(Runtime& runtime, std::string seeds) {
+Task<Result<ClusterClient>> ClusterClient::Connect(Runtime& runtime, std::string seeds,
+                                                   ClientCredentials credentials) {
   ClusterClient client(runtime);
+  client.credentials_.client = std::move(credentials);
   for (const auto seed : absl::StrSplit(seeds, ',')) {
     auto endpoint = ParseEndpoint(std::string(absl::StripAsciiWhitespace(seed)));
     if (!endpoint) co_return MakeError(ErrorCode::kInvalidArgument, "--seed: {}", endpoint.error());
@@ -49,7 +53,7 @@ Task<Result<ClusterClient>> ClusterClient::Connect(Runtime& runtime, std::string
 
 Task<Result<std::string>> ClusterClient::Call(std::vector<std::string> arguments,
                                               Duration timeout) {
-  return CallAdminCommand(*runtime_, seeds_.front(), std::move(arguments), timeout);
+  return CallAdminCommand(*runtime_, seeds_.front(), std::move(arguments), timeout, credentials_);
 }
 
 Task<Status> ClusterClient::SelectOtherNode() {
@@ -62,7 +66,7 @@ Task<Status> ClusterClient::SelectNode() {
   std::vector<std::string> errors;
   Notifier finished(*runtime_);
   const auto probe_seed = [&](Endpoint seed) -> Task<> {
-    Result<Topology> topology = co_await FetchTopology(*runtime_, seed);
+    Result<Topology> topology = co_await FetchTopology(*runtime_, seed, credentials_);
     if (!topology) errors.push_back(topology.error().message);
     if (topology && !answer) answer.emplace(std::move(seed), std::move(*topology));
     finished.NotifyAll();

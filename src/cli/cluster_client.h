@@ -6,13 +6,15 @@
 
 #include "base/identifiers.h"
 #include "io/runtime.h"
+#include "server/node_security.h"
 
 namespace pinkv {
 
 class ClusterClient {
  public:
   // `seeds` is "HOST:PORT[,HOST:PORT...]".
-  static Task<Result<ClusterClient>> Connect(Runtime& runtime, std::string seeds);
+  static Task<Result<ClusterClient>> Connect(Runtime& runtime, std::string seeds,
+                                             ClientCredentials credentials);
 
   Runtime& runtime() const { return *runtime_; }
   const std::vector<ShardId>& shards() const { return shards_; }
@@ -28,6 +30,7 @@ class ClusterClient {
   Task<Status> SelectNode();
 
   Runtime* runtime_;
+  AdminCredentials credentials_;
   // The given seeds, then those that the cluster reported. The first one is selected.
   std::vector<Endpoint> seeds_;
   std::vector<ShardId> shards_;

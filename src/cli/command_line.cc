@@ -56,6 +56,9 @@ void AddNodeFlags(CLI::App& command, NodeFlags& flags) {
   for (const SettingDefinition& setting : GetSettingDefinitions()) {
     add_flag(std::string(setting.name), setting.value_name, setting.description);
   }
+  for (const SecuritySettingDefinition& setting : kSecuritySettings) {
+    add_flag(std::string(setting.name), setting.value_name, setting.description);
+  }
 }
 
 class CommandLine {
@@ -121,12 +124,23 @@ class CommandLine {
                             const AdminAction& action) {
     CLI::App& command = AddCommand(application_, name, description, [this, action] {
       return RunOnEventLoop([&](Runtime& runtime) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(ClusterClient client, co_await ClusterClient::Connect(runtime, seeds_));
+        CO_ASSIGN_OR_RETURN(const auto credentials, LoadClientCredentials(credential_flags_));
+        CO_ASSIGN_OR_RETURN(ClusterClient client,
+                            co_await ClusterClient::Connect(runtime, seeds_, credentials));
         co_return co_await action(client);
       });
     });
     command.add_option("--seed", seeds_, "Any nodes of the cluster (default: 127.0.0.1:7000)")
         ->type_name("HOST:PORT[,...]");
+    command
+        .add_option("--admin-password-file", credential_flags_.password_file,
+                    "Password of the user `admin` (or PINKV_ADMIN_PASSWORD)")
+        ->check(CLI::ExistingFile);
+    command
+        .add_option("--tls-ca-file", credential_flags_.tls_ca_file,
+                    "Use TLS, and trust these authorities")
+        ->envname("PINKV_TLS_CA_FILE")
+        ->check(CLI::ExistingFile);
     return command;
   }
 
@@ -167,7 +181,9 @@ class CommandLine {
         const auto endpoints = ParseEtcdUrls(etcd_urls_);
         if (!endpoints)
           co_return MakeError(ErrorCode::kInvalidArgument, "--etcd: {}", endpoints.error());
-        EtcdClient etcd(runtime, *endpoints);
+        CO_ASSIGN_OR_RETURN(const auto credentials,
+                            LoadEtcdCredentials(etcd_security_, HasHttpsScheme(etcd_urls_)));
+        EtcdClient etcd(runtime, *endpoints, {}, credentials);
         CO_RETURN_IF_ERROR(co_await InitializeCluster(runtime, etcd, shard_count_, node_count_));
         fmt::print(
             "The cluster has {} shards. They are placed once at least {} nodes are running.\n",
@@ -178,6 +194,13 @@ class CommandLine {
     command.add_option("--etcd", etcd_urls_, "Client URLs of the etcd members")
         ->type_name("URL[,URL]")
         ->required();
+    for (const SecuritySettingDefinition& setting : kSecuritySettings) {
+      if (!setting.name.starts_with("etcd-")) continue;
+      command
+          .add_option(fmt::format("--{}", setting.name), etcd_security_.*setting.member,
+                      std::string(setting.description))
+          ->type_name(std::string(setting.value_name));
+    }
     AddCountOption(command, "--shards", shard_count_, 1, kMaxShardCount, "Number of shards")
         ->required();
     AddCountOption(command, "--nodes", node_count_, kCopiesPerShard, kMaxNodeCount,
@@ -283,6 +306,9 @@ class CommandLine {
   NodeFlags node_flags_;
   bool checks_only_ = false;
   std::string etcd_urls_;
+  SecuritySettings etcd_security_;
+  ClientCredentialFlags credential_flags_{.user = std::string(kAdministratorName),
+                                          .password_variable = kAdminPasswordVariable};
   uint32_t shard_count_ = 0;
   uint32_t node_count_ = 0;
   std::string directory_;

@@ -50,27 +50,61 @@ Status StopProcesses(const LocalLayout& layout, std::span<const BackgroundProces
                    running->id(), running->data_directory());
 }
 
+// The nodes have the same secrets and certificates, and `pinkv local` uses them too.
+Result<NodeConfiguration> LoadSharedConfiguration(const LocalLayout& layout) {
+  ASSIGN_OR_RETURN(const NodeFlags flags, layout.BuildNodeFlags(0));
+  return LoadNodeConfiguration(flags);
+}
+
 // Starts processes, and stops them at destruction unless they were detached.
 class Launcher {
  public:
-  Launcher(Runtime& runtime, const LocalLayout& layout, Duration timeout)
-      : runtime_(runtime), layout_(layout), timeout_(timeout) {}
+  Launcher(Runtime& runtime, const LocalLayout& layout, NodeConfiguration configuration,
+           Duration timeout)
+      : runtime_(runtime),
+        layout_(layout),
+        configuration_(std::move(configuration)),
+        timeout_(timeout) {}
   ~Launcher() {
     if (const Status status = StopProcesses(layout_, started_); !status)
       LogError("{}", status.error());
   }
 
+  const NodeConfiguration& configuration() const { return configuration_; }
+  AdminCredentials GetCredentials() const {
+    return configuration_.node.security.GetNodeCredentials();
+  }
+
   Status StartEtcd() {
-    const std::string client_url = "http://" + layout_.GetEtcdClientEndpoint().ToString();
+    const std::string client_url = layout_.GetEtcdClientUrl();
     const std::string peer_url = "http://" + layout_.GetEtcdPeerEndpoint().ToString();
     // A single member has no election to lose, so a short election timeout only starts it sooner.
-    Status status = StartProcess(
-        {"etcd", "--name=local", "--listen-client-urls=" + client_url,
-         "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
-         "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=local=" + peer_url,
-         "--heartbeat-interval=20", "--election-timeout=100", "--auto-compaction-mode=periodic",
-         "--auto-compaction-retention=10m", "--logger=zap"},
-        layout_.GetEtcdDirectory());
+    std::vector<std::string> arguments = {"etcd",
+                                          "--name=local",
+                                          "--listen-client-urls=" + client_url,
+                                          "--advertise-client-urls=" + client_url,
+                                          "--listen-peer-urls=" + peer_url,
+                                          "--initial-advertise-peer-urls=" + peer_url,
+                                          "--initial-cluster=local=" + peer_url,
+                                          "--heartbeat-interval=20",
+                                          "--election-timeout=100",
+                                          "--auto-compaction-mode=periodic",
+                                          "--auto-compaction-retention=10m",
+                                          "--logger=zap"};
+    if (configuration_.etcd_uses_tls) {
+      const SecuritySettings& security = configuration_.security;
+      if (security.tls_cert_file.empty()) {
+        return MakeError(ErrorCode::kInvalidArgument,
+                         "--etcd-ca-file requires --tls-cert-file, which the local etcd presents");
+      }
+      arguments.insert(arguments.end(), {"--cert-file=" + security.tls_cert_file,
+                                         "--key-file=" + security.tls_key_file});
+      if (!security.etcd_cert_file.empty()) {
+        arguments.insert(arguments.end(),
+                         {"--client-cert-auth", "--trusted-ca-file=" + security.etcd_ca_file});
+      }
+    }
+    Status status = StartProcess(std::move(arguments), layout_.GetEtcdDirectory());
     if (!status && status.error().code == ErrorCode::kNotFound) {
       status.error().message += "; install the package etcd-server";
     }
@@ -107,7 +141,8 @@ class Launcher {
     const NodeRecord node{.name = LocalLayout::GetNodeName(index),
                           .seed_endpoint = layout_.GetSeedEndpoint(index)};
     co_return co_await WaitUntil(node.name + " is ready", [&]() -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(const NodeReport report, co_await FetchNodeReport(runtime_, node));
+      CO_ASSIGN_OR_RETURN(const NodeReport report,
+                          co_await FetchNodeReport(runtime_, node, GetCredentials()));
       if (report.revision >= revision) co_return {};
       co_return MakeError(ErrorCode::kUnavailable, "it has etcd revision {}, expected {}",
                           report.revision, revision);
@@ -125,6 +160,7 @@ class Launcher {
 
   Runtime& runtime_;
   const LocalLayout& layout_;
+  NodeConfiguration configuration_;
   Duration timeout_;
   std::vector<BackgroundProcess> started_;
 };
@@ -136,10 +172,10 @@ Task<Status> CheckPortIsFree(Runtime& runtime, Endpoint endpoint) {
 }
 
 // Returns the etcd revision at which the cluster is healthy.
-Task<Result<Revision>> CheckHealth(Runtime& runtime, Endpoint seed) {
-  CO_ASSIGN_OR_RETURN(
-      const std::string reply,
-      co_await CallAdminCommand(runtime, std::move(seed), {"status"}, kStatusTimeout));
+Task<Result<Revision>> CheckHealth(Runtime& runtime, Endpoint seed, AdminCredentials credentials) {
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await CallAdminCommand(runtime, std::move(seed), {"status"},
+                                                kStatusTimeout, std::move(credentials)));
   co_return ParseJson<Revision>(reply, [](const Json& status) -> Result<Revision> {
     if (status.at("healthy")) return status.at("revision").get<Revision>();
     return MakeError(ErrorCode::kUnavailable, "\n{}",
@@ -162,7 +198,8 @@ Task<Status> StartStoppedProcesses(Runtime& runtime, const LocalLayout& layout,
   }
   CO_RETURN_IF_ERROR(SaveLocalLayout(layout));
   if (is_etcd_stopped) CO_RETURN_IF_ERROR(launcher.StartEtcd());
-  EtcdClient etcd(runtime, {layout.GetEtcdClientEndpoint()});
+  EtcdClient etcd(runtime, {layout.GetEtcdClientEndpoint()}, {},
+                  launcher.configuration().etcd_credentials);
   CO_RETURN_IF_ERROR(co_await launcher.WaitUntil("etcd answers", [&]() -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await etcd.Get(GetRecordKey(ClusterRecord{})));
     co_return {};
@@ -180,14 +217,22 @@ Task<Status> StartOneNode(Runtime& runtime, const LocalLayout& layout, uint32_t 
                         "etcd is not running; start it with `pinkv local up --dir {}`",
                         layout.directory);
   }
-  CO_RETURN_IF_ERROR(layout.BuildNodeFlags(index));
+  CO_ASSIGN_OR_RETURN(const NodeConfiguration configuration, LoadSharedConfiguration(layout));
   CO_RETURN_IF_ERROR(co_await CheckPortIsFree(runtime, layout.GetSeedEndpoint(index)));
   CO_RETURN_IF_ERROR(SaveLocalLayout(layout));
-  Launcher launcher(runtime, layout, timeout);
+  Launcher launcher(runtime, layout, configuration, timeout);
   CO_RETURN_IF_ERROR(launcher.StartNode(index));
   CO_RETURN_IF_ERROR(co_await launcher.WaitForNode(index, /*revision=*/1));
   launcher.DetachProcesses();
   co_return {};
+}
+
+std::string FormatClientFlags(const NodeConfiguration& configuration) {
+  const NodeSecurity& security = configuration.node.security;
+  std::string flags;
+  if (security.client_tls) flags += " --tls --cacert " + configuration.security.tls_ca_file;
+  if (security.RequiresAuthentication()) flags += " --user admin --askpass";
+  return flags;
 }
 
 struct LockedLayout {
@@ -210,11 +255,13 @@ Task<Status> StartLocalCluster(Runtime& runtime, std::string directory, LocalClu
   CO_RETURN_IF_ERROR(co_await runtime.file_system().CreateDirectories(directory));
   CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(directory, timeout));
   CO_ASSIGN_OR_RETURN(const LocalLayout layout, ResolveLocalLayout(directory, request));
-  Launcher launcher(runtime, layout, timeout);
+  CO_ASSIGN_OR_RETURN(const NodeConfiguration configuration, LoadSharedConfiguration(layout));
+  Launcher launcher(runtime, layout, configuration, timeout);
   CO_RETURN_IF_ERROR(co_await StartStoppedProcesses(runtime, layout, launcher));
   Revision revision = 0;
   CO_RETURN_IF_ERROR(co_await launcher.WaitUntil("the cluster is healthy", [&]() -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(revision, co_await CheckHealth(runtime, layout.GetSeedEndpoint(0)));
+    CO_ASSIGN_OR_RETURN(revision, co_await CheckHealth(runtime, layout.GetSeedEndpoint(0),
+                                                       launcher.GetCredentials()));
     co_return {};
   }));
   for (uint32_t index = 0; index < layout.node_count; ++index) {
@@ -222,8 +269,10 @@ Task<Status> StartLocalCluster(Runtime& runtime, std::string directory, LocalClu
   }
   launcher.DetachProcesses();
   fmt::print(
-      "The cluster is up: {} nodes, {} shards, ports {} to {}.\nConnect with: redis-cli -c -p {}\n",
-      layout.node_count, layout.shard_count, layout.port, layout.GetLastPort(), layout.port);
+      "The cluster is up: {} nodes, {} shards, ports {} to {}.\nConnect with: redis-cli -c -p "
+      "{}{}\n",
+      layout.node_count, layout.shard_count, layout.port, layout.GetLastPort(), layout.port,
+      FormatClientFlags(configuration));
   co_return {};
 }
 

@@ -42,12 +42,9 @@ Result<NodeFlags> LocalLayout::BuildNodeFlags(uint32_t index) const {
                      GetLastPort());
   }
   const Endpoint seed = GetSeedEndpoint(index);
-  NodeFlags flags = {{"name", GetNodeName(index)},
-                     {"data-dir", GetNodeDirectory(index)},
-                     {"etcd", "http://" + GetEtcdClientEndpoint().ToString()},
-                     {"port", std::to_string(seed.port)},
-                     {"bind", seed.host},
-                     {"advertise", seed.host}};
+  NodeFlags flags = {{"name", GetNodeName(index)}, {"data-dir", GetNodeDirectory(index)},
+                     {"etcd", GetEtcdClientUrl()}, {"port", std::to_string(seed.port)},
+                     {"bind", seed.host},          {"advertise", seed.host}};
   for (const auto& [name, value] : node_flags) {
     if (flags.emplace(name, value).second || (value == seed.host && flags[name] == value)) continue;
     return MakeError(ErrorCode::kInvalidArgument,
@@ -96,9 +93,9 @@ Result<LocalLayout> ResolveLocalLayout(const std::string& directory,
   RETURN_IF_ERROR(CheckUnchanged("shards", request.shard_count, layout->shard_count));
   layout->node_count = std::max(layout->node_count, request.node_count.value_or(0));
   if (!request.node_flags.empty()) layout->node_flags = request.node_flags;
-  if (const auto config = layout->node_flags.find(kConfigFlag);
-      config != layout->node_flags.end()) {
-    ASSIGN_OR_RETURN(config->second, ResolvePath(config->second));
+  for (auto& [name, value] : layout->node_flags) {
+    if (name != kConfigFlag && !name.ends_with("-file")) continue;
+    ASSIGN_OR_RETURN(value, ResolvePath(value));
   }
   RETURN_IF_ERROR(layout->BuildNodeFlags(0));
   return layout;

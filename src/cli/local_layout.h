@@ -34,6 +34,10 @@ struct LocalLayout {
   std::string GetEtcdDirectory() const { return directory + "/etcd"; }
   Endpoint GetSeedEndpoint(uint32_t index) const { return GetEndpoint(index * port_stride); }
   Endpoint GetEtcdClientEndpoint() const { return GetEndpoint(1); }
+  std::string GetEtcdClientUrl() const {
+    return (node_flags.contains("etcd-ca-file") ? "https://" : "http://") +
+           GetEtcdClientEndpoint().ToString();
+  }
   Endpoint GetEtcdPeerEndpoint() const { return GetEndpoint(2); }
   Endpoint GetEndpoint(uint32_t port_offset) const {
     return {"127.0.0.1", static_cast<uint16_t>(port + port_offset)};

@@ -73,6 +73,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"etcd", "URL[,URL]", "Client URLs of the etcd members (required)",
      [](Value value, Output output) -> Status {
        ASSIGN_OR_RETURN(output.etcd_endpoints, ParseEtcdUrls(value));
+       output.etcd_uses_tls = HasHttpsScheme(value);
        return {};
      }},
     {"port", "PORT", "Seed port; shard copies use the ports from PORT+10 upward (required)",
@@ -165,15 +166,24 @@ Result<std::vector<Assignment>> ReadConfigurationFile(const std::string& path) {
 
 Status ApplyAssignment(const Assignment& assignment, NodeConfiguration& configuration) {
   const auto* setting = std::ranges::find(kSettings, assignment.name, &SettingDefinition::name);
-  if (setting == kSettings.end()) {
-    std::array<std::string_view, kSettings.size()> names;
+  const auto* security_setting =
+      std::ranges::find(kSecuritySettings, assignment.name, &SecuritySettingDefinition::name);
+  if (setting == kSettings.end() && security_setting == kSecuritySettings.end()) {
+    std::array<std::string_view, kSettings.size() + kSecuritySettings.size()> names;
     std::ranges::transform(kSettings, names.begin(), &SettingDefinition::name);
+    std::ranges::transform(kSecuritySettings, names.begin() + kSettings.size(),
+                           &SecuritySettingDefinition::name);
     return MakeError(ErrorCode::kInvalidArgument, "unknown setting, expected one of {}",
                      fmt::join(names, ", "));
   }
   if (!assignment.value)
     return MakeError(ErrorCode::kInvalidArgument, "expected a string or an integer");
-  return setting->apply(*assignment.value, configuration);
+  if (setting != kSettings.end()) return setting->apply(*assignment.value, configuration);
+  // An unset shell variable must not turn a protection off.
+  if (assignment.value->empty())
+    return MakeError(ErrorCode::kInvalidArgument, "the value is empty");
+  configuration.security.*security_setting->member = *assignment.value;
+  return {};
 }
 
 }  // namespace
@@ -209,6 +219,9 @@ Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags) {
                      "clients cannot connect to {}; set --advertise to this machine's address",
                      node.advertised_host);
   }
+  ASSIGN_OR_RETURN(node.security, LoadNodeSecurity(configuration.security, node));
+  ASSIGN_OR_RETURN(configuration.etcd_credentials,
+                   LoadEtcdCredentials(configuration.security, configuration.etcd_uses_tls));
   return configuration;
 }
 
@@ -216,7 +229,7 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
   const NodeOptions& node = configuration.node;
   toml::array urls;
   for (const Endpoint& endpoint : configuration.etcd_endpoints)
-    urls.push_back("http://" + endpoint.ToString());
+    urls.push_back((configuration.etcd_uses_tls ? "https://" : "http://") + endpoint.ToString());
   toml::table table{{"name", node.name},
                     {"data-dir", node.data_directory},
                     {"etcd", urls},
@@ -232,6 +245,10 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
   if (!node.zone.empty()) table.insert("zone", node.zone);
   if (configuration.thread_count > 0)
     table.insert("threads", static_cast<int64_t>(configuration.thread_count));
+  for (const SecuritySettingDefinition& setting : kSecuritySettings) {
+    const std::string& value = configuration.security.*setting.member;
+    if (!value.empty()) table.insert(setting.name, value);
+  }
   return (std::ostringstream() << table << '\n').str();
 }
 

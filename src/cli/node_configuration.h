@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "cli/security_settings.h"
 #include "io/network.h"
 #include "server/node_options.h"
 
@@ -17,6 +18,9 @@ namespace pinkv {
 struct NodeConfiguration {
   NodeOptions node;
   std::vector<Endpoint> etcd_endpoints;
+  bool etcd_uses_tls = false;
+  SecuritySettings security;  // `node.security` and `etcd_credentials` are loaded from it.
+  EtcdCredentials etcd_credentials;
   size_t thread_count = 0;  // 0 means one per core.
   LogLevel log_level = LogLevel::kInfo;
 };
@@ -33,6 +37,7 @@ using NodeFlags = std::map<std::string, std::string>;
 // The flag that names the configuration file. It is not a setting.
 inline constexpr const char* kConfigFlag = "config";
 
+// All settings except kSecuritySettings.
 std::span<const SettingDefinition> GetSettingDefinitions();
 
 // Flags override the file. An error names the setting and where it came from.

@@ -103,7 +103,8 @@ Status RunNodeProcess(NodeConfiguration configuration) {
     runtime_pointers.push_back(runtime.get());
   }
   Node node(options, runtime_pointers, [&](Runtime& runtime) {
-    return std::make_unique<EtcdClient>(runtime, configuration.etcd_endpoints);
+    return std::make_unique<EtcdClient>(runtime, configuration.etcd_endpoints, EtcdTimeouts{},
+                                        configuration.etcd_credentials);
   });
   const std::jthread memory_sampler =
       StartMemorySampler(options.memory_bytes / 100 * kTrimThresholdPercent,

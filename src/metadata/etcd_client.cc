@@ -5,9 +5,11 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "io/combinators.h"
+#include "io/tls_socket.h"
 #include "metadata/etcd_messages.h"
 #include "metadata/http_connection.h"
 
@@ -18,16 +20,28 @@ constexpr size_t kMaxIdleConnections = 4;
 // A firewall may drop an idle connection silently, which would delay a failover by a timeout.
 constexpr Duration kMaxIdleTime = 30s;
 
+// The token has expired, or predates a change of the users or the enabling of authentication. The
+// status codes of these errors differ between versions of etcd.
+bool IsTokenRejected(const Error& error) {
+  return std::ranges::any_of(std::array{"invalid auth token", "revision of auth store is old",
+                                        "revision in header is old", "user name is empty"},
+                             [&](const char* text) { return error.message.contains(text); });
+}
+
 }  // namespace
 
 Result<std::vector<Endpoint>> ParseEtcdUrls(std::string_view urls) {
+  if (urls.contains('@')) {
+    return MakeError(ErrorCode::kInvalidArgument, "a URL must not contain a user or a password");
+  }
+  const std::string scheme = HasHttpsScheme(urls) ? "https://" : "http://";
   std::vector<Endpoint> endpoints;
   for (const auto url : absl::StrSplit(absl::string_view(urls.data(), urls.size()), ',')) {
     const std::string address(
-        absl::StripSuffix(absl::StripPrefix(absl::StripAsciiWhitespace(url), "http://"), "/"));
+        absl::StripSuffix(absl::StripPrefix(absl::StripAsciiWhitespace(url), scheme), "/"));
     auto endpoint = ParseEndpoint(address);
     if (!endpoint || address.contains('/')) {
-      return MakeError(ErrorCode::kInvalidArgument, "expected http://HOST:PORT, got {:?}",
+      return MakeError(ErrorCode::kInvalidArgument, "expected {}HOST:PORT, got {:?}", scheme,
                        std::string(url));
     }
     endpoints.push_back(std::move(*endpoint));
@@ -35,8 +49,12 @@ Result<std::vector<Endpoint>> ParseEtcdUrls(std::string_view urls) {
   return endpoints;
 }
 
-EtcdClient::EtcdClient(Runtime& runtime, std::vector<Endpoint> endpoints, EtcdTimeouts timeouts)
-    : runtime_(runtime), endpoints_(std::move(endpoints)), timeouts_(timeouts) {}
+EtcdClient::EtcdClient(Runtime& runtime, std::vector<Endpoint> endpoints, EtcdTimeouts timeouts,
+                       EtcdCredentials credentials)
+    : runtime_(runtime),
+      endpoints_(std::move(endpoints)),
+      timeouts_(timeouts),
+      credentials_(std::move(credentials)) {}
 
 EtcdClient::~EtcdClient() = default;
 
@@ -52,10 +70,9 @@ Task<Result<MetadataSnapshot>> EtcdClient::List(std::string prefix) {
 
 Task<Result<Revision>> EtcdClient::Commit(MetadataTransaction transaction) {
   const std::string request = EncodeTransactionRequest(transaction);
-  CO_ASSIGN_OR_RETURN(auto connection, co_await AcquireConnection());
   CO_ASSIGN_OR_RETURN(const std::optional<Revision> revision,
-                      co_await ExchangeMessages(std::move(connection), "/v3/kv/txn", request,
-                                                DecodeTransactionResponse));
+                      co_await SendRequest("/v3/kv/txn", request, DecodeTransactionResponse,
+                                           /*max_attempt_count=*/1));
   if (!revision) co_return MakeError(ErrorCode::kConflict, "a record in etcd has changed");
   co_return *revision;
 }
@@ -80,8 +97,8 @@ Task<Result<std::unique_ptr<HttpConnection>>> EtcdClient::AcquireConnection() {
   Error error;
   for (size_t attempt = 0; attempt < endpoints_.size(); ++attempt) {
     const Endpoint endpoint = endpoints_.front();
-    auto socket =
-        co_await WithTimeout(runtime_, timeouts_.connect, runtime_.network().Connect(endpoint));
+    auto socket = co_await WithTimeout(runtime_, timeouts_.connect,
+                                       ConnectSocket(runtime_, endpoint, credentials_.tls));
     if (socket) co_return std::make_unique<HttpConnection>(runtime_, endpoint, std::move(*socket));
     error = RecordFailure(endpoint, socket.error());
   }
@@ -91,8 +108,9 @@ Task<Result<std::unique_ptr<HttpConnection>>> EtcdClient::AcquireConnection() {
 template <typename Response>
 Task<Result<Response>> EtcdClient::ExchangeMessages(std::unique_ptr<HttpConnection> connection,
                                                     std::string_view path, std::string_view request,
+                                                    std::string_view token,
                                                     Result<Response> (*decode)(std::string_view)) {
-  connection->SendPost(path, request);
+  connection->SendPost(path, request, token);
   const auto body = co_await WithTimeout(runtime_, timeouts_.request, connection->ReceiveBody());
   Result<Response> response = body ? decode(*body) : std::unexpected(body.error());
   if (!response) co_return std::unexpected(RecordFailure(connection->endpoint(), response.error()));
@@ -103,13 +121,45 @@ Task<Result<Response>> EtcdClient::ExchangeMessages(std::unique_ptr<HttpConnecti
   co_return response;
 }
 
-Task<Result<MetadataSnapshot>> EtcdClient::ReadRange(std::string request) {
-  for (size_t attempt = 1;; ++attempt) {
+Task<Result<std::string>> EtcdClient::AcquireToken() {
+  if (credentials_.user.empty()) co_return "";
+  // Each authentication costs etcd a bcrypt hash, so concurrent requests share one.
+  const Semaphore::Permit permit = co_await authentication_mutex_.Acquire();
+  for (size_t attempt = 1; !token_; ++attempt) {
+    const std::string request =
+        EncodeAuthenticationRequest(credentials_.user, credentials_.password.RevealValue());
     CO_ASSIGN_OR_RETURN(auto connection, co_await AcquireConnection());
-    auto snapshot = co_await ExchangeMessages(std::move(connection), "/v3/kv/range", request,
-                                              DecodeRangeResponse);
-    if (snapshot || attempt == endpoints_.size()) co_return snapshot;
+    auto token = co_await ExchangeMessages(std::move(connection), "/v3/auth/authenticate", request,
+                                           /*token=*/"", DecodeAuthenticationResponse);
+    // Nodes get their credentials before an operator enables authentication in a running etcd.
+    if (token || token.error().message.contains("authentication is not enabled")) {
+      token_ = token.value_or("");
+    } else if (attempt == endpoints_.size()) {
+      co_return token;
+    }
   }
+  co_return *token_;
+}
+
+template <typename Response>
+Task<Result<Response>> EtcdClient::SendRequest(std::string_view path, std::string_view request,
+                                               Result<Response> (*decode)(std::string_view),
+                                               size_t max_attempt_count) {
+  bool was_token_rejected = false;
+  for (size_t attempt = 1;; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const std::string token, co_await AcquireToken());
+    CO_ASSIGN_OR_RETURN(auto connection, co_await AcquireConnection());
+    auto response = co_await ExchangeMessages(std::move(connection), path, request, token, decode);
+    if (!response && IsTokenRejected(response.error())) {
+      if (token_ == token) token_.reset();
+      if (!std::exchange(was_token_rejected, true)) ++max_attempt_count;
+    }
+    if (response || attempt == max_attempt_count) co_return response;
+  }
+}
+
+Task<Result<MetadataSnapshot>> EtcdClient::ReadRange(std::string request) {
+  co_return co_await SendRequest("/v3/kv/range", request, DecodeRangeResponse, endpoints_.size());
 }
 
 // A dead connection and an idle cluster are both silent. A read of etcd's current revision
@@ -117,8 +167,9 @@ Task<Result<MetadataSnapshot>> EtcdClient::ReadRange(std::string request) {
 Task<Status> EtcdClient::StreamChanges(
     const std::string& prefix, Revision& revision,
     const std::function<void(std::vector<MetadataEntry>)>& deliver) {
+  CO_ASSIGN_OR_RETURN(const std::string token, co_await AcquireToken());
   CO_ASSIGN_OR_RETURN(const auto connection, co_await AcquireConnection());
-  connection->SendPost("/v3/watch", EncodeWatchRequest(prefix, revision + 1));
+  connection->SendPost("/v3/watch", EncodeWatchRequest(prefix, revision + 1), token);
   Revision probed_revision = revision;
   while (true) {
     const auto line =
@@ -134,6 +185,12 @@ Task<Status> EtcdClient::StreamChanges(
       continue;
     }
     auto entries = line ? DecodeWatchResponse(*line) : std::unexpected(line.error());
+    if (!entries && (IsTokenRejected(entries.error()) ||
+                     entries.error().message.contains("permission denied"))) {
+      // etcd 3.4 reports a watch with an expired token as a missing permission. A read renews it.
+      CO_RETURN_IF_ERROR(co_await ReadRange(EncodeGetRequest(prefix)));
+      if (token_ != token) co_return {};
+    }
     if (!entries) co_return std::unexpected(RecordFailure(connection->endpoint(), entries.error()));
     if (entries->empty()) continue;
     revision = entries->back().revision;

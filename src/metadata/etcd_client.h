@@ -1,22 +1,36 @@
 // The MetadataStore of a real etcd cluster, through the JSON gateway of etcd 3.4 or later.
 //
 // Invariant: a transaction is sent at most once. A second attempt could fail its own conditions and
-// report kConflict, which means "nothing was written", for a write that took effect.
+// report kConflict, which means "nothing was written", for a write that took effect. The exception
+// is a transaction whose token etcd rejected, which it does before executing anything.
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "io/runtime.h"
+#include "io/secret.h"
+#include "io/synchronization.h"
+#include "io/tls_context.h"
 #include "metadata/metadata_store.h"
 
 namespace pinkv {
 
 class HttpConnection;
 
-// Parses "http://HOST:PORT[,http://HOST:PORT...]". The scheme is optional.
+// Parses "http://HOST:PORT[,http://HOST:PORT...]". The scheme is optional, and may be https for
+// all of the URLs.
 Result<std::vector<Endpoint>> ParseEtcdUrls(std::string_view urls);
+inline bool HasHttpsScheme(std::string_view urls) { return urls.contains("https://"); }
+
+struct EtcdCredentials {
+  SharedTlsContext tls;
+  std::string user;  // If empty, requests carry no token.
+  Secret password;
+};
 
 struct EtcdTimeouts {
   Duration connect = 1s;
@@ -29,7 +43,8 @@ struct EtcdTimeouts {
 class EtcdClient final : public MetadataStore {
  public:
   // `endpoints` is not empty.
-  EtcdClient(Runtime& runtime, std::vector<Endpoint> endpoints, EtcdTimeouts timeouts = {});
+  EtcdClient(Runtime& runtime, std::vector<Endpoint> endpoints, EtcdTimeouts timeouts = {},
+             EtcdCredentials credentials = {});
   ~EtcdClient() override;
 
   Task<Result<MetadataEntry>> Get(std::string key) override;
@@ -44,7 +59,15 @@ class EtcdClient final : public MetadataStore {
   template <typename Response>
   Task<Result<Response>> ExchangeMessages(std::unique_ptr<HttpConnection> connection,
                                           std::string_view path, std::string_view request,
+                                          std::string_view token,
                                           Result<Response> (*decode)(std::string_view));
+  // Returns `token_`, and authenticates first if it has no value.
+  Task<Result<std::string>> AcquireToken();
+  // Tries up to `max_attempt_count` endpoints. The first rejection of the token does not count.
+  template <typename Response>
+  Task<Result<Response>> SendRequest(std::string_view path, std::string_view request,
+                                     Result<Response> (*decode)(std::string_view),
+                                     size_t max_attempt_count);
   Task<Result<MetadataSnapshot>> ReadRange(std::string request);
   // Watches on one connection, advancing `revision`. Succeeds if the watch should be reopened.
   Task<Status> StreamChanges(const std::string& prefix, Revision& revision,
@@ -55,6 +78,9 @@ class EtcdClient final : public MetadataStore {
   Runtime& runtime_;
   std::vector<Endpoint> endpoints_;  // The first one is in use.
   EtcdTimeouts timeouts_;
+  EtcdCredentials credentials_;
+  std::optional<std::string> token_;  // An empty string if none is needed.
+  Semaphore authentication_mutex_{runtime_, 1};
   std::vector<std::unique_ptr<HttpConnection>> idle_connections_;
   MonotonicTime last_response_time_;
 };

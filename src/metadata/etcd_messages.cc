@@ -1,8 +1,10 @@
 // The gateway writes bytes as base64 and 64-bit integers as strings, and omits default values.
 #include "metadata/etcd_messages.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "metadata/json.h"
@@ -68,6 +70,18 @@ std::string EncodeTransactionRequest(const MetadataTransaction& transaction) {
     if (value) write["value"] = EncodeBytes(*value);
   }
   return FormatJson({{"compare", comparisons}, {"success", writes}});
+}
+
+std::string EncodeAuthenticationRequest(std::string_view user, std::string_view password) {
+  return FormatJson({{"name", user}, {"password", password}});
+}
+
+Result<std::string> DecodeAuthenticationResponse(std::string_view body) {
+  auto token = ParseJson<std::string>(
+      body, [](const Json& response) { return response.at("token").get<std::string>(); });
+  // The token becomes an HTTP header.
+  if (token && std::ranges::all_of(*token, absl::ascii_isgraph)) return token;
+  return MakeError(ErrorCode::kCorruption, "the authentication response has no valid token");
 }
 
 Result<MetadataSnapshot> DecodeRangeResponse(std::string_view body) {

@@ -15,7 +15,10 @@ std::string EncodeGetRequest(std::string_view key);
 std::string EncodeListRequest(std::string_view prefix);
 std::string EncodeWatchRequest(std::string_view prefix, Revision first_revision);
 std::string EncodeTransactionRequest(const MetadataTransaction& transaction);
+std::string EncodeAuthenticationRequest(std::string_view user, std::string_view password);
 
+// Returns the token. An error does not quote `body`.
+Result<std::string> DecodeAuthenticationResponse(std::string_view body);
 Result<MetadataSnapshot> DecodeRangeResponse(std::string_view body);
 // Returns nullopt if a condition failed.
 Result<std::optional<Revision>> DecodeTransactionResponse(std::string_view body);

@@ -14,15 +14,18 @@ constexpr size_t kMaxQuotedBytes = 200;
 
 }  // namespace
 
-void HttpConnection::SendPost(std::string_view path, std::string_view body) {
+void HttpConnection::SendPost(std::string_view path, std::string_view body,
+                              std::string_view token) {
   idle_scope_.CancelAll();
   // A stream has no total limit; ReceiveAndParse bounds what is buffered.
   parser_.emplace().body_limit(std::numeric_limits<uint64_t>::max());
+  const std::string authorization =
+      token.empty() ? "" : fmt::format("Authorization: {}\r\n", token);
   // With Hasleader, a member without a leader rejects requests and ends watches instead of hanging.
   socket_->Send(
       fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
-                  "Grpc-Metadata-Hasleader: true\r\nContent-Length: {}\r\n\r\n{}",
-                  path, endpoint_.ToString(), body.size(), body));
+                  "Grpc-Metadata-Hasleader: true\r\n{}Content-Length: {}\r\n\r\n{}",
+                  path, endpoint_.ToString(), authorization, body.size(), body));
 }
 
 Task<Result<std::string>> HttpConnection::ReceiveBody() {

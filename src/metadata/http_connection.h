@@ -22,7 +22,8 @@ class HttpConnection {
 
   const Endpoint& endpoint() const { return endpoint_; }
 
-  void SendPost(std::string_view path, std::string_view body);
+  // `token` is empty if the request is not authenticated.
+  void SendPost(std::string_view path, std::string_view body, std::string_view token);
   // Waits for the whole response. A status other than 200 is an error.
   Task<Result<std::string>> ReceiveBody();
   // The next line of a streamed response. Cancelling it loses no bytes.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "io/tls_socket.h"
 
 namespace pinkv {
 namespace {
@@ -11,22 +12,59 @@ constexpr uint32_t kPeerProtocolVersion = 1;
 constexpr uint64_t kMaxHelloBytes = 1024;
 constexpr Duration kHelloTimeout = 5s;
 constexpr size_t kMaxPendingConnections = 256;
+constexpr Duration kWarningInterval = 10s;
 
 struct Hello {
   uint32_t protocol_version = 0;
   uint64_t cluster_id = 0;
   CopyId receiver;
   PeerService service{};
+  std::string nonce;  // Empty if the sender has no cluster secret.
 };
+
+struct ServerProof {
+  std::string nonce;
+  std::string proof;
+};
+
+PeerChallenge MakeChallenge(const Hello& hello, std::string server_nonce) {
+  return {fmt::format("cluster {:016x} copy {:016x} service {}", hello.cluster_id, hello.receiver,
+                      std::to_underlying(hello.service)),
+          hello.nonce, std::move(server_nonce)};
+}
+
+Task<Status> AuthenticateAsClient(PeerConnection& connection, const Hello& hello,
+                                  const Secret& secret) {
+  CO_ASSIGN_OR_RETURN(const ServerProof reply, co_await connection.Receive<ServerProof>());
+  const PeerChallenge challenge = MakeChallenge(hello, reply.nonce);
+  CO_RETURN_IF_ERROR(challenge.VerifyProof(secret, PeerChallenge::Role::kServer, reply.proof));
+  connection.Send(challenge.ComputeProof(secret, PeerChallenge::Role::kClient));
+  co_return {};
+}
+
+Task<Status> AuthenticateAsServer(PeerConnection& connection, const Hello& hello,
+                                  const Secret& secret) {
+  if (secret.empty() != hello.nonce.empty()) {
+    co_return MakeError(ErrorCode::kUnavailable, "the {} node has no cluster secret",
+                        secret.empty() ? "accepting" : "connecting");
+  }
+  if (secret.empty()) co_return {};
+  const PeerChallenge challenge = MakeChallenge(hello, GenerateNonce());
+  connection.Send(ServerProof{challenge.server_nonce,
+                              challenge.ComputeProof(secret, PeerChallenge::Role::kServer)});
+  CO_ASSIGN_OR_RETURN(const std::string proof, co_await connection.Receive<std::string>());
+  co_return challenge.VerifyProof(secret, PeerChallenge::Role::kClient, proof);
+}
 
 }  // namespace
 
 PeerNetwork::PeerNetwork(Runtime& runtime, std::unique_ptr<Listener> listener, uint64_t cluster_id,
-                         CopyId copy)
+                         CopyId copy, PeerSecurity security)
     : runtime_(runtime),
       listener_(std::move(listener)),
       cluster_id_(cluster_id),
       copy_(copy),
+      security_(std::move(security)),
       connection_admitted_(runtime),
       handshake_permits_(runtime, kMaxPendingConnections),
       scope_(runtime) {
@@ -35,9 +73,17 @@ PeerNetwork::PeerNetwork(Runtime& runtime, std::unique_ptr<Listener> listener, u
 
 Task<Result<std::unique_ptr<PeerConnection>>> PeerNetwork::Connect(PeerAddress address,
                                                                    PeerService service) {
-  CO_ASSIGN_OR_RETURN(auto socket, co_await runtime_.network().Connect(address.endpoint));
+  CO_ASSIGN_OR_RETURN(auto socket,
+                      co_await ConnectSocket(runtime_, address.endpoint, security_.tls));
   auto connection = std::make_unique<PeerConnection>(std::move(socket));
-  connection->Send(Hello{kPeerProtocolVersion, cluster_id_, address.copy, service});
+  const Secret& secret = security_.cluster_secret;
+  const Hello hello{kPeerProtocolVersion, cluster_id_, address.copy, service,
+                    secret.empty() ? "" : GenerateNonce()};
+  connection->Send(hello);
+  if (secret.empty()) co_return connection;
+  connection->set_max_frame_bytes(kMaxHelloBytes);
+  CO_RETURN_IF_ERROR(co_await AuthenticateAsClient(*connection, hello, secret));
+  connection->set_max_frame_bytes(PeerConnection::kMaxFrameBytes);
   co_return connection;
 }
 
@@ -63,6 +109,12 @@ Task<> PeerNetwork::AcceptConnections() {
 }
 
 Task<> PeerNetwork::AdmitConnection(std::unique_ptr<Socket> socket, Semaphore::Permit /*permit*/) {
+  if (security_.tls) {
+    auto secured = co_await WithTimeout(
+        runtime_, kHelloTimeout, SecureAcceptedSocket(runtime_, std::move(socket), security_.tls));
+    if (!secured) co_return LogAuthenticationFailure(secured.error());
+    socket = std::move(*secured);
+  }
   auto connection = std::make_unique<PeerConnection>(std::move(socket));
   connection->set_max_frame_bytes(kMaxHelloBytes);
   const auto service = co_await WithTimeout(runtime_, kHelloTimeout, ReceiveHello(*connection));
@@ -92,7 +144,16 @@ Task<Result<PeerService>> PeerNetwork::ReceiveHello(PeerConnection& connection) 
     co_return MakeError(ErrorCode::kInvalidArgument, "unknown peer service {}",
                         std::to_underlying(hello.service));
   }
-  co_return hello.service;
+  const Status status = co_await AuthenticateAsServer(connection, hello, security_.cluster_secret);
+  if (status) co_return hello.service;
+  LogAuthenticationFailure(status.error());
+  co_return std::unexpected(status.error());
+}
+
+void PeerNetwork::LogAuthenticationFailure(const Error& error) {
+  if (runtime_.Now() < next_warning_time_) return;
+  next_warning_time_ = runtime_.Now() + kWarningInterval;
+  LogWarning("a connection to peer port {} did not authenticate: {}", listener_->port(), error);
 }
 
 }  // namespace pinkv

@@ -10,6 +10,7 @@
 #include "io/combinators.h"
 #include "io/runtime.h"
 #include "rpc/peer_connection.h"
+#include "rpc/peer_security.h"
 
 namespace pinkv {
 
@@ -31,10 +32,10 @@ class PeerNetwork {
   // Accepts only connections that name `cluster_id` and `copy`, so a peer never reaches another
   // incarnation that took over the port.
   PeerNetwork(Runtime& runtime, std::unique_ptr<Listener> listener, uint64_t cluster_id,
-              CopyId copy);
+              CopyId copy, PeerSecurity security = {});
 
-  // Has no timeout of its own. If the peer rejects the connection, the first Receive fails: with
-  // kNotFound if another copy has the port.
+  // Has no timeout of its own. If the peer rejects the connection, this or the first Receive fails:
+  // with kNotFound if another copy has the port.
   Task<Result<std::unique_ptr<PeerConnection>>> Connect(PeerAddress address, PeerService service);
 
   // One request and its reply, on a connection of their own.
@@ -57,11 +58,14 @@ class PeerNetwork {
   Task<> AcceptConnections();
   Task<> AdmitConnection(std::unique_ptr<Socket> socket, Semaphore::Permit permit);
   Task<Result<PeerService>> ReceiveHello(PeerConnection& connection);
+  void LogAuthenticationFailure(const Error& error);
 
   Runtime& runtime_;
   std::unique_ptr<Listener> listener_;
   uint64_t cluster_id_;
   CopyId copy_;
+  PeerSecurity security_;
+  MonotonicTime next_warning_time_;
   std::array<std::deque<std::unique_ptr<PeerConnection>>, kPeerServiceCount> admitted_;
   Notifier connection_admitted_;
   Semaphore handshake_permits_;

@@ -5,12 +5,14 @@
 #include <vector>
 
 #include "io/runtime.h"
+#include "server/node_security.h"
 
 namespace pinkv {
 
 // Returns the JSON reply. An error reply fails with kAborted and the server's message; after any
 // other error it is unknown whether the command ran.
 Task<Result<std::string>> CallAdminCommand(Runtime& runtime, Endpoint endpoint,
-                                           std::vector<std::string> arguments, Duration timeout);
+                                           std::vector<std::string> arguments, Duration timeout,
+                                           AdminCredentials credentials = {});
 
 }  // namespace pinkv

@@ -31,13 +31,14 @@ std::string DescribeClient(const ClientSession& session) {
   return fmt::format(
       "id={} addr={} laddr={} fd=-1 name={} age={} idle={} flags={} db=0 sub=0 psub=0 ssub=0 "
       "multi={} watch={} qbuf=0 qbuf-free=0 argv-mem=0 multi-mem={} obl=0 oll={} omem={} "
-      "tot-mem={} events=r cmd={} user=default redir=-1 resp={} lib-name={} lib-ver={}\n",
+      "tot-mem={} events=r cmd={} user={} redir=-1 resp={} lib-name={} lib-ver={}\n",
       session.id, session.socket.GetPeerEndpoint().ToString(), context.endpoint.ToString(),
       session.name, (now - session.connect_time) / 1s, (now - session.last_input_time) / 1s,
       flags.empty() ? "N" : flags, session.multi ? std::ssize(session.multi->requests) : -1,
       session.watched_key_count, multi_bytes, session.replies.reply_count(), output_bytes,
       multi_bytes + output_bytes, session.last_command ? session.last_command->name : "NULL",
-      std::to_underlying(session.protocol), session.library_name, session.library_version);
+      session.access.GetUserName(), std::to_underlying(session.protocol), session.library_name,
+      session.library_version);
 }
 
 // The filters of CLIENT LIST and CLIENT KILL. A connection must match all that are set.
@@ -45,6 +46,7 @@ struct ClientFilter {
   std::vector<uint64_t> sorted_ids;
   std::optional<std::string_view> address;
   std::optional<std::string_view> name;
+  std::optional<std::string_view> user_name;
   uint64_t minimum_age_seconds = 0;
   bool skips_caller = false;
   bool excludes_all = false;
@@ -55,6 +57,7 @@ struct ClientFilter {
            (sorted_ids.empty() || std::ranges::binary_search(sorted_ids, session.id)) &&
            (!address || *address == session.socket.GetPeerEndpoint().ToString()) &&
            (!name || *name == session.name) &&
+           (!user_name || *user_name == session.access.GetUserName()) &&
            std::cmp_greater_equal(age / 1s, minimum_age_seconds);
   }
 };
@@ -81,7 +84,8 @@ Status ApplyFilterOption(const ClientContext& context, std::string_view option,
     }
     filter.excludes_all |= !IsKeyword(value, "normal");
   } else if (IsKeyword(option, "user")) {
-    if (value != "default") return MakeUserError(fmt::format("ERR No such user '{}'", value));
+    if (!IsUserName(value)) return MakeUserError(fmt::format("ERR No such user '{}'", value));
+    filter.user_name = value;
   } else if (IsKeyword(option, "skipme") && (IsKeyword(value, "yes") || IsKeyword(value, "no"))) {
     filter.skips_caller = IsKeyword(value, "yes");
   } else {

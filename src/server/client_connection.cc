@@ -30,6 +30,13 @@ Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_qu
   co_return {};
 }
 
+Task<ReplyCondition> RefuseRequest(ClientSession& session, const Request& request,
+                                   ReplyWriter& reply) {
+  reply.WriteError(session.access.FormatRefusal(*request.command));
+  if (session.multi) session.multi->has_rejected_command = true;
+  co_return {};
+}
+
 class RequestPipeline {
  public:
   explicit RequestPipeline(ClientSession& session)
@@ -40,14 +47,19 @@ class RequestPipeline {
     Socket& socket = session_.socket;
     while (!session_.replies.is_closed()) {
       if (IsYieldDue() && !socket.input().empty()) co_await YieldToOtherTasks();
+      const bool is_restricted = !session_.access.is_authenticated();
+      batch_.SetRestricted(is_restricted);
       const size_t size = batch_.Parse(socket.input(), port_.commands, port_.FindStore());
       if (size > 0 || batch_.rejection()) {
         socket.Consume(size);
         AddWork(std::max<size_t>(batch_.requests().size(), 1) + size / kKiB);
         co_await ExecuteBatch();
+        if (is_restricted && !session_.access.is_authenticated() &&
+            !session_.access.CountUnauthenticatedRequest())
+          break;
         continue;
       }
-      if (!co_await socket.Receive()) break;
+      if (!co_await (is_restricted ? ReceiveBeforeLoginDeadline() : socket.Receive())) break;
       session_.routing = {};
       session_.last_input_time = runtime_.Now();
       work_since_yield_ = 0;
@@ -56,6 +68,11 @@ class RequestPipeline {
   }
 
  private:
+  Task<Status> ReceiveBeforeLoginDeadline() {
+    const Duration timeout = session_.access.login_deadline() - runtime_.Now();
+    return WithTimeout(runtime_, std::max(timeout, Duration{}), session_.socket.Receive());
+  }
+
   Task<> ExecuteBatch() {
     ReplyQueue& replies = session_.replies;
     for (size_t index = 0; index < batch_.requests().size(); ++index) {
@@ -66,7 +83,10 @@ class RequestPipeline {
       ++port_.request_count;
       const MonotonicTime start_time = runtime_.Now();
       ReplyWriter reply = replies.CreateWriter(session_.protocol);
-      const auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
+      auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
+      // The only permission check: every request passes it before it is executed or queued.
+      if (!session_.access.Permits(*request.command)) [[unlikely]]
+        execute = RefuseRequest;
       const ReplyCondition condition = co_await execute(session_, request, reply);
       AddWork(reply.size() / kKiB);
       replies.FinishReply(condition);

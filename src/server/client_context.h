@@ -7,6 +7,7 @@
 
 #include "migration/migrator.h"
 #include "replication/replicator.h"
+#include "server/node_security.h"
 
 namespace pinkv {
 
@@ -22,6 +23,7 @@ struct NodeFacts {
   UnixMillis started_at = 0;
   uint64_t memory_limit_bytes = 0;
   size_t thread_count = 0;
+  NodeSecurity security;
 };
 
 // Shared by all event loops of the node, so update them per connection and never per request.

@@ -3,12 +3,28 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/logging.h"
+#include "io/combinators.h"
+#include "io/tls_socket.h"
 #include "server/client_connection.h"
 
 namespace pinkv {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr char kTlsHandshakeRecordType = 22;
+
+// Tells a client that speaks RESP why it is refused. It could not decode a TLS alert.
+Task<Result<std::unique_ptr<Socket>>> AcceptTlsClient(Runtime& runtime,
+                                                      std::unique_ptr<Socket> socket,
+                                                      SharedTlsContext tls) {
+  CO_RETURN_IF_ERROR(co_await socket->Receive());
+  if (socket->input().starts_with(kTlsHandshakeRecordType)) {
+    co_return co_await SecureAcceptedSocket(runtime, std::move(socket), std::move(tls));
+  }
+  socket->Send("-ERR this port requires TLS\r\n");
+  co_await FinishOutput(runtime, *socket);
+  co_return MakeError(ErrorCode::kInvalidArgument, "the client does not use TLS");
+}
 
 Task<> AdmitConnection(ClientPort& port, std::unique_ptr<Socket> socket) {
   if (port.connection_count >= port.context.max_connection_count) {
@@ -25,6 +41,13 @@ Task<> AdmitConnection(ClientPort& port, std::unique_ptr<Socket> socket) {
     --port.connection_count;
     --counters.open_connection_count;
   };
+  if (const SharedTlsContext& tls = port.context.node.security.client_tls) {
+    Runtime& runtime = port.context.runtime;
+    auto secured = co_await WithTimeout(runtime, kAuthenticationTimeout,
+                                        AcceptTlsClient(runtime, std::move(socket), tls));
+    if (!secured) co_return LogDebug("port {}: {}", port.context.endpoint.port, secured.error());
+    socket = std::move(*secured);
+  }
   co_await ServeConnection(port, *socket, ++port.accepted_connection_count);
 }
 
@@ -39,6 +62,8 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
     const bool was_failing = std::exchange(is_failing, !socket);
     if (socket) {
       connections.Spawn(AdmitConnection(port, std::move(*socket)));
+      // A handshake takes far longer than a request, so a burst of them is spread over turns.
+      if (context.node.security.client_tls) co_await context.runtime.Yield();
       continue;
     }
     if (!was_failing) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "server/access_control.h"
 #include "server/reply_queue.h"
 #include "server/request_batch.h"
 #include "server/request_router.h"
@@ -78,6 +79,7 @@ struct ClientSession {
   ReplyQueue replies;
   Protocol protocol = Protocol::kResp2;
   bool allows_replica_reads = false;
+  AccessControl access{port.context.node.security, port.context.runtime.Now()};
   RoutingState routing;
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
   const Command* last_command = nullptr;

@@ -194,7 +194,7 @@ Task<Json> CollectClusterStatus(NodeLoop& loop) {
   bool is_etcd_reachable = false;
   (void)co_await RunConcurrently(loop.runtime, 2, 2, [&](size_t index) -> Task<Status> {
     if (index == 0) {
-      reports = co_await FetchNodeReports(loop.runtime, *view);
+      reports = co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
     } else {
       const auto entry = co_await WithTimeout(loop.runtime, kEtcdProbeTimeout,
                                               loop.metadata->Get(GetRecordKey(ClusterRecord{})));

@@ -5,13 +5,6 @@
 namespace pinkv {
 namespace {
 
-// The only user is "default", and it has no password.
-Status CheckUser(std::string_view user) {
-  if (user == "default") return {};
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "WRONGPASS invalid username-password pair or user is disabled.");
-}
-
 Task<Status> HandlePing(ServerRequest& request) {
   if (request.arguments.size() > 2) co_return MakeArityError("ping");
   if (request.arguments.size() == 2) {
@@ -29,30 +22,56 @@ Task<Status> HandleEcho(ServerRequest& request) {
 
 Task<Status> HandleAuth(ServerRequest& request) {
   if (request.arguments.size() > 3) co_return MakeUserError(kSyntaxError);
-  if (request.arguments.size() == 2) {
+  const bool has_user_name = request.arguments.size() == 3;
+  if (!has_user_name && !request.context.node.security.RequiresAuthentication()) {
     co_return MakeUserError(
         "ERR AUTH <password> called without any password configured for the default user. Are you "
         "sure your configuration is correct?");
   }
-  CO_RETURN_IF_ERROR(CheckUser(request.arguments[1]));
+  CO_RETURN_IF_ERROR(request.session.access.LogIn(has_user_name ? request.arguments[1] : "default",
+                                                  request.arguments.back()));
   request.reply.WriteOk();
   co_return {};
 }
 
-// `arguments` follow "HELLO". Changes nothing on failure.
+Task<Status> HandleNodeChallenge(ServerRequest& request) {
+  CO_ASSIGN_OR_RETURN(const std::string reply, request.session.access.StartNodeLogin(
+                                                   request.context.endpoint, request.arguments[2]));
+  request.reply.WriteBulkString(reply);
+  co_return {};
+}
+
+Task<Status> HandleNodeProof(ServerRequest& request) {
+  CO_RETURN_IF_ERROR(request.session.access.FinishNodeLogin(request.arguments[2]));
+  request.reply.WriteOk();
+  co_return {};
+}
+
+Task<Status> HandleWhoAmI(ServerRequest& request) {
+  request.reply.WriteBulkString(request.session.access.GetUserName());
+  co_return {};
+}
+
+Status RequireLoginForHello(const ClientSession& session) {
+  if (session.access.is_authenticated()) return {};
+  return MakeUserError(
+      "NOAUTH HELLO requires an authenticated connection, or the option AUTH <user> <password>");
+}
+
+// `arguments` follow "HELLO". A failure changes neither the protocol nor the name.
 Status ApplyHelloArguments(ClientSession& session, Arguments arguments) {
-  if (arguments.empty()) return {};
+  if (arguments.empty()) return RequireLoginForHello(session);
   ASSIGN_OR_RETURN(
       const int64_t version,
       ParseIntegerArgument(arguments[0], "ERR Protocol version is not an integer or out of range"));
   if (version != 2 && version != 3) {
     return MakeError(ErrorCode::kUnsupportedVersion, "NOPROTO unsupported protocol version");
   }
-  std::string_view user = "default";
+  Arguments credentials;
   std::optional<std::string_view> name;
   for (Arguments options = arguments.subspan(1); !options.empty();) {
     if (IsKeyword(options[0], "auth") && options.size() >= 3) {
-      user = options[1];
+      credentials = options.subspan(1, 2);
       options = options.subspan(3);
     } else if (IsKeyword(options[0], "setname") && options.size() >= 2) {
       name = options[1];
@@ -61,7 +80,8 @@ Status ApplyHelloArguments(ClientSession& session, Arguments arguments) {
       return MakeUserError(fmt::format("ERR Syntax error in HELLO option '{}'", options[0]));
     }
   }
-  RETURN_IF_ERROR(CheckUser(user));
+  if (!credentials.empty()) RETURN_IF_ERROR(session.access.LogIn(credentials[0], credentials[1]));
+  RETURN_IF_ERROR(RequireLoginForHello(session));
   if (name) RETURN_IF_ERROR(SetClientName(session, *name));
   session.protocol = static_cast<Protocol>(version);
   return {};
@@ -96,6 +116,7 @@ Task<Status> HandleReset(ServerRequest& request) {
   session.protocol = Protocol::kResp2;
   session.allows_replica_reads = false;
   session.name.clear();
+  session.access.LogOut(request.context.runtime.Now());
   request.reply.WriteSimpleString("RESET");
   co_return {};
 }
@@ -124,6 +145,10 @@ constexpr ServerCommand kCommands[] = {
     {"echo", 2, kFastFlags, kCategory, HandleEcho},
     {"auth", -2, kCredentialFlags, kCategory, HandleAuth},
     {"hello", -1, kCredentialFlags | CommandFlag::kNoMulti, kCategory, HandleHello},
+    {"nodeauth|challenge", 3, kCredentialFlags | CommandFlag::kNoMulti, kCategory,
+     HandleNodeChallenge},
+    {"nodeauth|proof", 3, kCredentialFlags | CommandFlag::kNoMulti, kCategory, HandleNodeProof},
+    {"acl|whoami", 2, kAnyRoleFlags | CommandFlag::kNoScript, 0, HandleWhoAmI},
     {"quit", -1, kHandshakeFlags, kCategory, HandleQuit},
     {"reset", 1, kHandshakeFlags, kCategory, HandleReset},
     {"select", 2, kFastFlags, kCategory, HandleSelect},

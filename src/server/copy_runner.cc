@@ -47,7 +47,8 @@ Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
   if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
   CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));
   CO_ASSIGN_OR_RETURN(auto peer_listener, loop.ListenOnPort(identity.peer_port()));
-  PeerNetwork peers(runtime, std::move(peer_listener), options.cluster_id, identity.id);
+  PeerNetwork peers(runtime, std::move(peer_listener), options.cluster_id, identity.id,
+                    node.options.security.peers);
   TransferService transfers(*store, peers);
   CopyContext context{.runtime = runtime,
                       .store = *store,

@@ -42,7 +42,8 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
                        .process_id = options.process_id,
                        .started_at = runtimes[kControlLoopIndex]->GetUnixTime(),
                        .memory_limit_bytes = options.memory_bytes,
-                       .thread_count = runtimes.size()}},
+                       .thread_count = runtimes.size(),
+                       .security = options.security}},
       directory_(*runtimes[kControlLoopIndex], options.data_directory, options.name) {
   for (Runtime* runtime : runtimes) {
     loops_.push_back(std::make_shared<NodeLoop>(state_, *runtime, create_metadata_store(*runtime)));

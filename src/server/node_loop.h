@@ -82,6 +82,8 @@ class NodeLoop {
             .loop = this};
   }
 
+  AdminCredentials GetNodeCredentials() const { return node.options.security.GetNodeCredentials(); }
+
   Endpoint GetBindEndpoint(uint16_t port) const { return {node.options.bind_address, port}; }
   Result<std::unique_ptr<Listener>> ListenOnPort(uint16_t port) {
     return runtime.network().Listen(GetBindEndpoint(port));

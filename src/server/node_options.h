@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "server/node_security.h"
 
 namespace pinkv {
 
@@ -24,6 +25,7 @@ struct NodeOptions {
   uint64_t segment_size_bytes = 64 * kMiB;
   uint64_t max_transfer_bytes_per_second = 0;  // 0 means no ceiling.
   int64_t process_id = 0;                      // Only reported.
+  NodeSecurity security;
 };
 
 }  // namespace pinkv

@@ -23,7 +23,8 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluste
   if (stored.revision != 0 && stored.record == record) co_return stored.revision;
   if (stored.record.seed_endpoint != record.seed_endpoint) {
     // The old endpoint may be another name for this process's own port.
-    const auto report = co_await FetchNodeReport(loop.runtime, stored.record);
+    const auto report =
+        co_await FetchNodeReport(loop.runtime, stored.record, loop.GetNodeCredentials());
     if (report && (report->pid != facts.process_id || report->started_at != facts.started_at)) {
       co_return MakeError(ErrorCode::kAlreadyExists, "a node named {:?} is already running at {}",
                           facts.name, stored.record.seed_endpoint.ToString());

@@ -70,10 +70,11 @@ Task<NodeReport> CollectNodeReport(NodeLoop& loop) {
   co_return report;
 }
 
-Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node) {
-  CO_ASSIGN_OR_RETURN(
-      const std::string reply,
-      co_await CallAdminCommand(runtime, node.seed_endpoint, {"node-status"}, kNodeReportTimeout));
+Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node,
+                                         AdminCredentials credentials) {
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await CallAdminCommand(runtime, node.seed_endpoint, {"node-status"},
+                                                kNodeReportTimeout, std::move(credentials)));
   CO_ASSIGN_OR_RETURN(NodeReport report, ParseJson<NodeReport>(reply));
   if (report.name != node.name) {
     co_return MakeError(ErrorCode::kNotFound, "{} now belongs to node {:?}",
@@ -82,12 +83,13 @@ Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node) {
   co_return report;
 }
 
-Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view) {
+Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view,
+                                   AdminCredentials credentials) {
   NodeReports reports;
   auto next_node = view.nodes.begin();
   const auto fetch_report = [&](size_t /*index*/) -> Task<Status> {
     const NodeRecord& node = (next_node++)->second.record;
-    reports.emplace(node.name, co_await FetchNodeReport(runtime, node));
+    reports.emplace(node.name, co_await FetchNodeReport(runtime, node, credentials));
     co_return {};
   };
   (void)co_await RunConcurrently(runtime, view.nodes.size(), kMaxConcurrentReports, fetch_report);

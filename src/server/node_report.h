@@ -10,6 +10,7 @@
 #include "metadata/cluster_view.h"
 #include "metadata/json.h"
 #include "replication/replicator.h"
+#include "server/node_security.h"
 
 namespace pinkv {
 
@@ -75,11 +76,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, pid, started_a
 Task<NodeReport> CollectNodeReport(NodeLoop& loop);
 
 // Asks the seed port of `node`, with a short timeout.
-Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node);
+Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node,
+                                         AdminCredentials credentials);
 
 // By node name.
 using NodeReports = std::map<std::string, Result<NodeReport>>;
 // Asks all nodes in `view` concurrently.
-Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view);
+Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view,
+                                   AdminCredentials credentials);
 
 }  // namespace pinkv

@@ -121,7 +121,8 @@ Task<Result<OperationRecord>> RequestReplacement(NodeLoop& loop, std::string old
   }
   OperationRecord operation{
       .type = OperationType::kReplaceNode, .source_node = old_node, .target_node = new_node};
-  for (const auto& [name, report] : co_await FetchNodeReports(loop.runtime, *view)) {
+  for (const auto& [name, report] :
+       co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials())) {
     if (report) continue;
     if (name == new_node) {
       co_return MakeError(ErrorCode::kUnavailable, "node {} is down: {}", name, report.error());
@@ -138,7 +139,8 @@ Task<Result<OperationRecord>> RequestFailover(NodeLoop& loop, ShardId shard,
   if (target_node) CO_RETURN_IF_ERROR(CheckNodeExists(*view, *target_node));
   for (const Member& member : ListFailoverCandidates(*view, view->shards.at(shard).record)) {
     if (target_node && member.node != *target_node) continue;
-    const auto report = co_await FetchNodeReport(loop.runtime, view->nodes.at(member.node).record);
+    const auto report = co_await FetchNodeReport(loop.runtime, view->nodes.at(member.node).record,
+                                                 loop.GetNodeCredentials());
     const auto is_serving = [&](const CopyReport& copy) {
       return copy.id == member.copy && copy.is_serving;
     };

@@ -5,6 +5,8 @@ namespace pinkv {
 // More than the cache misses that a core can have outstanding, and small enough for the L1 cache.
 constexpr size_t kMaxBatchRequestCount = 32;
 constexpr size_t kMaxRetainedArgumentCount = 4096;
+constexpr RequestLimits kRestrictedLimits{
+    .max_argument_count = 10, .max_bulk_bytes = 16 * kKiB, .max_request_bytes = 32 * kKiB};
 
 Status RequestList::AddRequest(const CommandTable& table, Store* store) {
   const Arguments arguments = Arguments(arguments_).subspan(assigned_argument_count_);
@@ -35,6 +37,11 @@ void RequestList::Clear() {
   keys_.clear();
 }
 
+void RequestBatch::SetRestricted(bool is_restricted) {
+  is_restricted_ = is_restricted;
+  parser_.set_limits(is_restricted ? kRestrictedLimits : RequestLimits{});
+}
+
 size_t RequestBatch::Parse(std::string_view input, const CommandTable& table, Store* store) {
   requests_.Clear();
   rejection_.reset();
@@ -52,6 +59,7 @@ size_t RequestBatch::Parse(std::string_view input, const CommandTable& table, St
       rejection_ = {std::move(status.error().message), /*is_protocol_error=*/false};
       break;
     }
+    if (is_restricted_) break;
     // The next call of the parser would overwrite them.
     if (parser_.arguments_are_copied()) break;
   }

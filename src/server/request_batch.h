@@ -72,11 +72,16 @@ class RequestBatch {
   // Replaces the batch with the first requests of `input`, and returns their encoded size.
   size_t Parse(std::string_view input, const CommandTable& table, Store* store);
 
+  // While `is_restricted`, requests must be small, and a batch holds one: it may be the AUTH that
+  // lifts the restriction for the next.
+  void SetRestricted(bool is_restricted);
+
   const RequestList& requests() const { return requests_; }
   // Follows requests().
   const std::optional<Rejection>& rejection() const { return rejection_; }
 
  private:
+  bool is_restricted_ = false;
   RequestParser parser_;
   RequestList requests_;
   std::optional<Rejection> rejection_;

@@ -30,8 +30,9 @@ ServerCommandTable::ServerCommandTable() {
                             GetInfoCommands(), GetManagementCommands()}) {
     for (const ServerCommand& command : family) AddServerCommand(command);
   }
-  for (const std::string_view name : {"client|help", "cluster|help", "command|help", "config|help",
-                                      "object|help", "slowlog|help"}) {
+  for (const std::string_view name :
+       {"acl|help", "nodeauth|help", "client|help", "cluster|help", "command|help", "config|help",
+        "object|help", "slowlog|help"}) {
     AddServerCommand({name, 2, kAnyRoleFlags, 0, HandleHelp});
   }
 }

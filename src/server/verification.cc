@@ -18,10 +18,11 @@ constexpr Duration kRetryDelay = 100ms;
 Task<Result<LogAddress>> CallOrderDigest(NodeLoop& loop, ShardRecord shard) {
   const Member* primary = shard.FindMember(shard.primary);
   if (primary == nullptr) co_return MakeError(ErrorCode::kUnavailable, "the shard has no primary");
-  CO_ASSIGN_OR_RETURN(const std::string reply,
-                      co_await CallAdminCommand(
-                          loop.runtime, primary->GetClientEndpoint(),
-                          {"order-digest", fmt::format("{:016x}", primary->copy)}, kOrderTimeout));
+  CO_ASSIGN_OR_RETURN(
+      const std::string reply,
+      co_await CallAdminCommand(loop.runtime, primary->GetClientEndpoint(),
+                                {"order-digest", fmt::format("{:016x}", primary->copy)},
+                                kOrderTimeout, loop.GetNodeCredentials()));
   co_return ParseJson<LogAddress>(reply);
 }
 
@@ -40,7 +41,7 @@ Task<Result<CopyDigest>> FetchDigest(NodeLoop& loop, const Member& member, LogAd
         co_await CallAdminCommand(
             loop.runtime, member.GetClientEndpoint(),
             {"poll-digest", fmt::format("{:016x}", member.copy), std::to_string(address.value)},
-            kCallTimeout));
+            kCallTimeout, loop.GetNodeCredentials()));
     Result<CopyDigest> digest = ParseJson<CopyDigest>(reply);
     if (!digest || !digest->digest.empty() || !digest->error.empty()) co_return digest;
   }

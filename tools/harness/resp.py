@@ -1,9 +1,11 @@
 """A minimal blocking RESP2 and RESP3 client."""
 
 import binascii
+import os
 import socket
+import ssl
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Self
 
 SLOT_COUNT = 16384
@@ -40,14 +42,21 @@ class Connection:
     """One connection to HOST:PORT.
 
     Simple strings are returned as str, bulk and verbatim strings as bytes, maps as dict, and
-    arrays and sets as list.
+    arrays and sets as list. Like `pinkv`, it uses PINKV_TLS_CA_FILE and PINKV_ADMIN_PASSWORD.
     """
 
-    def __init__(self, address: str, timeout: float = 60) -> None:
+    def __init__(
+        self, address: str, timeout: float = 60, environment: Mapping[str, str] = os.environ
+    ) -> None:
         host, _, port = address.rpartition(":")
         self.socket = socket.create_connection((host, int(port)), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if ca_file := environment.get("PINKV_TLS_CA_FILE"):
+            tls_context = ssl.create_default_context(cafile=ca_file)
+            self.socket = tls_context.wrap_socket(self.socket, server_hostname=host)
         self._reader = self.socket.makefile("rb")
+        if password := environment.get("PINKV_ADMIN_PASSWORD"):
+            self.execute_command("AUTH", "admin", password)
 
     def __enter__(self) -> Self:
         return self

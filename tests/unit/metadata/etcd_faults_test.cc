@@ -103,9 +103,40 @@ TEST_F(EtcdFaultsTest, ASilentWatchIsReopenedOnlyAfterItMissedARevision) {
   EXPECT_THAT(watch.TakeResult().message, HasSubstr("fell from 6 to 2"));
 }
 
+TEST_F(EtcdFaultsTest, ResendsATransactionOnlyAfterItsTokenWasRejected) {
+  EtcdClient client(machine_, {{"etcd", 1}}, {},
+                    {.user = "pinkv", .password = Secret::Parse("password").value()});
+  size_t token_count = 0;
+  std::string valid_token = "token2";
+  std::string response = MakeResponse(R"({"header":{"revision":"7"},"succeeded":true})");
+  respond_ = [&](std::string_view request) -> std::string {
+    if (request.contains("/v3/auth/authenticate")) {
+      return MakeResponse(fmt::format(R"({{"token":"token{}"}})", ++token_count));
+    }
+    if (request.contains("Authorization: " + valid_token)) return response;
+    return "HTTP/1.1 401 Unauthorized\r\nContent-Length: 18\r\n\r\ninvalid auth token";
+  };
+  const auto commit = [&] {
+    requests_.clear();
+    return simulation_.RunTask(machine_, client.Commit({}));
+  };
+  EXPECT_EQ(commit(), 7);
+  EXPECT_EQ(token_count, 2);
+
+  response.clear();
+  EXPECT_FALSE(commit());
+  EXPECT_EQ(requests_.size(), 1);
+
+  valid_token = "none";
+  EXPECT_THAT(commit().error().message, HasSubstr("invalid auth token"));
+  EXPECT_EQ(token_count, 3);
+}
+
 TEST(ParseEtcdUrlsTest, AcceptsOnlyHttpUrlsWithAPort) {
   EXPECT_EQ(ParseEtcdUrls("http://a:1/, b:2"), (std::vector<Endpoint>{{"a", 1}, {"b", 2}}));
-  for (const char* urls : {"", "http://a", "https://a:1", "http://a:1/v3", "a:1,", "a:99999"}) {
+  EXPECT_EQ(ParseEtcdUrls("https://a:1"), (std::vector<Endpoint>{{"a", 1}}));
+  for (const char* urls : {"", "http://a", "https://a:1,http://b:2", "http://user:password@a:1",
+                           "http://a:1/v3", "a:1,", "a:99999"}) {
     EXPECT_FALSE(ParseEtcdUrls(urls)) << urls;
   }
 }

@@ -1,5 +1,6 @@
 #include "rpc/peer_network.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/environment/simulation.h"
@@ -56,6 +57,81 @@ TEST_F(PeerNetworkTest, RemoteCorruptionIsNotLocalCorruption) {
 
 TEST_F(PeerNetworkTest, UnservedServiceTimesOut) {
   EXPECT_EQ(Call(CopyId{1}, PeerService::kMigration, "x").error().code, ErrorCode::kTimeout);
+}
+
+class PeerAuthenticationTest : public PeerNetworkTest {
+ protected:
+  // The wire format of the first frame.
+  struct Hello {
+    uint32_t protocol_version = 1;
+    uint64_t cluster_id = kClusterId;
+    CopyId receiver{1};
+    PeerService service = PeerService::kTransfer;
+    std::string nonce = GenerateNonce();
+  };
+  struct ServerProof {
+    std::string nonce;
+    std::string proof;
+  };
+
+  PeerNetwork CreatePeer(uint16_t port, std::string_view secret) {
+    return {machine_,
+            machine_.network().Listen({"host", port}).value(),
+            kClusterId,
+            CopyId{1},
+            {.cluster_secret = Secret::Parse(secret).value_or(Secret())}};
+  }
+
+  // Returns the reply or the error message.
+  std::string CallWithSecrets(std::string_view client_secret, std::string_view server_secret) {
+    PeerNetwork client = CreatePeer(1, client_secret);
+    PeerNetwork server = CreatePeer(2, server_secret);
+    const SpawnedTask task(machine_, server.Serve(PeerService::kTransfer, EchoRequest));
+    const auto reply = simulation_.RunTask(
+        machine_, client.Call<std::string>({CopyId{1}, {"host", 2}}, PeerService::kTransfer,
+                                           std::string("echo"), 1s));
+    return reply ? *reply : reply.error().message;
+  }
+
+  Task<Result<std::string>> CallWithReflectedProof() {
+    CO_ASSIGN_OR_RETURN(auto socket, co_await machine_.network().Connect({"host", 2}));
+    PeerConnection connection(std::move(socket));
+    connection.Send(Hello{});
+    CO_ASSIGN_OR_RETURN(const ServerProof reply, co_await connection.Receive<ServerProof>());
+    connection.Send(reply.proof);
+    connection.Send(std::string("echo"));
+    co_return co_await connection.Receive<std::string>();
+  }
+};
+
+TEST_F(PeerAuthenticationTest, RequiresTheSameSecretAtBothEnds) {
+  EXPECT_EQ(CallWithSecrets("old", "old"), "echo");
+  EXPECT_EQ(CallWithSecrets("old\nnew", "new\nold"), "echo");
+  EXPECT_EQ(CallWithSecrets("", "old"), "the connecting node has no cluster secret");
+  EXPECT_EQ(CallWithSecrets("old", ""), "the accepting node has no cluster secret");
+  // In each of these, only one end can reject the other.
+  EXPECT_THAT(CallWithSecrets("old", "new\nold"), testing::HasSubstr("secrets differ"));
+  EXPECT_THAT(CallWithSecrets("new\nold", "old"), testing::HasSubstr("secrets differ"));
+}
+
+TEST_F(PeerAuthenticationTest, RejectsItsOwnProof) {
+  PeerNetwork server = CreatePeer(2, "secret");
+  const SpawnedTask task(machine_, server.Serve(PeerService::kTransfer, EchoRequest));
+  const auto reply = simulation_.RunTask(machine_, CallWithReflectedProof());
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().message, testing::HasSubstr("secrets differ"));
+}
+
+TEST(PeerChallengeTest, BindsAProofToTheSubjectAndBothNonces) {
+  using enum PeerChallenge::Role;
+  const Secret secret = Secret::Parse("secret").value();
+  const PeerChallenge challenge{"a", "b", "c"};
+  const std::string proof = challenge.ComputeProof(secret, kClient);
+  EXPECT_TRUE(challenge.VerifyProof(secret, kClient, proof));
+  for (const PeerChallenge& other : std::vector<PeerChallenge>{
+           {"x", "b", "c"}, {"a", "x", "c"}, {"a", "b", "x"}, {"ab", "", "c"}}) {
+    EXPECT_FALSE(other.VerifyProof(secret, kClient, proof));
+  }
 }
 
 TEST_F(PeerNetworkTest, RejectsRespClient) {

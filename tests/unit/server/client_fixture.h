@@ -79,7 +79,8 @@ class ClientTest : public testing::Test {
                                 .bind_address = host,
                                 .advertised_host = host,
                                 .memory_bytes = 64 * kMiB,
-                                .segment_size_bytes = kMiB};
+                                .segment_size_bytes = kMiB,
+                                .security = security_};
       Node& node = nodes_.emplace_back(options, std::span(&machine, 1),
                                        [this](Runtime& loop) { return etcd_.CreateClient(loop); });
       node_tasks_.emplace_back(*machine, node.Run());
@@ -87,6 +88,9 @@ class ClientTest : public testing::Test {
     ASSERT_TRUE(simulation_.RunTask(
         machine_, InitializeCluster(machine_, *etcd_.CreateClient(machine_), 2, 3)));
     TestClient seed = Connect({"n1", 7000});
+    if (security_.RequiresAuthentication()) {
+      ASSERT_EQ(seed.Call("AUTH admin " + security_.admin_password.RevealValue()), "OK");
+    }
     for (int attempt = 0; !seed.Call("PINKV STATUS").contains(R"("healthy":true)"); ++attempt) {
       ASSERT_LT(attempt, 60) << seed.Call("PINKV STATUS");
       simulation_.RunFor(500ms);
@@ -111,6 +115,7 @@ class ClientTest : public testing::Test {
 
   TestClient Connect(const Endpoint& endpoint) { return {simulation_, machine_, endpoint}; }
 
+  NodeSecurity security_;
   Simulation simulation_{1};
   SimulatedMachine& machine_ = simulation_.AddMachine("client");
   SimulatedMetadata etcd_{simulation_.AddMachine("etcd"), 1};

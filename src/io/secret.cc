@@ -1,0 +1,101 @@
+#include "io/secret.h"
+
+#include <absl/strings/str_split.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <fstream>
+
+#include "base/check.h"
+#include "io/posix.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kMaxTextBytes = 4096;
+
+std::string ComputeHmac(std::string_view key, std::string_view message) {
+  std::string mac(SHA256_DIGEST_LENGTH, '\0');
+  PINKV_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+                   reinterpret_cast<const uint8_t*>(message.data()), message.size(),
+                   reinterpret_cast<uint8_t*>(mac.data()), nullptr) != nullptr);
+  return mac;
+}
+
+// Reads at most one byte more than Parse accepts.
+Result<std::string> ReadSecretFile(const std::string& path) {
+  std::string text(kMaxTextBytes + 1, '\0');
+  std::ifstream file(path);
+  file.read(text.data(), std::ssize(text));
+  if (!file.is_open() || file.bad()) {
+    return MakeSystemError(ErrorCode::kInvalidArgument, errno, "cannot read", path);
+  }
+  text.resize(file.gcount());
+  return text;
+}
+
+}  // namespace
+
+Result<Secret> Secret::Parse(std::string_view text, size_t min_value_bytes) {
+  if (text.size() > kMaxTextBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "is larger than {} bytes", kMaxTextBytes);
+  }
+  Secret secret;
+  secret.values_ = absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  if (secret.empty()) return MakeError(ErrorCode::kInvalidArgument, "is empty");
+  for (const std::string& value : secret.values_) {
+    if (value.size() < min_value_bytes || value.size() > kMaxValueBytes) {
+      return MakeError(ErrorCode::kInvalidArgument, "must have {} to {} bytes on each line",
+                       min_value_bytes, kMaxValueBytes);
+    }
+  }
+  return secret;
+}
+
+Result<Secret> Secret::Load(const std::string& path, const char* environment_variable,
+                            size_t min_value_bytes) {
+  const char* variable_text = std::getenv(environment_variable);
+  if (path.empty() && variable_text == nullptr) return Secret();
+  ASSIGN_OR_RETURN(const std::string text, path.empty() ? variable_text : ReadSecretFile(path));
+  Result<Secret> secret = Parse(text, min_value_bytes);
+  if (secret) return secret;
+  return MakeError(ErrorCode::kInvalidArgument, "{} {}", path.empty() ? environment_variable : path,
+                   secret.error());
+}
+
+std::string Secret::ComputeMac(std::string_view message) const {
+  return ComputeHmac(RevealValue(), message);
+}
+
+// Digests have one size, so the comparison does not reveal the length of a value.
+bool Secret::AcceptsPassword(std::string_view password) const {
+  constexpr std::string_view kDigestKey = "password";
+  const std::string digest = ComputeHmac(kDigestKey, password);
+  bool is_accepted = false;
+  for (const std::string& value : values_) {
+    const std::string expected = ComputeHmac(kDigestKey, value);
+    is_accepted |= CRYPTO_memcmp(expected.data(), digest.data(), digest.size()) == 0;
+  }
+  return is_accepted;
+}
+
+bool Secret::AcceptsMac(std::string_view message, std::string_view mac) const {
+  if (mac.size() != SHA256_DIGEST_LENGTH) return false;
+  bool is_accepted = false;
+  for (const std::string& value : values_) {
+    is_accepted |= CRYPTO_memcmp(ComputeHmac(value, message).data(), mac.data(), mac.size()) == 0;
+  }
+  return is_accepted;
+}
+
+std::string GenerateNonce() {
+  std::string nonce(kNonceBytes, '\0');
+  PINKV_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(nonce.data()), kNonceBytes) == 1);
+  return nonce;
+}
+
+}  // namespace pinkv

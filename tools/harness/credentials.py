@@ -1,0 +1,49 @@
+"""Secrets and certificates for a secured local cluster."""
+
+import secrets
+import subprocess
+from pathlib import Path
+
+_SECRET_NAMES = ("password", "readonly-password", "admin-password", "cluster-secret")
+
+
+class Credentials:
+    """Creates the files in `directory`. Each secret's file is named after its setting."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.secrets = {name: secrets.token_hex(32) for name in (*_SECRET_NAMES, "etcd-password")}
+        for name, value in self.secrets.items():
+            (directory / name).write_text(value + "\n")
+        self.ca_file = directory / "ca.crt"
+        self._run_openssl("ca")
+        self.create_certificate("node", "IP:127.0.0.1")
+
+    def create_certificate(self, name: str, alternative_name: str) -> None:
+        """Writes NAME.key, and NAME.crt, which the CA signs."""
+        self._run_openssl(
+            name,
+            *("-CA", "ca.crt", "-CAkey", "ca.key", "-addext", "basicConstraints=CA:FALSE"),
+            *("-addext", f"subjectAltName={alternative_name}"),
+        )
+
+    def get_secret_settings(self) -> dict[str, object]:
+        return {f"{name}-file": self.directory / name for name in _SECRET_NAMES}
+
+    def get_tls_settings(self, prefix: str = "tls") -> dict[str, object]:
+        """`prefix` is "tls" for the ports of a node, or "etcd"."""
+        return {
+            f"{prefix}-ca-file": self.ca_file,
+            f"{prefix}-cert-file": self.directory / "node.crt",
+            f"{prefix}-key-file": self.directory / "node.key",
+        }
+
+    def _run_openssl(self, name: str, *arguments: str) -> None:
+        # etcd's gateway refuses a client certificate that has a common name.
+        command = (
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 2 "
+            f"-subj /O={name} -keyout {name}.key -out {name}.crt"
+        )
+        subprocess.run(
+            [*command.split(), *arguments], cwd=self.directory, check=True, capture_output=True
+        )
