@@ -21,11 +21,13 @@ constexpr size_t kMaxIdleConnections = 4;
 constexpr Duration kMaxIdleTime = 30s;
 
 // The token has expired, or predates a change of the users or the enabling of authentication. The
-// status codes of these errors differ between versions of etcd.
+// status codes of these errors differ between versions of etcd. Version 3.4 reports a missing
+// permission for a watch with an expired token, and for a client certificate without a token.
 bool IsTokenRejected(const Error& error) {
-  return std::ranges::any_of(std::array{"invalid auth token", "revision of auth store is old",
-                                        "revision in header is old", "user name is empty"},
-                             [&](const char* text) { return error.message.contains(text); });
+  return std::ranges::any_of(
+      std::array{"invalid auth token", "revision of auth store is old", "revision in header is old",
+                 "user name is empty", "permission denied"},
+      [&](const char* text) { return error.message.contains(text); });
 }
 
 }  // namespace
@@ -185,9 +187,8 @@ Task<Status> EtcdClient::StreamChanges(
       continue;
     }
     auto entries = line ? DecodeWatchResponse(*line) : std::unexpected(line.error());
-    if (!entries && (IsTokenRejected(entries.error()) ||
-                     entries.error().message.contains("permission denied"))) {
-      // etcd 3.4 reports a watch with an expired token as a missing permission. A read renews it.
+    if (!entries && IsTokenRejected(entries.error())) {
+      // A read renews the token.
       CO_RETURN_IF_ERROR(co_await ReadRange(EncodeGetRequest(prefix)));
       if (token_ != token) co_return {};
     }

@@ -26,7 +26,7 @@ def pytest_addoption(parser):
 
 @pytest.fixture(scope="session")
 def build(pytestconfig):
-    return Build(pytestconfig.getoption("--build-dir"))
+    return Build(pytestconfig.getoption("--build-dir").resolve())
 
 
 @contextmanager

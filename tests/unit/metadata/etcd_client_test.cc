@@ -120,7 +120,7 @@ TEST_F(EtcdClientTest, WatchFailsAtACompactedRevision) {
   const Endpoint endpoint = etcd_.GetEndpoints()[0];
   HttpConnection connection(*runtime_, endpoint,
                             runtime_->RunTask(runtime_->network().Connect(endpoint)).value());
-  connection.SendPost("/v3/kv/compaction", R"({"revision":"5"})");
+  connection.SendPost("/v3/kv/compaction", R"({"revision":"5"})", /*token=*/"");
   ASSERT_TRUE(runtime_->RunTask(connection.ReceiveBody()));
   EXPECT_THAT(runtime_->RunTask(Watch(1)).message, HasSubstr("before revision 5 is compacted"));
 }
