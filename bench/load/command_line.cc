@@ -164,8 +164,7 @@ Result<std::optional<Options>> ParseCommandLine(const std::vector<std::string>& 
                  "Its password (or PINKV_PASSWORD)")
       ->check(CLI::ExistingFile);
   app.add_option("--tls-ca-file", text.credentials.tls_ca_file,
-                 "Use TLS, and trust these authorities")
-      ->envname("PINKV_TLS_CA_FILE")
+                 "Use TLS with these authorities (or PINKV_TLS_CA_FILE)")
       ->check(CLI::ExistingFile);
   AddDatasetFlags(app, options.dataset, text);
   AddLoadFlags(app, options, text);

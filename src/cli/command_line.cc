@@ -138,8 +138,7 @@ class CommandLine {
         ->check(CLI::ExistingFile);
     command
         .add_option("--tls-ca-file", credential_flags_.tls_ca_file,
-                    "Use TLS, and trust these authorities")
-        ->envname("PINKV_TLS_CA_FILE")
+                    "Use TLS with these authorities (or PINKV_TLS_CA_FILE)")
         ->check(CLI::ExistingFile);
     return command;
   }

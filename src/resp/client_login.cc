@@ -1,5 +1,7 @@
 #include "resp/client_login.h"
 
+#include <cstdlib>
+
 #include "io/tls_socket.h"
 #include "resp/reply_parser.h"
 
@@ -9,8 +11,10 @@ Result<ClientCredentials> LoadClientCredentials(const ClientCredentialFlags& fla
   ClientCredentials credentials{.user = flags.user};
   ASSIGN_OR_RETURN(credentials.password,
                    Secret::Load(flags.password_file, flags.password_variable));
-  if (!flags.tls_ca_file.empty()) {
-    ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load({.ca_file = flags.tls_ca_file}));
+  const char* ca_file =
+      flags.tls_ca_file.empty() ? std::getenv("PINKV_TLS_CA_FILE") : flags.tls_ca_file.c_str();
+  if (ca_file != nullptr) {
+    ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load({.ca_file = ca_file}));
   }
   return credentials;
 }
