@@ -55,7 +55,9 @@ def enable_etcd_authentication(cluster, credentials):
         "auth enable",
     ):
         command = f"{etcdctl} --cert=node.crt --key=node.key --command-timeout=60s {arguments}"
-        subprocess.run(command.split(), input=password, text=True, cwd=credentials.directory, check=True)
+        subprocess.run(
+            command.split(), input=password, text=True, cwd=credentials.directory, check=True
+        )
 
 
 @contextmanager
@@ -110,8 +112,11 @@ def increment_with_ioredis(cluster, key):
 @contextmanager
 def increment_with_redis_py(cluster, credentials, key):
     client = redis.RedisCluster(
-        "127.0.0.1", cluster.ports[0], password=credentials.secrets["password"],
-        ssl=True, ssl_ca_certs=str(credentials.ca_file),
+        "127.0.0.1",
+        cluster.ports[0],
+        password=credentials.secrets["password"],
+        ssl=True,
+        ssl_ca_certs=str(credentials.ca_file),
     )
     stopped = threading.Event()
 
@@ -139,7 +144,9 @@ def test_clients_continue_through_a_sync_a_migration_and_a_failover(secured_clus
     large_value = os.urandom(5 << 20)
     client = cluster.create_client()
     client.execute_command("SET", "{tag}large", large_value)
-    load = cluster.start_load("--keys=3000", "--members=5000", "--rate=1000", "--connections=4", "--duration=1h")
+    load = cluster.start_load(
+        "--keys=3000", "--members=5000", "--rate=1000", "--connections=4", "--duration=1h"
+    )
     load.wait_for_measurement()
     with restart_etcd_with_expiring_tokens(cluster, credentials):
         wait_until(lambda: "expired" in cluster.read_log("etcd"), "etcd rejects an expired token")
@@ -171,7 +178,10 @@ def test_refuses_clients_without_credentials(secured_cluster, credentials, forei
     ):
         assert code in run_redis_cli(cluster, credentials, user, *command.split())
     for address in (cluster.get_seeds()[0], cluster.get_primary(0)["address"]):
-        with Connection(address, environment={}) as connection, pytest.raises(ReplyError, match="requires TLS"):
+        with (
+            Connection(address, environment={}) as connection,
+            pytest.raises(ReplyError, match="requires TLS"),
+        ):
             connection.execute_command("PING")
     seed = f"--seed={cluster.get_seeds()[0]}"
     for flags, cause in (
@@ -182,7 +192,9 @@ def test_refuses_clients_without_credentials(secured_cluster, credentials, forei
         assert cause in cluster.build.run_pinkv("status", *flags, check=False).stderr
 
 
-def test_peer_port_requires_a_trusted_certificate(secured_cluster, credentials, foreign_credentials):
+def test_peer_port_requires_a_trusted_certificate(
+    secured_cluster, credentials, foreign_credentials
+):
     host, _, client_port = secured_cluster.get_primary(0)["address"].rpartition(":")
     context = ssl.create_default_context(cafile=credentials.ca_file)
 
