@@ -119,6 +119,12 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
        return AssignInRange(output.node.max_transfer_bytes_per_second, ParseSize(value), 0,
                             kMaxSizeBytes, FormatSize);
      }},
+    {"min-transfer-rate", "SIZE",
+     "Bytes per second that syncs and migrations get at any commit latency (default: 0)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.min_transfer_bytes_per_second, ParseSize(value), 0,
+                            kMaxSizeBytes, FormatSize);
+     }},
     {"log-level", "LEVEL", "debug, info, warning or error (default: info)",
      [](Value value, Output output) -> Status {
        const auto* name = std::ranges::find(kLogLevelNames, value);
@@ -241,6 +247,7 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
                     {"checkpoint-interval", fmt::format("{}ms", node.checkpoint_interval / 1ms)},
                     {"segment-size", static_cast<int64_t>(node.segment_size_bytes)},
                     {"max-transfer-rate", static_cast<int64_t>(node.max_transfer_bytes_per_second)},
+                    {"min-transfer-rate", static_cast<int64_t>(node.min_transfer_bytes_per_second)},
                     {"log-level", kLogLevelNames.at(std::to_underlying(configuration.log_level))}};
   if (!node.zone.empty()) table.insert("zone", node.zone);
   if (configuration.thread_count > 0)

@@ -80,6 +80,16 @@ inline constexpr KeyPositions kOneKey{1, 1};
 inline constexpr KeyPositions kTwoKeys{1, 2};
 inline constexpr KeyPositions kAllKeys{1, -1};
 
+// The one member of its first key that a command looks up.
+struct MemberAccess {
+  uint8_t argument_index = 0;  // 0 if there is none. Otherwise the arity guarantees this argument.
+  bool reads_rank = false;
+};
+
+inline constexpr MemberAccess kMemberAfterKey{2};
+inline constexpr MemberAccess kMemberAfterScore{3};
+inline constexpr MemberAccess kRankOfMember{2, /*reads_rank=*/true};
+
 struct CommandContext {
   Transaction& transaction;  // Has begun, with at least `keys`.
   Arguments arguments;
@@ -99,6 +109,7 @@ struct Command {
   uint32_t categories = 0;  // CommandTable::Add adds those that follow from `flags`.
   // Set for a data command, which has at least one key. Null for a command of the server.
   CommandHandler handler = nullptr;
+  MemberAccess member_access{};       // A hint for PrefetchMember.
   uint32_t server_handler_index = 0;  // Not interpreted here.
 };
 

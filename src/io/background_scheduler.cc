@@ -21,10 +21,12 @@ bool IsTransfer(size_t class_index) {
 
 }  // namespace
 
-BackgroundScheduler::BackgroundScheduler(uint64_t max_transfer_bytes_per_second)
+BackgroundScheduler::BackgroundScheduler(uint64_t max_transfer_bytes_per_second,
+                                         uint64_t min_transfer_bytes_per_second)
     : max_transfer_rate_(max_transfer_bytes_per_second == 0
                              ? RateController::kMaxRate
-                             : static_cast<double>(max_transfer_bytes_per_second)) {
+                             : static_cast<double>(max_transfer_bytes_per_second)),
+      min_transfer_rate_(static_cast<double>(min_transfer_bytes_per_second)) {
   static_assert(kWeights.size() == kClassCount);
 }
 
@@ -71,17 +73,20 @@ BackgroundScheduler::PerClass BackgroundScheduler::ComputeClassRates() const {
       (IsTransfer(index) ? transfer_weight : local_weight) += kWeights[index];
   }
   const double total_rate = controller_.GetRate(served_until_);
-  const double transfer_rate =
+  const double transfer_share =
       transfer_weight == 0
           ? 0
           : std::min(total_rate * transfer_weight / (transfer_weight + local_weight),
                      max_transfer_rate_);
+  const double transfer_rate =
+      std::min(std::max(transfer_share, min_transfer_rate_), max_transfer_rate_);
+  // A transfer waits for checkpoints, and its receiver has to flush the tail that it spooled.
+  const double local_rate = std::max(total_rate - transfer_share, min_transfer_rate_);
   PerClass rates{};
   for (size_t index = 0; index < kClassCount; ++index) {
     if (GetBacklog(index) <= 0) continue;
-    rates[index] =
-        kWeights[index] * (IsTransfer(index) ? transfer_rate / transfer_weight
-                                             : (total_rate - transfer_rate) / local_weight);
+    rates[index] = kWeights[index] * (IsTransfer(index) ? transfer_rate / transfer_weight
+                                                        : local_rate / local_weight);
   }
   return rates;
 }

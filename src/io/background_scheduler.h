@@ -26,8 +26,11 @@ inline constexpr uint64_t kBackgroundStepBytes = 256 * kKiB;
 // One per node, shared by its event loops. Thread-safe.
 class BackgroundScheduler {
  public:
-  // `max_transfer_bytes_per_second` limits kRepair plus kRebalance; 0 means no ceiling.
-  explicit BackgroundScheduler(uint64_t max_transfer_bytes_per_second = 0);
+  // `max_transfer_bytes_per_second` limits kRepair plus kRebalance; 0 means no ceiling. Up to that
+  // ceiling, they get `min_transfer_bytes_per_second` whatever the commit latency is. The other
+  // classes together get the same floor.
+  explicit BackgroundScheduler(uint64_t max_transfer_bytes_per_second = 0,
+                               uint64_t min_transfer_bytes_per_second = 0);
 
   // Waits until the caller may move `byte_count` bytes. Always yields to the event loop.
   Task<> Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
@@ -52,6 +55,7 @@ class BackgroundScheduler {
   }
 
   const double max_transfer_rate_;
+  const double min_transfer_rate_;
   std::mutex mutex_;
   RateController controller_;
   MonotonicTime served_until_;

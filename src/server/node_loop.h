@@ -29,7 +29,8 @@ struct NodeState {
   NodeFacts facts;
   NodeCounters counters;
   std::atomic<uint64_t> resident_bytes = 0;
-  BackgroundScheduler scheduler{options.max_transfer_bytes_per_second};
+  BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,
+                                options.min_transfer_bytes_per_second};
   LeaseBudget lease_budget{options.lease_cap_bytes};
   std::vector<LoopHandle> loops;
 };

@@ -24,7 +24,10 @@ struct NodeOptions {
   Duration checkpoint_interval = 120s;
   uint64_t segment_size_bytes = 64 * kMiB;
   uint64_t max_transfer_bytes_per_second = 0;  // 0 means no ceiling.
-  int64_t process_id = 0;                      // Only reported.
+  // Gives moves a predictable duration. Off by default, because a rate above the disk's spare
+  // bandwidth stalls commits. Set it on a disk with noisy latency: journal/background-pacing.md.
+  uint64_t min_transfer_bytes_per_second = 0;
+  int64_t process_id = 0;  // Only reported.
   NodeSecurity security;
 };
 

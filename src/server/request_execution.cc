@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "commands/errors.h"
+#include "commands/member_prefetch.h"
 
 namespace pinkv {
 namespace {
@@ -52,6 +53,15 @@ bool HasRoutingTime(ClientSession& session) {
   return now < session.routing.deadline;
 }
 
+Task<Status> PrefetchAndBegin(ClientSession& session, const Request& request,
+                              Transaction& transaction) {
+  if (request.command != nullptr && request.command->member_access.argument_index != 0) {
+    co_await PrefetchMember(*session.port.FindStore(), request.slot, request.keys.front(),
+                            request.arguments, request.command->member_access);
+  }
+  co_return co_await transaction.Begin();
+}
+
 // Awaits `execute(CommandContext&)` in a transaction on the slot and keys of `request`. A
 // transaction that a role or ownership change aborts has no effect, so it is routed again.
 template <typename Function>
@@ -73,7 +83,8 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
       Transaction transaction(*session.port.FindStore(), slot, request.keys,
                               is_write ? TransactionMode::kReadWrite : TransactionMode::kReadOnly);
       CommandContext context{transaction, request.arguments, request.keys, reply};
-      if (!transaction.TryBegin()) status = co_await transaction.Begin();
+      if (!transaction.TryBegin())
+        status = co_await PrefetchAndBegin(session, request, transaction);
       if (status) status = co_await execute(context);
       if (status) [[likely]] {
         Result<ReplyCondition> condition = CommitTransaction(session, transaction, slot, role);

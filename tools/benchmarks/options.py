@@ -59,14 +59,15 @@ def compute_memory_limit(options: Options, shard_count: int) -> int:
     return shard_count * options.shard_size // DATA_TO_MEMORY_RATIO
 
 
-def create_cluster(options: Options, shard_count: int, max_transfer_rate: int) -> LocalCluster:
+def create_cluster(options: Options, shard_count: int, transfer_rate: int) -> LocalCluster:
     """Returns three nodes whose settings keep the same ratios at every `shard_size`."""
-    sync_seconds = shard_count * options.shard_size / max_transfer_rate
+    sync_seconds = shard_count * options.shard_size / transfer_rate
     checkpoint_interval_ms = round(1000 * sync_seconds / _CHECKPOINT_INTERVALS_PER_SYNC)
     node_flags = (
         f"--threads={shard_count}",
         f"--memory={compute_memory_limit(options, shard_count)}",
-        f"--max-transfer-rate={max_transfer_rate}",
+        f"--min-transfer-rate={transfer_rate}",
+        f"--max-transfer-rate={transfer_rate}",
         f"--checkpoint-interval={checkpoint_interval_ms}ms",
         f"--segment-size={max(1, round(options.shard_size / _SEGMENTS_PER_SHARD / MIB))}MiB",
     )

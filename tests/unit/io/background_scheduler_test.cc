@@ -148,6 +148,16 @@ TEST_F(BackgroundSchedulerTest, SharesRateByPriorityWithoutStarvation) {
   }
 }
 
+TEST_F(BackgroundSchedulerTest, FloorHoldsUnderFrequentStalls) {
+  scheduler.emplace(100 * kMiB, 100 * kMiB);
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRebalance);
+  for (Duration delay = 150ms; delay < 10s; delay += 150ms) {
+    simulation.clock().ScheduleAfter(delay, [this] { machine.disk().Stall(25ms); });
+  }
+  EXPECT_GT(Measure(5s, 5s).total_mib_per_second, 80);
+}
+
 TEST_F(BackgroundSchedulerTest, CeilingLimitsOnlyTransfers) {
   scheduler.emplace(10 * kMiB);
   ThrottleDisk(200);

@@ -1,0 +1,13 @@
+// Loads the range-index blocks of a command while it waits for its key's lock. Otherwise all cache
+// misses on one large collection would be served one at a time. See journal/member-prefetch.md.
+#pragma once
+
+#include "commands/command.h"
+
+namespace pinkv {
+
+// Takes no lock and changes only caches. `access.argument_index` must be an index of `arguments`.
+Task<> PrefetchMember(Store& store, SlotId slot, const Key& key, Arguments arguments,
+                      MemberAccess access);
+
+}  // namespace pinkv
