@@ -58,6 +58,7 @@ Task<> FullSync::Seed() {
       ++attempt_;
       const Status status = co_await DownloadAndInstall(source->GetPeerAddress());
       last_error_ = status ? "" : status.error().message;
+      bytes_received_at_error_ = progress_.bytes_received;
       if (status) co_return;
       LogWarning("{}: attempt {} of the full sync from {} failed: {}", context_.GetName(), attempt_,
                  source_node_, last_error_);
@@ -153,6 +154,12 @@ Task<> FullSync::ReportProgress() {
   }
 }
 
+// Empty once an attempt after the last error has received data.
+std::string FullSync::DescribeDelay() const {
+  if (progress_.is_queued) return progress_.queue_reason;
+  return progress_.bytes_received > bytes_received_at_error_ ? "" : last_error_;
+}
+
 Task<Status> FullSync::WriteOperation(OperationState state) {
   const auto fill = [&](OperationRecord& record) {
     record.state = state;
@@ -162,7 +169,7 @@ Task<Status> FullSync::WriteOperation(OperationState state) {
     record.attempt = attempt_;
     record.bytes_done = progress_.bytes_done;
     record.bytes_total = progress_.bytes_total;
-    record.detail = last_error_;
+    record.detail = DescribeDelay();
   };
   if (operation_) co_return co_await UpdateOperation(context_.metadata, *operation_, fill);
 

@@ -24,6 +24,7 @@ class FullSync {
   Task<Status> DownloadAndInstall(PeerAddress source);
   const Member* ChooseSource(bool keeps_source) const;
   Task<> ReportProgress();
+  std::string DescribeDelay() const;
   Task<Status> WriteOperation(OperationState state);
   const OperationRecord* FindUnfinishedOperation() const;
   LeaseId GetLeaseId() const { return LeaseId{context_.self.copy.value}; }
@@ -37,6 +38,7 @@ class FullSync {
   uint32_t attempt_ = 0;
   TransferProgress progress_;
   std::string last_error_;
+  uint64_t bytes_received_at_error_ = 0;
   TaskScope scope_;
 };
 

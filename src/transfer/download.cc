@@ -337,7 +337,12 @@ Task<Result<DownloadOutcome>> RunDownload(TransferStore& store, PeerNetwork& pee
                                           DownloadState& state, TransferProgress& progress) {
   CO_RETURN_IF_ERROR(store.CheckHealthy());
   Download download(store, std::move(request), id, state, progress);
+  const uint64_t earlier_bytes = progress.bytes_received;
   const Result<DownloadOutcome> outcome = co_await download.Run(peers, std::move(source));
+  if (!outcome && progress.bytes_received > earlier_bytes) {
+    LogInfo("{}: downloaded {} bytes before an error", store.context().files.directory(),
+            progress.bytes_received - earlier_bytes);
+  }
   progress.is_queued = false;
   if (!outcome) store.ReportIfLocalFailure(outcome.error());
   co_return outcome;

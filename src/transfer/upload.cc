@@ -3,6 +3,7 @@
 #include <deque>
 #include <utility>
 
+#include "base/logging.h"
 #include "io/combinators.h"
 #include "transfer/chunks.h"
 #include "transfer/file_source.h"
@@ -32,7 +33,11 @@ class Upload {
     }
     TaskScope scope(runtime_);
     scope.Spawn(SendHeartbeats());
-    co_return co_await Race(runtime_, ReceiveMessages(), ServeFiles());
+    const Status status = co_await Race(runtime_, ReceiveMessages(), ServeFiles());
+    if (sent_bytes_ > 0) {
+      LogInfo("{}: an upload sent {} bytes", store_.context().files.directory(), sent_bytes_);
+    }
+    co_return status;
   }
 
  private:
@@ -161,6 +166,7 @@ class Upload {
       while (frames_.empty() || !frames_.front().payload) co_await changed_.Wait();
       CO_RETURN_IF_ERROR(store_.CheckHealthy());
       CO_ASSIGN_OR_RETURN(Buffer payload, std::move(*frames_.front().payload));
+      sent_bytes_ += payload.size();
       connection_.Send(frames_.front().message, std::move(payload));
       frames_.pop_front();
       changed_.NotifyAll();
@@ -177,6 +183,7 @@ class Upload {
   std::string queue_reason_;
   std::unique_ptr<FileSource> source_;
   size_t file_count_ = 0;
+  uint64_t sent_bytes_ = 0;
   std::deque<FileRequest> file_requests_;
   std::deque<PendingFrame> frames_;  // In sending order.
   Notifier changed_;
