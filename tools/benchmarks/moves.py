@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from benchmarks.options import MIN_CHECKPOINTS_PER_SYNC
-from benchmarks.results import Gate
+from benchmarks.results import Cluster, Gate
 from harness import JsonObject, LocalCluster
 from harness.process import read_cpu_seconds
 
@@ -24,12 +24,12 @@ class _SourceSamples:
 class Move:
     """Runs `pinkv ARGUMENTS`, which must create an operation of `operation_type`."""
 
-    def __init__(self, cluster: LocalCluster, operation_type: str, *arguments: object) -> None:
+    def __init__(self, cluster: Cluster, operation_type: str, *arguments: object) -> None:
         self._cluster = cluster
         self._operation_type = operation_type
         self._earlier_ids = {operation["id"] for operation in cluster.get_status()["operations"]}
         self._source_samples: dict[str, _SourceSamples] = {}
-        self._syncs: list[JsonObject] = []
+        self.syncs: list[JsonObject] = []
         self._operation: JsonObject = {"state": "queued", "bytes_done": 0, "bytes_total": 0}
         cluster.run_admin_command(*arguments)
 
@@ -38,8 +38,8 @@ class Move:
         self._cluster.check_for_crashes()
         status = self._cluster.get_status()
         operations = [item for item in status["operations"] if item["id"] not in self._earlier_ids]
-        self._syncs = [item for item in operations if item["type"] == "sync"]
-        for sync in self._syncs:
+        self.syncs = [item for item in operations if item["type"] == "sync"]
+        for sync in self.syncs:
             if sync["state"] == "running" and sync["bytes_done"] < sync["bytes_total"]:
                 self._sample_source(sync, status["shards"][sync["shard"]]["copies"])
         matches = (item for item in operations if item["type"] == self._operation_type)
@@ -53,6 +53,11 @@ class Move:
         return f"moved {done_bytes / 1e6:.0f} of {total_bytes / 1e6:.0f} MB"
 
     @property
+    def progress(self) -> float:
+        """The fraction of the syncs' files that has been downloaded."""
+        return sum(int(sync["bytes_done"]) for sync in self.syncs) / max(1, self.byte_count)
+
+    @property
     def seconds(self) -> float:
         """The time from the request to the end, with installation, catch-up and handoff."""
         return float(self._operation["finished_at"] - self._operation["created_at"]) / 1000
@@ -60,14 +65,14 @@ class Move:
     @property
     def byte_count(self) -> int:
         """The size of the files that were moved, without the log tail."""
-        return sum(int(item["bytes_total"]) for item in self._syncs or [self._operation])
+        return sum(int(item["bytes_total"]) for item in self.syncs or [self._operation])
 
     @property
     def bytes_per_second(self) -> float:
         return self.byte_count / self.seconds
 
     def evaluate_sync_gates(self) -> list[Gate]:
-        attempts = [sync["attempt"] for sync in self._syncs]
+        attempts = [sync["attempt"] for sync in self.syncs]
         checkpoint_count = self._compute_min_increase("checkpoint_count")
         truncated_bytes = self._compute_min_increase("first_address")
         return [
@@ -90,7 +95,7 @@ class Move:
                 self._source_samples.setdefault(sync["id"], _SourceSamples(copy, copy)).last = copy
 
     def _compute_min_increase(self, field: str) -> int:
-        samples = (self._source_samples.get(sync["id"]) for sync in self._syncs)
+        samples = (self._source_samples.get(sync["id"]) for sync in self.syncs)
         return min((item.compute_increase(field) if item else 0 for item in samples), default=0)
 
 

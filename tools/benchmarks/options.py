@@ -48,10 +48,15 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add_flag("--members", type=parse_count, default=10_000_000, help="leaderboard members")
     add_flag("--transfer-rate", type=parse_size, default="150MB", help="bytes/s of a move")
     add_flag("--workload", default="mixed", help="the --workload of pinkv-bench")
+    add_path_flags(parser)
+    return parser
+
+
+def add_path_flags(parser: argparse.ArgumentParser) -> None:
+    add_flag = parser.add_argument
     add_flag("--build-dir", type=Path, default=Build().directory, help="location of pinkv")
     add_flag("--data-dir", type=Path, help="parent of the temporary data, instead of TMPDIR")
     add_flag("--json", type=Path, help="write the gates, the figures and the load reports here")
-    return parser
 
 
 def compute_memory_limit(options: Options, shard_count: int) -> int:

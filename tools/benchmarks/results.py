@@ -6,10 +6,23 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import asdict, dataclass, field
+from typing import Protocol
 
 from benchmarks.options import MIB, Options
 from harness import CommandError, JsonObject, LocalCluster
 from harness.process import read_peak_resident_bytes
+
+
+class Cluster(Protocol):
+    """A pinkv cluster on one or several machines."""
+
+    def run_admin_command(
+        self, *arguments: object, check: bool = True
+    ) -> subprocess.CompletedProcess[str]: ...
+
+    def get_status(self) -> JsonObject: ...
+
+    def check_for_crashes(self) -> None: ...
 
 
 @dataclass(frozen=True)
@@ -66,7 +79,7 @@ def evaluate_read_back_gate(report: JsonObject) -> Gate:
     return Gate("all data was read back", report["read_back"] == "complete", measurement)
 
 
-def evaluate_verify_gate(cluster: LocalCluster) -> Gate:
+def evaluate_verify_gate(cluster: Cluster) -> Gate:
     result = cluster.run_admin_command("verify", check=False)
     measurement = (result.stdout + result.stderr).strip() if result.returncode else "equal digests"
     return Gate("pinkv verify passes", result.returncode == 0, measurement)

@@ -1,0 +1,53 @@
+"""Measures a write outage as a client with a short timeout sees it.
+
+The load generator keeps waiting for requests that it sent to a paused server, so its stalls show
+the length of the pause and not when another copy took over.
+"""
+
+import itertools
+import threading
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Self
+
+from harness import Connection, ReplyError
+
+_WRITE_INTERVAL_SECONDS = 0.002
+_SOCKET_TIMEOUT_SECONDS = 2
+
+
+class WriteProbe:
+    """While the context is open, one thread per server keeps trying to write one key there."""
+
+    def __init__(self, addresses: Sequence[str]) -> None:
+        self._is_stopped = threading.Event()
+        self._acknowledgement_times: list[float] = []
+        self._threads = [
+            threading.Thread(target=self._send_writes, args=[address]) for address in addresses
+        ]
+
+    def __enter__(self) -> Self:
+        self._acknowledgement_times.append(time.monotonic())
+        for thread in self._threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._acknowledgement_times.append(time.monotonic())
+        self._is_stopped.set()
+        for thread in self._threads:
+            thread.join()
+
+    @property
+    def longest_gap_seconds(self) -> float:
+        times = sorted(self._acknowledgement_times)
+        return max(later - earlier for earlier, later in itertools.pairwise(times))
+
+    def _send_writes(self, address: str) -> None:
+        while not self._is_stopped.wait(_WRITE_INTERVAL_SECONDS):
+            with suppress(OSError), Connection(address, _SOCKET_TIMEOUT_SECONDS) as connection:
+                while not self._is_stopped.wait(_WRITE_INTERVAL_SECONDS):
+                    with suppress(ReplyError):
+                        connection.execute_command("SET", "write-probe", "")
+                        self._acknowledgement_times.append(time.monotonic())
