@@ -1,11 +1,20 @@
 # PRESET is release, asan or tsan; see CMakePresets.json.
 PRESET ?= release
 JOBS ?= $(shell nproc)
+# Each cluster test runs etcd, several nodes and a client.
+CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 6) / 4 )))
+PYTEST_FLAGS ?=
+
 # Debian's Python packages need Debian's interpreter.
 PYTHON := /usr/bin/python3
+PYTEST = -m pytest --build-dir=build/$(PRESET) --numprocesses=$(CLUSTER_JOBS) $(PYTEST_FLAGS)
 CXX_FILES = $(shell find src bench tests -name '*.cc' -o -name '*.h' | grep -v node_modules)
+NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json,\
+                  $(wildcard tests/cluster/*/package-lock.json))
+CONDA := build/conda
+CONDA_PACKAGES := python pytest pytest-xdist redis-py=7 ruff=0.16 valkey-server=9.1
 
-.PHONY: all configure test unit-test lint format clean
+.PHONY: all configure demo test unit-test cluster-test compatibility-test lint format clean
 .NOTPARALLEL:
 
 all: configure
@@ -15,20 +24,47 @@ configure:
 	tools/install-packages build
 	cmake --preset $(PRESET) --log-level=WARNING
 
-test: unit-test
+demo: all
+	@bench/main-job --build-dir build/$(PRESET) --data-dir build \
+	  --shard-size 128MB --members 500000 --transfer-rate 30MB --rate 4000
+
+test: unit-test cluster-test
 
 unit-test: configure
 	tools/install-packages test
 	cmake --build build/$(PRESET)
 	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --no-tests=error
 
-lint: configure
+cluster-test: all $(NODE_MODULES)
+	tools/install-packages test
+	$(PYTHON) $(PYTEST) -m 'not conda'
+
+# Compares with Valkey, and repeats the client tests with redis-py 7 and valkey-cli.
+compatibility-test: all $(NODE_MODULES) $(CONDA)/installed
+	PATH="$(CURDIR)/$(CONDA)/bin:$$PATH" python $(PYTEST) -k 'conda or test_stock_clients'
+
+lint: configure $(CONDA)/installed
 	tools/install-packages lint
+	$(CONDA)/bin/ruff format --check
+	$(CONDA)/bin/ruff check
+	$(PYTHON) -m mypy
 	clang-format-22 --dry-run --Werror $(CXX_FILES)
 	run-clang-tidy-22 -quiet -p build/$(PRESET) -j $(JOBS)
 
-format:
+format: $(CONDA)/installed
+	tools/install-packages lint
+	$(CONDA)/bin/ruff format
 	clang-format-22 -i $(CXX_FILES)
 
 clean:
-	rm -rf build
+	rm -rf build $(dir $(NODE_MODULES))
+
+%/node_modules/.package-lock.json: %/package-lock.json
+	command -v npm > /dev/null || tools/install-packages node
+	cd $* && npm ci --ignore-scripts --no-audit --no-fund
+
+$(CONDA)/installed:
+	@command -v micromamba > /dev/null || { echo "This target needs micromamba on PATH." >&2; false; }
+	rm -rf $(CONDA)
+	micromamba create --yes --quiet --prefix "$(CURDIR)/$(CONDA)" -c conda-forge $(CONDA_PACKAGES)
+	touch $@

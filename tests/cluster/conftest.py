@@ -1,12 +1,13 @@
 """Fixtures for tests on real processes. A node that crashes fails the test that started it."""
 
 import itertools
+import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
 
-from harness import Build, LocalCluster
+from harness import Build, Connection, LocalCluster, reserve_ports, wait_until
 
 # Small sizes make a short test roll segments, take checkpoints and truncate the log.
 DEFAULT_NODE_SETTINGS = {
@@ -61,3 +62,23 @@ def shared_cluster(build):
     """Like `cluster`, for tests that change no topology and use their own keys."""
     with run_checked_cluster(build) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def valkey_address(tmp_path):
+    """One Valkey server in cluster mode that owns every slot."""
+    log_file = tmp_path / "valkey.log"
+    log_file.touch()
+    with reserve_ports(2) as (port, bus_port):
+        flags = f"--bind 127.0.0.1 --port {port} --cluster-enabled yes --cluster-port {bus_port}"
+        command = ["valkey-server", *flags.split(), "--save", "", "--logfile", log_file]
+        address = f"127.0.0.1:{port}"
+        with subprocess.Popen(command, cwd=tmp_path) as server:
+            try:
+                wait_until(lambda: "Ready to accept" in log_file.read_text(), "Valkey listens")
+                with Connection(address) as connection:
+                    connection.execute_command("cluster", "addslotsrange", "0", "16383")
+                wait_until(lambda: "state changed: ok" in log_file.read_text(), "Valkey serves")
+                yield address
+            finally:
+                server.kill()

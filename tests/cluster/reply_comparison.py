@@ -38,7 +38,8 @@ class WireConnection:
     def connect(self, address):
         self.close()
         self.connection = Connection(address)
-        self.connection.execute_command("hello", self.protocol)
+        if self.protocol:
+            self.connection.execute_command("hello", self.protocol)
 
     def close(self):
         if self.connection:

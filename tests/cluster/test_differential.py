@@ -1,12 +1,11 @@
 """Compares the data commands with a real Valkey, across a migration and a restart."""
 
-import subprocess
 from contextlib import closing
 
 import pytest
 
 from command_generator import ALL_KEYS, CommandGenerator, list_generated_commands
-from harness import compute_slot, reserve_ports, wait_until
+from harness import compute_slot
 from reply_comparison import ReplyComparison, WireConnection
 
 pytestmark = pytest.mark.conda
@@ -14,26 +13,6 @@ pytestmark = pytest.mark.conda
 REQUESTS_PER_PHASE = 2500
 REQUESTS_PER_CONTENT_CHECK = 250
 RANGE_INDEX_ENCODINGS = {"hashtable", "skiplist"}
-
-
-@pytest.fixture
-def valkey_address(tmp_path):
-    """One Valkey server in cluster mode that owns every slot."""
-    log_file = tmp_path / "valkey.log"
-    log_file.touch()
-    with reserve_ports(2) as (port, bus_port):
-        flags = f"--bind 127.0.0.1 --port {port} --cluster-enabled yes --cluster-port {bus_port}"
-        command = ["valkey-server", *flags.split(), "--save", "", "--logfile", log_file]
-        address = f"127.0.0.1:{port}"
-        with subprocess.Popen(command, cwd=tmp_path) as server:
-            try:
-                wait_until(lambda: "Ready to accept" in log_file.read_text(), "Valkey listens")
-                with closing(WireConnection(address, 2)) as connection:
-                    connection.execute_command("cluster", "addslotsrange", "0", "16383")
-                wait_until(lambda: "state changed: ok" in log_file.read_text(), "Valkey serves")
-                yield address
-            finally:
-                server.kill()
 
 
 def compare_requests(comparison, generator):

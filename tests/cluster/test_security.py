@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 import redis
 
-from harness import Connection, ReplyError, compute_slot, reserve_ports, wait_until
+from harness import Connection, ReplyError, compute_slot, wait_until
 from harness.credentials import Credentials
 
 CLIENT_DIRECTORY = Path(__file__).parent / "clients"
@@ -100,7 +100,7 @@ def run_redis_cli(cluster, credentials, user, *command):
 
 @contextmanager
 def increment_with_ioredis(cluster, key):
-    command = ["node", CLIENT_DIRECTORY / "secured_counter.js", cluster.get_seeds()[0], key]
+    command = ["node", CLIENT_DIRECTORY / "counter.js", cluster.get_seeds()[0], key]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout.readline() == b"started\n"
         yield

@@ -8,6 +8,9 @@ from harness import Build, LocalCluster
 
 MIB = 1 << 20
 DATA_TO_MEMORY_RATIO = 4
+# Below about 1.2 GB per node, the indexes and the process need more memory than that ratio gives.
+_DATA_TO_INDEX_RATIO = 6
+_FIXED_MEMORY_BYTES = 96 * MIB
 MIN_CHECKPOINTS_PER_SYNC = 10
 # The interval starts when a checkpoint is published, so it has to leave time for the flush.
 _CHECKPOINT_INTERVALS_PER_SYNC = 2.5 * MIN_CHECKPOINTS_PER_SYNC
@@ -61,7 +64,9 @@ def add_path_flags(parser: argparse.ArgumentParser) -> None:
 
 def compute_memory_limit(options: Options, shard_count: int) -> int:
     """Returns the --memory of a node that has a copy of every shard."""
-    return shard_count * options.shard_size // DATA_TO_MEMORY_RATIO
+    data_bytes = shard_count * options.shard_size
+    min_bytes = _FIXED_MEMORY_BYTES + data_bytes // _DATA_TO_INDEX_RATIO
+    return max(data_bytes // DATA_TO_MEMORY_RATIO, min_bytes)
 
 
 def create_cluster(options: Options, shard_count: int, transfer_rate: int) -> LocalCluster:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import asdict, dataclass, field
 from typing import Protocol
 
-from benchmarks.options import MIB, Options
+from benchmarks.options import MIB, Options, compute_memory_limit
 from harness import CommandError, JsonObject, LocalCluster
 from harness.process import read_peak_resident_bytes
 
@@ -92,8 +92,12 @@ def measure_peak_memory(cluster: LocalCluster) -> int:
 
 def evaluate_memory_gate(peak_bytes: int, limit_bytes: int) -> Gate:
     measurement = f"peak {peak_bytes / MIB:.0f} of {limit_bytes / MIB:.0f} MiB"
-    condition = "each node stays within --memory, a quarter of its data"
-    return Gate(condition, peak_bytes <= limit_bytes, measurement)
+    return Gate("each node stays within --memory", peak_bytes <= limit_bytes, measurement)
+
+
+def compute_memory_ratio(options: Options, shard_count: int) -> Figure:
+    ratio = shard_count * options.shard_size / compute_memory_limit(options, shard_count)
+    return Figure("data_to_memory_ratio", ratio, "x")
 
 
 def list_window_figures(prefix: str, window: JsonObject) -> list[Figure]:

@@ -1,12 +1,13 @@
-// Increments a key through ioredis with TLS and a password until standard input ends.
+// Increments a key through ioredis until standard input ends. The client has default settings,
+// plus TLS and a password if PINKV_TLS_CA_FILE and PINKV_PASSWORD are set.
 // Arguments: HOST:PORT and the key. Prints "started", and finally the number of increments.
 const assert = require("node:assert");
 const fs = require("node:fs");
 const { Cluster } = require("ioredis");
 
 async function main([seed, key]) {
-  const tls = { ca: fs.readFileSync(process.env.PINKV_TLS_CA_FILE) };
-  const password = process.env.PINKV_PASSWORD;
+  const { PINKV_TLS_CA_FILE: caFile, PINKV_PASSWORD: password } = process.env;
+  const tls = caFile && { ca: fs.readFileSync(caFile) };
   const client = new Cluster([seed], { redisOptions: { tls, password } });
   process.stdin.resume();
   let count = 0;

@@ -1,0 +1,93 @@
+"""Unmodified Redis Cluster clients with their default settings."""
+
+import signal
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import redis
+
+from harness import compute_slot, wait_until
+
+CLIENT_DIRECTORY = Path(__file__).parent / "clients"
+COUNTER_COMMANDS = {
+    "{counter}ioredis": ["node", CLIENT_DIRECTORY / "counter.js"],
+    "{counter}redis-py": [sys.executable, CLIENT_DIRECTORY / "counter.py"],
+    "{counter}redis-cli": [sys.executable, CLIENT_DIRECTORY / "cli_counter.py"],
+}
+
+
+def test_planned_moves_cause_no_error_and_no_duplicate_increment(cluster):
+    def read_counter(key):
+        with cluster.create_client() as client:
+            return int(client.execute_command("GET", key) or 0)
+
+    def wait_for_increments():
+        start_counts = {key: read_counter(key) for key in processes}
+
+        def have_all_advanced():
+            assert [key for key, process in processes.items() if process.poll() is not None] == []
+            return all(read_counter(key) > count + 20 for key, count in start_counts.items())
+
+        wait_until(have_all_advanced, "every client has sent more increments")
+
+    slot = compute_slot("counter")
+    source = cluster.find_shard(slot)
+    with ExitStack() as stack:
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        processes = {}
+        for key, command in COUNTER_COMMANDS.items():
+            process = subprocess.Popen([*command, cluster.get_seeds()[0], key], **pipes)
+            processes[key] = stack.enter_context(process)
+            stack.callback(process.kill)
+        wait_for_increments()
+        for shard_id in (1 - source, source):
+            cluster.migrate_slots(slot, shard_id)
+            wait_for_increments()
+            cluster.run_admin_command("failover", "--shard", shard_id)
+            wait_for_increments()
+
+        primary_node = cluster.get_primary(source)["node"]
+        cluster.kill_node(primary_node, signal.SIGTERM)
+        wait_for_increments()
+        cluster.start_cluster()
+
+        primary_node = cluster.get_primary(source)["node"]
+        cluster.run_admin_command("replace-node", primary_node, cluster.add_node(), "--wait")
+        wait_for_increments()
+
+        for key, process in processes.items():
+            output = process.communicate(timeout=60)[0]
+            assert process.returncode == 0
+            assert int(output.split()[-1]) == read_counter(key)
+
+
+def test_redis_py_runs_carts_sessions_and_leaderboards(cluster):
+    client = redis.RedisCluster("127.0.0.1", cluster.ports[0])
+    assert client.ping()
+    assert client.hset("cart", mapping={"apple": 1, "pear": 2}) == 2
+    assert client.hincrby("cart", "apple", 4) == 5
+    assert client.hgetall("cart") == {b"apple": b"5", b"pear": b"2"}
+    assert client.zadd("scores", {f"player{index}": index for index in range(1000)}) == 1000
+    assert client.zincrby("scores", 2000.5, "player0") == 2000.5
+    assert client.zrevrank("scores", "player999") == 1
+    assert client.zrevrange("scores", 0, 0, withscores=True) == [(b"player0", 2000.5)]
+
+    session_keys = {b"session:%d" % index for index in range(300)}
+    pipeline = client.pipeline()
+    for key in session_keys:
+        pipeline.set(key, key, ex=3600)
+    assert all(pipeline.execute())
+    assert 0 < client.ttl("session:7") <= 3600
+    assert set(client.scan_iter("session:*")) == session_keys
+    assert set(client.mget_nonatomic(list(session_keys))) == session_keys
+    assert client.delete(*session_keys) == len(session_keys)
+    assert client.dbsize(target_nodes=client.PRIMARIES) == 2
+    assert client.flushall()
+    assert client.exists("cart", "scores") == 0
+
+
+def test_redis_cli_cluster_check_passes(shared_cluster):
+    command = ["redis-cli", "--cluster", "check", shared_cluster.get_primary(0)["address"]]
+    assert "All 16384 slots covered" in subprocess.check_output(command, text=True, timeout=60)
