@@ -151,7 +151,7 @@ void FileRegistry::StartCollecting() {
   phase_ = Phase::kCollecting;
   recovered_files_.clear();
   // Leftovers of a crash may belong to a revoked lease that no cap counts any more.
-  scope_.Spawn(WaitForCollection({unreferenced_.begin(), unreferenced_.end()}, runtime_.Now()));
+  scope_.Spawn(WaitForUnreferencedFiles());
   scope_.Spawn(RunCollector());
 }
 
@@ -178,6 +178,14 @@ Task<> FileRegistry::WaitForCollection(std::vector<FileId> ids, MonotonicTime re
       co_await changed_.Wait(is_referenced ? reader_deadline : kNoDeadline);
     }
   }
+}
+
+Task<> FileRegistry::WaitForUnreferencedFiles() {
+  std::vector<FileId> ids;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.reference.expired()) ids.push_back(id);
+  }
+  return WaitForCollection(std::move(ids), runtime_.Now());
 }
 
 Task<Result<FileRef>> FileRegistry::RunDespiteCancellation(Task<Result<FileRef>> operation) {

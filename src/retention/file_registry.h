@@ -97,6 +97,8 @@ class FileRegistry {
   // Suspends the pacing of deletions, and waits until the files `ids` are deleted or recycled. Does
   // not wait for a file that is still referenced at `reader_deadline`, or while not collecting.
   Task<> WaitForCollection(std::vector<FileId> ids, MonotonicTime reader_deadline);
+  // The same for every file that has no reference now.
+  Task<> WaitForUnreferencedFiles();
 
  private:
   enum class Phase { kRecovering, kCollecting, kStopped };

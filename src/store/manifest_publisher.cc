@@ -33,6 +33,9 @@ Task<Result<Manifest>> ManifestPublisher::Load() {
 }
 
 Task<Status> ManifestPublisher::PublishCheckpoint(const Checkpoint& checkpoint) {
+  // Deletion has the lowest I/O priority. This bounds its backlog to one checkpoint's obsolete
+  // files.
+  co_await core_.files->WaitForUnreferencedFiles();
   CO_RETURN_IF_ERROR(co_await core_.files->SyncDirectory());
   CO_RETURN_IF_ERROR(co_await imports_.PrepareForCheckpoint(checkpoint));
   const Manifest manifest{.state = StoreState::kComplete,
