@@ -5,7 +5,6 @@ import os
 from dataclasses import dataclass
 
 BLOCK_SIZE = 4096
-UNPINNED_ADDRESS = 2**64 - 1
 STATE_FILE_CONTENT_OFFSET = 20
 LOG_BLOCK_PAYLOAD_OFFSET = 12
 
@@ -100,34 +99,48 @@ def list_log_chain(copy_directory):
 
 @dataclass
 class CopySnapshot:
-    leases: dict
-    # Of the value segments and range runs that the manifest does not name, by id.
-    unpublished_file_sizes: dict
-    manifest_file_ids: set
-    log_bytes_before_cut: int
-    first_log_address: int
+    checkpoint: dict
+    checkpoint_lease_holders: set
+    # By path, for the files that the checkpoint does not name and the log segments before its cut.
+    unused_file_sizes: dict
+    checkpoint_paths: set
+    leased_paths: set
 
 
 def read_copy_snapshot(directory):
-    """The copy's process must be paused."""
+    """Asserts that all leased data exists. The copy's process must be paused."""
     checkpoint = read_state_file(directory / "manifest", MANIFEST)["checkpoint"]
-    manifest_file_ids = get_file_ids(checkpoint)
-    sizes = {
-        int(path.stem, 16): path.stat().st_size
-        for path in directory.iterdir()
-        if path.suffix in (".values", ".range")
-    }
-    assert manifest_file_ids <= sizes.keys(), f"{directory} lacks a file of its manifest"
     leases = {name: [] for name in LEASE_TABLE}
     if (directory / "leases").exists():
         leases = read_state_file(directory / "leases", LEASE_TABLE)
+    paths = {
+        int(path.stem, 16): path
+        for path in directory.iterdir()
+        if path.suffix in (".values", ".range")
+    }
     chain = list_log_chain(directory)
-    cut = checkpoint["cut_address"]
-    paths_before_cut = [path for path, header in chain if header["first_address"] <= cut][1:]
+
+    def find_files(named_checkpoint):
+        file_ids = get_file_ids(named_checkpoint)
+        assert file_ids <= paths.keys(), f"{directory} lacks a file of {named_checkpoint}"
+        return {paths[file_id] for file_id in file_ids}
+
+    def find_segments_from(address):
+        later_count = sum(header["first_address"] > address for _, header in chain)
+        assert not chain or later_count < len(chain), f"{directory} lacks log address {address}"
+        return {path for path, _ in chain[: later_count + 1]}
+
+    leased_paths = set()
+    for lease in leases["checkpoint_leases"]:
+        leased_paths |= find_files(lease["checkpoint"])
+    for lease in leases["checkpoint_leases"] + leases["log_leases"]:
+        leased_paths |= find_segments_from(lease["address"])
+    checkpoint_paths = find_files(checkpoint) | find_segments_from(checkpoint["cut_address"])
+    unused_paths = {*paths.values(), *(path for path, _ in chain)} - checkpoint_paths
     return CopySnapshot(
-        leases,
-        {file_id: sizes[file_id] for file_id in sizes.keys() - manifest_file_ids},
-        manifest_file_ids,
-        sum(path.stat().st_size for path in paths_before_cut),
-        chain[-1][1]["first_address"] if chain else cut,
+        checkpoint,
+        {lease["holder"].decode() for lease in leases["checkpoint_leases"]},
+        {path: path.stat().st_size for path in unused_paths},
+        checkpoint_paths,
+        leased_paths,
     )

@@ -1,0 +1,203 @@
+"""P4 and P5, judged from the files of paused nodes."""
+
+import random
+import re
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from copy_directory import list_copy_directories, read_copy_snapshot
+from fault_run import run_checked_load
+
+from harness import Connection, ReplyError, wait_until
+
+MIB = 1 << 20
+SEGMENT_BYTES = MIB // 4
+# Each copy keeps this many released segments for reuse, whether or not it has leases.
+RECYCLED_SEGMENT_COUNT = 2
+RETENTION_SETTINGS = {"segment_size": SEGMENT_BYTES, "checkpoint_interval": "500ms"}
+OVERWRITE_FLAGS = (
+    *("--workload", "set=9,zincrby=1", "--value-size", 1000, "--zipf", 0, "--members", 20_000),
+    *("--threads", 1, "--connections", 2, "--duration", "1h", "--timeout", "120s"),
+)
+
+
+def is_process_paused(pid):
+    """The io_uring workers are exempt: they create, rename and delete no file."""
+    try:
+        lines = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return all("(iou-" in line or line.rpartition(") ")[2].startswith("T") for line in lines)
+
+
+class CopyMonitor:
+    """Counts an obsolete file until it is deleted, once a lease has kept it.
+
+    Any other obsolete file counts once it outlives a further checkpoint, so the result does not
+    depend on the lease table being complete.
+    """
+
+    def __init__(self):
+        self._checkpoint = None
+        self._published_paths = set()
+        self._obsolete_paths = set()
+        self._retained_paths = set()
+
+    def count_retained_bytes(self, snapshot):
+        if snapshot.checkpoint != self._checkpoint:
+            self._checkpoint = snapshot.checkpoint
+            self._retained_paths |= self._obsolete_paths
+        self._published_paths |= snapshot.checkpoint_paths | snapshot.leased_paths
+        sizes = snapshot.unused_file_sizes
+        segment_paths = {path for path in sizes if path.suffix == ".log"}
+        self._obsolete_paths = segment_paths | (sizes.keys() & self._published_paths)
+        self._retained_paths = (self._retained_paths | snapshot.leased_paths) & self._obsolete_paths
+        released_paths = sorted((segment_paths & self._retained_paths) - snapshot.leased_paths)
+        recycled_paths = set(released_paths[:RECYCLED_SEGMENT_COUNT])
+        return sum(sizes[path] for path in self._retained_paths - recycled_paths)
+
+
+class RetentionMonitor:
+    def __init__(self, cluster, cap_bytes):
+        self.cluster = cluster
+        self.cap_bytes = cap_bytes
+        self.peak_retained_bytes = 0
+        self.pinned_suffixes = set()
+        self._copy_monitors = defaultdict(CopyMonitor)
+
+    def check_nodes(self, names):
+        """Returns the holders of checkpoint leases."""
+        holders = set()
+        for name in names:
+            retained_bytes = 0
+            for directory, snapshot in self._read_snapshots(name).items():
+                retained_bytes += self._copy_monitors[directory].count_retained_bytes(snapshot)
+                pinned_paths = snapshot.leased_paths - snapshot.checkpoint_paths
+                self.pinned_suffixes |= {path.suffix for path in pinned_paths}
+                holders |= snapshot.checkpoint_lease_holders
+            assert retained_bytes <= self.cap_bytes, f"{name} exceeds its lease cap"
+            self.peak_retained_bytes = max(self.peak_retained_bytes, retained_bytes)
+        return holders
+
+    def _read_snapshots(self, name):
+        pid = self.cluster.get_pid(name)
+        self.cluster.pause_node(name)
+        try:
+            wait_until(lambda: is_process_paused(pid), f"{name} is paused", interval=0.001)
+            return {
+                directory: read_copy_snapshot(directory)
+                for directory in list_copy_directories(self.cluster.directory / name)
+                if (directory / "manifest").exists()
+            }
+        finally:
+            self.cluster.resume_node(name)
+
+
+def list_operations(cluster, operation_type, *states):
+    return [
+        operation
+        for operation in cluster.get_status()["operations"]
+        if operation["type"] == operation_type and operation["state"] in states
+    ]
+
+
+def is_downloading(cluster):
+    return any(operation["bytes_done"] for operation in list_operations(cluster, "sync", "running"))
+
+
+def test_stalled_receiver_keeps_its_files_until_the_cap_is_reached(start_cluster):
+    cap_bytes = 16 * MIB
+    cluster = start_cluster(
+        shard_count=1, lease_cap=cap_bytes, max_transfer_rate="3MB", **RETENTION_SETTINGS
+    )
+    source_names = list(cluster.node_names)
+    monitor = RetentionMonitor(cluster, cap_bytes)
+    load_flags = (*OVERWRITE_FLAGS, "--data-size", "6MB", "--rate", 2000)
+    with run_checked_load(cluster, move_kinds=(), load_flags=load_flags):
+        receiver = cluster.add_node()
+        cluster.run_admin_command("replace-node", "n1", receiver)
+        wait_until(lambda: is_downloading(cluster), "the download starts")
+        cluster.pause_node(receiver)
+        assert receiver in monitor.check_nodes(source_names)
+
+        end_address = cluster.get_primary(0)["end_address"] + 2 * cap_bytes
+
+        def has_written_twice_the_cap():
+            for _ in range(10):
+                monitor.check_nodes(source_names)
+                time.sleep(0.1)
+            return cluster.get_primary(0).get("end_address", 0) > end_address
+
+        wait_until(has_written_twice_the_cap, "twice the cap is written", timeout=300)
+        assert monitor.pinned_suffixes >= {".values", ".log"}
+        assert monitor.peak_retained_bytes > cap_bytes / 2
+        print(f"peak: {monitor.peak_retained_bytes} of {cap_bytes} bytes")
+        cluster.resume_node(receiver)
+    assert list_operations(cluster, "replace-node", "succeeded")
+
+
+def test_ten_stalling_syncs_finish_under_a_tight_cap(start_cluster):
+    cap_bytes = 4 * MIB
+    cluster = start_cluster(
+        shard_count=10, lease_cap=cap_bytes, max_transfer_rate="4MB", **RETENTION_SETTINGS
+    )
+    source_names = list(cluster.node_names)
+    monitor = RetentionMonitor(cluster, cap_bytes)
+    load_flags = (*OVERWRITE_FLAGS, "--data-size", "16MB", "--rate", 2000)
+    with run_checked_load(cluster, move_kinds=(), load_flags=load_flags):
+        receiver = cluster.add_node()
+        cluster.run_admin_command("replace-node", "n1", receiver)
+        for recover_node in (cluster.resume_node, cluster.restart_node):
+            wait_until(lambda: is_downloading(cluster), "a download runs")
+            cluster.pause_node(receiver)
+            for _ in range(40):
+                monitor.check_nodes(source_names)
+                time.sleep(0.15)
+            recover_node(receiver)
+
+        def has_replacement_succeeded():
+            monitor.check_nodes(source_names)
+            return list_operations(cluster, "replace-node", "succeeded")
+
+        wait_until(has_replacement_succeeded, "the replacement succeeds", timeout=300)
+        print(f"peak: {monitor.peak_retained_bytes} of {cap_bytes} bytes")
+        assert monitor.peak_retained_bytes > cap_bytes / 2
+        assert sum(node["leases_revoked"] for node in cluster.get_status()["nodes"]) > 0
+
+
+def test_receiver_killed_late_serves_nothing_partial_and_reuses_its_chunks(start_cluster):
+    cluster = start_cluster(shard_count=1, max_transfer_rate="1MB", checkpoint_interval="1h")
+    generator = random.Random(1)
+    values = {f"key:{index}": generator.randbytes(50_000) for index in range(300)}
+    client = cluster.create_client()
+    for key, value in values.items():
+        client.execute_command("SET", key, value)
+    cluster.run_admin_command("verify")  # Takes a checkpoint.
+    receiver = cluster.add_node()
+    cluster.run_admin_command("replace-node", "n1", receiver)
+
+    def has_downloaded(fraction):
+        syncs = list_operations(cluster, "sync", "running")
+        return any(sync["bytes_done"] > fraction * sync["bytes_total"] for sync in syncs)
+
+    def count_served_keys():
+        with Connection(address) as connection:
+            connection.execute_command("READONLY")
+            replies = connection.execute_pipeline(["GET", key] for key in values)
+        for reply, value in zip(replies, values.values(), strict=True):
+            assert reply.code == "MOVED" if isinstance(reply, ReplyError) else reply == value
+        return sum(isinstance(reply, bytes) for reply in replies)
+
+    def find_downloads():
+        counts = re.findall(r"(\d+) of (\d+) bytes are missing", cluster.read_log(receiver))
+        return [int(missing_bytes) / int(total_bytes) for missing_bytes, total_bytes in counts]
+
+    wait_until(lambda: has_downloaded(0.5), "half of the files have arrived")
+    [address] = (copy["address"] for copy in cluster.get_copies(0, "learner"))
+    assert count_served_keys() == 0
+    wait_until(lambda: has_downloaded(0.85), "most files have arrived")
+    cluster.restart_node(receiver)
+    missing_fractions = wait_until(lambda: find_downloads()[1:], "the download resumes")
+    wait_until(lambda: count_served_keys() == len(values), "the receiver serves every key")
+    assert max(missing_fractions) < 0.25
