@@ -26,7 +26,7 @@ target_link_libraries(pinkv_dependencies INTERFACE
 
 # Each module links only the modules before it.
 set(PINKV_MODULES base io retention log range store rpc metadata transfer replication migration
-    placement resp commands server cli)
+    backup placement resp commands server cli)
 set(previous_library pinkv_dependencies)
 foreach(module IN LISTS PINKV_MODULES)
   file(GLOB sources CONFIGURE_DEPENDS src/${module}/*.cc)
@@ -48,3 +48,4 @@ install(TARGETS pinkv)
 enable_testing()
 add_subdirectory(tests)
 add_subdirectory(bench)
+add_subdirectory(packaging)

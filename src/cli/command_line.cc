@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "cli/administration.h"
+#include "cli/backup_commands.h"
 #include "cli/local_cluster.h"
 #include "cli/node_process.h"
 #include "cli/quantities.h"
@@ -71,6 +72,7 @@ class CommandLine {
     DefineLocalCommands();
     DefineInspectionCommands();
     DefineOperationCommands();
+    DefineBackupCommands();
   }
 
   int Run(std::span<const char* const> arguments) {
@@ -257,13 +259,7 @@ class CommandLine {
         AddAdminCommand("migrate", "Move slots to a shard", [this](ClusterClient& client) {
           return RunOperation(client, {"migrate", slots_, std::to_string(*shard_)}, waits_);
         });
-    migrate.add_option("--slots", slots_, "Slots to move")
-        ->type_name("FIRST[-LAST][,...]")
-        ->required()
-        ->check([](const std::string& text) {
-          const Result<SlotSet> slots = ParseSlots(text);
-          return slots ? "" : slots.error().message;
-        });
+    AddSlotsOption(migrate, "Slots to move")->required();
     AddShardOption(migrate, "--to-shard", "Shard that receives the slots")->required();
 
     CLI::App& replace = AddAdminCommand(
@@ -290,6 +286,80 @@ class CommandLine {
         ->type_name("NAME");
     failover.add_flag("--wait,!--no-wait", waits_for_failover_,
                       "Wait for the new primary (default)");
+  }
+
+  void DefineBackupCommands() {
+    CLI::App& backup = AddAdminCommand(
+        "backup", "Copy all data into a directory, or update it",
+        [this](ClusterClient& client) { return RunBackup(client, GetPeerOptions(), directory_); });
+    backup.add_option("--output-dir", directory_, "Directory of the backup")
+        ->type_name("DIR")
+        ->required();
+
+    CLI::App& restore =
+        AddAdminCommand("restore", "Load a backup into the cluster", [this](ClusterClient& client) {
+          if (!slots_.empty()) restore_options_.slots = ParseSlots(slots_).value();
+          return RunRestore(client, GetPeerOptions(), restore_options_);
+        });
+    restore.add_option("--input-dir", restore_options_.directory, "Directory of the backup")
+        ->required()
+        ->check(CLI::ExistingDirectory);
+    restore
+        .add_option("--scratch-dir", restore_options_.scratch_directory,
+                    "Directory for temporary files (default: /var/tmp)")
+        ->check(CLI::ExistingDirectory);
+    AddSlotsOption(restore, "Slots to restore (default: all)");
+    restore.add_flag("--replace", restore_options_.replaces_keys,
+                     "Discard the keys in those slots");
+    restore.add_flag_callback(
+        "--verify-only",
+        [this, &restore] {
+          actions_[&restore] = [this] {
+            return RunOnEventLoop([&](Runtime& runtime) {
+              return RunBackupVerification(runtime, restore_options_.directory);
+            });
+          };
+        },
+        "Only check the files of the backup");
+
+    for (CLI::App* command : {&backup, &restore}) {
+      SecuritySettings& security = peer_options_.security;
+      command
+          ->add_option("--advertise", peer_options_.host,
+                       "Address of this machine for the nodes (default: 127.0.0.1)")
+          ->type_name("HOST");
+      command
+          ->add_option("--cluster-secret-file", security.cluster_secret_file,
+                       "Secret of the nodes (or PINKV_CLUSTER_SECRET)")
+          ->check(CLI::ExistingFile);
+      command
+          ->add_option("--tls-cert-file", security.tls_cert_file, "Certificate for the peer ports")
+          ->check(CLI::ExistingFile);
+      command->add_option("--tls-key-file", security.tls_key_file, "Its private key")
+          ->check(CLI::ExistingFile);
+      command
+          ->add_option("--peer-ca-file", security.tls_ca_file,
+                       "Authorities for the peer ports (default: --tls-ca-file)")
+          ->check(CLI::ExistingFile);
+    }
+  }
+
+  PeerOptions GetPeerOptions() const {
+    PeerOptions options = peer_options_;
+    options.security.admin_password_file = credential_flags_.password_file;
+    if (!options.security.tls_cert_file.empty() && options.security.tls_ca_file.empty()) {
+      options.security.tls_ca_file = credential_flags_.tls_ca_file;
+    }
+    return options;
+  }
+
+  CLI::Option* AddSlotsOption(CLI::App& command, const std::string& description) {
+    return command.add_option("--slots", slots_, description)
+        ->type_name("FIRST[-LAST][,...]")
+        ->check([](const std::string& text) {
+          const Result<SlotSet> slots = ParseSlots(text);
+          return slots ? "" : slots.error().message;
+        });
   }
 
   CLI::Option* AddShardOption(CLI::App& command, const std::string& name,
@@ -320,6 +390,8 @@ class CommandLine {
   std::optional<uint32_t> shard_;
   std::string old_node_name_;
   std::string node_name_;
+  PeerOptions peer_options_;
+  RestoreOptions restore_options_{.scratch_directory = "/var/tmp"};
   bool waits_ = false;
   bool waits_for_failover_ = true;
 };

@@ -83,6 +83,10 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      }},
     {"bind", "ADDR", "Address to listen on (default: 127.0.0.1)",
      [](Value value, Output output) { return AssignHost(output.node.bind_address, value); }},
+    {"metrics-bind", "ADDR", "Address of /metrics and /health, at port + 9 (default: 127.0.0.1)",
+     [](Value value, Output output) {
+       return AssignHost(output.node.metrics_bind_address, value);
+     }},
     {"advertise", "HOST", "Host that clients and peers connect to (default: the bind address)",
      [](Value value, Output output) { return AssignHost(output.node.advertised_host, value); }},
     {"zone", "ZONE", "Failure domain; a shard's copies are placed in different zones",
@@ -104,6 +108,11 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"checkpoint-interval", "DURATION", "Time between the checkpoints of a copy (default: 120s)",
      [](Value value, Output output) {
        return AssignInRange(output.node.checkpoint_interval, ParseDuration(value), 10ms, 24h,
+                            FormatDuration);
+     }},
+    {"scrub-interval", "DURATION", "Time in which a copy verifies all its files (default: 168h)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.scrub_interval, ParseDuration(value), 1s, 8760h,
                             FormatDuration);
      }},
     {"segment-size", "SIZE", "Size of a log segment, rounded up to 4KiB (default: 64MiB)",
@@ -245,6 +254,8 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
                     {"memory", static_cast<int64_t>(node.memory_bytes)},
                     {"lease-cap", static_cast<int64_t>(node.lease_cap_bytes)},
                     {"checkpoint-interval", fmt::format("{}ms", node.checkpoint_interval / 1ms)},
+                    {"scrub-interval", fmt::format("{}ms", node.scrub_interval / 1ms)},
+                    {"metrics-bind", node.metrics_bind_address},
                     {"segment-size", static_cast<int64_t>(node.segment_size_bytes)},
                     {"max-transfer-rate", static_cast<int64_t>(node.max_transfer_bytes_per_second)},
                     {"min-transfer-rate", static_cast<int64_t>(node.min_transfer_bytes_per_second)},

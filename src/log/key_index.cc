@@ -323,7 +323,8 @@ Task<> KeyIndex::RunCompactions() {
 }
 
 Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& snapshot,
-                               const std::function<void(const PutRecord&)>& visit) {
+                               const std::function<void(const PutRecord&)>& visit,
+                               const std::function<Task<Status>()>& after_visit) {
   CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
   const std::vector<SlotRange> ranges =
       co_await PartitionSlots(context.runtime, snapshot.files, kVisitedIndexBytes, kSlotCount);
@@ -335,7 +336,7 @@ Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& 
     for (FileSetEntry& file : files) file.dropped_slots = file.dropped_slots | other_slots;
     KeyLoader loader(space, WorkClass::kMaintenance);
     CO_RETURN_IF_ERROR(co_await loader.Load(std::move(files)));
-    CO_RETURN_IF_ERROR(co_await loader.VisitRecords(visit));
+    CO_RETURN_IF_ERROR(co_await loader.VisitRecords(visit, after_visit));
   }
   co_return Status{};
 }

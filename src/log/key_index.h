@@ -132,7 +132,9 @@ class KeyIndex {
 };
 
 // Reads every key of `snapshot` from disk, with its final expiry, in no particular order.
+// `after_visit`, if given, is awaited after each key.
 Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& snapshot,
-                               const std::function<void(const PutRecord&)>& visit);
+                               const std::function<void(const PutRecord&)>& visit,
+                               const std::function<Task<Status>()>& after_visit = {});
 
 }  // namespace pinkv

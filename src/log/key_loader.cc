@@ -119,7 +119,8 @@ void KeyLoader::Install(const SlotSet& slots) {
   }
 }
 
-Task<Status> KeyLoader::VisitRecords(const std::function<void(const PutRecord&)>& visit) {
+Task<Status> KeyLoader::VisitRecords(const std::function<void(const PutRecord&)>& visit,
+                                     const std::function<Task<Status>()>& after_visit) {
   std::vector<IndexEntry> entries;
   size_t entry_count = 0;
   for (const SegmentHandle segment : segments_) {
@@ -140,6 +141,7 @@ Task<Status> KeyLoader::VisitRecords(const std::function<void(const PutRecord&)>
                             DecodeStoredRecord(bytes, *content.file, entry.file_offset));
         record.expiry = info->expiry;
         visit(record);
+        if (after_visit) CO_RETURN_IF_ERROR(co_await after_visit());
       }
     }
   }

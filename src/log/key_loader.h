@@ -23,7 +23,8 @@ class KeyLoader {
   // Makes the loaded keys of `slots` live, without I/O. Those slots have no live table.
   void Install(const SlotSet& slots);
   // Reads the record of every loaded key, and visits it with its final expiry.
-  Task<Status> VisitRecords(const std::function<void(const PutRecord&)>& visit);
+  Task<Status> VisitRecords(const std::function<void(const PutRecord&)>& visit,
+                            const std::function<Task<Status>()>& after_visit);
 
  private:
   Task<Status> LoadSlotRange(SlotRange range);

@@ -1,7 +1,5 @@
 #include "migration/export_stream.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/logging.h"
 #include "migration/tail_filter.h"
 #include "replication/log_copy.h"
@@ -99,14 +97,13 @@ class ExportStream {
     CO_RETURN_IF_ERROR(log_.CheckPrimary());
     const MonotonicTime start = runtime_.Now();
     const uint64_t held_generation = log_.pending().state.GetGeneration(request_.slots);
-    store_.HoldSlots(request_.slots);
-    const absl::Cleanup release = [&] {
-      if (log_.is_current()) store_.ReleaseSlots(request_.slots);
-    };
+    const uint64_t restore_count = log_.pending().restore_count;
+    const SlotHold hold(log_, request_.slots);
     runtime_.ReachProbe("migration.holding");
     CO_RETURN_IF_ERROR(co_await WithTimeout(runtime_, hold_timeout, Prepare()));
-    // A hold stops every change to the slots except another stream's handoff.
-    if (!may_hand_off_() || log_.pending().state.GetGeneration(request_.slots) != held_generation ||
+    // A hold stops every change to the slots except a restore and another stream's handoff.
+    if (!may_hand_off_() || log_.pending().restore_count != restore_count ||
+        log_.pending().state.GetGeneration(request_.slots) != held_generation ||
         !(request_.slots - log_.pending().owned_slots).empty()) {
       co_return MakeError(ErrorCode::kConflict, "the handoff of slots {} was superseded",
                           request_.slots.ToString());

@@ -16,23 +16,43 @@ Task<Status> WaitForClose(PeerConnection& connection) {
 
 }  // namespace
 
-StagingRequests::StagingRequests(CopyContext& context, ImportId id)
+StagedImport::StagedImport(CopyContext& context, std::multiset<ImportId>& active_imports,
+                           ImportId id)
     : context_(context),
+      active_imports_(active_imports),
       id_(id),
       staged_copies_{context.self.copy},
       changed_(context.runtime),
       scope_(context.runtime) {
+  active_imports_.insert(id);
   scope_.Spawn(WatchMembers());
 }
 
-const ShardRecord& StagingRequests::GetShardRecord() const {
+StagedImport::~StagedImport() { active_imports_.extract(id_); }
+
+Task<Result<LogAddress>> StagedImport::Download(PeerAddress source, CheckpointLeaseRequest lease,
+                                                TransferProgress& progress) {
+  lease.id = LeaseId{id_.value};
+  lease.holder = context_.self.node;
+  const DownloadRequest request{.source = std::move(source), .lease = std::move(lease)};
+  CO_ASSIGN_OR_RETURN(Checkpoint files,
+                      co_await context_.transfers.DownloadCheckpoint(request, progress));
+  const LogAddress cut = files.cut_address;
+  CO_RETURN_IF_ERROR(co_await context_.store.AddImport(id_, std::move(files)));
+  CO_RETURN_IF_ERROR(co_await context_.transfers.DiscardStagedFiles(request.lease.id));
+  context_.runtime.ReachProbe("migration.copied");
+  co_await WaitForVoters();
+  co_return cut;
+}
+
+const ShardRecord& StagedImport::GetShardRecord() const {
   static const ShardRecord kAbsent;
   const auto& shards = context_.cluster.view()->shards;
   const auto entry = shards.find(context_.shard);
   return entry == shards.end() ? kAbsent : entry->second.record;
 }
 
-Task<> StagingRequests::WaitForVoters() {
+Task<> StagedImport::WaitForVoters() {
   while (std::ranges::any_of(GetShardRecord().members, [&](const Member& member) {
     return member.is_voter && !staged_copies_.contains(member.copy);
   })) {
@@ -40,7 +60,7 @@ Task<> StagingRequests::WaitForVoters() {
   }
 }
 
-Task<> StagingRequests::WatchMembers() {
+Task<> StagedImport::WatchMembers() {
   std::set<CopyId> asked_copies = {context_.self.copy};
   while (true) {
     for (const Member& member : GetShardRecord().members) {
@@ -51,7 +71,7 @@ Task<> StagingRequests::WatchMembers() {
   }
 }
 
-Task<> StagingRequests::KeepStaged(CopyId copy) {
+Task<> StagedImport::KeepStaged(CopyId copy) {
   while (true) {
     if (const Member* member = GetShardRecord().FindMember(copy)) {
       const Status status = co_await RequestStaging(member->GetPeerAddress());
@@ -62,7 +82,7 @@ Task<> StagingRequests::KeepStaged(CopyId copy) {
   }
 }
 
-Task<Status> StagingRequests::RequestStaging(PeerAddress member) {
+Task<Status> StagedImport::RequestStaging(PeerAddress member) {
   CO_ASSIGN_OR_RETURN(const auto connection,
                       co_await context_.peers.Connect(member, PeerService::kMigration));
   connection->Send(MigrationRequest(StageRequest{id_}));

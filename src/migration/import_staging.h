@@ -12,19 +12,25 @@
 namespace pinkv {
 
 // On the primary: has every member fetch and keep import `id` for as long as this object exists.
-class StagingRequests {
+class StagedImport {
  public:
-  StagingRequests(CopyContext& context, ImportId id);
+  StagedImport(CopyContext& context, std::multiset<ImportId>& active_imports, ImportId id);
+  ~StagedImport();
 
-  Task<> WaitForVoters();
+  // Downloads the files under `lease`, whose id and holder it sets, and returns their cut once
+  // every voter has them.
+  Task<Result<LogAddress>> Download(PeerAddress source, CheckpointLeaseRequest lease,
+                                    TransferProgress& progress);
 
  private:
+  Task<> WaitForVoters();
   Task<> WatchMembers();
   Task<> KeepStaged(CopyId copy);
   Task<Status> RequestStaging(PeerAddress member);
   const ShardRecord& GetShardRecord() const;
 
   CopyContext& context_;
+  std::multiset<ImportId>& active_imports_;
   ImportId id_;
   std::set<CopyId> staged_copies_;
   Notifier changed_;

@@ -7,6 +7,7 @@
 #include "base/identifiers.h"
 #include "base/slots.h"
 #include "base/units.h"
+#include "rpc/peer_network.h"
 
 namespace pinkv {
 
@@ -44,8 +45,27 @@ struct DecisionRequest {
   bool releases_lease = false;
 };
 
-using MigrationRequest =
-    std::variant<PlanExportRequest, StageRequest, TailRequest, DecisionRequest>;
+// ---- Requests of `pinkv backup` and `pinkv restore`, to a primary.
+
+// Answered by the LogAddress of a cut that includes every acknowledged write.
+struct BackupCutRequest {};
+
+// Replaces the data of owned slots by the checkpoint that `source` serves. Answered by a stream of
+// RestoreProgress, the last of which is committed.
+struct RestoreRequest {
+  PeerAddress source;
+  SlotSet slots;
+  bool replaces_keys = false;  // Otherwise it fails with kAlreadyExists if a slot has keys.
+};
+
+struct RestoreProgress {
+  uint64_t bytes_done = 0;
+  uint64_t bytes_total = 0;
+  bool is_committed = false;
+};
+
+using MigrationRequest = std::variant<PlanExportRequest, StageRequest, TailRequest, DecisionRequest,
+                                      BackupCutRequest, RestoreRequest>;
 
 // ---- The tail stream
 

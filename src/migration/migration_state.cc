@@ -86,4 +86,10 @@ ShardChange Ownership::FinishHandoff(ImportId id) {
   return {.dropped_slots = std::move(slots), .migration_state = Encode(state)};
 }
 
+ShardChange Ownership::RestoreSlots(ImportId id, const SlotSet& slots) {
+  PINKV_CHECK((slots - owned_slots).empty());
+  ++restore_count;
+  return {.import = id, .imported_slots = slots};
+}
+
 }  // namespace pinkv

@@ -46,6 +46,7 @@ Result<MigrationState> DecodeMigrationState(std::string_view encoded);
 struct Ownership {
   SlotSet owned_slots;
   MigrationState state;
+  uint64_t restore_count = 0;  // Not logged. Lets a handoff notice a restore during its hold.
 
   ShardChange BeginImport(IncomingSlots incoming);
   ShardChange PrepareImport();
@@ -53,6 +54,7 @@ struct Ownership {
   ShardChange AbortImport();
   ShardChange HandOff(ImportId id, ShardId target, const SlotSet& slots);
   ShardChange FinishHandoff(ImportId id);
+  ShardChange RestoreSlots(ImportId id, const SlotSet& slots);
 };
 
 }  // namespace pinkv

@@ -1,5 +1,6 @@
 #include "migration/migrator.h"
 
+#include "migration/backup_service.h"
 #include "migration/migration_runner.h"
 #include "migration/route_publisher.h"
 #include "migration/slot_exporter.h"
@@ -9,10 +10,15 @@ namespace pinkv {
 
 struct Migrator::PrimaryTasks {
   PrimaryTasks(OwnershipLog ownership_log, std::multiset<ImportId>& active_imports)
-      : log(std::move(ownership_log)), exporter(log), runner(log, active_imports), publisher(log) {}
+      : log(std::move(ownership_log)),
+        exporter(log),
+        backups(log, active_imports),
+        runner(log, active_imports),
+        publisher(log) {}
 
   OwnershipLog log;
   SlotExporter exporter;
+  BackupService backups;
   MigrationRunner runner;
   RoutePublisher publisher;
 };
@@ -82,8 +88,12 @@ Task<> Migrator::AnswerRequest(std::unique_ptr<PeerConnection> connection) {
     primary_tasks_->exporter.Accept(std::move(*plan), std::move(connection));
   } else if (auto* tail = std::get_if<TailRequest>(&*request)) {
     primary_tasks_->exporter.Accept(std::move(*tail), std::move(connection));
+  } else if (const auto* decision = std::get_if<DecisionRequest>(&*request)) {
+    primary_tasks_->exporter.Accept(*decision, std::move(connection));
+  } else if (auto* restore = std::get_if<RestoreRequest>(&*request)) {
+    primary_tasks_->backups.Accept(std::move(*restore), std::move(connection));
   } else {
-    primary_tasks_->exporter.Accept(std::get<DecisionRequest>(*request), std::move(connection));
+    primary_tasks_->backups.Accept(BackupCutRequest{}, std::move(connection));
   }
 }
 

@@ -34,4 +34,21 @@ class OwnershipLog {
   Ownership pending_;
 };
 
+// Holds slots while it exists. Create it only while the log is current.
+class SlotHold {
+ public:
+  SlotHold(const OwnershipLog& log, SlotSet slots) : log_(log), slots_(std::move(slots)) {
+    log_.context().store.HoldSlots(slots_);
+  }
+  SlotHold(const SlotHold&) = delete;
+  SlotHold& operator=(const SlotHold&) = delete;
+  ~SlotHold() {
+    if (log_.is_current()) log_.context().store.ReleaseSlots(slots_);
+  }
+
+ private:
+  const OwnershipLog& log_;
+  SlotSet slots_;
+};
+
 }  // namespace pinkv

@@ -1,7 +1,5 @@
 #include "migration/slot_importer.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/logging.h"
 #include "migration/import_staging.h"
 #include "replication/timeouts.h"
@@ -78,25 +76,13 @@ Task<Status> SlotImporter::Import(ShardId source, SlotSet slots, TransferProgres
 
 Task<Result<LogAddress>> SlotImporter::ImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
                                                    TransferProgress& progress) {
-  const auto active = active_imports_.insert(incoming.id);
-  const absl::Cleanup deactivate = [&] { active_imports_.erase(active); };
   CO_ASSIGN_OR_RETURN(PeerAddress primary, FindSourcePrimary(incoming.source));
-  const DownloadRequest request{.source = std::move(primary),
-                                .lease = {.id = LeaseId{incoming.id.value},
-                                          .holder = context_.self.node,
-                                          .slots = incoming.slots,
-                                          .minimum_cut = minimum_cut,
-                                          .pins_log = true}};
-  StagingRequests staging(context_, incoming.id);
+  StagedImport staged(context_, active_imports_, incoming.id);
   context_.runtime.ReachProbe("migration.copying");
-  CO_ASSIGN_OR_RETURN(Checkpoint files,
-                      co_await context_.transfers.DownloadCheckpoint(request, progress));
-  const LogAddress cut = files.cut_address;
-  CO_RETURN_IF_ERROR(co_await context_.store.AddImport(incoming.id, std::move(files)));
-  CO_RETURN_IF_ERROR(co_await context_.transfers.DiscardStagedFiles(request.lease.id));
-  context_.runtime.ReachProbe("migration.copied");
-
-  co_await staging.WaitForVoters();
+  const CheckpointLeaseRequest lease{
+      .slots = incoming.slots, .minimum_cut = minimum_cut, .pins_log = true};
+  CO_ASSIGN_OR_RETURN(const LogAddress cut,
+                      co_await staged.Download(std::move(primary), lease, progress));
   CO_RETURN_IF_ERROR(
       log_.Append([&](Ownership& ownership) { return ownership.BeginImport(incoming); }));
   context_.runtime.ReachProbe("migration.importing");

@@ -94,7 +94,8 @@ Task<Status> Replicator::Resign() {
 bool Replicator::is_removed() const { return is_removed_; }
 
 ReplicationStatus Replicator::GetStatus() const {
-  ReplicationStatus status{.role = role(), .epoch = epoch()};
+  ReplicationStatus status{
+      .role = role(), .epoch = epoch(), .commit_waits = participant_->barriers().wait_times()};
   const Leader* leader = participant_->leader();
   if (leader != nullptr) {
     for (const auto [copy, health] : leader->GetMemberHealth()) {

@@ -29,6 +29,7 @@ struct ReplicationStatus {
   Epoch epoch;
   std::vector<Follower> followers;  // On the primary.
   std::string detail;               // Why the copy does not serve.
+  LatencyHistogram commit_waits;
 };
 
 class FullSync;

@@ -51,9 +51,11 @@ BarrierState ReplyBarriers::GetState(const ReplyBarrier& barrier) const {
 
 Task<BarrierState> ReplyBarriers::Wait(ReplyBarrier barrier, Duration timeout) {
   if (GetState(barrier) == BarrierState::kPending) {
-    BarrierWaiter waiter(executor_, &waiters_, executor_.Now() + timeout);
+    const MonotonicTime start = executor_.Now();
+    BarrierWaiter waiter(executor_, &waiters_, start + timeout);
     waiter.barrier = barrier;
     co_await waiter;
+    wait_times_.Add(executor_.Now() - start);
   }
   co_return GetState(barrier) == BarrierState::kPassed ? BarrierState::kPassed
                                                        : BarrierState::kFailed;

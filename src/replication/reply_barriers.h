@@ -4,6 +4,7 @@
 // change of primary rarely leaves a write's outcome unknown.
 #pragma once
 
+#include "base/latency_histogram.h"
 #include "store/store.h"
 
 namespace pinkv {
@@ -35,6 +36,7 @@ class ReplyBarriers {
   BarrierState GetState(const ReplyBarrier& barrier) const;
   // Returns kPassed, or kFailed at the latest after `timeout`.
   Task<BarrierState> Wait(ReplyBarrier barrier, Duration timeout);
+  const LatencyHistogram& wait_times() const { return wait_times_; }
 
  private:
   struct BarrierWaiter;
@@ -47,6 +49,7 @@ class ReplyBarriers {
   Epoch epoch_;
   bool is_leading_ = false;
   uint64_t confirmed_round_ = 0;
+  LatencyHistogram wait_times_;
   IntrusiveList<Waiter> waiters_;
   TaskScope scope_;
 };

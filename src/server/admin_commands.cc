@@ -7,6 +7,7 @@
 #include <array>
 #include <span>
 
+#include "backup/cluster_access.h"
 #include "server/cluster_status.h"
 #include "server/operation_requests.h"
 #include "server/verification.h"
@@ -53,6 +54,11 @@ Reply HandleTopology(ClientContext& context, Parameters /*parameters*/) {
     topology["seeds"].push_back(node.record.seed_endpoint);
   for (const auto& [id, shard] : view.shards) topology["shards"].push_back(id);
   co_return FormatJson(topology);
+}
+
+Reply HandleLayout(ClientContext& context, Parameters /*parameters*/) {
+  CO_ASSIGN_OR_RETURN(const ClusterLayout layout, DescribeLayout(*context.cluster.view()));
+  co_return Encode(layout);
 }
 
 // It reads etcd, so that a node with a stale view fails and the caller asks another node.
@@ -113,6 +119,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"status", "STATUS", 0, 0, HandleStatus},
     {"node-status", "NODE-STATUS", 0, 0, HandleNodeStatus},
     {"topology", "TOPOLOGY", 0, 0, HandleTopology},
+    {"layout", "LAYOUT", 0, 0, HandleLayout},
     {"operation", "OPERATION OPERATION_ID", 1, 1, HandleOperation},
     {"migrate", "MIGRATE SLOTS SHARD", 2, 2, HandleMigrate},
     {"replace-node", "REPLACE-NODE OLD NEW", 2, 2, HandleReplaceNode},

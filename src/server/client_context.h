@@ -39,6 +39,7 @@ struct ServedCopy {
   Store& store;
   Replicator& replicator;
   Migrator& migrator;
+  uint64_t request_count = 0;
 };
 
 struct ClientContext {

@@ -34,7 +34,9 @@ struct ClientPort {
   size_t connection_count = 0;
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
-  uint64_t request_count = 0;
+  uint64_t seed_request_count = 0;
+  uint64_t& request_count =
+      context.copy != nullptr ? context.copy->request_count : seed_request_count;
   // The work of all connections since the port last yielded, and the number of those yields.
   size_t work_since_yield = 0;
   uint64_t yield_count = 0;

@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "server/client_server.h"
+#include "server/scrubber.h"
 
 namespace pinkv {
 namespace {
@@ -72,6 +73,7 @@ Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
   ClientContext client_context = loop.MakeClientContext(identity.client_port, &copy);
   TaskScope scope(runtime);
   scope.Spawn(ResignAtShutdown(loop, copy));
+  scope.Spawn(ScrubCopy(context, *replicator, node.options.scrub_interval));
   scope.Spawn(ServeClients(client_context, *client_listener));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
           identity.client_port, (runtime.Now() - start_time) / 1ms);

@@ -9,6 +9,7 @@
 #include "server/copy_supervisor.h"
 #include "server/listen_retry.h"
 #include "server/memory_budget.h"
+#include "server/monitoring_server.h"
 #include "server/node_registration.h"
 
 namespace pinkv {
@@ -57,10 +58,16 @@ Task<Status> Node::Run() {
   CO_ASSIGN_OR_RETURN(
       const auto listener,
       co_await ListenWithRetry(loop.runtime, loop.GetBindEndpoint(state_.options.port)));
+  const Endpoint monitoring_endpoint{
+      state_.options.metrics_bind_address,
+      static_cast<uint16_t>(state_.options.port + kMonitoringPortOffset)};
+  CO_ASSIGN_OR_RETURN(const auto monitoring_listener,
+                      co_await ListenWithRetry(loop.runtime, monitoring_endpoint));
   LogInfo("node {} listens on {}", state_.options.name, state_.facts.seed_endpoint.ToString());
   ClientContext client_context = loop.MakeClientContext(state_.options.port, nullptr);
   TaskScope scope(loop.runtime);
   scope.Spawn(ServeClients(client_context, *listener));
+  scope.Spawn(ServeMonitoring(loop, *monitoring_listener));
   co_return co_await Race(loop.runtime, RegisterAndRunCopies(contents), WaitForShutdown());
 }
 

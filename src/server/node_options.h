@@ -11,6 +11,7 @@ namespace pinkv {
 
 // Copies take (client, peer) port pairs from the seed port plus this offset upward.
 inline constexpr uint16_t kCopyPortOffset = 10;
+inline constexpr uint16_t kMonitoringPortOffset = 9;
 
 struct NodeOptions {
   std::string name;
@@ -18,10 +19,12 @@ struct NodeOptions {
   std::string zone;
   std::string bind_address = "127.0.0.1";
   std::string advertised_host = "127.0.0.1";
+  std::string metrics_bind_address = "127.0.0.1";
   uint16_t port = 7000;
   uint64_t memory_bytes = 2 * kGiB;
   uint64_t lease_cap_bytes = 10 * kGiB;
   Duration checkpoint_interval = 120s;
+  Duration scrub_interval = 168h;
   uint64_t segment_size_bytes = 64 * kMiB;
   uint64_t max_transfer_bytes_per_second = 0;  // 0 means no ceiling.
   // Gives moves a predictable duration. Off by default, because a rate above the disk's spare

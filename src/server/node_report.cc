@@ -29,7 +29,9 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
                               .disk_bytes = statistics.disk_bytes,
                               .index_memory_bytes = statistics.index_memory_bytes,
                               .checkpoint_count = statistics.checkpoint_count},
-                    .followers = std::move(replication.followers)};
+                    .followers = std::move(replication.followers),
+                    .request_count = copy.request_count,
+                    .commit_waits = replication.commit_waits};
   for (const LeaseStatus& lease : copy.store.leases().GetStatus()) {
     report.leases.push_back({lease.holder, lease.is_checkpoint_lease ? "checkpoint" : "log",
                              lease.address, lease.pinned_bytes, lease.idle_time / 1ms});

@@ -44,6 +44,8 @@ struct CopyReport {
   StoreReport store;
   std::vector<ReplicationStatus::Follower> followers;
   std::vector<LeaseReport> leases;
+  uint64_t request_count = 0;
+  LatencyHistogram commit_waits;  // Not in the JSON form.
 };
 
 struct NodeReport {
@@ -67,7 +69,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, appl
                                                 end_address, key_count, disk_bytes,
                                                 index_memory_bytes, checkpoint_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primary, is_serving,
-                                                epoch, detail, store, followers, leases)
+                                                epoch, detail, store, followers, leases,
+                                                request_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, pid, started_at, version,
                                                 data_dir, revision, lease_bytes, lease_cap_bytes,
                                                 leases_revoked, connection_count, copies)

@@ -44,4 +44,13 @@ std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_v
   return chunks.first(chunk_count);
 }
 
+Task<Result<Buffer>> ReadVerifiedChunks(const DataFile& file, std::span<const Chunk> chunks) {
+  CO_ASSIGN_OR_RETURN(Buffer bytes,
+                      co_await file.file().Read(chunks.front().offset, CountBytes(chunks)));
+  const size_t valid_count = VerifyChunks(chunks, bytes.view()).size();
+  if (valid_count == chunks.size()) co_return bytes;
+  co_return MakeError(ErrorCode::kCorruption, "{}: wrong checksum of the chunk at offset {}",
+                      file.path(), chunks[valid_count].offset);
+}
+
 }  // namespace pinkv::transfer

@@ -23,6 +23,9 @@ std::span<const Chunk> SelectNextRead(std::span<const Chunk> chunks);
 // The longest prefix of `chunks` whose checksums match the start of `bytes`.
 std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_view bytes);
 
+// Reads contiguous `chunks`. Fails with kCorruption if one has a wrong checksum.
+Task<Result<Buffer>> ReadVerifiedChunks(const DataFile& file, std::span<const Chunk> chunks);
+
 // Requires contiguous chunks.
 inline uint64_t CountBytes(std::span<const Chunk> chunks) {
   return chunks.empty() ? 0 : chunks.back().offset + chunks.back().size - chunks.front().offset;

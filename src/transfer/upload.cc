@@ -151,13 +151,7 @@ class Upload {
   Task<> ReadChunks(FileRef file, std::vector<Chunk> chunks, PendingFrame& frame) {
     // One acquisition covers the read and the send.
     co_await store_.context().scheduler.Acquire(runtime_, request_.work_class, CountBytes(chunks));
-    Result<Buffer> bytes = co_await file->file().Read(chunks.front().offset, CountBytes(chunks));
-    const size_t valid_count = bytes ? VerifyChunks(chunks, bytes->view()).size() : 0;
-    if (bytes && valid_count < chunks.size()) {
-      bytes = MakeError(ErrorCode::kCorruption, "{}: wrong checksum of the chunk at offset {}",
-                        file->path(), chunks[valid_count].offset);
-    }
-    frame.payload = std::move(bytes);
+    frame.payload = co_await ReadVerifiedChunks(*file, chunks);
     changed_.NotifyAll();
   }
 

@@ -1,0 +1,51 @@
+# Prometheus alert rules for one pinkv cluster, scraped as the job "pinkv".
+groups:
+  - name: pinkv
+    rules:
+      - alert: PinkvNodeDown
+        expr: up{job="pinkv"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: PinkvShardHasNoPrimary
+        expr: max by (shard) (pinkv_copy_primary) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Shard {{ $labels.shard }} accepts no writes; pinkv status says why"}
+      - alert: PinkvShardLacksCopies
+        expr: max by (shard) (pinkv_shard_caught_up_copies) < 3
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Shard {{ $labels.shard }} has fewer than three current copies"}
+      - alert: PinkvRepeatedFailovers
+        expr: max by (shard) (changes(pinkv_copy_epoch[30m])) > 4
+        labels: {severity: warning}
+        annotations: {summary: "Shard {{ $labels.shard }} keeps changing its primary"}
+      - alert: PinkvSlowCommits
+        expr: >
+          histogram_quantile(0.99,
+            sum by (shard, le) (rate(pinkv_copy_commit_wait_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 commit wait of shard {{ $labels.shard }} exceeds 50 ms"}
+      - alert: PinkvMoveStalled
+        expr: changes(pinkv_move_done_bytes[15m]) == 0 and pinkv_move_attempt > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Operation {{ $labels.operation }} makes no progress"}
+      - alert: PinkvLeasesRevoked
+        expr: increase(pinkv_leases_revoked_total[1h]) > 2
+        labels: {severity: warning}
+        annotations: {summary: "Moves from {{ $labels.instance }} do not fit its lease-cap"}
+      - alert: PinkvDiskNearlyFull
+        expr: pinkv_free_disk_bytes < on (instance) 0.2 * sum by (instance) (pinkv_copy_disk_bytes)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has little disk space left"}
+      - alert: PinkvIndexMemoryNearlyFull
+        expr: >
+          sum by (instance) (pinkv_copy_index_memory_bytes)
+            > on (instance) 0.6 * pinkv_memory_limit_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Indexes use most of the memory of {{ $labels.instance }}"}

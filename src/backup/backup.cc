@@ -1,0 +1,202 @@
+// Invariant: a file is deleted only after a durable manifest that omits it.
+#include "backup/backup.h"
+
+#include <map>
+
+#include "base/checksum.h"
+#include "migration/messages.h"
+#include "store/manifest.h"
+#include "transfer/file_verification.h"
+#include "transfer/transfer_service.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kConcurrentShardCount = 4;
+constexpr Duration kCallTimeout = 5s;
+constexpr std::string_view kPartPrefix = "shard-";
+
+class BackupRun {
+ public:
+  BackupRun(const ClusterAccess& cluster, std::string directory, BackupManifest previous,
+            BackupProgress& progress)
+      : cluster_(cluster),
+        runtime_(cluster.runtime),
+        environment_{runtime_},
+        directory_(std::move(directory)),
+        manifest_(std::move(previous)),
+        previous_parts_(std::exchange(manifest_.parts, {})),
+        progress_(progress) {}
+
+  Task<Status> Run() {
+    manifest_.started_at = runtime_.GetUnixTime();
+    CO_RETURN_IF_ERROR(
+        co_await Race(runtime_,
+                      ProcessSlotsByOwner(cluster_, SlotSet::All(), kConcurrentShardCount,
+                                          std::bind_front(&BackupRun::CopyPart, this)),
+                      TrackProgress()));
+    UpdateProgress();
+    CO_RETURN_IF_ERROR(co_await WriteBackupManifest(runtime_, directory_, manifest_));
+    co_return co_await RemoveObsoleteFiles();
+  }
+
+ private:
+  // A shard gets another part if it gains slots after its first one was cut.
+  std::string ChoosePartName(ShardId shard) const {
+    for (size_t index = 0;; ++index) {
+      std::string name = fmt::format("{}{}.{}", kPartPrefix, shard, index);
+      if (std::ranges::count(manifest_.parts, name, &BackupManifest::Part::name) == 0) return name;
+    }
+  }
+
+  // Prefers the previous backup's source, then a replica. Moves on after each two failures.
+  PeerAddress ChooseSource(const ClusterLayout::Shard& shard, const std::string& name) {
+    const auto previous = std::ranges::find(previous_parts_, name, &BackupManifest::Part::name);
+    const CopyId preferred = previous == previous_parts_.end() ? CopyId{} : previous->source;
+    std::vector<PeerAddress> sources(shard.voters.rbegin(), shard.voters.rend());
+    std::ranges::rotate(sources, std::ranges::find(sources, preferred, &PeerAddress::copy));
+    return sources[attempt_counts_[name]++ / 2 % sources.size()];
+  }
+
+  Task<Result<SlotSet>> CopyPart(ClusterLayout::Shard shard, SlotSet slots) {
+    const std::string name = ChoosePartName(shard.id);
+    CO_ASSIGN_OR_RETURN(const LocalPeer peer, OpenLocalPeer(cluster_, manifest_.cluster_id));
+    CO_ASSIGN_OR_RETURN(const auto minimum_cut,
+                        co_await peer.network->Call<LogAddress>(
+                            shard.voters.front(), PeerService::kMigration,
+                            MigrationRequest(BackupCutRequest{}), kCallTimeout));
+    CO_ASSIGN_OR_RETURN(const auto part, co_await OpenPart(name));
+    CO_ASSIGN_OR_RETURN(auto store, co_await part->OpenTransferStore({}));
+    TransferService transfers(std::move(store), *peer.network);
+    const DownloadRequest request{
+        .source = ChooseSource(shard, name),
+        .lease = {.id = LeaseId{ComputeChecksum(name, manifest_.backup_id)},
+                  .holder = "backup",
+                  .slots = slots,
+                  .minimum_cut = minimum_cut}};
+    CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                        co_await transfers.DownloadCheckpoint(request, transfers_[name]));
+
+    // The checkpoint, not the routing map, says which slots the shard owned at its cut.
+    CO_ASSIGN_OR_RETURN(const auto contents, SplitCheckpoint(checkpoint, part->context().hasher));
+    slots = slots & contents.metadata.owned_slots;
+    checkpoint.files = SelectSlots(checkpoint.files, slots);
+    CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                        co_await VerifyStagedFiles(*part, request.lease.id, checkpoint.files));
+    if (!slots.empty()) {
+      manifest_.parts.push_back(
+          {name, slots, request.source.copy, DescribeCheckpoint(checkpoint), size_bytes});
+    }
+    co_return slots;
+  }
+
+  // Returns their size. A damaged file is unstaged, so that the retry downloads it again.
+  static Task<Result<uint64_t>> VerifyStagedFiles(BackupPart& part, LeaseId download,
+                                                  const FileSet& files) {
+    Result<uint64_t> size_bytes = 0;
+    for (const FileSetEntry& entry : files) {
+      const Status status = co_await VerifyFile(part.files(), entry);
+      if (!status) {
+        part.leases().staging().Remove(download, entry.file->data_file()->id());
+        size_bytes = MakeError(ErrorCode::kAborted, "{}", status.error());
+      }
+      if (size_bytes) *size_bytes += CountLiveBytes(entry);
+    }
+    CO_RETURN_IF_ERROR(co_await part.leases().staging().WaitUntilDurable());
+    co_return size_bytes;
+  }
+
+  Task<Result<std::unique_ptr<BackupPart>>> OpenPart(const std::string& name) {
+    return BackupPart::Open(environment_, directory_ + "/" + name, manifest_.hash_seed);
+  }
+
+  Task<Status> RemoveObsoleteFiles() {
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await runtime_.file_system().ListDirectory(directory_));
+    for (const DirectoryEntry& entry : entries) {
+      if (!entry.is_directory || !entry.name.starts_with(kPartPrefix)) continue;
+      const auto stored =
+          std::ranges::find(manifest_.parts, entry.name, &BackupManifest::Part::name);
+      if (stored == manifest_.parts.end()) {
+        CO_RETURN_IF_ERROR(co_await RemoveCopyDirectory(runtime_, environment_.scheduler,
+                                                        directory_ + "/" + entry.name));
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(const auto part, co_await OpenPart(entry.name));
+      CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                          co_await OpenCheckpoint(part->files(), stored->checkpoint));
+      // Opening the store also takes the staging table's references.
+      CO_RETURN_IF_ERROR(co_await part->OpenTransferStore(std::move(checkpoint)));
+      std::vector<FileId> ids;
+      for (const FileKind kind : {FileKind::kValueSegment, FileKind::kRangeRun}) {
+        std::ranges::transform(part->files().List(kind), std::back_inserter(ids), &DataFile::id);
+      }
+      part->files().StartCollecting();
+      co_await part->files().WaitForCollection(std::move(ids), runtime_.Now());
+    }
+    co_return {};
+  }
+
+  void UpdateProgress() {
+    progress_ = {};
+    for (const auto& [name, transfer] : transfers_) {
+      progress_.bytes_done += transfer.bytes_done;
+      progress_.bytes_total += transfer.bytes_total;
+      progress_.bytes_received += transfer.bytes_received;
+    }
+  }
+
+  Task<Status> TrackProgress() {
+    while (true) {
+      co_await runtime_.Sleep(100ms);
+      UpdateProgress();
+    }
+  }
+
+  const ClusterAccess& cluster_;
+  Runtime& runtime_;
+  BackupEnvironment environment_;
+  std::string directory_;
+  BackupManifest manifest_;
+  std::vector<BackupManifest::Part> previous_parts_;
+  std::map<std::string, size_t> attempt_counts_;
+  std::map<std::string, TransferProgress> transfers_;
+  BackupProgress& progress_;
+};
+
+// Claims an empty directory with a manifest without parts, so that an interrupted backup resumes.
+Task<Result<BackupManifest>> OpenBackupDirectory(Runtime& runtime, const std::string& directory,
+                                                 const ClusterLayout& layout) {
+  CO_RETURN_IF_ERROR(co_await runtime.file_system().CreateDirectories(directory));
+  CO_ASSIGN_OR_RETURN(auto existing, co_await ReadBackupManifest(runtime, directory));
+  if (existing && existing->cluster_id != layout.cluster_id) {
+    co_return MakeError(ErrorCode::kAlreadyExists, "{} holds a backup of another cluster",
+                        directory);
+  }
+  if (existing) co_return std::move(*existing);
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await runtime.file_system().ListDirectory(directory));
+  for (const DirectoryEntry& entry : entries) {
+    if (entry.name.starts_with(kPartPrefix)) {
+      co_return MakeError(ErrorCode::kAlreadyExists, "{} is no backup, but contains {:?}",
+                          directory, entry.name);
+    }
+  }
+  const BackupManifest manifest{.backup_id = runtime.GetRandom(),
+                                .cluster_id = layout.cluster_id,
+                                .hash_seed = layout.hash_seed};
+  CO_RETURN_IF_ERROR(co_await WriteBackupManifest(runtime, directory, manifest));
+  co_return manifest;
+}
+
+}  // namespace
+
+Task<Status> CreateBackup(const ClusterAccess& cluster, std::string directory,
+                          BackupProgress& progress) {
+  CO_ASSIGN_OR_RETURN(const ClusterLayout layout, co_await cluster.fetch_layout());
+  CO_ASSIGN_OR_RETURN(BackupManifest previous,
+                      co_await OpenBackupDirectory(cluster.runtime, directory, layout));
+  BackupRun run(cluster, std::move(directory), std::move(previous), progress);
+  co_return co_await run.Run();
+}
+
+}  // namespace pinkv

@@ -1,0 +1,54 @@
+#include "backup/backup_manifest.h"
+
+#include "base/serialization.h"
+#include "io/state_file.h"
+#include "transfer/file_verification.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint32_t kBackupFormatVersion = 1;
+constexpr const char* kManifestName = "backup-manifest";
+
+}  // namespace
+
+Task<Result<std::optional<BackupManifest>>> ReadBackupManifest(Runtime& runtime,
+                                                               std::string directory) {
+  StateFile file(runtime, std::move(directory), kManifestName, kBackupFormatVersion);
+  CO_ASSIGN_OR_RETURN(const auto content, co_await file.Read());
+  if (!content) co_return std::nullopt;
+  co_return Decode<BackupManifest>(*content);
+}
+
+Task<Result<BackupManifest>> ReadFinishedBackup(Runtime& runtime, std::string directory) {
+  CO_ASSIGN_OR_RETURN(auto manifest, co_await ReadBackupManifest(runtime, directory));
+  if (manifest && !manifest->parts.empty()) co_return std::move(*manifest);
+  co_return MakeError(ErrorCode::kNotFound, "{} holds no finished backup", directory);
+}
+
+Task<Status> WriteBackupManifest(Runtime& runtime, std::string directory,
+                                 const BackupManifest& manifest) {
+  StateFile file(runtime, std::move(directory), kManifestName, kBackupFormatVersion);
+  co_return co_await file.Write(Encode(manifest));
+}
+
+Task<Status> VerifyBackup(Runtime& runtime, std::string directory, BackupProgress& progress) {
+  CO_ASSIGN_OR_RETURN(const BackupManifest manifest,
+                      co_await ReadFinishedBackup(runtime, directory));
+  for (const BackupManifest::Part& part : manifest.parts) progress.bytes_total += part.size_bytes;
+  BackupEnvironment environment{runtime};
+  for (const BackupManifest::Part& stored : manifest.parts) {
+    CO_ASSIGN_OR_RETURN(
+        const auto part,
+        co_await BackupPart::Open(environment, directory + "/" + stored.name, manifest.hash_seed));
+    CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
+                        co_await OpenCheckpoint(part->files(), stored.checkpoint));
+    for (const FileSetEntry& entry : checkpoint.files) {
+      CO_RETURN_IF_ERROR(co_await VerifyFile(part->files(), entry));
+      progress.bytes_done += CountLiveBytes(entry);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,53 @@
+// How a backup or restore, which runs outside the cluster, reaches its shards.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "metadata/cluster_view.h"
+
+namespace pinkv {
+
+struct ClusterLayout {
+  struct Shard {
+    ShardId id;
+    SlotSet slots;                    // By the routing map, so possibly outdated.
+    std::vector<PeerAddress> voters;  // The primary is first.
+  };
+
+  uint64_t cluster_id = 0;
+  std::string hash_seed;
+  std::vector<Shard> shards;  // Those that have a primary and slots.
+};
+
+// Fails with kUnavailable before the cluster is initialized.
+Result<ClusterLayout> DescribeLayout(const ClusterView& view);
+
+struct ClusterAccess {
+  Runtime& runtime;
+  std::function<Task<Result<ClusterLayout>>()> fetch_layout;
+  PeerSecurity security;
+  // An address of this machine at which the nodes can connect to it. Only a restore needs one.
+  std::string host = "127.0.0.1";
+};
+
+// A peer port of this process, on a free port.
+struct LocalPeer {
+  PeerAddress address;
+  std::unique_ptr<PeerNetwork> network;
+};
+
+Result<LocalPeer> OpenLocalPeer(const ClusterAccess& cluster, uint64_t cluster_id);
+
+// Processes some or all of `slots` on `shard`, and returns those that it has finished.
+using ShardStep = std::function<Task<Result<SlotSet>>(ClusterLayout::Shard shard, SlotSet slots)>;
+
+// Runs `step` on the owner of each slot in `slots`, on `concurrency` shards at a time, until all
+// are finished. Follows slots that migrate and retries through failovers; fails once nothing has
+// finished for a minute of retries.
+Task<Status> ProcessSlotsByOwner(const ClusterAccess& cluster, SlotSet slots, size_t concurrency,
+                                 ShardStep step);
+
+}  // namespace pinkv

@@ -1,0 +1,128 @@
+#include "backup/restore.h"
+
+#include "log/rehash.h"
+#include "migration/messages.h"
+#include "store/manifest.h"
+#include "transfer/transfer_service.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kSilenceTimeout = 10s;
+// Bounds the scratch space and the work that a failover repeats.
+constexpr uint64_t kTargetRunBytes = 4 * kGiB;
+
+uint64_t CountBytes(const FileSet& files) {
+  uint64_t byte_count = 0;
+  for (const FileSetEntry& entry : files) byte_count += CountLiveBytes(entry);
+  return byte_count;
+}
+
+class RestoreRun {
+ public:
+  RestoreRun(const ClusterAccess& cluster, RestoreOptions options, BackupProgress& progress,
+             SlotSet& restored_slots)
+      : cluster_(cluster),
+        runtime_(cluster.runtime),
+        environment_{runtime_},
+        options_(std::move(options)),
+        progress_(progress),
+        restored_slots_(restored_slots) {}
+
+  Task<Status> Run() {
+    CO_ASSIGN_OR_RETURN(const auto manifest,
+                        co_await ReadFinishedBackup(runtime_, options_.directory));
+    CO_ASSIGN_OR_RETURN(layout_, co_await cluster_.fetch_layout());
+    for (const BackupManifest::Part& part : manifest.parts)
+      progress_.bytes_total += part.size_bytes;
+    for (const BackupManifest::Part& stored : manifest.parts) {
+      CO_ASSIGN_OR_RETURN(const auto part, co_await BackupPart::Open(
+                                               environment_, options_.directory + "/" + stored.name,
+                                               manifest.hash_seed));
+      CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
+                          co_await OpenCheckpoint(part->files(), stored.checkpoint));
+      progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, ~options_.slots));
+      const auto step = [&](ClusterLayout::Shard shard, SlotSet slots) {
+        return RestoreSlots(*part, checkpoint, std::move(shard.voters.front()), std::move(slots));
+      };
+      CO_RETURN_IF_ERROR(
+          co_await ProcessSlotsByOwner(cluster_, stored.slots & options_.slots, 1, step));
+    }
+    co_return {};
+  }
+
+ private:
+  Task<Result<SlotSet>> RestoreSlots(BackupPart& part, Checkpoint checkpoint, PeerAddress primary,
+                                     SlotSet slots) {
+    checkpoint.files = SelectSlots(checkpoint.files, slots);
+    while (slots.size() > 1 && CountBytes(checkpoint.files) > kTargetRunBytes) {
+      slots = slots & SlotSet(SlotId{0}, slots.ToVector()[slots.size() / 2 - 1]);
+      checkpoint.files = SelectSlots(checkpoint.files, slots);
+    }
+    const uint64_t previous_bytes = progress_.bytes_done;
+    const Status status = co_await ServeCheckpoint(part, checkpoint, std::move(primary), slots);
+    progress_.bytes_done = previous_bytes + (status ? CountBytes(checkpoint.files) : 0);
+    if (status) restored_slots_ = restored_slots_ | slots;
+    co_await runtime_.file_system().WaitForCancelledOperations();
+    const Status removed =
+        co_await RemoveCopyDirectory(runtime_, environment_.scheduler, options_.scratch_directory);
+    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(removed);
+    co_return slots;
+  }
+
+  // Range runs do not depend on the hash seed, so they are served from the backup itself.
+  Task<Status> ServeCheckpoint(BackupPart& part, const Checkpoint& checkpoint, PeerAddress primary,
+                               const SlotSet& slots) {
+    CO_ASSIGN_OR_RETURN(
+        const auto scratch,
+        co_await BackupPart::Open(environment_, options_.scratch_directory, layout_.hash_seed));
+    CO_ASSIGN_OR_RETURN(CheckpointParts contents,
+                        SplitCheckpoint(checkpoint, part.context().hasher));
+    CO_ASSIGN_OR_RETURN(contents.keys,
+                        co_await RehashSnapshot(part.context(), contents.keys, scratch->context()));
+    // The primary would report damage in these files as a failure of its peer, which is retried.
+    std::optional<Error> local_failure;
+    scratch->context().report_failure = [&](const Error& error) { local_failure = error; };
+
+    CO_ASSIGN_OR_RETURN(auto store, co_await scratch->OpenTransferStore(AssembleCheckpoint(
+                                        std::move(contents), scratch->context().hasher)));
+    CO_ASSIGN_OR_RETURN(const LocalPeer peer, OpenLocalPeer(cluster_, layout_.cluster_id));
+    const TransferService transfers(std::move(store), *peer.network);
+    const Status status = co_await RequestImport(peer, std::move(primary), slots);
+    co_return local_failure && !status ? std::unexpected(*local_failure) : status;
+  }
+
+  Task<Status> RequestImport(const LocalPeer& peer, PeerAddress primary, const SlotSet& slots) {
+    CO_ASSIGN_OR_RETURN(
+        const auto connection,
+        co_await WithTimeout(runtime_, kSilenceTimeout,
+                             peer.network->Connect(std::move(primary), PeerService::kMigration)));
+    connection->Send(MigrationRequest(RestoreRequest{peer.address, slots, options_.replaces_keys}));
+    const uint64_t previous_bytes = progress_.bytes_done;
+    for (RestoreProgress reported; !reported.is_committed;) {
+      CO_ASSIGN_OR_RETURN(reported, co_await WithTimeout(runtime_, kSilenceTimeout,
+                                                         connection->Receive<RestoreProgress>()));
+      progress_.bytes_done = previous_bytes + reported.bytes_done;
+    }
+    co_return {};
+  }
+
+  const ClusterAccess& cluster_;
+  Runtime& runtime_;
+  BackupEnvironment environment_;
+  RestoreOptions options_;
+  ClusterLayout layout_;
+  BackupProgress& progress_;
+  SlotSet& restored_slots_;
+};
+
+}  // namespace
+
+Task<Status> RestoreBackup(const ClusterAccess& cluster, RestoreOptions options,
+                           BackupProgress& progress, SlotSet& restored_slots) {
+  RestoreRun run(cluster, std::move(options), progress, restored_slots);
+  co_return co_await run.Run();
+}
+
+}  // namespace pinkv

@@ -1,0 +1,92 @@
+#include "cli/backup_commands.h"
+
+#include "backup/backup.h"
+#include "base/logging.h"
+#include "cli/files.h"
+#include "cli/progress_meter.h"
+#include "cli/quantities.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+
+Task<Result<ClusterLayout>> FetchLayout(ClusterClient& client) {
+  Result<std::string> reply = co_await client.Call({"layout"}, kCallTimeout);
+  if (!reply) {
+    CO_RETURN_IF_ERROR(co_await client.SelectOtherNode());
+    CO_ASSIGN_OR_RETURN(reply, co_await client.Call({"layout"}, kCallTimeout));
+  }
+  co_return Decode<ClusterLayout>(*reply);
+}
+
+Result<ClusterAccess> MakeClusterAccess(ClusterClient& client, const PeerOptions& peer) {
+  ASSIGN_OR_RETURN(
+      NodeSecurity security,
+      LoadNodeSecurity(peer.security, {.bind_address = peer.host, .advertised_host = peer.host}));
+  return ClusterAccess{client.runtime(), [&client] { return FetchLayout(client); },
+                       std::move(security.peers), peer.host};
+}
+
+Task<Status> RunWithProgress(Runtime& runtime, const BackupProgress& progress, Task<Status> work) {
+  SetLogLevel(LogLevel::kWarning);
+  const auto print_progress = [&]() -> Task<Status> {
+    ProgressMeter meter;
+    while (true) {
+      co_await runtime.Sleep(1s);
+      fmt::print(stderr, "{}\n",
+                 meter.AddSample(runtime.Now(), progress.bytes_done, progress.bytes_total));
+    }
+  };
+  co_return co_await Race(runtime, std::move(work), print_progress());
+}
+
+}  // namespace
+
+Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string directory) {
+  CO_ASSIGN_OR_RETURN(const ClusterAccess cluster, MakeClusterAccess(client, peer));
+  CO_ASSIGN_OR_RETURN(directory, ResolvePath(directory));
+  CO_RETURN_IF_ERROR(co_await cluster.runtime.file_system().CreateDirectories(directory));
+  CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(directory, 0s));
+  BackupProgress progress;
+  CO_RETURN_IF_ERROR(co_await RunWithProgress(cluster.runtime, progress,
+                                              CreateBackup(cluster, directory, progress)));
+  fmt::print("The backup in {} is complete and verified: {}, of which {} bytes were copied.\n",
+             directory, FormatSize(progress.bytes_total), progress.bytes_received);
+  co_return {};
+}
+
+Task<Status> RunBackupVerification(Runtime& runtime, std::string directory) {
+  CO_ASSIGN_OR_RETURN(directory, ResolvePath(directory));
+  CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(directory, 0s));
+  BackupProgress progress;
+  CO_RETURN_IF_ERROR(
+      co_await RunWithProgress(runtime, progress, VerifyBackup(runtime, directory, progress)));
+  fmt::print("The backup in {} is intact: {}.\n", directory, FormatSize(progress.bytes_total));
+  co_return {};
+}
+
+Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions options) {
+  CO_ASSIGN_OR_RETURN(const ClusterAccess cluster, MakeClusterAccess(client, peer));
+  CO_ASSIGN_OR_RETURN(options.directory, ResolvePath(options.directory));
+  CO_ASSIGN_OR_RETURN(options.scratch_directory,
+                      ResolvePath(fmt::format("{}/pinkv-restore-{:016x}", options.scratch_directory,
+                                              cluster.runtime.GetRandom())));
+  CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(options.directory, 0s));
+  BackupProgress progress;
+  SlotSet restored_slots;
+  const Status status = co_await RunWithProgress(
+      cluster.runtime, progress, RestoreBackup(cluster, options, progress, restored_slots));
+  if (!status) {
+    const ErrorCode code = status.error().code;
+    co_return MakeError(code, "{}\nNot restored: --slots {}{}", status.error(),
+                        (options.slots - restored_slots).ToString(),
+                        code == ErrorCode::kAlreadyExists
+                            ? "\nAdd --replace to discard the keys in those slots."
+                            : "");
+  }
+  fmt::print("Restored {} slots: {}.\n", restored_slots.size(), FormatSize(progress.bytes_done));
+  co_return {};
+}
+
+}  // namespace pinkv

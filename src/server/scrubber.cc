@@ -1,0 +1,53 @@
+#include "server/scrubber.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "transfer/file_verification.h"
+
+namespace pinkv {
+namespace {
+
+// Files are visited in the cyclic order of their checksums. That order is stable while files come
+// and go, and its random start lets a node that restarts often still cover every file.
+Task<Error> FindDamage(Runtime& runtime, Store& store, Duration interval) {
+  uint64_t cursor = runtime.GetRandom();
+  while (true) {
+    const FileSet& files = store.leases().current_checkpoint().files;
+    const auto file_count = static_cast<int64_t>(files.size());
+    // The cap keeps an empty or small copy from sleeping through its growth.
+    const MonotonicTime next_start =
+        runtime.Now() + std::min<Duration>(interval / (file_count + 1), 10min);
+    if (!files.empty()) {
+      FileSetEntry next = *std::ranges::min_element(
+          files, {}, [&](const FileSetEntry& entry) { return entry.file->checksum() - cursor; });
+      cursor = next.file->checksum() + 1;
+      const Status status = co_await VerifyFile(store.context().files, std::move(next));
+      if (!status) co_return status.error();
+    }
+    co_await runtime.SleepUntil(next_start);
+  }
+}
+
+size_t CountOtherVoters(const CopyContext& context) {
+  const auto& shards = context.cluster.view()->shards;
+  const auto entry = shards.find(context.shard);
+  if (entry == shards.end()) return 0;
+  return std::ranges::count_if(entry->second.record.members, [&](const Member& member) {
+    return member.is_voter && member.copy != context.self.copy;
+  });
+}
+
+}  // namespace
+
+Task<> ScrubCopy(CopyContext& context, Replicator& replicator, Duration interval) {
+  const Error damage = co_await FindDamage(context.runtime, context.store, interval);
+  LogError("{}: the scrubber found damage: {}", context.GetName(), damage);
+  while (CountOtherVoters(context) < 2) co_await context.cluster.changed().Wait();
+  // If the handover fails, stopping the copy causes a failover instead.
+  (void)co_await replicator.Resign();
+  while (CountOtherVoters(context) < 2) co_await context.cluster.changed().Wait();
+  context.store.context().report_failure({ErrorCode::kCorruption, damage.message});
+}
+
+}  // namespace pinkv

@@ -1,0 +1,21 @@
+#include "transfer/file_verification.h"
+
+#include "transfer/chunks.h"
+
+namespace pinkv {
+
+Task<Status> VerifyFile(FileRegistry& files, FileSetEntry entry) {
+  CO_ASSIGN_OR_RETURN(const SectionDirectory directory, co_await entry.file->ReadDirectory());
+  const std::vector<transfer::Chunk> chunks =
+      transfer::ListChunks(directory.DropSlots(entry.dropped_slots));
+  for (auto remaining = std::span(chunks); !remaining.empty();) {
+    const std::span<const transfer::Chunk> selected = SelectNextRead(remaining);
+    remaining = remaining.subspan(selected.size());
+    co_await files.scheduler().Acquire(files.runtime(), WorkClass::kMaintenance,
+                                       CountBytes(selected));
+    CO_RETURN_IF_ERROR(co_await ReadVerifiedChunks(*entry.file->data_file(), selected));
+  }
+  co_return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,17 @@
+rule_files: [../../packaging/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'pinkv_copy_primary{instance="a",shard="0"}', values: "0x15"}
+      - {series: 'pinkv_copy_primary{instance="a",shard="1"}', values: "0x15"}
+      - {series: 'pinkv_copy_primary{instance="b",shard="1"}', values: "1x15"}
+      - {series: 'pinkv_shard_caught_up_copies{instance="b",shard="1"}', values: "2x15"}
+      - {series: 'pinkv_copy_disk_bytes{instance="a",shard="0"}', values: "100x15"}
+      - {series: 'pinkv_free_disk_bytes{instance="a"}', values: "10x15"}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="PinkvShardHasNoPrimary",shard="0"}', value: 1}
+          - {labels: '{alertname="PinkvShardLacksCopies",shard="1"}', value: 1}
+          - {labels: '{alertname="PinkvDiskNearlyFull"}', value: 1}

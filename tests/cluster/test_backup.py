@@ -1,0 +1,139 @@
+"""Backup, restore and the scrubber."""
+
+import random
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import compute_slot, wait_until
+
+KEY_COUNT = 600
+MEMBER_COUNT = 5000
+
+
+def make_value(index):
+    return random.Random(index).randbytes(4000)
+
+
+def write_data(cluster):
+    with cluster.create_client() as client:
+        for index in range(KEY_COUNT):
+            client.execute_command("SET", f"key:{index}", make_value(index))
+        members = [item for index in range(MEMBER_COUNT) for item in (index, f"player:{index}")]
+        client.execute_command("ZADD", "board", *members)
+        client.execute_command("HSET", "cart", "item", 2)
+        client.execute_command("PEXPIREAT", "cart", 4_000_000_000_000)
+        client.execute_command("DEL", "key:0")
+
+
+def assert_data(cluster):
+    with cluster.create_client() as client:
+        assert client.execute_command("GET", "key:0") is None
+        for index in range(1, KEY_COUNT):
+            assert client.execute_command("GET", f"key:{index}") == make_value(index)
+        assert client.execute_command("ZCARD", "board") == MEMBER_COUNT
+        assert client.execute_command("ZRANK", "board", "player:4321") == 4321
+        assert client.execute_command("PEXPIRETIME", "cart") == 4_000_000_000_000
+    cluster.run_admin_command("verify")
+
+
+def create_backup(cluster, directory):
+    """Returns the number of bytes copied."""
+    output = cluster.run_admin_command("backup", "--output-dir", directory).stdout
+    return int(re.search(r"(\d+) bytes were copied", output)[1])
+
+
+def damage_file(directory, pattern):
+    path = max(Path(directory).rglob(pattern), key=lambda path: path.stat().st_size)
+    with path.open("r+b") as file:
+        file.seek(100)
+        file.write(b"damaged!")
+
+
+def test_restores_into_cluster_with_other_shards(start_cluster, tmp_path):
+    source = start_cluster(shard_count=2)
+    write_data(source)
+    create_backup(source, tmp_path)
+    target = start_cluster(shard_count=3)
+    target.run_admin_command("restore", "--input-dir", tmp_path)
+    assert_data(target)
+    target.stop_cluster()
+    target.start_cluster()
+    assert_data(target)
+
+    refused = target.run_admin_command("backup", "--output-dir", tmp_path, check=False)
+    assert "another cluster" in refused.stderr
+
+
+def test_restore_replaces_keys_only_on_request(cluster, tmp_path):
+    write_data(cluster)
+    create_backup(cluster, tmp_path)
+    with cluster.create_client() as client:
+        client.execute_command("SET", "key:0", "newer")
+        refused = cluster.run_admin_command("restore", "--input-dir", tmp_path, check=False)
+        assert refused.returncode != 0
+        assert "--replace" in refused.stderr
+        assert client.execute_command("GET", "key:0") == b"newer"
+    cluster.run_admin_command("restore", "--input-dir", tmp_path, "--replace")
+    assert_data(cluster)
+
+
+def test_repeated_backup_copies_only_new_and_damaged_files(cluster, tmp_path):
+    write_data(cluster)
+    full_bytes = create_backup(cluster, tmp_path)
+    with cluster.create_client() as client:
+        client.execute_command("SET", "later", "value")
+    assert 0 < create_backup(cluster, tmp_path) < full_bytes / 100
+
+    damage_file(tmp_path, "*.range")
+    for command in (["--verify-only"], ["--replace"]):
+        result = cluster.run_admin_command("restore", "--input-dir", tmp_path, *command, check=False)
+        assert result.returncode != 0
+        assert "checksum" in result.stderr
+    assert create_backup(cluster, tmp_path) > 0
+    cluster.run_admin_command("restore", "--input-dir", tmp_path, "--verify-only")
+
+
+def test_backup_is_complete_while_slots_migrate(start_cluster, tmp_path):
+    source = start_cluster(shard_count=3, node_count=4)
+    target = start_cluster(shard_count=2)
+    write_data(source)
+    stop = threading.Event()
+
+    def migrate_repeatedly():
+        migration_count = 0
+        while not stop.is_set() or migration_count < 3:
+            source.migrate_slots(f"3000-9000,{compute_slot('board')}", migration_count % 3)
+            migration_count += 1
+
+    with ThreadPoolExecutor() as pool:
+        migrations = pool.submit(migrate_repeatedly)
+        try:
+            for round_index in range(5):
+                with source.create_client() as client:
+                    client.execute_command("SET", "{board}round", round_index)
+                create_backup(source, tmp_path)
+                target.run_admin_command("restore", "--input-dir", tmp_path, "--replace")
+                assert_data(target)
+                with target.create_client() as client:
+                    assert int(client.execute_command("GET", "{board}round")) == round_index
+        finally:
+            stop.set()
+        migrations.result()
+    stored_bytes = sum(path.stat().st_size for path in tmp_path.rglob("*") if path.is_file())
+    assert stored_bytes < 3 * KEY_COUNT * len(make_value(0))
+
+
+def test_scrubber_repairs_damaged_primary(start_cluster):
+    cluster = start_cluster(shard_count=1, scrub_interval="1s")
+    write_data(cluster)
+    cluster.run_admin_command("verify")  # Takes a checkpoint on every copy.
+    name = cluster.get_primary(0)["node"]
+    (node,) = (node for node in cluster.get_status()["nodes"] if node["name"] == name)
+    damage_file(node["data_dir"], "*.values")
+
+    wait_until(lambda: "installed the checkpoint" in cluster.read_log(name), "a full sync")
+    assert "the scrubber found damage" in cluster.read_log(name)
+    cluster.wait_until_healthy()
+    assert_data(cluster)
