@@ -1,0 +1,48 @@
+# Authentication and TLS
+
+Anyone who reached a port could read, write and move the data. The options below are reasoned unless they have numbers.
+
+## Where TLS runs
+
+| Option | Verdict |
+| --- | --- |
+| OpenSSL on the descriptor | It bypasses io_uring and the simulator |
+| Kernel TLS | It needs a kernel module, and control messages for alerts |
+| A `Socket` decorator with OpenSSL's memory BIOs | One more copy in each direction |
+| **The same, with a BIO over the wrapped socket's buffers** | Chosen. Without TLS the decorator does not exist. |
+
+Output is encrypted at the end of the turn, so a pipeline's replies share one record. A step encrypts 256 KiB and then waits for the
+kernel, so a 64 MiB value neither stalls the loop nor is held as ciphertext too.
+
+`bench/tls-cost`, medians of six runs (docs/security.md has the ranges): client TLS raised the nodes' CPU time from 24 to 30 us for a GET
+and from 54 to 71 us for a SET. With 16 requests in flight a GET went from 3.1 to 3.7 us, and a SET did not change measurably. Peer TLS was
+within the noise everywhere, presumably because peers exchange batches. The machine was overloaded fourfold and all ranges overlap.
+
+### A handshake took 4.4 ms
+
+`perf` showed generic big-number code. Wrong guess: Debian's static library lacks the assembly routines; it has them. The machine's OpenSSL
+configuration preferred P-384, which OpenSSL 3.0 does not optimize. With P-256 a connection cost 0.8 ms, and with X25519 fixed in the code
+0.7 to 0.9 ms. The fixed list was not kept: it would override the operator's policy and exclude later groups. A client port accepts one TLS
+connection per turn to spread bursts. Handshakes on worker threads would be the next step, and election requests, which each open a
+connection, would gain from reusing one.
+
+## Peers
+
+Mutual TLS alone would make certificates mandatory, so the base is an HMAC challenge-response. If the client proves first, a stranger gets
+nothing to guess against, but a request waits two more round trips. If the server proves first, it waits one. Elections pay this several
+times, so the server proves first and the secret must have 32 bytes.
+
+Nodes also call each other's seed ports. Using the administrator's password there would send it to whatever has the port, so `NODEAUTH`
+repeats the exchange in RESP.
+
+## Permissions
+
+One check precedes both execution and queueing in `MULTI`. It cannot be in the parser, which reads 32 requests ahead while an `AUTH` among
+them changes the user. For the same reason an unauthenticated connection is parsed one request at a time: otherwise a large `SET`
+pipelined behind `AUTH` would hit the limits for unauthenticated requests.
+
+## Failures found by the tests with real processes
+
+- Wrong guess: etcd answers a request without a token with "user name is empty". With client certificates, version 3.4 answers "permission
+  denied", and running nodes never logged in after `auth enable`. That error now renews the token once too.
+- With CLI11's `envname`, `PINKV_TLS_CA_FILE` overrode an explicit `--tls-ca-file`, because unselected subcommands shared the variable.
