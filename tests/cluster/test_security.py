@@ -293,3 +293,13 @@ def check_node_settings(build, settings):
     required = {"name": "n", "data-dir": "d", "etcd": "127.0.0.1:1", "port": 1}
     flags = format_flags(required | {"advertise": "127.0.0.1"} | settings)
     return build.run_pinkv("node", "--check", *flags, check=False)
+
+
+def test_backup_and_restore_need_peer_credentials(secured_cluster, credentials, tmp_path):
+    backup = ["backup", "--output-dir", tmp_path / "backup"]
+    restore = ["restore", "--input-dir", tmp_path / "backup", "--replace"]
+    secret_file = credentials.get_secret_settings()["cluster-secret-file"]
+    flags = format_flags(credentials.get_tls_settings() | {"cluster-secret-file": secret_file})
+    assert "cluster-secret" in secured_cluster.run_admin_command(*backup, check=False).stderr
+    assert "complete" in secured_cluster.run_admin_command(*backup, *flags).stdout
+    assert "16384 slots" in secured_cluster.run_admin_command(*restore, *flags).stdout
