@@ -12,7 +12,7 @@ CXX_FILES = $(shell find src bench tests -name '*.cc' -o -name '*.h' | grep -v n
 NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json,\
                   $(wildcard tests/cluster/*/package-lock.json))
 CONDA := build/conda
-CONDA_PACKAGES := python pytest pytest-xdist redis-py=7 ruff=0.16 valkey-server=9.1
+CONDA_PACKAGES := python=3.11 redis-py=7 ruff=0.16 valkey-server=9.1
 
 .PHONY: all configure demo test unit-test cluster-test compatibility-test lint format clean
 .NOTPARALLEL:
@@ -41,7 +41,9 @@ cluster-test: all $(NODE_MODULES)
 
 # Compares with Valkey, and repeats the client tests with redis-py 7 and valkey-cli.
 compatibility-test: all $(NODE_MODULES) $(CONDA)/installed
-	PATH="$(CURDIR)/$(CONDA)/bin:$$PATH" python $(PYTEST) -k 'conda or test_stock_clients'
+	PATH="$(CURDIR)/$(CONDA)/bin:$$PATH" \
+	  PYTHONPATH="$(CURDIR)/$(CONDA)/lib/python3.11/site-packages" \
+	  $(PYTHON) $(PYTEST) -k 'conda or test_stock_clients'
 
 lint: configure $(CONDA)/installed
 	tools/install-packages lint
