@@ -7,7 +7,8 @@ PYTEST_FLAGS ?=
 
 # Debian's Python packages need Debian's interpreter.
 PYTHON := /usr/bin/python3
-PYTEST = -m pytest --build-dir=build/$(PRESET) --numprocesses=$(CLUSTER_JOBS) $(PYTEST_FLAGS)
+PYTEST = -m pytest tests/cluster --build-dir=build/$(PRESET) \
+           --numprocesses=$(CLUSTER_JOBS) $(PYTEST_FLAGS)
 CXX_FILES = $(shell find src bench tests -name '*.cc' -o -name '*.h' | grep -v node_modules)
 NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json,\
                   $(wildcard tests/cluster/*/package-lock.json))

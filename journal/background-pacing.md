@@ -57,3 +57,9 @@ millisecond:
 - The only signal is disk latency, so a saturated link or CPU does not lower the rate. Steps are charged
   by bytes, not by operations.
 - After a stable limit is lifted, a sixfold rise takes about 45 s.
+
+## A configured floor
+
+`min-transfer-rate` gives transfers, and separately local work, a floor at any commit latency. On a shared disk where version 5 decayed to
+3 MB/s, a floor of 150 MB/s shortened a sync from 177 s to 48 s ([baseline.md](baseline.md)). It is off by default, because a floor above the
+spare bandwidth stalls commits.

@@ -12,3 +12,5 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | A retired node did not count towards `init`'s node count | A replacement before the first placement left all shards unplaced | Simulator, convergence: seed 498 | All registered nodes count; three must be eligible | `ShardsArePlacedIfANodeIsReplacedFirst` |
 | A copy skips a digest until its checkpoint has been retried after a full disk | `verify` failed on a healthy shard | Simulator: seeds 773, 3898, 9128 | `verify` starts again for up to 10 s | `VerifyIsRepeatedIfACopySkipsTheDigest` |
 | Two different structs were named `pinkv::Member` | Undefined behavior: the linker may mix their template instantiations | A compile error in the first file that included both | Renamed one to `CollectionMember` | `tests/simulation/scenarios/scenario.cc` includes both |
+| A command read range-index blocks while it held its key's lock | A 10-million-member leaderboard served about 4,000 of 6,000 requests/s; the rest timed out | `bench/main-job` at full size | [Waiting commands load their blocks without the lock](member-prefetch.md) | `bench/main-job` |
+| On a disk with noisy latency, the adaptive background rate fell to its floor | A sync slowed to 3 MB/s, and a migration of 644 MB took 253 s | `bench/main-job` at full size | `min-transfer-rate` bounds the effect; it does not correct the controller | `BackgroundSchedulerTest.FloorHoldsUnderFrequentStalls` |

@@ -1,0 +1,53 @@
+# Baseline
+
+Commit `3a0f0732f77ad5dfad800dd8b06faf542a803e7b`, tagged `baseline`, is the first that passes the [main job](../docs/main-job.md) at full size.
+
+    make && bench/main-job
+
+That is two shards of 2 GB of values (11.6 million keys), a leaderboard of 10 million members, 1 GB of memory for each node's two copies,
+30,000 checked requests/s and moves at 150 MB/s.
+
+To compare a later commit, run its script on both builds: `bench/main-job --build-dir BASELINE/build/release`. The figures below were
+taken that way too. With default flags the two scripts apply the same settings, but the baseline's own has no memory floor for small sizes.
+
+## Hardware
+
+One VM with 32 AMD EPYC cores, 125 GiB of memory and one ext4 virtual disk, on loopback. **It was shared with compilers and other clusters:
+the load average was between 85 and 125.** This is one run. Its latencies include scheduling delay, so compare commits only side by side.
+
+## Figures
+
+| Gate | Result |
+| --- | --- |
+| Wrong answers, lost writes | 0, 0; the read-back took 17,558,137 requests |
+| Client errors, timeouts and unknown outcomes in planned moves | 0 |
+| Sync attempts | 1 for each shard |
+| Checkpoints and log truncation on each source during its sync | At least 32, and 89 MB |
+| `pinkv verify` | Passes |
+| Peak resident size | 790 of 954 MiB |
+
+| Phase | Writes/s | Write p99, p99.9 (ms) | Read p99, p99.9 (ms) | Longest stall (ms) | Writes/s per core |
+| --- | --- | --- | --- | --- | --- |
+| Steady | 17,994 | 42, 80 | 39, 76 | 105 | 7,047 |
+| Replacement | 17,968 | 54, 132 | 48, 124 | 241 | 4,947 |
+| Migration | 17,996 | 79, 215 | 71, 180 | 248 | 6,660 |
+| Failover | 17,999 | 124, 264 | 157, 489 | 385 | |
+
+| Step | Size | Duration | Rate |
+| --- | --- | --- | --- |
+| Preload | 4 GB and 10 million members | 238 s | |
+| Replacement | 6,040 MB | 48.5 s | 125 MB/s: 150 during the download, then about 7 s to install and catch up |
+| Migration | 628 MB | 18.6 s | 34 MB/s |
+| Restart until healthy | Two copies | 8.4 s | |
+
+The migration's files moved at 50 MB/s. The likely cause is that the target's primary receives each byte once and sends it twice, all under
+one ceiling of 150 MB/s.
+
+## The run before it
+
+The first full-size run had no wrong answer or lost write, but 623,774 timeouts, a sync of 177 s and a migration of 253 s.
+
+- Cache misses on the leaderboard were serial: see [member-prefetch.md](member-prefetch.md).
+- The sync began at 150 MB/s and decayed to 3 MB/s within 100 s. That rate is its share of the controller's floor of 16 MiB/s, so the controller
+  evidently took the shared disk's noise for congestion. A higher built-in floor would stall commits on slow disks (reasoned), so the floor
+  became the setting `min-transfer-rate`. The benchmark sets it, which also keeps a change of the controller from changing the workload.
