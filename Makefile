@@ -15,7 +15,7 @@ NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json
 CONDA := build/conda
 CONDA_PACKAGES := python=3.11 redis-py=7 ruff=0.16 valkey-server=9.1
 
-.PHONY: all configure demo test unit-test cluster-test compatibility-test lint format clean
+.PHONY: all configure demo package test unit-test cluster-test compatibility-test lint format clean
 .NOTPARALLEL:
 
 all: configure
@@ -28,6 +28,9 @@ configure:
 demo: all
 	@bench/main-job --build-dir build/$(PRESET) --data-dir build \
 	  --shard-size 128MB --members 500000 --transfer-rate 30MB --rate 4000
+
+package: all
+	cpack --config build/$(PRESET)/CPackConfig.cmake -B build/package
 
 test: unit-test cluster-test
 
