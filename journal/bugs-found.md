@@ -14,3 +14,5 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | Two different structs were named `pinkv::Member` | Undefined behavior: the linker may mix their template instantiations | A compile error in the first file that included both | Renamed one to `CollectionMember` | `tests/simulation/scenarios/scenario.cc` includes both |
 | A command read range-index blocks while it held its key's lock | A 10-million-member leaderboard served about 4,000 of 6,000 requests/s; the rest timed out | `bench/main-job` at full size | [Waiting commands load their blocks without the lock](member-prefetch.md) | `bench/main-job` |
 | On a disk with noisy latency, the adaptive background rate fell to its floor | A sync slowed to 3 MB/s, and a migration of 644 MB took 253 s | `bench/main-job` at full size | `min-transfer-rate` bounds the effect; it does not correct the controller | `BackgroundSchedulerTest.FloorHoldsUnderFrequentStalls` |
+| The directory lock of a killed process was released before its io_uring writes completed | A write could land during or after the next process's recovery | An experiment: content changed after the lock in 14 of 30 kills. Not observed in pinkv itself | Each open file has a lock that its pending writes keep; a start waits for all of them | `test_restart_waits_for_the_writes_of_a_killed_process` |
+| Deletion of unleased files had the lowest I/O priority, and nothing waited for it | During syncs, obsolete files accumulated across checkpoints on top of the lease cap | Real processes, file sizes: up to 4.3 MB of them beside a 4 MiB cap | A publication first waits for the previous one's deletions | `test_ten_stalling_syncs_finish_under_a_tight_cap` |

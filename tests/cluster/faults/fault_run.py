@@ -2,6 +2,7 @@
 
 import random
 from contextlib import closing, contextmanager
+from pathlib import Path
 
 from harness import wait_until
 from history.checker import check_history
@@ -24,6 +25,20 @@ class FaultRun:
         """Returns a node that has a copy in `role`."""
         shard_id = self.generator.randrange(self.cluster.shard_count)
         return self.generator.choice(self.cluster.get_copies(shard_id, role))["node"]
+
+
+def is_process_paused(pid):
+    """The io_uring workers are exempt: they create, rename and delete no file."""
+    try:
+        lines = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return all("(iou-" in line or line.rpartition(") ")[2].startswith("T") for line in lines)
+
+
+def wait_until_paused(cluster, name):
+    pid = cluster.get_pid(name)
+    wait_until(lambda: is_process_paused(pid), f"{name} is paused", interval=0.001)
 
 
 def wait_until_settled(cluster):

@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from copy_directory import list_copy_directories
-from fault_run import run_checked_load
+from fault_run import run_checked_load, wait_until_paused
+
+from harness import Connection, ReplyError
 
 ROUND_COUNT = 4
 
@@ -39,6 +41,19 @@ def test_shards_serve_while_a_node_is_paused(start_run):
             run.recorder.wait_for_writes()
             run.cluster.resume_node(name)
             time.sleep(run.generator.uniform(0, 2))
+
+
+def test_primary_answers_no_read_that_it_cannot_confirm(start_cluster):
+    """To the primary, paused replicas look like replicas that have elected its successor."""
+    cluster = start_cluster(shard_count=1)
+    with Connection(cluster.get_primary(0)["address"]) as connection:
+        connection.execute_command("SET", "key", "value")
+        for replica in cluster.get_copies(0, "replica"):
+            cluster.pause_node(replica["node"])
+            wait_until_paused(cluster, replica["node"])
+        connection.socket.settimeout(3)
+        with pytest.raises((ReplyError, TimeoutError)):
+            connection.execute_command("GET", "key")
 
 
 def test_overlapping_crashes_and_pauses(start_run):

@@ -4,10 +4,9 @@ import random
 import re
 import time
 from collections import defaultdict
-from pathlib import Path
 
 from copy_directory import list_copy_directories, read_copy_snapshot
-from fault_run import run_checked_load
+from fault_run import run_checked_load, wait_until_paused
 
 from harness import Connection, ReplyError, wait_until
 
@@ -20,15 +19,6 @@ OVERWRITE_FLAGS = (
     *("--workload", "set=9,zincrby=1", "--value-size", 1000, "--zipf", 0, "--members", 20_000),
     *("--threads", 1, "--connections", 2, "--duration", "1h", "--timeout", "120s"),
 )
-
-
-def is_process_paused(pid):
-    """The io_uring workers are exempt: they create, rename and delete no file."""
-    try:
-        lines = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
-    except (FileNotFoundError, ProcessLookupError):
-        return False
-    return all("(iou-" in line or line.rpartition(") ")[2].startswith("T") for line in lines)
 
 
 class CopyMonitor:
@@ -81,10 +71,9 @@ class RetentionMonitor:
         return holders
 
     def _read_snapshots(self, name):
-        pid = self.cluster.get_pid(name)
         self.cluster.pause_node(name)
         try:
-            wait_until(lambda: is_process_paused(pid), f"{name} is paused", interval=0.001)
+            wait_until_paused(self.cluster, name)
             return {
                 directory: read_copy_snapshot(directory)
                 for directory in list_copy_directories(self.cluster.directory / name)

@@ -1,0 +1,68 @@
+# Checking the promises on real processes and machines
+
+## Problem
+
+The simulator replaces io_uring, threads, TCP and etcd. A second check has to use the real ones, and
+judge only what clients receive and what is on disk.
+
+## A checker without search
+
+| Option | Result |
+| --- | --- |
+| Search for a linearization | Exponential in the unknown outcomes, and one run has hundreds (reasoned). Kept as the oracle of a unit test: both checkers agree on 20,000 random histories. |
+| Plain SET and GET with unique values | A lost write that is overwritten before a read leaves no trace (reasoned) |
+| Append to one value, as in list-append tests | APPEND logs the whole string, so the cost is quadratic (reasoned) |
+| **Each write reveals its position** | `SET GET` returns the predecessor. A leaderboard transaction increments a version and copies it to a receipt key, which resolves an unknown outcome afterwards. |
+
+Objects are checked one at a time. A synthetic history with one object of each kind, each about the
+size of a 30-minute run (1.8 million operations, 2,471 unknown), took 39 CPU seconds and 0.9 GB.
+
+## Runs on separate VMs
+
+Four 2-core nodes with four shards, three etcd members and one client machine. `pinkv-bench` sent
+5,000 requests per second over 40 MB, 16 processes recorded, and migrations, failovers and node
+replacements ran throughout. No run had a violation or a lost write, and `verify` passed after each.
+
+| Faults | Seconds | Acknowledged recorded writes, reads | Unknown writes | Migrations, failovers, replacements | Longest stall |
+| --- | --- | --- | --- | --- | --- |
+| Power loss: 5 of one node, 5 of all (once with all of etcd) | 110 | 41,000, 174,073 | 533 | 22, 48, 10 | 6.9 s |
+| 13 partitions of 5 s (3 one-way), 4 pauses | 130 | 29,348, 127,897 | 383 | 3, 35, 4 | 12.7 s |
+| Two nodes destroyed and replaced in turn; the second returned after the load | 130 | 38,133, 150,544 | 116 | 143, 45, 6 | 0.8 s |
+| Partitions of 3 s (also one-way and partial), pauses, 10 power losses (3 of all nodes) | 200 | 49,237, 199,672 | 598 | 159, 74, 11 | 4.8 s |
+| 20 IOPS disks, 20% packet loss, pauses, 4 power losses; a 16 MiB lease cap | 150 | 29,619, 111,573 | 492 | 134, 50, 14 | 7.1 s |
+
+The first two runs preceded both fixes below, and only the last had both. This power loss keeps
+completed direct writes, and any fsync saves all renames, so it says little about a missing sync.
+That rests on the simulator.
+
+The second run finished only three migrations. Each failover of the target restarted a 21 MB download
+from zero, so one migration took 57 s; that is not fixed. The recorder now mostly moves single slots.
+In the same run an etcd member returned from a partition and left etcd without a leader for 3 s. Later
+runs used etcd's `--pre-vote`. The stalls during partitions were not analysed further.
+
+## Writes that outlive SIGKILL
+
+A C program locked a directory, submitted 32 direct writes of 1 MiB and killed itself. Its parent took
+the lock and read the last block twice. The content changed in between in 14 of 30 trials. A pending
+request keeps its file description, and so a `flock` on the file: waiting for that gave 0 of 30, after
+at most 71 ms. The node now does so. Registering the directory's descriptor with each ring would
+depend on the order of the ring's teardown (reasoned).
+
+## Measuring P5
+
+The first monitor counted every obsolete byte against the cap, and both tests failed. That was wrong:
+a checkpoint can make more than the cap obsolete with no lease at all. The breakdown also showed a
+real defect, a deletion backlog that lasted for seconds. The monitor now counts a file once a lease
+has kept it, or once it outlives a further checkpoint. With unchanged caps and loads, the ten-sync test
+failed in 1 of 3 runs before the fix and 0 of 11 after it. The peak equals the cap.
+
+## Mutations of the server
+
+| Mutation | Result |
+| --- | --- |
+| Reply before the commit | `stale-read` |
+| Replica reads without a read index | `stale-read` |
+| No cap | The file sizes exceed it |
+| The log is released despite leases | A leased address is missing |
+| A restarted disk is trusted | The old-directory tests fail, but by a timeout: the cluster does not recover, so the history is never checked |
+| Primary reads without confirmation | **Not caught** by the pause tests; presumably the resumed primary notices its lost quorum first. Added `test_primary_answers_no_read_that_it_cannot_confirm`. |
