@@ -50,6 +50,11 @@ ReadyOrTask<Status> Collection::Open() {
   return ReadInlineMembers();
 }
 
+CollectionMember Collection::DecodeField(std::string_view name, std::string_view value) const {
+  if (is_sorted()) return {.name = name, .score = LoadFixed<double>(value.begin())};
+  return {.name = name, .value = value};
+}
+
 Task<Status> Collection::ReadInlineMembers() {
   CO_ASSIGN_OR_RETURN(const std::string_view value, co_await transaction_.ReadValue(key_));
   co_return inline_members_.Load(value);
@@ -119,12 +124,13 @@ Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, 
     return visit_member({.name = name, .score = score});
   };
   const auto visit_field = [&](std::string_view name, std::string_view value) {
-    return visit_member({.name = name, .value = value});
+    return visit_member(DecodeField(name, value));
   };
   for (;; step = {}) {
     const uint64_t rank = is_ascending ? range.begin : range.end - 1;
-    Task<Status> scan = is_sorted() ? index.ScanScores(index_key_, rank, direction, visit_score)
-                                    : index.ScanFields(index_key_, rank, direction, visit_field);
+    Task<Status> scan = is_sorted() && !uses_storage_order_
+                            ? index.ScanScores(index_key_, rank, direction, visit_score)
+                            : index.ScanFields(index_key_, rank, direction, visit_field);
     CO_RETURN_IF_ERROR(co_await scan);
     if (range.size() == 0) co_return {};
     co_await transaction_.runtime().Yield();
@@ -156,9 +162,7 @@ Task<Result<uint64_t>> Collection::ScanFromCursor(uint64_t cursor, uint64_t coun
       next_cursor = hash;
       return false;
     }
-    const CollectionMember member =
-        is_sorted() ? CollectionMember{.name = name, .score = LoadFixed<double>(value.begin())}
-                    : CollectionMember{.name = name, .value = value};
+    const CollectionMember member = DecodeField(name, value);
     last_hash = hash;
     ++visited_count;
     step.AddMember(member);
@@ -219,6 +223,11 @@ void Collection::Remove(const CollectionMember& current) {
   } else {
     transaction_.WriteField(info_.collection, current.name, /*existed=*/true, std::nullopt);
   }
+}
+
+ReadyOrTask<Status> Collection::SpillMembers() {
+  if (!is_indexed() || !transaction_.IsSpillDue(info_.collection)) return Status();
+  return transaction_.SpillNewCollection(info_.collection);
 }
 
 void Collection::Clear() {

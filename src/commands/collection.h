@@ -40,6 +40,11 @@ class Collection {
   Collection(const Collection&) = delete;
   Collection& operator=(const Collection&) = delete;
 
+  // Of a new collection.
+  void set_expiry(UnixMillis expiry) { info_.expiry = expiry; }
+  UnixMillis expiry() const { return info_.expiry; }
+  const Key& key() const { return key_; }
+
   // An absent key is an empty collection. Fails with WRONGTYPE for a key of another type.
   ReadyOrTask<Status> Open();
 
@@ -52,6 +57,9 @@ class Collection {
   ReadyOrTask<Result<std::optional<CollectionMember>>> Find(std::string_view name);
   // Sorted sets: the number of members that precede `bound`.
   ReadyOrTask<Result<uint64_t>> CountBelow(const CollectionMember& bound);
+  // Makes ScanRanks rank a large sorted set in the order in which the range index stores names.
+  // Finding those names in another collection then reads each of its blocks once.
+  void UseStorageOrder() { uses_storage_order_ = true; }
   // Requires range.end <= CountMembers(). A long scan yields to the event loop.
   ReadyOrTask<Status> ScanRanks(RankRange range, Direction direction, Visitor visit);
   // Visits about `count` members from `cursor`, and returns the next cursor, or 0 at the end. A
@@ -62,6 +70,9 @@ class Collection {
   // kLimitExceeded if the name exceeds kMaxMemberNameBytes.
   Status Write(const std::optional<CollectionMember>& current, CollectionMember updated);
   void Remove(const CollectionMember& current);
+  // For a new collection, while the transaction writes nothing else. Awaiting it after each Write
+  // bounds the memory that the members take, however many they are.
+  ReadyOrTask<Status> SpillMembers();
   // Takes constant time.
   void Clear();
   // Call it once, after the last edit. Deletes the key if no member is left.
@@ -71,6 +82,7 @@ class Collection {
   bool is_indexed() const { return info_.collection.value != 0; }
   bool is_sorted() const { return info_.type == ValueType::kSortedSet; }
 
+  CollectionMember DecodeField(std::string_view name, std::string_view value) const;
   Task<Status> ReadInlineMembers();
   void ScanInlineRanks(RankRange range, Direction direction, Visitor visit) const;
   void MoveToRangeIndex();
@@ -87,6 +99,7 @@ class Collection {
   CollectionKey index_key_;
   bool is_key_modified_ = true;
   bool has_indexed_removals_ = false;
+  bool uses_storage_order_ = false;
   std::string found_value_;
   InlineCollection inline_members_;
 };

@@ -13,7 +13,7 @@ Result<int64_t> ParseKeyCount(const Command& command, Arguments arguments) {
   };
   const std::optional<int64_t> count = ParseInteger(arguments[keys.count_index]);
   if (!count) return make_error(keys.count_errors->not_an_integer);
-  if (*count < 1) return make_error(keys.count_errors->not_positive);
+  if (*count < keys.min_count) return make_error(keys.count_errors->too_small);
   if (*count > (std::ssize(arguments) - keys.count_index - 1) / keys.step) {
     return make_error(keys.count_errors->too_large);
   }
@@ -50,9 +50,10 @@ Status AppendKeyNames(const Command& command, Arguments arguments,
 
 Status CommandExecution::await_resume() {
   Status status = Task::await_resume();
-  if (status && reply_.size() <= kMaxReplyBytes) [[likely]]
+  if (status) status = reply_.CheckSize();
+  if (status) [[likely]]
     return {};
-  Error error = status ? CheckReplySize(reply_).error() : std::move(status).error();
+  Error error = std::move(status).error();
   reply_.Truncate(reply_offset_);
   if (!IsUserError(error)) return std::unexpected(std::move(error));
   reply_.WriteError(error.message);

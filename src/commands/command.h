@@ -13,9 +13,6 @@
 
 namespace pinkv {
 
-// Applies to everything that one ReplyWriter writes, so to a whole MULTI block.
-inline constexpr uint64_t kMaxReplyBytes = 256 * kMiB;
-
 // Element 0 is the command name.
 using Arguments = std::span<const std::string_view>;
 
@@ -62,7 +59,7 @@ struct AclCategory {
 // The error replies for an invalid `numkeys` argument. "{}" stands for the command name.
 struct KeyCountErrors {
   std::string_view not_an_integer;
-  std::string_view not_positive;
+  std::string_view too_small;
   std::string_view too_large = "ERR syntax error";
 };
 
@@ -73,6 +70,7 @@ struct KeyPositions {
   int step = 1;
   int count_index = 0;  // The index of `numkeys`, which its keys follow; 0 if there is none.
   const KeyCountErrors* count_errors = nullptr;
+  int min_count = 1;
 };
 
 inline constexpr KeyPositions kNoKeys{};

@@ -125,6 +125,7 @@ Task<Status> RestoreMembers(CommandContext& context, Payload payload) {
     const CollectionMember member = ReadMember(payload.type, reader);
     CO_ASSIGN_OR_RETURN(const auto duplicate, co_await collection.Find(member.name));
     CO_RETURN_IF_ERROR(collection.Write(duplicate, member));
+    CO_RETURN_IF_ERROR(co_await collection.SpillMembers());
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
   co_return co_await collection.Save();

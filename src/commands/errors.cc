@@ -1,7 +1,5 @@
 #include "commands/errors.h"
 
-#include "commands/command.h"
-
 namespace pinkv {
 
 std::unexpected<Error> MakeUserError(std::string_view reply) {
@@ -16,12 +14,6 @@ bool IsUserError(const Error& error) {
   return error.code == ErrorCode::kInvalidArgument &&
          (error.message.starts_with("ERR ") || error.message == kWrongTypeError ||
           error.message == kBusyKeyError);
-}
-
-Status CheckReplySize(const ReplyWriter& reply) {
-  if (reply.size() <= kMaxReplyBytes) return {};
-  return MakeError(ErrorCode::kLimitExceeded, "reply exceeds the limit of {} bytes",
-                   kMaxReplyBytes);
 }
 
 }  // namespace pinkv

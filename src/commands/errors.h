@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "resp/reply_writer.h"
 
 namespace pinkv {
 
@@ -24,8 +23,5 @@ inline constexpr std::string_view kBusyKeyError = "BUSYKEY Target key name alrea
 [[nodiscard]] std::unexpected<Error> MakeUserError(std::string_view reply);
 [[nodiscard]] std::unexpected<Error> MakeArityError(std::string_view command_name);
 bool IsUserError(const Error& error);
-
-// Fails with kLimitExceeded past kMaxReplyBytes.
-Status CheckReplySize(const ReplyWriter& reply);
 
 }  // namespace pinkv

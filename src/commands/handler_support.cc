@@ -24,7 +24,7 @@ Task<Result<StoredString>> ReadUncachedString(Transaction& transaction, const Ke
 }  // namespace
 
 ReadyOrTask<Status> PaceLoop(CommandContext& context, uint64_t iteration_count) {
-  RETURN_IF_ERROR(CheckReplySize(context.reply));
+  RETURN_IF_ERROR(context.reply.CheckSize());
   context.iterations_since_yield += iteration_count;
   if (context.iterations_since_yield >= kIterationsPerYield) {
     context.iterations_since_yield = 0;

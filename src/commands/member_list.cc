@@ -6,6 +6,33 @@ namespace pinkv {
 namespace {
 
 constexpr uint64_t kBatchBytes = 48 * kKiB;
+// Leaves room for the other commands of a transaction.
+constexpr uint64_t kMaxInPlaceRemovalCount = kMaxTransactionMemberCount / 8 * 7;
+
+// `destination` is new, and has none of the members.
+Task<Status> AppendRanks(CommandContext& context, Collection& source, RankRange range,
+                         Collection& destination) {
+  while (range.size() > 0) {
+    MemberList batch;
+    CO_RETURN_IF_ERROR(co_await ReadBatch(source, range, batch));
+    for (const CollectionMember& member : batch.members()) {
+      CO_RETURN_IF_ERROR(destination.Write(std::nullopt, member));
+      CO_RETURN_IF_ERROR(co_await destination.SpillMembers());
+      CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+    }
+  }
+  co_return {};
+}
+
+Task<Status> CopyAllExcept(CommandContext& context, Collection& source, RankRange excluded,
+                           uint64_t member_count) {
+  Collection remainder(context.transaction, source.key(), source.type());
+  remainder.set_expiry(source.expiry());
+  for (const RankRange range : {RankRange{0, excluded.begin}, {excluded.end, member_count}}) {
+    CO_RETURN_IF_ERROR(co_await AppendRanks(context, source, range, remainder));
+  }
+  co_return co_await remainder.Save();
+}
 
 }  // namespace
 
@@ -16,13 +43,15 @@ bool MemberList::Add(const CollectionMember& member) {
   char* end = value + member.value.copy(value, member.value.size());
   members_.push_back({{name, value}, {value, end}, member.score});
   size_bytes_ += sizeof(CollectionMember) + size;
-  return size_bytes_ <= kMaxIntermediateBytes;
-}
-
-Status MemberList::CheckSize() const {
-  if (size_bytes_ <= kMaxIntermediateBytes) return {};
-  return MakeError(ErrorCode::kLimitExceeded, "intermediate result exceeds the limit of {} bytes",
-                   kMaxIntermediateBytes);
+  if (size_bytes_ > kMaxIntermediateBytes) {
+    size_status_ =
+        MakeError(ErrorCode::kLimitExceeded, "intermediate result exceeds the limit of {} bytes",
+                  kMaxIntermediateBytes);
+  } else if (reservation_ && !reservation_->TryResize(2 * size_bytes_)) {
+    // The factor covers the tree in which the caller deduplicates or sorts the members.
+    size_status_ = reservation_->MakeRefusal("intermediate result");
+  }
+  return size_status_.has_value();
 }
 
 Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& batch) {
@@ -34,15 +63,6 @@ Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& bat
     co_return MakeError(ErrorCode::kCorruption, "collection has no member at rank {}", range.begin);
   }
   range.begin += batch.members().size();
-  co_return {};
-}
-
-Task<Status> InsertMembers(CommandContext& context, Collection& collection,
-                           const MemberList& list) {
-  for (const CollectionMember& member : list.members()) {
-    CO_RETURN_IF_ERROR(collection.Write(std::nullopt, member));
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
-  }
   co_return {};
 }
 
@@ -59,7 +79,10 @@ Task<Status> RemoveRanks(CommandContext& context, Collection& collection, RankRa
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await collection.CountMembers());
   if (range.size() == member_count) {
     collection.Clear();
-    co_return {};
+    co_return co_await collection.Save();
+  }
+  if (range.size() > kMaxInPlaceRemovalCount) {
+    co_return co_await CopyAllExcept(context, collection, range, member_count);
   }
   while (range.size() > 0) {
     MemberList batch;
@@ -69,17 +92,13 @@ Task<Status> RemoveRanks(CommandContext& context, Collection& collection, RankRa
     // The following members take the ranks of the removed ones.
     range.end = range.begin + unread.size();
   }
-  co_return {};
+  co_return co_await collection.Save();
 }
 
 Task<Status> CopyRanks(CommandContext& context, Collection& source, RankRange range,
                        const Key& destination_key) {
   Collection destination(context.transaction, destination_key, source.type());
-  while (range.size() > 0) {
-    MemberList batch;
-    CO_RETURN_IF_ERROR(co_await ReadBatch(source, range, batch));
-    CO_RETURN_IF_ERROR(co_await InsertMembers(context, destination, batch));
-  }
+  CO_RETURN_IF_ERROR(co_await AppendRanks(context, source, range, destination));
   co_return co_await destination.Save();
 }
 

@@ -15,10 +15,15 @@ inline constexpr uint64_t kMaxIntermediateBytes = 256 * kMiB;
 // Owns the members' bytes. Growth never moves a member.
 class MemberList {
  public:
-  // Copies the member. Returns false once the list exceeds kMaxIntermediateBytes.
+  // The list is charged to `quota`, unless that is null.
+  explicit MemberList(MemoryQuota* quota = nullptr) {
+    if (quota != nullptr) reservation_.emplace(*quota);
+  }
+
+  // Copies the member. Returns false once the list exceeds kMaxIntermediateBytes or the quota.
   bool Add(const CollectionMember& member);
   // Fails with kLimitExceeded if Add has returned false.
-  Status CheckSize() const;
+  Status CheckSize() const { return size_status_; }
 
   std::deque<CollectionMember>& members() { return members_; }
   const std::deque<CollectionMember>& members() const { return members_; }
@@ -28,15 +33,17 @@ class MemberList {
   std::pmr::monotonic_buffer_resource arena_;
   std::deque<CollectionMember> members_;
   uint64_t size_bytes_ = 0;
+  std::optional<MemoryReservation> reservation_;
+  Status size_status_;
 };
 
 // Adds a bounded number of the lowest members of a nonempty `range` to the empty `batch`, and drops
 // their ranks from `range`.
 Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& batch);
 
-// The caller saves the collection after these. InsertMembers requires distinct, absent members.
-Task<Status> InsertMembers(CommandContext& context, Collection& collection, const MemberList& list);
+// The caller saves the collection afterwards.
 Task<Status> RemoveMembers(CommandContext& context, Collection& collection, const MemberList& list);
+// Saves the collection, which has no other edit. A large range is removed by copying the rest.
 Task<Status> RemoveRanks(CommandContext& context, Collection& collection, RankRange range);
 
 // Replaces `destination_key`, which may be the source's key, with the members of `range`.

@@ -19,14 +19,14 @@ class MemberWriter {
     reply_.WriteArrayHeader(is_pair() && !nests_pairs_ ? 2 * member_count : member_count);
   }
 
-  // Returns false past kMaxReplyBytes, which makes ExecuteCommand fail.
+  // Returns false once the reply is too large, which makes ExecuteCommand fail.
   bool operator()(const CollectionMember& member) const {
     using enum MemberParts;
     if (nests_pairs_) reply_.WriteArrayHeader(2);
     if (parts_ == kName || is_pair()) reply_.WriteBulkString(member.name);
     if (parts_ == kValue || parts_ == kNameAndValue) reply_.WriteBulkString(member.value);
     if (parts_ == kNameAndScore) reply_.WriteDouble(member.score);
-    return reply_.size() <= kMaxReplyBytes;
+    return reply_.CheckSize().has_value();
   }
 
  private:

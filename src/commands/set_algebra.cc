@@ -30,29 +30,44 @@ void SortOperandsBySize(SetExpression& expression) {
   });
 }
 
+// Awaits `consume(std::deque<CollectionMember>&)` on batches of the operand's members, with
+// weighted scores, for as long as that yields true.
+Task<Status> ScanOperand(CommandContext& context, const SetOperand& operand, auto consume) {
+  Collection collection(context.transaction, *operand.key, operand.type);
+  CO_RETURN_IF_ERROR(co_await collection.Open());
+  collection.UseStorageOrder();
+  for (RankRange unread{0, operand.member_count}; unread.size() > 0;) {
+    MemberList batch;
+    CO_RETURN_IF_ERROR(co_await ReadBatch(collection, unread, batch));
+    for (CollectionMember& member : batch.members()) {
+      member.score = ReplaceNanWithZero(GetWeightedScore(operand, member));
+    }
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context, batch.members().size()));
+    CO_ASSIGN_OR_RETURN(const bool continues, co_await consume(batch.members()));
+    if (!continues) break;
+  }
+  co_return co_await PaceLoop(context);
+}
+
 Task<Status> EvaluateUnion(CommandContext& context, const SetExpression& expression,
                            MemberList& result) {
   // Unlike a hash table, a B-tree grows without a pause.
   absl::btree_map<std::string_view, double*> totals;
-  for (const SetOperand& operand : expression.operands) {
-    Collection collection(context.transaction, *operand.key, operand.type);
-    CO_RETURN_IF_ERROR(co_await collection.Open());
-    for (RankRange unread{0, operand.member_count}; unread.size() > 0;) {
-      MemberList batch;
-      CO_RETURN_IF_ERROR(co_await ReadBatch(collection, unread, batch));
-      for (const CollectionMember& member : batch.members()) {
-        const double score = ReplaceNanWithZero(GetWeightedScore(operand, member));
-        const auto entry = totals.lower_bound(member.name);
-        if (entry != totals.end() && entry->first == member.name) {
-          *entry->second = AggregateScores(expression.aggregate, *entry->second, score);
-        } else {
-          if (!result.Add({.name = member.name, .score = score})) co_return result.CheckSize();
-          totals.emplace_hint(entry, result.members().back().name, &result.members().back().score);
-        }
-        CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+  const auto add_batch = [&](const std::deque<CollectionMember>& batch) -> Task<Result<bool>> {
+    for (const CollectionMember& member : batch) {
+      const auto entry = totals.lower_bound(member.name);
+      if (entry != totals.end() && entry->first == member.name) {
+        *entry->second = AggregateScores(expression.aggregate, *entry->second, member.score);
+      } else {
+        if (!result.Add(member)) CO_RETURN_IF_ERROR(result.CheckSize());
+        totals.emplace_hint(entry, result.members().back().name, &result.members().back().score);
       }
+      CO_RETURN_IF_ERROR(co_await PaceLoop(context));
     }
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+    co_return true;
+  };
+  for (const SetOperand& operand : expression.operands) {
+    CO_RETURN_IF_ERROR(co_await ScanOperand(context, operand, add_batch));
   }
   co_return {};
 }
@@ -77,27 +92,25 @@ Task<Status> FilterCandidates(CommandContext& context, const SetExpression& expr
   co_return {};
 }
 
-// Visits the members of the first operand that pass the filters of all others.
-Task<Status> FilterFirstOperand(CommandContext& context, const SetExpression& expression,
-                                Collection::Visitor visit) {
-  const SetOperand& first = expression.operands.front();
-  Collection collection(context.transaction, *first.key, first.type);
-  CO_RETURN_IF_ERROR(co_await collection.Open());
-  for (RankRange unread{0, first.member_count}; unread.size() > 0;) {
-    MemberList batch;
-    CO_RETURN_IF_ERROR(co_await ReadBatch(collection, unread, batch));
-    std::deque<CollectionMember>& candidates = batch.members();
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context, candidates.size()));
-    for (CollectionMember& member : candidates) {
-      member.score = ReplaceNanWithZero(GetWeightedScore(first, member));
-    }
+// ScanOperand for the members of the first operand that pass the filters of all others.
+Task<Status> ScanFilteredOperand(CommandContext& context, const SetExpression& expression,
+                                 auto consume) {
+  const auto filter_batch = [&](std::deque<CollectionMember>& candidates) -> Task<Result<bool>> {
     for (const SetOperand& operand : std::span(expression.operands).subspan(1)) {
       CO_RETURN_IF_ERROR(co_await FilterCandidates(context, expression, operand, candidates));
       if (candidates.empty()) break;
     }
-    if (!std::ranges::all_of(candidates, visit)) break;
-  }
-  co_return {};
+    co_return co_await consume(candidates);
+  };
+  co_return co_await ScanOperand(context, expression.operands.front(), filter_batch);
+}
+
+Task<Status> FilterFirstOperand(CommandContext& context, const SetExpression& expression,
+                                Collection::Visitor visit) {
+  return ScanFilteredOperand(context, expression,
+                             [visit](const std::deque<CollectionMember>& batch) {
+                               return ReadyOrTask<Result<bool>>(std::ranges::all_of(batch, visit));
+                             });
 }
 
 }  // namespace
@@ -127,6 +140,36 @@ Task<Status> EvaluateSetExpression(CommandContext& context, SetExpression expres
   const auto add = [&](const CollectionMember& member) { return result.Add(member); };
   CO_RETURN_IF_ERROR(co_await FilterFirstOperand(context, expression, add));
   co_return result.CheckSize();
+}
+
+Task<Status> StoreSetExpression(CommandContext& context, SetExpression expression,
+                                Collection& destination) {
+  if (expression.set_operator != SetOperator::kDifference) SortOperandsBySize(expression);
+  bool may_have_duplicates = false;
+  const auto store_batch = [&](const std::deque<CollectionMember>& batch) -> Task<Result<bool>> {
+    for (CollectionMember member : batch) {
+      CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+      std::optional<CollectionMember> total;
+      if (may_have_duplicates) {
+        CO_ASSIGN_OR_RETURN(total, co_await destination.Find(member.name));
+      }
+      if (total) {
+        member.score = AggregateScores(expression.aggregate, total->score, member.score);
+        if (destination.type() == ValueType::kSet || member.score == total->score) continue;
+      }
+      CO_RETURN_IF_ERROR(destination.Write(total, member));
+      CO_RETURN_IF_ERROR(co_await destination.SpillMembers());
+    }
+    co_return true;
+  };
+  if (expression.set_operator != SetOperator::kUnion) {
+    co_return co_await ScanFilteredOperand(context, expression, store_batch);
+  }
+  for (const SetOperand& operand : expression.operands) {
+    CO_RETURN_IF_ERROR(co_await ScanOperand(context, operand, store_batch));
+    may_have_duplicates |= operand.member_count > 0;
+  }
+  co_return {};
 }
 
 Task<Result<uint64_t>> CountIntersection(CommandContext& context, SetExpression expression,

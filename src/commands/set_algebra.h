@@ -1,7 +1,7 @@
 // Unions, intersections and differences of sets and sorted sets.
 //
-// At most two inputs are open at a time, and inputs are read in batches, so memory use depends on
-// the result and not on the inputs.
+// At most two inputs are open at a time, and inputs are read in batches, so memory use does not
+// depend on the inputs.
 #pragma once
 
 #include <span>
@@ -35,6 +35,10 @@ Task<Result<SetExpression>> PrepareSetExpression(CommandContext& context, SetOpe
 // Adds the distinct resulting members to the empty `result`, in unspecified order.
 Task<Status> EvaluateSetExpression(CommandContext& context, SetExpression expression,
                                    MemberList& result);
+
+// Writes the resulting members to the new collection `destination`. Uses bounded memory.
+Task<Status> StoreSetExpression(CommandContext& context, SetExpression expression,
+                                Collection& destination);
 
 // The size of an intersection, or `limit` if that is smaller. Uses constant memory.
 Task<Result<uint64_t>> CountIntersection(CommandContext& context, SetExpression expression,

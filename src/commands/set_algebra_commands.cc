@@ -49,17 +49,19 @@ Result<MemberParts> ParseScoreOptions(Arguments options, bool stores, SetExpress
   return parts;
 }
 
-// Fills `result`, and returns the parts of a member that the reply includes.
-Task<Result<MemberParts>> ParseAndEvaluate(CommandContext& context, ValueType type,
-                                           SetOperator set_operator, bool stores,
-                                           MemberList& result) {
+struct SetRequest {
+  SetExpression expression;
+  MemberParts reply_parts = MemberParts::kName;
+};
+
+Task<Result<SetRequest>> ParseSetRequest(CommandContext& context, ValueType type,
+                                         SetOperator set_operator, bool stores) {
   const auto input_keys = context.keys.subspan(stores ? 1 : 0);
   CO_ASSIGN_OR_RETURN(SetExpression expression,
                       co_await PrepareSetExpression(context, set_operator, input_keys, type));
   const Arguments options = type == kSortedSet ? GetOptions(context) : Arguments();
   CO_ASSIGN_OR_RETURN(const MemberParts parts, ParseScoreOptions(options, stores, expression));
-  CO_RETURN_IF_ERROR(co_await EvaluateSetExpression(context, std::move(expression), result));
-  co_return parts;
+  co_return SetRequest{std::move(expression), parts};
 }
 
 Task<Status> WriteMembers(CommandContext& context, const auto& members, MemberWriter writer) {
@@ -71,10 +73,12 @@ Task<Status> WriteMembers(CommandContext& context, const auto& members, MemberWr
 }
 
 Task<Status> HandleQuery(CommandContext& context, ValueType type, SetOperator set_operator) {
-  MemberList result;
-  CO_ASSIGN_OR_RETURN(const MemberParts parts,
-                      co_await ParseAndEvaluate(context, type, set_operator, false, result));
-  const MemberWriter writer(context.reply, parts, context.reply.is_resp3());
+  CO_ASSIGN_OR_RETURN(SetRequest request,
+                      co_await ParseSetRequest(context, type, set_operator, false));
+  MemberList result(context.reply.quota());
+  CO_RETURN_IF_ERROR(
+      co_await EvaluateSetExpression(context, std::move(request.expression), result));
+  const MemberWriter writer(context.reply, request.reply_parts, context.reply.is_resp3());
   if (type == kSet) {
     context.reply.WriteSetHeader(result.members().size());
     co_return co_await WriteMembers(context, result.members(), writer);
@@ -90,11 +94,13 @@ Task<Status> HandleQuery(CommandContext& context, ValueType type, SetOperator se
 }
 
 Task<Status> HandleStore(CommandContext& context, ValueType type, SetOperator set_operator) {
-  MemberList result;
-  CO_RETURN_IF_ERROR(co_await ParseAndEvaluate(context, type, set_operator, true, result));
+  CO_ASSIGN_OR_RETURN(SetRequest request,
+                      co_await ParseSetRequest(context, type, set_operator, true));
   Collection destination(context.transaction, context.keys[0], type);
-  CO_RETURN_IF_ERROR(co_await InsertMembers(context, destination, result));
-  context.reply.WriteInteger(result.members().size());
+  CO_RETURN_IF_ERROR(
+      co_await StoreSetExpression(context, std::move(request.expression), destination));
+  CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await destination.CountMembers());
+  context.reply.WriteInteger(member_count);
   co_return co_await destination.Save();
 }
 

@@ -54,7 +54,8 @@ Task<Status> HandlePop(CommandContext& context) {
   } else if (pop_count == 0) {
     context.reply.WriteNull();
   }
-  MemberList popped;
+  CO_RETURN_IF_ERROR(CheckMemberChangeCount(pop_count));
+  MemberList popped(context.reply.quota());
   const MemberWriter writer(context.reply, MemberParts::kName);
   const auto pop = [&](const CollectionMember& member) {
     return popped.Add(member) && writer(member);

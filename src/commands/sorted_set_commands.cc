@@ -133,7 +133,8 @@ Task<Status> PopMembers(CommandContext& context, const Key& key, Direction direc
   const RankRange range = RankRange{0, member_count}.Slice(direction, 0, count);
   const MemberWriter writer(context.reply, MemberParts::kNameAndScore, nests_pairs);
   writer.WriteArrayHeader(range.size());
-  MemberList popped;
+  CO_RETURN_IF_ERROR(CheckMemberChangeCount(range.size()));
+  MemberList popped(context.reply.quota());
   const auto pop = [&](const CollectionMember& member) {
     return popped.Add(member) && writer(member);
   };

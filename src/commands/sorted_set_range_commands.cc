@@ -101,8 +101,7 @@ Task<Status> CountOrRemoveRange(CommandContext& context, RangeKind kind, bool re
   CO_ASSIGN_OR_RETURN(const RankRange ranks, co_await range.Resolve(set));
   context.reply.WriteInteger(ranks.size());
   if (!removes || ranks.size() == 0) co_return {};
-  CO_RETURN_IF_ERROR(co_await RemoveRanks(context, set, ranks));
-  co_return co_await set.Save();
+  co_return co_await RemoveRanks(context, set, ranks);
 }
 
 Task<Status> HandleCount(CommandContext& context, RangeKind kind) {

@@ -12,6 +12,9 @@ struct KeyInfo {
   ValueType type = ValueType::kString;
   UnixMillis expiry = kNoExpiry;
   CollectionId collection;  // Zero for a string or an inline collection.
+
+  // An anchor is an internal key that keeps a collection live while a transaction builds it.
+  bool IsAnchor() const { return type == ValueType::kString && collection != CollectionId{}; }
 };
 
 // Names an open value segment within one KeyIndex.

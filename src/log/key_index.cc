@@ -48,6 +48,7 @@ KeyIndex::KeyIndex(StorageContext& context, RecordLog& log, LogAddress cut)
       space_(context),
       flusher_(space_, log, cut),
       import_mutex_(context.runtime, 1),
+      large_read_mutex_(context.runtime, 1),
       segments_changed_(context.runtime),
       scope_(context.runtime) {}
 
@@ -70,7 +71,7 @@ bool KeyIndex::IsCollectionLive(SlotId slot, CollectionId collection) const {
 
 uint64_t KeyIndex::CountKeys(SlotId slot) const {
   const KeyTable* table = space_.tables().FindTable(slot);
-  return table ? table->key_count() : 0;
+  return table ? table->key_count() - table->CountAnchors() : 0;
 }
 
 uint64_t KeyIndex::CountExpiringKeysIn(const SlotSet& slots) const {
@@ -118,6 +119,11 @@ Task<> KeyIndex::RefreshCachedValues() {
 
 Task<Result<PutRecord>> KeyIndex::Read(SlotId slot, KeyDigest digest, Buffer& storage) {
   KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  Semaphore::Permit large_read_permit;
+  if (entry && DecodeSizeClass(entry->size_class) > kMiB) {
+    large_read_permit = co_await large_read_mutex_.Acquire();
+    entry = space_.tables().FindEntry(slot, digest);
+  }
   if (!entry) co_return MakeError(ErrorCode::kNotFound, "the key does not exist in slot {}", slot);
   const ValueLocation location = entry->location();
   const SectionFileRef file = GetFile(location);

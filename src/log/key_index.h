@@ -121,6 +121,7 @@ class KeyIndex {
 
   std::map<ImportId, std::unique_ptr<KeyLoader>> imports_;
   Semaphore import_mutex_;
+  Semaphore large_read_mutex_;  // Bounds the memory of concurrent reads.
 
   std::optional<Compaction> compaction_;
   Notifier segments_changed_;

@@ -186,6 +186,7 @@ void KeyTable::SetInfo(KeyEntry& entry, const KeyInfo& info) {
   entry.expiry_field = KeyEntry::kExtended;
   if (!side_maps_) side_maps_ = std::make_unique<SideMaps>();
   side_maps_->infos[entry.digest] = info;
+  side_maps_->anchor_count += info.IsAnchor();
   if (has_collection) ++side_maps_->reference_counts[info.collection];
   AccountMemory();
 }
@@ -202,6 +203,7 @@ void KeyTable::ClearInfo(const KeyEntry& entry) {
   if (info.expiry != kNoExpiry) --expiring_key_count_;
   if (entry.expiry_field != KeyEntry::kExtended) return;
   side_maps_->infos.erase(entry.digest);
+  side_maps_->anchor_count -= info.IsAnchor();
   if (info.collection != CollectionId{} && --side_maps_->reference_counts[info.collection] == 0) {
     side_maps_->reference_counts.erase(info.collection);
   }

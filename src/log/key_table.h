@@ -52,6 +52,7 @@ class alignas(kCacheLineBytes) KeyTable {
   void SetInfo(KeyEntry& entry, const KeyInfo& info);
   void SetExpiry(KeyEntry& entry, UnixMillis expiry);
   bool HasCollection(CollectionId collection) const;
+  uint64_t CountAnchors() const { return side_maps_ ? side_maps_->anchor_count : 0; }
 
   // A cursor is a value of digest.words[0]. These return the next one, or nullopt at the end.
   std::optional<uint32_t> Scan(uint32_t cursor, size_t count, EntryVisitor visit) const;
@@ -83,6 +84,7 @@ class alignas(kCacheLineBytes) KeyTable {
   struct SideMaps {
     absl::flat_hash_map<KeyDigest, KeyInfo> infos;
     absl::flat_hash_map<CollectionId, uint32_t> reference_counts;
+    uint64_t anchor_count = 0;
   };
 
   template <typename Self>

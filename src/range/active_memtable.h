@@ -36,6 +36,7 @@ class ActiveMemtable {
   std::unique_ptr<Memtable> Rotate();
   // False while Rotate would move too many staged records for the committed ones that it returns.
   bool IsRotationCheap() const;
+  size_t staged_count() const { return staged_count_; }
 
   // Null until the first write.
   const Memtable* memtable() const { return memtable_.get(); }

@@ -139,6 +139,12 @@ bool RangeIndex::IsOverloaded() const {
          flush_queue_.GetMemoryBytes() + active_.GetMemoryBytes() >= 2 * memtable_limit_bytes_;
 }
 
+bool RangeIndex::IsNearlyOverloaded() const {
+  if (runs_.is_merging() && runs_.size() >= kMaxRunCount - kMaxQueuedMemtables) return true;
+  return flush_queue_.size() > 0 &&
+         flush_queue_.GetMemoryBytes() + active_.GetMemoryBytes() >= memtable_limit_bytes_ / 2 * 3;
+}
+
 uint64_t RangeIndex::GetIndexMemoryBytes() const { return runs_.GetMemoryBytes(); }
 
 RangeStatistics RangeIndex::GetStatistics() const {

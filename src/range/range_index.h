@@ -78,6 +78,7 @@ class RangeIndex {
   void Stage(const FieldRecord& record);
   void Stage(const ScoreRecord& record);
   bool HasStagedRecords(CollectionKey collection) const;
+  size_t CountStagedRecords() const { return active_.staged_count(); }
   // Rolls back the collection's newest `record_count` staged records.
   void Unstage(CollectionKey collection, size_t record_count);
   void DiscardStagedRecords();
@@ -89,7 +90,7 @@ class RangeIndex {
   // Adds another shard's data for `slots`, which are empty here. Reads no disk.
   void ImportSlots(const SlotSet& slots, const RangeImport& import);
 
-  // Begins a checkpoint at the applied address.
+  // Begins a checkpoint at the applied address. Takes time linear in CountStagedRecords().
   void Freeze();
   // Returns the exact state at the freeze. May be repeated after kNoSpace.
   Task<Result<FileSet>> Flush();
@@ -100,6 +101,8 @@ class RangeIndex {
   void SetMemoryBudget(uint64_t budget_bytes);
   // True while flushes or merges are too far behind to accept more records.
   bool IsOverloaded() const;
+  // The same with lower thresholds, at which bulk writes pause so that others never have to.
+  bool IsNearlyOverloaded() const;
   // Filters and block indexes, which the budget does not cover.
   uint64_t GetIndexMemoryBytes() const;
   RangeStatistics GetStatistics() const;

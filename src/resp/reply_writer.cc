@@ -10,6 +10,7 @@ namespace {
 
 // A type byte, a 64-bit integer and CRLF.
 constexpr size_t kMaxNumberLineBytes = 23;
+constexpr size_t kLargeReplyBytes = 4 * kMiB;
 
 char* EncodeLineEnd(char* output) {
   output[0] = '\r';
@@ -59,6 +60,19 @@ void ReplyWriter::InsertArrayHeader(size_t offset, uint64_t count) {
   std::array<char, kMaxNumberLineBytes> header;
   const char* end = EncodeNumberLine(header.data(), '*', static_cast<int64_t>(count));
   output_.insert(start_ + offset, header.data(), end - header.data());
+}
+
+Status ReplyWriter::CheckLargeSize() {
+  if (size() > kMaxReplyBytes) {
+    size_status_ =
+        MakeError(ErrorCode::kLimitExceeded, "reply exceeds the limit of {} bytes", kMaxReplyBytes);
+  } else if (reservation_ != nullptr && !reservation_->TryResize(size())) {
+    size_status_ = reservation_->MakeRefusal("reply");
+  } else if (size() >= kLargeReplyBytes && size() < 2 * kLargeReplyBytes) {
+    // Each later doubling would copy everything in one step. Untouched pages are not resident.
+    output_.reserve(start_ + kMaxReplyBytes + kLargeReplyBytes);
+  }
+  return size_status_;
 }
 
 void ReplyWriter::WriteNumber(char type, int64_t value) {

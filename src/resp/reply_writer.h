@@ -7,7 +7,12 @@
 #include <string>
 #include <string_view>
 
+#include "base/memory_quota.h"
+
 namespace pinkv {
+
+// Applies to everything that one ReplyWriter writes, so to a whole MULTI block.
+inline constexpr uint64_t kMaxReplyBytes = 256 * kMiB;
 
 enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
 
@@ -16,14 +21,22 @@ enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
 // its elements.
 class ReplyWriter {
  public:
-  ReplyWriter(std::string& output, Protocol protocol)
-      : output_(output), start_(output.size()), protocol_(protocol) {}
+  // CheckSize charges the reply to `reservation`, unless that is null.
+  ReplyWriter(std::string& output, Protocol protocol, MemoryReservation* reservation = nullptr)
+      : output_(output), start_(output.size()), protocol_(protocol), reservation_(reservation) {}
 
   bool is_resp3() const { return protocol_ == Protocol::kResp3; }
   // The number of bytes that this writer has appended.
   size_t size() const { return output_.size() - start_; }
   // Discards what was written since size() returned `offset`.
   void Truncate(size_t offset) { output_.resize(start_ + offset); }
+  // Fails with kLimitExceeded past kMaxReplyBytes or the quota, and keeps failing from then on.
+  // Every loop that writes calls it.
+  Status CheckSize() {
+    return size() < MemoryReservation::kStepBytes && size_status_ ? Status() : CheckLargeSize();
+  }
+  // The quota for other memory that producing the reply takes; null if there is none.
+  MemoryQuota* quota() const { return reservation_ != nullptr ? &reservation_->quota() : nullptr; }
 
   void WriteOk() { WriteEncoded("+OK\r\n"); }
   // In both, CR and LF become spaces. `message` starts with its code, such as "ERR".
@@ -55,12 +68,15 @@ class ReplyWriter {
   void WriteEncoded(std::string_view bytes) { output_.append(bytes); }
 
  private:
+  Status CheckLargeSize();
   void WriteNumber(char type, int64_t value);
   void WriteLine(char type, std::string_view text);
 
   std::string& output_;
   size_t start_;
   Protocol protocol_;
+  MemoryReservation* reservation_;
+  Status size_status_;
 };
 
 }  // namespace pinkv

@@ -17,8 +17,6 @@ constexpr auto kAdministratorOnlyCommands =
 // These have that flag, but client libraries send them, and they change nothing.
 constexpr auto kUnprivilegedAdminCommands =
     std::to_array<std::string_view>({"config|get", "cluster|replicas", "cluster|slaves"});
-// These can write without having CommandFlag::kWrite.
-constexpr auto kWritingScriptCommands = std::to_array<std::string_view>({"eval", "evalsha"});
 
 bool RequiresAdministrator(const Command& command) {
   if (command.flags & CommandFlag::kAdmin) {
@@ -29,8 +27,7 @@ bool RequiresAdministrator(const Command& command) {
 
 bool CanWrite(const Command& command) {
   if (command.flags & CommandFlag::kReadOnly) return false;
-  return (command.flags & CommandFlag::kWrite) || command.handler != nullptr ||
-         std::ranges::count(kWritingScriptCommands, command.name) > 0;
+  return (command.flags & CommandFlag::kWrite) || command.handler != nullptr;
 }
 
 std::unexpected<Error> MakeWrongPasswordError() {

@@ -14,22 +14,6 @@ constexpr size_t kMaxPortWorkPerTurn = 4096;
 constexpr Duration kLingerIdleTimeout = 50ms;
 constexpr Duration kMaxLingerTime = 2s;
 
-// Fails if the connection is broken, or if the client reads nothing for kOutputTimeout.
-Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_queued_bytes) {
-  while (socket.queued_output_bytes() > max_queued_bytes) {
-    const size_t queued_bytes = socket.queued_output_bytes();
-    const Status status =
-        co_await WithTimeout(runtime, kOutputTimeout, socket.WaitForOutput(max_queued_bytes));
-    if (status || status.error().code != ErrorCode::kTimeout) co_return status;
-    if (socket.queued_output_bytes() == queued_bytes) {
-      LogWarning("client {} has not read any of {} reply bytes for {} s",
-                 socket.GetPeerEndpoint().ToString(), queued_bytes, kOutputTimeout / 1s);
-      co_return status;
-    }
-  }
-  co_return {};
-}
-
 Task<ReplyCondition> RefuseRequest(ClientSession& session, const Request& request,
                                    ReplyWriter& reply) {
   reply.WriteError(session.access.FormatRefusal(*request.command));
@@ -59,7 +43,12 @@ class RequestPipeline {
           break;
         continue;
       }
-      if (!co_await (is_restricted ? ReceiveBeforeLoginDeadline() : socket.Receive())) break;
+      const bool is_large_request = socket.input().size() > kMaxUnchargedBytes;
+      if (!is_large_request) input_reservation_.Resize(0);
+      if (!co_await (is_restricted      ? ReceiveBeforeLoginDeadline()
+                     : is_large_request ? ReceiveLargeRequest()
+                                        : socket.Receive()))
+        break;
       session_.routing = {};
       session_.last_input_time = runtime_.Now();
       work_since_yield_ = 0;
@@ -103,14 +92,29 @@ class RequestPipeline {
     }
   }
 
+  // Receives more of a request that is charged to the node's client memory.
+  Task<Status> ReceiveLargeRequest() {
+    Socket& socket = session_.socket;
+    if (input_reservation_.TryResize(socket.input().size())) {
+      co_return co_await WithTimeout(runtime_, kInputTimeout, socket.Receive());
+    }
+    const auto refusal = input_reservation_.MakeRefusal("ERR request");
+    session_.replies.CreateWriter(session_.protocol).WriteError(refusal.error().message);
+    session_.replies.FinishReply();
+    input_reservation_.Resize(0);
+    co_return refusal;
+  }
+
   bool IsOutputFull() const {
-    return session_.replies.IsFull() ||
-           session_.socket.queued_output_bytes() > kMaxUnreadOutputBytes;
+    const size_t unread_bytes = session_.socket.queued_output_bytes();
+    return session_.replies.IsFull() || (unread_bytes > kMaxUnchargedBytes &&
+                                         unread_bytes > session_.replies.GetUnreadOutputLimit());
   }
 
   Task<> WaitForOutputCapacity() {
     co_await session_.replies.WaitForCapacity();
-    if (!co_await WaitForClientToRead(runtime_, session_.socket, kMaxUnreadOutputBytes)) {
+    if (!co_await WaitForClientToRead(runtime_, session_.socket,
+                                      session_.replies.GetUnreadOutputLimit())) {
       session_.replies.Close();
     }
   }
@@ -151,6 +155,7 @@ class RequestPipeline {
   ClientPort& port_;
   Runtime& runtime_;
   RequestBatch batch_;
+  MemoryReservation input_reservation_{port_.context.counters.client_memory};
   size_t work_since_yield_ = 0;
 };
 

@@ -6,10 +6,8 @@
 
 namespace pinkv {
 
-// Execution pauses while the client has not read this much output.
-inline constexpr size_t kMaxUnreadOutputBytes = 64 * kMiB;
-// A paused or closing connection is dropped if the client reads nothing for this long.
-inline constexpr Duration kOutputTimeout = 60s;
+// A connection is dropped if the client sends nothing for this long within a large request.
+inline constexpr Duration kInputTimeout = 60s;
 
 // Returns when `socket` can be closed.
 Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id);

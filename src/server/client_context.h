@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/memory_quota.h"
 #include "migration/migrator.h"
 #include "replication/replicator.h"
 #include "server/node_security.h"
@@ -12,6 +13,9 @@
 namespace pinkv {
 
 class NodeLoop;
+
+// Admits a request and a reply of the largest value at the same time.
+inline constexpr uint64_t kMinClientMemoryBytes = 144 * kMiB;
 
 // Constant while the node runs.
 struct NodeFacts {
@@ -30,6 +34,8 @@ struct NodeFacts {
 struct NodeCounters {
   std::atomic<uint64_t> open_connection_count = 0;
   std::atomic<uint64_t> accepted_connection_count = 0;
+  // Requests, replies, MULTI blocks, intermediate results and Lua heaps.
+  MemoryQuota client_memory{kMinClientMemoryBytes};
 };
 
 // The shard copy behind a client port.

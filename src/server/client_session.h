@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "commands/script_engine.h"
 #include "server/access_control.h"
 #include "server/reply_queue.h"
 #include "server/request_batch.h"
@@ -30,6 +31,7 @@ struct ClientPort {
   const ServerCommandTable commands;
   RequestRouter router;
   SlowLog slow_log;
+  ScriptEngine scripts{context.runtime, commands, context.counters.client_memory};
   std::map<uint64_t, ClientSession*> sessions;  // By id.
   size_t connection_count = 0;
   uint64_t accepted_connection_count = 0;
@@ -44,6 +46,9 @@ struct ClientPort {
 
 // The commands between MULTI and EXEC.
 struct MultiBlock {
+  explicit MultiBlock(MemoryQuota& quota) : reservation(quota) {}
+
+  MemoryReservation reservation;
   RequestList requests;
   std::deque<std::string> argument_storage;
   size_t size_bytes = 0;

@@ -48,6 +48,9 @@ void AppendClientsSection(const ClientPort& port, std::string& text) {
 void AppendMemorySection(const ClientPort& port, std::string& text) {
   AppendField(text, "used_memory", GetStoreStatistics(port).index_memory_bytes);
   AppendField(text, "maxmemory", port.context.node.memory_limit_bytes);
+  const MemoryQuota& client_memory = port.context.counters.client_memory;
+  AppendField(text, "mem_clients_normal", client_memory.used_bytes());
+  AppendField(text, "maxmemory_clients", client_memory.limit_bytes());
   AppendField(text, "maxmemory_policy", "noeviction");
 }
 

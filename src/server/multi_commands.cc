@@ -32,13 +32,16 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
       co_return MakeUserError(
           fmt::format("ERR the queued commands exceed {} bytes", kMaxMultiBlockBytes));
     }
+    if (!block.reservation.TryResize(block.size_bytes)) {
+      co_return block.reservation.MakeRefusal("ERR transaction");
+    }
     block.requests.arguments().push_back(block.argument_storage.emplace_back(argument));
   }
   co_return block.requests.AddRequest(session.port.commands, session.port.FindStore());
 }
 
 Task<Status> HandleMulti(ServerRequest& request) {
-  request.session.multi = std::make_unique<MultiBlock>();
+  request.session.multi = std::make_unique<MultiBlock>(request.context.counters.client_memory);
   return HandleNoOperation(request);
 }
 

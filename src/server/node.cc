@@ -46,6 +46,8 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
                        .thread_count = runtimes.size(),
                        .security = options.security}},
       directory_(*runtimes[kControlLoopIndex], options.data_directory, options.name) {
+  state_.counters.client_memory.set_limit_bytes(
+      std::max(kMinClientMemoryBytes, options.memory_bytes / 8));
   for (Runtime* runtime : runtimes) {
     loops_.push_back(std::make_shared<NodeLoop>(state_, *runtime, create_metadata_store(*runtime)));
     state_.loops.push_back({runtime, loops_.back()});

@@ -14,6 +14,16 @@
 
 namespace pinkv {
 
+inline constexpr size_t kMaxUnchargedBytes = MemoryReservation::kStepBytes - 1;
+// Execution pauses while the client has not read this much output. While half of the node's client
+// memory is in use, it pauses at any output that would be charged.
+inline constexpr size_t kMaxUnreadOutputBytes = 64 * kMiB;
+// A paused or closing connection is dropped if the client reads nothing for this long.
+inline constexpr Duration kOutputTimeout = 60s;
+
+// Fails if the connection is broken, or if the client reads nothing for kOutputTimeout.
+Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_queued_bytes);
+
 struct ReplyCondition {
   enum Kind : uint8_t { kNone, kRead, kWrite };
 
@@ -30,7 +40,7 @@ class ReplyQueue {
   // Everything that the returned writers append until FinishReply is one reply.
   ReplyWriter CreateWriter(Protocol protocol) {
     has_writer_ = true;
-    return {bytes_, protocol};
+    return {bytes_, protocol, &writer_reservation_};
   }
   void FinishReply(const ReplyCondition& condition = {});
 
@@ -39,6 +49,7 @@ class ReplyQueue {
     return reply_count() >= kMaxHeldReplyCount || held_bytes() >= kMaxHeldBytes;
   }
   Task<> WaitForCapacity();
+  size_t GetUnreadOutputLimit() const;
   // Returns once every finished reply is sent, and therefore every earlier write is committed.
   Task<> WaitUntilEmpty();
   size_t reply_count() const { return replies_.size() - sent_reply_count_; }
@@ -48,7 +59,8 @@ class ReplyQueue {
   void Close();
   bool is_closed() const { return is_closed_; }
 
-  // Sends replies. Returns when the queue is closed and empty, or a write's outcome is unknown.
+  // Sends replies. Returns when the queue is closed and empty, a write's outcome is unknown, or the
+  // client stops reading a large reply.
   Task<> SendUntilClosed();
 
  private:
@@ -60,7 +72,12 @@ class ReplyQueue {
   static constexpr size_t kMaxHeldReplyCount = 8192;
   static constexpr size_t kMaxHeldBytes = kMiB;
 
+  // Stops at a reply of more than kMaxHeldBytes, which SendLargeReply sends in parts.
   void SendPassedReplies();
+  Task<Status> SendLargeReply(size_t size);
+  void ChargeOutput() {
+    output_reservation_.Resize(finished_size_ + socket_.queued_output_bytes());
+  }
   Task<> RedirectFailedRead(HeldReply reply);
   void DiscardSentReplies();
 
@@ -73,6 +90,9 @@ class ReplyQueue {
   size_t finished_size_ = 0;
   std::vector<HeldReply> replies_;
   size_t sent_reply_count_ = 0;
+  // For the reply being written, and for the finished ones until the client has read them.
+  MemoryReservation writer_reservation_{context_.counters.client_memory};
+  MemoryReservation output_reservation_{context_.counters.client_memory};
   bool has_writer_ = false;
   bool is_closed_ = false;
   // Shared by consecutive failed reads.

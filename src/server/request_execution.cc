@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "commands/errors.h"
 #include "commands/member_prefetch.h"
+#include "server/script_commands.h"
 
 namespace pinkv {
 namespace {
@@ -112,15 +112,25 @@ Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request&
   co_return server_request.condition;
 }
 
+Task<ReplyCondition> RunScriptTransaction(ClientSession& session, const Request& request,
+                                          ReplyWriter& reply) {
+  const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
+  return RunTransaction(session, request, is_write, reply, [&](CommandContext& context) {
+    return ExecuteScriptRequest(session, request, &context.transaction, reply);
+  });
+}
+
 // `transaction` is null if `block` has no data command and nothing is watched.
 Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& block,
                                    Transaction* transaction, ReplyWriter& reply) {
   reply.WriteArrayHeader(block.requests.size());
   for (size_t index = 0; index < block.requests.size(); ++index) {
     const Request request = block.requests.GetRequest(index);
-    if (transaction == nullptr || request.command->handler == nullptr) {
+    if (IsScriptWithKeys(request)) {
+      CO_RETURN_IF_ERROR(co_await ExecuteScriptRequest(session, request, transaction, reply));
+    } else if (transaction == nullptr || request.command->handler == nullptr) {
       co_await ExecuteServerCommand(session, request, reply);
-      CO_RETURN_IF_ERROR(CheckReplySize(reply));
+      CO_RETURN_IF_ERROR(reply.CheckSize());
     } else {
       CommandContext context{*transaction, request.arguments, request.keys, reply};
       CO_RETURN_IF_ERROR(co_await ExecuteCommand(*request.command, context));
@@ -164,7 +174,10 @@ Task<Status> RequireLocalRoute(ClientSession& session, SlotId slot, bool is_writ
 Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& request,
                                     ReplyWriter& reply) {
   const Command* command = request.command;
-  if (command->handler == nullptr) return ExecuteServerCommand(session, request, reply);
+  if (command->handler == nullptr) {
+    return IsScriptWithKeys(request) ? RunScriptTransaction(session, request, reply)
+                                     : ExecuteServerCommand(session, request, reply);
+  }
   return RunTransaction(
       session, request, (command->flags & CommandFlag::kWrite) != 0, reply,
       [command](CommandContext& context) { return ExecuteCommand(*command, context); });

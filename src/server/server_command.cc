@@ -27,12 +27,12 @@ Task<Status> HandleHelp(ServerRequest& request) {
 ServerCommandTable::ServerCommandTable() {
   for (const auto family : {GetConnectionCommands(), GetClientCommands(), GetMultiCommands(),
                             GetKeyspaceCommands(), GetClusterCommands(), GetReplicationCommands(),
-                            GetInfoCommands(), GetManagementCommands()}) {
+                            GetInfoCommands(), GetManagementCommands(), GetScriptCommands()}) {
     for (const ServerCommand& command : family) AddServerCommand(command);
   }
   for (const std::string_view name :
        {"acl|help", "nodeauth|help", "client|help", "cluster|help", "command|help", "config|help",
-        "object|help", "slowlog|help"}) {
+        "object|help", "script|help", "slowlog|help"}) {
     AddServerCommand({name, 2, kAnyRoleFlags, 0, HandleHelp});
   }
 }

@@ -26,7 +26,7 @@ struct ServerRequest : Request {
 };
 
 // Writes one reply, or fails before writing any. The message of the error is then the reply.
-// A handler that suspends has CommandFlag::kNoMulti, because EXEC runs handlers in a transaction.
+// A handler that waits has CommandFlag::kNoMulti, because EXEC runs handlers in a transaction.
 using ServerHandler = Task<Status> (*)(ServerRequest&);
 
 struct ServerCommand {
@@ -71,6 +71,7 @@ Status SetClientName(ClientSession& session, std::string_view name);
 std::span<const ServerCommand> GetConnectionCommands();
 std::span<const ServerCommand> GetClientCommands();
 std::span<const ServerCommand> GetMultiCommands();
+std::span<const ServerCommand> GetScriptCommands();
 std::span<const ServerCommand> GetKeyspaceCommands();
 std::span<const ServerCommand> GetClusterCommands();
 std::span<const ServerCommand> GetReplicationCommands();

@@ -14,6 +14,8 @@ constexpr Duration kFullDiskInterval = 1s;
 constexpr uint64_t kMinLogThresholdSegments = 4;
 constexpr uint64_t kMaxLogThresholdSegments = 16;
 constexpr uint64_t kBatchesPerDiskCheck = 64;
+constexpr size_t kMaxMovedRecordCount = 8192;
+constexpr Duration kMaxFreezeDelay = 2s;
 
 }  // namespace
 
@@ -49,6 +51,7 @@ void Checkpointer::Begin() {
                                core_.migration_state};
   core_.keys->Freeze(cut);
   core_.ranges->Freeze();
+  freeze_deadline_ = kNoDeadline;
   is_requested_ = false;
   changed_.NotifyAll();
   core_.runtime.ReachProbe("store.checkpoint_begun");
@@ -56,7 +59,13 @@ void Checkpointer::Begin() {
 
 void Checkpointer::BeginIfDue() {
   if (frozen_ || core_.has_partial_batch || IsDeferred()) return;
-  if (is_requested_ || requested_cut_ > cut_) Begin();
+  if (!is_requested_ && requested_cut_ <= cut_) return;
+  // Freezing moves every staged record in one step, so it gives a large transaction time to end.
+  freeze_deadline_ = std::min(freeze_deadline_, core_.runtime.Now() + kMaxFreezeDelay);
+  if (core_.ranges->CountStagedRecords() <= kMaxMovedRecordCount ||
+      core_.runtime.Now() >= freeze_deadline_) {
+    Begin();
+  }
 }
 
 void Checkpointer::HandleAppliedBatch() {

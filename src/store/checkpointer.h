@@ -61,6 +61,7 @@ class Checkpointer {
   bool is_requested_ = false;
   LogAddress requested_cut_;
   LogAddress deferred_until_;
+  MonotonicTime freeze_deadline_ = kNoDeadline;
 
   // The running checkpoint. A part that is flushed stays while another waits for disk space.
   std::optional<CheckpointMetadata> frozen_;

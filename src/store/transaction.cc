@@ -4,6 +4,18 @@
 
 namespace pinkv {
 
+constexpr size_t kSpillBytes = 32 * kKiB;
+// The range index has no notification for the end of an overload.
+constexpr Duration kSpillPollInterval = 1ms;
+// An anchor has always expired. Active expiry deletes it as soon as no transaction has locked it.
+constexpr UnixMillis kAnchorExpiry = 1;
+
+Status CheckMemberChangeCount(uint64_t member_count) {
+  if (member_count <= kMaxTransactionMemberCount) return {};
+  return MakeError(ErrorCode::kLimitExceeded, "the transaction changes more than {} members",
+                   kMaxTransactionMemberCount);
+}
+
 Key PrepareKey(Store& store, SlotId slot, std::string_view name) {
   const Key key{name, store.core_.hasher.ComputeDigest(name)};
   if (store.core_.keys) store.core_.keys->Prefetch(slot, key.digest);
@@ -47,6 +59,23 @@ Result<TransactionOutcome> Transaction::Commit() {
   }
   End();
   return outcome;
+}
+
+Result<Key> Transaction::AddKey(std::string_view name) {
+  const Key key = PrepareKey(store_, entry_.slot, name);
+  if (entry_.HasKey(key.digest)) return key;
+  RETURN_IF_ERROR(CheckSize());
+  const UnixMillis expiry = FindState(key.digest).value_or(KeyInfo{}).expiry;
+  // Other transactions may already have seen the key as expired, or a replica a part of a batch.
+  if ((expiry > entry_.now && expiry <= store_.writer_.AdvanceTime()) ||
+      (!store_.is_writing() && store_.core_.has_partial_batch) ||
+      !store_.transactions_.TryAddKey(entry_, key.digest)) {
+    return MakeError(ErrorCode::kUnavailable, "an undeclared key is in use by another request");
+  }
+  if (entry_.time_limit && expiry > entry_.now) {
+    entry_.time_limit = std::min(*entry_.time_limit, expiry - 1);
+  }
+  return key;
 }
 
 bool Transaction::IsModified(const KeyWatch& watch) {
@@ -128,6 +157,48 @@ void Transaction::WriteScore(CollectionId collection, std::string_view member,
               new_score.has_value());
 }
 
+bool Transaction::IsSpillDue(CollectionId collection) const {
+  if (!writes_ || writes_->staged_runs().empty()) return false;
+  const StagedRun& run = writes_->staged_runs().back();
+  return run.collection == collection && writes_->records().size() - run.offset >= kSpillBytes;
+}
+
+Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
+  // With one batch in flight, other writers neither queue behind it nor meet an overload.
+  while (true) {
+    CO_RETURN_IF_ERROR(CheckSize());
+    CO_RETURN_IF_ERROR(store_.resources_.CheckWrite(/*adds_data=*/true));
+    if (store_.applied().address >= spill_end_ && !store_.IsOverloaded() &&
+        !range_index().IsNearlyOverloaded()) {
+      break;
+    }
+    co_await store_.progress().WaitFor(kSpillPollInterval);
+  }
+  LogWriter& writer = store_.writer_;
+  std::unique_ptr<WriteSet> spilled = writer.AcquireWriteSet();
+  if (std::exchange(anchored_collection_, collection) == collection) {
+    writes_->MoveLastRun(*spilled);
+  } else {
+    CO_RETURN_IF_ERROR(MoveFirstRun(collection, *spilled));
+  }
+  spill_end_ = writer.AddWrites(entry_.slot, *spilled);
+  writer.RecycleWriteSet(std::move(spilled));
+  runtime().ReachProbe("store.collection_spilled");
+  co_return {};
+}
+
+// The anchor precedes the members in the log. Commit deletes it, and so does active expiry after a
+// rollback, a restart, a failover or a handoff. Its name is random, so no client uses it.
+Status Transaction::MoveFirstRun(CollectionId collection, WriteSet& spilled) {
+  const std::string name = fmt::format("pinkv-anchor:{:016x}", collection.value);
+  ASSIGN_OR_RETURN(const Key anchor, AddKey(name));
+  spilled.AddPut({entry_.slot, name, ValueType::kString, kAnchorExpiry, collection, {}},
+                 anchor.digest);
+  writes_->MoveLastRun(spilled);
+  Delete(anchor);
+  return {};
+}
+
 Status Transaction::CheckSize() const {
   if (entry_.is_aborted) [[unlikely]] {
     return MakeError(ErrorCode::kUnavailable,
@@ -135,6 +206,7 @@ Status Transaction::CheckSize() const {
                      entry_.slot);
   }
   if (IsTooLarge()) [[unlikely]] {
+    RETURN_IF_ERROR(CheckMemberChangeCount(writes_->member_record_count()));
     return MakeError(ErrorCode::kLimitExceeded, "the transaction's writes exceed {} bytes",
                      kMaxTransactionBytes);
   }

@@ -25,6 +25,12 @@ namespace pinkv {
 inline constexpr uint64_t kMaxKeyBytes = 64 * kKiB;
 inline constexpr uint64_t kMaxValueBytes = 64 * kMiB;
 inline constexpr uint64_t kMaxTransactionBytes = 192 * kMiB;
+// Bounds the memory of staged records, and the one step that rolls them back. Spilled ones are
+// free.
+inline constexpr uint64_t kMaxTransactionMemberCount = 128 * 1024;
+
+// Fails with kLimitExceeded past kMaxTransactionMemberCount.
+Status CheckMemberChangeCount(uint64_t member_count);
 
 // Computes the digest and prefetches the index entry. Call it early for a batch of requests.
 Key PrepareKey(Store& store, SlotId slot, std::string_view name);
@@ -56,6 +62,11 @@ class Transaction {
   // executed: kUnavailable if it was aborted or wrote on a store that is not writing,
   // kLimitExceeded past kMaxTransactionBytes or the memory limit, kNoSpace if the disk is full.
   Result<TransactionOutcome> Commit();
+
+  SlotId slot() const { return entry_.slot; }
+  // Permits the use of `name`, a key of slot() that outlives the result. Fails with kUnavailable if
+  // it conflicts with another transaction or has expired since now(); the caller starts again.
+  Result<Key> AddKey(std::string_view name);
 
   // Fixed at the start: the time that the primary would log, or a replica's logged time.
   UnixMillis now() const { return entry_.now; }
@@ -90,14 +101,23 @@ class Transaction {
                   std::optional<std::string_view> value);
   void WriteScore(CollectionId collection, std::string_view member, std::optional<double> old_score,
                   std::optional<double> new_score);
-  // Fails with kLimitExceeded once the writes exceed kMaxTransactionBytes, and with kUnavailable
+  // Whether the latest writes are to `collection` and fill a batch.
+  bool IsSpillDue(CollectionId collection) const;
+  // Logs those writes ahead of Commit. No key refers to `collection` yet, so nobody can see them,
+  // and they are discarded unless the transaction commits. See journal/huge-collections.md.
+  Task<Status> SpillNewCollection(CollectionId collection);
+  // Fails with kLimitExceeded once the writes exceed a transaction limit, and with kUnavailable
   // once the transaction cannot commit. Long loops must call it: later writes may be ignored.
   Status CheckSize() const;
 
  private:
   void Start();
   void End();
-  bool IsTooLarge() const { return writes_ && writes_->records().size() > kMaxTransactionBytes; }
+  bool IsTooLarge() const {
+    return writes_ && (writes_->records().size() > kMaxTransactionBytes ||
+                       writes_->member_record_count() > kMaxTransactionMemberCount);
+  }
+  Status MoveFirstRun(CollectionId collection, WriteSet& spilled);
   // The key's state, expired or not.
   std::optional<KeyInfo> FindState(const KeyDigest& digest);
   const Overlay::Entry* FindOverlayEntry(const KeyDigest& digest);
@@ -112,6 +132,8 @@ class Transaction {
   TransactionEntry entry_;
   std::unique_ptr<WriteSet> writes_;  // Null until the first write.
   bool adds_data_ = false;
+  CollectionId anchored_collection_;  // The last one that was spilled.
+  LogAddress spill_end_;
   LogAddress required_address_;
   UnixMillis required_time_ = 0;  // The latest expiry of a key that it treated as absent.
   // The last value read. Replacing it with a shorter one does not count as adding data.

@@ -4,6 +4,11 @@
 
 namespace pinkv {
 
+bool TransactionEntry::HasKey(const KeyDigest& digest) const {
+  if (added_keys) return added_keys->ids.contains(ObjectId::ForKey(slot, digest));
+  return std::ranges::find(keys, digest, &Key::digest) != keys.end();
+}
+
 Task<Status> TransactionTable::WaitForAdmission(TransactionEntry& entry) {
   while (true) {
     const SlotAccess access = core_.slots.GetAccess(entry.slot);
@@ -27,8 +32,29 @@ Task<Status> TransactionTable::WaitForAdmission(TransactionEntry& entry) {
   }
 }
 
+bool TransactionTable::TryAddKey(TransactionEntry& entry, const KeyDigest& digest) {
+  LockSuspendedTransaction();
+  const Key key{.digest = digest};
+  const LockMode mode = entry.lock->mode();
+  if (!locks_.IsAvailable(entry.slot, {&key, 1}, mode)) return false;
+  if (!entry.added_keys) {
+    entry.added_keys = std::make_unique<AddedKeys>();
+    entry.added_keys->keys.assign(entry.keys.begin(), entry.keys.end());
+    for (const Key& initial_key : entry.keys) {
+      entry.added_keys->ids.insert(ObjectId::ForKey(entry.slot, initial_key.digest));
+    }
+  }
+  AddedKeys& added = *entry.added_keys;
+  added.keys.push_back(key);
+  added.ids.insert(ObjectId::ForKey(entry.slot, digest));
+  added.locks.emplace_back(core_.runtime, locks_, entry.slot, std::span(&key, 1), mode);
+  entry.keys = added.keys;
+  return true;
+}
+
 void TransactionTable::End(TransactionEntry& entry) {
   entry.unlink();
+  entry.added_keys.reset();
   entry.lock.reset();
   if (is_draining_ && running_.empty()) FinishDraining();
   changed_.NotifyAll();

@@ -5,8 +5,11 @@
 // conflict with it. Invariant: every running transaction but the newest has its locks.
 #pragma once
 
+#include <list>
+#include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "store/key_locks.h"
 #include "store/store_core.h"
@@ -15,10 +18,19 @@ namespace pinkv {
 
 enum class TransactionMode { kReadWrite, kReadOnly };
 
+// Exists once a running transaction has added a key.
+struct AddedKeys {
+  std::vector<Key> keys;  // The initial keys, and then the added ones, which have no name.
+  ObjectSet ids;          // Of `keys`.
+  std::list<KeyLock> locks;
+};
+
 // Linked while the transaction runs.
 struct TransactionEntry : IntrusiveListHook {
   TransactionEntry(SlotId slot, std::span<const Key> keys, TransactionMode mode)
       : slot(slot), mode(mode), keys(keys) {}
+
+  bool HasKey(const KeyDigest& digest) const;
 
   SlotId slot;
   TransactionMode mode;
@@ -28,6 +40,7 @@ struct TransactionEntry : IntrusiveListHook {
   // Cache of the last time at which none of its unexpired keys has expired.
   std::optional<UnixMillis> time_limit;
   std::optional<KeyLock> lock;
+  std::unique_ptr<AddedKeys> added_keys;
 };
 
 class TransactionTable {
@@ -50,6 +63,9 @@ class TransactionTable {
   Task<Status> WaitForAdmission(TransactionEntry& entry);
   // Follows CanStart or WaitForAdmission without a suspension.
   void Start(TransactionEntry& entry) { running_.push_back(entry); }
+  // Makes `digest` a key of the running `entry`. Returns false if another transaction has locked
+  // it: waiting could deadlock.
+  bool TryAddKey(TransactionEntry& entry, const KeyDigest& digest);
   void End(TransactionEntry& entry);
 
   // No transaction starts while admission is paused.

@@ -53,6 +53,14 @@ void WriteSet::AddMemberRecord(const ScoreRecord& record) {
   EncodeRecord(record, record.member.size());
 }
 
+void WriteSet::MoveLastRun(WriteSet& destination) {
+  const StagedRun run = staged_runs_.back();
+  staged_runs_.pop_back();
+  member_record_count_ -= run.record_count;
+  destination.records_.append(records_, run.offset);
+  records_.resize(run.offset);
+}
+
 void WriteSet::Clear() {
   if (records_.capacity() > kMaxRetainedBytes) [[unlikely]] {
     WriteSet empty;
@@ -61,6 +69,7 @@ void WriteSet::Clear() {
   records_.clear();
   key_writes_.clear();
   staged_runs_.clear();
+  member_record_count_ = 0;
   if (std::exchange(indexed_count_, 0) > 0) key_index_.clear();
 }
 
@@ -77,9 +86,10 @@ void WriteSet::EncodeRecord(const Record& record, size_t payload_bytes) {
 
 void WriteSet::CountStagedRecord(CollectionId collection) {
   if (staged_runs_.empty() || staged_runs_.back().collection != collection) {
-    staged_runs_.push_back({collection});
+    staged_runs_.push_back({.collection = collection, .offset = records_.size()});
   }
   ++staged_runs_.back().record_count;
+  ++member_record_count_;
 }
 
 PutRecord ReadPutRecord(std::string_view records, size_t offset) {

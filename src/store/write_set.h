@@ -25,6 +25,7 @@ struct KeyWrite {
 struct StagedRun {
   CollectionId collection;
   size_t record_count = 0;
+  size_t offset = 0;  // Of the first record.
 };
 
 class WriteSet {
@@ -33,6 +34,7 @@ class WriteSet {
   // One for each key record, in order.
   std::span<const KeyWrite> key_writes() const { return key_writes_; }
   std::span<const StagedRun> staged_runs() const { return staged_runs_; }
+  size_t member_record_count() const { return member_record_count_; }
 
   // The latest write of a key, or null. Valid until the next write.
   const KeyWrite* FindKeyWrite(const KeyDigest& digest);
@@ -44,6 +46,8 @@ class WriteSet {
   void AddDelete(SlotId slot, const KeyDigest& digest);
   void AddMemberRecord(const FieldRecord& record);
   void AddMemberRecord(const ScoreRecord& record);
+  // Moves the records of the last staged run, which no key record follows, to `destination`.
+  void MoveLastRun(WriteSet& destination);
 
   // Empties the set. It keeps its memory unless that is large.
   void Clear();
@@ -55,6 +59,7 @@ class WriteSet {
   std::string records_;
   std::vector<KeyWrite> key_writes_;
   std::vector<StagedRun> staged_runs_;
+  size_t member_record_count_ = 0;
   // Index of each key's latest write among the first indexed_count_. Built on demand.
   absl::flat_hash_map<KeyDigest, size_t> key_index_;
   size_t indexed_count_ = 0;

@@ -17,7 +17,7 @@ from harness.build import Build, JsonObject
 from harness.load import LoadGenerator
 from harness.polling import wait_until
 from harness.ports import LOOPBACK_HOST, reserve_ports
-from harness.resp import ClusterClient
+from harness.resp import ClusterClient, Connection, compute_slot
 
 _FAILURE_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called")
 _QUOTED_LOG_LENGTH = 4000
@@ -202,6 +202,10 @@ class LocalCluster:
 
     def create_client(self) -> ClusterClient:
         return self._resources.enter_context(ClusterClient(self.get_seeds()))
+
+    def connect_to_primary(self, key: str) -> Connection:
+        primary = self.get_primary(self.find_shard(compute_slot(key)))
+        return self._resources.enter_context(Connection(primary["address"], timeout=600))
 
     def start_load(self, *flags: object) -> LoadGenerator:
         output_directory = Path(tempfile.mkdtemp(prefix="load-", dir=self.directory))
