@@ -1,5 +1,6 @@
-"""Compares the data commands with a real Valkey, across a migration and a restart."""
+"""Compares every command with a real Valkey, across a migration and a restart."""
 
+import random
 from contextlib import closing
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from command_generator import ALL_KEYS, CommandGenerator, list_generated_commands
 from harness import compute_slot
 from reply_comparison import ReplyComparison, WireConnection
+from server_requests import DESCRIPTIVE_REQUESTS, EXACT_REQUESTS, SCRIPTS, generate_pattern_request
 
 pytestmark = pytest.mark.conda
 
@@ -50,6 +52,42 @@ def test_replies_match_valkey(cluster, valkey_address, seed, protocol, name_coun
         pinkv.connect(cluster.get_seeds()[0])
         encodings |= compare_requests(comparison, generator)
     assert encodings >= (RANGE_INDEX_ENCODINGS if name_count > 128 else {"listpack"})
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_scripts_and_server_commands_match_valkey(start_cluster, valkey_address, protocol):
+    generator = random.Random(protocol)
+    requests = [
+        *DESCRIPTIVE_REQUESTS,
+        *(["eval", source, "2", "a", "{a}b", "1", "x"] for source in SCRIPTS),
+        *(generate_pattern_request(generator) for _ in range(5000)),
+        ["flushall"],
+        *EXACT_REQUESTS,
+    ]
+    address = start_cluster(shard_count=1).get_primary(0)["address"]
+    differences = []
+    with (
+        closing(WireConnection(address, protocol)) as pinkv,
+        closing(WireConnection(valkey_address, protocol)) as valkey,
+    ):
+        for request in requests:
+            actual, expected = pinkv.execute_command(*request), valkey.execute_command(*request)
+            if request in DESCRIPTIVE_REQUESTS:
+                actual, expected = actual.wire_type, expected.wire_type
+            if actual != expected:
+                differences.append(f"{request}: got {actual}, expected {expected}")
+    assert not differences, "\n".join(differences[:40])
+
+
+def test_every_command_and_subcommand_is_compared(shared_cluster):
+    with closing(WireConnection(shared_cluster.get_seeds()[0], 3)) as connection:
+        names = set(connection.execute_command("command", "list").flatten())
+    generator = CommandGenerator(1, 8)
+    generated = [generator.generate_request() for _ in range(3 * REQUESTS_PER_PHASE)]
+    requests = [*generated, *EXACT_REQUESTS, *DESCRIPTIVE_REQUESTS, ["restore"]]
+    compared = {"|".join(request[:count]).lower() for request in requests for count in (1, 2)}
+    # Valkey lacks these two.
+    assert {name.partition("|")[0] for name in names - compared} == {"pinkv", "nodeauth"}
 
 
 def test_command_table_matches_valkey_and_the_generator(shared_cluster, valkey_address):

@@ -85,6 +85,14 @@ TEST_F(AccessControlTest, RefusesWritesOfTheReadOnlyUserInsideMulti) {
       ElementsAre(refusal, refusal, "OK", "QUEUED", refusal, StartsWith("EXECABORT"), "1"));
 }
 
+TEST_F(AccessControlTest, RefusesWritesOfTheReadOnlyUserInsideScripts) {
+  ASSERT_EQ(LogIn("application").Call("SET b 1"), "OK");
+  const std::string arguments = " \"redis.call('DEL','b')\" 1 b";
+  EXPECT_THAT(
+      LogIn("readonly reader").CallPipeline({"EVAL" + arguments, "EVAL_RO" + arguments, "GET b"}),
+      ElementsAre(StartsWith("NOPERM"), StartsWith("ERR Write commands are not allowed"), "1"));
+}
+
 TEST_F(AccessControlTest, LimitsRequestsUntilAuthentication) {
   for (const char* header : {"*11\r\n", "*2\r\n$4\r\nAUTH\r\n$16385\r\n"}) {
     TestClient client = Connect(GetPrimary());

@@ -1,0 +1,112 @@
+"""The requests of the differential test that CommandGenerator does not produce."""
+
+import shlex
+
+
+def parse_requests(text):
+    return [
+        shlex.split(request) for line in text.strip().splitlines() for request in line.split("|")
+    ]
+
+
+SCRIPT_DIGEST = "e0e1f9fabfc9d4800c877a703b823ac0578ff8db"  # Of "return 1".
+
+# In this order, on one connection to a shard with every slot, both servers give equal replies.
+EXACT_REQUESTS = parse_requests(f"""
+    ping | ping text | echo text | select 0 | select x | asking | readonly | readwrite
+    auth secret | auth default secret | auth other secret | acl whoami
+    randomkey | set a 1 | dbsize | keys * | keys b* | randomkey | scan x
+    cluster keyslot a | cluster countkeysinslot 15495 | cluster getkeysinslot 15495 5
+    cluster countkeysinslot 16384 | cluster replicas unknown | cluster slaves unknown
+    set a text | object refcount a | object encoding a | object freq b | object idletime b
+    flushdb | set a 1 | flushall async | flushall invalid | dbsize
+    exec | discard | multi | multi | discard | multi | exec
+    multi | incr a | hset a f v | ping | exec | multi | get | incr a | exec
+    watch a | multi | incr a | exec | watch a | incr a | multi | incr a | exec
+    watch a | incr a | unwatch | multi | watch a | discard | watch a b | get a
+    client getname | client setname name | client getname | client setname "a b"
+    client setinfo lib-name library | client no-evict off | client no-touch off
+    client capa unknown | client kill id 999999
+    command getkeys mset a 1 b 2 | command getkeys eval x 1 a b | command getkeys ping
+    command list filterby pattern zadd | command info unknown | command docs unknown
+    config get maxmemory-policy | slowlog reset | slowlog len | slowlog get
+    script flush | script exists {SCRIPT_DIGEST} | evalsha {SCRIPT_DIGEST} 0
+    script load "return 1" | script exists {SCRIPT_DIGEST} x | evalsha {SCRIPT_DIGEST.upper()} 1 a
+    evalsha_ro {SCRIPT_DIGEST} 1 a | script flush invalid | script kill | script load "return +"
+    eval "return 1" -1 | eval "return 1" 2 a | eval "return 1" x | eval "return 1" 2 a b
+    eval_ro "return redis.call('del', KEYS[1])" 1 a
+    multi | eval "return redis.call('incr', KEYS[1])" 1 a | eval "return 2" 0 | get a | exec
+    reset | quit
+""")
+
+# These describe the server, so only the type of the reply is equal.
+DESCRIPTIVE_REQUESTS = parse_requests("""
+    hello | time | info | role | wait 0 0 | waitaof 0 0 0 | scan 0 | command | command count
+    client id | client info | client list
+    cluster info | cluster myid | cluster myshardid | cluster nodes | cluster shards | cluster slots
+    client help | cluster help | command help | config help | object help | script help
+    slowlog help | acl help
+""")
+
+# Each runs with the keys "a" and "{a}b" and the arguments "1" and "x".
+SCRIPTS = [
+    "#!lua flags=no-writes\nreturn redis.call('del', KEYS[1])",
+    "#!lua flags=invalid\nreturn 1",
+    *r"""
+return {KEYS, ARGV, 3.99, -3.99, true, false, 'a\0b', {}, {ok = 'x'}, {err = 'E x'}, nil, 1}
+return {{double = 1.5}, {map = {a = 1}}, {set = {a = true}}, function() end}
+return {redis.status_reply('A B'), redis.error_reply('E x'), redis.error_reply('x')}
+return {server.sha1hex(''), redis.LOG_WARNING, redis.log(redis.LOG_DEBUG, 'x')}
+return {redis.call('set', KEYS[1], 0.1), redis.call('get', KEYS[1]), redis.call('get', KEYS[2])}
+redis.call('set', KEYS[1], 1700000000000123) return redis.call('get', KEYS[1])
+redis.call('set', KEYS[1], 'kept') return redis.call('incr', KEYS[1])
+return {redis.call('get', KEYS[1]), redis.pcall('hget', KEYS[1], 'f').err}
+return {pcall(redis.call, 'incr', KEYS[1])}
+return {redis.call('incr', '{a}undeclared'), #redis.call('time'), redis.call('ping')}
+redis.setresp(3) return {true, false, redis.call('zincrby', '{a}z', 1.5, 'm')}
+redis.call('hset', '{a}h', 'f', 'v') redis.setresp(3) return redis.call('hgetall', '{a}h')
+redis.call('sadd', '{a}s', 'm') redis.setresp(3) return redis.call('smembers', '{a}s')
+redis.setresp(3) return type(redis.call('get', '{a}absent'))
+return redis.call('unknown')
+return redis.call('get')
+return redis.call('get', {})
+return redis.call()
+return undefined
+defined = 1
+redis.call = nil
+error('text')
+error({err = 'CODE text'})
+return 1 + {}
+return {cjson.encode({1, 'a', {b = cjson.null}}), cjson.decode('{"a": [1, "x", true]}').a}
+return {pcall(cjson.decode, '{')}
+return {bit.band(12, 10), bit.tohex(255), math.floor(2.5), string.format('%5.2f', 1)}
+local t = {3, 1} table.insert(t, 1, 2) table.sort(t) return {table.concat(t), unpack(t)}
+""".strip().splitlines(),
+]
+
+# pinkv has its own implementation of these functions.
+PATTERN_SCRIPT = """
+local subject, pattern = ARGV[1], ARGV[2]
+local function collect_matches()
+  local matches = {}
+  for first, second in subject:gmatch(pattern) do matches[#matches + 1] = {first, second} end
+  return matches
+end
+return {{pcall(string.find, subject, pattern, ARGV[3])}, {pcall(string.match, subject, pattern)},
+        {pcall(string.gsub, subject, pattern, '<%0%%%1>')}, {pcall(collect_matches) or false},
+        {pcall(string.gsub, subject, pattern, {a = 'T', b = false}, 2)},
+        {pcall(string.gsub, subject, pattern, string.upper)},
+        pcall(collect_matches) and collect_matches()}
+"""
+PATTERN_TOKENS = [
+    *"aab1..**+-?^$()[]%",
+    *["%a", "%D", "%s", "[^a]", "[a-c%d]", "[]a-]", "(a*)", "(.)", "()", "%b()", "%f[%w]", "%("],
+]
+
+
+def generate_pattern_request(random):
+    subject = "".join(random.choices("aab1 ()-]", k=random.randrange(10)))
+    pattern = "".join(random.choices(PATTERN_TOKENS, k=random.randrange(5)))
+    if random.random() < 0.1:
+        pattern = f"(.){pattern}%1"
+    return ["eval", PATTERN_SCRIPT, "0", subject, pattern, str(random.randint(-12, 12))]

@@ -1,0 +1,156 @@
+"""Size limits, the node's client memory, and exhausted disks and index memory."""
+
+import itertools
+import os
+import random
+import re
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from harness import Connection, ReplyError, compute_slot, encode_request, wait_until
+from harness.process import read_peak_resident_bytes
+
+MIB = 2**20
+CLIENT_MEMORY_BYTES = 144 * MIB
+
+
+def get_client_memory(connection):
+    text = connection.execute_command("INFO", "memory")
+    return int(re.search(rb"mem_clients_normal:(\d+)", text)[1])
+
+
+def check_resident_size(cluster, key):
+    if cluster.build.directory.name != "release":
+        return  # A sanitizer multiplies the resident size.
+    node = cluster.get_primary(cluster.find_shard(compute_slot(key)))["node"]
+    assert read_peak_resident_bytes(cluster.get_pid(node)) < 256 * MIB + CLIENT_MEMORY_BYTES
+
+
+def test_largest_key_and_value_survive_restart_sync_and_migration(cluster):
+    key = "{a}".ljust(64 * 1024, "k")
+    value = random.Random(1).randbytes(64 * MIB)
+    slot = compute_slot(key)
+
+    def check_every_copy():
+        cluster.wait_until_healthy()
+        is_equal = cluster.create_client().execute_command("GET", key) == value
+        assert is_equal
+        cluster.run_admin_command("verify")
+
+    client = cluster.create_client()
+    client.execute_command("SET", key, value)
+    with pytest.raises(ReplyError, match="exceeds"):
+        client.execute_command("APPEND", key, "x")
+    with pytest.raises(ReplyError, match="key of 65537 bytes exceeds"):
+        client.execute_command("GET", key + "k")
+    for name in cluster.node_names:
+        cluster.kill_node(name)
+    cluster.start_cluster()
+    check_every_copy()
+    cluster.wipe_node("n1")
+    cluster.start_node("n1")
+    check_every_copy()
+    cluster.migrate_slots(slot, 1 - cluster.find_shard(slot))
+    check_every_copy()
+
+
+@pytest.mark.parametrize("header", [b"*1048577\r\n", b"*2\r\n$4\r\nECHO\r\n$67108865\r\n"])
+def test_oversized_request_is_refused_at_its_header(shared_cluster, header):
+    with Connection(shared_cluster.get_seeds()[0]) as connection:
+        connection.socket.sendall(header)
+        assert "Protocol error" in str(connection.read_reply())
+        with pytest.raises(ConnectionError):
+            connection.read_reply()
+
+
+def test_incomplete_requests_share_the_client_memory(cluster):
+    other, *senders = (cluster.connect_to_primary("a") for _ in range(13))
+    for sender in senders:
+        sender.socket.sendall(encode_request("EXISTS", "a", bytes(60 * MIB))[:-10])
+    for sender in senders[2:]:
+        assert "request does not fit in the node's client memory" in str(sender.read_reply())
+    assert other.execute_command("SET", "a", 1) == "OK"
+    replies = other.execute_pipeline([("MULTI",), *[("SET", "a", bytes(30_000))] * 1000, ("EXEC",)])
+    assert any("transaction does not fit" in str(reply) for reply in replies)
+    assert replies[-1].code == "EXECABORT"
+    check_resident_size(cluster, "a")
+    for sender in senders:
+        sender.close()
+    wait_until(lambda: get_client_memory(other) == 0, "the memory is released")
+
+
+def test_slow_readers_delay_only_themselves(cluster):
+    other, *readers = (cluster.connect_to_primary("a") for _ in range(21))
+    value = random.Random(1).randbytes(MIB // 2)
+    other.execute_command("MSET", "a", value, "{a}large", bytes(16 * MIB))
+    for reader in readers:
+        reader.socket.sendall(encode_request("GET", "a") * 200)
+    wait_until(lambda: get_client_memory(other) >= CLIENT_MEMORY_BYTES / 3, "output accumulates")
+    for count in range(1, 20):
+        assert other.execute_command("INCR", "{a}count") == count
+        assert len(other.execute_command("GET", "{a}large")) == 16 * MIB
+    assert other.execute_command("SET", "a", value) == "OK"
+    for reader in readers:
+        assert all(reader.read_reply() == value for _ in range(200))
+    check_resident_size(cluster, "a")
+    wait_until(lambda: get_client_memory(other) == 0, "the memory is released")
+
+
+def write_until_refused(connection, value):
+    """Writes the keys "{a}0", "{a}1" and so on, and returns the first error."""
+    for first in itertools.islice(itertools.count(step=2000), 5000):
+        requests = (("SET", f"{{a}}{index}", value) for index in range(first, first + 2000))
+        for reply in connection.execute_pipeline(requests):
+            if reply != "OK":
+                return str(reply)
+    return None
+
+
+def check_reads_deletes_and_migration(cluster, connection, value):
+    assert connection.execute_pipeline([("GET", "{a}0"), ("DEL", "{a}0")]) == [value, 1]
+    slot = compute_slot("a")
+    source = cluster.find_shard(slot)
+    cluster.migrate_slots(slot, 1 - source)
+    assert cluster.create_client().execute_command("MGET", "{a}0", "{a}1") == [None, value]
+    key = next(key for key in "bcdefgh" if cluster.find_shard(compute_slot(key)) == source)
+    wait_until(
+        lambda: connection.execute_pipeline([("SET", key, value)]) == ["OK"], "writes resume", 60
+    )
+
+
+def test_full_index_memory_refuses_only_growth(start_cluster):
+    cluster = start_cluster(node_count=6, memory="64MiB")
+    connection = cluster.connect_to_primary("a")
+    assert "memory limit" in write_until_refused(connection, b"v")
+    check_reads_deletes_and_migration(cluster, connection, b"v")
+
+
+def test_full_disk_refuses_only_growth(start_cluster, tmp_path):
+    mount = ["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", tmp_path]
+    if subprocess.run(mount).returncode != 0:
+        pytest.skip("mounting a small file system needs privileges")
+    with ExitStack() as cleanup:
+        cleanup.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
+        try:
+            os.close(os.open(tmp_path / "probe", os.O_CREAT | os.O_RDWR | os.O_DIRECT))
+        except OSError:
+            pytest.skip("direct I/O on tmpfs needs Linux 6.6")
+        cluster = start_cluster(node_count=6)
+        copies = cluster.get_copies(cluster.find_shard(compute_slot("a")))
+        cluster.stop_cluster()
+        for copy in copies:
+            directory = cluster.directory / copy["node"]
+            directory.symlink_to(shutil.move(directory, tmp_path))
+        cluster.start_cluster()
+        connection = cluster.connect_to_primary("a")
+        value = random.Random(1).randbytes(1000)
+        assert "disk is nearly full" in write_until_refused(connection, value)
+        # The first refusals end when a checkpoint releases the log.
+        for first in range(0, 100_000, 2000):
+            requests = (("SET", f"{{a}}x{index}", value) for index in range(first, first + 2000))
+            replies = connection.execute_pipeline(requests)
+        assert "disk is nearly full" in str(replies[-1])
+        check_reads_deletes_and_migration(cluster, connection, value)
