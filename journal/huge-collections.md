@@ -1,0 +1,48 @@
+# Commands with huge results
+
+## Problem
+
+A transaction was one batch, held in memory until it committed. COPY, the STORE forms and ZREMRANGEBY* failed past 192 MiB
+of records. Below that limit, a rollback or a checkpoint undid millions of staged records in one step.
+
+## Options (reasoned)
+
+| Option | Result |
+| --- | --- |
+| Transactions that span batches | Replicas, checkpoints and migration tails would all have to hold back uncommitted parts |
+| Log the command | Every copy must compute the same result, and blocks its apply loop meanwhile |
+| Build a new collection, listed in the shard's metadata until it is linked | New state in checkpoints, exports and imports, and cleanup for each way to fail |
+| **Build a new collection behind an anchor key** | No new record type, and no cleanup code |
+
+The anchor is an ordinary key that refers to the collection and has always expired. Checkpoints, syncs, migrations and
+merges already preserve what a key refers to, and scans already hide expired keys. Active expiry skips locked keys, so the
+anchor lives as long as the transaction's lock: after a rollback, a crash or a failover, whichever copy is primary deletes
+it. Only the key count needed a change.
+
+A union accumulates in the destination itself. Operands are scanned in the hash order of their names, so lookups in other
+collections move through the files sequentially. One 32 KiB batch is in flight at a time, and the command pauses before the
+range index is overloaded, because an overload would pause every writer.
+
+In-place changes are limited to 131,072 members per transaction, which bounds the staged memory and the undo step. A
+checkpoint waits up to 2 s for a moment with few staged records. A larger range removal copies the survivors. That is a
+cliff: removing 120,000 of 10M members costs as much as COPY. Range tombstones would avoid it, but ranks are sums of
+per-entry weights, which a tombstone does not have.
+
+## Measurement
+
+`bench/huge-collection`: 10M members, three nodes with `--memory 256MiB` and one thread each, one disk. A second client
+increments another key of the same slot in a closed loop, so its maximum is the longest stall. One run, on a 32-core machine
+whose load average was between 45 and 125. The epoch never changed, and the peak resident size was 224 MiB.
+
+| Command | Seconds | Other key p99, ms | Maximum, ms |
+| --- | --- | --- | --- |
+| ZRANGE 0 -1 (140 MB) | 6.0 | 7.5 | 37 |
+| COPY | 58 | 9.7 | 49 |
+| ZREMRANGEBYRANK of 100,000 | 0.35 | 19 | 20 |
+| ZREMRANGEBYRANK of 9M | 3.2 | 9.5 | 16 |
+| ZUNIONSTORE of 0.9M and 10M | 75 | 20 | 212 |
+| RENAME | 0.006 | 1.5 | 1.5 |
+| DEL | 0.007 | 1.5 | 1.5 |
+
+The cause of the 212 ms stall was not isolated. COPY takes 6 us per member, and was not profiled. Writing sorted runs
+directly and shipping them as an import should be much faster.
