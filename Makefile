@@ -27,7 +27,7 @@ configure:
 
 demo: all
 	@bench/main-job --build-dir build/$(PRESET) --data-dir build \
-	  --shard-size 128MB --members 500000 --transfer-rate 30MB --rate 4000
+	  --shard-size 64MB --members 200000 --transfer-rate 20MB --rate 4000
 
 package: all
 	cpack --config build/$(PRESET)/CPackConfig.cmake -B build/package

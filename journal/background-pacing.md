@@ -61,5 +61,5 @@ millisecond:
 ## A configured floor
 
 `min-transfer-rate` gives transfers, and separately local work, a floor at any commit latency. On a shared disk where version 5 decayed to
-3 MB/s, a floor of 150 MB/s shortened a sync from 177 s to 48 s ([baseline.md](baseline.md)). It is off by default, because a floor above the
+3 MB/s, a floor of 150 MB/s shortened a sync from 177 s to 48 s (one run each, with a second change: [baseline.md](baseline.md)). It is off by default, because a floor above the
 spare bandwidth stalls commits.

@@ -128,14 +128,19 @@ def test_init_and_node_form_a_cluster(build, tmp_path):
             processes.callback(process.kill)
 
         url, peer_url = (f"http://127.0.0.1:{port}" for port in ports[:2])
+        etcd_log = tmp_path / "etcd.log"
+        etcd_log.touch()
         start_process(
             "etcd",
+            "--logger=zap",
+            f"--log-outputs={etcd_log}",
             f"--listen-client-urls={url}",
             f"--advertise-client-urls={url}",
             f"--listen-peer-urls={peer_url}",
             f"--initial-advertise-peer-urls={peer_url}",
             f"--initial-cluster=default={peer_url}",
         )
+        wait_until(lambda: "serving client traffic" in etcd_log.read_text(), "etcd serves")
         seed_ports = ports[20:80:20]
         for port in seed_ports:
             flags = f"--name=n{port} --data-dir=n{port} --etcd={url} --port={port} --threads=1"
