@@ -88,7 +88,9 @@ def test_repeated_backup_copies_only_new_and_damaged_files(cluster, tmp_path):
 
     damage_file(tmp_path, "*.range")
     for command in (["--verify-only"], ["--replace"]):
-        result = cluster.run_admin_command("restore", "--input-dir", tmp_path, *command, check=False)
+        result = cluster.run_admin_command(
+            "restore", "--input-dir", tmp_path, *command, check=False
+        )
         assert result.returncode != 0
         assert "checksum" in result.stderr
     assert create_backup(cluster, tmp_path) > 0

@@ -26,7 +26,9 @@ def get_primary_node(cluster):
 
 def test_alert_rules_fire():
     subprocess.run(["promtool", "check", "rules", ALERT_RULES], check=True)
-    subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True)
+    subprocess.run(
+        ["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True
+    )
 
 
 def test_metrics_are_valid_and_cover_the_alert_rules(start_cluster):
@@ -45,7 +47,9 @@ def test_metrics_are_valid_and_cover_the_alert_rules(start_cluster):
 
     text = wait_until(fetch_metrics_of_move, "the migration's metrics")
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
-    assert set(re.findall(r"pinkv_\w+", ALERT_RULES.read_text())) <= set(re.findall(r"pinkv_\w+", text))
+    assert set(re.findall(r"pinkv_\w+", ALERT_RULES.read_text())) <= set(
+        re.findall(r"pinkv_\w+", text)
+    )
     samples = dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
     assert float(samples['pinkv_copy_requests_total{shard="0"}']) >= 50
     assert float(samples['pinkv_copy_commit_wait_seconds_count{shard="0"}']) >= 50

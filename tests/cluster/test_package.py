@@ -49,12 +49,16 @@ def test_package_runs_moves_as_ordinary_user(package_root):
     template = (files / "etc/pinkv/pinkv.toml").read_text()
     enabled = re.sub(r"(?m)^# ([a-z-]+(?<!-file) = )", r"\1", template)
     (package_root / "node.toml").write_text(enabled)
-    assert "n1.example.net" in run_unprivileged(package_root, "pinkv node --config node.toml --check")
+    assert "n1.example.net" in run_unprivileged(
+        package_root, "pinkv node --config node.toml --check"
+    )
 
     with reserve_ports(100) as ports:
         seed = f"--seed 127.0.0.1:{ports[0]}"
         load = f"pinkv-bench {seed} --data-size 10MB --members 20000 --model-file model --duration"
-        run_unprivileged(package_root, f"pinkv local up --dir data --port {ports[0]} -- --threads 2")
+        run_unprivileged(
+            package_root, f"pinkv local up --dir data --port {ports[0]} -- --threads 2"
+        )
         try:
             for command in (
                 f"{load} 1s",
