@@ -12,6 +12,7 @@ constexpr uint64_t kMaxRoundBytes = 32 * kMiB;
 constexpr Duration kRoundTimeout = 30s;
 // A hold lasts about as long as the round before it, plus one commit.
 constexpr Duration kShortRound = 2ms;
+constexpr Duration kLongRound = 50ms;
 constexpr Duration kMinHoldTimeout = 20ms;
 
 class ExportStream {
@@ -42,6 +43,11 @@ class ExportStream {
         if (status) co_return generation_;
         if (status.error().code != ErrorCode::kTimeout) co_return std::unexpected(status.error());
         runtime_.ReachProbe("migration.hold_timed_out");
+        if (acceptable_round >= kLongRound && !has_drained_transactions_) {
+          // A command can run for minutes. Ever longer holds would stall the slots' other keys.
+          co_await runtime_.Sleep(10 * kLongRound);
+          continue;
+        }
         co_await runtime_.Sleep(5 * kMinHoldTimeout);
       }
       acceptable_round += acceptable_round / 4;
@@ -88,7 +94,9 @@ class ExportStream {
   }
 
   Task<Status> Prepare() {
+    has_drained_transactions_ = false;
     co_await store_.WaitForTransactions(request_.slots);
+    has_drained_transactions_ = true;
     CO_RETURN_IF_ERROR(log_.CheckPrimary());
     co_return co_await RunRound(store_.GetPendingEnd(), /*prepares=*/true);
   }
@@ -130,6 +138,7 @@ class ExportStream {
   LogAddress sent_address_;
   uint64_t sequence_ = 0;
   uint64_t generation_ = 0;
+  bool has_drained_transactions_ = false;  // In the last hold.
 };
 
 }  // namespace
