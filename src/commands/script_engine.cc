@@ -41,7 +41,9 @@ ScriptEngine::~ScriptEngine() = default;
 Task<Result<std::shared_ptr<const Script>>> ScriptEngine::Load(std::string_view source) {
   CO_ASSIGN_OR_RETURN(Script script, ParseScript(source));
   if (auto cached = cache_.Find(script.digest)) co_return cached;
-  ScriptRun run{.digest = script.digest, .code = script.code};
+  ScriptRun run{.digest = script.digest,
+                .code = script.code,
+                .random = std::minstd_rand(runtime_.GetRandom())};
   CO_RETURN_IF_ERROR(co_await RunToCompletion(run, nullptr));
   if (run.error_reply) co_return MakeUserError(*run.error_reply);
   co_return cache_.Add(std::move(script));

@@ -102,6 +102,12 @@ class RequestPipeline {
     session_.replies.CreateWriter(session_.protocol).WriteError(refusal.error().message);
     session_.replies.FinishReply();
     input_reservation_.Resize(0);
+    // A client reads the error only after it has sent the whole request.
+    for (uint64_t size = 0; size < RequestLimits().max_request_bytes;) {
+      size += socket.input().size();
+      socket.Consume(socket.input().size());
+      if (!co_await WithTimeout(runtime_, kMaxLingerTime, socket.Receive())) break;
+    }
     co_return refusal;
   }
 

@@ -13,7 +13,7 @@ from harness.stalls import write_during
     [
         ("while true do pcall(function() while true do end end) end", "time limit"),
         ("string.find(('a'):rep(5000), '.-.-.-.-.-b')", "time limit"),
-        ("local t = {} for i = 1, 1e9 do pcall(rawset, t, i, ('x'):rep(4000) .. i) end", "memory"),
+        ("local t = {('x'):rep(1e6)} for i = 2, 1e9 do t[i] = t[1] .. i end", "memory"),
         ("local t = {('x'):rep(1e6)} for i = 1, 40 do t = {t, t} end return t", "client memory"),
     ],
 )
