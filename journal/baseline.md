@@ -43,6 +43,20 @@ the load average was between 85 and 125.** This is one run. Its latencies includ
 The migration's files moved at 50 MB/s. The likely cause is that the target's primary receives each byte once and sends it twice, all under
 one ceiling of 150 MB/s.
 
+## Writes per core on a moving shard
+
+`bench/moving-shard` with default flags, once, at a load average of 28 to 90. **No rate met every gate**, so the baseline has no valid figure
+on this machine. Every answer was right.
+
+| Offered requests/s | Writes/s per core | Write p99, p99.9 (limits 10, 50 ms) | Read p99, p99.9 (ms) | Sync (at least 150 MB/s) |
+| --- | --- | --- | --- | --- |
+| 20,000 | 5,576 | 27, 97 | 26, 95 | 137 |
+| 10,000 | 2,714 | 12, 71 | 9.7, 63 | 144 |
+| 5,000 | 1,545 | 7.3, 58 | 4.7, 43 | 132 |
+| 2,500 | 1,038 | 61, 86 | 48, 75 | 114 |
+
+The nodes used 1.45 cores even at the lowest rate, so the figure grows almost in proportion to the offered rate.
+
 ## The run before it
 
 The first full-size run had no wrong answer or lost write, but 623,774 timeouts, a sync of 177 s and a migration of 253 s.
