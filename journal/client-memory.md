@@ -26,3 +26,9 @@ because their buffers exist before the reply is charged.
 Twelve incomplete 60 MiB requests, or twenty readers with 100 MiB of pending replies each, keep a node with
 `--memory 256MiB` under 400 MiB (`tests/cluster/test_limits.py`). Watched keys, parsed argument lists and the names that
 KEYS collects are not charged.
+
+## Open bug: a migration away from a full disk can hang
+
+`test_full_disk_refuses_only_growth` hung in 3 of 10 runs; in the two that were traced, `migrate --wait` never returned.
+The file system of the third had 88 KiB free. The likely cause, not yet confirmed: each copy compares the free space with
+its own reserve only, so the copies that share a disk together use up the space that a checkpoint needs.
