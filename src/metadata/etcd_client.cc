@@ -171,7 +171,10 @@ Task<Status> EtcdClient::StreamChanges(
     const std::function<void(std::vector<MetadataEntry>)>& deliver) {
   CO_ASSIGN_OR_RETURN(const std::string token, co_await AcquireToken());
   CO_ASSIGN_OR_RETURN(const auto connection, co_await AcquireConnection());
-  connection->SendPost("/v3/watch", EncodeWatchRequest(prefix, revision + 1), token);
+  // etcd 3.4 accepts a watch from exactly the compacted revision, but omits a deletion at it. So
+  // the watch starts at the revision that was already delivered.
+  connection->SendPost("/v3/watch", EncodeWatchRequest(prefix, std::max<Revision>(revision, 1)),
+                       token);
   Revision probed_revision = revision;
   while (true) {
     const auto line =
@@ -193,6 +196,7 @@ Task<Status> EtcdClient::StreamChanges(
       if (token_ != token) co_return {};
     }
     if (!entries) co_return std::unexpected(RecordFailure(connection->endpoint(), entries.error()));
+    std::erase_if(*entries, [&](const MetadataEntry& entry) { return entry.revision <= revision; });
     if (entries->empty()) continue;
     revision = entries->back().revision;
     deliver(std::move(*entries));

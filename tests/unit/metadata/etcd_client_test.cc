@@ -48,6 +48,16 @@ class EtcdClientTest : public testing::Test {
                          [this](auto entries) { deliveries_.push_back(std::move(entries)); });
   }
 
+  void CompactHistory(Revision revision) {
+    const Endpoint endpoint = etcd_.GetEndpoints()[0];
+    HttpConnection connection(*runtime_, endpoint,
+                              runtime_->RunTask(runtime_->network().Connect(endpoint)).value());
+    connection.SendPost("/v3/kv/compaction",
+                        fmt::format(R"({{"revision":"{}","physical":true}})", revision),
+                        /*token=*/"");
+    ASSERT_TRUE(runtime_->RunTask(connection.ReceiveBody()));
+  }
+
   std::unique_ptr<UringRuntime> runtime_ = UringRuntime::Create().value();
   EtcdCluster etcd_;
   EtcdClient client_;
@@ -117,12 +127,18 @@ TEST_F(EtcdClientTest, WatchDeliversChangesAfterItsRevision) {
 
 TEST_F(EtcdClientTest, WatchFailsAtACompactedRevision) {
   for (int count = 0; count < 4; ++count) ASSERT_TRUE(Commit({{}, {{"/a/1", "x"}}}));
-  const Endpoint endpoint = etcd_.GetEndpoints()[0];
-  HttpConnection connection(*runtime_, endpoint,
-                            runtime_->RunTask(runtime_->network().Connect(endpoint)).value());
-  connection.SendPost("/v3/kv/compaction", R"({"revision":"5"})", /*token=*/"");
-  ASSERT_TRUE(runtime_->RunTask(connection.ReceiveBody()));
+  CompactHistory(5);
   EXPECT_THAT(runtime_->RunTask(Watch(1)).message, HasSubstr("before revision 5 is compacted"));
+}
+
+TEST_F(EtcdClientTest, WatchDoesNotSkipADeletionAtTheCompactedRevision) {
+  const Revision start = Commit({{}, {{"/a/1", "x"}}}).value();
+  const Revision deletion = Commit({{}, {{"/a/1", std::nullopt}}}).value();
+  ASSERT_TRUE(Commit({{}, {{"/a/2", "y"}}}));
+  CompactHistory(deletion);
+  const SpawnedTask<Error> watch(*runtime_, Watch(start));
+  ASSERT_TRUE(WaitUntil([&] { return watch.is_finished() || !deliveries_.empty(); }));
+  EXPECT_TRUE(deliveries_.empty() || deliveries_[0][0].revision == deletion);
 }
 
 TEST_F(EtcdClientTest, DoesNotSendOnAConnectionThatClosedWhileIdle) {

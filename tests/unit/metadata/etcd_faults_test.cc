@@ -83,7 +83,7 @@ TEST_F(EtcdFaultsTest, ASilentWatchIsReopenedOnlyAfterItMissedARevision) {
   respond_ = [&](const std::string& request) {
     if (!request.contains("/v3/watch"))
       return MakeResponse(fmt::format(R"({{"header":{{"revision":"{}"}}}})", revision));
-    EXPECT_THAT(request, HasSubstr(R"("start_revision":"6")"));
+    EXPECT_THAT(request, HasSubstr(R"("start_revision":"5")"));
     if (++watch_count == 1) return std::string(kStreamHeader);
     const std::string line = R"({"result":{"events":[{"kv":{"key":"YQ==","mod_revision":"6"}}]}})";
     return fmt::format("{}{:x}\r\n{}\n\r\n", kStreamHeader, line.size() + 1, line);
