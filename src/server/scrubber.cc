@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "metadata/record_access.h"
 #include "transfer/file_verification.h"
 
 namespace pinkv {
@@ -29,13 +30,17 @@ Task<Error> FindDamage(Runtime& runtime, Store& store, Duration interval) {
   }
 }
 
-size_t CountOtherVoters(const CopyContext& context) {
-  const auto& shards = context.cluster.view()->shards;
-  const auto entry = shards.find(context.shard);
-  if (entry == shards.end()) return 0;
-  return std::ranges::count_if(entry->second.record.members, [&](const Member& member) {
+// The cached view does not suffice: without etcd it can name voters that have stopped, and the
+// shard could not replace this copy.
+Task<> WaitForTwoOtherVoters(CopyContext& context) {
+  const auto is_other_voter = [&](const Member& member) {
     return member.is_voter && member.copy != context.self.copy;
-  });
+  };
+  while (true) {
+    const auto shard = co_await FetchRecord<ShardRecord>(context.metadata, context.shard);
+    if (shard && std::ranges::count_if(shard->record.members, is_other_voter) >= 2) co_return;
+    co_await context.runtime.Sleep(1s);
+  }
 }
 
 }  // namespace
@@ -43,10 +48,10 @@ size_t CountOtherVoters(const CopyContext& context) {
 Task<> ScrubCopy(CopyContext& context, Replicator& replicator, Duration interval) {
   const Error damage = co_await FindDamage(context.runtime, context.store, interval);
   LogError("{}: the scrubber found damage: {}", context.GetName(), damage);
-  while (CountOtherVoters(context) < 2) co_await context.cluster.changed().Wait();
+  co_await WaitForTwoOtherVoters(context);
   // If the handover fails, stopping the copy causes a failover instead.
   (void)co_await replicator.Resign();
-  while (CountOtherVoters(context) < 2) co_await context.cluster.changed().Wait();
+  co_await WaitForTwoOtherVoters(context);
   context.store.context().report_failure({ErrorCode::kCorruption, damage.message});
 }
 

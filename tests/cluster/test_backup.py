@@ -3,10 +3,11 @@
 import random
 import re
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import compute_slot, wait_until
+from harness import Connection, compute_slot, wait_until
 
 KEY_COUNT = 600
 MEMBER_COUNT = 5000
@@ -139,3 +140,21 @@ def test_scrubber_repairs_damaged_primary(start_cluster):
     assert "the scrubber found damage" in cluster.read_log(name)
     cluster.wait_until_healthy()
     assert_data(cluster)
+
+
+def test_scrubber_stops_no_copy_while_etcd_is_unreachable(start_cluster):
+    cluster = start_cluster(shard_count=1, scrub_interval="1s")
+    write_data(cluster)
+    cluster.run_admin_command("verify")
+    primary = cluster.get_primary(0)
+    name = primary["node"]
+    cluster.pause_node("etcd")
+    damage_file(cluster.directory / name, "*.values")
+    wait_until(lambda: "the scrubber found damage" in cluster.read_log(name), "damage is found")
+
+    with Connection(primary["address"]) as connection:
+        for count in range(1, 50):
+            assert connection.execute_command("INCR", "counter") == count
+            time.sleep(0.1)
+    cluster.resume_node("etcd")
+    wait_until(lambda: "installed the checkpoint" in cluster.read_log(name), "a full sync")
