@@ -87,7 +87,7 @@ TEST_F(AccessControlTest, RefusesWritesOfTheReadOnlyUserInsideMulti) {
 
 TEST_F(AccessControlTest, RefusesWritesOfTheReadOnlyUserInsideScripts) {
   ASSERT_EQ(LogIn("application").Call("SET b 1"), "OK");
-  const std::string arguments = " \"redis.call('DEL','b')\" 1 b";
+  const std::string arguments = " redis.call('DEL','b') 1 b";
   EXPECT_THAT(
       LogIn("readonly reader").CallPipeline({"EVAL" + arguments, "EVAL_RO" + arguments, "GET b"}),
       ElementsAre(StartsWith("NOPERM"), StartsWith("ERR Write commands are not allowed"), "1"));
