@@ -92,8 +92,16 @@ Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, std::strin
   co_return {};
 }
 
-Task<Status> HandleDatabaseSize(ServerRequest& request) {
+// A large batch is applied in steps, between which the key counts include a part of a command. A
+// scan of no slots returns at a batch boundary, or fails if the store has stopped.
+Task<Status> WaitForCurrentKeyCounts(ServerRequest& request) {
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  CO_RETURN_IF_ERROR(co_await ReadPage(request, SlotSet{}, /*cursor=*/0, ScanOptions{}));
+  co_return {};
+}
+
+Task<Status> HandleDatabaseSize(ServerRequest& request) {
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentKeyCounts(request));
   const Store* store = request.session.port.FindStore();
   request.reply.WriteInteger(store != nullptr ? store->GetStatistics().key_count : 0);
   co_return {};
@@ -181,7 +189,7 @@ Result<SlotId> ParseSlot(std::string_view argument, std::string_view range_error
 
 Task<Status> HandleCountKeysInSlot(ServerRequest& request) {
   CO_ASSIGN_OR_RETURN(const SlotId slot, ParseSlot(request.arguments[2], "ERR Invalid slot"));
-  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentKeyCounts(request));
   const Store* store = request.session.port.FindStore();
   request.reply.WriteInteger(store != nullptr ? store->CountKeys(slot) : 0);
   co_return {};

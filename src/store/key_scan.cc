@@ -53,8 +53,11 @@ Task<Status> ReadCandidate(StoreCore& core, Candidate& candidate) {
   Buffer storage;
   std::optional<PutRecord> record = core.keys->ReadCached(candidate.slot, candidate.digest);
   if (!record) {
-    CO_ASSIGN_OR_RETURN(record,
-                        co_await core.keys->Read(candidate.slot, candidate.digest, storage));
+    const auto stored = co_await core.keys->Read(candidate.slot, candidate.digest, storage);
+    // A scan locks no key, so one may be deleted while its read waits.
+    if (!stored && stored.error().code == ErrorCode::kNotFound) co_return core.CheckReadable();
+    CO_RETURN_IF_ERROR(stored);
+    record = *stored;
   }
   candidate.key = ScannedKey{std::string(record->key), info->type};
   co_return Status{};

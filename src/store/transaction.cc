@@ -10,6 +10,12 @@ constexpr Duration kSpillPollInterval = 1ms;
 // An anchor has always expired. Active expiry deletes it as soon as no transaction has locked it.
 constexpr UnixMillis kAnchorExpiry = 1;
 
+void LowerTimeLimit(TransactionEntry& entry, UnixMillis expiry) {
+  if (entry.time_limit && expiry > entry.now) {
+    entry.time_limit = std::min(*entry.time_limit, expiry - 1);
+  }
+}
+
 Status CheckMemberChangeCount(uint64_t member_count) {
   if (member_count <= kMaxTransactionMemberCount) return {};
   return MakeError(ErrorCode::kLimitExceeded, "the transaction changes more than {} members",
@@ -65,6 +71,19 @@ Result<Key> Transaction::AddKey(std::string_view name) {
   const Key key = PrepareKey(store_, entry_.slot, name);
   if (entry_.HasKey(key.digest)) return key;
   RETURN_IF_ERROR(CheckSize());
+  // A read-only transaction does not hold back the time. The new key may have been written after
+  // one of its other keys expired.
+  if (entry_.mode == TransactionMode::kReadOnly) {
+    if (!entry_.time_limit) {
+      entry_.time_limit = std::numeric_limits<UnixMillis>::max();
+      for (const Key& other : entry_.keys) {
+        LowerTimeLimit(entry_, FindState(other.digest).value_or(KeyInfo{}).expiry);
+      }
+    }
+    if (store_.writer_.AdvanceTime() > entry_.time_limit) {
+      return MakeError(ErrorCode::kUnavailable, "a key expired while the request was running");
+    }
+  }
   const UnixMillis expiry = FindState(key.digest).value_or(KeyInfo{}).expiry;
   // Other transactions may already have seen the key as expired, or a replica a part of a batch.
   if ((expiry > entry_.now && expiry <= store_.writer_.AdvanceTime()) ||
@@ -72,9 +91,7 @@ Result<Key> Transaction::AddKey(std::string_view name) {
       !store_.transactions_.TryAddKey(entry_, key.digest)) {
     return MakeError(ErrorCode::kUnavailable, "an undeclared key is in use by another request");
   }
-  if (entry_.time_limit && expiry > entry_.now) {
-    entry_.time_limit = std::min(*entry_.time_limit, expiry - 1);
-  }
+  LowerTimeLimit(entry_, expiry);
   return key;
 }
 

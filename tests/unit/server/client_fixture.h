@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 
 #include "base/logging.h"
 #include "placement/initialization.h"
@@ -73,7 +74,7 @@ class ClientTest : public testing::Test {
   void SetUp() override {
     SetLogLevel(LogLevel::kOff);
     for (const char* host : {"n1", "n2", "n3"}) {
-      Runtime* machine = &simulation_.AddMachine(host);
+      Runtime* machine = node_machines_[host] = &simulation_.AddMachine(host);
       const NodeOptions options{.name = host,
                                 .data_directory = "/data",
                                 .bind_address = host,
@@ -119,6 +120,7 @@ class ClientTest : public testing::Test {
   Simulation simulation_{1};
   SimulatedMachine& machine_ = simulation_.AddMachine("client");
   SimulatedMetadata etcd_{simulation_.AddMachine("etcd"), 1};
+  std::map<std::string, SimulatedMachine*> node_machines_;
   std::deque<Node> nodes_;
   std::deque<SpawnedTask<Status>> node_tasks_;
 };
