@@ -52,7 +52,8 @@ def test_primary_answers_no_read_that_it_cannot_confirm(start_cluster):
             cluster.pause_node(replica["node"])
             wait_until_paused(cluster, replica["node"])
         connection.socket.settimeout(3)
-        with pytest.raises((ReplyError, TimeoutError)):
+        refusal = "^(CLUSTERDOWN|TRYAGAIN|timed out)"
+        with pytest.raises((ReplyError, TimeoutError), match=refusal):
             connection.execute_command("GET", "key")
 
 

@@ -61,7 +61,7 @@ class RetentionMonitor:
         holders = set()
         for name in names:
             retained_bytes = 0
-            for directory, snapshot in self._read_snapshots(name).items():
+            for directory, snapshot in read_node_snapshots(self.cluster, name).items():
                 retained_bytes += self._copy_monitors[directory].count_retained_bytes(snapshot)
                 pinned_paths = snapshot.leased_paths - snapshot.checkpoint_paths
                 self.pinned_suffixes |= {path.suffix for path in pinned_paths}
@@ -70,17 +70,31 @@ class RetentionMonitor:
             self.peak_retained_bytes = max(self.peak_retained_bytes, retained_bytes)
         return holders
 
-    def _read_snapshots(self, name):
-        self.cluster.pause_node(name)
-        try:
-            wait_until_paused(self.cluster, name)
-            return {
-                directory: read_copy_snapshot(directory)
-                for directory in list_copy_directories(self.cluster.directory / name)
-                if (directory / "manifest").exists()
-            }
-        finally:
-            self.cluster.resume_node(name)
+
+def read_node_snapshots(cluster, name):
+    cluster.pause_node(name)
+    try:
+        wait_until_paused(cluster, name)
+        return {
+            directory: read_copy_snapshot(directory)
+            for directory in list_copy_directories(cluster.directory / name)
+            if (directory / "manifest").exists()
+        }
+    finally:
+        cluster.resume_node(name)
+
+
+def has_leftover_files(cluster, name):
+    """Finds the files that CopyMonitor misses because it never saw them in a manifest or lease."""
+    for directory, snapshot in read_node_snapshots(cluster, name).items():
+        data_paths = set(directory.glob("?" * 16 + ".*"))
+        unneeded_paths = data_paths - snapshot.checkpoint_paths - snapshot.leased_paths
+        segment_count = sum(path.suffix in (".log", ".spare") for path in unneeded_paths)
+        # A log also keeps its next segment ready, and the one that ends at the checkpoint's cut.
+        spare_count = min(segment_count, RECYCLED_SEGMENT_COUNT + 2)
+        if snapshot.checkpoint_lease_holders or len(unneeded_paths) > spare_count:
+            return True
+    return False
 
 
 def list_operations(cluster, operation_type, *states):
@@ -153,6 +167,11 @@ def test_ten_stalling_syncs_finish_under_a_tight_cap(start_cluster):
         print(f"peak: {monitor.peak_retained_bytes} of {cap_bytes} bytes")
         assert monitor.peak_retained_bytes > cap_bytes / 2
         assert sum(node["leases_revoked"] for node in cluster.get_status()["nodes"]) > 0
+    wait_until(
+        lambda: not any(has_leftover_files(cluster, name) for name in (*source_names, receiver)),
+        "the files of the aborted attempts are deleted",
+        timeout=120,
+    )
 
 
 def test_receiver_killed_late_serves_nothing_partial_and_reuses_its_chunks(start_cluster):

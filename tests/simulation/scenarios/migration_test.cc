@@ -136,6 +136,8 @@ TEST(MigrationExpiryScenario, KeyArrivesWholeIfItsExpiryIsExtendedAfterTheCut) {
     scenario.RunFor(2s);
     scenario.HealAndCheckConvergence();
     EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+    // A second attempt would copy a checkpoint that has the extension already.
+    EXPECT_EQ(scenario.GetProbeCount("migration.importing"), 1);
     EXPECT_EQ(scenario.CallPrimary({"STRLEN", keys[0]}), "20000");
     EXPECT_EQ(scenario.CallPrimary({"ZCARD", keys[1]}), "1000");
   }

@@ -97,6 +97,25 @@ TEST(ReplicationScenario, TwoQuickFailoversTruncateDivergentTails) {
   }
 }
 
+TEST(ReplicationScenario, PrimariesOfTwoEpochsEachTruncateTheirTail) {
+  Scenario scenario("a tail in each of two epochs", {.shard_count = 1});
+  scenario.StartLoad();
+  SimulatedNetwork& network = scenario.simulation().network();
+  SimulatedNode* primary = &scenario.GetPrimaryNode(kShard);
+  for (int failover_count = 0; failover_count < 2; ++failover_count) {
+    network.IsolateHost(primary->name());
+    Store& store = primary->FindCopy(kShard)->store;
+    ASSERT_TRUE(store.is_writing());
+    store.AppendShardChange({});
+    scenario.InjectFault(FaultKind::kConnectionReset, *primary, 0s);
+    scenario.RunUntilProbe("failover.serving", [&](SimulatedNode& node) { primary = &node; });
+    network.HealLinks();
+  }
+  scenario.HealAndCheckConvergence();
+  EXPECT_GE(scenario.GetProbeCount("replication.truncate_tail"), 2);
+  EXPECT_EQ(scenario.GetProbeCount("sync.begin_seeding"), 0);
+}
+
 TEST(ReplicationScenario, ReplicaThatCannotApplyRedirectsByItsDeadline) {
   for (const FaultKind kind : {FaultKind::kDiskStall, FaultKind::kIsolation}) {
     Scenario scenario(fmt::format("replica read during {}", GetName(kind)), {.shard_count = 1});
