@@ -16,3 +16,8 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | On a disk with noisy latency, the adaptive background rate fell to its floor | A sync slowed to 3 MB/s, and a migration of 644 MB took 253 s | `bench/main-job` at full size | `min-transfer-rate` bounds the effect; it does not correct the controller | `BackgroundSchedulerTest.FloorHoldsUnderFrequentStalls` |
 | The directory lock of a killed process was released before its io_uring writes completed | A write could land during or after the next process's recovery | An experiment: content changed after the lock in 14 of 30 kills. Not observed in pinkv itself | Each open file has a lock that its pending writes keep; a start waits for all of them | `test_restart_waits_for_the_writes_of_a_killed_process` |
 | Deletion of unleased files had the lowest I/O priority, and nothing waited for it | During syncs, obsolete files accumulated across checkpoints on top of the lease cap | Real processes, file sizes: up to 4.3 MB of them beside a 4 MiB cap | A publication first waits for the previous one's deletions | `test_ten_stalling_syncs_finish_under_a_tight_cap` |
+| Key counts were read between the steps of a large batch | P2: DBSIZE answered 2,048 during one MSET of 10,000 keys | Code review. A stress test on real processes did not reproduce it: the read's confirmation and the write's commit must arrive in one turn | The count waits for a batch boundary | `KeyCountsIncludeAllOrNoneOfALargeWrite` |
+| A read-only script kept its start time, but read undeclared keys in their latest state | P2: it saw a key together with a write that followed that key's expiry | Code review | Adding a key restarts the script if one of its keys has expired | `ScriptDoesNotSeeAKeyTogetherWithAWriteThatFollowedItsExpiry` |
+| A key of more than 1 MiB was deleted while a scan waited to read it | SCAN and KEYS failed with "the key does not exist" | Code review | The scan skips it | `ScanSkipsLargeKeysThatAreDeletedWhileItReads` |
+| The scrubber counted voters in the cached view | Without etcd it stopped a primary that could not be replaced, so the shard was down | Code review | It reads the configuration from etcd | `test_scrubber_stops_no_copy_while_etcd_is_unreachable` |
+| etcd 3.4 omits a deletion from a watch that starts at the compacted revision | The cluster view kept a deleted record | etcd's bug tracker, then a test against a real etcd | The watch starts one revision earlier, so etcd reports the compaction | `WatchDoesNotSkipADeletionAtTheCompactedRevision` |

@@ -66,3 +66,15 @@ failed in 1 of 3 runs before the fix and 0 of 11 after it. The peak equals the c
 | The log is released despite leases | A leased address is missing |
 | A restarted disk is trusted | The old-directory tests fail, but by a timeout: the cluster does not recover, so the history is never checked |
 | Primary reads without confirmation | **Not caught** by the pause tests; presumably the resumed primary notices its lost quorum first. Added `test_primary_answers_no_read_that_it_cannot_confirm`. |
+
+## Independent check of the replaced tests
+
+- **`CopyMonitor` is as strict as P5 for the files that it sees.** Its exclusions are those of the
+  promise, and a missing lease entry only delays a file's count by one checkpoint. It samples, so it never
+  counts a file that no sample found in a manifest or lease, and it ignores the receiver. The ten-sync
+  test now ends by requiring that no node has such a file. Between samples, only the simulator checks the cap.
+- **`test_primary_answers_no_read_that_it_cannot_confirm` was weaker than P2.** It accepted any error, and
+  covers only GET. It also passes without confirmations if the GET is 400 ms late, because the primary
+  has then noticed its lost quorum. It now requires a refusal or a timeout.
+  `ReadIsolationTest.IsolatedPrimaryAnswersNoKindOfRead` sends 11 kinds of read at the instant of the
+  partition, in virtual time. With confirmations removed from the server, it reported all 11.

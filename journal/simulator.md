@@ -51,3 +51,13 @@ Three checks were wrong at first:
 
 A scenario at 4 KiB/s showed a cost, not a violation: a migration's lease is on the source's primary
 only. After a failover there, the successor has truncated the log, and the copy starts again from zero.
+
+## Independent check of the corrected checks and scenarios
+
+| Subject | Verdict |
+| --- | --- |
+| Two disks | As strict as before: the fallback reads only content that survives a power loss. It accepts any two nodes that ever held the value, so a later truncation is left to the history check (reasoned). |
+| Lease boundary | Correct. A lease at a segment's first batch needs no earlier byte, and the manifest's rule still covers the batch before the cut (reasoned). |
+| `status` | Acceptable. It is no safety check, and the wait is bounded by four heartbeats (reasoned). |
+| Expiry extended mid-copy | Strict: it failed when active expiry was changed to delete keys of unowned slots. A second migration attempt would have hidden that, so it now requires one import. |
+| Two quick failovers | Too weak alone: it required one truncation, and at one of eight steps. `PrimariesOfTwoEpochsEachTruncateTheirTail` now gives both primaries a tail and requires two. |
