@@ -73,6 +73,11 @@ failed in 1 of 3 runs before the fix and 0 of 11 after it. The peak equals the c
   promise, and a missing lease entry only delays a file's count by one checkpoint. It samples, so it never
   counts a file that no sample found in a manifest or lease, and it ignores the receiver. The ten-sync
   test now ends by requiring that no node has such a file. Between samples, only the simulator checks the cap.
+- **It also counted a segment that the checkpoint needs.** The ten-sync test failed once, one segment over
+  the cap. A checkpoint keeps the batch that ends at its cut, with or without leases, and that batch can begin
+  in the previous segment. Eight runs with three times the samples during stalls had 34 over the cap, each by no more than
+  those segments. With them attributed to the checkpoint, as in the simulator, eight such runs had none.
+  The committed test's cap, load and timing are unchanged.
 - **`test_primary_answers_no_read_that_it_cannot_confirm` was weaker than P2.** It accepted any error, and
   covers only GET. It also passes without confirmations if the GET is 400 ms late, because the primary
   has then noticed its lost quorum. It now requires a refusal or a timeout.

@@ -135,7 +135,11 @@ def read_copy_snapshot(directory):
         leased_paths |= find_files(lease["checkpoint"])
     for lease in leases["checkpoint_leases"] + leases["log_leases"]:
         leased_paths |= find_segments_from(lease["address"])
-    checkpoint_paths = find_files(checkpoint) | find_segments_from(checkpoint["cut_address"])
+    cut_address = checkpoint["cut_address"]
+    checkpoint_paths = find_files(checkpoint) | find_segments_from(cut_address)
+    # A checkpoint also keeps the batch that ends at its cut, which may begin in an older segment.
+    later_count = sum(header["first_batch_address"] >= cut_address for _, header in chain)
+    checkpoint_paths |= {path for path, _ in chain[: later_count + 1]}
     unused_paths = {*paths.values(), *(path for path, _ in chain)} - checkpoint_paths
     return CopySnapshot(
         checkpoint,

@@ -90,8 +90,8 @@ def has_leftover_files(cluster, name):
         data_paths = set(directory.glob("?" * 16 + ".*"))
         unneeded_paths = data_paths - snapshot.checkpoint_paths - snapshot.leased_paths
         segment_count = sum(path.suffix in (".log", ".spare") for path in unneeded_paths)
-        # A log also keeps its next segment ready, and the one that ends at the checkpoint's cut.
-        spare_count = min(segment_count, RECYCLED_SEGMENT_COUNT + 2)
+        # A log also keeps its next segment ready.
+        spare_count = min(segment_count, RECYCLED_SEGMENT_COUNT + 1)
         if snapshot.checkpoint_lease_holders or len(unneeded_paths) > spare_count:
             return True
     return False
