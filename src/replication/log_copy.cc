@@ -5,7 +5,8 @@
 namespace pinkv {
 namespace {
 
-constexpr uint64_t kMaxUnsyncedBytes = 8 * kMiB;
+// The end of a checkpoint is not notified.
+constexpr Duration kOverloadPollInterval = 5ms;
 
 // Fails only after kPeerTimeout without a received byte, however large the chunk is.
 Task<Status> ReceiveLogChunk(Runtime& runtime, PeerConnection& connection) {
@@ -25,9 +26,7 @@ Task<Status> ReceiveLogChunk(Runtime& runtime, PeerConnection& connection) {
 Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& source,
                                    std::string_view batches) {
   Store& store = context.store;
-  while (store.log().end().address - store.log().durable_address() > kMaxUnsyncedBytes) {
-    co_await store.progress().Wait();
-  }
+  while (store.IsOverloaded()) co_await store.progress().WaitFor(kOverloadPollInterval);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto missing_import, store.FindMissingImport(batches));
     if (!missing_import) co_return store.AppendBatches(batches);

@@ -10,7 +10,7 @@ namespace pinkv {
 inline constexpr size_t kLogChunkBytes = 512 * kKiB;
 
 // Appends `batches` from `source`, first fetching the files of any import that they name. Waits
-// while too much of the log is not durable.
+// while the store is overloaded.
 Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& source,
                                    std::string_view batches);
 

@@ -9,6 +9,20 @@ constexpr Duration kUsagePollInterval = 1s;
 constexpr Duration kOverloadPollInterval = 1ms;
 // Free space for two log segments and the output of one compaction in each index.
 constexpr uint64_t kReservedSegmentCount = 4;
+// Other copies may share the disk, and each needs room to checkpoint its log. So a copy also
+// reserves this fraction of its size, and keeps its log since the cut within a fraction of the free
+// space.
+constexpr uint64_t kReservedSizeDivisor = 8;
+constexpr uint64_t kUnflushedLogDivisor = 32;
+
+uint64_t CountUnflushedBytes(const StoreCore& core) {
+  const LogAddress cut = core.leases->current_checkpoint().cut_address;
+  return core.IsReadable() ? core.applied.address - std::min(cut, core.applied.address) : 0;
+}
+
+uint64_t GetUnflushedLimit(const StoreCore& core, uint64_t free_disk_bytes) {
+  return std::max(core.options.segment_size_bytes, free_disk_bytes / kUnflushedLogDivisor);
+}
 
 }  // namespace
 
@@ -42,7 +56,9 @@ void ResourceMonitor::ResizeCaches() {
 
 bool ResourceMonitor::IsOverloaded() const {
   if (!core_.is_writing) {
-    return core_.log->end().address - core_.log->durable_address() >= shares_.pending_bytes;
+    return core_.log->end().address - core_.log->durable_address() >= shares_.pending_bytes ||
+           (CountUnflushedBytes(core_) > GetUnflushedLimit(core_, free_disk_bytes_) &&
+            !checkpointer_.is_out_of_space());
   }
   // A write that would wait for disk space fails in CheckWrite instead.
   if (core_.log->is_out_of_space()) return false;
@@ -73,6 +89,9 @@ Task<> ResourceMonitor::MonitorUsage() {
     const bool is_idle = std::exchange(checked_end, end) == end;
     if (is_idle) writer_.overlay().ReleaseSpareMemory();
     if (!is_idle || IsDiskSpaceLow()) co_await CheckDiskSpace();
+    if (CountUnflushedBytes(core_) > GetUnflushedLimit(core_, free_disk_bytes_) / 2) {
+      checkpointer_.RequestToFreeSpace();
+    }
 
     const LogAddress next_end = end + core_.options.segment_size_bytes / 2;
     const MonotonicTime deadline =
@@ -109,6 +128,7 @@ Task<> ResourceMonitor::CheckDiskSpace() {
   // The next checkpoint may copy all of the log since the cut before it releases any of it.
   const LogAddress end = core_.log->end().address;
   reserved_disk_bytes_ = kReservedSegmentCount * core_.options.segment_size_bytes +
+                         core_.context.files.GetDiskBytes() / kReservedSizeDivisor +
                          (end - std::min(end, core_.leases->current_checkpoint().cut_address));
   if (IsDiskFull() && !was_full) {
     LogWarning("{}: {} bytes of disk space are free and {} are reserved; refusing to add data",
@@ -123,7 +143,8 @@ MemoryShares ResourceMonitor::ComputeShares() const {
 }
 
 bool ResourceMonitor::IsBackgroundWorkBehind() const {
-  return core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind();
+  return core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind() ||
+         CountUnflushedBytes(core_) > GetUnflushedLimit(core_, free_disk_bytes_);
 }
 
 // Checkpoints start to free space well before writes are refused.

@@ -101,7 +101,7 @@ TEST_F(RangeIndexTest, LargeCacheShrinksInSteps) {
   EXPECT_LT(index().GetStatistics().cache_bytes, kMiB);
 }
 
-TEST_F(RangeIndexTest, ManySmallCollectionsNeedAtMostFourBytesPerMember) {
+TEST_F(RangeIndexTest, SmallCollectionsNeedAFilterAndAFixedSizePerRun) {
   constexpr uint64_t kCollectionCount = 1000;
   for (int number = 0; number < 200; ++number) {
     for (uint64_t id = 1; id <= kCollectionCount; ++id) {
@@ -109,7 +109,9 @@ TEST_F(RangeIndexTest, ManySmallCollectionsNeedAtMostFourBytesPerMember) {
     }
   }
   TakeIdleCheckpoint();
-  EXPECT_LE(index().GetIndexMemoryBytes(), 4 * 200 * kCollectionCount);
+  const uint64_t run_count = index().GetStatistics().run_count;
+  EXPECT_LE(run_count, 4U);
+  EXPECT_LE(index().GetIndexMemoryBytes(), (200 * 10 / 8 + 200 * run_count) * kCollectionCount);
 }
 
 TEST_F(RangeIndexTest, RepeatedTopQueryReadsNoBlockAndSeesWrites) {
