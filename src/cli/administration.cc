@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kCommandTimeout = 15s;
 constexpr Duration kPollTimeout = 3s;
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kStatusPollInterval = 1s;
 // Waiting ends when no node has answered for this long.
 constexpr Duration kUnreachableTimeout = 60s;
 // The node that coordinates a verification detects unresponsive copies itself.
@@ -172,6 +173,55 @@ Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> comman
   fmt::print("Operation {} succeeded in {}{}.\n", progress.id,
              FormatDuration(client.runtime().Now() - start_time),
              progress.bytes_total > 0 ? " and moved " + FormatSize(progress.bytes_total) : "");
+  co_return {};
+}
+
+Task<Status> PrintRebalancePlan(ClusterClient& client) {
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await client.Call({"plan-rebalance"}, kCommandTimeout));
+  CO_ASSIGN_OR_RETURN(const auto plan,
+                      DecodeRecord<OperationRecord>(GetRecordKey(OperationRecord{}), reply));
+  for (const SlotMove& move : plan.slot_moves) {
+    fmt::print("slots {} from shard {} to shard {}: {}\n", move.slots.ToString(), move.source,
+               move.target, FormatSize(move.bytes));
+  }
+  for (const CopyMove& move : plan.copy_moves) {
+    fmt::print("copy of shard {} from {} to {}: {}\n", move.shard, move.source_node,
+               move.target_node, FormatSize(move.bytes));
+  }
+  fmt::print("A rebalance would make {} moves of {} in total.\n",
+             plan.slot_moves.size() + plan.copy_moves.size(), FormatSize(plan.bytes_total));
+  co_return {};
+}
+
+Task<Status> RunCancellation(ClusterClient& client, std::string operation_id) {
+  CO_ASSIGN_OR_RETURN(const auto progress, co_await CallOperationCommand(
+                                               client, {"cancel", operation_id}, kCommandTimeout));
+  fmt::print("Cancelled {}.\n", progress.title);
+  co_return {};
+}
+
+Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts_data_loss,
+                              bool waits) {
+  std::vector<std::string> command = {"recover-shard", std::to_string(shard.value)};
+  if (accepts_data_loss) command.emplace_back("accept-data-loss");
+  CO_ASSIGN_OR_RETURN(std::string reply, co_await client.Call(std::move(command), kCommandTimeout));
+  CO_ASSIGN_OR_RETURN(const std::string description, ParseJson<std::string>(reply));
+  fmt::print("Recovery started: {}.\n", description);
+  ProgressLine line(client.runtime());
+  const auto is_recovering = [&](const Json& status) -> Result<bool> {
+    for (const Json& entry : status.at("shards")) {
+      if (entry.at("id") != shard.value) continue;
+      line.Show(entry.at("detail").get<std::string>());
+      return !entry.at("serving").get<bool>();
+    }
+    return MakeError(ErrorCode::kNotFound, "shard {} was removed", shard);
+  };
+  while (waits) {
+    co_await client.runtime().Sleep(kStatusPollInterval);
+    CO_ASSIGN_OR_RETURN(reply, co_await client.Call({"status"}, kCommandTimeout));
+    CO_ASSIGN_OR_RETURN(waits, ParseJson<bool>(reply, is_recovering));
+  }
   co_return {};
 }
 

@@ -16,6 +16,12 @@ Task<Status> PrintStatus(ClusterClient& client, StatusFormat format);
 // fails unless it succeeds.
 Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> command, bool waits);
 
+Task<Status> PrintRebalancePlan(ClusterClient& client);
+Task<Status> RunCancellation(ClusterClient& client, std::string operation_id);
+// With `waits`, returns when the shard serves again.
+Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts_data_loss,
+                              bool waits);
+
 // Fails if the copies of a shard differ, or if a copy could not be checked.
 Task<Status> VerifyShards(ClusterClient& client, std::vector<ShardId> shards);
 

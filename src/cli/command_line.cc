@@ -10,6 +10,7 @@
 
 #include "cli/administration.h"
 #include "cli/backup_commands.h"
+#include "cli/etcd_recovery.h"
 #include "cli/local_cluster.h"
 #include "cli/node_process.h"
 #include "cli/quantities.h"
@@ -72,6 +73,8 @@ class CommandLine {
     DefineLocalCommands();
     DefineInspectionCommands();
     DefineOperationCommands();
+    DefinePlacementCommands();
+    DefineRecoveryCommands();
     DefineBackupCommands();
   }
 
@@ -176,8 +179,9 @@ class CommandLine {
     command.add_flag("--check", checks_only_, "Validate and print the settings, then exit");
   }
 
-  void DefineInitCommand() {
-    CLI::App& command = AddCommand(application_, "init", "Create a cluster in etcd", [this] {
+  CLI::App& AddEtcdCommand(const std::string& name, const std::string& description,
+                           const std::function<Task<Status>(Runtime&, MetadataStore&)>& action) {
+    CLI::App& command = AddCommand(application_, name, description, [this, action] {
       return RunOnEventLoop([&](Runtime& runtime) -> Task<Status> {
         const auto endpoints = ParseEtcdUrls(etcd_urls_);
         if (!endpoints)
@@ -185,11 +189,7 @@ class CommandLine {
         CO_ASSIGN_OR_RETURN(const auto credentials,
                             LoadEtcdCredentials(etcd_security_, HasHttpsScheme(etcd_urls_)));
         EtcdClient etcd(runtime, *endpoints, {}, credentials);
-        CO_RETURN_IF_ERROR(co_await InitializeCluster(runtime, etcd, shard_count_, node_count_));
-        fmt::print(
-            "The cluster has {} shards. They are placed once at least {} nodes are running.\n",
-            shard_count_, GetRequiredNodeCount({.initial_node_count = node_count_}));
-        co_return {};
+        co_return co_await action(runtime, etcd);
       });
     });
     command.add_option("--etcd", etcd_urls_, "Client URLs of the etcd members")
@@ -202,6 +202,19 @@ class CommandLine {
                       std::string(setting.description))
           ->type_name(std::string(setting.value_name));
     }
+    return command;
+  }
+
+  void DefineInitCommand() {
+    CLI::App& command = AddEtcdCommand(
+        "init", "Create a cluster in etcd",
+        [this](Runtime& runtime, MetadataStore& etcd) -> Task<Status> {
+          CO_RETURN_IF_ERROR(co_await InitializeCluster(runtime, etcd, shard_count_, node_count_));
+          fmt::print(
+              "The cluster has {} shards. They are placed once at least {} nodes are running.\n",
+              shard_count_, GetRequiredNodeCount({.initial_node_count = node_count_}));
+          co_return {};
+        });
     AddCountOption(command, "--shards", shard_count_, 1, kMaxShardCount, "Number of shards")
         ->required();
     AddCountOption(command, "--nodes", node_count_, kCopiesPerShard, kMaxNodeCount,
@@ -268,10 +281,7 @@ class CommandLine {
         });
     replace.add_option("OLD", old_node_name_, "Node to replace; it may be down")->required();
     replace.add_option("NEW", node_name_, "Node that receives the copies")->required();
-    for (CLI::App* command : {&migrate, &replace}) {
-      command->add_flag("--wait", waits_,
-                        "Show progress, and exit 0 when the operation has succeeded");
-    }
+    for (CLI::App* command : {&migrate, &replace}) AddWaitFlag(*command);
 
     CLI::App& failover = AddAdminCommand(
         "failover", "Hand a shard's primary role to a replica", [this](ClusterClient& client) {
@@ -286,6 +296,83 @@ class CommandLine {
         ->type_name("NAME");
     failover.add_flag("--wait,!--no-wait", waits_for_failover_,
                       "Wait for the new primary (default)");
+  }
+
+  CLI::Option* AddWaitFlag(CLI::App& command) {
+    return command.add_flag("--wait", waits_,
+                            "Show progress, and exit 0 when the operation has succeeded");
+  }
+
+  void DefinePlacementCommands() {
+    CLI::App& drain =
+        AddAdminCommand("drain-node", "Move all copies of a node to the other nodes",
+                        [this](ClusterClient& client) {
+                          return RunOperation(client, {"drain-node", node_name_}, waits_);
+                        });
+    drain.add_option("NAME", node_name_, "Node to drain; it may be down")->required();
+
+    CLI::App& add = AddAdminCommand(
+        "add-shard", "Create a shard without slots",
+        [this](ClusterClient& client) { return RunOperation(client, {"add-shard"}, waits_); });
+
+    CLI::App& remove = AddAdminCommand(
+        "remove-shard", "Move a shard's slots to the other shards and delete it",
+        [this](ClusterClient& client) {
+          return RunOperation(client, {"remove-shard", std::to_string(*shard_)}, waits_);
+        });
+    AddShardOption(remove, "ID", "Shard to remove")->required();
+
+    CLI::App& rebalance =
+        AddAdminCommand("rebalance", "Even out bytes and writes over shards, and copies over nodes",
+                        [this](ClusterClient& client) {
+                          return is_dry_run_ ? PrintRebalancePlan(client)
+                                             : RunOperation(client, {"rebalance"}, waits_);
+                        });
+    rebalance.add_flag("--dry-run", is_dry_run_, "Only print the moves");
+
+    CLI::App& cancel = AddAdminCommand(
+        "cancel", "Stop an operation; its completed moves stay",
+        [this](ClusterClient& client) { return RunCancellation(client, operation_id_); });
+    cancel.add_option("OPERATION_ID", operation_id_, "As shown by `pinkv status`")->required();
+    for (CLI::App* command : {&drain, &add, &remove, &rebalance, &cancel}) AddWaitFlag(*command);
+  }
+
+  void DefineRecoveryCommands() {
+    CLI::App& shard = AddAdminCommand(
+        "recover-shard", "Restart a shard that cannot seal from its best reachable copy",
+        [this](ClusterClient& client) {
+          return RunShardRecovery(client, {*shard_}, accepts_data_loss_, waits_);
+        });
+    AddShardOption(shard, "ID", "Shard to recover")->required();
+    shard.add_flag("--accept-data-loss", accepts_data_loss_,
+                   "Without it, the command only names the possible loss");
+    AddWaitFlag(shard);
+
+    CLI::App& export_command = AddCommand(
+        application_, "export-metadata", "Write a stopped node's input for recover-etcd", [this] {
+          return RunOnEventLoop([&](Runtime& runtime) {
+            return ExportNodeMetadata(runtime, node_name_, data_directory_, directory_);
+          });
+        });
+    export_command.add_option("--name", node_name_, "Name of the node")->required();
+    export_command.add_option("--data-dir", data_directory_, "Its data directory")
+        ->required()
+        ->check(CLI::ExistingDirectory);
+    export_command.add_option("--output-dir", directory_, "Directory for NAME.metadata")
+        ->required();
+
+    CLI::App& recover = AddEtcdCommand(
+        "recover-etcd", "Rebuild the cluster's records in an empty etcd",
+        [this](Runtime& runtime, MetadataStore& etcd) {
+          return RecoverEtcd(runtime, etcd, directory_, missing_nodes_, accepts_data_loss_);
+        });
+    recover.add_option("--input-dir", directory_, "Directory with the export of every node")
+        ->required()
+        ->check(CLI::ExistingDirectory);
+    recover.add_flag("--accept-data-loss", accepts_data_loss_,
+                     "Continue even if two voters of a shard are missing");
+    recover.add_option("--missing-node", missing_nodes_, "A node whose disk is lost")
+        ->type_name("NAME");
   }
 
   void DefineBackupCommands() {
@@ -392,6 +479,11 @@ class CommandLine {
   std::string node_name_;
   PeerOptions peer_options_;
   RestoreOptions restore_options_{.scratch_directory = "/var/tmp"};
+  std::string operation_id_;
+  std::string data_directory_;
+  std::vector<std::string> missing_nodes_;
+  bool is_dry_run_ = false;
+  bool accepts_data_loss_ = false;
   bool waits_ = false;
   bool waits_for_failover_ = true;
 };

@@ -115,6 +115,18 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
        return AssignInRange(output.node.scrub_interval, ParseDuration(value), 1s, 8760h,
                             FormatDuration);
      }},
+    {"repair-delay", "DURATION",
+     "Time after which an unreachable node's copies are rebuilt elsewhere (default: 10m)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.repair_delay, ParseDuration(value), 1s, 8760h,
+                            FormatDuration);
+     }},
+    {"primary-spread-delay", "DURATION",
+     "Time after a shard's last change until its primary may be moved for balance (default: 10m)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.primary_spread_delay, ParseDuration(value), 1s, 8760h,
+                            FormatDuration);
+     }},
     {"segment-size", "SIZE", "Size of a log segment, rounded up to 4KiB (default: 64MiB)",
      [](Value value, Output output) -> Status {
        uint64_t& size = output.node.segment_size_bytes;
@@ -255,6 +267,8 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
                     {"lease-cap", static_cast<int64_t>(node.lease_cap_bytes)},
                     {"checkpoint-interval", fmt::format("{}ms", node.checkpoint_interval / 1ms)},
                     {"scrub-interval", fmt::format("{}ms", node.scrub_interval / 1ms)},
+                    {"repair-delay", fmt::format("{}ms", node.repair_delay / 1ms)},
+                    {"primary-spread-delay", fmt::format("{}ms", node.primary_spread_delay / 1ms)},
                     {"metrics-bind", node.metrics_bind_address},
                     {"segment-size", static_cast<int64_t>(node.segment_size_bytes)},
                     {"max-transfer-rate", static_cast<int64_t>(node.max_transfer_bytes_per_second)},

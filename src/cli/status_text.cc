@@ -13,13 +13,22 @@ namespace pinkv {
 namespace {
 
 constexpr size_t kMaxRoutineRows = 16;
-constexpr size_t kRecentOperationCount = 5;
+// Keeps the status of a large cluster on one screen, however much is wrong.
+constexpr size_t kMaxAttentionRows = 6;
+constexpr size_t kRecentOperationCount = 3;
 
 class Table {
  public:
   explicit Table(std::vector<std::string> header) : rows_{std::move(header)} {}
 
-  void AddRow(std::vector<std::string> row) { rows_.push_back(std::move(row)); }
+  // Rows are ordered by descending `priority`, then by insertion.
+  void AddRow(std::vector<std::string> row, uint64_t priority = 0) {
+    const auto position = std::ranges::upper_bound(priorities_, priority, std::greater{});
+    rows_.insert(rows_.begin() + 1 + (position - priorities_.begin()), std::move(row));
+    priorities_.insert(position, priority);
+  }
+
+  void LimitRows(size_t max_row_count) { rows_.resize(std::min(rows_.size(), 1 + max_row_count)); }
 
   // Empty if there is no row; otherwise it starts with a blank line.
   std::string Format() const {
@@ -36,11 +45,15 @@ class Table {
       absl::StripTrailingAsciiWhitespace(&text);
       text += '\n';
     }
+    const size_t omitted_count = priorities_.size() + 1 - rows_.size();
+    if (omitted_count > 0)
+      text += fmt::format("... and {} more (--all lists them)\n", omitted_count);
     return text;
   }
 
  private:
   std::vector<std::vector<std::string>> rows_;
+  std::vector<uint64_t> priorities_;
 };
 
 std::string GetText(const Json& object, const char* key) {
@@ -70,6 +83,39 @@ std::string FormatSummary(const Json& status) {
           : "etcd is unreachable: the configuration may be stale, and failovers wait.\n");
 }
 
+bool IsActive(const Json& operation) {
+  return operation.at("state") == "queued" || operation.at("state") == "running";
+}
+
+// Extrapolates the mean rate since the operation was created.
+std::optional<Duration> EstimateTimeLeft(const Json& operation, UnixMillis now) {
+  const double bytes_done = operation.at("bytes_done");
+  const double bytes_total = operation.at("bytes_total");
+  const UnixMillis elapsed = now - operation.at("created_at").get<UnixMillis>();
+  if (!IsActive(operation) || bytes_done == 0 || bytes_done >= bytes_total || elapsed <= 0)
+    return std::nullopt;
+  using Seconds = std::chrono::duration<double>;
+  return std::chrono::round<Duration>(
+      std::min<Seconds>(elapsed * 1ms * (bytes_total / bytes_done - 1), 999h));
+}
+
+std::string FormatActivity(const Json& status) {
+  size_t active_count = 0;
+  std::optional<Duration> time_left;
+  for (const Json& operation : status.at("operations")) {
+    active_count += IsActive(operation) ? 1 : 0;
+    time_left =
+        std::max(time_left, EstimateTimeLeft(operation, status.value("time", UnixMillis{0})));
+  }
+  uint64_t lease_bytes = 0;
+  for (const Json& node : status.at("nodes")) lease_bytes += node.at("lease_bytes").get<uint64_t>();
+  const std::string repair_detail = status.value("repair_detail", "");
+  return fmt::format("{}{} operations in progress{}. Leases pin {}.\n",
+                     repair_detail.empty() ? "" : "Warning: " + repair_detail + ".\n", active_count,
+                     time_left ? ", about " + FormatDuration(*time_left) + " left" : "",
+                     FormatSize(lease_bytes));
+}
+
 std::string FormatNodes(const Json& status, bool lists_all) {
   struct Totals {
     size_t copy_count = 0;
@@ -96,10 +142,12 @@ std::string FormatNodes(const Json& status, bool lists_all) {
                                            FormatSize(node.at("lease_cap_bytes")));
     table.AddRow({GetText(node, "name"), GetText(node, "address"),
                   GetText(node, "zone").empty() ? "-" : GetText(node, "zone"),
-                  fmt::format("{}{}", is_up ? "up" : "down", is_retired ? ",retired" : ""),
+                  fmt::format("{}{}", is_up ? "up" : (node.value("lost", false) ? "lost" : "down"),
+                              is_retired ? ",retired" : ""),
                   std::to_string(totals.copy_count), std::to_string(totals.primary_count),
                   is_up ? FormatSize(totals.disk_bytes) : "-", is_up ? leased : "-"});
   }
+  if (!lists_all && status.at("nodes").size() > kMaxRoutineRows) table.LimitRows(kMaxAttentionRows);
   return table.Format();
 }
 
@@ -130,8 +178,10 @@ std::string FormatShards(const Json& shards, bool lists_all) {
     table.AddRow({GetText(shard, "id"), GetText(shard, "epoch"), FormatSlots(shard.at("slots")),
                   GetText(primary, "key_count"), GetText(primary, "node"),
                   fmt::format("{}", fmt::join(replicas, ",")), FormatSize(lag_bytes),
-                  detail.empty() ? "healthy" : detail});
+                  detail.empty() ? "healthy" : detail},
+                 (shard.at("serving") ? 0 : 1) + (shard.at("healthy") ? 0 : 1));
   }
+  if (!lists_all && shards.size() > kMaxRoutineRows) table.LimitRows(kMaxAttentionRows);
   return table.Format();
 }
 
@@ -141,33 +191,38 @@ std::string FormatLeases(const Json& leases, bool lists_all) {
     if (!lists_all && lease.at("pinned_bytes") == 0 && lease.at("type") == "log") continue;
     table.AddRow({GetText(lease, "node"), GetText(lease, "shard"), GetText(lease, "holder"),
                   GetText(lease, "type"), FormatSize(lease.at("pinned_bytes")),
-                  FormatDuration(lease.at("idle_ms").get<int64_t>() * 1ms)});
+                  FormatDuration(lease.at("idle_ms").get<int64_t>() * 1ms)},
+                 lease.at("pinned_bytes"));
   }
+  if (!lists_all) table.LimitRows(kMaxAttentionRows);
   return table.Format();
 }
 
-std::string FormatOperations(const Json& operations, bool lists_all) {
-  Table table({"OPERATION", "TYPE", "SUBJECT", "STATE", "ATTEMPT", "PROGRESS", "DETAIL"});
+std::string FormatOperations(const Json& operations, UnixMillis now, bool lists_all) {
+  Table table({"OPERATION", "TYPE", "SUBJECT", "STATE", "ATTEMPT", "PROGRESS", "LEFT", "DETAIL"});
   for (size_t index = 0; index < operations.size(); ++index) {
     const Json& operation = operations[index];
-    const bool is_active = operation.at("state") == "queued" || operation.at("state") == "running";
+    const bool is_active = IsActive(operation);
+    const std::optional<Duration> time_left = EstimateTimeLeft(operation, now);
     if (!lists_all && !is_active && index + kRecentOperationCount < operations.size()) continue;
-    table.AddRow({GetText(operation, "id"), GetText(operation, "type"),
-                  DescribeOperation(operation), GetText(operation, "state"),
-                  GetText(operation, "attempt"),
-                  FormatProgress(operation.at("bytes_done"), operation.at("bytes_total")),
-                  GetText(operation, "detail")});
+    table.AddRow(
+        {GetText(operation, "id"), GetText(operation, "type"), DescribeOperation(operation),
+         GetText(operation, "state"), GetText(operation, "attempt"),
+         FormatProgress(operation.at("bytes_done"), operation.at("bytes_total")),
+         time_left ? FormatDuration(*time_left) : "-", GetText(operation, "detail")},
+        is_active ? 1 : 0);
   }
+  if (!lists_all) table.LimitRows(kMaxAttentionRows);
   return table.Format();
 }
 
 }  // namespace
 
 std::string FormatClusterStatus(const Json& status, bool lists_all) {
-  return FormatSummary(status) + FormatNodes(status, lists_all) +
+  return FormatSummary(status) + FormatActivity(status) + FormatNodes(status, lists_all) +
          FormatShards(status.at("shards"), lists_all) +
          FormatLeases(status.at("leases"), lists_all) +
-         FormatOperations(status.at("operations"), lists_all);
+         FormatOperations(status.at("operations"), status.value("time", UnixMillis{0}), lists_all);
 }
 
 std::string DescribeOperation(const Json& operation) {
@@ -177,6 +232,9 @@ std::string DescribeOperation(const Json& operation) {
   if (operation.at("type") == "migration") {
     return fmt::format("slots {} to shard {}", FormatSlots(operation.at("slots")), shard);
   }
+  if (operation.at("type") == "rebalance") return "cluster";
+  if (operation.at("type") == "drain-node") return GetText(operation, "source_node");
+  if (target.empty()) return operation.at("shard").is_null() ? "new shard" : "shard " + shard;
   if (operation.at("shard").is_null()) return fmt::format("{} to {}", source, target);
   return fmt::format("shard {}{} to {}", shard, source.empty() ? "" : " from " + source, target);
 }

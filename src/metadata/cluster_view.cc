@@ -44,6 +44,11 @@ void ClusterView::ApplyChanges(std::span<const MetadataEntry> entries) {
       cluster = entry.value ? DecodeOrLog<ClusterRecord>(entry) : std::nullopt;
       cluster_revision = entry.revision;
     }
+    if (entry.key == kKeyPrefix<OperationCounterRecord> && entry.value) {
+      if (const auto counter = DecodeOrLog<OperationCounterRecord>(entry)) {
+        operation_counter = {*counter, entry.revision};
+      }
+    }
     ApplyChange(nodes, &NodeRecord::name, entry);
     ApplyChange(shards, &ShardRecord::id, entry);
     ApplyChange(placements, &PlacementRecord::id, entry);

@@ -22,12 +22,17 @@ struct ClusterView {
   std::map<ShardId, Versioned<PlacementRecord>> placements;
   std::map<ShardId, Versioned<RoutingRecord>> routes;
   std::map<OperationId, Versioned<OperationRecord>> operations;
+  Versioned<OperationCounterRecord> operation_counter;
   // Derived from `routes` and indexed by slot. Views share it until a route changes.
   std::shared_ptr<const std::vector<std::optional<ShardId>>> slot_owners;
 
   // Constant time.
   std::optional<ShardId> FindSlotOwner(SlotId slot) const {
     return slot_owners ? (*slot_owners)[slot.value] : std::nullopt;
+  }
+
+  bool IsShardRemoved(ShardId shard) const {
+    return cluster && std::ranges::count(cluster->removed_shards, shard) > 0;
   }
 
   // Applies writes and deletions in order. A value that cannot be decoded is logged and skipped.

@@ -14,7 +14,8 @@ namespace {
 constexpr int kRecordFormatVersion = 1;
 
 constexpr auto kOperationTypeNames =
-    std::to_array<std::string_view>({"sync", "migration", "replace-node", "failover"});
+    std::to_array<std::string_view>({"sync", "migration", "replace-node", "failover", "drain-node",
+                                     "add-shard", "remove-shard", "rebalance"});
 constexpr auto kOperationStateNames =
     std::to_array<std::string_view>({"queued", "running", "succeeded", "failed", "cancelled"});
 
@@ -43,10 +44,12 @@ void from_json(const Json& input, OperationState& state) {
   state = ParseEnum<OperationState>(input, kOperationStateNames);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterRecord, cluster_id, hash_seed, initial_shard_count,
-                                   created_shard_count, initial_node_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, cluster_id, hash_seed,
+                                                initial_shard_count, created_shard_count,
+                                                initial_node_count, removed_shards, recovery_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, seed_endpoint, zone, is_retired)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint, zone, is_retired,
+                                                is_down, is_lost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardRecord, id, initial_slots, epoch, primary, members,
                                    reserved_epoch, reserved_by)
@@ -54,10 +57,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacementRecord, id, nodes, primary_request)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotClaim, slots, generation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoutingRecord, id, claims, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotMove, source, target, slots, bytes, migration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyMove, shard, source_node, target_node, bytes, is_started)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state, shard, slots,
                                                 source_node, target_node, attempt, bytes_done,
                                                 bytes_total, detail, created_at, finished_at, epoch,
-                                                moved_shards, excluded_nodes)
+                                                moved_shards, excluded_nodes, slot_moves,
+                                                copy_moves, parent)
 
 template <typename Record>
 std::string EncodeRecord(const Record& record) {

@@ -15,7 +15,7 @@ namespace pinkv {
 // The number of copies that a placement names.
 inline constexpr size_t kCopiesPerShard = 3;
 
-// Written by `pinkv init`. Only `created_shard_count` changes afterwards.
+// Written by `pinkv init`.
 struct ClusterRecord {
   uint64_t cluster_id = 0;
   std::string hash_seed;  // Printable text.
@@ -23,13 +23,19 @@ struct ClusterRecord {
   uint32_t created_shard_count = 0;  // Creating many shards takes several transactions.
   // The first placements wait for this many nodes. 0: until nodes stop registering.
   uint32_t initial_node_count = 0;
+  std::vector<ShardId> removed_shards;  // Their copies are deleted, and their ids never reused.
+  // How often `pinkv recover-etcd` has run. Revisions are comparable only at equal counts.
+  uint32_t recovery_count = 0;
 };
 
 struct NodeRecord {
   std::string name;
   Endpoint seed_endpoint;
   std::string zone;         // Empty if the node shares no failure domain.
-  bool is_retired = false;  // It was replaced, so the planner does not select it for a copy.
+  bool is_retired = false;  // Replaced or drained, so the planner does not select it for a copy.
+  // Another node sets these two, and the node itself clears them. See placement/liveness.h.
+  bool is_down = false;
+  bool is_lost = false;
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -48,7 +54,7 @@ struct Member {
 };
 
 // A shard's active configuration and highest reserved epoch. After its creation only the shard's
-// own copies write it, by compare-and-swap.
+// own copies and `pinkv recover-shard` write it, by compare-and-swap.
 struct ShardRecord {
   ShardId id;
   SlotSet initial_slots;  // Owned at log address 0.
@@ -102,8 +108,37 @@ struct RoutingRecord {
 
 using OperationId = Identifier<struct OperationIdTag, uint64_t>;
 
-enum class OperationType { kSync, kMigration, kReplaceNode, kFailover };
+enum class OperationType {
+  kSync,
+  kMigration,
+  kReplaceNode,
+  kFailover,
+  kDrainNode,
+  kAddShard,
+  kRemoveShard,
+  kRebalance
+};
 enum class OperationState { kQueued, kRunning, kSucceeded, kFailed, kCancelled };
+
+struct SlotMove {
+  ShardId source;
+  ShardId target;
+  SlotSet slots;
+  uint64_t bytes = 0;     // An estimate.
+  OperationId migration;  // Zero until the move has started.
+
+  bool operator==(const SlotMove&) const = default;
+};
+
+struct CopyMove {
+  ShardId shard;
+  std::string source_node;
+  std::string target_node;
+  uint64_t bytes = 0;  // An estimate.
+  bool is_started = false;
+
+  bool operator==(const CopyMove&) const = default;
+};
 
 // A long operation. The receiving copy reports a sync, the target shard's primary runs a migration,
 // and the planner runs the rest.
@@ -111,9 +146,9 @@ struct OperationRecord {
   OperationId id;
   OperationType type = OperationType::kSync;
   OperationState state = OperationState::kQueued;
-  ShardId shard;            // Sync and failover: the shard. Migration: the target.
+  ShardId shard;            // The shard that it changes. Migration: the target.
   SlotSet slots;            // Migration.
-  std::string source_node;  // Sync: the source. Replacement: the old node.
+  std::string source_node;  // Sync: the source. Replacement and drain: the old node.
   std::string target_node;  // Sync: the receiver. Replacement and failover: the new node.
   uint32_t attempt = 0;
   uint64_t bytes_done = 0;
@@ -123,7 +158,10 @@ struct OperationRecord {
   UnixMillis finished_at = 0;
   Epoch epoch;                              // Failover: the epoch whose primary was asked.
   std::vector<ShardId> moved_shards;        // Replacement: the placements that it has changed.
-  std::vector<std::string> excluded_nodes;  // Replacement: unreachable when it was requested.
+  std::vector<std::string> excluded_nodes;  // Unreachable when it was requested.
+  std::vector<SlotMove> slot_moves;         // Rebalance and shard removal.
+  std::vector<CopyMove> copy_moves;         // Rebalance.
+  OperationId parent;                       // Migration: the operation that started it, if any.
 
   bool operator==(const OperationRecord&) const = default;
   bool IsFinished() const { return state >= OperationState::kSucceeded; }

@@ -1,6 +1,7 @@
 #include "migration/migration_runner.h"
 
 #include "base/logging.h"
+#include "migration/shard_removal.h"
 
 namespace pinkv {
 namespace {
@@ -20,7 +21,12 @@ Task<> MigrationRunner::Run() {
   while (true) {
     co_await SettleImport();
     std::optional<OperationRecord> next;
-    while (!(next = FindNextOperation())) co_await context_.cluster.changed().Wait();
+    while (true) {
+      co_await RunShardRemoval(log_);
+      next = FindNextOperation();
+      if (next) break;
+      co_await context_.cluster.changed().Wait();
+    }
     if (next->id != operation_.id) {
       operation_ = std::move(*next);
       operation_.bytes_done = 0;

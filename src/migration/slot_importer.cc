@@ -157,7 +157,8 @@ Task<Status> SlotImporter::Settle() {
       run->source, DecisionRequest{.id = run->id, .releases_lease = true});
   if (!incoming) co_return {};
   // Without a prepare record there can be no handoff, so the source's answer is not needed.
-  if (incoming->is_prepared) {
+  // Neither can a removed source have one: it is removed only when all its handoffs are activated.
+  if (incoming->is_prepared && !context_.cluster.view()->IsShardRemoved(run->source)) {
     if (!decision) co_return std::unexpected(decision.error());
     if (decision->generation) co_return co_await Activate(*decision->generation);
   }

@@ -47,7 +47,8 @@ NodeSelector::NodeSelector(const ClusterView& view, std::span<const std::string>
     nodes_.push_back(
         {.record = &node.record,
          .zone_index = zone.empty() ? index : zone_indexes.emplace(zone, index).first->second});
-    if (!node.record.is_retired && std::ranges::count(excluded_nodes, name) == 0) {
+    if (!node.record.is_retired && !node.record.is_down &&
+        std::ranges::count(excluded_nodes, name) == 0) {
       candidates_.push_back(index);
     }
   }

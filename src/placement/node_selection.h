@@ -15,7 +15,8 @@ namespace pinkv {
 // Starts from the placements in a view, and counts its own selections too.
 class NodeSelector {
  public:
-  // Retired nodes and `excluded_nodes` are never selected. `view` outlives the selector.
+  // Retired nodes, down nodes and `excluded_nodes` are never selected. `view` outlives the
+  // selector.
   explicit NodeSelector(const ClusterView& view, std::span<const std::string> excluded_nodes = {});
 
   size_t candidate_count() const { return candidates_.size(); }

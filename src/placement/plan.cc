@@ -5,9 +5,12 @@
 #include <set>
 #include <utility>
 
+#include "placement/copy_moves.h"
 #include "placement/failover.h"
 #include "placement/initialization.h"
+#include "placement/primary_spread.h"
 #include "placement/replacement.h"
+#include "placement/resharding.h"
 
 namespace pinkv {
 namespace {
@@ -27,6 +30,21 @@ std::optional<PlanStep> PlanSyncFailure(const PlanInputs& inputs,
   return PlanOperationEnd(sync, inputs.now, OperationState::kFailed,
                           fmt::format("node {} left the placement of shard {}",
                                       sync.record.target_node, sync.record.shard));
+}
+
+std::optional<PlanStep> PlanOrphanedMigrationEnd(const PlanInputs& inputs,
+                                                 const Versioned<OperationRecord>& migration) {
+  const OperationRecord& record = migration.record;
+  if (inputs.view.IsShardRemoved(record.shard)) {
+    return PlanOperationEnd(migration, inputs.now, OperationState::kFailed,
+                            fmt::format("shard {} was removed", record.shard));
+  }
+  const auto parent = inputs.view.operations.find(record.parent);
+  if (parent == inputs.view.operations.end() ||
+      parent->second.record.state <= OperationState::kSucceeded)
+    return std::nullopt;
+  return PlanOperationEnd(migration, inputs.now, OperationState::kCancelled,
+                          fmt::format("operation {} has ended", record.parent));
 }
 
 std::optional<PlanStep> PlanOperationPruning(const PlanInputs& inputs) {
@@ -59,6 +77,7 @@ std::vector<PlanStep> PlanSteps(const PlanInputs& inputs) {
     if (step) steps.push_back(std::move(*step));
   };
   add_step(PlanInitialization(inputs));
+  add_step(PlanCopyMoves(inputs.view));
   std::set<ShardId> shards_with_failover;
   for (const auto& [id, operation] : inputs.view.operations) {
     if (operation.record.IsFinished()) continue;
@@ -74,10 +93,22 @@ std::vector<PlanStep> PlanSteps(const PlanInputs& inputs) {
           add_step(PlanFailover(inputs, operation));
         }
         break;
+      case OperationType::kDrainNode:
+        add_step(PlanDrain(inputs, operation));
+        break;
+      case OperationType::kAddShard:
+        add_step(PlanShardAddition(inputs, operation));
+        break;
+      case OperationType::kRemoveShard:
+      case OperationType::kRebalance:
+        add_step(PlanSlotMoves(inputs, operation));
+        break;
       case OperationType::kMigration:
+        add_step(PlanOrphanedMigrationEnd(inputs, operation));
         break;
     }
   }
+  if (shards_with_failover.empty()) add_step(PlanPrimarySpread(inputs));
   add_step(PlanOperationPruning(inputs));
   return steps;
 }
@@ -93,6 +124,59 @@ PlanStep PlanOperationEnd(Versioned<OperationRecord> operation, UnixMillis now,
   record.finished_at = now;
   AddSwap(step.transaction, record, operation.revision);
   return step;
+}
+
+PlanStep PlanOperationStart(Versioned<OperationRecord> operation) {
+  OperationRecord& record = operation.record;
+  PlanStep step{.description =
+                    fmt::format("{} operation {} started", GetName(record.type), record.id)};
+  record.state = OperationState::kRunning;
+  record.attempt = 1;
+  AddSwap(step.transaction, record, operation.revision);
+  return step;
+}
+
+Result<PlanStep> PlanCancellation(const PlanInputs& inputs,
+                                  const Versioned<OperationRecord>& operation) {
+  const OperationRecord& record = operation.record;
+  if (record.IsFinished()) {
+    return MakeError(ErrorCode::kConflict, "operation {} is in the final state {}", record.id,
+                     GetName(record.state));
+  }
+  using enum OperationType;
+  if (record.type == kSync || record.type == kFailover || record.type == kAddShard) {
+    return MakeError(ErrorCode::kConflict, "operation {} has type {}, which cannot be cancelled",
+                     record.id, GetName(record.type));
+  }
+  PlanStep step =
+      PlanOperationEnd(operation, inputs.now, OperationState::kCancelled, "by the operator");
+  if (record.type == kDrainNode || record.type == kReplaceNode)
+    SetRetired(step.transaction, inputs.view, record.source_node, false);
+  return step;
+}
+
+void SetRetired(MetadataTransaction& transaction, const ClusterView& view, const std::string& name,
+                bool is_retired) {
+  if (!view.nodes.contains(name)) return;
+  Versioned<NodeRecord> node = view.nodes.at(name);
+  if (std::exchange(node.record.is_retired, is_retired) != is_retired) {
+    AddSwap(transaction, node.record, node.revision);
+  }
+}
+
+bool IsShardSettled(const ClusterView& view, ShardId id) {
+  if (!view.shards.contains(id) || !view.placements.contains(id)) return false;
+  const ShardRecord& shard = view.shards.at(id).record;
+  const std::vector<std::string>& nodes = view.placements.at(id).record.nodes;
+  return shard.members.size() == nodes.size() &&
+         std::ranges::all_of(nodes,
+                             [&](const std::string& node) { return shard.HasVoterOn(node); });
+}
+
+bool IsNodeAvailable(const ClusterView& view, const std::string& name) {
+  const auto node = view.nodes.find(name);
+  return node != view.nodes.end() && !node->second.record.is_retired &&
+         !node->second.record.is_down;
 }
 
 }  // namespace pinkv

@@ -4,6 +4,7 @@
 // may therefore commit any step at any later time, and a duplicate or stale step has no effect.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct PlanInputs {
   const ClusterView& view;
   UnixMillis now = 0;
   bool is_node_registry_stable = false;  // No node has registered for a few seconds.
+  std::set<ShardId> stable_shards;  // Their ShardRecord is older than the primary spread delay.
 };
 
 // The steps that are due now. Committing them may make further steps due.
@@ -28,5 +30,22 @@ std::vector<PlanStep> PlanSteps(const PlanInputs& inputs);
 // The step that stores `operation.record` in the final `state`.
 PlanStep PlanOperationEnd(Versioned<OperationRecord> operation, UnixMillis now,
                           OperationState state, std::string detail = {});
+
+// The step that stores `operation.record` as running.
+PlanStep PlanOperationStart(Versioned<OperationRecord> operation);
+
+// The step that cancels an unfinished operation. Fails for a type that cannot be cancelled.
+Result<PlanStep> PlanCancellation(const PlanInputs& inputs,
+                                  const Versioned<OperationRecord>& operation);
+
+// Adds a swap of the NodeRecord to `transaction` unless the flag already has that value.
+void SetRetired(MetadataTransaction& transaction, const ClusterView& view, const std::string& name,
+                bool is_retired);
+
+// True if the shard's members are exactly one voter on each node of its placement.
+bool IsShardSettled(const ClusterView& view, ShardId id);
+
+// True if the node is registered, and neither retired nor down.
+bool IsNodeAvailable(const ClusterView& view, const std::string& name);
 
 }  // namespace pinkv

@@ -27,7 +27,8 @@ Duration GetTakeoverDelay(const ClusterView& view, const std::string& node_name)
 }  // namespace
 
 Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& cluster,
-                  std::string node_name) {
+                  std::string node_name, Duration primary_spread_delay) {
+  std::map<ShardId, std::pair<Revision, MonotonicTime>> last_shard_changes;
   size_t node_count = 0;
   MonotonicTime stable_time = kNoDeadline;
   const auto plan_steps = [&] {
@@ -35,7 +36,15 @@ Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& c
     if (std::exchange(node_count, view.nodes.size()) != view.nodes.size()) {
       stable_time = runtime.Now() + kRegistrySettleTime;
     }
-    return PlanSteps({view, runtime.GetUnixTime(), runtime.Now() >= stable_time});
+    PlanInputs inputs{.view = view,
+                      .now = runtime.GetUnixTime(),
+                      .is_node_registry_stable = runtime.Now() >= stable_time};
+    for (const auto& [id, shard] : view.shards) {
+      auto& [revision, change_time] = last_shard_changes[id];
+      if (std::exchange(revision, shard.revision) != shard.revision) change_time = runtime.Now();
+      if (runtime.Now() - change_time >= primary_spread_delay) inputs.stable_shards.insert(id);
+    }
+    return PlanSteps(inputs);
   };
 
   while (true) {

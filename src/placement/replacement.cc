@@ -43,15 +43,6 @@ Result<std::vector<Versioned<PlacementRecord>>> EditPlacements(const ClusterView
   return edited;
 }
 
-void SetRetired(MetadataTransaction& transaction, const ClusterView& view, const std::string& name,
-                bool is_retired) {
-  if (!view.nodes.contains(name)) return;
-  Versioned<NodeRecord> node = view.nodes.at(name);
-  if (std::exchange(node.record.is_retired, is_retired) != is_retired) {
-    AddSwap(transaction, node.record, node.revision);
-  }
-}
-
 PlanStep PlanPlacementEdits(const ClusterView& view, Versioned<OperationRecord> operation,
                             std::vector<Versioned<PlacementRecord>> edited) {
   OperationRecord& record = operation.record;
@@ -68,12 +59,6 @@ PlanStep PlanPlacementEdits(const ClusterView& view, Versioned<OperationRecord> 
   record.attempt = 1;
   AddSwap(step.transaction, record, operation.revision);
   return step;
-}
-
-bool MatchesPlacement(const ShardRecord& shard, const PlacementRecord& placement) {
-  return shard.members.size() == placement.nodes.size() &&
-         std::ranges::all_of(placement.nodes,
-                             [&](const std::string& node) { return shard.HasVoterOn(node); });
 }
 
 std::map<ShardId, const OperationRecord*> FindLatestSyncs(const ClusterView& view,
@@ -104,11 +89,7 @@ std::optional<PlanStep> PlanCompletion(const PlanInputs& inputs,
     const bool is_affected =
         std::ranges::count(record.moved_shards, id) > 0 ||
         std::ranges::count(shard.record.members, record.source_node, &Member::node) > 0;
-    const auto placement = inputs.view.placements.find(id);
-    if (is_affected && placement != inputs.view.placements.end() &&
-        !MatchesPlacement(shard.record, placement->second.record)) {
-      return std::nullopt;
-    }
+    if (is_affected && !IsShardSettled(inputs.view, id)) return std::nullopt;
   }
   for (const auto& [shard, sync] : FindLatestSyncs(inputs.view, record)) {
     if (!sync->IsFinished()) return std::nullopt;

@@ -94,8 +94,10 @@ Task<Status> Replicator::Resign() {
 bool Replicator::is_removed() const { return is_removed_; }
 
 ReplicationStatus Replicator::GetStatus() const {
-  ReplicationStatus status{
-      .role = role(), .epoch = epoch(), .commit_waits = participant_->barriers().wait_times()};
+  ReplicationStatus status{.role = role(),
+                           .epoch = epoch(),
+                           .commit_waits = participant_->barriers().wait_times(),
+                           .is_trusted = participant_->is_trusted()};
   const Leader* leader = participant_->leader();
   if (leader != nullptr) {
     for (const auto [copy, health] : leader->GetMemberHealth()) {

@@ -30,6 +30,7 @@ struct ReplicationStatus {
   std::vector<Follower> followers;  // On the primary.
   std::string detail;               // Why the copy does not serve.
   LatencyHistogram commit_waits;
+  bool is_trusted = false;  // It has caught up since its last restart.
 };
 
 class FullSync;

@@ -10,6 +10,7 @@
 #include "backup/cluster_access.h"
 #include "server/cluster_status.h"
 #include "server/operation_requests.h"
+#include "server/placement_requests.h"
 #include "server/verification.h"
 
 namespace pinkv {
@@ -87,6 +88,58 @@ Reply HandleFailover(ClientContext& context, Parameters parameters) {
   co_return FormatOperation(context, co_await RequestFailover(*context.loop, shard, node));
 }
 
+Reply HandleDrainNode(ClientContext& context, Parameters parameters) {
+  co_return FormatOperation(context, co_await RequestDrain(*context.loop, parameters[0]));
+}
+
+Reply HandleAddShard(ClientContext& context, Parameters /*parameters*/) {
+  co_return FormatOperation(context, co_await RequestShardAddition(*context.loop));
+}
+
+// REMOVE-SHARD has one parameter, and REBALANCE has none.
+Reply HandleResharding(ClientContext& context, Parameters parameters) {
+  std::optional<ShardId> removed_shard;
+  if (!parameters.empty()) {
+    CO_ASSIGN_OR_RETURN(removed_shard, ParseShardId(*context.cluster.view(), parameters[0]));
+  }
+  const OperationType type =
+      removed_shard ? OperationType::kRemoveShard : OperationType::kRebalance;
+  for (const auto& [id, operation] : context.cluster.view()->operations) {
+    const OperationRecord& other = operation.record;
+    if (other.type == type && !other.IsFinished() &&
+        other.shard == removed_shard.value_or(other.shard)) {
+      co_return FormatOperation(context, other);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(auto operation, co_await PrepareResharding(*context.loop, removed_shard));
+  co_return FormatOperation(context, co_await StoreOperation(*context.loop, std::move(operation)));
+}
+
+Reply HandlePlanRebalance(ClientContext& context, Parameters /*parameters*/) {
+  CO_ASSIGN_OR_RETURN(const auto operation,
+                      co_await PrepareResharding(*context.loop, std::nullopt));
+  co_return EncodeRecord(operation);
+}
+
+Reply HandleCancel(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const uint64_t id, ParseNumber("OPERATION_ID", parameters[0]));
+  CO_RETURN_IF_ERROR(co_await CancelOperation(*context.loop, {id}));
+  co_return co_await HandleOperation(context, parameters);
+}
+
+Reply HandleRecoverShard(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const ShardId shard, ParseShardId(*context.cluster.view(), parameters[0]));
+  const bool accepts_data_loss = absl::AsciiStrToLower(parameters.back()) == "accept-data-loss";
+  CO_ASSIGN_OR_RETURN(const std::string description,
+                      co_await RecoverShard(*context.loop, shard, accepts_data_loss));
+  co_return FormatJson(description);
+}
+
+Reply HandleSlotLoad(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const auto* copy, FindCopy(context, parameters[0]));
+  co_return co_await MeasureSlotLoads(context.runtime, *copy);
+}
+
 Reply HandleVerify(ClientContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const ShardId shard, ParseShardId(*context.cluster.view(), parameters[0]));
   CO_ASSIGN_OR_RETURN(const auto verification, co_await VerifyShard(*context.loop, shard));
@@ -124,6 +177,14 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"migrate", "MIGRATE SLOTS SHARD", 2, 2, HandleMigrate},
     {"replace-node", "REPLACE-NODE OLD NEW", 2, 2, HandleReplaceNode},
     {"failover", "FAILOVER SHARD [NODE]", 1, 2, HandleFailover},
+    {"drain-node", "DRAIN-NODE NAME", 1, 1, HandleDrainNode},
+    {"add-shard", "ADD-SHARD", 0, 0, HandleAddShard},
+    {"remove-shard", "REMOVE-SHARD SHARD", 1, 1, HandleResharding},
+    {"rebalance", "REBALANCE", 0, 0, HandleResharding},
+    {"plan-rebalance", "PLAN-REBALANCE", 0, 0, HandlePlanRebalance},
+    {"cancel", "CANCEL OPERATION_ID", 1, 1, HandleCancel},
+    {"recover-shard", "RECOVER-SHARD SHARD [ACCEPT-DATA-LOSS]", 1, 2, HandleRecoverShard},
+    {"slot-load", "SLOT-LOAD COPY_ID", 1, 1, HandleSlotLoad},
     {"verify", "VERIFY SHARD", 1, 1, HandleVerify},
     {"order-digest", "ORDER-DIGEST COPY_ID", 1, 1, HandleOrderDigest},
     {"poll-digest", "POLL-DIGEST COPY_ID ADDRESS", 2, 2, HandlePollDigest},

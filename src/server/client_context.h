@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/memory_quota.h"
 #include "migration/migrator.h"
@@ -46,6 +47,8 @@ struct ServedCopy {
   Replicator& replicator;
   Migrator& migrator;
   uint64_t request_count = 0;
+  // Write transactions by slot, modulo 2^32.
+  std::vector<uint32_t> slot_write_counts = std::vector<uint32_t>(kSlotCount);
 };
 
 struct ClientContext {

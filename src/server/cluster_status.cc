@@ -4,8 +4,10 @@
 #include <utility>
 #include <vector>
 
+#include "placement/copy_moves.h"
 #include "placement/initialization.h"
 #include "placement/replacement.h"
+#include "placement/resharding.h"
 #include "server/node_loop.h"
 
 namespace pinkv {
@@ -111,6 +113,7 @@ Json BuildNodeStatus(const NodeRecord& node, const NodeReports& reports) {
                  {"address", node.seed_endpoint.ToString()},
                  {"zone", node.zone},
                  {"retired", node.is_retired},
+                 {"lost", node.is_lost},
                  {"up", report.has_value()},
                  {"detail", report ? "" : report.error().message}});
   // A script that passed pid 0 to kill(2) would signal its own process group.
@@ -163,6 +166,8 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
     routed_slot_count += slots[id].size();
     are_shards_healthy = are_shards_healthy && shard_status.at("healthy");
   }
+  const Status repair_status = CheckRepairAllowed(view);
+  status["repair_detail"] = repair_status ? "" : repair_status.error().message;
   status["healthy"] = are_shards_healthy && routed_slot_count == kSlotCount;
   for (const auto& [id, operation] : view.operations) {
     status["operations"].push_back(BuildOperationStatus(view, operation.record));
@@ -171,15 +176,22 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
 }
 
 Json BuildOperationStatus(const ClusterView& view, OperationRecord operation) {
-  const bool is_replacement = operation.type == OperationType::kReplaceNode;
-  if (is_replacement && !operation.IsFinished()) SumSyncProgress(view, operation);
+  using enum OperationType;
+  const bool empties_node = operation.type == kReplaceNode || operation.type == kDrainNode;
+  const bool has_moves = operation.type == kRebalance || operation.type == kRemoveShard;
+  const bool has_shard = !empties_node && operation.type != kRebalance &&
+                         (operation.type != kAddShard || operation.attempt > 0);
+  if (empties_node && !operation.IsFinished()) SumSyncProgress(view, operation);
+  if (has_moves && !operation.IsFinished()) SumMoveProgress(view, operation);
+  if (has_moves && operation.state == OperationState::kSucceeded)
+    operation.bytes_done = operation.bytes_total;
   return {{"id", std::to_string(operation.id.value)},
           {"type", GetName(operation.type)},
           {"state", GetName(operation.state)},
           {"attempt", operation.attempt},
           {"bytes_done", operation.bytes_done},
           {"bytes_total", operation.bytes_total},
-          {"shard", is_replacement ? Json() : Json(operation.shard)},
+          {"shard", has_shard ? Json(operation.shard) : Json()},
           {"slots", operation.slots},
           {"source_node", operation.source_node},
           {"target_node", operation.target_node},
@@ -203,6 +215,7 @@ Task<Json> CollectClusterStatus(NodeLoop& loop) {
     co_return {};
   });
   Json status = BuildClusterStatus(*loop.cluster.view(), reports);
+  status["time"] = loop.runtime.GetUnixTime();
   status["etcd_reachable"] = is_etcd_reachable;
   co_return status;
 }

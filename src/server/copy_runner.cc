@@ -19,9 +19,11 @@ Task<Status> WaitForFailure(Store& store) {
   co_return std::unexpected(*store.failure());
 }
 
-Task<Status> WaitForRemoval(Runtime& runtime, Replicator& replicator) {
-  while (!replicator.is_removed()) co_await replicator.role_changed().Wait();
-  co_await runtime.Sleep(kRemovalGracePeriod);
+Task<Status> WaitForRemoval(CopyContext& context, Replicator& replicator) {
+  while (!replicator.is_removed() && !context.cluster.view()->IsShardRemoved(context.shard)) {
+    co_await replicator.role_changed().WaitFor(kRemovalGracePeriod);
+  }
+  co_await context.runtime.Sleep(kRemovalGracePeriod);
   co_return {};
 }
 
@@ -77,7 +79,7 @@ Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
   scope.Spawn(ServeClients(client_context, *client_listener));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
           identity.client_port, (runtime.Now() - start_time) / 1ms);
-  co_return co_await Race(runtime, WaitForFailure(*store), WaitForRemoval(runtime, *replicator));
+  co_return co_await Race(runtime, WaitForFailure(*store), WaitForRemoval(context, *replicator));
 }
 
 }  // namespace

@@ -149,6 +149,7 @@ Task<> CopySupervisor::DeleteDamagedCopy(CopyIdentity copy) {
   };
   while (true) {
     const auto view = loop_.cluster.view();
+    if (view->IsShardRemoved(copy.shard)) break;
     if (view->shards.contains(copy.shard) && is_obsolete(view->shards.at(copy.shard))) {
       const auto current = co_await FetchRecord<ShardRecord>(*loop_.metadata, copy.shard);
       if (current && is_obsolete(*current)) break;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "placement/liveness.h"
 #include "placement/planner.h"
 #include "server/client_server.h"
 #include "server/copy_supervisor.h"
@@ -11,6 +12,7 @@
 #include "server/memory_budget.h"
 #include "server/monitoring_server.h"
 #include "server/node_registration.h"
+#include "server/node_report.h"
 
 namespace pinkv {
 namespace {
@@ -31,6 +33,11 @@ Task<size_t> ResignCopies(NodeLoop& loop) {
   co_return loop.open_copies.size();
 }
 
+Task<bool> ProbeNode(NodeLoop& loop, NodeRecord node) {
+  co_return (co_await FetchNodeReport(loop.runtime, std::move(node), loop.GetNodeCredentials()))
+      .has_value();
+}
+
 }  // namespace
 
 Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
@@ -45,7 +52,8 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
                        .memory_limit_bytes = options.memory_bytes,
                        .thread_count = runtimes.size(),
                        .security = options.security}},
-      directory_(*runtimes[kControlLoopIndex], options.data_directory, options.name) {
+      directory_(*runtimes[kControlLoopIndex], options.data_directory, options.name),
+      saved_metadata_(*runtimes[kControlLoopIndex], options.data_directory) {
   state_.counters.client_memory.set_limit_bytes(
       std::max(kMinClientMemoryBytes, options.memory_bytes / 8));
   for (Runtime* runtime : runtimes) {
@@ -57,6 +65,7 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
 Task<Status> Node::Run() {
   NodeLoop& loop = control_loop();
   CO_ASSIGN_OR_RETURN(const DataDirectoryContents contents, co_await directory_.Open());
+  CO_RETURN_IF_ERROR(co_await saved_metadata_.Load());
   CO_ASSIGN_OR_RETURN(
       const auto listener,
       co_await ListenWithRetry(loop.runtime, loop.GetBindEndpoint(state_.options.port)));
@@ -82,7 +91,9 @@ void Node::RequestShutdown() {
 
 // If etcd loses its data or holds another cluster, the copies keep serving from the last view.
 void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
-  if (const Status status = CheckClusterId(directory_.cluster_id(), view->cluster); !status) {
+  Status status = CheckClusterId(directory_.cluster_id(), view->cluster);
+  if (status) status = saved_metadata_.CheckNoRollback(*view);
+  if (!status) {
     LogError("ignoring revision {} of etcd: {}", view->revision, status.error());
     return;
   }
@@ -100,7 +111,13 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   TaskScope scope(loop.runtime);
   scope.Spawn(
       WatchCluster(loop.runtime, *loop.metadata, [this](const auto& view) { PublishView(view); }));
-  scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, state_.options.name));
+  const NodeOptions& options = state_.options;
+  scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, options.name,
+                         options.primary_spread_delay));
+  scope.Spawn(MonitorSuccessors(loop.runtime, *loop.metadata, loop.cluster, options.name,
+                                options.repair_delay, std::bind_front(ProbeNode, std::ref(loop))));
+  scope.Spawn(ClearOwnDownFlags(loop.runtime, *loop.metadata, loop.cluster, options.name));
+  scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(BalanceMemory(loop));
 
   const auto run_copies = [&]() -> Task<Status> {

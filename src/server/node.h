@@ -10,6 +10,7 @@
 
 #include "server/data_directory.h"
 #include "server/node_loop.h"
+#include "server/saved_metadata.h"
 
 namespace pinkv {
 
@@ -48,6 +49,7 @@ class Node {
 
   NodeState state_;
   DataDirectory directory_;
+  SavedMetadata saved_metadata_;
   std::vector<std::shared_ptr<NodeLoop>> loops_;
 };
 

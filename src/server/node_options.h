@@ -25,6 +25,8 @@ struct NodeOptions {
   uint64_t lease_cap_bytes = 10 * kGiB;
   Duration checkpoint_interval = 120s;
   Duration scrub_interval = 168h;
+  Duration repair_delay = 10min;
+  Duration primary_spread_delay = 10min;
   uint64_t segment_size_bytes = 64 * kMiB;
   uint64_t max_transfer_bytes_per_second = 0;  // 0 means no ceiling.
   // Gives moves a predictable duration. Off by default, because a rate above the disk's spare

@@ -20,6 +20,7 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
                     .id = copy.id,
                     .is_primary = replication.role == ServingRole::kPrimary,
                     .is_serving = replication.role != ServingRole::kNone,
+                    .is_trusted = replication.is_trusted,
                     .epoch = replication.epoch,
                     .detail = std::move(replication.detail),
                     .store = {.first_address = copy.store.log().first_address(),
@@ -28,7 +29,9 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
                               .key_count = statistics.key_count,
                               .disk_bytes = statistics.disk_bytes,
                               .index_memory_bytes = statistics.index_memory_bytes,
-                              .checkpoint_count = statistics.checkpoint_count},
+                              .checkpoint_count = statistics.checkpoint_count,
+                              .end_epoch = copy.store.log().end().epoch,
+                              .is_complete = copy.store.state() == StoreState::kComplete},
                     .followers = std::move(replication.followers),
                     .request_count = copy.request_count,
                     .commit_waits = replication.commit_waits};

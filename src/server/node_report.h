@@ -32,6 +32,8 @@ struct StoreReport {
   uint64_t disk_bytes = 0;
   uint64_t index_memory_bytes = 0;
   uint64_t checkpoint_count = 0;
+  Epoch end_epoch;           // Of the last batch in the log.
+  bool is_complete = false;  // Otherwise it needs a full sync.
 };
 
 struct CopyReport {
@@ -39,6 +41,7 @@ struct CopyReport {
   CopyId id;  // Zero while the copy is not open.
   bool is_primary = false;
   bool is_serving = false;  // As primary or as replica.
+  bool is_trusted = false;
   Epoch epoch;
   std::string detail;  // Why it does not serve.
   StoreReport store;
@@ -67,9 +70,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LeaseReport, holder, type, addre
                                                 idle_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, applied_address,
                                                 end_address, key_count, disk_bytes,
-                                                index_memory_bytes, checkpoint_count)
+                                                index_memory_bytes, checkpoint_count, end_epoch,
+                                                is_complete)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primary, is_serving,
-                                                epoch, detail, store, followers, leases,
+                                                is_trusted, epoch, detail, store, followers, leases,
                                                 request_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, pid, started_at, version,
                                                 data_dir, revision, lease_bytes, lease_cap_bytes,

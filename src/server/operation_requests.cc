@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "placement/copy_moves.h"
 #include "placement/replacement.h"
 #include "server/node_report.h"
 
@@ -15,22 +16,8 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kViewTimeout = 500ms;
-
-Task<Result<OperationRecord>> StoreOperation(NodeLoop& loop, OperationRecord operation) {
-  operation.created_at = loop.runtime.GetUnixTime();
-  const auto id = co_await CreateOperation(*loop.metadata, operation);
-  if (!id) {
-    co_return MakeError(id.error().code, "the operation may or may not have been created: {}",
-                        id.error());
-  }
-  operation.id = *id;
-  // The caller's next `status` should list the operation.
-  const MonotonicTime deadline = loop.runtime.Now() + kViewTimeout;
-  while (!loop.cluster.view()->operations.contains(*id)) {
-    if (!co_await loop.cluster.changed().Wait(deadline)) break;
-  }
-  co_return operation;
-}
+// A progress report conflicts with a cancellation.
+constexpr int kMaxCancellationAttempts = 10;
 
 Status CheckNodeExists(const ClusterView& view, const std::string& name) {
   if (view.nodes.contains(name)) return {};
@@ -84,9 +71,61 @@ Result<ShardId> ParseShardId(const ClusterView& view, std::string_view text) {
                    view.shards.size());
 }
 
+std::vector<std::string> ListUnreachableNodes(const NodeReports& reports) {
+  std::vector<std::string> nodes;
+  for (const auto& [name, report] : reports) {
+    if (!report) nodes.push_back(name);
+  }
+  return nodes;
+}
+
+Task<Result<OperationRecord>> StoreOperation(NodeLoop& loop, OperationRecord operation) {
+  operation.created_at = loop.runtime.GetUnixTime();
+  const auto id = co_await CreateOperation(*loop.metadata, operation);
+  if (!id) {
+    co_return MakeError(id.error().code, "the operation may or may not have been created: {}",
+                        id.error());
+  }
+  operation.id = *id;
+  // The caller's next `status` should list the operation.
+  const MonotonicTime deadline = loop.runtime.Now() + kViewTimeout;
+  while (!loop.cluster.view()->operations.contains(*id)) {
+    if (!co_await loop.cluster.changed().Wait(deadline)) break;
+  }
+  co_return operation;
+}
+
+Task<Result<OperationRecord>> RequestDrain(NodeLoop& loop, std::string node) {
+  const auto view = loop.cluster.view();
+  CO_RETURN_IF_ERROR(CheckNodeExists(*view, node));
+  for (const auto& [id, operation] : view->operations) {
+    const OperationRecord& other = operation.record;
+    if (other.type == OperationType::kDrainNode && !other.IsFinished() && other.source_node == node)
+      co_return other;
+  }
+  const NodeReports reports =
+      co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
+  OperationRecord drain{.type = OperationType::kDrainNode,
+                        .source_node = node,
+                        .excluded_nodes = ListUnreachableNodes(reports)};
+  CO_RETURN_IF_ERROR(CheckDrain(*view, drain));
+  co_return co_await StoreOperation(loop, std::move(drain));
+}
+
+Task<Result<OperationRecord>> RequestShardAddition(NodeLoop& loop) {
+  const auto view = loop.cluster.view();
+  const NodeReports reports =
+      co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
+  co_return co_await StoreOperation(
+      loop, {.type = OperationType::kAddShard, .excluded_nodes = ListUnreachableNodes(reports)});
+}
+
 Task<Result<OperationRecord>> RequestMigration(NodeLoop& loop, SlotSet slots, ShardId target) {
   for (const auto& [id, operation] : loop.cluster.view()->operations) {
     const OperationRecord& other = operation.record;
+    if (other.type == OperationType::kRemoveShard && other.shard == target && !other.IsFinished()) {
+      co_return MakeError(ErrorCode::kConflict, "operation {} is removing shard {}", id, target);
+    }
     if (other.type != OperationType::kMigration || other.IsFinished()) continue;
     if (other.slots == slots && other.shard == target) co_return other;
     if (const SlotSet common = other.slots & slots; !common.empty()) {
@@ -151,6 +190,22 @@ Task<Result<OperationRecord>> RequestFailover(NodeLoop& loop, ShardId shard,
   }
   co_return MakeError(ErrorCode::kUnavailable, "shard {} has no serving replica{}", shard,
                       target_node ? " on node " + *target_node : "");
+}
+
+Task<Status> CancelOperation(NodeLoop& loop, OperationId id) {
+  for (int attempt = 1;; ++attempt) {
+    const auto operation = co_await FetchRecord<OperationRecord>(*loop.metadata, id);
+    if (!operation && operation.error().code == ErrorCode::kNotFound)
+      co_return MakeError(ErrorCode::kNotFound, "there is no operation {}", id);
+    CO_RETURN_IF_ERROR(operation);
+    CO_ASSIGN_OR_RETURN(PlanStep step, PlanCancellation({.view = *loop.cluster.view(),
+                                                         .now = loop.runtime.GetUnixTime()},
+                                                        *operation));
+    const auto revision = co_await loop.metadata->Commit(std::move(step.transaction));
+    if (revision) co_return {};
+    if (revision.error().code != ErrorCode::kConflict || attempt == kMaxCancellationAttempts)
+      co_return std::unexpected(revision.error());
+  }
 }
 
 }  // namespace pinkv

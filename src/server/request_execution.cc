@@ -30,7 +30,10 @@ Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& tr
   session.routing.deadline = kNoDeadline;
   if (routed_role == ServingRole::kReplica) return ReplyCondition{};
   session.routing.read_index = RoutingState::kNotRequested;
-  if (outcome.has_writes) session.last_write_address = outcome.required_address;
+  if (outcome.has_writes) {
+    session.last_write_address = outcome.required_address;
+    ++session.port.context.copy->slot_write_counts[slot.value];
+  }
   return ReplyCondition{replicator.CreateBarrier(outcome.required_address, outcome.has_writes),
                         slot, outcome.has_writes ? ReplyCondition::kWrite : ReplyCondition::kRead};
 }

@@ -48,10 +48,10 @@ def test_planned_moves_cause_no_error_and_no_duplicate_increment(cluster):
             cluster.run_admin_command("failover", "--shard", shard_id)
             wait_for_increments()
 
-        primary_node = cluster.get_primary(source)["node"]
-        cluster.kill_node(primary_node, signal.SIGTERM)
-        wait_for_increments()
-        cluster.start_cluster()
+        for name in cluster.node_names:
+            cluster.kill_node(name, signal.SIGTERM)
+            wait_for_increments()
+            cluster.start_cluster()
 
         primary_node = cluster.get_primary(source)["node"]
         cluster.run_admin_command("replace-node", primary_node, cluster.add_node(), "--wait")

@@ -1,4 +1,5 @@
 // One script for each bug that a seed has found. See journal/bugs-found.md.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/scenarios/scenario.h"
@@ -44,7 +45,9 @@ TEST(RegressionScenario, RemovalOfACopyResumesAfterAFailedDirectorySync) {
     node.disk().options() = {.sync_error_probability = 1};
   });
   scenario.RunFor(2s);
-  EXPECT_EQ(old_node.disk().ListFiles().size(), 1) << "only the node's identity may remain";
+  EXPECT_THAT(old_node.disk().ListFiles(),
+              testing::ElementsAre(testing::Key(old_node.options().data_directory + "/identity"),
+                                   testing::Key(old_node.options().data_directory + "/metadata")));
 }
 
 TEST(RegressionScenario, SegmentWithOnlyTombstonesGoesWithItsSlot) {

@@ -24,8 +24,8 @@ MetadataEntry MakeEntry(const Record& record, Revision revision) {
 
 TEST(RecordCodecTest, PreservesEveryField) {
   const SlotSet slots = SlotSet({0}, {9}) | SlotSet(SlotId{16383});
-  ExpectRoundTrip(ClusterRecord{UINT64_MAX, "seed", 3, 2, 4});
-  ExpectRoundTrip(NodeRecord{"n1", {"host", 7000}, "zone", true});
+  ExpectRoundTrip(ClusterRecord{UINT64_MAX, "seed", 3, 2, 4, {{5}}, 6});
+  ExpectRoundTrip(NodeRecord{"n1", {"host", 7000}, "zone", true, true, true});
   ExpectRoundTrip(ShardRecord{
       {1}, slots, {2}, {UINT64_MAX - 1}, {{{7}, "n1", "host", 10, 11, true}}, {3}, {4}});
   ExpectRoundTrip(PlacementRecord{{1}, {"a", "b"}, PrimaryRequest{"b", {5}}});
@@ -46,7 +46,10 @@ TEST(RecordCodecTest, PreservesEveryField) {
                                   7,
                                   {8},
                                   {{9}},
-                                  {"c"}});
+                                  {"c"},
+                                  {{{10}, {11}, slots, 12, {13}}},
+                                  {{{14}, "d", "e", 15, true}},
+                                  {16}});
 }
 
 TEST(RecordCodecTest, ChecksTheVersionTheKeyAndTheContent) {

@@ -21,7 +21,7 @@ class PlannerTest : public testing::Test {
         : cluster(runtime), scope(runtime) {
       scope.Spawn(
           WatchCluster(runtime, metadata, [this](auto view) { cluster.Update(std::move(view)); }));
-      scope.Spawn(RunPlanner(runtime, metadata, cluster, name));
+      scope.Spawn(RunPlanner(runtime, metadata, cluster, name, 10min));
     }
     ClusterViewCache cluster;
     TaskScope scope;

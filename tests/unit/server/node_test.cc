@@ -186,7 +186,26 @@ TEST_F(NodeTest, ReplacesADeadNodeWhichDeletesItsCopyOnReturn) {
   SimulatedDisk& disk = machines_["n1"]->disk();
   ASSERT_TRUE(disk.Exists(path));
   StartNode("n1");
-  EXPECT_TRUE(WaitUntil([&] { return disk.ListFiles("/data").size() == 1; }));
+  EXPECT_TRUE(WaitUntil([&] { return disk.ListFiles("/data").size() == 2; }));
+  EXPECT_TRUE(disk.Exists("/data/identity") && disk.Exists("/data/metadata"));
+}
+
+TEST_F(NodeTest, RepairsOnlyAfterTheRepairDelayAndWritesNothingWhileIdle) {
+  KillNode("n1");
+  simulation_.RunFor(9min);
+  StartNode("n1");
+  ASSERT_TRUE(WaitUntilHealthy());
+  simulation_.RunFor(5s);
+  const Revision revision = etcd_.List("/").revision;
+  simulation_.RunFor(11min);
+  EXPECT_EQ(etcd_.List("/").revision, revision);
+  EXPECT_TRUE(GetCopyStatus("n4").is_null());
+
+  KillNode("n1");
+  simulation_.RunFor(13min);
+  EXPECT_EQ(GetCopyStatus("n4")["role"], "replica");
+  EXPECT_TRUE(GetCopyStatus("n1").is_null());
+  ExpectIntactData();
 }
 
 TEST_F(NodeTest, KeepsADamagedCopyUntilTheShardNoLongerNamesIt) {

@@ -1,0 +1,26 @@
+# Recovering from the loss of etcd's data
+
+The seal rule trusts etcd's member list. An old list can name only copies that have since been replaced, and makes the current copies
+delete themselves as unlisted. With no list, the hash seed is gone too. The options are reasoned.
+
+| Option | Verdict |
+| --- | --- |
+| Restore a snapshot and raise the epochs | Fences old primaries, but keeps the stale members |
+| Running nodes write their cached views back | No downtime, but the newest view may be on a crashed node, and every cached revision becomes meaningless |
+| Save each configuration on the copies before it takes effect | An fsync in every failover |
+| Stop the nodes, and make every copy on any disk a voter | Chosen: it needs downtime, but no recent record |
+
+After a restart no copy is trusted, so the existing seal rule waits for all voters and recovers the highest log. A committed write is on
+two disks, so one may be missing. Slot ownership is in the logs, and primaries republish their routes. The saved records supply only the
+hash seed, the placements and a base for the epoch. Promises are not on disk, so the epoch jumps by 1,000,000. The test replaces every
+node's saved records by ones from before a drain and a migration, and reads back every acknowledged write.
+
+The rollback check compares revisions. It misses a snapshot that is newer than a node's saved records but older than the truth. For a
+running node that window is about half a second; for a node that was down it is the whole outage.
+
+## A shard that cannot seal
+
+`recover-shard` also leaves the protocol unchanged: it makes the reachable complete copy with the highest log the only voter. Keeping all
+survivors as voters would let a trusted one with a shorter log seal alone and lose more than necessary.
+The first version inferred trust from whether a copy was serving, and so warned of a loss for a primary that had only lost its replicas.
+Copies now report their trust.

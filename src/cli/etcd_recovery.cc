@@ -1,0 +1,72 @@
+#include "cli/etcd_recovery.h"
+
+#include <utility>
+
+#include "base/serialization.h"
+#include "cli/files.h"
+#include "placement/recovery.h"
+#include "server/data_directory.h"
+#include "server/saved_metadata.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint32_t kExportFormatVersion = 1;
+constexpr const char* kExportSuffix = ".metadata";
+
+}  // namespace
+
+Task<Status> ExportNodeMetadata(Runtime& runtime, std::string node_name, std::string data_directory,
+                                std::string output_directory) {
+  CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(data_directory, 1s));
+  DataDirectory directory(runtime, data_directory, node_name);
+  CO_ASSIGN_OR_RETURN(const DataDirectoryContents contents, co_await directory.Open());
+  SavedMetadata saved_metadata(runtime, data_directory);
+  NodeExport node{.name = node_name};
+  CO_ASSIGN_OR_RETURN(node.records, co_await saved_metadata.Load());
+  for (const auto& [shard, copy] : contents.copies)
+    node.copies.push_back({shard, copy.id, copy.client_port, copy.peer_port()});
+  CO_RETURN_IF_ERROR(co_await runtime.file_system().CreateDirectories(output_directory));
+  StateFile file(runtime, output_directory, node_name + kExportSuffix, kExportFormatVersion);
+  CO_RETURN_IF_ERROR(co_await file.Write(Encode(node)));
+  fmt::print("Exported {} records and the identities of {} copies.\n", node.records.size(),
+             node.copies.size());
+  co_return {};
+}
+
+Task<Status> RecoverEtcd(Runtime& runtime, MetadataStore& etcd, std::string input_directory,
+                         std::vector<std::string> missing_nodes, bool accepts_data_loss) {
+  std::vector<NodeExport> exports;
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await runtime.file_system().ListDirectory(input_directory));
+  for (const DirectoryEntry& entry : entries) {
+    if (!entry.name.ends_with(kExportSuffix)) continue;
+    StateFile file(runtime, input_directory, entry.name, kExportFormatVersion);
+    CO_ASSIGN_OR_RETURN(const auto bytes, co_await file.Read());
+    CO_ASSIGN_OR_RETURN(NodeExport node, Decode<NodeExport>(bytes.value_or("")));
+    exports.push_back(std::move(node));
+  }
+  CO_ASSIGN_OR_RETURN(const auto writes,
+                      RebuildMetadata(exports, missing_nodes, accepts_data_loss));
+  CO_ASSIGN_OR_RETURN(const auto existing, co_await etcd.List(std::string(kMetadataPrefix)));
+  if (!existing.entries.empty()) {
+    co_return MakeError(
+        ErrorCode::kAlreadyExists,
+        "etcd has {0} keys under {1}; if they are outdated, run `etcdctl del --prefix {1}` first",
+        existing.entries.size(), kMetadataPrefix);
+  }
+  MetadataTransaction transaction;
+  for (const MetadataTransaction::Write& write : writes) {
+    transaction.conditions.push_back({write.key, 0});
+    transaction.writes.push_back(write);
+    if (transaction.writes.size() == MetadataTransaction::kMaxOperations ||
+        &write == &writes.back()) {
+      CO_RETURN_IF_ERROR(co_await etcd.Commit(std::exchange(transaction, {})));
+    }
+  }
+  fmt::print("Wrote {} records from the exports of {} nodes. Start all of those nodes.\n",
+             writes.size(), exports.size());
+  co_return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,269 @@
+#include "placement/copy_moves.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "placement/node_selection.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kMinDownNodeLimit = 2;
+constexpr size_t kDownNodeLimitPercent = 20;
+// Each move writes a placement and at most one operation.
+constexpr size_t kMaxMovesPerStep = MetadataTransaction::kMaxOperations / 2;
+
+bool HasNodeFlag(const ClusterView& view, const std::string& name, bool NodeRecord::* flag) {
+  const auto node = view.nodes.find(name);
+  return node != view.nodes.end() && node->second.record.*flag;
+}
+
+// The reachable nodes of `placement` that have no voter yet.
+std::vector<std::string> ListReceivers(const ClusterView& view, const PlacementRecord& placement) {
+  const auto shard = view.shards.find(placement.id);
+  std::vector<std::string> nodes = placement.nodes;
+  std::erase_if(nodes, [&](const std::string& node) {
+    return shard == view.shards.end() || shard->second.record.HasVoterOn(node) ||
+           HasNodeFlag(view, node, &NodeRecord::is_down);
+  });
+  return nodes;
+}
+
+class MoveScheduler {
+ public:
+  explicit MoveScheduler(const ClusterView& view) : view_(view) {
+    for (const auto& [shard, placement] : view.placements) {
+      for (const std::string& node : ListReceivers(view, placement.record))
+        ++incoming_counts_[node];
+    }
+  }
+
+  void ScheduleRepairs() {
+    const auto is_lost = [](const auto& node) { return node.second.record.is_lost; };
+    if (std::ranges::none_of(view_.nodes, is_lost) || !CheckRepairAllowed(view_)) return;
+    NodeSelector selector(view_);
+    for (const auto& [shard, placement] : view_.placements) {
+      for (const std::string& node : placement.record.nodes) {
+        if (HasNodeFlag(view_, node, &NodeRecord::is_lost)) TryEvacuate(selector, shard, node);
+      }
+    }
+  }
+
+  void ScheduleOperations(OperationType type) {
+    for (const auto& [id, operation] : view_.operations) {
+      if (operation.record.type != type || operation.record.state != OperationState::kRunning)
+        continue;
+      OperationRecord record = operation.record;
+      if (type == OperationType::kDrainNode) ScheduleDrain(record);
+      for (CopyMove& move : record.copy_moves) {
+        // One move per shard at a time, so that a shard never has two incomplete copies.
+        move.is_started = move.is_started ||
+                          (IsShardSettled(view_, move.shard) && !edited_.contains(move.shard) &&
+                           IsNodeAvailable(view_, move.target_node) &&
+                           TryMove(move.shard, move.source_node, move.target_node));
+      }
+      if (record != operation.record) AddSwap(transaction_, record, operation.revision);
+    }
+  }
+
+  std::optional<PlanStep> BuildStep() && {
+    if (edited_.empty()) return std::nullopt;
+    for (const auto& [shard, placement] : edited_) {
+      AddSwap(transaction_, placement, view_.placements.at(shard).revision);
+    }
+    return PlanStep{fmt::format("moves {}", fmt::join(descriptions_, ", ")),
+                    std::move(transaction_)};
+  }
+
+ private:
+  const PlacementRecord& GetPlacement(ShardId shard) const {
+    return edited_.contains(shard) ? edited_.at(shard) : view_.placements.at(shard).record;
+  }
+
+  void ScheduleDrain(OperationRecord& drain) {
+    NodeSelector selector(view_, drain.excluded_nodes);
+    for (const auto& [shard, placement] : view_.placements) {
+      if (GetPlacement(shard).HasNode(drain.source_node) &&
+          TryEvacuate(selector, shard, drain.source_node)) {
+        drain.moved_shards.push_back(shard);
+      }
+    }
+  }
+
+  // If the best node is at its limit, the move waits for it, so that zones stay distinct.
+  bool TryEvacuate(NodeSelector& selector, ShardId shard, const std::string& source) {
+    std::vector<std::string> peers = GetPlacement(shard).nodes;
+    std::erase(peers, source);
+    const std::optional<std::string> target = selector.SelectNode(peers);
+    return target && TryMove(shard, source, *target);
+  }
+
+  bool TryMove(ShardId shard, const std::string& source, const std::string& target) {
+    PlacementRecord placement = GetPlacement(shard);
+    if (!placement.HasNode(source) || placement.HasNode(target) ||
+        incoming_counts_[target] >= kMaxIncomingCopies ||
+        descriptions_.size() == kMaxMovesPerStep) {
+      return false;
+    }
+    ++incoming_counts_[target];
+    std::ranges::replace(placement.nodes, source, target);
+    edited_[shard] = std::move(placement);
+    descriptions_.push_back(fmt::format("shard {} from {} to {}", shard, source, target));
+    return true;
+  }
+
+  const ClusterView& view_;
+  std::map<std::string, size_t> incoming_counts_;
+  std::map<ShardId, PlacementRecord> edited_;
+  std::vector<std::string> descriptions_;
+  MetadataTransaction transaction_;
+};
+
+// The number of nodes in `placement`, other than `ignored`, that share the zone of `node`.
+size_t CountZonePeers(const ClusterView& view, const PlacementRecord& placement,
+                      const std::string& node, const std::string& ignored) {
+  const std::string& zone = view.nodes.at(node).record.zone;
+  return std::ranges::count_if(placement.nodes, [&](const std::string& peer) {
+    return !zone.empty() && peer != ignored && view.nodes.contains(peer) &&
+           view.nodes.at(peer).record.zone == zone;
+  });
+}
+
+struct NodeCopies {
+  std::string name;
+  size_t copy_count = 0;
+  std::vector<PlacementRecord*> movable_copies;
+};
+
+// `nodes` is sorted by ascending copy count.
+std::optional<CopyMove> MoveOneCopy(const ClusterView& view, std::vector<NodeCopies*>& nodes) {
+  for (NodeCopies* target : nodes) {
+    for (size_t index = nodes.size() - 1; nodes[index]->copy_count > target->copy_count + 1;
+         --index) {
+      NodeCopies& source = *nodes[index];
+      const auto copy =
+          std::ranges::find_if(source.movable_copies, [&](const PlacementRecord* placement) {
+            return !placement->HasNode(target->name) &&
+                   CountZonePeers(view, *placement, target->name, source.name) <=
+                       CountZonePeers(view, *placement, source.name, source.name);
+          });
+      if (copy == source.movable_copies.end()) continue;
+      PlacementRecord& placement = **copy;
+      source.movable_copies.erase(copy);
+      std::ranges::replace(placement.nodes, source.name, target->name);
+      --source.copy_count;
+      ++target->copy_count;
+      return CopyMove{placement.id, source.name, target->name};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Status CheckRepairAllowed(const ClusterView& view) {
+  std::set<std::string> nodes;
+  for (const auto& [shard, placement] : view.placements) {
+    nodes.insert(placement.record.nodes.begin(), placement.record.nodes.end());
+  }
+  const size_t down_count = std::ranges::count_if(nodes, [&](const std::string& node) {
+    return HasNodeFlag(view, node, &NodeRecord::is_down);
+  });
+  const size_t limit = std::max(kMinDownNodeLimit, nodes.size() * kDownNodeLimitPercent / 100);
+  if (down_count <= limit) return {};
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "automatic repair is suspended: {} nodes with copies are down, and the limit is {}",
+      down_count, limit);
+}
+
+bool IsRepairActive(const ClusterView& view) {
+  MoveScheduler scheduler(view);
+  scheduler.ScheduleRepairs();
+  return std::move(scheduler).BuildStep() ||
+         std::ranges::any_of(view.placements, [&](const auto& entry) {
+           return !ListReceivers(view, entry.second.record).empty() &&
+                  std::cmp_less(std::ranges::count_if(view.shards.at(entry.first).record.members,
+                                                      &Member::is_voter),
+                                kCopiesPerShard);
+         });
+}
+
+std::optional<PlanStep> PlanCopyMoves(const ClusterView& view) {
+  MoveScheduler scheduler(view);
+  scheduler.ScheduleRepairs();
+  scheduler.ScheduleOperations(OperationType::kDrainNode);
+  if (!IsRepairActive(view)) scheduler.ScheduleOperations(OperationType::kRebalance);
+  return std::move(scheduler).BuildStep();
+}
+
+Status CheckDrain(const ClusterView& view, const OperationRecord& drain) {
+  std::vector<std::string> excluded_nodes = drain.excluded_nodes;
+  excluded_nodes.push_back(drain.source_node);
+  const size_t node_count = NodeSelector(view, excluded_nodes).candidate_count();
+  if (node_count >= kCopiesPerShard) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "without {} only {} nodes are available, and {} are required; add a node",
+                   drain.source_node, node_count, kCopiesPerShard);
+}
+
+std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationRecord> operation) {
+  const ClusterView& view = inputs.view;
+  OperationRecord& drain = operation.record;
+  const std::string& node = drain.source_node;
+  if (drain.state == OperationState::kQueued) {
+    PlanStep step = PlanOperationStart(operation);
+    SetRetired(step.transaction, view, node, true);
+    return step;
+  }
+  if (!HasNodeFlag(view, node, &NodeRecord::is_retired)) {
+    return PlanOperationEnd(operation, inputs.now, OperationState::kFailed,
+                            fmt::format("another operation returned {} to service", node));
+  }
+  for (const auto& [id, placement] : view.placements) {
+    if (!placement.record.HasNode(node)) continue;
+    const Status status = CheckDrain(view, drain);
+    if (status) return std::nullopt;
+    PlanStep step =
+        PlanOperationEnd(operation, inputs.now, OperationState::kFailed, status.error().message);
+    SetRetired(step.transaction, view, node, false);
+    return step;
+  }
+  for (const auto& [id, shard] : view.shards) {
+    if (std::ranges::count(shard.record.members, node, &Member::node) > 0 ||
+        (std::ranges::count(drain.moved_shards, id) > 0 && !IsShardSettled(view, id))) {
+      return std::nullopt;
+    }
+  }
+  return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded);
+}
+
+std::vector<CopyMove> BalanceCopies(const ClusterView& view,
+                                    const std::vector<std::string>& excluded_nodes) {
+  std::map<std::string, NodeCopies> copies_by_node;
+  std::vector<NodeCopies*> nodes;
+  for (const auto& [name, node] : view.nodes) {
+    if (IsNodeAvailable(view, name) && std::ranges::count(excluded_nodes, name) == 0) {
+      nodes.push_back(&(copies_by_node[name] = {.name = name}));
+    }
+  }
+  auto placements = view.placements;
+  for (auto& [shard, placement] : placements) {
+    for (const std::string& node : placement.record.nodes) {
+      ++copies_by_node[node].copy_count;
+      copies_by_node[node].movable_copies.push_back(&placement.record);
+    }
+  }
+  std::vector<CopyMove> moves;
+  while (true) {
+    std::ranges::sort(
+        nodes, {}, [](const NodeCopies* node) { return std::tie(node->copy_count, node->name); });
+    std::optional<CopyMove> move = MoveOneCopy(view, nodes);
+    if (!move) return moves;
+    moves.push_back(std::move(*move));
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,35 @@
+// Starts the copy moves of repairs, drains and rebalances, in that order of priority.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/plan.h"
+
+namespace pinkv {
+
+// A node receives at most this many copies at once.
+inline constexpr size_t kMaxIncomingCopies = 2;
+
+// Fails while so many nodes with copies are down that a partition is the likely cause.
+Status CheckRepairAllowed(const ClusterView& view);
+
+// True while a repair can start, or a shard with fewer than three voters is receiving a copy.
+bool IsRepairActive(const ClusterView& view);
+
+// One step that edits as many placements as the limit per node allows.
+std::optional<PlanStep> PlanCopyMoves(const ClusterView& view);
+
+// Fails unless enough other nodes can take the copies of `drain.source_node`.
+Status CheckDrain(const ClusterView& view, const OperationRecord& drain);
+
+// Retires the node, and ends the operation once PlanCopyMoves and the shards have emptied it.
+std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationRecord> operation);
+
+// Moves that bring the available nodes' copy counts within one of each other, as far as zones
+// allow.
+std::vector<CopyMove> BalanceCopies(const ClusterView& view,
+                                    const std::vector<std::string>& excluded_nodes);
+
+}  // namespace pinkv

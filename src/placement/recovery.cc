@@ -1,0 +1,145 @@
+#include "placement/recovery.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "placement/node_selection.h"
+
+namespace pinkv {
+namespace {
+
+// Far more than the epochs that a shard can reserve after the last save of the records.
+constexpr uint64_t kEpochGap = 1'000'000;
+
+Result<ClusterView> FindNewestView(std::span<const NodeExport> exports) {
+  ClusterView newest;
+  for (const NodeExport& node : exports) {
+    ClusterView view;
+    view.ApplyChanges(node.records);
+    if (!view.cluster) continue;
+    if (newest.cluster && newest.cluster->cluster_id != view.cluster->cluster_id) {
+      return MakeError(ErrorCode::kConflict,
+                       "node {} belongs to cluster {}, but others to cluster {}", node.name,
+                       view.cluster->cluster_id, newest.cluster->cluster_id);
+    }
+    if (!newest.cluster || std::pair(view.cluster->recovery_count, view.revision) >
+                               std::pair(newest.cluster->recovery_count, newest.revision)) {
+      newest = std::move(view);
+    }
+  }
+  if (!newest.cluster)
+    return MakeError(ErrorCode::kNotFound, "none of the {} exports holds the cluster's records",
+                     exports.size());
+  return newest;
+}
+
+Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
+                              std::span<const NodeExport> exports,
+                              std::span<const std::string> missing_nodes, bool accepts_data_loss) {
+  std::set<std::string> nodes;
+  for (const Member& member : shard.members) nodes.insert(member.node);
+  if (const auto placement = view.placements.find(shard.id); placement != view.placements.end()) {
+    nodes.insert(placement->second.record.nodes.begin(), placement->second.record.nodes.end());
+  }
+  std::vector<std::string> nodes_without_copy;
+  for (const std::string& name : nodes) {
+    const auto node = std::ranges::find(exports, name, &NodeExport::name);
+    if (node == exports.end() && std::ranges::count(missing_nodes, name) == 0) {
+      return MakeError(ErrorCode::kNotFound,
+                       "node {0} has a copy of shard {1} but no export; if its disk is lost, pass "
+                       "--missing-node {0}",
+                       name, shard.id);
+    }
+    if (shard.HasVoterOn(name) &&
+        (node == exports.end() ||
+         std::ranges::count(node->copies, shard.id, &NodeExport::Copy::shard) == 0)) {
+      nodes_without_copy.push_back(name);
+    }
+  }
+  if (nodes_without_copy.size() < 2 || accepts_data_loss) return {};
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "the copies of shard {} on {} are missing, and only they may hold some acknowledged writes; "
+      "--accept-data-loss continues without them",
+      shard.id, fmt::join(nodes_without_copy, " and "));
+}
+
+}  // namespace
+
+Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id, CopyId survivor,
+                                   std::span<const std::string> unreachable_nodes) {
+  const auto is_unreachable = [&](const std::string& node) {
+    return std::ranges::count(unreachable_nodes, node) > 0;
+  };
+  Versioned<PlacementRecord> placement = view.placements.at(id);
+  std::vector<std::string>& nodes = placement.record.nodes;
+  NodeSelector selector(view, unreachable_nodes);
+  for (std::string& node : nodes) {
+    std::vector<std::string> peers = nodes;
+    std::erase_if(peers, is_unreachable);
+    if (is_unreachable(node)) node = selector.SelectNode(peers).value_or(node);
+  }
+  if (std::ssize(nodes) - std::ranges::count_if(nodes, is_unreachable) < 2) {
+    return MakeError(ErrorCode::kUnavailable, "shard {} requires a second running node; add one",
+                     id);
+  }
+  Versioned<ShardRecord> shard = view.shards.at(id);
+  std::erase_if(shard.record.members,
+                [&](const Member& member) { return is_unreachable(member.node); });
+  for (Member& member : shard.record.members) member.is_voter = member.copy == survivor;
+  shard.record.primary = shard.record.reserved_by = survivor;
+  // The new epoch deposes the old primary and fences an election in progress.
+  shard.record.epoch = {++shard.record.reserved_epoch.value};
+  PlanStep step{.description = fmt::format("shard {} is placed on {}", id, fmt::join(nodes, ", "))};
+  AddSwap(step.transaction, shard.record, shard.revision);
+  AddSwap(step.transaction, placement.record, placement.revision);
+  return step;
+}
+
+Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
+    std::span<const NodeExport> exports, std::span<const std::string> missing_nodes,
+    bool accepts_data_loss) {
+  ASSIGN_OR_RETURN(const ClusterView view, FindNewestView(exports));
+  std::map<ShardId, ShardRecord> shards;
+  for (const auto& [id, shard] : view.shards) {
+    RETURN_IF_ERROR(
+        CheckExportsCoverShard(view, shard.record, exports, missing_nodes, accepts_data_loss));
+    (shards[id] = shard.record).members.clear();
+  }
+  for (const NodeExport& node : exports) {
+    // A copy corrects its own address when it starts.
+    const std::string host =
+        view.nodes.contains(node.name) ? view.nodes.at(node.name).record.seed_endpoint.host : "";
+    for (const NodeExport::Copy& copy : node.copies) {
+      if (view.IsShardRemoved(copy.shard)) continue;
+      shards[copy.shard].members.push_back(
+          {copy.id, node.name, host, copy.client_port, copy.peer_port, /*is_voter=*/true});
+    }
+  }
+
+  std::vector<MetadataTransaction::Write> writes;
+  const auto add_record = [&](const auto& record) {
+    writes.push_back({GetRecordKey(record), EncodeRecord(record)});
+  };
+  for (const auto& [name, node] : view.nodes) add_record(node.record);
+  for (auto& [id, shard] : shards) {
+    shard.id = id;
+    if (!shard.members.empty()) {
+      shard.primary = shard.reserved_by = shard.members.front().copy;
+      shard.epoch = shard.reserved_epoch = {shard.reserved_epoch.value + kEpochGap};
+    }
+    add_record(shard);
+    add_record(view.routes.contains(id) ? view.routes.at(id).record : RoutingRecord{.id = id});
+    PlacementRecord placement{.id = id};
+    for (const Member& member : shard.members) placement.nodes.push_back(member.node);
+    if (view.placements.contains(id)) placement.nodes = view.placements.at(id).record.nodes;
+    if (!placement.nodes.empty()) add_record(placement);
+  }
+  ClusterRecord cluster = *view.cluster;
+  ++cluster.recovery_count;
+  add_record(cluster);
+  return writes;
+}
+
+}  // namespace pinkv

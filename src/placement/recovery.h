@@ -1,0 +1,40 @@
+// The decisions of `pinkv recover-shard` and `pinkv recover-etcd`.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "placement/plan.h"
+
+namespace pinkv {
+
+// Makes `survivor` the only voter, so that it can seal alone, and replaces the members on
+// `unreachable_nodes`. Acknowledged writes that its log lacks are lost.
+Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id, CopyId survivor,
+                                   std::span<const std::string> unreachable_nodes);
+
+// What the data directory of a stopped node holds.
+struct NodeExport {
+  struct Copy {
+    ShardId shard;
+    CopyId id;
+    uint16_t client_port = 0;
+    uint16_t peer_port = 0;
+  };
+
+  std::string name;
+  std::vector<Copy> copies;
+  std::vector<MetadataEntry> records;  // Possibly stale.
+};
+
+// The records for an empty etcd, with the ClusterRecord last. Every copy on disk becomes a voter,
+// so the first election hears from all of them and recovers the highest log, however stale the
+// saved records are. Fails unless each node with a copy is in `exports` or in `missing_nodes`, and
+// if the missing nodes could hold the only two copies of a write, unless `accepts_data_loss` is
+// set.
+Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
+    std::span<const NodeExport> exports, std::span<const std::string> missing_nodes,
+    bool accepts_data_loss = false);
+
+}  // namespace pinkv

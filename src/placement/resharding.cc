@@ -1,0 +1,167 @@
+#include "placement/resharding.h"
+
+#include <algorithm>
+#include <set>
+
+#include "placement/copy_moves.h"
+#include "placement/initialization.h"
+#include "placement/node_selection.h"
+
+namespace pinkv {
+namespace {
+
+// The parent and the operation counter are written with them.
+constexpr size_t kMaxMigrationsPerStep = MetadataTransaction::kMaxOperations - 2;
+
+// Null before the move starts, and after its finished migration was deleted.
+const OperationRecord* FindMigration(const ClusterView& view, const SlotMove& move) {
+  const auto entry = view.operations.find(move.migration);
+  return entry == view.operations.end() ? nullptr : &entry->second.record;
+}
+
+bool IsMoveDone(const ClusterView& view, const SlotMove& move) {
+  const OperationRecord* migration = FindMigration(view, move);
+  return migration != nullptr ? migration->IsFinished() : move.migration != OperationId{};
+}
+
+bool IsMoveDone(const ClusterView& view, const CopyMove& move) {
+  return move.is_started && IsShardSettled(view, move.shard);
+}
+
+// Fails if a move was cancelled or can no longer start.
+Status CheckMoves(const ClusterView& view, const OperationRecord& operation) {
+  for (const SlotMove& move : operation.slot_moves) {
+    const OperationRecord* migration = FindMigration(view, move);
+    if (migration != nullptr && migration->state > OperationState::kSucceeded) {
+      return MakeError(ErrorCode::kAborted, "migration {} ended as {}", migration->id,
+                       GetName(migration->state));
+    }
+  }
+  for (const CopyMove& move : operation.copy_moves) {
+    const auto placement = view.placements.find(move.shard);
+    if (!move.is_started && (placement == view.placements.end() ||
+                             !placement->second.record.HasNode(move.source_node) ||
+                             placement->second.record.HasNode(move.target_node) ||
+                             !IsNodeAvailable(view, move.target_node))) {
+      return MakeError(ErrorCode::kConflict,
+                       "shard {} can no longer move from {} to {}; repeat the command", move.shard,
+                       move.source_node, move.target_node);
+    }
+  }
+  return {};
+}
+
+std::optional<PlanStep> PlanMigrations(const PlanInputs& inputs,
+                                       Versioned<OperationRecord> parent) {
+  std::set<ShardId> busy_shards;
+  for (const SlotMove& move : parent.record.slot_moves) {
+    if (move.migration != OperationId{} && !IsMoveDone(inputs.view, move))
+      busy_shards.insert({move.source, move.target});
+  }
+  Versioned<OperationCounterRecord> counter = inputs.view.operation_counter;
+  PlanStep step;
+  for (SlotMove& move : parent.record.slot_moves) {
+    if (move.migration != OperationId{} || busy_shards.contains(move.source) ||
+        busy_shards.contains(move.target))
+      continue;
+    busy_shards.insert({move.source, move.target});
+    move.migration = {++counter.record.last_id.value};
+    AddSwap(step.transaction,
+            OperationRecord{.id = move.migration,
+                            .type = OperationType::kMigration,
+                            .shard = move.target,
+                            .slots = move.slots,
+                            .created_at = inputs.now,
+                            .parent = parent.record.id},
+            0);
+    if (step.transaction.writes.size() == kMaxMigrationsPerStep) break;
+  }
+  if (step.transaction.writes.empty()) return std::nullopt;
+  step.description = fmt::format("operation {} starts {} migrations", parent.record.id,
+                                 step.transaction.writes.size());
+  AddSwap(step.transaction, counter.record, counter.revision);
+  AddSwap(step.transaction, parent.record, parent.revision);
+  return step;
+}
+
+}  // namespace
+
+std::optional<PlanStep> PlanShardAddition(const PlanInputs& inputs,
+                                          Versioned<OperationRecord> operation) {
+  const ClusterView& view = inputs.view;
+  ShardId& shard = operation.record.shard;
+  if (operation.record.state == OperationState::kRunning) {
+    if (!IsShardSettled(view, shard) && !view.IsShardRemoved(shard)) return std::nullopt;
+    return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded,
+                            fmt::format("shard {} has no slots yet", shard));
+  }
+  if (!view.cluster || view.cluster->created_shard_count < view.cluster->initial_shard_count)
+    return std::nullopt;
+  NodeSelector selector(view, operation.record.excluded_nodes);
+  if (selector.candidate_count() < kCopiesPerShard || view.shards.size() >= kMaxShardCount) {
+    return PlanOperationEnd(
+        operation, inputs.now, OperationState::kFailed,
+        fmt::format(
+            "a new shard requires {} available nodes and fewer than {} shards; there are {} and {}",
+            kCopiesPerShard, kMaxShardCount, selector.candidate_count(), view.shards.size()));
+  }
+  shard = {static_cast<uint32_t>(view.shards.size() + view.cluster->removed_shards.size())};
+  PlanStep step = PlanOperationStart(operation);
+  // Without this condition, a delayed step could create a shard that was added and removed since.
+  RequireUnchanged(step.transaction,
+                   Versioned<ClusterRecord>{*view.cluster, view.cluster_revision});
+  AddSwap(step.transaction, ShardRecord{.id = shard}, 0);
+  AddSwap(step.transaction, RoutingRecord{.id = shard}, 0);
+  AddSwap(step.transaction, PlaceShards(selector, {&shard, 1}).front(), 0);
+  return step;
+}
+
+std::optional<PlanStep> PlanSlotMoves(const PlanInputs& inputs,
+                                      Versioned<OperationRecord> operation) {
+  const OperationRecord& record = operation.record;
+  if (record.state == OperationState::kQueued) return PlanOperationStart(operation);
+  if (const Status status = CheckMoves(inputs.view, record); !status) {
+    return PlanOperationEnd(operation, inputs.now, OperationState::kFailed, status.error().message);
+  }
+  const auto is_done = [&](const auto& move) { return IsMoveDone(inputs.view, move); };
+  if (!std::ranges::all_of(record.slot_moves, is_done) ||
+      !std::ranges::all_of(record.copy_moves, is_done)) {
+    return IsRepairActive(inputs.view) ? std::nullopt
+                                       : PlanMigrations(inputs, std::move(operation));
+  }
+  if (record.type == OperationType::kRebalance)
+    return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded);
+  if (inputs.view.slot_owners &&
+      std::ranges::count(*inputs.view.slot_owners, std::optional(record.shard)) > 0) {
+    return PlanOperationEnd(
+        operation, inputs.now, OperationState::kFailed,
+        fmt::format("shard {} has received other slots; repeat the command", record.shard));
+  }
+  return std::nullopt;
+}
+
+void SumMoveProgress(const ClusterView& view, OperationRecord& operation) {
+  size_t done_count = 0;
+  operation.bytes_done = 0;
+  const auto count_move = [&](const auto& move, const OperationRecord* transfer) {
+    if (IsMoveDone(view, move)) {
+      ++done_count;
+      operation.bytes_done += move.bytes;
+    } else if (transfer != nullptr) {
+      operation.bytes_done += std::min(move.bytes, transfer->bytes_done);
+    }
+  };
+  std::map<ShardId, const OperationRecord*> syncs;
+  for (const auto& [id, other] : view.operations) {
+    if (other.record.type == OperationType::kSync && !other.record.IsFinished())
+      syncs[other.record.shard] = &other.record;
+  }
+  for (const SlotMove& move : operation.slot_moves) count_move(move, FindMigration(view, move));
+  for (const CopyMove& move : operation.copy_moves)
+    count_move(move, move.is_started ? syncs[move.shard] : nullptr);
+  operation.detail = fmt::format("{} of {} moves done{}", done_count,
+                                 operation.slot_moves.size() + operation.copy_moves.size(),
+                                 IsRepairActive(view) ? "; waiting for repairs" : "");
+}
+
+}  // namespace pinkv

@@ -1,0 +1,137 @@
+"""The runbooks for a shard that cannot seal and for the loss of etcd's data."""
+
+import os
+import shutil
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+from harness import wait_until
+
+
+def list_load_flags(cluster):
+    flags = "--keys=5000 --members=5000 --connections=4 --threads=1 --warmup=0"
+    return [*flags.split(), f"--model-file={cluster.directory / 'model'}"]
+
+
+def write_data(cluster):
+    cluster.start_load(*list_load_flags(cluster), "--duration=1s", "--rate=1000").wait_for_report()
+
+
+def check_data(cluster):
+    report = cluster.start_load(*list_load_flags(cluster), "--duration=0").wait_for_report()
+    assert report["read_back"] == "complete"
+
+
+@contextmanager
+def run_etcd_alone(cluster):
+    """Yields the client URL and a function that runs etcdctl."""
+    url, peer_url = (f"http://127.0.0.1:{port}" for port in cluster.ports[1:3])
+
+    def run_etcdctl(*arguments):
+        command = ["etcdctl", "--endpoints", url, *arguments]
+        environment = os.environ | {"ETCDCTL_API": "3"}
+        return subprocess.run(command, env=environment, check=False).returncode == 0
+
+    flags = [f"--data-dir={cluster.directory / 'etcd'}", f"--initial-cluster=default={peer_url}"]
+    flags += [f"--{name}-client-urls={url}" for name in ("listen", "advertise")]
+    flags += [f"--{name}-peer-urls={peer_url}" for name in ("listen", "initial-advertise")]
+    with subprocess.Popen(["etcd", *flags], stderr=subprocess.DEVNULL) as etcd:
+        try:
+            wait_until(lambda: run_etcdctl("endpoint", "health"), "etcd answers")
+            yield url, run_etcdctl
+        finally:
+            etcd.terminate()
+
+
+def test_shard_is_recovered_from_one_restarted_copy(start_cluster):
+    cluster = start_cluster(shard_count=1)
+    write_data(cluster)
+    cluster.run_admin_command("verify")
+    command = ("recover-shard", 0, "--accept-data-loss", "--wait")
+    assert "can seal" in cluster.run_admin_command(*command, check=False).stderr
+    survivor = cluster.get_copies(0, "replica")[0]["node"]
+    for name in cluster.node_names:
+        cluster.kill_node(name)
+    cluster.start_node(survivor)
+    cluster.add_node()
+    cluster.add_node()
+    wait_until(
+        lambda: "are lost" in cluster.run_admin_command("recover-shard", 0, check=False).stderr,
+        "the command names the possible loss",
+    )
+    assert not cluster.get_status()["shards"][0]["serving"]
+    cluster.run_admin_command(*command, timeout=120)
+    check_data(cluster)
+    write_data(cluster)
+    cluster.start_cluster()
+    assert {copy["node"] for copy in cluster.get_copies(0)} == {survivor, "n4", "n5"}
+    check_data(cluster)
+    cluster.run_admin_command("verify")
+
+
+def test_a_surviving_primary_needs_only_new_replicas(start_cluster):
+    cluster = start_cluster(shard_count=1)
+    write_data(cluster)
+    lost_nodes = [copy["node"] for copy in cluster.get_copies(0, "replica")]
+    for name in lost_nodes:
+        cluster.kill_node(name)
+        cluster.add_node()
+    assert "can seal" in cluster.run_admin_command("recover-shard", 0, check=False).stderr
+    for name in lost_nodes:
+        cluster.run_admin_command("drain-node", name)
+    cluster.wait_until_healthy()
+    check_data(cluster)
+
+
+@pytest.mark.parametrize("has_snapshot", [True, False])
+def test_etcd_is_rebuilt_without_losing_a_write(start_cluster, has_snapshot):
+    def export_metadata(name, check=True):
+        flags = ("--name", name, "--data-dir", directory / name, "--output-dir", exports)
+        return cluster.build.run_pinkv("export-metadata", *flags, check=check)
+
+    cluster = start_cluster(node_count=4)
+    directory = cluster.directory
+    exports = directory / "exports"
+    assert export_metadata("n1", check=False).returncode == 1
+    write_data(cluster)
+    cluster.stop_cluster()
+    shutil.copytree(directory / "etcd", directory / "snapshot")
+    stale_records = (directory / "n1" / "metadata").read_bytes()
+    cluster.start_cluster()
+    cluster.run_admin_command("drain-node", "n1", "--wait")
+    cluster.migrate_slots("0-4000", 1)
+    write_data(cluster)
+    cluster.stop_cluster()
+    shutil.rmtree(directory / "etcd")
+
+    if has_snapshot:
+        (directory / "snapshot").rename(directory / "etcd")
+        cluster.build.run_pinkv("local", "up", "--dir", directory, "--timeout=10s", check=False)
+        assert "etcd has lost writes" in cluster.read_log("n2")
+        assert not cluster.is_running("n2")
+        # The result must not depend on how recently the nodes saved the records.
+        for name in cluster.node_names:
+            (directory / name / "metadata").write_bytes(stale_records)
+    else:
+        shutil.rmtree(directory / "n4")
+    for name in cluster.node_names:
+        if (directory / name).exists():
+            export_metadata(name)
+
+    with run_etcd_alone(cluster) as (url, run_etcdctl):
+        command = ["recover-etcd", "--etcd", url, "--input-dir", exports]
+        error = cluster.build.run_pinkv(*command, check=False).stderr
+        if has_snapshot:
+            assert "etcdctl del --prefix /pinkv/" in error
+            assert run_etcdctl("del", "--prefix", "/pinkv/")
+        else:
+            assert "--missing-node n4" in error
+            command += ["--missing-node", "n4"]
+        cluster.build.run_pinkv(*command)
+    cluster.start_cluster()
+    check_data(cluster)
+    assert cluster.find_shard(0) == 1
+    cluster.migrate_slots("0-100", 0)
+    cluster.run_admin_command("verify")

@@ -1,0 +1,230 @@
+// Repair, balancing and recovery decisions, on views that the tests build directly.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "placement/copy_moves.h"
+#include "placement/node_selection.h"
+#include "placement/primary_spread.h"
+#include "placement/recovery.h"
+#include "placement/slot_balance.h"
+
+namespace pinkv {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::Le;
+using testing::Pair;
+
+class BalancingTest : public testing::Test {
+ protected:
+  void AddNodes(size_t count) {
+    for (; count > 0; --count) {
+      const size_t index = view_.nodes.size();
+      const NodeRecord node{.name = fmt::format("n{}", index), .zone = std::to_string(index % 3)};
+      view_.nodes[node.name] = {node};
+    }
+  }
+
+  void CreateCluster(size_t node_count, uint32_t shard_count) {
+    AddNodes(node_count);
+    std::vector<ShardId> shards;
+    for (uint32_t index = 0; index < shard_count; ++index) {
+      shards.push_back({index});
+      const SlotSet slots({static_cast<uint16_t>(index * kSlotCount / shard_count)},
+                          {static_cast<uint16_t>((index + 1) * kSlotCount / shard_count - 1)});
+      view_.routes[{index}].record = {.id = {index}, .claims = {{.slots = slots}}};
+    }
+    view_.RebuildSlotOwners();
+    NodeSelector selector(view_);
+    for (const auto& placement : PlaceShards(selector, shards))
+      view_.placements[placement.id] = {placement};
+    CompleteMoves();
+  }
+
+  // Acts as the shards' copies.
+  void CompleteMoves() {
+    for (const auto& [id, placement] : view_.placements) {
+      ShardRecord& shard = view_.shards[id].record;
+      shard = {.id = id, .epoch = {shard.epoch.value + 1}, .primary = {1}};
+      for (const std::string& node : placement.record.nodes) {
+        shard.members.push_back(
+            {.copy = {shard.members.size() + 1}, .node = node, .is_voter = true});
+        const auto& request = placement.record.primary_request;
+        if (request && request->node == node) shard.primary = shard.members.back().copy;
+      }
+    }
+  }
+
+  void ApplyWrites(const std::vector<MetadataTransaction::Write>& writes) {
+    for (const auto& [key, value] : writes)
+      view_.ApplyChanges(std::array{MetadataEntry{key, value, 1}});
+  }
+
+  void LoseNode(size_t index) {
+    NodeRecord& node = view_.nodes.at(fmt::format("n{}", index)).record;
+    node.is_down = node.is_lost = true;
+  }
+
+  // Also checks that each shard is in three zones.
+  std::map<std::string, size_t> CountCopies(bool counts_voters = true) {
+    std::map<std::string, size_t> counts;
+    for (const auto& [id, placement] : view_.placements) {
+      std::set<std::string> zones;
+      for (const std::string& node : placement.record.nodes) {
+        if (counts_voters || !view_.shards.at(id).record.HasVoterOn(node)) ++counts[node];
+        zones.insert(view_.nodes.at(node).record.zone);
+      }
+      EXPECT_EQ(zones.size(), 3);
+    }
+    return counts;
+  }
+
+  // Returns the number of moved slots.
+  size_t MoveSlots(const std::vector<SlotMove>& moves) {
+    size_t slot_count = 0;
+    for (const SlotMove& move : moves) {
+      view_.routes.at(move.target).record.claims.push_back({move.slots, ++generation_});
+      slot_count += move.slots.size();
+    }
+    view_.RebuildSlotOwners();
+    return slot_count;
+  }
+
+  static std::vector<SlotLoad> GenerateLoads() {
+    std::mt19937 random(1);
+    std::vector<SlotLoad> loads(kSlotCount);
+    for (uint16_t slot = 0; slot < kSlotCount; ++slot)
+      loads[slot] = {{slot}, 1'000'000 + random() % 1'000'000, random() % 200};
+    return loads;
+  }
+
+  ClusterView view_;
+  uint64_t generation_ = 0;
+};
+
+TEST_F(BalancingTest, RepairsOnManyNodesWithinTheLimitPerNode) {
+  CreateCluster(1000, 4000);
+  for (size_t index = 0; index < 20; ++index) LoseNode(index);
+  while (const auto step = PlanCopyMoves(view_)) ApplyWrites(step->transaction.writes);
+  const auto incoming_counts = CountCopies(/*counts_voters=*/false);
+  EXPECT_GT(incoming_counts.size(), 200);
+  EXPECT_THAT(incoming_counts, Each(Pair(testing::_, Le(kMaxIncomingCopies))));
+  EXPECT_EQ(CountCopies().size(), 980);
+}
+
+TEST_F(BalancingTest, RepairWaitsForABusyNodeInTheRightZoneAndPrecedesARebalance) {
+  CreateCluster(6, 12);
+  LoseNode(0);
+  view_.nodes["new"].record = {.name = "new", .zone = "1"};
+  const auto moves = BalanceCopies(view_, {});
+  ASSERT_FALSE(moves.empty());
+  view_.operations[{1}].record = {.id = {1},
+                                  .type = OperationType::kRebalance,
+                                  .state = OperationState::kRunning,
+                                  .copy_moves = moves};
+  while (CountCopies().contains("n0")) {
+    ApplyWrites(PlanCopyMoves(view_).value().transaction.writes);
+    EXPECT_THAT(CountCopies(/*counts_voters=*/false), testing::ElementsAre(Pair("n3", 2)));
+    CompleteMoves();
+  }
+  ApplyWrites(PlanCopyMoves(view_).value().transaction.writes);
+  EXPECT_EQ(CountCopies()["new"], 2);
+}
+
+TEST_F(BalancingTest, NeitherARebootNorAPartitionStartsARepair) {
+  CreateCluster(30, 40);
+  view_.nodes.at("n0").record.is_down = true;
+  EXPECT_FALSE(PlanCopyMoves(view_));
+  for (size_t index = 1; index < 6; ++index) LoseNode(index);
+  EXPECT_TRUE(PlanCopyMoves(view_));
+  view_.nodes.at("n6").record.is_down = true;
+  EXPECT_FALSE(PlanCopyMoves(view_));
+}
+
+TEST_F(BalancingTest, CopiesMoveOnlyToTheNewNodes) {
+  CreateCluster(900, 3340);
+  AddNodes(102);
+  const auto moves = BalanceCopies(view_, {});
+  EXPECT_EQ(moves.size(), 102 * 10);
+  for (const CopyMove& move : moves)
+    std::ranges::replace(view_.placements.at(move.shard).record.nodes, move.source_node,
+                         move.target_node);
+  EXPECT_THAT(CountCopies(), Each(Pair(testing::_, 10)));
+  EXPECT_TRUE(BalanceCopies(view_, {}).empty());
+}
+
+TEST_F(BalancingTest, PrimariesOfStableShardsAreSpread) {
+  CreateCluster(1000, 4000);
+  PlanInputs inputs{.view = view_};
+  for (auto& [id, placement] : view_.placements) {
+    std::ranges::sort(placement.record.nodes, {},
+                      [&](const std::string& node) { return view_.nodes.at(node).record.zone; });
+  }
+  CompleteMoves();
+  EXPECT_FALSE(PlanPrimarySpread(inputs));
+  for (const auto& [id, shard] : view_.shards) inputs.stable_shards.insert(id);
+  while (const auto step = PlanPrimarySpread(inputs)) {
+    ApplyWrites(step->transaction.writes);
+    CompleteMoves();
+  }
+  std::map<std::string, size_t> counts;
+  for (const auto& [id, shard] : view_.shards)
+    ++counts[shard.record.FindMember(shard.record.primary)->node];
+  EXPECT_EQ(counts.size(), 1000);
+  EXPECT_THAT(counts, Each(Pair(testing::_, AllOf(Ge(3), Le(5)))));
+}
+
+TEST_F(BalancingTest, EmptyingAndRefillingAShardMovesFewSlots) {
+  CreateCluster(180, 240);
+  const auto loads = GenerateLoads();
+  MoveSlots(BalanceSlots(view_, loads));
+  EXPECT_TRUE(BalanceSlots(view_, loads).empty());
+  const auto count_slots = [&] {
+    return std::ranges::count(*view_.slot_owners, std::optional(ShardId{7}));
+  };
+  const size_t slot_count = count_slots();
+  EXPECT_EQ(MoveSlots(BalanceSlots(view_, loads, ShardId{7})), slot_count);
+  EXPECT_EQ(count_slots(), 0);
+  EXPECT_LT(MoveSlots(BalanceSlots(view_, loads)), 2 * slot_count);
+  EXPECT_GT(count_slots(), 55);
+  EXPECT_TRUE(BalanceSlots(view_, loads).empty());
+}
+
+TEST_F(BalancingTest, AHotSlotStaysAndGetsItsShardForItself) {
+  CreateCluster(6, 8);
+  auto loads = GenerateLoads();
+  loads[5].write_count = 2'000'000;
+  MoveSlots(BalanceSlots(view_, loads));
+  EXPECT_EQ(view_.FindSlotOwner({5}), ShardId{0});
+  EXPECT_EQ(std::ranges::count(*view_.slot_owners, std::optional(ShardId{0})), 1);
+  EXPECT_TRUE(BalanceSlots(view_, loads).empty());
+}
+
+TEST_F(BalancingTest, RebuiltRecordsNameEveryCopyOnDiskAndTolerateOneMissingVoter) {
+  CreateCluster(3, 1);
+  const ShardRecord shard = view_.shards.at({0}).record;
+  const std::vector<MetadataEntry> records = {
+      {GetRecordKey(ClusterRecord{}), EncodeRecord(ClusterRecord{}), 1},
+      {GetRecordKey(shard), EncodeRecord(shard), 2}};
+  std::vector<NodeExport> exports = {{"n0", {{.id = {1}}}, records},
+                                     {"unlisted", {{.id = {9}}}, {}}};
+  const std::vector<std::string> missing_nodes = {"n1", "n2"};
+  EXPECT_THAT(RebuildMetadata(exports, {}).error().message, HasSubstr("--missing-node n1"));
+  EXPECT_THAT(RebuildMetadata(exports, missing_nodes).error().message, HasSubstr("n1 and n2"));
+  EXPECT_TRUE(RebuildMetadata(exports, missing_nodes, /*accepts_data_loss=*/true));
+  exports.push_back({"n1", {{.id = {2}}}, {}});
+  ApplyWrites(RebuildMetadata(exports, missing_nodes).value());
+  const ShardRecord& rebuilt = view_.shards.at({0}).record;
+  EXPECT_TRUE(rebuilt.HasVoterOn("unlisted"));
+  EXPECT_FALSE(rebuilt.HasVoterOn("n2"));
+  EXPECT_GT(rebuilt.reserved_epoch.value, shard.epoch.value + 1000);
+  EXPECT_EQ(view_.cluster.value().recovery_count, 1);
+}
+
+}  // namespace
+}  // namespace pinkv
