@@ -83,3 +83,7 @@ failed in 1 of 3 runs before the fix and 0 of 11 after it. The peak equals the c
   has then noticed its lost quorum. It now requires a refusal or a timeout.
   `ReadIsolationTest.IsolatedPrimaryAnswersNoKindOfRead` sends 11 kinds of read at the instant of the
   partition, in virtual time. With confirmations removed from the server, it reported all 11.
+
+A second reader checked the later correction that attributes the segment of the batch ending at the cut to the checkpoint. The store keeps
+that segment with no lease at all, so it is not a byte that only leases keep alive. The cap, load and timing are unchanged, and the
+allowance for leftover segments fell by one.

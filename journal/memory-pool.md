@@ -30,3 +30,9 @@ can return its buffers after every request, so an idle connection holds none.
 
 `Buffer` still allocates its reference count with `malloc`. mimalloc was not measured. The pool caches
 nothing under AddressSanitizer, where a use of a destroyed frame is the bug most worth finding.
+
+## The capacity follows the memory limit
+
+With 8 MiB per thread, a node with two threads and a limit of 64 MiB once peaked at 71 MiB while a sorted set of four times that size was
+loaded and migrated. The threads now share 1/32 of the limit, at least 1 MiB each, and the heap is trimmed every 250 ms instead of every
+second while it is near the limit. With both changes, four runs peaked at 56 to 59 MiB; their separate gains were not measured.

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kSampleInterval = 50ms;
 // Trimming locks each arena in turn, which delays that event loop's allocations.
-constexpr Duration kMinTrimInterval = 1s;
+constexpr Duration kMinTrimInterval = 250ms;
 
 // 0 if /proc is unavailable.
 uint64_t ReadResidentBytes() {

@@ -11,6 +11,7 @@
 
 #include "cli/files.h"
 #include "cli/memory_sampler.h"
+#include "io/memory_pool_capacity.h"
 #include "io/uring_runtime.h"
 #include "metadata/etcd_client.h"
 #include "server/node.h"
@@ -18,6 +19,9 @@
 namespace pinkv {
 namespace {
 
+// The share of the memory limit that the threads together may retain as free blocks.
+constexpr uint64_t kPoolMemoryDivisor = 32;
+constexpr uint64_t kMinPoolBytes = kMiB;
 // A killed process holds its lock until the kernel has released its memory.
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kPendingWriteTimeout = 60s;
@@ -45,7 +49,8 @@ Status RunControlLoop(Node& node, UringRuntime& runtime) {
   return status;
 }
 
-Status RunThreads(Node& node, const Runtimes& runtimes, const sigset_t& stop_signals) {
+Status RunThreads(Node& node, const Runtimes& runtimes, const sigset_t& stop_signals,
+                  uint64_t memory_bytes) {
   const pthread_t signal_thread = pthread_self();
   Status status;
   std::vector<std::jthread> threads;
@@ -53,6 +58,7 @@ Status RunThreads(Node& node, const Runtimes& runtimes, const sigset_t& stop_sig
   for (size_t index = 0; index < runtimes.size(); ++index) {
     threads.emplace_back([&, index] {
       pthread_setname_np(pthread_self(), fmt::format("pinkv-loop-{}", index).c_str());
+      LimitMemoryPool(std::max(kMinPoolBytes, memory_bytes / kPoolMemoryDivisor / runtimes.size()));
       if (index == kControlLoopIndex) {
         status = RunControlLoop(node, *runtimes[index]);
         pthread_kill(signal_thread, SIGQUIT);
@@ -109,7 +115,7 @@ Status RunNodeProcess(NodeConfiguration configuration) {
   const std::jthread memory_sampler =
       StartMemorySampler(options.memory_bytes / 100 * kTrimThresholdPercent,
                          [&](uint64_t bytes) { node.ReportResidentMemory(bytes); });
-  RETURN_IF_ERROR(RunThreads(node, runtimes, stop_signals));
+  RETURN_IF_ERROR(RunThreads(node, runtimes, stop_signals, options.memory_bytes));
   LogInfo("node {} stopped", options.name);
   return {};
 }

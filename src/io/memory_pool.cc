@@ -1,5 +1,6 @@
 #include "io/memory_pool.h"
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <cstring>
@@ -8,6 +9,7 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "io/buffer.h"
+#include "io/memory_pool_capacity.h"
 
 namespace pinkv {
 namespace {
@@ -61,6 +63,11 @@ class FreeLists {
     }
   }
 
+  void LowerLimit(size_t limit_bytes) {
+    EnforceLimit();
+    limit_bytes_ = std::min(limit_bytes_, limit_bytes);
+  }
+
  private:
   struct Node {
     Node* next;
@@ -101,6 +108,8 @@ class FreeLists {
 constinit thread_local FreeLists free_lists;
 
 }  // namespace
+
+void LimitMemoryPool(size_t capacity_bytes) { free_lists.LowerLimit(capacity_bytes); }
 
 void* AllocatePooled(size_t size) {
   if (!IsPooledSize(size)) return AllocateUnpooled(size);
