@@ -10,7 +10,7 @@ namespace pinkv {
 namespace {
 
 // Copies have different files, so another source starts from zero. A source that has delivered
-// data gets this long to come back.
+// data gets this long to come back, or half the duration of that attempt if that is longer.
 constexpr Duration kSourceChangeDelay = 30s;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
@@ -53,6 +53,7 @@ Task<> FullSync::Seed() {
   Duration retry_delay = kMinRetryDelay;
   while (context_.store.state() == StoreState::kSeeding && !context_.store.failure()) {
     const uint64_t bytes_received = progress_.bytes_received;
+    const MonotonicTime start_time = runtime.Now();
     if (const Member* source = ChooseSource(runtime.Now() < source_deadline)) {
       source_node_ = source->node;
       ++attempt_;
@@ -64,7 +65,8 @@ Task<> FullSync::Seed() {
                  source_node_, last_error_);
     }
     if (progress_.bytes_received > bytes_received) {
-      source_deadline = runtime.Now() + kSourceChangeDelay;
+      source_deadline =
+          runtime.Now() + std::max(kSourceChangeDelay, (runtime.Now() - start_time) / 2);
       retry_delay = kMinRetryDelay;
     }
     co_await runtime.Sleep(retry_delay + Duration(runtime.GetRandom() % retry_delay.count()));
@@ -154,7 +156,6 @@ Task<> FullSync::ReportProgress() {
   }
 }
 
-// Empty once an attempt after the last error has received data.
 std::string FullSync::DescribeDelay() const {
   if (progress_.is_queued) return progress_.queue_reason;
   return progress_.bytes_received > bytes_received_at_error_ ? "" : last_error_;

@@ -15,8 +15,8 @@ class FullSync {
  public:
   FullSync(CopyContext& context, const ShardMetadata& metadata);
 
-  // Why the last attempt failed; empty if none did.
-  const std::string& last_error() const { return last_error_; }
+  // Why the sync is queued, or its last error until a later attempt has received data.
+  std::string DescribeDelay() const;
 
  private:
   Task<> Run();
@@ -24,7 +24,6 @@ class FullSync {
   Task<Status> DownloadAndInstall(PeerAddress source);
   const Member* ChooseSource(bool keeps_source) const;
   Task<> ReportProgress();
-  std::string DescribeDelay() const;
   Task<Status> WriteOperation(OperationState state);
   const OperationRecord* FindUnfinishedOperation() const;
   LeaseId GetLeaseId() const { return LeaseId{context_.self.copy.value}; }

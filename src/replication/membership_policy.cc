@@ -43,6 +43,10 @@ ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& plac
       return record;
     }
   }
+  const bool has_syncing_member = std::ranges::any_of(record.members, [&](const Member& member) {
+    return !member.is_voter && IsPlaced(placement, member.node) &&
+           GetHealth(health, member.copy) == MemberHealth::kBehind;
+  });
   for (auto member = record.members.begin(); member != record.members.end(); ++member) {
     if (member->copy == record.primary) continue;
     const MemberHealth member_health = GetHealth(health, member->copy);
@@ -52,7 +56,10 @@ ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& plac
     const size_t remaining_count =
         healthy_voter_count - (member->is_voter && member_health == MemberHealth::kCaughtUp);
     if (member->is_voter && remaining_count < 2) continue;
-    if (!is_placed && (is_failing || remaining_count >= placement.nodes.size())) {
+    // A replaced copy is the preferred source of its successor, and may only be restarting.
+    const bool may_be_source = has_syncing_member && !is_superseded;
+    if (!is_placed &&
+        ((is_failing && !may_be_source) || remaining_count >= placement.nodes.size())) {
       record.members.erase(member);
       return record;
     }

@@ -112,8 +112,8 @@ ReplicationStatus Replicator::GetStatus() const {
     const bool is_replaying = leader->is_activated() && !context_.store.is_writing();
     status.detail = is_replaying ? "replaying the log" : "waiting for a second voter";
   } else if (full_sync_ && context_.store.state() == StoreState::kSeeding) {
-    status.detail = full_sync_->last_error().empty() ? "full sync in progress"
-                                                     : "full sync: " + full_sync_->last_error();
+    const std::string delay = full_sync_->DescribeDelay();
+    status.detail = delay.empty() ? "full sync in progress" : "full sync: " + delay;
   } else {
     status.detail = FindPrimary() != nullptr ? "catching up" : last_error_;
   }

@@ -86,6 +86,21 @@ TEST(MembershipPolicyTest, RemovesReplacedVoterAfterPromotingItsReplacement) {
   EXPECT_EQ(PlanMembershipChange(record, placement, health), record);
 }
 
+TEST(MembershipPolicyTest, KeepsFailingReplacedCopyWhileItsReplacementSyncs) {
+  ShardRecord record = MakeRecord();
+  record.members.push_back({.copy = kFourth, .node = "n4"});
+  const PlacementRecord placement = MakePlacement({"n1", "n2", "n4"});
+  MemberHealthMap health = {{kSecond, kCaughtUp}, {kThird, kFailing}, {kFourth, kBehind}};
+  record = PlanMembershipChange(record, placement, health);
+  EXPECT_EQ(GetReplicaVoters(record), std::set{kSecond});
+  ASSERT_NE(record.FindMember(kThird), nullptr);
+  EXPECT_EQ(PlanMembershipChange(record, placement, health), record);
+
+  health[kFourth] = kCaughtUp;
+  record = PlanMembershipChange(PlanMembershipChange(record, placement, health), placement, health);
+  EXPECT_EQ(record.FindMember(kThird), nullptr);
+}
+
 TEST(MembershipPolicyTest, PrimaryRequestAppliesOnlyInItsEpoch) {
   PlacementRecord placement = MakePlacement();
   const MemberHealthMap health = {{kSecond, kCaughtUp}, {kThird, kCaughtUp}};
