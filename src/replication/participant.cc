@@ -116,7 +116,9 @@ PollReply Participant::AnswerPoll() {
   const bool hears_leader =
       follower_ && follower_->is_connected() &&
       follower_->MeasureSilence() < kSuspicionTimeout - 2 * kHeartbeatInterval;
-  return {hears_leader ? Vote::kDeny : Vote::kGrant, is_trusted_};
+  // Sealing a primary closes its log streams, which must not start a rival election.
+  const bool awaits_candidate = context_.runtime.Now() < candidate_deadline_;
+  return {hears_leader || awaits_candidate ? Vote::kDeny : Vote::kGrant, is_trusted_};
 }
 
 void Participant::StartElection(Task<> election) {
