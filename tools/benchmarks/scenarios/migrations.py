@@ -1,6 +1,7 @@
 """Scenarios that move slot 0, which holds the leaderboard, to the other of two shards."""
 
 import time
+from functools import partial
 
 from benchmarks.moves import Move
 from benchmarks.results import Figure, evaluate_error_gate
@@ -37,7 +38,7 @@ def run_migration(driver: Driver) -> Findings:
         driver.start_load()
         driver.start_phase("migration")
         cluster.start_migration(_MOVED_SLOT, 0, 1)
-        driver.wait_until(lambda: cluster.poll_migration(_MOVED_SLOT, 0, 1), "the migration ends")
+        driver.wait_until(partial(cluster.poll_migration, _MOVED_SLOT, 0, 1), "the migration ends")
         time.sleep(_SETTLING_SECONDS)
         phases = driver.stop_load()
         yield Figure("migration_duration", phases["migration"]["seconds"] - _SETTLING_SECONDS, "s")

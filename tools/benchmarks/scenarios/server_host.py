@@ -127,7 +127,7 @@ class ServerHost:
         self._send_report(is_faulty=self._fault is not None)
 
     def _send_report(self, **fields: object) -> None:
-        report = {"node": self._name, "log": self._log.read(), **fields}
+        report: JsonObject = {"node": self._name, "log": self._log.read(), **fields}
         self._driver.sendall(json.dumps(report).encode() + b"\n")
 
 

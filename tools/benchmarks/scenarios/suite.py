@@ -18,6 +18,9 @@ from benchmarks.scenarios.targets import Findings
 _ONE_SHARD = Layout()
 _TWO_SHARDS = Layout(node_count=6, spare_count=0, shard_count=2)
 _SHARD_SLOTS_FLAG = f"--slots=0-{migrations.SLOTS_PER_SHARD - 1}"
+_SORTED_SET_SHARDS = replace(_TWO_SHARDS, load_flags=(_SHARD_SLOTS_FLAG, "--workload=zincrby,set"))
+# Valkey and Redis fail over only with the votes of most primaries. All data is in the first shard.
+_VOTING_SHARDS = Layout(node_count=9, shard_count=3, load_flags=("--slots=0-5460",))
 _TIGHT_CAP_FLAG = f"--lease-cap={syncs.TIGHT_LEASE_CAP_MIB}MiB"
 
 
@@ -25,11 +28,12 @@ _TIGHT_CAP_FLAG = f"--lease-cap={syncs.TIGHT_LEASE_CAP_MIB}MiB"
 class Scenario:
     run_steps: Callable[[Driver], Findings]
     layout: Layout = _ONE_SHARD
-    supports_peers: bool = False
+    # None if the scenario runs only on pinkv.
+    peer_layout: Layout | None = None
 
 
 SCENARIOS = {
-    "sync": Scenario(syncs.run_sync, supports_peers=True),
+    "sync": Scenario(syncs.run_sync, peer_layout=_ONE_SHARD),
     "repair": Scenario(syncs.run_repair),
     "repair-priority": Scenario(syncs.run_repair_priority, Layout(node_count=4, shard_count=2)),
     "ten-syncs": Scenario(
@@ -38,21 +42,17 @@ SCENARIOS = {
     ),
     "source-restart": Scenario(partial(syncs.run_interrupted_sync, "source_dead")),
     "receiver-restart": Scenario(partial(syncs.run_interrupted_sync, "receiver_dead")),
-    "migrate-set": Scenario(
-        migrations.run_migration,
-        replace(_TWO_SHARDS, load_flags=(_SHARD_SLOTS_FLAG, "--workload=zincrby,set")),
-        supports_peers=True,
-    ),
+    "migrate-set": Scenario(migrations.run_migration, _SORTED_SET_SHARDS, _SORTED_SET_SHARDS),
     "migrate-slot": Scenario(
         migrations.run_slot_migration,
         replace(_TWO_SHARDS, load_flags=(_SHARD_SLOTS_FLAG, "--workload=set")),
     ),
     "checkpoints": Scenario(failures.run_checkpoints),
     "primary-kill": Scenario(
-        partial(failures.run_primary_failure, "primary_dead"), supports_peers=True
+        partial(failures.run_primary_failure, "primary_dead"), peer_layout=_VOTING_SHARDS
     ),
     "primary-pause": Scenario(
-        partial(failures.run_primary_failure, "primary_paused"), supports_peers=True
+        partial(failures.run_primary_failure, "primary_paused"), peer_layout=_VOTING_SHARDS
     ),
     "replica-failure": Scenario(failures.run_replica_failure),
     "planned-failover": Scenario(failures.run_planned_failover),
@@ -110,4 +110,4 @@ def run_scenarios(deployment: Deployment) -> Results:
             gates.append(results.evaluate_verify_gate(driver))
         print_lines(gates)
         outcome.gates += gates
-        return outcome
+    return outcome

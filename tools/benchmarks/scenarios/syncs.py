@@ -114,7 +114,7 @@ def run_repair_priority(driver: Driver) -> Findings:
 
 
 def _have_succeeded(syncs: list[JsonObject], expected_count: int) -> bool:
-    return sum(sync["state"] == "succeeded" for sync in syncs) == expected_count
+    return [sync["state"] for sync in syncs].count("succeeded") == expected_count
 
 
 def run_concurrent_syncs(driver: Driver) -> Findings:

@@ -13,6 +13,8 @@ from typing import Self
 
 from harness import Connection, ReplyError
 
+# In slot 0.
+_PROBE_KEY = "write-probe:{3560}"
 _WRITE_INTERVAL_SECONDS = 0.002
 _SOCKET_TIMEOUT_SECONDS = 2
 
@@ -49,5 +51,5 @@ class WriteProbe:
             with suppress(OSError), Connection(address, _SOCKET_TIMEOUT_SECONDS) as connection:
                 while not self._is_stopped.wait(_WRITE_INTERVAL_SECONDS):
                     with suppress(ReplyError):
-                        connection.execute_command("SET", "write-probe", "")
+                        connection.execute_command("SET", _PROBE_KEY, "")
                         self._acknowledgement_times.append(time.monotonic())
