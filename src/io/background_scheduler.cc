@@ -42,7 +42,13 @@ Task<> BackgroundScheduler::Acquire(Runtime& runtime, WorkClass work_class, uint
 void BackgroundScheduler::ReportCommitLatency(Runtime& runtime, Duration latency) {
   const std::lock_guard lock(mutex_);
   ServeUntil(runtime.Now());
-  controller_.RecordCommit(served_until_, latency);
+  disk_controller_.RecordLatency(served_until_, latency);
+}
+
+void BackgroundScheduler::ReportRoundTrip(Runtime& runtime, Duration round_trip) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(runtime.Now());
+  link_controller_.RecordLatency(served_until_, round_trip);
 }
 
 double BackgroundScheduler::EnqueueStep(MonotonicTime now, size_t class_index,
@@ -72,12 +78,12 @@ BackgroundScheduler::PerClass BackgroundScheduler::ComputeClassRates() const {
     if (GetBacklog(index) > 0)
       (IsTransfer(index) ? transfer_weight : local_weight) += kWeights[index];
   }
-  const double total_rate = controller_.GetRate(served_until_);
+  const double total_rate = disk_controller_.GetRate(served_until_);
+  const double link_rate = std::min(link_controller_.GetRate(served_until_), max_transfer_rate_);
   const double transfer_share =
       transfer_weight == 0
           ? 0
-          : std::min(total_rate * transfer_weight / (transfer_weight + local_weight),
-                     max_transfer_rate_);
+          : std::min(total_rate * transfer_weight / (transfer_weight + local_weight), link_rate);
   const double transfer_rate =
       std::min(std::max(transfer_share, min_transfer_rate_), max_transfer_rate_);
   // A transfer waits for checkpoints, and its receiver has to flush the tail that it spooled.
@@ -108,7 +114,8 @@ void BackgroundScheduler::ServeUntil(MonotonicTime now) {
       const double byte_count = rates[index] * seconds;
       served_bytes_[index] =
           is_drained ? requested_bytes_[index] : served_bytes_[index] + byte_count;
-      controller_.RecordBackgroundBytes(byte_count);
+      disk_controller_.RecordBackgroundBytes(byte_count);
+      if (IsTransfer(index)) link_controller_.RecordBackgroundBytes(byte_count);
     }
     remaining_seconds -= seconds;
   }

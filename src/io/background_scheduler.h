@@ -26,6 +26,10 @@ inline constexpr uint64_t kBackgroundStepBytes = 256 * kKiB;
 // One per node, shared by its event loops. Thread-safe.
 class BackgroundScheduler {
  public:
+  // Bytes per second, whatever the latency is.
+  static constexpr double kMinDiskRate = 16 * kMiB;
+  static constexpr double kMinLinkRate = 6 * kMiB;
+
   // `max_transfer_bytes_per_second` limits kRepair plus kRebalance; 0 means no ceiling. Up to that
   // ceiling, they get `min_transfer_bytes_per_second` whatever the commit latency is. The other
   // classes together get the same floor.
@@ -37,6 +41,8 @@ class BackgroundScheduler {
 
   // The record log calls it with the latency of each of its writes.
   void ReportCommitLatency(Runtime& runtime, Duration latency);
+  // Both ends of a log stream call it. A rising round trip slows only the transfers.
+  void ReportRoundTrip(Runtime& runtime, Duration round_trip);
 
  private:
   static constexpr size_t kClassCount = static_cast<size_t>(WorkClass::kMaintenance) + 1;
@@ -57,7 +63,10 @@ class BackgroundScheduler {
   const double max_transfer_rate_;
   const double min_transfer_rate_;
   std::mutex mutex_;
-  RateController controller_;
+  // Limits all classes together.
+  RateController disk_controller_{kMinDiskRate, 500us};
+  // Limits the transfers.
+  RateController link_controller_{kMinLinkRate, 1ms};
   MonotonicTime served_until_;
   // Both are cumulative.
   PerClass requested_bytes_{};

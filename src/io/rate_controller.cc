@@ -1,121 +1,181 @@
 #include "io/rate_controller.h"
 
 #include <algorithm>
-#include <utility>
+#include <cmath>
+#include <functional>
+#include <span>
 
 namespace pinkv {
+namespace {
 
-constexpr Duration kMinWindowDuration = 20ms;
+// How much evidence a decision needs.
+struct Sensitivity {
+  Duration window_duration;
+  int slow_windows_per_decrease;
+  // Fraction of the rate, per window.
+  double min_increase;
+};
+
+// A steady baseline makes one slow window significant, and any overshoot visible in the p99.
+constexpr Sensitivity kSteadySensitivity{20ms, 1, 0.0002};
+constexpr Sensitivity kNoisySensitivity{100ms, 3, 0.005};
+
+const Sensitivity& SelectSensitivity(bool is_noisy) {
+  return is_noisy ? kNoisySensitivity : kSteadySensitivity;
+}
+
 constexpr Duration kIdleTimeout = 500ms;
-// Latency may exceed the baseline by a quarter plus this much.
-constexpr Duration kLatencyTolerance = 500us;
-// One commit this slow starts a probe. Otherwise it takes two congested windows in a row.
-// It also limits the baseline, because a long queue may drain too slowly for a probe to notice.
-constexpr Duration kStallLatency = 20ms;
-constexpr double kProbeRate = RateController::kMinRate / 8;
-// A probe waits up to this multiple of the congested latency for the disk's queue to drain.
-constexpr int kProbeLatencyRatio = 10;
-constexpr Duration kMaxProbeDuration = 1s;
-// The plateau is this fraction of the congested rate. The curve starts kDecreaseFraction below it.
-constexpr double kPlateauFraction = 0.9;
-constexpr double kDecreaseFraction = 0.15;
-// Here the curve is 45% above the previously congested rate.
-constexpr double kMaxSameRateProgress = 2.6;
-constexpr int kMaxEarlyDecreaseCount = 1;
-constexpr Duration kMaxRecoveryDuration = 10s;
-constexpr int kBaselineDecayWindowCount = 512;
-constexpr int kBaselineSmoothingWindowCount = 8;
+
+constexpr double kMaxLatencyRatio = 1.5;
+constexpr double kStallSeconds = 0.02;
+constexpr Duration kNoiseDurationAfterStall = 30s;
+// The baseline ignores the slowest of every so many windows.
+constexpr size_t kWindowsPerOutlier = 12;
+// A latency below this fraction of the previous window's shows that a queue is draining.
+constexpr double kDrainingRatio = 0.9;
+
+constexpr double kDecreaseRatio = 0.88;
+// A rate is known to be safe only if this fraction of it is used.
+constexpr double kMinUtilization = 0.7;
+// An increase is a fraction of the distance from the congested rate.
+constexpr double kGainBelowCongestedRate = 0.08;
+constexpr double kGainAboveCongestedRate = 0.25;
+constexpr double kMaxIncrease = 0.12;
+// Per window without background work.
+constexpr double kUnusedRateDecay = 0.99;
+
+constexpr int kSlowWindowsPerProbe = 6;
+constexpr int kMaxWindowsWithoutBaseline = 100;
+// A probe allows this multiple of the latency for a queue to drain.
+constexpr double kDrainLatencyRatio = 10;
+constexpr double kMaxDrainSeconds = 1;
+constexpr double kProbeFractionOfMinRate = 0.25;
+
+}  // namespace
+
+RateController::RateController(double min_rate, Duration latency_tolerance)
+    : min_rate_(min_rate),
+      latency_tolerance_(ToFractionalSeconds(latency_tolerance)),
+      pace_{.rate = 2 * min_rate, .congested_rate = min_rate},
+      pace_before_congestion_(pace_) {}
 
 double RateController::GetRate(MonotonicTime now) const {
   if (IsIdle(now)) return kMaxRate;
-  return probe_deadline_ ? kProbeRate : ComputePacingRate();
+  return probe_ ? kProbeFractionOfMinRate * min_rate_ : pace_.rate;
 }
 
 bool RateController::IsIdle(MonotonicTime now) const {
-  return !last_commit_time_ || now - *last_commit_time_ > kIdleTimeout;
+  return !last_sample_time_ || now - *last_sample_time_ > kIdleTimeout;
 }
 
-bool RateController::IsCongested(const Window& window) const {
-  return window.GetMeanLatency() > baseline_latency_ * 5 / 4 + kLatencyTolerance;
+void RateController::RecordBaseline(double latency) {
+  baseline_latencies_[baseline_count_++ % kBaselineWindowCount] = latency;
+  windows_since_baseline_ = 0;
+  auto copy = baseline_latencies_;
+  const std::span latencies(copy.data(), std::min(baseline_count_, kBaselineWindowCount));
+  std::ranges::sort(latencies, std::greater());
+  latency_limit_ =
+      kMaxLatencyRatio * latencies[latencies.size() / kWindowsPerOutlier] + latency_tolerance_;
+  is_baseline_noisy_ =
+      latencies.front() > kMaxLatencyRatio * latencies.back() + latency_tolerance_ / 4;
 }
 
-double RateController::ComputePacingRate() const {
-  const double distance = recovery_progress_ - 1;
-  return std::clamp(plateau_rate_ * (1 + kDecreaseFraction * distance * distance * distance),
-                    kMinRate, kMaxRate);
-}
-
-void RateController::RecordCommit(MonotonicTime now, Duration latency) {
+void RateController::RecordLatency(MonotonicTime now, Duration latency) {
   const bool was_idle = IsIdle(now - latency);
-  last_commit_time_ = now;
+  last_sample_time_ = now;
   if (was_idle) {
-    // This commit competed with unpaced work, so it says nothing about the pacing rate.
-    probe_deadline_.reset();
-    congested_window_.reset();
+    // This sample competed with unpaced work, so it says nothing about the pacing rate.
+    probe_.reset();
+    consecutive_slow_window_count_ = 0;
+    previous_throughput_ = kMaxRate;
     window_ = {.start = now};
     return;
   }
 
-  ++window_.commit_count;
-  window_.total_latency += latency;
-  window_.max_latency = std::max(window_.max_latency, latency);
-  window_.duration = now - window_.start;
-  if (window_.duration < kMinWindowDuration) return;
-  if (!probe_deadline_) {
-    FinishPacingWindow(now);
-  } else if (!IsCongested(window_) || window_.start >= *probe_deadline_) {
-    FinishProbe();
+  const double seconds = ToFractionalSeconds(latency);
+  window_.latency_sum += seconds;
+  window_.squared_latency_sum += seconds * seconds;
+  if (now - window_.start < SelectSensitivity(is_noisy_).window_duration) return;
+  // Each sample is weighted by its length, like the number of requests that arrive during it.
+  const double mean_latency =
+      window_.latency_sum > 0 ? window_.squared_latency_sum / window_.latency_sum : 0;
+  const double throughput = window_.background_bytes / ToFractionalSeconds(now - window_.start);
+  if (probe_) {
+    FinishProbeWindow(mean_latency);
+  } else {
+    FinishPacingWindow(now, mean_latency, throughput);
   }
+  previous_latency_ = mean_latency;
+  previous_throughput_ = throughput;
   window_ = {.start = now};
 }
 
-void RateController::FinishPacingWindow(MonotonicTime now) {
-  const Duration latency = window_.GetMeanLatency();
-  const bool has_background_load = window_.GetThroughput() > kMinRate * 1.01;
-  if (has_background_load) {
-    // Otherwise a baseline that is too high would never cause the probe that corrects it.
-    baseline_latency_ -= baseline_latency_ / kBaselineDecayWindowCount;
-  } else {
-    baseline_latency_ +=
-        (std::min(latency, kStallLatency) - baseline_latency_) / kBaselineSmoothingWindowCount;
+void RateController::FinishPacingWindow(MonotonicTime now, double latency, double throughput) {
+  const double recent_throughput = std::max(throughput, previous_throughput_);
+  const bool is_baseline = recent_throughput <= 1.01 * min_rate_;
+  if (is_baseline) RecordBaseline(latency);
+  const bool is_slow = !is_baseline && latency > latency_limit_;
+  consecutive_slow_window_count_ = is_slow ? consecutive_slow_window_count_ + 1 : 0;
+  // A queue builds gradually, so a sudden stall is noise unless it persists.
+  if (consecutive_slow_window_count_ == 1 && latency > latency_limit_ + kStallSeconds) {
+    noisy_until_ = now + kNoiseDurationAfterStall;
   }
-  if (has_background_load && IsCongested(window_)) {
-    if (congested_window_ || window_.max_latency >= kStallLatency) {
-      probe_deadline_ = now + std::min(latency * kProbeLatencyRatio, kMaxProbeDuration);
+  is_noisy_ = is_baseline_noisy_ || now < noisy_until_;
+
+  if (!is_slow) {
+    if (throughput >= kMinUtilization * pace_.rate) {
+      IncreaseRate();
+    } else if (is_baseline && pace_.rate > 2 * min_rate_) {
+      pace_.rate *= kUnusedRateDecay;
     }
-    congested_window_ = window_;
+    pace_before_congestion_ = pace_;
+  } else if (consecutive_slow_window_count_ >=
+                 SelectSensitivity(is_noisy_).slow_windows_per_decrease &&
+             latency > kDrainingRatio * previous_latency_) {
+    DecreaseRate(recent_throughput);
+  }
+
+  if (baseline_count_ == 0 || consecutive_slow_window_count_ >= kSlowWindowsPerProbe ||
+      ++windows_since_baseline_ > kMaxWindowsWithoutBaseline) {
+    probe_ = Probe{now, latency};
+    consecutive_slow_window_count_ = 0;
+  }
+}
+
+void RateController::FinishProbeWindow(double latency) {
+  probe_->max_latency = std::max(probe_->max_latency, latency);
+  if (window_.start == probe_->start) return;
+  if (latency <= latency_limit_) {
+    // This window still contains the end of the queue.
+    if (previous_latency_ > latency_limit_ && !is_noisy_) return;
+    probe_.reset();
+  } else if (ToFractionalSeconds(window_.start - probe_->start) <
+             std::min(kDrainLatencyRatio * probe_->max_latency, kMaxDrainSeconds)) {
     return;
+  } else {
+    // The latency is high without background work too, so the decreases were wrong.
+    pace_ = pace_before_congestion_;
   }
-  congested_window_.reset();
-  // A rate that is not used is not known to be safe.
-  if (!IsCongested(window_) && window_.GetThroughput() >= ComputePacingRate() / 2) {
-    recovery_progress_ +=
-        ToFractionalSeconds(window_.duration) / ToFractionalSeconds(recovery_duration_);
-  }
+  RecordBaseline(latency);
 }
 
-void RateController::FinishProbe() {
-  probe_deadline_.reset();
-  baseline_latency_ = std::min(window_.GetMeanLatency(), kStallLatency);
-  const Window congested = *std::exchange(congested_window_, std::nullopt);
-  if (!IsCongested(congested)) return;
-
-  AdaptRecoveryDuration();
-  const double rate = ComputePacingRate();
-  plateau_rate_ =
-      std::max(kPlateauFraction * std::clamp(congested.GetThroughput(), rate / 2, rate), kMinRate);
-  recovery_progress_ = 0;
+void RateController::IncreaseRate() {
+  const double distance = 1 - pace_.congested_rate / pace_.rate;
+  double increase = distance * (distance < 0 ? -kGainBelowCongestedRate : kGainAboveCongestedRate);
+  // A throttle's burst allowance hides an overshoot for several short windows.
+  if (!is_noisy_) increase *= std::min(1.0, 2 * std::abs(distance));
+  const double min_increase = SelectSensitivity(is_noisy_).min_increase;
+  pace_.rate =
+      std::min(pace_.rate * (1 + std::clamp(increase, min_increase, kMaxIncrease)), kMaxRate);
 }
 
-// A throttle causes congestion at the same rate every time, and is then approached less often.
-// Unrelated load causes it at arbitrary rates, and then a quick recovery limits the cost.
-void RateController::AdaptRecoveryDuration() {
-  early_decrease_count_ = recovery_progress_ < 1 ? early_decrease_count_ + 1 : 0;
-  if (recovery_progress_ > kMaxSameRateProgress || early_decrease_count_ > kMaxEarlyDecreaseCount) {
-    recovery_duration_ = std::max(recovery_duration_ / 4, kMinRecoveryDuration);
-  } else if (early_decrease_count_ == 0) {
-    recovery_duration_ = std::min(recovery_duration_ * 8, kMaxRecoveryDuration);
-  }
+void RateController::DecreaseRate(double throughput) {
+  const double used_rate =
+      std::clamp(throughput / kMinUtilization, kMinUtilization * pace_.rate, pace_.rate);
+  // Latency is reported on completion, so a short window shows the effect of the previous rate.
+  const bool is_delayed = !is_noisy_ && consecutive_slow_window_count_ > 1;
+  pace_.congested_rate = is_delayed ? used_rate / kDecreaseRatio : used_rate;
+  pace_.rate = std::max(kDecreaseRatio * used_rate, min_rate_);
 }
 
 }  // namespace pinkv

@@ -1,11 +1,12 @@
-// Finds the background I/O rate just below the one at which commit latency rises.
+// Finds the background rate just below the one at which one resource's foreground latency rises.
 //
-// High latency alone does not lower the rate. The controller first probes: it almost stops the
-// background work briefly, and blames that work only if latency then recovers. After a decrease the
-// rate follows a cubic curve, flat just below the rate that caused congestion and steep beyond it.
-// See journal/background-pacing.md.
+// A throttle delays the foreground in every window, and noise does not. So "slow" is relative to
+// the tail of the windows without background work, and if those vary, only consecutive slow windows
+// lower the rate. The rate grows slowly near the last congested rate and quickly far from it. See
+// journal/background-pacing.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -20,52 +21,68 @@ inline double ToFractionalSeconds(Duration duration) {
 // A pure state machine. Rates are in bytes per second. `now` never decreases.
 class RateController {
  public:
-  static constexpr double kMinRate = 16 * kMiB;
   static constexpr double kMaxRate = 64 * kGiB;
 
+  // Outside probes the rate is at least `min_rate`. Latency may exceed its baseline by half
+  // plus `latency_tolerance`.
+  RateController(double min_rate, Duration latency_tolerance);
+
   void RecordBackgroundBytes(double byte_count) { window_.background_bytes += byte_count; }
-  void RecordCommit(MonotonicTime now, Duration latency);
-  // kMaxRate while there are no commits to protect.
+  void RecordLatency(MonotonicTime now, Duration latency);
+  // kMaxRate while there is no foreground work to protect.
   double GetRate(MonotonicTime now) const;
 
  private:
-  static constexpr Duration kMinRecoveryDuration = 200ms;
+  static constexpr size_t kBaselineWindowCount = 24;
 
-  // Measurements between two decisions.
+  // Measurements between two decisions. Latencies are in seconds, here and below.
   struct Window {
     MonotonicTime start;
-    Duration duration = 0s;
     double background_bytes = 0;
-    int64_t commit_count = 0;
-    Duration total_latency = 0s;
-    Duration max_latency = 0s;
+    double latency_sum = 0;
+    double squared_latency_sum = 0;
+  };
 
-    Duration GetMeanLatency() const { return total_latency / commit_count; }
-    double GetThroughput() const { return background_bytes / ToFractionalSeconds(duration); }
+  struct Pace {
+    double rate;
+    double congested_rate;
+  };
+
+  // Almost stops the background work, to measure the baseline.
+  struct Probe {
+    MonotonicTime start;
+    double max_latency;
   };
 
   bool IsIdle(MonotonicTime now) const;
-  bool IsCongested(const Window& window) const;
-  double ComputePacingRate() const;
-  void FinishPacingWindow(MonotonicTime now);
-  void FinishProbe();
-  void AdaptRecoveryDuration();
+  void RecordBaseline(double latency);
+  void FinishPacingWindow(MonotonicTime now, double latency, double throughput);
+  void FinishProbeWindow(double latency);
+  void IncreaseRate();
+  void DecreaseRate(double throughput);
 
-  // Set during a probe.
-  std::optional<MonotonicTime> probe_deadline_;
+  double min_rate_;
+  double latency_tolerance_;
+  Pace pace_;
+  Pace pace_before_congestion_;
+
+  std::optional<MonotonicTime> last_sample_time_;
   Window window_;
-  // The previous window, if it was congested. During a probe, the window that caused it.
-  std::optional<Window> congested_window_;
-  std::optional<MonotonicTime> last_commit_time_;
-  // Mean commit latency without background work.
-  Duration baseline_latency_ = 0s;
+  double previous_latency_ = 0;
+  double previous_throughput_ = 0;
+  int consecutive_slow_window_count_ = 0;
 
-  // The curve reaches `plateau_rate_` when `recovery_progress_` is 1.
-  double plateau_rate_ = 256 * kMiB;
-  double recovery_progress_ = 1;
-  Duration recovery_duration_ = kMinRecoveryDuration;
-  // Consecutive decreases that began below the plateau.
-  int early_decrease_count_ = 0;
+  // A ring of the latencies of windows with next to no background work.
+  std::array<double, kBaselineWindowCount> baseline_latencies_{};
+  size_t baseline_count_ = 0;
+  int windows_since_baseline_ = 0;
+  // Both follow from the ring.
+  double latency_limit_ = 0;
+  bool is_baseline_noisy_ = false;
+
+  MonotonicTime noisy_until_;
+  bool is_noisy_ = false;
+  std::optional<Probe> probe_;
 };
 
 }  // namespace pinkv

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "io/combinators.h"
+#include "retention/section_indexes.h"
 
 namespace pinkv {
 namespace {
@@ -51,30 +52,42 @@ KeyLoader::~KeyLoader() {
 }
 
 Task<Status> KeyLoader::Load(FileSet files) {
+  ReceivedIndexes received_indexes;
   for (const FileSetEntry& file : files) {
+    received_indexes.push_back(std::make_shared<std::string>(file.file->TakeReceivedIndexes()));
     CO_ASSIGN_OR_RETURN(const SegmentHandle segment, space_.segments().Open(file));
     segments_.push_back(segment);
   }
   Runtime& runtime = space_.context().runtime;
   const std::vector<SlotRange> ranges =
       co_await PartitionSlots(runtime, files, 16 * kKiB, kLoadConcurrency);
-  co_return co_await RunConcurrently(runtime, ranges.size(), kLoadConcurrency,
-                                     [&](size_t index) { return LoadSlotRange(ranges[index]); });
+  std::vector<ReceivedIndexes> indexes_by_range(ranges.size(), std::exchange(received_indexes, {}));
+  co_return co_await RunConcurrently(runtime, ranges.size(), kLoadConcurrency, [&](size_t index) {
+    return LoadSlotRange(ranges[index], std::move(indexes_by_range[index]));
+  });
 }
 
-Task<Status> KeyLoader::LoadSlotRange(SlotRange range) {
+Task<Status> KeyLoader::LoadSlotRange(SlotRange range, ReceivedIndexes received_indexes) {
   std::vector<IndexEntry> entries;
   size_t applied_count = 0;
-  for (const SegmentHandle segment : segments_) {
+  for (auto next_indexes = received_indexes.begin(); const SegmentHandle segment : segments_) {
     const FileSetEntry content = space_.segments()[segment].content;
     ValueSegmentReader reader(space_.context(), content.file,
                               ValueSegmentReader::Access::kIndexOnly, work_class_);
-    for (const Section& section : SelectSections(*content.file, range)) {
+    const std::span<const Section> sections = SelectSections(*content.file, range);
+    const std::shared_ptr<const std::string> indexes = std::move(*next_indexes++);
+    uint64_t indexes_offset = CountIndexBytes({content.file->sections().begin(), sections.begin()});
+    for (const Section& section : sections) {
+      std::string_view index_bytes = *indexes;
+      if (!index_bytes.empty()) {
+        index_bytes = index_bytes.substr(indexes_offset, CountIndexBytes({&section, 1}));
+        indexes_offset += index_bytes.size();
+      }
       if (content.dropped_slots.Contains(section.slot)) {
         space_.segments()[segment].usage.put_bytes += section.size;
         continue;
       }
-      CO_RETURN_IF_ERROR(co_await reader.ReadIndex(section, entries));
+      CO_RETURN_IF_ERROR(co_await reader.ReadIndex(section, entries, index_bytes));
       KeyTable& table = tables_.GetOrCreateTable(section.slot);
       for (size_t index = 0; index < entries.size(); ++index) {
         tables_.PrefetchAhead(section.slot, entries, index);

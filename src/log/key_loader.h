@@ -27,7 +27,10 @@ class KeyLoader {
                             const std::function<Task<Status>()>& after_visit);
 
  private:
-  Task<Status> LoadSlotRange(SlotRange range);
+  // One for each of `segments_`. Each is freed when the last slot range has passed it.
+  using ReceivedIndexes = std::vector<std::shared_ptr<const std::string>>;
+
+  Task<Status> LoadSlotRange(SlotRange range, ReceivedIndexes received_indexes);
   void ApplyEntry(KeyTable& table, SegmentHandle segment, const IndexEntry& entry);
 
   KeySpace& space_;

@@ -259,7 +259,9 @@ Task<Status> RecordLog::AppendToSegment(LogSegment& segment) {
   while (true) {
     const MonotonicTime start_time = runtime.Now();
     Status status = co_await segment.Append(write_pieces_, write_buffer_);
-    if (status) context_.scheduler.ReportCommitLatency(runtime, runtime.Now() - start_time);
+    if (status && !context_.is_seeding) {
+      context_.scheduler.ReportCommitLatency(runtime, runtime.Now() - start_time);
+    }
     if (status || status.error().code != ErrorCode::kNoSpace) co_return status;
     ReportOutOfSpace();
     co_await runtime.Sleep(kOutOfSpaceRetryInterval);

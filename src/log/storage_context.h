@@ -25,6 +25,8 @@ struct StorageContext {
   std::function<void(const Error&)> report_failure;
   // Memory in which a checkpoint sorts records by slot. It also limits the segments that it writes.
   uint64_t flush_buffer_bytes = kMaxFlushBufferBytes;
+  // No client waits for a copy that is being synced, so its latency does not pace anything.
+  bool is_seeding = false;
 };
 
 }  // namespace pinkv

@@ -131,8 +131,8 @@ void ValueSegmentWriter::EndSection() {
 
 // ---- Reader
 
-Task<Status> ValueSegmentReader::ReadIndex(const Section& section,
-                                           std::vector<IndexEntry>& entries) {
+Task<Status> ValueSegmentReader::ReadIndex(const Section& section, std::vector<IndexEntry>& entries,
+                                           std::string_view index_bytes) {
   const uint64_t index_begin = section.offset + section.tag;
   const uint64_t section_end = section.offset + section.size;
   if (section.tag > section.size || section_end > ValueLocation::kMaxOffset) {
@@ -147,7 +147,12 @@ Task<Status> ValueSegmentReader::ReadIndex(const Section& section,
   uint64_t record_offset = section.offset;
   for (uint64_t offset = index_begin; offset < section_end;) {
     const uint64_t end = std::min(offset + kMaxIndexBlockBytes, section_end);
-    CO_ASSIGN_OR_RETURN(const std::string_view bytes, co_await ReadRange(offset, end));
+    std::string_view bytes;
+    if (index_bytes.empty()) {
+      CO_ASSIGN_OR_RETURN(bytes, co_await ReadRange(offset, end));
+    } else {
+      bytes = index_bytes.substr(offset - index_begin, end - offset);
+    }
     ByteReader reader(bytes);
     ReadIndexBlock(reader, record_offset, entries);
     if (!reader.ok()) co_return MakeIndexError(*file_, section);

@@ -71,7 +71,9 @@ class ValueSegmentReader {
   const SectionFile& file() const { return *file_; }
 
   // Replaces `entries` by the verified index of `section`, an element of file().sections().
-  Task<Status> ReadIndex(const Section& section, std::vector<IndexEntry>& entries);
+  // Unless `index_bytes` is empty, it is that whole index, and nothing is read from the file.
+  Task<Status> ReadIndex(const Section& section, std::vector<IndexEntry>& entries,
+                         std::string_view index_bytes = {});
   // The unverified stored record of a kPut entry from the last ReadIndex. Valid until the next
   // call.
   Task<Result<std::string_view>> ReadStoredRecord(const IndexEntry& entry);

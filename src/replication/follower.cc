@@ -14,6 +14,7 @@ Follower::Follower(CopyContext& context, bool& is_trusted, Notifier& role_change
       role_changed_(role_changed),
       open_(std::move(open)),
       connection_(std::move(connection)),
+      round_trips_(context.runtime, store_.context().scheduler),
       last_receive_time_(context.runtime.Now()),
       has_output_(context.runtime),
       scope_(context.runtime) {
@@ -56,6 +57,8 @@ Task<Status> Follower::ReceiveLog() {
   while (true) {
     CO_ASSIGN_OR_RETURN(StreamAppend message, co_await connection_->Receive<StreamAppend>());
     MeasureSilence();
+    round_trips_.RecordTimestamps(message.timestamps,
+                                  !connection_->payload().empty() || message.round > round_);
     if (!connection_->payload().empty()) {
       CO_RETURN_IF_ERROR(co_await AppendReceivedBatches(context_, source, connection_->payload()));
     }
@@ -127,7 +130,8 @@ Task<Status> Follower::SendAcks() {
     }
     sent = ack;
     next_heartbeat = runtime.Now() + kHeartbeatInterval;
-    connection_->Send(ack);
+    sent.timestamps = round_trips_.MakeTimestamps();
+    connection_->Send(sent);
     if (connection_->queued_output_bytes() > kLogChunkBytes) {
       CO_RETURN_IF_ERROR(co_await connection_->WaitForOutput(0));
     }

@@ -9,6 +9,7 @@
 
 #include "replication/copy_context.h"
 #include "replication/messages.h"
+#include "replication/round_trip_meter.h"
 
 namespace pinkv {
 
@@ -51,6 +52,7 @@ class Follower {
   bool is_leader_activated_ = false;
   uint64_t round_ = 0;
   uint64_t observed_bytes_ = 0;
+  RoundTripMeter round_trips_;
   MonotonicTime last_receive_time_;
   uint64_t next_read_request_ = 0;
   uint64_t sent_read_request_ = 0;

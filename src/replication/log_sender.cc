@@ -36,6 +36,7 @@ Task<Status> LogSender::StreamOnce() {
   needed_address_ = start;
   last_ack_time_ = runtime_.Now();
   read_request_ = 0;
+  round_trips_.emplace(runtime_, store_.context().scheduler);
   co_return co_await Race(runtime_, ReceiveAcks(*connection), SendLog(*connection, start));
 }
 
@@ -105,12 +106,14 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     leader_.started_round = std::max(leader_.started_round, message.round);
     next_address = next_address + batches->size();
     next_heartbeat = runtime_.Now() + kHeartbeatInterval;
+    message.timestamps = round_trips_->MakeTimestamps();
     connection.Send(message, std::move(*batches));
   }
   co_return MakeError(ErrorCode::kTimeout, "no acknowledgement for {} ms", kPeerTimeout / 1ms);
 }
 
 Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
+  uint64_t acknowledged_round = 0;
   while (true) {
     CO_ASSIGN_OR_RETURN(const StreamAck ack, co_await connection.Receive<StreamAck>());
     if (ack.durable_address > store_.log().end().address || ack.round > leader_.started_round) {
@@ -119,6 +122,12 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
                           ack.round);
     }
     last_ack_time_ = runtime_.Now();
+    // Without an echo, neither end measures the stream of a copy that is being synced.
+    if (ack.is_complete) {
+      const bool is_new_round = ack.round > std::exchange(acknowledged_round, ack.round);
+      round_trips_->RecordTimestamps(ack.timestamps,
+                                     is_new_round || ack.durable_address > *needed_address_);
+    }
     needed_address_ = std::max(*needed_address_, ack.durable_address);
     leader_.quorum.RecordAck(follower_.copy, ack);
     leader_.on_quorum_changed();

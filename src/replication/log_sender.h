@@ -7,6 +7,7 @@
 #include "replication/copy_context.h"
 #include "replication/messages.h"
 #include "replication/quorum.h"
+#include "replication/round_trip_meter.h"
 
 namespace pinkv {
 
@@ -52,6 +53,7 @@ class LogSender {
   Runtime& runtime_;
   Store& store_;
   PeerAddress follower_;
+  std::optional<RoundTripMeter> round_trips_;  // Of the current connection.
   std::optional<LogAddress> needed_address_;
   MonotonicTime last_ack_time_;
   // The follower's read request, which is answered once read_index_ is committed.

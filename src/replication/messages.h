@@ -29,6 +29,13 @@ struct StreamStart {
   LogAddress trust_address;
 };
 
+// Monotonic microseconds, modulo 2^32.
+struct StreamTimestamps {
+  uint32_t send_time = 0;
+  // The last `send_time` that was received, plus the time since then.
+  std::optional<uint32_t> echoed_time;
+};
+
 // The payload holds zero or more batches.
 struct StreamAppend {
   LogAddress commit_address;
@@ -36,6 +43,7 @@ struct StreamAppend {
   uint64_t round = 0;
   uint64_t answered_read_request = 0;  // commit_address is the read index of this request.
   std::optional<std::vector<LogLease>> log_leases;
+  StreamTimestamps timestamps;
 };
 
 struct StreamAck {
@@ -44,6 +52,7 @@ struct StreamAck {
   bool is_complete = false;
   uint64_t round = 0;
   uint64_t read_request = 0;
+  StreamTimestamps timestamps;
 };
 
 // ---- PeerService::kMembership. One request per connection.

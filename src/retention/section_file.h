@@ -9,7 +9,9 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
+#include <utility>
 
 #include "retention/file_registry.h"
 #include "retention/section_directory.h"
@@ -37,10 +39,16 @@ class SectionFile {
     return SectionDirectory::Read(file_, checksum_);
   }
 
+  // The concatenated indexes of all sections, which a download leaves for the first reader.
+  void set_received_indexes(std::string indexes) { received_indexes_ = std::move(indexes); }
+  // Empty if there are none.
+  std::string TakeReceivedIndexes() const { return std::exchange(received_indexes_, {}); }
+
  private:
   FileRef file_;
   uint64_t checksum_;
   std::vector<Section> sections_;
+  mutable std::string received_indexes_;
 };
 
 // Writes one SectionFile sequentially, in paced steps. An unfinished file is collected.

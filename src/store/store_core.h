@@ -39,6 +39,10 @@ struct StoreCore {
     if (IsReadable()) return {};
     return MakeError(ErrorCode::kUnavailable, "the shard copy is not seeded");
   }
+  void SetState(StoreState new_state) {
+    state = new_state;
+    context.is_seeding = new_state != StoreState::kComplete;
+  }
   Status CheckHealthy() const {
     if (failure) return std::unexpected(*failure);
     return {};

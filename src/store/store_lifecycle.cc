@@ -62,7 +62,7 @@ Task<Status> Store::Recover(LeaseBudget& lease_budget) {
   CO_ASSIGN_OR_RETURN(core_.leases,
                       co_await LeaseRegistry::Open(*core_.files, lease_budget, *this, checkpoint));
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
-  core_.state = manifest.state;
+  core_.SetState(manifest.state);
   if (is_complete) BecomeComplete(parts.metadata);
   resources_.Start();
   core_.files->StartCollecting();
@@ -96,7 +96,7 @@ Task<Status> Store::RunSeedingReset(LogOrigin origin) {
   const Semaphore::Permit permit = co_await lifecycle_mutex_.Acquire();
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   is_replacing_log_ = true;
-  core_.state = StoreState::kEmpty;
+  core_.SetState(StoreState::kEmpty);
   core_.slots.SetOwnedSlots({});
   core_.migration_state.clear();
   StopServing();
@@ -109,7 +109,7 @@ Task<Status> Store::RunSeedingReset(LogOrigin origin) {
   // The indexes are gone, so there is no earlier state to return to.
   if (!status) HandleFailure(status.error());
   is_replacing_log_ = false;
-  core_.state = StoreState::kSeeding;
+  core_.SetState(StoreState::kSeeding);
   core_.state_changed.NotifyAll();
   co_return status;
 }
@@ -213,7 +213,7 @@ Task<Status> Store::OpenIndexes(const CheckpointParts& parts) {
 }
 
 void Store::BecomeComplete(const CheckpointMetadata& metadata) {
-  core_.state = StoreState::kComplete;
+  core_.SetState(StoreState::kComplete);
   core_.applied = metadata.cut.position;
   core_.commit_address = std::max(core_.commit_address, core_.applied.address);
   core_.logged_time = metadata.logged_time;

@@ -21,13 +21,13 @@ std::vector<Chunk> ListChunks(const SectionDirectory& directory) {
   return chunks;
 }
 
-std::span<const Chunk> SelectNextRead(std::span<const Chunk> chunks) {
+std::span<const Chunk> SelectContiguousChunks(std::span<const Chunk> chunks, uint64_t max_bytes) {
   size_t chunk_count = 0;
   uint64_t byte_count = 0;
   for (const Chunk& chunk : chunks) {
     if (chunk.offset != chunks.front().offset + byte_count) break;
     byte_count += chunk.size;
-    if (byte_count > kBackgroundStepBytes) break;
+    if (byte_count > max_bytes) break;
     ++chunk_count;
   }
   return chunks.first(chunk_count);

@@ -17,8 +17,9 @@ struct Chunk {
 
 std::vector<Chunk> ListChunks(const SectionDirectory& directory);
 
-// The longest prefix of `chunks` that is contiguous in the file and fits one background step.
-std::span<const Chunk> SelectNextRead(std::span<const Chunk> chunks);
+// The longest prefix of `chunks` that is contiguous in the file and fits in `max_bytes`,
+// which must be at least kChunkBytes.
+std::span<const Chunk> SelectContiguousChunks(std::span<const Chunk> chunks, uint64_t max_bytes);
 
 // The longest prefix of `chunks` whose checksums match the start of `bytes`.
 std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_view bytes);

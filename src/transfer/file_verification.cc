@@ -9,7 +9,8 @@ Task<Status> VerifyFile(FileRegistry& files, FileSetEntry entry) {
   const std::vector<transfer::Chunk> chunks =
       transfer::ListChunks(directory.DropSlots(entry.dropped_slots));
   for (auto remaining = std::span(chunks); !remaining.empty();) {
-    const std::span<const transfer::Chunk> selected = SelectNextRead(remaining);
+    const std::span<const transfer::Chunk> selected =
+        SelectContiguousChunks(remaining, kBackgroundStepBytes);
     remaining = remaining.subspan(selected.size());
     co_await files.scheduler().Acquire(files.runtime(), WorkClass::kMaintenance,
                                        CountBytes(selected));

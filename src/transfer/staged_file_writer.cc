@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "retention/section_indexes.h"
 
 namespace pinkv::transfer {
 
@@ -31,6 +32,9 @@ Task<Result<std::unique_ptr<StagedFileWriter>>> StagedFileWriter::Create(
   CO_RETURN_IF_ERROR(co_await file->file().Allocate(trailer_offset + trailer.size()));
   std::unique_ptr<StagedFileWriter> writer(new StagedFileWriter(
       pipeline, std::move(file), ComputeChecksum(encoded_directory), std::move(*directory)));
+  if (kind == FileKind::kValueSegment) {
+    writer->indexes_.emplace().reserve(CountIndexBytes(writer->sections_));
+  }
   CO_RETURN_IF_ERROR(co_await writer->SubmitWrite(trailer_offset, std::move(trailer)));
   co_return writer;
 }
@@ -53,6 +57,7 @@ Task<Status> StagedFileWriter::AppendChunks(std::string_view bytes) {
                         size_ + CountBytes(verified), file_->path());
   }
   verified_chunk_count_ += verified.size();
+  if (indexes_) AppendIndexBytes(sections_, size_, bytes, *indexes_);
   while (!bytes.empty()) {
     if (buffer_.empty()) buffer_ = Buffer::Allocate(kBackgroundStepBytes);
     const uint64_t buffered_bytes = size_ - buffer_offset_;
@@ -71,12 +76,15 @@ Task<Result<SectionFileRef>> StagedFileWriter::Finish() {
   while (!writes_.empty()) co_await write_finished_.Wait();
   CO_RETURN_IF_ERROR(write_status_);
   CO_RETURN_IF_ERROR(co_await file_->file().Sync());
-  co_return std::make_shared<const SectionFile>(file_, checksum_, std::move(sections_));
+  auto section_file = std::make_shared<SectionFile>(file_, checksum_, std::move(sections_));
+  if (indexes_) section_file->set_received_indexes(std::move(*indexes_));
+  co_return section_file;
 }
 
 Task<Status> StagedFileWriter::VerifyWrittenChunks() {
   while (!GetMissingChunks().empty()) {
-    const std::span<const Chunk> selected = SelectNextRead(GetMissingChunks());
+    const std::span<const Chunk> selected =
+        SelectContiguousChunks(GetMissingChunks(), kBackgroundStepBytes);
     co_await pipeline_.files.scheduler().Acquire(pipeline_.files.runtime(), WorkClass::kMaintenance,
                                                  CountBytes(selected));
     CO_ASSIGN_OR_RETURN(const Buffer bytes,

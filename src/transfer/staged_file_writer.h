@@ -61,6 +61,8 @@ class StagedFileWriter {
   uint64_t checksum_;
   std::vector<Chunk> chunks_;
   std::vector<Section> sections_;
+  // Set for a value segment that is received from its first byte.
+  std::optional<std::string> indexes_;
   size_t verified_chunk_count_ = 0;
   // Holds the file's bytes from buffer_offset_ to size_.
   Buffer buffer_;

@@ -11,7 +11,7 @@
 namespace pinkv::transfer {
 namespace {
 
-constexpr size_t kMaxPendingFrames = 8;
+constexpr size_t kMaxPendingFrames = 8 * kBackgroundStepBytes / kChunkBytes;
 constexpr uint64_t kMaxQueuedOutputBytes = 2 * kBackgroundStepBytes;
 constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
 
@@ -44,6 +44,12 @@ class Upload {
   struct PendingFrame {
     SourceMessage message;
     std::optional<Result<Buffer>> payload;  // Unset while it is being read.
+    bool is_scheduled = true;
+  };
+
+  struct DataFrame {
+    PendingFrame* frame;
+    uint64_t size;
   };
 
   Task<> SendHeartbeats() {
@@ -135,29 +141,54 @@ class Upload {
     changed_.NotifyAll();
 
     for (auto remaining = std::span(chunks).subspan(request.first_chunk); !remaining.empty();) {
-      const std::span<const Chunk> selected = SelectNextRead(remaining);
+      const std::span<const Chunk> selected =
+          SelectContiguousChunks(remaining, kBackgroundStepBytes);
       remaining = remaining.subspan(selected.size());
       co_await WaitForFrameCapacity();
-      frames_.push_back({FileData{}, std::nullopt});
-      reads.Spawn(ReadChunks(file, {selected.begin(), selected.end()}, frames_.back()));
+      reads.Spawn(
+          ReadChunks(file, {selected.begin(), selected.end()}, QueueFrames(selected, reads)));
     }
     co_return {};
+  }
+
+  // Commits wait behind a frame on the link, so one read is sent as several paced frames.
+  std::vector<DataFrame> QueueFrames(std::span<const Chunk> chunks, TaskScope& scope) {
+    std::vector<DataFrame> frames;
+    while (!chunks.empty()) {
+      const std::span<const Chunk> selected = SelectContiguousChunks(chunks, kChunkBytes);
+      chunks = chunks.subspan(selected.size());
+      frames_.push_back({.message = FileData{}, .is_scheduled = false});
+      frames.push_back({&frames_.back(), CountBytes(selected)});
+      scope.Spawn(ScheduleFrame(frames.back()));
+    }
+    return frames;
+  }
+
+  // One acquisition covers the send and the read, which is at most kMaxPendingFrames ahead.
+  Task<> ScheduleFrame(DataFrame data) {
+    co_await store_.context().scheduler.Acquire(runtime_, request_.work_class, data.size);
+    data.frame->is_scheduled = true;
+    changed_.NotifyAll();
   }
 
   Task<> WaitForFrameCapacity() {
     while (frames_.size() >= kMaxPendingFrames) co_await changed_.Wait();
   }
 
-  Task<> ReadChunks(FileRef file, std::vector<Chunk> chunks, PendingFrame& frame) {
-    // One acquisition covers the read and the send.
-    co_await store_.context().scheduler.Acquire(runtime_, request_.work_class, CountBytes(chunks));
-    frame.payload = co_await ReadVerifiedChunks(*file, chunks);
+  Task<> ReadChunks(FileRef file, std::vector<Chunk> chunks, std::vector<DataFrame> frames) {
+    const Result<Buffer> bytes = co_await ReadVerifiedChunks(*file, chunks);
+    for (uint64_t offset = 0; const auto& [frame, size] : frames) {
+      frame->payload = bytes ? Result<Buffer>(bytes->Slice(offset, size)) : bytes;
+      offset += size;
+    }
     changed_.NotifyAll();
   }
 
   Task<Status> SendFrames() {
     while (true) {
-      while (frames_.empty() || !frames_.front().payload) co_await changed_.Wait();
+      while (frames_.empty() || !frames_.front().payload || !frames_.front().is_scheduled) {
+        co_await changed_.Wait();
+      }
       CO_RETURN_IF_ERROR(store_.CheckHealthy());
       CO_ASSIGN_OR_RETURN(Buffer payload, std::move(*frames_.front().payload));
       sent_bytes_ += payload.size();

@@ -139,7 +139,7 @@ TEST_F(BackgroundSchedulerTest, SharesRateByPriorityWithoutStarvation) {
     StartWorkers(work_class);
   }
   const Measurement result = Measure(5s, 20s);
-  EXPECT_GE(result.total_mib_per_second, 0.99 * RateController::kMinRate / kMiB);
+  EXPECT_GE(result.total_mib_per_second, 0.99 * BackgroundScheduler::kMinDiskRate / kMiB);
   ASSERT_EQ(result.mib_per_second.size(), 5);
   double expected_rate = result.total_mib_per_second * 16 / 31;
   for (const auto& [work_class, rate] : result.mib_per_second) {

@@ -1,0 +1,44 @@
+// Measures a log stream's round trip from timestamps that its two ends echo, and reports it to the
+// background scheduler. The time that an end holds a timestamp, such as for a disk write, does not
+// count, so what remains is the queueing in the links and the event loops.
+#pragma once
+
+#include <optional>
+
+#include "io/background_scheduler.h"
+#include "replication/messages.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+
+class RoundTripMeter {
+ public:
+  RoundTripMeter(Runtime& runtime, BackgroundScheduler& scheduler)
+      : runtime_(runtime), scheduler_(scheduler) {}
+
+  StreamTimestamps MakeTimestamps() const {
+    const uint32_t now = ReadClock();
+    return {now, peer_offset_.transform([now](uint32_t offset) { return now + offset; })};
+  }
+
+  // Only a message that clients wait for is reported, so an idle shard slows nothing.
+  void RecordTimestamps(const StreamTimestamps& timestamps, bool has_waiting_clients) {
+    const uint32_t now = ReadClock();
+    peer_offset_ = timestamps.send_time - now;
+    if (!has_waiting_clients || !timestamps.echoed_time) return;
+    const Duration round_trip = std::chrono::microseconds(now - *timestamps.echoed_time);
+    // A longer one means that a process was paused.
+    if (round_trip < kPeerTimeout) scheduler_.ReportRoundTrip(runtime_, round_trip);
+  }
+
+ private:
+  uint32_t ReadClock() const {
+    return static_cast<uint32_t>((runtime_.Now() - MonotonicTime{}) / 1us);
+  }
+
+  Runtime& runtime_;
+  BackgroundScheduler& scheduler_;
+  std::optional<uint32_t> peer_offset_;
+};
+
+}  // namespace pinkv
