@@ -91,7 +91,12 @@ MemberHealthMap Leader::GetMemberHealth() const {
   MemberHealthMap health;
   for (const auto& [copy, peer] : peers_) {
     const StreamAck* ack = state_.quorum.FindAck(copy);
-    if (peer.lag.lag() >= kDemotionLag) {
+    const Member* member = metadata_.record().FindMember(copy);
+    const bool is_syncing =
+        ack == nullptr && member != nullptr && !member->is_voter &&
+        IsPlaced(metadata_.placement(), member->node) &&
+        state_.context.runtime.Now() - peer.sender->last_ack_time() < kDemotionLag;
+    if (peer.lag.lag() >= kDemotionLag && !is_syncing) {
       health[copy] = MemberHealth::kFailing;
     } else if (ack != nullptr && peer.lag.has_reached_target() && peer.lag.lag() <= kCaughtUpLag &&
                ack->durable_address <= ack->applied_address + kMaxCaughtUpUnappliedBytes) {
