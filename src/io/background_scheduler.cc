@@ -13,6 +13,9 @@ namespace {
 constexpr std::array kWeights = {16.0, 8.0, 4.0, 2.0, 1.0};
 // A waiter notices a higher rate after at most this long.
 constexpr Duration kMaxSleepDuration = 10ms;
+// A repair counts as running for this long after a step.
+constexpr Duration kRepairIdleTimeout = 500ms;
+constexpr auto kRepairIndex = static_cast<size_t>(WorkClass::kRepair);
 
 bool IsTransfer(size_t class_index) {
   const auto work_class = static_cast<WorkClass>(class_index);
@@ -55,6 +58,7 @@ double BackgroundScheduler::EnqueueStep(MonotonicTime now, size_t class_index,
                                         uint64_t byte_count) {
   const std::lock_guard lock(mutex_);
   ServeUntil(now);
+  if (class_index == kRepairIndex) repair_active_until_ = served_until_ + kRepairIdleTimeout;
   const double position = requested_bytes_[class_index];
   requested_bytes_[class_index] += static_cast<double>(byte_count);
   return position;
@@ -79,7 +83,11 @@ BackgroundScheduler::PerClass BackgroundScheduler::ComputeClassRates() const {
       (IsTransfer(index) ? transfer_weight : local_weight) += kWeights[index];
   }
   const double total_rate = disk_controller_.GetRate(served_until_);
-  const double link_rate = std::min(link_controller_.GetRate(served_until_), max_transfer_rate_);
+  double link_rate = std::min(link_controller_.GetRate(served_until_), max_transfer_rate_);
+  // A running repair without a backlog waits for the network, where TCP ignores the weights.
+  if (served_until_ < repair_active_until_ && GetBacklog(kRepairIndex) <= 0) {
+    link_rate = std::min(link_rate, kMinLinkRate);
+  }
   const double transfer_share =
       transfer_weight == 0
           ? 0

@@ -68,6 +68,7 @@ class BackgroundScheduler {
   // Limits the transfers.
   RateController link_controller_{kMinLinkRate, 1ms};
   MonotonicTime served_until_;
+  MonotonicTime repair_active_until_;
   // Both are cumulative.
   PerClass requested_bytes_{};
   PerClass served_bytes_{};

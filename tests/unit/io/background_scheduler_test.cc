@@ -158,6 +158,21 @@ TEST_F(BackgroundSchedulerTest, FloorHoldsUnderFrequentStalls) {
   EXPECT_GT(Measure(5s, 5s).total_mib_per_second, 80);
 }
 
+TEST_F(BackgroundSchedulerTest, RebalancingYieldsToRepairThatIsLimitedElsewhere) {
+  ThrottleDisk(200);
+  const auto receive_repair = [this]() -> Task<> {
+    for (int step = 0; step < 1000; ++step) {
+      co_await scheduler->Acquire(machine, WorkClass::kRepair, kBackgroundStepBytes);
+      co_await machine.Sleep(5ms);
+    }
+  };
+  scope.Spawn(receive_repair());
+  StartWorkers(WorkClass::kRebalance);
+  // A quarter of the repair's 50 MiB/s, plus the floor.
+  EXPECT_LT(Measure(1s, 3s).total_mib_per_second, 20);
+  EXPECT_GT(Measure(3s, 1s).total_mib_per_second, 190);
+}
+
 TEST_F(BackgroundSchedulerTest, CeilingLimitsOnlyTransfers) {
   scheduler.emplace(10 * kMiB);
   ThrottleDisk(200);
