@@ -91,6 +91,9 @@ TEST_F(KeyIndexTest, RecordsAppliedInEveryTurnDoNotDisturbFlushOrCompaction) {
     }
   };
   disk.options().min_latency = disk.options().max_latency = 0us;
+  // Without latency reports the flush is not paced, so all of it runs between these turns.
+  context->is_seeding = true;
+  simulation.RunFor(1s);
   for (int round = 0; round < 8; ++round) {
     PutRange(round % 2 * 2000, round % 2 * 2000 + 3000, 20);
     Commit();
