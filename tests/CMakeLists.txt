@@ -19,3 +19,5 @@ endforeach()
 add_dependencies(cli_test pinkv)
 
 add_subdirectory(simulation)
+add_subdirectory(fuzz)
+add_subdirectory(model)

@@ -179,8 +179,8 @@ inline stream_log(follower, index) {
      (!follower.is_trusted && follower.trust_log == 0) ->
     raise_promise(follower, self.promise);
     truncate_log(follower, self.log);
-#ifdef WEAKEN_TRUST_AT_COMMIT_ADDRESS
-    follower.trust_log = self.log & committed_log
+#ifdef WEAKEN_TRUST_BEFORE_CATCHING_UP
+    follower.trust_log = 0
 #else
     follower.trust_log = self.log
 #endif

@@ -3,6 +3,7 @@
 // As with TCP, nothing is lost: a packet that cannot be delivered waits until it can.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <utility>
@@ -25,6 +26,8 @@ struct NetworkOptions {
   size_t socket_buffer_bytes = 512 * kKiB;
   // The probability that the output of one turn arrives in more than one part.
   double fragmentation_probability = 0.1;
+  // If set, it may change the bytes of each Socket::Send.
+  std::function<void(std::string& bytes)> edit_sent_bytes;
 };
 
 // Hosts are named as in Simulation::AddMachine, and must exist.

@@ -54,7 +54,13 @@ class SimulatedSocket final : public Socket {
 
   void Send(std::string_view bytes) override {
     if (!connection_->status_) return;
-    connection_->output_ += bytes;
+    if (const auto& edit = connection_->GetOptions().edit_sent_bytes) {
+      std::string edited(bytes);
+      edit(edited);
+      connection_->output_ += edited;
+    } else {
+      connection_->output_ += bytes;
+    }
     connection_->RequestFlush();
   }
 
@@ -158,6 +164,8 @@ void TcpConnection::Fail(std::string_view reason) {
   input_changed_.NotifyAll();
   output_changed_.NotifyAll();
 }
+
+const NetworkOptions& TcpConnection::GetOptions() const { return local_.network_.options_; }
 
 void TcpConnection::SendReset() {
   if (!status_) return;

@@ -11,6 +11,7 @@
 namespace pinkv {
 
 class TcpStack;
+struct NetworkOptions;
 
 // Shared by its Socket and by the packets in flight, so it outlives the Socket as kernel state
 // does.
@@ -36,6 +37,7 @@ class TcpConnection : public IntrusiveListHook, public std::enable_shared_from_t
  private:
   friend class SimulatedSocket;
 
+  const NetworkOptions& GetOptions() const;
   void RequestFlush();
   // An empty segment ends the stream.
   void TransmitSegment(std::string segment);

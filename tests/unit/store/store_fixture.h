@@ -66,11 +66,13 @@ class SimulatedStore {
   }
 
   // Starts a new epoch, and from then on commits whatever is durable.
-  void BecomeSolePrimary() {
+  void BecomeSolePrimary() { RunOrDie(StartEpoch()); }
+  Task<Status> StartEpoch() {
     store_->AppendEpochRecord(Epoch{store_->log().end().epoch.value + 1});
     scope_.Spawn(CommitDurableBatches());
-    RunOrDie(WaitUntilApplied(store_->GetPendingEnd()));
+    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(store_->GetPendingEnd()));
     store_->StartWriting();
+    co_return Status{};
   }
 
   Task<Status> WaitUntilApplied(LogAddress address) {
