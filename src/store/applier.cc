@@ -132,9 +132,13 @@ std::optional<Applier::WaitReason> Applier::LoadNextBatch() {
   }
   const auto read_batch = [&]() -> Status {
     ASSIGN_OR_RETURN(const Batch batch, ReadBatch(later_batches_));
-    PINKV_CHECK(batch.address == core_.applied.address && batch.end.address <= core_.commit_address,
-                "batch=[{}, {}) applied={} commit_address={}", batch.address, batch.end.address,
-                core_.applied.address, core_.commit_address);
+    // A peer supplies the commit address, and a manifest the first applied address.
+    if (batch.address != core_.applied.address || batch.end.address > core_.commit_address) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the batch [{}, {}) does not fit applied address {} and commit address {}",
+                       batch.address, batch.end.address, core_.applied.address,
+                       core_.commit_address);
+    }
     current_ = CurrentBatch{.batch = batch, .unapplied_records = batch.records};
     if (batch.has_control_record) {
       ASSIGN_OR_RETURN(current_->change, ReadShardChange(batch));
