@@ -46,9 +46,10 @@ std::string FormatJson(const Json& json, int indent = -1);
 
 // Returns convert(parsed `text`). Fails with kCorruption if parsing or `convert` throws.
 template <typename T, typename Convert>
-Result<T> ParseJson(std::string_view text, Convert convert) {
+Result<T> ParseJson(std::string_view text, Convert convert,
+                    const Json::parser_callback_t& callback = nullptr) {
   try {
-    return convert(Json::parse(text));
+    return convert(Json::parse(text, callback));
   } catch (const std::exception& exception) {
     return MakeError(ErrorCode::kCorruption, "unexpected JSON: {}", exception.what());
   }
@@ -66,13 +67,19 @@ std::string FormatVersionedJson(Json object, int format_version);
 // Fails with kUnsupportedVersion unless the "version" field is `format_version`.
 template <typename T>
 Result<T> ParseVersionedJson(std::string_view text, int format_version) {
-  return ParseJson<T>(text, [&](const Json& json) -> Result<T> {
+  // These formats hold only integers, and casting a large float to one is undefined behavior.
+  const auto replace_float = [](int /*depth*/, Json::parse_event_t /*event*/, Json& value) {
+    if (value.is_number_float()) value = nullptr;
+    return true;
+  };
+  const auto convert = [&](const Json& json) -> Result<T> {
     if (const int version = json.at("version"); version != format_version) {
       return MakeError(ErrorCode::kUnsupportedVersion, "format version is {}, expected {}", version,
                        format_version);
     }
     return json.get<T>();
-  });
+  };
+  return ParseJson<T>(text, convert, replace_float);
 }
 
 }  // namespace pinkv
