@@ -104,6 +104,7 @@ CopyFiles ReadCopyFiles(const Inode::Entries& entries) {
   }
   const auto manifest = ReadTable<Manifest>(entries, "manifest");
   const std::vector<Segment> chain = ReadSegmentChain(entries, manifest.log_id);
+  files.has_installed_checkpoint = manifest.state == StoreState::kComplete;
   AddCheckpointFiles(manifest.checkpoint, files.manifest_files);
   // A checkpoint also keeps the batch that ends at its cut.
   const uint64_t cut = manifest.checkpoint.cut_address.value;

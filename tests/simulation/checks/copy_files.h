@@ -20,6 +20,7 @@ struct CopyFiles {
   std::set<FileId> staged_files;
   std::set<FileId> imported_files;
 
+  bool has_installed_checkpoint = false;
   size_t checkpoint_lease_count = 0;
   size_t unrecorded_import_count = 0;  // Imports without a record before the manifest's cut.
 };

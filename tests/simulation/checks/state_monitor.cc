@@ -1,6 +1,19 @@
 #include "simulation/checks/state_monitor.h"
 
+#include "migration/migration_state.h"
+#include "simulation/checks/copy_files.h"
+
 namespace pinkv {
+namespace {
+
+void CheckManifestIsInstalled(const SimulatedNode& node, const std::string& directory) {
+  if (node.HasFlippedBit(directory)) return;
+  const CopyFiles files = ReadCopyFiles(node.disk().FindInode(directory)->durable_entries());
+  PINKV_CHECK(files.has_installed_checkpoint, "P4: {} is complete without a durable checkpoint",
+              directory);
+}
+
+}  // namespace
 
 StateMonitor::StateMonitor(SimulatedCluster& cluster) {
   for (SimulatedNode& node : cluster.nodes()) {
@@ -12,7 +25,13 @@ StateMonitor::StateMonitor(SimulatedCluster& cluster) {
 
 void StateMonitor::InspectCopy(const SimulatedNode& node, const ServedCopy& copy) {
   const Store& store = copy.store;
-  if (store.state() != StoreState::kComplete) return;
+  if (store.state() != StoreState::kComplete) {
+    incomplete_copies_.insert(copy.id);
+    return;
+  }
+  if (incomplete_copies_.erase(copy.id) > 0) {
+    CheckManifestIsInstalled(node, copy.store.context().files.directory());
+  }
   ShardState& shard = shards_[copy.shard];
   const LogPosition& applied = store.applied();
   if (store.is_writing()) {
@@ -35,13 +54,28 @@ void StateMonitor::InspectCopy(const SimulatedNode& node, const ServedCopy& copy
   if (!is_newest) return;
 
   shard.newest_position = applied;
+  shard.migration_state = store.migration_state();
   if (shard.owned_slots == store.owned_slots()) return;
+  CheckTargetsArePrepared(shard, shard.owned_slots - store.owned_slots());
   shard.owned_slots = store.owned_slots();
   for (const auto& [other_id, other] : shards_) {
     const SlotSet shared_slots = other.owned_slots & shard.owned_slots;
     PINKV_CHECK(other_id == copy.shard || shared_slots.empty(),
                 "P3: shards {} and {} both own slots {}", copy.shard, other_id,
                 shared_slots.ToString());
+  }
+}
+
+void StateMonitor::CheckTargetsArePrepared(const ShardState& source,
+                                           const SlotSet& lost_slots) const {
+  const MigrationState state = DecodeMigrationState(source.migration_state).value();
+  for (const Handoff& handoff : state.handoffs) {
+    if ((handoff.slots & lost_slots).empty()) continue;
+    const auto incoming =
+        DecodeMigrationState(shards_.at(handoff.target).migration_state).value().incoming;
+    PINKV_CHECK(incoming && incoming->id == handoff.id && incoming->is_prepared,
+                "P3: slots {} were handed off before shard {} committed its prepare record",
+                handoff.slots.ToString(), handoff.target);
   }
 }
 
