@@ -35,7 +35,7 @@ CopyImage CreateCopyImage() {
     if (path.ends_with("/manifest")) image.options.directory = path.substr(0, path.rfind('/'));
   }
   for (const auto& [path, size] : disk.ListFiles(image.options.directory)) {
-    FileImage file{path, disk.ReadFile(path).value()};
+    FileImage file{.path = path, .content = disk.ReadFile(path).value()};
     for (size_t offset = 0; offset < size; ++offset) {
       const auto window = std::string_view(file.content).substr(offset - std::min(offset, 8UZ), 16);
       if (window.find_first_not_of(window[0]) != std::string_view::npos) {
