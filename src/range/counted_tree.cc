@@ -183,7 +183,7 @@ void CountedTree::Update(uint32_t space, std::string_view key, int weight_delta,
     return InsertItem(path, leaf, index, item, weight_delta);
   }
   const int weight = leaf->weights[index] + weight_delta;
-  PINKV_CHECK(weight >= -1 && weight <= 1, "a record's old state is not the current state");
+  has_invalid_weight_ |= weight < -1 || weight > 1;
   if (weight == 0 && !value) return EraseItem(path, leaf, index);
   leaf->weights[index] = static_cast<int16_t>(weight);
   ReplaceValue(leaf->items[index], value.value_or(""));

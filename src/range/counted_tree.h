@@ -40,6 +40,8 @@ class CountedTree {
   // `value` is removed.
   void Update(uint32_t space, std::string_view key, int weight_delta,
               std::optional<std::string_view> value);
+  // True once an Update has taken a weight outside [-1, 1].
+  bool has_invalid_weight() const { return has_invalid_weight_; }
 
   std::optional<Entry> Find(uint32_t space, std::string_view key) const;
   // Includes all lower spaces.
@@ -76,6 +78,7 @@ class CountedTree {
 
   Arena arena_;
   Node* root_;
+  bool has_invalid_weight_ = false;
   size_t inner_level_count_ = 0;
 };
 

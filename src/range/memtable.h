@@ -34,6 +34,8 @@ class Memtable {
   // Both revert the newest write to the record's member.
   void UndoWrite(const FieldRecord& record, std::optional<std::string_view> replaced_value);
   void UndoWrite(ScoreRecord record);
+  // True once a record's old state has contradicted an earlier record.
+  bool is_inconsistent() const { return tree_.has_invalid_weight(); }
   // Makes the entries unreachable. Their memory stays allocated.
   void DropSlots(const SlotSet& slots);
 

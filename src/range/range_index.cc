@@ -157,6 +157,11 @@ RangeStatistics RangeIndex::GetStatistics() const {
 }
 
 void RangeIndex::RotateMemtableIfFull() {
+  if (const range::Memtable* memtable = active_.memtable();
+      memtable && memtable->is_inconsistent()) {
+    return context_.report_failure(
+        {ErrorCode::kCorruption, "a member record's old state is not the member's current state"});
+  }
   if (active_.GetMemoryBytes() >= memtable_limit_bytes_ && active_.IsRotationCheap()) {
     flush_queue_.Add(active_.Rotate());
   }
