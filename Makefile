@@ -15,7 +15,8 @@ NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json
 CONDA := build/conda
 CONDA_PACKAGES := python=3.11 redis-py=7 ruff=0.16 valkey-server=9.1
 
-.PHONY: all configure demo package test unit-test cluster-test compatibility-test lint format clean
+.PHONY: all configure demo package test unit-test cluster-test compatibility-test race-test fuzz \
+  lint format clean
 .NOTPARALLEL:
 
 all: configure
@@ -48,6 +49,17 @@ compatibility-test: all $(NODE_MODULES) $(CONDA)/installed
 	PATH="$(CURDIR)/$(CONDA)/bin:$$PATH" \
 	  PYTHONPATH="$(CURDIR)/$(CONDA)/lib/python3.11/site-packages" \
 	  $(PYTHON) $(PYTEST) -k 'conda or test_stock_clients'
+
+race-test:
+	tools/install-packages test
+	$(MAKE) all PRESET=tsan
+	$(PYTHON) -m pytest --build-dir=build/tsan $(PYTEST_FLAGS) tests/cluster/test_threads.py
+
+fuzz:
+	tools/install-packages test
+	$(MAKE) configure PRESET=fuzz
+	cmake --build build/fuzz --target fuzzers
+	ctest --test-dir build/fuzz -R '^Fuzz' --parallel $(JOBS) --output-on-failure --no-tests=error
 
 lint: configure $(CONDA)/installed
 	tools/install-packages lint

@@ -21,3 +21,6 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | A key of more than 1 MiB was deleted while a scan waited to read it | SCAN and KEYS failed with "the key does not exist" | Code review | The scan skips it | `ScanSkipsLargeKeysThatAreDeletedWhileItReads` |
 | The scrubber counted voters in the cached view | Without etcd it stopped a primary that could not be replaced, so the shard was down | Code review | It reads the configuration from etcd | `test_scrubber_stops_no_copy_while_etcd_is_unreachable` |
 | etcd 3.4 omits a deletion from a watch that starts at the compacted revision | The cluster view kept a deleted record | etcd's bug tracker, then a test against a real etcd | The watch starts one revision earlier, so etcd reports the compaction | `WatchDoesNotSkipADeletionAtTheCompactedRevision` |
+| A peer's commit address could lie inside a batch | The process aborted | `peer_fuzzer` | The copy stops with an error | `peer_fuzzer` |
+| Member records with valid checksums could contradict each other | The process aborted | `peer_fuzzer`, `file_fuzzer` | The copy stops as corrupt | Those fuzzers |
+| A float in an integer field of an etcd record was cast unchecked | Undefined behavior | `etcd_record_fuzzer` | The record is rejected | `etcd_record_fuzzer` |
