@@ -109,7 +109,10 @@ Status RunNodeProcess(NodeConfiguration configuration) {
     runtime_pointers.push_back(runtime.get());
   }
   Node node(options, runtime_pointers, [&](Runtime& runtime) {
-    return std::make_unique<EtcdClient>(runtime, configuration.etcd_endpoints, EtcdTimeouts{},
+    // Otherwise the first member would serve the watches of all nodes.
+    std::vector<Endpoint> endpoints = configuration.etcd_endpoints;
+    std::swap(endpoints.front(), endpoints[runtime.GetRandom() % endpoints.size()]);
+    return std::make_unique<EtcdClient>(runtime, std::move(endpoints), EtcdTimeouts{},
                                         configuration.etcd_credentials);
   });
   const std::jthread memory_sampler =

@@ -19,6 +19,8 @@ namespace {
 constexpr size_t kMaxIdleConnections = 4;
 // A firewall may drop an idle connection silently, which would delay a failover by a timeout.
 constexpr Duration kMaxIdleTime = 30s;
+// With its default settings, etcd replaces a silent leader in 1 to 2 s.
+constexpr int kMaxProbeCount = 8;
 
 // The token has expired, or predates a change of the users or the enabling of authentication. The
 // status codes of these errors differ between versions of etcd. Version 3.4 reports a missing
@@ -71,6 +73,12 @@ Task<Result<MetadataSnapshot>> EtcdClient::List(std::string prefix) {
 }
 
 Task<Result<Revision>> EtcdClient::Commit(MetadataTransaction transaction) {
+  // A transaction that is sent or forwarded to a silent member costs the whole request timeout.
+  if (endpoints_.size() > 1 && !transaction.writes.empty() &&
+      last_response_time_ != MonotonicTime{} &&
+      runtime_.Now() - last_response_time_ > timeouts_.probe) {
+    (void)co_await ProbeMembers(transaction.writes.front().key);
+  }
   const std::string request = EncodeTransactionRequest(transaction);
   CO_ASSIGN_OR_RETURN(const std::optional<Revision> revision,
                       co_await SendRequest("/v3/kv/txn", request, DecodeTransactionResponse,
@@ -164,6 +172,28 @@ Task<Result<MetadataSnapshot>> EtcdClient::ReadRange(std::string request) {
   co_return co_await SendRequest("/v3/kv/range", request, DecodeRangeResponse, endpoints_.size());
 }
 
+Task<Result<MetadataSnapshot>> EtcdClient::ProbeMembers(std::string key) {
+  const std::string request = EncodeGetRequest(key);
+  for (int attempt = 1;; ++attempt) {
+    const Endpoint endpoint = endpoints_.front();
+    auto snapshot = co_await WithTimeout(
+        runtime_, timeouts_.probe,
+        SendRequest("/v3/kv/range", request, DecodeRangeResponse, /*max_attempt_count=*/1));
+    // Authentication may take longer than the probe timeout.
+    if (snapshot || (!credentials_.user.empty() && !token_)) co_return snapshot;
+    const Error error = RecordFailure(endpoint, snapshot.error());
+    if (attempt == kMaxProbeCount) co_return std::unexpected(error);
+  }
+}
+
+Task<Result<Revision>> EtcdClient::ReadCurrentRevision(std::string key) {
+  if (endpoints_.size() > 1) {
+    if (const auto snapshot = co_await ProbeMembers(key)) co_return snapshot->revision;
+  }
+  CO_ASSIGN_OR_RETURN(const auto snapshot, co_await ReadRange(EncodeGetRequest(key)));
+  co_return snapshot.revision;
+}
+
 // A dead connection and an idle cluster are both silent. A read of etcd's current revision
 // distinguishes them. If a write outside `prefix` raised that revision, reopening is harmless.
 Task<Status> EtcdClient::StreamChanges(
@@ -181,12 +211,12 @@ Task<Status> EtcdClient::StreamChanges(
         co_await WithTimeout(runtime_, timeouts_.watch_silence, connection->ReceiveLine());
     if (!line && line.error().code == ErrorCode::kTimeout) {
       if (probed_revision > revision) co_return {};
-      CO_ASSIGN_OR_RETURN(const auto probe, co_await ReadRange(EncodeGetRequest(prefix)));
-      if (probe.revision < revision) {
+      CO_ASSIGN_OR_RETURN(probed_revision, co_await ReadCurrentRevision(prefix));
+      if (probed_revision < revision) {
         co_return MakeError(ErrorCode::kUnavailable, "etcd's revision fell from {} to {}", revision,
-                            probe.revision);
+                            probed_revision);
       }
-      probed_revision = probe.revision;
+      if (connection->endpoint() != endpoints_.front()) co_return {};
       continue;
     }
     auto entries = line ? DecodeWatchResponse(*line) : std::unexpected(line.error());

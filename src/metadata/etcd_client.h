@@ -37,6 +37,9 @@ struct EtcdTimeouts {
   Duration request = 2s;
   // After this long without an event, a watch checks whether it has missed one.
   Duration watch_silence = 2s;
+  // Limits each read that looks for a working member. A transaction is preceded by such a read if
+  // the last response is older than this, which holds whenever a failover starts.
+  Duration probe = 300ms;
 };
 
 // Uses one endpoint until it fails, then the next.
@@ -69,6 +72,10 @@ class EtcdClient final : public MetadataStore {
                                      Result<Response> (*decode)(std::string_view),
                                      size_t max_attempt_count);
   Task<Result<MetadataSnapshot>> ReadRange(std::string request);
+  // Reads `key` from the members in turn, with the probe timeout, for about as long as etcd takes
+  // to elect a leader. After a success, the endpoint in use has a leader.
+  Task<Result<MetadataSnapshot>> ProbeMembers(std::string key);
+  Task<Result<Revision>> ReadCurrentRevision(std::string key);
   // Watches on one connection, advancing `revision`. Succeeds if the watch should be reopened.
   Task<Status> StreamChanges(const std::string& prefix, Revision& revision,
                              const std::function<void(std::vector<MetadataEntry>)>& deliver);

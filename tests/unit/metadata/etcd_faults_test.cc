@@ -77,6 +77,31 @@ TEST_F(EtcdFaultsTest, AReadIsRepeatedOnTheNextEndpoint) {
   EXPECT_EQ(requests_.size(), 3);
 }
 
+TEST_F(EtcdFaultsTest, ATransactionAvoidsAMemberThatBecameSilentWhileTheClientWasIdle) {
+  bool is_first_member_silent = false;
+  respond_ = [&](const std::string& request) {
+    if (is_first_member_silent && request.contains("etcd:1")) return std::string(kStreamHeader);
+    return MakeResponse(R"({"header":{"revision":"7"},"succeeded":true})");
+  };
+  ASSERT_TRUE(simulation_.RunTask(machine_, client_.Get("key")));
+  is_first_member_silent = true;
+  simulation_.RunFor(400ms);
+  SpawnedTask<Result<Revision>> commit(machine_, client_.Commit({{}, {{"key", "value"}}}));
+  ASSERT_TRUE(simulation_.RunUntil([&] { return commit.is_finished(); }, 600ms));
+  EXPECT_EQ(commit.TakeResult().value_or(0), 7);
+}
+
+TEST_F(EtcdFaultsTest, AWatchLeavesASilentMemberAfterOneProbe) {
+  respond_ = [](const std::string& request) {
+    return request.contains("etcd:1") || request.contains("/v3/watch")
+               ? std::string(kStreamHeader)
+               : MakeResponse(R"({"header":{"revision":"6"}})");
+  };
+  const SpawnedTask<Error> watch(machine_, client_.Watch("a", 5, [](const auto& /*entries*/) {}));
+  simulation_.RunFor(2500ms);
+  EXPECT_THAT(requests_.back(), testing::AllOf(HasSubstr("/v3/watch"), HasSubstr("etcd:2")));
+}
+
 TEST_F(EtcdFaultsTest, ASilentWatchIsReopenedOnlyAfterItMissedARevision) {
   Revision revision = 5;
   int watch_count = 0;
