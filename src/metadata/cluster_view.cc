@@ -1,6 +1,8 @@
 #include "metadata/cluster_view.h"
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
 #include <utility>
 
 #include "base/logging.h"
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kPublicationIntervalPerShard = 30us;
 
 template <typename Record>
 std::optional<Record> DecodeOrLog(const MetadataEntry& entry) {
@@ -33,6 +36,56 @@ bool ApplyChange(std::map<Id, Versioned<Record>>& records, Id Record::* id_field
   }
   return true;
 }
+
+// A new view copies every record, and losing a zone changes a share of them, so a view per change
+// would cost time quadratic in the cluster's size. Changes that follow a view closely share the
+// next.
+class ViewPublisher {
+ public:
+  using Callback = std::function<void(std::shared_ptr<const ClusterView>)>;
+
+  ViewPublisher(Runtime& runtime, const MetadataSnapshot& snapshot, const Callback& publish)
+      : runtime_(runtime), publish_(publish), scope_(runtime) {
+    view_->revision = snapshot.revision;
+    view_->ApplyChanges(snapshot.entries);
+    publish_(view_);
+  }
+
+  Revision revision() const { return view_->revision; }
+
+  void AddChanges(std::vector<MetadataEntry> entries) {
+    const bool is_scheduled = !pending_changes_.empty();
+    std::ranges::move(entries, std::back_inserter(pending_changes_));
+    if (is_scheduled) return;
+    if (runtime_.Now() >= next_publication_time_) {
+      PublishChanges();
+    } else {
+      scope_.Spawn(PublishChangesAfter(next_publication_time_ - runtime_.Now()));
+    }
+  }
+
+  void PublishChanges() {
+    if (pending_changes_.empty()) return;
+    view_ = std::make_shared<ClusterView>(*view_);
+    view_->ApplyChanges(std::exchange(pending_changes_, {}));
+    next_publication_time_ =
+        runtime_.Now() + kPublicationIntervalPerShard * std::ssize(view_->shards);
+    publish_(view_);
+  }
+
+ private:
+  Task<> PublishChangesAfter(Duration delay) {
+    co_await runtime_.Sleep(delay);
+    PublishChanges();
+  }
+
+  Runtime& runtime_;
+  const Callback& publish_;
+  std::shared_ptr<ClusterView> view_ = std::make_shared<ClusterView>();
+  std::vector<MetadataEntry> pending_changes_;
+  MonotonicTime next_publication_time_;
+  TaskScope scope_;
+};
 
 }  // namespace
 
@@ -80,17 +133,11 @@ Task<> WatchCluster(Runtime& runtime, MetadataStore& metadata,
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     const auto snapshot = co_await metadata.List(prefix);
     if (snapshot) {
-      auto view = std::make_shared<ClusterView>();
-      view->revision = snapshot->revision;
-      view->ApplyChanges(snapshot->entries);
-      publish(view);
-      const Error error = co_await metadata.Watch(prefix, snapshot->revision,
-                                                  [&](const std::vector<MetadataEntry>& entries) {
-                                                    view = std::make_shared<ClusterView>(*view);
-                                                    view->ApplyChanges(entries);
-                                                    publish(view);
-                                                  });
-      LogWarning("the etcd watch ended at revision {}: {}", view->revision, error);
+      ViewPublisher publisher(runtime, *snapshot, publish);
+      const Error error = co_await metadata.Watch(
+          prefix, snapshot->revision, std::bind_front(&ViewPublisher::AddChanges, &publisher));
+      publisher.PublishChanges();
+      LogWarning("the etcd watch ended at revision {}: {}", publisher.revision(), error);
       delay = kMinRetryDelay;
     } else if (delay < kMaxRetryDelay) {
       LogWarning("cannot list the records in etcd: {}", snapshot.error());

@@ -100,6 +100,26 @@ TEST(RecordAccessTest, AFinishedOperationNeverChanges) {
       simulation.RunTask(machine, FetchRecord<OperationRecord>(*metadata, id))->record.attempt, 10);
 }
 
+TEST(WatchClusterTest, CombinesABurstOfChangesInALargeCluster) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.AddMachine("node");
+  SimulatedMetadata etcd(simulation.AddMachine("etcd"), 1);
+  const auto metadata = etcd.CreateClient(machine);
+  const auto create_shards = [&](uint32_t first, uint32_t end) {
+    for (uint32_t id = first; id < end; ++id) {
+      ASSERT_TRUE(simulation.RunTask(machine, SwapRecord(*metadata, ShardRecord{.id = {id}}, 0)));
+    }
+  };
+  create_shards(0, 1000);
+  std::vector<size_t> shard_counts;
+  const auto record_view = [&](const auto& view) { shard_counts.push_back(view->shards.size()); };
+  const SpawnedTask<void> watch(machine, WatchCluster(machine, *metadata, record_view));
+  create_shards(1000, 1100);
+  simulation.RunFor(40ms);
+  EXPECT_LT(shard_counts.size(), 15);
+  EXPECT_EQ(shard_counts.back(), 1100);
+}
+
 TEST(WatchClusterTest, NeverGoesBackwardAndConvergesUnderFaults) {
   SetLogLevel(LogLevel::kError);
   Simulation simulation(1);
