@@ -5,6 +5,10 @@ target_link_libraries(simulated_cluster PUBLIC pinkv_server simulated_environmen
 add_executable(pinkv-simulator main.cc)
 target_link_libraries(pinkv-simulator PRIVATE simulated_cluster)
 
+add_executable(simulated_scale simulated_scale.cc)
+target_link_libraries(simulated_scale PRIVATE simulated_cluster)
+add_test(NAME Simulator.ZoneFailsOverInTime COMMAND simulated_scale --nodes 45)
+
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cc)
 add_executable(simulation_test ${scenario_sources})
 target_link_libraries(simulation_test PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)

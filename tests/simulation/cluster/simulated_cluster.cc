@@ -51,6 +51,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     NodeOptions node_options = options_.node;
     node_options.name = node_options.advertised_host = fmt::format("n{}", index);
     node_options.data_directory = "/" + node_options.name;
+    if (options_.zone_count > 0)
+      node_options.zone = fmt::format("z{}", index % options_.zone_count);
     SimulatedNode& node =
         nodes_.emplace_back(simulation_, metadata_, node_options, options_.loops_per_node);
     node.disk().options() = options_.disk;

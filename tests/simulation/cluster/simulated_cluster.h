@@ -16,6 +16,7 @@ struct ClusterOptions {
   uint64_t seed = 1;
   uint32_t node_count = 4;
   uint32_t shard_count = 2;
+  uint32_t zone_count = 0;  // If nonzero, node i is in zone i modulo this.
   size_t loops_per_node = 1;
   // Each node gets its own name, host and data directory.
   NodeOptions node{

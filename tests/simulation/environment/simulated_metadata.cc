@@ -13,6 +13,7 @@ class SimulatedMetadata::Client final : public MetadataStore {
   Client(SimulatedMetadata& server, Runtime& runtime) : server_(server), runtime_(runtime) {}
 
   Task<Result<MetadataEntry>> Get(std::string key) override {
+    ++server_.request_count_;
     CO_RETURN_IF_ERROR(co_await TransmitMessage());
     MetadataEntry entry = server_.Get(key);
     CO_RETURN_IF_ERROR(co_await TransmitMessage());
@@ -20,6 +21,7 @@ class SimulatedMetadata::Client final : public MetadataStore {
   }
 
   Task<Result<MetadataSnapshot>> List(std::string prefix) override {
+    ++server_.request_count_;
     CO_RETURN_IF_ERROR(co_await TransmitMessage());
     MetadataSnapshot snapshot = server_.List(prefix);
     CO_RETURN_IF_ERROR(co_await TransmitMessage());
@@ -27,6 +29,7 @@ class SimulatedMetadata::Client final : public MetadataStore {
   }
 
   Task<Result<Revision>> Commit(MetadataTransaction transaction) override {
+    ++server_.request_count_;
     if (DrawMessageLoss()) co_return std::unexpected(co_await FailAfter(DrawFailureDelay()));
     const auto outcome = std::make_shared<Outcome>();
     if (server_.DrawBoolean(server_.faults_.late_write_probability)) {

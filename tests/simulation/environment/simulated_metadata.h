@@ -51,6 +51,8 @@ class SimulatedMetadata {
   Result<Revision> Commit(const MetadataTransaction& transaction);
   // Every write and deletion so far, in order.
   const std::vector<MetadataEntry>& history() const { return history_; }
+  // Calls of Get, List and Commit by all clients.
+  uint64_t request_count() const { return request_count_; }
   bool has_pending_transactions() const { return !scope_.empty(); }
 
  private:
@@ -74,6 +76,7 @@ class SimulatedMetadata {
   bool is_available_ = true;
   std::set<const Runtime*> disconnected_;
   Revision revision_ = 1;
+  uint64_t request_count_ = 0;
   std::map<std::string, MetadataEntry> entries_;
   std::vector<MetadataEntry> history_;
   IntrusiveList<Watcher> watchers_;
