@@ -1,0 +1,130 @@
+"""Runs every step on one machine, with three zones and an etcd member in each."""
+
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from benchmarks.peers import run_process
+from benchmarks.results import Figure, print_lines
+from benchmarks.scale.cluster_steps import RunningCluster, measure_control_plane, run_moves
+from benchmarks.scale.control_plane import fetch_etcd_metrics, measure_node_usage, read_etcd_metric
+from benchmarks.scale.load import build_load_flags, summarize_reports
+from harness import Build, LoadGenerator, reserve_ports, wait_until
+from harness.ports import LOOPBACK_HOST
+
+_ZONE_COUNT = 3
+_ZONE_OUTAGE_SECONDS = 12
+_NODE_FLAGS = ("--threads=1", "--memory=96MiB", "--segment-size=256KiB")
+_LOAD_FLAGS = ("--duration=1h", "--threads=2", "--connections=2")
+
+
+class LoopbackCluster:
+    """Node n{i} is in zone i mod 3. Node n{node_count} is the spare."""
+
+    def __init__(
+        self, build: Build, node_count: int, shard_count: int, resources: ExitStack
+    ) -> None:
+        self._resources = resources
+        self._directory = Path(resources.enter_context(tempfile.TemporaryDirectory("-scale")))
+        # Two ports for each copy, of which a node may temporarily have twice its share.
+        stride = 14 + 12 * shard_count // node_count
+        ports = resources.enter_context(reserve_ports((node_count + 2) * stride))
+        self._node_ports = ports[stride::stride]
+        urls = [f"http://{LOOPBACK_HOST}:{port}" for port in ports[: 2 * _ZONE_COUNT]]
+        self.etcd_urls, self._etcd_peer_urls = urls[:_ZONE_COUNT], urls[_ZONE_COUNT:]
+        seeds = ",".join(f"{LOOPBACK_HOST}:{port}" for port in self._node_ports[:_ZONE_COUNT])
+        self.client = RunningCluster(build, seeds)
+        self._etcd_members = [self._start_etcd_member(zone) for zone in range(_ZONE_COUNT)]
+        self._etcd_flag = f"--etcd={','.join(self.etcd_urls)}"
+        wait_until(self._has_etcd_leader, "etcd has a leader")
+        build.run_pinkv("init", self._etcd_flag, "--shards", shard_count, "--nodes", node_count)
+        self.nodes: dict[int, subprocess.Popen[bytes]] = {}
+        for index in range(node_count):
+            self.start_node(index)
+
+    def start_node(self, index: int) -> None:
+        flags = (
+            f"--name=n{index}",
+            f"--zone=z{index % _ZONE_COUNT}",
+            f"--port={self._node_ports[index]}",
+            self._etcd_flag,
+            *_NODE_FLAGS,
+        )
+        program = self.client.build.pinkv
+        self.nodes[index] = self._start_process(f"n{index}", program, "node", *flags)
+
+    def pause_leader_zone(self) -> None:
+        """Pauses the zone of etcd's leader, so that no connection is reset, and resumes it."""
+        [zone] = self._list_leader_zones()
+        processes = [node for index, node in self.nodes.items() if index % _ZONE_COUNT == zone]
+        processes.append(self._etcd_members[zone])
+        for process in processes:
+            process.send_signal(signal.SIGSTOP)
+        time.sleep(_ZONE_OUTAGE_SECONDS)
+        for process in processes:
+            process.send_signal(signal.SIGCONT)
+
+    def run_under_load(self, name: str, rate: int, step: Callable[[], None]) -> bool:
+        """Prints the gates and figures of the load. Returns whether every gate holds."""
+        flags = (f"--seed={self.client.seeds}", f"--rate={rate}", *build_load_flags(0, 1))
+        load = LoadGenerator(self.client.build, (*flags, *_LOAD_FLAGS), self._directory)
+        self._resources.callback(load.close)
+        load.wait_for_measurement()
+        step()
+        self.client.wait_until_healthy()
+        results = summarize_reports([load.stop_load(check=False)], name)
+        print_lines([*results.gates, *results.figures])
+        return results.has_passed
+
+    def _list_leader_zones(self) -> list[int]:
+        metrics = enumerate(map(fetch_etcd_metrics, self.etcd_urls))
+        return [zone for zone, text in metrics if read_etcd_metric(text, "etcd_server_is_leader")]
+
+    def _has_etcd_leader(self) -> bool:
+        with suppress(OSError):
+            return bool(self._list_leader_zones())
+        return False
+
+    def _start_etcd_member(self, zone: int) -> subprocess.Popen[bytes]:
+        members = ",".join(f"e{index}={url}" for index, url in enumerate(self._etcd_peer_urls))
+        flags = (
+            f"--name=e{zone}",
+            "--pre-vote",
+            f"--listen-client-urls={self.etcd_urls[zone]}",
+            f"--advertise-client-urls={self.etcd_urls[zone]}",
+            f"--listen-peer-urls={self._etcd_peer_urls[zone]}",
+            f"--initial-advertise-peer-urls={self._etcd_peer_urls[zone]}",
+            f"--initial-cluster={members}",
+        )
+        return self._start_process(f"e{zone}", "etcd", *flags)
+
+    def _start_process(self, name: str, *command: object) -> subprocess.Popen[bytes]:
+        command = (*command, f"--data-dir={self._directory / name}")
+        return self._resources.enter_context(run_process(command, self._directory / f"{name}.log"))
+
+
+def run_on_loopback(build: Build, node_count: int, shard_count: int, rate: int) -> bool:
+    """Returns whether every gate holds. Raises CommandError if a move or `verify` fails."""
+    with ExitStack() as resources:
+        start_time = time.monotonic()
+        cluster = LoopbackCluster(build, node_count, shard_count, resources)
+        cluster.client.wait_until_healthy()
+        print_lines([Figure("start_until_healthy", time.monotonic() - start_time, "s")])
+        print_lines(measure_node_usage([node.pid for node in cluster.nodes.values()]))
+        print_lines(measure_control_plane(cluster.client, cluster.etcd_urls))
+
+        def kill_node_and_run_moves() -> None:
+            victim = node_count - 1
+            cluster.nodes[victim].kill()
+            replacement = (f"n{node_count - _ZONE_COUNT}", f"n{node_count}")
+            print_lines(run_moves(cluster.client, *replacement, f"n{victim}"))
+
+        cluster.start_node(node_count)
+        has_passed = cluster.run_under_load("zone_loss", rate, cluster.pause_leader_zone)
+        has_passed &= cluster.run_under_load("moves", rate, kill_node_and_run_moves)
+        print_lines(cluster.client.run_admin_command("verify").stdout.splitlines()[-1:])
+        return has_passed
