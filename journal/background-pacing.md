@@ -1,4 +1,4 @@
-# Finding the background rate
+#Finding the background rate
 
 ## Problem
 
@@ -6,7 +6,7 @@ A cloud disk is a token bucket: latency is flat up to an unknown rate, and commi
 Moves should take at least 80% of the spare bandwidth at no more than 1.25 times the idle p99. But commit
 latency also rises for unrelated reasons, and backing off then only delays the move.
 
-## Design
+## First design (versions 1 to 5)
 
 - **Sharing.** A fluid model divides one rate between the backlogged classes, with weights 16:8:4:2:1.
   Each waiter computes its own start time. A central queue would need cross-thread wake-ups, and fixed
@@ -24,9 +24,11 @@ in ms. The last column is MiB/s of a possible 200, with an unrelated 50 ms stall
 
 | Version | 150 MiB/s disk | 60 MiB/s | 50 MiB/s, 40 workers | Stalls |
 | --- | --- | --- | --- | --- |
-| 1. Fixed 40 ms probe at 16 MiB/s; plateau at the congested rate | 116, 2.4 | 29, 70 | 19, 534 | 97 |
-| 2. Probe until the queue drains; plateau at 90%; isolated events never lower it | 114, 0.42 | 27, 6.1 | 19, 534 | 187 |
-| 3. Baseline at most 20 ms; adaptive recovery time replaces the rule for isolated events | 115, 2.9 | 28, 26 | 18, 161 | 180 |
+| 1. Fixed 40 ms probe at 16 MiB/s;
+plateau at the congested rate | 116, 2.4 | 29, 70 | 19,
+    534 | 97 | | 2. Probe until the queue drains;
+plateau at 90 % ;
+isolated events never lower it | 114, 0.42 | 27, 6.1 | 19, 534 | 187 | | 3. Baseline at most 20 ms; adaptive recovery time replaces the rule for isolated events | 115, 2.9 | 28, 26 | 18, 161 | 180 |
 | 4. One early congestion does not shorten the recovery time | 114, 0.42 | 27, 0.44 | 18, 161 | 180 |
 | 5. Probe at 2 MiB/s; no growth while congested | 113, 0.42 | 27, 0.42 | 18, 0.86 | 178 |
 
@@ -51,15 +53,73 @@ millisecond:
 | Unpaced | 570 to 1,840 | 54, 84 |
 | Paced (only the second run was recorded in full) | 310 to 1,410 | 6.7 |
 
+## Second design (versions 6 to 8)
+
+Version 5 failed on the first noisy disk that it met: a sync ran at 3 MB/s. Its probe blamed the
+background work whenever latency recovered, but noise recovers by itself. It also ignored the link.
+
+- **Two controllers.** Log write latency limits all classes. The log streams' round trip limits only
+  transfers. Both ends echo timestamps and subtract the time that they held them, so the round trip
+  includes the links and both event loops but no disk.
+- **The baseline is a distribution:** the last 24 windows without background work. The limit follows its
+  tail, so noise raises the limit.
+- **Persistence is the evidence.** Only consecutive slow windows lower the rate, by 12% each. Decreases
+  are undone if a probe shows the same latency without background work.
+- A 256 KiB read is sent as four paced frames, because it occupies a 500 Mbit/s link for 4 ms
+  (reasoned; not measured by itself).
+
+`bench/moves sync` on throttled VMs ([conditions](../docs/performance.md#moves)). Cells are the share of the
+spare bandwidth over the whole sync, and the write p99 relative to that without a move. Each version ran
+on its own VMs, at the same time or one after the other, and not alternately.
+
+| Version | 500 Mbit/s | 250 Mbit/s |
+| --- | --- | --- |
+| 5 | 56%, 1.00 | 42%, 0.92 |
+| 6. Windows of 100 ms;
+two slow ones;
+limit 1.25 times the baseline | 36 %, 0.84;
+55 %, 1.01 | 55 %, 0.86 | | 6 with three times the absolute tolerance | 64 %, 1.05;
+61 %, 1.22 | | | 7. Three slow windows;
+limit 1.5 times;
+no samples from syncing or idle copies;
+[indexes kept](downloaded - indexes.md) | 75 %, 1.07;
+83 %, 1.01;
+66 %, 1.05 | 90 %, 0.99 | | 7 with a limit of 2.5 times | 82 %, 0.98; 86%, 1.33 | 83%, 0.90 |
+| **8.** A sensitive mode for steady baselines (1 GB shard) | 84%, 1.00 | |
+
+In version 6 a trace showed that the *receiver* held the sync at 10 MB/s. It had no clients, and a
+baseline from a few idle windows. Now only latency that a client waits for is reported. Keeping the
+indexes accounts for 13 s of a 70 s sync; the other changes in version 7 were not measured separately.
+
+We expected a saturated link to raise the round trip sharply. At the source it went from about 6 ms to 5
+to 13 ms, and the rate often stayed above the link's. The limit of 2.5 was a little faster but missed
+the p99 target once, so 1.5 stayed.
+
+Version 7 then failed the simulated tests that version 5 passed. On a disk without noise, 300 ms of
+overshoot is the p99.
+
+| Simulated 150 MiB/s disk | MiB/s | Commit p99, ms |
+| --- | --- | --- |
+| 5 | 113 | 0.42 |
+| 7 | 110 | 16 |
+| Windows of 20 ms, of which one suffices, while the baseline is steady | 102 | 15 |
+| **8.** Also slower growth near the congested rate | 115 | 0.42 |
+
+Short windows alone did nothing, because the burst allowance hid the overshoot until the rate was 50% too
+high. They also brought the ratchet back: 70 of 200 MiB/s with one unrelated stall per second. So a sudden
+stall selects the tolerant mode for 30 s, which gives 192.
+
+## Priority across a link
+
+Weights divide the scheduler's rate, but not a saturated link. With the receiver unpaced, a repair and
+a rebalancing sync each got half, and the repair ended 7 s later. Now rebalancing drops to 6 MiB/s while a
+running repair has no backlog. PRIORITY_NOTE
+
 ## Weaknesses
 
-- The constants were tuned on this simulation. No throttled VM has been measured.
-- The only signal is disk latency, so a saturated link or CPU does not lower the rate. Steps are charged
-  by bytes, not by operations.
-- After a stable limit is lifted, a sixfold rise takes about 45 s.
-
-## A configured floor
-
-`min-transfer-rate` gives transfers, and separately local work, a floor at any commit latency. On a shared disk where version 5 decayed to
-3 MB/s, a floor of 150 MB/s shortened a sync from 177 s to 48 s (one run each, with a second change: [baseline.md](baseline.md)). It is off by default, because a floor above the
-spare bandwidth stalls commits.
+- The rate is set by noise as much as by the throttle: three equal syncs got 66 to 83%, and a repair 61%.
+- The link was the limit in every VM run. A disk limit was measured only in simulation.
+- Steps are charged by bytes, not by operations, and the latency of cold reads is not a signal.
+- A receiver without clients is not paced. When ten syncs end one by one, it takes over primary roles on
+  a saturated link, and such a handover stalled a shard for up to 0.67 s.
+- Compaction does not prefer files that no lease pins.

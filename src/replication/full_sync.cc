@@ -16,6 +16,19 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kReportInterval = 500ms;
 
+// A replaced replica is the preferred source, so one that was passed over has failed, even if it
+// has not been demoted yet.
+bool IsCopyMissing(const ShardRecord& record, const PlacementRecord& placement,
+                   const std::string& source_node) {
+  const size_t voter_count = std::ranges::count_if(record.members, [&](const Member& member) {
+    const bool was_passed_over = member.copy != record.primary &&
+                                 !IsPlaced(placement, member.node) &&
+                                 IsPlaced(placement, source_node);
+    return member.is_voter && !was_passed_over;
+  });
+  return voter_count < placement.nodes.size();
+}
+
 }  // namespace
 
 FullSync::FullSync(CopyContext& context, const ShardMetadata& metadata)
@@ -96,8 +109,7 @@ Task<Status> FullSync::DownloadAndInstall(PeerAddress source) {
   Store& store = context_.store;
   // The store is already kSeeding while BeginSeeding replaces its log.
   co_await store.WaitForLogMutations();
-  const bool restores_copy =
-      GetReplicaVoters(metadata_.record()).size() + 1 < metadata_.placement().nodes.size();
+  const bool restores_copy = IsCopyMissing(metadata_.record(), metadata_.placement(), source_node_);
   const DownloadRequest request{
       .source = std::move(source),
       .lease = {.id = GetLeaseId(),

@@ -3,7 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <random>
+
+#include "simulation/environment/seeded_random.h"
 
 namespace pinkv {
 namespace {
@@ -25,7 +26,7 @@ class RateControllerTest : public testing::Test {
           std::min(controller.GetRate(now) * kStepSeconds, kBufferBytes - queued_bytes);
       const double delivered_bytes = std::min(queued_bytes + sent_bytes, capacity * kStepSeconds);
       queued_bytes += sent_bytes - delivered_bytes;
-      if (std::bernoulli_distribution(noise_bursts_per_second * kStepSeconds)(random)) {
+      if (random.DrawBelow(1000) < noise_bursts_per_second) {
         noise_end = now + 100ms;
       }
       const std::chrono::duration<double> queue_delay(queued_bytes / capacity);
@@ -42,10 +43,10 @@ class RateControllerTest : public testing::Test {
   RateController controller{6 * kMiB, 1ms};
   MonotonicTime now = MonotonicTime{} + 1h;
   MonotonicTime noise_end;
-  std::mt19937_64 random{1};
+  SeededRandom random{1};
   Duration base_latency = 3ms;
   double capacity = 60e6;
-  double noise_bursts_per_second = 0;
+  uint64_t noise_bursts_per_second = 0;
   double queued_bytes = 0;
 };
 
