@@ -113,7 +113,9 @@ stall selects the tolerant mode for 30 s, which gives 192.
 
 Weights divide the scheduler's rate, but not a saturated link. With the receiver unpaced, a repair and
 a rebalancing sync each got half, and the repair ended 7 s later. Now rebalancing drops to 6 MiB/s while a
-running repair has no backlog. PRIORITY_NOTE
+running repair has no backlog. That was our first guess at the cause, and the repair still ended 4 s later
+(one machine, throttled network namespaces). It had started while the dead copy was still a voter, and so
+ran as rebalancing. With that fixed too, it ended 5 s earlier. The second fix was not measured by itself.
 
 ## Weaknesses
 

@@ -1,0 +1,46 @@
+# Where a move takes its data from
+
+## A sync: replica or primary
+
+`bench/moves sync --data-size 1GB --rate 4300` on VMs with 500 Mbit/s links, one run each, at the same
+time on different VMs. For the second row we inverted the first sort key in `FullSync::ChooseSource`.
+
+| Source | MB/s | Write p50 before; during | Write p99 before; during |
+| --- | --- | --- | --- |
+| **The replica that is being replaced** | 51 | 4.4; 6.8 ms | 25; 25 ms |
+| The primary | 45 | 5.8; 17 ms | 25; 42 ms |
+
+A commit needs only one replica, so the other one hides the source's queues. Every reply and every log
+stream passes through the primary's link. With one copy dead nothing hides the source: a repair from the
+remaining replica got 38 MB/s at 1.29 times the p99. The primary was not measured for that case.
+
+## A source that restarts
+
+The simulated transfer tests resent under 3% after a restart, but the first run on VMs resent 83%. The
+replaced copy needed 20 s to open, and its primary removed it from the shard after 3 s. The receiver then
+began again with another copy, whose files differ.
+
+A replaced copy now stays a member while a placed copy is syncing, and the receiver waits for it for
+30 s or half of the interrupted attempt. The first fix changed nothing (86%): the primary also classified
+the syncing copy as failing, because it ignores acknowledgements from incomplete copies.
+With that corrected, 0.05% was sent again (250 MB, one machine, throttled disks).
+
+## A migration: fan-out or chain
+
+Three copies of the target shard need the files.
+
+| Topology | Busiest link | Evidence |
+| --- | --- | --- |
+| The source sends to all three | The source's primary, which serves the slot, sends 3 times the data | Reasoned |
+| **The target's primary relays to both replicas** | It sends 2 times the data: at most 31 MB/s of 62 | 28, 27 and 14 MB/s for 320 MB |
+| A chain through the target's copies | Each sends the data once | Reasoned; not built |
+
+Two of the three runs were at 90% of the fan-out's limit, so only a chain can make them much faster. It
+would need a fallback for a slow or dead middle copy.
+
+## A planned handover that lost to its own side effect
+
+In one run of five handovers, the second needed epochs 3 to 6. Sealing the primary closes its log
+streams, the third copy took that for a failure, and a rival election superseded the handover. A sealed
+copy now denies pre-votes until its candidate has had 400 ms. The longest pause of a run was 59 and 38 ms
+before, and 34, 39, 42 and 59 ms after, so these few runs show no gain.
