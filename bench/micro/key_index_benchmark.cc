@@ -113,10 +113,13 @@ class IndexBenchmark {
 
   void MeasureEachKey(const std::string& counter, const auto& function) {
     Measure(counter, [&] {
-      for (size_t index = 0; index < kBatchRecords; ++index) {
-        const Key& later = keys_[(index + kPrefetchDistance) % kBatchRecords];
-        index_->Prefetch(later.slot, later.digest);
-        function(keys_[index]);
+      std::array<KeyLookup, 32> lookups;
+      for (size_t first = 0; first < kBatchRecords; first += lookups.size()) {
+        const auto window = std::span(keys_).subspan(first, lookups.size());
+        std::ranges::transform(window, lookups.begin(),
+                               [](const Key& key) { return KeyLookup{key.digest, key.slot}; });
+        index_->Prefetch(lookups);
+        for (const Key& key : window) function(key);
       }
     });
   }

@@ -78,7 +78,10 @@ class StoreBenchmark {
       const std::string_view name(request.name.data(), request.name.size());
       request.slot = {static_cast<uint16_t>(ComputeSlot(name).value % slot_count_)};
       request.key = PrepareKey(*store_, request.slot, name);
+      lookups_.push_back({request.key.digest, request.slot});
     }
+    store_->PrefetchKeys(lookups_);
+    lookups_.clear();
     for (const Request& request : requests_) {
       Transaction transaction(*store_, request.slot, {&request.key, 1});
       PINKV_CHECK(transaction.TryBegin());
@@ -87,6 +90,7 @@ class StoreBenchmark {
     }
   }
 
+  std::vector<KeyLookup> lookups_;
   uint64_t key_count_;
   uint64_t slot_count_;
   std::unique_ptr<UringRuntime> runtime_ = GetOrDie(UringRuntime::Create());

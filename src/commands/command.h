@@ -109,6 +109,7 @@ struct Command {
   CommandHandler handler = nullptr;
   MemberAccess member_access{};       // A hint for PrefetchMember.
   uint32_t server_handler_index = 0;  // Not interpreted here.
+  bool reads_values = false;          // A prefetching hint, set by CommandTable::Add.
 };
 
 // Appends the keys of a request whose arity is valid. Fails, appending nothing, if `numkeys` is

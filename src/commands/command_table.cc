@@ -53,6 +53,15 @@ std::unexpected<Error> MakeUnknownCommandError(Arguments arguments) {
                    arguments[0].substr(0, kMaxQuotedBytes), quoted);
 }
 
+bool ReadsValues(const Command& command) {
+  constexpr std::string_view kBlindWrites[] = {"set",  "setex",  "psetex", "setnx",
+                                               "mset", "msetnx", "msetex"};
+  constexpr uint32_t kDataCategories =
+      AclCategory::kString | AclCategory::kHash | AclCategory::kSet | AclCategory::kSortedSet;
+  return (command.categories & kDataCategories) != 0 &&
+         std::ranges::count(kBlindWrites, command.name) == 0;
+}
+
 }  // namespace
 
 CommandTable::CommandTable() {
@@ -78,6 +87,7 @@ CommandTable::CommandTable() {
 
 void CommandTable::Add(Command command) {
   command.categories |= GetImpliedCategories(command.flags);
+  command.reads_values = ReadsValues(command);
   const std::string_view name = command.name.substr(0, command.name.find('|'));
   PINKV_CHECK(!name.empty() && name.size() <= kMaxNameBytes, "command name '{}'", command.name);
   Bucket& bucket = buckets_[FindBucket(name)];

@@ -54,8 +54,14 @@ KeyIndex::KeyIndex(StorageContext& context, RecordLog& log, LogAddress cut)
 
 // ---- Lookups
 
-void KeyIndex::Prefetch(SlotId slot, const KeyDigest& digest) const {
-  space_.tables().Prefetch(slot, digest);
+void KeyIndex::Prefetch(std::span<const KeyLookup> lookups) const {
+  space_.tables().PrefetchAll(lookups);
+  for (const KeyLookup& lookup : lookups) {
+    if (!lookup.reads_value) continue;
+    if (const KeyEntry* entry = space_.tables().FindEntry(lookup.slot, lookup.digest)) {
+      cache_.Prefetch(entry->cache_position, DecodeSizeClass(entry->size_class));
+    }
+  }
 }
 
 std::optional<KeyInfo> KeyIndex::Find(SlotId slot, const KeyDigest& digest) const {

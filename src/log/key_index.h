@@ -34,7 +34,10 @@ class KeyIndex {
   static Task<Result<std::unique_ptr<KeyIndex>>> Open(StorageContext& context, RecordLog& log,
                                                       KeyIndexSnapshot snapshot, LogAddress cut);
 
-  void Prefetch(SlotId slot, const KeyDigest& digest) const;
+  // Prefetch loads the index entries, and the cached values that are read, into the CPU cache.
+  // An earlier PrefetchSlot for each key shortens it.
+  void PrefetchSlot(SlotId slot) const { space_.tables().PrefetchSlot(slot); }
+  void Prefetch(std::span<const KeyLookup> lookups) const;
   std::optional<KeyInfo> Find(SlotId slot, const KeyDigest& digest) const;
   bool IsCollectionLive(SlotId slot, CollectionId collection) const;
   uint64_t CountKeys(SlotId slot) const;

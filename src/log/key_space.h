@@ -19,6 +19,13 @@ inline constexpr size_t kEntriesPerStep = 1024;
 // How many entries ahead a loop prefetches.
 inline constexpr size_t kPrefetchDistance = 8;
 
+// A key that is about to be looked up.
+struct KeyLookup {
+  KeyDigest digest;
+  SlotId slot;
+  bool reads_value = false;
+};
+
 // At most one table for each slot.
 class SlotTables {
  public:
@@ -36,6 +43,16 @@ class SlotTables {
 
   void Prefetch(SlotId slot, const KeyDigest& digest) const {
     if (const KeyTable* table = FindTable(slot)) table->Prefetch(digest);
+  }
+  // A lookup has four dependent cache misses. PrefetchSlot starts the first. Each pass of
+  // PrefetchAll starts another one for all `keys`, which have the members `slot` and `digest`.
+  void PrefetchSlot(SlotId slot) const { __builtin_prefetch(&tables_[slot.value]); }
+  void PrefetchAll(const auto& keys) const {
+    for (const auto& key : keys) __builtin_prefetch(FindTable(key.slot));
+    for (const auto& key : keys) {
+      if (const KeyTable* table = FindTable(key.slot)) table->PrefetchPartition(key.digest);
+    }
+    for (const auto& key : keys) Prefetch(key.slot, key.digest);
   }
   // For iteration `index` of a loop that looks up each of `entries`.
   void PrefetchAhead(SlotId slot, std::span<const IndexEntry> entries, size_t index) const {

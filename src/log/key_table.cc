@@ -68,6 +68,10 @@ std::optional<uint32_t> KeyTable::Partition::GetEndCursor(uint32_t cursor) const
 
 // ---- Lookup and update
 
+void KeyTable::PrefetchPartition(const KeyDigest& digest) const {
+  __builtin_prefetch(&GetPartition(digest.words[0]));
+}
+
 void KeyTable::Prefetch(const KeyDigest& digest) const {
   const Partition& partition = GetPartition(digest.words[0]);
   PrefetchMemory(partition.entries + partition.GetHomeIndex(digest), -kCacheLineBytes,

@@ -42,6 +42,8 @@ class alignas(kCacheLineBytes) KeyTable {
   uint64_t key_count() const { return key_count_; }
   uint64_t expiring_key_count() const { return expiring_key_count_; }
 
+  // A lookup reads the table, then a partition, then its array. Prefetch waits for the first two.
+  void PrefetchPartition(const KeyDigest& digest) const;
   void Prefetch(const KeyDigest& digest) const;
   KeyEntry* Find(const KeyDigest& digest) const;
   // The flag is true if the entry is new. The caller then sets its location and size class.

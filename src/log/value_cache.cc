@@ -12,6 +12,8 @@ constexpr size_t kItemAlignment = 32;
 constexpr uint32_t kPositionsPerChunk = kHugePageBytes / kItemAlignment;
 constexpr size_t kMaxChunkCount = (1 << 27) / kPositionsPerChunk - 1;
 constexpr uint64_t kFirstChunkBytes = 64 * kKiB;
+// The hardware prefetcher continues from there.
+constexpr size_t kMaxPrefetchedBytes = 512;
 
 struct ItemHeader {
   KeyDigest digest;
@@ -41,6 +43,13 @@ std::optional<ValueCache::Item> ValueCache::Find(Position position, const KeyDig
                   queued_bytes_ - chunk.queue_end > capacity_bytes_ / 3 * 2};
   if (header.digest != digest || !reader.ok()) return std::nullopt;
   return item;
+}
+
+void ValueCache::Prefetch(Position position, size_t record_size) const {
+  const Chunk& chunk = chunks_[GetChunkIndex(position)];
+  if (GetOffset(position) >= chunk.used_bytes) return;
+  const size_t size = std::min(record_size + kCacheLineBytes, kMaxPrefetchedBytes);
+  PrefetchMemory(chunk.memory.data() + GetOffset(position), 0, static_cast<ptrdiff_t>(size));
 }
 
 ValueCache::Position ValueCache::Store(Position previous, const KeyDigest& digest,

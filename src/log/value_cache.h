@@ -31,6 +31,7 @@ class ValueCache {
   };
 
   std::optional<Item> Find(Position position, const KeyDigest& digest) const;
+  void Prefetch(Position position, size_t record_size) const;
   // Returns the item's position, or 0 if it is too large. `previous` is the key's current position.
   // `key` and `value` do not point into the cache.
   Position Store(Position previous, const KeyDigest& digest, std::string_view key,

@@ -64,6 +64,10 @@ class RequestPipeline {
 
   Task<> ExecuteBatch() {
     ReplyQueue& replies = session_.replies;
+    Store* store = port_.FindStore();
+    if (const auto lookups = batch_.requests().lookups(); store != nullptr && lookups.size() > 1) {
+      store->PrefetchKeys(lookups);
+    }
     for (size_t index = 0; index < batch_.requests().size(); ++index) {
       if (IsOutputFull()) co_await WaitForOutputCapacity();
       if (replies.is_closed()) co_return;

@@ -4,6 +4,7 @@ namespace pinkv {
 
 // More than the cache misses that a core can have outstanding, and small enough for the L1 cache.
 constexpr size_t kMaxBatchRequestCount = 32;
+constexpr size_t kMaxLookupCount = 128;
 constexpr size_t kMaxRetainedArgumentCount = 4096;
 constexpr RequestLimits kRestrictedLimits{
     .max_argument_count = 10, .max_bulk_bytes = 16 * kKiB, .max_request_bytes = 32 * kKiB};
@@ -25,6 +26,9 @@ Status RequestList::AddRequest(const CommandTable& table, Store* store) {
   assigned_argument_count_ = arguments_.size();
   for (const std::string_view name : key_names_) {
     keys_.push_back(store != nullptr ? PrepareKey(*store, slot, name) : Key{.name = name});
+    if (lookups_.size() < kMaxLookupCount) {
+      lookups_.push_back({keys_.back().digest, slot, command->reads_values});
+    }
   }
   return {};
 }
@@ -35,6 +39,7 @@ void RequestList::Clear() {
   arguments_.clear();
   assigned_argument_count_ = 0;
   keys_.clear();
+  lookups_.clear();
 }
 
 void RequestBatch::SetRestricted(bool is_restricted) {

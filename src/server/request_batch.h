@@ -43,6 +43,8 @@ class RequestList {
   }
   // The keys of all requests.
   std::span<const Key> keys() const { return keys_; }
+  // The first of those keys, for prefetching.
+  std::span<const KeyLookup> lookups() const { return lookups_; }
 
  private:
   struct Entry {
@@ -58,6 +60,7 @@ class RequestList {
   std::vector<std::string_view> arguments_;
   size_t assigned_argument_count_ = 0;
   std::vector<Key> keys_;
+  std::vector<KeyLookup> lookups_;
   std::vector<std::string_view> key_names_;
 };
 

@@ -204,6 +204,7 @@ size_t Applier::ApplyRecords() {
   size_t count = 0;
   while (!current.unapplied_records.empty() && (!is_large || count < kStepRecordCount)) {
     size_t window_size = 0;
+    lookups_.clear();
     for (; window_size < window_.size() && !current.unapplied_records.empty(); ++window_size) {
       DecodedRecord& decoded = window_[window_size];
       const KeyDigest* known_digest = current.key_record_count < known_digest_count
@@ -217,10 +218,12 @@ size_t Applier::ApplyRecords() {
       }
       if (decoded.collection == CollectionId{}) {
         ++current.key_record_count;
-        core_.keys->Prefetch(decoded.slot, decoded.digest);
+        core_.keys->PrefetchSlot(decoded.slot);
+        lookups_.push_back({decoded.digest, decoded.slot});
       }
       count += 1 + decoded.size / kBytesPerRecordCost;
     }
+    core_.keys->Prefetch(lookups_);
     for (const DecodedRecord& decoded : std::span(window_).first(window_size)) {
       if (is_large) TrackCollection(decoded);
       ApplyRecord(decoded);

@@ -93,6 +93,7 @@ class Applier {
   std::optional<CurrentBatch> current_;
   // Records are decoded and their index entries prefetched one window ahead of their application.
   std::array<DecodedRecord, 32> window_;
+  std::vector<KeyLookup> lookups_;
   Notifier committed_;
   TaskScope scope_;
 };

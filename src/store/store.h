@@ -56,6 +56,11 @@ class Store : private RetainedLog {
     resources_.SetIndexMemoryExhausted(is_exhausted);
   }
 
+  // Overlaps the CPU cache misses of transactions that are about to run.
+  void PrefetchKeys(std::span<const KeyLookup> lookups) const {
+    if (core_.IsReadable()) core_.keys->Prefetch(lookups);
+  }
+
   // ---- Seeding
 
   // Makes an empty store the complete copy of a new shard that owns `slots`.

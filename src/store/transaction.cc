@@ -24,7 +24,7 @@ Status CheckMemberChangeCount(uint64_t member_count) {
 
 Key PrepareKey(Store& store, SlotId slot, std::string_view name) {
   const Key key{name, store.core_.hasher.ComputeDigest(name)};
-  if (store.core_.keys) store.core_.keys->Prefetch(slot, key.digest);
+  if (store.core_.keys) store.core_.keys->PrefetchSlot(slot);
   store.writer_.overlay().Prefetch(key.digest);
   return key;
 }

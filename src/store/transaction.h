@@ -32,7 +32,7 @@ inline constexpr uint64_t kMaxTransactionMemberCount = 128 * 1024;
 // Fails with kLimitExceeded past kMaxTransactionMemberCount.
 Status CheckMemberChangeCount(uint64_t member_count);
 
-// Computes the digest and prefetches the index entry. Call it early for a batch of requests.
+// Computes the digest. Call it early for a batch of requests, and then Store::PrefetchKeys.
 Key PrepareKey(Store& store, SlotId slot, std::string_view name);
 
 struct TransactionOutcome {
