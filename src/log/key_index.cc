@@ -109,6 +109,12 @@ std::optional<PutRecord> KeyIndex::ReadCached(SlotId slot, const KeyDigest& dige
   return PutRecord{slot, item->key, info.type, info.expiry, info.collection, item->value};
 }
 
+uint64_t KeyIndex::GetUncachedSize(SlotId slot, const KeyDigest& digest) const {
+  const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  if (!entry || cache_.Find(entry->cache_position, digest)) return 0;
+  return DecodeSizeClass(entry->size_class);
+}
+
 Task<> KeyIndex::RefreshCachedValues() {
   std::string key;
   std::string value;

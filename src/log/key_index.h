@@ -46,6 +46,8 @@ class KeyIndex {
   // The record of an existing key if it is in memory. Valid until the caller suspends or applies.
   // Its `expiry` may be outdated; Find has the current one.
   std::optional<PutRecord> ReadCached(SlotId slot, const KeyDigest& digest);
+  // The approximate bytes that Read would fetch, or 0 if the key is absent or its value is cached.
+  uint64_t GetUncachedSize(SlotId slot, const KeyDigest& digest) const;
   // The record that is current when the task starts, in one disk read. It points into `storage`.
   Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage);
 

@@ -66,7 +66,8 @@ class RequestPipeline {
     ReplyQueue& replies = session_.replies;
     Store* store = port_.FindStore();
     if (const auto lookups = batch_.requests().lookups(); store != nullptr && lookups.size() > 1) {
-      store->PrefetchKeys(lookups);
+      std::vector<KeyLookup> uncached = store->PrefetchKeys(lookups);
+      if (uncached.size() > 1) co_await store->LoadValues(std::move(uncached));
     }
     for (size_t index = 0; index < batch_.requests().size(); ++index) {
       if (IsOutputFull()) co_await WaitForOutputCapacity();

@@ -56,10 +56,11 @@ class Store : private RetainedLog {
     resources_.SetIndexMemoryExhausted(is_exhausted);
   }
 
-  // Overlaps the CPU cache misses of transactions that are about to run.
-  void PrefetchKeys(std::span<const KeyLookup> lookups) const {
-    if (core_.IsReadable()) core_.keys->Prefetch(lookups);
-  }
+  // Overlaps the CPU cache misses of transactions that are about to run. Returns the distinct keys
+  // whose small values they would read from disk.
+  std::vector<KeyLookup> PrefetchKeys(std::span<const KeyLookup> lookups) const;
+  // Reads those values into the cache concurrently. Takes no lock.
+  Task<> LoadValues(std::vector<KeyLookup> lookups);
 
   // ---- Seeding
 
