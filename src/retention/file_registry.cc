@@ -132,6 +132,13 @@ Task<Result<FileRef>> FileRegistry::AcquireLogSegment(uint64_t size) {
   co_return co_await RunDespiteCancellation(RenameToLogSegment(std::move(segment)));
 }
 
+void FileRegistry::SetRecyclingLimit(size_t segment_count) {
+  max_recycled_count_ = kMaxRecycledSegments + segment_count;
+  // Dropping the reference queues the segment for deletion.
+  while (recycled_.size() > max_recycled_count_ && TakeRecycledSegment(segment_size_)) {
+  }
+}
+
 Task<Result<FileRef>> FileRegistry::RenameToLogSegment(FileRef segment) {
   const FileId id = AllocateId();
   CO_RETURN_IF_ERROR(
@@ -275,7 +282,7 @@ Task<> FileRegistry::RunCollector() {
 Task<Status> FileRegistry::CollectFile(FileId id) {
   const std::shared_ptr<DataFile> file = entries_.at(id).file;
   if (file->kind() == FileKind::kLogSegment && file->file().size() == segment_size_ &&
-      recycled_.size() < kMaxRecycledSegments) {
+      recycled_.size() < max_recycled_count_) {
     recycled_.push_back(file);
     entries_.erase(id);
     co_return {};

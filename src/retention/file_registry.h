@@ -56,7 +56,7 @@ using FileRef = std::shared_ptr<DataFile>;
 
 class FileRegistry {
  public:
-  // Unreferenced log segments that are kept for reuse.
+  // Unreferenced log segments that are kept for reuse, unless SetRecyclingLimit allows more.
   static constexpr size_t kMaxRecycledSegments = 2;
 
   // Opens the data files in `directory`, which it creates if necessary. Ignores other files.
@@ -82,6 +82,8 @@ class FileRegistry {
   // Returns a log segment of `size` bytes under a new, durable name, with every block already
   // written: a recycled segment with its stale content, or else a new one filled with zeros.
   Task<Result<FileRef>> AcquireLogSegment(uint64_t size);
+  // Keeps up to `segment_count` more than kMaxRecycledSegments for reuse, and deletes any excess.
+  void SetRecyclingLimit(size_t segment_count);
   Task<Status> SyncDirectory();
 
   // Ends recovery: from now on unreferenced files are collected in the background.
@@ -136,6 +138,7 @@ class FileRegistry {
   std::vector<FileRef> recovered_files_;
   std::deque<FileId> unreferenced_;
   std::vector<std::shared_ptr<DataFile>> recycled_;
+  size_t max_recycled_count_ = kMaxRecycledSegments;
   size_t collection_waiter_count_ = 0;
   Notifier changed_;
   TaskScope scope_;

@@ -49,6 +49,9 @@ void Checkpointer::Begin() {
                                core_.logged_time,
                                core_.slots.owned_slots(),
                                core_.migration_state};
+  // The next interval probably fills as many segments as this one. Each new one is written twice.
+  core_.files->SetRecyclingLimit(std::min(CountReleasableLogBytes(), log_threshold_bytes_) /
+                                 core_.options.segment_size_bytes);
   core_.keys->Freeze(cut);
   core_.ranges->Freeze();
   freeze_deadline_ = kNoDeadline;

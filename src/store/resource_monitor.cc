@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kUsagePollInterval = 1s;
 constexpr Duration kOverloadPollInterval = 1ms;
+constexpr Duration kSpareSegmentTimeout = 3s;
 // Free space for two log segments and the output of one compaction in each index.
 constexpr uint64_t kReservedSegmentCount = 4;
 // Other copies may share the disk, and each needs room to checkpoint its log. So a copy also
@@ -83,6 +84,7 @@ Status ResourceMonitor::CheckWrite(bool adds_data) const {
 
 Task<> ResourceMonitor::MonitorUsage() {
   std::optional<LogAddress> checked_end;
+  MonotonicTime last_write_time;
   while (!core_.failure) {
     if (ComputeShares() != shares_) ResizeCaches();
     const LogAddress end = core_.log->end().address;
@@ -91,6 +93,10 @@ Task<> ResourceMonitor::MonitorUsage() {
     if (!is_idle || IsDiskSpaceLow()) co_await CheckDiskSpace();
     if (CountUnflushedBytes(core_) > GetUnflushedLimit(core_, free_disk_bytes_) / 2) {
       checkpointer_.RequestToFreeSpace();
+    }
+    if (!is_idle) last_write_time = core_.runtime.Now();
+    if (IsDiskSpaceLow() || core_.runtime.Now() - last_write_time >= kSpareSegmentTimeout) {
+      core_.files->SetRecyclingLimit(0);
     }
 
     const LogAddress next_end = end + core_.options.segment_size_bytes / 2;
