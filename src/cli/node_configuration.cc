@@ -105,6 +105,19 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
        return AssignInRange(output.node.lease_cap_bytes, ParseSize(value), 0, kMaxSizeBytes,
                             FormatSize);
      }},
+    {"commit-interval", "DURATION",
+     "Time for which a busy primary collects requests (default: 1ms)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.group_commit.interval, ParseDuration(value), 0ms, 20ms,
+                            FormatDuration);
+     }},
+    {"group-commit", "MODE",
+     "adaptive, or fixed to always wait for the interval (default: adaptive)",
+     [](Value value, Output output) -> Status {
+       output.node.group_commit.is_adaptive = value == "adaptive";
+       if (value == "adaptive" || value == "fixed") return {};
+       return MakeError(ErrorCode::kInvalidArgument, "expected adaptive or fixed, got {:?}", value);
+     }},
     {"checkpoint-interval", "DURATION", "Time between the checkpoints of a copy (default: 120s)",
      [](Value value, Output output) {
        return AssignInRange(output.node.checkpoint_interval, ParseDuration(value), 10ms, 24h,
@@ -265,6 +278,8 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
                     {"advertise", node.advertised_host},
                     {"memory", static_cast<int64_t>(node.memory_bytes)},
                     {"lease-cap", static_cast<int64_t>(node.lease_cap_bytes)},
+                    {"commit-interval", fmt::format("{}ms", node.group_commit.interval / 1ms)},
+                    {"group-commit", node.group_commit.is_adaptive ? "adaptive" : "fixed"},
                     {"checkpoint-interval", fmt::format("{}ms", node.checkpoint_interval / 1ms)},
                     {"scrub-interval", fmt::format("{}ms", node.scrub_interval / 1ms)},
                     {"repair-delay", fmt::format("{}ms", node.repair_delay / 1ms)},

@@ -23,11 +23,13 @@ Leader::Leader(CopyContext& context, const ShardMetadata& metadata, ReplyBarrier
       barriers_(barriers),
       role_changed_(role_changed),
       quorum_changed_(context.runtime),
+      round_requested_(context.runtime),
       scope_(context.runtime) {
   store_.AppendEpochRecord(epoch);
   epoch_record_end_ = store_.log().end().address;
   barriers_.BeginEpoch(epoch);
   scope_.Spawn(WatchStore());
+  scope_.Spawn(ReleaseRounds());
   scope_.Spawn(RunTicks());
 }
 
@@ -66,7 +68,7 @@ ReplyBarrier Leader::CreateBarrier(LogAddress required_address, bool has_writes)
   if (has_writes) return {state_.epoch, required_address, 0};
   if (state_.requested_round == state_.started_round) {
     ++state_.requested_round;
-    state_.has_output.NotifyAll();
+    round_requested_.NotifyAll();
   }
   return {state_.epoch, required_address, state_.requested_round};
 }
@@ -121,6 +123,15 @@ Task<> Leader::WatchStore() {
     AdvanceCommit();
     state_.has_output.NotifyAll();
     co_await store_.progress().Wait();
+  }
+}
+
+Task<> Leader::ReleaseRounds() {
+  while (true) {
+    while (state_.sendable_round == state_.requested_round) co_await round_requested_.Wait();
+    co_await store_.commit_group().WaitForEnd();
+    state_.sendable_round = state_.requested_round;
+    state_.has_output.NotifyAll();
   }
 }
 

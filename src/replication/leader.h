@@ -58,6 +58,7 @@ class Leader {
   };
 
   Task<> WatchStore();
+  Task<> ReleaseRounds();
   Task<> RunTicks();
   void AdvanceCommit();
   void UpdatePeers();
@@ -69,6 +70,7 @@ class Leader {
   ReplyBarriers& barriers_;
   Notifier& role_changed_;
   Notifier quorum_changed_;
+  Notifier round_requested_;
   LogAddress epoch_record_end_;
   bool is_serving_ = false;
   bool has_stopped_serving_ = false;

@@ -64,7 +64,7 @@ StreamAppend LogSender::PrepareMessage(const StreamAppend& previous) const {
   const bool is_counted = leader_.quorum.counted_voters().contains(follower_.copy);
   return {.commit_address = store_.commit_address(),
           .is_activated = leader_.is_activated,
-          .round = is_counted ? leader_.requested_round : previous.round,
+          .round = is_counted ? leader_.sendable_round : previous.round,
           .answered_read_request = store_.commit_address() >= read_index_
                                        ? read_request_
                                        : previous.answered_read_request};

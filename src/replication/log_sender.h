@@ -24,6 +24,7 @@ struct LeaderState {
   bool is_activated = false;
   // A round starts when it is first sent. Requests that arrive later need the next one.
   uint64_t requested_round = 0;
+  uint64_t sendable_round = 0;  // Follows requested_round when a commit group ends.
   uint64_t started_round = 0;
   std::vector<LogLease> log_leases;
   uint64_t log_leases_version = 0;

@@ -69,6 +69,7 @@ class RequestPipeline {
       std::vector<KeyLookup> uncached = store->PrefetchKeys(lookups);
       if (uncached.size() > 1) co_await store->LoadValues(std::move(uncached));
     }
+    if (store != nullptr) store->commit_group().RecordArrival(commit_group_client_);
     for (size_t index = 0; index < batch_.requests().size(); ++index) {
       if (IsOutputFull()) co_await WaitForOutputCapacity();
       if (replies.is_closed()) co_return;
@@ -165,6 +166,7 @@ class RequestPipeline {
   ClientSession& session_;
   ClientPort& port_;
   Runtime& runtime_;
+  CommitGroup::Client commit_group_client_;
   RequestBatch batch_;
   MemoryReservation input_reservation_{port_.context.counters.client_memory};
   size_t work_since_yield_ = 0;

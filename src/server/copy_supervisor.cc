@@ -137,7 +137,8 @@ Task<Status> CopySupervisor::RunCopyOnce(HostedCopy& copy) {
                 .segment_size_bytes = node.segment_size_bytes,
                 .checkpoint_interval = node.checkpoint_interval,
                 .memory_budget_bytes =
-                    ComputeMemoryShare(node.memory_bytes, 0, copies_.size()).share_bytes}};
+                    ComputeMemoryShare(node.memory_bytes, 0, copies_.size()).share_bytes,
+                .group_commit = node.group_commit}};
   co_return co_await loop_.CallOnLoop<Status>(
       copy.loop_index, [options](NodeLoop& loop) { return RunCopy(loop, options); });
 }

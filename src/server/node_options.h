@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "server/node_security.h"
+#include "store/store_options.h"
 
 namespace pinkv {
 
@@ -23,6 +24,7 @@ struct NodeOptions {
   uint16_t port = 7000;
   uint64_t memory_bytes = 2 * kGiB;
   uint64_t lease_cap_bytes = 10 * kGiB;
+  GroupCommitOptions group_commit;
   Duration checkpoint_interval = 120s;
   Duration scrub_interval = 168h;
   Duration repair_delay = 10min;

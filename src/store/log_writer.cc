@@ -10,7 +10,7 @@
 namespace pinkv {
 namespace {
 
-// A batch of this size is appended without waiting for the end of the turn.
+// A batch of this size is appended without waiting for the end of the commit group.
 constexpr size_t kMaxOpenBatchBytes = 64 * kKiB;
 constexpr size_t kMaxSpareWriteSetCount = 4;
 constexpr UnixMillis kNoTimeLimit = std::numeric_limits<UnixMillis>::max();
@@ -47,7 +47,7 @@ LogWriter::LogWriter(StoreCore& core, TransactionTable& transactions, ImportTabl
       imports_(imports),
       batch_opened_(core.runtime),
       scope_(core.runtime) {
-  scope_.Spawn(SealBatchesAtEndOfTurn());
+  scope_.Spawn(SealBatchesAtEndOfGroup());
 }
 
 void LogWriter::Start() {
@@ -173,10 +173,10 @@ Task<Result<LogAddress>> LogWriter::DeleteAllKeys() {
   }
 }
 
-Task<> LogWriter::SealBatchesAtEndOfTurn() {
+Task<> LogWriter::SealBatchesAtEndOfGroup() {
   while (true) {
     while (!is_batch_open_) co_await batch_opened_.Wait();
-    co_await core_.runtime.WaitForEndOfTurn();
+    co_await core_.commit_group.WaitForEnd();
     SealBatch();
   }
 }

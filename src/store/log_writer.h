@@ -58,7 +58,7 @@ class LogWriter {
     SlotSet held_slots;
   };
 
-  Task<> SealBatchesAtEndOfTurn();
+  Task<> SealBatchesAtEndOfGroup();
   void OpenBatch();
   void SealBatch();
   void AppendToLog(bool has_control_record, std::string_view records);

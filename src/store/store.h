@@ -105,6 +105,7 @@ class Store : private RetainedLog {
   bool is_writing() const { return core_.is_writing; }
   // The end of the log once the open batch is appended, which happens without further calls.
   LogAddress GetPendingEnd() const { return writer_.GetPendingEnd(); }
+  CommitGroup& commit_group() { return core_.commit_group; }
   // True while uncommitted or unflushed data is at its limit. New writes wait for progress().
   bool IsOverloaded() const { return resources_.IsOverloaded(); }
   // Logs the current time if keys can expire and the logged time is stale. Returns the address that

@@ -11,6 +11,7 @@
 #include "log/record_log.h"
 #include "range/range_index.h"
 #include "retention/lease_registry.h"
+#include "store/commit_group.h"
 #include "store/key.h"
 #include "store/slot_table.h"
 #include "store/store_options.h"
@@ -61,6 +62,7 @@ struct StoreCore {
   StorageContext context;
   Notifier progress{runtime};
   Notifier state_changed{runtime};
+  CommitGroup commit_group{runtime, options.group_commit};
 
   StoreState state = StoreState::kEmpty;
   std::optional<Error> failure;

@@ -8,12 +8,21 @@
 
 namespace pinkv {
 
+struct GroupCommitOptions {
+  // The time for which a busy primary collects requests. 0 commits at the end of every turn.
+  Duration interval = 1ms;
+  // False always waits for the interval, which bounds a copy's log writes per second. That is off
+  // by default because it slows a serial client. Use it under an IOPS cap: journal/group-commit.md.
+  bool is_adaptive = true;
+};
+
 struct StoreOptions {
   std::string directory;
   std::string hash_seed;  // Cluster-wide secret.
   uint64_t segment_size_bytes = 64 * kMiB;
   Duration checkpoint_interval = 120s;
   uint64_t memory_budget_bytes = 256 * kMiB;
+  GroupCommitOptions group_commit;
 };
 
 // The numeric values are part of the manifest format.
