@@ -1,0 +1,138 @@
+"""Measures the primary's CPU time for commands of each family, on small and on large values."""
+
+import random
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from statistics import median
+
+from benchmarks.systems import Environment, System, start_system
+from harness import Connection, encode_request
+
+# (members of a collection, bytes of a string)
+SIZES = ((16, 64), (100_000, 65_536))
+# $member is a random existing member, $rank a random rank and $value a string.
+COMMANDS = (
+    "SET {k}string $value",
+    "GET {k}string",
+    "MGET {k}string {k}counter",
+    "GETRANGE {k}string 8 15",
+    "SETRANGE {k}string 8 patch",
+    "STRLEN {k}string",
+    "INCR {k}counter",
+    "EXISTS {k}hash",
+    "EXPIRE {k}hash 100000",
+    "HSET {k}hash $member $rank",
+    "HGET {k}hash $member",
+    "HINCRBY {k}hash $member 1",
+    "HSCAN {k}hash 0 COUNT 100",
+    "HGETALL {k}hash",
+    "SADD {k}set $member",
+    "SISMEMBER {k}set $member",
+    "SRANDMEMBER {k}set",
+    "SINTERCARD 2 {k}set {k}other",
+    "SUNIONSTORE {k}union {k}set {k}other",
+    "ZADD {k}zset $rank $member",
+    "ZSCORE {k}zset $member",
+    "ZRANK {k}zset $member",
+    "ZCOUNT {k}zset $rank inf",
+    "ZRANGE {k}zset $rank $rank",
+    "ZRANGEBYSCORE {k}zset $rank inf LIMIT 0 10",
+    "COPY {k}zset {k}copy REPLACE",
+)
+MAX_BATCH_SIZE = 4096
+MIN_SAMPLE_SECONDS = 0.008
+_END_MARKER = b"end-of-batch"
+
+
+def _fill_collections(connection: Connection, member_count: int) -> None:
+    for first in range(0, member_count, 1000):
+        ranks = range(first, min(first + 1000, member_count))
+        members = [f"member:{rank}" for rank in ranks]
+        pairs = list(zip(members, map(str, ranks), strict=True))
+        connection.execute_command("HSET", "{k}hash", *(item for pair in pairs for item in pair))
+        connection.execute_command(
+            "ZADD", "{k}zset", *(item for pair in pairs for item in pair[::-1])
+        )
+        connection.execute_command("SADD", "{k}set", *members)
+        connection.execute_command("SADD", "{k}other", *members[::2])
+
+
+def _read_cpu_nanoseconds(pid: int) -> int:
+    """Returns the time of the busiest thread, which executes the commands."""
+    times = []
+    for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+        try:
+            times.append(int(path.read_text().split()[0]))
+        except (FileNotFoundError, ProcessLookupError):
+            continue
+    return max(times)
+
+
+def _run_batch(connection: Connection, requests: bytes) -> None:
+    """Discards the replies without parsing them, so that the client keeps up with the server."""
+    data = requests + encode_request("ECHO", _END_MARKER)
+    sender = threading.Thread(target=connection.socket.sendall, args=(data,))
+    sender.start()
+    tail = b""
+    while not tail.endswith(_END_MARKER + b"\r\n"):
+        if not (received := connection.socket.recv(1 << 20)):
+            raise ConnectionError("the server closed the connection")
+        tail = (tail + received[-32:])[-32:]
+    sender.join()
+
+
+def _measure_command(system: System, template: str, member_count: int, value_size: int) -> float:
+    """Returns microseconds per command."""
+    generator = random.Random()
+    value = generator.randbytes(value_size)
+
+    def draw_arguments() -> list[str | bytes]:
+        fields: dict[str, str | bytes] = {
+            "$member": f"member:{generator.randrange(member_count)}",
+            "$rank": str(generator.randrange(member_count)),
+            "$value": value,
+        }
+        return [fields.get(word, word) for word in template.split()]
+
+    with Connection(system.primary_address) as connection:
+        # Raises if the system rejects the command.
+        connection.execute_command(*draw_arguments())
+        batch_size = 1
+        while True:
+            requests = b"".join(encode_request(*draw_arguments()) for _ in range(batch_size))
+            start_nanoseconds = _read_cpu_nanoseconds(system.pids[0])
+            _run_batch(connection, requests)
+            # The kernel updates a thread's time when it blocks.
+            time.sleep(0.001)
+            seconds = (_read_cpu_nanoseconds(system.pids[0]) - start_nanoseconds) / 1e9
+            if seconds >= MIN_SAMPLE_SECONDS or batch_size == MAX_BATCH_SIZE:
+                return 1e6 * seconds / batch_size
+            batch_size *= 8
+
+
+def time_commands(
+    environment: Environment, specifications: Sequence[str], repeat_count: int
+) -> Iterator[str]:
+    with ExitStack() as resources:
+        systems = [
+            resources.enter_context(start_system(environment, item, ["--memory=512MiB"]))
+            for item in specifications
+        ]
+        columns: dict[str, list[str]] = {template: [] for template in COMMANDS}
+        for size in SIZES:
+            for system in systems:
+                with Connection(system.primary_address) as connection:
+                    _fill_collections(connection, size[0])
+            for template in COMMANDS:
+                runs = [
+                    [_measure_command(system, template, *size) for system in systems]
+                    for _ in range(repeat_count)
+                ]
+                medians = (f"{median(times):.2f}" for times in zip(*runs, strict=True))
+                columns[template].append(" ".join(medians))
+        yield f"us per command for {', '.join(specifications)}: small; large"
+        for template, cells in columns.items():
+            yield f"{template.split()[0]} {'; '.join(cells)}"

@@ -1,0 +1,89 @@
+"""The loads that run on every system, alternately."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from statistics import median
+
+from benchmarks.systems import Environment, Sample, start_system
+
+UNPIPELINED = "--connections=512 --pipeline=1"
+PIPELINED = "--connections=64 --pipeline=16"
+
+
+@dataclass(frozen=True)
+class Dataset:
+    """Flags of pinkv-bench. A load's flags follow those of the dataset."""
+
+    flags: str
+    loads: Mapping[str, str]
+    # The limit of each pinkv node. It holds the whole dataset.
+    memory: str = "512MiB"
+
+
+STRING_FLAGS = "--workload=set --value-size=256 --keys=200000"
+DATASETS = {
+    "strings": Dataset(
+        STRING_FLAGS,
+        {
+            "set": UNPIPELINED,
+            "set-pipelined": PIPELINED,
+            "get": f"--workload=get {UNPIPELINED}",
+            "get-pipelined": f"--workload=get {PIPELINED}",
+            "hot-shard": "--rate=83000",
+        },
+    ),
+    "group-commit": Dataset(
+        STRING_FLAGS,
+        {
+            "1-client": "--connections=1 --pipeline=1",
+            "16-clients": "--connections=16 --pipeline=1",
+            "open-loop": "--workload=set,get --rate=50000",
+        },
+    ),
+    "carts": Dataset("--workload=cart --keys=50000", {"cart": UNPIPELINED, "cart-pipelined": ""}),
+    "sessions": Dataset(
+        "--workload=session --keys=50000", {"session": UNPIPELINED, "session-pipelined": ""}
+    ),
+    "counter": Dataset("--workload=incr", {"hot-key": "--rate=50000"}),
+    "leaderboard": Dataset(
+        "--workload=zincrby --members=10000000",
+        {"zincrby": "", "zrevrank": "--workload=zrevrank", "top100": "--workload=top100"},
+        memory="2GiB",
+    ),
+}
+
+
+def format_samples(samples: Sequence[Sample]) -> str:
+    """Returns the rate of each run, and the medians of the other figures."""
+    rates = " ".join(f"{sample.requests_per_second / 1000:.4g}" for sample in samples)
+    primary_us = median(1e6 * item.cpu_seconds[0] / item.request_count for item in samples)
+    total_us = median(1e6 * sum(item.cpu_seconds) / item.request_count for item in samples)
+    latencies = "/".join(
+        f"{median(sample.get_latency_ms(percentile) for sample in samples):.3g}"
+        for percentile in ("p50", "p99", "p999")
+    )
+    return f"{rates} k/s, {primary_us:.3g}/{total_us:.3g} us, {latencies} ms"
+
+
+def compare_systems(
+    environment: Environment,
+    specifications: Sequence[str],
+    dataset: Dataset,
+    load_names: Sequence[str],
+    repeat_count: int,
+) -> Iterator[str]:
+    dataset_flags = dataset.flags.split()
+    with ExitStack() as resources:
+        systems = [
+            resources.enter_context(start_system(environment, item, [f"--memory={dataset.memory}"]))
+            for item in specifications
+        ]
+        with ThreadPoolExecutor(len(systems)) as pool:
+            list(pool.map(lambda system: system.preload(dataset_flags), systems))
+        for name in load_names:
+            flags = [*dataset_flags, *dataset.loads[name].split()]
+            runs = [[item.measure_load(*flags) for item in systems] for _ in range(repeat_count)]
+            for system, *samples in zip(systems, *runs, strict=True):
+                yield f"{name} {system.label}: {format_samples(samples)}"

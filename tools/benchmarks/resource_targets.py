@@ -1,0 +1,105 @@
+"""The targets that have no peer: disk reads, memory, disk use, scaling and overload."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from benchmarks.comparison import STRING_FLAGS, format_samples
+from benchmarks.options import MIB
+from benchmarks.systems import Environment, System, start_system
+from harness import JsonObject
+from harness.process import read_peak_resident_bytes
+
+KEY_COUNT = 2_000_000
+MEMBER_COUNT = 10_000_000
+OVERWRITE_COUNT = 5
+# The segment size keeps its ratio to the data, as in bench/moving-shard.
+SMALL_NODE_FLAGS = ("--memory=192MiB", "--segment-size=4MiB")
+OVERLOAD_MEMORY_MIB = 512
+
+
+def _get_primary_status(system: System) -> JsonObject:
+    assert system.cluster
+    return system.cluster.get_primary(0)
+
+
+def _read_written_bytes(pid: int) -> int:
+    fields = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+    return int(fields["write_bytes"])
+
+
+def measure_overwrites(environment: Environment, specification: str) -> Iterator[str]:
+    flags = [*STRING_FLAGS.split(), f"--keys={KEY_COUNT}", "--zipf=0", "--slots=0-67"]
+    with start_system(environment, specification, SMALL_NODE_FLAGS) as system:
+        system.preload(flags)
+        # Lets the last checkpoint finish, because its reads would be counted.
+        time.sleep(1)
+        status = _get_primary_status(system)
+        # So far the log holds each key once.
+        live_bytes = status["end_address"]
+        yield f"index {status['index_memory_bytes'] / KEY_COUNT:.1f} B/key"
+        sample = system.measure_load(*flags, "--workload=get", "--connections=1")
+        reads = sample.disk_read_count / sample.request_count
+        yield f"uniform GET {reads:.2f} reads, {format_samples([sample])}"
+
+        start_written_bytes = _read_written_bytes(system.pids[0])
+        samples, disk_ratios = [], []
+        while status["end_address"] < (1 + OVERWRITE_COUNT) * live_bytes:
+            samples.append(system.measure_load(*flags))
+            status = _get_primary_status(system)
+            disk_ratios.append(status["disk_bytes"] / live_bytes)
+        written_bytes = _read_written_bytes(system.pids[0]) - start_written_bytes
+        amplification = written_bytes / (status["end_address"] - live_bytes)
+        yield f"uniform SET {format_samples(samples)}"
+        yield f"disk/live {disk_ratios[-1]:.2f}, peak {max(disk_ratios):.2f}"
+        yield f"write amplification {amplification:.2f}"
+
+
+def measure_cold_ranks(environment: Environment, specification: str) -> Iterator[str]:
+    flags = ["--workload=zincrby", f"--members={MEMBER_COUNT}", "--zipf=0"]
+    with start_system(environment, specification, ["--memory=192MiB"]) as system:
+        system.preload(flags)
+        system.measure_load(*flags, "--zipf=0.99")
+        # The warm-up lets merges finish, because their reads would be counted.
+        sample = system.measure_load(*flags, "--workload=zrevrank", "--warmup=4s")
+        yield f"index {_get_primary_status(system)['index_memory_bytes'] / MEMBER_COUNT:.2f} B/member"
+        reads = sample.disk_read_count / sample.request_count
+        yield f"uniform ZREVRANK {reads:.2f} reads, {format_samples([sample])}"
+
+
+def measure_scaling(environment: Environment, specification: str) -> Iterator[str]:
+    for loop_count in (1, 2, 4, 8):
+        node_flags = [f"--memory={256 * loop_count}MiB", "--segment-size=16MiB"]
+        flags = [*STRING_FLAGS.split(), f"--keys={100_000 * loop_count}", "--threads=8"]
+        with start_system(environment, specification, node_flags, loop_count) as system:
+            system.preload(flags)
+            start_time = time.monotonic()
+            start_bytes = sum(map(_read_written_bytes, system.pids))
+            sample = system.measure_load(*flags, "--warmup=2s")
+            written_bytes = sum(map(_read_written_bytes, system.pids)) - start_bytes
+            disk_rate = written_bytes / (time.monotonic() - start_time)
+            yield f"{loop_count} loops {format_samples([sample])}, disk {disk_rate / 1e6:.0f} MB/s"
+
+
+def measure_overload(environment: Environment, specification: str) -> Iterator[str]:
+    flags = STRING_FLAGS.split()
+    with start_system(environment, specification, [f"--memory={OVERLOAD_MEMORY_MIB}MiB"]) as system:
+        assert system.cluster
+        system.preload(flags)
+        start_epoch = system.cluster.get_status()["shards"][0]["epoch"]
+        peak_rate = system.measure_load(*flags, "--warmup=3s").requests_per_second
+        sample = system.measure_load(*flags, f"--rate={round(2 * peak_rate)}")
+        failover_count = system.cluster.get_status()["shards"][0]["epoch"] - start_epoch
+        peak_mib = max(map(read_peak_resident_bytes, system.pids)) / MIB
+        yield (
+            f"goodput {sample.requests_per_second / peak_rate:.0%} of {peak_rate / 1000:.0f} k/s, "
+            f"peak {peak_mib:.0f} of {OVERLOAD_MEMORY_MIB} MiB, {failover_count} failovers"
+        )
+
+
+RESOURCE_TARGETS = {
+    "overwrite": measure_overwrites,
+    "cold-rank": measure_cold_ranks,
+    "scaling": measure_scaling,
+    "overload": measure_overload,
+}
