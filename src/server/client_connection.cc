@@ -64,7 +64,7 @@ class RequestPipeline {
 
   Task<> ExecuteBatch() {
     ReplyQueue& replies = session_.replies;
-    Store* store = port_.FindStore();
+    Store* store = session_.access.is_authenticated() ? port_.FindStore() : nullptr;
     if (const auto lookups = batch_.requests().lookups(); store != nullptr && lookups.size() > 1) {
       std::vector<KeyLookup> uncached = store->PrefetchKeys(lookups);
       if (uncached.size() > 1) co_await store->LoadValues(std::move(uncached));
