@@ -16,6 +16,8 @@ constexpr Duration kMaxSleepDuration = 10ms;
 // A repair counts as running for this long after a step.
 constexpr Duration kRepairIdleTimeout = 500ms;
 constexpr auto kRepairIndex = static_cast<size_t>(WorkClass::kRepair);
+// The time constant of the moving average of required work.
+constexpr double kRequiredRateWindowSeconds = 0.25;
 
 bool IsTransfer(size_t class_index) {
   const auto work_class = static_cast<WorkClass>(class_index);
@@ -52,6 +54,12 @@ void BackgroundScheduler::ReportRoundTrip(Runtime& runtime, Duration round_trip)
   const std::lock_guard lock(mutex_);
   ServeUntil(runtime.Now());
   link_controller_.RecordLatency(served_until_, round_trip);
+}
+
+void BackgroundScheduler::ReportRequiredWork(Runtime& runtime, uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(runtime.Now());
+  required_rate_ += static_cast<double>(byte_count) / kRequiredRateWindowSeconds;
 }
 
 double BackgroundScheduler::EnqueueStep(MonotonicTime now, size_t class_index,
@@ -95,7 +103,8 @@ BackgroundScheduler::PerClass BackgroundScheduler::ComputeClassRates() const {
   const double transfer_rate =
       std::min(std::max(transfer_share, min_transfer_rate_), max_transfer_rate_);
   // A transfer waits for checkpoints, and its receiver has to flush the tail that it spooled.
-  const double local_rate = std::max(total_rate - transfer_share, min_transfer_rate_);
+  const double local_rate =
+      std::max({total_rate - transfer_share, min_transfer_rate_, required_rate_});
   PerClass rates{};
   for (size_t index = 0; index < kClassCount; ++index) {
     if (GetBacklog(index) <= 0) continue;
@@ -127,6 +136,8 @@ void BackgroundScheduler::ServeUntil(MonotonicTime now) {
     }
     remaining_seconds -= seconds;
   }
+  required_rate_ *=
+      std::max(0.0, 1 - ToFractionalSeconds(now - served_until_) / kRequiredRateWindowSeconds);
   served_until_ = now;
 }
 

@@ -43,6 +43,10 @@ class BackgroundScheduler {
   void ReportCommitLatency(Runtime& runtime, Duration latency);
   // Both ends of a log stream call it. A rising round trip slows only the transfers.
   void ReportRoundTrip(Runtime& runtime, Duration round_trip);
+  // Reports background I/O that a log write has made necessary. Flushes, compactions and
+  // maintenance together get at least the recent rate of such bytes, because writes would otherwise
+  // stall.
+  void ReportRequiredWork(Runtime& runtime, uint64_t byte_count);
 
  private:
   static constexpr size_t kClassCount = static_cast<size_t>(WorkClass::kMaintenance) + 1;
@@ -69,6 +73,7 @@ class BackgroundScheduler {
   RateController link_controller_{kMinLinkRate, 1ms};
   MonotonicTime served_until_;
   MonotonicTime repair_active_until_;
+  double required_rate_ = 0;
   // Both are cumulative.
   PerClass requested_bytes_{};
   PerClass served_bytes_{};

@@ -50,6 +50,7 @@ class LogSegment {
 
   // The most bytes that the next Append accepts; 0 if the segment is full.
   size_t GetAppendCapacity() const;
+  bool IsQuarterFull() const { return 4 * block_ends_.size() >= GetSealIndex(); }
   // Appends the concatenation of `pieces` in one durable write. The first call writes the header
   // too. `scratch` is grown as needed. After an error, only the same call may be repeated.
   Task<Status> Append(std::span<const std::string_view> pieces, Buffer& scratch);

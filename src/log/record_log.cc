@@ -11,6 +11,9 @@ namespace {
 constexpr uint64_t kInitialSegmentBytes = kMiB;
 // Offsets within a segment have 32 bits.
 constexpr uint64_t kMaxSegmentBytes = 2 * kGiB;
+// Background bytes per logged byte. A checkpoint reads the log and may copy all of it.
+constexpr uint64_t kRequiredWorkRatio = 2;
+constexpr uint64_t kUrgentWorkRatio = 16;
 
 uint64_t LimitSegmentSize(const StorageContext& context, uint64_t size) {
   return AlignDown(std::min({size, context.segment_size_bytes, kMaxSegmentBytes}), kBlockSize);
@@ -256,6 +259,10 @@ Task<Status> RecordLog::AppendToSegment(LogSegment& segment) {
   Runtime& runtime = context_.runtime;
   const size_t size = std::min(end().address - written_address_, segment.GetAppendCapacity());
   tail_.GetPieces(written_address_, size, write_pieces_);
+  const bool is_spare_late = !spare_file_ && segment.IsQuarterFull();
+  const bool is_urgent = is_spare_late || context_.is_background_work_urgent;
+  context_.scheduler.ReportRequiredWork(
+      runtime, AlignUp(size, kBlockSize) * (is_urgent ? kUrgentWorkRatio : kRequiredWorkRatio));
   while (true) {
     const MonotonicTime start_time = runtime.Now();
     Status status = co_await segment.Append(write_pieces_, write_buffer_);

@@ -27,6 +27,8 @@ struct StorageContext {
   uint64_t flush_buffer_bytes = kMaxFlushBufferBytes;
   // No client waits for a copy that is being synced, so its latency does not pace anything.
   bool is_seeding = false;
+  // Set while writes will soon have to wait for a checkpoint or a merge.
+  bool is_background_work_urgent = false;
 };
 
 }  // namespace pinkv

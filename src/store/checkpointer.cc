@@ -72,6 +72,9 @@ void Checkpointer::BeginIfDue() {
 }
 
 void Checkpointer::HandleAppliedBatch() {
+  core_.context.is_background_work_urgent =
+      core_.applied.address - cut_ > log_threshold_bytes_ / 2 * 3 ||
+      core_.ranges->IsNearlyOverloaded();
   if (frozen_) return;
   // Each commit is padded to a block, so small batches fill segments faster than addresses.
   is_requested_ |= core_.applied.address - cut_ >= log_threshold_bytes_ ||
