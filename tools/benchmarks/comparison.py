@@ -1,12 +1,12 @@
 """The loads that run on every system, alternately."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from dataclasses import dataclass
 from statistics import median
 
-from benchmarks.systems import Environment, Sample, start_system
+from benchmarks.systems import Environment, Sample, System, start_system
 
 UNPIPELINED = "--connections=512 --pipeline=1"
 PIPELINED = "--connections=64 --pipeline=16"
@@ -75,13 +75,18 @@ def compare_systems(
     repeat_count: int,
 ) -> Iterator[str]:
     dataset_flags = dataset.flags.split()
-    with ExitStack() as resources:
-        systems = [
-            resources.enter_context(start_system(environment, item, [f"--memory={dataset.memory}"]))
-            for item in specifications
-        ]
-        with ThreadPoolExecutor(len(systems)) as pool:
-            list(pool.map(lambda system: system.preload(dataset_flags), systems))
+    # A peer exits with the thread that started it, so the pool outlives the systems.
+    with ThreadPoolExecutor(len(specifications)) as pool, ExitStack() as resources:
+
+        def prepare_system(specification: str) -> System:
+            node_flags = [f"--memory={dataset.memory}"]
+            system = resources.enter_context(start_system(environment, specification, node_flags))
+            system.preload(dataset_flags)
+            return system
+
+        futures = [pool.submit(prepare_system, item) for item in specifications]
+        wait(futures)
+        systems = [future.result() for future in futures]
         for name in load_names:
             flags = [*dataset_flags, *dataset.loads[name].split()]
             runs = [[item.measure_load(*flags) for item in systems] for _ in range(repeat_count)]
