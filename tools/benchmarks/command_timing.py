@@ -3,13 +3,15 @@
 import random
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from statistics import median
 
 from benchmarks.systems import Environment, System, start_system
 from harness import Connection, encode_request
+from harness.resp import Argument
 
 # (members of a collection, bytes of a string)
 SIZES = ((16, 64), (100_000, 65_536))
@@ -84,19 +86,15 @@ def _run_batch(connection: Connection, requests: bytes) -> None:
     sender.join()
 
 
-def _measure_command(system: System, template: str, member_count: int, value_size: int) -> float:
-    """Returns microseconds per command."""
-    generator = random.Random()
-    value = generator.randbytes(value_size)
+def _draw_arguments(template: str, choices: Mapping[str, Sequence[Argument]]) -> list[Argument]:
+    return [random.choice(choices.get(word, [word])) for word in template.split()]
 
-    def draw_arguments() -> list[str | bytes]:
-        fields: dict[str, str | bytes] = {
-            "$member": f"member:{generator.randrange(member_count)}",
-            "$rank": str(generator.randrange(member_count)),
-            "$value": value,
-        }
-        return [fields.get(word, word) for word in template.split()]
 
+def _measure_command(
+    system: System, template: str, choices: Mapping[str, Sequence[Argument]]
+) -> float:
+    """Returns microseconds per command. `choices` has the values of the placeholders."""
+    draw_arguments = partial(_draw_arguments, template, choices)
     with Connection(system.primary_address) as connection:
         # Raises if the system rejects the command.
         connection.execute_command(*draw_arguments())
@@ -113,6 +111,21 @@ def _measure_command(system: System, template: str, member_count: int, value_siz
             batch_size *= 8
 
 
+def time_queries_after_removal(system: System, key: str) -> str:
+    """Removes the top million members of `key`, except for 100 that are scattered among them."""
+    with Connection(system.primary_address) as connection:
+        for survivor_count in range(1, 101):
+            connection.execute_command(
+                "ZREMRANGEBYRANK", key, -survivor_count - 10_000, -survivor_count - 1
+            )
+        choices = {"$member": connection.execute_command("ZRANDMEMBER", key, 500)}
+    templates = (f"ZREVRANK {key} $member", f"ZREVRANGE {key} 0 99 WITHSCORES")
+    times = [
+        median(_measure_command(system, item, choices) for _ in range(5)) for item in templates
+    ]
+    return "zrevrank {:.2f} us, top100 {:.2f} us".format(*times)
+
+
 def time_commands(
     environment: Environment, specifications: Sequence[str], repeat_count: int
 ) -> Iterator[str]:
@@ -122,13 +135,18 @@ def time_commands(
             for item in specifications
         ]
         columns: dict[str, list[str]] = {template: [] for template in COMMANDS}
-        for size in SIZES:
+        for member_count, value_size in SIZES:
+            choices: dict[str, Sequence[Argument]] = {
+                "$member": [f"member:{rank}" for rank in range(member_count)],
+                "$rank": range(member_count),
+                "$value": [random.randbytes(value_size)],
+            }
             for system in systems:
                 with Connection(system.primary_address) as connection:
-                    _fill_collections(connection, size[0])
+                    _fill_collections(connection, member_count)
             for template in COMMANDS:
                 runs = [
-                    [_measure_command(system, template, *size) for system in systems]
+                    [_measure_command(system, template, choices) for system in systems]
                     for _ in range(repeat_count)
                 ]
                 medians = (f"{median(times):.2f}" for times in zip(*runs, strict=True))

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from statistics import median
 
+from benchmarks.command_timing import time_queries_after_removal
 from benchmarks.systems import Environment, Sample, System, start_system
 
 UNPIPELINED = "--connections=512 --pipeline=1"
@@ -18,10 +19,11 @@ class Dataset:
 
     flags: str
     loads: Mapping[str, str]
-    # The limit of each pinkv node. It holds the whole dataset.
+    # The limit of each pinkv node.
     memory: str = "512MiB"
 
 
+LEADERBOARD_KEY = "leaderboard"
 STRING_FLAGS = "--workload=set --value-size=256 --keys=200000"
 DATASETS = {
     "strings": Dataset(
@@ -46,9 +48,17 @@ DATASETS = {
     "sessions": Dataset(
         "--workload=session --keys=50000", {"session": UNPIPELINED, "session-pipelined": ""}
     ),
+    "mixed": Dataset(
+        "--keys=50000 --members=100000", {"mixed": "", "mixed-open-loop": "--rate=30000"}
+    ),
+    "uncached": Dataset(
+        "--workload=get --value-size=1024 --keys=200000 --zipf=0",
+        {"cold-pipeline": "--connections=1"},
+        memory="96MiB",
+    ),
     "counter": Dataset("--workload=incr", {"hot-key": "--rate=50000"}),
     "leaderboard": Dataset(
-        "--workload=zincrby --members=10000000",
+        f"--workload=zincrby --members=10000000 --leaderboard-key={LEADERBOARD_KEY}",
         {"zincrby": "", "zrevrank": "--workload=zrevrank", "top100": "--workload=top100"},
         memory="2GiB",
     ),
@@ -82,6 +92,8 @@ def compare_systems(
             node_flags = [f"--memory={dataset.memory}"]
             system = resources.enter_context(start_system(environment, specification, node_flags))
             system.preload(dataset_flags)
+            # Fills the caches: a virtual machine's first access to a page is slow.
+            system.measure_load(*dataset_flags, f"--duration={2 * environment.duration_seconds}s")
             return system
 
         futures = [pool.submit(prepare_system, item) for item in specifications]
@@ -92,3 +104,6 @@ def compare_systems(
             runs = [[item.measure_load(*flags) for item in systems] for _ in range(repeat_count)]
             for system, *samples in zip(systems, *runs, strict=True):
                 yield f"{name} {system.label}: {format_samples(samples)}"
+        if "top100" in load_names:
+            for system in systems:
+                yield f"after-removal {system.label}: {time_queries_after_removal(system, LEADERBOARD_KEY)}"
