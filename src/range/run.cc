@@ -64,7 +64,7 @@ Run::Run(std::vector<SlotRunRef> parts) : parts_(std::move(parts)) {
   ListFiles();
 }
 
-std::span<const Extent> Run::SearchExtents(const KeySpace& space) const {
+std::span<const Extent> Run::FindExtents(const KeySpace& space) const {
   const auto slot = std::ranges::lower_bound(slots_, space.collection.slot);
   if (slot == slots_.end() || *slot != space.collection.slot) return {};
   const std::vector<Extent>& extents = parts_[slot - slots_.begin()]->extents;

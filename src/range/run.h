@@ -35,12 +35,7 @@ class Run {
   explicit Run(std::vector<SlotRunRef> parts);
 
   // Empty if the run has no entry in `space`.
-  std::span<const Extent> FindExtents(const KeySpace& space) const {
-    auto& [collection, extents] = last_searches_[static_cast<size_t>(space.ordering)];
-    if (std::exchange(collection, space.collection) != space.collection)
-      extents = SearchExtents(space);
-    return extents;
-  }
+  std::span<const Extent> FindExtents(const KeySpace& space) const;
 
   // In slot order.
   const std::vector<SlotRunRef>& parts() const { return parts_; }
@@ -52,13 +47,10 @@ class Run {
   uint64_t memory_bytes() const { return memory_bytes_; }
 
  private:
-  std::span<const Extent> SearchExtents(const KeySpace& space) const;
   void ListFiles();
 
   std::vector<SlotRunRef> parts_;
   std::vector<SlotId> slots_;  // Of parts_, contiguous for binary search.
-  // One for each Ordering. A command searches the same collection several times.
-  mutable std::array<std::pair<CollectionKey, std::span<const Extent>>, 2> last_searches_{};
   FileSet files_;
   uint64_t disk_bytes_ = 0;
   uint64_t dropped_bytes_ = 0;
