@@ -70,7 +70,10 @@ bool ResourceMonitor::IsOverloaded() const {
 }
 
 Status ResourceMonitor::CheckWrite(bool adds_data) const {
-  if (core_.log->is_out_of_space() || (IsDiskFull() && (adds_data || IsBackgroundWorkBehind())))
+  const auto is_backlog_full = [&] {
+    return core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind();
+  };
+  if (core_.log->is_out_of_space() || (IsDiskFull() && (adds_data || is_backlog_full())))
       [[unlikely]] {
     return MakeError(ErrorCode::kNoSpace,
                      "the disk is nearly full: {} bytes are reserved for checkpoints and deletions",
