@@ -1,7 +1,8 @@
 """Compares one log per copy with one journal per node under an IOPS cap. Needs root and cgroup v1.
 
-It models only the disk: Poisson arrivals of 300-byte records, and durable direct writes over written
-blocks at a fixed interval that keeps the node within WRITES_PER_SECOND. See journal/commit-journal.md.
+It models only the disk: Poisson arrivals of 300-byte records, and durable direct writes over
+written blocks at a fixed interval that keeps the node within WRITES_PER_SECOND.
+See journal/commit-journal.md.
 """
 
 import mmap
@@ -57,9 +58,8 @@ def measure_layout(cgroup: Path, copy_count: int, log_count: int, interval: floa
         logs = pool.map(partial(run_log, cgroup, record_rate, interval), range(log_count))
         latencies = sorted(latency for log in logs for latency in log)
     p50, p99 = (1000 * latencies[len(latencies) * percent // 100] for percent in (50, 99))
-    print(
-        f"{copy_count} copies, {log_count} logs, {1000 * interval:.1f} ms: p50 {p50:.1f}, p99 {p99:.1f} ms"
-    )
+    layout = f"{copy_count} copies, {log_count} logs, {1000 * interval:.1f} ms"
+    print(f"{layout}: p50 {p50:.1f}, p99 {p99:.1f} ms")
 
 
 def main() -> None:

@@ -1,4 +1,4 @@
-"""Compresses real log segments with lz4 and zstd, to bound what compression in the server would gain.
+"""Compresses real log segments with lz4 and zstd, to bound the gain of compression.
 
 Run it with PYTHONPATH=tools. See journal/compression.md.
 """

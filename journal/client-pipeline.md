@@ -57,5 +57,5 @@ error, lost connection, wrong answer or lost write (one run).
 
 ## Open
 
-- One connection executes its requests serially, so its cold reads do not overlap. Different connections' reads do.
+- One connection's cold reads of range-index blocks do not overlap. Those of values do: see [throughput-profile.md](throughput-profile.md).
 - Input and output are bounded per connection, not per node, and are not charged to `--memory`.

@@ -40,7 +40,7 @@ COMMANDS = (
     "ZSCORE {k}zset $member",
     "ZRANK {k}zset $member",
     "ZCOUNT {k}zset $rank inf",
-    "ZRANGE {k}zset $rank $rank",
+    "ZRANGE {k}zset 5 14",
     "ZRANGEBYSCORE {k}zset $rank inf LIMIT 0 10",
     "COPY {k}zset {k}copy REPLACE",
 )

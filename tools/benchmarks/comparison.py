@@ -106,4 +106,5 @@ def compare_systems(
                 yield f"{name} {system.label}: {format_samples(samples)}"
         if "top100" in load_names:
             for system in systems:
-                yield f"after-removal {system.label}: {time_queries_after_removal(system, LEADERBOARD_KEY)}"
+                times = time_queries_after_removal(system, LEADERBOARD_KEY)
+                yield f"after-removal {system.label}: {times}"

@@ -62,7 +62,8 @@ def measure_cold_ranks(environment: Environment, specification: str) -> Iterator
         system.measure_load(*flags, "--zipf=0.99")
         # The warm-up lets merges finish, because their reads would be counted.
         sample = system.measure_load(*flags, "--workload=zrevrank", "--warmup=4s")
-        yield f"index {_get_primary_status(system)['index_memory_bytes'] / MEMBER_COUNT:.2f} B/member"
+        index_bytes = _get_primary_status(system)["index_memory_bytes"]
+        yield f"index {index_bytes / MEMBER_COUNT:.2f} B/member"
         reads = sample.disk_read_count / sample.request_count
         yield f"uniform ZREVRANK {reads:.2f} reads, {format_samples([sample])}"
 

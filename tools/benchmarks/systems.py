@@ -122,7 +122,7 @@ def start_system(
         flags = [f"--{name}={value}" for name, value in settings.items()]
         with LocalCluster(build, 3, shard_count, flags, spare_node_count=0) as cluster:
             primary = cluster.get_primary(0)
-            names = sorted(cluster.node_names, key=lambda name: name != primary["node"])
+            names = sorted(cluster.node_names, key=lambda name: name != str(primary["node"]))
             pids = [cluster.get_pid(name) for name in names]
             yield System(*common_fields, primary["address"], pids, cluster=cluster)
             cluster.check_for_crashes()
