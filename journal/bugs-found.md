@@ -24,3 +24,4 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | A peer's commit address could lie inside a batch | The process aborted | `peer_fuzzer` | The copy stops with an error | `peer_fuzzer` |
 | Member records with valid checksums could contradict each other | The process aborted | `peer_fuzzer`, `file_fuzzer` | The copy stops as corrupt | Those fuzzers |
 | A float in an integer field of an etcd record was cast unchecked | Undefined behavior | `etcd_record_fuzzer` | The record is rejected | `etcd_record_fuzzer` |
+| The target of a migration got the logged time of the last tail record, but the source's replicas serve until the handoff | A key that a replica reported as expired during the hold came back on the target, if the source's clock was ahead (P2) | Simulator, seed 7605 | The decision carries the source's logged time | `KeyThatExpiresDuringTheHoldStaysExpired` |

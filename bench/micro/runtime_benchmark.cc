@@ -51,7 +51,8 @@ void MeasureEcho(benchmark::State& state) {
   size_t message_count = 0;
   TaskScope scope(*server);
   for (size_t index = 0; index < connection_count; ++index) {
-    scope.Spawn(EchoMessages(server->RunTask(listener->Accept()).value(), message_size, message_count));
+    scope.Spawn(
+        EchoMessages(server->RunTask(listener->Accept()).value(), message_size, message_count));
   }
   while (state.KeepRunningBatch(state.max_iterations)) {
     const size_t final_count = message_count + state.max_iterations;
@@ -94,7 +95,8 @@ void MeasureBufferAllocation(benchmark::State& state) {
     std::array<Buffer, kBatchSize> buffers;
     for (Buffer& buffer : buffers) {
       buffer = Buffer::Allocate(state.range(0));
-      for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize) buffer.data()[offset] = 1;
+      for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize)
+        buffer.data()[offset] = 1;
     }
     benchmark::DoNotOptimize(buffers);
   }

@@ -88,6 +88,9 @@ struct TailCommitted {
 
 struct Decision {
   std::optional<uint64_t> generation;  // Present if the handoff is committed.
+  // At least the logged time of the handoff. The source's replicas serve the slots until then, and
+  // may have reported keys as expired after the last TailRecords.
+  UnixMillis logged_time = 0;
 };
 
 using TailMessage = std::variant<TailRecords, CommitTail, Decision>;

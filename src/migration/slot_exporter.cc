@@ -41,7 +41,8 @@ Task<> SlotExporter::Answer(TailRequest request, std::unique_ptr<PeerConnection>
   if (is_authorized()) authorized_streams_.erase(id);
   if (generation) {
     log_.context().store.leases().ReleaseLease(LeaseId{id.value});
-    co_await connection->Reply<TailMessage>(Decision{*generation});
+    co_await connection->Reply<TailMessage>(
+        Decision{*generation, log_.context().store.logged_time()});
   } else {
     co_await connection->Reply<TailMessage>(std::unexpected(generation.error()));
   }
@@ -56,6 +57,7 @@ Task<Result<Decision>> SlotExporter::Decide(ImportId id) {
     decision.generation = handoff->generation;
   }
   CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
+  decision.logged_time = log_.context().store.logged_time();
   co_return decision;
 }
 

@@ -12,7 +12,7 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kTailRetryTimeout = 15s;
 
 // Fails once the source has been silent for kPeerTimeout, or etcd names another primary for it.
-Task<Result<uint64_t>> WatchSource(CopyContext& context, const PeerConnection& connection,
+Task<Result<Decision>> WatchSource(CopyContext& context, const PeerConnection& connection,
                                    const bool& is_receiving, std::function<bool()> is_primary) {
   uint64_t received_bytes = 0;
   Duration silence{};
@@ -57,18 +57,18 @@ Task<Status> SlotImporter::Import(ShardId source, SlotSet slots, TransferProgres
   MonotonicTime deadline = context_.runtime.Now() + kTailRetryTimeout;
   while (true) {
     const LogAddress previous_address = tail_address;
-    const Result<uint64_t> generation = co_await FollowTail(incoming, tail_address);
-    if (generation) co_return co_await Activate(*generation);
+    const Result<Decision> handoff = co_await FollowTail(incoming, tail_address);
+    if (handoff) co_return co_await Activate(*handoff);
     context_.runtime.ReachProbe("migration.tail_broken");
     if (log_.pending().state.incoming->is_prepared) {
       const auto decision = co_await CallSource<Decision>(source, DecisionRequest{incoming.id});
-      if (decision && decision->generation) co_return co_await Activate(*decision->generation);
+      if (decision && decision->generation) co_return co_await Activate(*decision);
     }
     if (tail_address > previous_address) deadline = context_.runtime.Now() + kTailRetryTimeout;
-    const ErrorCode code = generation.error().code;
+    const ErrorCode code = handoff.error().code;
     if ((code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout) ||
         context_.runtime.Now() >= deadline) {
-      co_return std::unexpected(generation.error());
+      co_return std::unexpected(handoff.error());
     }
     co_await context_.runtime.Sleep(kRetryDelay);
   }
@@ -98,7 +98,7 @@ Task<Status> SlotImporter::AppendTail(std::string_view records, UnixMillis logge
   co_return {};
 }
 
-Task<Result<uint64_t>> SlotImporter::FollowTail(const IncomingSlots& incoming,
+Task<Result<Decision>> SlotImporter::FollowTail(const IncomingSlots& incoming,
                                                 LogAddress& tail_address) {
   CO_ASSIGN_OR_RETURN(const PeerAddress primary, FindSourcePrimary(incoming.source));
   CO_ASSIGN_OR_RETURN(
@@ -109,7 +109,7 @@ Task<Result<uint64_t>> SlotImporter::FollowTail(const IncomingSlots& incoming,
       MigrationRequest(TailRequest{incoming.id, context_.shard, incoming.slots, tail_address}));
 
   bool is_receiving = false;
-  const auto receive_messages = [&]() -> Task<Result<uint64_t>> {
+  const auto receive_messages = [&]() -> Task<Result<Decision>> {
     while (true) {
       is_receiving = true;
       CO_ASSIGN_OR_RETURN(const TailMessage message, co_await connection->Receive<TailMessage>());
@@ -125,9 +125,9 @@ Task<Result<uint64_t>> SlotImporter::FollowTail(const IncomingSlots& incoming,
         CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
         connection->Send(TailCommitted{commit->sequence});
         if (commit->prepares) context_.runtime.ReachProbe("migration.prepared");
-      } else if (const auto generation = std::get<Decision>(message).generation;
-                 generation && log_.pending().state.incoming->is_prepared) {
-        co_return *generation;
+      } else if (const auto& decision = std::get<Decision>(message);
+                 decision.generation && log_.pending().state.incoming->is_prepared) {
+        co_return decision;
       } else {
         co_return MakeError(ErrorCode::kInvalidArgument, "unexpected decision in the tail stream");
       }
@@ -139,10 +139,12 @@ Task<Result<uint64_t>> SlotImporter::FollowTail(const IncomingSlots& incoming,
                           }));
 }
 
-Task<Status> SlotImporter::Activate(uint64_t generation) {
+Task<Status> SlotImporter::Activate(Decision decision) {
   leased_run_.reset();
-  CO_RETURN_IF_ERROR(
-      log_.Append([&](Ownership& ownership) { return ownership.ActivateImport(generation); }));
+  CO_RETURN_IF_ERROR(log_.CheckPrimary());
+  CO_RETURN_IF_ERROR(context_.store.AppendImportedRecords({}, decision.logged_time));
+  CO_RETURN_IF_ERROR(log_.Append(
+      [&](Ownership& ownership) { return ownership.ActivateImport(*decision.generation); }));
   context_.runtime.ReachProbe("migration.activating");
   co_return co_await log_.WaitForCommit();
 }
@@ -160,7 +162,7 @@ Task<Status> SlotImporter::Settle() {
   // Neither can a removed source have one: it is removed only when all its handoffs are activated.
   if (incoming->is_prepared && !context_.cluster.view()->IsShardRemoved(run->source)) {
     if (!decision) co_return std::unexpected(decision.error());
-    if (decision->generation) co_return co_await Activate(*decision->generation);
+    if (decision->generation) co_return co_await Activate(*decision);
   }
   CO_RETURN_IF_ERROR(log_.Append(std::mem_fn(&Ownership::AbortImport)));
   context_.runtime.ReachProbe("migration.aborting");

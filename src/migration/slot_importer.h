@@ -28,10 +28,10 @@ class SlotImporter {
   // Returns the source's address at which the imported files end.
   Task<Result<LogAddress>> ImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
                                        TransferProgress& progress);
-  // Returns the generation once the source has handed off. Advances `tail_address` as it appends.
-  Task<Result<uint64_t>> FollowTail(const IncomingSlots& incoming, LogAddress& tail_address);
+  // Returns the decision once the source has handed off. Advances `tail_address` as it appends.
+  Task<Result<Decision>> FollowTail(const IncomingSlots& incoming, LogAddress& tail_address);
   Task<Status> AppendTail(std::string_view records, UnixMillis logged_time);
-  Task<Status> Activate(uint64_t generation);
+  Task<Status> Activate(Decision decision);
 
   OwnershipLog& log_;
   CopyContext& context_;

@@ -26,6 +26,7 @@ Task<> MonitorSuccessors(Runtime& runtime, MetadataStore& metadata, ClusterViewC
   std::map<std::pair<std::string, Revision>, MonotonicTime> first_failure_times;
   while (true) {
     co_await runtime.Sleep(repair_delay / kProbesPerRepairDelay);
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
     const auto view = cluster.view();
     auto previous_times = std::exchange(first_failure_times, {});
     auto next = view->nodes.upper_bound(node_name);

@@ -41,7 +41,8 @@ std::vector<std::string> DrawCommand(Traffic& traffic, OperatorAction action) {
   ShardId shard{static_cast<uint32_t>(cluster.random().DrawBelow(shard_count))};
   if (action == OperatorAction::kReplaceNode) return DrawReplacement(cluster);
   if (action != OperatorAction::kMigrate) {
-    return {action == OperatorAction::kFailover ? "failover" : "verify", std::to_string(shard.value)};
+    return {action == OperatorAction::kFailover ? "failover" : "verify",
+            std::to_string(shard.value)};
   }
   const SlotSet slots = DrawSlots(traffic);
   if (cluster.GetView().FindSlotOwner(slots.ranges().back().last) == shard) {
