@@ -143,5 +143,21 @@ TEST(MigrationExpiryScenario, KeyArrivesWholeIfItsExpiryIsExtendedAfterTheCut) {
   }
 }
 
+TEST(MigrationExpiryScenario, KeyThatExpiresDuringTheHoldStaysExpired) {
+  Scenario scenario("the source's clock is ahead", {});
+  const std::string key = scenario.MakeKey("string");
+  scenario.CallPrimary({"SET", key, "value", "EX", "1800"});
+  scenario.RequestMigration();
+  SimulatedNode& source = scenario.GetPrimaryNode(scenario.source_shard());
+  scenario.RunUntilProbe("migration.preparing", [&](auto&) {
+    source.machine().JumpWallClock(1h);
+    // As for a read on a replica, which then reports the key as expired.
+    source.FindCopy(scenario.source_shard())->store.RefreshLoggedTime();
+  });
+  scenario.RunFor(2s);
+  ASSERT_EQ(scenario.GetOwner(), scenario.target_shard());
+  EXPECT_EQ(scenario.CallPrimary({"EXISTS", key}), "0");
+}
+
 }  // namespace
 }  // namespace pinkv
