@@ -127,4 +127,4 @@ def run_on_loopback(build: Build, node_count: int, shard_count: int, rate: int) 
         has_passed = cluster.run_under_load("zone_loss", rate, cluster.pause_leader_zone)
         has_passed &= cluster.run_under_load("moves", rate, kill_node_and_run_moves)
         print_lines(cluster.client.run_admin_command("verify").stdout.splitlines()[-1:])
-        return has_passed
+    return has_passed
