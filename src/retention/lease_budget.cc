@@ -28,10 +28,14 @@ LeaseBudget::Account::Account(LeaseBudget& budget, std::function<void()> wake)
 LeaseBudget::Account::~Account() {
   const std::scoped_lock lock(budget_.mutex_);
   std::erase(budget_.accounts_, this);
+  if (!directory_.empty()) budget_.closed_copy_charges_[directory_] = charged_bytes_;
 }
 
-void LeaseBudget::Account::Restore(uint64_t disk_bytes) {
+void LeaseBudget::Account::Restore(std::string directory, uint64_t disk_bytes) {
   const std::scoped_lock lock(budget_.mutex_);
+  directory_ = std::move(directory);
+  budget_.closed_copy_charges_.erase(directory_);
+  budget_.expected_copies_.erase(directory_);
   charged_bytes_ = disk_bytes;
 }
 
@@ -39,7 +43,8 @@ bool LeaseBudget::Account::TryCharge(LeaseUsage usage) {
   const std::scoped_lock lock(budget_.mutex_);
   usage_ = std::move(usage);
   if (usage_.disk_bytes > charged_bytes_ &&
-      budget_.SumCharges() - charged_bytes_ + usage_.disk_bytes > budget_.cap_bytes_) {
+      (!budget_.expected_copies_.empty() ||
+       budget_.SumCharges() - charged_bytes_ + usage_.disk_bytes > budget_.cap_bytes_)) {
     return false;
   }
   charged_bytes_ = usage_.disk_bytes;
@@ -78,6 +83,17 @@ uint64_t LeaseBudget::GetPinnedBytes() const {
   return SumCharges();
 }
 
+void LeaseBudget::ExpectCopy(const std::string& directory) {
+  const std::scoped_lock lock(mutex_);
+  expected_copies_.insert(directory);
+}
+
+void LeaseBudget::ForgetCopy(const std::string& directory) {
+  const std::scoped_lock lock(mutex_);
+  closed_copy_charges_.erase(directory);
+  expected_copies_.erase(directory);
+}
+
 void LeaseBudget::RequestSpace() {
   const std::scoped_lock lock(mutex_);
   const Victim victim = SelectVictim();
@@ -108,6 +124,7 @@ void LeaseBudget::ReleaseStagingBytes(uint64_t byte_count) {
 uint64_t LeaseBudget::SumCharges() const {
   uint64_t charged_bytes = 0;
   for (const Account* account : accounts_) charged_bytes += account->charged_bytes_;
+  for (const auto& [directory, charge] : closed_copy_charges_) charged_bytes += charge;
   return charged_bytes;
 }
 

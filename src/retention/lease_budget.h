@@ -7,8 +7,11 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -63,8 +66,9 @@ class LeaseBudget {
     Account& operator=(const Account&) = delete;
     ~Account();
 
-    // Charges bytes that are on disk already, whatever the cap.
-    void Restore(uint64_t disk_bytes);
+    // Charges bytes that are on disk already, whatever the cap. From now on the charge belongs to
+    // `directory` and outlives this object, because a closed copy's leases still pin their files.
+    void Restore(std::string directory, uint64_t disk_bytes);
     // Records `usage`. Returns false, and keeps the previous charge, if raising the charge to
     // usage.disk_bytes would exceed the cap.
     bool TryCharge(LeaseUsage usage);
@@ -80,6 +84,7 @@ class LeaseBudget {
 
     LeaseBudget& budget_;
     std::function<void()> wake_;
+    std::string directory_;
     uint64_t charged_bytes_ = 0;
     LeaseUsage usage_;
   };
@@ -93,6 +98,11 @@ class LeaseBudget {
   // Leases that expired or were revoked for the cap.
   uint64_t GetRevokedCount() const { return revoked_count_; }
   void CountRevocation() { ++revoked_count_; }
+
+  // Announces a copy whose leases have not been read yet. Until then no charge may rise.
+  void ExpectCopy(const std::string& directory);
+  // The closed copy in `directory` will not be opened again.
+  void ForgetCopy(const std::string& directory);
 
   // Wakes the accounts that can lower their charge: by a revocation, or by freeing released bytes.
   void RequestSpace();
@@ -117,6 +127,8 @@ class LeaseBudget {
   std::atomic<uint64_t> revoked_count_ = 0;
   mutable std::mutex mutex_;  // Guards the members below and the accounts' members.
   std::vector<Account*> accounts_;
+  std::map<std::string, uint64_t> closed_copy_charges_;
+  std::set<std::string> expected_copies_;
   uint64_t staging_bytes_ = 0;
 };
 

@@ -62,7 +62,7 @@ Task<Result<std::unique_ptr<LeaseRegistry>>> LeaseRegistry::Open(FileRegistry& f
   }
   registry->SetLogLeases(std::move(stored.log_leases));
   log.ReleaseBefore(std::min(registry->held_address_, registry->current_checkpoint().cut_address));
-  registry->account_.Restore(registry->ComputeUsage().disk_bytes);
+  registry->account_.Restore(files.directory(), registry->ComputeUsage().disk_bytes);
   registry->account_.TryCharge(registry->ComputeUsage());
   registry->scope_.Spawn(registry->RunMaintenance());
   co_return registry;

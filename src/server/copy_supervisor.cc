@@ -47,6 +47,7 @@ Task<Error> CopySupervisor::Run() {
 void CopySupervisor::StartCopy(CopyIdentity identity, bool is_saved) {
   const HostedCopy copy{identity, SelectLoop(), is_saved};
   loop_.closed_copy_details[identity.shard] = "recovering its data from disk";
+  if (is_saved) loop_.node.lease_budget.ExpectCopy(directory_.GetCopyPath(identity));
   scope_.Spawn(SuperviseCopy(copies_[identity.shard] = copy));
 }
 
@@ -104,6 +105,7 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
     co_await loop_.runtime.Sleep(std::exchange(delay, std::min(2 * delay, kMaxRetryDelay)));
     loop_.runtime.ReachProbe("node.copy_reopened");
   }
+  loop_.node.lease_budget.ForgetCopy(path);
   loop_.closed_copy_details.erase(shard);
   copies_.erase(shard);
 }

@@ -9,6 +9,24 @@
 namespace pinkv {
 namespace {
 
+// A read error may be transient, and a good copy must not be discarded for it.
+constexpr int kMaxReadAttempts = 5;
+constexpr Duration kReadRetryDelay = 1min;
+
+Task<Status> VerifyWithRetries(FileRegistry& files, FileSetEntry entry) {
+  for (int attempt = 1;; ++attempt) {
+    Status status = co_await VerifyFile(files, entry);
+    if (status || status.error().code == ErrorCode::kCorruption || attempt == kMaxReadAttempts) {
+      co_return status;
+    }
+    // A file that becomes obsolete meanwhile is not kept on disk.
+    const std::weak_ptr<const SectionFile> file = std::exchange(entry.file, nullptr);
+    co_await files.runtime().Sleep(kReadRetryDelay);
+    entry.file = file.lock();
+    if (!entry.file) co_return {};
+  }
+}
+
 // Files are visited in the cyclic order of their checksums. That order is stable while files come
 // and go, and its random start lets a node that restarts often still cover every file.
 Task<Error> FindDamage(Runtime& runtime, Store& store, Duration interval) {
@@ -23,7 +41,7 @@ Task<Error> FindDamage(Runtime& runtime, Store& store, Duration interval) {
       FileSetEntry next = *std::ranges::min_element(
           files, {}, [&](const FileSetEntry& entry) { return entry.file->checksum() - cursor; });
       cursor = next.file->checksum() + 1;
-      const Status status = co_await VerifyFile(store.context().files, std::move(next));
+      const Status status = co_await VerifyWithRetries(store.context().files, std::move(next));
       if (!status) co_return status.error();
     }
     co_await runtime.SleepUntil(next_start);
