@@ -113,6 +113,8 @@ class LeaseRegistry {
   bool is_table_removed_ = false;
 
   Status maintenance_status_;
+  // True until a publication fits under the cap. Its excess is then not on disk yet.
+  bool is_charge_prospective_ = false;
   bool is_maintenance_requested_ = false;
   uint64_t started_pass_count_ = 0;
   uint64_t finished_pass_count_ = 0;
