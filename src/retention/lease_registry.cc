@@ -18,6 +18,14 @@ constexpr Duration kReaderTimeout = 500ms;
 
 uint64_t GetDiskBytes(const SectionFileRef& file) { return file->data_file()->file().size(); }
 
+// Revokes the pinning lease of lowest priority. Returns false if none pins anything.
+bool RevokeLowestLease(LeaseSet& leases, const ObsoleteData& obsolete) {
+  std::vector<LeaseClaim> claims = leases.BuildClaims(obsolete);
+  std::erase_if(claims, [](const LeaseClaim& claim) { return claim.pinned_bytes == 0; });
+  if (!claims.empty()) leases.RevokeForCap(claims.back().key, obsolete);
+  return !claims.empty();
+}
+
 }  // namespace
 
 LeaseRegistry::IndexedCheckpoint::IndexedCheckpoint(Checkpoint source)
@@ -73,9 +81,12 @@ Task<Status> LeaseRegistry::Publish(Checkpoint next, std::function<Task<Status>(
   next_.emplace(std::move(next));
   const absl::Cleanup end_publication = [this] {
     next_.reset();
+    is_charge_prospective_ = false;
     RequestMaintenance();
   };
+  is_charge_prospective_ = true;
   CO_RETURN_IF_ERROR(co_await ChargePublication());
+  is_charge_prospective_ = false;
   runtime_.ReachProbe("lease.publication_charged");
   CO_RETURN_IF_ERROR(co_await write_manifest());
   // A log lease may have appeared or moved back meanwhile. An error has stopped the collector, so
@@ -170,12 +181,7 @@ Task<Status> LeaseRegistry::ChargePublication() {
     if (files_.is_stopped()) {
       co_return MakeError(ErrorCode::kUnavailable, "{} has stopped", files_.directory());
     }
-    if (runtime_.Now() >= deadline) {
-      const ObsoleteData obsolete = FindObsoleteData();
-      std::vector<LeaseClaim> claims = leases_.BuildClaims(obsolete);
-      std::erase_if(claims, [](const LeaseClaim& claim) { return claim.pinned_bytes == 0; });
-      if (!claims.empty()) leases_.RevokeForCap(claims.back().key, obsolete);
-    }
+    if (runtime_.Now() >= deadline) RevokeLowestLease(leases_, FindObsoleteData());
     budget_.RequestSpace();
     (void)co_await WaitForMaintenance();
     co_await runtime_.Sleep(kChargeRetryDelay);
@@ -224,10 +230,13 @@ Task<> LeaseRegistry::RunMaintenance() {
 
 void LeaseRegistry::RevokeVictims() {
   while (true) {
-    account_.TryCharge(ComputeUsage());
-    const std::optional<LeaseKey> victim = account_.FindVictim();
-    if (!victim) return;
-    leases_.RevokeForCap(*victim, FindObsoleteData());
+    // A log lease that has appeared or moved back must not reach the table without a charge.
+    const bool fits = account_.TryCharge(ComputeUsage()) || is_charge_prospective_;
+    if (const std::optional<LeaseKey> victim = account_.FindVictim()) {
+      leases_.RevokeForCap(*victim, FindObsoleteData());
+    } else if (fits || !RevokeLowestLease(leases_, FindObsoleteData())) {
+      return;
+    }
   }
 }
 
