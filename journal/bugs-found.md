@@ -26,5 +26,5 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | A float in an integer field of an etcd record was cast unchecked | Undefined behavior | `etcd_record_fuzzer` | The record is rejected | `etcd_record_fuzzer` |
 | The target of a migration got the logged time of the last tail record, but the source's replicas serve until the handoff | A key that a replica reported as expired during the hold came back on the target, if the source's clock was ahead (P2) | Simulator, seed 7605 | The decision carries the source's logged time | `KeyThatExpiresDuringTheHoldStaysExpired` |
 | The cap did not count a copy that was closed after an I/O error, or not yet opened after a restart | The other copies pinned up to the whole cap beside it (P5) | Simulator, 5 of about 50,000 seeds | A closed copy keeps its charge, and no charge rises while a copy's leases are unread | Seeds 6357, 32010, 32555, 45227 and 50165; `ClosedCopyBudgetTest` |
-| A log lease that appeared during a publication was stored although its charge was refused, if the lease to revoke was on another copy | One segment over the cap (P5) | Simulator, seed 21897 | The copy revokes its own leases until the charge fits | That seed |
+| A log lease that appeared during a publication was stored although its charge was refused, if the lease to revoke was on another copy | One segment over the cap (P5) | Simulator, seed 21897 | The table write waits for the other copy's revocation. Revoking the copy's own lease at once, tried first, broke the rule that voters go last. | That seed |
 | The scrubber took one read error for damage | A good copy was discarded. Together with a wiped disk, the shard could not be sealed. | Simulator, seeds 34895 and 44543 | A read is attempted five times, a minute apart | Those seeds |

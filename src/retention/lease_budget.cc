@@ -42,13 +42,20 @@ void LeaseBudget::Account::Restore(std::string directory, uint64_t disk_bytes) {
 bool LeaseBudget::Account::TryCharge(LeaseUsage usage) {
   const std::scoped_lock lock(budget_.mutex_);
   usage_ = std::move(usage);
-  if (usage_.disk_bytes > charged_bytes_ &&
-      (!budget_.expected_copies_.empty() ||
-       budget_.SumCharges() - charged_bytes_ + usage_.disk_bytes > budget_.cap_bytes_)) {
-    return false;
-  }
+  if (!CanCharge(usage_.disk_bytes)) return false;
   charged_bytes_ = usage_.disk_bytes;
   return true;
+}
+
+bool LeaseBudget::Account::CanChargeClaims() const {
+  const std::scoped_lock lock(budget_.mutex_);
+  return CanCharge(SumPinnedBytes(usage_));
+}
+
+bool LeaseBudget::Account::CanCharge(uint64_t disk_bytes) const {
+  return disk_bytes <= charged_bytes_ ||
+         (budget_.expected_copies_.empty() &&
+          budget_.SumCharges() - charged_bytes_ + disk_bytes <= budget_.cap_bytes_);
 }
 
 std::optional<LeaseKey> LeaseBudget::Account::FindVictim() const {

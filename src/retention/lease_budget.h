@@ -72,6 +72,8 @@ class LeaseBudget {
     // Records `usage`. Returns false, and keeps the previous charge, if raising the charge to
     // usage.disk_bytes would exceed the cap.
     bool TryCharge(LeaseUsage usage);
+    // Whether the last recorded claims could be charged once the released bytes are gone.
+    bool CanChargeClaims() const;
     // The node's lease of lowest priority, if the claims exceed the cap and it is on this copy.
     std::optional<LeaseKey> FindVictim() const;
     // Adds `claim` to this account. Fails with kLimitExceeded, and adds it as queued, if its
@@ -81,6 +83,9 @@ class LeaseBudget {
 
    private:
     friend class LeaseBudget;
+
+    // Requires the budget's mutex.
+    bool CanCharge(uint64_t disk_bytes) const;
 
     LeaseBudget& budget_;
     std::function<void()> wake_;

@@ -218,6 +218,14 @@ Task<> LeaseRegistry::RunMaintenance() {
     ++started_pass_count_;
     leases_.ExpireIdleLeases(FindObsoleteData());
     RevokeVictims();
+    // A log lease that has appeared or moved back must not reach the table without a charge.
+    const MonotonicTime deadline = runtime_.Now() + kRemoteRevocationTimeout;
+    while (!is_charge_prospective_ && !account_.CanChargeClaims()) {
+      budget_.RequestSpace();
+      co_await runtime_.Sleep(kChargeRetryDelay);
+      if (runtime_.Now() >= deadline) RevokeLowestLease(leases_, FindObsoleteData());
+      RevokeVictims();
+    }
     is_maintenance_requested_ = false;
     if (IsTableOutdated()) {
       maintenance_status_ = co_await WriteTableAndRelease();
@@ -230,13 +238,10 @@ Task<> LeaseRegistry::RunMaintenance() {
 
 void LeaseRegistry::RevokeVictims() {
   while (true) {
-    // A log lease that has appeared or moved back must not reach the table without a charge.
-    const bool fits = account_.TryCharge(ComputeUsage()) || is_charge_prospective_;
-    if (const std::optional<LeaseKey> victim = account_.FindVictim()) {
-      leases_.RevokeForCap(*victim, FindObsoleteData());
-    } else if (fits || !RevokeLowestLease(leases_, FindObsoleteData())) {
-      return;
-    }
+    account_.TryCharge(ComputeUsage());
+    const std::optional<LeaseKey> victim = account_.FindVictim();
+    if (!victim) return;
+    leases_.RevokeForCap(*victim, FindObsoleteData());
   }
 }
 
