@@ -1,4 +1,4 @@
-#Finding the background rate
+# Finding the background rate
 
 ## Problem
 
@@ -24,11 +24,9 @@ in ms. The last column is MiB/s of a possible 200, with an unrelated 50 ms stall
 
 | Version | 150 MiB/s disk | 60 MiB/s | 50 MiB/s, 40 workers | Stalls |
 | --- | --- | --- | --- | --- |
-| 1. Fixed 40 ms probe at 16 MiB/s;
-plateau at the congested rate | 116, 2.4 | 29, 70 | 19,
-    534 | 97 | | 2. Probe until the queue drains;
-plateau at 90 % ;
-isolated events never lower it | 114, 0.42 | 27, 6.1 | 19, 534 | 187 | | 3. Baseline at most 20 ms; adaptive recovery time replaces the rule for isolated events | 115, 2.9 | 28, 26 | 18, 161 | 180 |
+| 1. Fixed 40 ms probe at 16 MiB/s; plateau at the congested rate | 116, 2.4 | 29, 70 | 19, 534 | 97 |
+| 2. Probe until the queue drains; plateau at 90%; isolated events never lower it | 114, 0.42 | 27, 6.1 | 19, 534 | 187 |
+| 3. Baseline at most 20 ms; adaptive recovery time replaces the rule for isolated events | 115, 2.9 | 28, 26 | 18, 161 | 180 |
 | 4. One early congestion does not shorten the recovery time | 114, 0.42 | 27, 0.44 | 18, 161 | 180 |
 | 5. Probe at 2 MiB/s; no growth while congested | 113, 0.42 | 27, 0.42 | 18, 0.86 | 178 |
 
@@ -75,16 +73,10 @@ on its own VMs, at the same time or one after the other, and not alternately.
 | Version | 500 Mbit/s | 250 Mbit/s |
 | --- | --- | --- |
 | 5 | 56%, 1.00 | 42%, 0.92 |
-| 6. Windows of 100 ms;
-two slow ones;
-limit 1.25 times the baseline | 36 %, 0.84;
-55 %, 1.01 | 55 %, 0.86 | | 6 with three times the absolute tolerance | 64 %, 1.05;
-61 %, 1.22 | | | 7. Three slow windows;
-limit 1.5 times;
-no samples from syncing or idle copies;
-[indexes kept](downloaded - indexes.md) | 75 %, 1.07;
-83 %, 1.01;
-66 %, 1.05 | 90 %, 0.99 | | 7 with a limit of 2.5 times | 82 %, 0.98; 86%, 1.33 | 83%, 0.90 |
+| 6. Windows of 100 ms; two slow ones; limit 1.25 times the baseline | 36%, 0.84; 55%, 1.01 | 55%, 0.86 |
+| 6 with three times the absolute tolerance | 64%, 1.05; 61%, 1.22 | |
+| 7. Three slow windows; limit 1.5 times; no samples from syncing or idle copies; [indexes kept](downloaded-indexes.md) | 75%, 1.07; 83%, 1.01; 66%, 1.05 | 90%, 0.99 |
+| 7 with a limit of 2.5 times | 82%, 0.98; 86%, 1.33 | 83%, 0.90 |
 | **8.** A sensitive mode for steady baselines (1 GB shard) | 84%, 1.00 | |
 
 In version 6 a trace showed that the *receiver* held the sync at 10 MB/s. It had no clients, and a

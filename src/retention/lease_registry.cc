@@ -282,6 +282,8 @@ Task<> LeaseRegistry::ReleaseHeldData(absl::flat_hash_set<FileId> leased_ids,
   const LogAddress needed_address = std::min(leased_address, current_.checkpoint.cut_address);
   uint64_t log_bytes = leases_.CountLogBytes(held_address_, needed_address);
   uncollected_bytes_ += log_bytes;
+  // Their charge ends below, so they must leave the disk instead of becoming extra spares.
+  if (log_bytes > 0) files_.SetRecyclingLimit(0);
   for (const FileRef& segment : files_.List(FileKind::kLogSegment)) {
     if (log_bytes < segment->file().size()) break;
     log_bytes -= segment->file().size();

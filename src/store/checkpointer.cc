@@ -50,8 +50,13 @@ void Checkpointer::Begin() {
                                core_.slots.owned_slots(),
                                core_.migration_state};
   // The next interval probably fills as many segments as this one. Each new one is written twice.
-  core_.files->SetRecyclingLimit(std::min(CountReleasableLogBytes(), log_threshold_bytes_) /
-                                 core_.options.segment_size_bytes);
+  // Spare segments must not add to the obsolete bytes of a node that is using its lease cap.
+  const LeaseBudget& budget = core_.leases->budget();
+  const bool is_cap_in_use = budget.GetPinnedBytes() > budget.cap_bytes() / 8;
+  core_.files->SetRecyclingLimit(is_cap_in_use
+                                     ? 0
+                                     : std::min(CountReleasableLogBytes(), log_threshold_bytes_) /
+                                           core_.options.segment_size_bytes);
   core_.keys->Freeze(cut);
   core_.ranges->Freeze();
   freeze_deadline_ = kNoDeadline;
