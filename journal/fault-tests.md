@@ -40,6 +40,27 @@ from zero, so one migration took 57 s; that is not fixed. The recorder now mostl
 In the same run an etcd member returned from a partition and left etcd without a leader for 3 s. Later
 runs used etcd's `--pre-vote`. The stalls during partitions were not analysed further.
 
+## Repeating the VM check after later fixes
+
+A model that wrote none of the system repeated the check with the same layout, load and moves, now with
+passwords and the cluster secret, without TLS. Each run began with empty data directories, and these are all the runs.
+None had a violation, a wrong answer or a lost write. Each cluster became healthy, and `verify` passed.
+
+| Server commit | Faults | Seconds | Acknowledged recorded writes, reads | Unknown writes | Migrations, failovers, replacements | Longest stall |
+| --- | --- | --- | --- | --- | --- | --- |
+| 147fece | Power loss: 3 of one node, 1 of all; 3 partitions; 2 pauses | 170 | 50,451, 191,461 | 508 | 316, 78, 24 | 3.1 s |
+| e89396e | Power loss: 5 of one node, 3 of all (once with all of etcd); 6 partitions; 4 pauses | 250 | 73,542, 280,739 | 758 | 436, 111, 33 | 6.0 s |
+| c45f95e | Power loss: 4 of one node (once for 30 s), 2 of all (once with all of etcd); 4 partitions; 3 pauses; a 16 MiB lease cap | 210 | 71,102, 273,639 | 596 | 360, 91, 22 | 4.8 s |
+
+Pauses and partitions (complete, partial and one-way) lasted 4 s. In each run, one of the power losses was followed by
+deleting that node's data directory. The 16 MiB cap revoked 20 log leases and aborted one full sync.
+No file sizes were monitored, so these runs do not check P5, and check P4 only through answers and digests.
+
+Four planned failovers failed with "has no voter on node": their target was no longer a voter. Two migration attempts
+failed with "no batch at address". In the one that was analysed, the source had just failed over to a new copy whose
+log began after the migration's checkpoint. One full sync attempt failed with "the durable log does not contain the cut";
+it was not analysed.
+
 ## Writes that outlive SIGKILL
 
 A C program locked a directory, submitted 32 direct writes of 1 MiB and killed itself. Its parent took
