@@ -27,12 +27,17 @@ Task<Status> StagingTable::Load() {
     co_return {};
   }
   CO_RETURN_IF_ERROR(stored);
+  size_t missing_count = 0;
   for (auto& [download, staged_files] : *stored) {
-    for (StagedFile& file : staged_files) {
-      if (files_.Find(file.id)) Put(download, std::move(file));
-    }
+    missing_count +=
+        std::erase_if(staged_files, [&](const StagedFile& file) { return !files_.Find(file.id); });
+    for (StagedFile& file : staged_files) Put(download, std::move(file));
   }
   durable_version_ = version_;
+  if (missing_count > 0) {
+    ++version_;
+    changed_.NotifyAll();
+  }
   co_return {};
 }
 

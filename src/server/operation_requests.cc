@@ -158,6 +158,14 @@ Task<Result<OperationRecord>> RequestReplacement(NodeLoop& loop, std::string old
         "replace {2} with {3}",
         id, old_node, other.target_node, new_node);
   }
+  const size_t remaining_count = std::ranges::count_if(view->nodes, [&](const auto& node) {
+    return node.first != old_node && !node.second.record.is_retired;
+  });
+  if (view->placements.empty() && remaining_count < kCopiesPerShard) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "the shards are not placed yet, and only {} nodes would remain without {}",
+                        remaining_count, old_node);
+  }
   OperationRecord operation{
       .type = OperationType::kReplaceNode, .source_node = old_node, .target_node = new_node};
   for (const auto& [name, report] :
