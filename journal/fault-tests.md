@@ -51,12 +51,14 @@ None had a violation, a wrong answer or a lost write. Each cluster became health
 | 147fece | Power loss: 3 of one node, 1 of all; 3 partitions; 2 pauses | 170 | 50,451, 191,461 | 508 | 316, 78, 24 | 3.1 s |
 | e89396e | Power loss: 5 of one node, 3 of all (once with all of etcd); 6 partitions; 4 pauses | 250 | 73,542, 280,739 | 758 | 436, 111, 33 | 6.0 s |
 | c45f95e | Power loss: 4 of one node (once for 30 s), 2 of all (once with all of etcd); 4 partitions; 3 pauses; a 16 MiB lease cap | 210 | 71,102, 273,639 | 596 | 360, 91, 22 | 4.8 s |
+| 1a07c3d | Power loss: 2 of one node (once for 15 s), 1 of all; 2 partitions; 1 pause; a 16 MiB lease cap | 100 | 37,329, 148,361 | 272 | 184, 46, 14 | 3.0 s |
 
 Pauses and partitions (complete, partial and one-way) lasted 4 s. In each run, one of the power losses was followed by
-deleting that node's data directory. The 16 MiB cap revoked 20 log leases and aborted one full sync.
+deleting that node's data directory. The 16 MiB cap revoked 21 log leases and aborted one full sync.
 No file sizes were monitored, so these runs do not check P5, and check P4 only through answers and digests.
+Commits after 1a07c3d, including the rewrite of a staging table in df749bb, were not run on VMs.
 
-Four planned failovers failed with "has no voter on node": their target was no longer a voter. Two migration attempts
+Five planned failovers failed with "has no voter on node": their target was no longer a voter. Two migration attempts
 failed with "no batch at address". In the one that was analysed, the source had just failed over to a new copy whose
 log began after the migration's checkpoint. One full sync attempt failed with "the durable log does not contain the cut";
 it was not analysed.
