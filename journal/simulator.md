@@ -61,3 +61,15 @@ only. After a failover there, the successor has truncated the log, and the copy 
 | `status` | Acceptable. It is no safety check, and the wait is bounded by four heartbeats (reasoned). |
 | Expiry extended mid-copy | Strict: it failed when active expiry was changed to delete keys of unowned slots. A second migration attempt would have hidden that, so it now requires one import. |
 | Two quick failovers | Too weak alone: it required one truncation, and at one of eight steps. `PrimariesOfTwoEpochsEachTruncateTheirTail` now gives both primaries a tail and requires two. |
+
+## The first 100,000 seeds
+
+Seeds 1 to 100,000 at commit c45f95e took ten minutes on 26 shared cores. 99,995 passed. Earlier, interrupted runs had found the bugs of
+seeds 7605, 6357, 21897 and 34895 ([bugs-found.md](bugs-found.md)). Seeds 60091 and 66004 were fixed afterwards. Three are open, and join
+`seeds.txt` with their fixes:
+
+| Seed | Failure | What is known |
+| --- | --- | --- |
+| 76952 | HLEN saw a hash at least 236 ms after its expiry | Disks were stalled. `LogWriter::AdvanceTime` lets a suspended transaction hold back the time of the whole shard, which is the likely cause. |
+| 83302 | Leases kept 548,864 bytes under a cap of 524,288 | The node had just restarted on a full disk. Not diagnosed. |
+| 86393 | `verify` found a copy that was not seeded, when it was not allowed to fail | The other two digests agree. Not diagnosed. |
