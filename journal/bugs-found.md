@@ -31,3 +31,4 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | Segments beyond the two spares were kept for recycling outside the cap (the likely cause; the failing run's files were not examined) | Obsolete files exceeded a cap of 4 MiB by 36 KiB (P5) | `test_ten_stalling_syncs_finish_under_a_tight_cap`, once | No extra spares after a lease releases log, or while an eighth of the cap is in use | That test |
 | The staging table kept the entry of a file whose name a power loss had undone | A stale entry stayed on disk | Simulator, seed 60091 | Loading rewrites the table | That seed |
 | One of three nodes could be replaced by another before the first placement | The shards were never placed | Simulator, seed 66004 | The request is refused | That seed |
+| A voter whose log lease had been revoked during a partition began a full sync while `verify` waited for its digest. It had first spent 2 s asking for an import that the primary had already released. | `verify` failed because of a sync that took milliseconds. No data was wrong. | Simulator, seed 86393 | The poll waits for the sync, and `verify` then starts again as for any skipped digest | `VerifyIsRepeatedIfAVoterBeginsAFullSync` |

@@ -70,6 +70,16 @@ Task<ShardVerification> CollectDigests(NodeLoop& loop, const ClusterView& view, 
   co_return verification;
 }
 
+// A lagging voter can begin a full sync at any time. It then skips the digest, or computes it
+// later.
+Task<Result<ContentDigest>> WaitForSyncAndDigest(Store& store, LogAddress address) {
+  while (true) {
+    Result<ContentDigest> digest = co_await store.GetDigest(address);
+    if (digest || store.failure() || store.state() == StoreState::kComplete) co_return digest;
+    co_await store.state_changed().Wait();
+  }
+}
+
 }  // namespace
 
 bool ShardVerification::IsConsistent() const {
@@ -93,11 +103,9 @@ Task<Result<LogAddress>> OrderDigest(ServedCopy& copy) {
 
 Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress address) {
   Store& store = copy.store;
-  if (store.state() != StoreState::kComplete) {
-    co_return MakeError(ErrorCode::kUnavailable, "its full sync has not finished");
-  }
   const LogAddress applied_before = store.applied().address;
-  const auto digest = co_await WithTimeout(loop.runtime, kPollDuration, store.GetDigest(address));
+  const auto digest =
+      co_await WithTimeout(loop.runtime, kPollDuration, WaitForSyncAndDigest(store, address));
   const std::string& node = loop.node.facts.name;
   if (digest)
     co_return CopyDigest{.node = node,
@@ -107,6 +115,9 @@ Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress
     co_return CopyDigest{.node = node, .error = digest.error().message};
   }
   if (digest.error().code != ErrorCode::kTimeout) co_return std::unexpected(digest.error());
+  if (store.state() != StoreState::kComplete) {
+    co_return MakeError(ErrorCode::kUnavailable, "its full sync has not finished");
+  }
   if (applied_before < address && store.applied().address == applied_before) {
     co_return MakeError(ErrorCode::kUnavailable, "it has stopped at address {}, before {}",
                         applied_before, address);

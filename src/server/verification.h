@@ -29,8 +29,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardVerification, address, copies)
 
 // On a primary: commits the record that makes every copy compute a digest, and returns its address.
 Task<Result<LogAddress>> OrderDigest(ServedCopy& copy);
-// On any copy: waits a few seconds for that digest. Fails if the copy has not applied the record by
-// then and has made no progress towards it.
+// On any copy: waits a few seconds for that digest. Fails if the copy is in a full sync by then,
+// or has not applied the record and has made no progress towards it.
 Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress address);
 
 // Calls the two above on the shard's client ports. A placed copy that is not a member, or that

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "server/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/workload/simulated_operator.h"
 
@@ -85,6 +86,30 @@ TEST(RegressionScenario, ShardsArePlacedIfANodeIsReplacedFirst) {
   cluster.GetNode("n4").Start();
   cluster.WaitUntilSettled();
   EXPECT_FALSE(cluster.GetShard(kShard).HasVoterOn("n1"));
+}
+
+TEST(RegressionScenario, VerifyIsRepeatedIfAVoterBeginsAFullSync) {
+  ClusterOptions options{.shard_count = 1};
+  options.node.lease_cap_bytes = 64 * kKiB;
+  Scenario scenario("verify during the full sync of a voter", options);
+  const std::string primary = scenario.GetPrimaryNode(kShard).name();
+  const std::string replica = scenario.FindReplicaNode().name();
+  SimulatedNetwork& network = scenario.simulation().network();
+  network.ResetConnections(primary, replica);
+  network.BlockLink(primary, replica);
+  for (int index = 0; index < 8; ++index) {
+    scenario.CallPrimary({"SET", "key", std::string(60 * kKiB, 'x')});
+  }
+  scenario.RunFor(1500ms);
+  const uint64_t sync_count = scenario.GetProbeCount("sync.begin_seeding");
+  scenario.simulation().clock().ScheduleAfter(300ms,
+                                              [&] { network.UnblockLink(primary, replica); });
+  const Result<std::string> reply = scenario.simulation().RunTask(
+      scenario.client_machine(),
+      CallAdminCommand(scenario.client_machine(), scenario.FindSpareNode().GetSeedEndpoint(),
+                       {"verify", "0"}, 30s));
+  EXPECT_EQ(scenario.GetProbeCount("sync.begin_seeding"), sync_count + 1);
+  EXPECT_TRUE(CheckVerification(reply.value()).IsConsistent()) << *reply;
 }
 
 }  // namespace
