@@ -71,5 +71,5 @@ seeds 7605, 6357, 21897 and 34895 ([bugs-found.md](bugs-found.md)). Seeds 60091 
 | Seed | Failure | What is known |
 | --- | --- | --- |
 | 76952 | HLEN saw a hash at least 236 ms after its expiry | Disks were stalled. `LogWriter::AdvanceTime` lets a suspended transaction hold back the time of the whole shard, which is the likely cause. |
-| 83302 | Leases kept 548,864 bytes under a cap of 524,288 | The node had just restarted on a full disk. Not diagnosed. |
+| 83302 | Leases kept 548,864 bytes under a cap of 524,288 | Fixed: leased files whose slots had all migrated were not charged. |
 | 86393 | `verify` found a copy that was not seeded, when it was not allowed to fail | The other two digests agree. Not diagnosed. |

@@ -30,6 +30,8 @@ bool RevokeLowestLease(LeaseSet& leases, const ObsoleteData& obsolete) {
 
 LeaseRegistry::IndexedCheckpoint::IndexedCheckpoint(Checkpoint source)
     : checkpoint(std::move(source)) {
+  // The manifest omits a file whose slots are all dropped, so only leases keep it from then on.
+  std::erase_if(checkpoint.files, std::not_fn(HasLiveSection));
   for (const FileSetEntry& entry : checkpoint.files) {
     files.emplace(entry.file->data_file()->id(), entry.file);
   }

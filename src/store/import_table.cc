@@ -204,8 +204,9 @@ ImportTable::ImportMap::iterator ImportTable::Remove(ImportMap::iterator entry) 
 void ImportTable::UpdateUnsharedBytes(const Checkpoint& checkpoint) {
   if (imports_.empty()) return;
   std::set<FileId> shared_ids;
-  for (const FileSetEntry& entry : checkpoint.files)
-    shared_ids.insert(entry.file->data_file()->id());
+  for (const FileSetEntry& entry : checkpoint.files) {
+    if (HasLiveSection(entry)) shared_ids.insert(entry.file->data_file()->id());
+  }
   for (auto& [id, import] : imports_) {
     import.unshared_bytes = 0;
     for (const FileSetEntry& entry : import.files.files) {

@@ -87,6 +87,23 @@ TEST_F(LeaseCapTest, LogLeaseThatAppearsDuringPublicationIsCharged) {
   EXPECT_EQ(CountExtraFiles(), 0);
 }
 
+TEST_F(LeaseCapTest, LeasedFileIsChargedOnceAllItsSlotsAreDropped) {
+  const CheckpointLease lease = Unwrap(Acquire(MakeRequest(1)));
+  const auto drop_slots = [&](size_t file_count) {
+    Checkpoint next = RunTask(copy().BuildCheckpoint(0, 0));
+    for (FileSetEntry& entry : std::span(next.files).first(file_count)) {
+      entry.dropped_slots = SlotSet::All();
+    }
+    Unwrap(RunTask(copy().Publish(std::move(next))));
+  };
+  drop_slots(6);
+  EXPECT_TRUE(lease.CheckValid());
+  EXPECT_EQ(budget_.GetPinnedBytes(), kCapBytes);
+
+  drop_slots(copy().checkpoint().files.size());
+  EXPECT_FALSE(lease.CheckValid());
+}
+
 TEST_F(LeaseCapTest, RevokesAndGrantsOnFullDisk) {
   const CheckpointLease revoked = Unwrap(Acquire(MakeRequest(1)));
   ReplaceFiles(6);
