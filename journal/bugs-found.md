@@ -33,3 +33,4 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | The staging table kept the entry of a file whose name a power loss had undone | A stale entry stayed on disk | Simulator, seed 60091 | Loading rewrites the table | That seed |
 | One of three nodes could be replaced by another before the first placement | The shards were never placed | Simulator, seed 66004 | The request is refused | That seed |
 | A voter whose log lease had been revoked during a partition began a full sync while `verify` waited for its digest. It had first spent 2 s asking for an import that the primary had already released. | `verify` failed because of a sync that took milliseconds. No data was wrong. | Simulator, seed 86393 | The poll waits for the sync, and `verify` then starts again as for any skipped digest | `VerifyIsRepeatedIfAVoterBeginsAFullSync` |
+| A suspended write held back the time of its whole shard | Other keys stayed readable after their expiry, by 236 ms during a disk stall, and relative expiries were too early | Simulator, seed 76952 | [The expiry aborts the write](expiry.md), which is repeated | `SuspendedWriterDoesNotDelayTheTimeOfOtherKeys` |

@@ -23,8 +23,16 @@ The cost: if a primary's clock jumps forward and back, the shard's time stands s
 
 `PERSIST` starts before the deadline and suspends on another key's disk read. Other writes log a time past the deadline, a
 replica reports the key absent, then `PERSIST` commits and the key is back. The key's lock does not help, because time is
-not a key. Failing that commit would make callers retry. Instead the primary's time stays below the earliest deadline among the keys
-of suspended writers. It is computed only when the clock advances while a writer is suspended.
+not a key.
+
+| Option | Result |
+| --- | --- |
+| The primary's time stays below the earliest deadline among the keys of suspended writers | Built first, to avoid a retry, and wrong. The time belongs to the whole shard, so every other key outlived its deadline too, and a relative expiry set meanwhile was too early. Simulator seed 76952, one in 100,000, read a key at least 236 ms late during a disk stall. The manual even described this as a cost of long commands |
+| The same, but requests wait while the time is behind | Reasoned. Correct, but one slow write stops every replica read of the shard, because a read index needs a current time |
+| The time follows the clock, and aborts a writer when it reaches one of that writer's deadlines | Chosen. The server already repeats aborted transactions after a role change, so this removed code |
+
+The repeated attempt sees the key as expired, so that key cannot abort it again. A write can still get `TRYAGAIN` if others keep creating
+one of its keys with a TTL shorter than the write takes. A writer's earliest deadline is computed only when the clock advances while it is suspended.
 
 ## Active expiry
 

@@ -74,12 +74,7 @@ std::optional<KeyInfo> LogWriter::FindNewestState(SlotId slot, const KeyDigest& 
 
 UnixMillis LogWriter::AdvanceTime() {
   if (!core_.is_writing) return core_.logged_time;
-  UnixMillis time = core_.runtime.GetUnixTime();
-  if (time <= time_) return time_;
-  for (TransactionEntry& entry : transactions_.running()) {
-    time = std::min(time, GetTimeLimit(entry));
-  }
-  time_ = std::max(time_, time);
+  RaiseTime(core_.runtime.GetUnixTime());
   return time_;
 }
 

@@ -2,7 +2,8 @@
 //
 // Invariants while the store is writing:
 //   - applied logged time <= time of the last appended batch <= AdvanceTime().
-//   - The time stays below the expiry of every key that a running read-write transaction can see.
+//   - A read-write transaction is aborted when the time reaches the expiry of a key that it can
+//   see.
 //     Otherwise a replica could report a key expired whose expiry the transaction then extends.
 //   - From the append of a ShardChange to its application, the slots that it invalidates are held.
 #pragma once

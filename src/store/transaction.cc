@@ -71,7 +71,7 @@ Result<Key> Transaction::AddKey(std::string_view name) {
   const Key key = PrepareKey(store_, entry_.slot, name);
   if (entry_.HasKey(key.digest)) return key;
   RETURN_IF_ERROR(CheckSize());
-  // A read-only transaction does not hold back the time. The new key may have been written after
+  // An expiry does not abort a read-only transaction. The new key may have been written after
   // one of its other keys expired.
   if (entry_.mode == TransactionMode::kReadOnly) {
     if (!entry_.time_limit) {
@@ -219,7 +219,7 @@ Status Transaction::MoveFirstRun(CollectionId collection, WriteSet& spilled) {
 Status Transaction::CheckSize() const {
   if (entry_.is_aborted) [[unlikely]] {
     return MakeError(ErrorCode::kUnavailable,
-                     "this shard copy cannot complete the request on slot {} in its current role",
+                     "a role change, a handoff or a key's expiry aborted the request on slot {}",
                      entry_.slot);
   }
   if (IsTooLarge()) [[unlikely]] {

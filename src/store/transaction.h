@@ -4,7 +4,8 @@
 // suspend for disk reads; its keys are locked meanwhile, and other keys proceed. A transaction that
 // never suspends takes no lock and allocates nothing. Destruction before Commit rolls it back.
 //
-// A role change, a store failure or the loss of its slot aborts a suspended transaction. It can
+// A role change, a store failure or the loss of its slot aborts a suspended transaction, and the
+// expiry of one of its keys aborts a read-write one. It can
 // still be used safely, but its results are meaningless, and ReadValue, CheckSize and Commit fail.
 // A running transaction can delay a replica's log, so it must never wait for a client.
 #pragma once

@@ -186,7 +186,7 @@ TEST_F(TransactionTest, ExpiryIsReportedOnlyWithACommittedTime) {
   EXPECT_GE(reader->now(), expiry);
 }
 
-TEST_F(TransactionTest, KeyDoesNotExpireUnderASuspendedWriter) {
+TEST_F(TransactionTest, SuspendedWriterDoesNotRestoreAnExpiredKey) {
   SetValue("key", "1", GetTime() + 100);
   ReplicateAndApply();
   KeyTransaction writer(store(), "key");
@@ -194,11 +194,39 @@ TEST_F(TransactionTest, KeyDoesNotExpireUnderASuspendedWriter) {
   simulation().RunFor(1s);
   SetValue("other", "1");
   ReplicateAndApply();
-  EXPECT_EQ(GetString(follower(), "key"), "1");
+  EXPECT_EQ(GetString(follower(), "key"), std::nullopt);
+  writer->SetExpiry(writer.key, kNoExpiry);
+  const Result<TransactionOutcome> outcome = writer->Commit();
+  ASSERT_FALSE(outcome);
+  EXPECT_EQ(outcome.error().code, ErrorCode::kUnavailable);
+  ReplicateAndApply();
+  EXPECT_EQ(GetString(follower(), "key"), std::nullopt);
+  EXPECT_EQ(GetString(primary(), "key"), std::nullopt);
+}
+
+TEST_F(TransactionTest, SuspendedWriterCommitsBeforeItsKeyExpires) {
+  SetValue("key", "1", GetTime() + 2000);
+  KeyTransaction writer(store(), "key");
+  ASSERT_TRUE(writer->TryBegin());
+  simulation().RunFor(1s);
+  SetValue("other", "1");
   writer->SetExpiry(writer.key, kNoExpiry);
   ASSERT_TRUE(writer->Commit());
+  simulation().RunFor(2s);
   ReplicateAndApply();
   EXPECT_EQ(GetString(primary(), "key"), "1");
+}
+
+TEST_F(TransactionTest, SuspendedWriterDoesNotDelayTheTimeOfOtherKeys) {
+  SetValue("key", "1", GetTime() + 100);
+  SetValue("other", "1", GetTime() + 200);
+  KeyTransaction writer(store(), "key");
+  ASSERT_TRUE(writer->TryBegin());
+  simulation().RunFor(1s);
+  KeyTransaction other(store(), "other");
+  ASSERT_TRUE(other->TryBegin());
+  EXPECT_EQ(other->now(), GetTime());
+  EXPECT_FALSE(other->Find(other.key));
 }
 
 TEST_F(TransactionTest, LoggedTimeIsRefreshedOnlyIfKeysCanExpire) {
