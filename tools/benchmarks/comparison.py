@@ -74,7 +74,9 @@ def format_samples(samples: Sequence[Sample]) -> str:
         f"{median(sample.get_latency_ms(percentile) for sample in samples):.3g}"
         for percentile in ("p50", "p99", "p999")
     )
-    return f"{rates} k/s, {primary_us:.3g}/{total_us:.3g} us, {latencies} ms"
+    disk_rate = median(item.written_bytes / item.report["total"]["seconds"] for item in samples)
+    cpu_times = f"{primary_us:.3g}/{total_us:.3g}"
+    return f"{rates} k/s, {cpu_times} us, {latencies} ms, {disk_rate / 1e6:.0f} MB/s"
 
 
 def compare_systems(

@@ -2,13 +2,12 @@
 
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 from benchmarks.comparison import STRING_FLAGS, format_samples
 from benchmarks.options import MIB
 from benchmarks.systems import Environment, System, start_system
 from harness import JsonObject
-from harness.process import read_peak_resident_bytes
+from harness.process import read_peak_resident_bytes, read_written_bytes
 
 KEY_COUNT = 2_000_000
 MEMBER_COUNT = 10_000_000
@@ -21,11 +20,6 @@ OVERLOAD_MEMORY_MIB = 512
 def _get_primary_status(system: System) -> JsonObject:
     assert system.cluster
     return system.cluster.get_primary(0)
-
-
-def _read_written_bytes(pid: int) -> int:
-    fields = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
-    return int(fields["write_bytes"])
 
 
 def measure_overwrites(environment: Environment, specification: str) -> Iterator[str]:
@@ -42,13 +36,13 @@ def measure_overwrites(environment: Environment, specification: str) -> Iterator
         reads = sample.disk_read_count / sample.request_count
         yield f"uniform GET {reads:.2f} reads, {format_samples([sample])}"
 
-        start_written_bytes = _read_written_bytes(system.pids[0])
+        start_written_bytes = read_written_bytes(system.pids[0])
         samples, disk_ratios = [], []
         while status["end_address"] < (1 + OVERWRITE_COUNT) * live_bytes:
             samples.append(system.measure_load(*flags))
             status = _get_primary_status(system)
             disk_ratios.append(status["disk_bytes"] / live_bytes)
-        written_bytes = _read_written_bytes(system.pids[0]) - start_written_bytes
+        written_bytes = read_written_bytes(system.pids[0]) - start_written_bytes
         amplification = written_bytes / (status["end_address"] - live_bytes)
         yield f"uniform SET {format_samples(samples)}"
         yield f"disk/live {disk_ratios[-1]:.2f}, peak {max(disk_ratios):.2f}"
@@ -74,12 +68,9 @@ def measure_scaling(environment: Environment, specification: str) -> Iterator[st
         flags = [*STRING_FLAGS.split(), f"--keys={100_000 * loop_count}", "--threads=8"]
         with start_system(environment, specification, node_flags, loop_count) as system:
             system.preload(flags)
-            start_time = time.monotonic()
-            start_bytes = sum(map(_read_written_bytes, system.pids))
-            sample = system.measure_load(*flags, "--warmup=2s")
-            written_bytes = sum(map(_read_written_bytes, system.pids)) - start_bytes
-            disk_rate = written_bytes / (time.monotonic() - start_time)
-            yield f"{loop_count} loops {format_samples([sample])}, disk {disk_rate / 1e6:.0f} MB/s"
+            system.measure_load(*flags)
+            samples = [system.measure_load(*flags)]
+            yield f"{loop_count} loops {format_samples(samples)}"
 
 
 def measure_overload(environment: Environment, specification: str) -> Iterator[str]:

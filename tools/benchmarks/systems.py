@@ -10,7 +10,7 @@ from pathlib import Path
 
 from benchmarks.peers import PEER_NAMES, Peer, start_local_peer_cluster
 from harness import Build, JsonObject, LoadGenerator, LocalCluster
-from harness.process import read_cpu_seconds
+from harness.process import read_cpu_seconds, read_written_bytes
 
 VOLATILE_SUFFIX = "-volatile"
 PRELOAD_TIMEOUT_SECONDS = 3600
@@ -30,6 +30,7 @@ class Sample:
     report: JsonObject
     cpu_seconds: Sequence[float]
     disk_read_count: int
+    written_bytes: int
 
     @property
     def request_count(self) -> int:
@@ -69,13 +70,15 @@ class System:
         load.wait_for_measurement()
         start_seconds = [read_cpu_seconds(pid) for pid in self.pids]
         start_read_count = self._read_disk_read_count()
+        start_bytes = sum(map(read_written_bytes, self.pids))
         load.wait_for_output("measurement ended")
         cpu_seconds = [
             read_cpu_seconds(pid) - seconds
             for pid, seconds in zip(self.pids, start_seconds, strict=True)
         ]
         read_count = self._read_disk_read_count() - start_read_count
-        return Sample(load.wait_for_report(), cpu_seconds, read_count)
+        written_bytes = sum(map(read_written_bytes, self.pids)) - start_bytes
+        return Sample(load.wait_for_report(), cpu_seconds, read_count, written_bytes)
 
     def _start_load(self, *flags: str) -> LoadGenerator:
         common_flags = (
@@ -89,7 +92,8 @@ class System:
         """Counts the reads of all processes, so the machine must be otherwise idle."""
         device = self.directory.stat().st_dev
         statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
-        return int(statistics.read_text().split()[0])
+        # A tmpfs has no block device.
+        return int(statistics.read_text().split()[0]) if os.major(device) != 0 else 0
 
 
 def is_peer(specification: str) -> bool:
