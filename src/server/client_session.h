@@ -60,9 +60,7 @@ struct MultiBlock {
 
 // Applies to the requests that have been received so far, and is reset when more arrive.
 struct RoutingState {
-  enum ReadIndex { kNotRequested, kApplied, kFailed };
-
-  ReadIndex read_index = kNotRequested;
+  ReplicaRead replica_read = ReplicaRead::kBeforeReadIndex;  // kForbidden once a read index fails.
   // Shared by consecutive requests, so that a pipeline fails after one timeout.
   MonotonicTime deadline = kNoDeadline;
 };

@@ -122,7 +122,7 @@ Task<> ReplyQueue::RedirectFailedRead(HeldReply reply) {
   context_.runtime.ReachProbe("client.read_unconfirmed");
   routing_deadline_ = std::min(routing_deadline_, context_.runtime.Now() + kRoutingTimeout);
   const SlotId slot = reply.condition.slot;
-  const auto find_route = [&] { return router_.FindRoute(slot, /*allows_replica=*/false); };
+  const auto find_route = [&] { return router_.FindRoute(slot); };
   while (!find_route().IsKnown() && context_.runtime.Now() < routing_deadline_) {
     co_await router_.changed().Wait(routing_deadline_);
   }

@@ -15,7 +15,7 @@ constexpr size_t kQueuedRequestsPerYield = 128;
 
 // The usual result of WaitForRoute, without a coroutine.
 bool IsReadyAsPrimary(const ClientPort& port, SlotId slot, bool is_write) {
-  return port.router.FindRoute(slot, /*allows_replica=*/false).kind == Route::kPrimary &&
+  return port.router.FindRoute(slot).kind == Route::kPrimary &&
          !(is_write && port.FindStore()->IsOverloaded());
 }
 
@@ -29,7 +29,7 @@ Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& tr
   ASSIGN_OR_RETURN(const TransactionOutcome outcome, transaction.Commit());
   session.routing.deadline = kNoDeadline;
   if (routed_role == ServingRole::kReplica) return ReplyCondition{};
-  session.routing.read_index = RoutingState::kNotRequested;
+  session.routing.replica_read = ReplicaRead::kBeforeReadIndex;
   if (outcome.has_writes) {
     session.last_write_address = outcome.required_address;
     ++session.port.context.copy->slot_write_counts[slot.value];
@@ -150,16 +150,16 @@ Task<Route> WaitForRoute(ClientSession& session, SlotId slot, bool is_write) {
   ClientPort& port = session.port;
   RoutingState& state = session.routing;
   while (true) {
-    const bool allows_replica =
-        session.allows_replica_reads && !is_write && state.read_index != RoutingState::kFailed;
-    const Route route = port.router.FindRoute(slot, allows_replica);
+    const bool allows_replica = session.allows_replica_reads && !is_write;
+    const Route route =
+        port.router.FindRoute(slot, allows_replica ? state.replica_read : ReplicaRead::kForbidden);
     if (route.kind == Route::kPrimary && is_write && port.FindStore()->IsOverloaded()) {
       co_await port.FindStore()->progress().WaitFor(kOverloadPollInterval);
-    } else if (route.kind == Route::kReplica && state.read_index != RoutingState::kApplied) {
+    } else if (route.kind == Route::kNeedsReadIndex) {
       // The index must cover the writes that this connection made while the copy was primary.
       co_await session.replies.WaitUntilEmpty();
       const Status status = co_await port.context.copy->replicator.WaitForReadIndex();
-      state.read_index = status ? RoutingState::kApplied : RoutingState::kFailed;
+      state.replica_read = status ? ReplicaRead::kAtReadIndex : ReplicaRead::kForbidden;
     } else if (route.IsKnown() || !HasRoutingTime(session)) {
       co_return route;
     } else {

@@ -12,6 +12,7 @@ std::string FormatRouteError(const Route& route, SlotId slot) {
       return fmt::format("CLUSTERDOWN Slot {} has no reachable primary", slot);
     case Route::kPrimary:
     case Route::kReplica:
+    case Route::kNeedsReadIndex:
       break;
   }
   return fmt::format("TRYAGAIN The primary of slot {} could not confirm the read", slot);
@@ -25,14 +26,19 @@ RequestRouter::RequestRouter(ClientContext& context)
   scope_.Spawn(ForwardChanges(context.copy->replicator.role_changed()));
 }
 
-Route RequestRouter::FindRoute(SlotId slot, bool allows_replica) const {
+Route RequestRouter::FindRoute(SlotId slot, ReplicaRead replica_read) const {
   const ServedCopy* copy = context_.copy;
   if (copy == nullptr) return RouteToShard(context_.cluster.view()->FindSlotOwner(slot));
 
   const ServingRole role = copy->replicator.role();
+  if (role == ServingRole::kReplica && replica_read == ReplicaRead::kBeforeReadIndex) {
+    return {Route::kNeedsReadIndex};
+  }
   if (copy->store.GetSlotAccess(slot) == SlotAccess::kOwned) [[likely]] {
     if (role == ServingRole::kPrimary) return {Route::kPrimary};
-    if (role == ServingRole::kReplica && allows_replica) return {Route::kReplica};
+    if (role == ServingRole::kReplica && replica_read == ReplicaRead::kAtReadIndex) {
+      return {Route::kReplica};
+    }
   }
   // The source of a prepared import may already redirect to this shard.
   if (!copy->migrator.IsAwaitingActivation(slot)) {

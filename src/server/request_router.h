@@ -17,7 +17,7 @@ namespace pinkv {
 inline constexpr Duration kRoutingTimeout = 8s;
 
 struct Route {
-  enum Kind { kPrimary, kReplica, kRedirect, kSlotInTransit, kNoPrimary };
+  enum Kind { kPrimary, kReplica, kRedirect, kNeedsReadIndex, kSlotInTransit, kNoPrimary };
 
   Kind kind = kNoPrimary;
   const Member* target = nullptr;  // For kRedirect. Valid until the task suspends.
@@ -26,6 +26,9 @@ struct Route {
   bool IsKnown() const { return IsLocal() || kind == kRedirect; }
 };
 
+// Whether a replica may execute a request. Its slot ownership is current only at a read index.
+enum class ReplicaRead { kForbidden, kBeforeReadIndex, kAtReadIndex };
+
 // The error reply for a request that was not executed.
 std::string FormatRouteError(const Route& route, SlotId slot);
 
@@ -33,7 +36,8 @@ class RequestRouter {
  public:
   explicit RequestRouter(ClientContext& context);
 
-  Route FindRoute(SlotId slot, bool allows_replica) const;
+  // Returns kNeedsReadIndex only for kBeforeReadIndex, and kReplica only for kAtReadIndex.
+  Route FindRoute(SlotId slot, ReplicaRead replica_read = ReplicaRead::kForbidden) const;
   // Notified when the result of FindRoute may have changed.
   Notifier& changed() { return changed_; }
   // Valid until the task suspends.

@@ -121,6 +121,4 @@ def test_effects_survive_and_a_script_reads_them_from_disk(cluster):
     for copy in cluster.get_copies(target):
         with Connection(copy["address"]) as connection:
             connection.execute_command("READONLY")
-            # A replica redirects until it has applied the activation, which any read forces.
-            connection.execute_command("DBSIZE")
             assert connection.execute_command("EVAL_RO", read, len(keys), *keys) == expected

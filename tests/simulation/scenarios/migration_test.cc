@@ -110,6 +110,22 @@ TEST_P(MigrationScenario, RetryAfterAbortHasNoLeftovers) {
 
 INSTANTIATE_TEST_SUITE_P(EachStep, MigrationScenario, testing::ValuesIn(kMigrationSteps));
 
+TEST(MigrationRoutingScenario, ReplicaServesTheSlotAsSoonAsItsPrimaryDoes) {
+  Scenario scenario("replica read after the activation", {.node_count = 6});
+  const std::string key = scenario.MakeKey("string");
+  const ShardId target = scenario.target_shard();
+  scenario.CallPrimary({"SET", key, "value"});
+  scenario.RequestMigration();
+  // The primary has applied the activation. The replicas do not know yet that it is committed.
+  scenario.RunUntilProbe("migration.publishing_route", [](auto&) {});
+  const ShardRecord shard = scenario.GetShard(target);
+  const auto replica = std::ranges::find_if(
+      shard.members, [&](const Member& member) { return member.copy != shard.primary; });
+  SimulatedNode& node = scenario.GetNode(replica->node);
+  ASSERT_EQ(node.FindCopy(target)->store.GetSlotAccess(scenario.slot()), SlotAccess::kNotOwned);
+  EXPECT_EQ(scenario.CallCopy(node, target, {"GET", key}), R"("value")");
+}
+
 TEST(MigrationExpiryScenario, KeyArrivesWholeIfItsExpiryIsExtendedAfterTheCut) {
   for (const std::vector<std::string>& extension :
        {std::vector<std::string>{"PERSIST"}, {"EXPIRE", "3600"}}) {
