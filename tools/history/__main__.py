@@ -8,7 +8,10 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+from harness import Build
+from history.backup import BackupTarget
 from history.checker import check_history
+from history.expiry import DEFAULT_CLOCK_TOLERANCE_MS
 from history.mover import MOVE_KINDS
 from history.recorder import Recorder
 
@@ -23,13 +26,29 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--clients", type=int, default=8, help="number of client processes")
     record.add_argument("--moves", nargs="*", choices=MOVE_KINDS, default=[])
     record.add_argument("--random-seed", type=int, default=1)
+    record.add_argument("--backup-dir", type=Path, help="take backups into this directory")
+    record.add_argument("--restore-seed", help="HOST:PORT of a scratch cluster for the backups")
+    record.add_argument("--build-dir", type=Path, default=Build().directory, help="contains pinkv")
     check = commands.add_parser("check", help="check a recorded history")
     check.add_argument("directory", type=Path)
     check.add_argument("--jobs", type=int, default=2, help="number of objects checked at a time")
-    return parser.parse_args()
+    check.add_argument(
+        "--clock-tolerance-ms",
+        type=int,
+        default=DEFAULT_CLOCK_TOLERANCE_MS,
+        help="largest difference between the clocks of the recorder and a node",
+    )
+    check.add_argument("--no-faults", action="store_true", help="only planned operations ran")
+    arguments = parser.parse_args()
+    if arguments.command == "record" and bool(arguments.backup_dir) != bool(arguments.restore_seed):
+        parser.error("--backup-dir and --restore-seed require each other")
+    return arguments
 
 
 def record_history(arguments: argparse.Namespace) -> None:
+    backup_target = arguments.backup_dir and BackupTarget(
+        Build(arguments.build_dir), arguments.backup_dir, [arguments.restore_seed]
+    )
     recorder = Recorder(
         arguments.seed.split(","),
         arguments.directory,
@@ -37,6 +56,7 @@ def record_history(arguments: argparse.Namespace) -> None:
         arguments.clients,
         arguments.moves,
         key_prefix=f"history-{time.time_ns():x}",
+        backup_target=backup_target,
     )
     stop_event = threading.Event()
     with closing(recorder):
@@ -53,7 +73,9 @@ def main() -> int:
     if arguments.command == "record":
         record_history(arguments)
         return 0
-    report = check_history(arguments.directory, arguments.jobs)
+    report = check_history(
+        arguments.directory, arguments.jobs, arguments.clock_tolerance_ms, not arguments.no_faults
+    )
     print(report.format_summary())
     return 1 if report.violations else 0
 

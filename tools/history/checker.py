@@ -1,18 +1,30 @@
 """Checks a recorded history, one object at a time."""
 
 from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain, islice
 from pathlib import Path
 
-from history.leaderboard_check import check_leaderboard
-from history.operation import ACKNOWLEDGED, FAILED, MOVES_OBJECT, Violation, load_operations
+from history.expiry import DEFAULT_CLOCK_TOLERANCE_MS, check_expiry
+from history.operation import (
+    ACKNOWLEDGED,
+    BACKUP_ADDRESS,
+    FAILED,
+    MOVES_OBJECT,
+    Operation,
+    Violation,
+    load_operations,
+)
 from history.ownership_check import check_ownership
+from history.planned_check import check_no_disruption, require_known_outcome
 from history.register_check import check_register
+from history.scan import check_scans
 from history.sequence_check import check_sequence
+from history.version_check import check_leaderboard, check_transactions
 
-_CHECKS = {"register": check_register, "leaderboard": check_leaderboard, "sequence": check_sequence}
 _MAX_VIOLATIONS_PER_OBJECT = 5
 _MAX_DESCRIPTION_LENGTH = 1500
 
@@ -29,10 +41,18 @@ class Report:
         return "\n".join([*lines, f"{len(self.violations):>10} violations"])
 
 
-def check_history(directory: Path, job_count: int = 2) -> Report:
+def check_history(
+    directory: Path,
+    job_count: int = 2,
+    clock_tolerance_ms: int = DEFAULT_CLOCK_TOLERANCE_MS,
+    has_faults: bool = True,
+) -> Report:
     report = Report()
+    check_object = partial(
+        _check_object, clock_tolerance_ms=clock_tolerance_ms, has_faults=has_faults
+    )
     with ProcessPoolExecutor(job_count) as executor:
-        for object_report in executor.map(_check_object, sorted(directory.iterdir())):
+        for object_report in executor.map(check_object, sorted(directory.iterdir())):
             report.operation_counts += object_report.operation_counts
             report.violations += object_report.violations
     if not report.operation_counts[f"write {ACKNOWLEDGED}"]:
@@ -41,17 +61,36 @@ def check_history(directory: Path, job_count: int = 2) -> Report:
     return report
 
 
-def _check_object(object_directory: Path) -> Report:
+def _get_count_name(operation: Operation) -> str:
+    source = "replica " if operation.is_replica else ""
+    if operation.address == BACKUP_ADDRESS:
+        source = "backup "
+    return f"{source}{operation.kind} {operation.outcome}"
+
+
+def _check_object(object_directory: Path, clock_tolerance_ms: int, has_faults: bool) -> Report:
     operations = load_operations(object_directory)
-    counts = Counter(
-        f"{'replica ' if item.is_replica else ''}{item.kind} {item.outcome}" for item in operations
-    )
+    counts = Counter(map(_get_count_name, operations))
+    errors = [
+        Violation("unexpected-error", str(item)) for item in operations if item.outcome == FAILED
+    ]
     if object_directory.name == MOVES_OBJECT:
-        return Report(counts)
+        return Report(counts, errors)
+    if not has_faults:
+        errors += check_no_disruption(operations)
+        operations = list(map(require_known_outcome, operations))
+    checks: dict[str, Callable[[Sequence[Operation]], Iterator[Violation]]] = {
+        "register": check_register,
+        "leaderboard": check_leaderboard,
+        "sequence": check_sequence,
+        "transaction": check_transactions,
+        "expiry": partial(check_expiry, clock_tolerance_ms=clock_tolerance_ms),
+        "scan": check_scans,
+    }
     violations = chain(
-        _CHECKS[object_directory.name.partition("-")[0]](operations),
+        checks[object_directory.name.partition("-")[0]](operations),
         check_ownership(operations, load_operations(object_directory.parent / MOVES_OBJECT)),
-        (Violation("unexpected-error", str(item)) for item in operations if item.outcome == FAILED),
+        errors,
     )
     report = Report(counts, list(islice(violations, _MAX_VIOLATIONS_PER_OBJECT)))
     if not (object_directory / "final.jsonl").exists():

@@ -69,6 +69,10 @@ class RoutingClient:
         while self._connections:
             self._connections.popitem()[1][0].close()
 
+    def close_connection(self, address: str) -> None:
+        if address in self._connections:
+            self._connections.pop(address)[0].close()
+
     def get_addresses(self, key: str) -> list[str]:
         """Returns the primary's address and then the replicas', or else a seed's."""
         slot = compute_slot(key)
@@ -104,8 +108,7 @@ class RoutingClient:
                 reply = connection.read_reply()
                 append_response(_decode_reply(reply), _classify_reply(reply))
         except OSError as error:
-            if route.address in self._connections:
-                self._connections.pop(route.address)[0].close()
+            self.close_connection(route.address)
             if route.address in self._known_addresses:
                 self._known_addresses.remove(route.address)
             while len(responses) < len(commands):

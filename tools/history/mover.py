@@ -6,12 +6,13 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from harness import Connection, JsonObject, ReplyError
-from history.operation import ACKNOWLEDGED, MOVES_OBJECT, UNKNOWN, Operation
+from history.operation import ACKNOWLEDGED, MOVES_OBJECT, REFUSED, UNKNOWN, Operation
 from history.workloads import Session
 
 MOVE_KINDS = ("migrate", "failover", "replace-node")
 # Most migrations are small, so that a fault often coincides with a handoff.
 _MIGRATED_SLOT_COUNTS = (1, 1, 1, 1, 1, 16, 16, 256)
+_OUTCOMES_BY_STATE = {"succeeded": ACKNOWLEDGED, "refused": REFUSED}
 _REQUEST_TIMEOUT_SECONDS = 2
 _POLL_INTERVAL_SECONDS = 0.05
 
@@ -44,7 +45,7 @@ class Mover:
             time.sleep(_POLL_INTERVAL_SECONDS)
             seed = self._generator.choice(self._seeds)
             operation = self._call_admin_command(seed, "OPERATION", operation["id"]) or operation
-        outcome = ACKNOWLEDGED if operation and operation["state"] == "succeeded" else UNKNOWN
+        outcome = _OUTCOMES_BY_STATE.get(operation["state"], UNKNOWN) if operation else UNKNOWN
         self._writer.append_operation(
             MOVES_OBJECT,
             Operation(kind, "", arguments, operation, outcome, start_ns, time.monotonic_ns()),
@@ -74,9 +75,11 @@ class Mover:
 
     @staticmethod
     def _call_admin_command(seed: str, *arguments: Any) -> Any:
-        """Returns the decoded reply, or None after any error."""
+        """Returns the decoded reply, or None after an error that leaves the outcome unknown."""
         try:
             with Connection(seed, _REQUEST_TIMEOUT_SECONDS) as connection:
                 return json.loads(connection.execute_command("PINKV", *arguments) or "null")
-        except (OSError, ReplyError):
+        except ReplyError as error:
+            return {"state": "refused"} if "is still migrating slots" in str(error) else None
+        except OSError:
             return None

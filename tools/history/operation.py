@@ -14,6 +14,7 @@ UNKNOWN = "unknown"  # It may take effect at any time after its start, or never.
 FAILED = "failed"  # An error reply that no fault justifies.
 
 MOVES_OBJECT = "moves"
+BACKUP_ADDRESS = "backup"  # Of a read from a restored backup.
 
 
 class Operation(NamedTuple):

@@ -6,26 +6,27 @@ simultaneous owners alternate, and so cause more changes than there were migrati
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import cache
 
 from harness import compute_slot
-from history.operation import ACKNOWLEDGED, Operation, Violation
+from history.operation import ACKNOWLEDGED, BACKUP_ADDRESS, REFUSED, Operation, Violation
 
 
 def check_ownership(
     operations: Sequence[Operation], moves: Sequence[Operation]
 ) -> Iterator[Violation]:
-    answers: dict[str, list[Operation]] = defaultdict(list)
+    answers: dict[int, list[Operation]] = defaultdict(list)
+    get_slot = cache(compute_slot)
     for operation in operations:
-        if operation.outcome == ACKNOWLEDGED:
-            answers[operation.key].append(operation)
-    for key, key_answers in answers.items():
-        slot = compute_slot(key)
+        if operation.outcome == ACKNOWLEDGED and operation.address != BACKUP_ADDRESS:
+            answers[get_slot(operation.key)].append(operation)
+    for slot, slot_answers in answers.items():
         migrations = [move for move in moves if _migrates_slot(move, slot)]
-        yield from _check_slot(key_answers, migrations)
+        yield from _check_slot(slot_answers, migrations)
 
 
 def _migrates_slot(move: Operation, slot: int) -> bool:
-    if move.kind != "migrate":
+    if move.kind != "migrate" or move.outcome == REFUSED:
         return False
     first, last = map(int, move.argument[0].split("-"))
     return first <= slot <= last

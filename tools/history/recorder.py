@@ -8,27 +8,29 @@ import signal
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
+from functools import partial
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any
 
 from harness import compute_slot, wait_until
+from history.backup import BackupReadWriter, BackupTarget
 from history.client import RoutingClient
+from history.expiry import ExpiryWorkload
 from history.mover import Mover
-from history.operation import ACKNOWLEDGED, HistoryWriter, load_operations
-from history.workloads import (
-    LeaderboardWorkload,
-    RegisterWorkload,
-    SequenceWorkload,
-    Session,
-    Workload,
-)
+from history.operation import ACKNOWLEDGED, MOVES_OBJECT, HistoryWriter, Operation, load_operations
+from history.scan import ScanWorkload
+from history.versioned_workloads import LeaderboardWorkload, TransactionWorkload
+from history.workloads import RegisterWorkload, SequenceWorkload, Session, Workload
 
 # The kind of object, its workload, the number of objects, and the number of keys in each.
 _OBJECT_KINDS = (
     ("sequence", SequenceWorkload, 3, 16),  # Written by the clients with the shortest timeouts.
     ("register", RegisterWorkload, 6, 1),
     ("leaderboard", LeaderboardWorkload, 4, 1),
+    ("transaction", TransactionWorkload, 3, 1),
+    ("expiry", ExpiryWorkload, 2, 1),
+    ("scan", ScanWorkload, 1, 1),
 )
 # A client with a short timeout moves on to a new primary. One with a long timeout is still waiting
 # for the old primary when that resumes.
@@ -36,6 +38,7 @@ _CLIENT_TIMEOUTS_SECONDS = (0.25, 0.25, 1.0, 15.0)
 # All clients prefer one object for this long, so that their requests overlap.
 _HOT_OBJECT_SECONDS = 0.02
 _MOVE_INTERVALS_SECONDS = {"migrate": 0.05, "failover": 1.5, "replace-node": 1.5}
+_BACKUP_INTERVAL_SECONDS = 1.5
 
 
 def _generate_keys(prefix: str) -> Iterator[str]:
@@ -50,7 +53,8 @@ def _generate_keys(prefix: str) -> Iterator[str]:
 class Recorder:
     """Records into the new `directory`. No key may exist yet under `key_prefix`.
 
-    Each of `move_kinds` gets a process that runs such moves one after another.
+    Each of `move_kinds` gets a process that runs such moves one after another. With
+    `backup_target`, another process takes backups and records their content as reads.
     """
 
     def __init__(
@@ -62,6 +66,7 @@ class Recorder:
         move_kinds: Sequence[str] = (),
         key_prefix: str = "history",
         request_interval_seconds: float = 0.001,
+        backup_target: BackupTarget | None = None,
     ) -> None:
         self.directory = directory
         self._seeds = seeds
@@ -69,6 +74,7 @@ class Recorder:
         self._client_count = client_count
         self._move_kinds = move_kinds
         self._request_interval_seconds = request_interval_seconds
+        self._backup_target = backup_target
         keys = _generate_keys(key_prefix)
         self._objects = [
             (workload_type, f"{kind}-{index}", list(itertools.islice(keys, key_count)))
@@ -78,9 +84,9 @@ class Recorder:
         self._context = multiprocessing.get_context("fork")
         self._parent_pid = os.getpid()
         self._stop_flag = self._context.RawValue("b", 0)
-        # The start time of a recent success: of a write per object, and of a move per kind.
+        # The start time of a recent success: of a write per object, and of a move per process.
         self._write_times_ns = self._context.RawArray("q", len(self._objects))
-        self._move_times_ns = self._context.RawArray("q", len(move_kinds))
+        self._move_times_ns = self._context.RawArray("q", len(move_kinds) + bool(backup_target))
         self._processes: list[BaseProcess] = []
 
     def start_recording(self) -> None:
@@ -92,6 +98,10 @@ class Recorder:
             self._start_process(self._run_client, index)
         for index in range(len(self._move_kinds)):
             self._start_process(self._run_mover, index)
+        if self._backup_target:
+            self._start_process(
+                partial(self._run_backups, self._backup_target), len(self._move_kinds)
+            )
 
     def wait_for_writes(self) -> None:
         """Waits until every object has acknowledged a write that was sent after this call."""
@@ -161,7 +171,7 @@ class Recorder:
                 random_index = session.generator.randrange(len(workloads))
                 index = session.generator.choice((hot_index, hot_index, random_index))
                 workload = workloads[index]
-                has_one_writer = isinstance(workload, SequenceWorkload)
+                has_one_writer = workload.has_one_writer
                 may_write = not has_one_writer or index % self._client_count == client_index
                 if may_write and session.generator.random() < (0.9 if has_one_writer else 0.4):
                     operation = workload.send_write()
@@ -181,3 +191,27 @@ class Recorder:
                 if mover.run_move(kind):
                     self._move_times_ns[index] = start_ns
                 time.sleep(_MOVE_INTERVALS_SECONDS[kind])
+
+    def _run_backups(self, target: BackupTarget, index: int) -> None:
+        names = (f"backup{number}" for number in itertools.count())
+        with self._open_session("backup") as session:
+            while not self._is_stopped():
+                slots = [compute_slot(key) for _, _, keys in self._objects for key in keys]
+                backup = target.back_up_and_restore(self._seeds, slots)
+                session.writer.append_operation(MOVES_OBJECT, backup)
+                if backup.outcome == ACKNOWLEDGED:
+                    self._read_restored_backup(target, next(names), backup)
+                    self._move_times_ns[index] = backup.start_ns
+                time.sleep(_BACKUP_INTERVAL_SECONDS)
+
+    def _read_restored_backup(self, target: BackupTarget, name: str, backup: Operation) -> None:
+        generator = random.Random(name)
+        with (
+            closing(
+                RoutingClient(target.restore_seeds, generator, max(_CLIENT_TIMEOUTS_SECONDS))
+            ) as client,
+            closing(BackupReadWriter(self.directory, name, backup)) as writer,
+        ):
+            for workload in self._create_workloads(Session(name, client, generator, writer)):
+                if workload.is_checked_in_backups:
+                    workload.read_final_state([])

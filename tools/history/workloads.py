@@ -1,4 +1,4 @@
-"""The three kinds of object. Each is designed so that its history can be checked without search."""
+"""Kinds of object. Each is designed so that its history can be checked without search."""
 
 import hashlib
 import itertools
@@ -9,9 +9,7 @@ from functools import partial
 
 from harness import wait_until
 from history.client import Command, RoutingClient
-from history.operation import ACKNOWLEDGED, REFUSED, HistoryWriter, Operation
-
-LEADERBOARD_MEMBER_COUNT = 2000  # Far above the size at which a set moves to the range index.
+from history.operation import ACKNOWLEDGED, HistoryWriter, Operation
 
 
 @dataclass
@@ -24,12 +22,16 @@ class Session:
     writer: HistoryWriter
 
 
-def _retry_until_acknowledged(send_request: Callable[[], Operation], description: str) -> None:
+def retry_until_acknowledged(send_request: Callable[[], Operation], description: str) -> None:
     wait_until(lambda: send_request().outcome == ACKNOWLEDGED, f"{description} is acknowledged")
 
 
 class Workload:
     """One session's requests to one object."""
+
+    has_one_writer = False
+    # Whether read_final_state on a restored backup is a valid read at the time of the backup.
+    is_checked_in_backups = True
 
     def __init__(self, session: Session, object_name: str, keys: Sequence[str]) -> None:
         self.object_name = object_name
@@ -68,7 +70,7 @@ class RegisterWorkload(Workload):
         return self._send("read", None, ["GET", self._keys[0]])
 
     def read_final_state(self, operations: Sequence[Operation]) -> None:
-        _retry_until_acknowledged(self.send_read, f"a read of {self.object_name}")
+        retry_until_acknowledged(self.send_read, f"a read of {self.object_name}")
 
     def _make_value(self, name: str) -> str:
         digest = hashlib.shake_128(f"{self._keys[0]} {name}".encode())
@@ -85,91 +87,13 @@ class RegisterWorkload(Workload):
         return self._record_operation(response.make_operation(kind, self._keys[0], argument))
 
 
-class LeaderboardWorkload(Workload):
-    """A sorted set with a version, which each write increments and each read returns.
-
-    A write also copies its version to a receipt key. The session takes a new receipt key after an
-    unknown outcome, so the old one finally shows whether and when that write was executed.
-    """
-
-    def __init__(self, session: Session, object_name: str, keys: Sequence[str]) -> None:
-        super().__init__(session, object_name, keys)
-        self._key = keys[0]
-        self._version_key = f"{self._key}:version"
-        self._receipt_name = next(self._unique_names)
-
-    def initialize_object(self) -> None:
-        pairs = ((self._choose_score(), f"m{n}") for n in range(LEADERBOARD_MEMBER_COUNT))
-        command = ["ZADD", *(str(field) for pair in pairs for field in pair)]
-        _retry_until_acknowledged(partial(self._write, [command]), f"ZADD {self._key}")
-
-    def send_write(self) -> Operation:
-        commands: list[Command] = [
-            ["ZINCRBY", self._generator.randint(-20, 50), self._choose_member()],
-            ["ZADD", self._choose_score(), self._choose_member()],
-            ["ZREM", self._choose_member()],
-            ["ZPOPMAX"],
-        ]
-        return self._write(self._generator.choices(commands, weights=(6, 3, 1, 1), k=2))
-
-    def send_read(self) -> Operation:
-        offset = self._generator.choice((0, self._generator.randrange(LEADERBOARD_MEMBER_COUNT)))
-        return self._read(
-            [
-                ["ZCARD"],
-                ["ZSCORE", self._choose_member()],
-                ["ZREVRANK", self._choose_member()],
-                ["ZCOUNT", *sorted((self._choose_score(), self._choose_score()))],
-                ["ZREVRANGE", offset, offset + 4, "WITHSCORES"],
-            ]
-        )
-
-    def read_final_state(self, operations: Sequence[Operation]) -> None:
-        commands: list[Command] = [["ZREVRANGE", 0, LEADERBOARD_MEMBER_COUNT, "WITHSCORES"]]
-        commands += [["ZREVRANK", f"m{n}"] for n in range(LEADERBOARD_MEMBER_COUNT)]
-        _retry_until_acknowledged(partial(self._read, commands), f"a read of {self.object_name}")
-        for operation in operations:
-            if operation.kind == "write" and operation.outcome not in (ACKNOWLEDGED, REFUSED):
-                name = operation.argument[0]
-                _retry_until_acknowledged(partial(self._read_receipt, name), f"a read of {name}")
-
-    def _choose_member(self) -> str:
-        return f"m{int(LEADERBOARD_MEMBER_COUNT * self._generator.random() ** 2)}"
-
-    def _choose_score(self) -> int:
-        return self._generator.randrange(1000)
-
-    def _insert_key(self, commands: Sequence[Command]) -> list[Command]:
-        return [[name, self._key, *arguments] for name, *arguments in commands]
-
-    def _write(self, commands: Sequence[Command]) -> Operation:
-        transaction: list[Command] = [
-            ["INCR", self._version_key],
-            *self._insert_key(commands),
-            ["COPY", self._version_key, f"{self._key}:{self._receipt_name}", "REPLACE"],
-        ]
-        response = self._client.send_transaction(self._key, False, transaction)
-        operation = response.make_operation("write", self._key, [self._receipt_name, commands])
-        if response.outcome not in (ACKNOWLEDGED, REFUSED):
-            self._receipt_name = next(self._unique_names)
-        return self._record_operation(operation)
-
-    def _read(self, commands: Sequence[Command]) -> Operation:
-        transaction = [["GET", self._version_key], *self._insert_key(commands)]
-        response = self._client.send_transaction(self._key, True, transaction)
-        return self._record_operation(response.make_operation("read", self._key, commands))
-
-    def _read_receipt(self, name: str) -> Operation:
-        response = self._client.send_command(self._key, True, ["GET", f"{self._key}:{name}"])
-        return self._record_operation(response.make_operation("receipt", self._key, name))
-
-
 class SequenceWorkload(Workload):
     """Keys in different slots with one writer, who raises them to a round number in a pipeline.
 
     Readers pipeline the reverse order. ZADD GT keeps a delayed write from lowering a key.
     """
 
+    has_one_writer = True
     _round_number = 0
 
     def send_write(self) -> Operation:
@@ -182,7 +106,7 @@ class SequenceWorkload(Workload):
 
     def read_final_state(self, operations: Sequence[Operation]) -> None:
         for key in self._keys:
-            _retry_until_acknowledged(partial(self._read, [key]), f"a read of {key}")
+            retry_until_acknowledged(partial(self._read, [key]), f"a read of {key}")
 
     def _find_keys_in_same_shard(self, key: str) -> list[str]:
         primaries = {other: self._client.get_addresses(other)[0] for other in self._keys}

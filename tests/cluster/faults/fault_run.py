@@ -2,7 +2,6 @@
 
 import random
 from contextlib import closing, contextmanager
-from pathlib import Path
 
 from harness import wait_until
 from history.checker import check_history
@@ -27,20 +26,6 @@ class FaultRun:
         return self.generator.choice(self.cluster.get_copies(shard_id, role))["node"]
 
 
-def is_process_paused(pid):
-    """The io_uring workers are exempt: they create, rename and delete no file."""
-    try:
-        lines = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
-    except (FileNotFoundError, ProcessLookupError):
-        return False
-    return all("(iou-" in line or line.rpartition(") ")[2].startswith("T") for line in lines)
-
-
-def wait_until_paused(cluster, name):
-    pid = cluster.get_pid(name)
-    wait_until(lambda: is_process_paused(pid), f"{name} is paused", interval=0.001)
-
-
 def wait_until_settled(cluster):
     def is_settled():
         status = cluster.get_status()
@@ -51,12 +36,17 @@ def wait_until_settled(cluster):
 
 
 @contextmanager
-def run_checked_load(cluster, seed=1, move_kinds=MOVE_KINDS, load_flags=()):
+def run_checked_load(
+    cluster, seed=1, move_kinds=MOVE_KINDS, load_flags=(), backup_target=None, has_faults=True
+):
     """The body must end its faults. The cluster must then recover with no violation."""
     load = cluster.start_load(*(load_flags or LOAD_FLAGS), "--random-seed", seed)
     load.wait_for_measurement()
     directory = cluster.directory / "history"
-    with closing(Recorder(cluster.get_seeds(), directory, seed, move_kinds=move_kinds)) as recorder:
+    recorder = Recorder(
+        cluster.get_seeds(), directory, seed, move_kinds=move_kinds, backup_target=backup_target
+    )
+    with closing(recorder):
         recorder.start_recording()
         try:
             recorder.wait_for_writes()
@@ -69,7 +59,7 @@ def run_checked_load(cluster, seed=1, move_kinds=MOVE_KINDS, load_flags=()):
             error.add_note(cluster.run_admin_command("status", "--all", check=False).stdout)
             raise
     load_report = load.stop_load(check=False)
-    report = check_history(directory)
+    report = check_history(directory, has_faults=has_faults)
     print(report.format_summary())
     assert not report.violations, report.format_summary()
     assert report.operation_counts["replica read acknowledged"] > 0

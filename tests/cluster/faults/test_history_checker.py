@@ -8,8 +8,9 @@ import pytest
 from fault_run import run_checked_load
 
 from harness import compute_slot
+from history import expiry, scan
+from history.backup import BackupReadWriter
 from history.checker import check_history
-from history.leaderboard_check import check_leaderboard
 from history.operation import (
     ACKNOWLEDGED,
     FAILED,
@@ -22,6 +23,7 @@ from history.operation import (
 from history.ownership_check import check_ownership
 from history.register_check import check_register
 from history.sequence_check import check_sequence
+from history.version_check import check_leaderboard, check_transactions
 
 
 def make_write(start, argument, result=None, outcome=ACKNOWLEDGED, end=None, key="a"):
@@ -167,6 +169,109 @@ def test_ownership_rule(expected_rules, shard_ids, migration_start, migrated_key
     move = make_write(migration_start, [f"{slot}-{slot}", 1], end=migration_start + 9)
     answers = [make_read(10 + 2 * n, None, shard_id=shard) for n, shard in enumerate(shard_ids)]
     assert get_rules(check_ownership(answers, [move._replace(kind="migrate")])) == expected_rules
+
+
+def test_refused_migration_explains_no_change_of_owner():
+    move = make_write(0, ["0-16383", 1], outcome=REFUSED)._replace(kind="migrate")
+    answers = [make_read(2, None, shard_id=0), make_read(4, None, shard_id=1)]
+    assert get_rules(check_ownership(answers, [move])) == "two-owners"
+
+
+EDITS = [["APPEND", ":s", ["ab", 2]], ["SETRANGE", ":s", 5, ["c", 1]], ["SADD", ":x", "m", "n"]]
+MOVE_MEMBER = [["SMOVE", ":x", ":y", "m"]]
+COUNT_MEMBERS = [["SCARD", ":x"], ["SCARD", ":y"]]
+MOVE_WRITE = make_write(2, ["r1", MOVE_MEMBER, 1], [2, 1], end=9)
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "operations"),
+    [
+        ("", [make_read(2, ["1", "abab\0c"], [["GET", ":s"]])]),
+        ("", [MOVE_WRITE, make_read(4, ["2", 1, 1], COUNT_MEMBERS)]),
+        ("transaction-content", [make_read(2, ["1", "abab"], [["GET", ":s"]])]),
+        ("transaction-content", [MOVE_WRITE, make_read(4, ["2", 1, 0], COUNT_MEMBERS)]),
+        ("transaction-content", [MOVE_WRITE, make_read(4, ["1", 1, 1], COUNT_MEMBERS)]),
+        ("watch", [make_write(2, ["r1", MOVE_MEMBER, 0], [2, 1])]),
+    ],
+)
+def test_transaction_rules(expected_rules, operations):
+    first_write = make_write(0, ["r1", EDITS, None], [1, 4, 6, 2])
+    assert get_rules(check_transactions([first_write, *operations])) == expected_rules
+
+
+DEADLINE = 1000
+EXTENDED_DEADLINE = DEADLINE + expiry.EXTENSION_MS
+
+
+def make_expiry_operation(unix_ms, action, result, outcome=ACKNOWLEDGED):
+    kind = "write" if action in ("create", "extend") else "read"
+    argument = [action, unix_ms, unix_ms + 1]
+    return Operation(kind, f"a:{DEADLINE}", argument, result, outcome, unix_ms, unix_ms + 1)
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "events"),
+    [
+        ("", [(1010, "GET", "value"), (1020, "GET", None)]),
+        ("", [(9, "extend", None, UNKNOWN), (2000, "GET", "value")]),
+        ("", [(9, "extend", None, UNKNOWN), (2000, "GET", None)]),
+        ("late-expiry", [(1011, "GET", "value")]),
+        ("late-expiry", [(1001, "create", DEADLINE)]),
+        ("late-expiry", [(9, "extend", None, REFUSED), (2000, "GET", "value")]),
+        ("early-expiry", [(998, "GET", None)]),
+        ("early-expiry", [(9, "extend", EXTENDED_DEADLINE), (2000, "SCARD", 0)]),
+        ("reverted-expiry", [(1000, "PEXPIRETIME", -2), (1002, "GET", "value")]),
+        ("stale-read", [(9, "extend", EXTENDED_DEADLINE), (20, "PEXPIRETIME", DEADLINE)]),
+        ("unwritten-value", [(9, "PEXPIRETIME", -1)]),
+        ("unwritten-value", [(9, "SCARD", expiry.MEMBER_COUNT - 1)]),
+    ],
+)
+def test_expiry_rules(expected_rules, events):
+    operations = [make_expiry_operation(*event) for event in [(0, "create", DEADLINE), *events]]
+    assert get_rules(expiry.check_expiry(operations, clock_tolerance_ms=0)) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "last_page"),
+    [("", ["0", "1", "2"]), ("incomplete-scan", ["1"]), ("unwritten-value", ["0", "x"])],
+)
+def test_scan_rules(expected_rules, last_page):
+    first_page = list(map(str, range(2, scan.MEMBER_COUNT, 2)))
+    reads = [
+        make_read(0, ["7", first_page], ["c0", "0"]),
+        make_read(2, ["0", last_page], ["c0", "7"]),
+    ]
+    assert get_rules(scan.check_scans(reads)) == expected_rules
+
+
+def write_register_history(writer, *operations):
+    with closing(writer):
+        for operation in operations:
+            writer.append_operation("register-0", operation._replace(shard_id=0))
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "write", "final_value"),
+    [
+        ("", make_write(0, "x", "ConnectionError()", UNKNOWN), None),
+        ("", make_write(0, "x", "TimeoutError()", UNKNOWN), "x"),
+        ("refused-write", make_write(0, "x", "ConnectionError()", UNKNOWN), "x"),
+        ("planned-disruption", make_write(0, "x", "TimeoutError()", UNKNOWN, 15 * 10**9), None),
+        ("planned-disruption", make_write(0, "x", "CLUSTERDOWN", REFUSED), None),
+    ],
+)
+def test_rules_for_planned_operations(expected_rules, write, final_value, tmp_path):
+    write_register_history(HistoryWriter(tmp_path, "final"), write, make_write(2, "y", final_value))
+    assert not check_history(tmp_path).violations
+    assert get_rules(check_history(tmp_path, has_faults=False).violations) == expected_rules
+
+
+@pytest.mark.parametrize(("expected_rules", "backup_start"), [("", 0), ("stale-read", 2)])
+def test_backup_is_a_read_at_its_own_time(expected_rules, backup_start, tmp_path):
+    write_register_history(HistoryWriter(tmp_path, "final"), WRITE_X)
+    backup = make_write(backup_start, None)
+    write_register_history(BackupReadWriter(tmp_path, "backup0", backup), make_read(100, None))
+    assert get_rules(check_history(tmp_path).violations) == expected_rules
 
 
 def test_empty_or_unfinished_history_and_unexpected_error_are_violations(tmp_path):

@@ -7,9 +7,11 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from copy_directory import list_copy_directories
-from fault_run import run_checked_load, wait_until_paused
+from fault_run import run_checked_load
+from retention_monitor import wait_until_paused
 
 from harness import Connection, ReplyError
+from history.backup import BackupTarget
 
 ROUND_COUNT = 4
 
@@ -43,6 +45,30 @@ def test_shards_serve_while_a_node_is_paused(start_run):
             time.sleep(run.generator.uniform(0, 2))
 
 
+def test_planned_operations_leave_no_outcome_unknown(start_run):
+    with start_run(has_faults=False) as run:
+        for _ in range(ROUND_COUNT):
+            run.recorder.wait_for_moves()
+
+
+def test_rolling_restart_leaves_no_outcome_unknown(start_run):
+    with start_run(has_faults=False, move_kinds=["migrate"]) as run:
+        for name in run.cluster.node_names:
+            run.cluster.kill_node(name, signal.SIGTERM)
+            run.cluster.start_node(name)
+            run.cluster.wait_until_healthy()
+
+
+def test_backups_during_crashes_have_every_acknowledged_write(start_run, start_cluster, tmp_path):
+    scratch_cluster = start_cluster(shard_count=1, spare_node_count=0)
+    target = BackupTarget(scratch_cluster.build, tmp_path, scratch_cluster.get_seeds())
+    with start_run(backup_target=target) as run:
+        for _ in range(2 * ROUND_COUNT):
+            time.sleep(run.generator.uniform(0, 2))
+            run.cluster.restart_node(run.choose_node())
+            run.recorder.wait_for_writes()
+
+
 def test_primary_answers_no_read_that_it_cannot_confirm(start_cluster):
     """To the primary, paused replicas look like replicas that have elected its successor."""
     cluster = start_cluster(shard_count=1)
@@ -50,7 +76,7 @@ def test_primary_answers_no_read_that_it_cannot_confirm(start_cluster):
         connection.execute_command("SET", "key", "value")
         for replica in cluster.get_copies(0, "replica"):
             cluster.pause_node(replica["node"])
-            wait_until_paused(cluster, replica["node"])
+            wait_until_paused(cluster.get_pid(replica["node"]))
         connection.socket.settimeout(3)
         refusal = "^(CLUSTERDOWN|TRYAGAIN|timed out)"
         with pytest.raises((ReplyError, TimeoutError), match=refusal):

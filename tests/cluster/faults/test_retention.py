@@ -5,47 +5,18 @@ import re
 import time
 from collections import defaultdict
 
-from copy_directory import list_copy_directories, read_copy_snapshot
-from fault_run import run_checked_load, wait_until_paused
+from fault_run import run_checked_load
+from retention_monitor import RECYCLED_SEGMENT_COUNT, CopyMonitor, read_paused_snapshots
 
 from harness import Connection, ReplyError, wait_until
 
 MIB = 1 << 20
 SEGMENT_BYTES = MIB // 4
-# Each copy keeps this many released segments for reuse, whether or not it has leases.
-RECYCLED_SEGMENT_COUNT = 2
 RETENTION_SETTINGS = {"segment_size": SEGMENT_BYTES, "checkpoint_interval": "500ms"}
 OVERWRITE_FLAGS = (
     *("--workload", "set=9,zincrby=1", "--value-size", 1000, "--zipf", 0, "--members", 20_000),
     *("--threads", 1, "--connections", 2, "--duration", "1h", "--timeout", "120s"),
 )
-
-
-class CopyMonitor:
-    """Counts an obsolete file until it is deleted, once a lease has kept it.
-
-    Any other obsolete file counts once it outlives a further checkpoint, so the result does not
-    depend on the lease table being complete.
-    """
-
-    def __init__(self):
-        self._checkpoint = None
-        self._published_paths = set()
-        self._obsolete_paths = set()
-        self._retained_paths = set()
-
-    def count_retained_bytes(self, snapshot):
-        if snapshot.checkpoint != self._checkpoint:
-            self._checkpoint = snapshot.checkpoint
-            self._retained_paths |= self._obsolete_paths
-        self._published_paths |= snapshot.checkpoint_paths | snapshot.leased_paths
-        sizes = snapshot.unused_file_sizes
-        segment_paths = {path for path in sizes if path.suffix == ".log"}
-        self._obsolete_paths = segment_paths | (sizes.keys() & self._published_paths)
-        self._retained_paths = (self._retained_paths | snapshot.leased_paths) & self._obsolete_paths
-        released_paths = sorted((segment_paths & self._retained_paths) - snapshot.leased_paths)
-        recycled_paths = set(released_paths[:RECYCLED_SEGMENT_COUNT])
-        return sum(sizes[path] for path in self._retained_paths - recycled_paths)
 
 
 class RetentionMonitor:
@@ -72,16 +43,7 @@ class RetentionMonitor:
 
 
 def read_node_snapshots(cluster, name):
-    cluster.pause_node(name)
-    try:
-        wait_until_paused(cluster, name)
-        return {
-            directory: read_copy_snapshot(directory)
-            for directory in list_copy_directories(cluster.directory / name)
-            if (directory / "manifest").exists()
-        }
-    finally:
-        cluster.resume_node(name)
+    return read_paused_snapshots(cluster.get_pid(name), cluster.directory / name)
 
 
 def has_leftover_files(cluster, name):
