@@ -39,6 +39,14 @@ std::optional<PlanStep> PlanOrphanedMigrationEnd(const PlanInputs& inputs,
     return PlanOperationEnd(migration, inputs.now, OperationState::kFailed,
                             fmt::format("shard {} was removed", record.shard));
   }
+  // A shard that is being removed imports nothing, and the removal may wait for these slots.
+  for (const auto& [id, other] : inputs.view.operations) {
+    if (other.record.type == OperationType::kRemoveShard && other.record.shard == record.shard &&
+        other.record.state == OperationState::kRunning) {
+      return PlanOperationEnd(migration, inputs.now, OperationState::kCancelled,
+                              fmt::format("operation {} is removing shard {}", id, record.shard));
+    }
+  }
   const auto parent = inputs.view.operations.find(record.parent);
   if (parent == inputs.view.operations.end() ||
       parent->second.record.state <= OperationState::kSucceeded)

@@ -84,6 +84,26 @@ std::optional<PlanStep> PlanMigrations(const PlanInputs& inputs,
   return step;
 }
 
+// Concurrent requests can each pass the check that no slots are moving. Only the oldest one runs.
+std::optional<PlanStep> PlanReshardingStart(const PlanInputs& inputs,
+                                            const Versioned<OperationRecord>& operation) {
+  using enum OperationType;
+  const OperationRecord& record = operation.record;
+  for (const auto& [id, versioned] : inputs.view.operations) {
+    const OperationRecord& other = versioned.record;
+    if (id >= record.id || other.IsFinished() ||
+        (other.type != kRebalance && other.type != kRemoveShard)) {
+      continue;
+    }
+    if (other.type == kRemoveShard && record.type == kRemoveShard && other.shard == record.shard) {
+      return std::nullopt;
+    }
+    return PlanOperationEnd(operation, inputs.now, OperationState::kFailed,
+                            fmt::format("operation {} is moving slots; repeat the command", id));
+  }
+  return PlanOperationStart(operation);
+}
+
 }  // namespace
 
 std::optional<PlanStep> PlanShardAddition(const PlanInputs& inputs,
@@ -119,7 +139,10 @@ std::optional<PlanStep> PlanShardAddition(const PlanInputs& inputs,
 std::optional<PlanStep> PlanSlotMoves(const PlanInputs& inputs,
                                       Versioned<OperationRecord> operation) {
   const OperationRecord& record = operation.record;
-  if (record.state == OperationState::kQueued) return PlanOperationStart(operation);
+  if (record.type == OperationType::kRemoveShard && inputs.view.IsShardRemoved(record.shard)) {
+    return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded);
+  }
+  if (record.state == OperationState::kQueued) return PlanReshardingStart(inputs, operation);
   if (const Status status = CheckMoves(inputs.view, record); !status) {
     return PlanOperationEnd(operation, inputs.now, OperationState::kFailed, status.error().message);
   }
