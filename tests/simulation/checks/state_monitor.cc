@@ -21,6 +21,10 @@ StateMonitor::StateMonitor(SimulatedCluster& cluster) {
       node.VisitCopies([&](const ServedCopy& copy) { InspectCopy(node, copy); });
     });
   }
+  cluster.AddProbeObserver([](const SimulatedNode& node, std::string_view probe) {
+    PINKV_CHECK(probe != "node.copy_damaged" || node.HasFlippedBit(),
+                "{} discarded a copy as damaged, although no bit was flipped on it", node.name());
+  });
 }
 
 void StateMonitor::InspectCopy(const SimulatedNode& node, const ServedCopy& copy) {

@@ -3,7 +3,8 @@
 //   - copies that have applied the same address have the same log up to it (P1, P2);
 //   - each epoch has one primary, and it starts with everything that earlier epochs applied (P1);
 //   - a handoff is applied only after its target has applied the prepare record (P3);
-//   - a seeded copy becomes complete only after its manifest is durable (P4).
+//   - a seeded copy becomes complete only after its manifest is durable (P4);
+//   - no copy is discarded as damaged, by the scrubber or otherwise, on a disk without corruption.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

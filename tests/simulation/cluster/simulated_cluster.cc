@@ -112,7 +112,9 @@ bool SimulatedCluster::IsSettled() {
   const auto has_current_view = [&](const SimulatedNode& node) {
     return node.GetViewRevision() >= metadata_.history().back().revision;
   };
-  return IsHealthy() && std::ranges::all_of(nodes_, has_current_view) &&
+  const auto is_down = [](const auto& entry) { return entry.second.record.is_down; };
+  return IsHealthy() && std::ranges::none_of(GetView().nodes, is_down) &&
+         std::ranges::all_of(nodes_, has_current_view) &&
          std::ranges::all_of(GetView().operations, is_finished) &&
          std::ranges::all_of(GetView().placements, matches_placement);
 }

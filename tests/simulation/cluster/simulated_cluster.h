@@ -55,8 +55,8 @@ class SimulatedCluster {
   SimulatedNode& GetPrimaryNode(ShardId shard);
   // True if every shard has at least three members, and each serves in the newest reserved epoch.
   bool IsHealthy();
-  // True if it is healthy, every shard matches its placement, every operation has finished, and
-  // every node knows that.
+  // True if it is healthy, every shard matches its placement, every operation has finished, no
+  // node is marked as down, and every node knows that.
   bool IsSettled();
   // Shards, copies and unfinished operations, for failure messages.
   std::string DescribeState();

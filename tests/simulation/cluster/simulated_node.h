@@ -36,6 +36,7 @@ class SimulatedNode {
 
   // SimulatedDisk::FlipBit. The checks then no longer rely on the files of that directory.
   void FlipBit(const std::string& path, uint64_t offset, int bit_index);
+  bool HasFlippedBit() const { return !corrupted_directories_.empty(); }
   bool HasFlippedBit(const std::string& directory) const {
     return corrupted_directories_.contains(directory);
   }

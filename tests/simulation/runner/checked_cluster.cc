@@ -1,6 +1,7 @@
 #include "simulation/runner/checked_cluster.h"
 
 #include "replication/timeouts.h"
+#include "simulation/checks/operation_checks.h"
 #include "simulation/checks/retention_checks.h"
 #include "simulation/workload/simulated_operator.h"
 
@@ -57,7 +58,7 @@ bool CheckedCluster::DoRoutesMatchLogs() {
 }
 
 void CheckedCluster::VerifyShards() {
-  for (ShardId shard; shard.value < options().shard_count; ++shard.value) {
+  for (const auto& [shard, record] : std::map(GetView().shards)) {
     // The digest may be the first to read a flipped bit. That copy is then seeded again.
     for (bool may_fail = faults_.HasCorruptFile();; may_fail = false) {
       WaitUntilSettled();
@@ -75,11 +76,8 @@ void CheckedCluster::CheckStatus() {
       "status reports a healthy cluster",
       [&] { return Json::parse(RunAdminCommand({"status"})).at("healthy") == true; },
       4 * kHeartbeatInterval);
-  for (const auto& [id, operation] : GetView().operations) {
-    PINKV_CHECK(operation.record.type != OperationType::kMigration ||
-                    operation.record.state != OperationState::kFailed,
-                "a migration failed: {}", EncodeRecord(operation.record));
-  }
+  const Status status = CheckOperations(metadata().history());
+  PINKV_CHECK(status, "{}", status.error());
 }
 
 void CheckedCluster::WaitUntilFilesAreCollected() {

@@ -21,6 +21,8 @@ class CheckedCluster : public SimulatedCluster {
 
   FaultInjector& faults() { return faults_; }
   Traffic& traffic() { return traffic_; }
+  // The tasks for which StopClients waits.
+  TaskScope& clients() { return clients_; }
 
   void StartClients();
   // Waits for the pipelines in flight. Clients cannot be started again.

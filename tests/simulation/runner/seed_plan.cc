@@ -17,11 +17,15 @@ ClusterOptions DrawClusterOptions(SeededRandom& random) {
   ClusterOptions options{.seed = random.DrawBits(),
                          .node_count = random.DrawOneOf({3U, 4U, 4U, 4U, 5U, 5U, 6U}),
                          .shard_count = random.DrawOneOf({1U, 2U, 2U, 2U, 2U, 3U, 3U, 4U}),
+                         .zone_count = random.DrawOneOf({0U, 0U, 2U, 3U}),
                          .loops_per_node = random.DrawOneOf({1U, 1U, 2U})};
   options.node = {
       .memory_bytes = random.DrawOneOf({16 * kMiB, 32 * kMiB, 256 * kMiB}),
       .lease_cap_bytes = random.DrawOneOf({64 * kKiB, 512 * kKiB, 2 * kMiB, kGiB}),
       .checkpoint_interval = random.DrawOneOf<Duration>({200ms, 1s, 1s, 3s}),
+      .scrub_interval = random.DrawOneOf<Duration>({500ms, 5s, 168h, 168h}),
+      .repair_delay = random.DrawOneOf<Duration>({1s, 3s, 10min, 10min}),
+      .primary_spread_delay = random.DrawOneOf<Duration>({1s, 10min, 10min}),
       .segment_size_bytes = random.DrawOneOf({64 * kKiB, 128 * kKiB, 256 * kKiB}),
       .max_transfer_bytes_per_second = random.DrawOneOf<uint64_t>({0, 0, 100 * kKiB, kMiB})};
   options.disk.max_latency = random.DrawOneOf<Duration>({100us, 400us, 2ms, 8ms});
@@ -45,12 +49,13 @@ KeyWorkloadOptions DrawKeyWorkloadOptions(SeededRandom& random) {
 
 OperatorOptions DrawOperatorOptions(SeededRandom& random) {
   using enum OperatorAction;
-  return {
-      .actions = DrawSubset<OperatorAction>(random,
-                                            {kMigrate, kMigrate, kMigrate, kReplaceNode,
-                                             kReplaceNode, kFailover, kVerify, kCancelMigration},
-                                            0.45),
-      .mean_interval = random.DrawOneOf<Duration>({300ms, 700ms, 1500ms})};
+  std::vector<OperatorAction> actions = {kMigrate,     kMigrate,  kMigrate, kReplaceNode,
+                                         kReplaceNode, kFailover, kVerify,  kCancel};
+  if (random.DrawBool(0.5)) {
+    actions.insert(actions.end(), {kDrainNode, kAddShard, kRemoveShard, kRebalance, kRecoverShard});
+  }
+  return {.actions = DrawSubset(random, actions, 0.45),
+          .mean_interval = random.DrawOneOf<Duration>({300ms, 700ms, 1500ms})};
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ class SeedRun {
     cluster_.StartClients();
     if (!plan_.fault_kinds.empty()) ScheduleFaults();
     TaskScope operator_scope(cluster_.client_machine());
-    operator_scope.Spawn(RunOperator(cluster_.traffic(), plan_.operations));
+    operator_scope.Spawn(RunOperator(cluster_.traffic(), plan_.operations, cluster_.clients()));
     cluster_.simulation().RunFor(plan_.duration);
     operator_scope.CancelAll();
     cluster_.HealAndCheckConvergence();

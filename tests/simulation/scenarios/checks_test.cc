@@ -1,6 +1,7 @@
 // The simulator's checks must reject wrong histories and wrong disks.
 #include <gmock/gmock.h>
 
+#include "simulation/checks/operation_checks.h"
 #include "simulation/checks/retention_checks.h"
 #include "simulation/runner/worker_processes.h"
 #include "simulation/scenarios/scenario.h"
@@ -103,6 +104,28 @@ TEST(WorkerProcessesTest, CrashIsReportedWithItsSeedAndTheOthersRun) {
     hashes.push_back(0);
   });
   EXPECT_THAT(hashes, testing::ElementsAre(1, 0, 3, 4, 5, 6));
+}
+
+TEST(OperationChecksTest, RejectASuccessWithoutEffect) {
+  using enum OperationType;
+  Scenario scenario("operations that changed nothing");
+  EXPECT_TRUE(CheckOperations(scenario.metadata().history()));
+  for (const OperationType type :
+       {kMigration, kReplaceNode, kFailover, kDrainNode, kAddShard, kRemoveShard, kRebalance}) {
+    const OperationRecord operation{
+        .id = {1},
+        .type = type,
+        .state = OperationState::kSucceeded,
+        .shard = type == kAddShard ? ShardId{2} : scenario.source_shard(),
+        .slots = SlotSet::All(),
+        .source_node = "n0",
+        .target_node = scenario.FindReplicaNode().name(),
+        .slot_moves = {SlotMove{}}};
+    std::vector<MetadataEntry> history = scenario.metadata().history();
+    history.push_back(
+        {GetRecordKey(operation), EncodeRecord(operation), history.back().revision + 1});
+    EXPECT_FALSE(CheckOperations(history)) << GetName(type);
+  }
 }
 
 }  // namespace

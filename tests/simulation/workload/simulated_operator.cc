@@ -7,6 +7,8 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kRequestTimeout = 10s;
+// Bounds the cost of a seed.
+constexpr size_t kMaxSimulatedShardCount = 4;
 
 // Always includes a slot that has traffic.
 SlotSet DrawSlots(Traffic& traffic) {
@@ -35,20 +37,52 @@ std::vector<std::string> DrawReplacement(SimulatedCluster& cluster) {
   return {"replace-node", old_node, new_node};
 }
 
+ShardId DrawShard(SimulatedCluster& cluster, std::optional<ShardId> avoided_shard = {}) {
+  std::vector<ShardId> shards;
+  for (const auto& [id, shard] : cluster.GetView().shards) shards.push_back(id);
+  if (shards.size() > 1) std::erase(shards, avoided_shard);
+  return cluster.random().DrawElement(shards);
+}
+
+// An unfinished one if there is any.
+OperationId DrawOperation(SimulatedCluster& cluster) {
+  std::vector<OperationId> ids;
+  for (const auto& [id, operation] : cluster.GetView().operations) {
+    if (!operation.record.IsFinished()) ids.push_back(id);
+  }
+  return ids.empty() ? OperationId{1} : cluster.random().DrawElement(ids);
+}
+
 std::vector<std::string> DrawCommand(Traffic& traffic, OperatorAction action) {
   SimulatedCluster& cluster = traffic.cluster();
-  const uint32_t shard_count = cluster.options().shard_count;
-  ShardId shard{static_cast<uint32_t>(cluster.random().DrawBelow(shard_count))};
-  if (action == OperatorAction::kReplaceNode) return DrawReplacement(cluster);
-  if (action != OperatorAction::kMigrate) {
-    return {action == OperatorAction::kFailover ? "failover" : "verify",
-            std::to_string(shard.value)};
+  const std::string shard = std::to_string(DrawShard(cluster).value);
+  switch (action) {
+    case OperatorAction::kMigrate: {
+      const SlotSet slots = DrawSlots(traffic);
+      const auto owner = cluster.GetView().FindSlotOwner(slots.ranges().back().last);
+      return {"migrate", slots.ToString(), std::to_string(DrawShard(cluster, owner).value)};
+    }
+    case OperatorAction::kReplaceNode:
+      return DrawReplacement(cluster);
+    case OperatorAction::kDrainNode:
+      return {"drain-node", cluster.random().DrawElement(cluster.nodes()).name()};
+    case OperatorAction::kAddShard:
+      if (cluster.GetView().shards.size() < kMaxSimulatedShardCount) return {"add-shard"};
+      [[fallthrough]];
+    case OperatorAction::kRemoveShard:
+      return {"remove-shard", shard};
+    case OperatorAction::kRebalance:
+      return {"rebalance"};
+    case OperatorAction::kCancel:
+      return {"cancel", std::to_string(DrawOperation(cluster).value)};
+    case OperatorAction::kFailover:
+      return {"failover", shard};
+    case OperatorAction::kVerify:
+      return {"verify", shard};
+    case OperatorAction::kRecoverShard:
+      return {"recover-shard", shard};
   }
-  const SlotSet slots = DrawSlots(traffic);
-  if (cluster.GetView().FindSlotOwner(slots.ranges().back().last) == shard) {
-    shard.value = (shard.value + 1) % shard_count;
-  }
-  return {"migrate", slots.ToString(), std::to_string(shard.value)};
+  std::unreachable();
 }
 
 // The cluster may refuse a request, for example one that overlaps a running operation.
@@ -60,19 +94,31 @@ Task<> SendCommand(SimulatedCluster& cluster, std::vector<std::string> arguments
       co_await CallAdminCommand(cluster.client_machine(), endpoint, arguments, kRequestTimeout);
   if (!reply) LogInfo("operator: {} failed: {}", command, reply.error());
   if (reply && arguments.front() == "verify") CheckVerification(*reply);
+  PINKV_CHECK(!reply || arguments.front() != "recover-shard",
+              "recover-shard ran without ACCEPT-DATA-LOSS: {}", *reply);
+}
+
+// Most operations last milliseconds, so a cancellation at a random time would rarely find one.
+Task<> CancelNextOperation(Traffic& traffic) {
+  SimulatedCluster& cluster = traffic.cluster();
+  const auto is_finished = [](const auto& entry) { return entry.second.record.IsFinished(); };
+  while (std::ranges::all_of(cluster.GetView().operations, is_finished)) {
+    co_await cluster.client_machine().Sleep(20ms);
+  }
+  co_await SendCommand(cluster, DrawCommand(traffic, OperatorAction::kCancel));
 }
 
 }  // namespace
 
-Task<> RunOperator(Traffic& traffic, OperatorOptions options) {
+Task<> RunOperator(Traffic& traffic, OperatorOptions options, TaskScope& requests) {
   SimulatedCluster& cluster = traffic.cluster();
-  TaskScope requests(cluster.client_machine());
+  TaskScope cancellations(cluster.client_machine());
   while (true) {
     const Duration max_delay = cluster.random().DrawBool(0.2) ? 2ms : options.mean_interval * 5 / 2;
     co_await cluster.client_machine().Sleep(cluster.random().DrawDuration(0s, max_delay));
     const OperatorAction action = cluster.random().DrawElement(options.actions);
-    if (action == OperatorAction::kCancelMigration) {
-      CancelMigration(cluster);
+    if (action == OperatorAction::kCancel) {
+      cancellations.Spawn(CancelNextOperation(traffic));
     } else {
       requests.Spawn(SendCommand(cluster, DrawCommand(traffic, action)));
     }

@@ -6,15 +6,26 @@
 
 namespace pinkv {
 
-enum class OperatorAction { kMigrate, kReplaceNode, kFailover, kVerify, kCancelMigration };
+enum class OperatorAction {
+  kMigrate,
+  kReplaceNode,
+  kDrainNode,
+  kAddShard,
+  kRemoveShard,
+  kRebalance,
+  kCancel,
+  kFailover,
+  kVerify,
+  kRecoverShard,  // Without ACCEPT-DATA-LOSS, so it must be refused.
+};
 
 struct OperatorOptions {
   std::vector<OperatorAction> actions;  // Drawn uniformly, so repetition is a weight.
   Duration mean_interval = 1s;
 };
 
-// Runs until it is cancelled. Requires at least one action.
-Task<> RunOperator(Traffic& traffic, OperatorOptions options);
+// Runs until it is cancelled. Requires at least one action. Unanswered requests stay in `requests`.
+Task<> RunOperator(Traffic& traffic, OperatorOptions options, TaskScope& requests);
 
 // Marks the oldest unfinished migration, if any, as cancelled in etcd.
 void CancelMigration(SimulatedCluster& cluster);

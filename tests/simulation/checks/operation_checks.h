@@ -1,0 +1,20 @@
+// Judges operations by their effects on etcd's other records, over the whole history of a run.
+#pragma once
+
+#include <span>
+
+#include "metadata/metadata_store.h"
+
+namespace pinkv {
+
+// Fails if an operation succeeded although its goal never held after its creation, if a finished
+// operation changed its state, or if a migration failed although its target exists. The goals are:
+//   - migration: each slot is routed to the target;
+//   - replace-node and drain-node: no placement and no configuration names the old node;
+//   - failover: the primary is on the requested node;
+//   - add-shard: the shard has three voters;
+//   - remove-shard: the shard is gone, and other shards claim all slots;
+//   - rebalance: each migration has succeeded, and each copy has been placed on its target.
+Status CheckOperations(std::span<const MetadataEntry> history);
+
+}  // namespace pinkv
