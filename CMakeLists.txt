@@ -7,7 +7,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers)
-add_compile_definitions(FMT_HEADER_ONLY PINKV_VERSION="${PROJECT_VERSION}")
+add_compile_definitions(PINKV_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=mold -static-libstdc++ -static-libgcc)
 
 find_package(Boost 1.81 REQUIRED)

@@ -1,5 +1,7 @@
 #include "unit/bench/fake_cluster.h"
 
+#include <algorithm>
+
 #include "resp/request_parser.h"
 
 namespace pinkv::bench {

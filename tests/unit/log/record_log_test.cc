@@ -1,3 +1,4 @@
+#include <algorithm>
 #include "unit/log/storage_fixture.h"
 
 namespace pinkv {
