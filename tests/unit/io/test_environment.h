@@ -5,6 +5,7 @@
 
 #include "io/uring_runtime.h"
 #include "simulation/environment/simulation.h"
+#include "unit/result_support.h"
 
 namespace pinkv {
 
@@ -52,9 +53,4 @@ class RuntimeContractTest : public testing::TestWithParam<RuntimeKind> {
 inline const auto kAllRuntimes = testing::Values(RuntimeKind::kUring, RuntimeKind::kSimulated);
 
 // Returns nullopt on success.
-template <typename T>
-std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
-
 }  // namespace pinkv

@@ -6,19 +6,9 @@
 #include "base/encoding.h"
 #include "log/record_log.h"
 #include "simulation/environment/simulation.h"
+#include "unit/result_support.h"
 
 namespace pinkv {
-
-template <typename T>
-T Unwrap(Result<T> result) {
-  PINKV_CHECK(result, "{}", result.error());
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
-
-template <typename T>
-std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
 
 struct StorageFixture {
   static constexpr uint64_t kLogId = 7;

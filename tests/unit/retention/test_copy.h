@@ -9,19 +9,9 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "retention/lease_registry.h"
+#include "unit/result_support.h"
 
 namespace pinkv {
-
-template <typename T>
-T Unwrap(Result<T> result) {
-  PINKV_CHECK(result, "{}", result.error());
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
-
-template <typename T>
-std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
 
 inline std::string MakeRandomBytes(uint64_t seed, size_t size) {
   std::mt19937_64 engine(seed);

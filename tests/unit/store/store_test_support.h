@@ -6,6 +6,7 @@
 #include <ostream>
 #include <string>
 
+#include "unit/result_support.h"
 #include "unit/store/store_fixture.h"
 
 namespace pinkv {
@@ -22,11 +23,6 @@ struct KeyContent {
 };
 
 void PrintTo(const KeyContent& content, std::ostream* output);
-
-template <typename T>
-std::optional<ErrorCode> GetErrorCode(const Result<T>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
 
 // A transaction on one key.
 struct KeyTransaction {
