@@ -1,0 +1,44 @@
+"""Data that an earlier release stored opens in this build."""
+
+import shutil
+
+import pytest
+
+from released_data import (
+    ARCHIVE_DIRECTORY,
+    BACKUP_DIRECTORY_NAME,
+    DATA_DIRECTORY_NAMES,
+    assert_data,
+    write_version,
+)
+
+pytestmark = pytest.mark.parametrize("version", ["0.1.0"])
+
+
+def extract_archive(version, directory):
+    shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{version}.tar.xz", directory)
+
+
+def test_released_data_directories_open_and_move(cluster, version):
+    cluster.stop_cluster()
+    for name in DATA_DIRECTORY_NAMES:
+        shutil.rmtree(cluster.directory / name)
+    extract_archive(version, cluster.directory)
+    cluster.start_cluster()
+    assert_data(cluster.create_client())
+    cluster.run_admin_command("verify")
+
+    cluster.run_admin_command("replace-node", "n1", cluster.add_node(), "--wait")
+    cluster.migrate_slots("0-4000", 1)
+    assert_data(cluster.create_client())
+    write_version(cluster.create_client(), 1)
+    write_version(cluster.create_client(), 2)
+    assert_data(cluster.create_client())
+    cluster.run_admin_command("verify")
+
+
+def test_released_backup_is_restored(cluster, version, tmp_path):
+    extract_archive(version, tmp_path)
+    cluster.run_admin_command("restore", "--input-dir", tmp_path / BACKUP_DIRECTORY_NAME)
+    assert_data(cluster.create_client())
+    cluster.run_admin_command("verify")
