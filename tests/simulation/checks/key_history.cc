@@ -15,12 +15,12 @@ constexpr uint64_t MakeBit(size_t index) { return uint64_t{1} << index; }
 
 }  // namespace
 
-bool KeyHistory::CanBegin(bool is_write) const {
+bool KeyHistory::CanBegin(bool is_write, size_t command_count) const {
   const auto is_undecided_write = [](const Entry& entry) {
     return entry.IsUnknownWrite() ||
            (entry.outcome == CommandOutcome::kInFlight && entry.command.IsWrite());
   };
-  return entries_.size() < kMaxEntryCount &&
+  return entries_.size() + command_count <= kMaxEntryCount &&
          (!is_write ||
           std::ranges::count_if(entries_, is_undecided_write) < kMaxUndecidedWriteCount);
 }
@@ -51,35 +51,66 @@ Status KeyHistory::Finish(size_t index, CommandOutcome outcome, Words reply, Clo
   entry.min_time += bounds.min_offset;
   entry.max_time = bounds.max_time;
   if (--in_flight_count_ > 0) return {};
-  std::set<State> states = FindFinalStates(bounds.max_time);
+  std::set<State> states =
+      FindStates(GetExecutedMask(), /*stops_at_required=*/true, bounds.max_time);
   if (states.empty()) {
     return MakeError(ErrorCode::kConflict, "no order explains the replies{}", DescribeSegment());
   }
+  if (recorded_models_) RecordStates(bounds.max_time);
   StartSegment(std::move(states));
   return {};
 }
 
-std::set<KeyHistory::State> KeyHistory::FindFinalStates(UnixMillis max_time) const {
+void KeyHistory::BeginRecording() {
+  recorded_models_.emplace();
+  executed_before_recording_ = GetExecutedMask();
+}
+
+std::set<KeyModel> KeyHistory::EndRecording(UnixMillis max_time) {
+  KeyHistory history = *this;
+  recorded_models_.reset();
+  for (Entry& entry : history.entries_) {
+    if (entry.outcome != CommandOutcome::kInFlight) continue;
+    entry.outcome = CommandOutcome::kUnknown;
+    entry.min_time = 0;
+  }
+  history.RecordStates(max_time);
+  return std::move(*history.recorded_models_);
+}
+
+void KeyHistory::RecordStates(UnixMillis max_time) {
+  const EntryMask required = std::exchange(executed_before_recording_, 0);
+  for (const State& state : FindStates(required, /*stops_at_required=*/false, max_time)) {
+    recorded_models_->insert(state.model);
+  }
+}
+
+KeyHistory::EntryMask KeyHistory::GetExecutedMask() const {
   EntryMask executed = 0;
   for (size_t index = 0; index < entries_.size(); ++index) {
     if (entries_[index].outcome == CommandOutcome::kExecuted) executed |= MakeBit(index);
   }
-  std::set<State> final_states;
+  return executed;
+}
+
+std::set<KeyHistory::State> KeyHistory::FindStates(EntryMask required, bool stops_at_required,
+                                                   UnixMillis max_time) const {
+  const EntryMask executed = GetExecutedMask();
+  const auto lacks_required = [&](const State& state) { return (required & ~state.applied) != 0; };
   std::set<State> visited;
   std::vector<const State*> stack;
+  const auto add_state = [&](State state) {
+    const auto [position, is_new] = visited.insert(std::move(state));
+    if (is_new && (!stops_at_required || lacks_required(*position))) stack.push_back(&*position);
+  };
   const auto apply_entry = [&](State state, size_t index) {
     const Entry& entry = entries_[index];
     if (state.model.Execute(entry.command) != entry.reply && !entry.IsUnknownWrite()) return;
     state.applied |= MakeBit(index);
-    if ((executed & ~state.applied) == 0) {
-      final_states.insert(std::move(state));
-    } else if (const auto [position, is_new] = visited.insert(std::move(state)); is_new) {
-      stack.push_back(&*position);
-    }
+    add_state(std::move(state));
   };
 
-  if (executed == 0) return states_;
-  for (const State& state : states_) stack.push_back(&state);
+  std::ranges::for_each(states_, add_state);
   while (!stack.empty()) {
     const State& state = *stack.back();
     stack.pop_back();
@@ -97,7 +128,8 @@ std::set<KeyHistory::State> KeyHistory::FindFinalStates(UnixMillis max_time) con
       }
     }
   }
-  return final_states;
+  std::erase_if(visited, lacks_required);
+  return visited;
 }
 
 void KeyHistory::StartSegment(std::set<State> states) {

@@ -22,8 +22,9 @@ struct ClockBounds {
 
 class KeyHistory {
  public:
-  // The limits on commands between checks, and on undecided writes, bound the search.
-  bool CanBegin(bool is_write) const;
+  // The limits on commands between checks, and on undecided writes, bound the search. `is_write`
+  // refers to one of the `command_count` commands.
+  bool CanBegin(bool is_write, size_t command_count = 1) const;
   // Writes whose outcome no reply has revealed.
   size_t CountUnknownWrites() const;
 
@@ -32,6 +33,11 @@ class KeyHistory {
   size_t Begin(KeyCommand command, uint64_t pipeline_id, UnixMillis start_time);
   // Fails if no order explains the replies.
   Status Finish(size_t index, CommandOutcome outcome, Words reply, ClockBounds bounds);
+
+  // EndRecording returns the states in which the key may have been between the two calls. Expiry
+  // is applied only where a command followed it.
+  void BeginRecording();
+  std::set<KeyModel> EndRecording(UnixMillis max_time);
 
  private:
   // Bit i stands for entries_[i].
@@ -57,7 +63,11 @@ class KeyHistory {
     auto operator<=>(const State&) const = default;
   };
 
-  std::set<State> FindFinalStates(UnixMillis max_time) const;
+  EntryMask GetExecutedMask() const;
+  // Applies entries to `states_` in every valid order. Returns the states that this reaches and
+  // that include `required`. With `stops_at_required`, it applies nothing further to those.
+  std::set<State> FindStates(EntryMask required, bool stops_at_required, UnixMillis max_time) const;
+  void RecordStates(UnixMillis max_time);
   // Drops every entry but the unknown writes that some state has not applied.
   void StartSegment(std::set<State> states);
   std::string DescribeSegment() const;
@@ -65,6 +75,8 @@ class KeyHistory {
   std::vector<Entry> entries_;
   std::set<State> states_{State{}};
   size_t in_flight_count_ = 0;
+  std::optional<std::set<KeyModel>> recorded_models_;
+  EntryMask executed_before_recording_ = 0;
 };
 
 }  // namespace pinkv

@@ -16,11 +16,20 @@ struct OpcodeTraits {
 
 // Indexed by Opcode.
 constexpr auto kOpcodeTraits = std::to_array<OpcodeTraits>(
-    {{"GET", false},      {"SET", true},     {"INCRBY", true},       {"DEL", true},
-     {"PEXPIREAT", true}, {"PERSIST", true}, {"PEXPIRETIME", false}, {"HSET", true},
-     {"HDEL", true},      {"HGET", false},   {"HLEN", false},        {"HGETALL", false},
-     {"ZADD", true},      {"ZINCRBY", true}, {"ZREM", true},         {"ZPOPMIN", true},
-     {"ZSCORE", false},   {"ZRANK", false},  {"ZCARD", false},       {"ZRANGE", false}});
+    {{"GET", false},      {"SET", true},       {"INCRBY", true},       {"DEL", true},
+     {"PEXPIREAT", true}, {"PERSIST", true},   {"PEXPIRETIME", false}, {"HSET", true},
+     {"HDEL", true},      {"HGET", false},     {"HLEN", false},        {"HGETALL", false},
+     {"ZADD", true},      {"ZINCRBY", true},   {"ZREM", true},         {"ZPOPMIN", true},
+     {"ZSCORE", false},   {"ZRANK", false},    {"ZCARD", false},       {"ZRANGE", false},
+     {"SADD", true},      {"SREM", true},      {"SISMEMBER", false},   {"SCARD", false},
+     {"SMEMBERS", false}, {"SET", true},       {"APPEND", true},       {"SETRANGE", true},
+     {"GET", false},      {"GETRANGE", false}, {"STRLEN", false},      {"COPY", true},
+     {"RENAME", true},    {"FLUSHALL", true}});
+
+constexpr const char* kMoveBackScript =
+    "if redis.call('EXISTS', KEYS[1]) == 0 then return 0 end "
+    "redis.call(ARGV[1], KEYS[1], KEYS[1] .. '.moved') "
+    "redis.call('RENAME', KEYS[1] .. '.moved', KEYS[1]) return 1";
 
 const OpcodeTraits& GetTraits(Opcode opcode) {
   return kOpcodeTraits.at(std::to_underlying(opcode));
@@ -79,6 +88,17 @@ Words ExecuteCollectionCommand(Pairs& members, Opcode opcode, const Words& argum
       return {std::ssize(members) - old_size};
     case Opcode::kZIncrBy:
       return {EmplaceMember(members, arguments[1]) += arguments[0]};
+    case Opcode::kSAdd:
+      for (const Word member : arguments) EmplaceMember(members, member);
+      return {std::ssize(members) - old_size};
+    case Opcode::kSIsMember:
+      return {GetMember(members, arguments[0]) != kNullWord};
+    case Opcode::kSMembers: {
+      Words words(members.size());
+      std::ranges::transform(members, words.begin(), &Pair::first);
+      return words;
+    }
+    case Opcode::kSRem:
     case Opcode::kHDel:
     case Opcode::kZRem:
       for (const Word member : arguments) RemoveMember(members, member);
@@ -92,6 +112,7 @@ Words ExecuteCollectionCommand(Pairs& members, Opcode opcode, const Words& argum
     case Opcode::kZScore:
       return {GetMember(members, arguments[0])};
     case Opcode::kHLen:
+    case Opcode::kSCard:
     case Opcode::kZCard:
       return {old_size};
     case Opcode::kHGetAll:
@@ -105,22 +126,56 @@ Words ExecuteCollectionCommand(Pairs& members, Opcode opcode, const Words& argum
   }
 }
 
+Word GetLength(const Pairs& tokens) {
+  return tokens.empty()
+             ? 0
+             : tokens.back().first + static_cast<Word>(GetTokenBytes(tokens.back().second));
+}
+
+// In the form of ParseTokenSequence.
+Words SelectBytes(const Pairs& tokens, Word begin, Word end) {
+  Words words;
+  for (const auto& [offset, token] : tokens) {
+    if (offset >= begin && offset < end) words.insert(words.end(), {offset - begin, token});
+  }
+  words.push_back(std::clamp(GetLength(tokens), begin, end) - begin);
+  return words;
+}
+
+Words ExecuteTokenArrayCommand(Pairs& tokens, Opcode opcode, const Words& arguments) {
+  const Word length = GetLength(tokens);
+  if (opcode == Opcode::kGetTokens)
+    return tokens.empty() ? Words{kNullWord} : SelectBytes(tokens, 0, length);
+  if (opcode == Opcode::kGetRange) return SelectBytes(tokens, arguments[0], arguments[1] + 1);
+  if (opcode != Opcode::kStrLen) {
+    EmplaceMember(tokens, opcode == Opcode::kAppend ? length : arguments[0]) = arguments.back();
+  }
+  return {GetLength(tokens)};
+}
+
 }  // namespace
 
 bool KeyCommand::IsWrite() const { return GetTraits(opcode).is_write; }
 
-void KeyCommand::AppendTo(std::string& requests, std::string_view key) const {
-  std::vector<std::string> texts(arguments.size());
-  std::ranges::transform(arguments, texts.begin(), FormatWord);
-  std::vector<std::string_view> request = {GetTraits(opcode).name, key};
-  request.insert(request.end(), texts.begin(), texts.end());
+std::vector<std::string> KeyCommand::FormatArguments(const std::string& key) const {
+  const std::string name(GetTraits(opcode).name);
+  if (opcode == Opcode::kCopyAndRename || opcode == Opcode::kRenameTwice) {
+    return {"EVAL", kMoveBackScript, "1", key, name};
+  }
+  std::vector<std::string> request = {name, key};
+  std::ranges::transform(arguments, std::back_inserter(request), FormatWord);
   if (opcode == Opcode::kSet && arguments.size() == 2) request.insert(request.end() - 1, "PXAT");
   if (opcode == Opcode::kZRange) request.emplace_back("WITHSCORES");
-  AppendRequest(requests, request);
+  return request;
 }
 
 Result<Words> KeyCommand::ParseReply(ReplyView reply) const {
+  if ((opcode == Opcode::kGetTokens || opcode == Opcode::kGetRange) &&
+      reply.type() == ReplyType::kBulkString) {
+    return ParseTokenSequence(reply.text());
+  }
   ASSIGN_OR_RETURN(Words words, ParseWords(reply));
+  if (opcode == Opcode::kSMembers) std::ranges::sort(words);
   if (opcode != Opcode::kHGetAll || words.size() % 2 != 0) return words;
   Pairs fields;
   for (size_t index = 0; index < words.size(); index += 2) {
@@ -157,6 +212,21 @@ Words KeyModel::Execute(const KeyCommand& command) {
     case Opcode::kPExpireTime:
       if (!exists) return {-2};
       return {expiry == 0 ? -1 : expiry};
+    case Opcode::kSetTokens:
+      *this = {.members = {{0, arguments[0]}}};
+      return {kOkWord};
+    case Opcode::kAppend:
+    case Opcode::kSetRange:
+    case Opcode::kGetTokens:
+    case Opcode::kGetRange:
+    case Opcode::kStrLen:
+      return ExecuteTokenArrayCommand(members, command.opcode, arguments);
+    case Opcode::kCopyAndRename:
+    case Opcode::kRenameTwice:
+      return {exists};
+    case Opcode::kFlushAll:
+      *this = {};
+      return {kOkWord};
     default:
       Words reply = ExecuteCollectionCommand(members, command.opcode, arguments);
       if (members.empty()) expiry = 0;

@@ -30,7 +30,22 @@ enum class Opcode {
   kZScore,   // Member.
   kZRank,    // Member.
   kZCard,
-  kZRange,  // First and last rank, both not negative. The reply includes the scores.
+  kZRange,     // First and last rank, both not negative. The reply includes the scores.
+  kSAdd,       // Members.
+  kSRem,       // Members.
+  kSIsMember,  // Member.
+  kSCard,
+  kSMembers,
+  // These treat a string as an array of tokens of one size, in which gaps hold zero bytes.
+  kSetTokens,  // The only token.
+  kAppend,     // Token.
+  kSetRange,   // Byte offset of an element, token.
+  kGetTokens,
+  kGetRange,  // The first byte of an element, and the last byte of that or a later one.
+  kStrLen,
+  kCopyAndRename,  // A script that replaces the key with a copy of itself.
+  kRenameTwice,    // A script that renames the key and renames it back.
+  kFlushAll,       // Has no key.
 };
 
 struct KeyCommand {
@@ -38,8 +53,8 @@ struct KeyCommand {
   Words arguments;
 
   bool IsWrite() const;
-  void AppendTo(std::string& requests, std::string_view key) const;
-  // ParseWords, with the fields of HGETALL sorted.
+  std::vector<std::string> FormatArguments(const std::string& key) const;
+  // ParseWords or ParseTokenSequence, with the members of HGETALL and SMEMBERS sorted.
   Result<Words> ParseReply(ReplyView reply) const;
   std::string ToString() const;
 };
@@ -47,7 +62,8 @@ struct KeyCommand {
 // A key is used with the commands of one type only.
 struct KeyModel {
   Word value = kNullWord;
-  std::vector<std::pair<Word, Word>> members;  // Sorted pairs of member and value or score.
+  // Sorted pairs of member and value or score, or of byte offset and token.
+  std::vector<std::pair<Word, Word>> members;
   UnixMillis expiry = 0;
 
   auto operator<=>(const KeyModel&) const = default;

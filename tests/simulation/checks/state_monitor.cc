@@ -62,6 +62,7 @@ void StateMonitor::InspectCopy(const SimulatedNode& node, const ServedCopy& copy
   if (shard.owned_slots == store.owned_slots()) return;
   CheckTargetsArePrepared(shard, shard.owned_slots - store.owned_slots());
   shard.owned_slots = store.owned_slots();
+  ++ownership_change_count_;
   for (const auto& [other_id, other] : shards_) {
     const SlotSet shared_slots = other.owned_slots & shard.owned_slots;
     PINKV_CHECK(other_id == copy.shard || shared_slots.empty(),

@@ -23,6 +23,8 @@ class StateMonitor {
 
   // As of the newest state that any copy of `shard` has applied.
   const SlotSet& GetOwnedSlots(ShardId shard) const { return shards_.at(shard).owned_slots; }
+  // How often that has changed for any shard.
+  uint64_t ownership_change_count() const { return ownership_change_count_; }
 
  private:
   struct ShardState {
@@ -38,6 +40,7 @@ class StateMonitor {
 
   std::map<ShardId, ShardState> shards_;
   std::set<CopyId> incomplete_copies_;
+  uint64_t ownership_change_count_ = 0;
 };
 
 }  // namespace pinkv

@@ -81,6 +81,22 @@ Result<Words> ParseWords(ReplyView reply) {
   return words;
 }
 
+Result<Words> ParseTokenSequence(std::string_view text) {
+  Words words;
+  for (size_t offset = text.find_first_not_of('\0'); offset < text.size();) {
+    const std::optional<Word> token = ParseTokenHeader(text.substr(offset));
+    if (!token || !text.substr(offset + kTokenHeaderBytes).starts_with(GetPadding(*token))) {
+      return MakeError(ErrorCode::kCorruption, "no client wrote the bytes at offset {}", offset);
+    }
+    words.insert(words.end(), {static_cast<Word>(offset), *token});
+    offset = text.find_first_not_of('\0', offset + GetTokenBytes(*token));
+  }
+  words.push_back(std::ssize(text));
+  return words;
+}
+
+size_t GetTokenBytes(Word token) { return kTokenHeaderBytes + static_cast<uint16_t>(token); }
+
 std::string DescribeWords(const Words& words) {
   constexpr size_t kMaxWordCount = 24;
   std::vector<std::string> texts;

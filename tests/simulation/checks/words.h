@@ -33,6 +33,9 @@ std::optional<Word> ParseTokenHeader(std::string_view text);
 std::string FormatWord(Word word);
 // Flattens `reply`. Fails if it contains an error or a string that FormatWord cannot produce.
 Result<Words> ParseWords(ReplyView reply);
+// For a string of tokens and zero bytes: the offset and the word of each token, then its length.
+Result<Words> ParseTokenSequence(std::string_view text);
+size_t GetTokenBytes(Word token);
 // An abbreviated rendering for messages.
 std::string DescribeWords(const Words& words);
 

@@ -39,6 +39,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
   simulation_.SetProbeObserver([this](SimulatedMachine& machine, std::string_view name) {
     LogDebug("simulator: {} reached {}", machine.host(), name);
     AddToTrace(name);
+    if (&machine == &client_machine_) return;  // A backup or a restore.
     for (const ProbeObserver& observer : probe_observers_) observer(GetNode(machine.host()), name);
   });
 

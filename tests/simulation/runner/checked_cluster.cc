@@ -13,11 +13,13 @@ constexpr Duration kCollectionTimeout = 90s;
 CheckedCluster::CheckedCluster(const CheckedClusterOptions& options)
     : SimulatedCluster(options.cluster),
       runs_prefix_workload_(options.runs_prefix_workload),
+      runs_backups_(options.runs_backups),
       faults_(*this),
       state_monitor_(*this),
       traffic_(*this, options.traffic),
-      key_workload_(traffic_, faults_, options.keys),
+      key_workload_(traffic_, faults_, state_monitor_, options.keys),
       prefix_workload_(traffic_),
+      backup_workload_(traffic_, faults_, key_workload_),
       clients_(client_machine()) {
   EnforceRetention(*this);
 }
@@ -25,6 +27,7 @@ CheckedCluster::CheckedCluster(const CheckedClusterOptions& options)
 void CheckedCluster::StartClients() {
   key_workload_.SpawnClients(clients_);
   if (runs_prefix_workload_) prefix_workload_.SpawnClients(clients_);
+  if (runs_backups_) clients_.Spawn(backup_workload_.Run());
 }
 
 void CheckedCluster::StopClients() {
@@ -44,6 +47,7 @@ void CheckedCluster::HealAndCheckConvergence() {
   VerifyShards();
   WaitUntilFilesAreCollected();
   CheckStatus();
+  backup_workload_.RestoreAndCheck();
 }
 
 bool CheckedCluster::DoRoutesMatchLogs() {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "simulation/checks/state_monitor.h"
-#include "simulation/workload/key_workload.h"
+#include "simulation/workload/backup_workload.h"
 #include "simulation/workload/prefix_workload.h"
 
 namespace pinkv {
@@ -13,6 +13,7 @@ struct CheckedClusterOptions {
   TrafficOptions traffic;
   KeyWorkloadOptions keys;
   bool runs_prefix_workload = true;
+  bool runs_backups = false;
 };
 
 class CheckedCluster : public SimulatedCluster {
@@ -29,7 +30,8 @@ class CheckedCluster : public SimulatedCluster {
   void StopClients();
 
   // Ends all faults and requires that every operation finishes, every shard becomes healthy, the
-  // routing map matches the logs, all data reads back, `verify` passes and no file is leaked.
+  // routing map matches the logs, all data reads back, `verify` passes, no file is leaked and
+  // the last backup has the right content.
   void HealAndCheckConvergence();
 
  private:
@@ -39,11 +41,13 @@ class CheckedCluster : public SimulatedCluster {
   void WaitUntilFilesAreCollected();
 
   bool runs_prefix_workload_;
+  bool runs_backups_;
   FaultInjector faults_;
   StateMonitor state_monitor_;
   Traffic traffic_;
   KeyWorkload key_workload_;
   PrefixWorkload prefix_workload_;
+  BackupWorkload backup_workload_;
   TaskScope clients_;
 };
 

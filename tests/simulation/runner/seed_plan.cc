@@ -44,7 +44,10 @@ KeyWorkloadOptions DrawKeyWorkloadOptions(SeededRandom& random) {
           .max_pipeline_size = random.DrawOneOf({1U, 3U, 6U}),
           .expiring_key_probability = random.DrawOneOf({0.0, 0.2, 0.8}),
           .multi_probability = random.DrawOneOf({0.0, 0.1, 0.3}),
-          .read_only_pipeline_probability = random.DrawOneOf({0.2, 0.5})};
+          .read_only_pipeline_probability = random.DrawOneOf({0.2, 0.5}),
+          .script_probability = random.DrawOneOf({0.0, 0.0, 0.1, 0.4}),
+          .watch_probability = random.DrawOneOf({0.0, 0.0, 0.1, 0.4}),
+          .sends_flushall = random.DrawBool(0.12)};
 }
 
 OperatorOptions DrawOperatorOptions(SeededRandom& random) {
@@ -85,10 +88,12 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
                               .burst_size = random.DrawOneOf({0U, 2U, 5U}),
                               .allows_errors = has_faults},
                   .keys = DrawKeyWorkloadOptions(random),
-                  .runs_prefix_workload = random.DrawBool(0.5)},
+                  .runs_prefix_workload = random.DrawBool(0.55),
+                  .runs_backups = random.DrawBool(0.2)},
       .operations = DrawOperatorOptions(random),
       .duration =
           random.DrawBool(0.02) ? random.DrawDuration(20s, 60s) : random.DrawDuration(2s, 8s)};
+  plan.options.runs_prefix_workload &= !plan.options.keys.sends_flushall;
   if (!has_faults) return plan;
 
   std::vector<FaultKind> all_kinds(kFaultKindCount);

@@ -87,6 +87,10 @@ class SeedRun {
                            {"commands: executed on replicas", counters.replica_read_count},
                            {"commands: rejected", counters.rejected_count},
                            {"commands: unanswered", counters.unanswered_count},
+                           {"requests: scripts", counters.script_count},
+                           {"requests: EXEC after WATCH", counters.watched_transaction_count},
+                           {"requests: FLUSHALL", counters.flush_count},
+                           {"operations: backup succeeded", counters.backup_count},
                            {"seeds without faults", plan_.fault_kinds.empty() ? 1 : 0},
                            {"virtual milliseconds", cluster_.GetElapsedTime() / 1ms}});
     for (const auto& [id, operation] : cluster_.GetView().operations) {

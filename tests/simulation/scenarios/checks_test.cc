@@ -62,6 +62,19 @@ TEST_F(KeyHistoryTest, KeyExpiresOnceAndWithinTheClockBounds) {
   EXPECT_FALSE(RecordGet(1, 103));
 }
 
+TEST_F(KeyHistoryTest, RecordsTheStatesThatABackupMayHold) {
+  const size_t read = history.Begin({}, 0, 1);
+  EXPECT_TRUE(Record({Opcode::kSet, {1}}, kExecuted, {kOkWord}));
+  EXPECT_TRUE(Record({Opcode::kSet, {2}}, kExecuted, {kOkWord}));
+  history.BeginRecording();
+  EXPECT_TRUE(history.Finish(read, kExecuted, {kNullWord}, {0, 1}));
+  EXPECT_TRUE(Record({Opcode::kSet, {3}}, kRejected));
+  EXPECT_TRUE(Record({Opcode::kSet, {4}}, kUnknown));
+  history.Begin({Opcode::kSet, {5}}, 0, 1);
+  EXPECT_EQ(history.EndRecording(1),
+            (std::set<KeyModel>{{.value = 2}, {.value = 4}, {.value = 5}}));
+}
+
 TEST(PrefixCheckerTest, GapIsAViolationOnlyIfTheMissingWriteIsAcknowledged) {
   for (const CommandOutcome outcome : {kExecuted, kRejected}) {
     PrefixChecker checker(2);

@@ -3,13 +3,26 @@
 #include "commands/inline_collection.h"
 
 namespace pinkv {
+namespace {
+
+Word GetElementBytes(const KeyShape& shape) {
+  return Word{kTokenHeaderBytes} + shape.member_padding_bytes;
+}
+
+}  // namespace
 
 KeyCommand MakeFullRead(KeyKind kind) {
+  if (kind == KeyKind::kSet) return {.opcode = Opcode::kSMembers};
+  if (kind == KeyKind::kTokenArray) return {.opcode = Opcode::kGetTokens};
   if (kind == KeyKind::kSortedSet) return {Opcode::kZRange, {0, INT32_MAX}};
   return {.opcode = kind == KeyKind::kHash ? Opcode::kHGetAll : Opcode::kGet};
 }
 
 KeyShape CommandGenerator::DrawShape(KeyKind kind, uint16_t max_value_bytes, bool uses_expiry) {
+  if (kind == KeyKind::kTokenArray) {
+    return {kind, random_.DrawOneOf({4U, 40U}), random_.DrawOneOf<uint16_t>({0, 200, 2000}),
+            max_value_bytes, uses_expiry};
+  }
   const auto [member_count, member_padding_bytes] =
       random_.DrawOneOf<std::pair<uint32_t, uint16_t>>({{5, 0},
                                                         {12, kMaxInlineBytes / 6},
@@ -20,10 +33,15 @@ KeyShape CommandGenerator::DrawShape(KeyKind kind, uint16_t max_value_bytes, boo
 
 KeyCommand CommandGenerator::DrawRead(const KeyShape& shape) {
   if (shape.uses_expiry && random_.DrawBool(0.2)) return {.opcode = Opcode::kPExpireTime};
-  const bool is_hash = shape.kind == KeyKind::kHash;
-  if ((!is_hash && shape.kind != KeyKind::kSortedSet) || random_.DrawBool(0.1)) {
+  if (shape.kind == KeyKind::kString || shape.kind == KeyKind::kCounter || random_.DrawBool(0.1)) {
     return MakeFullRead(shape.kind);
   }
+  if (shape.kind == KeyKind::kTokenArray) return DrawTokenArrayRead(shape);
+  if (shape.kind == KeyKind::kSet) {
+    if (random_.DrawBool(0.3)) return {.opcode = Opcode::kSCard};
+    return {Opcode::kSIsMember, {DrawMember(shape)}};
+  }
+  const bool is_hash = shape.kind == KeyKind::kHash;
   if (random_.DrawBool(0.2)) return {.opcode = is_hash ? Opcode::kHLen : Opcode::kZCard};
   if (is_hash) return {Opcode::kHGet, {DrawMember(shape)}};
   if (random_.DrawBool(0.6)) {
@@ -41,6 +59,11 @@ KeyCommand CommandGenerator::DrawWrite(const KeyShape& shape, UnixMillis now) {
     if (random_.DrawBool(0.25)) return {.opcode = Opcode::kPersist};
     return {Opcode::kPExpireAt, {DrawExpiry(now)}};
   }
+  if (random_.DrawBool(0.03))
+    return {.opcode = random_.DrawOneOf({Opcode::kCopyAndRename, Opcode::kRenameTwice})};
+  if (shape.kind == KeyKind::kTokenArray) return DrawTokenArrayWrite(shape);
+  if (shape.kind == KeyKind::kSet)
+    return {random_.DrawBool(0.3) ? Opcode::kSRem : Opcode::kSAdd, DrawMembers(shape)};
   if (shape.kind == KeyKind::kCounter) return {Opcode::kIncrBy, {DrawInteger(1, 1'000'000)}};
   if (shape.kind != KeyKind::kString) return DrawCollectionWrite(shape);
   KeyCommand command{Opcode::kSet, {DrawValue(shape.max_value_bytes)}};
@@ -61,6 +84,20 @@ KeyCommand CommandGenerator::DrawCollectionWrite(const KeyShape& shape) {
     command.arguments.push_back(is_hash ? DrawValue(shape.member_padding_bytes) : member);
   }
   return command;
+}
+
+KeyCommand CommandGenerator::DrawTokenArrayRead(const KeyShape& shape) {
+  if (random_.DrawBool(0.5))
+    return {.opcode = random_.DrawOneOf({Opcode::kGetTokens, Opcode::kStrLen})};
+  const Word offset = DrawInteger(0, shape.member_count) * GetElementBytes(shape);
+  return {Opcode::kGetRange, {offset, offset + DrawInteger(1, 4) * GetElementBytes(shape) - 1}};
+}
+
+KeyCommand CommandGenerator::DrawTokenArrayWrite(const KeyShape& shape) {
+  const Word token = MakeToken(++last_serial_, shape.member_padding_bytes);
+  if (random_.DrawBool(0.5))
+    return {random_.DrawBool(0.05) ? Opcode::kSetTokens : Opcode::kAppend, {token}};
+  return {Opcode::kSetRange, {DrawInteger(0, shape.member_count) * GetElementBytes(shape), token}};
 }
 
 Word CommandGenerator::DrawInteger(Word min, Word max) {

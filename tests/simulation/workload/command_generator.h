@@ -6,7 +6,7 @@
 
 namespace pinkv {
 
-enum class KeyKind { kString, kCounter, kHash, kSortedSet };
+enum class KeyKind { kString, kCounter, kHash, kSortedSet, kSet, kTokenArray };
 
 struct KeyShape {
   KeyKind kind = KeyKind::kString;
@@ -37,6 +37,8 @@ class CommandGenerator {
   Word DrawMember(const KeyShape& shape);
   UnixMillis DrawExpiry(UnixMillis now);
   KeyCommand DrawCollectionWrite(const KeyShape& shape);
+  KeyCommand DrawTokenArrayRead(const KeyShape& shape);
+  KeyCommand DrawTokenArrayWrite(const KeyShape& shape);
 
   SeededRandom& random_;
   uint32_t last_serial_ = 0xffff;  // Members have lower serials.

@@ -11,11 +11,40 @@ constexpr UnixMillis kMaxExpiryLagMillis = 10;
 constexpr size_t kMaxUnknownWriteCount = 2;
 constexpr Duration kRetryDelay = 50ms;
 
+// Sends a new pipeline from `make_requests` until one is executed.
+Task<> RepeatRead(SimulatedClient& client, Runtime& runtime, const HashTag& tag,
+                  std::function<std::vector<ClientRequest>()> make_requests) {
+  while (!co_await client.Connect(tag, /*is_read_only=*/true) ||
+         !co_await client.Exchange(make_requests())) {
+    co_await runtime.Sleep(kRetryDelay);
+  }
+}
+
+std::set<KeyModel> AddExpiredState(std::set<KeyModel> models, UnixMillis now) {
+  const auto has_expired = [&](const KeyModel& model) {
+    return model.expiry != 0 && model.expiry <= now;
+  };
+  if (std::ranges::any_of(models, has_expired)) models.emplace();
+  return models;
+}
+
+// Nullopt unless a member's copy is open on that port.
+std::optional<ShardId> FindShardAt(SimulatedCluster& cluster, const Endpoint& endpoint) {
+  for (const auto& [id, shard] : cluster.GetView().shards) {
+    const ServedCopy* copy = cluster.GetNode(endpoint.host).FindCopy(id);
+    const Member* member = copy != nullptr ? shard.record.FindMember(copy->id) : nullptr;
+    if (member != nullptr && member->GetClientEndpoint() == endpoint) return id;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-KeyWorkload::KeyWorkload(Traffic& traffic, const FaultInjector& faults, KeyWorkloadOptions options)
+KeyWorkload::KeyWorkload(Traffic& traffic, const FaultInjector& faults,
+                         const StateMonitor& state_monitor, KeyWorkloadOptions options)
     : traffic_(traffic),
       faults_(faults),
+      state_monitor_(state_monitor),
       options_(std::move(options)),
       random_(traffic.cluster().random()),
       generator_(random_),
@@ -31,20 +60,57 @@ void KeyWorkload::SpawnClients(TaskScope& scope) {
   for (size_t index = 0; index < options_.client_count; ++index) {
     scope.Spawn(RunClient(/*uses_replicas=*/index % 3 != 1));
   }
+  if (options_.sends_flushall) scope.Spawn(RunFlushClient());
 }
 
 Task<> KeyWorkload::ReadAllKeys() {
   SimulatedClient client(traffic_, /*uses_replicas=*/true);
   for (WorkloadKey& key : keys_) {
-    while (true) {
-      if (co_await client.Connect(*key.tag, /*is_read_only=*/true)) {
-        std::vector<ClientRequest> requests(2);
-        AddCommand(requests[0], key, MakeFullRead(key.shape.kind), ++pipeline_count_);
-        AddCommand(requests[1], key, {.opcode = Opcode::kPExpireTime}, pipeline_count_);
-        if (co_await client.Exchange(std::move(requests))) break;
-      }
-      co_await traffic_.cluster().client_machine().Sleep(kRetryDelay);
+    co_await RepeatRead(client, traffic_.cluster().client_machine(), *key.tag, [&] {
+      std::vector<ClientRequest> requests(2);
+      AddCommand(requests[0], key, MakeFullRead(key.shape.kind), ++pipeline_count_);
+      AddCommand(requests[1], key, {.opcode = Opcode::kPExpireTime}, pipeline_count_);
+      return requests;
+    });
+  }
+}
+
+void KeyWorkload::BeginRecordingStates() {
+  is_recording_ = true;
+  for (WorkloadKey& key : keys_) key.history.BeginRecording();
+}
+
+KeyWorkload::PossibleStates KeyWorkload::EndRecordingStates() {
+  is_recording_ = false;
+  PossibleStates states;
+  for (WorkloadKey& key : keys_)
+    states.push_back(key.history.EndRecording(GetClockBounds().max_time));
+  return states;
+}
+
+Task<> KeyWorkload::CheckStates(Traffic& traffic, const PossibleStates& states) {
+  SimulatedMachine& machine = traffic.cluster().client_machine();
+  SimulatedClient client(traffic, /*uses_replicas=*/true);
+  for (size_t index = 0; index < states.size(); ++index) {
+    const WorkloadKey& key = keys_[index];
+    std::set<KeyModel> models;
+    ClientRequest request;
+    for (const KeyCommand& read :
+         {MakeFullRead(key.shape.kind), {.opcode = Opcode::kPExpireTime}}) {
+      request.commands.push_back(read.FormatArguments(key.name));
+      request.completions.emplace_back([&, read](auto /*outcome*/, std::optional<ReplyView> reply) {
+        if (!reply) return;
+        if (models.empty()) models = AddExpiredState(states[index], machine.GetUnixTime());
+        const Result<Words> words = read.ParseReply(*reply);
+        std::erase_if(models,
+                      [&](KeyModel model) { return !words || model.Execute(read) != *words; });
+        PINKV_CHECK(!models.empty(),
+                    "restored key {}: {} replied {}; the first of {} expected states is {}",
+                    key.name, read.ToString(), reply->ToString(), states[index].size(),
+                    states[index].begin()->ToString());
+      });
     }
+    co_await RepeatRead(client, machine, *key.tag, [&] { return std::vector{request}; });
   }
 }
 
@@ -53,6 +119,10 @@ Task<> KeyWorkload::RunClient(bool uses_replicas) {
   while (const HashTag* tag = co_await client.WaitForNextHashTag()) {
     const bool is_read_only = random_.DrawBool(options_.read_only_pipeline_probability);
     if (!co_await client.Connect(*tag, is_read_only)) continue;
+    if (!is_read_only && random_.DrawBool(options_.watch_probability)) {
+      co_await RunWatchedTransaction(client, DrawKey(*tag, /*is_write=*/true));
+      continue;
+    }
     const uint64_t pipeline_id = ++pipeline_count_;
     std::vector<ClientRequest> requests;
     for (size_t count = random_.DrawBetween(1, options_.max_pipeline_size); count > 0; --count) {
@@ -62,6 +132,68 @@ Task<> KeyWorkload::RunClient(bool uses_replicas) {
     }
     co_await client.Exchange(std::move(requests));
   }
+}
+
+Task<> KeyWorkload::RunWatchedTransaction(SimulatedClient& client, WorkloadKey& key) {
+  if (!key.history.CanBegin(/*is_write=*/false)) co_return;
+  std::optional<Words> watched_value;
+  std::vector<ClientRequest> requests = {{{{"WATCH", key.name}}, {[](auto...) {}}}, {}};
+  AddCommand(requests[1], key, MakeFullRead(key.shape.kind), ++pipeline_count_, &watched_value);
+  if (!co_await client.Exchange(std::move(requests))) co_return client.Disconnect();
+  co_await traffic_.WaitForProtocolStep(random_.DrawOneOf<Duration>({1ms, 50ms, 1s}));
+  if (!key.history.CanBegin(/*is_write=*/true, /*command_count=*/2)) co_return client.Disconnect();
+
+  std::optional<Words> value;
+  ClientRequest request{.follows_watch = true};
+  AddCommand(request, key, MakeFullRead(key.shape.kind), ++pipeline_count_, &value);
+  const UnixMillis now = traffic_.cluster().client_machine().GetUnixTime();
+  AddCommand(request, key, generator_.DrawWrite(key.shape, now), pipeline_count_);
+  co_await client.Exchange(std::vector{std::move(request)});
+  if (!value) co_return;
+  ++traffic_.counters().watched_transaction_count;
+  PINKV_CHECK(value == watched_value, "EXEC ran although the watched key {} changed from {} to {}",
+              key.name, DescribeWords(*watched_value), DescribeWords(*value));
+}
+
+Task<> KeyWorkload::RunFlushClient() {
+  SimulatedClient client(traffic_, /*uses_replicas=*/false);
+  const auto accepts_write = [](const WorkloadKey& key) {
+    return key.history.CanBegin(/*is_write=*/true);
+  };
+  while (!has_unanswered_flush_ && co_await traffic_.WaitForProtocolStep(3s)) {
+    if (co_await client.Connect(random_.DrawElement(traffic_.hash_tags()),
+                                /*is_read_only=*/false) &&
+        std::ranges::all_of(keys_, accepts_write)) {
+      co_await client.Exchange(std::vector{MakeFlushRequest(client.endpoint())});
+    }
+  }
+}
+
+// For a key of another shard it counts as rejected. If slots moved meanwhile, its effect is
+// unknown.
+ClientRequest KeyWorkload::MakeFlushRequest(const Endpoint& endpoint) {
+  has_unanswered_flush_ = true;
+  std::vector<size_t> entry_indexes;
+  for (WorkloadKey& key : keys_) {
+    entry_indexes.push_back(key.history.Begin({.opcode = Opcode::kFlushAll}, ++pipeline_count_, 0));
+  }
+  const auto complete = [=, this, shard = FindShardAt(traffic_.cluster(), endpoint),
+                         change_count = state_monitor_.ownership_change_count()](
+                            CommandOutcome outcome, auto /*reply*/) {
+    using enum CommandOutcome;
+    has_unanswered_flush_ = outcome == kUnknown;
+    if (outcome == kExecuted) {
+      ++traffic_.counters().flush_count;
+      if (!shard || change_count != state_monitor_.ownership_change_count()) outcome = kUnknown;
+    }
+    for (size_t index = 0; index < entry_indexes.size(); ++index) {
+      WorkloadKey& key = keys_[index];
+      const bool is_foreign =
+          outcome == kExecuted && !state_monitor_.GetOwnedSlots(*shard).Contains(key.tag->slot);
+      FinishCommand(key, entry_indexes[index], is_foreign ? kRejected : outcome, {kOkWord});
+    }
+  };
+  return {.commands = {{"FLUSHALL"}}, .completions = {complete}};
 }
 
 ClientRequest KeyWorkload::DrawRequest(const HashTag& tag, bool is_read_only,
@@ -77,6 +209,10 @@ ClientRequest KeyWorkload::DrawRequest(const HashTag& tag, bool is_read_only,
                is_write ? generator_.DrawWrite(key.shape, now) : generator_.DrawRead(key.shape),
                pipeline_id);
   }
+  request.is_script = random_.DrawBool(options_.script_probability) &&
+                      std::ranges::none_of(request.commands, [](const auto& command) {
+                        return command[0] == "EVAL";
+                      });
   return request;
 }
 
@@ -94,26 +230,42 @@ KeyWorkload::WorkloadKey& KeyWorkload::DrawKey(const HashTag& tag, bool is_write
 KeyWorkload::WorkloadKey* KeyWorkload::CreateKey(const HashTag& tag) {
   const KeyKind kind = random_.DrawElement(options_.kinds);
   const bool uses_expiry = random_.DrawBool(options_.expiring_key_probability);
-  return &keys_.emplace_back(&tag, fmt::format("{}key{}", tag.text, keys_.size()),
-                             generator_.DrawShape(kind, options_.max_value_bytes, uses_expiry));
+  WorkloadKey& key =
+      keys_.emplace_back(&tag, fmt::format("{}key{}", tag.text, keys_.size()),
+                         generator_.DrawShape(kind, options_.max_value_bytes, uses_expiry));
+  if (has_unanswered_flush_) {
+    FinishCommand(key, key.history.Begin({.opcode = Opcode::kFlushAll}, 0, 0),
+                  CommandOutcome::kUnknown, {});
+  }
+  if (is_recording_) key.history.BeginRecording();
+  return &key;
 }
 
 void KeyWorkload::AddCommand(ClientRequest& request, WorkloadKey& key, KeyCommand command,
-                             uint64_t pipeline_id) {
-  command.AppendTo(request.encoded_commands, key.name);
+                             uint64_t pipeline_id, std::optional<Words>* reply_output) {
+  request.commands.push_back(command.FormatArguments(key.name));
   const size_t index =
       key.history.Begin(command, pipeline_id, traffic_.cluster().client_machine().GetUnixTime());
-  request.completions.emplace_back([this, &key, index, command = std::move(command)](
+  request.completions.emplace_back([this, &key, index, reply_output, command = std::move(command)](
                                        CommandOutcome outcome, std::optional<ReplyView> reply) {
     Result<Words> words = reply ? command.ParseReply(*reply) : Words();
     PINKV_CHECK(words, "P1: key {}: {}: {}", key.name, command.ToString(), words.error());
     if (reply) CheckDurability(key, command);
-    const ClockBounds bounds{.min_offset = faults_.min_clock_offset() / 1ms - kMaxExpiryLagMillis,
-                             .max_time = traffic_.cluster().client_machine().GetUnixTime() +
-                                         faults_.max_clock_offset() / 1ms};
-    const Status status = key.history.Finish(index, outcome, std::move(*words), bounds);
-    PINKV_CHECK(status, "P1: key {} in slot {}: {}", key.name, key.tag->slot, status.error());
+    if (reply && reply_output != nullptr) *reply_output = *words;
+    FinishCommand(key, index, outcome, std::move(*words));
   });
+}
+
+void KeyWorkload::FinishCommand(WorkloadKey& key, size_t index, CommandOutcome outcome,
+                                Words reply) {
+  const Status status = key.history.Finish(index, outcome, std::move(reply), GetClockBounds());
+  PINKV_CHECK(status, "P1: key {} in slot {}: {}", key.name, key.tag->slot, status.error());
+}
+
+ClockBounds KeyWorkload::GetClockBounds() const {
+  return {.min_offset = faults_.min_clock_offset() / 1ms - kMaxExpiryLagMillis,
+          .max_time =
+              traffic_.cluster().client_machine().GetUnixTime() + faults_.max_clock_offset() / 1ms};
 }
 
 void KeyWorkload::CheckDurability(const WorkloadKey& key, const KeyCommand& command) {

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kKeysPerHashTag = 3;
 constexpr size_t kMaxPipelineSize = 4;
+constexpr double kScriptProbability = 0.05;
 constexpr Duration kRetryDelay = 50ms;
 
 }  // namespace
@@ -55,13 +56,13 @@ Task<bool> PrefixWorkload::RunPipeline(SimulatedClient& client, const HashTag& t
 }
 
 ClientRequest PrefixWorkload::DrawWrite(const HashTag& tag) {
-  ClientRequest request;
+  ClientRequest request{.is_script = random_.DrawBool(kScriptProbability)};
   const Word number = ++last_number_;
   const size_t key_count = random_.DrawBool(0.3) ? 2 : 1;
   const size_t offset = random_.DrawBelow(kKeysPerHashTag);
   for (size_t index = 0; index < key_count; ++index) {
     const size_t key_index = GetFirstKeyIndex(tag) + (offset + index) % kKeysPerHashTag;
-    AppendRequest(request.encoded_commands, {"SET", key_names_[key_index], FormatWord(number)});
+    request.commands.push_back({"SET", key_names_[key_index], FormatWord(number)});
     checker_.BeginWrite(key_index, number);
     request.completions.emplace_back([=, this](CommandOutcome outcome, auto /*reply*/) {
       const Status status = checker_.FinishWrite(key_index, number, outcome);
@@ -73,10 +74,9 @@ ClientRequest PrefixWorkload::DrawWrite(const HashTag& tag) {
 
 ClientRequest PrefixWorkload::MakeRead(const HashTag& tag, Word& required_number) {
   const size_t first_index = GetFirstKeyIndex(tag);
-  std::vector<std::string_view> arguments = {"MGET"};
+  std::vector<std::string> arguments = {"MGET"};
   std::copy_n(&key_names_[first_index], kKeysPerHashTag, std::back_inserter(arguments));
-  ClientRequest request;
-  AppendRequest(request.encoded_commands, arguments);
+  ClientRequest request{.commands = {arguments}, .is_script = random_.DrawBool(kScriptProbability)};
   request.completions.emplace_back(
       [this, first_index, &required_number](auto /*outcome*/, std::optional<ReplyView> reply) {
         if (!reply) return;

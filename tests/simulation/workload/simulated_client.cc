@@ -11,6 +11,15 @@ constexpr Duration kFaultFreeTimeout = 5s;
 constexpr size_t kMaxRedirectCount = 16;
 constexpr auto kRejectionPrefixes =
     std::to_array<std::string_view>({"TRYAGAIN ", "CLUSTERDOWN ", "LOADING ", "OOM ", "ERR "});
+// ARGV has each command's argument count, followed by its arguments.
+constexpr const char* kCommandListScript =
+    "local replies, index = {}, 1 while index <= #ARGV do local last = index + ARGV[index] "
+    "replies[#replies + 1] = redis.call(unpack(ARGV, index + 1, last)) index = last + 1 end "
+    "return replies";
+
+void EncodeCommand(const std::vector<std::string>& arguments, std::string& output) {
+  AppendRequest(output, std::vector<std::string_view>(arguments.begin(), arguments.end()));
+}
 
 }  // namespace
 
@@ -41,12 +50,9 @@ const HashTag& SimulatedClient::DrawColocatedHashTag() {
 }
 
 Task<bool> SimulatedClient::Exchange(std::vector<ClientRequest> requests) {
-  Socket& socket = *connections_.at(endpoint_).socket;
-  for (const ClientRequest& request : requests) {
-    if (request.completions.size() > 1) socket.Send("*1\r\n$5\r\nMULTI\r\n");
-    socket.Send(request.encoded_commands);
-    if (request.completions.size() > 1) socket.Send("*1\r\n$4\r\nEXEC\r\n");
-  }
+  std::string output;
+  for (const ClientRequest& request : requests) EncodeRequest(request, output);
+  connections_.at(endpoint_).socket->Send(output);
   has_rejection_ = false;
   std::span<const ClientRequest> remaining = requests;
   const Status status = co_await WithTimeout(machine_, timeout_, CompleteRequests(remaining));
@@ -71,6 +77,7 @@ std::span<const Endpoint> SimulatedClient::FindEndpoints(SlotId slot) const {
 }
 
 Task<Status> SimulatedClient::SelectConnection(const HashTag& tag, bool is_read_only) {
+  is_read_only_ = is_read_only;
   is_on_replica_ = false;
   const std::optional<Endpoint> redirect = std::exchange(redirect_, {});
   if (std::exchange(tag_, &tag) == &tag && redirect) co_return co_await OpenConnection(*redirect);
@@ -122,6 +129,26 @@ Task<Status> SimulatedClient::RefreshSlotMap() {
   co_return {};
 }
 
+void SimulatedClient::EncodeRequest(const ClientRequest& request, std::string& output) {
+  if (!request.is_script) {
+    if (request.commands.size() > 1) EncodeCommand({"MULTI"}, output);
+    for (const auto& command : request.commands) EncodeCommand(command, output);
+    if (request.commands.size() > 1) EncodeCommand({"EXEC"}, output);
+    return;
+  }
+  // The other keys are undeclared.
+  const size_t key_count = random_.DrawBetween(1, request.commands.size());
+  std::vector<std::string> arguments = {is_read_only_ ? "EVAL_RO" : "EVAL", kCommandListScript,
+                                        std::to_string(key_count)};
+  for (size_t index = 0; index < key_count; ++index)
+    arguments.push_back(request.commands[index][1]);
+  for (const auto& command : request.commands) {
+    arguments.push_back(std::to_string(command.size()));
+    arguments.insert(arguments.end(), command.begin(), command.end());
+  }
+  EncodeCommand(arguments, output);
+}
+
 Task<Result<ReplyView>> SimulatedClient::ReceiveNextReply() {
   Connection& connection = connections_.at(endpoint_);
   return ReceiveReply(*connection.socket, connection.parser);
@@ -130,27 +157,32 @@ Task<Result<ReplyView>> SimulatedClient::ReceiveNextReply() {
 Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& remaining) {
   TrafficCounters& counters = traffic_.counters();
   for (; !remaining.empty(); remaining = remaining.subspan(1)) {
-    const auto& completions = remaining.front().completions;
-    const bool is_multi = completions.size() > 1;
+    const ClientRequest& request = remaining.front();
+    const auto& completions = request.completions;
+    const bool is_multi = completions.size() > 1 && !request.is_script;
     for (size_t index = 0; is_multi && index <= completions.size(); ++index) {
       CO_ASSIGN_OR_RETURN(const ReplyView queued, co_await ReceiveNextReply());
       if (queued.type() == ReplyType::kError) HandleErrorReply(queued.text());
     }
     CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveNextReply());
     traffic_.cluster().AddToTrace(reply.text());
-    if (reply.type() == ReplyType::kError) {
-      if (!has_rejection_ || !reply.text().starts_with("EXECABORT ")) {
-        HandleErrorReply(reply.text());
-      }
+    const bool is_error = reply.type() == ReplyType::kError;
+    if (is_error && (!has_rejection_ || !reply.text().starts_with("EXECABORT "))) {
+      HandleErrorReply(reply.text());
+    }
+    if (is_error || (request.follows_watch && reply.type() == ReplyType::kNull)) {
       counters.rejected_count += completions.size();
       for (const auto& complete : completions) complete(CommandOutcome::kRejected, {});
       continue;
     }
-    PINKV_CHECK(!is_multi || reply.size() == completions.size(), "EXEC: {}", reply.ToString());
+    const bool is_array = is_multi || request.is_script;
+    PINKV_CHECK(!is_array || reply.size() == completions.size(), "{} commands replied {}",
+                completions.size(), reply.ToString());
+    counters.script_count += request.is_script;
     counters.executed_count += completions.size();
     if (is_on_replica_) counters.replica_read_count += completions.size();
     for (size_t index = 0; index < completions.size(); ++index) {
-      completions[index](CommandOutcome::kExecuted, is_multi ? reply[index] : reply);
+      completions[index](CommandOutcome::kExecuted, is_array ? reply[index] : reply);
     }
   }
   co_return {};
@@ -158,6 +190,8 @@ Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& r
 
 void SimulatedClient::HandleErrorReply(std::string_view text) {
   has_rejection_ = true;
+  // A command without a key has no redirect.
+  if (text.starts_with("READONLY ")) return;
   if (!text.starts_with("MOVED ")) {
     const auto is_prefix = [&](std::string_view prefix) { return text.starts_with(prefix); };
     PINKV_CHECK(std::ranges::any_of(kRejectionPrefixes, is_prefix), "unexpected error {:?}", text);
@@ -173,7 +207,7 @@ void SimulatedClient::HandleErrorReply(std::string_view text) {
 
 void SimulatedClient::HandleConnectionError(const Error& error) {
   ReportError(error.message);
-  connections_.erase(endpoint_);
+  Disconnect();
   refresh_time_ = {};
 }
 

@@ -9,13 +9,15 @@
 
 namespace pinkv {
 
-// One command, or several that execute as a MULTI block.
+// One command, or several that execute atomically: as a MULTI block, or in a script.
 struct ClientRequest {
   // `reply` is present exactly if the outcome is kExecuted.
   using Completion = std::function<void(CommandOutcome outcome, std::optional<ReplyView> reply)>;
 
-  std::string encoded_commands;
+  std::vector<std::vector<std::string>> commands;
   std::vector<Completion> completions;  // One for each command.
+  bool is_script = false;
+  bool follows_watch = false;  // A null reply to EXEC then counts as a rejection.
 };
 
 class SimulatedClient {
@@ -33,6 +35,9 @@ class SimulatedClient {
   // Sends `requests` as one pipeline, and calls each completion when its outcome is determined.
   // Returns true if all were executed.
   Task<bool> Exchange(std::vector<ClientRequest> requests);
+  // Of the selected connection.
+  const Endpoint& endpoint() const { return endpoint_; }
+  void Disconnect() { connections_.erase(endpoint_); }
 
  private:
   struct Connection {
@@ -45,6 +50,7 @@ class SimulatedClient {
   Task<Status> SelectConnection(const HashTag& tag, bool is_read_only);
   Task<Status> OpenConnection(Endpoint endpoint);
   Task<Status> RefreshSlotMap();
+  void EncodeRequest(const ClientRequest& request, std::string& output);
   Task<Result<ReplyView>> ReceiveNextReply();
   Task<Status> CompleteRequests(std::span<const ClientRequest>& remaining);
   void HandleErrorReply(std::string_view text);
@@ -63,6 +69,7 @@ class SimulatedClient {
   // Of the current pipeline.
   const HashTag* tag_ = nullptr;
   Endpoint endpoint_;
+  bool is_read_only_ = false;
   bool is_on_replica_ = false;
   bool has_rejection_ = false;
   std::optional<Endpoint> redirect_;

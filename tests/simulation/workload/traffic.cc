@@ -15,7 +15,7 @@ Traffic::Traffic(SimulatedCluster& cluster, TrafficOptions options)
     if (name == previous_step || !IsProtocolStep(name)) return;
     previous_step = name;
     remaining_burst_size_ = options_.burst_size;
-    if (remaining_burst_size_ > 0) changed_.NotifyAll();
+    changed_.NotifyAll();
   });
 }
 
@@ -28,6 +28,15 @@ Task<bool> Traffic::WaitForNextPipeline(bool follows_redirect) {
   if (remaining_burst_size_ > 0) {
     --remaining_burst_size_;
     co_await cluster_.client_machine().Sleep(cluster_.random().DrawDuration(0s, 500us));
+  }
+  co_return !is_stopped_;
+}
+
+Task<bool> Traffic::WaitForProtocolStep(Duration max_delay) {
+  SeededRandom& random = cluster_.random();
+  const MonotonicTime deadline =
+      cluster_.client_machine().Now() + random.DrawDuration(0s, max_delay);
+  while (!is_stopped_ && co_await changed_.Wait(deadline) && random.DrawBool(0.9)) {
   }
   co_return !is_stopped_;
 }

@@ -25,6 +25,11 @@ struct TrafficCounters {
   uint64_t replica_read_count = 0;  // Executed by a copy that the client took for a replica.
   uint64_t rejected_count = 0;
   uint64_t unanswered_count = 0;
+  // Of those that succeeded.
+  uint64_t script_count = 0;
+  uint64_t watched_transaction_count = 0;
+  uint64_t flush_count = 0;
+  uint64_t backup_count = 0;
 };
 
 class Traffic {
@@ -38,6 +43,9 @@ class Traffic {
 
   // Waits until a client's next pipeline is due. Returns false once the traffic is stopped.
   Task<bool> WaitForNextPipeline(bool follows_redirect);
+  // Waits for a random time below `max_delay`, or until one of the protocol steps before then.
+  // Returns false once the traffic is stopped.
+  Task<bool> WaitForProtocolStep(Duration max_delay);
   void Stop();
 
  private:

@@ -1,0 +1,97 @@
+#include "simulation/workload/backup_workload.h"
+
+#include "backup/backup.h"
+#include "backup/restore.h"
+#include "base/logging.h"
+#include "server/admin_client.h"
+
+namespace pinkv {
+namespace {
+
+constexpr const char* kDirectory = "/backup";
+constexpr Duration kLayoutTimeout = 1s;
+
+Task<Result<ClusterLayout>> FetchLayout(SimulatedCluster& cluster) {
+  const Endpoint endpoint = cluster.random().DrawElement(cluster.nodes()).GetSeedEndpoint();
+  CO_ASSIGN_OR_RETURN(
+      const std::string reply,
+      co_await CallAdminCommand(cluster.client_machine(), endpoint, {"layout"}, kLayoutTimeout));
+  co_return Decode<ClusterLayout>(reply);
+}
+
+ClusterAccess MakeClusterAccess(SimulatedCluster& cluster) {
+  return {.runtime = cluster.client_machine(),
+          .fetch_layout = [&cluster] { return FetchLayout(cluster); },
+          .host = cluster.client_machine().host()};
+}
+
+}  // namespace
+
+Task<> BackupWorkload::Run() {
+  SimulatedCluster& cluster = traffic_.cluster();
+  SeededRandom& random = cluster.random();
+  const ClusterAccess access = MakeClusterAccess(cluster);
+  while (co_await traffic_.WaitForProtocolStep(3s)) {
+    const bool may_interrupt = random.DrawBool(0.1);
+    const Duration timeout = may_interrupt ? random.DrawDuration(0s, 100ms) : Duration(1h);
+    BackupProgress progress;
+    LogInfo("backup: begins");
+    keys_.BeginRecordingStates();
+    const Status status =
+        co_await WithTimeout(access.runtime, timeout, CreateBackup(access, kDirectory, progress));
+    KeyWorkload::PossibleStates states = keys_.EndRecordingStates();
+    LogInfo("backup: {}", status ? "succeeded" : status.error().message);
+    PINKV_CHECK(status || may_interrupt || traffic_.options().allows_errors,
+                "a backup failed without a fault: {}", status.error());
+    if (status) {
+      ++traffic_.counters().backup_count;
+      expected_states_ = std::move(states);
+    } else if (expected_states_) {
+      // It may have replaced the manifest before it failed.
+      expected_states_->resize(states.size(), {KeyModel{}});
+      for (size_t index = 0; index < states.size(); ++index)
+        (*expected_states_)[index].merge(states[index]);
+    }
+  }
+}
+
+void BackupWorkload::RestoreAndCheck() {
+  if (!expected_states_) return;
+  SimulatedMachine& backup_machine = traffic_.cluster().client_machine();
+  SeededRandom& random = traffic_.cluster().random();
+  LogInfo("simulator: restoring the backup into a new cluster");
+  SimulatedCluster cluster(
+      {.seed = random.DrawBits(), .node_count = 3, .shard_count = random.DrawOneOf({1U, 2U})});
+  SimulatedMachine& machine = cluster.client_machine();
+  // Whatever has expired in the first cluster has expired here.
+  const Duration clock_change =
+      1ms * (backup_machine.GetUnixTime() - machine.GetUnixTime()) + faults_.max_clock_offset();
+  machine.JumpWallClock(clock_change);
+  for (const SimulatedNode& node : cluster.nodes()) node.machine().JumpWallClock(clock_change);
+  machine.disk().RestoreSnapshot(backup_machine.disk().TakeSnapshot());
+  FaultInjector faults(cluster);
+  cluster.WaitUntilSettled();
+
+  if (random.DrawBool(0.5)) cluster.RunAdminCommand({"migrate", "0-16383", "0"});
+  if (random.DrawBool(0.3)) {
+    faults.RunAtProbe(
+        random.DrawOneOf({"transfer.file_staged", "migration.copied"}),
+        [&](SimulatedNode& node) { faults.Inject(FaultKind::kPowerLoss, node, 100ms); },
+        random.DrawBelow(3));
+  }
+  const ClusterAccess access = MakeClusterAccess(cluster);
+  BackupProgress progress;
+  SlotSet restored_slots;
+  const Status status = cluster.simulation().RunTask(
+      machine,
+      RestoreBackup(
+          access, {.directory = kDirectory, .scratch_directory = "/scratch", .replaces_keys = true},
+          progress, restored_slots));
+  PINKV_CHECK(status, "the restore failed: {}", status.error());
+  PINKV_CHECK(restored_slots == SlotSet::All(), "the backup has only slots {}",
+              restored_slots.ToString());
+  Traffic traffic(cluster, {});
+  cluster.simulation().RunTask(machine, keys_.CheckStates(traffic, *expected_states_), 2min);
+}
+
+}  // namespace pinkv
