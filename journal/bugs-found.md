@@ -28,7 +28,7 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | The cap did not count a copy that was closed after an I/O error, or not yet opened after a restart | The other copies pinned up to the whole cap beside it (P5) | Simulator, 5 of about 50,000 seeds | A closed copy keeps its charge, and no charge rises while a copy's leases are unread | Seeds 6357, 32010, 32555, 45227 and 50165; `ClosedCopyBudgetTest` |
 | A log lease that appeared during a publication was stored although its charge was refused, if the lease to revoke was on another copy | One segment over the cap (P5) | Simulator, seed 21897 | The table write waits for the other copy's revocation. Revoking the copy's own lease at once, tried first, broke the rule that voters go last. | That seed |
 | The scrubber took one read error for damage | A good copy was discarded. Together with a wiped disk, the shard could not be sealed. | Simulator, seeds 34895 and 44543 | A read is attempted five times, a minute apart | Those seeds |
-| Segments beyond the two spares were kept for recycling outside the cap (the likely cause; the failing run's files were not examined) | Obsolete files exceeded a cap of 4 MiB by 36 KiB (P5) | `test_ten_stalling_syncs_finish_under_a_tight_cap`, once | No extra spares after a lease releases log, or while an eighth of the cap is in use | That test |
+| Segments beyond the two spares were kept for recycling outside the cap (the likely cause; the failing run's files were not examined) | Obsolete files exceeded a cap of 4 MiB by 36 KiB (P5) | `test_ten_stalling_syncs_finish_under_a_tight_cap`, once | Extra spares are [reserved under the cap](lease-cap.md) | `ExtraSpareSegmentsUseHalfOfTheCapUntilALeaseNeedsIt` |
 | The manifest omits a file whose slots have all migrated, but the checkpoint in memory still listed it, so the cap took it for live data | A leftover migration lease kept 548,864 bytes under a cap of 524,288 (P5). The full disk and the restart in the trace, which we suspected first, were irrelevant. | Simulator, seed 83302 | The registry drops such files from a checkpoint before it charges the publication. The share of retained imports had the same error. | `LeasedFileIsChargedOnceAllItsSlotsAreDropped` |
 | The staging table kept the entry of a file whose name a power loss had undone | A stale entry stayed on disk | Simulator, seed 60091 | Loading rewrites the table | That seed |
 | One of three nodes could be replaced by another before the first placement | The shards were never placed | Simulator, seed 66004 | The request is refused | That seed |

@@ -29,6 +29,11 @@ lease can pin, so only a publication can leave a byte to leases alone.
   slots would avoid that, but a damaged newer slot looks like a torn write, and the older one names
   deleted files. We remove the table instead, which only risks the other leases at a restart.
 - **Log leases** are written when that frees a segment. A test makes 1,000 updates and sees no write.
+- **Extra spare segments are a reservation under the cap.** Recycling a whole interval's segments lowers
+  write amplification from 3.3 to 2.5. At first three places switched it off by rules of thumb (leases above
+  an eighth of the cap, a lease releasing log, low disk space). One copy could still keep its spares while
+  another filled the cap, and a test once found 36 KiB too much. Now a copy states its demand, the budget
+  grants what is left of half the cap, and a refused charge waits until the spares are deleted.
 - **Admission** projects one checkpoint's obsolete bytes. Projecting the whole lease would allow one
   150 GB sync at a time under a 10 GiB cap. The estimate is low; a revocation corrects it.
 

@@ -132,11 +132,17 @@ Task<Result<FileRef>> FileRegistry::AcquireLogSegment(uint64_t size) {
   co_return co_await RunDespiteCancellation(RenameToLogSegment(std::move(segment)));
 }
 
-void FileRegistry::SetRecyclingLimit(size_t segment_count) {
-  max_recycled_count_ = kMaxRecycledSegments + segment_count;
+bool FileRegistry::SetRecyclingLimit(uint64_t extra_bytes) {
+  extra_recycled_bytes_ = extra_bytes;
+  const size_t previous_count = recycled_.size();
   // Dropping the reference queues the segment for deletion.
-  while (recycled_.size() > max_recycled_count_ && TakeRecycledSegment(segment_size_)) {
+  while (recycled_.size() > GetMaxRecycledCount() && TakeRecycledSegment(segment_size_)) {
   }
+  return recycled_.size() < previous_count;
+}
+
+size_t FileRegistry::GetMaxRecycledCount() const {
+  return kMaxRecycledSegments + (segment_size_ == 0 ? 0 : extra_recycled_bytes_ / segment_size_);
 }
 
 Task<Result<FileRef>> FileRegistry::RenameToLogSegment(FileRef segment) {
@@ -282,7 +288,7 @@ Task<> FileRegistry::RunCollector() {
 Task<Status> FileRegistry::CollectFile(FileId id) {
   const std::shared_ptr<DataFile> file = entries_.at(id).file;
   if (file->kind() == FileKind::kLogSegment && file->file().size() == segment_size_ &&
-      recycled_.size() < max_recycled_count_) {
+      recycled_.size() < GetMaxRecycledCount()) {
     recycled_.push_back(file);
     entries_.erase(id);
     co_return {};

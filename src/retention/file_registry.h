@@ -41,6 +41,9 @@ class DataFile {
   FileKind kind() const { return kind_; }
   const std::string& path() const { return path_; }
   File& file() const { return *file_; }
+  // Rewriting a leased file frees no space and adds its size to the leases' charge.
+  bool is_leased() const { return is_leased_; }
+  void set_leased(bool is_leased) { is_leased_ = is_leased; }
 
  private:
   friend class FileRegistry;
@@ -49,6 +52,7 @@ class DataFile {
   FileKind kind_;
   std::string path_;
   std::unique_ptr<File> file_;
+  bool is_leased_ = false;
 };
 
 // Keeps a file on disk. A reader holds one across each read. It may outlive the registry.
@@ -82,8 +86,9 @@ class FileRegistry {
   // Returns a log segment of `size` bytes under a new, durable name, with every block already
   // written: a recycled segment with its stale content, or else a new one filled with zeros.
   Task<Result<FileRef>> AcquireLogSegment(uint64_t size);
-  // Keeps up to `segment_count` more than kMaxRecycledSegments for reuse, and deletes any excess.
-  void SetRecyclingLimit(size_t segment_count);
+  // Keeps kMaxRecycledSegments plus `extra_bytes` of segments for reuse, and queues any excess for
+  // deletion. Returns whether there was an excess.
+  bool SetRecyclingLimit(uint64_t extra_bytes);
   Task<Status> SyncDirectory();
 
   // Ends recovery: from now on unreferenced files are collected in the background.
@@ -120,6 +125,7 @@ class FileRegistry {
   std::string MakePath(FileId id, FileKind kind) const;
   FileRef Register(FileId id, FileKind kind, std::unique_ptr<File> file);
   void QueueForCollection(FileId id);
+  size_t GetMaxRecycledCount() const;
   FileRef TakeRecycledSegment(uint64_t size);
   Task<Result<FileRef>> CreateZeroedSegment(uint64_t size);
   Task<> RunCollector();
@@ -138,7 +144,7 @@ class FileRegistry {
   std::vector<FileRef> recovered_files_;
   std::deque<FileId> unreferenced_;
   std::vector<std::shared_ptr<DataFile>> recycled_;
-  size_t max_recycled_count_ = kMaxRecycledSegments;
+  uint64_t extra_recycled_bytes_ = 0;
   size_t collection_waiter_count_ = 0;
   Notifier changed_;
   TaskScope scope_;

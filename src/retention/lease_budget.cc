@@ -28,7 +28,7 @@ LeaseBudget::Account::Account(LeaseBudget& budget, std::function<void()> wake)
 LeaseBudget::Account::~Account() {
   const std::scoped_lock lock(budget_.mutex_);
   std::erase(budget_.accounts_, this);
-  if (!directory_.empty()) budget_.closed_copy_charges_[directory_] = charged_bytes_;
+  if (!directory_.empty()) budget_.closed_copy_charges_[directory_] = charged_bytes_ + spare_bytes_;
 }
 
 void LeaseBudget::Account::Restore(std::string directory, uint64_t disk_bytes) {
@@ -55,7 +55,7 @@ bool LeaseBudget::Account::CanChargeClaims() const {
 bool LeaseBudget::Account::CanCharge(uint64_t disk_bytes) const {
   return disk_bytes <= charged_bytes_ ||
          (budget_.expected_copies_.empty() &&
-          budget_.SumCharges() - charged_bytes_ + disk_bytes <= budget_.cap_bytes_);
+          budget_.SumChargesAndReservations() - charged_bytes_ + disk_bytes <= budget_.cap_bytes_);
 }
 
 std::optional<LeaseKey> LeaseBudget::Account::FindVictim() const {
@@ -85,6 +85,25 @@ Status LeaseBudget::Account::TryAdmit(LeaseClaim claim) {
                    predecessor_count, required_bytes, budget_.cap_bytes_);
 }
 
+uint64_t LeaseBudget::Account::ReserveSpareBytes(uint64_t byte_count) {
+  const std::scoped_lock lock(budget_.mutex_);
+  uint64_t used_bytes = budget_.SumChargesAndReservations() - spare_bytes_;
+  // A refused charge counts too, because it waits for these bytes.
+  for (const Account* account : budget_.accounts_) {
+    const uint64_t disk_bytes = account->usage_.disk_bytes;
+    used_bytes += disk_bytes - std::min(disk_bytes, account->charged_bytes_);
+  }
+  const uint64_t limit_bytes = budget_.expected_copies_.empty() ? budget_.cap_bytes_ / 2 : 0;
+  byte_count = std::min(byte_count, limit_bytes - std::min(limit_bytes, used_bytes));
+  spare_bytes_ = std::max(spare_bytes_, byte_count);
+  return byte_count;
+}
+
+void LeaseBudget::Account::LowerSpareReservation(uint64_t byte_count) {
+  const std::scoped_lock lock(budget_.mutex_);
+  spare_bytes_ = std::min(spare_bytes_, byte_count);
+}
+
 uint64_t LeaseBudget::GetPinnedBytes() const {
   const std::scoped_lock lock(mutex_);
   return SumCharges();
@@ -105,7 +124,8 @@ void LeaseBudget::RequestSpace() {
   const std::scoped_lock lock(mutex_);
   const Victim victim = SelectVictim();
   for (const Account* account : accounts_) {
-    if (account == victim.account || account->usage_.disk_bytes > SumPinnedBytes(account->usage_)) {
+    if (account == victim.account || account->spare_bytes_ > 0 ||
+        account->usage_.disk_bytes > SumPinnedBytes(account->usage_)) {
       account->wake_();
     }
   }
@@ -133,6 +153,12 @@ uint64_t LeaseBudget::SumCharges() const {
   for (const Account* account : accounts_) charged_bytes += account->charged_bytes_;
   for (const auto& [directory, charge] : closed_copy_charges_) charged_bytes += charge;
   return charged_bytes;
+}
+
+uint64_t LeaseBudget::SumChargesAndReservations() const {
+  uint64_t byte_count = SumCharges();
+  for (const Account* account : accounts_) byte_count += account->spare_bytes_;
+  return byte_count;
 }
 
 LeaseBudget::Victim LeaseBudget::SelectVictim() const {

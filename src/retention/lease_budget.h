@@ -1,7 +1,8 @@
 // A node's cap on disk bytes that only leases keep alive (P5), and the decisions that span its
 // copies: which lease to revoke, and which request to admit.
 //
-// Invariant: no charge is raised past the cap, except by leases that were restored from disk.
+// Invariant: the sum of the charges and the reservations for spare log segments is never raised
+// past the cap, except by leases that were restored from disk.
 #pragma once
 
 #include <atomic>
@@ -80,6 +81,11 @@ class LeaseBudget {
     // projected bytes do not fit beside those of running transfers and older requests. A request
     // that has neither ahead of it is always admitted.
     Status TryAdmit(LeaseClaim claim);
+    // Returns how much of `byte_count` the copy may keep as extra spare log segments: what the
+    // node's leases and other copies leave of half the cap. It never lowers the reservation.
+    uint64_t ReserveSpareBytes(uint64_t byte_count);
+    // Called once the spare segments beyond `byte_count` are deleted.
+    void LowerSpareReservation(uint64_t byte_count);
 
    private:
     friend class LeaseBudget;
@@ -91,6 +97,7 @@ class LeaseBudget {
     std::function<void()> wake_;
     std::string directory_;
     uint64_t charged_bytes_ = 0;
+    uint64_t spare_bytes_ = 0;
     LeaseUsage usage_;
   };
 
@@ -109,7 +116,8 @@ class LeaseBudget {
   // The closed copy in `directory` will not be opened again.
   void ForgetCopy(const std::string& directory);
 
-  // Wakes the accounts that can lower their charge: by a revocation, or by freeing released bytes.
+  // Wakes the accounts that can lower their charge: by a revocation, or by deleting released files
+  // or spare segments.
   void RequestSpace();
 
   // Disk space that the node's running downloads have yet to allocate. Fails with kNoSpace if the
@@ -123,8 +131,9 @@ class LeaseBudget {
     const LeaseClaim* claim = nullptr;
   };
 
-  // Both require mutex_.
+  // These require mutex_.
   uint64_t SumCharges() const;
+  uint64_t SumChargesAndReservations() const;
   Victim SelectVictim() const;
 
   const uint64_t cap_bytes_;

@@ -149,7 +149,9 @@ Task<Status> LeaseRegistry::RestoreLease(StoredCheckpointLease stored) {
 
 void LeaseRegistry::HoldLeasedData(const Checkpoint& leased) {
   for (const FileSetEntry& entry : leased.files) {
-    if (entry.file) held_files_.emplace(entry.file->data_file()->id(), entry.file);
+    if (!entry.file) continue;
+    held_files_.emplace(entry.file->data_file()->id(), entry.file);
+    entry.file->data_file()->set_leased(true);
   }
   held_address_ = std::min(held_address_, leases_.GetLowestAddress());
 }
@@ -219,6 +221,7 @@ Task<> LeaseRegistry::RunMaintenance() {
     if (!is_maintenance_requested_) co_await maintenance_requested_.WaitFor(kMaintenanceInterval);
     ++started_pass_count_;
     leases_.ExpireIdleLeases(FindObsoleteData());
+    co_await ResizeSpareSegments();
     RevokeVictims();
     // A log lease that has appeared or moved back must not reach the table without a charge.
     const MonotonicTime deadline = runtime_.Now() + kRemoteRevocationTimeout;
@@ -226,6 +229,7 @@ Task<> LeaseRegistry::RunMaintenance() {
       budget_.RequestSpace();
       co_await runtime_.Sleep(kChargeRetryDelay);
       if (runtime_.Now() >= deadline) RevokeLowestLease(leases_, FindObsoleteData());
+      co_await ResizeSpareSegments();
       RevokeVictims();
     }
     is_maintenance_requested_ = false;
@@ -245,6 +249,12 @@ void LeaseRegistry::RevokeVictims() {
     if (!victim) return;
     leases_.RevokeForCap(*victim, FindObsoleteData());
   }
+}
+
+Task<> LeaseRegistry::ResizeSpareSegments() {
+  const uint64_t spare_bytes = account_.ReserveSpareBytes(spare_demand_bytes_);
+  if (files_.SetRecyclingLimit(spare_bytes)) co_await files_.WaitForUnreferencedFiles();
+  if (!files_.is_stopped()) account_.LowerSpareReservation(spare_bytes);
 }
 
 bool LeaseRegistry::IsTableOutdated() const {
@@ -273,6 +283,7 @@ Task<> LeaseRegistry::ReleaseHeldData(absl::flat_hash_set<FileId> leased_ids,
                                       LogAddress leased_address) {
   std::vector<FileId> released_ids;
   for (const auto& [id, file] : held_files_) {
+    file->data_file()->set_leased(leased_ids.contains(id));
     if (leased_ids.contains(id) || current_.files.contains(id)) continue;
     released_ids.push_back(id);
     uncollected_bytes_ += GetDiskBytes(file);
@@ -284,8 +295,6 @@ Task<> LeaseRegistry::ReleaseHeldData(absl::flat_hash_set<FileId> leased_ids,
   const LogAddress needed_address = std::min(leased_address, current_.checkpoint.cut_address);
   uint64_t log_bytes = leases_.CountLogBytes(held_address_, needed_address);
   uncollected_bytes_ += log_bytes;
-  // Their charge ends below, so they must leave the disk instead of becoming extra spares.
-  if (log_bytes > 0) files_.SetRecyclingLimit(0);
   for (const FileRef& segment : files_.List(FileKind::kLogSegment)) {
     if (log_bytes < segment->file().size()) break;
     log_bytes -= segment->file().size();

@@ -59,6 +59,11 @@ class LeaseRegistry {
   // Ordered by member.
   std::vector<LogLease> GetLogLeases() const { return leases_.GetLogLeases(); }
 
+  // The copy could reuse `byte_count` of released log segments. Those beyond the two that every
+  // copy keeps count against the cap, and are deleted as soon as a lease on the node needs their
+  // space.
+  void SetSpareSegmentDemand(uint64_t byte_count) { spare_demand_bytes_ = byte_count; }
+
   // Durably drops every lease, before the copy discards its data. Staged downloads stay.
   Task<Status> RevokeAll();
 
@@ -88,6 +93,7 @@ class LeaseRegistry {
   Task<Status> WaitForMaintenance();
   Task<> RunMaintenance();
   void RevokeVictims();
+  Task<> ResizeSpareSegments();
   bool IsTableOutdated() const;
   Task<Status> WriteTableAndRelease();
   Task<> ReleaseHeldData(absl::flat_hash_set<FileId> leased_ids, LogAddress leased_address);
@@ -111,6 +117,7 @@ class LeaseRegistry {
   LogAddress held_address_ = kNoLeasedAddress;
   uint64_t uncollected_bytes_ = 0;  // No longer held, but still on disk.
   bool is_table_removed_ = false;
+  uint64_t spare_demand_bytes_ = 0;
 
   Status maintenance_status_;
   // True until a publication fits under the cap. Its excess is then not on disk yet.

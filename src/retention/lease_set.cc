@@ -197,8 +197,9 @@ void LeaseSet::ExpireIdleLeases(const ObsoleteData& obsolete) {
 void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
   const uint64_t pinned_bytes = CountPinnedBytes(key, obsolete);
   const std::string cause = fmt::format(
-      "was revoked: it alone needs a lease cap of at least {} bytes, and lease-cap is {}",
-      pinned_bytes, budget_.cap_bytes());
+      "was revoked: it needs a lease cap of at least {} bytes{}, and lease-cap is {}", pinned_bytes,
+      pinned_bytes > budget_.cap_bytes() ? "" : " beyond what the node's other leases keep",
+      budget_.cap_bytes());
   budget_.CountRevocation();
   runtime_.ReachProbe("lease.revoked");
   if (!key.is_checkpoint_lease) {

@@ -49,14 +49,7 @@ void Checkpointer::Begin() {
                                core_.logged_time,
                                core_.slots.owned_slots(),
                                core_.migration_state};
-  // The next interval probably fills as many segments as this one. Each new one is written twice.
-  // Spare segments must not add to the obsolete bytes of a node that is using its lease cap.
-  const LeaseBudget& budget = core_.leases->budget();
-  const bool is_cap_in_use = budget.GetPinnedBytes() > budget.cap_bytes() / 8;
-  core_.files->SetRecyclingLimit(is_cap_in_use
-                                     ? 0
-                                     : std::min(CountReleasableLogBytes(), log_threshold_bytes_) /
-                                           core_.options.segment_size_bytes);
+  previous_log_bytes_ = CountReleasableLogBytes();
   core_.keys->Freeze(cut);
   core_.ranges->Freeze();
   freeze_deadline_ = kNoDeadline;
@@ -178,6 +171,10 @@ void Checkpointer::UpdateSchedule() {
   const Duration jitter = interval / 1024 * static_cast<int>(core_.runtime.GetRandom() % 128);
   publication_time_ = core_.runtime.Now();
   interval_end_ = publication_time_ + interval - jitter;
+}
+
+uint64_t Checkpointer::EstimateLogBytesPerCheckpoint() const {
+  return std::min(std::max(previous_log_bytes_, CountReleasableLogBytes()), log_threshold_bytes_);
 }
 
 uint64_t Checkpointer::CountReleasableLogBytes() const {

@@ -25,6 +25,8 @@ class Checkpointer {
   bool is_out_of_space() const { return is_out_of_space_; }
   // True if the log since the last cut is so long that writes must wait for a checkpoint.
   bool IsFarBehind() const { return core_.applied.address - cut_ > 4 * log_threshold_bytes_; }
+  // The size of the log segments that a checkpoint releases. Requires a complete store.
+  uint64_t EstimateLogBytesPerCheckpoint() const;
 
   // Freezes the indexes at the applied address. Requires !is_running() and no partial batch.
   void Begin();
@@ -57,6 +59,7 @@ class Checkpointer {
   MonotonicTime publication_time_;
   MonotonicTime interval_end_;
 
+  uint64_t previous_log_bytes_ = 0;  // Between the last two cuts.
   uint64_t batch_count_ = 0;
   bool is_requested_ = false;
   LogAddress requested_cut_;

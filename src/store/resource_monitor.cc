@@ -98,9 +98,11 @@ Task<> ResourceMonitor::MonitorUsage() {
       checkpointer_.RequestToFreeSpace();
     }
     if (!is_idle) last_write_time = core_.runtime.Now();
-    if (IsDiskSpaceLow() || core_.runtime.Now() - last_write_time >= kSpareSegmentTimeout) {
-      core_.files->SetRecyclingLimit(0);
-    }
+    // A new segment is written twice, so a busy copy recycles all that a checkpoint releases.
+    const bool needs_spare_segments = core_.IsReadable() && !IsDiskSpaceLow() &&
+                                      core_.runtime.Now() - last_write_time < kSpareSegmentTimeout;
+    core_.leases->SetSpareSegmentDemand(
+        needs_spare_segments ? checkpointer_.EstimateLogBytesPerCheckpoint() : 0);
 
     const LogAddress next_end = end + core_.options.segment_size_bytes / 2;
     const MonotonicTime deadline =

@@ -104,6 +104,33 @@ TEST_F(LeaseCapTest, LeasedFileIsChargedOnceAllItsSlotsAreDropped) {
   EXPECT_FALSE(lease.CheckValid());
 }
 
+TEST_F(LeaseCapTest, ExtraSpareSegmentsUseHalfOfTheCapUntilALeaseNeedsIt) {
+  const auto count_extra_segments = [&] {
+    return std::ranges::count_if(disk_.ListFiles(),
+                                 [](const auto& file) {
+                                   return file.first.starts_with("/copy1") &&
+                                          file.first.ends_with(".log");
+                                 }) -
+           FileRegistry::kMaxRecycledSegments;
+  };
+  leases(1).SetSpareSegmentDemand(10 * kTestFileBytes);
+  simulation_.RunFor(2s);
+  for (int index = 0; index < 10; ++index) RunTask(copy(1).log().AppendSegment(copy(1).files()));
+  ReplaceFiles(0, 1);
+  simulation_.RunFor(2s);
+  EXPECT_EQ(count_extra_segments(), 3);
+
+  const CheckpointLease lease = Unwrap(Acquire(MakeRequest(1), 0));
+  const auto write_manifest = [&]() -> Task<Status> {
+    EXPECT_EQ(count_extra_segments(), 0);
+    co_return {};
+  };
+  Unwrap(simulation_.RunTask(
+      machine_, leases().Publish(RunTask(copy().BuildCheckpoint(6, 6)), write_manifest), 100ms));
+  EXPECT_TRUE(lease.CheckValid());
+  EXPECT_EQ(budget_.GetPinnedBytes(), kCapBytes);
+}
+
 TEST_F(LeaseCapTest, RevokesAndGrantsOnFullDisk) {
   const CheckpointLease revoked = Unwrap(Acquire(MakeRequest(1)));
   ReplaceFiles(6);
