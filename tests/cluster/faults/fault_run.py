@@ -65,4 +65,5 @@ def run_checked_load(
     assert report.operation_counts["replica read acknowledged"] > 0
     assert load_report["passed"], load_report["examples"]
     assert load_report["errors"] == 0, load_report["examples"]
+    assert has_faults or load_report["unknown_outcomes"] == 0, load_report["examples"]
     cluster.run_admin_command("verify")
