@@ -74,7 +74,9 @@ class TlsSocket final : public Socket {
         co_return status_;
       }
       if (const Status status = co_await transport_->Receive(); !status) {
-        co_return MakeError(ErrorCode::kUnavailable, "TLS handshake: {}", status.error());
+        co_return MakeError(
+            SSL_is_server(session_.get()) == 1 ? ErrorCode::kAborted : ErrorCode::kUnavailable,
+            "TLS handshake: {}", status.error());
       }
     }
     ERR_clear_error();  // SSL_get_error requires an empty queue, and each later failure clears it.

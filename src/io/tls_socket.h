@@ -8,7 +8,8 @@
 
 namespace pinkv {
 
-// Performs the server's handshake. Returns `socket` itself if `context` is null.
+// Performs the server's handshake. Returns `socket` itself if `context` is null. Fails with
+// kAborted if the client disconnects without an alert.
 Task<Result<std::unique_ptr<Socket>>> SecureAcceptedSocket(Executor& executor,
                                                            std::unique_ptr<Socket> socket,
                                                            SharedTlsContext context);

@@ -37,11 +37,15 @@ Task<Status> AuthenticateAsClient(PeerConnection& connection, const Hello& hello
                                   const Secret& secret) {
   CO_ASSIGN_OR_RETURN(const ServerProof reply, co_await connection.Receive<ServerProof>());
   const PeerChallenge challenge = MakeChallenge(hello, reply.nonce);
-  CO_RETURN_IF_ERROR(challenge.VerifyProof(secret, PeerChallenge::Role::kServer, reply.proof));
-  connection.Send(challenge.ComputeProof(secret, PeerChallenge::Role::kClient));
-  co_return {};
+  const Status status = challenge.VerifyProof(secret, PeerChallenge::Role::kServer, reply.proof);
+  // The empty proof lets the server tell a wrong secret from a cancelled call.
+  connection.Send(status ? challenge.ComputeProof(secret, PeerChallenge::Role::kClient)
+                         : std::string());
+  if (!status) (void)co_await connection.WaitForOutput(0);
+  co_return status;
 }
 
+// Fails with kAborted if the client disconnects.
 Task<Status> AuthenticateAsServer(PeerConnection& connection, const Hello& hello,
                                   const Secret& secret) {
   if (secret.empty() != hello.nonce.empty()) {
@@ -52,8 +56,10 @@ Task<Status> AuthenticateAsServer(PeerConnection& connection, const Hello& hello
   const PeerChallenge challenge = MakeChallenge(hello, GenerateNonce());
   connection.Send(ServerProof{challenge.server_nonce,
                               challenge.ComputeProof(secret, PeerChallenge::Role::kServer)});
-  CO_ASSIGN_OR_RETURN(const std::string proof, co_await connection.Receive<std::string>());
-  co_return challenge.VerifyProof(secret, PeerChallenge::Role::kClient, proof);
+  Result<std::string> proof = co_await connection.Receive<std::string>();
+  if (proof) co_return challenge.VerifyProof(secret, PeerChallenge::Role::kClient, *proof);
+  if (proof.error().code == ErrorCode::kUnavailable) proof.error().code = ErrorCode::kAborted;
+  co_return std::unexpected(proof.error());
 }
 
 }  // namespace
@@ -151,7 +157,8 @@ Task<Result<PeerService>> PeerNetwork::ReceiveHello(PeerConnection& connection) 
 }
 
 void PeerNetwork::LogAuthenticationFailure(const Error& error) {
-  if (runtime_.Now() < next_warning_time_) return;
+  // Peers cancel calls routinely, for example once an election has enough replies.
+  if (error.code == ErrorCode::kAborted || runtime_.Now() < next_warning_time_) return;
   next_warning_time_ = runtime_.Now() + kWarningInterval;
   LogWarning("a connection to peer port {} did not authenticate: {}", listener_->port(), error);
 }

@@ -114,6 +114,26 @@ TEST_F(PeerAuthenticationTest, RequiresTheSameSecretAtBothEnds) {
   EXPECT_THAT(CallWithSecrets("new\nold", "old"), testing::HasSubstr("secrets differ"));
 }
 
+TEST_F(PeerAuthenticationTest, WarnsOfAWrongSecretButNotOfACancelledCall) {
+  testing::internal::CaptureStderr();
+  PeerNetwork client = CreatePeer(1, "secret");
+  const PeerNetwork server = CreatePeer(2, "secret");
+  for (Duration timeout = 0us; timeout < 2ms; timeout += 20us) {
+    (void)simulation_.RunTask(
+        machine_, WithTimeout(machine_, timeout,
+                              client.Connect({CopyId{1}, {"host", 2}}, PeerService::kTransfer)));
+    simulation_.RunFor(10ms);
+  }
+  EXPECT_EQ(testing::internal::GetCapturedStderr(), "");
+
+  testing::internal::CaptureStderr();
+  PeerNetwork other_client = CreatePeer(3, "other");
+  EXPECT_FALSE(simulation_.RunTask(
+      machine_, other_client.Connect({CopyId{1}, {"host", 2}}, PeerService::kTransfer)));
+  simulation_.RunFor(10ms);
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr("secrets differ"));
+}
+
 TEST_F(PeerAuthenticationTest, RejectsItsOwnProof) {
   PeerNetwork server = CreatePeer(2, "secret");
   const SpawnedTask task(machine_, server.Serve(PeerService::kTransfer, EchoRequest));
