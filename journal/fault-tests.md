@@ -58,10 +58,14 @@ deleting that node's data directory. The 16 MiB cap revoked 21 log leases and ab
 No file sizes were monitored, so these runs do not check P5, and check P4 only through answers and digests.
 Commits after 1a07c3d, including the rewrite of a staging table in df749bb, were not run on VMs.
 
-Five planned failovers failed with "has no voter on node": their target was no longer a voter. Two migration attempts
-failed with "no batch at address". In the one that was analysed, the source had just failed over to a new copy whose
-log began after the migration's checkpoint. One full sync attempt failed with "the durable log does not contain the cut";
-it was not analysed.
+Their logs had four kinds of unexpected message. None affected data.
+
+| Message | Cause | Change |
+| --- | --- | --- |
+| "has no voter on node", five planned failovers | The target stopped being a voter after the request was accepted. In 2,000 simulator seeds this happened 13 times; where the log excerpt showed why, a replacement had removed the target, it was demoted, or its disk was lost. The VM runs replaced nodes throughout. | Not a bug. The message now says to repeat the command. |
+| "the durable log does not contain the cut", one sync | The receiver lost its log stream until the primary had revoked its log lease, and got a new log that began after the checkpoint it was downloading. It noticed only at the end. 7 times in those seeds. | The download stops as soon as the log is replaced: `SyncAbandonsACheckpointThatPrecedesItsNewLog` |
+| "did not authenticate", between nodes with the same secret | A caller that cancels during the handshake, as an election does once it has enough replies, looked like one that had rejected the server's proof | A client with another secret now sends an empty proof, and a mere disconnect is not logged: `WarnsOfAWrongSecretButNotOfACancelledCall` |
+| "no batch at address", two migration attempts | In the one that was analysed, the source had just failed over to a new copy whose log began after the migration's checkpoint | The attempt is repeated |
 
 ## Writes that outlive SIGKILL
 

@@ -44,8 +44,10 @@ std::optional<PlanStep> PlanFailover(const PlanInputs& inputs,
 
   const Member* primary = shard.FindMember(shard.primary);
   if (primary == nullptr || !shard.HasVoterOn(record.target_node)) {
-    return end_operation(OperationState::kFailed, fmt::format("shard {} has no voter on node {}",
-                                                              shard.id, record.target_node));
+    return end_operation(
+        OperationState::kFailed,
+        fmt::format("shard {} has no voter on node {} any more; repeat the command", shard.id,
+                    record.target_node));
   }
   if (primary->node == record.target_node) return end_operation(OperationState::kSucceeded, "");
   if (inputs.now - record.created_at > kFailoverTimeoutMillis) {

@@ -29,6 +29,16 @@ bool IsCopyMissing(const ShardRecord& record, const PlacementRecord& placement,
   return voter_count < placement.nodes.size();
 }
 
+// A copy that loses its log stream for longer than its lease lasts gets a new, later log. A
+// checkpoint from before that cannot be installed.
+Task<Result<Checkpoint>> FailOnNewLog(Store& store, LogAddress first_address) {
+  while (store.log().first_address() <= first_address) co_await store.state_changed().Wait();
+  co_return MakeError(ErrorCode::kConflict,
+                      "the primary no longer had the log that this copy needed, so it requires a "
+                      "checkpoint after address {}",
+                      store.log().first_address());
+}
+
 }  // namespace
 
 FullSync::FullSync(CopyContext& context, const ShardMetadata& metadata)
@@ -118,8 +128,10 @@ Task<Status> FullSync::DownloadAndInstall(PeerAddress source) {
                 .minimum_cut = store.log().first_address()},
       .work_class = restores_copy ? WorkClass::kRepair : WorkClass::kRebalance};
   context_.runtime.ReachProbe("sync.downloading");
-  CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
-                      co_await context_.transfers.DownloadCheckpoint(request, progress_));
+  CO_ASSIGN_OR_RETURN(
+      Checkpoint checkpoint,
+      co_await Race(context_.runtime, context_.transfers.DownloadCheckpoint(request, progress_),
+                    FailOnNewLog(store, request.lease.minimum_cut)));
   context_.runtime.ReachProbe("sync.downloaded");
   const LogAddress cut = checkpoint.cut_address;
   while (store.log().durable_address() < cut) co_await store.progress().Wait();

@@ -112,5 +112,28 @@ TEST(RegressionScenario, VerifyIsRepeatedIfAVoterBeginsAFullSync) {
   EXPECT_TRUE(CheckVerification(reply.value()).IsConsistent()) << *reply;
 }
 
+TEST(RegressionScenario, SyncAbandonsACheckpointThatPrecedesItsNewLog) {
+  ClusterOptions options{.shard_count = 1};
+  options.node.lease_cap_bytes = kMiB;
+  options.node.max_transfer_bytes_per_second = 20 * kKiB;
+  Scenario scenario("log stream lost during a download", options);
+  scenario.CallPrimary({"SET", "large", std::string(300 * kKiB, 'x')});
+  const std::string primary = scenario.GetPrimaryNode(kShard).name();
+  const std::string receiver = scenario.FindSpareNode().name();
+  scenario.SubmitAdminCommand({"replace-node", scenario.FindReplicaNode().name(), receiver});
+  scenario.RunUntilProbe("transfer.offered", [](auto&) {});
+  SimulatedNetwork& network = scenario.simulation().network();
+  network.ResetConnections(primary, receiver);
+  network.BlockLink(primary, receiver);
+  for (int index = 0; index < 500; ++index) {
+    scenario.CallPrimary({"SET", "key", std::string(4 * kKiB, 'x')});
+  }
+  scenario.RunFor(1500ms);
+  network.UnblockLink(primary, receiver);
+  scenario.HealAndCheckConvergence();
+  EXPECT_EQ(scenario.GetProbeCount("sync.begin_seeding"), 2);
+  EXPECT_EQ(scenario.GetProbeCount("sync.downloaded"), 1);
+}
+
 }  // namespace
 }  // namespace pinkv
