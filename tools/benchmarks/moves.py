@@ -58,6 +58,10 @@ class Move:
         return sum(int(sync["bytes_done"]) for sync in self.syncs) / max(1, self.byte_count)
 
     @property
+    def source_node(self) -> str:
+        return str(self._operation["source_node"])
+
+    @property
     def seconds(self) -> float:
         """The time from the request to the end, with installation, catch-up and handoff."""
         return float(self._operation["finished_at"] - self._operation["created_at"]) / 1000

@@ -81,6 +81,9 @@ class Connection:
         self.socket.sendall(b"".join(requests))
         return [self.read_reply() for _ in requests]
 
+    def send_command(self, *arguments: Argument) -> None:
+        self.socket.sendall(encode_request(*arguments))
+
     def read_reply(self) -> Any:
         """Returns the next reply, possibly a ReplyError. Raises ConnectionError at end of file."""
         marker, text = self.read_token()
