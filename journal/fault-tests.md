@@ -36,7 +36,7 @@ completed direct writes, and any fsync saves all renames, so it says little abou
 That rests on the simulator.
 
 The second run finished only three migrations. Each failover of the target restarted a 21 MB download
-from zero, so one migration took 57 s; that is not fixed. The recorder now mostly moves single slots.
+from zero, so one migration took 57 s. A retry now [reuses the files](migration-retries.md). The recorder now mostly moves single slots.
 In the same run an etcd member returned from a partition and left etcd without a leader for 3 s. Later
 runs used etcd's `--pre-vote`. The stalls during partitions were not analysed further.
 
@@ -65,7 +65,19 @@ Their logs had four kinds of unexpected message. None affected data.
 | "has no voter on node", five planned failovers | The target stopped being a voter after the request was accepted. In 2,000 simulator seeds this happened 13 times; where the log excerpt showed why, a replacement had removed the target, it was demoted, or its disk was lost. The VM runs replaced nodes throughout. | Not a bug. The message now says to repeat the command. |
 | "the durable log does not contain the cut", one sync | The receiver lost its log stream until the primary had revoked its log lease, and got a new log that began after the checkpoint it was downloading. It noticed only at the end. 7 times in those seeds. | The download stops as soon as the log is replaced: `SyncAbandonsACheckpointThatPrecedesItsNewLog` |
 | "did not authenticate", between nodes with the same secret | A caller that cancels during the handshake, as an election does once it has enough replies, looked like one that had rejected the server's proof | A client with another secret now sends an empty proof, and a mere disconnect is not logged: `WarnsOfAWrongSecretButNotOfACancelledCall` |
-| "no batch at address", two migration attempts | In the one that was analysed, the source had just failed over to a new copy whose log began after the migration's checkpoint | The attempt is repeated |
+| "no batch at address", two migration attempts | In the one that was analysed, the source had just failed over to a new copy whose log began after the migration's checkpoint | See below |
+
+### Two observations about migrations
+
+**12 to 16% of the migration requests got an error.** This is the documented refusal of a migration whose slots another one is still
+moving. Three processes drew their slots from the same 13, so a request met one of the two others with a probability of up to 2/13. On one
+machine without faults, three processes had 9 errors in 150 requests, all "operation N is still migrating slots", and one process had 0 in 87.
+The VM runs did not keep the error texts, so their share is inferred from this.
+
+**Three attempts failed with "no batch at address".** The lease pinned the log only on the copy that had sent the files, and the target asked
+whichever copy was primary for the tail. After a failover that copy had truncated those addresses, or had been seeded after them. The attempt
+aborted safely and the next one succeeded, but it copied everything again, so a run that was longer than the time between two failovers could
+never end. The target now takes the tail from the copy that holds the lease; see [retries](migration-retries.md).
 
 ## Writes that outlive SIGKILL
 

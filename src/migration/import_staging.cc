@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/logging.h"
+#include "migration/source_shard.h"
 
 namespace pinkv {
 namespace {
@@ -14,7 +15,31 @@ Task<Status> WaitForClose(PeerConnection& connection) {
   while (true) CO_RETURN_IF_ERROR(co_await connection.Receive<Staged>());
 }
 
+std::vector<LeaseId> ListStagedImports(const CopyContext& context) {
+  std::vector<LeaseId> downloads = context.transfers.ListStagedDownloads();
+  std::erase(downloads, LeaseId{context.self.copy.value});  // The full sync.
+  return downloads;
+}
+
+bool IsMigrationTarget(const CopyContext& context) {
+  return std::ranges::any_of(context.cluster.view()->operations, [&](const auto& entry) {
+    const OperationRecord& operation = entry.second.record;
+    return operation.type == OperationType::kMigration && operation.shard == context.shard &&
+           !operation.IsFinished();
+  });
+}
+
 }  // namespace
+
+SlotSet GetStagedSlots(const CopyContext& context) {
+  SlotSet slots;
+  for (const LeaseId download : ListStagedImports(context)) {
+    for (const StagedFile& file : context.store.leases().staging().ListFiles(download)) {
+      slots = slots | ~file.omitted_slots;
+    }
+  }
+  return slots;
+}
 
 StagedImport::StagedImport(CopyContext& context, std::multiset<ImportId>& active_imports,
                            ImportId id)
@@ -25,6 +50,7 @@ StagedImport::StagedImport(CopyContext& context, std::multiset<ImportId>& active
       changed_(context.runtime),
       scope_(context.runtime) {
   active_imports_.insert(id);
+  context_.transfers.AdoptStagedFiles(id, context_.self.copy);
   scope_.Spawn(WatchMembers());
 }
 
@@ -39,21 +65,17 @@ Task<Result<LogAddress>> StagedImport::Download(PeerAddress source, CheckpointLe
                       co_await context_.transfers.DownloadCheckpoint(request, progress));
   const LogAddress cut = files.cut_address;
   CO_RETURN_IF_ERROR(co_await context_.store.AddImport(id_, std::move(files)));
-  CO_RETURN_IF_ERROR(co_await context_.transfers.DiscardStagedFiles(request.lease.id));
   context_.runtime.ReachProbe("migration.copied");
   co_await WaitForVoters();
   co_return cut;
 }
 
-const ShardRecord& StagedImport::GetShardRecord() const {
-  static const ShardRecord kAbsent;
-  const auto& shards = context_.cluster.view()->shards;
-  const auto entry = shards.find(context_.shard);
-  return entry == shards.end() ? kAbsent : entry->second.record;
+const ShardRecord& StagedImport::GetRecord() const {
+  return GetShardRecord(*context_.cluster.view(), context_.shard);
 }
 
 Task<> StagedImport::WaitForVoters() {
-  while (std::ranges::any_of(GetShardRecord().members, [&](const Member& member) {
+  while (std::ranges::any_of(GetRecord().members, [&](const Member& member) {
     return member.is_voter && !staged_copies_.contains(member.copy);
   })) {
     co_await changed_.Wait();
@@ -62,19 +84,30 @@ Task<> StagedImport::WaitForVoters() {
 
 Task<> StagedImport::WatchMembers() {
   std::set<CopyId> asked_copies = {context_.self.copy};
+  // The import waits for every voter anyway, so a slow one delays nothing as a relay.
+  std::optional<CopyId> last_voter;
   while (true) {
-    for (const Member& member : GetShardRecord().members) {
-      if (asked_copies.insert(member.copy).second) scope_.Spawn(KeepStaged(member.copy));
+    for (const bool is_voter : {true, false}) {
+      for (const Member& member : GetRecord().members) {
+        if (member.is_voter != is_voter || !asked_copies.insert(member.copy).second) continue;
+        scope_.Spawn(KeepStaged(member.copy, last_voter));
+        if (is_voter) last_voter = member.copy;
+      }
     }
     changed_.NotifyAll();
     co_await context_.cluster.changed().Wait();
   }
 }
 
-Task<> StagedImport::KeepStaged(CopyId copy) {
-  while (true) {
-    if (const Member* member = GetShardRecord().FindMember(copy)) {
-      const Status status = co_await RequestStaging(member->GetPeerAddress());
+Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
+  for (;; relay.reset()) {
+    if (const Member* member = GetRecord().FindMember(copy)) {
+      const PeerAddress address = member->GetPeerAddress();
+      Task<Status> staging =
+          relay ? Race(context_.runtime, RequestStaging(address, RelayedStageRequest{id_, *relay}),
+                       WaitForDemotion(*relay))
+                : RequestStaging(address, StageRequest{id_});
+      const Status status = co_await staging;
       LogDebug("{}: staging on copy {:016x} ended: {}", context_.GetName(), copy, status.error());
       staged_copies_.erase(copy);
     }
@@ -82,10 +115,20 @@ Task<> StagedImport::KeepStaged(CopyId copy) {
   }
 }
 
-Task<Status> StagedImport::RequestStaging(PeerAddress member) {
+Task<Status> StagedImport::WaitForDemotion(CopyId copy) {
+  while (true) {
+    const Member* member = GetRecord().FindMember(copy);
+    if (member == nullptr || !member->is_voter) {
+      co_return MakeError(ErrorCode::kUnavailable, "copy {:016x} is no longer a voter", copy);
+    }
+    co_await changed_.Wait();
+  }
+}
+
+Task<Status> StagedImport::RequestStaging(PeerAddress member, MigrationRequest request) {
   CO_ASSIGN_OR_RETURN(const auto connection,
                       co_await context_.peers.Connect(member, PeerService::kMigration));
-  connection->Send(MigrationRequest(StageRequest{id_}));
+  connection->Send(request);
   CO_RETURN_IF_ERROR(co_await connection->Receive<Staged>());
   staged_copies_.insert(member.copy);
   changed_.NotifyAll();
@@ -98,23 +141,48 @@ ImportKeeper::ImportKeeper(CopyContext& context, Replicator& replicator)
 }
 
 Task<> ImportKeeper::Answer(StageRequest request, PeerConnection& connection) {
-  const auto active = active_imports_.insert(request.id);
+  return StageUntilClosed(request.id, std::nullopt, connection);
+}
+
+Task<> ImportKeeper::Answer(RelayedStageRequest request, PeerConnection& connection) {
+  const Member* relay =
+      GetShardRecord(*context_.cluster.view(), context_.shard).FindMember(request.relay);
+  return StageUntilClosed(request.id,
+                          relay != nullptr ? std::optional(relay->GetPeerAddress()) : std::nullopt,
+                          connection);
+}
+
+Task<> ImportKeeper::StageUntilClosed(ImportId id, std::optional<PeerAddress> relay,
+                                      PeerConnection& connection) {
+  const auto active = active_imports_.insert(id);
   const absl::Cleanup deactivate = [&] { active_imports_.erase(active); };
-  const Status status = co_await Race(context_.runtime, FetchAndConfirm(request.id, connection),
-                                      WaitForClose(connection));
+  context_.transfers.AdoptStagedFiles(id, context_.self.copy);
+  const Status status =
+      co_await Race(context_.runtime, FetchAndConfirm(id, std::move(relay), connection),
+                    WaitForClose(connection));
   co_await connection.Reply<Staged>(std::unexpected(status.error()));
 }
 
-// Ends with the epoch, since a primary that lost power never closes its connection.
-Task<Status> ImportKeeper::FetchAndConfirm(ImportId id, PeerConnection& connection) {
+// Returns only an error.
+Task<Status> ImportKeeper::FetchAndConfirm(ImportId id, std::optional<PeerAddress> relay,
+                                           PeerConnection& connection) {
   const Epoch epoch = replicator_.epoch();
-  if (const Member* primary = replicator_.FindPrimary()) {
-    CO_RETURN_IF_ERROR(co_await context_.transfers.FetchImport(primary->GetPeerAddress(), id,
-                                                               WorkClass::kRebalance));
-    connection.Send(Staged{});
+  // A primary that lost power never closes its connections.
+  const auto wait_for_next_epoch = [&]() -> Task<Status> {
     while (replicator_.epoch() == epoch) co_await replicator_.role_changed().Wait();
+    co_return MakeError(ErrorCode::kUnavailable, "epoch {} of {} has ended", epoch,
+                        context_.GetName());
+  };
+  const Member* primary = replicator_.FindPrimary();
+  if (primary == nullptr) {
+    co_return MakeError(ErrorCode::kUnavailable, "{} has no primary", context_.GetName());
   }
-  co_return MakeError(ErrorCode::kUnavailable, "{} lost its primary", context_.GetName());
+  CO_RETURN_IF_ERROR(
+      co_await Race(context_.runtime,
+                    context_.transfers.StageImport(primary->GetPeerAddress(), std::move(relay), id),
+                    wait_for_next_epoch()));
+  connection.Send(Staged{});
+  co_return co_await wait_for_next_epoch();
 }
 
 // An import goes once two consecutive sweeps find it unused, so files that were just fetched for a
@@ -125,15 +193,15 @@ Task<> ImportKeeper::DiscardAbandonedImports() {
     co_await context_.runtime.Sleep(kSweepInterval);
     const std::vector<ImportId> unused_imports = context_.store.ListUnusedImports();
     std::set<ImportId> unused(unused_imports.begin(), unused_imports.end());
-    for (const LeaseId download : context_.transfers.ListStagedDownloads()) {
-      const bool is_full_sync = download.value == context_.self.copy.value;
-      if (!is_full_sync) unused.insert(ImportId{download.value});
+    for (const LeaseId download : ListStagedImports(context_)) {
+      unused.insert(ImportId{download.value});
     }
     std::erase_if(unused, [&](ImportId id) { return active_imports_.contains(id); });
     for (const ImportId id : std::exchange(previously_unused, unused)) {
       if (!unused.contains(id) || active_imports_.contains(id)) continue;
       // A failure leaves the import for the next sweep.
       (void)co_await context_.store.DiscardImport(id);
+      if (IsMigrationTarget(context_)) continue;
       (void)co_await context_.transfers.DiscardStagedFiles(LeaseId{id.value});
     }
   }

@@ -2,6 +2,9 @@
 //
 // That is an optimization only: a copy that meets the record without the files fetches them then,
 // which would stall its part in commits.
+//
+// The copies form a chain, so each sends the files at most once. The files stay staged while a
+// migration to this shard is unfinished, and the next import reuses those that still match.
 #pragma once
 
 #include <set>
@@ -10,6 +13,9 @@
 #include "replication/replicator.h"
 
 namespace pinkv {
+
+// The slots in the staged files that the next import would take over.
+SlotSet GetStagedSlots(const CopyContext& context);
 
 // On the primary: has every member fetch and keep import `id` for as long as this object exists.
 class StagedImport {
@@ -25,9 +31,12 @@ class StagedImport {
  private:
   Task<> WaitForVoters();
   Task<> WatchMembers();
-  Task<> KeepStaged(CopyId copy);
-  Task<Status> RequestStaging(PeerAddress member);
-  const ShardRecord& GetShardRecord() const;
+  // After one failure the member fetches from the primary instead of `relay`.
+  Task<> KeepStaged(CopyId copy, std::optional<CopyId> relay);
+  // Both return only an error.
+  Task<Status> RequestStaging(PeerAddress member, MigrationRequest request);
+  Task<Status> WaitForDemotion(CopyId copy);
+  const ShardRecord& GetRecord() const;
 
   CopyContext& context_;
   std::multiset<ImportId>& active_imports_;
@@ -43,12 +52,16 @@ class ImportKeeper {
   ImportKeeper(CopyContext& context, Replicator& replicator);
 
   Task<> Answer(StageRequest request, PeerConnection& connection);
+  Task<> Answer(RelayedStageRequest request, PeerConnection& connection);
 
   // Imports whose files must stay.
   std::multiset<ImportId>& active_imports() { return active_imports_; }
 
  private:
-  Task<Status> FetchAndConfirm(ImportId id, PeerConnection& connection);
+  Task<> StageUntilClosed(ImportId id, std::optional<PeerAddress> relay,
+                          PeerConnection& connection);
+  Task<Status> FetchAndConfirm(ImportId id, std::optional<PeerAddress> relay,
+                               PeerConnection& connection);
   Task<> DiscardAbandonedImports();
 
   CopyContext& context_;

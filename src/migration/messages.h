@@ -45,6 +45,39 @@ struct DecisionRequest {
   bool releases_lease = false;
 };
 
+// StageRequest, but the files come from the member `relay` while it is staging them itself.
+struct RelayedStageRequest {
+  ImportId id;
+  CopyId relay;
+};
+
+// TailRequest whose stream may contain UncommittedRecords.
+struct OverlappedTailRequest {
+  TailRequest tail;
+  // Of the last records that the target has, if they were UncommittedRecords. The request fails
+  // with kConflict if a failover has truncated them.
+  std::optional<Epoch> uncommitted_epoch;
+};
+
+// ---- Requests to the exporter: the copy of the source whose checkpoint the target leases.
+
+struct Confirmation {};
+
+// Answered by Confirmation if the copy can become the exporter.
+struct CheckExporterRequest {};
+
+// Answered by TailRecords up to about the copy's applied address, and then by CommitTail.
+struct CatchUpRequest {
+  SlotSet slots;
+  LogAddress from;
+};
+
+// Answered by Confirmation.
+struct UpdateLeaseRequest {
+  ImportId id;
+  std::optional<LogAddress> address;  // The first one that is still needed. Absent ends the lease.
+};
+
 // ---- Requests of `pinkv backup` and `pinkv restore`, to a primary.
 
 // Answered by the LogAddress of a cut that includes every acknowledged write.
@@ -64,8 +97,10 @@ struct RestoreProgress {
   bool is_committed = false;
 };
 
-using MigrationRequest = std::variant<PlanExportRequest, StageRequest, TailRequest, DecisionRequest,
-                                      BackupCutRequest, RestoreRequest>;
+using MigrationRequest =
+    std::variant<PlanExportRequest, StageRequest, TailRequest, DecisionRequest, BackupCutRequest,
+                 RestoreRequest, RelayedStageRequest, OverlappedTailRequest, CheckExporterRequest,
+                 CatchUpRequest, UpdateLeaseRequest>;
 
 // ---- The tail stream
 
@@ -73,6 +108,13 @@ using MigrationRequest = std::variant<PlanExportRequest, StageRequest, TailReque
 struct TailRecords {
   LogAddress end;
   UnixMillis logged_time = 0;
+};
+
+// Records that the primary of `epoch` has appended. A handoff follows them in the source's log, so
+// it commits only if they do.
+struct UncommittedRecords {
+  TailRecords records;
+  Epoch epoch;
 };
 
 // The target answers TailCommitted once everything before this message is committed in its shard,
@@ -93,6 +135,6 @@ struct Decision {
   UnixMillis logged_time = 0;
 };
 
-using TailMessage = std::variant<TailRecords, CommitTail, Decision>;
+using TailMessage = std::variant<TailRecords, CommitTail, Decision, UncommittedRecords>;
 
 }  // namespace pinkv

@@ -100,7 +100,7 @@ Task<Status> MigrationRunner::ImportFromOneSource(const SlotSet& missing_slots) 
     co_return MakeError(ErrorCode::kUnavailable, "the routing map lacks the owner of slot {}",
                         first);
   }
-  co_return co_await importer_.Import(*source, missing_slots, progress_);
+  co_return co_await importer_.Import(*source, missing_slots, operation_.source_node, progress_);
 }
 
 Task<Status> MigrationRunner::ReportProgress() {
@@ -119,6 +119,7 @@ Task<Status> MigrationRunner::WriteOperation(OperationState state) {
   co_return co_await UpdateOperation(
       context_.metadata, operation_.id, [&](OperationRecord& record) {
         record.state = state;
+        record.source_node = operation_.source_node;
         record.attempt = operation_.attempt;
         record.bytes_done = operation_.bytes_done + progress_.bytes_done;
         record.bytes_total = operation_.bytes_done + progress_.bytes_total;

@@ -27,6 +27,7 @@ Migrator::Migrator(CopyContext& context, Replicator& replicator)
     : context_(context),
       replicator_(replicator),
       imports_(context, replicator),
+      file_exporter_(context, replicator),
       scope_(context.runtime) {
   scope_.Spawn(FollowRole());
   scope_.Spawn(context.peers.Serve(PeerService::kMigration,
@@ -75,26 +76,30 @@ Task<> Migrator::FollowRole() {
   }
 }
 
+template <typename Request>
+Task<> Migrator::DispatchRequest(Request request, std::unique_ptr<PeerConnection> connection) {
+  if constexpr (requires { imports_.Answer(request, *connection); }) {
+    co_await imports_.Answer(std::move(request), *connection);
+  } else if constexpr (requires { file_exporter_.Answer(request, *connection); }) {
+    co_await file_exporter_.Answer(std::move(request), *connection);
+  } else if (!primary_tasks_) {
+    co_await connection->Reply<Decision>(
+        MakeError(ErrorCode::kUnavailable, "{} is not the primary", context_.GetName()));
+  } else if constexpr (std::is_same_v<Request, RestoreRequest> ||
+                       std::is_same_v<Request, BackupCutRequest>) {
+    primary_tasks_->backups.Accept(std::move(request), std::move(connection));
+  } else {
+    primary_tasks_->exporter.Accept(std::move(request), std::move(connection));
+  }
+}
+
 Task<> Migrator::AnswerRequest(std::unique_ptr<PeerConnection> connection) {
   auto request =
       co_await WithTimeout(context_.runtime, kPeerTimeout, connection->Receive<MigrationRequest>());
   if (!request) co_return;
-  if (const auto* stage = std::get_if<StageRequest>(&*request)) {
-    co_await imports_.Answer(*stage, *connection);
-  } else if (!primary_tasks_) {
-    co_await connection->Reply<Decision>(
-        MakeError(ErrorCode::kUnavailable, "{} is not the primary", context_.GetName()));
-  } else if (auto* plan = std::get_if<PlanExportRequest>(&*request)) {
-    primary_tasks_->exporter.Accept(std::move(*plan), std::move(connection));
-  } else if (auto* tail = std::get_if<TailRequest>(&*request)) {
-    primary_tasks_->exporter.Accept(std::move(*tail), std::move(connection));
-  } else if (const auto* decision = std::get_if<DecisionRequest>(&*request)) {
-    primary_tasks_->exporter.Accept(*decision, std::move(connection));
-  } else if (auto* restore = std::get_if<RestoreRequest>(&*request)) {
-    primary_tasks_->backups.Accept(std::move(*restore), std::move(connection));
-  } else {
-    primary_tasks_->backups.Accept(BackupCutRequest{}, std::move(connection));
-  }
+  co_await std::visit(
+      [&](auto& typed) { return DispatchRequest(std::move(typed), std::move(connection)); },
+      *request);
 }
 
 }  // namespace pinkv

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "migration/file_exporter.h"
 #include "migration/import_staging.h"
 #include "migration/migration_state.h"
 #include "replication/replicator.h"
@@ -30,12 +31,15 @@ class Migrator {
   const MigrationState& GetCommittedState() const;
   Task<> FollowRole();
   Task<> AnswerRequest(std::unique_ptr<PeerConnection> connection);
+  template <typename Request>
+  Task<> DispatchRequest(Request request, std::unique_ptr<PeerConnection> connection);
 
   CopyContext& context_;
   Replicator& replicator_;
   mutable std::string encoded_state_;
   mutable MigrationState decoded_state_;
   ImportKeeper imports_;
+  FileExporter file_exporter_;
   std::unique_ptr<PrimaryTasks> primary_tasks_;
   TaskScope scope_;
 };

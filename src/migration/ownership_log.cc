@@ -20,10 +20,10 @@ Status OwnershipLog::Append(absl::FunctionRef<ShardChange(Ownership&)> transitio
   return {};
 }
 
-Task<Status> OwnershipLog::WaitForCommit() {
+Task<Status> OwnershipLog::WaitForPendingEnd(bool has_writes) {
   CO_RETURN_IF_ERROR(CheckPrimary());
   const ReplyBarrier barrier =
-      replicator_.CreateBarrier(context_.store.GetPendingEnd(), /*has_writes=*/false);
+      replicator_.CreateBarrier(context_.store.GetPendingEnd(), has_writes);
   if (co_await replicator_.WaitForBarrier(barrier) == BarrierState::kPassed) co_return {};
   co_return MakeError(ErrorCode::kUnavailable, "{} could not commit address {}", context_.GetName(),
                       barrier.address);

@@ -25,9 +25,13 @@ class OwnershipLog {
   // Applies `transition` to pending() and appends its change.
   Status Append(absl::FunctionRef<ShardChange(Ownership&)> transition);
   // Waits until everything appended so far is committed and a voter has confirmed the epoch.
-  Task<Status> WaitForCommit();
+  Task<Status> WaitForCommit() { return WaitForPendingEnd(/*has_writes=*/false); }
+  // The same right after Append, whose record confirms the epoch without a separate round.
+  Task<Status> WaitForLastAppend() { return WaitForPendingEnd(/*has_writes=*/true); }
 
  private:
+  Task<Status> WaitForPendingEnd(bool has_writes);
+
   CopyContext& context_;
   Replicator& replicator_;
   Epoch epoch_;

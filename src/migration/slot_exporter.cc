@@ -8,6 +8,16 @@ namespace {
 // A run pins the source's log while its files are copied, so a large migration takes several.
 constexpr uint64_t kTargetRunBytes = 4 * kGiB;
 
+// Checks that the log has the records that the primary of `epoch` appended before `address`.
+Status CheckRecordsSurvive(const EpochHistory& history, Epoch epoch, LogAddress address) {
+  const EpochHistory prefix = TruncateHistory(history, std::min(address, history.end));
+  if (prefix.end == address && !prefix.starts.empty() && prefix.starts.back().epoch == epoch) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict, "a failover truncated address {} of epoch {}", address,
+                   epoch);
+}
+
 }  // namespace
 
 Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
@@ -30,21 +40,39 @@ Task<> SlotExporter::Answer(PlanExportRequest request, std::unique_ptr<PeerConne
 }
 
 Task<> SlotExporter::Answer(TailRequest request, std::unique_ptr<PeerConnection> connection) {
+  co_await ServeTail(std::move(request), /*accepts_uncommitted=*/false, *connection);
+}
+
+Task<> SlotExporter::Answer(OverlappedTailRequest request,
+                            std::unique_ptr<PeerConnection> connection) {
+  if (request.uncommitted_epoch) {
+    const Status status = CheckRecordsSurvive(log_.context().store.log().history(),
+                                              *request.uncommitted_epoch, request.tail.from);
+    if (!status) {
+      log_.context().runtime.ReachProbe("migration.tail_truncated");
+      co_return co_await connection->Reply<TailMessage>(std::unexpected(status.error()));
+    }
+  }
+  co_await ServeTail(std::move(request.tail), /*accepts_uncommitted=*/true, *connection);
+}
+
+Task<> SlotExporter::ServeTail(TailRequest request, bool accepts_uncommitted,
+                               PeerConnection& connection) {
   const ImportId id = request.id;
   const uint64_t stream = authorized_streams_[id] = ++stream_count_;
   const auto is_authorized = [&] {
     const auto entry = authorized_streams_.find(id);
     return entry != authorized_streams_.end() && entry->second == stream;
   };
-  const Result<uint64_t> generation =
-      co_await StreamAndHandOff(log_, *connection, std::move(request), is_authorized);
+  const Result<uint64_t> generation = co_await StreamAndHandOff(
+      log_, connection, std::move(request), accepts_uncommitted, is_authorized);
   if (is_authorized()) authorized_streams_.erase(id);
   if (generation) {
     log_.context().store.leases().ReleaseLease(LeaseId{id.value});
-    co_await connection->Reply<TailMessage>(
+    co_await connection.Reply<TailMessage>(
         Decision{*generation, log_.context().store.logged_time()});
   } else {
-    co_await connection->Reply<TailMessage>(std::unexpected(generation.error()));
+    co_await connection.Reply<TailMessage>(std::unexpected(generation.error()));
   }
 }
 

@@ -20,6 +20,8 @@ class SlotExporter {
  private:
   Task<> Answer(PlanExportRequest request, std::unique_ptr<PeerConnection> connection);
   Task<> Answer(TailRequest request, std::unique_ptr<PeerConnection> connection);
+  Task<> Answer(OverlappedTailRequest request, std::unique_ptr<PeerConnection> connection);
+  Task<> ServeTail(TailRequest request, bool accepts_uncommitted, PeerConnection& connection);
   Task<> Answer(DecisionRequest request, std::unique_ptr<PeerConnection> connection);
   Result<ExportPlan> PlanExport(const SlotSet& slots) const;
   Task<Result<Decision>> Decide(ImportId id);

@@ -2,161 +2,170 @@
 
 #include "base/logging.h"
 #include "migration/import_staging.h"
-#include "replication/timeouts.h"
 
 namespace pinkv {
 namespace {
 
 constexpr Duration kRetryDelay = 50ms;
-// How long a broken tail stream is retried without progress before the files are given up.
+constexpr Duration kDownloadRetryDelay = 200ms;
+// How long a broken tail stream is retried without progress before the run is given up.
 constexpr Duration kTailRetryTimeout = 15s;
 
-// Fails once the source has been silent for kPeerTimeout, or etcd names another primary for it.
-Task<Result<Decision>> WatchSource(CopyContext& context, const PeerConnection& connection,
-                                   const bool& is_receiving, std::function<bool()> is_primary) {
-  uint64_t received_bytes = 0;
-  Duration silence{};
-  while (silence < kPeerTimeout && is_primary()) {
-    co_await context.runtime.Sleep(kHeartbeatInterval);
-    const bool is_silent =
-        std::exchange(received_bytes, connection.received_bytes()) == connection.received_bytes();
-    silence = is_silent && is_receiving ? silence + kHeartbeatInterval : Duration{};
-  }
-  co_return MakeError(ErrorCode::kUnavailable, "the source's primary is silent or was replaced");
+bool IsTransient(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+}
+
+Task<> SendLeaseUpdate(SourceShard source, PeerAddress copy, UpdateLeaseRequest request) {
+  (void)co_await source.CallCopy<Confirmation>(std::move(copy), request);
 }
 
 }  // namespace
 
-Result<PeerAddress> SlotImporter::FindSourcePrimary(ShardId source) const {
-  const auto& shards = context_.cluster.view()->shards;
-  if (const auto entry = shards.find(source); entry != shards.end()) {
-    const ShardRecord& record = entry->second.record;
-    if (const Member* primary = record.FindMember(record.primary)) return primary->GetPeerAddress();
-  }
-  return MakeError(ErrorCode::kUnavailable, "shard {} has no primary", source);
-}
-
-template <typename Response>
-Task<Result<Response>> SlotImporter::CallSource(ShardId source, MigrationRequest request) {
-  CO_ASSIGN_OR_RETURN(PeerAddress primary, FindSourcePrimary(source));
-  co_return co_await context_.peers.Call<Response>(std::move(primary), PeerService::kMigration,
-                                                   std::move(request), kPeerTimeout);
-}
-
-Task<Status> SlotImporter::Import(ShardId source, SlotSet slots, TransferProgress& progress) {
+Task<Status> SlotImporter::Import(ShardId source_id, SlotSet slots, std::string& exporter_node,
+                                  TransferProgress& progress) {
   if (!(slots & log_.pending().state.GetHandedOffSlots()).empty()) {
     co_return MakeError(ErrorCode::kConflict, "an earlier handoff of these slots is not finished");
   }
+  const SourceShard source(context_, source_id);
   CO_ASSIGN_OR_RETURN(const ExportPlan plan,
-                      co_await CallSource<ExportPlan>(source, PlanExportRequest{slots}));
-  const IncomingSlots incoming{ImportId{context_.runtime.GetRandom()}, source, plan.slots & slots};
+                      co_await source.CallPrimary<ExportPlan>(PlanExportRequest{slots}));
+  // A staged file is reused only if it has every slot of the run.
+  slots = slots & plan.slots;
+  if (SlotSet staged = slots & GetStagedSlots(context_); !staged.empty()) {
+    slots = std::move(staged);
+  }
+  if (failed_exporter_count_ > 0) exporter_node.clear();
+  CO_ASSIGN_OR_RETURN(const Member member,
+                      co_await source.SelectExporter(exporter_node, failed_exporter_count_));
+  exporter_node = member.node;
+  const PeerAddress exporter = member.GetPeerAddress();
+  const IncomingSlots incoming{ImportId{context_.runtime.GetRandom()}, source_id, slots};
   leased_run_ = incoming;
-  CO_ASSIGN_OR_RETURN(LogAddress tail_address,
-                      co_await ImportFiles(incoming, plan.minimum_cut, progress));
 
-  MonotonicTime deadline = context_.runtime.Now() + kTailRetryTimeout;
+  const MonotonicTime start_time = context_.runtime.Now();
+  const auto cut = co_await ImportFiles(incoming, plan.minimum_cut, exporter, progress);
+  failed_exporter_count_ = cut || progress.bytes_received > 0 ? 0 : failed_exporter_count_ + 1;
+  CO_RETURN_IF_ERROR(cut);
+
+  const MonotonicTime import_time = context_.runtime.Now();
+  TailReceiver tail(log_, *cut);
+  CO_ASSIGN_OR_RETURN(const Decision decision,
+                      co_await Race(context_.runtime, ImportTail(incoming, exporter, tail),
+                                    AdvanceLease(incoming, exporter, tail)));
+  CO_RETURN_IF_ERROR(co_await Activate(decision));
+  ReleaseLease(incoming);
+  LogInfo("{}: imported slots {} from {}: the files in {} ms, and {} bytes of log in {} ms",
+          context_.GetName(), slots.ToString(), member.node, (import_time - start_time) / 1ms,
+          tail.committed_address() - *cut, (context_.runtime.Now() - import_time) / 1ms);
+  co_return {};
+}
+
+// A retry resumes the lease. Another exporter would start from zero, so this one gets as much time
+// to come back as its files have taken so far.
+Task<Result<LogAddress>> SlotImporter::ImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
+                                                   PeerAddress exporter,
+                                                   TransferProgress& progress) {
+  Runtime& runtime = context_.runtime;
+  Duration download_duration{};
+  MonotonicTime deadline;
   while (true) {
-    const LogAddress previous_address = tail_address;
-    const Result<Decision> handoff = co_await FollowTail(incoming, tail_address);
-    if (handoff) co_return co_await Activate(*handoff);
-    context_.runtime.ReachProbe("migration.tail_broken");
-    if (log_.pending().state.incoming->is_prepared) {
-      const auto decision = co_await CallSource<Decision>(source, DecisionRequest{incoming.id});
-      if (decision && decision->generation) co_return co_await Activate(*decision);
+    const uint64_t received_bytes = progress.bytes_received;
+    const MonotonicTime start_time = runtime.Now();
+    const auto cut = co_await TryImportFiles(incoming, minimum_cut, exporter, progress);
+    if (cut || !IsTransient(cut.error()) || context_.store.FindImport(incoming.id) != nullptr) {
+      co_return cut;
     }
-    if (tail_address > previous_address) deadline = context_.runtime.Now() + kTailRetryTimeout;
-    const ErrorCode code = handoff.error().code;
-    if ((code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout) ||
-        context_.runtime.Now() >= deadline) {
-      co_return std::unexpected(handoff.error());
+    if (progress.bytes_received > received_bytes) {
+      download_duration += runtime.Now() - start_time;
+      deadline = runtime.Now() + download_duration;
     }
-    co_await context_.runtime.Sleep(kRetryDelay);
+    if (runtime.Now() >= deadline) co_return cut;
+    co_await runtime.Sleep(kDownloadRetryDelay);
   }
 }
 
-Task<Result<LogAddress>> SlotImporter::ImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
-                                                   TransferProgress& progress) {
-  CO_ASSIGN_OR_RETURN(PeerAddress primary, FindSourcePrimary(incoming.source));
+Task<Result<LogAddress>> SlotImporter::TryImportFiles(IncomingSlots incoming,
+                                                      LogAddress minimum_cut, PeerAddress exporter,
+                                                      TransferProgress& progress) {
   StagedImport staged(context_, active_imports_, incoming.id);
   context_.runtime.ReachProbe("migration.copying");
   const CheckpointLeaseRequest lease{
       .slots = incoming.slots, .minimum_cut = minimum_cut, .pins_log = true};
   CO_ASSIGN_OR_RETURN(const LogAddress cut,
-                      co_await staged.Download(std::move(primary), lease, progress));
+                      co_await staged.Download(std::move(exporter), lease, progress));
   CO_RETURN_IF_ERROR(
       log_.Append([&](Ownership& ownership) { return ownership.BeginImport(incoming); }));
   context_.runtime.ReachProbe("migration.importing");
-  CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
+  CO_RETURN_IF_ERROR(co_await log_.WaitForLastAppend());
   co_return cut;
 }
 
-Task<Status> SlotImporter::AppendTail(std::string_view records, UnixMillis logged_time) {
-  Store& store = context_.store;
-  while (store.IsOverloaded()) co_await store.progress().Wait();
-  CO_RETURN_IF_ERROR(log_.CheckPrimary());
-  CO_RETURN_IF_ERROR(store.AppendImportedRecords(records, logged_time));
-  co_return {};
+Task<Result<Decision>> SlotImporter::ImportTail(IncomingSlots incoming, PeerAddress exporter,
+                                                TailReceiver& tail) {
+  const SourceShard source(context_, incoming.source);
+  MonotonicTime deadline = context_.runtime.Now() + kTailRetryTimeout;
+  // Only the exporter is certain to have the log from the cut.
+  bool needs_exporter = true;
+  while (true) {
+    const LogAddress previous_address = tail.committed_address();
+    bool has_leased_log = source.FindPrimary() != exporter;
+    if (needs_exporter && has_leased_log) {
+      const Status status = co_await tail.CatchUp(exporter);
+      has_leased_log = status || (IsTransient(status.error()) &&
+                                  source.GetRecord().FindMember(exporter.copy) != nullptr);
+    }
+    const Result<Decision> handoff = co_await tail.FollowPrimary();
+    if (handoff) co_return handoff;
+    context_.runtime.ReachProbe("migration.tail_broken");
+    if (log_.pending().state.incoming->is_prepared) {
+      const auto decision = co_await source.CallPrimary<Decision>(DecisionRequest{incoming.id});
+      if (decision && decision->generation) co_return decision;
+    }
+    if (tail.committed_address() > previous_address)
+      deadline = context_.runtime.Now() + kTailRetryTimeout;
+    needs_exporter = handoff.error().code == ErrorCode::kNotFound;
+    const bool is_retryable = needs_exporter ? has_leased_log : IsTransient(handoff.error());
+    if (!is_retryable || context_.runtime.Now() >= deadline) co_return handoff;
+    co_await context_.runtime.Sleep(kRetryDelay);
+  }
 }
 
-Task<Result<Decision>> SlotImporter::FollowTail(const IncomingSlots& incoming,
-                                                LogAddress& tail_address) {
-  CO_ASSIGN_OR_RETURN(const PeerAddress primary, FindSourcePrimary(incoming.source));
-  CO_ASSIGN_OR_RETURN(
-      const auto connection,
-      co_await WithTimeout(context_.runtime, kPeerTimeout,
-                           context_.peers.Connect(primary, PeerService::kMigration)));
-  connection->Send(
-      MigrationRequest(TailRequest{incoming.id, context_.shard, incoming.slots, tail_address}));
+Task<Result<Decision>> SlotImporter::AdvanceLease(IncomingSlots incoming, PeerAddress exporter,
+                                                  const TailReceiver& tail) {
+  while (true) {
+    co_await context_.runtime.Sleep(transfer::kHeartbeatInterval);
+    co_await SendLeaseUpdate({context_, incoming.source}, exporter,
+                             {incoming.id, tail.committed_address()});
+  }
+}
 
-  bool is_receiving = false;
-  const auto receive_messages = [&]() -> Task<Result<Decision>> {
-    while (true) {
-      is_receiving = true;
-      CO_ASSIGN_OR_RETURN(const TailMessage message, co_await connection->Receive<TailMessage>());
-      is_receiving = false;
-      if (const auto* records = std::get_if<TailRecords>(&message)) {
-        CO_RETURN_IF_ERROR(co_await AppendTail(connection->payload(), records->logged_time));
-        tail_address = records->end;
-      } else if (const auto* commit = std::get_if<CommitTail>(&message)) {
-        if (commit->prepares) {
-          CO_RETURN_IF_ERROR(log_.Append(std::mem_fn(&Ownership::PrepareImport)));
-          context_.runtime.ReachProbe("migration.preparing");
-        }
-        CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
-        connection->Send(TailCommitted{commit->sequence});
-        if (commit->prepares) context_.runtime.ReachProbe("migration.prepared");
-      } else if (const auto& decision = std::get<Decision>(message);
-                 decision.generation && log_.pending().state.incoming->is_prepared) {
-        co_return decision;
-      } else {
-        co_return MakeError(ErrorCode::kInvalidArgument, "unexpected decision in the tail stream");
-      }
-    }
-  };
-  co_return co_await Race(context_.runtime, receive_messages(),
-                          WatchSource(context_, *connection, is_receiving, [&] {
-                            return FindSourcePrimary(incoming.source) == primary;
-                          }));
+// An earlier primary may have selected the exporter, so every member gets the request.
+void SlotImporter::ReleaseLease(const IncomingSlots& run) {
+  const SourceShard source(context_, run.source);
+  for (const Member& member : source.GetRecord().members) {
+    scope_.Spawn(SendLeaseUpdate(source, member.GetPeerAddress(), {.id = run.id}));
+  }
+  leased_run_.reset();
 }
 
 Task<Status> SlotImporter::Activate(Decision decision) {
-  leased_run_.reset();
   CO_RETURN_IF_ERROR(log_.CheckPrimary());
   CO_RETURN_IF_ERROR(context_.store.AppendImportedRecords({}, decision.logged_time));
   CO_RETURN_IF_ERROR(log_.Append(
       [&](Ownership& ownership) { return ownership.ActivateImport(*decision.generation); }));
   context_.runtime.ReachProbe("migration.activating");
-  co_return co_await log_.WaitForCommit();
+  co_return co_await log_.WaitForLastAppend();
 }
 
 Task<Status> SlotImporter::Settle() {
   const std::optional<IncomingSlots> incoming = log_.pending().state.incoming;
   const std::optional<IncomingSlots> run = incoming ? incoming : leased_run_;
   if (!run) co_return {};
-  leased_run_.reset();
+  ReleaseLease(*run);
   context_.runtime.ReachProbe("migration.settling");
-  const auto decision = co_await CallSource<Decision>(
-      run->source, DecisionRequest{.id = run->id, .releases_lease = true});
+  const SourceShard source(context_, run->source);
+  const auto decision =
+      co_await source.CallPrimary<Decision>(DecisionRequest{.id = run->id, .releases_lease = true});
   if (!incoming) co_return {};
   // Without a prepare record there can be no handoff, so the source's answer is not needed.
   // Neither can a removed source have one: it is removed only when all its handoffs are activated.
@@ -166,7 +175,7 @@ Task<Status> SlotImporter::Settle() {
   }
   CO_RETURN_IF_ERROR(log_.Append(std::mem_fn(&Ownership::AbortImport)));
   context_.runtime.ReachProbe("migration.aborting");
-  co_return co_await log_.WaitForCommit();
+  co_return co_await log_.WaitForLastAppend();
 }
 
 }  // namespace pinkv

@@ -4,33 +4,42 @@
 #pragma once
 
 #include <set>
+#include <string>
 
-#include "migration/messages.h"
-#include "migration/ownership_log.h"
+#include "migration/tail_receiver.h"
 
 namespace pinkv {
 
 class SlotImporter {
  public:
   SlotImporter(OwnershipLog& log, std::multiset<ImportId>& active_imports)
-      : log_(log), context_(log.context()), active_imports_(active_imports) {}
+      : log_(log),
+        context_(log.context()),
+        active_imports_(active_imports),
+        scope_(context_.runtime) {}
 
-  // Moves some or all of `slots` from `source` to this shard. After an error or cancellation, call
-  // Settle until it succeeds.
-  Task<Status> Import(ShardId source, SlotSet slots, TransferProgress& progress);
+  // Moves some or all of `slots` from `source_id` to this shard. After an error or cancellation,
+  // call Settle until it succeeds. Copies have different files, so it prefers the one on
+  // `exporter_node`, and stores the node of its choice there.
+  Task<Status> Import(ShardId source_id, SlotSet slots, std::string& exporter_node,
+                      TransferProgress& progress);
   // Finishes or aborts an interrupted run, of this epoch or an earlier one.
   Task<Status> Settle();
 
  private:
-  Result<PeerAddress> FindSourcePrimary(ShardId source) const;
-  template <typename Response>
-  Task<Result<Response>> CallSource(ShardId source, MigrationRequest request);
   // Returns the source's address at which the imported files end.
   Task<Result<LogAddress>> ImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
-                                       TransferProgress& progress);
-  // Returns the decision once the source has handed off. Advances `tail_address` as it appends.
-  Task<Result<Decision>> FollowTail(const IncomingSlots& incoming, LogAddress& tail_address);
-  Task<Status> AppendTail(std::string_view records, UnixMillis logged_time);
+                                       PeerAddress exporter, TransferProgress& progress);
+  Task<Result<LogAddress>> TryImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
+                                          PeerAddress exporter, TransferProgress& progress);
+  // Returns the decision once the source has handed off.
+  Task<Result<Decision>> ImportTail(IncomingSlots incoming, PeerAddress exporter,
+                                    TailReceiver& tail);
+  // Never returns.
+  Task<Result<Decision>> AdvanceLease(IncomingSlots incoming, PeerAddress exporter,
+                                      const TailReceiver& tail);
+  // Does not wait. A lease that it misses expires.
+  void ReleaseLease(const IncomingSlots& run);
   Task<Status> Activate(Decision decision);
 
   OwnershipLog& log_;
@@ -38,6 +47,9 @@ class SlotImporter {
   std::multiset<ImportId>& active_imports_;
   // The run whose lease the source may still hold.
   std::optional<IncomingSlots> leased_run_;
+  // Consecutive runs whose exporter delivered nothing.
+  size_t failed_exporter_count_ = 0;
+  TaskScope scope_;
 };
 
 }  // namespace pinkv

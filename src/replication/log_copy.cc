@@ -31,6 +31,7 @@ Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& sour
     CO_ASSIGN_OR_RETURN(const auto missing_import, store.FindMissingImport(batches));
     if (!missing_import) co_return store.AppendBatches(batches);
     context.runtime.ReachProbe("replication.missing_import");
+    context.transfers.AdoptStagedFiles(*missing_import, context.self.copy);
     CO_RETURN_IF_ERROR(co_await context.transfers.FetchImport(source, *missing_import));
   }
 }

@@ -77,6 +77,14 @@ void StagingTable::Remove(LeaseId download, FileId id) {
   changed_.NotifyAll();
 }
 
+void StagingTable::MoveFiles(LeaseId from, LeaseId to) {
+  auto moved = downloads_.extract(from);
+  if (!moved) return;
+  downloads_[to].merge(moved.mapped());
+  ++version_;
+  changed_.NotifyAll();
+}
+
 Task<Status> StagingTable::WaitUntilDurable() {
   const uint64_t version = version_;
   while (write_status_ && durable_version_ < version) co_await changed_.Wait();

@@ -37,6 +37,7 @@ class StagingTable {
   // of a file to which the caller holds a reference.
   void Put(LeaseId download, StagedFile file);
   void Remove(LeaseId download, FileId id);
+  void MoveFiles(LeaseId from, LeaseId to);
   // Waits until earlier changes, and the names of their files, are durable. On a full disk the
   // table is removed instead, so a restart then loses the staged files.
   Task<Status> WaitUntilDurable();

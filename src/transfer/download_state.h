@@ -12,7 +12,7 @@ namespace pinkv::transfer {
 struct DownloadState {
   explicit DownloadState(Executor& executor) : changed(executor) {}
 
-  // False for a fetched import, so that two copies never wait for each other's relay.
+  // False for FetchImport, so that two copies never wait for each other's relay.
   bool is_relayable = false;
   std::optional<Offer> offer;  // Set at most once.
   FileSet files;               // Corresponds to offer->files. Null until durable.

@@ -58,29 +58,51 @@ Task<Result<Checkpoint>> TransferService::DownloadCheckpoint(DownloadRequest req
   }
 }
 
-Task<Status> TransferService::FetchImport(PeerAddress source, ImportId id, WorkClass work_class) {
+Task<Status> TransferService::FetchImport(PeerAddress source, ImportId id) {
+  CO_RETURN_IF_ERROR(co_await DownloadImport(source, source, id, /*is_staging=*/false));
+  co_return co_await UnstageFiles(LeaseId{id.value});
+}
+
+Task<Status> TransferService::StageImport(PeerAddress source, std::optional<PeerAddress> relay,
+                                          ImportId id) {
+  co_return co_await DownloadImport(source, relay.value_or(source), id, /*is_staging=*/true);
+}
+
+void TransferService::AdoptStagedFiles(ImportId id, CopyId self) {
+  if (downloads_.contains(LeaseId{id.value})) return;
+  for (const LeaseId download : ListStagedDownloads()) {
+    if (download.value == self.value || downloads_.contains(download)) continue;
+    store_->leases().staging().MoveFiles(download, LeaseId{id.value});
+  }
+}
+
+Task<Status> TransferService::DownloadImport(PeerAddress source, PeerAddress relay, ImportId id,
+                                             bool is_staging) {
   const LeaseId download_id{id.value};
   while (downloads_.contains(download_id)) co_await downloads_.at(download_id)->changed.Wait();
-  if (store_->FindImport(id) != nullptr) co_return co_await UnstageFiles(download_id);
+  if (store_->FindImport(id) != nullptr) co_return {};
 
-  BeginDownload(download_id);
+  DownloadState& relayed_state = BeginDownload(download_id);
   const absl::Cleanup end_download = [&] { EndDownload(download_id); };
+  relayed_state.is_relayable = is_staging;
+  DownloadState final_state(runtime_);
   // The source may retry a relayed download against a newer checkpoint. The second pass obtains the
   // final file list, and normally reuses every file.
   for (const bool accepts_relay : {true, false}) {
-    DownloadState state(runtime_);
+    DownloadState& state = accepts_relay ? relayed_state : final_state;
+    const PeerAddress& peer = accepts_relay ? relay : source;
     TransferProgress progress;
-    transfer::OpenRequest open{transfer::ImportRequest{id, accepts_relay}, work_class};
-    CO_ASSIGN_OR_RETURN(const DownloadOutcome outcome,
-                        co_await RunDownload(*store_, peers_, source, std::move(open), download_id,
-                                             state, progress));
-    if (outcome != DownloadOutcome::kComplete) co_return MakeReleasedFileError(source);
+    transfer::OpenRequest open{transfer::ImportRequest{id, accepts_relay},
+                               is_staging ? WorkClass::kRebalance : WorkClass::kRepair};
+    CO_ASSIGN_OR_RETURN(
+        const DownloadOutcome outcome,
+        co_await RunDownload(*store_, peers_, peer, std::move(open), download_id, state, progress));
+    if (outcome != DownloadOutcome::kComplete) co_return MakeReleasedFileError(peer);
     if (state.offer->is_relayed) {
       runtime_.ReachProbe("transfer.import_relayed");
       continue;
     }
-    CO_RETURN_IF_ERROR(co_await store_->AddImport(id, BuildCheckpoint(state)));
-    co_return co_await UnstageFiles(download_id);
+    co_return co_await store_->AddImport(id, BuildCheckpoint(state));
   }
   co_return MakeError(ErrorCode::kInvalidArgument,
                       "{} relayed import {:016x} without accepts_relay", source.endpoint.ToString(),

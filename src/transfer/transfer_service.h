@@ -38,8 +38,14 @@ class TransferService {
   // the import, or is still downloading it under LeaseId{id.value} and relays each file as it
   // completes. Concurrent calls for one id share the work. It succeeds only once the source has
   // added the import itself, so both copies have the same content.
-  Task<Status> FetchImport(PeerAddress source, ImportId id,
-                           WorkClass work_class = WorkClass::kRepair);
+  Task<Status> FetchImport(PeerAddress source, ImportId id);
+  // FetchImport ahead of the import's record, at a lower priority. It relays the files to other
+  // copies, and leaves them staged. They come from `relay`, if given, which also calls StageImport.
+  Task<Status> StageImport(PeerAddress source, std::optional<PeerAddress> relay, ImportId id);
+
+  // Lets import `id` reuse the files of earlier imports: of every idle download except the full
+  // sync of `self`. Each attempt needs its own id, because an id names one file list on every copy.
+  void AdoptStagedFiles(ImportId id, CopyId self);
 
   // Lets the collector delete the files staged under `id` that nothing else refers to. Fails with
   // kConflict while that download runs. Happens by itself after one to two hours without an
@@ -48,6 +54,7 @@ class TransferService {
   std::vector<LeaseId> ListStagedDownloads() const;
 
  private:
+  Task<Status> DownloadImport(PeerAddress source, PeerAddress relay, ImportId id, bool is_staging);
   transfer::DownloadState& BeginDownload(LeaseId id);
   void EndDownload(LeaseId id);
   Task<Status> UnstageFiles(LeaseId id);

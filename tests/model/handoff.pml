@@ -22,6 +22,8 @@
 #define MAX_UNCOMMITTED 2
 #define NO_CLAIM 0
 #define NO_SWAP 255
+/* The write count of data that includes a write which a failover has truncated. */
+#define DIVERGED 255
 
 typedef Ownership {
   bool is_owner;
@@ -59,7 +61,7 @@ typedef Stream {
 Stream streams[STREAMS];
 
 byte import_sources[IMPORTS + 1], import_targets[IMPORTS + 1];
-/* Set once the source's log after the import's cut has a record that FilterBatches rejects. */
+/* Set once FilterBatches or CheckRecordsSurvive rejects every further tail of the import. */
 bool is_tail_rejected[IMPORTS + 1];
 byte import_count, acknowledged_count, highest_published_claim = 1;
 byte connections = CONNECTIONS, writes = WRITES, failovers = FAILOVERS;
@@ -176,6 +178,21 @@ inline commit_record() {
   check_invariants()
 }
 
+#ifdef WEAKEN_RESUME_TRUNCATED_TAIL
+#define CHECKS_EPOCH false
+#else
+#define CHECKS_EPOCH true
+#endif
+
+inline mark_truncated_writes(count) {
+  count = (count > COMMITTED(shard).write_count -> DIVERGED : count)
+}
+
+inline reject_diverged_tail(index) {
+  is_tail_rejected[PENDING(index).incoming_id] = is_tail_rejected[PENDING(index).incoming_id] ||
+      (CHECKS_EPOCH && PENDING(index).write_count == DIVERGED)
+}
+
 /* The uncommitted records that survive a failover are those committed just before this step. */
 inline fail_over() {
   do
@@ -185,11 +202,19 @@ inline fail_over() {
   od;
   for (cursor : 0 .. STREAMS - 1) {
     if
-    :: SOURCE_OF(cursor) == shard -> close_source(streams[cursor])
+    :: SOURCE_OF(cursor) == shard ->
+      mark_truncated_writes(streams[cursor].round.value);
+      mark_truncated_writes(streams[cursor].expired_round.value);
+      close_source(streams[cursor])
     :: else
     fi
   }
   for (cursor : 0 .. SHARDS - 1) {
+    if
+    :: PENDING(cursor).incoming_id != 0 && INCOMING_SOURCE(cursor) == shard ->
+      mark_truncated_writes(PENDING(cursor).write_count); reject_diverged_tail(cursor)
+    :: else
+    fi;
     if
     :: INCOMING_SOURCE(cursor) == shard && shards[cursor].decision.state == WAITING ->
       clear_call(shards[cursor].decision)
@@ -321,7 +346,9 @@ proctype run_shard(byte shard) {
               MAY_APPEND(TARGET_OF(stream_number)) -> \
       target = TARGET_OF(stream_number); \
       append_record(target); \
-      PENDING(target).write_count = call.value; PENDING(target).is_prepared = true; \
+      PENDING(target).write_count = \
+          (PENDING(target).write_count == DIVERGED -> DIVERGED : call.value); \
+      PENDING(target).is_prepared = true; reject_diverged_tail(target); \
       call.state = WAITING; call.value = 0; call.barrier = shards[target].uncommitted_count; \
       target = 0 } \
   :: d_step { stream.is_target_open && call.state == WAITING && call.barrier == 0 -> \
@@ -348,11 +375,11 @@ proctype run_stream(byte stream_number) {
       }
       stream.is_requested = false; stream.is_source_open = true; stream.is_authorized = true }
 
-  /* Hold the slot, wait for its writes to commit, and send them with the prepare request. */
+  /* Hold the slot, and send its writes, committed or not, with the prepare request. */
   :: d_step { stream.is_source_open && stream.round.state == 0 && !is_tail_rejected[stream.id] &&
-              shards[source].uncommitted_count == 0 ->
+              PENDING(source).is_owner == COMMITTED(source).is_owner ->
       stream.is_holding = true; held_generation = PENDING(source).generation;
-      stream.round.state = SENT; stream.round.value = COMMITTED(source).write_count }
+      stream.round.state = SENT; stream.round.value = PENDING(source).write_count }
   :: d_step { stream.is_holding && hold_timeouts > 0 ->
       hold_timeouts--;
       stream.is_holding = false;

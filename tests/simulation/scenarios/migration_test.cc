@@ -110,6 +110,34 @@ TEST_P(MigrationScenario, RetryAfterAbortHasNoLeftovers) {
 
 INSTANTIATE_TEST_SUITE_P(EachStep, MigrationScenario, testing::ValuesIn(kMigrationSteps));
 
+TEST(MigrationHandoffScenario, TargetDiscardsAWriteThatTheSourceNeverCommitted) {
+  Scenario scenario("truncated tail", {.node_count = 6});
+  const std::string key = scenario.MakeKey("counter");
+  scenario.CallPrimary({"INCR", key});
+  scenario.RequestMigration();
+  scenario.RunUntilProbe("migration.importing", [](auto&) {});
+  SimulatedNode& primary = scenario.GetPrimaryNode(scenario.source_shard());
+  const ShardRecord source = scenario.GetShard(scenario.source_shard());
+  for (const Member& member : source.members) {
+    scenario.simulation().network().BlockLink(primary.name(), member.node);
+  }
+  const SpawnedTask write(
+      scenario.client_machine(),
+      SendCommand(scenario.client_machine(), source.FindMember(source.primary)->GetClientEndpoint(),
+                  {"INCR", key}));
+  scenario.RunUntilProbe("migration.prepared", [](auto&) {});
+  scenario.InjectFault(FaultKind::kCrash, primary, 2s);
+  for (const Member& member : source.members) {
+    scenario.simulation().network().ResetConnections(primary.name(), member.node);
+  }
+  scenario.RunFor(2s);
+  scenario.simulation().network().HealLinks();
+  scenario.WaitUntilSettled();
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+  EXPECT_EQ(scenario.GetProbeCount("migration.tail_truncated"), 1);
+  EXPECT_EQ(scenario.CallPrimary({"INCR", key}), "2");
+}
+
 TEST(MigrationRoutingScenario, ReplicaServesTheSlotAsSoonAsItsPrimaryDoes) {
   Scenario scenario("replica read after the activation", {.node_count = 6});
   const std::string key = scenario.MakeKey("string");

@@ -14,6 +14,8 @@ CheckedClusterOptions PrepareScenario(std::string_view name, ClusterOptions opti
   return {.cluster = std::move(options), .traffic = {.hash_tag_count = 2, .think_time = 40ms}};
 }
 
+}  // namespace
+
 Task<Result<std::string>> SendCommand(Runtime& runtime, Endpoint endpoint,
                                       std::vector<std::string_view> command) {
   std::string requests;
@@ -26,8 +28,6 @@ Task<Result<std::string>> SendCommand(Runtime& runtime, Endpoint endpoint,
   CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveReply(*socket, parser));
   co_return reply.ToString();
 }
-
-}  // namespace
 
 Scenario::Scenario(std::string_view name, ClusterOptions options)
     : CheckedCluster(PrepareScenario(name, std::move(options))), source_shard_(GetOwner()) {

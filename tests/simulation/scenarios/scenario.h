@@ -5,6 +5,10 @@
 
 namespace pinkv {
 
+// Sends one command on a new READONLY connection, and returns ReplyView::ToString of the reply.
+Task<Result<std::string>> SendCommand(Runtime& runtime, Endpoint endpoint,
+                                      std::vector<std::string_view> command);
+
 class Scenario : public CheckedCluster {
  public:
   // Prints `name`, which identifies the variant if a check aborts the process, and derives the seed

@@ -1,0 +1,41 @@
+#include "migration/file_exporter.h"
+
+#include "migration/tail_sender.h"
+#include "replication/log_copy.h"
+
+namespace pinkv {
+
+Task<> FileExporter::Answer(CheckExporterRequest /*request*/, PeerConnection& connection) {
+  Result<Confirmation> reply;
+  if (replicator_.role() == ServingRole::kNone) {
+    reply = MakeError(ErrorCode::kUnavailable, "{} does not serve", context_.GetName());
+  }
+  co_await connection.Reply(std::move(reply));
+}
+
+Task<> FileExporter::Answer(CatchUpRequest request, PeerConnection& connection) {
+  co_await connection.Reply(co_await SendAppliedRecords(std::move(request), connection));
+}
+
+Task<> FileExporter::Answer(UpdateLeaseRequest request, PeerConnection& connection) {
+  LeaseRegistry& leases = context_.store.leases();
+  if (request.address) {
+    // Without its lease the run continues for as long as the log is there.
+    (void)leases.AdvanceLeasedLog(LeaseId{request.id.value}, *request.address);
+  } else {
+    leases.ReleaseLease(LeaseId{request.id.value});
+  }
+  co_await connection.Reply<Confirmation>({});
+}
+
+Task<Result<TailMessage>> FileExporter::SendAppliedRecords(CatchUpRequest request,
+                                                           PeerConnection& connection) {
+  Store& store = context_.store;
+  TailSender sender(store, connection, std::move(request.slots), request.from);
+  do {
+    CO_RETURN_IF_ERROR(co_await sender.SendCommittedRecords(store.applied().address));
+  } while (store.applied().address > sender.sent_address() + kLogChunkBytes);
+  co_return CommitTail{};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,45 @@
+// The target primary's view of the shard that it takes slots from.
+#pragma once
+
+#include <vector>
+
+#include "migration/messages.h"
+#include "replication/copy_context.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+
+class SourceShard {
+ public:
+  SourceShard(CopyContext& context, ShardId id) : context_(context), id_(id) {}
+
+  // Valid until the task suspends.
+  const ShardRecord& GetRecord() const;
+  Result<PeerAddress> FindPrimary() const;
+
+  // Selects the copy whose files are downloaded. In order of preference: the one on
+  // `previous_node`, a replica that is not being replaced, the primary. `skip_count` rotates that
+  // order. A replica that does not answer is passed over.
+  Task<Result<Member>> SelectExporter(std::string previous_node, size_t skip_count) const;
+
+  template <typename Response>
+  Task<Result<Response>> CallCopy(PeerAddress copy, MigrationRequest request) const {
+    return context_.peers.Call<Response>(std::move(copy), PeerService::kMigration,
+                                         std::move(request), kPeerTimeout);
+  }
+
+  template <typename Response>
+  Task<Result<Response>> CallPrimary(MigrationRequest request) const {
+    CO_ASSIGN_OR_RETURN(PeerAddress primary, FindPrimary());
+    co_return co_await CallCopy<Response>(std::move(primary), std::move(request));
+  }
+
+ private:
+  CopyContext& context_;
+  ShardId id_;
+};
+
+// A record without members if the view lacks the shard.
+const ShardRecord& GetShardRecord(const ClusterView& view, ShardId shard);
+
+}  // namespace pinkv

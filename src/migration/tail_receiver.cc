@@ -1,0 +1,109 @@
+#include "migration/tail_receiver.h"
+
+namespace pinkv {
+
+TailReceiver::TailReceiver(OwnershipLog& log, LogAddress cut)
+    : log_(log),
+      context_(log.context()),
+      incoming_(log.pending().state.incoming.value()),
+      source_(context_, incoming_.source),
+      address_(cut),
+      committed_address_(cut) {}
+
+Task<Status> TailReceiver::CatchUp(PeerAddress exporter) {
+  if (uncommitted_epoch_) {
+    co_return MakeError(ErrorCode::kNotFound, "address {} is not known to be committed", address_);
+  }
+  CO_ASSIGN_OR_RETURN(
+      const auto connection,
+      co_await OpenStream(std::move(exporter), CatchUpRequest{incoming_.slots, address_}));
+  CO_RETURN_IF_ERROR(co_await Race(context_.runtime, ReceiveRecords(*connection),
+                                   WatchStream(*connection, [] { return false; })));
+  co_return {};
+}
+
+Task<Result<Decision>> TailReceiver::FollowPrimary() {
+  CO_ASSIGN_OR_RETURN(const PeerAddress primary, source_.FindPrimary());
+  const TailRequest tail{incoming_.id, context_.shard, incoming_.slots, address_};
+  MigrationRequest request = tail;
+  if (requests_overlap_ || uncommitted_epoch_) {
+    request = OverlappedTailRequest{tail, uncommitted_epoch_};
+  }
+  CO_ASSIGN_OR_RETURN(const auto connection, co_await OpenStream(primary, std::move(request)));
+  const uint64_t handshake_bytes = connection->received_bytes();
+  const Result<TailMessage> last =
+      co_await Race(context_.runtime, AnswerRounds(*connection),
+                    WatchStream(*connection, [&] { return source_.FindPrimary() != primary; }));
+  // Version 0.1 closes the connection without an answer to OverlappedTailRequest.
+  requests_overlap_ = !requests_overlap_ || connection->received_bytes() > handshake_bytes;
+  CO_RETURN_IF_ERROR(last);
+  const auto& decision = std::get<Decision>(*last);
+  if (decision.generation && log_.pending().state.incoming->is_prepared) co_return decision;
+  co_return MakeError(ErrorCode::kInvalidArgument, "unexpected decision in the tail stream");
+}
+
+Task<Result<std::unique_ptr<PeerConnection>>> TailReceiver::OpenStream(PeerAddress copy,
+                                                                       MigrationRequest request) {
+  CO_ASSIGN_OR_RETURN(
+      auto connection,
+      co_await WithTimeout(context_.runtime, kPeerTimeout,
+                           context_.peers.Connect(std::move(copy), PeerService::kMigration)));
+  connection->Send(request);
+  co_return connection;
+}
+
+Task<Result<TailMessage>> TailReceiver::ReceiveRecords(PeerConnection& connection) {
+  Store& store = context_.store;
+  while (true) {
+    is_receiving_ = true;
+    CO_ASSIGN_OR_RETURN(const TailMessage message, co_await connection.Receive<TailMessage>());
+    is_receiving_ = false;
+    const auto* uncommitted = std::get_if<UncommittedRecords>(&message);
+    const TailRecords* records =
+        uncommitted != nullptr ? &uncommitted->records : std::get_if<TailRecords>(&message);
+    if (records == nullptr) co_return message;
+
+    while (store.IsOverloaded()) co_await store.progress().Wait();
+    CO_RETURN_IF_ERROR(log_.CheckPrimary());
+    CO_RETURN_IF_ERROR(store.AppendImportedRecords(connection.payload(), records->logged_time));
+    address_ = records->end;
+    if (uncommitted != nullptr) {
+      uncommitted_epoch_ = uncommitted->epoch;
+    } else {
+      uncommitted_epoch_.reset();
+      committed_address_ = address_;
+    }
+  }
+}
+
+Task<Result<TailMessage>> TailReceiver::AnswerRounds(PeerConnection& connection) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const TailMessage message, co_await ReceiveRecords(connection));
+    const auto* commit = std::get_if<CommitTail>(&message);
+    if (commit == nullptr) co_return message;
+    if (commit->prepares) {
+      CO_RETURN_IF_ERROR(log_.Append(std::mem_fn(&Ownership::PrepareImport)));
+      context_.runtime.ReachProbe("migration.preparing");
+      CO_RETURN_IF_ERROR(co_await log_.WaitForLastAppend());
+    } else {
+      CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
+    }
+    connection.Send(TailCommitted{commit->sequence});
+    if (commit->prepares) context_.runtime.ReachProbe("migration.prepared");
+  }
+}
+
+Task<Result<TailMessage>> TailReceiver::WatchStream(const PeerConnection& connection,
+                                                    std::function<bool()> is_replaced) {
+  uint64_t received_bytes = 0;
+  Duration silence{};
+  while (silence < kPeerTimeout && !is_replaced()) {
+    co_await context_.runtime.Sleep(kHeartbeatInterval);
+    const bool is_silent =
+        std::exchange(received_bytes, connection.received_bytes()) == connection.received_bytes();
+    silence = is_silent && is_receiving_ ? silence + kHeartbeatInterval : Duration{};
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "the source's copy is silent or was replaced");
+}
+
+}  // namespace pinkv

@@ -1,0 +1,48 @@
+// Appends the source's records after an import's cut to the target's log, and prepares the import.
+//
+// Invariant: the target's log has each of the slots' records before address_ exactly once.
+#pragma once
+
+#include <functional>
+
+#include "migration/ownership_log.h"
+#include "migration/source_shard.h"
+
+namespace pinkv {
+
+class TailReceiver {
+ public:
+  // Requires a pending import, whose files end at `cut`.
+  TailReceiver(OwnershipLog& log, LogAddress cut);
+
+  // The end of the received part of the source's log that is known to be committed.
+  LogAddress committed_address() const { return committed_address_; }
+
+  // Appends what `exporter` has applied so far.
+  Task<Status> CatchUp(PeerAddress exporter);
+  // Follows one tail stream of the source's primary. Returns its decision once it has handed off.
+  Task<Result<Decision>> FollowPrimary();
+
+ private:
+  Task<Result<std::unique_ptr<PeerConnection>>> OpenStream(PeerAddress copy,
+                                                           MigrationRequest request);
+  // Appends records until another kind of message arrives, and returns that.
+  Task<Result<TailMessage>> ReceiveRecords(PeerConnection& connection);
+  Task<Result<TailMessage>> AnswerRounds(PeerConnection& connection);
+  // Fails once `connection` has been silent for kPeerTimeout, or `is_replaced` returns true.
+  Task<Result<TailMessage>> WatchStream(const PeerConnection& connection,
+                                        std::function<bool()> is_replaced);
+
+  OwnershipLog& log_;
+  CopyContext& context_;
+  IncomingSlots incoming_;
+  SourceShard source_;
+  LogAddress address_;
+  LogAddress committed_address_;
+  // Set if the source had not committed the records before address_ when it sent them.
+  std::optional<Epoch> uncommitted_epoch_;
+  bool requests_overlap_ = true;
+  bool is_receiving_ = false;
+};
+
+}  // namespace pinkv

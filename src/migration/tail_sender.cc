@@ -1,0 +1,49 @@
+#include "migration/tail_sender.h"
+
+#include "migration/tail_filter.h"
+#include "replication/log_copy.h"
+
+namespace pinkv {
+
+Task<Status> TailSender::SendCommittedRecords(LogAddress end) {
+  return SendRecords(end, /*includes_uncommitted=*/false, [this, end]() -> Status {
+    if (!store_.failure() && store_.applied().address >= end) return {};
+    return MakeError(ErrorCode::kUnavailable, "the copy no longer has address {}", end);
+  });
+}
+
+Task<Status> TailSender::SendAppendedRecords(LogAddress end, std::function<Status()> check_epoch) {
+  return SendRecords(end, /*includes_uncommitted=*/true, std::move(check_epoch));
+}
+
+Task<Status> TailSender::SendRecords(LogAddress end, bool includes_uncommitted,
+                                     std::function<Status()> check_log) {
+  Runtime& runtime = store_.context().runtime;
+  std::string records;
+  while (sent_address_ < end) {
+    CO_RETURN_IF_ERROR(check_log());
+    std::optional<Buffer> batches = store_.log().ReadCachedBatches(sent_address_, kLogChunkBytes);
+    if (!batches) {
+      co_await store_.context().scheduler.Acquire(runtime, WorkClass::kCompaction,
+                                                  kBackgroundStepBytes);
+      CO_RETURN_IF_ERROR(check_log());
+      CO_ASSIGN_OR_RETURN(batches,
+                          co_await store_.ReadBatches(sent_address_, kBackgroundStepBytes));
+      CO_RETURN_IF_ERROR(check_log());
+    }
+    const LogAddress applied = store_.applied().address;
+    const size_t size = includes_uncommitted ? batches->size() : applied - sent_address_;
+    records.clear();
+    CO_ASSIGN_OR_RETURN(const TailRecords tail,
+                        FilterBatches(batches->view().substr(0, size), slots_, records));
+    sent_address_ = tail.end;
+    connection_.Send(tail.end <= applied ? TailMessage(tail)
+                                         : UncommittedRecords{tail, store_.log().end().epoch},
+                     Buffer::CopyPadded(records).Slice(0, records.size()));
+    CO_RETURN_IF_ERROR(co_await connection_.WaitForOutput(kLogChunkBytes));
+    if (sent_address_ < end) co_await runtime.Yield();
+  }
+  co_return {};
+}
+
+}  // namespace pinkv

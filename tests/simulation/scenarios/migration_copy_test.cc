@@ -1,0 +1,137 @@
+// What a migration sends, with and without a failure while its files are copied.
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint64_t kValueBytes = 16 * kKiB;
+constexpr uint64_t kKeyCount = 512;
+constexpr uint64_t kSlotBytes = kKeyCount * kValueBytes;
+
+ClusterOptions MakeOptions() {
+  ClusterOptions options{.node_count = 6};
+  options.node.max_transfer_bytes_per_second = kSlotBytes / 5;
+  return options;
+}
+
+// A migration whose copy takes several seconds.
+class SlowMigration : public Scenario {
+ public:
+  explicit SlowMigration(std::string_view name) : Scenario(name, MakeOptions()) {
+    for (uint64_t index = 0; index < kKeyCount; ++index) {
+      CallPrimary({"SET", MakeKey(std::to_string(index)), std::string(kValueBytes, 'x')});
+    }
+    RunFor(3s);
+    for (SimulatedNode& node : nodes()) initial_bytes_[node.name()] = node.machine().sent_bytes();
+    RequestMigration();
+    WaitUntil("half of the slot is copied",
+              [&] { return GetOperation().bytes_done > kSlotBytes / 2; });
+  }
+
+  const OperationRecord& GetOperation() { return GetView().operations.begin()->second.record; }
+  SimulatedNode& GetExporter() { return GetNode(GetOperation().source_node); }
+
+  // In multiples of the slot's size.
+  double GetSentRatio(const std::string& node) {
+    return static_cast<double>(GetNode(node).machine().sent_bytes() - initial_bytes_[node]) /
+           kSlotBytes;
+  }
+
+  double GetSentRatio(ShardId shard) {
+    double ratio = 0;
+    for (const Member& member : GetShard(shard).members) ratio += GetSentRatio(member.node);
+    return ratio;
+  }
+
+  // Makes every copy of the source that has no lease truncate its log after the migration's cut.
+  void TruncateSourceLog() {
+    Store& store = GetPrimaryNode(source_shard()).FindCopy(source_shard())->store;
+    for (const LogAddress end = store.log().end().address; store.log().first_address() <= end;) {
+      CallPrimary({"SET", MakeKey("0"), std::string(kValueBytes, 'y')});
+      RunFor(50ms);
+    }
+  }
+
+  void ExpectCompletion() {
+    WaitUntilSettled();
+    EXPECT_EQ(GetOwner(), target_shard());
+    EXPECT_EQ(CallCopy(GetPrimaryNode(target_shard()), target_shard(), {"DBSIZE"}),
+              std::to_string(kKeyCount));
+  }
+
+  void ExpectFilesSentOnce() {
+    ExpectCompletion();
+    EXPECT_LT(GetSentRatio(source_shard()), 1.35);
+    EXPECT_LT(GetSentRatio(target_shard()), 2.35);
+    HealAndCheckConvergence();
+  }
+
+ private:
+  std::map<std::string, uint64_t> initial_bytes_;
+};
+
+TEST(MigrationCopyScenario, FilesPassFromASourceReplicaThroughAChain) {
+  SlowMigration scenario("chain");
+  scenario.TruncateSourceLog();
+  scenario.ExpectCompletion();
+  EXPECT_EQ(scenario.GetProbeCount("migration.copying"), 1);
+  for (const SimulatedNode& node : scenario.nodes()) {
+    const bool is_source_primary = &node == &scenario.GetPrimaryNode(scenario.source_shard());
+    EXPECT_LT(scenario.GetSentRatio(node.name()), is_source_primary ? 0.2 : 1.2) << node.name();
+  }
+}
+
+TEST(MigrationCopyScenario, ContinuesWhenTheSourcePrimaryFails) {
+  SlowMigration scenario("source primary");
+  scenario.TruncateSourceLog();
+  scenario.InjectFault(FaultKind::kPowerLoss, scenario.GetPrimaryNode(scenario.source_shard()), 1s);
+  scenario.ExpectFilesSentOnce();
+  EXPECT_EQ(scenario.GetProbeCount("migration.copying"), 1);
+}
+
+TEST(MigrationCopyScenario, ResumesTheLeaseWhenTheExporterRestarts) {
+  SlowMigration scenario("exporter");
+  scenario.InjectFault(FaultKind::kPowerLoss, scenario.GetExporter(), 1s);
+  scenario.ExpectFilesSentOnce();
+  EXPECT_GT(scenario.GetProbeCount("lease.resumed"), 0);
+}
+
+TEST(MigrationCopyScenario, TakesAnotherExporterIfTheFirstStaysDown) {
+  SlowMigration scenario("lost exporter");
+  scenario.InjectFault(FaultKind::kCrash, scenario.GetExporter(), 1h);
+  scenario.RunFor(25s);
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+  scenario.faults().HealPermanently();
+  scenario.ExpectCompletion();
+}
+
+TEST(MigrationCopyScenario, NextTargetPrimaryReusesTheFiles) {
+  for (const char* step : {"transfer.file_staged", "migration.copied", "migration.catching_up"}) {
+    SlowMigration scenario(fmt::format("target primary at {}", step));
+    scenario.RunUntilProbe(step, [](auto&) {});
+    scenario.InjectFault(FaultKind::kPowerLoss, scenario.GetPrimaryNode(scenario.target_shard()),
+                         1s);
+    scenario.ExpectFilesSentOnce();
+  }
+}
+
+TEST(MigrationCopyScenario, ChainBypassesAStoppedReplica) {
+  for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPause}) {
+    SlowMigration scenario(fmt::format("{} of the relay", GetName(kind)));
+    const ShardRecord shard = scenario.GetShard(scenario.target_shard());
+    const auto relay = std::ranges::find_if(shard.members, [&](const Member& member) {
+      return member.copy != shard.primary && scenario.GetSentRatio(member.node) > 0.1;
+    });
+    ASSERT_NE(relay, shard.members.end());
+    scenario.InjectFault(kind, scenario.GetNode(relay->node), 1h);
+    scenario.RunFor(12s);
+    EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+    scenario.faults().HealPermanently();
+    scenario.ExpectFilesSentOnce();
+  }
+}
+
+}  // namespace
+}  // namespace pinkv
