@@ -20,7 +20,7 @@ ClusterOptions DrawClusterOptions(SeededRandom& random) {
                          .zone_count = random.DrawOneOf({0U, 0U, 2U, 3U}),
                          .loops_per_node = random.DrawOneOf({1U, 1U, 2U})};
   options.node = {
-      .memory_bytes = random.DrawOneOf({16 * kMiB, 32 * kMiB, 256 * kMiB}),
+      .memory_bytes = random.DrawOneOf({4 * kMiB, 16 * kMiB, 32 * kMiB, 256 * kMiB}),
       .lease_cap_bytes = random.DrawOneOf({64 * kKiB, 512 * kKiB, 2 * kMiB, kGiB}),
       .checkpoint_interval = random.DrawOneOf<Duration>({200ms, 1s, 1s, 3s}),
       .scrub_interval = random.DrawOneOf<Duration>({500ms, 5s, 168h, 168h}),
@@ -48,6 +48,14 @@ KeyWorkloadOptions DrawKeyWorkloadOptions(SeededRandom& random) {
           .script_probability = random.DrawOneOf({0.0, 0.0, 0.1, 0.4}),
           .watch_probability = random.DrawOneOf({0.0, 0.0, 0.1, 0.4}),
           .sends_flushall = random.DrawBool(0.12)};
+}
+
+void AddBulkKeys(SeededRandom& random, CheckedClusterOptions& options) {
+  std::tie(options.keys.bulk_hash_tag_count, options.keys.keys_per_bulk_hash_tag) =
+      random.DrawOneOf<std::pair<size_t, size_t>>({{300, 3}, {60, 16}, {8, 80}});
+  NodeOptions& node = options.cluster.node;
+  node.memory_bytes = random.DrawOneOf({4 * kMiB, 4 * kMiB, node.memory_bytes});
+  node.max_transfer_bytes_per_second *= 20;
 }
 
 OperatorOptions DrawOperatorOptions(SeededRandom& random) {
@@ -94,6 +102,7 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
       .duration =
           random.DrawBool(0.02) ? random.DrawDuration(20s, 60s) : random.DrawDuration(2s, 8s)};
   plan.options.runs_prefix_workload &= !plan.options.keys.sends_flushall;
+  if (random.DrawBool(0.12)) AddBulkKeys(random, plan.options);
   if (!has_faults) return plan;
 
   std::vector<FaultKind> all_kinds(kFaultKindCount);

@@ -10,6 +10,7 @@ constexpr UnixMillis kMaxExpiryLagMillis = 10;
 // Each unknown write doubles the cost of checking a key, so such a key is replaced.
 constexpr size_t kMaxUnknownWriteCount = 2;
 constexpr Duration kRetryDelay = 50ms;
+constexpr uint16_t kMaxBulkValueBytes = 4000;
 
 // Sends a new pipeline from `make_requests` until one is executed.
 Task<> RepeatRead(SimulatedClient& client, Runtime& runtime, const HashTag& tag,
@@ -51,7 +52,13 @@ KeyWorkload::KeyWorkload(Traffic& traffic, const FaultInjector& faults,
       durability_(traffic.cluster()) {
   for (const HashTag& tag : traffic.hash_tags()) {
     for (size_t index = 0; index < options_.keys_per_hash_tag; ++index) {
-      keys_by_tag_[tag.text].push_back(CreateKey(tag));
+      keys_by_tag_[tag.text].push_back(CreateKey(tag, options_.max_value_bytes));
+    }
+  }
+  while (bulk_tags_.size() < options_.bulk_hash_tag_count) {
+    const HashTag& tag = bulk_tags_.emplace_back(DrawHashTag(random_));
+    for (size_t index = 0; index < options_.keys_per_bulk_hash_tag; ++index) {
+      keys_by_tag_[tag.text].push_back(CreateKey(tag, kMaxBulkValueBytes));
     }
   }
 }
@@ -60,16 +67,21 @@ void KeyWorkload::SpawnClients(TaskScope& scope) {
   for (size_t index = 0; index < options_.client_count; ++index) {
     scope.Spawn(RunClient(/*uses_replicas=*/index % 3 != 1));
   }
+  if (!bulk_tags_.empty()) scope.Spawn(RunBulkClient());
   if (options_.sends_flushall) scope.Spawn(RunFlushClient());
 }
 
 Task<> KeyWorkload::ReadAllKeys() {
   SimulatedClient client(traffic_, /*uses_replicas=*/true);
-  for (WorkloadKey& key : keys_) {
-    co_await RepeatRead(client, traffic_.cluster().client_machine(), *key.tag, [&] {
-      std::vector<ClientRequest> requests(2);
-      AddCommand(requests[0], key, MakeFullRead(key.shape.kind), ++pipeline_count_);
-      AddCommand(requests[1], key, {.opcode = Opcode::kPExpireTime}, pipeline_count_);
+  for (const auto& [text, keys] : keys_by_tag_) {
+    co_await RepeatRead(client, traffic_.cluster().client_machine(), *keys.front()->tag, [&] {
+      std::vector<ClientRequest> requests;
+      ++pipeline_count_;
+      for (WorkloadKey* key : keys) {
+        AddCommand(requests.emplace_back(), *key, MakeFullRead(key->shape.kind), pipeline_count_);
+        AddCommand(requests.emplace_back(), *key, {.opcode = Opcode::kPExpireTime},
+                   pipeline_count_);
+      }
       return requests;
     });
   }
@@ -155,6 +167,29 @@ Task<> KeyWorkload::RunWatchedTransaction(SimulatedClient& client, WorkloadKey& 
               key.name, DescribeWords(*watched_value), DescribeWords(*value));
 }
 
+Task<> KeyWorkload::RunBulkClient() {
+  SimulatedClient client(traffic_, /*uses_replicas=*/true);
+  bool is_executed = true;
+  for (size_t index = 0;
+       co_await traffic_.WaitForNextPipeline(is_executed && index < bulk_tags_.size());
+       index += is_executed) {
+    const HashTag& tag = bulk_tags_[index % bulk_tags_.size()];
+    const bool is_write = index < bulk_tags_.size() || random_.DrawBool(0.6);
+    is_executed = co_await client.Connect(tag, !is_write);
+    if (!is_executed) continue;
+    const UnixMillis now = traffic_.cluster().client_machine().GetUnixTime();
+    std::vector<ClientRequest> requests;
+    ++pipeline_count_;
+    for (WorkloadKey* key : keys_by_tag_.at(tag.text)) {
+      if (!key->history.CanBegin(is_write)) continue;
+      AddCommand(requests.emplace_back(), *key,
+                 is_write ? generator_.DrawWrite(key->shape, now) : generator_.DrawRead(key->shape),
+                 pipeline_count_);
+    }
+    is_executed = co_await client.Exchange(std::move(requests));
+  }
+}
+
 Task<> KeyWorkload::RunFlushClient() {
   SimulatedClient client(traffic_, /*uses_replicas=*/false);
   const auto accepts_write = [](const WorkloadKey& key) {
@@ -222,17 +257,16 @@ KeyWorkload::WorkloadKey& KeyWorkload::DrawKey(const HashTag& tag, bool is_write
   // Low indexes are hot.
   const size_t index = random_.DrawBelow(random_.DrawBetween(1, options_.keys_per_hash_tag));
   if (is_write && keys[index]->history.CountUnknownWrites() > kMaxUnknownWriteCount) {
-    keys.push_back(std::exchange(keys[index], CreateKey(tag)));
+    keys.push_back(std::exchange(keys[index], CreateKey(tag, options_.max_value_bytes)));
   }
   return *keys[index];
 }
 
-KeyWorkload::WorkloadKey* KeyWorkload::CreateKey(const HashTag& tag) {
+KeyWorkload::WorkloadKey* KeyWorkload::CreateKey(const HashTag& tag, uint16_t max_value_bytes) {
   const KeyKind kind = random_.DrawElement(options_.kinds);
   const bool uses_expiry = random_.DrawBool(options_.expiring_key_probability);
-  WorkloadKey& key =
-      keys_.emplace_back(&tag, fmt::format("{}key{}", tag.text, keys_.size()),
-                         generator_.DrawShape(kind, options_.max_value_bytes, uses_expiry));
+  WorkloadKey& key = keys_.emplace_back(&tag, fmt::format("{}key{}", tag.text, keys_.size()),
+                                        generator_.DrawShape(kind, max_value_bytes, uses_expiry));
   if (has_unanswered_flush_) {
     FinishCommand(key, key.history.Begin({.opcode = Opcode::kFlushAll}, 0, 0),
                   CommandOutcome::kUnknown, {});

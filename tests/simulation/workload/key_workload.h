@@ -16,6 +16,9 @@ namespace pinkv {
 struct KeyWorkloadOptions {
   size_t client_count = 3;
   size_t keys_per_hash_tag = 8;
+  // Further slots, through which one more client cycles. Their data can exceed the caches.
+  size_t bulk_hash_tag_count = 0;
+  size_t keys_per_bulk_hash_tag = 0;
   std::vector<KeyKind> kinds = {KeyKind::kString,    KeyKind::kCounter, KeyKind::kHash,
                                 KeyKind::kSortedSet, KeyKind::kSet,     KeyKind::kTokenArray};
   uint16_t max_value_bytes = 2000;
@@ -58,12 +61,14 @@ class KeyWorkload {
   Task<> RunClient(bool uses_replicas);
   // WATCH and a read; later MULTI, the same read, a write and EXEC.
   Task<> RunWatchedTransaction(SimulatedClient& client, WorkloadKey& key);
+  // Writes every bulk key without pause, and then reads and writes them at the usual pace.
+  Task<> RunBulkClient();
   Task<> RunFlushClient();
   ClientRequest MakeFlushRequest(const Endpoint& endpoint);
   // Its completions are empty if the drawn keys accept no further command.
   ClientRequest DrawRequest(const HashTag& tag, bool is_read_only, uint64_t pipeline_id);
   WorkloadKey& DrawKey(const HashTag& tag, bool is_write);
-  WorkloadKey* CreateKey(const HashTag& tag);
+  WorkloadKey* CreateKey(const HashTag& tag, uint16_t max_value_bytes);
   void AddCommand(ClientRequest& request, WorkloadKey& key, KeyCommand command,
                   uint64_t pipeline_id, std::optional<Words>* reply_output = nullptr);
   void FinishCommand(WorkloadKey& key, size_t index, CommandOutcome outcome, Words reply);
@@ -77,8 +82,9 @@ class KeyWorkload {
   SeededRandom& random_;
   CommandGenerator generator_;
   DurabilityMonitor durability_;
+  std::deque<HashTag> bulk_tags_;
   std::deque<WorkloadKey> keys_;
-  // The first keys_per_hash_tag keys of each tag are writable. The others are only read.
+  // Except in bulk tags, only the first keys_per_hash_tag keys are still written.
   std::map<std::string, std::vector<WorkloadKey*>> keys_by_tag_;
   uint64_t pipeline_count_ = 0;
   bool has_unanswered_flush_ = false;

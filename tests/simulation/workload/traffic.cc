@@ -4,11 +4,15 @@
 
 namespace pinkv {
 
+HashTag DrawHashTag(SeededRandom& random) {
+  const std::string text = fmt::format("{{{:x}}}", random.DrawBits());
+  return {text, ComputeSlot(text)};
+}
+
 Traffic::Traffic(SimulatedCluster& cluster, TrafficOptions options)
     : cluster_(cluster), options_(options), changed_(cluster.client_machine()) {
   for (size_t index = 0; index < options.hash_tag_count; ++index) {
-    const std::string text = fmt::format("{{{}}}", cluster.random().DrawBelow(1'000'000));
-    hash_tags_.push_back({text, ComputeSlot(text)});
+    hash_tags_.push_back(DrawHashTag(cluster.random()));
   }
   cluster.AddProbeObserver([this, previous_step = std::string()](SimulatedNode& /*node*/,
                                                                  std::string_view name) mutable {
@@ -19,8 +23,8 @@ Traffic::Traffic(SimulatedCluster& cluster, TrafficOptions options)
   });
 }
 
-Task<bool> Traffic::WaitForNextPipeline(bool follows_redirect) {
-  if (is_stopped_ || follows_redirect) co_return !is_stopped_;
+Task<bool> Traffic::WaitForNextPipeline(bool skips_pause) {
+  if (is_stopped_ || skips_pause) co_return !is_stopped_;
   const MonotonicTime deadline =
       cluster_.client_machine().Now() + cluster_.random().DrawDuration(0s, 2 * options_.think_time);
   while (!is_stopped_ && remaining_burst_size_ == 0 && co_await changed_.Wait(deadline)) {

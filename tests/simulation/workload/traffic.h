@@ -20,6 +20,8 @@ struct HashTag {
   SlotId slot;
 };
 
+HashTag DrawHashTag(SeededRandom& random);
+
 struct TrafficCounters {
   uint64_t executed_count = 0;
   uint64_t replica_read_count = 0;  // Executed by a copy that the client took for a replica.
@@ -42,7 +44,7 @@ class Traffic {
   TrafficCounters& counters() { return counters_; }
 
   // Waits until a client's next pipeline is due. Returns false once the traffic is stopped.
-  Task<bool> WaitForNextPipeline(bool follows_redirect);
+  Task<bool> WaitForNextPipeline(bool skips_pause);
   // Waits for a random time below `max_delay`, or until one of the protocol steps before then.
   // Returns false once the traffic is stopped.
   Task<bool> WaitForProtocolStep(Duration max_delay);
