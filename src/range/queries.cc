@@ -5,10 +5,6 @@
 namespace pinkv::range {
 namespace {
 
-std::optional<std::string_view> GetValue(const Entry& entry) {
-  return entry.weight < 0 ? std::nullopt : std::optional(entry.value);
-}
-
 // The weight of the memtables' other key spaces that CountedTree::SumWeightsBelow includes.
 int64_t SumLowerSpaces(const Slices& slices) {
   int64_t sum = 0;
@@ -73,11 +69,15 @@ void BisectSeparators(const RunSlice& slice, absl::FunctionRef<bool(std::string_
 
 }  // namespace
 
-std::optional<std::string_view> FindValue(const Slices& slices, BlockLoader& blocks,
-                                          CollectionId collection, std::string_view key) {
+std::optional<Entry> FindInMemtables(const Slices& slices, std::string_view key) {
   for (const MemtableSlice& slice : slices.memtables) {
-    if (const auto entry = slice.tree->Find(slice.space, key)) return GetValue(*entry);
+    if (const auto entry = slice.tree->Find(slice.space, key)) return entry;
   }
+  return std::nullopt;
+}
+
+std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, CollectionId collection,
+                                std::string_view key) {
   const uint64_t hash = ComputeFilterHash(collection, key);
   absl::InlinedVector<const Extent*, 8> extents;
   for (const RunSlice& slice : slices.runs) {
@@ -91,7 +91,7 @@ std::optional<std::string_view> FindValue(const Slices& slices, BlockLoader& blo
     if (!block) break;
     const size_t index = block->FindLowerBound(key);
     if (index == block->count()) continue;
-    if (const Entry entry = block->GetEntry(index); entry.key == key) return GetValue(entry);
+    if (const Entry entry = block->GetEntry(index); entry.key == key) return entry;
   }
   return std::nullopt;
 }

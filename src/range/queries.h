@@ -9,9 +9,11 @@
 
 namespace pinkv::range {
 
-// `slices` are those of the collection's Ordering::kByField.
-std::optional<std::string_view> FindValue(const Slices& slices, BlockLoader& blocks,
-                                          CollectionId collection, std::string_view key);
+// The newest entry of `key`, which is a deletion if its weight is negative. `slices` are those of
+// the collection's Ordering::kByField.
+std::optional<Entry> FindInMemtables(const Slices& slices, std::string_view key);
+std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, CollectionId collection,
+                                std::string_view key);
 
 int64_t CountKeysBelow(const Slices& slices, BlockLoader& blocks, std::string_view key);
 

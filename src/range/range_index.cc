@@ -24,6 +24,7 @@ Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet fi
 
 RangeIndex::RangeIndex(StorageContext& context, LivenessCheck is_live)
     : context_(context),
+      scores_(context.hasher),
       runs_(context, cache_, std::move(is_live)),
       flush_queue_(context, cache_, runs_),
       shrink_task_(context.runtime) {
@@ -72,12 +73,14 @@ void RangeIndex::Apply(const FieldRecord& record) {
 }
 
 void RangeIndex::Apply(const ScoreRecord& record) {
+  scores_.ApplyRecord(record);
   if (active_.Apply(record)) edges_.Write(record);
   RotateMemtableIfFull();
 }
 
 void RangeIndex::DropSlots(const SlotSet& slots) {
   edges_.Clear();
+  if (!slots.empty()) scores_.Clear();
   active_.DropSlots(slots);
   flush_queue_.DropSlots(slots);
   runs_.DropSlots(slots);
@@ -103,6 +106,7 @@ Task<Result<FileSet>> RangeIndex::Flush() {
   if (flush_queue_.has_snapshot()) {
     CO_ASSIGN_OR_RETURN(checkpoint_files_, co_await flush_queue_.FinishSnapshot());
   }
+  DivideCacheBudget();
   co_return checkpoint_files_;
 }
 
@@ -124,12 +128,20 @@ void RangeIndex::SetMemoryBudget(uint64_t budget_bytes) {
   const uint64_t cache_bytes = budget_bytes - std::min(budget_bytes, 2 * memtable_limit_bytes_);
   const uint64_t edge_bytes = std::min(cache_bytes / 8, kMaxEdgeCacheBytes);
   edges_.SetCapacity(edge_bytes);
-  target_cache_bytes_ = cache_bytes - edge_bytes;
+  cache_budget_bytes_ = cache_bytes - edge_bytes;
+  DivideCacheBudget();
+  RotateMemtableIfFull();
+}
+
+void RangeIndex::DivideCacheBudget() {
+  // While most blocks are cached, another table would mainly add CPU cache misses.
+  const bool uses_scores = runs_.GetDiskBytes() > 2 * cache_budget_bytes_;
+  scores_.SetTargetCapacity(uses_scores ? cache_budget_bytes_ / 2 : 0);
+  target_cache_bytes_ = cache_budget_bytes_ - scores_.capacity_bytes();
   ResizeCacheStep();
   if (cache_.capacity_bytes() > target_cache_bytes_ && shrink_task_.empty()) {
     shrink_task_.Spawn(ShrinkCache());
   }
-  RotateMemtableIfFull();
 }
 
 bool RangeIndex::IsOverloaded() const {

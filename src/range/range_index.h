@@ -19,6 +19,7 @@
 #include "range/edge_cache.h"
 #include "range/flush_queue.h"
 #include "range/key_encoding.h"
+#include "range/score_cache.h"
 #include "retention/checkpoint.h"
 
 namespace pinkv {
@@ -97,7 +98,7 @@ class RangeIndex {
   // Disk bytes of replaced files that the next checkpoint would release.
   uint64_t GetObsoleteBytes() const;
 
-  // Divided between memtables and the block cache. A full memtable is written out by itself.
+  // Divided between memtables and caches. A full memtable is written out by itself.
   void SetMemoryBudget(uint64_t budget_bytes);
   // True while flushes or merges are too far behind to accept more records.
   bool IsOverloaded() const;
@@ -117,6 +118,7 @@ class RangeIndex {
   template <typename Visitor>
   Task<Status> Scan(range::KeySpace space, uint64_t rank, Direction direction, Visitor visit);
   void RotateMemtableIfFull();
+  void DivideCacheBudget();
   // Moves the cache capacity toward its target, by a bounded number of evictions.
   void ResizeCacheStep();
   Task<> ShrinkCache();
@@ -125,12 +127,14 @@ class RangeIndex {
 
   StorageContext& context_;
   uint64_t memtable_limit_bytes_ = 0;
+  uint64_t cache_budget_bytes_ = 0;  // For the block cache and the score cache.
   uint64_t target_cache_bytes_ = 0;
   uint64_t stage_count_ = 0;  // Tells a scan that its visitor wrote.
   uint64_t wasted_work_ = 0;
   FileSet checkpoint_files_;  // From Open or the last Flush, until the next Freeze.
   range::BlockCache cache_;
   range::EdgeCache edges_;
+  range::ScoreCache scores_;
   range::ActiveMemtable active_;
   range::RunSet runs_;
   range::FlushQueue flush_queue_;

@@ -13,6 +13,18 @@ using range::Scanner;
 using range::ScoreKey;
 using range::Slices;
 
+namespace {
+
+Result<std::optional<double>> DecodeScore(CollectionKey collection,
+                                          const std::optional<Entry>& entry) {
+  if (!entry || entry->weight < 0) return std::nullopt;
+  if (entry->value.size() == sizeof(double)) return LoadFixed<double>(entry->value.begin());
+  return MakeError(ErrorCode::kCorruption, "collection {} in slot {} has a score of {} bytes",
+                   collection.id, collection.slot, entry->value.size());
+}
+
+}  // namespace
+
 Slices RangeIndex::GetSlices(const KeySpace& space) const {
   Slices slices;
   if (const range::Memtable* memtable = active_.memtable()) {
@@ -83,9 +95,13 @@ Task<Result<uint64_t>> RangeIndex::CountMembers(CollectionKey collection) {
 Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey collection,
                                                               std::string_view field) {
   return RunQuery<std::optional<std::string>>(
-      {collection, Ordering::kByField}, [=](const Slices& slices, BlockLoader& blocks) {
-        return std::optional<std::string>(
-            FindValue(slices, blocks, collection.id, FieldKey(field).view()));
+      {collection, Ordering::kByField},
+      [=](const Slices& slices, BlockLoader& blocks) -> std::optional<std::string> {
+        const FieldKey key(field);
+        std::optional<Entry> entry = FindInMemtables(slices, key.view());
+        if (!entry) entry = FindInRuns(slices, blocks, collection.id, key.view());
+        if (!entry || entry->weight < 0) return std::nullopt;
+        return std::string(entry->value);
       });
 }
 
@@ -107,12 +123,17 @@ Task<Result<std::optional<double>>> RangeIndex::GetScore(CollectionKey collectio
                                                          std::string_view member) {
   return RunQuery<std::optional<double>>(
       {collection, Ordering::kByField},
-      [=](const Slices& slices, BlockLoader& blocks) -> Result<std::optional<double>> {
-        const auto value = FindValue(slices, blocks, collection.id, FieldKey(member).view());
-        if (!value) return std::nullopt;
-        if (value->size() == sizeof(double)) return LoadFixed<double>(value->begin());
-        return MakeError(ErrorCode::kCorruption, "collection {} in slot {} has a score of {} bytes",
-                         collection.id, collection.slot, value->size());
+      [=, this](const Slices& slices, BlockLoader& blocks) -> Result<std::optional<double>> {
+        const FieldKey key(member);
+        if (const auto entry = FindInMemtables(slices, key.view())) {
+          return DecodeScore(collection, entry);
+        }
+        if (const auto score = scores_.FindScore(collection, member)) return score;
+        ASSIGN_OR_RETURN(
+            const std::optional<double> score,
+            DecodeScore(collection, FindInRuns(slices, blocks, collection.id, key.view())));
+        if (score) scores_.InsertScore(collection, member, *score);
+        return score;
       });
 }
 
