@@ -7,9 +7,9 @@
 namespace pinkv {
 
 MemoryShares DivideMemoryBudget(uint64_t budget_bytes, uint64_t key_index_bytes,
-                                uint64_t range_index_bytes) {
+                                uint64_t range_index_bytes, uint64_t segment_bytes) {
   // Rounding keeps the caches from being resized for every new key.
-  const uint64_t granularity = std::max<uint64_t>(budget_bytes / 32, 1);
+  const uint64_t granularity = std::max<uint64_t>(budget_bytes / 128, 1);
   const uint64_t index_bytes = AlignUp(key_index_bytes + range_index_bytes, granularity);
   uint64_t available_bytes =
       std::max({budget_bytes - std::min(budget_bytes, index_bytes), budget_bytes / 8, 512 * kKiB});
@@ -17,17 +17,20 @@ MemoryShares DivideMemoryBudget(uint64_t budget_bytes, uint64_t key_index_bytes,
   MemoryShares shares;
   shares.pending_bytes = std::min(available_bytes / 16, 16 * kMiB);
   shares.log_cache_bytes = std::min(available_bytes / 8, 64 * kMiB);
-  const uint64_t flush_share_bytes = std::min(available_bytes / 4, kMaxFlushBufferBytes);
+  // The flush buffer holds one segment.
+  const uint64_t flush_share_bytes =
+      std::min({available_bytes / 4, segment_bytes, kMaxFlushBufferBytes});
   // Smaller segments would all be merged again.
   shares.flush_buffer_bytes = std::max(flush_share_bytes, 4 * kMiB);
   // The overlay's table and batches take about twice the pending bytes.
   available_bytes -= 2 * shares.pending_bytes + shares.log_cache_bytes + flush_share_bytes;
 
-  // A key takes about ten times the resident memory of a member, so this compares their numbers.
-  const uint64_t weighted_range_bytes = 10 * range_index_bytes;
+  // The caches follow the sizes of the data. Per byte on disk, keys take about four times the
+  // resident memory of members.
+  const uint64_t weighted_range_bytes = 4 * range_index_bytes;
   uint64_t range_quarters = 2;
-  if (weighted_range_bytes > 4 * key_index_bytes) range_quarters = 3;
-  if (key_index_bytes > 4 * weighted_range_bytes) range_quarters = 1;
+  if (weighted_range_bytes > 2 * key_index_bytes) range_quarters = 3;
+  if (key_index_bytes > 2 * weighted_range_bytes) range_quarters = 1;
   shares.range_index_bytes = available_bytes / 4 * range_quarters;
   shares.value_cache_bytes = available_bytes - shares.range_index_bytes;
   return shares;

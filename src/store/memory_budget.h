@@ -18,6 +18,6 @@ struct MemoryShares {
 // Divides what the two indexes' resident memory leaves of `budget_bytes`, but at least an eighth of
 // it, so that a copy whose indexes exceed the budget still makes progress.
 MemoryShares DivideMemoryBudget(uint64_t budget_bytes, uint64_t key_index_bytes,
-                                uint64_t range_index_bytes);
+                                uint64_t range_index_bytes, uint64_t segment_bytes);
 
 }  // namespace pinkv

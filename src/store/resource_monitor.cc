@@ -150,7 +150,8 @@ Task<> ResourceMonitor::CheckDiskSpace() {
 
 MemoryShares ResourceMonitor::ComputeShares() const {
   return DivideMemoryBudget(budget_bytes_, core_.keys ? core_.keys->GetIndexMemoryBytes() : 0,
-                            core_.ranges ? core_.ranges->GetIndexMemoryBytes() : 0);
+                            core_.ranges ? core_.ranges->GetIndexMemoryBytes() : 0,
+                            core_.options.segment_size_bytes);
 }
 
 bool ResourceMonitor::IsBackgroundWorkBehind() const {
