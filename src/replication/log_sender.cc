@@ -6,6 +6,10 @@
 
 namespace pinkv {
 
+// No commit waits for a copy that is being synced, so it gets this much log per message and disk
+// write, or whatever there is at each heartbeat.
+constexpr uint64_t kMinSeedingChunkBytes = 128 * kKiB;
+
 LogSender::LogSender(LeaderState& leader, PeerAddress follower)
     : leader_(leader),
       runtime_(leader.context.runtime),
@@ -36,6 +40,7 @@ Task<Status> LogSender::StreamOnce() {
   needed_address_ = start;
   last_ack_time_ = runtime_.Now();
   read_request_ = 0;
+  is_follower_seeding_ = false;
   round_trips_.emplace(runtime_, store_.context().scheduler);
   co_return co_await Race(runtime_, ReceiveAcks(*connection), SendLog(*connection, start));
 }
@@ -82,7 +87,10 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
       continue;
     }
     std::optional<Buffer> batches = Buffer();
-    if (next_address < store_.log().end().address) {
+    const uint64_t unsent_bytes = store_.log().end().address - next_address;
+    const bool is_deferred = unsent_bytes < kMinSeedingChunkBytes &&
+                             runtime_.Now() < next_heartbeat && is_follower_seeding_;
+    if (unsent_bytes > 0 && !is_deferred) {
       batches = store_.log().ReadCachedBatches(next_address, kLogChunkBytes);
       if (!batches) {
         CO_ASSIGN_OR_RETURN(batches, co_await store_.ReadBatches(next_address, kLogChunkBytes));
@@ -122,6 +130,7 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
                           ack.round);
     }
     last_ack_time_ = runtime_.Now();
+    if (std::exchange(is_follower_seeding_, !ack.is_complete)) leader_.has_output.NotifyAll();
     // Without an echo, neither end measures the stream of a copy that is being synced.
     if (ack.is_complete) {
       const bool is_new_round = ack.round > std::exchange(acknowledged_round, ack.round);

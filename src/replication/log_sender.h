@@ -57,6 +57,7 @@ class LogSender {
   std::optional<RoundTripMeter> round_trips_;  // Of the current connection.
   std::optional<LogAddress> needed_address_;
   MonotonicTime last_ack_time_;
+  bool is_follower_seeding_ = false;
   // The follower's read request, which is answered once read_index_ is committed.
   uint64_t read_request_ = 0;
   LogAddress read_index_;
