@@ -111,6 +111,11 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
        return AssignInRange(output.node.group_commit.interval, ParseDuration(value), 0ms, 20ms,
                             FormatDuration);
      }},
+    {"wakeup-interval", "DURATION",
+     "Time for which a busy event loop lets I/O accumulate (default: 0ms)",
+     [](Value value, Output output) {
+       return AssignInRange(output.wakeup_interval, ParseDuration(value), 0ms, 5ms, FormatDuration);
+     }},
     {"group-commit", "MODE",
      "adaptive, or fixed to always wait for the interval (default: adaptive)",
      [](Value value, Output output) -> Status {
@@ -270,25 +275,27 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
   toml::array urls;
   for (const Endpoint& endpoint : configuration.etcd_endpoints)
     urls.push_back((configuration.etcd_uses_tls ? "https://" : "http://") + endpoint.ToString());
-  toml::table table{{"name", node.name},
-                    {"data-dir", node.data_directory},
-                    {"etcd", urls},
-                    {"port", node.port},
-                    {"bind", node.bind_address},
-                    {"advertise", node.advertised_host},
-                    {"memory", static_cast<int64_t>(node.memory_bytes)},
-                    {"lease-cap", static_cast<int64_t>(node.lease_cap_bytes)},
-                    {"commit-interval", fmt::format("{}ms", node.group_commit.interval / 1ms)},
-                    {"group-commit", node.group_commit.is_adaptive ? "adaptive" : "fixed"},
-                    {"checkpoint-interval", fmt::format("{}ms", node.checkpoint_interval / 1ms)},
-                    {"scrub-interval", fmt::format("{}ms", node.scrub_interval / 1ms)},
-                    {"repair-delay", fmt::format("{}ms", node.repair_delay / 1ms)},
-                    {"primary-spread-delay", fmt::format("{}ms", node.primary_spread_delay / 1ms)},
-                    {"metrics-bind", node.metrics_bind_address},
-                    {"segment-size", static_cast<int64_t>(node.segment_size_bytes)},
-                    {"max-transfer-rate", static_cast<int64_t>(node.max_transfer_bytes_per_second)},
-                    {"min-transfer-rate", static_cast<int64_t>(node.min_transfer_bytes_per_second)},
-                    {"log-level", kLogLevelNames.at(std::to_underlying(configuration.log_level))}};
+  toml::table table{
+      {"name", node.name},
+      {"data-dir", node.data_directory},
+      {"etcd", urls},
+      {"port", node.port},
+      {"bind", node.bind_address},
+      {"advertise", node.advertised_host},
+      {"memory", static_cast<int64_t>(node.memory_bytes)},
+      {"lease-cap", static_cast<int64_t>(node.lease_cap_bytes)},
+      {"commit-interval", fmt::format("{}ms", node.group_commit.interval / 1ms)},
+      {"wakeup-interval", fmt::format("{:f}ms", configuration.wakeup_interval / 1.0ms)},
+      {"group-commit", node.group_commit.is_adaptive ? "adaptive" : "fixed"},
+      {"checkpoint-interval", fmt::format("{}ms", node.checkpoint_interval / 1ms)},
+      {"scrub-interval", fmt::format("{}ms", node.scrub_interval / 1ms)},
+      {"repair-delay", fmt::format("{}ms", node.repair_delay / 1ms)},
+      {"primary-spread-delay", fmt::format("{}ms", node.primary_spread_delay / 1ms)},
+      {"metrics-bind", node.metrics_bind_address},
+      {"segment-size", static_cast<int64_t>(node.segment_size_bytes)},
+      {"max-transfer-rate", static_cast<int64_t>(node.max_transfer_bytes_per_second)},
+      {"min-transfer-rate", static_cast<int64_t>(node.min_transfer_bytes_per_second)},
+      {"log-level", kLogLevelNames.at(std::to_underlying(configuration.log_level))}};
   if (!node.zone.empty()) table.insert("zone", node.zone);
   if (configuration.thread_count > 0)
     table.insert("threads", static_cast<int64_t>(configuration.thread_count));

@@ -22,6 +22,10 @@ struct NodeConfiguration {
   SecuritySettings security;  // `node.security` and `etcd_credentials` are loaded from it.
   EtcdCredentials etcd_credentials;
   size_t thread_count = 0;  // 0 means one per core.
+  // Saves CPU time under open-loop load. Off by default, because each step of a request can wait
+  // this long, which slows closed-loop clients. Set it when CPU time matters more than a
+  // millisecond of latency: journal/wakeup-interval.md.
+  Duration wakeup_interval = 0s;
   LogLevel log_level = LogLevel::kInfo;
 };
 

@@ -105,7 +105,7 @@ Status RunNodeProcess(NodeConfiguration configuration) {
                                                    : CountAvailableCores());
   std::vector<Runtime*> runtime_pointers;
   for (auto& runtime : runtimes) {
-    ASSIGN_OR_RETURN(runtime, UringRuntime::Create());
+    ASSIGN_OR_RETURN(runtime, UringRuntime::Create(configuration.wakeup_interval));
     runtime_pointers.push_back(runtime.get());
   }
   Node node(options, runtime_pointers, [&](Runtime& runtime) {

@@ -119,8 +119,8 @@ std::string_view IoRing::GetReceivedBytes(const io_uring_cqe& completion) const 
 
 void IoRing::Submit() { Enter(0, 0, Duration::max()); }
 
-size_t IoRing::Poll(Duration timeout) {
-  Enter(timeout > 0s ? 1 : 0, IORING_ENTER_GETEVENTS, timeout);
+size_t IoRing::Poll(Duration timeout, unsigned min_count) {
+  Enter(timeout > 0s ? min_count : 0, IORING_ENTER_GETEVENTS, timeout);
   const unsigned count = io_uring_cq_ready(&ring_);
   for (unsigned index = 0; index < count; ++index) {
     const io_uring_cqe& completion = ring_.cq.cqes[*ring_.cq.khead & ring_.cq.ring_mask];

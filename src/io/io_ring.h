@@ -54,9 +54,9 @@ class IoRing {
   std::string_view GetReceivedBytes(const io_uring_cqe& completion) const;
 
   void Submit();
-  // Submits, waits up to `timeout` for a completion, and calls the handlers. Returns the number of
-  // completions. The kernel may hold back some that are ready: see kCompletionBatchSize.
-  size_t Poll(Duration timeout);
+  // Submits, waits up to `timeout` for `min_count` completions, and calls the handlers. Returns the
+  // number of completions. The kernel may hold back some that are ready: see kCompletionBatchSize.
+  size_t Poll(Duration timeout, unsigned min_count = 1);
   bool has_pending_operations() const { return pending_count_ > 0; }
 
   // Since Linux 6.13 one system call processes about 20 events. If Poll returns at least this

@@ -10,6 +10,7 @@
 #include "io/mailbox.h"
 #include "io/uring_file_system.h"
 #include "io/uring_network.h"
+#include "io/wakeup_limiter.h"
 
 namespace pinkv {
 namespace {
@@ -25,12 +26,13 @@ constexpr size_t kMaxCompletionsBeforeTimeout = 65536;
 // Not in the header, because liburing.h defines macros with common names.
 class EventLoop final : public UringRuntime {
  public:
-  EventLoop(std::unique_ptr<IoRing> ring, FileDescriptor event)
+  EventLoop(std::unique_ptr<IoRing> ring, FileDescriptor event, Duration wakeup_interval)
       : ring_(std::move(ring)),
         mailbox_(*ring_, std::move(event)),
         sockets_(*this, *ring_),
         file_system_(*this, *ring_),
-        network_(*this, *ring_, sockets_) {}
+        network_(*this, *ring_, sockets_),
+        wakeups_(wakeup_interval) {}
 
   ~EventLoop() override { Shutdown(); }
 
@@ -96,29 +98,37 @@ class EventLoop final : public UringRuntime {
     sockets_.PrepareOperations();
   }
 
-  Duration ComputePollTimeout() const {
-    if (HasReadyTasks()) return 0s;
-    const MonotonicTime deadline = GetNextDeadline();
-    if (deadline == kNoDeadline) return Duration::max();
+  // These two return the number of completions.
+  size_t WaitForCompletions() {
+    if (HasReadyTasks()) return ring_->Poll(0s);
     const MonotonicTime now = MonotonicTime::clock::now();
-    return std::max(deadline, now) - now;
+    const MonotonicTime deadline = std::max(GetNextDeadline(), now);
+    if (now < wakeups_.earliest_wakeup()) {
+      return ring_->Poll(std::min(deadline, wakeups_.earliest_wakeup()) - now,
+                         kMaxCompletionsPerTurn);
+    }
+    return ring_->Poll(deadline == kNoDeadline ? Duration::max() : deadline - now);
   }
 
-  void PollRepeatedly(Duration timeout, size_t max_completion_count) {
-    size_t count = ring_->Poll(timeout);
-    for (size_t total = count;
-         count >= IoRing::kCompletionBatchSize && total < max_completion_count; total += count) {
+  // `count` is the result of the previous poll.
+  size_t PollRemainingCompletions(size_t count, size_t max_completion_count) {
+    size_t total = count;
+    for (; count >= IoRing::kCompletionBatchSize && total < max_completion_count; total += count) {
       sockets_.PrepareOperations();  // Restarts the receives that ran out of buffers.
       count = ring_->Poll(0s);
     }
+    return total;
   }
 
   void CollectCompletions() {
-    PollRepeatedly(ComputePollTimeout(), kMaxCompletionsPerTurn);
+    const size_t count = PollRemainingCompletions(WaitForCompletions(), kMaxCompletionsPerTurn);
     now_ = MonotonicTime::clock::now();
+    wakeups_.RecordTurn(now_, count);
     // The process may have been paused since the last poll. What arrived before `now_` must be
     // delivered before a timer expires.
-    if (GetNextDeadline() <= now_) PollRepeatedly(0s, kMaxCompletionsBeforeTimeout);
+    if (GetNextDeadline() <= now_) {
+      PollRemainingCompletions(ring_->Poll(0s), kMaxCompletionsBeforeTimeout);
+    }
     // Read last, so that it is no earlier than the arrival of any request of this turn.
     unix_time_ = ReadUnixTime();
   }
@@ -128,6 +138,7 @@ class EventLoop final : public UringRuntime {
   UringSocketGroup sockets_;
   UringFileSystem file_system_;
   UringNetwork network_;
+  WakeupLimiter wakeups_;
 
   std::thread::id thread_id_;
   bool is_running_ = false;
@@ -140,11 +151,11 @@ class EventLoop final : public UringRuntime {
 
 }  // namespace
 
-Result<std::unique_ptr<UringRuntime>> UringRuntime::Create() {
+Result<std::unique_ptr<UringRuntime>> UringRuntime::Create(Duration wakeup_interval) {
   FileDescriptor event(eventfd(0, EFD_CLOEXEC));
   if (!event.is_valid()) return MakeSystemError(ErrorCode::kIo, errno, "create", "an eventfd");
   ASSIGN_OR_RETURN(auto ring, IoRing::Create());
-  return std::make_unique<EventLoop>(std::move(ring), std::move(event));
+  return std::make_unique<EventLoop>(std::move(ring), std::move(event), wakeup_interval);
 }
 
 void UringRuntime::Run() {

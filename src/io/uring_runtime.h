@@ -16,7 +16,8 @@ namespace pinkv {
 // While it runs, Now() and GetUnixTime() return the time at the start of the turn.
 class UringRuntime : public Runtime {
  public:
-  static Result<std::unique_ptr<UringRuntime>> Create();
+  // While the loop is busy, I/O wakes it at most once per `wakeup_interval`.
+  static Result<std::unique_ptr<UringRuntime>> Create(Duration wakeup_interval = 0s);
 
   // Runs until Stop. May be called again afterwards.
   void Run();
