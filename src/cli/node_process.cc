@@ -11,6 +11,7 @@
 
 #include "cli/files.h"
 #include "cli/memory_sampler.h"
+#include "io/huge_page_buffers.h"
 #include "io/memory_pool_capacity.h"
 #include "io/uring_runtime.h"
 #include "metadata/etcd_client.h"
@@ -21,6 +22,7 @@ namespace {
 
 // The share of the memory limit that the threads together may retain as free blocks.
 constexpr uint64_t kPoolMemoryDivisor = 32;
+constexpr uint64_t kMaxRetainedPageBytes = 8 * kMiB;
 constexpr uint64_t kMinPoolBytes = kMiB;
 // A killed process holds its lock until the kernel has released its memory.
 constexpr Duration kLockTimeout = 2s;
@@ -58,7 +60,11 @@ Status RunThreads(Node& node, const Runtimes& runtimes, const sigset_t& stop_sig
   for (size_t index = 0; index < runtimes.size(); ++index) {
     threads.emplace_back([&, index] {
       pthread_setname_np(pthread_self(), fmt::format("pinkv-loop-{}", index).c_str());
-      LimitMemoryPool(std::max(kMinPoolBytes, memory_bytes / kPoolMemoryDivisor / runtimes.size()));
+      const uint64_t pool_bytes = memory_bytes / kPoolMemoryDivisor / runtimes.size();
+      LimitMemoryPool(std::max(kMinPoolBytes, pool_bytes));
+      // AddressSanitizer checks only buffers on the heap.
+      if (!__has_feature(address_sanitizer))
+        EnableHugePageBuffers(std::min(pool_bytes, kMaxRetainedPageBytes));
       if (index == kControlLoopIndex) {
         status = RunControlLoop(node, *runtimes[index]);
         pthread_kill(signal_thread, SIGQUIT);

@@ -4,11 +4,13 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "io/huge_page_buffers.h"
 #include "io/memory_pool.h"
 
 namespace pinkv {
 
 Buffer Buffer::Allocate(size_t size) {
+  if (std::shared_ptr<char> data = AllocateOnHugePage(size)) return {std::move(data), size};
   const size_t capacity = std::max(size, kBlockSize);
   return {std::shared_ptr<char>(static_cast<char*>(AllocatePooled(capacity)),
                                 [capacity](char* data) { FreePooled(data, capacity); }),

@@ -1,0 +1,83 @@
+#include "io/huge_page_buffers.h"
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <vector>
+
+#include "base/memory_block.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kUnitBytes = kHugePageBytes / 64;
+constexpr size_t kMinBufferBytes = 64 * kKiB;
+constexpr size_t kMaxBufferBytes = kMiB;
+
+// Its buffers share its ownership.
+struct Page {
+  MemoryBlock memory{kHugePageBytes};
+  // One bit per unit. Any thread sets bits; only the allocating thread clears them.
+  std::atomic<uint64_t> free_units = ~uint64_t{0};
+};
+
+// Null if `page` has no `unit_count` adjacent free units.
+std::shared_ptr<char> AllocateUnits(const std::shared_ptr<Page>& page, size_t unit_count) {
+  uint64_t starts = page->free_units;
+  for (size_t count = 1; count < unit_count; ++count) starts &= starts >> 1;
+  if (starts == 0) return nullptr;
+  const int first_unit = std::countr_zero(starts);
+  const uint64_t mask = ((uint64_t{1} << unit_count) - 1) << first_unit;
+  page->free_units &= ~mask;
+  return {page->memory.data() + first_unit * kUnitBytes,
+          [page, mask](char* /*data*/) { page->free_units |= mask; }};
+}
+
+class PageList {
+ public:
+  void set_retained_count(size_t count) { retained_count_ = count; }
+
+  std::shared_ptr<char> Allocate(size_t unit_count) {
+    if (retained_count_ == 0) return nullptr;
+    // First fit lets the newest pages drain after a burst.
+    for (const std::weak_ptr<Page>& weak_page : pages_) {
+      const std::shared_ptr<Page> page = weak_page.lock();
+      if (std::shared_ptr<char> data = page ? AllocateUnits(page, unit_count) : nullptr) {
+        RetainPage(page);
+        return data;
+      }
+    }
+    std::erase_if(pages_, [](const std::weak_ptr<Page>& page) { return page.expired(); });
+    const auto page = std::make_shared<Page>();
+    pages_.push_back(page);
+    RetainPage(page);
+    return AllocateUnits(page, unit_count);
+  }
+
+ private:
+  void RetainPage(const std::shared_ptr<Page>& page) {
+    std::erase(retained_, page);
+    retained_.push_back(page);
+    if (retained_.size() > retained_count_) retained_.erase(retained_.begin());
+  }
+
+  size_t retained_count_ = 0;
+  std::vector<std::weak_ptr<Page>> pages_;
+  // The pages of the latest allocations stay mapped, because the kernel zeroes each new one.
+  std::vector<std::shared_ptr<Page>> retained_;
+};
+
+thread_local PageList page_list;
+
+}  // namespace
+
+void EnableHugePageBuffers(size_t retained_bytes) {
+  page_list.set_retained_count(retained_bytes / kHugePageBytes);
+}
+
+std::shared_ptr<char> AllocateOnHugePage(size_t size) {
+  if (size < kMinBufferBytes || size > kMaxBufferBytes) return nullptr;
+  return page_list.Allocate(AlignUp(size, kUnitBytes) / kUnitBytes);
+}
+
+}  // namespace pinkv
