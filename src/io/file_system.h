@@ -71,8 +71,8 @@ class FileSystem {
   // Sorted by name.
   virtual Task<Result<std::vector<DirectoryEntry>>> ListDirectory(std::string path) = 0;
   virtual Task<Result<uint64_t>> GetFreeBytes(std::string path) = 0;
-  // Waits for every operation whose task was cancelled before this call. Call it before reopening
-  // files that a destroyed object was modifying.
+  // Waits for every operation whose task was cancelled before this call, except reads. Call it
+  // before reopening files that a destroyed object was modifying.
   virtual Task<> WaitForCancelledOperations() = 0;
 };
 

@@ -26,6 +26,7 @@ struct OpenFile {
   std::string path;
   FileDescriptor descriptor;
   uint64_t size;
+  size_t read_alignment;
 };
 
 // Submits the entry that `prepare` fills, and returns its result. Must not be cancelled.
@@ -54,6 +55,36 @@ std::unexpected<Error> MakeEndOfFileError(const OpenFile& file, uint64_t offset,
                    file.path, size, offset);
 }
 
+// One read. It is the most frequent operation, so it avoids the two tasks of a CancellationShield:
+// if its caller is cancelled, it deletes itself on completion.
+struct ReadOperation final : CompletionHandler, PoolAllocated {
+  struct Releaser {
+    void operator()(ReadOperation* operation) const {
+      operation->is_released = true;
+      if (operation->result) delete operation;
+    }
+  };
+  using Handle = std::unique_ptr<ReadOperation, Releaser>;
+
+  ReadOperation(std::shared_ptr<OpenFile> source, uint64_t offset, Buffer output)
+      : file(std::move(source)), buffer(std::move(output)), completed(file->context.executor) {
+    io_uring_prep_read(file->context.ring.PrepareDiskOperation(this), file->descriptor.get(),
+                       buffer.data(), buffer.size(), offset);
+  }
+
+  void HandleCompletion(const io_uring_cqe& completion) override {
+    result = completion.res;
+    completed.NotifyAll();
+    if (is_released) delete this;
+  }
+
+  std::shared_ptr<OpenFile> file;
+  Buffer buffer;
+  Notifier completed;
+  std::optional<int> result;
+  bool is_released = false;
+};
+
 Task<Result<Buffer>> ReadFile(std::shared_ptr<OpenFile> file, uint64_t offset, size_t size) {
   if (size == 0) co_return Buffer();
   // Rejects a corrupt length before allocating it. Another File object may have extended the file.
@@ -64,18 +95,20 @@ Task<Result<Buffer>> ReadFile(std::shared_ptr<OpenFile> file, uint64_t offset, s
     co_return MakeEndOfFileError(*file, offset, size);
   }
 
-  const size_t padding = offset % kBlockSize;
-  const Buffer buffer = Buffer::Allocate(AlignUp(padding + size, kBlockSize));
+  const size_t padding = offset % file->read_alignment;
+  const Buffer buffer = Buffer::Allocate(AlignUp(padding + size, file->read_alignment));
   for (size_t position = 0;;) {
-    const auto prepare = [&](io_uring_sqe* entry, int descriptor) {
-      io_uring_prep_read(entry, descriptor, buffer.data() + position,
-                         std::min(buffer.size() - position, kMaxTransferBytes),
-                         offset - padding + position);
-    };
-    CO_ASSIGN_OR_RETURN(const size_t count, co_await ExecuteOperation(*file, "read", prepare));
+    const ReadOperation::Handle operation(new ReadOperation(
+        file, offset - padding + position,
+        buffer.Slice(position, std::min(buffer.size() - position, kMaxTransferBytes))));
+    co_await operation->completed.Wait();
+    const int count = *operation->result;
+    if (count == -EINTR || count == -EAGAIN) continue;
+    if (count < 0) co_return MakeFileError(-count, "read", file->path);
     position += count;
     if (position >= padding + size) co_return buffer.Slice(padding, size);
-    if (count == 0 || count % kBlockSize != 0) co_return MakeEndOfFileError(*file, offset, size);
+    if (count == 0 || count % file->read_alignment != 0)
+      co_return MakeEndOfFileError(*file, offset, size);
   }
 }
 
@@ -128,7 +161,7 @@ class UringFile final : public File {
       : file_(std::move(file)), shield_(file_->context.shield) {}
 
   Task<Result<Buffer>> Read(uint64_t offset, size_t size) override {
-    return shield_.RunToCompletion(ReadFile(file_, offset, size));
+    return ReadFile(file_, offset, size);
   }
   Task<Status> Write(uint64_t offset, Buffer data, WriteMode mode) override {
     CheckWriteAlignment(file_->path, offset, data);
@@ -151,9 +184,10 @@ class UringFile final : public File {
 }  // namespace
 
 std::unique_ptr<File> MakeUringFile(UringFileContext& context, std::string path,
-                                    FileDescriptor descriptor, uint64_t size) {
-  return std::make_unique<UringFile>(
-      std::make_shared<OpenFile>(context, std::move(path), std::move(descriptor), size));
+                                    FileDescriptor descriptor, uint64_t size,
+                                    size_t read_alignment) {
+  return std::make_unique<UringFile>(std::make_shared<OpenFile>(
+      context, std::move(path), std::move(descriptor), size, read_alignment));
 }
 
 }  // namespace pinkv

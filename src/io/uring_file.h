@@ -19,8 +19,10 @@ struct UringFileContext {
   CancellationShield shield;
 };
 
-// `descriptor` was opened with O_DIRECT. `path` is for error messages.
+// `descriptor` was opened with O_DIRECT. `path` is for error messages. Reads are extended to
+// multiples of `read_alignment`.
 std::unique_ptr<File> MakeUringFile(UringFileContext& context, std::string path,
-                                    FileDescriptor descriptor, uint64_t size);
+                                    FileDescriptor descriptor, uint64_t size,
+                                    size_t read_alignment);
 
 }  // namespace pinkv

@@ -19,20 +19,28 @@ constexpr size_t kMaxWorkerCount = 8;
 struct OpenResult {
   FileDescriptor descriptor;
   uint64_t size;
+  size_t read_alignment;
 };
+
+// The device's sector size. kBlockSize is valid on every supported file system.
+size_t GetReadAlignment(const struct statx& status) {
+  const size_t alignment = std::max(status.stx_dio_offset_align, status.stx_dio_mem_align);
+  return (status.stx_mask & STATX_DIOALIGN) != 0 && alignment > 0 ? alignment : kBlockSize;
+}
 
 Result<OpenResult> OpenBlocking(const std::string& path, OpenMode mode) {
   const int creation_flags = mode == OpenMode::kCreateNew ? O_CREAT | O_EXCL : 0;
   FileDescriptor descriptor(
       open(path.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC | creation_flags, S_IRUSR | S_IWUSR));
-  struct stat status{};
-  if (!descriptor.is_valid() || fstat(descriptor.get(), &status) != 0) {
+  struct statx status{};
+  if (!descriptor.is_valid() ||
+      statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_SIZE | STATX_DIOALIGN, &status) != 0) {
     return MakeFileError(errno, errno == EINVAL ? "open with O_DIRECT" : "open", path);
   }
   // A submitted write outlives a killed process, and keeps this lock until it completes. The next
   // process waits for that in WaitForWritesOfExitedProcesses.
   if (flock(descriptor.get(), LOCK_SH | LOCK_NB) != 0) return MakeFileError(errno, "lock", path);
-  return OpenResult{std::move(descriptor), static_cast<uint64_t>(status.st_size)};
+  return OpenResult{std::move(descriptor), status.stx_size, GetReadAlignment(status)};
 }
 
 Status RenameBlocking(const std::string& from, const std::string& to) {
@@ -107,7 +115,8 @@ UringFileSystem::UringFileSystem(Runtime& runtime, IoRing& ring)
 
 Task<Result<std::unique_ptr<File>>> UringFileSystem::OpenFile(std::string path, OpenMode mode) {
   CO_ASSIGN_OR_RETURN(OpenResult opened, co_await RunOnWorker(OpenBlocking, path, mode));
-  co_return MakeUringFile(context_, std::move(path), std::move(opened.descriptor), opened.size);
+  co_return MakeUringFile(context_, std::move(path), std::move(opened.descriptor), opened.size,
+                          opened.read_alignment);
 }
 
 Task<Status> UringFileSystem::Rename(std::string from, std::string to) {
