@@ -2,6 +2,7 @@
 
 import argparse
 import re
+from collections.abc import Sequence
 from pathlib import Path
 
 from harness import Build, LocalCluster
@@ -41,6 +42,12 @@ def parse_count(text: str) -> int:
     raise argparse.ArgumentTypeError(f"{text!r} is not a positive integer")
 
 
+def parse_settings(flags: Sequence[str]) -> dict[str, str]:
+    """Parses flags of the form --NAME=VALUE. The last one of a name counts."""
+    assignments = (flag.removeprefix("--").partition("=") for flag in flags)
+    return {name: value for name, _, value in assignments}
+
+
 def create_parser(description: str) -> argparse.ArgumentParser:
     """Returns a parser of all Options except `rate`."""
     parser = argparse.ArgumentParser(
@@ -69,7 +76,9 @@ def compute_memory_limit(options: Options, shard_count: int) -> int:
     return max(data_bytes // DATA_TO_MEMORY_RATIO, min_bytes)
 
 
-def create_cluster(options: Options, shard_count: int, transfer_rate: int) -> LocalCluster:
+def create_cluster(
+    options: Options, shard_count: int, transfer_rate: int, extra_flags: Sequence[str] = ()
+) -> LocalCluster:
     """Returns three nodes whose settings keep the same ratios at every `shard_size`."""
     sync_seconds = shard_count * options.shard_size / transfer_rate
     checkpoint_interval_ms = round(1000 * sync_seconds / _CHECKPOINT_INTERVALS_PER_SYNC)
@@ -81,10 +90,11 @@ def create_cluster(options: Options, shard_count: int, transfer_rate: int) -> Lo
         f"--checkpoint-interval={checkpoint_interval_ms}ms",
         f"--segment-size={max(1, round(options.shard_size / _SEGMENTS_PER_SHARD / MIB))}MiB",
     )
+    settings = parse_settings([*node_flags, *extra_flags])
     return LocalCluster(
         Build(options.build_dir),
         shard_count=shard_count,
-        node_flags=node_flags,
+        node_flags=[f"--{name}={value}" for name, value in settings.items()],
         spare_node_count=1,
         parent_directory=options.data_dir,
     )

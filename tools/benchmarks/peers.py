@@ -1,11 +1,13 @@
 """Starts and administers clusters of Valkey, Redis and Kvrocks, with their best settings."""
 
+import os
+import signal
 import socket
 import subprocess
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -118,8 +120,6 @@ class PeerCluster:
         self.peer = peer
         self.addresses = list(addresses)
         self.shard_count = shard_count
-        # Set by start_local_peer_cluster.
-        self.processes: list[subprocess.Popen[bytes]] = []
         self._member_count = shard_count
         self._topology_version = 0
 
@@ -230,10 +230,77 @@ def run_process(command: Sequence[object], log_path: Path) -> Iterator[subproces
         process.wait()
 
 
+class LocalPeerCluster(PeerCluster):
+    """Runs its servers in `directory`. They are killed when `resources` is closed."""
+
+    def __init__(
+        self,
+        peer: Peer,
+        addresses: Sequence[str],
+        shard_count: int,
+        directory: Path,
+        resources: ExitStack,
+    ) -> None:
+        super().__init__(peer, addresses, shard_count)
+        self.directory = directory
+        self._resources = resources
+        self.processes = [self._start_server(peer, index) for index in range(len(addresses))]
+
+    def get_data_directory(self, index: int) -> Path:
+        return self.directory / str(index)
+
+    def kill_server(self, index: int) -> None:
+        """Kills its forked children too."""
+        os.killpg(self.processes[index].pid, signal.SIGKILL)
+        self.processes[index].wait()
+
+    @contextmanager
+    def suspend_durability(self) -> Iterator[None]:
+        """Speeds up a preload. Afterwards it waits until the replicas have caught up."""
+        self._set_durability(is_durable=False)
+        yield
+        self._wait_for_replicas()
+        self._set_durability(is_durable=True)
+        os.sync()
+
+    def _set_durability(self, is_durable: bool) -> None:
+        members = self.addresses[: self._member_count]
+        if self.peer.name != "kvrocks":
+            mode = "always" if is_durable else "no"
+            for address in members:
+                execute_command(address, "CONFIG", "SET", "appendfsync", mode)
+            return
+        # Kvrocks reads its write options only at the start.
+        peer = replace(self.peer, is_durable=is_durable)
+        for index, address in enumerate(members):
+            self.kill_server(index)
+            self.processes[index] = self._start_server(peer, index)
+            wait_until(partial(read_info, address, "INFO", "server"), f"{address} answers")
+        self._publish_kvrocks_nodes()
+        self._wait_for_replicas()
+
+    def _wait_for_replicas(self) -> None:
+        def has_caught_up(index: int) -> bool:
+            primary = read_info(self.addresses[index % self.shard_count], "INFO", "replication")
+            replica = read_info(self.addresses[index], "INFO", "replication")
+            is_linked = replica.get("master_link_status") == "up"
+            return is_linked and replica["slave_repl_offset"] == primary.get("master_repl_offset")
+
+        indexes = range(self.shard_count, self._member_count)
+        wait_until(lambda: all(map(has_caught_up, indexes)), "the replicas catch up", timeout=600)
+
+    def _start_server(self, peer: Peer, index: int) -> subprocess.Popen[bytes]:
+        data_directory = self.get_data_directory(index)
+        data_directory.mkdir(exist_ok=True)
+        command = peer.build_command(self.addresses[index], data_directory)
+        log_path = data_directory.with_suffix(".log")
+        return self._resources.enter_context(run_process(command, log_path))
+
+
 @contextmanager
 def start_local_peer_cluster(
     peer: Peer, shard_count: int = 1, spare_count: int = 0, parent_directory: Path | None = None
-) -> Iterator[PeerCluster]:
+) -> Iterator[LocalPeerCluster]:
     """Runs a cluster on reserved loopback ports and in a temporary directory."""
     server_count = COPY_COUNT * shard_count + spare_count
     with ExitStack() as resources:
@@ -242,12 +309,6 @@ def start_local_peer_cluster(
             tempfile.TemporaryDirectory(prefix=f"{peer.name}-", dir=parent_directory)
         )
         addresses = [f"{LOOPBACK_HOST}:{port}" for port in ports[::PORTS_PER_SERVER]]
-        cluster = PeerCluster(peer, addresses, shard_count)
-        for index, address in enumerate(addresses):
-            data_directory = Path(directory, str(index))
-            data_directory.mkdir()
-            command = peer.build_command(address, data_directory)
-            log_path = data_directory.with_suffix(".log")
-            cluster.processes.append(resources.enter_context(run_process(command, log_path)))
+        cluster = LocalPeerCluster(peer, addresses, shard_count, Path(directory), resources)
         cluster.form_cluster()
         yield cluster

@@ -6,11 +6,13 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import asdict, dataclass, field
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from benchmarks.options import MIB, Options, compute_memory_limit
 from harness import CommandError, JsonObject, LocalCluster
 from harness.process import read_peak_resident_bytes
+
+OptionsType = TypeVar("OptionsType", bound=Options)
 
 
 class Cluster(Protocol):
@@ -57,6 +59,9 @@ class Results:
     @property
     def has_passed(self) -> bool:
         return all(gate.holds for gate in self.gates)
+
+    def get_value(self, figure_name: str) -> float:
+        return next(figure.value for figure in self.figures if figure.name == figure_name)
 
 
 def _require_no_events(condition: str, windows: Sequence[JsonObject], *events: str) -> Gate:
@@ -117,7 +122,7 @@ def print_lines(lines: Iterable[object]) -> None:
     print(*lines, sep="\n", flush=True)
 
 
-def run_benchmark(benchmark: Callable[[Options], Results], options: Options) -> int:
+def run_benchmark(benchmark: Callable[[OptionsType], Results], options: OptionsType) -> int:
     """Prints the gates and then the figures. Returns the exit code of the process."""
     try:
         results = benchmark(options)

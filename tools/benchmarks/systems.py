@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from benchmarks.options import parse_settings
 from benchmarks.peers import PEER_NAMES, Peer, start_local_peer_cluster
 from harness import Build, JsonObject, LoadGenerator, LocalCluster
 from harness.process import read_cpu_seconds, read_written_bytes
@@ -116,13 +117,13 @@ def start_system(
         common_fields = (specification, environment, Path(directory))
         if is_peer(specification):
             name = product.removesuffix(VOLATILE_SUFFIX)
-            peer = Peer(name, environment.peer_directory, name == product, _parse_settings(flags))
+            peer = Peer(name, environment.peer_directory, name == product, parse_settings(flags))
             with start_local_peer_cluster(peer, shard_count) as peers:
                 pids = [process.pid for process in peers.processes]
                 yield System(*common_fields, peers.addresses[0], pids, peer.durability_flag)
             return
         build = environment.build if product == "pinkv" else Build(Path(product))
-        settings = _parse_settings([f"--threads={shard_count}", *node_flags, *flags])
+        settings = parse_settings([f"--threads={shard_count}", *node_flags, *flags])
         flags = [f"--{name}={value}" for name, value in settings.items()]
         with LocalCluster(build, 3, shard_count, flags, spare_node_count=0) as cluster:
             primary = cluster.get_primary(0)
@@ -130,8 +131,3 @@ def start_system(
             pids = [cluster.get_pid(name) for name in names]
             yield System(*common_fields, primary["address"], pids, cluster=cluster)
             cluster.check_for_crashes()
-
-
-def _parse_settings(flags: Sequence[str]) -> dict[str, str]:
-    assignments = (flag.removeprefix("--").partition("=") for flag in flags)
-    return {name: value for name, _, value in assignments}

@@ -5,10 +5,9 @@ from pathlib import Path
 
 
 def read_cpu_seconds(pid: int) -> float:
-    """Returns the user and system time of all threads, io_uring workers included."""
+    """Returns the user and system time of all threads, io_uring workers and exited children."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    user_ticks, system_ticks = map(int, fields[11:13])
-    return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
+    return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
 def read_written_bytes(pid: int) -> int:

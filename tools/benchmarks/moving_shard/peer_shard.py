@@ -1,0 +1,82 @@
+"""The moving shard on Valkey, Redis or Kvrocks, which get all the memory that they need."""
+
+import shutil
+import time
+
+from benchmarks import results
+from benchmarks.moving_shard.trials import MIN_RATE, SHARD_COUNT, Trials, preload_data
+from benchmarks.options import Options, list_load_flags
+from benchmarks.peers import (
+    COPY_COUNT,
+    LocalPeerCluster,
+    Peer,
+    is_replica_synced,
+    read_info,
+    start_local_peer_cluster,
+)
+from benchmarks.results import Gate, Results
+from harness import Build, LoadGenerator
+
+# Each trial uses a new server. This many trials reach 320,000 requests/s.
+MAX_TRIAL_COUNT = 10
+
+
+class PeerShard:
+    """Each sync adds a fourth copy, which is killed afterwards."""
+
+    def __init__(self, options: Options, cluster: LocalPeerCluster) -> None:
+        self._options = options
+        self._cluster = cluster
+        self._receiver_index = COPY_COUNT
+        self._sync_start_time = 0.0
+        self._sync_seconds = 0.0
+
+    def start_load(self, *flags: str) -> LoadGenerator:
+        cluster = self._cluster
+        common_flags = (
+            *list_load_flags(self._options, SHARD_COUNT),
+            f"--seed={cluster.addresses[0]}",
+            f"--model-file={cluster.directory / 'load-model'}",
+            cluster.peer.durability_flag,
+        )
+        build = Build(self._options.build_dir)
+        return LoadGenerator(build, (*common_flags, *flags), cluster.directory)
+
+    def get_pids(self) -> list[int]:
+        indexes = [*range(COPY_COUNT), self._receiver_index]
+        return [self._cluster.processes[index].pid for index in indexes]
+
+    def start_sync(self) -> None:
+        self._sync_start_time, self._sync_seconds = time.monotonic(), 0
+        self._cluster.add_replica()
+
+    def poll_sync(self) -> bool:
+        address = self._cluster.addresses[self._receiver_index]
+        if not self._sync_seconds and is_replica_synced(address):
+            self._sync_seconds = time.monotonic() - self._sync_start_time
+        return self._sync_seconds > 0
+
+    def finish_sync(self) -> tuple[float, list[Gate]]:
+        cluster, index = self._cluster, self._receiver_index
+        data_directory = cluster.get_data_directory(index)
+        statistics = read_info(cluster.addresses[index], "INFO", "stats")
+        cluster.kill_server(index)
+        if cluster.peer.name == "kvrocks":
+            byte_count = sum(path.stat().st_size for path in data_directory.rglob("*"))
+        else:
+            byte_count = int(statistics["total_net_repl_input_bytes"])
+        shutil.rmtree(data_directory)
+        self._receiver_index += 1
+        return byte_count / self._sync_seconds, []
+
+
+def measure_peer(options: Options, peer: Peer) -> Results:
+    with start_local_peer_cluster(peer, SHARD_COUNT, MAX_TRIAL_COUNT, options.data_dir) as cluster:
+        shard = PeerShard(options, cluster)
+        with cluster.suspend_durability():
+            preload_data(shard)
+        trials = Trials(options, shard)
+        figures = trials.measure_closed_loop()
+        best = trials.find_best_trial((), MIN_RATE)
+    gates = [*best.gates, results.evaluate_answer_gate(trials.load_reports)]
+    return Results(gates, [*figures, *best.figures])

@@ -1,0 +1,70 @@
+"""The moving shard on pinkv."""
+
+from collections.abc import Sequence
+
+from benchmarks import results
+from benchmarks.moves import Move
+from benchmarks.moving_shard.trials import SHARD_COUNT, STEP_TIMEOUT_SECONDS, Trials, preload_data
+from benchmarks.options import Options, compute_memory_limit, create_cluster, list_load_flags
+from benchmarks.results import Gate, Results, print_lines
+from harness import LoadGenerator, LocalCluster
+
+# The measured rate includes installation and catch-up, so the ceiling must be above it.
+TRANSFER_CEILING_RATIO = 1.6
+INITIAL_RATE = 20_000
+
+
+class PinkvShard:
+    """Each sync moves a replica to the node that has no copy."""
+
+    def __init__(self, options: Options, cluster: LocalCluster) -> None:
+        self._options = options
+        self._cluster = cluster
+        self._spare_node = cluster.add_node()
+
+    def start_load(self, *flags: str) -> LoadGenerator:
+        model_flag = f"--model-file={self._cluster.directory / 'load-model'}"
+        common_flags = list_load_flags(self._options, SHARD_COUNT)
+        return self._cluster.start_load(*common_flags, model_flag, *flags)
+
+    def get_pids(self) -> list[int]:
+        self._cluster.wait_until_healthy()
+        copies = [self._cluster.get_primary(0), *self._cluster.get_copies(0, "replica")]
+        nodes = [*(copy["node"] for copy in copies), self._spare_node]
+        return [self._cluster.get_pid(node) for node in nodes]
+
+    def start_sync(self) -> None:
+        old_node = self._cluster.get_copies(0, "replica")[0]["node"]
+        self._move = Move(self._cluster, "replace-node", "replace-node", old_node, self._spare_node)
+        self._spare_node = old_node
+
+    def poll_sync(self) -> bool:
+        return self._move.poll_status()
+
+    def finish_sync(self) -> tuple[float, list[Gate]]:
+        return self._move.bytes_per_second, self._move.evaluate_sync_gates()
+
+
+def measure_pinkv(options: Options, rates: Sequence[int], node_flags: Sequence[str]) -> Results:
+    transfer_rate = round(TRANSFER_CEILING_RATIO * options.transfer_rate)
+    with create_cluster(options, SHARD_COUNT, transfer_rate, node_flags) as cluster:
+        shard = PinkvShard(options, cluster)
+        preload_data(shard)
+        trials = Trials(options, shard)
+        figures = trials.measure_closed_loop()
+        best = trials.find_best_trial(rates, INITIAL_RATE)
+
+        print_lines(["==> Reading all data back and comparing the copies"])
+        report = shard.start_load("--duration=0").wait_for_report(False, STEP_TIMEOUT_SECONDS)
+        load_reports = [*trials.load_reports, report]
+        gates = [
+            *best.gates,
+            results.evaluate_answer_gate(load_reports),
+            results.evaluate_read_back_gate(report),
+            results.evaluate_verify_gate(cluster),
+            results.evaluate_memory_gate(
+                results.measure_peak_memory(cluster), compute_memory_limit(options, SHARD_COUNT)
+            ),
+        ]
+    memory_ratio = results.compute_memory_ratio(options, SHARD_COUNT)
+    return Results(gates, [memory_ratio, *figures, *best.figures], load_reports)
