@@ -54,7 +54,7 @@ TEST_F(KeyIndexTest, HotKeyStaysCachedAcrossFlushesAndCompactions) {
   Put(0, 256);
   Put(1, 256);
   for (uint64_t round = 0; round < 50; ++round) {
-    PutRange(2 + round % 5 * 100, 102 + round % 5 * 100);
+    PutRange(2 + round % 20 * 100, 102 + round % 20 * 100);
     CheckpointAndCompact();
     ASSERT_EQ(CountDiskReads(0), 0U) << "round " << round;
   }

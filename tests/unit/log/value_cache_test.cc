@@ -38,5 +38,46 @@ TEST(ValueCacheTest, ReturnsTheLatestValueOrNothingWithinItsCapacity) {
   EXPECT_GT(eviction_count, 50'000);
 }
 
+class ValueCachePolicyTest : public testing::Test {
+ protected:
+  ValueCachePolicyTest() { cache.SetCapacity(kMiB); }
+
+  void WriteKey(const std::string& key, size_t value_size = 200) {
+    positions[key] =
+        cache.Store(positions[key], hasher.ComputeDigest(key), key, std::string(value_size, 'v'));
+  }
+  // Uses the cache as KeyIndex does. Returns whether the key was cached.
+  bool ReadKey(const std::string& key) {
+    const auto item = cache.Find(positions[key], hasher.ComputeDigest(key));
+    if (!item || item->is_near_eviction) WriteKey(key);
+    return item.has_value();
+  }
+
+  KeyHasher hasher{"seed"};
+  ValueCache cache;
+  std::map<std::string, ValueCache::Position> positions;
+};
+
+TEST_F(ValueCachePolicyTest, KeysThatAreUsedOnceDoNotEvictHotKeys) {
+  constexpr int kHotKeyCount = 200;
+  for (int index = 0; index < 40'000; ++index) {
+    ReadKey("cold" + std::to_string(index));
+    // The second half reads five times the capacity without a hot key.
+    if (index < 20'000) ReadKey("hot" + std::to_string(index % kHotKeyCount));
+  }
+  for (int index = 0; index < kHotKeyCount; ++index) {
+    EXPECT_TRUE(ReadKey("hot" + std::to_string(index))) << index;
+  }
+}
+
+TEST_F(ValueCachePolicyTest, OverwritesThatFitTakeNoMoreMemory) {
+  for (int index = 0; index < 1000; ++index) WriteKey(std::to_string(index));
+  const uint64_t memory_bytes = cache.memory_bytes();
+  for (int index = 0; index < 20'000; ++index) {
+    WriteKey(std::to_string(index % 1000), 100 + index % 101);
+  }
+  EXPECT_EQ(cache.memory_bytes(), memory_bytes);
+}
+
 }  // namespace
 }  // namespace pinkv

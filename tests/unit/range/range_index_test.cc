@@ -60,6 +60,36 @@ TEST_F(RangeIndexTest, EmptyIndexUsesNoMemoryAndNoFile) {
   EXPECT_EQ(disk().counters().write_count, 0);
 }
 
+TEST_F(RangeIndexTest, CachedScoresNeedNoBlocksAndFollowCommittedChanges) {
+  AddMembers(harness, kLeaderboard, 0, 100'000);
+  AddMembers(harness, kOther, 1, 1);
+  TakeIdleCheckpoint();
+  // Their blocks are several times the size of the block cache.
+  const auto read_hot_members = [&] {
+    for (const auto& [score, member] : ListMembers(0, 1000, 100)) {
+      EXPECT_EQ(harness.RunChecked(index().GetScore(kLeaderboard, member)), score);
+    }
+  };
+  EXPECT_GT(CountDiskReads(read_hot_members), 500);
+  EXPECT_EQ(CountDiskReads(read_hot_members), 0);
+
+  const auto get_score = [&](int number, CollectionKey collection = kLeaderboard) {
+    return harness.RunChecked(index().GetScore(collection, FormatMember(number)));
+  };
+  EXPECT_EQ(get_score(100, kOther), std::nullopt);
+  harness.ApplyScore(kLeaderboard, FormatMember(100), 100, -1);
+  harness.ApplyScore(kLeaderboard, FormatMember(200), 200, std::nullopt);
+  index().Stage(ScoreRecord{kLeaderboard.slot, kLeaderboard.id, FormatMember(300), 300, -3});
+  EXPECT_EQ(get_score(300), -3);
+  index().DiscardStagedRecords();
+  TakeIdleCheckpoint();
+  EXPECT_EQ(get_score(100), -1);
+  EXPECT_EQ(get_score(200), std::nullopt);
+  EXPECT_EQ(get_score(300), 300);
+  index().DropSlots(SlotSet(kLeaderboard.slot));
+  EXPECT_EQ(get_score(400), std::nullopt);
+}
+
 TEST_F(RangeIndexTest, ColdRankReadsOneBlockPerRunAndOneForTheScore) {
   AddMembers(harness, kLeaderboard, 0, 100'000);
   harness.Reopen(TakeIdleCheckpoint());

@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include "unit/store/store_test_support.h"
+
+namespace pinkv {
+namespace {
+
+constexpr int kKeyCount = 40;
+constexpr Duration kReadLatency = 1ms;
+
+// The keys "key0" to "key39" and "large" exist, and none of their values is cached.
+class PrefetchTest : public testing::Test, public StoreFixture {
+ protected:
+  using StoreFixture::Run;
+
+  PrefetchTest() {
+    WriteKeys(*this, "key", kKeyCount, "old value");
+    RunOrDie(SetString(store(), "large", std::string(9 * kKiB, 'x')));
+    TakeCheckpoint();
+    Restart();
+    simulation().RunFor(500ms);
+    disk().options().min_latency = disk().options().max_latency = kReadLatency;
+    initial_read_count_ = disk().counters().read_count;
+  }
+
+  SimulatedDisk& disk() { return machine().disk(); }
+  uint64_t CountReads() { return disk().counters().read_count - initial_read_count_; }
+
+  KeyLookup MakeLookup(const std::string& name, bool reads_value = true) {
+    return {PrepareKey(store(), ComputeSlot(name), name).digest, ComputeSlot(name), reads_value};
+  }
+  std::vector<KeyLookup> MakeAllLookups() {
+    std::vector<KeyLookup> lookups(kKeyCount);
+    for (int index = 0; KeyLookup& lookup : lookups)
+      lookup = MakeLookup(fmt::format("key{}", index++));
+    return lookups;
+  }
+  // Starts loading all keys. The first reads complete after 1 s, and other I/O much sooner.
+  void StartSlowLoad() {
+    disk().options().min_latency = disk().options().max_latency = 1s;
+    scope().Spawn(store().LoadValues(MakeAllLookups()));
+    simulation().RunFor(500us);
+    disk().options().min_latency = disk().options().max_latency = kReadLatency;
+  }
+
+ private:
+  uint64_t initial_read_count_ = 0;
+};
+
+TEST_F(PrefetchTest, SelectsEachSmallUncachedValueThatIsReadOnce) {
+  ASSERT_EQ(GetString(*this, "key0"), "old value");
+  const std::vector lookups = {MakeLookup("key0"),   MakeLookup("key1"),
+                               MakeLookup("absent"), MakeLookup("key2", /*reads_value=*/false),
+                               MakeLookup("large"),  MakeLookup("key1"),
+                               MakeLookup("key3")};
+  const std::vector<KeyLookup> uncached = store().PrefetchKeys(lookups);
+  ASSERT_EQ(uncached.size(), 2);
+  EXPECT_EQ(uncached[0].digest, MakeLookup("key1").digest);
+  EXPECT_EQ(uncached[1].digest, MakeLookup("key3").digest);
+}
+
+TEST_F(PrefetchTest, LoadsSixteenValuesAtATimeAndEachOnce) {
+  const MonotonicTime start_time = machine().Now();
+  Run(store().LoadValues(MakeAllLookups()));
+  EXPECT_EQ((machine().Now() - start_time) / kReadLatency, 3);
+  EXPECT_TRUE(store().PrefetchKeys(MakeAllLookups()).empty());
+
+  Run(store().LoadValues(MakeAllLookups()));
+  for (int index = 0; index < kKeyCount; ++index) {
+    EXPECT_EQ(GetString(*this, fmt::format("key{}", index)), "old value");
+  }
+  EXPECT_EQ(CountReads(), kKeyCount);
+}
+
+TEST_F(PrefetchTest, LoadDoesNotUndoConcurrentWrites) {
+  StartSlowLoad();
+  // The first two keys are being read, and the last two are still queued.
+  for (const char* name : {"key0", "key38"}) RunOrDie(SetString(store(), name, "new value"));
+  for (const char* name : {"key1", "key39"}) RunOrDie(DeleteKey(store(), name));
+  RunOrDie(WaitUntilApplied(store().GetPendingEnd()));
+  ASSERT_EQ(CountReads(), 0);
+
+  simulation().RunFor(2s);
+  EXPECT_EQ(CountReads(), kKeyCount - 2);
+  for (const char* name : {"key0", "key38"}) EXPECT_EQ(GetString(*this, name), "new value");
+  for (const char* name : {"key1", "key39"}) EXPECT_EQ(GetString(*this, name), std::nullopt);
+}
+
+TEST_F(PrefetchTest, CancelledLoadLeavesTheStoreUsable) {
+  StartSlowLoad();
+  scope().CancelAll();
+  simulation().RunFor(2s);
+  EXPECT_EQ(store().PrefetchKeys(MakeAllLookups()).size(), kKeyCount);
+  EXPECT_EQ(GetString(*this, "key0"), "old value");
+}
+
+TEST_F(PrefetchTest, FailedReadStopsTheCopy) {
+  disk().options().read_error_probability = 1;
+  Run(store().LoadValues(MakeAllLookups()));
+  ASSERT_TRUE(store().failure());
+  EXPECT_EQ(store().failure()->code, ErrorCode::kIo);
+  EXPECT_TRUE(store().PrefetchKeys(MakeAllLookups()).empty());
+}
+
+}  // namespace
+}  // namespace pinkv
