@@ -13,6 +13,11 @@ namespace {
 constexpr int kMaxReadAttempts = 5;
 constexpr Duration kReadRetryDelay = 1min;
 
+struct Damage {
+  Error error;
+  std::weak_ptr<const SectionFile> file;
+};
+
 Task<Status> VerifyWithRetries(FileRegistry& files, FileSetEntry entry) {
   for (int attempt = 1;; ++attempt) {
     Status status = co_await VerifyFile(files, entry);
@@ -29,7 +34,7 @@ Task<Status> VerifyWithRetries(FileRegistry& files, FileSetEntry entry) {
 
 // Files are visited in the cyclic order of their checksums. That order is stable while files come
 // and go, and its random start lets a node that restarts often still cover every file.
-Task<Error> FindDamage(Runtime& runtime, Store& store, Duration interval) {
+Task<Damage> FindDamage(Runtime& runtime, Store& store, Duration interval) {
   uint64_t cursor = runtime.GetRandom();
   while (true) {
     const FileSet& files = store.leases().current_checkpoint().files;
@@ -41,8 +46,9 @@ Task<Error> FindDamage(Runtime& runtime, Store& store, Duration interval) {
       FileSetEntry next = *std::ranges::min_element(
           files, {}, [&](const FileSetEntry& entry) { return entry.file->checksum() - cursor; });
       cursor = next.file->checksum() + 1;
+      const std::weak_ptr<const SectionFile> file = next.file;
       const Status status = co_await VerifyWithRetries(store.context().files, std::move(next));
-      if (!status) co_return status.error();
+      if (!status) co_return Damage{status.error(), file};
     }
     co_await runtime.SleepUntil(next_start);
   }
@@ -64,13 +70,22 @@ Task<> WaitForTwoOtherVoters(CopyContext& context) {
 }  // namespace
 
 Task<> ScrubCopy(CopyContext& context, Replicator& replicator, Duration interval) {
-  const Error damage = co_await FindDamage(context.runtime, context.store, interval);
-  LogError("{}: the scrubber found damage: {}", context.GetName(), damage);
-  co_await WaitForTwoOtherVoters(context);
-  // If the handover fails, stopping the copy causes a failover instead.
-  (void)co_await replicator.Resign();
-  co_await WaitForTwoOtherVoters(context);
-  context.store.context().report_failure({ErrorCode::kCorruption, damage.message});
+  while (true) {
+    const Damage damage = co_await FindDamage(context.runtime, context.store, interval);
+    LogError("{}: the scrubber found damage: {}", context.GetName(), damage.error);
+    context.runtime.ReachProbe("scrubber.found_damage");
+    co_await WaitForTwoOtherVoters(context);
+    // Compaction verifies what it copies, so the copy is intact again once the file is gone.
+    if (damage.file.expired()) continue;
+    // If the handover fails, stopping the copy causes a failover instead.
+    (void)co_await replicator.Resign();
+    co_await WaitForTwoOtherVoters(context);
+    context.store.context().report_failure(
+        damage.file.expired() ? Error{ErrorCode::kAborted,
+                                      "it has resigned because of a damaged file that is now gone"}
+                              : Error{ErrorCode::kCorruption, damage.error.message});
+    co_return;
+  }
 }
 
 }  // namespace pinkv

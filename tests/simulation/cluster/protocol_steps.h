@@ -80,6 +80,8 @@ inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
     "range.flushed",
     "range.merged",
     "retention.table_removed",
+    "scrubber.found_damage",
+    "store.apply_waits_for_transaction",
     "store.checkpoint_begun",
     "store.checkpoint_flushed",
     "store.manifest_published",

@@ -24,7 +24,7 @@ ClusterOptions DrawClusterOptions(SeededRandom& random) {
       .lease_cap_bytes = random.DrawOneOf({64 * kKiB, 512 * kKiB, 2 * kMiB, kGiB}),
       .checkpoint_interval = random.DrawOneOf<Duration>({200ms, 1s, 1s, 3s}),
       .scrub_interval = random.DrawOneOf<Duration>({500ms, 5s, 168h, 168h}),
-      .repair_delay = random.DrawOneOf<Duration>({1s, 3s, 10min, 10min}),
+      .repair_delay = random.DrawOneOf<Duration>({1s, 3s, 10min, 10min, 10min, 10min}),
       .primary_spread_delay = random.DrawOneOf<Duration>({1s, 10min, 10min}),
       .segment_size_bytes = random.DrawOneOf({64 * kKiB, 128 * kKiB, 256 * kKiB}),
       .max_transfer_bytes_per_second = random.DrawOneOf<uint64_t>({0, 0, 100 * kKiB, kMiB})};
@@ -78,12 +78,14 @@ std::string SeedPlan::ToString() const {
                          [](FaultKind kind) { return GetName(kind); });
   return fmt::format(
       "{} ms, {} nodes, {} shards, memory {}, segment size {}, lease cap {}, checkpoint interval "
-      "{} ms, transfer rate {}, latency of disk {} us, network {} us and etcd {} us, faults [{}]",
+      "{} ms, transfer rate {}, latency of disk {} us, network {} us and etcd {} us, {} bulk "
+      "slots, backups {}, FLUSHALL {}, faults [{}]",
       duration / 1ms, cluster.node_count, cluster.shard_count, cluster.node.memory_bytes,
       cluster.node.segment_size_bytes, cluster.node.lease_cap_bytes,
       cluster.node.checkpoint_interval / 1ms, cluster.node.max_transfer_bytes_per_second,
       cluster.disk.max_latency / 1us, cluster.network.max_latency / 1us,
-      cluster.metadata.max_latency / 1us, fmt::join(fault_names, ", "));
+      cluster.metadata.max_latency / 1us, options.keys.bulk_hash_tag_count, options.runs_backups,
+      options.keys.sends_flushall, fmt::join(fault_names, ", "));
 }
 
 SeedPlan DrawSeedPlan(uint64_t seed) {

@@ -1,6 +1,8 @@
 // Slot migration, with a fault at each of its steps in turn.
 #include <gtest/gtest.h>
 
+#include "backup/backup.h"
+#include "backup/restore.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/workload/simulated_operator.h"
 
@@ -106,6 +108,33 @@ TEST_P(MigrationScenario, RetryAfterAbortHasNoLeftovers) {
   EXPECT_EQ(scenario.CallPrimary({"ZREMRANGEBYRANK", scenario.key, "0", "399"}), "400");
   scenario.RequestMigration();
   scenario.ExpectCompletion(600);
+}
+
+TEST_P(MigrationScenario, RestoredSlotIsNotReplacedByTheEarlierCopy) {
+  Scenario scenario(fmt::format("restore at {}", GetParam()), {.node_count = 6});
+  const std::string key = scenario.MakeKey("counter");
+  scenario.CallPrimary({"INCR", key});
+  const ClusterAccess access = MakeClusterAccess(scenario);
+  BackupProgress progress;
+  ASSERT_TRUE(scenario.simulation().RunTask(scenario.client_machine(),
+                                            CreateBackup(access, "/backup", progress)));
+  scenario.CallPrimary({"INCRBY", key, "100"});
+  scenario.RequestMigration();
+  // The restore runs on the source meanwhile.
+  scenario.RunUntilProbe(GetParam(), [&](auto&) {
+    scenario.InjectFault(FaultKind::kPause, scenario.GetPrimaryNode(scenario.target_shard()),
+                         200ms);
+  });
+  SlotSet restored_slots;
+  const RestoreOptions options{.directory = "/backup",
+                               .scratch_directory = "/scratch",
+                               .slots = SlotSet(scenario.slot()),
+                               .replaces_keys = true};
+  ASSERT_TRUE(scenario.simulation().RunTask(
+      scenario.client_machine(), RestoreBackup(access, options, progress, restored_slots)));
+  scenario.HealAndCheckConvergence();
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+  EXPECT_EQ(scenario.CallPrimary({"INCR", key}), "2");
 }
 
 INSTANTIATE_TEST_SUITE_P(EachStep, MigrationScenario, testing::ValuesIn(kMigrationSteps));

@@ -78,6 +78,29 @@ TEST(RepairScenario, ThirdCopyIsRestoredWhenItsReceiverIsLostToo) {
   }
 }
 
+void CorruptValue(SimulatedNode& node, const std::string& value) {
+  for (const auto& [path, size] : node.disk().ListFiles()) {
+    const size_t offset = node.disk().ReadFile(path)->find(value.substr(0, 100));
+    if (offset != std::string::npos && !path.ends_with(".log")) node.FlipBit(path, offset, 0);
+  }
+}
+
+TEST(ScrubberScenario, KeepsACopyWhoseDamagedFileHasBecomeObsolete) {
+  ClusterOptions options{.shard_count = 1};
+  options.node.scrub_interval = 2s;
+  Scenario scenario("damage that is overwritten during an etcd outage", options);
+  const std::string value(20'000, 'x');
+  scenario.CallPrimary({"SET", "key", value});
+  scenario.RunFor(3s);
+  CorruptValue(scenario.FindReplicaNode(), value);
+  scenario.InjectFault(FaultKind::kEtcdOutage, scenario.FindReplicaNode(), 10s);
+  scenario.RunUntilProbe("scrubber.found_damage", [](auto&) {});
+  scenario.CallPrimary({"SET", "key", "new"});
+  scenario.RunFor(15s);
+  scenario.HealAndCheckConvergence();
+  EXPECT_EQ(scenario.GetProbeCount("node.copy_damaged"), 0);
+}
+
 TEST(ScrubberScenario, ReplacesACopyWhoseDamageNoClientReads) {
   for (const bool is_primary : {true, false}) {
     ClusterOptions options{.shard_count = 1};
@@ -88,10 +111,7 @@ TEST(ScrubberScenario, ReplacesACopyWhoseDamageNoClientReads) {
     scenario.RunFor(3s);
     SimulatedNode& node = is_primary ? scenario.GetPrimaryNode(kShard) : scenario.FindReplicaNode();
     const CopyId damaged_copy = node.FindCopy(kShard)->id;
-    for (const auto& [path, size] : node.disk().ListFiles()) {
-      const size_t offset = node.disk().ReadFile(path)->find(value.substr(0, 100));
-      if (offset != std::string::npos && !path.ends_with(".log")) node.FlipBit(path, offset, 0);
-    }
+    CorruptValue(node, value);
     scenario.WaitUntil(
         "the damaged copy has left the shard",
         [&] { return scenario.GetShard(kShard).FindMember(damaged_copy) == nullptr; }, 10s);

@@ -19,13 +19,13 @@ Task<Result<ClusterLayout>> FetchLayout(SimulatedCluster& cluster) {
   co_return Decode<ClusterLayout>(reply);
 }
 
+}  // namespace
+
 ClusterAccess MakeClusterAccess(SimulatedCluster& cluster) {
   return {.runtime = cluster.client_machine(),
           .fetch_layout = [&cluster] { return FetchLayout(cluster); },
           .host = cluster.client_machine().host()};
 }
-
-}  // namespace
 
 Task<> BackupWorkload::Run() {
   SimulatedCluster& cluster = traffic_.cluster();

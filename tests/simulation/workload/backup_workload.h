@@ -1,9 +1,13 @@
 // Takes incremental backups into one directory while the cluster runs, and interrupts some of them.
 #pragma once
 
+#include "backup/cluster_access.h"
 #include "simulation/workload/key_workload.h"
 
 namespace pinkv {
+
+// For a backup or restore on the cluster's client machine.
+ClusterAccess MakeClusterAccess(SimulatedCluster& cluster);
 
 class BackupWorkload {
  public:

@@ -24,10 +24,11 @@ KeyShape CommandGenerator::DrawShape(KeyKind kind, uint16_t max_value_bytes, boo
             max_value_bytes, uses_expiry};
   }
   const auto [member_count, member_padding_bytes] =
-      random_.DrawOneOf<std::pair<uint32_t, uint16_t>>({{5, 0},
-                                                        {12, kMaxInlineBytes / 6},
-                                                        {kMaxInlineMembers + 20, 0},
-                                                        {2 * kMaxInlineMembers, 20}});
+      random_.DrawOneOf<std::pair<uint32_t, uint16_t>>(
+          {{5, 0},
+           {12, kMaxInlineBytes / 6},
+           {kMaxInlineMembers + 20, 0},
+           {2 * kMaxInlineMembers, random_.DrawBool(0.1) ? 200 : 20}});
   return {kind, member_count, member_padding_bytes, max_value_bytes, uses_expiry};
 }
 

@@ -191,11 +191,12 @@ Task<> KeyWorkload::RunBulkClient() {
 }
 
 Task<> KeyWorkload::RunFlushClient() {
-  SimulatedClient client(traffic_, /*uses_replicas=*/false);
   const auto accepts_write = [](const WorkloadKey& key) {
     return key.history.CanBegin(/*is_write=*/true);
   };
   while (!has_unanswered_flush_ && co_await traffic_.WaitForProtocolStep(3s)) {
+    // The pause can outlast the time for which a removed copy keeps its port open.
+    SimulatedClient client(traffic_, /*uses_replicas=*/false);
     if (co_await client.Connect(random_.DrawElement(traffic_.hash_tags()),
                                 /*is_read_only=*/false) &&
         std::ranges::all_of(keys_, accepts_write)) {
