@@ -95,6 +95,10 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      [](Value value, Output output) {
        return AssignInRange(output.thread_count, ParseCount(value), 1, 1024, std::to_string);
      }},
+    {"send-threads", "N", "Kernel threads that send for each event loop (default: 0)",
+     [](Value value, Output output) {
+       return AssignInRange(output.send_thread_count, ParseCount(value), 0, 16, std::to_string);
+     }},
     {"memory", "SIZE", "Memory limit of the process (default: 2GiB)",
      [](Value value, Output output) {
        return AssignInRange(output.node.memory_bytes, ParseSize(value), 32 * kMiB, kMaxSizeBytes,
@@ -282,6 +286,7 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
       {"port", node.port},
       {"bind", node.bind_address},
       {"advertise", node.advertised_host},
+      {"send-threads", static_cast<int64_t>(configuration.send_thread_count)},
       {"memory", static_cast<int64_t>(node.memory_bytes)},
       {"lease-cap", static_cast<int64_t>(node.lease_cap_bytes)},
       {"commit-interval", fmt::format("{}ms", node.group_commit.interval / 1ms)},

@@ -26,6 +26,9 @@ struct NodeConfiguration {
   // this long, which slows closed-loop clients. Set it when CPU time matters more than a
   // millisecond of latency: journal/wakeup-interval.md.
   Duration wakeup_interval = 0s;
+  // Per event loop. They raise the throughput of one shard. Off by default, because each request
+  // costs more CPU time. Set it if a loop is saturated and cores are idle: journal/send-threads.md.
+  size_t send_thread_count = 0;
   LogLevel log_level = LogLevel::kInfo;
 };
 

@@ -111,7 +111,8 @@ Status RunNodeProcess(NodeConfiguration configuration) {
                                                    : CountAvailableCores());
   std::vector<Runtime*> runtime_pointers;
   for (auto& runtime : runtimes) {
-    ASSIGN_OR_RETURN(runtime, UringRuntime::Create(configuration.wakeup_interval));
+    ASSIGN_OR_RETURN(runtime, UringRuntime::Create(configuration.wakeup_interval,
+                                                   configuration.send_thread_count));
     runtime_pointers.push_back(runtime.get());
   }
   Node node(options, runtime_pointers, [&](Runtime& runtime) {

@@ -37,8 +37,9 @@ class IoRing {
   // Requires that no operation is pending.
   ~IoRing();
 
-  // Binds the ring to the calling thread.
-  void Enable();
+  // Binds the ring to the calling thread. A nonzero `socket_worker_count` limits the kernel threads
+  // that execute socket operations with IOSQE_ASYNC.
+  void Enable(unsigned socket_worker_count);
 
   // Returns an entry for the caller to fill with an io_uring_prep function. `handler` may be null;
   // otherwise it, and all memory that the entry names, must live until the final completion.

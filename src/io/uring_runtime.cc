@@ -26,10 +26,12 @@ constexpr size_t kMaxCompletionsBeforeTimeout = 65536;
 // Not in the header, because liburing.h defines macros with common names.
 class EventLoop final : public UringRuntime {
  public:
-  EventLoop(std::unique_ptr<IoRing> ring, FileDescriptor event, Duration wakeup_interval)
-      : ring_(std::move(ring)),
+  EventLoop(std::unique_ptr<IoRing> ring, FileDescriptor event, Duration wakeup_interval,
+            unsigned send_thread_count)
+      : send_thread_count_(send_thread_count),
+        ring_(std::move(ring)),
         mailbox_(*ring_, std::move(event)),
-        sockets_(*this, *ring_),
+        sockets_(*this, *ring_, send_thread_count > 0),
         file_system_(*this, *ring_),
         network_(*this, *ring_, sockets_),
         wakeups_(wakeup_interval) {}
@@ -58,7 +60,7 @@ class EventLoop final : public UringRuntime {
     PINKV_CHECK(!is_running_ && !is_shut_down_);
     if (thread_id_ == std::thread::id()) {
       thread_id_ = std::this_thread::get_id();
-      ring_->Enable();
+      ring_->Enable(send_thread_count_);
     }
     PINKV_CHECK(thread_id_ == std::this_thread::get_id(),
                 "only the thread that first ran a UringRuntime may run it or shut it down");
@@ -133,6 +135,7 @@ class EventLoop final : public UringRuntime {
     unix_time_ = ReadUnixTime();
   }
 
+  const unsigned send_thread_count_;
   std::unique_ptr<IoRing> ring_;
   Mailbox mailbox_;
   UringSocketGroup sockets_;
@@ -151,11 +154,13 @@ class EventLoop final : public UringRuntime {
 
 }  // namespace
 
-Result<std::unique_ptr<UringRuntime>> UringRuntime::Create(Duration wakeup_interval) {
+Result<std::unique_ptr<UringRuntime>> UringRuntime::Create(Duration wakeup_interval,
+                                                           unsigned send_thread_count) {
   FileDescriptor event(eventfd(0, EFD_CLOEXEC));
   if (!event.is_valid()) return MakeSystemError(ErrorCode::kIo, errno, "create", "an eventfd");
   ASSIGN_OR_RETURN(auto ring, IoRing::Create());
-  return std::make_unique<EventLoop>(std::move(ring), std::move(event), wakeup_interval);
+  return std::make_unique<EventLoop>(std::move(ring), std::move(event), wakeup_interval,
+                                     send_thread_count);
 }
 
 void UringRuntime::Run() {

@@ -16,8 +16,10 @@ namespace pinkv {
 // While it runs, Now() and GetUnixTime() return the time at the start of the turn.
 class UringRuntime : public Runtime {
  public:
-  // While the loop is busy, I/O wakes it at most once per `wakeup_interval`.
-  static Result<std::unique_ptr<UringRuntime>> Create(Duration wakeup_interval = 0s);
+  // While the loop is busy, I/O wakes it at most once per `wakeup_interval`. Up to
+  // `send_thread_count` kernel threads send to sockets while the loop goes on.
+  static Result<std::unique_ptr<UringRuntime>> Create(Duration wakeup_interval = 0s,
+                                                      unsigned send_thread_count = 0);
 
   // Runs until Stop. May be called again afterwards.
   void Run();

@@ -10,6 +10,9 @@ namespace pinkv {
 
 // Receiving pauses while more bytes than this wait for a call of Receive.
 constexpr size_t kMaxUnpublishedBytes = 512 * kKiB;
+// Waking a send thread costs about as much as one small send.
+constexpr size_t kMinOffloadedSocketCount = 4;
+constexpr size_t kMinOffloadedBytes = 32 * kKiB;
 
 class UringConnection {
  public:
@@ -20,10 +23,10 @@ class UringConnection {
         output_changed_(group.executor_),
         peer_(std::move(peer)) {}
 
-  void PrepareOperations() {
+  void PrepareOperations(bool is_burst) {
     is_changed_ = false;
     if (is_closed_) return PrepareClose();
-    if (!is_sending_ && !output_.empty()) PrepareSend();
+    if (!is_sending_ && !output_.empty()) PrepareSend(is_burst);
     if (!is_receiving_ && !is_input_finished_ && !IsInputFull()) {
       is_receiving_ = true;
       group_.ring_.PrepareReceive(&receive_handler_, descriptor_.get());
@@ -52,16 +55,20 @@ class UringConnection {
     MarkChanged();
   }
 
-  void PrepareSend() {
+  void PrepareSend(bool is_burst) {
     is_sending_ = true;
     const std::span<iovec> parts = output_.GetNextParts();
     io_uring_sqe* entry = group_.ring_.Prepare(&send_handler_);
     if (parts.size() == 1) {
-      return io_uring_prep_send(entry, descriptor_.get(), parts[0].iov_base,
-                                std::min(parts[0].iov_len, kGiB), MSG_NOSIGNAL);
+      io_uring_prep_send(entry, descriptor_.get(), parts[0].iov_base,
+                         std::min(parts[0].iov_len, kGiB), MSG_NOSIGNAL);
+    } else {
+      message_ = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+      io_uring_prep_sendmsg(entry, descriptor_.get(), &message_, MSG_NOSIGNAL);
     }
-    message_ = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-    io_uring_prep_sendmsg(entry, descriptor_.get(), &message_, MSG_NOSIGNAL);
+    if (group_.has_send_threads_ && (is_burst || output_.size() >= kMinOffloadedBytes)) {
+      entry->flags |= IOSQE_ASYNC;
+    }
   }
 
   void PrepareClose() {
@@ -191,10 +198,11 @@ std::unique_ptr<Socket> UringSocketGroup::MakeSocket(FileDescriptor descriptor, 
 }
 
 void UringSocketGroup::PrepareOperations(size_t max_socket_count) {
+  const bool is_burst = changed_.size() >= kMinOffloadedSocketCount;
   for (size_t count = 0; count < max_socket_count && !changed_.empty(); ++count) {
     UringConnection* connection = changed_.back();
     changed_.pop_back();
-    connection->PrepareOperations();
+    connection->PrepareOperations(is_burst);
   }
 }
 

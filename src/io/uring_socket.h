@@ -14,7 +14,9 @@ class UringConnection;
 // The sockets of one event loop. They prepare their operations together, at the end of a turn.
 class UringSocketGroup {
  public:
-  UringSocketGroup(Executor& executor, IoRing& ring) : executor_(executor), ring_(ring) {}
+  // With `has_send_threads`, kernel threads execute the sends of a busy turn.
+  UringSocketGroup(Executor& executor, IoRing& ring, bool has_send_threads)
+      : executor_(executor), ring_(ring), has_send_threads_(has_send_threads) {}
 
   std::unique_ptr<Socket> MakeSocket(FileDescriptor descriptor, Endpoint peer);
   size_t socket_count() const { return socket_count_; }
@@ -29,6 +31,7 @@ class UringSocketGroup {
 
   Executor& executor_;
   IoRing& ring_;
+  const bool has_send_threads_;
   std::vector<UringConnection*> changed_;
   size_t socket_count_ = 0;
 };

@@ -146,7 +146,10 @@ TEST_P(NetworkContractTest, ServesMoreConnectionsThanReceiveBuffers) {
       RunTask(RunConcurrently(runtime(), clients.size(), clients.size(), exchange_message)));
 }
 
-INSTANTIATE_TEST_SUITE_P(, NetworkContractTest, kAllRuntimes, testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, NetworkContractTest,
+                         testing::Values(RuntimeKind::kUring, RuntimeKind::kSimulated,
+                                         RuntimeKind::kSendThreads),
+                         testing::PrintToStringParamName());
 
 TEST(ParseEndpointTest, AcceptsNamesAndAddresses) {
   EXPECT_EQ(ParseEndpoint("node-1:7000").value(), (Endpoint{"node-1", 7000}));

@@ -9,10 +9,10 @@
 
 namespace pinkv {
 
-enum class RuntimeKind { kUring, kSimulated };
+enum class RuntimeKind { kUring, kSimulated, kSendThreads };
 
 inline void PrintTo(RuntimeKind kind, std::ostream* output) {
-  *output << (kind == RuntimeKind::kUring ? "Uring" : "Simulated");
+  *output << std::array{"Uring", "Simulated", "SendThreads"}.at(static_cast<size_t>(kind));
 }
 
 class RuntimeContractTest : public testing::TestWithParam<RuntimeKind> {
@@ -47,7 +47,9 @@ class RuntimeContractTest : public testing::TestWithParam<RuntimeKind> {
   Simulation simulation_{1};
   SimulatedMachine& machine_ = simulation_.AddMachine("127.0.0.1");
   std::unique_ptr<UringRuntime> uring_ =
-      GetParam() == RuntimeKind::kUring ? UringRuntime::Create().value() : nullptr;
+      GetParam() == RuntimeKind::kSimulated
+          ? nullptr
+          : UringRuntime::Create(0s, GetParam() == RuntimeKind::kSendThreads ? 2 : 0).value();
 };
 
 inline const auto kAllRuntimes = testing::Values(RuntimeKind::kUring, RuntimeKind::kSimulated);
