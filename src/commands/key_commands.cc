@@ -95,9 +95,11 @@ Task<Status> HandleCopy(CommandContext& context) {
   const bool is_copied = info && (replaces || !transaction.Find(destination));
   context.reply.WriteInteger(is_copied);
   if (!is_copied) co_return {};
-  if (info->collection.value != 0) co_return co_await CopyIndexedCollection(context, *info);
+  if (info->collection.value != 0 && !info->IsPagedString()) {
+    co_return co_await CopyIndexedCollection(context, *info);
+  }
   CO_ASSIGN_OR_RETURN(const std::string_view value, co_await ReadValue(transaction, source));
-  transaction.Put(destination, *info, value);
+  transaction.Put(destination, {.type = info->type, .expiry = info->expiry}, value);
   co_return {};
 }
 

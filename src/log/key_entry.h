@@ -8,13 +8,21 @@
 
 namespace pinkv {
 
+// An anchor has always expired. Active expiry deletes it as soon as no transaction has locked it.
+inline constexpr UnixMillis kAnchorExpiry = 1;
+
 struct KeyInfo {
   ValueType type = ValueType::kString;
   UnixMillis expiry = kNoExpiry;
-  CollectionId collection;  // Zero for a string or an inline collection.
+  CollectionId collection;  // Zero unless the members or pages are in the range index.
 
   // An anchor is an internal key that keeps a collection live while a transaction builds it.
-  bool IsAnchor() const { return type == ValueType::kString && collection != CollectionId{}; }
+  bool IsAnchor() const {
+    return type == ValueType::kString && collection != CollectionId{} && expiry == kAnchorExpiry;
+  }
+  bool IsPagedString() const {
+    return type == ValueType::kString && collection != CollectionId{} && !IsAnchor();
+  }
 };
 
 // Names an open value segment within one KeyIndex.

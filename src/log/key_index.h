@@ -51,6 +51,9 @@ class KeyIndex {
   // The record that is current when the task starts, in one disk read. It points into `storage`.
   Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage);
 
+  // Held while a value of more than 1 MiB is read.
+  Semaphore& large_read_mutex() { return large_read_mutex_; }
+
   using KeyVisitor = std::function<void(SlotId, const KeyDigest&, const KeyInfo&)>;
   // Visits about `count` keys of `slot` whose digest.words[0] is at least `cursor`, and returns the
   // next cursor, or nullopt at the end. A cursor is valid on every copy and across table growth.

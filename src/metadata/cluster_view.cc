@@ -89,6 +89,19 @@ class ViewPublisher {
 
 }  // namespace
 
+bool ClusterView::SupportsFormatLevel(uint32_t format_level) const {
+  const auto is_supported_by = [&](const Member& member) {
+    const auto node = nodes.find(member.node);
+    return node != nodes.end() && node->second.record.format_level >= format_level;
+  };
+  for (const auto& [name, node] : nodes) {
+    if (!node.record.is_retired && node.record.format_level < format_level) return false;
+  }
+  return !nodes.empty() && std::ranges::all_of(shards, [&](const auto& shard) {
+    return std::ranges::all_of(shard.second.record.members, is_supported_by);
+  });
+}
+
 void ClusterView::ApplyChanges(std::span<const MetadataEntry> entries) {
   bool routes_changed = false;
   for (const MetadataEntry& entry : entries) {

@@ -35,6 +35,9 @@ struct ClusterView {
     return cluster && std::ranges::count(cluster->removed_shards, shard) > 0;
   }
 
+  // True if every node that has a copy, or may get one, has at least `format_level`.
+  bool SupportsFormatLevel(uint32_t format_level) const;
+
   // Applies writes and deletions in order. A value that cannot be decoded is logged and skipped.
   void ApplyChanges(std::span<const MetadataEntry> entries);
   // Call it after modifying `routes` directly.

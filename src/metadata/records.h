@@ -28,6 +28,10 @@ struct ClusterRecord {
   uint32_t recovery_count = 0;
 };
 
+// A data format is written only once every node has the level that introduced it.
+inline constexpr uint32_t kPagedStringFormatLevel = 2;
+inline constexpr uint32_t kFormatLevel = kPagedStringFormatLevel;
+
 struct NodeRecord {
   std::string name;
   Endpoint seed_endpoint;
@@ -36,6 +40,7 @@ struct NodeRecord {
   // Another node sets these two, and the node itself clears them. See placement/liveness.h.
   bool is_down = false;
   bool is_lost = false;
+  uint32_t format_level = 1;  // The kFormatLevel of the node's build.
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -55,6 +55,8 @@ Task<> ClearOwnDownFlags(Runtime& runtime, MetadataStore& metadata, ClusterViewC
     }
     Versioned<NodeRecord> self = nodes.at(node_name);
     self.record.is_down = self.record.is_lost = false;
+    // An older build drops this field when it sets the flags.
+    self.record.format_level = kFormatLevel;
     (void)co_await SwapRecord(metadata, self.record, self.revision);
     co_await runtime.Sleep(kRetryDelay);
   }

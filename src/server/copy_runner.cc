@@ -39,6 +39,13 @@ Task<> ResignAtShutdown(NodeLoop& loop, ServedCopy& copy) {
   }
 }
 
+Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
+  while (!loop.cluster.view()->SupportsFormatLevel(kPagedStringFormatLevel)) {
+    co_await loop.cluster.changed().Wait();
+  }
+  store.EnablePagedStrings(loop.node.options.max_unpaged_string_bytes);
+}
+
 // The ports open after recovery, so that a caller is refused instead of waiting in the backlog.
 Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
   Runtime& runtime = loop.runtime;
@@ -75,6 +82,7 @@ Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
   ClientContext client_context = loop.MakeClientContext(identity.client_port, &copy);
   TaskScope scope(runtime);
   scope.Spawn(ResignAtShutdown(loop, copy));
+  scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
   scope.Spawn(ScrubCopy(context, *replicator, node.options.scrub_interval));
   scope.Spawn(ServeClients(client_context, *client_listener));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,

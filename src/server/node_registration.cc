@@ -19,6 +19,7 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluste
   const NodeFacts& facts = loop.node.facts;
   NodeRecord record{.name = facts.name, .seed_endpoint = facts.seed_endpoint, .zone = facts.zone};
   CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchRecordOr(*loop.metadata, record));
+  record.format_level = kFormatLevel;
   record.is_retired = stored.record.is_retired;
   if (stored.revision != 0 && stored.record == record) co_return stored.revision;
   if (stored.record.seed_endpoint != record.seed_endpoint) {

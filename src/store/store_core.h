@@ -68,6 +68,7 @@ struct StoreCore {
   std::optional<Error> failure;
   bool is_writing = false;
   LogAddress commit_address;
+  uint64_t max_unpaged_string_bytes = UINT64_MAX;
 
   // The shard as of `applied`.
   LogPosition applied;

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "store/paged_string.h"
+
 namespace pinkv {
 
 constexpr size_t kSpillBytes = 32 * kKiB;
 // The range index has no notification for the end of an overload.
 constexpr Duration kSpillPollInterval = 1ms;
-// An anchor has always expired. Active expiry deletes it as soon as no transaction has locked it.
-constexpr UnixMillis kAnchorExpiry = 1;
 
 void LowerTimeLimit(TransactionEntry& entry, UnixMillis expiry) {
   if (entry.time_limit && expiry > entry.now) {
@@ -115,6 +115,11 @@ std::optional<KeyInfo> Transaction::Find(const Key& key) {
 Task<Result<std::string_view>> Transaction::ReadValue(const Key& key) {
   if (const std::optional<std::string_view> value = ReadCachedValue(key)) co_return *value;
   CO_RETURN_IF_ERROR(CheckSize());
+  if (const KeyInfo info = FindState(key.digest).value_or(KeyInfo{}); info.IsPagedString()) {
+    CO_ASSIGN_OR_RETURN(PagedString string, co_await PagedString::Open(*this, info.collection));
+    CO_ASSIGN_OR_RETURN(read_storage_, co_await string.Read(0, string.size()));
+    co_return TrackRead(key, read_storage_.view());
+  }
   CO_ASSIGN_OR_RETURN(const PutRecord record,
                       co_await store_.core_.keys->Read(entry_.slot, key.digest, read_storage_));
   if (record.key != key.name) {
@@ -128,7 +133,10 @@ Task<Result<std::string_view>> Transaction::ReadValue(const Key& key) {
 std::optional<std::string_view> Transaction::ReadCachedValue(const Key& key) {
   if (entry_.is_aborted || IsTooLarge()) return std::nullopt;
   const std::optional<PutRecord> record = FindCachedRecord(key.digest);
-  if (!record || record->key != key.name) return std::nullopt;
+  if (!record || record->key != key.name ||
+      KeyInfo{record->type, record->expiry, record->collection}.IsPagedString()) {
+    return std::nullopt;
+  }
   return TrackRead(key, record->value);
 }
 

@@ -79,8 +79,8 @@ class Transaction {
   // ---- Keys. An expired key is absent.
 
   std::optional<KeyInfo> Find(const Key& key);
-  // The inline value of an existing key. Valid until the transaction next suspends or writes; it
-  // may be passed to Put.
+  // The string or inline collection of an existing key. Valid until the transaction next suspends
+  // or writes; it may be passed to Put.
   Task<Result<std::string_view>> ReadValue(const Key& key);
   // The same without a coroutine; nullopt if ReadValue would read the disk or fail.
   std::optional<std::string_view> ReadCachedValue(const Key& key);
@@ -89,6 +89,10 @@ class Transaction {
   // Both require an existing key.
   void SetExpiry(const Key& key, UnixMillis expiry);
   void Delete(const Key& key);
+
+  // An edit that leaves a longer string converts it to a PagedString.
+  uint64_t max_unpaged_string_bytes() const { return store_.core_.max_unpaged_string_bytes; }
+  Semaphore& large_read_mutex() { return store_.core_.keys->large_read_mutex(); }
 
   // ---- Collections in the range index
 

@@ -85,6 +85,7 @@ inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
     "store.checkpoint_begun",
     "store.checkpoint_flushed",
     "store.manifest_published",
+    "store.string_paged",
     "store.writing_manifest",
     "transfer.file_resumed",
     "transfer.file_reused",

@@ -27,6 +27,7 @@ ClusterOptions DrawClusterOptions(SeededRandom& random) {
       .repair_delay = random.DrawOneOf<Duration>({1s, 3s, 10min, 10min, 10min, 10min}),
       .primary_spread_delay = random.DrawOneOf<Duration>({1s, 10min, 10min}),
       .segment_size_bytes = random.DrawOneOf({64 * kKiB, 128 * kKiB, 256 * kKiB}),
+      .max_unpaged_string_bytes = 32,
       .max_transfer_bytes_per_second = random.DrawOneOf<uint64_t>({0, 0, 100 * kKiB, kMiB})};
   options.disk.max_latency = random.DrawOneOf<Duration>({100us, 400us, 2ms, 8ms});
   options.network = {.max_latency = random.DrawOneOf<Duration>({60us, 250us, 1ms, 5ms}),

@@ -25,7 +25,7 @@ MetadataEntry MakeEntry(const Record& record, Revision revision) {
 TEST(RecordCodecTest, PreservesEveryField) {
   const SlotSet slots = SlotSet({0}, {9}) | SlotSet(SlotId{16383});
   ExpectRoundTrip(ClusterRecord{UINT64_MAX, "seed", 3, 2, 4, {{5}}, 6});
-  ExpectRoundTrip(NodeRecord{"n1", {"host", 7000}, "zone", true, true, true});
+  ExpectRoundTrip(NodeRecord{"n1", {"host", 7000}, "zone", true, true, true, 7});
   ExpectRoundTrip(ShardRecord{
       {1}, slots, {2}, {UINT64_MAX - 1}, {{{7}, "n1", "host", 10, 11, true}}, {3}, {4}});
   ExpectRoundTrip(PlacementRecord{{1}, {"a", "b"}, PrimaryRequest{"b", {5}}});
@@ -50,6 +50,20 @@ TEST(RecordCodecTest, PreservesEveryField) {
                                   {{{10}, {11}, slots, 12, {13}}},
                                   {{{14}, "d", "e", 15, true}},
                                   {16}});
+}
+
+TEST(FormatLevelTest, RequiresEveryNodeThatMayHoldACopy) {
+  ClusterView view;
+  EXPECT_FALSE(view.SupportsFormatLevel(2));
+  view.nodes["new"].record.format_level = 2;
+  EXPECT_TRUE(view.SupportsFormatLevel(2));
+  view.nodes["old"].record =
+      DecodeRecord<NodeRecord>("/pinkv/nodes/old", R"({"version":1,"name":"old"})").value();
+  EXPECT_FALSE(view.SupportsFormatLevel(2));
+  view.nodes["old"].record.is_retired = true;
+  EXPECT_TRUE(view.SupportsFormatLevel(2));
+  view.shards[ShardId{0}].record.members.push_back({.node = "old"});
+  EXPECT_FALSE(view.SupportsFormatLevel(2));
 }
 
 TEST(RecordCodecTest, ChecksTheVersionTheKeyAndTheContent) {
