@@ -3,7 +3,8 @@
 import time
 from collections.abc import Iterator
 
-from benchmarks.comparison import STRING_FLAGS, format_samples
+from benchmarks.comparison import STRING_FLAGS, UNPIPELINED, format_samples
+from benchmarks.iops_cap import measure_iops_cap
 from benchmarks.options import MIB
 from benchmarks.systems import Environment, System, start_system
 from harness import JsonObject
@@ -15,6 +16,7 @@ OVERWRITE_COUNT = 5
 # The segment size keeps its ratio to the data, as in bench/moving-shard.
 SMALL_NODE_FLAGS = ("--memory=192MiB", "--segment-size=4MiB")
 OVERLOAD_MEMORY_MIB = 512
+SCALING_LOADS = {"unpipelined": UNPIPELINED, "pipelined-16": "--value-size=16", "pipelined": ""}
 
 
 def _get_primary_status(system: System) -> JsonObject:
@@ -63,14 +65,18 @@ def measure_cold_ranks(environment: Environment, specification: str) -> Iterator
 
 
 def measure_scaling(environment: Environment, specification: str) -> Iterator[str]:
+    """A peer has a process per shard, so it shows how far the machine itself scales."""
     for loop_count in (1, 2, 4, 8):
         node_flags = [f"--memory={256 * loop_count}MiB", "--segment-size=16MiB"]
-        flags = [*STRING_FLAGS.split(), f"--keys={100_000 * loop_count}", "--threads=8"]
+        # With skewed keys, the shard of the hottest key would limit the closed loop.
+        flags = [*STRING_FLAGS.split(), f"--keys={20_000 * loop_count}", "--zipf=0"]
+        flags.append(f"--threads={loop_count + (loop_count + 1) // 2}")
         with start_system(environment, specification, node_flags, loop_count) as system:
-            system.preload(flags)
-            system.measure_load(*flags)
-            samples = [system.measure_load(*flags)]
-            yield f"{loop_count} loops {format_samples(samples)}"
+            for name, load_flags in SCALING_LOADS.items():
+                all_flags = [*flags, *load_flags.split(), f"--key-prefix={name}"]
+                (system.directory / "model").unlink(missing_ok=True)
+                _, *samples = (system.measure_load(*all_flags) for _ in range(4))
+                yield f"{name}, {loop_count} loops {format_samples(samples)}"
 
 
 def measure_overload(environment: Environment, specification: str) -> Iterator[str]:
@@ -94,4 +100,5 @@ RESOURCE_TARGETS = {
     "cold-rank": measure_cold_ranks,
     "scaling": measure_scaling,
     "overload": measure_overload,
+    "iops-cap": measure_iops_cap,
 }
