@@ -33,16 +33,19 @@ class RequestPipeline {
       if (IsYieldDue() && !socket.input().empty()) co_await YieldToOtherTasks();
       const bool is_restricted = !session_.access.is_authenticated();
       batch_.SetRestricted(is_restricted);
+      batch_.SwapStorage(port_.request_storage);
       const size_t size = batch_.Parse(socket.input(), port_.commands, port_.FindStore());
       if (size > 0 || batch_.rejection()) {
         socket.Consume(size);
         AddWork(std::max<size_t>(batch_.requests().size(), 1) + size / kKiB);
         co_await ExecuteBatch();
+        batch_.SwapStorage(port_.request_storage);
         if (is_restricted && !session_.access.is_authenticated() &&
             !session_.access.CountUnauthenticatedRequest())
           break;
         continue;
       }
+      batch_.SwapStorage(port_.request_storage);
       const bool is_large_request = socket.input().size() > kMaxUnchargedBytes;
       if (!is_large_request) input_reservation_.Resize(0);
       if (!co_await (is_restricted      ? ReceiveBeforeLoginDeadline()
@@ -66,6 +69,9 @@ class RequestPipeline {
     ReplyQueue& replies = session_.replies;
     Store* store = session_.access.is_authenticated() ? port_.FindStore() : nullptr;
     if (const auto lookups = batch_.requests().lookups(); store != nullptr && lookups.size() > 1) {
+      for (const KeyLookup& lookup : lookups) {
+        __builtin_prefetch(&port_.context.copy->slot_write_counts[lookup.slot.value]);
+      }
       std::vector<KeyLookup> uncached = store->PrefetchKeys(lookups);
       if (uncached.size() > 1) co_await store->LoadValues(std::move(uncached));
     }

@@ -42,6 +42,8 @@ struct ClientPort {
   // The work of all connections since the port last yielded, and the number of those yields.
   size_t work_since_yield = 0;
   uint64_t yield_count = 0;
+  // Lent to the running connection, so that all of them parse into the same cache lines.
+  RequestList request_storage;
 };
 
 // The commands between MULTI and EXEC.

@@ -79,6 +79,9 @@ class RequestBatch {
   // lifts the restriction for the next.
   void SetRestricted(bool is_restricted);
 
+  // Invalidates requests().
+  void SwapStorage(RequestList& storage) { std::swap(requests_, storage); }
+
   const RequestList& requests() const { return requests_; }
   // Follows requests().
   const std::optional<Rejection>& rejection() const { return rejection_; }

@@ -9,6 +9,7 @@ constexpr size_t kMinRingSize = 64;
 constexpr size_t kBucketsPerNode = 2;
 constexpr size_t kMaxSpareBufferCount = 32;
 constexpr size_t kMaxSpareBufferBytes = 256 * kKiB;
+constexpr ptrdiff_t kPrefetchedRecordBytes = 8 * kCacheLineBytes;
 
 }  // namespace
 
@@ -31,10 +32,13 @@ void Overlay::AddWrites(SlotId slot, const WriteSet& writes) {
   PendingBatch& batch = batches_.back();
   const LogAddress address = batch.GetEnd();
   batch.records.append(writes.records());
+  // The next transaction continues here, in memory that was last used a commit ago.
+  PrefetchMemory(batch.records.data() + batch.records.size(), 0, kPrefetchedRecordBytes);
   batch.key_record_count += writes.key_writes().size();
   for (const KeyWrite& write : writes.key_writes()) {
     if (end_sequence_ - first_sequence_ == ring_.size()) GrowRing();
     Node& node = ring_[GetRingIndex(end_sequence_)];
+    PrefetchMemory(&node, 2 * kCacheLineBytes, 4 * kCacheLineBytes);
     node = {
         .digest = write.digest, .slot = slot, .entry = {.info = write.info, .end = batch.GetEnd()}};
     const Node* previous = LinkNode(end_sequence_++);
