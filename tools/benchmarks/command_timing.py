@@ -23,6 +23,9 @@ COMMANDS = (
     "GETRANGE {k}string 8 15",
     "SETRANGE {k}string 8 patch",
     "STRLEN {k}string",
+    # Reads the string after SETRANGE has converted a large one to pages.
+    "GETEX {k}string",
+    "APPEND {k}string x",
     "INCR {k}counter",
     "EXISTS {k}hash",
     "EXPIRE {k}hash 100000",
