@@ -69,3 +69,25 @@ def test_throttled_sync_spans_ten_checkpoints_on_its_first_attempt(start_cluster
     gates = [*move.evaluate_sync_gates(), evaluate_error_gate([load.stop_load()])]
     assert [gate for gate in gates if not gate.holds] == []
     cluster.run_admin_command("verify")
+
+
+def test_paged_string_survives_migration_and_restart(start_cluster):
+    cluster = start_cluster(send_threads=2)
+    client = cluster.create_client()
+    expected = bytearray(random.Random(1).randbytes(16 << 20))
+    client.execute_command("SET", "string", bytes(expected))
+    for index in range(100):
+        patch = generate_member(index) * 20
+        expected += patch
+        assert client.execute_command("APPEND", "string", patch) == len(expected)
+        offset = index * 160_001
+        expected[offset : offset + len(patch)] = patch
+        assert client.execute_command("SETRANGE", "string", offset, patch) == len(expected)
+    slot = compute_slot("string")
+    source = cluster.find_shard(slot)
+    assert cluster.get_primary(source)["end_address"] < 3 * len(expected)
+    cluster.migrate_slots(slot, 1 - source)
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    assert cluster.create_client().execute_command("GET", "string") == expected
+    cluster.run_admin_command("verify")
