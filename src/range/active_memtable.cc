@@ -81,6 +81,7 @@ std::unique_ptr<Memtable> ActiveMemtable::Rotate() {
     return nullptr;
   }
   UndoStagedRecords();
+  memtable_->CompleteWrites();
   std::unique_ptr<Memtable> committed = std::move(memtable_);
   committed_count_ = 0;
   for (const auto& [collection, queue] : std::exchange(queues_, {})) {

@@ -39,7 +39,7 @@ class ActiveMemtable {
   size_t staged_count() const { return staged_count_; }
 
   // Null until the first write.
-  const Memtable* memtable() const { return memtable_.get(); }
+  Memtable* memtable() const { return memtable_.get(); }
   size_t GetMemoryBytes() const { return memtable_ ? memtable_->GetMemoryBytes() : 0; }
 
  private:

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "base/checksum.h"
+#include "base/memory_block.h"
 #include "range/key_encoding.h"
 
 namespace pinkv::range {
@@ -29,20 +30,37 @@ bool Block::Verify(std::string_view bytes, uint64_t checksum_seed, Ordering orde
   return true;
 }
 
-size_t Block::FindLowerBound(std::string_view key) const {
+size_t Block::FindLowerBound(std::string_view key, EntryRange likely) const {
+  const size_t index = Bisect(key, likely);
+  if (index == likely.begin) return Bisect(key, {0, index});
+  return index == likely.end ? Bisect(key, {index, count_}) : index;
+}
+
+void Block::Prefetch(EntryRange range) const {
+  const auto prefetch_elements = [&](const char* array, size_t element_size) {
+    PrefetchMemory(
+        array + range.begin * element_size, 0,
+        static_cast<ptrdiff_t>((range.end - range.begin) * element_size) + kCacheLineBytes);
+  };
+  prefetch_elements(data_ + data_size_, sizeof(DirectoryEntry));
+  prefetch_elements(data_, std::min(data_size_, kTargetBlockBytes) / count_);
+}
+
+size_t Block::Bisect(std::string_view key, EntryRange range) const {
+  if (range.begin == range.end) return range.begin;
   const uint64_t word = LoadKeyWord(key, 0);
-  size_t low = 0;
-  for (size_t high = count_; low < high;) {
-    const size_t middle = (low + high) / 2;
-    const std::string_view candidate = GetKey(middle);
+  const auto is_below = [&](size_t index) {
+    const std::string_view candidate = GetKey(index);
     const uint64_t candidate_word = LoadKeyWord(candidate, 0);
-    if (candidate_word != word ? candidate_word < word : candidate < key) {
-      low = middle + 1;
-    } else {
-      high = middle;
-    }
+    if (candidate_word != word) [[likely]]
+      return candidate_word < word;
+    return candidate < key;
+  };
+  size_t low = range.begin;
+  for (size_t count = range.end - range.begin; count > 1; count -= count / 2) {
+    low += static_cast<size_t>(is_below(low + count / 2 - 1)) * (count / 2);
   }
-  return low;
+  return low + static_cast<size_t>(is_below(low));
 }
 
 void BlockBuilder::Add(const Entry& entry) {

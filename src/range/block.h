@@ -18,14 +18,23 @@ struct BlockWeights {
   int16_t maximum = 0;
 };
 
+// The entries [begin, end) of a block.
+struct EntryRange {
+  size_t begin = 0;
+  size_t end = 0;
+};
+
 // A view of an encoded block.
 class Block {
  public:
   Block() = default;
   // Requires bytes that BlockBuilder produced or Verify accepted.
   explicit Block(std::string_view bytes)
+      : Block(bytes, LoadFixed<uint16_t>(bytes.end() - kTrailerBytes)) {}
+  // Reads no memory.
+  Block(std::string_view bytes, size_t count)
       : data_(bytes.data()),
-        count_(LoadFixed<uint16_t>(bytes.end() - kTrailerBytes)),
+        count_(count),
         data_size_(bytes.size() - kTrailerBytes - count_ * sizeof(DirectoryEntry)) {}
 
   // Checks the checksum and the structure.
@@ -44,7 +53,10 @@ class Block {
   }
 
   // The index of the first key that is not below `key`.
-  size_t FindLowerBound(std::string_view key) const;
+  size_t FindLowerBound(std::string_view key) const { return Bisect(key, {0, count_}); }
+  // The same. It reads only the entries of `likely` if the result lies inside that range.
+  size_t FindLowerBound(std::string_view key, EntryRange likely) const;
+  void Prefetch(EntryRange range) const;
 
  private:
   friend class BlockBuilder;
@@ -58,6 +70,7 @@ class Block {
   // A key size byte with this value is followed by the size in 4 bytes.
   static constexpr uint8_t kLongKeyMarker = 255;
 
+  size_t Bisect(std::string_view key, EntryRange range) const;
   DirectoryEntry GetDirectoryEntry(size_t index) const {
     return LoadFixed<DirectoryEntry>(data_ + data_size_ + index * sizeof(DirectoryEntry));
   }

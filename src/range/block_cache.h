@@ -26,11 +26,10 @@ class BlockCache {
     ~Handle() { Evict(); }
 
     bool is_cached() const { return header_ != nullptr; }
-    // Marks the block as recently used. Requires is_cached().
-    const char* AccessBytes() const {
-      header_->is_referenced = true;
-      return header_->bytes();
-    }
+    // These three require is_cached().
+    const char* GetBytes() const { return header_->bytes(); }
+    void MarkReferenced() const { header_->is_referenced = true; }
+    void PrefetchHeader() const { __builtin_prefetch(&header_->is_referenced); }
     // A pinned block stays cached, even beyond the capacity. Both require is_cached().
     void Pin() { ++header_->pin_count; }
     void Unpin() { --header_->pin_count; }

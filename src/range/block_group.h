@@ -13,11 +13,20 @@
 namespace pinkv::range {
 
 struct BlockInfo {
+  // `bytes` are verified.
+  void AddToCache(BlockCache& cache, std::string_view bytes) const {
+    entry_count = Block(bytes).count();
+    cache.Insert(cached, bytes);
+  }
+  // Requires cached.is_cached().
+  Block GetCachedBlock() const { return {{cached.GetBytes(), size}, entry_count}; }
+
   uint32_t separator_end = 0;  // In BlockGroup::separators.
   uint32_t offset = 0;         // From the start of the group.
   uint32_t size = 0;
   int32_t weight_before = 0;  // Of the group's earlier blocks.
   BlockWeights weights;
+  mutable uint16_t entry_count = 0;  // Known once the block is cached.
   mutable BlockCache::Handle cached;
 };
 

@@ -7,9 +7,16 @@ namespace pinkv::range {
 std::optional<Block> BlockLoader::Fetch(const RunSlice& /*slice*/, BlockPosition position) {
   const BlockInfo& info = position.info();
   if (info.cached.is_cached()) {
-    const char* bytes = info.cached.AccessBytes();
-    PrefetchMemory(bytes, 0, std::min<ptrdiff_t>(info.size, kTargetBlockBytes));
-    return Block({bytes, info.size});
+    PrefetchMemory(info.cached.GetBytes(), 0, std::min<ptrdiff_t>(info.size, kTargetBlockBytes));
+  }
+  return FetchForSearch(position);
+}
+
+std::optional<Block> BlockLoader::FetchForSearch(BlockPosition position) {
+  const BlockInfo& info = position.info();
+  if (info.cached.is_cached()) {
+    info.cached.MarkReferenced();
+    return info.GetCachedBlock();
   }
   missing_.push_back({position.group().shared_from_this(), *position.extent, position.block_index});
   return std::nullopt;
@@ -62,7 +69,7 @@ Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t rea
     const BlockInfo& info = group.blocks[index];
     const std::string_view bytes = buffer.view().substr(info.offset - offset, info.size);
     CO_RETURN_IF_ERROR(VerifyBlock({&position.extent, index}, bytes));
-    cache_.Insert(info.cached, bytes);
+    info.AddToCache(cache_, bytes);
     if (index != position.block_index) continue;
     info.cached.Pin();
     pinned_.push_back(position);

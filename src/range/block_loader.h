@@ -21,6 +21,8 @@ class BlockLoader final : public BlockSource {
   ~BlockLoader() override { UnpinBlocks(); }
 
   std::optional<Block> Fetch(const RunSlice& slice, BlockPosition position) override;
+  // Fetch without loading the whole block into the CPU cache.
+  std::optional<Block> FetchForSearch(BlockPosition position);
 
   bool has_missing_blocks() const { return !missing_.empty(); }
   // Reads the missing blocks in parallel, each with up to `read_ahead_bytes` of the blocks that

@@ -1,7 +1,5 @@
 #include "range/counted_tree.h"
 
-#include <numeric>
-
 #include "base/check.h"
 
 namespace pinkv::range {
@@ -11,6 +9,7 @@ namespace {
 constexpr size_t kFanout = 32;
 constexpr size_t kHalfFanout = kFanout / 2;
 constexpr size_t kMaxInnerLevels = 16;
+constexpr uint64_t kUnusedWord = UINT64_MAX;
 
 template <typename T>
 using NodeArray = std::array<T, kFanout>;
@@ -31,9 +30,19 @@ void CopyUpperHalf(const NodeArray<T>& source, NodeArray<T>& destination) {
   std::copy(source.begin() + kHalfFanout, source.end(), destination.begin());
 }
 
+// The fixed length lets the compiler vectorize the loop without a branch.
 template <typename T>
 int32_t SumFirst(const NodeArray<T>& weights, size_t count) {
-  return std::accumulate(weights.begin(), weights.begin() + count, int32_t{0});
+  T sum = 0;
+  for (T index = 0; index < T{kFanout}; ++index) {
+    sum += weights[index] & -static_cast<T>(index < static_cast<T>(count));
+  }
+  return sum;
+}
+
+template <typename T>
+void PrefetchObject(const T& object) {
+  PrefetchMemory(&object, 0, sizeof(T) + kCacheLineBytes - 1);
 }
 
 }  // namespace
@@ -49,65 +58,92 @@ struct CountedTree::Payload {
 };
 
 struct CountedTree::Item {
-  std::array<uint64_t, 3> prefix;  // The space index and the first 20 bytes of the key.
+  std::array<uint64_t, 2> suffix;
   Payload* payload;
 
-  uint32_t space() const { return prefix[0] >> 32; }
-};
-
-struct CountedTree::Probe {
-  Probe(uint32_t space, std::string_view key)
-      : prefix{uint64_t{space} << 32 | LoadKeyWord(key, 0) >> 32, LoadKeyWord(key, 4),
-               LoadKeyWord(key, 12)},
-        key(key) {}
-
-  std::strong_ordering CompareTo(const Item& item) const {
-    for (size_t index = 0; index < prefix.size(); ++index) {
-      if (prefix[index] != item.prefix[index]) return prefix[index] <=> item.prefix[index];
-    }
-    return key <=> item.payload->key();
+  // Requires that both have the same word.
+  std::strong_ordering CompareTo(const Probe& probe) const {
+    if (suffix[0] != probe.suffix[0]) return suffix[0] <=> probe.suffix[0];
+    if (suffix[1] != probe.suffix[1]) return suffix[1] <=> probe.suffix[1];
+    return payload->key() <=> probe.key;
   }
-
-  std::array<uint64_t, 3> prefix;
-  std::string_view key;
 };
 
+CountedTree::Probe::Probe(uint32_t space, std::string_view key)
+    : word(uint64_t{space} << 32 | LoadKeyWord(key, 0) >> 32),
+      suffix{LoadKeyWord(key, 4), LoadKeyWord(key, 12)},
+      key(key) {}
+
+// In an inner node, element i is the lower bound of child i, and element 0 is unused.
 struct CountedTree::Node {
-  size_t count = 0;
-  // In an inner node, items[i] is the lower bound of child i, and items[0] is unused.
-  NodeArray<Item> items;
+  struct SearchResult {
+    size_t index;  // Of the first element that is not below the probe.
+    bool is_equal;
+  };
 
-  template <typename Predicate>
-  size_t FindPartitionPoint(size_t first_index, Predicate is_low) const {
-    return std::partition_point(items.begin() + first_index, items.begin() + count, is_low) -
-           items.begin();
-  }
+  Node() { words.fill(kUnusedWord); }
 
-  // FindPartitionPoint for a predicate that compares with `probe`. Counting first words has no
-  // unpredictable branch and no dependent load, and usually leaves at most one item to compare.
-  template <typename Predicate>
-  [[gnu::always_inline]] size_t Search(size_t first_index, const Probe& probe,
-                                       Predicate is_low) const {
-    size_t low = first_index;
-    for (size_t index = first_index; index < count; ++index) {
-      low += static_cast<size_t>(items[index].prefix[0] < probe.prefix[0]);
+  uint32_t GetSpace(size_t index) const { return words[index] >> 32; }
+
+  size_t CountWordsBelow(uint64_t word) const {
+    size_t index = 0;
+    for (size_t step = kHalfFanout; step > 0; step /= 2) {
+      index += static_cast<size_t>(words[index + step - 1] < word) * step;
     }
-    if (low == count || !is_low(items[low])) return low;
-    return FindPartitionPoint(low + 1, is_low);
+    return index;
   }
+
+  // Usually reads at most one item.
+  [[gnu::always_inline]] SearchResult Search(size_t first_index, const Probe& probe) const {
+    size_t low = std::max(first_index, CountWordsBelow(probe.word));
+    if (words[low] != probe.word) return {low, false};
+    for (size_t high = CountWordsBelow(probe.word + 1); low < high;) {
+      const size_t middle = (low + high) / 2;
+      const std::strong_ordering order = items[middle].CompareTo(probe);
+      if (order == 0) return {middle, true};
+      if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return {low, false};
+  }
+
+  // Prefetches the payload of the first element with `word`. Returns false if there is none.
+  bool PrefetchPayload(uint64_t word) const {
+    const size_t index = CountWordsBelow(word);
+    if (words[index] == word) __builtin_prefetch(items[index].payload);
+    return words[index] == word;
+  }
+
+  void InsertElement(size_t index, uint64_t word, const Item& item) {
+    InsertAt(words, count, index, word);
+    InsertAt(items, count++, index, item);
+  }
+  void EraseElement(size_t index) {
+    EraseAt(words, count, index);
+    EraseAt(items, count, index);
+    words[--count] = kUnusedWord;
+  }
+  void MoveUpperHalf(Node& destination) {
+    CopyUpperHalf(words, destination.words);
+    CopyUpperHalf(items, destination.items);
+    std::fill(words.begin() + kHalfFanout, words.end(), kUnusedWord);
+    count = destination.count = kHalfFanout;
+  }
+
+  uint32_t count = 0;
+  uint32_t split_batch_number = 0;
+  NodeArray<uint64_t> words;  // Padded with kUnusedWord.
+  NodeArray<Item> items;
 };
 
 struct CountedTree::Leaf : Node {
-  NodeArray<int16_t> weights;
+  NodeArray<int16_t> weights{};
   Leaf* previous = nullptr;
   Leaf* next = nullptr;
 
-  size_t FindLowerBound(const Probe& probe) const {
-    return Search(0, probe, [&](const Item& item) { return probe.CompareTo(item) > 0; });
-  }
-  bool HasKeyAt(size_t index, const Probe& probe) const {
-    return index < count && probe.CompareTo(items[index]) == 0;
-  }
   void PrefetchForScan() const {
     for (size_t index = 0; index < count; ++index) __builtin_prefetch(items[index].payload);
     if (next != nullptr) PrefetchMemory(next, 0, sizeof(Leaf));
@@ -119,7 +155,12 @@ struct CountedTree::Leaf : Node {
 
 struct CountedTree::Inner : Node {
   NodeArray<Node*> children;
-  NodeArray<int32_t> weights;
+  NodeArray<int32_t> weights{};
+
+  size_t FindChild(const Probe& probe) const {
+    const auto [index, is_equal] = Search(1, probe);
+    return is_equal ? index : index - 1;
+  }
 };
 
 struct CountedTree::Path {
@@ -128,12 +169,14 @@ struct CountedTree::Path {
     size_t child_index;
   };
 
-  std::array<Step, kMaxInnerLevels> steps;
+  void AddStep(Inner* inner, size_t child_index) { steps[length++] = {inner, child_index}; }
+
   size_t length = 0;
+  std::array<Step, kMaxInnerLevels> steps;
 };
 
 bool CountedTree::Cursor::IsValid() const {
-  return leaf_ != nullptr && leaf_->items[index_].space() == space_;
+  return leaf_ != nullptr && leaf_->GetSpace(index_) == space_;
 }
 
 Entry CountedTree::Cursor::GetEntry() const { return leaf_->GetEntry(index_); }
@@ -156,44 +199,121 @@ CountedTree::CountedTree() : root_(new (arena_.Allocate(sizeof(Leaf))) Leaf) {}
 
 template <typename Visitor>
 CountedTree::Leaf* CountedTree::Descend(const Probe& probe, Visitor visit) const {
-  const auto is_low = [&](const Item& item) { return probe.CompareTo(item) >= 0; };
   Node* node = root_;
   for (size_t level = inner_level_count_; level > 0; --level) {
     auto* inner = static_cast<Inner*>(node);
-    const size_t child_index = inner->Search(1, probe, is_low) - 1;
+    if (level == 1) PrefetchObject(inner->children);
+    const size_t child_index = inner->FindChild(probe);
     node = inner->children[child_index];
-    if (level <= 2) PrefetchMemory(node, 0, level == 1 ? sizeof(Leaf) : sizeof(Inner));
+    if (level == 2) PrefetchObject(node->words);
+    if (level == 1) PrefetchObject(*static_cast<Leaf*>(node));
     visit(inner, child_index);
   }
   return static_cast<Leaf*>(node);
 }
 
-void CountedTree::Update(uint32_t space, std::string_view key, int weight_delta,
-                         std::optional<std::string_view> value) {
-  const Probe probe(space, key);
-  Path path;
-  Leaf* leaf = Descend(probe, [&](Inner* inner, size_t child_index) {
-    inner->weights[child_index] += weight_delta;
-    path.steps[path.length++] = {inner, child_index};
-  });
-  const size_t index = leaf->FindLowerBound(probe);
-  if (!leaf->HasKeyAt(index, probe)) {
-    if (weight_delta == 0 && !value) return;
-    const Item item{probe.prefix, CreatePayload(key, value.value_or(""))};
-    return InsertItem(path, leaf, index, item, weight_delta);
+template <typename Probes, typename Visitor>
+BatchVector<CountedTree::Node*> CountedTree::DescendTogether(const Probes& probes,
+                                                             Visitor visit) const {
+  BatchVector<Node*> nodes(probes.size(), root_);
+  for (size_t level = inner_level_count_; level > 0; --level) {
+    for (size_t index = 0; index < probes.size(); ++index) {
+      auto* inner = static_cast<Inner*>(nodes[index]);
+      const size_t child_index = inner->FindChild(probes[index]);
+      Node* child = nodes[index] = inner->children[child_index];
+      if (level == 1) {
+        PrefetchObject(inner->weights);
+        PrefetchObject(*static_cast<Leaf*>(child));
+      } else if (level == 2) {
+        PrefetchObject(child->words);
+        PrefetchObject(static_cast<Inner*>(child)->children);
+      }
+      visit(index, inner, child_index);
+    }
   }
-  const int weight = leaf->weights[index] + weight_delta;
+  return nodes;
+}
+
+void CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
+                              std::optional<std::string_view> value) {
+  Payload* payload = CreatePayload(key, value.value_or(""));
+  queued_updates_.push_back({Probe(space, key), payload, weight_delta, value.has_value()});
+  queued_updates_.back().key = payload->key();
+  if (queued_updates_.size() == kMaxBatchKeyCount) CompleteUpdates();
+}
+
+void CountedTree::CompleteUpdates() {
+  if (queued_updates_.empty()) return;
+  ++batch_number_;
+  std::array<Path, kMaxBatchKeyCount> paths;
+  const BatchVector<Node*> leaves =
+      DescendTogether(queued_updates_, [&](size_t index, Inner* inner, size_t child_index) {
+        paths[index].AddStep(inner, child_index);
+      });
+  for (size_t index = 0; index < leaves.size(); ++index)
+    leaves[index]->PrefetchPayload(queued_updates_[index].word);
+  for (size_t index = 0; index < leaves.size(); ++index) {
+    const QueuedUpdate& update = queued_updates_[index];
+    Path& path = paths[index];
+    Node* leaf = leaves[index];
+    if (!IsPathCurrent(path, leaf)) {
+      path.length = 0;
+      leaf = Descend(update,
+                     [&](Inner* inner, size_t child_index) { path.AddStep(inner, child_index); });
+    }
+    ApplyUpdate(update, path, static_cast<Leaf*>(leaf));
+  }
+  queued_updates_.clear();
+}
+
+void CountedTree::CompleteUpdatesOf(uint32_t space, std::string_view key) {
+  const uint64_t word = Probe(space, key).word;
+  if (std::ranges::count(queued_updates_, word, &Probe::word) > 0) CompleteUpdates();
+}
+
+bool CountedTree::IsPathCurrent(const Path& path, const Node* leaf) const {
+  if (path.length != inner_level_count_) return false;
+  const Node* node = root_;
+  for (const auto& [inner, child_index] : std::span(path.steps).first(path.length)) {
+    if (inner != node || child_index >= inner->count) return false;
+    node = inner->children[child_index];
+  }
+  return node == leaf && leaf->split_batch_number != batch_number_;
+}
+
+void CountedTree::ApplyUpdate(const QueuedUpdate& update, Path& path, Leaf* leaf) {
+  for (const auto& [inner, child_index] : std::span(path.steps).first(path.length)) {
+    inner->weights[child_index] += update.weight_delta;
+  }
+  const auto [index, is_present] = leaf->Search(0, update);
+  const int weight = (is_present ? leaf->weights[index] : 0) + update.weight_delta;
   has_invalid_weight_ |= weight < -1 || weight > 1;
-  if (weight == 0 && !value) return EraseItem(path, leaf, index);
+  if (weight == 0 && !update.has_value) {
+    if (is_present) EraseItem(path, leaf, index);
+    return FreePayload(update.payload);
+  }
+  if (!is_present) return InsertItem(path, leaf, index, update);
   leaf->weights[index] = static_cast<int16_t>(weight);
-  ReplaceValue(leaf->items[index], value.value_or(""));
+  FreePayload(std::exchange(leaf->items[index].payload, update.payload));
+}
+
+BatchVector<std::string_view> CountedTree::PrefetchKeys(
+    uint32_t space, const BatchVector<std::string_view>& keys) const {
+  BatchVector<Probe> probes;
+  for (const std::string_view key : keys) probes.emplace_back(space, key);
+  const BatchVector<Node*> leaves = DescendTogether(probes, [](size_t, Inner*, size_t) {});
+  BatchVector<std::string_view> absent_keys;
+  for (size_t index = 0; index < leaves.size(); ++index) {
+    if (!leaves[index]->PrefetchPayload(probes[index].word)) absent_keys.push_back(keys[index]);
+  }
+  return absent_keys;
 }
 
 std::optional<Entry> CountedTree::Find(uint32_t space, std::string_view key) const {
   const Probe probe(space, key);
   const Leaf* leaf = Descend(probe, [](Inner*, size_t) {});
-  const size_t index = leaf->FindLowerBound(probe);
-  if (!leaf->HasKeyAt(index, probe)) return std::nullopt;
+  const auto [index, is_present] = leaf->Search(0, probe);
+  if (!is_present) return std::nullopt;
   return leaf->GetEntry(index);
 }
 
@@ -203,7 +323,7 @@ int64_t CountedTree::SumWeightsBelow(uint32_t space, std::string_view key) const
   const Leaf* leaf = Descend(probe, [&](Inner* inner, size_t child_index) {
     sum += SumFirst(inner->weights, child_index);
   });
-  return sum + SumFirst(leaf->weights, leaf->FindLowerBound(probe));
+  return sum + SumFirst(leaf->weights, leaf->Search(0, probe).index);
 }
 
 CountedTree::Cursor CountedTree::Seek(uint32_t space, std::optional<std::string_view> boundary,
@@ -213,20 +333,25 @@ CountedTree::Cursor CountedTree::Seek(uint32_t space, std::optional<std::string_
   Cursor cursor;
   cursor.space_ = space;
   cursor.leaf_ = Descend(probe, [](Inner*, size_t) {});
-  cursor.index_ = cursor.leaf_->FindLowerBound(probe);
+  cursor.index_ = cursor.leaf_->Search(0, probe).index;
   if (is_descending || cursor.index_ == cursor.leaf_->count) cursor.Advance(direction);
   return cursor;
 }
 
 void CountedTree::Bisect(uint32_t space, absl::FunctionRef<bool(std::string_view)> is_low) const {
-  const auto is_item_low = [&](const Item& item) {
-    return item.space() == space ? is_low(item.payload->key()) : item.space() < space;
-  };
   const Node* node = root_;
+  const auto find_partition_point = [&](size_t first_index) {
+    const Item* items = node->items.data();
+    const auto is_item_low = [&](const Item& item) {
+      const uint32_t item_space = node->GetSpace(&item - items);
+      return item_space == space ? is_low(item.payload->key()) : item_space < space;
+    };
+    return std::partition_point(items + first_index, items + node->count, is_item_low) - items;
+  };
   for (size_t level = inner_level_count_; level > 0; --level) {
-    node = static_cast<const Inner*>(node)->children[node->FindPartitionPoint(1, is_item_low) - 1];
+    node = static_cast<const Inner*>(node)->children[find_partition_point(1) - 1];
   }
-  node->FindPartitionPoint(0, is_item_low);
+  find_partition_point(0);
 }
 
 CountedTree::Payload* CountedTree::CreatePayload(std::string_view key, std::string_view value) {
@@ -240,29 +365,19 @@ void CountedTree::FreePayload(Payload* payload) {
   arena_.Free(payload, sizeof(Payload) + payload->key_size + payload->value_size);
 }
 
-void CountedTree::ReplaceValue(Item& item, std::string_view value) {
-  Payload* payload = item.payload;
-  if (payload->value_size == value.size()) {
-    std::copy(value.begin(), value.end(), payload->bytes() + payload->key_size);
-    return;
-  }
-  item.payload = CreatePayload(payload->key(), value);
-  FreePayload(payload);
-}
-
-void CountedTree::InsertItem(Path& path, Leaf* leaf, size_t index, const Item& item, int weight) {
-  InsertAt(leaf->items, leaf->count, index, item);
-  InsertAt(leaf->weights, leaf->count, index, static_cast<int16_t>(weight));
-  if (++leaf->count < kFanout) return;
+void CountedTree::InsertItem(Path& path, Leaf* leaf, size_t index, const QueuedUpdate& update) {
+  InsertAt(leaf->weights, leaf->count, index, static_cast<int16_t>(update.weight_delta));
+  leaf->InsertElement(index, update.word, {update.suffix, update.payload});
+  if (leaf->count < kFanout) return;
 
   auto* right = new (arena_.Allocate(sizeof(Leaf))) Leaf;
-  CopyUpperHalf(leaf->items, right->items);
+  leaf->MoveUpperHalf(*right);
   CopyUpperHalf(leaf->weights, right->weights);
-  leaf->count = right->count = kHalfFanout;
+  leaf->split_batch_number = right->split_batch_number = batch_number_;
   right->previous = leaf;
   right->next = std::exchange(leaf->next, right);
   if (right->next != nullptr) right->next->previous = right;
-  const Item separator{right->items[0].prefix, CreatePayload(right->items[0].payload->key(), "")};
+  const Item separator{right->items[0].suffix, CreatePayload(right->items[0].payload->key(), "")};
   InsertSibling(path, separator, right, SumFirst(leaf->weights, kHalfFanout),
                 SumFirst(right->weights, kHalfFanout));
 }
@@ -272,32 +387,30 @@ void CountedTree::InsertSibling(Path& path, const Item& separator, Node* right, 
   if (path.length == 0) {
     PINKV_CHECK(inner_level_count_ < kMaxInnerLevels);
     auto* root = new (arena_.Allocate(sizeof(Inner))) Inner;
-    root->count = 1;
+    root->InsertElement(0, 0, {});
     root->children[0] = std::exchange(root_, root);
     ++inner_level_count_;
     path.steps[path.length++] = {root, 0};
   }
   const auto [parent, left_index] = path.steps[--path.length];
   parent->weights[left_index] = left_weight;
-  InsertAt(parent->items, parent->count, left_index + 1, separator);
   InsertAt(parent->children, parent->count, left_index + 1, right);
   InsertAt(parent->weights, parent->count, left_index + 1, right_weight);
-  if (++parent->count < kFanout) return;
+  parent->InsertElement(left_index + 1, right->words[0], separator);
+  if (parent->count < kFanout) return;
 
   auto* sibling = new (arena_.Allocate(sizeof(Inner))) Inner;
-  CopyUpperHalf(parent->items, sibling->items);
+  parent->MoveUpperHalf(*sibling);
   CopyUpperHalf(parent->children, sibling->children);
   CopyUpperHalf(parent->weights, sibling->weights);
-  parent->count = sibling->count = kHalfFanout;
   InsertSibling(path, sibling->items[0], sibling, SumFirst(parent->weights, kHalfFanout),
                 SumFirst(sibling->weights, kHalfFanout));
 }
 
 void CountedTree::EraseItem(Path& path, Leaf* leaf, size_t index) {
   FreePayload(leaf->items[index].payload);
-  EraseAt(leaf->items, leaf->count, index);
   EraseAt(leaf->weights, leaf->count, index);
-  --leaf->count;
+  leaf->EraseElement(index);
   if (leaf->count > 0 || leaf == root_) return;
 
   if (leaf->previous != nullptr) leaf->previous->next = leaf->next;
@@ -317,10 +430,9 @@ void CountedTree::EraseChild(Path& path) {
     return EraseChild(path);
   }
   FreePayload(parent->items[std::max<size_t>(index, 1)].payload);
-  EraseAt(parent->items, parent->count, index);
   EraseAt(parent->children, parent->count, index);
   EraseAt(parent->weights, parent->count, index);
-  --parent->count;
+  parent->EraseElement(index);
 }
 
 }  // namespace pinkv::range

@@ -1,5 +1,8 @@
 // A B+-tree of weighted entries with prefix sums, ordered by (space index, key).
 //
+// Updates are queued and then descend together, so that their cache misses overlap. A query
+// requires that the updates on which it depends are complete.
+//
 // Invariants:
 //   - An inner node stores the total weight of each child.
 //   - Only the root may be empty. Nodes are removed when empty and are never rebalanced.
@@ -7,18 +10,26 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <boost/container/static_vector.hpp>
+
 #include <optional>
+#include <span>
 
 #include "range/arena.h"
 #include "range/entry.h"
 
 namespace pinkv::range {
 
+// The most keys whose searches are interleaved.
+inline constexpr size_t kMaxBatchKeyCount = 48;
+template <typename T>
+using BatchVector = boost::container::static_vector<T, kMaxBatchKeyCount>;
+
 class CountedTree {
   struct Leaf;
 
  public:
-  // A position within one space. Update invalidates it.
+  // A position within one space. An update invalidates it.
   class Cursor {
    public:
     bool IsValid() const;
@@ -38,11 +49,18 @@ class CountedTree {
 
   // Adds `weight_delta` to the key's weight and replaces its value. An entry with weight 0 and no
   // `value` is removed.
-  void Update(uint32_t space, std::string_view key, int weight_delta,
-              std::optional<std::string_view> value);
-  // True once an Update has taken a weight outside [-1, 1].
+  void QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
+                   std::optional<std::string_view> value);
+  void CompleteUpdates();
+  // Enough for Find(space, key).
+  void CompleteUpdatesOf(uint32_t space, std::string_view key);
+  // True once a completed update has taken a weight outside [-1, 1].
   bool has_invalid_weight() const { return has_invalid_weight_; }
 
+  // Loads what searches for `keys` read into the CPU cache. Returns those that are absent, with
+  // rare omissions.
+  BatchVector<std::string_view> PrefetchKeys(uint32_t space,
+                                             const BatchVector<std::string_view>& keys) const;
   std::optional<Entry> Find(uint32_t space, std::string_view key) const;
   // Includes all lower spaces.
   int64_t SumWeightsBelow(uint32_t space, std::string_view key) const;
@@ -58,19 +76,37 @@ class CountedTree {
  private:
   struct Payload;
   struct Item;
-  struct Probe;
   struct Node;
   struct Inner;
   struct Path;
 
+  struct Probe {
+    Probe(uint32_t space, std::string_view key);
+
+    uint64_t word;                   // The space index and the first 4 bytes of the key.
+    std::array<uint64_t, 2> suffix;  // The next 16 bytes.
+    std::string_view key;
+  };
+  struct QueuedUpdate : Probe {
+    Payload* payload;  // Owns the key.
+    int weight_delta;
+    bool has_value;
+  };
+
   // Calls visit(inner, child_index) at each level above the returned leaf.
   template <typename Visitor>
   Leaf* Descend(const Probe& probe, Visitor visit) const;
+  // The same for several probes, one level at a time: visit(probe_index, inner, child_index).
+  template <typename Probes, typename Visitor>
+  BatchVector<Node*> DescendTogether(const Probes& probes, Visitor visit) const;
+  // Whether `path` still leads to `leaf`, and the leaf has lost no key range in this batch.
+  bool IsPathCurrent(const Path& path, const Node* leaf) const;
+  void ApplyUpdate(const QueuedUpdate& update, Path& path, Leaf* leaf);
   Payload* CreatePayload(std::string_view key, std::string_view value);
   void FreePayload(Payload* payload);
-  void ReplaceValue(Item& item, std::string_view value);
-  void InsertItem(Path& path, Leaf* leaf, size_t index, const Item& item, int weight);
+  void InsertItem(Path& path, Leaf* leaf, size_t index, const QueuedUpdate& update);
   // Adds `right`, which took `right_weight` from the node that `path` leads to, after that node.
+  // `separator` belongs to the first word of `right`.
   void InsertSibling(Path& path, const Item& separator, Node* right, int32_t left_weight,
                      int32_t right_weight);
   void EraseItem(Path& path, Leaf* leaf, size_t index);
@@ -80,6 +116,8 @@ class CountedTree {
   Node* root_;
   bool has_invalid_weight_ = false;
   size_t inner_level_count_ = 0;
+  uint32_t batch_number_ = 0;
+  BatchVector<QueuedUpdate> queued_updates_;
 };
 
 }  // namespace pinkv::range

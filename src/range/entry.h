@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <bit>
 #include <compare>
+#include <string>
 #include <string_view>
 
 #include "base/encoding.h"
@@ -50,6 +51,13 @@ struct Entry {
   std::string_view key;
   std::string_view value;
   int weight = 0;
+};
+
+// Any key, live or not, and the number of live keys below it. A scan can start there without a
+// seek.
+struct RankedKey {
+  std::string key;
+  uint64_t rank = 0;
 };
 
 // Bytes [offset, offset + 8) of `key` as a big-endian integer, padded with zeros.

@@ -12,8 +12,8 @@ int ComputeWeight(bool existed, bool exists) { return int{exists} - int{existed}
 void Memtable::Write(const FieldRecord& record) {
   const int weight = ComputeWeight(record.existed, record.value.has_value());
   const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  tree_.Update(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(), weight,
-               record.value);
+  tree_.QueueUpdate(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(), weight,
+                    record.value);
 }
 
 void Memtable::Write(const ScoreRecord& record) {
@@ -22,20 +22,30 @@ void Memtable::Write(const ScoreRecord& record) {
   const uint32_t score_space = collection.GetSpace(Ordering::kByScore);
   std::optional<std::string_view> value;
   if (record.old_score) {
-    tree_.Update(score_space, ScoreKey(*record.old_score, record.member).view(), -1, std::nullopt);
+    tree_.QueueUpdate(score_space, ScoreKey(*record.old_score, record.member).view(), -1,
+                      std::nullopt);
   }
   if (record.new_score) {
-    tree_.Update(score_space, ScoreKey(*record.new_score, record.member).view(), 1, std::nullopt);
+    tree_.QueueUpdate(score_space, ScoreKey(*record.new_score, record.member).view(), 1,
+                      std::nullopt);
     value = ViewScoreBytes(*record.new_score);
   }
-  tree_.Update(collection.GetSpace(Ordering::kByField), FieldKey(record.member).view(), weight,
-               value);
+  tree_.QueueUpdate(collection.GetSpace(Ordering::kByField), FieldKey(record.member).view(), weight,
+                    value);
 }
 
-std::optional<std::string_view> Memtable::FindReplacedValue(const FieldRecord& record) const {
+void Memtable::CompleteWritesOf(CollectionKey collection, std::string_view field_key) {
+  const auto slice = FindSlice({collection, Ordering::kByField});
+  if (slice) tree_.CompleteUpdatesOf(slice->space, field_key);
+}
+
+std::optional<std::string_view> Memtable::FindReplacedValue(const FieldRecord& record) {
+  if (!record.existed) return std::nullopt;
   const auto slice = FindSlice({{record.slot, record.collection}, Ordering::kByField});
-  if (!record.existed || !slice) return std::nullopt;
-  const std::optional<Entry> entry = tree_.Find(slice->space, FieldKey(record.field).view());
+  if (!slice) return std::nullopt;
+  const FieldKey key(record.field);
+  tree_.CompleteUpdatesOf(slice->space, key.view());
+  const std::optional<Entry> entry = tree_.Find(slice->space, key.view());
   return entry ? std::optional(entry->value) : std::nullopt;
 }
 
@@ -43,8 +53,8 @@ void Memtable::UndoWrite(const FieldRecord& record,
                          std::optional<std::string_view> replaced_value) {
   const int weight = -ComputeWeight(record.existed, record.value.has_value());
   const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  tree_.Update(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(), weight,
-               replaced_value);
+  tree_.QueueUpdate(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(), weight,
+                    replaced_value);
 }
 
 void Memtable::UndoWrite(ScoreRecord record) {

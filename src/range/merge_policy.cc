@@ -6,6 +6,7 @@
 namespace pinkv::range {
 namespace {
 
+constexpr int64_t kMemoryBytesPerMember = 4;
 constexpr size_t kMaxConcurrentMerges = 4;
 // A run is rewritten once its dead bytes exceed its live bytes divided by this.
 constexpr uint64_t kLiveToDeadRatio = 4;
@@ -32,14 +33,24 @@ size_t CountMerges(std::span<const RunSummary> runs) {
   return merge_count;
 }
 
+// Each run takes about 150 bytes of memory per collection, which matters if they are small.
+size_t ChooseRunCount(std::span<const RunSummary> runs) {
+  int64_t excess_bytes = 0;
+  for (const RunSummary& run : runs) {
+    excess_bytes +=
+        static_cast<int64_t>(run.memory_bytes) - kMemoryBytesPerMember * run.member_count;
+  }
+  return excess_bytes > 0 ? kTargetRunCount - 1 : kTargetRunCount;
+}
+
 // Takes the two newest runs, and each older one that is at most one level above their sum. The
-// level ratio is the one with which kTargetRunCount levels span the newest run to the total size.
+// level ratio is the one with which ChooseRunCount levels span the newest run to the total size.
 std::optional<MergePlan> PlanNewestMerge(std::span<const RunSummary> runs) {
   if (CountIdleRuns(runs.last(2)) < 2) return std::nullopt;
   const double level_ratio =
       std::pow(static_cast<double>(SumLiveBytes(runs)) /
                    static_cast<double>(std::max<uint64_t>(runs.back().live_bytes, 1)),
-               1.0 / kTargetRunCount);
+               1.0 / static_cast<double>(ChooseRunCount(runs)));
   size_t first = runs.size() - 2;
   while (first > 0 && runs[first - 1].merge_id == 0 &&
          static_cast<double>(runs[first - 1].live_bytes) <=
@@ -55,7 +66,7 @@ std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_
   const size_t merge_count = CountMerges(runs);
   if (merge_count >= kMaxConcurrentMerges) return std::nullopt;
   if (needs_full_merge && merge_count == 0 && runs.size() > 1) return MergePlan{0, runs.size()};
-  if (CountIdleRuns(runs) + merge_count > kTargetRunCount) {
+  if (CountIdleRuns(runs) + merge_count > ChooseRunCount(runs)) {
     if (const std::optional<MergePlan> plan = PlanNewestMerge(runs)) return plan;
   }
   // One merge stays available for new runs.

@@ -15,6 +15,8 @@ struct RunSummary {
   uint64_t live_bytes = 0;
   uint64_t dead_bytes = 0;  // Dropped sections and deleted collections.
   uint64_t merge_id = 0;    // Nonzero while the run is an input of that merge.
+  uint64_t memory_bytes = 0;
+  int64_t member_count = 0;
 };
 
 // The runs [first_index, end_index).

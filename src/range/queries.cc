@@ -1,6 +1,7 @@
 #include "range/queries.h"
 
 #include "range/bloom_filter.h"
+#include "range/key_encoding.h"
 
 namespace pinkv::range {
 namespace {
@@ -19,7 +20,7 @@ class RankEstimate {
  public:
   // `lower_space_weight` is the result of SumLowerSpaces.
   RankEstimate(const Slices& slices, int64_t lower_space_weight, std::string_view key)
-      : slices_(slices), key_(key), known_weight_(-lower_space_weight) {
+      : key_(key), known_weight_(-lower_space_weight) {
     // The memtable searches overlap the prefetches that FindBlock starts.
     for (const RunSlice& slice : slices.runs) positions_.push_back(slice.FindBlock(key));
     for (const MemtableSlice& slice : slices.memtables) {
@@ -33,10 +34,13 @@ class RankEstimate {
   }
 
   int64_t ComputeRank(BlockLoader& blocks) const {
+    absl::InlinedVector<EntryRange, 8> likely_entries;
+    for (const BlockPosition& position : positions_)
+      likely_entries.push_back(position.PrefetchLikelyEntries(key_));
     int64_t rank = known_weight_;
     for (size_t index = 0; index < positions_.size(); ++index) {
-      if (const std::optional<Block> block = blocks.Fetch(slices_.runs[index], positions_[index])) {
-        rank += block->SumWeightsBefore(block->FindLowerBound(key_));
+      if (const std::optional<Block> block = blocks.FetchForSearch(positions_[index])) {
+        rank += block->SumWeightsBefore(block->FindLowerBound(key_, likely_entries[index]));
       }
     }
     return rank;
@@ -48,7 +52,6 @@ class RankEstimate {
   }
 
  private:
-  const Slices& slices_;
   std::string_view key_;
   absl::InlinedVector<BlockPosition, 8> positions_;
   int64_t known_weight_ = 0;
@@ -83,13 +86,12 @@ std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, Colle
   for (const RunSlice& slice : slices.runs) {
     PrefetchFilterLine(extents.emplace_back(&slice.FindExtent(key))->group->filter, hash);
   }
-  for (size_t run_index = 0; run_index < extents.size(); ++run_index) {
-    const RunSlice& slice = slices.runs[run_index];
-    const Extent& extent = *extents[run_index];
-    if (!MayContain(extent.group->filter, hash)) continue;
-    const std::optional<Block> block = blocks.Fetch(slice, RunSlice::FindBlock(extent, key));
+  for (const Extent* extent : extents) {
+    if (!MayContain(extent->group->filter, hash)) continue;
+    const BlockPosition position = RunSlice::FindBlock(*extent, key);
+    const std::optional<Block> block = blocks.FetchForSearch(position);
     if (!block) break;
-    const size_t index = block->FindLowerBound(key);
+    const size_t index = block->FindLowerBound(key, position.PrefetchLikelyEntries(key));
     if (index == block->count()) continue;
     if (const Entry entry = block->GetEntry(index); entry.key == key) return entry;
   }
@@ -98,6 +100,26 @@ std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, Colle
 
 int64_t CountKeysBelow(const Slices& slices, BlockLoader& blocks, std::string_view key) {
   return RankEstimate(slices, SumLowerSpaces(slices), key).ComputeRank(blocks);
+}
+
+std::optional<RankedKey> InterpolateFieldKey(const Slices& slices, BlockLoader& blocks,
+                                             int64_t rank) {
+  // Each step reduces the distance to about its square root.
+  constexpr int kMaxStepCount = 6;
+  constexpr int64_t kMaxDistance = 32;
+  const double hashes_per_key = 0x1p32 / static_cast<double>(slices.GetTotalWeight());
+  double hash = 0;
+  int64_t key_rank = 0;
+  for (int step = 0; step < kMaxStepCount; ++step) {
+    const int64_t distance = rank - kMaxDistance / 2 - key_rank;
+    hash = std::clamp<double>(hash + hashes_per_key * static_cast<double>(distance), 0, UINT32_MAX);
+    const FieldKey key(static_cast<uint32_t>(hash));
+    key_rank = CountKeysBelow(slices, blocks, key.view());
+    if (blocks.has_missing_blocks()) break;
+    if (key_rank <= rank && rank - key_rank <= kMaxDistance)
+      return RankedKey{std::string(key.view()), static_cast<uint64_t>(key_rank)};
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string_view> FindKeyAtRank(const Slices& slices, BlockLoader& blocks,

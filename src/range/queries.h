@@ -17,6 +17,10 @@ std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, Colle
 
 int64_t CountKeysBelow(const Slices& slices, BlockLoader& blocks, std::string_view key);
 
+// A key at or shortly before the live field with `rank`, unless the hashes are far from uniform.
+std::optional<RankedKey> InterpolateFieldKey(const Slices& slices, BlockLoader& blocks,
+                                             int64_t rank);
+
 // The live key that has `rank` live keys below it. The cost does not depend on the number of
 // cancelled entries.
 std::optional<std::string_view> FindKeyAtRank(const Slices& slices, BlockLoader& blocks,

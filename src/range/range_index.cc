@@ -97,7 +97,7 @@ void RangeIndex::ImportSlots(const SlotSet& slots, const RangeImport& import) {
 }
 
 void RangeIndex::Freeze() {
-  flush_queue_.Add(active_.Rotate());
+  RotateMemtable();
   flush_queue_.BeginSnapshot();
   checkpoint_files_.clear();
 }
@@ -168,14 +168,23 @@ RangeStatistics RangeIndex::GetStatistics() const {
           .has_background_work = flush_queue_.size() > 0 || runs_.is_merging()};
 }
 
+bool RangeIndex::CheckConsistency(const range::Memtable* memtable) {
+  if (memtable == nullptr || !memtable->is_inconsistent()) return true;
+  context_.report_failure(
+      {ErrorCode::kCorruption, "a member record's old state is not the member's current state"});
+  return false;
+}
+
+void RangeIndex::RotateMemtable() {
+  std::unique_ptr<range::Memtable> memtable = active_.Rotate();
+  CheckConsistency(memtable.get());
+  flush_queue_.Add(std::move(memtable));
+}
+
 void RangeIndex::RotateMemtableIfFull() {
-  if (const range::Memtable* memtable = active_.memtable();
-      memtable && memtable->is_inconsistent()) {
-    return context_.report_failure(
-        {ErrorCode::kCorruption, "a member record's old state is not the member's current state"});
-  }
+  if (!CheckConsistency(active_.memtable())) return;
   if (active_.GetMemoryBytes() >= memtable_limit_bytes_ && active_.IsRotationCheap()) {
-    flush_queue_.Add(active_.Rotate());
+    RotateMemtable();
   }
 }
 
@@ -197,7 +206,7 @@ void RangeIndex::RecordWastedWork(uint64_t entry_count) {
   wasted_work_ += entry_count;
   if (wasted_work_ < kFixedMergeWork + runs_.GetDiskBytes() / kMergedBytesPerWorkUnit) return;
   wasted_work_ = 0;
-  if (active_.IsRotationCheap()) flush_queue_.Add(active_.Rotate());
+  if (active_.IsRotationCheap()) RotateMemtable();
   flush_queue_.RequestFullMerge();
 }
 

@@ -24,6 +24,10 @@
 
 namespace pinkv {
 
+namespace range {
+class BlockLoader;
+}  // namespace range
+
 // Another shard's files with their block indexes and filters in memory. Cheap to copy.
 struct RangeImport {
   std::vector<range::RunRef> runs;
@@ -41,6 +45,13 @@ struct RangeStatistics {
   bool has_background_work = false;
 };
 
+// A member that is about to be looked up.
+struct MemberLookup {
+  std::string_view member;
+  bool reads_rank = false;
+};
+using MemberLookups = range::BatchVector<MemberLookup>;
+
 class RangeIndex {
  public:
   // Whether a committed key refers to the collection. Merges discard the other collections.
@@ -49,10 +60,15 @@ class RangeIndex {
   // other collections.
   using FieldVisitor = absl::FunctionRef<bool(std::string_view field, std::string_view value)>;
   using ScoreVisitor = absl::FunctionRef<bool(std::string_view member, double score)>;
+  // Results of rank queries on the present content. One that precedes a scan's start saves a seek.
+  using ScanHints = std::span<const range::RankedKey>;
 
   // `files` are the kRangeRun files of a checkpoint.
   static Task<Result<std::unique_ptr<RangeIndex>>> Open(StorageContext& context, FileSet files,
                                                         LivenessCheck is_live);
+
+  // Overlaps the CPU cache misses of the queries that follow. Reads no disk.
+  void PrefetchMembers(CollectionKey collection, const MemberLookups& lookups);
 
   // Reads no disk and never suspends.
   Task<Result<uint64_t>> CountMembers(CollectionKey collection);
@@ -64,7 +80,7 @@ class RangeIndex {
   Task<Result<uint64_t>> CountFieldsBelow(CollectionKey collection, uint32_t hash);
   // Visits fields in (HashField, field) order, starting at ascending rank `rank`.
   Task<Status> ScanFields(CollectionKey collection, uint64_t rank, Direction direction,
-                          FieldVisitor visit);
+                          FieldVisitor visit, ScanHints hints = {});
 
   // Sorted sets.
   Task<Result<std::optional<double>>> GetScore(CollectionKey collection, std::string_view member);
@@ -73,7 +89,7 @@ class RangeIndex {
                                           std::string_view member);
   // Visits members in (score, member) order, starting at ascending rank `rank`.
   Task<Status> ScanScores(CollectionKey collection, uint64_t rank, Direction direction,
-                          ScoreVisitor visit);
+                          ScoreVisitor visit, ScanHints hints = {});
 
   // Uncommitted records, on the primary. A collection's records commit in staging order.
   void Stage(const FieldRecord& record);
@@ -111,12 +127,21 @@ class RangeIndex {
  private:
   RangeIndex(StorageContext& context, LivenessCheck is_live);
 
-  range::Slices GetSlices(const range::KeySpace& space) const;
-  // Repeats attempt(slices, blocks) until it misses no block.
+  // The active memtable's tree may lack the latest writes.
+  range::Slices ListSlices(const range::KeySpace& space) const;
+  // ListSlices with every write.
+  range::Slices GetSlices(const range::KeySpace& space);
+  // ListSlices with every write to `key`.
+  range::Slices GetSlicesForField(CollectionKey collection, const range::FieldKey& key);
+  // Repeats attempt(blocks) until it misses no block.
   template <typename T, typename Attempt>
-  Task<Result<T>> RunQuery(range::KeySpace space, Attempt attempt);
+  Task<Result<T>> RunQuery(Attempt attempt);
   template <typename Visitor>
-  Task<Status> Scan(range::KeySpace space, uint64_t rank, Direction direction, Visitor visit);
+  Task<Status> Scan(range::KeySpace space, uint64_t rank, Direction direction, ScanHints hints,
+                    Visitor visit);
+  // Returns false, after stopping the copy, if `memtable` has contradictory records.
+  bool CheckConsistency(const range::Memtable* memtable);
+  void RotateMemtable();
   void RotateMemtableIfFull();
   void DivideCacheBudget();
   // Moves the cache capacity toward its target, by a bounded number of evictions.

@@ -1,6 +1,7 @@
 // The query methods of RangeIndex. A query that hits the cache creates one coroutine frame.
 #include "range/range_index.h"
 #include "range/scanner.h"
+#include "range/search_prefetch.h"
 
 namespace pinkv {
 
@@ -15,6 +16,9 @@ using range::Slices;
 
 namespace {
 
+// A smaller collection has too few cache misses to pay for searching it twice.
+constexpr int64_t kMinPrefetchedMemberCount = 32 * 1024;
+
 Result<std::optional<double>> DecodeScore(CollectionKey collection,
                                           const std::optional<Entry>& entry) {
   if (!entry || entry->weight < 0) return std::nullopt;
@@ -25,7 +29,7 @@ Result<std::optional<double>> DecodeScore(CollectionKey collection,
 
 }  // namespace
 
-Slices RangeIndex::GetSlices(const KeySpace& space) const {
+Slices RangeIndex::ListSlices(const KeySpace& space) const {
   Slices slices;
   if (const range::Memtable* memtable = active_.memtable()) {
     if (const auto slice = memtable->FindSlice(space)) slices.memtables.push_back(*slice);
@@ -35,18 +39,57 @@ Slices RangeIndex::GetSlices(const KeySpace& space) const {
   return slices;
 }
 
+Slices RangeIndex::GetSlices(const KeySpace& space) {
+  if (range::Memtable* memtable = active_.memtable()) memtable->CompleteWrites();
+  CheckConsistency(active_.memtable());
+  return ListSlices(space);
+}
+
+Slices RangeIndex::GetSlicesForField(CollectionKey collection, const FieldKey& key) {
+  if (range::Memtable* memtable = active_.memtable()) {
+    memtable->CompleteWritesOf(collection, key.view());
+  }
+  CheckConsistency(active_.memtable());
+  return ListSlices({collection, Ordering::kByField});
+}
+
+void RangeIndex::PrefetchMembers(CollectionKey collection, const MemberLookups& lookups) {
+  const Slices field_slices = ListSlices({collection, Ordering::kByField});
+  if (field_slices.GetTotalWeight() < kMinPrefetchedMemberCount) return;
+  range::BatchVector<FieldKey> field_keys;
+  range::BatchVector<std::string_view> keys;
+  for (const MemberLookup& lookup : lookups)
+    keys.push_back(field_keys.emplace_back(lookup.member).view());
+  PrefetchValues(field_slices, collection.id, keys);
+
+  BlockLoader blocks(context_, cache_);
+  range::BatchVector<ScoreKey> score_keys;
+  keys.clear();
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    if (!lookups[index].reads_rank) continue;
+    const std::string_view key = field_keys[index].view();
+    std::optional<Entry> entry = FindInMemtables(field_slices, key);
+    if (!entry) entry = FindInRuns(field_slices, blocks, collection.id, key);
+    if (const auto score = DecodeScore(collection, entry).value_or(std::nullopt)) {
+      keys.push_back(score_keys.emplace_back(*score, lookups[index].member).view());
+    }
+  }
+  if (!keys.empty()) PrefetchRanks(ListSlices({collection, Ordering::kByScore}), keys);
+}
+
 template <typename T, typename Attempt>
-Task<Result<T>> RangeIndex::RunQuery(KeySpace space, Attempt attempt) {
+Task<Result<T>> RangeIndex::RunQuery(Attempt attempt) {
   BlockLoader blocks(context_, cache_);
   while (true) {
-    Result<T> result = attempt(GetSlices(space), blocks);
+    Result<T> result = attempt(blocks);
     if (!blocks.has_missing_blocks()) co_return result;
     CO_RETURN_IF_ERROR(co_await blocks.LoadMissingBlocks());
   }
 }
 
 template <typename Visitor>
-Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction, Visitor visit) {
+Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction, ScanHints hints,
+                              Visitor visit) {
   const int64_t key_count = GetSlices(space).GetTotalWeight();
   if (std::cmp_greater_equal(rank, key_count)) co_return {};
   const auto visit_entry = [&](const Entry& entry) {
@@ -61,6 +104,14 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
     return is_by_score ? edges_.Find(space.collection, direction) : nullptr;
   };
   if (const auto* edge = find_edge(); edge && scanner.VisitEdge(*edge, visit_entry)) co_return {};
+
+  for (const range::RankedKey& hint : hints) scanner.ApplyHint(hint);
+  if (!is_by_score && direction == Direction::kAscending && scanner.NeedsSeek()) {
+    BlockLoader cached_blocks(context_, cache_);
+    const auto hint =
+        InterpolateFieldKey(GetSlices(space), cached_blocks, static_cast<int64_t>(rank));
+    if (hint) scanner.ApplyHint(*hint);
+  }
 
   BlockLoader blocks(context_, cache_);
   uint64_t read_ahead_bytes = 0;
@@ -89,15 +140,15 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
 }
 
 Task<Result<uint64_t>> RangeIndex::CountMembers(CollectionKey collection) {
-  co_return GetSlices({collection, Ordering::kByField}).GetTotalWeight();
+  co_return ListSlices({collection, Ordering::kByField}).GetTotalWeight();
 }
 
 Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey collection,
                                                               std::string_view field) {
   return RunQuery<std::optional<std::string>>(
-      {collection, Ordering::kByField},
-      [=](const Slices& slices, BlockLoader& blocks) -> std::optional<std::string> {
+      [=, this](BlockLoader& blocks) -> std::optional<std::string> {
         const FieldKey key(field);
+        const Slices slices = GetSlicesForField(collection, key);
         std::optional<Entry> entry = FindInMemtables(slices, key.view());
         if (!entry) entry = FindInRuns(slices, blocks, collection.id, key.view());
         if (!entry || entry->weight < 0) return std::nullopt;
@@ -106,25 +157,26 @@ Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey coll
 }
 
 Task<Result<uint64_t>> RangeIndex::CountFieldsBelow(CollectionKey collection, uint32_t hash) {
-  return RunQuery<uint64_t>({collection, Ordering::kByField},
-                            [=](const Slices& slices, BlockLoader& blocks) {
-                              return CountKeysBelow(slices, blocks, FieldKey(hash).view());
-                            });
+  return RunQuery<uint64_t>([=, this](BlockLoader& blocks) {
+    return CountKeysBelow(GetSlices({collection, Ordering::kByField}), blocks,
+                          FieldKey(hash).view());
+  });
 }
 
 Task<Status> RangeIndex::ScanFields(CollectionKey collection, uint64_t rank, Direction direction,
-                                    FieldVisitor visit) {
-  return Scan({collection, Ordering::kByField}, rank, direction, [visit](const Entry& entry) {
-    return visit(FieldKey::DecodeMember(entry.key), entry.value);
-  });
+                                    FieldVisitor visit, ScanHints hints) {
+  return Scan({collection, Ordering::kByField}, rank, direction, hints,
+              [visit](const Entry& entry) {
+                return visit(FieldKey::DecodeMember(entry.key), entry.value);
+              });
 }
 
 Task<Result<std::optional<double>>> RangeIndex::GetScore(CollectionKey collection,
                                                          std::string_view member) {
   return RunQuery<std::optional<double>>(
-      {collection, Ordering::kByField},
-      [=, this](const Slices& slices, BlockLoader& blocks) -> Result<std::optional<double>> {
+      [=, this](BlockLoader& blocks) -> Result<std::optional<double>> {
         const FieldKey key(member);
+        const Slices slices = GetSlicesForField(collection, key);
         if (const auto entry = FindInMemtables(slices, key.view())) {
           return DecodeScore(collection, entry);
         }
@@ -139,17 +191,18 @@ Task<Result<std::optional<double>>> RangeIndex::GetScore(CollectionKey collectio
 
 Task<Result<uint64_t>> RangeIndex::CountScoresBelow(CollectionKey collection, double score,
                                                     std::string_view member) {
-  return RunQuery<uint64_t>({collection, Ordering::kByScore},
-                            [=](const Slices& slices, BlockLoader& blocks) {
-                              return CountKeysBelow(slices, blocks, ScoreKey(score, member).view());
-                            });
+  return RunQuery<uint64_t>([=, this](BlockLoader& blocks) {
+    return CountKeysBelow(GetSlices({collection, Ordering::kByScore}), blocks,
+                          ScoreKey(score, member).view());
+  });
 }
 
 Task<Status> RangeIndex::ScanScores(CollectionKey collection, uint64_t rank, Direction direction,
-                                    ScoreVisitor visit) {
-  return Scan({collection, Ordering::kByScore}, rank, direction, [visit](const Entry& entry) {
-    return visit(ScoreKey::DecodeMember(entry.key), ScoreKey::DecodeScore(entry.key));
-  });
+                                    ScoreVisitor visit, ScanHints hints) {
+  return Scan({collection, Ordering::kByScore}, rank, direction, hints,
+              [visit](const Entry& entry) {
+                return visit(ScoreKey::DecodeMember(entry.key), ScoreKey::DecodeScore(entry.key));
+              });
 }
 
 }  // namespace pinkv

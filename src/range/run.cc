@@ -8,7 +8,7 @@ namespace pinkv::range {
 namespace {
 
 constexpr auto kGetSortKey = [](const auto& extent) {
-  return std::pair(extent.collection.value, extent.ordering);
+  return std::pair(extent.collection.value, Ordering{extent.ordering});
 };
 
 // Marks the sections of entry.file outside the sorted `used_slots` as dropped. Returns their size.
@@ -42,12 +42,15 @@ bool SlotRun::AddGroup(const GroupIndex& index) {
     }
     extents.push_back({.collection = stored.collection,
                        .group = &group,
-                       .weight_base = weight_before - group.blocks[first_block].weight_before,
                        .separator_word = group.separator_words[first_block],
+                       .weight_base = weight_before - group.blocks[first_block].weight_before,
                        .first_block = first_block,
                        .last_block = static_cast<uint16_t>(first_block + stored.block_count - 1),
                        .ordering = stored.ordering});
     first_block += stored.block_count;
+    if (stored.ordering == Ordering::kByField) {
+      member_count += RunSlice{.extents = extents}.GetTotalWeight() - weight_before;
+    }
   }
   disk_bytes += group.GetDataSize() + group.index_size;
   memory_bytes += group.GetMemoryBytes() + index.extents.size() * sizeof(Extent);
@@ -58,6 +61,7 @@ Run::Run(std::vector<SlotRunRef> parts) : parts_(std::move(parts)) {
   for (const SlotRunRef& part : parts_) {
     PINKV_CHECK(slots_.empty() || slots_.back() < part->slot, "slot={}", part->slot);
     slots_.push_back(part->slot);
+    member_count_ += part->member_count;
     disk_bytes_ += part->disk_bytes;
     memory_bytes_ += sizeof(SlotRun) + part->memory_bytes;
   }

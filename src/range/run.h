@@ -23,6 +23,7 @@ struct SlotRun {
   std::vector<SectionFileRef> files;  // In key order.
   uint64_t disk_bytes = 0;
   uint64_t memory_bytes = 0;
+  int64_t member_count = 0;  // Insertions minus removals.
 };
 
 class Run;
@@ -45,6 +46,7 @@ class Run {
   // The size of the sections of files() that the run no longer uses.
   uint64_t dropped_bytes() const { return dropped_bytes_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
+  int64_t member_count() const { return member_count_; }
 
  private:
   void ListFiles();
@@ -55,6 +57,7 @@ class Run {
   uint64_t disk_bytes_ = 0;
   uint64_t dropped_bytes_ = 0;
   uint64_t memory_bytes_ = 0;
+  int64_t member_count_ = 0;
 };
 
 // Returns `run` itself if it has none of `slots`.

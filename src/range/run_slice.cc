@@ -20,6 +20,26 @@ const T& FindLastLow(std::span<const T> elements, Predicate is_low) {
 
 }  // namespace
 
+EntryRange BlockPosition::PrefetchLikelyEntries(std::string_view key) const {
+  // About two standard deviations for uniformly distributed keys.
+  constexpr size_t kMargin = 12;
+  const BlockInfo& block = info();
+  if (!block.cached.is_cached()) return {};
+  EntryRange range{0, block.entry_count};
+  const uint64_t low = group().separator_words[block_index];
+  const uint64_t high =
+      block_index < extent->last_block ? group().separator_words[block_index + 1] : 0;
+  // The first block of a key space has no lower bound.
+  if (const uint64_t word = LoadKeyWord(key, 0); low != 0 && low < word && word < high) {
+    const double fraction = static_cast<double>(word - low) / static_cast<double>(high - low);
+    const auto index = static_cast<size_t>(fraction * block.entry_count);
+    range = {index - std::min(index, kMargin), std::min(index + kMargin, range.end)};
+  }
+  block.cached.PrefetchHeader();
+  block.GetCachedBlock().Prefetch(range);
+  return range;
+}
+
 int64_t RunSlice::GetTotalWeight() const {
   const BlockPosition last = GetFirstBlock(Direction::kDescending);
   return last.GetWeightBefore() + last.info().weights.total;

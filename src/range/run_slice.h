@@ -12,13 +12,14 @@ namespace pinkv::range {
 struct Extent {
   CollectionId collection;
   const BlockGroup* group = nullptr;
-  // Added to BlockInfo::weight_before, gives the key space's weight before a block in this run.
-  int64_t weight_base = 0;
   uint64_t separator_word = 0;  // Of the first block.
-  uint16_t first_block = 0;
-  uint16_t last_block = 0;
-  Ordering ordering = Ordering::kByField;
+  // Added to BlockInfo::weight_before, gives the key space's weight before a block in this run.
+  int64_t weight_base : 43 = 0;
+  uint64_t first_block : 10 = 0;
+  uint64_t last_block : 10 = 0;
+  Ordering ordering : 1 = Ordering::kByField;
 };
+static_assert(sizeof(Extent) == 32);
 
 struct BlockPosition {
   const Extent* extent = nullptr;
@@ -27,6 +28,8 @@ struct BlockPosition {
   const BlockGroup& group() const { return *extent->group; }
   const BlockInfo& info() const { return group().blocks[block_index]; }
   int64_t GetWeightBefore() const { return extent->weight_base + info().weight_before; }
+  // Interpolates where a cached block has `key`, and prefetches those entries.
+  EntryRange PrefetchLikelyEntries(std::string_view key) const;
 };
 
 // A nonempty key space of a run. The run outlives it.

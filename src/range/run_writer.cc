@@ -78,7 +78,7 @@ void RunWriter::FinishBlock() {
   previous_block_last_key_ = block.GetEntry(block.count() - 1).key;
   file_->Append(bytes);
   if (cache_.used_bytes() + 2 * bytes.size() <= cache_.capacity_bytes()) {
-    cache_.Insert(group.blocks.back().cached, bytes);
+    group.blocks.back().AddToCache(cache_, bytes);
   }
   if (group.blocks.size() == kMaxBlocksPerGroup ||
       group.GetDataSize() >= kMaxBlocksPerGroup * kTargetBlockBytes) {

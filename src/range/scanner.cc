@@ -28,11 +28,21 @@ bool Scanner::VisitEdge(const Edge& edge, Visitor visit) {
   return false;
 }
 
+void Scanner::ApplyHint(const RankedKey& hint) {
+  const auto rank = static_cast<int64_t>(hint.rank);
+  const int64_t offset = direction_ == Direction::kAscending ? rank : key_count_ - rank;
+  if (offset <= boundary_offset_ || offset > next_offset_) return;
+  boundary_ = hint.key;
+  boundary_offset_ = offset;
+}
+
+bool Scanner::NeedsSeek() const {
+  return next_offset_ - boundary_offset_ > kSeekWork || consecutive_cancelled_count_ >= kSeekWork;
+}
+
 Scanner::Outcome Scanner::RunAttempt(const Slices& slices, BlockLoader& blocks, Edge* edge,
                                      Visitor visit) {
-  const bool needs_seek =
-      next_offset_ - boundary_offset_ > kSeekWork || consecutive_cancelled_count_ >= kSeekWork;
-  if (needs_seek && !SeekByRank(slices, blocks)) {
+  if (NeedsSeek() && !SeekByRank(slices, blocks)) {
     return blocks.has_missing_blocks() ? Outcome::kInterrupted : Outcome::kInconsistent;
   }
   MergingCursor cursor(slices, blocks, direction_, boundary_);

@@ -29,6 +29,10 @@ class Scanner {
 
   // Visits the keys that `edge` holds, before the first attempt. Returns true if the scan ended.
   bool VisitEdge(const Edge& edge, Visitor visit);
+  // Starts the first attempt at `hint` if that is closer to the next key than the present start.
+  void ApplyHint(const RankedKey& hint);
+  // Whether the next attempt starts with an offset query.
+  bool NeedsSeek() const;
   // Visits keys until the scan ends, a block is missing, or it has done a step of work. Extends
   // `edge` unless that is null.
   Outcome RunAttempt(const Slices& slices, BlockLoader& blocks, Edge* edge, Visitor visit);

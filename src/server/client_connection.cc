@@ -74,6 +74,7 @@ class RequestPipeline {
       }
       std::vector<KeyLookup> uncached = store->PrefetchKeys(lookups);
       if (uncached.size() > 1) co_await store->LoadValues(std::move(uncached));
+      batch_.requests().PrefetchMembers(*store);
     }
     if (store != nullptr) store->commit_group().RecordArrival(commit_group_client_);
     for (size_t index = 0; index < batch_.requests().size(); ++index) {

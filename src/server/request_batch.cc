@@ -5,6 +5,7 @@ namespace pinkv {
 // More than the cache misses that a core can have outstanding, and small enough for the L1 cache.
 constexpr size_t kMaxBatchRequestCount = 32;
 constexpr size_t kMaxLookupCount = 128;
+constexpr size_t kMinPrefetchedSeriesLength = 3;
 constexpr size_t kMaxRetainedArgumentCount = 4096;
 constexpr RequestLimits kRestrictedLimits{
     .max_argument_count = 10, .max_bulk_bytes = 16 * kKiB, .max_request_bytes = 32 * kKiB};
@@ -31,6 +32,28 @@ Status RequestList::AddRequest(const CommandTable& table, Store* store) {
     }
   }
   return {};
+}
+
+void RequestList::PrefetchMembers(Store& store) const {
+  MemberLookups lookups;
+  const Entry* first = nullptr;
+  const auto finish_series = [&] {
+    if (lookups.size() >= kMinPrefetchedSeriesLength)
+      store.PrefetchMembers(first->slot, keys_[first->key_offset].digest, lookups);
+    lookups.clear();
+  };
+  for (const Entry& entry : entries_) {
+    const MemberAccess access = entry.command->member_access;
+    if (access.argument_index == 0) continue;
+    if (first == nullptr || keys_[first->key_offset].digest != keys_[entry.key_offset].digest ||
+        lookups.size() == lookups.capacity()) {
+      finish_series();
+      first = &entry;
+    }
+    lookups.push_back(
+        {arguments_[entry.argument_offset + access.argument_index], access.reads_rank});
+  }
+  finish_series();
 }
 
 void RequestList::Clear() {

@@ -45,6 +45,8 @@ class RequestList {
   std::span<const Key> keys() const { return keys_; }
   // The first of those keys, for prefetching.
   std::span<const KeyLookup> lookups() const { return lookups_; }
+  // Calls Store::PrefetchMembers for each series of requests for members of the same key.
+  void PrefetchMembers(Store& store) const;
 
  private:
   struct Entry {

@@ -62,6 +62,9 @@ class Store : private RetainedLog {
   // Reads those values into the cache concurrently. Takes no lock.
   Task<> LoadValues(std::vector<KeyLookup> lookups);
 
+  // PrefetchKeys for members of one key, if that is a collection in the range index.
+  void PrefetchMembers(SlotId slot, const KeyDigest& digest, const MemberLookups& lookups);
+
   // ---- Seeding
 
   // Makes an empty store the complete copy of a new shard that owns `slots`.

@@ -41,4 +41,10 @@ Task<> Store::LoadValues(std::vector<KeyLookup> lookups) {
       co_await RunConcurrently(core_.runtime, lookups.size(), kMaxConcurrentLoads, load_value);
 }
 
+void Store::PrefetchMembers(SlotId slot, const KeyDigest& digest, const MemberLookups& lookups) {
+  if (!core_.IsReadable()) return;
+  const CollectionId collection = core_.keys->Find(slot, digest).value_or(KeyInfo{}).collection;
+  if (collection != CollectionId{}) core_.ranges->PrefetchMembers({slot, collection}, lookups);
+}
+
 }  // namespace pinkv

@@ -27,7 +27,7 @@ TEST(BlockCacheTest, KeepsContentAndPinsAcrossEvictionAndResizing) {
       const size_t number = random.DrawBelow(handles.size());
       const std::string expected = MakeBlockBytes(number);
       cache.Insert(handles[number], expected);
-      ASSERT_EQ(std::string_view(handles[number].AccessBytes(), expected.size()), expected);
+      ASSERT_EQ(std::string_view(handles[number].GetBytes(), expected.size()), expected);
       if (random.DrawBool(0.1)) handles[number].EvictUnlessPinned();
       ASSERT_LE(cache.used_bytes(), capacity_bytes);
       ASSERT_TRUE(handles.back().is_cached());
@@ -42,7 +42,7 @@ TEST(BlockCacheTest, HotBlockSurvivesAScan) {
   for (size_t number = 0; number < handles.size(); ++number) {
     cache.Insert(handles[number], MakeBlockBytes(number));
     ASSERT_TRUE(handles[0].is_cached());
-    handles[0].AccessBytes();
+    handles[0].MarkReferenced();
   }
   EXPECT_FALSE(handles[1].is_cached());
 }

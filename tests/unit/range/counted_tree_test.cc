@@ -11,10 +11,12 @@ namespace {
 
 using TreeModel = std::map<std::pair<uint32_t, std::string>, int>;
 
-void VerifyProbe(const CountedTree& tree, const TreeModel& model,
-                 const TreeModel::key_type& probe) {
+void VerifyProbe(CountedTree& tree, const TreeModel& model, const TreeModel::key_type& probe) {
   const auto& [space, key] = probe;
   const auto bound = model.lower_bound(probe);
+  tree.CompleteUpdatesOf(space, key);
+  EXPECT_EQ(tree.Find(space, key).has_value(), model.contains(probe));
+  tree.CompleteUpdates();
   int64_t expected_sum = 0;
   for (auto entry = model.begin(); entry != bound; ++entry) expected_sum += entry->second;
   EXPECT_EQ(tree.SumWeightsBelow(space, key), expected_sum);
@@ -44,13 +46,13 @@ TEST(CountedTreeTest, MatchesModelWhileGrowingAndShrinkingToEmpty) {
   for (int cycle = 0; cycle < 2; ++cycle) {
     while (model.size() < 30'000) {
       const auto [entry, is_new] = model.emplace(draw_key(), random.DrawBool(0.5) ? 1 : -1);
-      if (is_new) tree.Update(entry->first.first, entry->first.second, entry->second, {});
+      if (is_new) tree.QueueUpdate(entry->first.first, entry->first.second, entry->second, {});
       if (random.DrawBelow(model.size()) < 10) VerifyProbe(tree, model, draw_key());
     }
     while (!model.empty()) {
       auto entry = model.lower_bound(draw_key());
       if (entry == model.end()) entry = model.begin();
-      tree.Update(entry->first.first, entry->first.second, -entry->second, {});
+      tree.QueueUpdate(entry->first.first, entry->first.second, -entry->second, {});
       model.erase(entry);
       if (random.DrawBelow(model.size() + 1) < 10) VerifyProbe(tree, model, draw_key());
     }
@@ -60,8 +62,8 @@ TEST(CountedTreeTest, MatchesModelWhileGrowingAndShrinkingToEmpty) {
 TEST(CountedTreeTest, MovingKeysReuseMemory) {
   CountedTree tree;
   for (int number = 1'000'000; number < 1'200'000; ++number) {
-    tree.Update(0, std::to_string(number), 1, {});
-    if (number >= 1'001'000) tree.Update(0, std::to_string(number - 1000), -1, {});
+    tree.QueueUpdate(0, std::to_string(number), 1, {});
+    if (number >= 1'001'000) tree.QueueUpdate(0, std::to_string(number - 1000), -1, {});
   }
   EXPECT_LT(tree.GetMemoryBytes(), 200 * kKiB);
 }

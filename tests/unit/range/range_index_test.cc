@@ -131,17 +131,53 @@ TEST_F(RangeIndexTest, LargeCacheShrinksInSteps) {
   EXPECT_LT(index().GetStatistics().cache_bytes, kMiB);
 }
 
-TEST_F(RangeIndexTest, SmallCollectionsNeedAFilterAndAFixedSizePerRun) {
+TEST_F(RangeIndexTest, SmallCollectionsTakeAtMostFourBytesPerMember) {
   constexpr uint64_t kCollectionCount = 1000;
-  for (int number = 0; number < 200; ++number) {
+  const auto add_to_all = [&](int number) {
     for (uint64_t id = 1; id <= kCollectionCount; ++id) {
       AddMembers(harness, {SlotId{static_cast<uint16_t>(id % 4)}, CollectionId{id}}, number, 1);
     }
-  }
+  };
+  for (int number = 0; number < 200; ++number) add_to_all(number);
   TakeIdleCheckpoint();
-  const uint64_t run_count = index().GetStatistics().run_count;
-  EXPECT_LE(run_count, 4U);
-  EXPECT_LE(index().GetIndexMemoryBytes(), (200 * 10 / 8 + 200 * run_count) * kCollectionCount);
+  // Each round adds a run that has every collection.
+  for (int number = 200; number < 205; ++number) {
+    EXPECT_LE(index().GetIndexMemoryBytes(), 4 * kCollectionCount * number);
+    RecordProperty(fmt::format("bytes_for_{}", number),
+                   std::to_string(index().GetIndexMemoryBytes()));
+    add_to_all(number);
+    TakeIdleCheckpoint();
+  }
+}
+
+TEST_F(RangeIndexTest, ContradictoryRecordStopsTheCopyBeforeAQueryOrACheckpoint) {
+  for (const bool takes_checkpoint : {false, true}) {
+    for (int repeat = 0; repeat < 2; ++repeat) AddMembers(harness, kLeaderboard, 0, 1);
+    if (takes_checkpoint) {
+      index().Freeze();
+    } else {
+      harness.RunChecked(index().CountScoresBelow(kLeaderboard, 1, ""));
+    }
+    ASSERT_FALSE(harness.failures.empty());
+    EXPECT_EQ(std::exchange(harness.failures, {})[0].code, ErrorCode::kCorruption);
+    harness.Reopen({});
+  }
+}
+
+TEST_F(RangeIndexTest, PrefetchReadsNoDiskAndChangesNoAnswer) {
+  AddMembers(harness, kLeaderboard, 0, 100'000);
+  harness.WaitUntilIdle();
+  const ScoredMembers members = ListMembers(0, range::kMaxBatchKeyCount - 1, 2100);
+  MemberLookups lookups{{.member = "absent", .reads_rank = true}};
+  for (const auto& [score, member] : members) lookups.push_back({member, /*reads_rank=*/true});
+  // The first round caches the blocks.
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(CountDiskReads([&] { index().PrefetchMembers(kLeaderboard, lookups); }), 0);
+    for (const auto& [score, member] : members) {
+      EXPECT_EQ(harness.RunChecked(index().GetScore(kLeaderboard, member)), score);
+      EXPECT_EQ(harness.RunChecked(index().CountScoresBelow(kLeaderboard, score, member)), score);
+    }
+  }
 }
 
 TEST_F(RangeIndexTest, RepeatedTopQueryReadsNoBlockAndSeesWrites) {
