@@ -92,6 +92,11 @@ ReadyOrTask<Result<uint64_t>> Collection::CountBelow(const CollectionMember& bou
                                                      bound.name);
 }
 
+void Collection::AddScanHint(const CollectionMember& bound, uint64_t rank) {
+  if (!is_indexed()) return;
+  scan_hints_.push_back({std::string(range::ScoreKey(bound.score, bound.name).view()), rank});
+}
+
 ReadyOrTask<Status> Collection::ScanRanks(RankRange range, Direction direction, Visitor visit) {
   if (range.size() == 0) return Status();
   if (is_indexed()) return ScanIndexedRanks(range, direction, visit);
@@ -126,10 +131,11 @@ Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, 
   const auto visit_field = [&](std::string_view name, std::string_view value) {
     return visit_member(DecodeField(name, value));
   };
+  const std::vector<range::RankedKey> hints = std::exchange(scan_hints_, {});
   for (;; step = {}) {
     const uint64_t rank = is_ascending ? range.begin : range.end - 1;
     Task<Status> scan = is_sorted() && !uses_storage_order_
-                            ? index.ScanScores(index_key_, rank, direction, visit_score)
+                            ? index.ScanScores(index_key_, rank, direction, visit_score, hints)
                             : index.ScanFields(index_key_, rank, direction, visit_field);
     CO_RETURN_IF_ERROR(co_await scan);
     if (range.size() == 0) co_return {};
@@ -151,6 +157,7 @@ Task<Result<uint64_t>> Collection::ScanFromCursor(uint64_t cursor, uint64_t coun
   RangeIndex& index = transaction_.range_index();
   auto last_hash = static_cast<uint32_t>(cursor);
   CO_ASSIGN_OR_RETURN(const uint64_t rank, co_await index.CountFieldsBelow(index_key_, last_hash));
+  const range::RankedKey hint{std::string(range::FieldKey(last_hash).view()), rank};
 
   // The cursor is the lowest hash that is left, so a page never ends between equal hashes.
   uint64_t next_cursor = 0;
@@ -169,7 +176,7 @@ Task<Result<uint64_t>> Collection::ScanFromCursor(uint64_t cursor, uint64_t coun
     return visit(member);
   };
   CO_RETURN_IF_ERROR(
-      co_await index.ScanFields(index_key_, rank, Direction::kAscending, visit_field));
+      co_await index.ScanFields(index_key_, rank, Direction::kAscending, visit_field, {&hint, 1}));
   co_return next_cursor;
 }
 

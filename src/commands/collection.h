@@ -49,6 +49,8 @@ class Collection {
   ReadyOrTask<Status> Open();
 
   ValueType type() const { return info_.type; }
+  // Whether the members are in the range index.
+  bool is_indexed() const { return info_.collection.value != 0; }
   // After Open and before any edit: whether the key exists.
   bool exists() const { return is_indexed() || inline_members_.member_count() > 0; }
 
@@ -57,6 +59,8 @@ class Collection {
   ReadyOrTask<Result<std::optional<CollectionMember>>> Find(std::string_view name);
   // Sorted sets: the number of members that precede `bound`.
   ReadyOrTask<Result<uint64_t>> CountBelow(const CollectionMember& bound);
+  // Lets the next ScanRanks, which precedes any edit, start at `bound`. `rank` is its CountBelow.
+  void AddScanHint(const CollectionMember& bound, uint64_t rank);
   // Makes ScanRanks rank a large sorted set in the order in which the range index stores names.
   // Finding those names in another collection then reads each of its blocks once.
   void UseStorageOrder() { uses_storage_order_ = true; }
@@ -79,7 +83,6 @@ class Collection {
   ReadyOrTask<Status> Save();
 
  private:
-  bool is_indexed() const { return info_.collection.value != 0; }
   bool is_sorted() const { return info_.type == ValueType::kSortedSet; }
 
   CollectionMember DecodeField(std::string_view name, std::string_view value) const;
@@ -101,6 +104,7 @@ class Collection {
   bool has_indexed_removals_ = false;
   bool uses_storage_order_ = false;
   std::string found_value_;
+  std::vector<range::RankedKey> scan_hints_;
   InlineCollection inline_members_;
 };
 

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "commands/handler_support.h"
+#include "commands/member_join.h"
 
 namespace pinkv {
 namespace {
@@ -13,8 +14,8 @@ namespace {
 // Valkey defines inf * 0 and inf - inf as 0.
 double ReplaceNanWithZero(double score) { return std::isnan(score) ? 0 : score; }
 
-double GetWeightedScore(const SetOperand& operand, const CollectionMember& member) {
-  return operand.weight * (operand.type == ValueType::kSet ? 1 : member.score);
+double GetWeightedScore(const SetOperand& operand, double score) {
+  return operand.weight * (operand.type == ValueType::kSet ? 1 : score);
 }
 
 double AggregateScores(ScoreAggregate aggregate, double total, double score) {
@@ -40,7 +41,7 @@ Task<Status> ScanOperand(CommandContext& context, const SetOperand& operand, aut
     MemberList batch;
     CO_RETURN_IF_ERROR(co_await ReadBatch(collection, unread, batch));
     for (CollectionMember& member : batch.members()) {
-      member.score = ReplaceNanWithZero(GetWeightedScore(operand, member));
+      member.score = ReplaceNanWithZero(GetWeightedScore(operand, member.score));
     }
     CO_RETURN_IF_ERROR(co_await PaceLoop(context, batch.members().size()));
     CO_ASSIGN_OR_RETURN(const bool continues, co_await consume(batch.members()));
@@ -79,14 +80,15 @@ Task<Status> FilterCandidates(CommandContext& context, const SetExpression& expr
   CO_RETURN_IF_ERROR(co_await collection.Open());
   const bool keeps_matches = expression.set_operator == SetOperator::kIntersection;
   size_t kept_count = 0;
-  for (CollectionMember candidate : candidates) {
-    CO_ASSIGN_OR_RETURN(const auto match, co_await collection.Find(candidate.name));
+  CO_ASSIGN_OR_RETURN(const MatchedScores scores,
+                      co_await FindScores(context, collection, candidates));
+  for (auto next_score = scores.begin(); CollectionMember candidate : candidates) {
+    const std::optional<double> match = *next_score++;
     if (match) {
       candidate.score =
           AggregateScores(expression.aggregate, candidate.score, GetWeightedScore(operand, *match));
     }
     if (match.has_value() == keeps_matches) candidates[kept_count++] = candidate;
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
   candidates.resize(kept_count);
   co_return {};
@@ -147,13 +149,15 @@ Task<Status> StoreSetExpression(CommandContext& context, SetExpression expressio
   if (expression.set_operator != SetOperator::kDifference) SortOperandsBySize(expression);
   bool may_have_duplicates = false;
   const auto store_batch = [&](const std::deque<CollectionMember>& batch) -> Task<Result<bool>> {
-    for (CollectionMember member : batch) {
+    MatchedScores totals(batch.size());
+    if (may_have_duplicates) {
+      CO_ASSIGN_OR_RETURN(totals, co_await FindScores(context, destination, batch));
+    }
+    for (auto next_total = totals.begin(); CollectionMember member : batch) {
       CO_RETURN_IF_ERROR(co_await PaceLoop(context));
       std::optional<CollectionMember> total;
-      if (may_have_duplicates) {
-        CO_ASSIGN_OR_RETURN(total, co_await destination.Find(member.name));
-      }
-      if (total) {
+      if (const std::optional<double> score = *next_total++) {
+        total = {.name = member.name, .score = *score};
         member.score = AggregateScores(expression.aggregate, total->score, member.score);
         if (destination.type() == ValueType::kSet || member.score == total->score) continue;
       }

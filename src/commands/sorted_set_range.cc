@@ -87,7 +87,10 @@ Task<Result<uint64_t>> SortedSetRange::CountUpTo(Collection& set, Bound bound,
   } else if (includes_equal) {
     bound.score = std::nextafter(bound.score, kInfinity);
   }
-  co_return co_await set.CountBelow({.name = name, .score = bound.score});
+  const CollectionMember successor{.name = name, .score = bound.score};
+  CO_ASSIGN_OR_RETURN(const uint64_t rank, co_await set.CountBelow(successor));
+  set.AddScanHint(successor, rank);
+  co_return rank;
 }
 
 }  // namespace pinkv

@@ -95,6 +95,46 @@ TEST_P(ScriptTest, SortedSetAlgebraCombinesScores) {
   )");
 }
 
+TEST_F(CommandTest, LargeSortedSetRangesStartAtTheirBounds) {
+  AddMembers(ValueType::kSortedSet, "z", 0, 9000);
+  fixture.Restart();
+  RemoveMembers(ValueType::kSortedSet, "z", 4002, 5000);
+  CheckScript(R"(
+    zrangebyscore z 4000 8000 limit 0 3 => [m4000 m4001 m5000]
+    zrangebyscore z (4000 8000 limit 1000 2 => [m5999 m6000]
+    zrangebyscore z 4500 5001 => [m5000 m5001]
+    zrevrangebyscore z 5001 1000 limit 0 3 => [m5001 m5000 m4001]
+    zrevrangebyscore z (5001 1000 limit 1000 2 => [m3002 m3001]
+    zremrangebyscore z 1000 7000 => :5003
+    zrangebyscore z 999 7001 => [m999 m7001]
+  )");
+}
+
+TEST_F(CommandTest, AlgebraOfLargeSortedSetsMatchesEveryMember) {
+  AddMembers(ValueType::kSortedSet, "large", 0, 6000);
+  // The names of the first size are looked up one by one, and those of the second by a scan.
+  for (const size_t half_size : {100, 2000}) {
+    AddMembers(ValueType::kSortedSet, "other", 6000 - half_size, 6000 + half_size);
+    const auto expect_members = [&](size_t begin, size_t end, bool sums_scores) {
+      ASSERT_EQ(Execute("zcard result"), fmt::format(":{}", end - begin));
+      const auto scalars = ExecuteAndFlatten("zrange result 0 -1 withscores");
+      for (size_t offset = 0; offset < scalars.size(); offset += 2) {
+        const size_t index = std::stoul(scalars[offset].substr(1));
+        const bool is_summed = sums_scores && index >= 6000 - half_size && index < 6000;
+        ASSERT_TRUE(index >= begin && index < end) << index;
+        ASSERT_EQ(scalars[offset + 1], std::to_string(is_summed ? 2 * index : index));
+      }
+    };
+    Execute("zunionstore result 2 large other");
+    expect_members(0, 6000 + half_size, true);
+    Execute("zinterstore result 2 large other");
+    expect_members(6000 - half_size, 6000, true);
+    Execute("zdiffstore result 2 large other");
+    expect_members(0, 6000 - half_size, false);
+    Execute("del other");
+  }
+}
+
 TEST_P(ScriptTest, SortedSetRepliesUseResp3Types) {
   protocol = Protocol::kResp3;
   CheckScript(R"(
