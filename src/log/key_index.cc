@@ -344,10 +344,10 @@ Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& 
                                const std::function<void(const PutRecord&)>& visit,
                                const std::function<Task<Status>()>& after_visit) {
   CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
-  const std::vector<SlotRange> ranges =
+  const SlotPartition partition =
       co_await PartitionSlots(context.runtime, snapshot.files, kVisitedIndexBytes, kSlotCount);
   KeySpace space(context);
-  for (const SlotRange& range : ranges) {
+  for (const SlotRange& range : partition.ranges) {
     co_await space.WaitForRetiredTables();
     FileSet files = snapshot.files;
     const SlotSet other_slots = ~SlotSet(range.first, range.last);

@@ -9,7 +9,11 @@
 namespace pinkv {
 namespace {
 
-constexpr size_t kLoadConcurrency = 8;
+constexpr size_t kReadConcurrency = 8;
+// Two batches are in memory at a time.
+constexpr size_t kMaxSlotRangeCount = 16;
+constexpr uint64_t kMinBatchBytes = kMiB;
+constexpr uint64_t kMinPutEntryBytes = 14;
 
 std::span<const Section> SelectSections(const SectionFile& file, SlotRange range) {
   return {std::ranges::lower_bound(file.sections(), range.first, {}, &Section::slot),
@@ -18,8 +22,8 @@ std::span<const Section> SelectSections(const SectionFile& file, SlotRange range
 
 }  // namespace
 
-Task<std::vector<SlotRange>> PartitionSlots(Executor& executor, const FileSet& files,
-                                            uint64_t min_index_bytes, size_t max_range_count) {
+Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
+                                   uint64_t min_index_bytes, size_t max_range_count) {
   std::vector<uint64_t> index_bytes(kSlotCount);
   uint64_t total_bytes = 0;
   for (const FileSetEntry& entry : files) {
@@ -41,7 +45,7 @@ Task<std::vector<SlotRange>> PartitionSlots(Executor& executor, const FileSet& f
     ranges.back().last = slot;
     range_bytes += index_bytes[slot.value];
   }
-  co_return ranges;
+  co_return SlotPartition{std::move(ranges), bytes_per_range};
 }
 
 KeyLoader::~KeyLoader() {
@@ -52,51 +56,129 @@ KeyLoader::~KeyLoader() {
 }
 
 Task<Status> KeyLoader::Load(FileSet files) {
-  ReceivedIndexes received_indexes;
   for (const FileSetEntry& file : files) {
-    received_indexes.push_back(std::make_shared<std::string>(file.file->TakeReceivedIndexes()));
     CO_ASSIGN_OR_RETURN(const SegmentHandle segment, space_.segments().Open(file));
     segments_.push_back(segment);
   }
   Runtime& runtime = space_.context().runtime;
-  const std::vector<SlotRange> ranges =
-      co_await PartitionSlots(runtime, files, 16 * kKiB, kLoadConcurrency);
-  std::vector<ReceivedIndexes> indexes_by_range(ranges.size(), std::exchange(received_indexes, {}));
-  co_return co_await RunConcurrently(runtime, ranges.size(), kLoadConcurrency, [&](size_t index) {
-    return LoadSlotRange(ranges[index], std::move(indexes_by_range[index]));
-  });
+  std::vector<IndexBatch> batches = co_await PlanBatches(files);
+  IndexBatch previous;
+  for (IndexBatch& batch : batches) {
+    const auto read_input = [&](size_t index) { return ReadInput(batch.inputs[index]); };
+    const auto read_or_apply = [&](size_t index) {
+      return index == 0
+                 ? RunConcurrently(runtime, batch.inputs.size(), kReadConcurrency, read_input)
+                 : ApplyBatch(std::move(previous));
+    };
+    CO_RETURN_IF_ERROR(co_await RunConcurrently(runtime, 2, 2, read_or_apply));
+    previous = std::move(batch);
+  }
+  co_return co_await ApplyBatch(std::move(previous));
 }
 
-Task<Status> KeyLoader::LoadSlotRange(SlotRange range, ReceivedIndexes received_indexes) {
-  std::vector<IndexEntry> entries;
-  size_t applied_count = 0;
-  for (auto next_indexes = received_indexes.begin(); const SegmentHandle segment : segments_) {
-    const FileSetEntry content = space_.segments()[segment].content;
-    ValueSegmentReader reader(space_.context(), content.file,
-                              ValueSegmentReader::Access::kIndexOnly, work_class_);
-    const std::span<const Section> sections = SelectSections(*content.file, range);
-    const std::shared_ptr<const std::string> indexes = std::move(*next_indexes++);
-    uint64_t indexes_offset = CountIndexBytes({content.file->sections().begin(), sections.begin()});
-    for (const Section& section : sections) {
-      std::string_view index_bytes = *indexes;
-      if (!index_bytes.empty()) {
-        index_bytes = index_bytes.substr(indexes_offset, CountIndexBytes({&section, 1}));
-        indexes_offset += index_bytes.size();
+Task<std::vector<KeyLoader::IndexBatch>> KeyLoader::PlanBatches(const FileSet& files) const {
+  Runtime& runtime = space_.context().runtime;
+  const SlotPartition partition =
+      co_await PartitionSlots(runtime, files, kMinBatchBytes, kMaxSlotRangeCount);
+  std::vector<IndexBatch> batches;
+  for (const SlotRange& slots : partition.ranges) {
+    uint64_t batch_bytes = UINT64_MAX;
+    for (size_t index = 0; index < files.size(); ++index) {
+      const std::span<const Section> sections = SelectSections(*files[index].file, slots);
+      if (sections.empty()) continue;
+      // Only a range with a very large slot takes several batches.
+      if (batch_bytes > 2 * partition.min_range_bytes) {
+        batches.push_back({.slots = slots});
+        batch_bytes = 0;
       }
-      if (content.dropped_slots.Contains(section.slot)) {
-        space_.segments()[segment].usage.put_bytes += section.size;
-        continue;
-      }
-      CO_RETURN_IF_ERROR(co_await reader.ReadIndex(section, entries, index_bytes));
-      KeyTable& table = tables_.GetOrCreateTable(section.slot);
-      for (size_t index = 0; index < entries.size(); ++index) {
-        tables_.PrefetchAhead(section.slot, entries, index);
-        ApplyEntry(table, segment, entries[index]);
-        if (++applied_count % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
-      }
+      batches.back().inputs.push_back({.segment = segments_[index], .sections = sections});
+      batch_bytes += CountIndexBytes(sections);
     }
+    co_await runtime.Yield();
+  }
+  co_return batches;
+}
+
+Task<Status> KeyLoader::ReadInput(BatchInput& input) const {
+  const FileSetEntry content = space_.segments()[input.segment].content;
+  ValueSegmentReader reader(space_.context(), content.file, ValueSegmentReader::Access::kIndexOnly,
+                            work_class_);
+  const auto is_dropped = [&](const Section& section) {
+    return content.dropped_slots.Contains(section.slot);
+  };
+  const auto end = input.sections.end();
+  for (auto first = input.sections.begin();
+       (first = std::find_if_not(first, end, is_dropped)) != end;) {
+    const auto last = std::find_if(first, end, is_dropped);
+    CO_RETURN_IF_ERROR(co_await reader.AppendIndexes({first, last}, input.indexes));
+    first = last;
+  }
+  input.indexes.shrink_to_fit();
+  co_return Status{};
+}
+
+Task<Status> KeyLoader::ApplyBatch(IndexBatch batch) {
+  std::vector<BatchInput*> live_inputs;
+  for (SlotId slot = batch.slots.first; slot <= batch.slots.last;) {
+    SlotId next_slot{kSlotCount};
+    live_inputs.clear();
+    for (BatchInput& input : batch.inputs) {
+      ValueSegment& segment = space_.segments()[input.segment];
+      std::span<const Section>& sections = input.sections;
+      for (; !sections.empty() && segment.content.dropped_slots.Contains(sections[0].slot);
+           sections = sections.subspan(1)) {
+        segment.usage.put_bytes += sections[0].size;
+      }
+      if (sections.empty()) continue;
+      if (sections[0].slot == slot) live_inputs.push_back(&input);
+      next_slot = std::min(next_slot, sections[0].slot);
+    }
+    if (IsYieldDue(batch.inputs.size() / 8)) co_await space_.context().runtime.Yield();
+    if (live_inputs.empty()) {
+      slot = next_slot;
+      continue;
+    }
+    CO_RETURN_IF_ERROR(co_await ApplySlot(slot, live_inputs));
+    ++slot.value;
   }
   co_return Status{};
+}
+
+Task<Status> KeyLoader::ApplySlot(SlotId slot, std::span<BatchInput* const> inputs) {
+  Runtime& runtime = space_.context().runtime;
+  const bool is_new = tables_.FindTable(slot) == nullptr;
+  KeyTable& table = tables_.GetOrCreateTable(slot);
+  uint64_t index_bytes = 0;
+  for (const BatchInput* input : inputs) index_bytes += CountIndexBytes(input->sections.first(1));
+  if (is_new) table.Reserve(index_bytes / kMinPutEntryBytes);
+
+  for (BatchInput* input : inputs) {
+    const auto index = std::string_view(input->indexes)
+                           .substr(input->applied_bytes, CountIndexBytes(input->sections.first(1)));
+    IndexDecoder decoder(*space_.segments()[input->segment].content.file, input->sections[0],
+                         index);
+    input->applied_bytes += index.size();
+    input->sections = input->sections.subspan(1);
+    do {
+      CO_RETURN_IF_ERROR(decoder.DecodeBlock(entries_));
+      for (size_t entry_index = 0; entry_index < entries_.size(); ++entry_index) {
+        tables_.PrefetchAhead(slot, entries_, entry_index);
+        ApplyEntry(table, input->segment, entries_[entry_index]);
+      }
+      if (IsYieldDue(entries_.size())) co_await runtime.Yield();
+    } while (!decoder.is_finished());
+  }
+  for (std::optional<uint32_t> cursor = 0; is_new && (cursor = table.ShrinkPartition(*cursor));) {
+    if (IsYieldDue(kEntriesPerStep / 16)) co_await runtime.Yield();
+  }
+  co_return Status{};
+}
+
+bool KeyLoader::IsYieldDue(size_t entry_count) {
+  step_entry_count_ += entry_count;
+  if (step_entry_count_ < kEntriesPerStep) return false;
+  step_entry_count_ = 0;
+  return true;
 }
 
 void KeyLoader::ApplyEntry(KeyTable& table, SegmentHandle segment, const IndexEntry& entry) {

@@ -95,7 +95,8 @@ std::pair<KeyEntry&, bool> KeyTable::FindOrInsert(const KeyDigest& digest) {
 
   const uint32_t new_key_count = partition.key_count + 1;
   if (partition.capacity < ComputeMinCapacity(new_key_count)) {
-    FillPartition(partition, TakeEntries(partition), new_key_count);
+    FillPartition(partition, TakeEntries(partition),
+                  std::max(new_key_count, reserved_partition_keys_));
     index = partition.FindLowerBound(digest);
   }
   partition.key_count = new_key_count;
@@ -111,12 +112,30 @@ void KeyTable::Erase(KeyEntry& entry) {
   partition.CloseCell(&entry - partition.entries);
   --key_count_;
   const uint32_t remaining_count = --partition.key_count;
-  if (remaining_count * 3 < partition.capacity * 2) {
+  if (remaining_count * 3 < partition.capacity * 2 && reserved_partition_keys_ == 0) {
     FillPartition(partition, TakeEntries(partition), remaining_count);
   }
 }
 
 // ---- Resizing
+
+void KeyTable::Reserve(uint64_t key_count) {
+  depth_ = std::bit_width(key_count / kMeanPartitionKeys);
+  reserved_partition_keys_ = key_count >> depth_;
+  if (depth_ == 0) return;
+  const size_t partition_count = size_t{1} << depth_;
+  partitions_ = std::make_unique<Partition[]>(partition_count);
+  for (Partition& partition : std::span(partitions_.get(), partition_count))
+    partition.depth = depth_;
+  AccountMemory();
+}
+
+std::optional<uint32_t> KeyTable::ShrinkPartition(uint32_t cursor) {
+  reserved_partition_keys_ = 0;
+  Partition& partition = GetPartition(cursor);
+  FillPartition(partition, TakeEntries(partition), partition.key_count);
+  return partition.GetEndCursor(cursor);
+}
 
 std::span<const KeyEntry> KeyTable::TakeEntries(Partition& partition) {
   std::vector<KeyEntry>& scratch = pool_.scratch();

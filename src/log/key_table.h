@@ -50,6 +50,11 @@ class alignas(kCacheLineBytes) KeyTable {
   std::pair<KeyEntry&, bool> FindOrInsert(const KeyDigest& digest);
   void Erase(KeyEntry& entry);
 
+  // Lets a table that never had a key take `key_count` keys without resizing. Its arrays keep that
+  // size until ShrinkPartition has been called for every cursor, starting at 0.
+  void Reserve(uint64_t key_count);
+  std::optional<uint32_t> ShrinkPartition(uint32_t cursor);
+
   KeyInfo GetInfo(const KeyEntry& entry) const;
   void SetInfo(KeyEntry& entry, const KeyInfo& info);
   void SetExpiry(KeyEntry& entry, UnixMillis expiry);
@@ -114,6 +119,7 @@ class alignas(kCacheLineBytes) KeyTable {
   std::unique_ptr<SideMaps> side_maps_;
   EntryPool& pool_;
   uint64_t accounted_bytes_ = 0;
+  uint32_t reserved_partition_keys_ = 0;
 };
 
 }  // namespace pinkv

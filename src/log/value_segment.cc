@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
+#include "retention/section_indexes.h"
+
 namespace pinkv {
 namespace {
 
 constexpr size_t kIndexBlockBytes = 16 * kKiB;
-// No index block is larger, including its header and the entry that ends it.
-constexpr size_t kMaxIndexBlockBytes = kIndexBlockBytes + 64;
+constexpr size_t kDecodedEntriesPerStep = 16 * 1024;
 // Reading this many unused bytes costs about as much as another read.
 constexpr uint64_t kMaxSkippedBytes = 32 * kKiB;
 
@@ -50,18 +52,18 @@ IndexEntry ReadIndexEntry(ByteReader& reader) {
   return entry;
 }
 
-// Appends a block's entries, and advances `record_offset` past their records.
-void ReadIndexBlock(ByteReader& reader, uint64_t& record_offset, std::vector<IndexEntry>& entries) {
+// Returns the encoded entries. A wrong checksum clears reader.ok().
+std::string_view ReadIndexBlock(ByteReader& reader) {
   const auto checksum = reader.ReadFixed<uint32_t>();
-  ByteReader block(reader.ReadLengthPrefixed());
-  if (checksum != ComputeShortChecksum(block.remaining())) block.MarkInvalid();
-  while (!block.empty()) {
-    IndexEntry& entry = entries.emplace_back(ReadIndexEntry(block));
-    if (entry.kind != IndexEntryKind::kPut) continue;
-    entry.file_offset = record_offset;
-    record_offset += kRecordChecksumBytes + entry.record_size;
-  }
-  if (!block.ok()) reader.MarkInvalid();
+  const std::string_view block = reader.ReadLengthPrefixed();
+  if (checksum != ComputeShortChecksum(block)) reader.MarkInvalid();
+  return block;
+}
+
+bool VerifyIndexBlocks(std::string_view blocks) {
+  ByteReader reader(blocks);
+  while (!reader.empty()) ReadIndexBlock(reader);
+  return reader.ok();
 }
 
 std::unexpected<Error> MakeIndexError(const SectionFile& file, const Section& section) {
@@ -91,6 +93,23 @@ Result<PutRecord> DecodeStoredRecord(std::string_view bytes, const SectionFile& 
   return std::get<PutRecord>(record);
 }
 
+Status IndexDecoder::DecodeBlock(std::vector<IndexEntry>& entries) {
+  entries.clear();
+  ByteReader block(ReadIndexBlock(reader_));
+  while (!block.empty()) {
+    IndexEntry& entry = entries.emplace_back(ReadIndexEntry(block));
+    if (entry.kind != IndexEntryKind::kPut) continue;
+    entry.file_offset = record_offset_;
+    record_offset_ += kRecordChecksumBytes + entry.record_size;
+  }
+  const uint64_t records_end = section_.offset + section_.tag;
+  if (!reader_.ok() || !block.ok() || records_end > ValueLocation::kMaxOffset ||
+      (is_finished() ? record_offset_ != records_end : record_offset_ > records_end)) {
+    return MakeIndexError(file_, section_);
+  }
+  return {};
+}
+
 // ---- Writer
 
 uint64_t ValueSegmentWriter::Add(SlotId slot, const IndexEntry& entry,
@@ -109,13 +128,13 @@ uint64_t ValueSegmentWriter::Add(SlotId slot, const IndexEntry& entry,
 
 Task<Result<SectionFileRef>> ValueSegmentWriter::Finish() {
   EndSection();
-  return file_->Finish();
+  return file_->Finish(indexes_);
 }
 
 void ValueSegmentWriter::EndIndexBlock() {
   if (open_block_.empty()) return;
-  AppendFixed(index_, ComputeShortChecksum(open_block_));
-  AppendLengthPrefixed(index_, open_block_);
+  AppendFixed(indexes_, ComputeShortChecksum(open_block_));
+  AppendLengthPrefixed(indexes_, open_block_);
   open_block_.clear();
 }
 
@@ -123,43 +142,69 @@ void ValueSegmentWriter::EndSection() {
   if (!open_slot_) return;
   EndIndexBlock();
   const uint64_t index_offset = file_->section_size();
-  file_->Append(index_);
+  file_->Append(std::string_view(indexes_).substr(open_index_offset_));
   file_->EndSection(index_offset);
-  index_.clear();
+  open_index_offset_ = indexes_.size();
   open_slot_.reset();
 }
 
 // ---- Reader
 
-Task<Status> ValueSegmentReader::ReadIndex(const Section& section, std::vector<IndexEntry>& entries,
-                                           std::string_view index_bytes) {
-  const uint64_t index_begin = section.offset + section.tag;
-  const uint64_t section_end = section.offset + section.size;
-  if (section.tag > section.size || section_end > ValueLocation::kMaxOffset) {
-    co_return MakeIndexError(*file_, section);
+Task<Status> ValueSegmentReader::ReadIndex(const Section& section,
+                                           std::vector<IndexEntry>& entries) {
+  std::string index;
+  CO_RETURN_IF_ERROR(co_await AppendSectionIndex(section, index));
+  IndexDecoder decoder(*file_, section, index);
+  CO_RETURN_IF_ERROR(decoder.DecodeBlock(entries));
+  for (std::vector<IndexEntry> block; !decoder.is_finished();) {
+    CO_RETURN_IF_ERROR(decoder.DecodeBlock(block));
+    entries.insert(entries.end(), block.begin(), block.end());
+    if (entries.size() % kDecodedEntriesPerStep < block.size()) co_await context_.runtime.Yield();
   }
+  co_return Status{};
+}
+
+Task<Status> ValueSegmentReader::AppendIndexes(std::span<const Section> sections,
+                                               std::string& indexes) {
+  if (const std::optional<uint64_t> copy_offset = file_->index_copy_offset()) {
+    const size_t initial_size = indexes.size();
+    uint64_t offset = *copy_offset + CountIndexBytes({file_->sections().data(), sections.data()});
+    for (const uint64_t end = offset + CountIndexBytes(sections); offset < end;
+         offset += kBackgroundStepBytes) {
+      CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                          co_await ReadPaced(offset, std::min(kBackgroundStepBytes, end - offset)));
+      indexes.append(bytes.view());
+    }
+    if (VerifyIndexBlocks(std::string_view(indexes).substr(initial_size))) co_return Status{};
+    LogWarning("the index copy of {} is damaged; reading its sections instead",
+               file_->data_file()->path());
+    indexes.resize(initial_size);
+  }
+  for (const Section& section : sections) {
+    CO_RETURN_IF_ERROR(co_await AppendSectionIndex(section, indexes));
+  }
+  co_return Status{};
+}
+
+Task<Status> ValueSegmentReader::AppendSectionIndex(const Section& section, std::string& indexes) {
+  if (section.tag > section.size) co_return MakeIndexError(*file_, section);
+  const uint64_t end = section.offset + section.size;
   section_ = &section;
   if (access_ == Access::kIndexAndRecords && section.size <= kBackgroundStepBytes) {
-    CO_RETURN_IF_ERROR(co_await ReadRange(section.offset, section_end));
+    CO_RETURN_IF_ERROR(co_await ReadRange(section.offset, end));
   }
-
-  entries.clear();
-  uint64_t record_offset = section.offset;
-  for (uint64_t offset = index_begin; offset < section_end;) {
-    const uint64_t end = std::min(offset + kMaxIndexBlockBytes, section_end);
-    std::string_view bytes;
-    if (index_bytes.empty()) {
-      CO_ASSIGN_OR_RETURN(bytes, co_await ReadRange(offset, end));
-    } else {
-      bytes = index_bytes.substr(offset - index_begin, end - offset);
-    }
-    ByteReader reader(bytes);
-    ReadIndexBlock(reader, record_offset, entries);
-    if (!reader.ok()) co_return MakeIndexError(*file_, section);
-    offset = end - reader.remaining().size();
+  for (uint64_t offset = section.offset + section.tag; offset < end;
+       offset += kBackgroundStepBytes) {
+    CO_ASSIGN_OR_RETURN(const std::string_view bytes,
+                        co_await ReadRange(offset, std::min(offset + kBackgroundStepBytes, end)));
+    indexes.append(bytes);
   }
-  if (record_offset != index_begin) co_return MakeIndexError(*file_, section);
   co_return Status{};
+}
+
+Task<Result<Buffer>> ValueSegmentReader::ReadPaced(uint64_t offset, uint64_t size) {
+  if (work_class_) co_await context_.scheduler.Acquire(context_.runtime, *work_class_, size);
+  co_return co_await file_->data_file()->file().Read(offset, size);
 }
 
 Task<Result<std::string_view>> ValueSegmentReader::ReadStoredRecord(const IndexEntry& entry) {
@@ -169,8 +214,7 @@ Task<Result<std::string_view>> ValueSegmentReader::ReadStoredRecord(const IndexE
 Task<Result<std::string_view>> ValueSegmentReader::ReadRange(uint64_t begin, uint64_t end) {
   if (begin < buffer_offset_ || end > buffer_offset_ + buffer_.size()) {
     const uint64_t size = std::max(end, FindReadAheadEnd(begin)) - begin;
-    if (work_class_) co_await context_.scheduler.Acquire(context_.runtime, *work_class_, size);
-    CO_ASSIGN_OR_RETURN(buffer_, co_await file_->data_file()->file().Read(begin, size));
+    CO_ASSIGN_OR_RETURN(buffer_, co_await ReadPaced(begin, size));
     buffer_offset_ = begin;
   }
   co_return buffer_.view().substr(begin - buffer_offset_, end - begin);

@@ -37,6 +37,23 @@ void EncodeStoredRecord(std::string_view record, char* output);
 Result<PutRecord> DecodeStoredRecord(std::string_view bytes, const SectionFile& file,
                                      uint64_t offset);
 
+// Verifies and decodes the index of one section, a block at a time.
+class IndexDecoder {
+ public:
+  IndexDecoder(const SectionFile& file, const Section& section, std::string_view index)
+      : file_(file), section_(section), reader_(index), record_offset_(section.offset) {}
+
+  bool is_finished() const { return reader_.empty(); }
+  // Replaces `entries` by those of the next block.
+  Status DecodeBlock(std::vector<IndexEntry>& entries);
+
+ private:
+  const SectionFile& file_;
+  const Section& section_;
+  ByteReader reader_;
+  uint64_t record_offset_;
+};
+
 class ValueSegmentWriter {
  public:
   explicit ValueSegmentWriter(std::unique_ptr<SectionFileWriter> file) : file_(std::move(file)) {}
@@ -54,8 +71,9 @@ class ValueSegmentWriter {
 
   std::unique_ptr<SectionFileWriter> file_;
   std::optional<SlotId> open_slot_;
-  std::string index_;       // The finished index blocks of the open section.
-  std::string open_block_;  // Entries that are in no block yet.
+  std::string indexes_;           // The finished index blocks of all sections.
+  size_t open_index_offset_ = 0;  // In indexes_, of the open section.
+  std::string open_block_;        // Entries that are in no block yet.
 };
 
 // Reads the sections of one file in slot order, in large reads.
@@ -71,14 +89,16 @@ class ValueSegmentReader {
   const SectionFile& file() const { return *file_; }
 
   // Replaces `entries` by the verified index of `section`, an element of file().sections().
-  // Unless `index_bytes` is empty, it is that whole index, and nothing is read from the file.
-  Task<Status> ReadIndex(const Section& section, std::vector<IndexEntry>& entries,
-                         std::string_view index_bytes = {});
+  Task<Status> ReadIndex(const Section& section, std::vector<IndexEntry>& entries);
+  // Appends the input of an IndexDecoder for each of `sections`, a subspan of file().sections().
+  Task<Status> AppendIndexes(std::span<const Section> sections, std::string& indexes);
   // The unverified stored record of a kPut entry from the last ReadIndex. Valid until the next
   // call.
   Task<Result<std::string_view>> ReadStoredRecord(const IndexEntry& entry);
 
  private:
+  Task<Status> AppendSectionIndex(const Section& section, std::string& indexes);
+  Task<Result<Buffer>> ReadPaced(uint64_t offset, uint64_t size);
   Task<Result<std::string_view>> ReadRange(uint64_t begin, uint64_t end);
   // Extends a read over the rest of the current section and over whole later ones.
   uint64_t FindReadAheadEnd(uint64_t begin) const;

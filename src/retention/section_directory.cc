@@ -4,18 +4,20 @@
 
 #include "base/checksum.h"
 #include "base/encoding.h"
+#include "retention/section_indexes.h"
 
 namespace pinkv {
 namespace {
 
 constexpr uint64_t kMagic = 0x4345'5356'4b4e'4950;  // "PINKVSEC"
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kPlainVersion = 1;
+constexpr uint32_t kIndexCopyVersion = 2;
 constexpr uint64_t kMaxDataBytes = uint64_t{1} << 47;
 
 struct Footer {
   uint64_t directory_checksum = 0;
   uint32_t directory_size = 0;
-  uint32_t format_version = kFormatVersion;
+  uint32_t format_version = 0;
   uint64_t magic = kMagic;
 };
 
@@ -71,9 +73,10 @@ Task<Result<SectionDirectory>> SectionDirectory::Read(FileRef file, uint64_t exp
                                           footer.directory_checksum, expected_checksum));
   }
   // The table that names a file rejects newer formats, so another version here is damage.
-  if (footer.format_version != kFormatVersion) {
-    co_return make_corruption(
-        fmt::format("format version is {}, expected {}", footer.format_version, kFormatVersion));
+  const bool has_index_copy = footer.format_version == kIndexCopyVersion;
+  if (!has_index_copy && footer.format_version != kPlainVersion) {
+    co_return make_corruption(fmt::format("format version is {}, expected {} or {}",
+                                          footer.format_version, kPlainVersion, kIndexCopyVersion));
   }
   if (trailer_size > kBlockSize) {
     CO_ASSIGN_OR_RETURN(trailer,
@@ -85,7 +88,8 @@ Task<Result<SectionDirectory>> SectionDirectory::Read(FileRef file, uint64_t exp
   }
   Result<SectionDirectory> directory = Decode(encoded);
   if (!directory) co_return make_corruption(directory.error().message);
-  if (AlignUp(directory->GetDataEnd(), kBlockSize) + trailer_size != file_size) {
+  directory->has_index_copy = has_index_copy;
+  if (directory->ComputeTrailerOffset() + trailer_size != file_size) {
     co_return make_corruption(fmt::format("file size {} contradicts the directory", file_size));
   }
   co_return directory;
@@ -106,6 +110,11 @@ std::string SectionDirectory::Encode() const {
   return encoded;
 }
 
+uint64_t SectionDirectory::ComputeTrailerOffset() const {
+  return GetIndexCopyOffset() +
+         (has_index_copy ? AlignUp(CountIndexBytes(sections), kBlockSize) : 0);
+}
+
 SectionDirectory SectionDirectory::DropSlots(const SlotSet& slots) const {
   SectionDirectory remaining;
   const uint64_t* checksums = chunk_checksums.data();
@@ -120,11 +129,13 @@ SectionDirectory SectionDirectory::DropSlots(const SlotSet& slots) const {
   return remaining;
 }
 
-Buffer BuildSectionFileTrailer(std::string_view encoded_directory) {
+Buffer BuildSectionFileTrailer(std::string_view encoded_directory, bool has_index_copy) {
   std::string trailer(encoded_directory);
   trailer.resize(GetTrailerSize(encoded_directory.size()) - sizeof(Footer));
-  AppendFixed(trailer, Footer{.directory_checksum = ComputeChecksum(encoded_directory),
-                              .directory_size = static_cast<uint32_t>(encoded_directory.size())});
+  AppendFixed(trailer,
+              Footer{.directory_checksum = ComputeChecksum(encoded_directory),
+                     .directory_size = static_cast<uint32_t>(encoded_directory.size()),
+                     .format_version = has_index_copy ? kIndexCopyVersion : kPlainVersion});
   return Buffer::CopyPadded(trailer);
 }
 

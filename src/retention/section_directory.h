@@ -37,14 +37,18 @@ struct SectionDirectory {
   uint64_t GetDataEnd() const {
     return sections.empty() ? 0 : sections.back().offset + sections.back().size;
   }
+  // Where the index copy starts if there is one, and where the directory starts.
+  uint64_t GetIndexCopyOffset() const { return AlignUp(GetDataEnd(), kBlockSize); }
+  uint64_t ComputeTrailerOffset() const;
   // The sections outside `slots`, at their unchanged offsets.
   SectionDirectory DropSlots(const SlotSet& slots) const;
 
   std::vector<Section> sections;          // In increasing slot order.
   std::vector<uint64_t> chunk_checksums;  // Of all sections, in order.
+  bool has_index_copy = false;            // See section_indexes.h. Stored in the footer.
 };
 
-// The last blocks of a section file. They start at the first block boundary after the sections.
-Buffer BuildSectionFileTrailer(std::string_view encoded_directory);
+// The last blocks of a section file.
+Buffer BuildSectionFileTrailer(std::string_view encoded_directory, bool has_index_copy);
 
 }  // namespace pinkv

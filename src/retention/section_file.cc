@@ -5,17 +5,20 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "retention/section_indexes.h"
 
 namespace pinkv {
 
 Task<Result<SectionFileRef>> SectionFile::Open(FileRef file, uint64_t expected_checksum) {
   CO_ASSIGN_OR_RETURN(auto directory, co_await SectionDirectory::Read(file, expected_checksum));
   co_return std::make_shared<const SectionFile>(std::move(file), expected_checksum,
-                                                std::move(directory.sections));
+                                                std::move(directory));
 }
 
-SectionFile::SectionFile(FileRef file, uint64_t checksum, std::vector<Section> sections)
-    : file_(std::move(file)), checksum_(checksum), sections_(std::move(sections)) {
+SectionFile::SectionFile(FileRef file, uint64_t checksum, SectionDirectory directory)
+    : file_(std::move(file)), checksum_(checksum) {
+  if (directory.has_index_copy) index_copy_offset_ = directory.GetIndexCopyOffset();
+  sections_ = std::move(directory.sections);
   sections_.shrink_to_fit();
 }
 
@@ -56,15 +59,23 @@ Task<Status> SectionFileWriter::Flush() {
   return WriteBuffer(AlignDown(chunk_offset_ - buffer_offset_, kBackgroundStepBytes));
 }
 
-Task<Result<SectionFileRef>> SectionFileWriter::Finish() {
+Task<Result<SectionFileRef>> SectionFileWriter::Finish(std::string_view indexes) {
   PINKV_CHECK(!open_slot_);
   const std::string encoded_directory = directory_.Encode();
-  CopyToBuffer(std::string(AlignUp(size_, kBlockSize) - size_, '\0'));
-  CopyToBuffer(BuildSectionFileTrailer(encoded_directory).view());
+  directory_.has_index_copy = !indexes.empty() && NeedsIndexCopy(directory_.sections);
+  CopyToBuffer(std::string(directory_.GetIndexCopyOffset() - size_, '\0'));
+  for (size_t offset = 0; directory_.has_index_copy && offset < indexes.size();
+       offset += kBackgroundStepBytes) {
+    CopyToBuffer(indexes.substr(offset, kBackgroundStepBytes));
+    CO_RETURN_IF_ERROR(
+        co_await WriteBuffer(AlignDown(size_ - buffer_offset_, kBackgroundStepBytes)));
+  }
+  CopyToBuffer(std::string(directory_.ComputeTrailerOffset() - size_, '\0'));
+  CopyToBuffer(BuildSectionFileTrailer(encoded_directory, directory_.has_index_copy).view());
   CO_RETURN_IF_ERROR(co_await WriteBuffer(size_ - buffer_offset_));
   CO_RETURN_IF_ERROR(co_await file_->file().Sync());
   co_return std::make_shared<const SectionFile>(
-      std::move(file_), ComputeChecksum(encoded_directory), std::move(directory_.sections));
+      std::move(file_), ComputeChecksum(encoded_directory), std::move(directory_));
 }
 
 void SectionFileWriter::CopyToBuffer(std::string_view bytes) {

@@ -26,7 +26,7 @@ class SectionFile {
   // Reads the directory. Fails with kCorruption unless its checksum is `expected_checksum`.
   static Task<Result<SectionFileRef>> Open(FileRef file, uint64_t expected_checksum);
 
-  SectionFile(FileRef file, uint64_t checksum, std::vector<Section> sections);
+  SectionFile(FileRef file, uint64_t checksum, SectionDirectory directory);
 
   const FileRef& data_file() const { return file_; }
   // Identifies the whole content.
@@ -39,16 +39,14 @@ class SectionFile {
     return SectionDirectory::Read(file_, checksum_);
   }
 
-  // The concatenated indexes of all sections, which a download leaves for the first reader.
-  void set_received_indexes(std::string indexes) { received_indexes_ = std::move(indexes); }
-  // Empty if there are none.
-  std::string TakeReceivedIndexes() const { return std::exchange(received_indexes_, {}); }
+  // See section_indexes.h.
+  std::optional<uint64_t> index_copy_offset() const { return index_copy_offset_; }
 
  private:
   FileRef file_;
   uint64_t checksum_;
+  std::optional<uint64_t> index_copy_offset_;
   std::vector<Section> sections_;
-  mutable std::string received_indexes_;
 };
 
 // Writes one SectionFile sequentially, in paced steps. An unfinished file is collected.
@@ -70,8 +68,9 @@ class SectionFileWriter {
   // True when at least one step is buffered; the caller then awaits Flush to bound memory.
   bool NeedsFlush() const { return chunk_offset_ - buffer_offset_ >= kBackgroundStepBytes; }
   Task<Status> Flush();
-  // Writes the directory and syncs the file, but not its name.
-  Task<Result<SectionFileRef>> Finish();
+  // Writes the directory and syncs the file, but not its name. A value segment passes the
+  // concatenated `indexes` of its sections.
+  Task<Result<SectionFileRef>> Finish(std::string_view indexes = {});
 
  private:
   SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class)

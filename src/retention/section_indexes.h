@@ -1,5 +1,6 @@
-// The indexes of a value segment's sections, copied from a download as it passes through memory.
-// Indexes lie between the records, so loading them from disk reads most of the file again.
+// The indexes of a value segment's sections. They lie between the records, so a file with many
+// sections also has an index copy: all of them, concatenated. It is not transferred; the receiver
+// of a file builds it again. See journal/restart-speed.md.
 #pragma once
 
 #include <algorithm>
@@ -10,6 +11,9 @@
 #include "retention/section_directory.h"
 
 namespace pinkv {
+
+// The copy takes about 15 bytes per key, and saves one disk read per section at a restart.
+inline bool NeedsIndexCopy(std::span<const Section> sections) { return sections.size() > 128; }
 
 // A section's index is its bytes from offset `tag` to its end.
 inline uint64_t CountIndexBytes(std::span<const Section> sections) {

@@ -15,7 +15,7 @@ StagedFileWriter::StagedFileWriter(WritePipeline& pipeline, FileRef file, uint64
       file_(std::move(file)),
       checksum_(checksum),
       chunks_(ListChunks(directory)),
-      sections_(std::move(directory.sections)),
+      directory_(std::move(directory)),
       write_finished_(pipeline.files.runtime()),
       writes_(pipeline.files.runtime()) {}
 
@@ -26,15 +26,14 @@ Task<Result<std::unique_ptr<StagedFileWriter>>> StagedFileWriter::Create(
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "the received section directory does not describe {} bytes", data_bytes);
   }
-  const uint64_t trailer_offset = AlignUp(directory->GetDataEnd(), kBlockSize);
-  Buffer trailer = BuildSectionFileTrailer(encoded_directory);
+  directory->has_index_copy =
+      kind == FileKind::kValueSegment && NeedsIndexCopy(directory->sections);
+  const uint64_t trailer_offset = directory->ComputeTrailerOffset();
+  Buffer trailer = BuildSectionFileTrailer(encoded_directory, directory->has_index_copy);
   CO_ASSIGN_OR_RETURN(FileRef file, co_await pipeline.files.Create(kind));
   CO_RETURN_IF_ERROR(co_await file->file().Allocate(trailer_offset + trailer.size()));
   std::unique_ptr<StagedFileWriter> writer(new StagedFileWriter(
       pipeline, std::move(file), ComputeChecksum(encoded_directory), std::move(*directory)));
-  if (kind == FileKind::kValueSegment) {
-    writer->indexes_.emplace().reserve(CountIndexBytes(writer->sections_));
-  }
   CO_RETURN_IF_ERROR(co_await writer->SubmitWrite(trailer_offset, std::move(trailer)));
   co_return writer;
 }
@@ -57,7 +56,7 @@ Task<Status> StagedFileWriter::AppendChunks(std::string_view bytes) {
                         size_ + CountBytes(verified), file_->path());
   }
   verified_chunk_count_ += verified.size();
-  if (indexes_) AppendIndexBytes(sections_, size_, bytes, *indexes_);
+  CollectIndexes(bytes);
   while (!bytes.empty()) {
     if (buffer_.empty()) buffer_ = Buffer::Allocate(kBackgroundStepBytes);
     const uint64_t buffered_bytes = size_ - buffer_offset_;
@@ -73,12 +72,19 @@ Task<Status> StagedFileWriter::AppendChunks(std::string_view bytes) {
 Task<Result<SectionFileRef>> StagedFileWriter::Finish() {
   PINKV_CHECK(GetMissingChunks().empty());
   if (size_ > buffer_offset_) CO_RETURN_IF_ERROR(co_await SubmitBuffer());
+  for (size_t offset = 0; offset < indexes_.size(); offset += kBackgroundStepBytes) {
+    const std::string_view step = std::string_view(indexes_).substr(offset, kBackgroundStepBytes);
+    CO_RETURN_IF_ERROR(
+        co_await SubmitWrite(directory_.GetIndexCopyOffset() + offset, Buffer::CopyPadded(step)));
+  }
   while (!writes_.empty()) co_await write_finished_.Wait();
   CO_RETURN_IF_ERROR(write_status_);
   CO_RETURN_IF_ERROR(co_await file_->file().Sync());
-  auto section_file = std::make_shared<SectionFile>(file_, checksum_, std::move(sections_));
-  if (indexes_) section_file->set_received_indexes(std::move(*indexes_));
-  co_return section_file;
+  co_return std::make_shared<const SectionFile>(file_, checksum_, std::move(directory_));
+}
+
+void StagedFileWriter::CollectIndexes(std::string_view bytes) {
+  if (directory_.has_index_copy) AppendIndexBytes(directory_.sections, size_, bytes, indexes_);
 }
 
 Task<Status> StagedFileWriter::VerifyWrittenChunks() {
@@ -91,6 +97,7 @@ Task<Status> StagedFileWriter::VerifyWrittenChunks() {
                         co_await file_->file().Read(size_, CountBytes(selected)));
     const std::span<const Chunk> verified = VerifyChunks(selected, bytes.view());
     verified_chunk_count_ += verified.size();
+    CollectIndexes(bytes.view().substr(0, CountBytes(verified)));
     size_ += CountBytes(verified);
     ++pipeline_.completed_io_count;
     if (verified.size() < selected.size()) break;

@@ -51,6 +51,8 @@ class StagedFileWriter {
   std::span<const Chunk> GetMissingChunks() const {
     return std::span(chunks_).subspan(verified_chunk_count_);
   }
+  // `bytes` are verified, and start at offset size_.
+  void CollectIndexes(std::string_view bytes);
   Task<Status> VerifyWrittenChunks();
   Task<Status> SubmitBuffer();
   Task<Status> SubmitWrite(uint64_t offset, Buffer bytes);
@@ -60,9 +62,8 @@ class StagedFileWriter {
   FileRef file_;
   uint64_t checksum_;
   std::vector<Chunk> chunks_;
-  std::vector<Section> sections_;
-  // Set for a value segment that is received from its first byte.
-  std::optional<std::string> indexes_;
+  SectionDirectory directory_;
+  std::string indexes_;  // The index copy, as far as its chunks are verified.
   size_t verified_chunk_count_ = 0;
   // Holds the file's bytes from buffer_offset_ to size_.
   Buffer buffer_;

@@ -227,14 +227,62 @@ TEST_F(KeyIndexTest, ScanExpiredFindsExactlyTheDueKeys) {
   EXPECT_EQ(applied.keys.size(), 1U);
 }
 
-TEST_F(KeyIndexTest, RestartCoalescesTheReadsOfTinySections) {
-  context->segment_size_bytes = 4 * kMiB;
-  slot_count = kSlotCount;
-  PutRange(0, kSlotCount, 100);
-  TakeCheckpoint();
-  const uint64_t read_count = disk.counters().read_count;
-  Unwrap(RunTask(KeyIndex::Open(*context, *log, snapshot, manifest.cut_address)));
-  EXPECT_LE(disk.counters().read_count - read_count, 32U);
+struct TinySectionTest : KeyIndexTest {
+  TinySectionTest() {
+    context->segment_size_bytes = 8 * kMiB;
+    slot_count = kSlotCount;
+    PutRange(0, kSlotCount);
+    TakeCheckpoint();
+  }
+
+  // Returns the bytes that were read.
+  uint64_t ReopenIndex() {
+    const auto initial_counters = disk.counters();
+    index = Unwrap(RunTask(KeyIndex::Open(*context, *log, snapshot, manifest.cut_address)));
+    EXPECT_LE(disk.counters().read_count - initial_counters.read_count, 32U);
+    return disk.counters().read_bytes - initial_counters.read_bytes;
+  }
+};
+
+TEST_F(TinySectionTest, RestartReadsOnlyTheIndexCopy) {
+  EXPECT_LT(ReopenIndex(), MeasureSnapshot() / 12);
+  CheckAllKeys();
+}
+
+TEST_F(TinySectionTest, RestartReadsTheSectionsIfTheIndexCopyIsDamaged) {
+  DamageFirstFile(snapshot.files[0].file->index_copy_offset().value() + 100'000);
+  EXPECT_GT(ReopenIndex(), MeasureSnapshot() / 2);
+  CheckAllKeys();
+}
+
+TEST_F(TinySectionTest, RestartReadsAFileOfVersionOne) {
+  const SectionFileRef source = snapshot.files[0].file;
+  const std::string content = disk.ReadFile(source->data_file()->path()).value();
+  const auto writer = Unwrap(RunTask(
+      SectionFileWriter::Create(context->files, FileKind::kValueSegment, WorkClass::kFlush)));
+  for (const Section& section : source->sections()) {
+    writer->BeginSection(section.slot);
+    writer->Append(content.substr(section.offset, section.size));
+    writer->EndSection(section.tag);
+  }
+  const FileRef file = Unwrap(RunTask(writer->Finish()))->data_file();
+  ASSERT_TRUE(disk.ReadFile(file->path())->ends_with(std::string_view("\1\0\0\0PINKVSEC", 12)));
+  snapshot.files[0].file = Unwrap(RunTask(SectionFile::Open(file, source->checksum())));
+  EXPECT_GT(ReopenIndex(), MeasureSnapshot() / 2);
+  CheckAllKeys();
+}
+
+TEST_F(KeyIndexTest, RestartLoadsASlotThatExceedsOneBatch) {
+  context->segment_size_bytes = kMiB;
+  slot_count = 1;
+  for (uint64_t first = 0; first < 200'000; first += 10'000) {
+    PutRange(first, first + 11'000, 1);
+    for (uint64_t number = first / 2; number < first / 2 + 500; ++number) Delete(number);
+    verifies_checkpoints = first == 190'000;
+    TakeCheckpoint();
+  }
+  Unwrap(Restart());
+  CheckAllKeys();
 }
 
 TEST_F(KeyIndexTest, RestartSkipsTheValuesOfLargeSections) {
