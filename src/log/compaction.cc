@@ -3,89 +3,119 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "io/combinators.h"
+#include "log/key_loader.h"
 
 namespace pinkv {
 
-Compaction::Compaction(KeySpace& space, const std::vector<SegmentHandle>& inputs)
-    : space_(space), output_sequence_(space.segments().ReserveSequence()) {
-  for (const SegmentHandle handle : inputs) {
-    const ValueSegment& segment = space.segments()[handle];
-    const SectionFileRef& file = segment.content.file;
-    inputs_.push_back({handle,
-                       {space.context(), file, ValueSegmentReader::Access::kIndexAndRecords,
-                        WorkClass::kCompaction},
-                       file->sections()});
-    if (segment.usage.retained_bytes() == 0) inputs_.back().remaining_sections = {};
-  }
-}
+Compaction::Compaction(KeySpace& space, std::vector<SegmentHandle> inputs)
+    : space_(space),
+      output_sequence_(space.segments().ReserveSequence()),
+      inputs_(std::move(inputs)) {}
 
-Task<Status> Compaction::Run() {
+Task<Status> Compaction::Run(size_t worker_count) {
   SegmentSet& segments = space_.segments();
-  while (Input* input = FindNextInput()) {
-    const Section& section = input->remaining_sections.front();
-    input->remaining_sections = input->remaining_sections.subspan(1);
-    if (++entry_count_ % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
-    if (segments[input->segment].content.dropped_slots.Contains(section.slot)) continue;
-    CO_RETURN_IF_ERROR(co_await CopySection(*input, section));
+  std::vector<SegmentHandle> retaining_inputs;
+  FileSet files;
+  for (const SegmentHandle input : inputs_) {
+    if (segments[input].usage.retained_bytes() == 0) continue;
+    retaining_inputs.push_back(input);
+    files.push_back(segments[input].content);
   }
-  if (output_) CO_RETURN_IF_ERROR(co_await FinishOutput());
+  Runtime& runtime = space_.context().runtime;
+  std::vector<SlotRange> ranges = {{SlotId{0}, SlotId{kSlotCount - 1}}};
+  if (worker_count > 1) ranges = (co_await PartitionSlots(runtime, files, 1, worker_count)).ranges;
+  // SegmentBuilder::Finish must not be cancelled, so an error does not stop the other workers.
+  Status status;
+  const auto run_worker = [&](size_t index) -> Task<Status> {
+    Status result = co_await CopySlots(retaining_inputs, ranges[index]);
+    if (!result && (status || status.error().code == ErrorCode::kNoSpace))
+      status = std::move(result);
+    co_return Status{};
+  };
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(runtime, ranges.size(), worker_count, run_worker));
+  CO_RETURN_IF_ERROR(status);
 
   co_await space_.WaitForRetiredTables();
-  for (const Input& input : inputs_) {
-    PINKV_CHECK(segments[input.segment].usage.live_bytes == 0, "a key still refers to {}",
-                input.reader.file().data_file()->path());
-    segments.Close(input.segment);
+  for (const SegmentHandle input : inputs_) {
+    PINKV_CHECK(segments[input].usage.live_bytes == 0, "a key still refers to {}",
+                segments[input].content.file->data_file()->path());
+    segments.Close(input);
   }
-  space_.context().runtime.ReachProbe("key_index.compacted");
+  runtime.ReachProbe("key_index.compacted");
+  if (ranges.size() > 1) runtime.ReachProbe("key_index.compacted_in_parallel");
   co_return Status{};
 }
 
-Compaction::Input* Compaction::FindNextInput() {
+Task<Status> Compaction::CopySlots(std::span<const SegmentHandle> segments, SlotRange slots) {
+  Worker worker;
+  for (const SegmentHandle segment : segments) {
+    const SectionFileRef& file = space_.segments()[segment].content.file;
+    worker.inputs.push_back({segment,
+                             {space_.context(), file, ValueSegmentReader::Access::kIndexAndRecords,
+                              WorkClass::kCompaction},
+                             SelectSections(*file, slots)});
+  }
+  while (Input* input = worker.FindNextInput()) {
+    const Section& section = input->remaining_sections.front();
+    input->remaining_sections = input->remaining_sections.subspan(1);
+    if (++worker.entry_count % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
+    if (space_.segments()[input->segment].content.dropped_slots.Contains(section.slot)) continue;
+    CO_RETURN_IF_ERROR(co_await CopySection(worker, *input, section));
+  }
+  if (worker.output) CO_RETURN_IF_ERROR(co_await FinishOutput(worker));
+  co_return Status{};
+}
+
+Compaction::Input* Compaction::Worker::FindNextInput() {
+  if (inputs.empty()) return nullptr;
   const auto get_next_slot = [](const Input& input) {
     return input.remaining_sections.empty() ? kSlotCount : input.remaining_sections[0].slot.value;
   };
-  Input& input = *std::ranges::min_element(inputs_, {}, get_next_slot);
+  Input& input = *std::ranges::min_element(inputs, {}, get_next_slot);
   return input.remaining_sections.empty() ? nullptr : &input;
 }
 
-Task<Status> Compaction::CopySection(Input& input, const Section& section) {
+Task<Status> Compaction::CopySection(Worker& worker, Input& input, const Section& section) {
   const SlotId slot = section.slot;
-  CO_RETURN_IF_ERROR(co_await input.reader.ReadIndex(section, entries_));
-  oldest_garbage_sequence_.reset();
-  for (size_t index = 0; index < entries_.size(); ++index) {
-    if (++entry_count_ % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
-    space_.tables().PrefetchAhead(slot, entries_, index);
-    IndexEntry& entry = entries_[index];
+  CO_RETURN_IF_ERROR(co_await input.reader.ReadIndex(section, worker.entries));
+  worker.oldest_garbage_sequence.reset();
+  for (size_t index = 0; index < worker.entries.size(); ++index) {
+    if (++worker.entry_count % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
+    space_.tables().PrefetchAhead(slot, worker.entries, index);
+    IndexEntry& entry = worker.entries[index];
     const bool is_put = entry.kind == IndexEntryKind::kPut;
     if (is_put) {
       const std::optional<KeyInfo> info =
           space_.tables().FindInfoAt(slot, entry.digest, {input.segment, entry.file_offset});
       if (!info) continue;
       entry.info = *info;
-    } else if (!IsMarkerNeeded(input.segment, slot, entry)) {
+    } else if (!IsMarkerNeeded(worker, input.segment, slot, entry)) {
       continue;
     }
 
-    if (!output_) {
-      CO_ASSIGN_OR_RETURN(output_, co_await SegmentBuilder::Create(space_, WorkClass::kCompaction));
+    if (!worker.output) {
+      CO_ASSIGN_OR_RETURN(worker.output,
+                          co_await SegmentBuilder::Create(space_, WorkClass::kCompaction));
     }
     if (is_put) {
       CO_ASSIGN_OR_RETURN(const auto bytes, co_await input.reader.ReadStoredRecord(entry));
       CO_RETURN_IF_ERROR(DecodeStoredRecord(bytes, input.reader.file(), entry.file_offset));
-      output_->AddPut(slot, entry, bytes, {input.segment, entry.file_offset});
+      worker.output->AddPut(slot, entry, bytes, {input.segment, entry.file_offset});
     } else {
-      output_->AddMarker(slot, entry);
+      worker.output->AddMarker(slot, entry);
     }
-    if (output_->IsFull()) {
-      CO_RETURN_IF_ERROR(co_await FinishOutput());
-    } else if (output_->NeedsFlush()) {
-      CO_RETURN_IF_ERROR(co_await output_->Flush());
+    if (worker.output->IsFull()) {
+      CO_RETURN_IF_ERROR(co_await FinishOutput(worker));
+    } else if (worker.output->NeedsFlush()) {
+      CO_RETURN_IF_ERROR(co_await worker.output->Flush());
     }
   }
   co_return Status{};
 }
 
-bool Compaction::IsMarkerNeeded(SegmentHandle input, SlotId slot, const IndexEntry& marker) {
+bool Compaction::IsMarkerNeeded(Worker& worker, SegmentHandle input, SlotId slot,
+                                const IndexEntry& marker) const {
   const SegmentSet& segments = space_.segments();
   const KeyEntry* key = space_.tables().FindEntry(slot, marker.digest);
   const bool is_in_segment = key && !key->location().is_in_log();
@@ -100,8 +130,9 @@ bool Compaction::IsMarkerNeeded(SegmentHandle input, SlotId slot, const IndexEnt
   // A newer record in a segment overrides all that the tombstone covers. One in the log does not
   // count: it may be deleted before its flush, which leaves no second tombstone.
   if (is_in_segment) return false;
-  if (!oldest_garbage_sequence_) oldest_garbage_sequence_ = FindOldestGarbageSequence(slot);
-  return *oldest_garbage_sequence_ <= segments[input].sequence;
+  if (!worker.oldest_garbage_sequence)
+    worker.oldest_garbage_sequence = FindOldestGarbageSequence(slot);
+  return *worker.oldest_garbage_sequence <= segments[input].sequence;
 }
 
 uint64_t Compaction::FindOldestGarbageSequence(SlotId slot) const {
@@ -116,13 +147,13 @@ uint64_t Compaction::FindOldestGarbageSequence(SlotId slot) const {
 }
 
 bool Compaction::IsInput(SegmentHandle segment) const {
-  return std::ranges::find(inputs_, segment, &Input::segment) != inputs_.end();
+  return std::ranges::find(inputs_, segment) != inputs_.end();
 }
 
-Task<Status> Compaction::FinishOutput() {
-  CO_ASSIGN_OR_RETURN(const SegmentHandle segment, co_await output_->Finish());
+Task<Status> Compaction::FinishOutput(Worker& worker) {
+  CO_ASSIGN_OR_RETURN(const SegmentHandle segment, co_await worker.output->Finish());
   space_.segments().List(segment, output_sequence_, dropped_slots_);
-  output_.reset();
+  worker.output.reset();
   co_return Status{};
 }
 

@@ -6,12 +6,17 @@
 namespace pinkv {
 namespace {
 
-// Both are relative to the live bytes.
-constexpr uint64_t kMaxOverheadPercent = 60;  // Garbage plus markers.
+// All are relative to the live bytes. Overhead is garbage plus markers.
+constexpr uint64_t kMaxOverheadPercent = 45;
+// Above this, compaction is behind and uses several workers.
+constexpr uint64_t kLaggingOverheadPercent = 55;
+// Up to this, the overhead of leased files is tolerated.
+constexpr uint64_t kMaxLeasedOverheadPercent = 100;
 constexpr uint64_t kMaxMarkerPercent = 25;
 
 // Each input needs a read buffer.
 constexpr size_t kMaxInputCount = 32;
+constexpr uint64_t kMaxOutputCount = 4;
 constexpr size_t kSmallSegmentFanIn = 16;
 constexpr size_t kToleratedSmallSegmentCount = 32;
 
@@ -19,8 +24,24 @@ double ComputeGarbageRatio(const SegmentUsage& usage) {
   return static_cast<double>(usage.garbage_bytes()) / static_cast<double>(usage.total_bytes());
 }
 
+bool ExceedsOverhead(const SegmentUsage& usage, uint64_t percent) {
+  return (usage.total_bytes() - usage.live_bytes) * 100 > usage.live_bytes * percent;
+}
+
+SegmentUsage SumUsage(std::span<const CompactionCandidate> segments, bool includes_leased) {
+  SegmentUsage total;
+  for (const CompactionCandidate& segment : segments) {
+    if (segment.is_leased && !includes_leased) continue;
+    total.live_bytes += segment.live_bytes;
+    total.put_bytes += segment.put_bytes;
+    total.marker_bytes += segment.marker_bytes;
+  }
+  return total;
+}
+
 template <typename Predicate>
-std::vector<size_t> FindSegments(std::span<const SegmentUsage> segments, Predicate is_selected) {
+std::vector<size_t> FindSegments(std::span<const CompactionCandidate> segments,
+                                 Predicate is_selected) {
   std::vector<size_t> indexes;
   for (size_t index = 0; index < segments.size(); ++index) {
     if (is_selected(segments[index])) indexes.push_back(index);
@@ -30,7 +51,7 @@ std::vector<size_t> FindSegments(std::span<const SegmentUsage> segments, Predica
 
 // Returns kSmallSegmentFanIn small segments of similar size, so that a record is merged only a
 // logarithmic number of times.
-std::vector<size_t> FindSmallSegments(std::span<const SegmentUsage> segments,
+std::vector<size_t> FindSmallSegments(std::span<const CompactionCandidate> segments,
                                       uint64_t small_segment_bytes) {
   std::map<int, std::vector<size_t>> tiers;
   for (size_t index = 0; index < segments.size(); ++index) {
@@ -39,7 +60,7 @@ std::vector<size_t> FindSmallSegments(std::span<const SegmentUsage> segments,
          limit /= kSmallSegmentFanIn) {
       ++tier;
     }
-    if (tier == 0) continue;
+    if (tier == 0 || segments[index].is_leased) continue;
     tiers[tier].push_back(index);
     if (tiers[tier].size() == kSmallSegmentFanIn) return tiers[tier];
   }
@@ -47,7 +68,7 @@ std::vector<size_t> FindSmallSegments(std::span<const SegmentUsage> segments,
 }
 
 // In order of decreasing benefit.
-std::vector<size_t> FindCandidates(std::span<const SegmentUsage> segments,
+std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments,
                                    const SegmentUsage& total, uint64_t target_segment_bytes) {
   std::vector<size_t> candidates =
       FindSegments(segments, [](const SegmentUsage& usage) { return usage.retained_bytes() == 0; });
@@ -58,9 +79,17 @@ std::vector<size_t> FindCandidates(std::span<const SegmentUsage> segments,
     return FindSegments(segments, [](const SegmentUsage&) { return true; });
   }
 
-  if ((total.total_bytes() - total.live_bytes) * 100 > total.live_bytes * kMaxOverheadPercent) {
-    candidates = FindSegments(segments, [&](const SegmentUsage& usage) {
-      return ComputeGarbageRatio(usage) >= ComputeGarbageRatio(total);
+  const bool includes_leased = ExceedsOverhead(total, kMaxLeasedOverheadPercent);
+  const SegmentUsage eligible = SumUsage(segments, includes_leased);
+  // Markers may all survive, so selecting by them would never end. Without leases this holds
+  // anyway.
+  const bool has_garbage = eligible.garbage_bytes() * 100 >
+                           eligible.live_bytes * (kMaxOverheadPercent - kMaxMarkerPercent);
+  if (ExceedsOverhead(total, kMaxOverheadPercent) &&
+      ExceedsOverhead(eligible, kMaxOverheadPercent) && has_garbage) {
+    candidates = FindSegments(segments, [&](const CompactionCandidate& segment) {
+      return (includes_leased || !segment.is_leased) &&
+             ComputeGarbageRatio(segment) >= ComputeGarbageRatio(eligible);
     });
     std::ranges::sort(candidates, {}, [&](size_t index) {
       return std::pair(-ComputeGarbageRatio(segments[index]), index);
@@ -77,17 +106,12 @@ std::vector<size_t> FindCandidates(std::span<const SegmentUsage> segments,
 
 }  // namespace
 
-std::vector<size_t> SelectCompactionInputs(std::span<const SegmentUsage> segments,
-                                           uint64_t target_segment_bytes) {
-  SegmentUsage total;
-  for (const SegmentUsage& usage : segments) {
-    total.live_bytes += usage.live_bytes;
-    total.put_bytes += usage.put_bytes;
-    total.marker_bytes += usage.marker_bytes;
-  }
+CompactionPlan PlanCompaction(std::span<const CompactionCandidate> segments,
+                              uint64_t target_segment_bytes) {
+  const SegmentUsage total = SumUsage(segments, /*includes_leased=*/true);
   // Several outputs divide the slots between them, which gives fewer and larger sections.
-  const uint64_t max_output_bytes =
-      std::clamp(total.live_bytes / 32, target_segment_bytes, 4 * target_segment_bytes);
+  const uint64_t max_output_bytes = std::clamp(total.live_bytes / 32, target_segment_bytes,
+                                               kMaxOutputCount * target_segment_bytes);
 
   std::vector<size_t> inputs;
   uint64_t output_bytes = 0;
@@ -99,7 +123,9 @@ std::vector<size_t> SelectCompactionInputs(std::span<const SegmentUsage> segment
     inputs.push_back(index);
   }
   std::ranges::sort(inputs);
-  return inputs;
+  const uint64_t output_count = std::min(output_bytes, max_output_bytes) / target_segment_bytes;
+  return {std::move(inputs),
+          ExceedsOverhead(total, kLaggingOverheadPercent) ? std::max<size_t>(output_count, 1) : 1};
 }
 
 }  // namespace pinkv

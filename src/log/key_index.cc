@@ -315,22 +315,25 @@ Task<> KeyIndex::RunCompactions() {
   while (true) {
     co_await context_.runtime.Yield();
     co_await space_.WaitForRetiredTables();
-    std::vector<SegmentUsage> usages;
+    std::vector<CompactionCandidate> candidates;
     for (const SegmentHandle handle : segments.listed()) {
-      SegmentUsage& usage = usages.emplace_back(segments[handle].usage);
+      SegmentUsage usage = segments[handle].usage;
       // Markers of dropped slots are garbage too.
       if (usage.live_bytes == 0 && !HasLiveSection(segments[handle].content))
         usage.marker_bytes = 0;
+      candidates.push_back({usage, segments[handle].content.file->data_file()->is_leased()});
     }
+    const CompactionPlan plan = PlanCompaction(candidates, GetTargetSegmentBytes(context_));
     std::vector<SegmentHandle> inputs;
-    for (const size_t index : SelectCompactionInputs(usages, GetTargetSegmentBytes(context_))) {
+    inputs.reserve(plan.input_indexes.size());
+    for (const size_t index : plan.input_indexes) {
       inputs.push_back(segments.listed()[index]);
     }
     if (inputs.empty()) {
       co_await segments_changed_.Wait();
       continue;
     }
-    const Status status = co_await compaction_.emplace(space_, inputs).Run();
+    const Status status = co_await compaction_.emplace(space_, inputs).Run(plan.worker_count);
     compaction_.reset();
     if (status) continue;
     if (status.error().code != ErrorCode::kNoSpace) {

@@ -15,12 +15,12 @@ constexpr size_t kMaxSlotRangeCount = 16;
 constexpr uint64_t kMinBatchBytes = kMiB;
 constexpr uint64_t kMinPutEntryBytes = 14;
 
+}  // namespace
+
 std::span<const Section> SelectSections(const SectionFile& file, SlotRange range) {
   return {std::ranges::lower_bound(file.sections(), range.first, {}, &Section::slot),
           std::ranges::upper_bound(file.sections(), range.last, {}, &Section::slot)};
 }
-
-}  // namespace
 
 Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
                                    uint64_t min_index_bytes, size_t max_range_count) {

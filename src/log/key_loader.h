@@ -59,6 +59,8 @@ class KeyLoader {
   size_t step_entry_count_ = 0;
 };
 
+std::span<const Section> SelectSections(const SectionFile& file, SlotRange range);
+
 struct SlotPartition {
   std::vector<SlotRange> ranges;
   uint64_t min_range_bytes = 0;  // Of index, in each range except the last.

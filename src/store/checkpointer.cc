@@ -163,9 +163,9 @@ void Checkpointer::UpdateSchedule() {
   }
   const uint64_t segment_bytes = core_.options.segment_size_bytes;
   cut_ = checkpoint.cut_address;
-  log_threshold_bytes_ = std::clamp(data_bytes / 8, kMinLogThresholdSegments * segment_bytes,
+  log_threshold_bytes_ = std::clamp(data_bytes / 32, kMinLogThresholdSegments * segment_bytes,
                                     kMaxLogThresholdSegments * segment_bytes);
-  obsolete_threshold_bytes_ = std::max(data_bytes / 8, 2 * segment_bytes);
+  obsolete_threshold_bytes_ = std::max(data_bytes / 32, 2 * segment_bytes);
   // The jitter keeps copies that started together from flushing together.
   const Duration interval = core_.options.checkpoint_interval;
   const Duration jitter = interval / 1024 * static_cast<int>(core_.runtime.GetRandom() % 128);

@@ -151,6 +151,23 @@ TEST_F(KeyIndexTest, OverwritesKeepDiskUseAndWriteAmplificationBounded) {
   CheckAllKeys();
 }
 
+TEST_F(KeyIndexTest, SeveralWorkersCatchUpWithABurstOfGarbage) {
+  constexpr uint64_t kKeyCount = 60'000;
+  context->segment_size_bytes = 64 * kKiB;
+  PutRange(0, kKeyCount);
+  CheckpointAndCompact();
+  for (uint64_t number = 0; number < kKeyCount; number += 4) {
+    Put(number, 256);
+    Delete(number + 1);
+    Expire(number + 2, 1000);
+  }
+  CheckpointAndCompact();
+  TakeCheckpoint();
+  EXPECT_GT(CountProbes("key_index.compacted_in_parallel"), 0U);
+  Unwrap(Restart());
+  CheckAllKeys();
+}
+
 TEST_F(KeyIndexTest, MarkersDoNotAccumulateBehindColdSegments) {
   PutRange(0, 2000);
   CheckpointAndCompact();
