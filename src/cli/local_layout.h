@@ -13,7 +13,7 @@ namespace pinkv {
 struct LocalClusterRequest {
   std::optional<uint32_t> node_count;
   std::optional<uint32_t> shard_count;
-  std::optional<uint16_t> port;
+  std::optional<uint32_t> port;
   NodeFlags node_flags;
 };
 

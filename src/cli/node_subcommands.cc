@@ -1,0 +1,55 @@
+#include "cli/node_process.h"
+#include "cli/subcommands.h"
+#include "placement/initialization.h"
+
+namespace pinkv {
+namespace {
+
+struct NodeArguments {
+  NodeFlags node_flags;
+  bool checks_only = false;
+  std::optional<uint32_t> shard_count;
+  std::optional<uint32_t> node_count = 0;
+};
+
+void DefineNodeCommand(CommandRegistry& registry, NodeArguments& arguments) {
+  CLI::App& command =
+      registry.AddCommand(registry.application(), "node", "Run a node", [&]() -> Status {
+        ASSIGN_OR_RETURN(NodeConfiguration configuration,
+                         LoadNodeConfiguration(arguments.node_flags));
+        if (!arguments.checks_only) return RunNodeProcess(std::move(configuration));
+        fmt::print("{}", FormatNodeConfiguration(configuration));
+        return {};
+      });
+  AddNodeFlags(command, arguments.node_flags);
+  command.add_flag("--check", arguments.checks_only, "Validate and print the settings, then exit");
+}
+
+void DefineInitCommand(CommandRegistry& registry, NodeArguments& arguments) {
+  CLI::App& command = registry.AddEtcdCommand(
+      "init", "Create a cluster in etcd",
+      [&](Runtime& runtime, MetadataStore& etcd) -> Task<Status> {
+        CO_RETURN_IF_ERROR(co_await InitializeCluster(runtime, etcd, *arguments.shard_count,
+                                                      *arguments.node_count));
+        fmt::print(
+            "The cluster has {} shards. They are placed once at least {} nodes are running.\n",
+            *arguments.shard_count,
+            GetRequiredNodeCount({.initial_node_count = *arguments.node_count}));
+        co_return {};
+      });
+  AddCountOption(command, "--shards", arguments.shard_count, 1, kMaxShardCount, "Number of shards")
+      ->required();
+  AddCountOption(command, "--nodes", arguments.node_count, kCopiesPerShard, kMaxNodeCount,
+                 "Place the shards when this many nodes are registered (default: 3 s after the "
+                 "last registration)");
+}
+
+}  // namespace
+
+void DefineNodeSubcommands(CommandRegistry& registry) {
+  auto& arguments = registry.CreateArguments<NodeArguments>();
+  DefineNodeCommand(registry, arguments);
+  DefineInitCommand(registry, arguments);
+}
+
+}  // namespace pinkv
