@@ -38,9 +38,9 @@ Task<Status> VerifyBackup(Runtime& runtime, std::string directory, BackupProgres
   for (const BackupManifest::Part& part : manifest.parts) progress.bytes_total += part.size_bytes;
   BackupEnvironment environment{runtime};
   for (const BackupManifest::Part& stored : manifest.parts) {
-    CO_ASSIGN_OR_RETURN(
-        const auto part,
-        co_await BackupPart::Open(environment, directory + "/" + stored.name, manifest.hash_seed));
+    CO_ASSIGN_OR_RETURN(const auto part,
+                        co_await BackupPart::Open(environment, directory + "/" + stored.name,
+                                                  manifest.hash_seed, OpenMode::kReadOnly));
     CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                         co_await OpenCheckpoint(part->files(), stored.checkpoint));
     for (const FileSetEntry& entry : checkpoint.files) {

@@ -38,11 +38,11 @@ BackupPart::BackupPart(BackupEnvironment& environment, std::unique_ptr<FileRegis
 
 Task<Result<std::unique_ptr<BackupPart>>> BackupPart::Open(BackupEnvironment& environment,
                                                            std::string directory,
-                                                           std::string hash_seed) {
+                                                           std::string hash_seed, OpenMode mode) {
   co_await environment.runtime.file_system().WaitForCancelledOperations();
   CO_ASSIGN_OR_RETURN(auto files,
                       co_await FileRegistry::Open(environment.runtime, environment.scheduler,
-                                                  std::move(directory)));
+                                                  std::move(directory), mode));
   co_return std::unique_ptr<BackupPart>(new BackupPart(environment, std::move(files), hash_seed));
 }
 

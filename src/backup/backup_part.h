@@ -20,7 +20,8 @@ class BackupPart : private RetainedLog {
   // Deletes nothing before files().StartCollecting().
   static Task<Result<std::unique_ptr<BackupPart>>> Open(BackupEnvironment& environment,
                                                         std::string directory,
-                                                        std::string hash_seed);
+                                                        std::string hash_seed,
+                                                        OpenMode mode = OpenMode::kExisting);
   ~BackupPart() override { files_->StopCollecting(); }
 
   StorageContext& context() { return context_; }

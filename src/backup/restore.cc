@@ -38,7 +38,7 @@ class RestoreRun {
     for (const BackupManifest::Part& stored : manifest.parts) {
       CO_ASSIGN_OR_RETURN(const auto part, co_await BackupPart::Open(
                                                environment_, options_.directory + "/" + stored.name,
-                                               manifest.hash_seed));
+                                               manifest.hash_seed, OpenMode::kReadOnly));
       CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                           co_await OpenCheckpoint(part->files(), stored.checkpoint));
       progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, ~options_.slots));

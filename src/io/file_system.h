@@ -45,6 +45,7 @@ class File {
 };
 
 enum class OpenMode {
+  kReadOnly,
   kExisting,
   kCreateNew,  // Fails with kAlreadyExists if the path exists.
 };
@@ -59,7 +60,7 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
-  // Opens for reading and writing.
+  // Opens for reading and, unless `mode` is kReadOnly, for writing.
   virtual Task<Result<std::unique_ptr<File>>> OpenFile(std::string path, OpenMode mode) = 0;
   // Atomically replaces `to`. Both paths are in the same directory. Works on directories too.
   virtual Task<Status> Rename(std::string from, std::string to) = 0;

@@ -53,7 +53,7 @@ StateFile::StateFile(Runtime& runtime, std::string directory, std::string name,
 
 Task<Result<std::optional<std::string>>> StateFile::Read() {
   co_await file_system_.WaitForCancelledOperations();
-  auto file = co_await file_system_.OpenFile(path_, OpenMode::kExisting);
+  auto file = co_await file_system_.OpenFile(path_, OpenMode::kReadOnly);
   if (!file && file.error().code != ErrorCode::kNotFound) co_return std::unexpected(file.error());
   // A crashed process may have renamed or removed the file without syncing the directory.
   Status synced = co_await file_system_.SyncDirectory(directory_);

@@ -29,9 +29,10 @@ size_t GetReadAlignment(const struct statx& status) {
 }
 
 Result<OpenResult> OpenBlocking(const std::string& path, OpenMode mode) {
+  const int access_flags = mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR;
   const int creation_flags = mode == OpenMode::kCreateNew ? O_CREAT | O_EXCL : 0;
   FileDescriptor descriptor(
-      open(path.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC | creation_flags, S_IRUSR | S_IWUSR));
+      open(path.c_str(), access_flags | O_DIRECT | O_CLOEXEC | creation_flags, S_IRUSR | S_IWUSR));
   struct statx status{};
   if (!descriptor.is_valid() ||
       statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_SIZE | STATX_DIOALIGN, &status) != 0) {

@@ -54,12 +54,15 @@ FileRegistry::~FileRegistry() { *self_ = nullptr; }
 
 Task<Result<std::unique_ptr<FileRegistry>>> FileRegistry::Open(Runtime& runtime,
                                                                BackgroundScheduler& scheduler,
-                                                               std::string directory) {
+                                                               std::string directory,
+                                                               OpenMode mode) {
   FileSystem& file_system = runtime.file_system();
   co_await file_system.WaitForCancelledOperations();
-  CO_RETURN_IF_ERROR(co_await file_system.CreateDirectories(directory));
-  // After a process crash, the listing can contain names that a power loss would still undo.
-  CO_RETURN_IF_ERROR(co_await file_system.SyncDirectory(directory));
+  if (mode != OpenMode::kReadOnly) {
+    CO_RETURN_IF_ERROR(co_await file_system.CreateDirectories(directory));
+    // After a process crash, the listing can contain names that a power loss would still undo.
+    CO_RETURN_IF_ERROR(co_await file_system.SyncDirectory(directory));
+  }
   CO_ASSIGN_OR_RETURN(const auto listing, co_await file_system.ListDirectory(directory));
   std::vector<DataFileName> names;
   for (const DirectoryEntry& entry : listing) {
@@ -70,8 +73,7 @@ Task<Result<std::unique_ptr<FileRegistry>>> FileRegistry::Open(Runtime& runtime,
   std::unique_ptr<FileRegistry> files(new FileRegistry(runtime, scheduler, std::move(directory)));
   const auto open_file = [&](size_t index) -> Task<Status> {
     const auto [id, kind] = names[index];
-    CO_ASSIGN_OR_RETURN(
-        auto file, co_await file_system.OpenFile(files->MakePath(id, kind), OpenMode::kExisting));
+    CO_ASSIGN_OR_RETURN(auto file, co_await file_system.OpenFile(files->MakePath(id, kind), mode));
     if (files->entries_.contains(id)) {
       co_return MakeError(ErrorCode::kCorruption, "two files in {} have the id {:016x}",
                           files->directory_, id);

@@ -64,9 +64,11 @@ class FileRegistry {
   static constexpr size_t kMaxRecycledSegments = 2;
 
   // Opens the data files in `directory`, which it creates if necessary. Ignores other files.
+  // With kReadOnly, the directory must exist, and no file may be created or collected.
   static Task<Result<std::unique_ptr<FileRegistry>>> Open(Runtime& runtime,
                                                           BackgroundScheduler& scheduler,
-                                                          std::string directory);
+                                                          std::string directory,
+                                                          OpenMode mode = OpenMode::kExisting);
   ~FileRegistry();
 
   Runtime& runtime() const { return runtime_; }
