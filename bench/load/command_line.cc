@@ -89,6 +89,8 @@ void AddLoadFlags(CLI::App& app, Options& options, TextFlags& text) {
   app.add_option("--rate", options.requests_per_second,
                  "Open-loop requests per second; 0 is a closed loop")
       ->check(CLI::Range(0, 100'000'000));
+  AddDurationFlag(app, "--batch-interval", options.batch_interval, 0,
+                  "Each thread sends its open-loop arrivals at most this often");
   app.add_option("--threads", options.thread_count, "Load threads")->check(CLI::Range(1, 256));
   app.add_option("--connections", options.connection_count, "Connections to each server")
       ->check(CLI::Range(1, 16384));

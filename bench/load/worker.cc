@@ -111,14 +111,17 @@ Task<> Worker::GenerateOpenLoop() {
                                         (-std::log1p(-random_.DrawFraction()) * mean_gap_seconds));
   };
   MonotonicTime scheduled_at = context_.runtime.Now() + draw_gap();
+  MonotonicTime send_time = scheduled_at;
   while (true) {
-    co_await context_.runtime.SleepUntil(scheduled_at);
+    co_await context_.runtime.SleepUntil(send_time);
     const MonotonicTime now = context_.runtime.Now();
     for (size_t count = 0; count < kMaxRequestsPerTurn && scheduled_at <= now; ++count) {
       statistics_.generator_lag.Record(now - scheduled_at);
       BeginRequest(workload_.DrawCommand(random_), scheduled_at);
       scheduled_at += draw_gap();
     }
+    send_time =
+        scheduled_at <= now ? scheduled_at : std::max(scheduled_at, now + options.batch_interval);
   }
 }
 

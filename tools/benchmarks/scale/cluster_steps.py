@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import sys
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -67,14 +66,6 @@ def run_moves(
         slots = f"{(first + last) // 2}-{last}"
         return run_operation("migrate", "--slots", slots, "--to-shard", shards[index + 1]["id"])
 
-    def rebalance_slots() -> float:
-        try:
-            return run_operation("rebalance")
-        except CommandError as error:
-            # The command is refused if a primary dies while its load is sampled.
-            print(f"repeating the command: {error}", file=sys.stderr)
-            return run_operation("rebalance")
-
     def has_node_failed() -> bool:
         nodes = cluster.get_status()["nodes"]
         return any(node["name"] == failing_node and not node["up"] for node in nodes)
@@ -90,7 +81,7 @@ def run_moves(
         return [
             Figure("moves_started_at", start_time, "Unix s"),
             Figure("migrations_ended_after", max(executor.map(migrate_half, indexes)), "s"),
-            Figure("rebalance_ended_after", rebalance_slots(), "s"),
+            Figure("rebalance_ended_after", run_operation("rebalance"), "s"),
             Figure("replacement_ended_after", replacement.result(), "s"),
             Figure("drain_ended_after", drain.result(), "s"),
         ]

@@ -71,7 +71,20 @@ def measure_node_usage(pids: Sequence[int]) -> list[Figure]:
     ]
 
 
-def _call_etcd(url: str, method: str, request: JsonObject) -> JsonObject:
+def measure_round_trips(addresses: Sequence[str]) -> list[Figure]:
+    """Times PING on seed ports, which neither replicate nor use the disk."""
+    times: list[float] = []
+    with ExitStack() as resources:
+        connections = [resources.enter_context(Connection(address)) for address in addresses]
+        end_time = time.monotonic() + _SAMPLE_SECONDS
+        while (start_time := time.monotonic()) < end_time:
+            connections[len(times) % len(connections)].execute_command("PING")
+            times.append(1000 * (time.monotonic() - start_time))
+    percentiles = statistics.quantiles(times, n=100)
+    return [Figure(f"round_trip_p{rank}", percentiles[rank - 1], "ms") for rank in (50, 99)]
+
+
+def call_etcd(url: str, method: str, request: JsonObject) -> JsonObject:
     body = json.dumps(request).encode()
     with urllib.request.urlopen(f"{url}/v3/kv/{method}", body, _TIMEOUT_SECONDS) as response:
         return dict(json.load(response))
@@ -80,11 +93,11 @@ def _call_etcd(url: str, method: str, request: JsonObject) -> JsonObject:
 def _rewrite_route(url: str) -> tuple[float, int]:
     """Stores one routing record again, unchanged. Returns the send time and the new revision."""
     first, end = (base64.b64encode(_ROUTE_PREFIX + suffix).decode() for suffix in (b"", b"\xff"))
-    [entry] = _call_etcd(url, "range", {"key": first, "range_end": end, "limit": 1})["kvs"]
+    [entry] = call_etcd(url, "range", {"key": first, "range_end": end, "limit": 1})["kvs"]
     condition = {"key": entry["key"], "target": "MOD", "mod_revision": entry["mod_revision"]}
     write = {"request_put": {"key": entry["key"], "value": entry["value"]}}
     send_time = time.monotonic()
-    response = _call_etcd(url, "txn", {"compare": [condition], "success": [write]})
+    response = call_etcd(url, "txn", {"compare": [condition], "success": [write]})
     return send_time, int(response["header"]["revision"])
 
 
