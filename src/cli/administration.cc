@@ -151,12 +151,14 @@ std::string FormatVerification(const ShardVerification& verification) {
 
 Task<Status> PrintStatus(ClusterClient& client, StatusFormat format) {
   CO_ASSIGN_OR_RETURN(const std::string reply, co_await client.Call({"status"}, kCommandTimeout));
-  co_return ParseJson<void>(reply, [&](const Json& status) {
-    fmt::print("{}", format == StatusFormat::kJson
-                         ? FormatJson(status, 2) + "\n"
-                         : FormatClusterStatus(status, format == StatusFormat::kFullText));
-    return Status();
-  });
+  const auto format_status = [&](const Json& status) -> Result<std::string> {
+    return format == StatusFormat::kJson
+               ? FormatJson(status, 2) + "\n"
+               : FormatClusterStatus(status, format == StatusFormat::kFullText);
+  };
+  CO_ASSIGN_OR_RETURN(const std::string text, ParseJson<std::string>(reply, format_status));
+  fmt::print("{}", text);
+  co_return {};
 }
 
 Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> command, bool waits) {

@@ -116,6 +116,14 @@ std::string FormatActivity(const Json& status) {
                      FormatSize(lease_bytes));
 }
 
+std::string FormatNodeState(const Json& node) {
+  std::string state = node.at("up") ? "up" : (node.value("lost", false) ? "lost" : "down");
+  if (node.at("retired")) state += ",retired";
+  if (node.at("up") && node.value("disk_low", false))
+    state += node.value("disk_full", false) ? ",disk-full" : ",disk-low";
+  return state;
+}
+
 std::string FormatNodes(const Json& status, bool lists_all) {
   struct Totals {
     size_t copy_count = 0;
@@ -131,21 +139,22 @@ std::string FormatNodes(const Json& status, bool lists_all) {
       totals.disk_bytes += copy.value("disk_bytes", uint64_t{0});
     }
   }
-  Table table({"NODE", "ADDRESS", "ZONE", "STATE", "COPIES", "PRIMARIES", "DISK", "LEASED"});
+  Table table(
+      {"NODE", "ADDRESS", "ZONE", "STATE", "COPIES", "PRIMARIES", "DISK", "FREE", "LEASED"});
   for (const Json& node : status.at("nodes")) {
     const bool is_up = node.at("up");
-    const bool is_retired = node.at("retired");
-    if (!lists_all && status.at("nodes").size() > kMaxRoutineRows && (is_up || is_retired))
-      continue;
+    const bool needs_attention = !node.at("retired") && (!is_up || node.value("disk_low", false));
+    if (!lists_all && status.at("nodes").size() > kMaxRoutineRows && !needs_attention) continue;
     const Totals& totals = totals_by_node[GetText(node, "name")];
     const std::string leased = fmt::format("{} of {}", FormatSize(node.at("lease_bytes")),
                                            FormatSize(node.at("lease_cap_bytes")));
     table.AddRow({GetText(node, "name"), GetText(node, "address"),
                   GetText(node, "zone").empty() ? "-" : GetText(node, "zone"),
-                  fmt::format("{}{}", is_up ? "up" : (node.value("lost", false) ? "lost" : "down"),
-                              is_retired ? ",retired" : ""),
-                  std::to_string(totals.copy_count), std::to_string(totals.primary_count),
-                  is_up ? FormatSize(totals.disk_bytes) : "-", is_up ? leased : "-"});
+                  FormatNodeState(node), std::to_string(totals.copy_count),
+                  std::to_string(totals.primary_count), is_up ? FormatSize(totals.disk_bytes) : "-",
+                  is_up ? FormatSize(node.value("free_disk_bytes", uint64_t{0})) : "-",
+                  is_up ? leased : "-"},
+                 is_up ? (node.value("disk_full", false) ? 1 : 0) : 2);
   }
   if (!lists_all && status.at("nodes").size() > kMaxRoutineRows) table.LimitRows(kMaxAttentionRows);
   return table.Format();

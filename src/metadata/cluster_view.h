@@ -31,6 +31,12 @@ struct ClusterView {
     return slot_owners ? (*slot_owners)[slot.value] : std::nullopt;
   }
 
+  // False if the node is not registered.
+  bool HasNodeFlag(const std::string& name, bool NodeRecord::* flag) const {
+    const auto node = nodes.find(name);
+    return node != nodes.end() && node->second.record.*flag;
+  }
+
   bool IsShardRemoved(ShardId shard) const {
     return cluster && std::ranges::count(cluster->removed_shards, shard) > 0;
   }

@@ -15,18 +15,13 @@ constexpr size_t kDownNodeLimitPercent = 20;
 // Each move writes a placement and at most one operation.
 constexpr size_t kMaxMovesPerStep = MetadataTransaction::kMaxOperations / 2;
 
-bool HasNodeFlag(const ClusterView& view, const std::string& name, bool NodeRecord::* flag) {
-  const auto node = view.nodes.find(name);
-  return node != view.nodes.end() && node->second.record.*flag;
-}
-
 // The reachable nodes of `placement` that have no voter yet.
 std::vector<std::string> ListReceivers(const ClusterView& view, const PlacementRecord& placement) {
   const auto shard = view.shards.find(placement.id);
   std::vector<std::string> nodes = placement.nodes;
   std::erase_if(nodes, [&](const std::string& node) {
     return shard == view.shards.end() || shard->second.record.HasVoterOn(node) ||
-           HasNodeFlag(view, node, &NodeRecord::is_down);
+           view.HasNodeFlag(node, &NodeRecord::is_down);
   });
   return nodes;
 }
@@ -46,7 +41,7 @@ class MoveScheduler {
     NodeSelector selector(view_);
     for (const auto& [shard, placement] : view_.placements) {
       for (const std::string& node : placement.record.nodes) {
-        if (HasNodeFlag(view_, node, &NodeRecord::is_lost)) TryEvacuate(selector, shard, node);
+        if (view_.HasNodeFlag(node, &NodeRecord::is_lost)) TryEvacuate(selector, shard, node);
       }
     }
   }
@@ -140,6 +135,7 @@ struct NodeCopies {
 // `nodes` is sorted by ascending copy count.
 std::optional<CopyMove> MoveOneCopy(const ClusterView& view, std::vector<NodeCopies*>& nodes) {
   for (NodeCopies* target : nodes) {
+    if (view.HasNodeFlag(target->name, &NodeRecord::is_disk_low)) continue;
     for (size_t index = nodes.size() - 1; nodes[index]->copy_count > target->copy_count + 1;
          --index) {
       NodeCopies& source = *nodes[index];
@@ -168,9 +164,8 @@ Status CheckRepairAllowed(const ClusterView& view) {
   for (const auto& [shard, placement] : view.placements) {
     nodes.insert(placement.record.nodes.begin(), placement.record.nodes.end());
   }
-  const size_t down_count = std::ranges::count_if(nodes, [&](const std::string& node) {
-    return HasNodeFlag(view, node, &NodeRecord::is_down);
-  });
+  const size_t down_count = std::ranges::count_if(
+      nodes, [&](const std::string& node) { return view.HasNodeFlag(node, &NodeRecord::is_down); });
   const size_t limit = std::max(kMinDownNodeLimit, nodes.size() * kDownNodeLimitPercent / 100);
   if (down_count <= limit) return {};
   return MakeError(
@@ -218,7 +213,7 @@ std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationR
     SetRetired(step.transaction, view, node, true);
     return step;
   }
-  if (!HasNodeFlag(view, node, &NodeRecord::is_retired)) {
+  if (!view.HasNodeFlag(node, &NodeRecord::is_retired)) {
     return PlanOperationEnd(operation, inputs.now, OperationState::kFailed,
                             fmt::format("another operation returned {} to service", node));
   }

@@ -28,7 +28,7 @@ Status CheckDrain(const ClusterView& view, const OperationRecord& drain);
 std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationRecord> operation);
 
 // Moves that bring the available nodes' copy counts within one of each other, as far as zones
-// allow.
+// and free disk space allow.
 std::vector<CopyMove> BalanceCopies(const ClusterView& view,
                                     const std::vector<std::string>& excluded_nodes);
 

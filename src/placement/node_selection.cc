@@ -72,7 +72,8 @@ std::optional<std::string> NodeSelector::SelectNode(std::span<const std::string>
   if (eligible.empty()) return std::nullopt;
   const size_t best = std::ranges::min(eligible, {}, [&](size_t index) {
     const NodeLoad& node = nodes_[index];
-    return std::tuple(zone_counts[node.zone_index], node.copy_count, shared_shard_counts[index]);
+    return std::tuple(zone_counts[node.zone_index], node.record->is_disk_low, node.copy_count,
+                      shared_shard_counts[index]);
   });
   CountCopy(best, peer_indexes);
   return nodes_[best].record->name;

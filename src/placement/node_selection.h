@@ -1,4 +1,4 @@
-// Chooses the nodes for shard copies: distinct zones first, then the fewest copies.
+// Chooses the nodes for shard copies: distinct zones, then free disk space, then the fewest copies.
 #pragma once
 
 #include <map>

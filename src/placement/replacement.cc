@@ -74,6 +74,12 @@ std::map<ShardId, const OperationRecord*> FindLatestSyncs(const ClusterView& vie
   return latest_syncs;
 }
 
+// The old node may still be a member of a shard that an earlier operation moved.
+bool IsShardAffected(const ShardRecord& shard, const OperationRecord& operation) {
+  return std::ranges::count(operation.moved_shards, shard.id) > 0 ||
+         std::ranges::count(shard.members, operation.source_node, &Member::node) > 0;
+}
+
 std::optional<PlanStep> PlanCompletion(const PlanInputs& inputs,
                                        Versioned<OperationRecord> operation) {
   OperationRecord& record = operation.record;
@@ -85,11 +91,8 @@ std::optional<PlanStep> PlanCompletion(const PlanInputs& inputs,
     }
   }
   for (const auto& [id, shard] : inputs.view.shards) {
-    // The old node may still be a member of a shard that an earlier operation moved.
-    const bool is_affected =
-        std::ranges::count(record.moved_shards, id) > 0 ||
-        std::ranges::count(shard.record.members, record.source_node, &Member::node) > 0;
-    if (is_affected && !IsShardSettled(inputs.view, id)) return std::nullopt;
+    if (IsShardAffected(shard.record, record) && !IsShardSettled(inputs.view, id))
+      return std::nullopt;
   }
   for (const auto& [shard, sync] : FindLatestSyncs(inputs.view, record)) {
     if (!sync->IsFinished()) return std::nullopt;
@@ -127,6 +130,23 @@ void SumSyncProgress(const ClusterView& view, OperationRecord& replacement) {
       replacement.detail = fmt::format("shard {}: {}", shard, sync->detail);
     }
   }
+}
+
+std::map<std::string, ShardId> FindAwaitedNodes(const ClusterView& view,
+                                                const OperationRecord& operation) {
+  std::map<std::string, ShardId> nodes;
+  if (operation.state != OperationState::kRunning ||
+      (operation.type != OperationType::kReplaceNode &&
+       operation.type != OperationType::kDrainNode)) {
+    return nodes;
+  }
+  for (const auto& [id, shard] : view.shards) {
+    if (!IsShardAffected(shard.record, operation) || !view.placements.contains(id)) continue;
+    for (const std::string& node : view.placements.at(id).record.nodes) {
+      if (node != operation.source_node && !shard.record.HasVoterOn(node)) nodes.emplace(node, id);
+    }
+  }
+  return nodes;
 }
 
 }  // namespace pinkv

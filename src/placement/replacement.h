@@ -1,7 +1,9 @@
 // The replace-node operation. It edits placements and waits; the shards move the data.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 
 #include "placement/plan.h"
 
@@ -17,5 +19,9 @@ Status CheckReplacement(const ClusterView& view, const OperationRecord& operatio
 
 // Sets the byte counts and the detail of `replacement` from the syncs that it caused.
 void SumSyncProgress(const ClusterView& view, OperationRecord& replacement);
+
+// For each node whose missing voter delays the running replacement or drain, one such shard.
+std::map<std::string, ShardId> FindAwaitedNodes(const ClusterView& view,
+                                                const OperationRecord& operation);
 
 }  // namespace pinkv

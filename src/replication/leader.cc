@@ -35,6 +35,7 @@ Leader::Leader(CopyContext& context, const ShardMetadata& metadata, ReplyBarrier
 
 Leader::~Leader() {
   if (store_.is_writing()) store_.StopWriting();
+  store_.SetReplicaDiskFull(false);
   barriers_.EndEpoch();
   role_changed_.NotifyAll();
 }
@@ -138,6 +139,7 @@ Task<> Leader::ReleaseRounds() {
 Task<> Leader::RunTicks() {
   while (true) {
     UpdatePeers();
+    ProtectDiskReserves();
     UpdateLogLeases();
     co_await state_.context.runtime.Sleep(kHeartbeatInterval);
     const LogAddress end = store_.log().end().address;
@@ -178,6 +180,26 @@ void Leader::UpdatePeers() {
     if (member.copy == state_.context.self.copy || peers_.contains(member.copy)) continue;
     peers_[member.copy].sender = std::make_unique<LogSender>(state_, member.GetPeerAddress());
   }
+}
+
+// A follower would use up the space that the copies on its node reserve for checkpoints. It gets no
+// batches while another voter can commit them. Otherwise the shard only stops growing, so that
+// deletions and migrations still commit.
+void Leader::ProtectDiskReserves() {
+  const ClusterView& view = *state_.context.cluster.view();
+  std::vector<LogSender*> full_senders;
+  bool has_voter_with_space = false;
+  for (const auto& [copy, peer] : peers_) {
+    peer.sender->set_paused(false);
+    if (view.HasNodeFlag(metadata_.record().FindMember(copy)->node, &NodeRecord::is_disk_full)) {
+      full_senders.push_back(peer.sender.get());
+    } else if (state_.quorum.counted_voters().contains(copy) &&
+               state_.quorum.FindAck(copy) != nullptr && peer.lag.lag() <= kCaughtUpLag) {
+      has_voter_with_space = true;
+    }
+  }
+  for (LogSender* sender : full_senders) sender->set_paused(has_voter_with_space);
+  store_.SetReplicaDiskFull(state_.is_activated && !full_senders.empty() && !has_voter_with_space);
 }
 
 // A lease never passes the commit address, because a member's uncommitted tail may be truncated.

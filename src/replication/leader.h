@@ -62,6 +62,7 @@ class Leader {
   Task<> RunTicks();
   void AdvanceCommit();
   void UpdatePeers();
+  void ProtectDiskReserves();
   void UpdateLogLeases();
 
   LeaderState state_;

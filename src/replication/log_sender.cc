@@ -90,7 +90,9 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     const uint64_t unsent_bytes = store_.log().end().address - next_address;
     const bool is_deferred = unsent_bytes < kMinSeedingChunkBytes &&
                              runtime_.Now() < next_heartbeat && is_follower_seeding_;
-    if (unsent_bytes > 0 && !is_deferred) {
+    // Reading a truncated address fails, which makes a paused follower discard its stale data.
+    const bool is_paused = is_paused_ && next_address >= store_.log().first_address();
+    if (unsent_bytes > 0 && !is_deferred && !is_paused) {
       batches = store_.log().ReadCachedBatches(next_address, kLogChunkBytes);
       if (!batches) {
         CO_ASSIGN_OR_RETURN(batches, co_await store_.ReadBatches(next_address, kLogChunkBytes));

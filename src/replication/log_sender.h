@@ -39,6 +39,8 @@ class LogSender {
   // The address from which the follower needs the log, once it has connected in this epoch.
   std::optional<LogAddress> needed_address() const { return needed_address_; }
   MonotonicTime last_ack_time() const { return last_ack_time_; }
+  // A paused stream carries no batches.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
 
  private:
   Task<> Run();
@@ -58,6 +60,7 @@ class LogSender {
   std::optional<LogAddress> needed_address_;
   MonotonicTime last_ack_time_;
   bool is_follower_seeding_ = false;
+  bool is_paused_ = false;
   // The follower's read request, which is answered once read_index_ is committed.
   uint64_t read_request_ = 0;
   LogAddress read_index_;

@@ -34,9 +34,9 @@ Result<ServedCopy*> FindCopy(ClientContext& context, const std::string& id) {
                    context.endpoint.port, id);
 }
 
-Result<std::string> FormatOperation(ClientContext& context, Result<OperationRecord> operation) {
-  RETURN_IF_ERROR(operation);
-  return FormatJson(BuildOperationStatus(*context.cluster.view(), std::move(*operation)));
+Reply FormatOperation(ClientContext& context, Result<OperationRecord> operation) {
+  CO_RETURN_IF_ERROR(operation);
+  co_return FormatJson(co_await CollectOperationStatus(*context.loop, std::move(*operation)));
 }
 
 Reply HandleStatus(ClientContext& context, Parameters /*parameters*/) {
@@ -68,32 +68,33 @@ Reply HandleOperation(ClientContext& context, Parameters parameters) {
   const auto operation = co_await FetchRecord<OperationRecord>(*context.loop->metadata, {id});
   if (!operation && operation.error().code == ErrorCode::kNotFound) co_return FormatJson(nullptr);
   CO_RETURN_IF_ERROR(operation);
-  co_return FormatOperation(context, operation->record);
+  co_return co_await FormatOperation(context, operation->record);
 }
 
 Reply HandleMigrate(ClientContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const SlotSet slots, ParseSlots(parameters[0]));
   CO_ASSIGN_OR_RETURN(const ShardId target, ParseShardId(*context.cluster.view(), parameters[1]));
-  co_return FormatOperation(context, co_await RequestMigration(*context.loop, slots, target));
+  co_return co_await FormatOperation(context,
+                                     co_await RequestMigration(*context.loop, slots, target));
 }
 
 Reply HandleReplaceNode(ClientContext& context, Parameters parameters) {
-  co_return FormatOperation(
+  co_return co_await FormatOperation(
       context, co_await RequestReplacement(*context.loop, parameters[0], parameters[1]));
 }
 
 Reply HandleFailover(ClientContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const ShardId shard, ParseShardId(*context.cluster.view(), parameters[0]));
   const auto node = parameters.size() > 1 ? std::optional(parameters[1]) : std::nullopt;
-  co_return FormatOperation(context, co_await RequestFailover(*context.loop, shard, node));
+  co_return co_await FormatOperation(context, co_await RequestFailover(*context.loop, shard, node));
 }
 
 Reply HandleDrainNode(ClientContext& context, Parameters parameters) {
-  co_return FormatOperation(context, co_await RequestDrain(*context.loop, parameters[0]));
+  co_return co_await FormatOperation(context, co_await RequestDrain(*context.loop, parameters[0]));
 }
 
 Reply HandleAddShard(ClientContext& context, Parameters /*parameters*/) {
-  co_return FormatOperation(context, co_await RequestShardAddition(*context.loop));
+  co_return co_await FormatOperation(context, co_await RequestShardAddition(*context.loop));
 }
 
 // REMOVE-SHARD has one parameter, and REBALANCE has none.
@@ -108,11 +109,12 @@ Reply HandleResharding(ClientContext& context, Parameters parameters) {
     const OperationRecord& other = operation.record;
     if (other.type == type && !other.IsFinished() &&
         other.shard == removed_shard.value_or(other.shard)) {
-      co_return FormatOperation(context, other);
+      co_return co_await FormatOperation(context, other);
     }
   }
   CO_ASSIGN_OR_RETURN(auto operation, co_await PrepareResharding(*context.loop, removed_shard));
-  co_return FormatOperation(context, co_await StoreOperation(*context.loop, std::move(operation)));
+  co_return co_await FormatOperation(context,
+                                     co_await StoreOperation(*context.loop, std::move(operation)));
 }
 
 Reply HandlePlanRebalance(ClientContext& context, Parameters /*parameters*/) {

@@ -46,6 +46,7 @@ struct ServedCopy {
   Store& store;
   Replicator& replicator;
   Migrator& migrator;
+  bool is_stopping = false;  // Replica reads are redirected.
   uint64_t request_count = 0;
   // Write transactions by slot, modulo 2^32.
   std::vector<uint32_t> slot_write_counts = std::vector<uint32_t>(kSlotCount);
@@ -58,7 +59,7 @@ struct ClientContext {
   NodeCounters& counters;
   Endpoint endpoint;                    // Of this port, as advertised.
   ServedCopy* copy = nullptr;           // Null on the seed port.
-  NodeLoop* loop = nullptr;             // Used by ExecuteAdminCommand only.
+  NodeLoop* loop = nullptr;             // Null if the port belongs to no node.
   size_t max_connection_count = 10000;  // Of this port.
 };
 

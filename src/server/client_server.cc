@@ -2,16 +2,35 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "io/combinators.h"
 #include "io/tls_socket.h"
 #include "server/client_connection.h"
+#include "server/node_loop.h"
 
 namespace pinkv {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr char kTlsHandshakeRecordType = 22;
+// After this time without a redirect, the active clients have refreshed their slot maps.
+constexpr Duration kDrainQuietTime = 500ms;
+constexpr Duration kDrainPollInterval = 20ms;
+constexpr Duration kClientDrainTimeout = 5s;
+
+bool HasUnfinishedRequest(const ClientSession& session) {
+  return !session.socket.input().empty() || session.multi || !session.replies.IsIdle();
+}
+
+// Some clients start every request at a seed port, so its redirects never end.
+bool IsPortActive(const ClientPort& port) {
+  const Duration quiet_time = port.context.runtime.Now() - port.router.last_redirect_time();
+  return (port.context.copy != nullptr && quiet_time < kDrainQuietTime) ||
+         std::ranges::any_of(port.sessions,
+                             [](const auto& entry) { return HasUnfinishedRequest(*entry.second); });
+}
 
 // Tells a client that speaks RESP why it is refused. It could not decode a TLS alert.
 Task<Result<std::unique_ptr<Socket>>> AcceptTlsClient(Runtime& runtime,
@@ -55,6 +74,10 @@ Task<> AdmitConnection(ClientPort& port, std::unique_ptr<Socket> socket) {
 
 Task<> ServeClients(ClientContext& context, Listener& listener) {
   ClientPort port(context);
+  if (context.loop != nullptr) context.loop->client_ports.push_back(&port);
+  const absl::Cleanup unregister = [&] {
+    if (context.loop != nullptr) std::erase(context.loop->client_ports, &port);
+  };
   TaskScope connections(context.runtime);
   bool is_failing = false;
   while (true) {
@@ -70,6 +93,22 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
       LogWarning("cannot accept a client on port {}: {}", listener.port(), socket.error());
     }
     co_await context.runtime.Sleep(kAcceptRetryDelay);
+  }
+}
+
+Task<Status> DrainClients(NodeLoop& loop) {
+  Runtime& runtime = loop.runtime;
+  const MonotonicTime deadline = runtime.Now() + kClientDrainTimeout;
+  if (!loop.open_copies.empty()) co_await runtime.Sleep(kDrainQuietTime);
+  while (true) {
+    const auto port = std::ranges::find_if(
+        loop.client_ports, [](const ClientPort* port) { return IsPortActive(*port); });
+    if (port == loop.client_ports.end()) co_return {};
+    if (runtime.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout, "clients still use port {} after {} s",
+                          (*port)->context.endpoint.port, kClientDrainTimeout / 1s);
+    }
+    co_await runtime.Sleep(kDrainPollInterval);
   }
 }
 

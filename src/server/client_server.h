@@ -9,4 +9,8 @@ namespace pinkv {
 // Accepts and serves connections. Never returns; cancelling it closes them.
 Task<> ServeClients(ClientContext& context, Listener& listener);
 
+// Waits until the ports of a stopping loop have sent every reply and no longer redirect any client.
+// Fails after a timeout.
+Task<Status> DrainClients(NodeLoop& loop);
+
 }  // namespace pinkv

@@ -80,6 +80,8 @@ Json BuildShardStatus(const ClusterView& view, const NodeReports& reports,
     copies.push_back(BuildCopyStatus(shard, member, report, primary));
     if (member.is_voter && copies.back().at("caught_up")) {
       ++caught_up_voter_count;
+    } else if (report.id != CopyId{} && view.HasNodeFlag(member.node, &NodeRecord::is_disk_full)) {
+      problems.push_back(member.node + ": the disk is nearly full");
     } else {
       add_problem(member.node, report, "catching up");
     }
@@ -114,6 +116,8 @@ Json BuildNodeStatus(const NodeRecord& node, const NodeReports& reports) {
                  {"zone", node.zone},
                  {"retired", node.is_retired},
                  {"lost", node.is_lost},
+                 {"disk_low", node.is_disk_low},
+                 {"disk_full", node.is_disk_full},
                  {"up", report.has_value()},
                  {"detail", report ? "" : report.error().message}});
   // A script that passed pid 0 to kill(2) would signal its own process group.
@@ -144,6 +148,38 @@ std::map<ShardId, SlotSet> GroupSlotsByOwner(const ClusterView& view) {
   return slots;
 }
 
+Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
+                          OperationRecord operation) {
+  using enum OperationType;
+  const bool empties_node = operation.type == kReplaceNode || operation.type == kDrainNode;
+  const bool has_moves = operation.type == kRebalance || operation.type == kRemoveShard;
+  const bool has_shard = !empties_node && operation.type != kRebalance &&
+                         (operation.type != kAddShard || operation.attempt > 0);
+  if (empties_node && !operation.IsFinished()) SumSyncProgress(view, operation);
+  for (const auto& [node, shard] : FindAwaitedNodes(view, operation)) {
+    if (!reports.contains(node) || reports.at(node)) continue;
+    operation.detail = fmt::format(
+        "shard {0} waits for its copy on {1}, which is down; start, drain or replace {1}", shard,
+        node);
+  }
+  if (has_moves && !operation.IsFinished()) SumMoveProgress(view, operation);
+  if (has_moves && operation.state == OperationState::kSucceeded)
+    operation.bytes_done = operation.bytes_total;
+  return {{"id", std::to_string(operation.id.value)},
+          {"type", GetName(operation.type)},
+          {"state", GetName(operation.state)},
+          {"attempt", operation.attempt},
+          {"bytes_done", operation.bytes_done},
+          {"bytes_total", operation.bytes_total},
+          {"shard", has_shard ? Json(operation.shard) : Json()},
+          {"slots", operation.slots},
+          {"source_node", operation.source_node},
+          {"target_node", operation.target_node},
+          {"detail", operation.detail},
+          {"created_at", operation.created_at},
+          {"finished_at", operation.finished_at}};
+}
+
 }  // namespace
 
 Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
@@ -170,34 +206,20 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
   status["repair_detail"] = repair_status ? "" : repair_status.error().message;
   status["healthy"] = are_shards_healthy && routed_slot_count == kSlotCount;
   for (const auto& [id, operation] : view.operations) {
-    status["operations"].push_back(BuildOperationStatus(view, operation.record));
+    status["operations"].push_back(BuildOperationStatus(view, reports, operation.record));
   }
   return status;
 }
 
-Json BuildOperationStatus(const ClusterView& view, OperationRecord operation) {
-  using enum OperationType;
-  const bool empties_node = operation.type == kReplaceNode || operation.type == kDrainNode;
-  const bool has_moves = operation.type == kRebalance || operation.type == kRemoveShard;
-  const bool has_shard = !empties_node && operation.type != kRebalance &&
-                         (operation.type != kAddShard || operation.attempt > 0);
-  if (empties_node && !operation.IsFinished()) SumSyncProgress(view, operation);
-  if (has_moves && !operation.IsFinished()) SumMoveProgress(view, operation);
-  if (has_moves && operation.state == OperationState::kSucceeded)
-    operation.bytes_done = operation.bytes_total;
-  return {{"id", std::to_string(operation.id.value)},
-          {"type", GetName(operation.type)},
-          {"state", GetName(operation.state)},
-          {"attempt", operation.attempt},
-          {"bytes_done", operation.bytes_done},
-          {"bytes_total", operation.bytes_total},
-          {"shard", has_shard ? Json(operation.shard) : Json()},
-          {"slots", operation.slots},
-          {"source_node", operation.source_node},
-          {"target_node", operation.target_node},
-          {"detail", operation.detail},
-          {"created_at", operation.created_at},
-          {"finished_at", operation.finished_at}};
+Task<Json> CollectOperationStatus(NodeLoop& loop, OperationRecord operation) {
+  const auto view = loop.cluster.view();
+  std::vector<NodeRecord> nodes;
+  for (const auto& [name, shard] : FindAwaitedNodes(*view, operation)) {
+    if (view->nodes.contains(name)) nodes.push_back(view->nodes.at(name).record);
+  }
+  const NodeReports reports =
+      co_await FetchNodeReports(loop.runtime, std::move(nodes), loop.GetNodeCredentials());
+  co_return BuildOperationStatus(*view, reports, std::move(operation));
 }
 
 Task<Json> CollectClusterStatus(NodeLoop& loop) {

@@ -8,7 +8,9 @@ namespace pinkv {
 
 // Membership and roles come from `view`; liveness, lag and sizes come from `reports`.
 Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports);
-Json BuildOperationStatus(const ClusterView& view, OperationRecord operation);
+
+// One element of "operations". It asks the nodes for which the operation waits.
+Task<Json> CollectOperationStatus(NodeLoop& loop, OperationRecord operation);
 
 // Asks every node for its report. It needs no answer from any of them, or from etcd.
 Task<Json> CollectClusterStatus(NodeLoop& loop);

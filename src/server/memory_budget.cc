@@ -68,7 +68,8 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
     const auto index_bytes = co_await control_loop.CallOnAllLoops<uint64_t>(SumIndexMemory);
     const MemoryShare share =
         ComputeMemoryShare(limit_bytes, std::reduce(index_bytes.begin(), index_bytes.end()),
-                           control_loop.closed_copy_details.size(), correction_bytes);
+                           control_loop.closed_copy_details.size(),
+                           correction_bytes + node.counters.client_memory.used_bytes());
     co_await control_loop.CallOnAllLoops<Status>(
         [share](NodeLoop& loop) { return ApplyMemoryShare(loop, share); });
   }

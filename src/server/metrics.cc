@@ -79,7 +79,7 @@ void AddNodeMetrics(MetricWriter& writer, const NodeReport& report,
   writer.AddGauge("resident_memory_bytes", "Resident set size.", "", resources.resident_bytes);
   writer.AddGauge("memory_limit_bytes", "The memory setting.", "", resources.memory_limit_bytes);
   writer.AddGauge("free_disk_bytes", "Free space for the data directory.", "",
-                  resources.free_disk_bytes);
+                  report.free_disk_bytes);
 }
 
 void AddCopyMetrics(MetricWriter& writer, const CopyReport& copy) {

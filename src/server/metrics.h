@@ -10,7 +10,6 @@ namespace pinkv {
 struct NodeResources {
   uint64_t resident_bytes = 0;
   uint64_t memory_limit_bytes = 0;
-  uint64_t free_disk_bytes = 0;
 };
 
 std::string FormatMetrics(const NodeReport& report, const ClusterView& view,

@@ -19,13 +19,10 @@ struct Response {
 };
 
 Task<Response> BuildMetrics(NodeLoop& loop) {
-  const auto free_bytes =
-      co_await loop.runtime.file_system().GetFreeBytes(loop.node.options.data_directory);
   const NodeReport report = co_await CollectNodeReport(loop);
   co_return Response{"200 OK",
                      FormatMetrics(report, *loop.cluster.view(),
-                                   {loop.node.resident_bytes, loop.node.options.memory_bytes,
-                                    free_bytes.value_or(0)})};
+                                   {loop.node.resident_bytes, loop.node.options.memory_bytes})};
 }
 
 // A learner is expected not to serve, so a node that receives a sync is healthy.

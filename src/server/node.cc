@@ -11,6 +11,7 @@
 #include "server/listen_retry.h"
 #include "server/memory_budget.h"
 #include "server/monitoring_server.h"
+#include "server/node_conditions.h"
 #include "server/node_registration.h"
 #include "server/node_report.h"
 
@@ -18,11 +19,8 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kResignTimeout = 5s;
-// After the handovers, clients get MOVED for this long and refresh their slot maps.
-constexpr Duration kShutdownGracePeriod = 500ms;
 
-// Returns the number of copies that serve clients.
-Task<size_t> ResignCopies(NodeLoop& loop) {
+Task<Status> ResignCopies(NodeLoop& loop) {
   loop.BeginShutdown();
   const MonotonicTime deadline = loop.runtime.Now() + kResignTimeout;
   while (loop.unresigned_copy_count > 0) {
@@ -30,7 +28,12 @@ Task<size_t> ResignCopies(NodeLoop& loop) {
     LogWarning("{} copies did not hand over their role in time", loop.unresigned_copy_count);
     break;
   }
-  co_return loop.open_copies.size();
+  co_return {};
+}
+
+Task<Status> DrainReplicaReaders(NodeLoop& loop) {
+  for (const auto& [shard, copy] : loop.open_copies) copy->is_stopping = true;
+  return DrainClients(loop);
 }
 
 Task<bool> ProbeNode(NodeLoop& loop, NodeRecord node) {
@@ -119,6 +122,7 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   scope.Spawn(ClearOwnDownFlags(loop.runtime, *loop.metadata, loop.cluster, options.name));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(BalanceMemory(loop));
+  scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
 
   const auto run_copies = [&]() -> Task<Status> {
     while (!loop.cluster.view()->cluster) co_await loop.cluster.changed().Wait();
@@ -136,8 +140,15 @@ Task<Status> Node::WaitForShutdown() {
   NodeLoop& loop = control_loop();
   while (!loop.is_stopping) co_await loop.shutdown_changed.Wait();
   LogInfo("node {} hands over its primary roles and stops", state_.options.name);
-  const std::vector<size_t> copy_counts = co_await loop.CallOnAllLoops<size_t>(ResignCopies);
-  if (std::ranges::max(copy_counts) > 0) co_await loop.runtime.Sleep(kShutdownGracePeriod);
+  co_await loop.CallOnAllLoops<Status>(ResignCopies);
+  // Some clients close their connections to a copy that leaves the topology, and then send the
+  // unanswered writes again. So the writers leave first.
+  co_await loop.CallOnAllLoops<Status>(DrainClients);
+  has_left_topology_ = true;
+  loop.shutdown_changed.NotifyAll();
+  for (const Status& status : co_await loop.CallOnAllLoops<Status>(DrainReplicaReaders)) {
+    if (!status) LogWarning("{}", status.error());
+  }
   co_return {};
 }
 

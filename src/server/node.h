@@ -27,7 +27,7 @@ class Node {
   // Succeeds after RequestShutdown; an error means that the node must not run.
   Task<Status> Run();
 
-  // Makes Run hand over the primary roles, redirect clients briefly, and return. Thread-safe.
+  // Makes Run hand over the primary roles, drain the client connections, and return. Thread-safe.
   void RequestShutdown();
 
   // Lets the node shrink its caches when the process nears the memory limit. Thread-safe.
@@ -50,6 +50,7 @@ class Node {
   NodeState state_;
   DataDirectory directory_;
   SavedMetadata saved_metadata_;
+  bool has_left_topology_ = false;
   std::vector<std::shared_ptr<NodeLoop>> loops_;
 };
 

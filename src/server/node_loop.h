@@ -15,6 +15,8 @@
 
 namespace pinkv {
 
+struct ClientPort;
+
 // The loop that watches etcd, serves the seed port and supervises the copies.
 inline constexpr size_t kControlLoopIndex = 0;
 
@@ -29,6 +31,7 @@ struct NodeState {
   NodeFacts facts;
   NodeCounters counters;
   std::atomic<uint64_t> resident_bytes = 0;
+  std::atomic<uint64_t> free_disk_bytes = 0;
   BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,
                                 options.min_transfer_bytes_per_second};
   LeaseBudget lease_budget{options.lease_cap_bytes};
@@ -102,6 +105,7 @@ class NodeLoop {
   ClusterViewCache cluster;
   // A copy may close at any suspension point.
   std::map<ShardId, ServedCopy*> open_copies;
+  std::vector<const ClientPort*> client_ports;
   // On the control loop: for each copy of the node, what to report while it is not open.
   std::map<ShardId, std::string> closed_copy_details;
 

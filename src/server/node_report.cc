@@ -70,7 +70,8 @@ Task<NodeReport> CollectNodeReport(NodeLoop& loop) {
                     .lease_bytes = node.lease_budget.GetPinnedBytes(),
                     .lease_cap_bytes = node.lease_budget.cap_bytes(),
                     .leases_revoked = node.lease_budget.GetRevokedCount(),
-                    .connection_count = node.counters.open_connection_count};
+                    .connection_count = node.counters.open_connection_count,
+                    .free_disk_bytes = node.free_disk_bytes};
   for (auto& [shard, copy] : copies) report.copies.push_back(std::move(copy));
   co_return report;
 }
@@ -88,17 +89,24 @@ Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node,
   co_return report;
 }
 
-Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view,
+Task<NodeReports> FetchNodeReports(Runtime& runtime, std::vector<NodeRecord> nodes,
                                    AdminCredentials credentials) {
   NodeReports reports;
-  auto next_node = view.nodes.begin();
-  const auto fetch_report = [&](size_t /*index*/) -> Task<Status> {
-    const NodeRecord& node = (next_node++)->second.record;
-    reports.emplace(node.name, co_await FetchNodeReport(runtime, node, credentials));
+  const auto fetch_report = [&](size_t index) -> Task<Status> {
+    reports.emplace(nodes[index].name,
+                    co_await FetchNodeReport(runtime, nodes[index], credentials));
     co_return {};
   };
-  (void)co_await RunConcurrently(runtime, view.nodes.size(), kMaxConcurrentReports, fetch_report);
+  (void)co_await RunConcurrently(runtime, nodes.size(), kMaxConcurrentReports, fetch_report);
   co_return reports;
+}
+
+Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view,
+                                   AdminCredentials credentials) {
+  std::vector<NodeRecord> nodes;
+  nodes.reserve(view.nodes.size());
+  for (const auto& [name, node] : view.nodes) nodes.push_back(node.record);
+  return FetchNodeReports(runtime, std::move(nodes), std::move(credentials));
 }
 
 }  // namespace pinkv

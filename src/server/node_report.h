@@ -62,6 +62,7 @@ struct NodeReport {
   uint64_t lease_cap_bytes = 0;
   uint64_t leases_revoked = 0;
   uint64_t connection_count = 0;
+  uint64_t free_disk_bytes = 0;
   std::vector<CopyReport> copies;
 };
 
@@ -77,7 +78,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primar
                                                 request_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, pid, started_at, version,
                                                 data_dir, revision, lease_bytes, lease_cap_bytes,
-                                                leases_revoked, connection_count, copies)
+                                                leases_revoked, connection_count, free_disk_bytes,
+                                                copies)
 
 // Asks every event loop of this node.
 Task<NodeReport> CollectNodeReport(NodeLoop& loop);
@@ -88,7 +90,9 @@ Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node,
 
 // By node name.
 using NodeReports = std::map<std::string, Result<NodeReport>>;
-// Asks all nodes in `view` concurrently.
+// Asks the nodes concurrently.
+Task<NodeReports> FetchNodeReports(Runtime& runtime, std::vector<NodeRecord> nodes,
+                                   AdminCredentials credentials);
 Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view,
                                    AdminCredentials credentials);
 

@@ -17,27 +17,56 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kWriteSampleTime = 1s;
-constexpr Duration kSlotLoadTimeout = 8s;
+// It spans a failover, and is shorter than the timeout of the command line.
+constexpr Duration kSlotLoadTimeout = 10s;
+constexpr Duration kSlotLoadRetryDelay = 100ms;
+
+std::optional<Member> FindPrimary(const ClusterView& view, ShardId id) {
+  if (!view.shards.contains(id)) return std::nullopt;
+  const ShardRecord& shard = view.shards.at(id).record;
+  const Member* primary = shard.FindMember(shard.primary);
+  return primary != nullptr ? std::optional(*primary) : std::nullopt;
+}
+
+Task<Result<std::string>> FailWhenPrimaryChanges(NodeLoop& loop, ShardId shard, Member primary) {
+  while (FindPrimary(*loop.cluster.view(), shard) == primary)
+    co_await loop.cluster.changed().Wait();
+  co_return MakeError(ErrorCode::kUnavailable, "its primary left {}", primary.node);
+}
+
+Task<Result<std::string>> SampleCurrentPrimary(NodeLoop& loop, ShardId shard, Duration timeout) {
+  const std::optional<Member> primary = FindPrimary(*loop.cluster.view(), shard);
+  if (!primary) co_return MakeError(ErrorCode::kUnavailable, "it has no primary");
+  co_return co_await Race(loop.runtime,
+                          CallAdminCommand(loop.runtime, primary->GetClientEndpoint(),
+                                           {"slot-load", fmt::format("{:016x}", primary->copy)},
+                                           timeout, loop.GetNodeCredentials()),
+                          FailWhenPrimaryChanges(loop, shard, *primary));
+}
+
+// If the primary fails, its successor is sampled.
+Task<Result<std::vector<SlotLoad>>> FetchShardLoads(NodeLoop& loop, ShardId shard) {
+  const MonotonicTime deadline = loop.runtime.Now() + kSlotLoadTimeout;
+  while (true) {
+    const auto reply = co_await SampleCurrentPrimary(loop, shard, deadline - loop.runtime.Now());
+    if (reply) co_return Decode<std::vector<SlotLoad>>(*reply);
+    co_await loop.runtime.Sleep(kSlotLoadRetryDelay);
+    if (loop.runtime.Now() + kWriteSampleTime >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "cannot measure shard {}: {}", shard,
+                          reply.error());
+    }
+  }
+}
 
 Task<Result<std::vector<SlotLoad>>> FetchSlotLoads(NodeLoop& loop, const ClusterView& view) {
   std::vector<SlotLoad> loads(kSlotCount);
   for (uint16_t slot = 0; slot < kSlotCount; ++slot) loads[slot].slot = {slot};
   auto next_shard = view.shards.begin();
   const auto fetch_loads = [&](size_t /*index*/) -> Task<Status> {
-    const ShardRecord& shard = (next_shard++)->second.record;
-    const Member* primary = shard.FindMember(shard.primary);
-    if (primary == nullptr)
-      co_return MakeError(ErrorCode::kUnavailable, "shard {} has no primary", shard.id);
-    const auto reply =
-        co_await CallAdminCommand(loop.runtime, primary->GetClientEndpoint(),
-                                  {"slot-load", fmt::format("{:016x}", primary->copy)},
-                                  kSlotLoadTimeout, loop.GetNodeCredentials());
-    if (!reply)
-      co_return MakeError(ErrorCode::kUnavailable, "cannot measure shard {}: {}", shard.id,
-                          reply.error());
-    CO_ASSIGN_OR_RETURN(const auto shard_loads, Decode<std::vector<SlotLoad>>(*reply));
+    const ShardId shard = (next_shard++)->first;
+    CO_ASSIGN_OR_RETURN(const auto shard_loads, co_await FetchShardLoads(loop, shard));
     for (const SlotLoad& load : shard_loads) {
-      if (load.slot.value < kSlotCount && view.FindSlotOwner(load.slot) == shard.id)
+      if (load.slot.value < kSlotCount && view.FindSlotOwner(load.slot) == shard)
         loads[load.slot.value] = load;
     }
     co_return {};

@@ -53,6 +53,10 @@ class ReplyQueue {
   // Returns once every finished reply is sent, and therefore every earlier write is committed.
   Task<> WaitUntilEmpty();
   size_t reply_count() const { return replies_.size() - sent_reply_count_; }
+  // True if no request is executing and the kernel has every reply.
+  bool IsIdle() const {
+    return !has_writer_ && reply_count() == 0 && socket_.queued_output_bytes() == 0;
+  }
   size_t held_bytes() const { return finished_size_ - sent_size_; }
 
   // Stops the execution of requests. The finished replies are still sent.

@@ -30,6 +30,7 @@ Route RequestRouter::FindRoute(SlotId slot, ReplicaRead replica_read) const {
   const ServedCopy* copy = context_.copy;
   if (copy == nullptr) return RouteToShard(context_.cluster.view()->FindSlotOwner(slot));
 
+  if (copy->is_stopping) replica_read = ReplicaRead::kForbidden;
   const ServingRole role = copy->replicator.role();
   if (role == ServingRole::kReplica && replica_read == ReplicaRead::kBeforeReadIndex) {
     return {Route::kNeedsReadIndex};
@@ -67,6 +68,7 @@ Route RequestRouter::RouteToMember(const Member* primary) const {
   if (primary == nullptr || primary->GetClientEndpoint() == context_.endpoint) {
     return {Route::kNoPrimary};
   }
+  last_redirect_time_ = context_.runtime.Now();
   return {Route::kRedirect, primary};
 }
 

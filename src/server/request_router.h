@@ -42,6 +42,7 @@ class RequestRouter {
   Notifier& changed() { return changed_; }
   // Valid until the task suspends.
   const Topology& GetTopology();
+  MonotonicTime last_redirect_time() const { return last_redirect_time_; }
 
  private:
   Route RouteToShard(std::optional<ShardId> shard) const;
@@ -51,6 +52,7 @@ class RequestRouter {
   ClientContext& context_;
   Notifier changed_;
   std::optional<Topology> topology_;
+  mutable MonotonicTime last_redirect_time_;
   TaskScope scope_;
 };
 

@@ -37,6 +37,10 @@ TopologyShard DescribeShard(const ClientContext& context, const ShardRecord& rec
       shard.voters.push_back(member);
     }
   }
+  std::erase_if(shard.voters, [&, primary = shard.voters.front().copy](const Member& member) {
+    return member.copy != primary &&
+           context.cluster.view()->HasNodeFlag(member.node, &NodeRecord::is_stopping);
+  });
   std::ranges::sort(std::span(shard.voters).subspan(1), {}, &Member::copy);
   return shard;
 }

@@ -79,10 +79,21 @@ Status ResourceMonitor::CheckWrite(bool adds_data) const {
                      "the disk is nearly full: {} bytes are reserved for checkpoints and deletions",
                      reserved_disk_bytes_);
   }
+  if (adds_data && is_replica_disk_full_) [[unlikely]] {
+    return MakeError(ErrorCode::kNoSpace, "the disk is nearly full on every available replica");
+  }
   if (adds_data && is_index_memory_exhausted_) [[unlikely]] {
     return MakeError(ErrorCode::kLimitExceeded, "the indexes have reached the node's memory limit");
   }
   return {};
+}
+
+uint64_t ResourceMonitor::ComputeDiskReserve() const {
+  // The next checkpoint may copy all of the log since the cut before it releases any of it.
+  const LogAddress end = core_.log->end().address;
+  return kReservedSegmentCount * core_.options.segment_size_bytes +
+         core_.context.files.GetDiskBytes() / kReservedSizeDivisor +
+         (end - std::min(end, core_.leases->current_checkpoint().cut_address));
 }
 
 Task<> ResourceMonitor::MonitorUsage() {
@@ -136,11 +147,7 @@ Task<> ResourceMonitor::CheckDiskSpace() {
   }
   const bool was_full = IsDiskFull();
   free_disk_bytes_ = *free_bytes;
-  // The next checkpoint may copy all of the log since the cut before it releases any of it.
-  const LogAddress end = core_.log->end().address;
-  reserved_disk_bytes_ = kReservedSegmentCount * core_.options.segment_size_bytes +
-                         core_.context.files.GetDiskBytes() / kReservedSizeDivisor +
-                         (end - std::min(end, core_.leases->current_checkpoint().cut_address));
+  reserved_disk_bytes_ = ComputeDiskReserve();
   if (IsDiskFull() && !was_full) {
     LogWarning("{}: {} bytes of disk space are free and {} are reserved; refusing to add data",
                core_.options.directory, free_disk_bytes_, reserved_disk_bytes_);

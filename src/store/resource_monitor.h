@@ -16,6 +16,9 @@ class ResourceMonitor {
   void Start();
   void SetMemoryBudget(uint64_t budget_bytes);
   void SetIndexMemoryExhausted(bool is_exhausted) { is_index_memory_exhausted_ = is_exhausted; }
+  void SetReplicaDiskFull(bool is_full) { is_replica_disk_full_ = is_full; }
+  // The free bytes that checkpoints and deletions need.
+  uint64_t ComputeDiskReserve() const;
   // Sizes the caches of the log and the indexes. Call it when one of them is replaced.
   void ResizeCaches();
 
@@ -39,6 +42,7 @@ class ResourceMonitor {
   uint64_t budget_bytes_;
   MemoryShares shares_;
   bool is_index_memory_exhausted_ = false;
+  bool is_replica_disk_full_ = false;
   uint64_t free_disk_bytes_ = 0;
   uint64_t reserved_disk_bytes_ = 0;
   mutable Notifier overload_reported_;

@@ -55,6 +55,9 @@ class Store : private RetainedLog {
   void SetIndexMemoryExhausted(bool is_exhausted) {
     resources_.SetIndexMemoryExhausted(is_exhausted);
   }
+  // While set, they fail with kNoSpace, as they do when only the reserve is free.
+  void SetReplicaDiskFull(bool is_full) { resources_.SetReplicaDiskFull(is_full); }
+  uint64_t ComputeDiskReserve() const { return resources_.ComputeDiskReserve(); }
 
   // Overlaps the CPU cache misses of transactions that are about to run. Returns the distinct keys
   // whose small values they would read from disk.

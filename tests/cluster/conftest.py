@@ -52,6 +52,32 @@ def start_cluster(build):
 
 
 @pytest.fixture
+def start_loaded_cluster(start_cluster):
+    """Like start_cluster. After the test, every answer and every copy's content is checked.
+
+    No request may fail, unless `has_faults` is set.
+    """
+    started = []
+
+    def start(*load_flags, has_faults=False, **options):
+        cluster = start_cluster(**options)
+        flags = "--keys=5000 --members=5000 --connections=4 --threads=1 --duration=1h --rate=500"
+        load = cluster.start_load(*flags.split(), *load_flags)
+        load.wait_for_measurement()
+        started.append((cluster, load, has_faults))
+        return cluster
+
+    yield start
+    for cluster, load, has_faults in started:
+        report = load.stop_load()
+        assert report["read_back"] == "complete"
+        failure_count = sum(report[name] for name in ("errors", "timeouts", "unknown_outcomes"))
+        assert has_faults or failure_count + report["refusals"] == 0, report["examples"]
+        cluster.wait_until_healthy()
+        cluster.run_admin_command("verify")
+
+
+@pytest.fixture
 def cluster(start_cluster):
     """Three nodes and two shards."""
     return start_cluster()

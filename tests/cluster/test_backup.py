@@ -1,7 +1,9 @@
 """Backup, restore and the scrubber."""
 
+import os
 import random
 import re
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -52,8 +54,8 @@ def damage_file(directory, pattern):
         file.write(b"damaged!")
 
 
-def test_restores_into_cluster_with_other_shards(start_cluster, tmp_path):
-    source = start_cluster(shard_count=2)
+def test_restores_into_cluster_with_other_shards(start_cluster, start_loaded_cluster, tmp_path):
+    source = start_loaded_cluster(shard_count=2)
     write_data(source)
     create_backup(source, tmp_path)
     target = start_cluster(shard_count=3)
@@ -65,6 +67,32 @@ def test_restores_into_cluster_with_other_shards(start_cluster, tmp_path):
 
     refused = target.run_admin_command("backup", "--output-dir", tmp_path, check=False)
     assert "another cluster" in refused.stderr
+
+
+def test_restores_from_read_only_files_beside_a_load(cluster, start_loaded_cluster, tmp_path):
+    load_flags = [
+        "--keys=5000",
+        "--members=5000",
+        "--slots=0-8191",
+        "--key-prefix=saved",
+        "--threads=1",
+    ]
+    load_flags += ["--warmup=0", f"--model-file={tmp_path / 'model'}"]
+    cluster.start_load(*load_flags, "--duration=1s", "--rate=1000").wait_for_report()
+    directory = tmp_path / "backup"
+    create_backup(cluster, directory)
+    for path in [*directory.rglob("*"), directory]:
+        path.chmod(0o500 if path.is_dir() else 0o400)
+
+    target = start_loaded_cluster("--slots=8192-16383", shard_count=3)
+    # Root ignores file modes unless it loses this capability.
+    launcher = ["setpriv", "--bounding-set=-dac_override"] if os.geteuid() == 0 else []
+    restore = [*launcher, target.build.pinkv, "restore", f"--input-dir={directory}"]
+    subprocess.run([*restore, "--verify-only"], check=True)
+    subprocess.run([*restore, "--slots=0-8191", f"--seed={target.get_seeds()[0]}"], check=True)
+    assert (
+        target.start_load(*load_flags, "--duration=0").wait_for_report()["read_back"] == "complete"
+    )
 
 
 def test_restore_replaces_keys_only_on_request(cluster, tmp_path):
@@ -98,8 +126,8 @@ def test_repeated_backup_copies_only_new_and_damaged_files(cluster, tmp_path):
     cluster.run_admin_command("restore", "--input-dir", tmp_path, "--verify-only")
 
 
-def test_backup_is_complete_while_slots_migrate(start_cluster, tmp_path):
-    source = start_cluster(shard_count=3, node_count=4)
+def test_backup_is_complete_while_slots_migrate(start_cluster, start_loaded_cluster, tmp_path):
+    source = start_loaded_cluster("--workload=incr", "--counters=1000", shard_count=3, node_count=4)
     target = start_cluster(shard_count=2)
     write_data(source)
     stop = threading.Event()
@@ -128,8 +156,10 @@ def test_backup_is_complete_while_slots_migrate(start_cluster, tmp_path):
     assert stored_bytes < 3 * KEY_COUNT * len(make_value(0))
 
 
-def test_scrubber_repairs_damaged_primary(start_cluster):
-    cluster = start_cluster(shard_count=1, scrub_interval="1s")
+def test_scrubber_repairs_damaged_primary(start_loaded_cluster):
+    cluster = start_loaded_cluster(
+        "--workload=incr", shard_count=1, scrub_interval="1s", has_faults=True
+    )
     write_data(cluster)
     cluster.run_admin_command("verify")  # Takes a checkpoint on every copy.
     name = cluster.get_primary(0)["node"]

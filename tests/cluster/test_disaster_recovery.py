@@ -71,8 +71,19 @@ def test_shard_is_recovered_from_one_restarted_copy(start_cluster):
     cluster.run_admin_command("verify")
 
 
-def test_a_surviving_primary_needs_only_new_replicas(start_cluster):
-    cluster = start_cluster(shard_count=1)
+def test_recovery_of_one_shard_fails_no_request_of_another(start_loaded_cluster):
+    cluster = start_loaded_cluster("--slots=8192-16383", node_count=6)
+    with cluster.create_client() as client:
+        client.execute_command("SET", "b", "in shard 0")
+    cluster.run_admin_command("verify")
+    for copy in (cluster.get_copies(0, "replica")[0], cluster.get_primary(0)):
+        cluster.kill_node(copy["node"])
+    cluster.run_admin_command("recover-shard", 0, "--accept-data-loss", "--wait", timeout=120)
+    assert cluster.create_client().execute_command("GET", "b") == b"in shard 0"
+
+
+def test_a_surviving_primary_needs_only_new_replicas(start_loaded_cluster):
+    cluster = start_loaded_cluster("--key-prefix=concurrent", shard_count=1, has_faults=True)
     write_data(cluster)
     lost_nodes = [copy["node"] for copy in cluster.get_copies(0, "replica")]
     for name in lost_nodes:

@@ -4,29 +4,7 @@ import re
 import signal
 from collections import Counter
 
-import pytest
-
 from harness import wait_until
-
-
-@pytest.fixture
-def start_loaded_cluster(start_cluster):
-    """Like start_cluster. After the test, every answer and every copy's content is checked."""
-    started = []
-
-    def start(**options):
-        cluster = start_cluster(**options)
-        flags = "--keys=5000 --members=5000 --connections=4 --threads=1 --duration=1h --rate=500"
-        load = cluster.start_load(*flags.split())
-        load.wait_for_measurement()
-        started.append((cluster, load))
-        return cluster
-
-    yield start
-    for cluster, load in started:
-        assert load.stop_load()["read_back"] == "complete"
-        cluster.wait_until_healthy()
-        cluster.run_admin_command("verify")
 
 
 def count_copies(cluster, role=None):
@@ -41,7 +19,7 @@ def get_error(cluster, *arguments):
 
 
 def test_lost_node_is_repaired_and_returns_empty(start_loaded_cluster):
-    cluster = start_loaded_cluster(node_count=4, shard_count=4, repair_delay="4s")
+    cluster = start_loaded_cluster(node_count=4, shard_count=4, repair_delay="4s", has_faults=True)
     cluster.kill_node("n1")
     wait_until(lambda: "n1" not in count_copies(cluster), "no shard has a copy on n1")
     cluster.wait_until_healthy()
@@ -50,6 +28,54 @@ def test_lost_node_is_repaired_and_returns_empty(start_loaded_cluster):
     wait_until(lambda: not cluster.get_status()["nodes"][0]["lost"], "n1 is no longer lost")
     cluster.run_admin_command("rebalance", "--wait")
     assert list(count_copies(cluster).values()) == [3, 3, 3, 3]
+
+
+def test_wiped_node_gets_its_copies_again(start_loaded_cluster):
+    cluster = start_loaded_cluster(shard_count=3, has_faults=True)
+    cluster.wipe_node("n2")
+    cluster.start_node("n2")
+    cluster.wait_until_healthy()
+    wait_until(lambda: count_copies(cluster)["n2"] == 3, "the wiped copies are removed")
+
+
+def test_repair_is_suspended_while_many_nodes_are_unreachable(start_loaded_cluster):
+    cluster = start_loaded_cluster(node_count=9, shard_count=3, repair_delay="6s", has_faults=True)
+    placements = [shard["placement"] for shard in cluster.get_status()["shards"]]
+    for placement in placements:
+        cluster.pause_node(max(placement))
+
+    def count_lost_nodes():
+        return sum(node["lost"] for node in cluster.get_status()["nodes"])
+
+    wait_until(lambda: count_lost_nodes() == 3, "the paused nodes are lost")
+    assert "repair is suspended" in cluster.run_admin_command("status").stdout
+    assert [shard["placement"] for shard in cluster.get_status()["shards"]] == placements
+    for placement in placements:
+        cluster.resume_node(max(placement))
+
+
+def test_replacement_names_the_dead_node_and_ends_after_its_drain(start_loaded_cluster):
+    cluster = start_loaded_cluster(has_faults=True)
+    cluster.kill_node("n3")
+    cluster.run_admin_command("replace-node", "n2", cluster.add_node())
+    wait_until(
+        lambda: "copy on n3, which is down" in cluster.run_admin_command("status").stdout,
+        "status names the reason",
+    )
+    cluster.add_node()
+    cluster.run_admin_command("drain-node", "n3", "--wait")
+    assert count_copies(cluster) == {"n1": 2, "n4": 2, "n5": 2}
+
+
+def test_rebalance_outlasts_the_death_of_a_primary(start_loaded_cluster):
+    cluster = start_loaded_cluster(shard_count=3, has_faults=True)
+    cluster.migrate_slots("0-5000", 1)
+    cluster.pause_node("n3")
+    cluster.run_admin_command("rebalance")
+    cluster.restart_node("n3")
+    cluster.run_admin_command("rebalance", "--wait")
+    ranges = cluster.get_status()["shards"][0]["slots"]
+    assert sum(last - first + 1 for first, last in ranges) > 1000
 
 
 def test_drain_requires_three_other_nodes(start_loaded_cluster):
@@ -92,10 +118,11 @@ def test_cancelling_a_shard_removal_cancels_its_migrations(start_loaded_cluster)
     assert cluster.find_shard(0) == 0
 
 
-def test_primaries_are_spread_again_after_a_rolling_restart(start_loaded_cluster):
-    cluster = start_loaded_cluster(shard_count=3, primary_spread_delay="1s")
+def test_rolling_restart_fails_no_request_and_primaries_spread_again(start_loaded_cluster):
+    cluster = start_loaded_cluster("--replica-reads", shard_count=3, primary_spread_delay="1s")
     for name in cluster.node_names:
         cluster.kill_node(name, signal.SIGTERM)
         assert name not in count_copies(cluster, "primary")
+        assert "clients still use" not in cluster.read_log(name)
         cluster.start_cluster()
     wait_until(lambda: len(count_copies(cluster, "primary")) == 3, "each node has one primary")

@@ -159,6 +159,21 @@ TEST_F(BalancingTest, CopiesMoveOnlyToTheNewNodes) {
   EXPECT_TRUE(BalanceCopies(view_, {}).empty());
 }
 
+TEST_F(BalancingTest, ANodeWithLowDiskSpaceGetsCopiesOnlyIfItsZoneHasNoOther) {
+  CreateCluster(6, 12);
+  AddNodes(3);
+  view_.nodes.at("n6").record.is_disk_low = true;
+  const auto moves = BalanceCopies(view_, {});
+  ASSERT_FALSE(moves.empty());
+  EXPECT_THAT(moves, Each(testing::Field(&CopyMove::target_node, testing::Ne("n6"))));
+  for (const size_t lost_index : {0, 3}) {
+    LoseNode(lost_index);
+    for (; const auto step = PlanCopyMoves(view_); CompleteMoves())
+      ApplyWrites(step->transaction.writes);
+    EXPECT_EQ(CountCopies()["n6"], lost_index == 0 ? 0 : 12);
+  }
+}
+
 TEST_F(BalancingTest, PrimariesOfStableShardsAreSpread) {
   CreateCluster(1000, 4000);
   PlanInputs inputs{.view = view_};

@@ -130,6 +130,36 @@ class NodeTest : public testing::Test {
     return simulation_.RunTask(client_, exchange());
   }
 
+  std::unique_ptr<Socket> ConnectToCopy(const std::string& node) {
+    return simulation_.RunTask(client_, client_.network().Connect({node, 7010})).value();
+  }
+
+  std::string CallCopy(Socket& socket, std::vector<std::string_view> command) {
+    const auto reply = simulation_.RunTask(client_, CallCommand(socket, std::move(command)));
+    return reply ? *reply : reply.error().message;
+  }
+
+  void SetFreeBytes(const std::string& node, uint64_t free_bytes) {
+    SimulatedDisk& disk = machines_[node]->disk();
+    disk.options().capacity_bytes = disk.GetUsedBytes() + free_bytes;
+  }
+
+  uint64_t GetFreeBytes(const std::string& node) {
+    SimulatedDisk& disk = machines_[node]->disk();
+    return disk.options().capacity_bytes - disk.GetUsedBytes();
+  }
+
+  // Adds 100 kB per second. Returns the first reply other than "OK", if any.
+  std::string AddData(int key_count) {
+    std::string reply = "OK";
+    for (; key_count > 0 && reply == "OK"; --key_count) {
+      reply =
+          CallPrimary({"SET", fmt::format("added{}", added_key_count_++), MakeValue(0)}).value();
+      simulation_.RunFor(10ms);
+    }
+    return reply;
+  }
+
   ShardVerification Verify() {
     return ParseJson<ShardVerification>(CallAdmin({"verify", "0"}).value()).value();
   }
@@ -150,6 +180,7 @@ class NodeTest : public testing::Test {
   SimulatedMetadata etcd_{simulation_.AddMachine("etcd"), 1};
   std::map<std::string, SimulatedMachine*> machines_;
   std::map<std::string, Process> processes_;
+  int added_key_count_ = 0;
 };
 
 TEST_F(NodeTest, KeepsCopyIdsAndPortsAcrossAPowerLossOfAllNodes) {
@@ -280,6 +311,97 @@ TEST_F(NodeTest, HandsOverItsPrimaryRoleBeforeItStops) {
   EXPECT_TRUE(WaitForExit("n1"));
   EXPECT_NE(GetPrimary().node, "n1");
   EXPECT_EQ(CallPrimary({"SET", "key", "value"}), "OK");
+}
+
+TEST_F(NodeTest, StopsOnlyAfterItsClientsHaveLeft) {
+  const auto reader = ConnectToCopy("n2");
+  ASSERT_EQ(CallCopy(*reader, {"READONLY"}), "OK");
+  ASSERT_EQ(CallCopy(*reader, {"GET", "1"}), MakeValue(1));
+  const auto slow_client = ConnectToCopy("n2");
+  slow_client->Send("*2\r\n$4\r\nECHO\r\n$4\r\nla");
+  processes_.at("n2").node.RequestShutdown();
+  simulation_.RunFor(2s);
+  slow_client->Send("te\r\n");
+  ASSERT_TRUE(simulation_.RunTask(client_, slow_client->Receive()));
+  EXPECT_EQ(slow_client->input(), "$4\r\nlate\r\n");
+  for (int index = 0; index < 10; ++index) {
+    simulation_.RunFor(300ms);
+    ASSERT_THAT(CallCopy(*reader, {"GET", "1"}), HasSubstr("MOVED"));
+  }
+  EXPECT_THAT(CallPrimary({"CLUSTER", "NODES"}).value(), testing::Not(HasSubstr("n2:")));
+  const MonotonicTime idle_time = client_.Now();
+  EXPECT_TRUE(WaitForExit("n2"));
+  EXPECT_LT(client_.Now() - idle_time, 600ms);
+
+  StartNode("n2");
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_THAT(CallPrimary({"CLUSTER", "NODES"}).value(), HasSubstr("n2:"));
+}
+
+TEST_F(NodeTest, StopsDespiteAStuckClientAndAnUnreachableEtcd) {
+  const auto client = ConnectToCopy("n2");
+  ASSERT_EQ(CallCopy(*client, {"MULTI"}), "OK");
+  etcd_.SetAvailable(false);
+  processes_.at("n2").node.RequestShutdown();
+  EXPECT_TRUE(WaitForExit("n2"));
+}
+
+TEST_F(NodeTest, ReplicasKeepTheirDiskReserve) {
+  constexpr uint64_t kMinFreeBytes = 192 * kKiB;
+  SetFreeBytes("n2", 2 * kMiB);
+  ASSERT_EQ(AddData(3000), "OK");
+  EXPECT_GE(GetFreeBytes("n2"), kMinFreeBytes);
+  EXPECT_EQ(GetStatus()["nodes"][1]["disk_full"], true);
+  EXPECT_THAT(GetStatus()["shards"][0]["detail"].get<std::string>(),
+              HasSubstr("n2: the disk is nearly full"));
+
+  SetFreeBytes("n3", 3 * kMiB);
+  EXPECT_THAT(AddData(4000), HasSubstr("nearly full on every available replica"));
+  EXPECT_GE(GetFreeBytes("n3"), kMinFreeBytes);
+  EXPECT_EQ(CallPrimary({"GETDEL", "added0"}), MakeValue(0));
+
+  SetFreeBytes("n2", kGiB);
+  SetFreeBytes("n3", kGiB);
+  ASSERT_TRUE(WaitUntil([&] { return AddData(1) == "OK"; }));
+  ExpectIntactData();
+}
+
+TEST_F(NodeTest, ANodeWithoutCopiesComparesItsDiskWithTheCopiesOfOthers) {
+  EXPECT_EQ(GetStatus()["nodes"][3]["disk_low"], false);
+  SetFreeBytes("n4", 300 * kKiB);
+  EXPECT_TRUE(WaitUntil([&] { return GetStatus()["nodes"][3]["disk_low"] == true; }));
+  EXPECT_LE(GetStatus()["nodes"][3]["free_disk_bytes"], 300 * kKiB);
+  ASSERT_TRUE(CallAdmin({"add-shard"}));
+  ASSERT_TRUE(WaitUntil([&] { return GetStatus()["shards"].size() == 2; }));
+  EXPECT_THAT(GetStatus()["shards"][1]["placement"].get<std::vector<std::string>>(),
+              testing::UnorderedElementsAre("n1", "n2", "n3"));
+}
+
+TEST_F(NodeTest, RebalanceSamplesTheSuccessorOfAPausedPrimary) {
+  SpawnedTask<Result<std::string>> call(client_,
+                                        CallAdminCommand(client_, {"n4", 7000}, {"rebalance"}, 5s));
+  simulation_.RunFor(500ms);
+  machines_["n1"]->Pause();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return call.is_finished(); }, 60s));
+  EXPECT_THAT(call.TakeResult().value_or("refused"), HasSubstr("rebalance"));
+}
+
+TEST_F(NodeTest, RebalanceNamesAShardThatStaysUnavailable) {
+  KillNode("n1");
+  KillNode("n2");
+  EXPECT_THAT(CallAdmin({"rebalance"}).error().message, HasSubstr("cannot measure shard 0"));
+}
+
+TEST_F(NodeTest, AReplacementNamesTheDeadNodeForWhichItWaits) {
+  KillNode("n3");
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(CallAdmin({"replace-node", "n2", "n4"}));
+  simulation_.RunFor(20s);
+  const std::string reason = "shard 0 waits for its copy on n3, which is down";
+  EXPECT_THAT(GetStatus()["operations"][0]["detail"].get<std::string>(), HasSubstr(reason));
+  EXPECT_THAT(CallAdmin({"operation", "1"}).value(), HasSubstr(reason));
+  StartNode("n3");
+  EXPECT_TRUE(WaitUntil([&] { return GetStatus()["operations"][0]["state"] == "succeeded"; }));
 }
 
 TEST_F(NodeTest, FailoverSelectsAReplicaThatServes) {
