@@ -12,9 +12,9 @@ using PlacementsByFirstNode = std::map<std::string, std::vector<PlacementRecord*
 
 // Chooses the first node of `placement`. A breadth-first search follows placements that could have
 // another first node, and shifts them along the path to the least loaded node that it reaches.
-// It stops early at a node with at most `average_load` primaries.
-void AssignFirstNode(PlacementRecord& placement, PlacementsByFirstNode& assigned,
-                     size_t average_load) {
+// It stops early at a node with at most `average_load` primaries. Returns the node that gains one.
+std::string AssignFirstNode(PlacementRecord& placement, PlacementsByFirstNode& assigned,
+                            size_t average_load) {
   std::map<std::string, PlacementRecord*> reached_through;
   std::vector<PlacementRecord*> queue = {&placement};
   std::string best = placement.nodes.front();
@@ -26,14 +26,14 @@ void AssignFirstNode(PlacementRecord& placement, PlacementsByFirstNode& assigned
     }
   }
   reached_through.emplace(best, &placement);
-  while (true) {
-    PlacementRecord* shifted = reached_through.at(best);
+  for (std::string node = best;;) {
+    PlacementRecord* shifted = reached_through.at(node);
     std::string previous = shifted->nodes.front();
-    std::iter_swap(shifted->nodes.begin(), std::ranges::find(shifted->nodes, best));
-    assigned[best].push_back(shifted);
-    if (shifted == &placement) return;
+    std::iter_swap(shifted->nodes.begin(), std::ranges::find(shifted->nodes, node));
+    assigned[node].push_back(shifted);
+    if (shifted == &placement) return best;
     std::erase(assigned[previous], shifted);
-    best = std::move(previous);
+    node = std::move(previous);
   }
 }
 
@@ -105,8 +105,16 @@ std::vector<PlacementRecord> PlaceShards(NodeSelector& selector, std::span<const
     placements.push_back({.id = shard, .nodes = std::move(nodes)});
   }
   PlacementsByFirstNode assigned;
+  std::map<std::string_view, size_t> zone_counts;
   for (size_t index = 0; index < placements.size(); ++index) {
-    AssignFirstNode(placements[index], assigned, index / selector.candidate_count());
+    // Among equally loaded nodes the first one wins.
+    std::vector<std::string>& nodes = placements[index].nodes;
+    std::iter_swap(nodes.begin(), std::ranges::min_element(nodes, {}, [&](const std::string& node) {
+                     return zone_counts[selector.GetZone(node)];
+                   }));
+    const std::string node =
+        AssignFirstNode(placements[index], assigned, index / selector.candidate_count());
+    ++zone_counts[selector.GetZone(node)];
   }
   return placements;
 }

@@ -20,6 +20,9 @@ class NodeSelector {
   explicit NodeSelector(const ClusterView& view, std::span<const std::string> excluded_nodes = {});
 
   size_t candidate_count() const { return candidates_.size(); }
+  std::string_view GetZone(std::string_view node) const {
+    return nodes_[indexes_by_name_.at(node)].record->zone;
+  }
 
   // The node for one more copy of a shard that has copies on `peers`; nullopt if there is none.
   std::optional<std::string> SelectNode(std::span<const std::string> peers);
@@ -42,8 +45,8 @@ class NodeSelector {
   std::vector<size_t> candidates_;
 };
 
-// Placements for new shards, whose first nodes are spread as evenly as their node sets allow.
-// Requires at least kCopiesPerShard candidates.
+// Placements for new shards, whose first nodes are spread over nodes and zones as evenly as their
+// node sets allow. Requires at least kCopiesPerShard candidates.
 std::vector<PlacementRecord> PlaceShards(NodeSelector& selector, std::span<const ShardId> shards);
 
 }  // namespace pinkv

@@ -62,7 +62,13 @@ TEST(NodeSelectionTest, IsEvenAcrossZonesAtProductionScale) {
   const auto placements = PlaceAllShards(view, 240);
   EXPECT_EQ(ComputeImbalance(view, placements, kCopiesPerShard), 0);
   EXPECT_EQ(ComputeImbalance(view, placements, 1), 1);
-  for (const auto& placement : placements) EXPECT_EQ(CountZones(view, placement), 3);
+  std::map<std::string, int> primary_counts;
+  for (const auto& placement : placements) {
+    EXPECT_EQ(CountZones(view, placement), 3);
+    ++primary_counts[view.nodes.at(placement.nodes.front()).record.zone];
+  }
+  for (const auto& [zone, primary_count] : primary_counts)
+    EXPECT_NEAR(primary_count, 80, 2) << zone;
 }
 
 TEST(NodeSelectionTest, UsesAsManyZonesAsExist) {
