@@ -23,16 +23,22 @@ Task<Result<std::string>> ExchangeMessages(Runtime& runtime, const Endpoint& end
                                            const std::vector<std::string>& arguments,
                                            const AdminCredentials& credentials) {
   CO_ASSIGN_OR_RETURN(const auto socket,
-                      co_await ConnectAndLogIn(runtime, endpoint, credentials.client));
-  if (!credentials.cluster_secret.empty()) {
-    CO_RETURN_IF_ERROR(co_await AuthenticateAsNode(*socket, endpoint, credentials.cluster_secret));
-  }
+                      co_await ConnectForAdministration(runtime, endpoint, credentials));
   std::vector<std::string_view> command = {"PINKV"};
   command.insert(command.end(), arguments.begin(), arguments.end());
   co_return co_await CallCommand(*socket, std::move(command));
 }
 
 }  // namespace
+
+Task<Result<std::unique_ptr<Socket>>> ConnectForAdministration(Runtime& runtime, Endpoint endpoint,
+                                                               AdminCredentials credentials) {
+  CO_ASSIGN_OR_RETURN(auto socket, co_await ConnectAndLogIn(runtime, endpoint, credentials.client));
+  if (!credentials.cluster_secret.empty()) {
+    CO_RETURN_IF_ERROR(co_await AuthenticateAsNode(*socket, endpoint, credentials.cluster_secret));
+  }
+  co_return socket;
+}
 
 Task<Result<std::string>> CallAdminCommand(Runtime& runtime, Endpoint endpoint,
                                            std::vector<std::string> arguments, Duration timeout,

@@ -9,6 +9,10 @@
 
 namespace pinkv {
 
+// An authenticated connection for several commands. It has no timeout of its own.
+Task<Result<std::unique_ptr<Socket>>> ConnectForAdministration(Runtime& runtime, Endpoint endpoint,
+                                                               AdminCredentials credentials);
+
 // Returns the JSON reply. An error reply fails with kAborted and the server's message; after any
 // other error it is unknown whether the command ran.
 Task<Result<std::string>> CallAdminCommand(Runtime& runtime, Endpoint endpoint,

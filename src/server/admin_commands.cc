@@ -12,6 +12,7 @@
 #include "server/operation_requests.h"
 #include "server/placement_requests.h"
 #include "server/verification.h"
+#include "server/watch_relay.h"
 
 namespace pinkv {
 namespace {
@@ -60,6 +61,12 @@ Reply HandleTopology(ClientContext& context, Parameters /*parameters*/) {
 Reply HandleLayout(ClientContext& context, Parameters /*parameters*/) {
   CO_ASSIGN_OR_RETURN(const ClusterLayout layout, DescribeLayout(*context.cluster.view()));
   co_return Encode(layout);
+}
+
+Reply HandleChanges(ClientContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const uint64_t cluster_id, ParseNumber("CLUSTER_ID", parameters[0]));
+  CO_ASSIGN_OR_RETURN(const uint64_t revision, ParseNumber("REVISION", parameters[1]));
+  co_return co_await ServeChanges(*context.loop, cluster_id, static_cast<Revision>(revision));
 }
 
 // It reads etcd, so that a node with a stale view fails and the caller asks another node.
@@ -175,6 +182,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"node-status", "NODE-STATUS", 0, 0, HandleNodeStatus},
     {"topology", "TOPOLOGY", 0, 0, HandleTopology},
     {"layout", "LAYOUT", 0, 0, HandleLayout},
+    {"changes", "CHANGES CLUSTER_ID REVISION", 2, 2, HandleChanges},
     {"operation", "OPERATION OPERATION_ID", 1, 1, HandleOperation},
     {"migrate", "MIGRATE SLOTS SHARD", 2, 2, HandleMigrate},
     {"replace-node", "REPLACE-NODE OLD NEW", 2, 2, HandleReplaceNode},

@@ -14,6 +14,7 @@
 #include "server/node_conditions.h"
 #include "server/node_registration.h"
 #include "server/node_report.h"
+#include "server/watch_relay.h"
 
 namespace pinkv {
 namespace {
@@ -111,9 +112,10 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   NodeLoop& loop = control_loop();
   CO_ASSIGN_OR_RETURN(const Revision revision,
                       co_await RegisterNode(loop, directory_.cluster_id()));
+  RelayedMetadata relayed_metadata(loop);
   TaskScope scope(loop.runtime);
-  scope.Spawn(
-      WatchCluster(loop.runtime, *loop.metadata, [this](const auto& view) { PublishView(view); }));
+  scope.Spawn(WatchCluster(loop.runtime, relayed_metadata,
+                           [this](const auto& view) { PublishView(view); }));
   const NodeOptions& options = state_.options;
   scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, options.name,
                          options.primary_spread_delay));

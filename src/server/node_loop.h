@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "io/combinators.h"
+#include "metadata/change_history.h"
 #include "server/client_context.h"
 #include "server/node_options.h"
 
@@ -103,6 +104,7 @@ class NodeLoop {
   Runtime& runtime;
   const std::unique_ptr<MetadataStore> metadata;
   ClusterViewCache cluster;
+  ChangeHistory relayed_changes{runtime};  // On the control loop of a watch relay.
   // A copy may close at any suspension point.
   std::map<ShardId, ServedCopy*> open_copies;
   std::vector<const ClientPort*> client_ports;

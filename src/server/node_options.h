@@ -35,7 +35,8 @@ struct NodeOptions {
   // Gives moves a predictable duration. Off by default, because a rate above the disk's spare
   // bandwidth stalls commits. Set it on a disk with noisy latency: journal/background-pacing.md.
   uint64_t min_transfer_bytes_per_second = 0;
-  int64_t process_id = 0;  // Only reported.
+  size_t max_node_count_without_relays = 64;  // See watch_relay.h. Only tests change it.
+  int64_t process_id = 0;                     // Only reported.
   NodeSecurity security;
 };
 

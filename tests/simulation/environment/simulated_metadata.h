@@ -51,6 +51,7 @@ class SimulatedMetadata {
   Result<Revision> Commit(const MetadataTransaction& transaction);
   // Every write and deletion so far, in order.
   const std::vector<MetadataEntry>& history() const { return history_; }
+  size_t watch_count() const { return watchers_.size(); }
   // Calls of Get, List and Commit by all clients.
   uint64_t request_count() const { return request_count_; }
   bool has_pending_transactions() const { return !scope_.empty(); }

@@ -29,6 +29,7 @@ ClusterOptions DrawClusterOptions(SeededRandom& random) {
       .segment_size_bytes = random.DrawOneOf({64 * kKiB, 128 * kKiB, 256 * kKiB}),
       .max_unpaged_string_bytes = 32,
       .max_transfer_bytes_per_second = random.DrawOneOf<uint64_t>({0, 0, 100 * kKiB, kMiB})};
+  if (options.seed % 4 == 0) options.node.max_node_count_without_relays = 0;
   options.disk.max_latency = random.DrawOneOf<Duration>({100us, 400us, 2ms, 8ms});
   options.network = {.max_latency = random.DrawOneOf<Duration>({60us, 250us, 1ms, 5ms}),
                      .socket_buffer_bytes = random.DrawOneOf({16 * kKiB, 512 * kKiB}),
