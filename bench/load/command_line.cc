@@ -111,6 +111,8 @@ void AddRunFlags(CLI::App& app, Options& options) {
   AddDurationFlag(app, "--interval", options.report_interval, 0.01, "Step of the time series");
   AddDurationFlag(app, "--timeout", options.request_timeout, 0.01,
                   "Limit for a request, with its retries");
+  AddDurationFlag(app, "--replica-timeout", options.replica_timeout, 0.01,
+                  "Silence after which a replica or former primary is disconnected");
   app.add_option("--json", options.json_path, "Write the report to this file");
   app.add_option("--model-file", options.model_path,
                  "Save the expected data here; if the file has it already, skip the preload");

@@ -52,6 +52,8 @@ struct Options {
   Duration duration = 10s;
   Duration report_interval = 1s;
   Duration request_timeout = 30s;
+  // A paused former primary never closes its connections or redirects.
+  Duration replica_timeout = 250ms;
 
   bool skips_read_back = false;
   std::string model_path;

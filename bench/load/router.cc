@@ -4,8 +4,6 @@ namespace pinkv::bench {
 namespace {
 
 constexpr Duration kRefreshSilence = 50ms;
-// A paused former primary never closes its connections or redirects.
-constexpr Duration kAbandonSilence = 250ms;
 constexpr Duration kReplicaBackoff = 1s;
 
 }  // namespace
@@ -69,7 +67,7 @@ bool Router::InspectServers() {
     for (ConnectionPool& pool : server.pools) {
       const Duration silence = pool.GetSilence();
       has_slow_server |= silence > kRefreshSilence;
-      const bool is_abandoned = !server.is_primary && silence > kAbandonSilence;
+      const bool is_abandoned = !server.is_primary && silence > context_.options.replica_timeout;
       if (is_abandoned) server.avoided_until = context_.runtime.Now() + kReplicaBackoff;
       pool.ExpireRequests(is_abandoned ? 0s : context_.options.request_timeout);
     }

@@ -62,6 +62,9 @@ def start_loaded_cluster(start_cluster):
     def start(*load_flags, has_faults=False, **options):
         cluster = start_cluster(**options)
         flags = "--keys=5000 --members=5000 --connections=4 --threads=1 --duration=1h --rate=500"
+        if not has_faults:
+            # Otherwise the generator itself abandons the writes that a slow handover holds.
+            flags += " --replica-timeout=30s"
         load = cluster.start_load(*flags.split(), *load_flags)
         load.wait_for_measurement()
         started.append((cluster, load, has_faults))
@@ -71,8 +74,8 @@ def start_loaded_cluster(start_cluster):
     for cluster, load, has_faults in started:
         report = load.stop_load()
         assert report["read_back"] == "complete"
-        failure_count = sum(report[name] for name in ("errors", "timeouts", "unknown_outcomes"))
-        assert has_faults or failure_count + report["refusals"] == 0, report["examples"]
+        for name in ("errors", "refusals", "timeouts", "unknown_outcomes"):
+            assert has_faults or report[name] == 0, f"{name}: {report['examples']}"
         cluster.wait_until_healthy()
         cluster.run_admin_command("verify")
 
