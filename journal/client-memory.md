@@ -27,8 +27,8 @@ Twelve incomplete 60 MiB requests, or twenty readers with 100 MiB of pending rep
 `--memory 256MiB` under 400 MiB (`tests/cluster/test_limits.py`). Watched keys, parsed argument lists and the names that
 KEYS collects are not charged.
 
-## Open bug: a migration away from a full disk can hang
+## Its share of the memory limit
 
-`test_full_disk_refuses_only_growth` hung in 3 of 10 runs; in the two that were traced, `migrate --wait` never returned.
-The file system of the third had 88 KiB free. The likely cause, not yet confirmed: each copy compares the free space with
-its own reserve only, so the copies that share a disk together use up the space that a checkpoint needs.
+Setting the whole quota aside would take an eighth of the memory from the caches for buffers that are almost always empty, and is impossible below 288 MiB (reasoned).
+Instead the bytes in use are subtracted from the copies' budgets at each balancing step, every 100 ms on a busy node. Before, the caches shrank only after the resident
+size had passed 85% of the limit. A limit so small that the caches hold less than the buffers need is still exceeded.

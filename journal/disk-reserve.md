@@ -18,7 +18,18 @@ Three copies with 8 MiB of unflushed log each all counted on the same 12 MiB.
 | A preallocated reserve file per copy | Rejected. Another copy can take the space between its release and its use. | Reasoned |
 | Shrink the unflushed log as space runs out | Chosen. Writes, and a follower's appends, wait while the log since the cut exceeds 1/32 of the free space or one segment, whichever is larger. A copy also reserves an eighth of its size. | 0 hangs in 24 runs |
 
-## Left open
+## A replica on a fuller disk
 
-A primary does not know its replicas' free space. A replica on a fuller disk keeps appending until
-that disk is full, and is then demoted. It can use up the reserve of a primary on the same disk.
+Only a primary refused writes. A replica kept appending until its disk was full, and so used up the
+reserve of a primary on the same disk.
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| The replica stops by itself | Rejected. If both replicas do, the deletions and migrations that would free space cannot commit. |
+| The shard refuses growth when any replica is full | Rejected. One full disk would stop four shards that each have two good copies. |
+| A flag in the acknowledgement | Rejected. An older primary cannot decode a longer message, and a small replica does not know the reserve of a large neighbour. |
+| **The node publishes the flag in etcd, and each primary decides** | It pauses that stream while another replica can commit, and otherwise refuses only growth. |
+
+A node samples its disk every 50 ms near the limit, and primaries look every 50 ms, so a replica
+overshoots by about 0.1 s of writes. In `ReplicasKeepTheirDiskReserve` each replica keeps at least three
+of its four reserved segments. While etcd is unreachable, the flags stay as they are.

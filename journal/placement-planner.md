@@ -31,7 +31,7 @@ for duplicates.
 A delay linear in the rank would always send one transaction, but would take 67 s in the last row.
 
 The planner knows nothing about liveness. A replacement records which nodes were down when it was requested, which keeps the decision
-pure. Automatic repair will need a liveness input.
+pure. Automatic repair gets its [own input](repair-and-rebalancing.md).
 
 ## First placement
 
@@ -41,7 +41,8 @@ node count, or else for 3 s without a registration.
 **Where.** Each copy goes to the node that minimizes, in this order: the shard's copies in its zone, its copy count, and the shards that it
 shares with the other chosen nodes. Primaries are assigned afterwards along augmenting paths, because a greedy choice can reach a shard
 whose three nodes all have their share already. For 3 to 16 nodes with 1 to 40 shards, and for 180 nodes in three zones with 240 shards, both
-counts differ by at most one between nodes.
+counts differ by at most one between nodes. That still gave every node of the first zone two primaries, so one zone served half of the shards, as
+per-thread CPU times on VMs showed. Ties now go to the zone with the fewest primaries.
 
 **A wrong guess** was that planning is too rare for its cost to matter. It runs on every node's control loop, which also answers the seed
 port. Medians, on a busy machine:

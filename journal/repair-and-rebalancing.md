@@ -25,6 +25,13 @@ already receives two copies, the move waits, because the next best may be in a z
 4,000 shards spreads about 240 copies over more than 200 receivers. The limit can be exceeded briefly, because two planners with
 different views may edit different placements.
 
+## Free disk space
+
+Publishing each node's free bytes would make a growing cluster write to etcd all the time, and sampling them when a command is given would
+leave out automatic repair. So a node publishes one flag, with hysteresis: it lacks room for the two copies that it may receive at once. It takes
+its own largest copy as their size, since `rebalance` keeps shards similar; a node without copies asks another one. The flag ranks below zones,
+because no later move undoes two copies in one zone.
+
 ## Choosing slots
 
 Balancing bytes and writes separately is vector packing and needs swaps, which move more data. The sum of both shares is one number, and
