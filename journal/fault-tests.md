@@ -79,6 +79,50 @@ whichever copy was primary for the tail. After a failover that copy had truncate
 aborted safely and the next one succeeded, but it copied everything again, so a run that was longer than the time between two failovers could
 never end. The target now takes the tail from the copy that holds the lease; see [retries](migration-retries.md).
 
+## Promises that nothing checked under faults
+
+A model that wrote none of the server listed what the README and the manual promise, and compared that with the checks.
+
+| Promise | Check on real processes before | Added |
+| --- | --- | --- |
+| An acknowledged write survives (P1); reads are linearizable and show a prefix (P2) | History rules, `pinkv-bench` | |
+| A refused write is never executed, and an unknown one at most once | `refused-write` | The same rule for scripts and WATCH |
+| A slot has one owner (P3) | `two-owners`, but a refused migration was recorded as unknown and excused one change of owner | Refusals are recorded as such |
+| Leased data exists (P4) and fits the cap (P5) | File sizes, in two tests on one machine | The same monitor on every VM |
+| Keys expire on time, stay expired, and migrate with their expiry | Only that a 30-day TTL is kept | Three expiry rules |
+| MULTI and scripts are atomic; WATCH detects a change | MULTI on one sorted set and two counters | A model of 72 strings, hashes and sets; `watch` |
+| APPEND, SETRANGE, COPY, SMOVE, and the growth of a value into the range index | Differential tests without faults | That model |
+| A scan cursor is valid across copies, failovers and migrations | None under faults | `incomplete-scan` |
+| A backup has every write acknowledged before it | Under migrations, with one changing key and no fault | Each backup is restored and checked as a read |
+| Planned operations leave no outcome unknown | Not from a history | `--no-faults`, and no unknown outcome in `pinkv-bench` |
+
+Treating a backup as a slow read needed no new rule: `stale-read` is its promise, and the content rules check that it splits no transaction.
+For expiry, every write is one that cannot reverse a key's progress from created through extended to expired, so unknown
+outcomes need no search.
+
+A disconnect during a planned operation cannot itself be the violation. The recorder sends requests to copies that have just been removed, and
+one run without faults had 42 writes without a reply. The rule is that such a write was not executed.
+
+The first expiry runs failed twice, with replica reads 4 and 6 ms after the deadline. That is the deliberate 10 ms
+[lag of the logged time](expiry.md), which the manual did not state. It now does, and the rule allows exactly that for reads.
+
+Each of these temporary changes to the server was run once against one fault test:
+
+| Mutation | Result |
+| --- | --- |
+| Keys outlive their deadline by 100 ms | `late-expiry` |
+| The primary's clock is 100 ms ahead | `early-expiry` |
+| EXEC ignores WATCH | `watch` |
+| An abandoned script commits its writes | `transaction-content`, `refused-write` |
+| SETRANGE pads with spaces | `transaction-content` |
+| A scan cursor skips one hash | `incomplete-scan` |
+| A backup takes any checkpoint | `stale-read`, `backward-read` |
+| A handover does not wait for pending commits | **Not caught** by the recorder, which has few writes in flight. After `pinkv-bench` was also required to have no unknown outcome, 2 of the 4 tests without faults failed. |
+| A read index does not refresh the logged time | **Not caught**: under load, every batch refreshes it |
+
+`reverted-expiry` and `planned-disruption` have failed only on constructed histories. No history covers clock jumps, which
+would void the expiry rules, or `rebalance` and `remove-shard`, whose migrations the recorder does not see. The simulator has these.
+
 ## Writes that outlive SIGKILL
 
 A C program locked a directory, submitted 32 direct writes of 1 MiB and killed itself. Its parent took
