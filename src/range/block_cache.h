@@ -26,8 +26,9 @@ class BlockCache {
     ~Handle() { Evict(); }
 
     bool is_cached() const { return header_ != nullptr; }
-    // These three require is_cached().
+    // These require is_cached().
     const char* GetBytes() const { return header_->bytes(); }
+    bool is_referenced() const { return header_->is_referenced; }
     void MarkReferenced() const { header_->is_referenced = true; }
     void PrefetchHeader() const { __builtin_prefetch(&header_->is_referenced); }
     // A pinned block stays cached, even beyond the capacity. Both require is_cached().

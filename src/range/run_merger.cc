@@ -45,6 +45,11 @@ std::optional<Block> RunMerger::Fetch(const RunSlice& slice, BlockPosition posit
   Input& input = inputs_[slice.run_index];
   const uint64_t offset = position.group().file_offset + position.info().offset;
   const size_t size = position.info().size;
+  const BlockCache::Handle& cached = position.info().cached;
+  is_input_hot_ = cached.is_cached() && cached.is_referenced();
+  if (cached.is_cached() && work_class_ != WorkClass::kMaintenance) {
+    return Block(input.block_copies[++input.copy_count % 2].assign(cached.GetBytes(), size));
+  }
   if (input.buffer_file != position.group().file.get() || offset < input.buffer_offset ||
       offset + size > input.buffer_offset + input.buffer.size()) {
     input.missing_block = position;

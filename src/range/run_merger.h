@@ -1,4 +1,4 @@
-// Reads runs sequentially from disk, bypassing the block cache, and combines their entries.
+// Reads runs sequentially, without adding to the block cache, and combines their entries.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -25,10 +25,13 @@ class RunMerger : private BlockSource {
   using EntrySink = absl::FunctionRef<void(const KeySpace&, const Entry&)>;
 
   // `runs` are adjacent in age, from oldest to newest. Skips collections that `is_needed` rejects.
+  // WorkClass::kMaintenance verifies the files, so it reads even cached blocks from disk.
   RunMerger(StorageContext& context, WorkClass work_class, std::span<const RunRef> runs,
             CollectionFilter is_needed);
 
   bool is_finished() const { return is_finished_; }
+  // Whether queries have recently used the block that was fetched last.
+  bool is_input_hot() const { return is_input_hot_; }
   // Yields, then passes entries of about `cost` to `emit` in order. Omits those that cancel out.
   Task<Status> RunStep(int64_t cost, EntrySink emit);
 
@@ -46,6 +49,9 @@ class RunMerger : private BlockSource {
     uint64_t buffer_offset = 0;
     Buffer buffer;
     std::optional<BlockPosition> missing_block;
+    // Of cached blocks, in turn. The cursor's last entry may still point into the previous one.
+    std::array<std::string, 2> block_copies;
+    size_t copy_count = 0;
   };
 
   std::optional<Block> Fetch(const RunSlice& slice, BlockPosition position) override;
@@ -62,6 +68,7 @@ class RunMerger : private BlockSource {
   std::optional<MergingCursor> cursor_;
   Status verification_status_;
   bool is_finished_ = false;
+  bool is_input_hot_ = false;
 };
 
 }  // namespace pinkv::range

@@ -12,6 +12,8 @@ class RunWriter {
   RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_class)
       : context_(context), cache_(cache), work_class_(work_class) {}
 
+  // While set, written blocks are cached even if that evicts others.
+  void set_output_hot(bool is_hot) { is_output_hot_ = is_hot; }
   // Writes buffered output and starts a new file if necessary. Awaited before each bounded series
   // of Add calls.
   Task<Status> PrepareStep();
@@ -36,6 +38,7 @@ class RunWriter {
   // The groups in file_, which get their file reference when it is finished.
   std::vector<std::pair<SlotRun*, BlockGroup*>> file_groups_;
   bool is_section_open_ = false;
+  bool is_output_hot_ = false;
 
   GroupIndex index_;
   std::vector<uint64_t> field_hashes_;
