@@ -28,8 +28,11 @@ Task<Result<MatchedScores>> ScanForScores(CommandContext& context, Collection& c
   const auto match_member = [&](const CollectionMember& member) {
     ++scanned_count;
     const HashedName name(HashField(member.name), member.name);
-    while (index < names.size() && names[index] < name) ++index;
-    if (index < names.size() && names[index] == name) scores[index++] = member.score;
+    for (; index < names.size(); ++index) {
+      const auto order = names[index] <=> name;
+      if (order > 0) break;
+      if (order == 0) scores[index] = member.score;
+    }
     return index < names.size();
   };
   uint64_t cursor = 0;

@@ -76,8 +76,11 @@ void BlockBuilder::Add(const Entry& entry) {
     StoreFixed(output, static_cast<uint32_t>(entry.key.size()));
     output += sizeof(uint32_t);
   }
-  output = std::copy(entry.key.begin(), entry.key.end(), output);
-  output = std::copy(entry.value.begin(), entry.value.end(), output);
+  // The value follows its key in a block and in a memtable, so one copy usually suffices.
+  const bool is_contiguous = entry.key.end() == entry.value.begin();
+  output =
+      std::copy(entry.key.begin(), is_contiguous ? entry.value.end() : entry.key.end(), output);
+  if (!is_contiguous) output = std::copy(entry.value.begin(), entry.value.end(), output);
   data_size_ = output - buffer_.data();
 }
 

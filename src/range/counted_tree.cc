@@ -1,5 +1,7 @@
 #include "range/counted_tree.h"
 
+#include <numeric>
+
 #include "base/check.h"
 
 namespace pinkv::range {
@@ -81,25 +83,31 @@ struct CountedTree::Node {
     bool is_equal;
   };
 
-  Node() { words.fill(kUnusedWord); }
+  Node() {
+    words.fill(kUnusedWord);
+    std::iota(cell_indexes.begin(), cell_indexes.end(), 0);
+  }
 
+  Item& GetItem(size_t index) { return cells[cell_indexes[index]]; }
+  const Item& GetItem(size_t index) const { return cells[cell_indexes[index]]; }
   uint32_t GetSpace(size_t index) const { return words[index] >> 32; }
 
-  size_t CountWordsBelow(uint64_t word) const {
-    size_t index = 0;
-    for (size_t step = kHalfFanout; step > 0; step /= 2) {
-      index += static_cast<size_t>(words[index + step - 1] < word) * step;
-    }
-    return index;
+  // Three rounds of independent loads, and no branch.
+  [[gnu::always_inline]] size_t CountWordsBelow(uint64_t word) const {
+    const auto count_at = [&](size_t index) { return static_cast<size_t>(words[index] < word); };
+    size_t index = 8 * (count_at(7) + count_at(15) + count_at(23));
+    index += 2 * (count_at(index + 1) + count_at(index + 3) + count_at(index + 5));
+    return index + count_at(index);
   }
 
   // Usually reads at most one item.
   [[gnu::always_inline]] SearchResult Search(size_t first_index, const Probe& probe) const {
     size_t low = std::max(first_index, CountWordsBelow(probe.word));
     if (words[low] != probe.word) return {low, false};
-    for (size_t high = CountWordsBelow(probe.word + 1); low < high;) {
+    size_t high = words[low + 1] != probe.word ? low + 1 : CountWordsBelow(probe.word + 1);
+    while (low < high) {
       const size_t middle = (low + high) / 2;
-      const std::strong_ordering order = items[middle].CompareTo(probe);
+      const std::strong_ordering order = GetItem(middle).CompareTo(probe);
       if (order == 0) return {middle, true};
       if (order < 0) {
         low = middle + 1;
@@ -110,33 +118,43 @@ struct CountedTree::Node {
     return {low, false};
   }
 
-  // Prefetches the payload of the first element with `word`. Returns false if there is none.
-  bool PrefetchPayload(uint64_t word) const {
+  // Prefetches the cell that a search for `word` reads, or else the one that an insertion writes.
+  // Returns the former, or null.
+  const Item* PrefetchItem(uint64_t word) const {
     const size_t index = CountWordsBelow(word);
-    if (words[index] == word) __builtin_prefetch(items[index].payload);
-    return words[index] == word;
+    const bool is_present = words[index] == word;
+    const Item* item = &GetItem(is_present ? index : count);
+    __builtin_prefetch(item);
+    __builtin_prefetch(&item->payload);
+    return is_present ? item : nullptr;
   }
 
   void InsertElement(size_t index, uint64_t word, const Item& item) {
     InsertAt(words, count, index, word);
-    InsertAt(items, count++, index, item);
+    InsertAt(cell_indexes, count, index, uint8_t{cell_indexes[count]});
+    GetItem(index) = item;
+    ++count;
   }
   void EraseElement(size_t index) {
+    const uint8_t cell_index = cell_indexes[index];
     EraseAt(words, count, index);
-    EraseAt(items, count, index);
+    EraseAt(cell_indexes, count, index);
     words[--count] = kUnusedWord;
+    cell_indexes[count] = cell_index;
   }
   void MoveUpperHalf(Node& destination) {
     CopyUpperHalf(words, destination.words);
-    CopyUpperHalf(items, destination.items);
+    for (size_t index = 0; index < kHalfFanout; ++index)
+      destination.GetItem(index) = GetItem(kHalfFanout + index);
     std::fill(words.begin() + kHalfFanout, words.end(), kUnusedWord);
     count = destination.count = kHalfFanout;
   }
 
   uint32_t count = 0;
   uint32_t split_batch_number = 0;
-  NodeArray<uint64_t> words;  // Padded with kUnusedWord.
-  NodeArray<Item> items;
+  NodeArray<uint64_t> words;        // Padded with kUnusedWord.
+  NodeArray<uint8_t> cell_indexes;  // Of each element's item, followed by the free cells.
+  NodeArray<Item> cells;
 };
 
 struct CountedTree::Leaf : Node {
@@ -145,11 +163,11 @@ struct CountedTree::Leaf : Node {
   Leaf* next = nullptr;
 
   void PrefetchForScan() const {
-    for (size_t index = 0; index < count; ++index) __builtin_prefetch(items[index].payload);
+    for (size_t index = 0; index < count; ++index) __builtin_prefetch(GetItem(index).payload);
     if (next != nullptr) PrefetchMemory(next, 0, sizeof(Leaf));
   }
   Entry GetEntry(size_t index) const {
-    return {items[index].payload->key(), items[index].payload->value(), weights[index]};
+    return {GetItem(index).payload->key(), GetItem(index).payload->value(), weights[index]};
   }
 };
 
@@ -157,7 +175,7 @@ struct CountedTree::Inner : Node {
   NodeArray<Node*> children;
   NodeArray<int32_t> weights{};
 
-  size_t FindChild(const Probe& probe) const {
+  [[gnu::always_inline]] size_t FindChild(const Probe& probe) const {
     const auto [index, is_equal] = Search(1, probe);
     return is_equal ? index : index - 1;
   }
@@ -223,7 +241,8 @@ BatchVector<CountedTree::Node*> CountedTree::DescendTogether(const Probes& probe
       Node* child = nodes[index] = inner->children[child_index];
       if (level == 1) {
         PrefetchObject(inner->weights);
-        PrefetchObject(*static_cast<Leaf*>(child));
+        PrefetchMemory(child, 0, offsetof(Node, cells) + kCacheLineBytes - 1);
+        PrefetchObject(static_cast<Leaf*>(child)->weights);
       } else if (level == 2) {
         PrefetchObject(child->words);
         PrefetchObject(static_cast<Inner*>(child)->children);
@@ -232,6 +251,19 @@ BatchVector<CountedTree::Node*> CountedTree::DescendTogether(const Probes& probe
     }
   }
   return nodes;
+}
+
+template <typename Probes>
+BatchVector<const CountedTree::Item*> CountedTree::PrefetchItems(const Probes& probes,
+                                                                 const BatchVector<Node*>& leaves) {
+  BatchVector<const Item*> items;
+  for (size_t index = 0; index < leaves.size(); ++index) {
+    items.push_back(leaves[index]->PrefetchItem(probes[index].word));
+  }
+  for (const Item* item : items) {
+    if (item != nullptr) __builtin_prefetch(item->payload);
+  }
+  return items;
 }
 
 void CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
@@ -250,8 +282,7 @@ void CountedTree::CompleteUpdates() {
       DescendTogether(queued_updates_, [&](size_t index, Inner* inner, size_t child_index) {
         paths[index].AddStep(inner, child_index);
       });
-  for (size_t index = 0; index < leaves.size(); ++index)
-    leaves[index]->PrefetchPayload(queued_updates_[index].word);
+  PrefetchItems(queued_updates_, leaves);
   for (size_t index = 0; index < leaves.size(); ++index) {
     const QueuedUpdate& update = queued_updates_[index];
     Path& path = paths[index];
@@ -285,6 +316,7 @@ void CountedTree::ApplyUpdate(const QueuedUpdate& update, Path& path, Leaf* leaf
   for (const auto& [inner, child_index] : std::span(path.steps).first(path.length)) {
     inner->weights[child_index] += update.weight_delta;
   }
+  lower_space_weight_ += update.word >> 32 < summed_space_ ? update.weight_delta : 0;
   const auto [index, is_present] = leaf->Search(0, update);
   const int weight = (is_present ? leaf->weights[index] : 0) + update.weight_delta;
   has_invalid_weight_ |= weight < -1 || weight > 1;
@@ -294,7 +326,7 @@ void CountedTree::ApplyUpdate(const QueuedUpdate& update, Path& path, Leaf* leaf
   }
   if (!is_present) return InsertItem(path, leaf, index, update);
   leaf->weights[index] = static_cast<int16_t>(weight);
-  FreePayload(std::exchange(leaf->items[index].payload, update.payload));
+  FreePayload(std::exchange(leaf->GetItem(index).payload, update.payload));
 }
 
 BatchVector<std::string_view> CountedTree::PrefetchKeys(
@@ -302,9 +334,10 @@ BatchVector<std::string_view> CountedTree::PrefetchKeys(
   BatchVector<Probe> probes;
   for (const std::string_view key : keys) probes.emplace_back(space, key);
   const BatchVector<Node*> leaves = DescendTogether(probes, [](size_t, Inner*, size_t) {});
+  const BatchVector<const Item*> items = PrefetchItems(probes, leaves);
   BatchVector<std::string_view> absent_keys;
-  for (size_t index = 0; index < leaves.size(); ++index) {
-    if (!leaves[index]->PrefetchPayload(probes[index].word)) absent_keys.push_back(keys[index]);
+  for (size_t index = 0; index < items.size(); ++index) {
+    if (items[index] == nullptr) absent_keys.push_back(keys[index]);
   }
   return absent_keys;
 }
@@ -318,7 +351,12 @@ std::optional<Entry> CountedTree::Find(uint32_t space, std::string_view key) con
 }
 
 int64_t CountedTree::SumWeightsBelow(uint32_t space, std::string_view key) const {
-  const Probe probe(space, key);
+  if (std::exchange(summed_space_, space) != space)
+    lower_space_weight_ = SumWeightsBefore({space, ""});
+  return SumWeightsBefore({space, key}) - lower_space_weight_;
+}
+
+int64_t CountedTree::SumWeightsBefore(const Probe& probe) const {
   int64_t sum = 0;
   const Leaf* leaf = Descend(probe, [&](Inner* inner, size_t child_index) {
     sum += SumFirst(inner->weights, child_index);
@@ -341,12 +379,14 @@ CountedTree::Cursor CountedTree::Seek(uint32_t space, std::optional<std::string_
 void CountedTree::Bisect(uint32_t space, absl::FunctionRef<bool(std::string_view)> is_low) const {
   const Node* node = root_;
   const auto find_partition_point = [&](size_t first_index) {
-    const Item* items = node->items.data();
-    const auto is_item_low = [&](const Item& item) {
-      const uint32_t item_space = node->GetSpace(&item - items);
-      return item_space == space ? is_low(item.payload->key()) : item_space < space;
+    const uint64_t* words = node->words.data();
+    const auto is_element_low = [&](const uint64_t& word) {
+      const size_t index = &word - words;
+      const uint32_t element_space = node->GetSpace(index);
+      return element_space == space ? is_low(node->GetItem(index).payload->key())
+                                    : element_space < space;
     };
-    return std::partition_point(items + first_index, items + node->count, is_item_low) - items;
+    return std::partition_point(words + first_index, words + node->count, is_element_low) - words;
   };
   for (size_t level = inner_level_count_; level > 0; --level) {
     node = static_cast<const Inner*>(node)->children[find_partition_point(1) - 1];
@@ -377,7 +417,8 @@ void CountedTree::InsertItem(Path& path, Leaf* leaf, size_t index, const QueuedU
   right->previous = leaf;
   right->next = std::exchange(leaf->next, right);
   if (right->next != nullptr) right->next->previous = right;
-  const Item separator{right->items[0].suffix, CreatePayload(right->items[0].payload->key(), "")};
+  const Item separator{right->GetItem(0).suffix,
+                       CreatePayload(right->GetItem(0).payload->key(), "")};
   InsertSibling(path, separator, right, SumFirst(leaf->weights, kHalfFanout),
                 SumFirst(right->weights, kHalfFanout));
 }
@@ -403,12 +444,12 @@ void CountedTree::InsertSibling(Path& path, const Item& separator, Node* right, 
   parent->MoveUpperHalf(*sibling);
   CopyUpperHalf(parent->children, sibling->children);
   CopyUpperHalf(parent->weights, sibling->weights);
-  InsertSibling(path, sibling->items[0], sibling, SumFirst(parent->weights, kHalfFanout),
+  InsertSibling(path, sibling->GetItem(0), sibling, SumFirst(parent->weights, kHalfFanout),
                 SumFirst(sibling->weights, kHalfFanout));
 }
 
 void CountedTree::EraseItem(Path& path, Leaf* leaf, size_t index) {
-  FreePayload(leaf->items[index].payload);
+  FreePayload(leaf->GetItem(index).payload);
   EraseAt(leaf->weights, leaf->count, index);
   leaf->EraseElement(index);
   if (leaf->count > 0 || leaf == root_) return;
@@ -429,7 +470,7 @@ void CountedTree::EraseChild(Path& path) {
     arena_.Free(parent, sizeof(Inner));
     return EraseChild(path);
   }
-  FreePayload(parent->items[std::max<size_t>(index, 1)].payload);
+  FreePayload(parent->GetItem(std::max<size_t>(index, 1)).payload);
   EraseAt(parent->children, parent->count, index);
   EraseAt(parent->weights, parent->count, index);
   parent->EraseElement(index);

@@ -62,7 +62,7 @@ class CountedTree {
   BatchVector<std::string_view> PrefetchKeys(uint32_t space,
                                              const BatchVector<std::string_view>& keys) const;
   std::optional<Entry> Find(uint32_t space, std::string_view key) const;
-  // Includes all lower spaces.
+  // Of `space` alone.
   int64_t SumWeightsBelow(uint32_t space, std::string_view key) const;
   // The first key >= `boundary` when ascending, the last key < `boundary` when descending. Without
   // `boundary`, the space's first key in that direction.
@@ -99,6 +99,12 @@ class CountedTree {
   // The same for several probes, one level at a time: visit(probe_index, inner, child_index).
   template <typename Probes, typename Visitor>
   BatchVector<Node*> DescendTogether(const Probes& probes, Visitor visit) const;
+  // Returns, for each probe, the first item of its leaf that has the same word, or null.
+  template <typename Probes>
+  static BatchVector<const Item*> PrefetchItems(const Probes& probes,
+                                                const BatchVector<Node*>& leaves);
+  // Includes all lower spaces.
+  int64_t SumWeightsBefore(const Probe& probe) const;
   // Whether `path` still leads to `leaf`, and the leaf has lost no key range in this batch.
   bool IsPathCurrent(const Path& path, const Node* leaf) const;
   void ApplyUpdate(const QueuedUpdate& update, Path& path, Leaf* leaf);
@@ -117,6 +123,9 @@ class CountedTree {
   bool has_invalid_weight_ = false;
   size_t inner_level_count_ = 0;
   uint32_t batch_number_ = 0;
+  // The space of the last SumWeightsBelow, and the current weight of all lower spaces.
+  mutable uint32_t summed_space_ = 0;
+  mutable int64_t lower_space_weight_ = 0;
   BatchVector<QueuedUpdate> queued_updates_;
 };
 

@@ -53,7 +53,7 @@ bool MergingCursor::LoadMemtableEntry(Layer& layer) {
   return true;
 }
 
-inline bool MergingCursor::LoadRunEntry(Layer& layer) {
+[[gnu::always_inline]] inline bool MergingCursor::LoadRunEntry(Layer& layer) {
   // Decrementing index 0 wraps around, so one comparison detects both ends of the block.
   if (layer.entry_index >= layer.block.count()) [[unlikely]] {
     return layer.run->Advance(layer.position, direction_) && EnterBlock(layer, std::nullopt);
@@ -63,7 +63,8 @@ inline bool MergingCursor::LoadRunEntry(Layer& layer) {
   return true;
 }
 
-bool MergingCursor::EnterBlock(Layer& layer, std::optional<std::string_view> boundary) {
+[[gnu::noinline]] bool MergingCursor::EnterBlock(Layer& layer,
+                                                 std::optional<std::string_view> boundary) {
   const std::optional<Block> block = blocks_.Fetch(*layer.run, layer.position);
   if (!block) {
     blocked_.push_back(&layer);
@@ -97,7 +98,7 @@ inline void MergingCursor::RestoreQueueOrder() {
   }
 }
 
-inline void MergingCursor::AdvanceNextLayer() {
+[[gnu::always_inline]] inline void MergingCursor::AdvanceNextLayer() {
   Layer& layer = *queue_.back();
   bool has_entry = false;
   if (layer.run != nullptr) {

@@ -6,21 +6,10 @@
 namespace pinkv::range {
 namespace {
 
-// The weight of the memtables' other key spaces that CountedTree::SumWeightsBelow includes.
-int64_t SumLowerSpaces(const Slices& slices) {
-  int64_t sum = 0;
-  for (const MemtableSlice& slice : slices.memtables) {
-    sum += slice.tree->SumWeightsBelow(slice.space, "");
-  }
-  return sum;
-}
-
 // The rank of one key: first bounded from memtables and block indexes, then exact on demand.
 class RankEstimate {
  public:
-  // `lower_space_weight` is the result of SumLowerSpaces.
-  RankEstimate(const Slices& slices, int64_t lower_space_weight, std::string_view key)
-      : key_(key), known_weight_(-lower_space_weight) {
+  RankEstimate(const Slices& slices, std::string_view key) : key_(key) {
     // The memtable searches overlap the prefetches that FindBlock starts.
     for (const RunSlice& slice : slices.runs) positions_.push_back(slice.FindBlock(key));
     for (const MemtableSlice& slice : slices.memtables) {
@@ -99,7 +88,7 @@ std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, Colle
 }
 
 int64_t CountKeysBelow(const Slices& slices, BlockLoader& blocks, std::string_view key) {
-  return RankEstimate(slices, SumLowerSpaces(slices), key).ComputeRank(blocks);
+  return RankEstimate(slices, key).ComputeRank(blocks);
 }
 
 std::optional<RankedKey> InterpolateFieldKey(const Slices& slices, BlockLoader& blocks,
@@ -127,11 +116,10 @@ std::optional<std::string_view> FindKeyAtRank(const Slices& slices, BlockLoader&
   // The key is in [low, high). Each layer narrows the interval to one block or one entry.
   std::string_view low;
   std::optional<std::string_view> high;
-  const int64_t lower_space_weight = SumLowerSpaces(slices);
   const auto narrow = [&](std::string_view key) {
     if (key <= low || blocks.has_missing_blocks()) return true;
     if (high && key >= *high) return false;
-    const bool is_low = RankEstimate(slices, lower_space_weight, key).IsAtMost(rank, blocks);
+    const bool is_low = RankEstimate(slices, key).IsAtMost(rank, blocks);
     (is_low ? low : high.emplace()) = key;
     return is_low;
   };

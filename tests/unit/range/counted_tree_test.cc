@@ -18,7 +18,8 @@ void VerifyProbe(CountedTree& tree, const TreeModel& model, const TreeModel::key
   EXPECT_EQ(tree.Find(space, key).has_value(), model.contains(probe));
   tree.CompleteUpdates();
   int64_t expected_sum = 0;
-  for (auto entry = model.begin(); entry != bound; ++entry) expected_sum += entry->second;
+  for (auto entry = model.lower_bound({space, ""}); entry != bound; ++entry)
+    expected_sum += entry->second;
   EXPECT_EQ(tree.SumWeightsBelow(space, key), expected_sum);
 
   const auto verify_scan = [&](Direction direction, auto expected, const auto& end) {
