@@ -19,6 +19,7 @@ namespace {
 
 constexpr CollectionKey kLeaderboard{SlotId{7}, CollectionId{1}};
 constexpr uint64_t kOperationsPerTurn = 256;
+constexpr size_t kPipelineDepth = 16;
 constexpr uint64_t kInitialScoreBound = 1'000'000;
 
 template <typename T>
@@ -97,6 +98,19 @@ class LeaderboardWorkload {
     return rank * 2'654'435'761 % member_count_;
   }
 
+  // Draws a pipeline of members at a time, and prefetches them as the server does.
+  const std::string& DrawPipelinedMember(uint64_t number, bool is_zipf, bool reads_rank) {
+    if (number % kPipelineDepth == 0) {
+      MemberLookups lookups;
+      for (std::string& member : pipeline_) {
+        member = FormatMember(is_zipf ? DrawZipfMember() : random_.DrawBelow(member_count_));
+        lookups.push_back({member, reads_rank});
+      }
+      index_.PrefetchMembers(kLeaderboard, lookups);
+    }
+    return pipeline_[number % kPipelineDepth];
+  }
+
   // Stages and commits, as a primary does.
   void WriteScore(std::string_view member, std::optional<double> old_score,
                   std::optional<double> new_score) {
@@ -110,24 +124,22 @@ class LeaderboardWorkload {
     co_return;
   }
 
-  Task<> IncrementScore(uint64_t /*number*/) {
-    const std::string member = FormatMember(DrawZipfMember());
+  Task<> IncrementScore(uint64_t number) {
+    const std::string& member = DrawPipelinedMember(number, /*is_zipf=*/true, /*reads_rank=*/false);
     const double score = GetValueOrAbort(co_await index_.GetScore(kLeaderboard, member)).value();
     WriteScore(member, score, score + static_cast<double>(1 + random_.DrawBelow(100)));
   }
 
-  Task<> QueryRank(uint64_t member_number) {
-    const std::string member = FormatMember(member_number);
+  Task<> QueryRank(uint64_t number, bool is_zipf) {
+    const std::string& member = DrawPipelinedMember(number, is_zipf, /*reads_rank=*/true);
     const double score = GetValueOrAbort(co_await index_.GetScore(kLeaderboard, member)).value();
     const auto rank =
         GetValueOrAbort(co_await index_.CountScoresBelow(kLeaderboard, score, member));
     const auto count = GetValueOrAbort(co_await index_.CountMembers(kLeaderboard));
     PINKV_CHECK(rank < count && count == member_count_);
   }
-  Task<> QueryZipfRank(uint64_t /*number*/) { return QueryRank(DrawZipfMember()); }
-  Task<> QueryUniformRank(uint64_t /*number*/) {
-    return QueryRank(random_.DrawBelow(member_count_));
-  }
+  Task<> QueryZipfRank(uint64_t number) { return QueryRank(number, /*is_zipf=*/true); }
+  Task<> QueryUniformRank(uint64_t number) { return QueryRank(number, /*is_zipf=*/false); }
 
   // Reads `count` members in descending order and keeps the last one.
   Task<> ScanFromTop(uint64_t offset, uint64_t count) {
@@ -157,6 +169,7 @@ class LeaderboardWorkload {
   RangeIndex& index_;
   uint64_t member_count_;
   SeededRandom random_{1};
+  std::array<std::string, kPipelineDepth> pipeline_;
   std::string last_member_;
   double last_score_ = 0;
 };

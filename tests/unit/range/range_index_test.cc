@@ -108,6 +108,28 @@ TEST_F(RangeIndexTest, ColdRankReadsOneBlockPerRunAndOneForTheScore) {
   EXPECT_LE(read_count, 100 * (1 + run_count) + kMaxFilterFalsePositives);
 }
 
+TEST_F(RangeIndexTest, OnlyFilterErrorsTakeAColdRankPastFiveReads) {
+  constexpr int kQueryCount = 10'000;
+  AddMembers(harness, kLeaderboard, 0, 100'000);
+  FileSet files = TakeIdleCheckpoint();
+  for (int first = 100'000; index().GetStatistics().run_count < range::kTargetRunCount;
+       first += 1000) {
+    AddMembers(harness, kLeaderboard, first, 1000);
+    files = TakeIdleCheckpoint();
+  }
+  harness.Reopen(files);
+  index().SetMemoryBudget(0);
+  std::array<int, 2 * range::kTargetRunCount + 1> query_counts_by_reads{};
+  for (const auto& [score, member] : ListMembers(0, kQueryCount, 1)) {
+    ++query_counts_by_reads.at(CountDiskReads([&] {
+      harness.RunChecked(index().GetScore(kLeaderboard, member));
+      harness.RunChecked(index().CountScoresBelow(kLeaderboard, score, member));
+    }));
+  }
+  RecordProperty("query_counts_by_reads", testing::PrintToString(query_counts_by_reads));
+  EXPECT_GE(query_counts_by_reads[5], kQueryCount * 96 / 100);
+}
+
 TEST_F(RangeIndexTest, MemoryStaysWithinTheBudget) {
   for (int first = 0; first < 50'000; first += 100) {
     AddMembers(harness, kLeaderboard, first, 100);
