@@ -17,3 +17,5 @@ small, so loading the key index read every byte again.
 The loader frees each file's bytes once it has passed that file. They are not charged to the memory
 budget. A file that was resumed or reused after a retry is read from disk as before. We did not profile
 the remaining 6 s; it builds tables for 5.8 million keys on one core.
+
+The index copy in [restart-speed.md](restart-speed.md) has since replaced this: a download writes the same bytes to the file instead of keeping them.
