@@ -40,7 +40,9 @@ def run_checked_load(
     cluster, seed=1, move_kinds=MOVE_KINDS, load_flags=(), backup_target=None, has_faults=True
 ):
     """The body must end its faults. The cluster must then recover with no violation."""
-    load = cluster.start_load(*(load_flags or LOAD_FLAGS), "--random-seed", seed)
+    # By default pinkv-bench itself disconnects a slow former primary, with unknown outcomes.
+    timeout_flags = () if has_faults else ("--replica-timeout", "15s")
+    load = cluster.start_load(*(load_flags or LOAD_FLAGS), *timeout_flags, "--random-seed", seed)
     load.wait_for_measurement()
     directory = cluster.directory / "history"
     recorder = Recorder(
