@@ -44,6 +44,12 @@ Task<> BackgroundScheduler::Acquire(Runtime& runtime, WorkClass work_class, uint
   }
 }
 
+void BackgroundScheduler::PauseTransfers(Runtime& runtime, Duration duration) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(runtime.Now());
+  transfers_paused_until_ = std::max(transfers_paused_until_, served_until_ + duration);
+}
+
 void BackgroundScheduler::ReportCommitLatency(Runtime& runtime, Duration latency) {
   const std::lock_guard lock(mutex_);
   ServeUntil(runtime.Now());
@@ -96,6 +102,7 @@ BackgroundScheduler::PerClass BackgroundScheduler::ComputeClassRates() const {
   if (served_until_ < repair_active_until_ && GetBacklog(kRepairIndex) <= 0) {
     link_rate = std::min(link_rate, kMinLinkRate);
   }
+  if (served_until_ < transfers_paused_until_) link_rate = 0;
   const double transfer_share =
       transfer_weight == 0
           ? 0

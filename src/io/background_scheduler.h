@@ -39,6 +39,9 @@ class BackgroundScheduler {
   // Waits until the caller may move `byte_count` bytes. Always yields to the event loop.
   Task<> Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
 
+  // Lowers the transfers to their configured floor for `duration`.
+  void PauseTransfers(Runtime& runtime, Duration duration);
+
   // The record log calls it with the latency of each of its writes.
   void ReportCommitLatency(Runtime& runtime, Duration latency);
   // Both ends of a log stream call it. A rising round trip slows only the transfers.
@@ -73,6 +76,7 @@ class BackgroundScheduler {
   RateController link_controller_{kMinLinkRate, 1ms};
   MonotonicTime served_until_;
   MonotonicTime repair_active_until_;
+  MonotonicTime transfers_paused_until_;
   double required_rate_ = 0;
   // Both are cumulative.
   PerClass requested_bytes_{};

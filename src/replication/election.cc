@@ -218,6 +218,28 @@ class Election {
 
 }  // namespace
 
+Task<Status> PrepareTakeover(Participant& participant, TaskScope& scope) {
+  CopyContext& context = participant.context();
+  const ShardRecord& record = participant.metadata().record();
+  std::optional<PeerAddress> primary;
+  for (const Member& member : record.members) {
+    if (member.copy == record.primary) {
+      primary = member.GetPeerAddress();
+    } else if (member.copy != context.self.copy) {
+      scope.Spawn(
+          context.peers.PrepareConnection(member.GetPeerAddress(), PeerService::kLogStream));
+    }
+  }
+  // For the seal, the end of the log, and the new epoch's stream.
+  static constexpr std::array kServices = {PeerService::kMembership, PeerService::kMembership,
+                                           PeerService::kLogStream};
+  const auto connect = [&](size_t index) -> Task<Status> {
+    if (primary) co_await context.peers.PrepareConnection(*primary, kServices.at(index));
+    co_return {};
+  };
+  co_return co_await RunConcurrently(context.runtime, kServices.size(), kServices.size(), connect);
+}
+
 Task<Status> RunElection(Participant& participant, ElectionKind kind) {
   Election election(participant, kind);
   co_return co_await election.Run();

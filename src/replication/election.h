@@ -10,6 +10,10 @@ enum class ElectionKind {
   kTakeover,  // The primary is alive. It is sealed first, so that its writes in flight commit.
 };
 
+// Opens the connections that a takeover uses while clients wait. Returns when those to the primary
+// are open; the others continue in `scope`.
+Task<Status> PrepareTakeover(Participant& participant, TaskScope& scope);
+
 // Runs inside Participant::StartElection. On success the participant's leader is activated.
 Task<Status> RunElection(Participant& participant, ElectionKind kind);
 

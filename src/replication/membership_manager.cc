@@ -1,6 +1,7 @@
 #include "replication/membership_manager.h"
 
 #include "base/logging.h"
+#include "replication/handover.h"
 #include "replication/timeouts.h"
 
 namespace pinkv {
@@ -22,10 +23,10 @@ MembershipManager::MembershipManager(CopyContext& context, ShardMetadata& metada
     : context_(context),
       metadata_(metadata),
       leader_(leader),
-      is_resigning_(is_resigning),
+      start_time_(context.runtime.Now()),
       scope_(context.runtime) {
   scope_.Spawn(ReconcileMembers());
-  scope_.Spawn(RequestTakeovers());
+  scope_.Spawn(RequestTakeovers(context, metadata, leader, is_resigning));
 }
 
 Task<> MembershipManager::ReconcileMembers() {
@@ -45,8 +46,17 @@ std::optional<ShardRecord> MembershipManager::PlanChange() const {
   // After an unknown outcome, rewriting the record unchanged fences the earlier swap.
   if (GetReplicaVoters(record) != leader_.quorum().counted_voters()) return record;
   ShardRecord next = PlanMembershipChange(record, metadata_.placement(), leader_.GetMemberHealth());
-  if (next == record) return {};
+  if (next == record || RemovesVoterTooEarly(next)) return {};
   return next;
+}
+
+// The previous primary learns the outcome of its last writes from this epoch's record.
+bool MembershipManager::RemovesVoterTooEarly(const ShardRecord& next) const {
+  if (context_.runtime.Now() - start_time_ >= kDemotionLag) return false;
+  const std::set<CopyId> holders = leader_.FindEpochRecordHolders();
+  return std::ranges::any_of(leader_.quorum().counted_voters(), [&](CopyId voter) {
+    return next.FindMember(voter) == nullptr && !holders.contains(voter);
+  });
 }
 
 Task<Status> MembershipManager::ChangeMembers() {
@@ -88,25 +98,6 @@ Task<Status> MembershipManager::WaitForCountedVoter(LogAddress address) {
     }
   }
   co_return {};
-}
-
-Task<> MembershipManager::RequestTakeovers() {
-  CopyId last_asked;
-  while (true) {
-    co_await context_.runtime.Sleep(kHeartbeatInterval);
-    // A voter that was asked and did not take over is skipped once.
-    MemberHealthMap health = leader_.GetMemberHealth();
-    health.erase(std::exchange(last_asked, {}));
-    const Member* successor = ChooseSuccessor(metadata_.record(), metadata_.placement(), health,
-                                              is_resigning_ || leader_.IsLocalDiskLagging());
-    if (successor == nullptr) continue;
-    last_asked = successor->copy;
-    LogInfo("{}: asks {} to take over", context_.GetName(), successor->node);
-    const auto reply = co_await context_.peers.Call<TakeOverReply>(
-        successor->GetPeerAddress(), PeerService::kMembership,
-        MembershipRequest(TakeOverRequest{leader_.epoch()}), kPeerTimeout);
-    co_await context_.runtime.Sleep(reply ? kPeerTimeout : kSuspicionTimeout);
-  }
 }
 
 }  // namespace pinkv

@@ -18,14 +18,14 @@ class MembershipManager {
   Task<> ReconcileMembers();
   // Nullopt if the record needs no change and the counted voters are exactly its voters.
   std::optional<ShardRecord> PlanChange() const;
+  bool RemovesVoterTooEarly(const ShardRecord& next) const;
   Task<Status> ChangeMembers();
   Task<Status> WaitForCountedVoter(LogAddress address);
-  Task<> RequestTakeovers();
 
   CopyContext& context_;
   ShardMetadata& metadata_;
   Leader& leader_;
-  const bool& is_resigning_;
+  MonotonicTime start_time_;
   TaskScope scope_;
 };
 

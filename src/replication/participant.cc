@@ -46,6 +46,7 @@ Task<> Participant::DrainLeader(Epoch next_epoch) {
 Task<Result<SealReply>> Participant::Seal(Epoch epoch) {
   co_await DrainLeader(epoch);
   CO_RETURN_IF_ERROR(CheckEpoch(epoch));
+  if (leader_) successor_deadline_ = context_.runtime.Now() + kPeerTimeout;
   RaisePromise(epoch);
   if (epoch != reserved_epoch_) candidate_deadline_ = context_.runtime.Now() + kSuspicionTimeout;
   context_.runtime.ReachProbe("failover.promised");
@@ -94,6 +95,11 @@ Task<Status> Participant::WaitForReadIndex() {
     }
   }
   co_return MakeError(ErrorCode::kUnavailable, "the replica lost its primary");
+}
+
+bool Participant::IsAwaitingLogStream() const {
+  return context_.runtime.Now() < successor_deadline_ &&
+         (!follower_ || (follower_->is_connected() && !follower_->is_leader_activated()));
 }
 
 bool Participant::SuspectsLeader() {

@@ -44,6 +44,9 @@ class Participant {
   Status Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection);
   Task<Status> WaitForReadIndex();
 
+  // True for a limited time after this copy was sealed as primary, until its successor's log stream
+  // reports the activation or ends.
+  bool IsAwaitingLogStream() const;
   // True if neither a leader nor a candidate has been heard recently.
   bool SuspectsLeader();
   PollReply AnswerPoll();
@@ -71,6 +74,7 @@ class Participant {
   Epoch promised_epoch_;
   Epoch reserved_epoch_;              // This copy's newest reservation.
   MonotonicTime candidate_deadline_;  // Until then, the copy expects its sealer's log stream.
+  MonotonicTime successor_deadline_;
   bool is_trusted_ = false;
   bool is_resigning_ = false;
   uint64_t follower_generation_ = 0;

@@ -16,6 +16,9 @@ constexpr Duration kBootstrapTimeout = 5s;
 // How long a primary tolerates another copy's reservation that does not seal it.
 constexpr Duration kReservationTimeout = 1s;
 constexpr Duration kResignTimeout = 5s;
+constexpr Duration kTakeoverPreparationTimeout = 50ms;
+// A link that is always slow must not prevent a handover.
+constexpr int kMaxTakeoverRefusals = 5;
 
 Duration AddJitter(Runtime& runtime, Duration delay) {
   return delay + Duration(runtime.GetRandom() % (2 * delay.count()));
@@ -44,8 +47,8 @@ ServingRole Replicator::role() const {
     return leader->is_serving() ? ServingRole::kPrimary : ServingRole::kNone;
   }
   const Member* self = participant_->metadata().record().FindMember(context_.self.copy);
-  const bool is_replica = FindPrimary() != nullptr && self != nullptr && self->is_voter &&
-                          participant_->is_trusted() &&
+  const bool is_replica = FindPrimary() != nullptr && !participant_->IsAwaitingLogStream() &&
+                          self != nullptr && self->is_voter && participant_->is_trusted() &&
                           context_.store.state() == StoreState::kComplete;
   return is_replica ? ServingRole::kReplica : ServingRole::kNone;
 }
@@ -55,9 +58,13 @@ Epoch Replicator::epoch() const { return participant_->promised_epoch(); }
 const Member* Replicator::FindPrimary() const {
   const Follower* follower = participant_->follower();
   if (follower != nullptr && follower->is_leader_activated()) return &follower->leader();
-  // No primary streams to a copy that has left the shard.
   const ShardRecord& record = participant_->metadata().record();
-  return record.FindMember(context_.self.copy) ? nullptr : record.FindMember(record.primary);
+  // A client that has learned of the successor gives up on the requests that this copy holds.
+  const bool is_sealer_activated = participant_->IsAwaitingLogStream() && record.epoch == epoch() &&
+                                   record.primary != context_.self.copy;
+  // No primary streams to a copy that has left the shard.
+  const bool is_member = record.FindMember(context_.self.copy) != nullptr;
+  return is_sealer_activated || !is_member ? record.FindMember(record.primary) : nullptr;
 }
 
 Notifier& Replicator::role_changed() { return participant_->role_changed(); }
@@ -82,8 +89,10 @@ Task<Status> Replicator::Resign() {
   if (participant_->leader() == nullptr && !participant_->is_electing()) co_return {};
   // The successor may need this copy until it is activated, and clients until they are redirected.
   const MonotonicTime deadline = context_.runtime.Now() + kResignTimeout;
-  while (FindPrimary() == nullptr || participant_->is_electing()) {
-    if (!co_await role_changed().Wait(deadline)) {
+  while (FindPrimary() == nullptr || participant_->is_electing() ||
+         participant_->barriers().has_waiters()) {
+    co_await role_changed().WaitFor(kHeartbeatInterval);
+    if (context_.runtime.Now() >= deadline) {
       co_return MakeError(ErrorCode::kTimeout, "no voter of shard {} took over within {} s",
                           context_.shard, kResignTimeout / 1s);
     }
@@ -254,16 +263,32 @@ Task<> Replicator::AnswerMembershipRequest(std::unique_ptr<PeerConnection> conne
   if (!status) co_await connection->Reply<LogChunk>(std::unexpected(status.error()));
 }
 
+// Until the election starts, a refusal costs clients nothing.
 Task<Status> Replicator::AcceptTakeover(Epoch epoch) {
+  context_.store.context().scheduler.PauseTransfers(context_.runtime, kHandoverTransferPause);
   CO_RETURN_IF_ERROR(co_await participant_->metadata().Refresh());
-  if (epoch != participant_->promised_epoch() ||
-      epoch != participant_->metadata().record().reserved_epoch || participant_->is_electing() ||
-      !IsEligible()) {
-    co_return MakeError(ErrorCode::kConflict, "{} cannot succeed the primary of epoch {}",
-                        context_.self.node, epoch);
+  CO_RETURN_IF_ERROR(CheckTakeover(epoch));
+  const Status prepared = co_await WithTimeout(context_.runtime, kTakeoverPreparationTimeout,
+                                               PrepareTakeover(*participant_, scope_));
+  if (!prepared && ++refused_takeover_count_ <= kMaxTakeoverRefusals) {
+    context_.runtime.ReachProbe("handover.refused");
+    co_return MakeError(ErrorCode::kLimitExceeded, "{} did not reach the primary within {} ms",
+                        context_.self.node, kTakeoverPreparationTimeout / 1ms);
   }
+  CO_RETURN_IF_ERROR(CheckTakeover(epoch));
+  refused_takeover_count_ = 0;
   participant_->StartElection(Elect(ElectionKind::kTakeover));
   co_return {};
+}
+
+Status Replicator::CheckTakeover(Epoch epoch) const {
+  if (epoch == participant_->promised_epoch() &&
+      epoch == participant_->metadata().record().reserved_epoch && !participant_->is_electing() &&
+      IsEligible()) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict, "{} cannot succeed the primary of epoch {}",
+                   context_.self.node, epoch);
 }
 
 }  // namespace pinkv

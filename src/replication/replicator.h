@@ -85,6 +85,7 @@ class Replicator {
   Task<> AcceptLogStream(std::unique_ptr<PeerConnection> connection);
   Task<> AnswerMembershipRequest(std::unique_ptr<PeerConnection> connection);
   Task<Status> AcceptTakeover(Epoch epoch);
+  Status CheckTakeover(Epoch epoch) const;
 
   CopyContext& context_;
   std::unique_ptr<Participant> participant_;
@@ -92,6 +93,7 @@ class Replicator {
   MonotonicTime start_time_;
   MonotonicTime next_election_time_;
   std::optional<MonotonicTime> rival_reservation_time_;
+  int refused_takeover_count_ = 0;  // Since the last accepted one.
   std::string last_error_;
   bool is_removed_ = false;
   TaskScope scope_;

@@ -36,6 +36,7 @@ class ReplyBarriers {
   BarrierState GetState(const ReplyBarrier& barrier) const;
   // Returns kPassed, or kFailed at the latest after `timeout`.
   Task<BarrierState> Wait(ReplyBarrier barrier, Duration timeout);
+  bool has_waiters() const { return !waiters_.empty(); }
   const LatencyHistogram& wait_times() const { return wait_times_; }
 
  private:

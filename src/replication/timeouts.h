@@ -14,6 +14,8 @@ inline constexpr Duration kVetoTimeout = 200ms;
 inline constexpr Duration kPeerTimeout = 2s;
 // How long a sealed primary waits for its outstanding replies to commit.
 inline constexpr Duration kDrainTimeout = 250ms;
+// How long both nodes of a planned handover keep their transfers off the network.
+inline constexpr Duration kHandoverTransferPause = 200ms;
 // A follower that has what the leader had this long ago is caught up.
 inline constexpr Duration kCaughtUpLag = 500ms;
 // A voter that lags this much is demoted, and a primary whose disk lags this much hands over.

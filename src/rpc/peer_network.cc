@@ -11,6 +11,8 @@ namespace {
 constexpr uint32_t kPeerProtocolVersion = 1;
 constexpr uint64_t kMaxHelloBytes = 1024;
 constexpr Duration kHelloTimeout = 5s;
+// Shorter than any service waits for its first message.
+constexpr Duration kPreparedConnectionTimeout = 1s;
 constexpr size_t kMaxPendingConnections = 256;
 constexpr Duration kWarningInterval = 10s;
 
@@ -79,6 +81,33 @@ PeerNetwork::PeerNetwork(Runtime& runtime, std::unique_ptr<Listener> listener, u
 
 Task<Result<std::unique_ptr<PeerConnection>>> PeerNetwork::Connect(PeerAddress address,
                                                                    PeerService service) {
+  const auto prepared = std::ranges::find_if(prepared_, [&](const PreparedConnection& candidate) {
+    return candidate.address == address && candidate.service == service &&
+           runtime_.Now() < candidate.expiry_time;
+  });
+  if (prepared == prepared_.end()) co_return co_await OpenConnection(std::move(address), service);
+  std::unique_ptr<PeerConnection> connection = std::move(prepared->connection);
+  prepared_.erase(prepared);
+  co_return connection;
+}
+
+Task<> PeerNetwork::PrepareConnection(PeerAddress address, PeerService service) {
+  const MonotonicTime expiry_time = runtime_.Now() + kPreparedConnectionTimeout;
+  auto connection =
+      co_await WithTimeout(runtime_, kPreparedConnectionTimeout, OpenConnection(address, service));
+  if (!connection) co_return;
+  prepared_.push_back({std::move(address), service, expiry_time, std::move(*connection)});
+  scope_.Spawn(CloseExpiredConnections(expiry_time));
+}
+
+Task<> PeerNetwork::CloseExpiredConnections(MonotonicTime expiry_time) {
+  co_await runtime_.SleepUntil(expiry_time);
+  std::erase_if(prepared_,
+                [&](const auto& prepared) { return prepared.expiry_time <= expiry_time; });
+}
+
+Task<Result<std::unique_ptr<PeerConnection>>> PeerNetwork::OpenConnection(PeerAddress address,
+                                                                          PeerService service) {
   CO_ASSIGN_OR_RETURN(auto socket,
                       co_await ConnectSocket(runtime_, address.endpoint, security_.tls));
   auto connection = std::make_unique<PeerConnection>(std::move(socket));

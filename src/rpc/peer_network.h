@@ -37,6 +37,9 @@ class PeerNetwork {
   // Has no timeout of its own. If the peer rejects the connection, this or the first Receive fails:
   // with kNotFound if another copy has the port.
   Task<Result<std::unique_ptr<PeerConnection>>> Connect(PeerAddress address, PeerService service);
+  // Opens a connection that the next Connect to `address` and `service` returns without a round
+  // trip. An unused one closes after a second. A failure is left for Connect to report.
+  Task<> PrepareConnection(PeerAddress address, PeerService service);
 
   // One request and its reply, on a connection of their own.
   template <typename Response, typename Request>
@@ -55,6 +58,16 @@ class PeerNetwork {
   Task<> Serve(PeerService service, Handler handler);
 
  private:
+  struct PreparedConnection {
+    PeerAddress address;
+    PeerService service;
+    MonotonicTime expiry_time;
+    std::unique_ptr<PeerConnection> connection;
+  };
+
+  Task<Result<std::unique_ptr<PeerConnection>>> OpenConnection(PeerAddress address,
+                                                               PeerService service);
+  Task<> CloseExpiredConnections(MonotonicTime expiry_time);
   Task<> AcceptConnections();
   Task<> AdmitConnection(std::unique_ptr<Socket> socket, Semaphore::Permit permit);
   Task<Result<PeerService>> ReceiveHello(PeerConnection& connection);
@@ -67,6 +80,7 @@ class PeerNetwork {
   PeerSecurity security_;
   MonotonicTime next_warning_time_;
   std::array<std::deque<std::unique_ptr<PeerConnection>>, kPeerServiceCount> admitted_;
+  std::vector<PreparedConnection> prepared_;
   Notifier connection_admitted_;
   Semaphore handshake_permits_;
   TaskScope scope_;
