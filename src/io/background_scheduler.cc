@@ -9,6 +9,8 @@
 namespace pinkv {
 namespace {
 
+using Seconds = std::chrono::duration<double>;
+
 // Indexed by WorkClass.
 constexpr std::array kWeights = {16.0, 8.0, 4.0, 2.0, 1.0};
 // A waiter notices a higher rate after at most this long.
@@ -44,6 +46,17 @@ Task<> BackgroundScheduler::Acquire(Runtime& runtime, WorkClass work_class, uint
   }
 }
 
+Duration BackgroundScheduler::ChargeCatchUp(Runtime& runtime, uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(runtime.Now());
+  const auto bytes = static_cast<double>(byte_count);
+  disk_controller_.RecordBackgroundBytes(bytes);
+  link_controller_.RecordBackgroundBytes(bytes);
+  const double rate =
+      std::min(disk_controller_.GetRate(served_until_), link_controller_.GetRate(served_until_));
+  return std::chrono::floor<Duration>(Seconds(bytes / std::max(rate, min_transfer_rate_)));
+}
+
 void BackgroundScheduler::PauseTransfers(Runtime& runtime, Duration duration) {
   const std::lock_guard lock(mutex_);
   ServeUntil(runtime.Now());
@@ -74,8 +87,16 @@ double BackgroundScheduler::EnqueueStep(MonotonicTime now, size_t class_index,
   ServeUntil(now);
   if (class_index == kRepairIndex) repair_active_until_ = served_until_ + kRepairIdleTimeout;
   const double position = requested_bytes_[class_index];
-  requested_bytes_[class_index] += static_cast<double>(byte_count);
+  requested_bytes_[class_index] +=
+      std::max(static_cast<double>(byte_count), ComputeMinStepBytes(class_index));
   return position;
+}
+
+// Transfers that the link holds below the disk's rate may use as many operations as at that rate.
+double BackgroundScheduler::ComputeMinStepBytes(size_t class_index) const {
+  if (!IsTransfer(class_index)) return kBytesPerOperation;
+  const double link_rate = std::min(link_controller_.GetRate(served_until_), max_transfer_rate_);
+  return kBytesPerOperation * std::min(1.0, link_rate / disk_controller_.GetRate(served_until_));
 }
 
 std::optional<Duration> BackgroundScheduler::ComputeDelay(MonotonicTime now, size_t class_index,
@@ -84,7 +105,6 @@ std::optional<Duration> BackgroundScheduler::ComputeDelay(MonotonicTime now, siz
   ServeUntil(now);
   const double remaining_bytes = position - served_bytes_[class_index];
   if (remaining_bytes <= 0) return std::nullopt;
-  using Seconds = std::chrono::duration<double>;
   const Seconds delay(remaining_bytes / ComputeClassRates()[class_index]);
   return std::chrono::ceil<Duration>(std::min<Seconds>(delay, kMaxSleepDuration));
 }

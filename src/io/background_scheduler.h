@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <optional>
@@ -29,6 +30,8 @@ class BackgroundScheduler {
   // Bytes per second, whatever the latency is.
   static constexpr double kMinDiskRate = 16 * kMiB;
   static constexpr double kMinLinkRate = 6 * kMiB;
+  // Disks limit operations as well as bytes, so a smaller step takes this much of the disk's rate.
+  static constexpr double kBytesPerOperation = 32 * kKiB;
 
   // `max_transfer_bytes_per_second` limits kRepair plus kRebalance; 0 means no ceiling. Up to that
   // ceiling, they get `min_transfer_bytes_per_second` whatever the commit latency is. The other
@@ -39,6 +42,11 @@ class BackgroundScheduler {
   // Waits until the caller may move `byte_count` bytes. Always yields to the event loop.
   Task<> Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
 
+  // Reports log that was sent to a follower to reduce its lag. Returns the time to wait before
+  // sending more. The ceiling on transfers does not apply.
+  Duration ChargeCatchUp(Runtime& runtime, uint64_t byte_count);
+  // The downloads that share the node's incoming link.
+  std::atomic<uint64_t>& download_count() { return download_count_; }
   // Lowers the transfers to their configured floor for `duration`.
   void PauseTransfers(Runtime& runtime, Duration duration);
 
@@ -60,7 +68,8 @@ class BackgroundScheduler {
   // Returns nullopt once `position` is reached.
   std::optional<Duration> ComputeDelay(MonotonicTime now, size_t class_index, double position);
 
-  // These three require `mutex_`.
+  // These require `mutex_`.
+  double ComputeMinStepBytes(size_t class_index) const;
   void ServeUntil(MonotonicTime now);
   PerClass ComputeClassRates() const;
   double GetBacklog(size_t class_index) const {
@@ -69,6 +78,7 @@ class BackgroundScheduler {
 
   const double max_transfer_rate_;
   const double min_transfer_rate_;
+  std::atomic<uint64_t> download_count_ = 0;
   std::mutex mutex_;
   // Limits all classes together.
   RateController disk_controller_{kMinDiskRate, 500us};

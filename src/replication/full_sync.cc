@@ -86,6 +86,8 @@ Task<> FullSync::Seed() {
       if (status) co_return;
       LogWarning("{}: attempt {} of the full sync from {} failed: {}", context_.GetName(), attempt_,
                  source_node_, last_error_);
+      // That copy has lost its files, so there is nothing to resume.
+      if (status.error().code == ErrorCode::kNotFound) source_deadline = runtime.Now();
     }
     if (progress_.bytes_received > bytes_received) {
       source_deadline =

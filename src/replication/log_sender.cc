@@ -5,10 +5,16 @@
 #include "replication/timeouts.h"
 
 namespace pinkv {
+namespace {
 
 // No commit waits for a copy that is being synced, so it gets this much log per message and disk
 // write, or whatever there is at each heartbeat.
 constexpr uint64_t kMinSeedingChunkBytes = 128 * kKiB;
+// A follower that lags by less gets the rest at once.
+constexpr uint64_t kMinPacedLagBytes = 512 * kKiB;
+constexpr size_t kPacedChunkBytes = 128 * kKiB;
+
+}  // namespace
 
 LogSender::LogSender(LeaderState& leader, PeerAddress follower)
     : leader_(leader),
@@ -41,6 +47,7 @@ Task<Status> LogSender::StreamOnce() {
   last_ack_time_ = runtime_.Now();
   read_request_ = 0;
   is_follower_seeding_ = false;
+  min_lag_bytes_ = store_.log().end().address - start;
   round_trips_.emplace(runtime_, store_.context().scheduler);
   co_return co_await Race(runtime_, ReceiveAcks(*connection), SendLog(*connection, start));
 }
@@ -92,10 +99,12 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
                              runtime_.Now() < next_heartbeat && is_follower_seeding_;
     // Reading a truncated address fails, which makes a paused follower discard its stale data.
     const bool is_paused = is_paused_ && next_address >= store_.log().first_address();
-    if (unsent_bytes > 0 && !is_deferred && !is_paused) {
-      batches = store_.log().ReadCachedBatches(next_address, kLogChunkBytes);
+    const bool is_batch_due = runtime_.Now() >= next_batch_time_;
+    if (unsent_bytes > 0 && !is_deferred && !is_paused && is_batch_due) {
+      const size_t max_bytes = IsCatchUpPaced(next_address) ? kPacedChunkBytes : kLogChunkBytes;
+      batches = store_.log().ReadCachedBatches(next_address, max_bytes);
       if (!batches) {
-        CO_ASSIGN_OR_RETURN(batches, co_await store_.ReadBatches(next_address, kLogChunkBytes));
+        CO_ASSIGN_OR_RETURN(batches, co_await store_.ReadBatches(next_address, max_bytes));
       }
     }
 
@@ -104,7 +113,8 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     if (batches->empty() && message.round == sent.round &&
         message.answered_read_request == sent.answered_read_request &&
         message.is_activated == sent.is_activated && runtime_.Now() < next_heartbeat) {
-      co_await leader_.has_output.Wait(next_heartbeat);
+      co_await leader_.has_output.Wait(is_batch_due ? next_heartbeat
+                                                    : std::min(next_heartbeat, next_batch_time_));
       co_await runtime_.WaitForEndOfTurn();
       continue;
     }
@@ -115,11 +125,39 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     }
     leader_.started_round = std::max(leader_.started_round, message.round);
     next_address = next_address + batches->size();
+    if (!batches->empty()) PaceCatchUp(next_address);
     next_heartbeat = runtime_.Now() + kHeartbeatInterval;
     message.timestamps = round_trips_->MakeTimestamps();
     connection.Send(message, std::move(*batches));
   }
   co_return MakeError(ErrorCode::kTimeout, "no acknowledgement for {} ms", kPeerTimeout / 1ms);
+}
+
+// Sent at once, the backlog of a returning learner would fill the link that commits need.
+bool LogSender::IsCatchUpPaced(LogAddress sent_address) const {
+  return store_.log().end().address - sent_address > kMinPacedLagBytes &&
+         !leader_.quorum.counted_voters().contains(follower_.copy) &&
+         leader_.quorum.HasConnectedVoter();
+}
+
+// Only a new minimum of the lag is charged, so the follower catches up at any write rate.
+void LogSender::PaceCatchUp(LogAddress sent_address) {
+  const uint64_t lag_bytes = store_.log().end().address - sent_address;
+  if (lag_bytes >= min_lag_bytes_) return;
+  const uint64_t gained_bytes = std::exchange(min_lag_bytes_, lag_bytes) - lag_bytes;
+  if (!IsCatchUpPaced(sent_address)) return;
+  next_batch_time_ =
+      runtime_.Now() + store_.context().scheduler.ChargeCatchUp(runtime_, gained_bytes);
+}
+
+void LogSender::RecordRoundTrip(const StreamAck& ack, bool is_new_round) {
+  const Quorum& quorum = leader_.quorum;
+  const bool is_first =
+      ack.durable_address > quorum.GetReplicatedAddress() || ack.round > quorum.GetConfirmedRound();
+  const std::optional<Duration> round_trip = round_trips_->RecordTimestamps(
+      ack.timestamps, is_new_round || ack.durable_address > *needed_address_,
+      is_first ? kPeerTimeout : leader_.quorum_round_trip);
+  if (round_trip && is_first) leader_.quorum_round_trip = *round_trip;
 }
 
 Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
@@ -135,9 +173,7 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
     if (std::exchange(is_follower_seeding_, !ack.is_complete)) leader_.has_output.NotifyAll();
     // Without an echo, neither end measures the stream of a copy that is being synced.
     if (ack.is_complete) {
-      const bool is_new_round = ack.round > std::exchange(acknowledged_round, ack.round);
-      round_trips_->RecordTimestamps(ack.timestamps,
-                                     is_new_round || ack.durable_address > *needed_address_);
+      RecordRoundTrip(ack, ack.round > std::exchange(acknowledged_round, ack.round));
     }
     needed_address_ = std::max(*needed_address_, ack.durable_address);
     leader_.quorum.RecordAck(follower_.copy, ack);

@@ -28,6 +28,8 @@ struct LeaderState {
   uint64_t started_round = 0;
   std::vector<LogLease> log_leases;
   uint64_t log_leases_version = 0;
+  // Of the last acknowledgement that no other voter had preceded.
+  Duration quorum_round_trip = kPeerTimeout;
 };
 
 class LogSender {
@@ -49,6 +51,9 @@ class LogSender {
   Task<Result<LogAddress>> OpenStream(std::unique_ptr<PeerConnection>& connection);
   Task<Status> SendLog(PeerConnection& connection, LogAddress next_address);
   Task<Status> ReceiveAcks(PeerConnection& connection);
+  bool IsCatchUpPaced(LogAddress sent_address) const;
+  void PaceCatchUp(LogAddress sent_address);
+  void RecordRoundTrip(const StreamAck& ack, bool is_new_round);
   void AcceptReadRequest(uint64_t read_request);
   StreamAppend PrepareMessage(const StreamAppend& previous) const;
 
@@ -61,6 +66,8 @@ class LogSender {
   MonotonicTime last_ack_time_;
   bool is_follower_seeding_ = false;
   bool is_paused_ = false;
+  uint64_t min_lag_bytes_ = 0;  // Unsent log, on the current connection.
+  MonotonicTime next_batch_time_;
   // The follower's read request, which is answered once read_index_ is committed.
   uint64_t read_request_ = 0;
   LogAddress read_index_;

@@ -21,14 +21,21 @@ class RoundTripMeter {
     return {now, peer_offset_.transform([now](uint32_t offset) { return now + offset; })};
   }
 
-  // Only a message that clients wait for is reported, so an idle shard slows nothing.
-  void RecordTimestamps(const StreamTimestamps& timestamps, bool has_waiting_clients) {
+  // Only a message that clients wait for is reported, so an idle shard slows nothing. Nobody waited
+  // beyond `max_round_trip`, so the excess counts at neither end. Returns what it has reported.
+  std::optional<Duration> RecordTimestamps(const StreamTimestamps& timestamps,
+                                           bool has_waiting_clients,
+                                           Duration max_round_trip = kPeerTimeout) {
     const uint32_t now = ReadClock();
     peer_offset_ = timestamps.send_time - now;
-    if (!has_waiting_clients || !timestamps.echoed_time) return;
+    if (!has_waiting_clients || !timestamps.echoed_time) return std::nullopt;
     const Duration round_trip = std::chrono::microseconds(now - *timestamps.echoed_time);
     // A longer one means that a process was paused.
-    if (round_trip < kPeerTimeout) scheduler_.ReportRoundTrip(runtime_, round_trip);
+    if (round_trip >= kPeerTimeout) return std::nullopt;
+    const Duration reported = std::min(round_trip, max_round_trip);
+    *peer_offset_ += static_cast<uint32_t>((round_trip - reported) / 1us);
+    scheduler_.ReportRoundTrip(runtime_, reported);
+    return reported;
   }
 
  private:

@@ -22,7 +22,7 @@ class StoreAdapter final : public TransferStore {
   Task<Status> WaitForCheckpoint(LogAddress minimum_cut) override {
     CO_RETURN_IF_ERROR(CheckHealthy());
     if (store_.state() != StoreState::kComplete) {
-      co_return MakeError(ErrorCode::kUnavailable, "the source has no complete copy of the shard");
+      co_return MakeError(ErrorCode::kNotFound, "the source has no complete copy of the shard");
     }
     if (leases().current_checkpoint().cut_address >= minimum_cut) co_return {};
     co_return co_await Race(context().runtime, store_.WaitForCheckpoint(minimum_cut),

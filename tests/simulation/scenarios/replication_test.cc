@@ -35,6 +35,44 @@ TEST(ReplicationScenario, SyncFromReplicaKeepsItsTailWhenThePrimaryChanges) {
   }
 }
 
+TEST(ReplicationScenario, SyncLeavesASourceThatHasLostItsDisk) {
+  ClusterOptions options{.shard_count = 1};
+  options.node.max_transfer_bytes_per_second = 100 * kKiB;
+  Scenario scenario("wiped source", options);
+  scenario.CreateSortedSet(scenario.MakeKey("leaderboard"), 10'000);
+  scenario.StartLoad();
+  SimulatedNode& source = scenario.FindReplicaNode();
+  scenario.SubmitAdminCommand({"replace-node", source.name(), scenario.FindSpareNode().name()});
+  scenario.RunUntilProbe("transfer.file_staged",
+                         [&](auto&) { scenario.InjectFault(FaultKind::kEmptyDisk, source, 0s); });
+  const Duration start = scenario.GetElapsedTime();
+  scenario.RunUntilProbe("sync.installed", [](auto&) {});
+  EXPECT_LT(scenario.GetElapsedTime() - start, 20s);
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(ReplicationScenario, ReturningReplicaCatchesUpWithoutFillingThePrimarysLink) {
+  Scenario scenario("paced catch-up", {.shard_count = 1});
+  scenario.StartLoad();
+  scenario.InjectFault(FaultKind::kCrash, scenario.FindReplicaNode(), 6s);
+  for (int index = 0; index < 200; ++index) {
+    scenario.CallPrimary({"SET", "key", std::string(64 * kKiB, 'x')});
+  }
+  scenario.RunFor(4s);
+  scenario.simulation().network().options().bytes_per_second = 40 * kMiB;
+  scenario.simulation().network().options().socket_buffer_bytes = 4 * kMiB;
+  Duration max_latency{};
+  while (!scenario.IsHealthy() && scenario.GetElapsedTime() < 20s) {
+    const Duration start = scenario.GetElapsedTime();
+    scenario.CallPrimary({"SET", "key", "small"});
+    max_latency = std::max(max_latency, scenario.GetElapsedTime() - start);
+  }
+  EXPECT_TRUE(scenario.IsHealthy());
+  EXPECT_LT(max_latency, 40ms);  // A full socket buffer occupies the link for 100 ms.
+  EXPECT_EQ(scenario.GetProbeCount("sync.begin_seeding"), 0);
+  scenario.HealAndCheckConvergence();
+}
+
 // The node is back before anyone suspects it.
 void ExpectEmptyPrimaryToSyncBeforeVoting(Scenario& scenario) {
   SimulatedNode& node = scenario.GetPrimaryNode(kShard);

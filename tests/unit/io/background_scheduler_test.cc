@@ -32,9 +32,9 @@ class BackgroundSchedulerTest : public testing::Test {
 
   Task<> RunWorker(WorkClass work_class) {
     while (true) {
-      co_await scheduler->Acquire(machine, work_class, zeros.size());
-      EXPECT_TRUE(co_await file->Write(0, zeros, WriteMode::kDurable));
-      written_bytes[work_class] += zeros.size();
+      co_await scheduler->Acquire(machine, work_class, step_bytes);
+      EXPECT_TRUE(co_await file->Write(0, zeros.Slice(0, step_bytes), WriteMode::kDurable));
+      written_bytes[work_class] += step_bytes;
     }
   }
 
@@ -85,6 +85,7 @@ class BackgroundSchedulerTest : public testing::Test {
   std::unique_ptr<File> file =
       simulation.RunTask(machine, machine.disk().OpenFile("/file", OpenMode::kCreateNew)).value();
   const Buffer zeros = Buffer::CopyPadded(std::string(kBackgroundStepBytes, '\0'));
+  uint64_t step_bytes = kBackgroundStepBytes;
   std::map<WorkClass, uint64_t> written_bytes;
   std::vector<Duration> latencies;
   TaskScope scope{machine};
@@ -171,6 +172,30 @@ TEST_F(BackgroundSchedulerTest, RebalancingYieldsToRepairThatIsLimitedElsewhere)
   // A quarter of the repair's 50 MiB/s, plus the floor.
   EXPECT_LT(Measure(1s, 3s).total_mib_per_second, 20);
   EXPECT_GT(Measure(3s, 1s).total_mib_per_second, 190);
+}
+
+TEST_F(BackgroundSchedulerTest, SmallStepsStayUnderAnOperationLimit) {
+  disk_options.operations_per_second = 3000;
+  disk_options.burst_duration = 20ms;
+  step_bytes = 4 * kKiB;
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kCompaction);
+  const Measurement result = Measure(3s, 20s);
+  // The commits leave 2,000 operations per second.
+  EXPECT_GE(result.total_mib_per_second, 0.8 * 2000 * 4 / 1024);
+  EXPECT_LE(result.commit_p99, disk_options.max_latency * 2);
+}
+
+TEST_F(BackgroundSchedulerTest, PauseStopsOnlyTransfers) {
+  ThrottleDisk(200);
+  StartWorkers(WorkClass::kRepair);
+  StartWorkers(WorkClass::kFlush);
+  simulation.RunFor(100ms);
+  scheduler->PauseTransfers(machine, 500ms);
+  auto rates = Measure(100ms, 400ms).mib_per_second;
+  EXPECT_EQ(rates[WorkClass::kRepair], 0);
+  EXPECT_GT(rates[WorkClass::kFlush], 190);
+  EXPECT_GT(Measure(50ms, 200ms).mib_per_second[WorkClass::kRepair], 80);
 }
 
 TEST_F(BackgroundSchedulerTest, CeilingLimitsOnlyTransfers) {
