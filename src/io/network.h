@@ -38,6 +38,9 @@ class Socket {
   // Receive.
   virtual std::string_view input() const = 0;
   virtual void Consume(size_t size) = 0;
+  // Advises the peer to keep at most `byte_count` bytes in the network. The kernel may raise the
+  // limit again, so the caller repeats the call as it receives.
+  virtual void LimitReceiveWindow(size_t /*byte_count*/) {}
 
   // Queues bytes. Everything queued in one turn of the loop is submitted together. After a
   // connection error the bytes are dropped, and Receive and WaitForOutput report the error.

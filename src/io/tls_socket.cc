@@ -119,6 +119,10 @@ class TlsSocket final : public Socket {
     co_return co_await transport_->WaitForOutput(max_queued_bytes);
   }
 
+  void LimitReceiveWindow(size_t byte_count) override {
+    transport_->LimitReceiveWindow(byte_count);
+  }
+
   Endpoint GetPeerEndpoint() const override { return transport_->GetPeerEndpoint(); }
 
  private:

@@ -3,6 +3,9 @@
 //   - It outlives its Socket, and is deleted only by PrepareOperations, once neither is pending.
 #include "io/uring_socket.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include "io/socket_buffers.h"
 #include "io/synchronization.h"
 
@@ -164,6 +167,11 @@ class UringSocket final : public Socket {
 
   std::string_view input() const override { return connection_.input_.view(); }
   void Consume(size_t size) override { connection_.input_.Consume(size); }
+
+  void LimitReceiveWindow(size_t byte_count) override {
+    const auto value = static_cast<int>(std::min(byte_count, kGiB));
+    setsockopt(connection_.descriptor_.get(), IPPROTO_TCP, TCP_WINDOW_CLAMP, &value, sizeof(value));
+  }
 
   void Send(std::string_view bytes) override {
     if (connection_.error_number_ != 0) return;

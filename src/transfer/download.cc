@@ -2,6 +2,8 @@
 // matched its checksum, and both the file and its entry in the staging table are durable.
 #include "transfer/download.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
 #include <utility>
@@ -9,6 +11,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "transfer/staged_file_writer.h"
+#include "transfer/throughput_meter.h"
 
 namespace pinkv::transfer {
 namespace {
@@ -20,6 +23,11 @@ constexpr size_t kOpenConcurrency = 8;
 constexpr uint64_t kSyncsPerDownload = 64;
 // Disk space that a download leaves for the record log.
 constexpr uint64_t kSpareSegmentCount = 2;
+// Every message to this node waits behind what its downloads have in the network. Together they get
+// the larger of these two windows.
+constexpr uint64_t kNodeWindowBytes = kMiB;
+constexpr Duration kWindowDuration = 8ms;
+constexpr uint64_t kMinWindowBytes = 2 * kChunkBytes;
 
 // Finds staged files by content. Each is handed out once, because a checkpoint may contain two
 // files with equal content.
@@ -203,7 +211,16 @@ class Download {
     return AlignUp(offer_.files[index].live_bytes, kBlockSize) + kBlockSize;
   }
 
+  void UpdateReceiveWindow(uint64_t received_bytes) {
+    throughput_.RecordBytes(runtime_.Now(), received_bytes);
+    connection_->LimitReceiveWindow(
+        std::max({kMinWindowBytes, kNodeWindowBytes / context_.scheduler.download_count(),
+                  throughput_.EstimateBytesIn(kWindowDuration)}));
+  }
+
   Task<Status> ReceiveFiles() {
+    ++context_.scheduler.download_count();
+    const absl::Cleanup end_download = [this] { --context_.scheduler.download_count(); };
     pipeline_.sync_interval_bytes =
         std::max(kBackgroundStepBytes, progress_.bytes_total / kSyncsPerDownload);
     for (size_t index = 0; index < offer_.files.size(); ++index) {
@@ -222,6 +239,7 @@ class Download {
         CO_RETURN_IF_ERROR(co_await Receive<FileData>());
         const std::string_view payload = connection_->payload();
         progress_.bytes_received += payload.size();
+        UpdateReceiveWindow(payload.size());
         CO_RETURN_IF_ERROR(co_await file.writer->AppendChunks(payload));
         progress_.bytes_done += payload.size();
       }
@@ -317,6 +335,7 @@ class Download {
   std::unique_ptr<PeerConnection> connection_;
   std::string source_name_;
   bool is_receiving_ = false;
+  ThroughputMeter throughput_;
 
   Offer offer_;
   FileSet

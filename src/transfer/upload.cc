@@ -7,11 +7,15 @@
 #include "io/combinators.h"
 #include "transfer/chunks.h"
 #include "transfer/file_source.h"
+#include "transfer/throughput_meter.h"
 
 namespace pinkv::transfer {
 namespace {
 
-constexpr size_t kMaxPendingFrames = 8 * kBackgroundStepBytes / kChunkBytes;
+constexpr uint64_t kMaxPendingBytes = 8 * kBackgroundStepBytes;
+constexpr size_t kMaxPendingFrames = kMaxPendingBytes / kChunkBytes;
+// Each frame wakes both event loops, but delays the commits behind it on the link.
+constexpr Duration kFrameDuration = 2ms;
 constexpr uint64_t kMaxQueuedOutputBytes = 2 * kBackgroundStepBytes;
 constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
 
@@ -151,11 +155,14 @@ class Upload {
     co_return {};
   }
 
-  // Commits wait behind a frame on the link, so one read is sent as several paced frames.
+  // On a slow link, one read is sent as several paced frames.
   std::vector<DataFrame> QueueFrames(std::span<const Chunk> chunks, TaskScope& scope) {
+    const uint64_t frame_bytes =
+        std::clamp(throughput_.EstimateBytesIn(kFrameDuration), kChunkBytes, kBackgroundStepBytes);
+    pending_bytes_ += CountBytes(chunks);
     std::vector<DataFrame> frames;
     while (!chunks.empty()) {
-      const std::span<const Chunk> selected = SelectContiguousChunks(chunks, kChunkBytes);
+      const std::span<const Chunk> selected = SelectContiguousChunks(chunks, frame_bytes);
       chunks = chunks.subspan(selected.size());
       frames_.push_back({.message = FileData{}, .is_scheduled = false});
       frames.push_back({&frames_.back(), CountBytes(selected)});
@@ -164,7 +171,7 @@ class Upload {
     return frames;
   }
 
-  // One acquisition covers the send and the read, which is at most kMaxPendingFrames ahead.
+  // One acquisition covers the send and the read, which is at most kMaxPendingBytes ahead.
   Task<> ScheduleFrame(DataFrame data) {
     co_await store_.context().scheduler.Acquire(runtime_, request_.work_class, data.size);
     data.frame->is_scheduled = true;
@@ -172,7 +179,9 @@ class Upload {
   }
 
   Task<> WaitForFrameCapacity() {
-    while (frames_.size() >= kMaxPendingFrames) co_await changed_.Wait();
+    while (frames_.size() >= kMaxPendingFrames || pending_bytes_ >= kMaxPendingBytes) {
+      co_await changed_.Wait();
+    }
   }
 
   Task<> ReadChunks(FileRef file, std::vector<Chunk> chunks, std::vector<DataFrame> frames) {
@@ -192,6 +201,8 @@ class Upload {
       CO_RETURN_IF_ERROR(store_.CheckHealthy());
       CO_ASSIGN_OR_RETURN(Buffer payload, std::move(*frames_.front().payload));
       sent_bytes_ += payload.size();
+      pending_bytes_ -= payload.size();
+      throughput_.RecordBytes(runtime_.Now(), payload.size());
       connection_.Send(frames_.front().message, std::move(payload));
       frames_.pop_front();
       changed_.NotifyAll();
@@ -209,6 +220,8 @@ class Upload {
   std::unique_ptr<FileSource> source_;
   size_t file_count_ = 0;
   uint64_t sent_bytes_ = 0;
+  uint64_t pending_bytes_ = 0;  // In `frames_`.
+  ThroughputMeter throughput_;
   std::deque<FileRequest> file_requests_;
   std::deque<PendingFrame> frames_;  // In sending order.
   Notifier changed_;
