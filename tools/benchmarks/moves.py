@@ -75,23 +75,25 @@ class Move:
     def bytes_per_second(self) -> float:
         return self.byte_count / self.seconds
 
-    def evaluate_sync_gates(self) -> list[Gate]:
+    def evaluate_sync_gates(self, has_dead_member: bool = False) -> list[Gate]:
+        """The lease of a dead member keeps the source from truncating its log."""
         attempts = [sync["attempt"] for sync in self.syncs]
         checkpoint_count = self._compute_min_increase("checkpoint_count")
         truncated_bytes = self._compute_min_increase("first_address")
-        return [
+        gates = [
             Gate("each sync ends on its first attempt", set(attempts) == {1}, f"{attempts}"),
             Gate(
                 f"each sync spans {MIN_CHECKPOINTS_PER_SYNC} checkpoints of its source",
                 checkpoint_count >= MIN_CHECKPOINTS_PER_SYNC,
                 f"at least {checkpoint_count}",
             ),
-            Gate(
-                "each source truncates its log during the sync",
-                truncated_bytes > 0,
-                f"at least {truncated_bytes / 1e6:.1f} MB",
-            ),
         ]
+        truncation_gate = Gate(
+            "each source truncates its log during the sync",
+            truncated_bytes > 0,
+            f"at least {truncated_bytes / 1e6:.1f} MB",
+        )
+        return gates if has_dead_member else [*gates, truncation_gate]
 
     def _sample_source(self, sync: JsonObject, copies: list[JsonObject]) -> None:
         for copy in copies:

@@ -45,12 +45,16 @@ def run_replica_failure(driver: Driver) -> Findings:
     yield from describe_phases(driver, phases)
     for phase in fault_phases:
         yield from compare_p99(phases, phase)
+    yield from compare_p99(phases, "replica_dead_recovery")
     yield evaluate_error_gate(list(phases.values()))
 
 
 def run_planned_failover(driver: Driver) -> Findings:
     """Hands the primary role over five times."""
     driver.start_load()
+    driver.start_phase("probed")
+    with driver.probe_writes() as baseline_probe:
+        driver.continue_load()
     driver.start_phase("failover")
     with driver.probe_writes() as probe:
         for _ in range(_PLANNED_FAILOVER_COUNT):
@@ -59,6 +63,9 @@ def run_planned_failover(driver: Driver) -> Findings:
             driver.wait_until_healthy()
     phases = driver.stop_load()
     yield from describe_phases(driver, phases)
+    yield Figure("longest_gap_without_handover", 1000 * baseline_probe.longest_gap_seconds, "ms")
+    for index, seconds in enumerate(probe.list_handover_gaps()):
+        yield Figure(f"gap_at_handover_{index + 1}", 1000 * seconds, "ms")
     yield require_at_most("the longest write pause", 1000 * probe.longest_gap_seconds, 50, "ms")
     yield evaluate_error_gate([phases["failover"]])
 

@@ -37,7 +37,7 @@ def _evaluate_bandwidth(driver: Driver, move: Move, baseline: JsonObject) -> Fin
     yield Figure("sync_size", move.byte_count / 1e6, "MB")
     yield Figure("sync_duration", move.seconds, "s")
     yield Figure("sync_rate", move.bytes_per_second / 1e6, "MB/s")
-    yield from move.evaluate_sync_gates()
+    yield from move.evaluate_sync_gates(has_dead_member=baseline["name"] == "replica_dead")
     disk_limit, link_limit = driver.options.disk_limit, driver.options.link_limit
     limits = dict.fromkeys(("read_bytes", "written_bytes"), disk_limit)
     limits |= dict.fromkeys(("sent_bytes", "received_bytes"), link_limit)
