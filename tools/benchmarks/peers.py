@@ -145,6 +145,16 @@ class PeerCluster:
             execute_command(self.addresses[index], "CLUSTER", "REPLICATE", primary_id)
         return self.addresses[index]
 
+    def have_replicas_caught_up(self) -> bool:
+        members = self.addresses[: self._member_count]
+        states = [read_info(address, "INFO", "replication") for address in members]
+        return all(
+            state.get("master_link_status") == "up"
+            and state["slave_repl_offset"]
+            == states[index % self.shard_count].get("master_repl_offset")
+            for index, state in enumerate(states[self.shard_count :])
+        )
+
     def start_migration(self, slot: int, source: int, target: int) -> None:
         """Starts an atomic migration of `slot` from shard `source` to shard `target`."""
         target_id = self._get_node_id(target)

@@ -4,7 +4,7 @@ import argparse
 import json
 import socket
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from benchmarks.options import DATA_TO_MEMORY_RATIO, MIB
@@ -73,6 +73,11 @@ class Deployment:
         return Peer(self.options.product, self.options.peers_dir)
 
     @property
+    def restarts_after_preload(self) -> bool:
+        """Kvrocks is preloaded without synchronous writes, and only a restart enables them."""
+        return self.options.product == "kvrocks"
+
+    @property
     def driver_address(self) -> tuple[str, int]:
         return self._get_endpoint(0)
 
@@ -108,10 +113,13 @@ class Deployment:
             f"--initial-cluster=default={peer_url}",
         ]
 
-    def build_server_command(self, host_index: int, data_directory: Path) -> list[str]:
+    def build_server_command(
+        self, host_index: int, data_directory: Path, is_preloaded: bool
+    ) -> list[str]:
         host, port = self._get_endpoint(host_index)
         if self.peer:
-            return self.peer.build_command(f"{host}:{port}", data_directory)
+            peer = replace(self.peer, is_durable=is_preloaded or not self.restarts_after_preload)
+            return peer.build_command(f"{host}:{port}", data_directory)
         data_bytes = max(self.options.data_size, self.options.members * MEMBER_BYTES)
         flags = (
             f"--name=n{host_index}",

@@ -127,6 +127,16 @@ class Driver:
             return WriteProbe(self.peer_cluster.addresses)
         return WriteProbe([copy["address"] for copy in self.get_status()["shards"][0]["copies"]])
 
+    def preload_data(self) -> None:
+        flags = ("--duration=0", "--skip-read-back")
+        if not self.peer_cluster or not self._deployment.restarts_after_preload:
+            self.run_load(*flags)
+            return
+        self.run_load(*flags, "--durability=none")
+        self.wait_until(self.peer_cluster.have_replicas_caught_up, "the replicas have the data")
+        self.hosts.announce_phase("preloaded")
+        self.wait_until(self.peer_cluster.have_replicas_caught_up, "the servers have restarted")
+
     def run_load(self, *flags: str) -> JsonObject:
         """Runs pinkv-bench to its end. The first run preloads the data."""
         self._spawn_load(*flags)

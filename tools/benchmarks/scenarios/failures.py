@@ -132,6 +132,10 @@ def run_soak(driver: Driver) -> Findings:
             driver.hosts.compute_rate(node, phases["soak"], counter) for node in driver.hosts.logs
         )
         yield Figure(f"highest_rate_of_{counter}", max(rates) / 1e6, "MB/s")
+    # The last interval is partial.
+    intervals = driver.load_reports[-1]["intervals"][:-1]
+    idle_count = sum(not window["writes"]["count"] for window in intervals)
+    yield Figure("intervals_without_a_write", idle_count, f"of {len(intervals)}")
     yield Figure("soak_duration", phases["soak"]["seconds"], "s")
     yield Figure("sync_count", sync_count, "syncs")
     epoch_count = driver.get_status()["shards"][0]["epoch"] - first_epoch

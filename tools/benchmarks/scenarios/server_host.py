@@ -4,12 +4,14 @@ The driver sends only the name of the current phase. The host exits when that co
 """
 
 import json
+import os
 import select
 import signal
 import socket
 import tempfile
 import time
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 from benchmarks.peers import run_process
@@ -71,7 +73,10 @@ class ServerHost:
         temporary = tempfile.TemporaryDirectory(prefix="moves-", dir=deployment.options.data_dir)
         directory = Path(resources.enter_context(temporary))
         (directory / "data").mkdir()
-        self._command = deployment.build_server_command(host_index, directory / "data")
+        self._build_command = partial(
+            deployment.build_server_command, host_index, directory / "data"
+        )
+        self._is_preloaded = host_index > deployment.layout.node_count
         self._log_path = directory / "server.log"
         self._log = resources.enter_context(self._log_path.open("w+", errors="replace"))
         self._driver = resources.enter_context(wait_until(self._connect, "the driver listens"))
@@ -105,7 +110,8 @@ class ServerHost:
         return None
 
     def _start_server(self) -> None:
-        self._process = self._resources.enter_context(run_process(self._command, self._log_path))
+        command = self._build_command(self._is_preloaded)
+        self._process = self._resources.enter_context(run_process(command, self._log_path))
 
     def _enter_phase(self, phase: str) -> None:
         if self._fault == "dead":
@@ -115,6 +121,12 @@ class ServerHost:
         if phase == "before_fault" and not self._deployment.peer:
             # Every host has to see the roles before the fault changes them.
             self._status = self._deployment.get_status()
+        elif phase == "preloaded" and not self._is_preloaded:
+            self._is_preloaded = True
+            self._process.terminate()
+            self._process.wait()
+            os.sync()
+            self._start_server()
         elif phase in _FAULT_PHASES:
             role, fault = _FAULT_PHASES[phase]
             if self._name == ("n1" if self._deployment.peer else find_node(self._status, role)):

@@ -66,7 +66,7 @@ def _prepare_load(driver: Driver) -> None:
     may_start = Event()
     signal.signal(signal.SIGUSR1, lambda *_: may_start.set())
     print_lines(["==> Loading the data"])
-    driver.run_load("--duration=0", "--skip-read-back")
+    driver.preload_data()
     if driver.options.wait_for_signal:
         print_lines(["==> Waiting for SIGUSR1"])
         driver.wait_until(may_start.is_set, "SIGUSR1 arrives")

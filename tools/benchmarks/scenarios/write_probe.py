@@ -54,7 +54,9 @@ class WriteProbe:
         """For each change of the acknowledging server, the longest gap in seconds between the last
         two acknowledgements before it and the first two after it."""
         times, addresses = zip(*sorted(self._acknowledgements), strict=True)
-        changes = (index for index in range(1, len(times)) if addresses[index] != addresses[index - 1])
+        changes = (
+            index for index in range(1, len(times)) if addresses[index] != addresses[index - 1]
+        )
         return [_find_longest_gap(times[max(0, index - 2) : index + 2]) for index in changes]
 
     def _send_writes(self, address: str) -> None:
