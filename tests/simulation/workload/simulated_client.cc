@@ -112,9 +112,11 @@ Task<Status> SimulatedClient::OpenConnection(Endpoint endpoint) {
 Task<Status> SimulatedClient::RefreshSlotMap() {
   refresh_time_ = machine_.Now() + kRefreshInterval;
   const bool asks_last_copy = connections_.contains(endpoint_) && random_.DrawBool(0.5);
-  CO_RETURN_IF_ERROR(co_await OpenConnection(
-      asks_last_copy ? endpoint_
-                     : random_.DrawElement(traffic_.cluster().nodes()).GetSeedEndpoint()));
+  // Like stock clients, it asks a seed if that copy was removed while the client was idle.
+  if (!asks_last_copy || !co_await OpenConnection(endpoint_)) {
+    const SimulatedNode& seed = random_.DrawElement(traffic_.cluster().nodes());
+    CO_RETURN_IF_ERROR(co_await OpenConnection(seed.GetSeedEndpoint()));
+  }
   connections_.at(endpoint_).socket->Send("*2\r\n$7\r\nCLUSTER\r\n$5\r\nSLOTS\r\n");
   CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveNextReply());
   slot_map_.clear();
