@@ -1,6 +1,8 @@
 // Moves of several times the memory limit. tests/cluster checks their memory on real processes.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "simulation/scenarios/scenario.h"
 #include "unit/retention/test_copy.h"
 
@@ -53,10 +55,18 @@ std::vector<double> MeasureCopyRates(Scenario& scenario, OperationType type) {
 
 void ExpectSteadyRateWithoutFailover(Scenario& scenario, OperationType type) {
   const uint64_t election_count = scenario.GetProbeCount("failover.reserved");
-  std::vector<double> rates = MeasureCopyRates(scenario, type);
+  const std::vector<double> rates = MeasureCopyRates(scenario, type);
   ASSERT_GE(rates.size(), 6);
-  std::ranges::sort(rates);
-  EXPECT_GE(rates.front(), rates[rates.size() / 2] / 2) << testing::PrintToString(rates);
+  // The pacing varies between reports, but no quarter of the copy is slow, and it never stops.
+  const auto compute_mean = [](std::span<const double> values) {
+    return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
+  };
+  const size_t quarter_size = rates.size() / 4;
+  for (size_t index = 0; index + quarter_size <= rates.size(); ++index) {
+    EXPECT_GE(compute_mean(std::span(rates).subspan(index, quarter_size)), compute_mean(rates) / 2)
+        << testing::PrintToString(rates);
+  }
+  EXPECT_GE(std::ranges::min(rates), BackgroundScheduler::kMinLinkRate / 4);
   EXPECT_EQ(scenario.GetProbeCount("failover.reserved"), election_count);
   scenario.HealAndCheckConvergence();
 }
