@@ -85,6 +85,10 @@ class Deployment:
     def etcd_url(self) -> str:
         return self._get_driver_url(1)
 
+    def get_probe_address(self, host_index: int) -> tuple[str, int]:
+        host, port = self._get_endpoint(host_index)
+        return host, port + PORTS_PER_HOST - 1
+
     def list_server_addresses(self) -> list[str]:
         indexes = range(1, self.layout.server_count + 1)
         return ["{}:{}".format(*self._get_endpoint(index)) for index in indexes]

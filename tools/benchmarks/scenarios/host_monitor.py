@@ -31,10 +31,16 @@ class HostMonitor:
 
     def announce_phase(self, phase: str) -> list[str]:
         """Waits until every host has entered `phase`. Returns the nodes that fail in it."""
+        return [reply["node"] for reply in self._collect_replies(phase) if reply["is_faulty"]]
+
+    def measure_link_rate(self) -> float:
+        """Returns the bytes per second of plain TCP from the last sync's source to its receiver."""
+        return max(float(reply["link_rate"]) for reply in self._collect_replies("link_probe"))
+
+    def _collect_replies(self, phase: str) -> list[JsonObject]:
         for connection in self._connections:
             connection.sendall(f"{phase}\n".encode())
-        replies = [self._acknowledgements.get(timeout=_HOST_TIMEOUT_SECONDS) for _ in self.logs]
-        return [reply["node"] for reply in replies if reply["is_faulty"]]
+        return [self._acknowledgements.get(timeout=_HOST_TIMEOUT_SECONDS) for _ in self.logs]
 
     def check_for_crashes(self) -> None:
         for node, exit_code in list(self._exit_codes.items()):

@@ -7,16 +7,17 @@ import json
 import os
 import select
 import signal
-import socket
 import tempfile
 import time
 from contextlib import ExitStack, suppress
 from functools import partial
+from operator import itemgetter
 from pathlib import Path
 
 from benchmarks.peers import run_process
 from benchmarks.scenarios.deployment import Deployment
-from harness import JsonObject, wait_until
+from benchmarks.scenarios.link_probe import connect_when_listening, receive_probe, send_probe
+from harness import JsonObject
 from harness.process import read_cpu_seconds
 
 _SAMPLE_INTERVAL_SECONDS = 0.1
@@ -79,7 +80,7 @@ class ServerHost:
         self._is_preloaded = host_index > deployment.layout.node_count
         self._log_path = directory / "server.log"
         self._log = resources.enter_context(self._log_path.open("w+", errors="replace"))
-        self._driver = resources.enter_context(wait_until(self._connect, "the driver listens"))
+        self._driver = resources.enter_context(connect_when_listening(deployment.driver_address))
         self._fault: str | None = None
         # Spare nodes start late, because the first nodes to register get the shards.
         self._is_waiting = host_index > deployment.layout.node_count and not deployment.peer
@@ -104,16 +105,27 @@ class ServerHost:
             elif self._fault != "dead":
                 self._send_report(exit_code=self._process.returncode)
 
-    def _connect(self) -> socket.socket | None:
-        with suppress(OSError):
-            return socket.create_connection(self._deployment.driver_address)
-        return None
+    def _probe_link(self) -> float:
+        """Returns the rate from the last sync's source to its receiver, or 0 on other hosts."""
+        source, receiver = "n1", f"n{self._deployment.layout.server_count}"
+        if not self._deployment.peer:
+            operations = self._deployment.get_status()["operations"]
+            syncs = (item for item in operations if item["type"] == "sync")
+            sync = max(syncs, key=itemgetter("created_at"))
+            source, receiver = sync["source_node"], sync["target_node"]
+        address = self._deployment.get_probe_address(int(receiver.removeprefix("n")))
+        if self._name == receiver:
+            receive_probe(address)
+        return send_probe(address) if self._name == source else 0
 
     def _start_server(self) -> None:
         command = self._build_command(self._is_preloaded)
         self._process = self._resources.enter_context(run_process(command, self._log_path))
 
     def _enter_phase(self, phase: str) -> None:
+        if phase == "link_probe":
+            self._send_report(link_rate=self._probe_link())
+            return
         if self._fault == "dead":
             self._start_server()
         self._process.send_signal(signal.SIGCONT)

@@ -39,6 +39,10 @@ def _evaluate_bandwidth(driver: Driver, move: Move, baseline: JsonObject) -> Fin
     yield Figure("sync_rate", move.bytes_per_second / 1e6, "MB/s")
     yield from move.evaluate_sync_gates(has_dead_member=baseline["name"] == "replica_dead")
     disk_limit, link_limit = driver.options.disk_limit, driver.options.link_limit
+    if link_limit:
+        link_rate = driver.hosts.measure_link_rate()
+        yield Figure("plain_tcp_rate", link_rate / 1e6, "MB/s")
+        link_limit = min(link_limit, round(link_rate))
     limits = dict.fromkeys(("read_bytes", "written_bytes"), disk_limit)
     limits |= dict.fromkeys(("sent_bytes", "received_bytes"), link_limit)
     spare_rates = [
@@ -60,6 +64,12 @@ def _run_peer_sync(driver: Driver) -> Findings:
     phases = driver.stop_load()
     yield from describe_phases(driver, phases)
     yield Figure("sync_duration", phases["sync"]["seconds"], "s")
+    received_bytes = driver.hosts.compute_increase(
+        max(driver.hosts.logs), phases["sync"], "received_bytes"
+    )
+    yield Figure("sync_received", received_bytes / 1e6, "MB")
+    if driver.options.link_limit:
+        yield Figure("plain_tcp_rate", driver.hosts.measure_link_rate() / 1e6, "MB/s")
 
 
 def _measure_sync(driver: Driver, old_node: str | None, baseline: str) -> Findings:
