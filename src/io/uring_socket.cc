@@ -168,10 +168,8 @@ class UringSocket final : public Socket {
   std::string_view input() const override { return connection_.input_.view(); }
   void Consume(size_t size) override { connection_.input_.Consume(size); }
 
-  void LimitReceiveWindow(size_t byte_count) override {
-    const auto value = static_cast<int>(std::min(byte_count, kGiB));
-    setsockopt(connection_.descriptor_.get(), IPPROTO_TCP, TCP_WINDOW_CLAMP, &value, sizeof(value));
-  }
+  void LimitReceiveWindow(size_t byte_count) override { SetTcpLimit(TCP_WINDOW_CLAMP, byte_count); }
+  void LimitUnsentBytes(size_t byte_count) override { SetTcpLimit(TCP_NOTSENT_LOWAT, byte_count); }
 
   void Send(std::string_view bytes) override {
     if (connection_.error_number_ != 0) return;
@@ -196,6 +194,11 @@ class UringSocket final : public Socket {
   Endpoint GetPeerEndpoint() const override { return connection_.peer_; }
 
  private:
+  void SetTcpLimit(int option, size_t byte_count) const {
+    const auto value = static_cast<int>(std::min(byte_count, kGiB));
+    setsockopt(connection_.descriptor_.get(), IPPROTO_TCP, option, &value, sizeof(value));
+  }
+
   UringConnection& connection_;
 };
 

@@ -53,6 +53,7 @@ class PeerConnection {
     return socket_->WaitForOutput(max_queued_bytes);
   }
 
+  void LimitUnsentBytes(size_t byte_count) { socket_->LimitUnsentBytes(byte_count); }
   void LimitReceiveWindow(size_t byte_count) { socket_->LimitReceiveWindow(byte_count); }
   void set_max_frame_bytes(uint64_t max_frame_bytes) { max_frame_bytes_ = max_frame_bytes; }
   // Grows while a large frame is still arriving, which shows that the peer is alive.

@@ -15,7 +15,7 @@ namespace {
 constexpr uint64_t kMaxPendingBytes = 8 * kBackgroundStepBytes;
 constexpr size_t kMaxPendingFrames = kMaxPendingBytes / kChunkBytes;
 // Each frame wakes both event loops, but delays the commits behind it on the link.
-constexpr Duration kFrameDuration = 2ms;
+constexpr Duration kMaxFrameDuration = 3ms;
 constexpr uint64_t kMaxQueuedOutputBytes = 2 * kBackgroundStepBytes;
 constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
 
@@ -158,7 +158,9 @@ class Upload {
   // On a slow link, one read is sent as several paced frames.
   std::vector<DataFrame> QueueFrames(std::span<const Chunk> chunks, TaskScope& scope) {
     const uint64_t frame_bytes =
-        std::clamp(throughput_.EstimateBytesIn(kFrameDuration), kChunkBytes, kBackgroundStepBytes);
+        throughput_.EstimateBytesIn(kMaxFrameDuration) < kBackgroundStepBytes
+            ? kChunkBytes
+            : kBackgroundStepBytes;
     pending_bytes_ += CountBytes(chunks);
     std::vector<DataFrame> frames;
     while (!chunks.empty()) {
@@ -239,6 +241,8 @@ Task<Status> WaitForClose(PeerConnection& connection) {
 Task<> ServeUpload(TransferStore& store, const RunningDownloads& downloads,
                    std::unique_ptr<PeerConnection> connection) {
   connection->set_max_frame_bytes(kMaxRequestBytes);
+  // A lower rate takes effect only after the kernel has sent what it holds.
+  connection->LimitUnsentBytes(kMaxQueuedOutputBytes);
   const Status status = co_await Upload(store, downloads, *connection).Run();
   if (!status) connection->SendError(status.error());
   (void)co_await WithTimeout(store.context().runtime, kSilenceTimeout, WaitForClose(*connection));
