@@ -54,11 +54,11 @@ Task<Status> Compaction::CopySlots(std::span<const SegmentHandle> segments, Slot
     worker.inputs.push_back({segment,
                              {space_.context(), file, ValueSegmentReader::Access::kIndexAndRecords,
                               WorkClass::kCompaction},
-                             SelectSections(*file, slots)});
+                             file->sections().SelectSlots(slots)});
   }
   while (Input* input = worker.FindNextInput()) {
-    const Section& section = input->remaining_sections.front();
-    input->remaining_sections = input->remaining_sections.subspan(1);
+    const Section section = *input->remaining_sections.first;
+    ++input->remaining_sections.first;
     if (++worker.entry_count % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
     if (space_.segments()[input->segment].content.dropped_slots.Contains(section.slot)) continue;
     CO_RETURN_IF_ERROR(co_await CopySection(worker, *input, section));
@@ -70,7 +70,8 @@ Task<Status> Compaction::CopySlots(std::span<const SegmentHandle> segments, Slot
 Compaction::Input* Compaction::Worker::FindNextInput() {
   if (inputs.empty()) return nullptr;
   const auto get_next_slot = [](const Input& input) {
-    return input.remaining_sections.empty() ? kSlotCount : input.remaining_sections[0].slot.value;
+    return input.remaining_sections.empty() ? kSlotCount
+                                            : input.remaining_sections.first->slot.value;
   };
   Input& input = *std::ranges::min_element(inputs, {}, get_next_slot);
   return input.remaining_sections.empty() ? nullptr : &input;
@@ -139,7 +140,7 @@ uint64_t Compaction::FindOldestGarbageSequence(SlotId slot) const {
   for (const SegmentHandle handle : space_.segments().listed()) {
     const ValueSegment& segment = space_.segments()[handle];
     if (segment.usage.garbage_bytes() > 0 && !segment.content.dropped_slots.Contains(slot) &&
-        segment.content.file->FindSection(slot) && !IsInput(handle)) {
+        segment.content.file->sections().FindSection(slot) && !IsInput(handle)) {
       return segment.sequence;
     }
   }

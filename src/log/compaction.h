@@ -32,7 +32,7 @@ class Compaction {
   struct Input {
     SegmentHandle segment;
     ValueSegmentReader reader;
-    std::span<const Section> remaining_sections;
+    SectionRange remaining_sections;
   };
 
   struct Worker {

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "io/combinators.h"
-#include "retention/section_indexes.h"
 
 namespace pinkv {
 namespace {
@@ -16,11 +15,6 @@ constexpr uint64_t kMinBatchBytes = kMiB;
 constexpr uint64_t kMinPutEntryBytes = 14;
 
 }  // namespace
-
-std::span<const Section> SelectSections(const SectionFile& file, SlotRange range) {
-  return {std::ranges::lower_bound(file.sections(), range.first, {}, &Section::slot),
-          std::ranges::upper_bound(file.sections(), range.last, {}, &Section::slot)};
-}
 
 Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
                                    uint64_t min_index_bytes, size_t max_range_count) {
@@ -84,7 +78,7 @@ Task<std::vector<KeyLoader::IndexBatch>> KeyLoader::PlanBatches(const FileSet& f
   for (const SlotRange& slots : partition.ranges) {
     uint64_t batch_bytes = UINT64_MAX;
     for (size_t index = 0; index < files.size(); ++index) {
-      const std::span<const Section> sections = SelectSections(*files[index].file, slots);
+      const SectionRange sections = files[index].file->sections().SelectSlots(slots);
       if (sections.empty()) continue;
       // Only a range with a very large slot takes several batches.
       if (batch_bytes > 2 * partition.min_range_bytes) {
@@ -92,7 +86,7 @@ Task<std::vector<KeyLoader::IndexBatch>> KeyLoader::PlanBatches(const FileSet& f
         batch_bytes = 0;
       }
       batches.back().inputs.push_back({.segment = segments_[index], .sections = sections});
-      batch_bytes += CountIndexBytes(sections);
+      batch_bytes += sections.CountIndexBytes();
     }
     co_await runtime.Yield();
   }
@@ -124,14 +118,13 @@ Task<Status> KeyLoader::ApplyBatch(IndexBatch batch) {
     live_inputs.clear();
     for (BatchInput& input : batch.inputs) {
       ValueSegment& segment = space_.segments()[input.segment];
-      std::span<const Section>& sections = input.sections;
-      for (; !sections.empty() && segment.content.dropped_slots.Contains(sections[0].slot);
-           sections = sections.subspan(1)) {
-        segment.usage.put_bytes += sections[0].size;
+      auto& [section, limit] = input.sections;
+      for (; section != limit && segment.content.dropped_slots.Contains(section->slot); ++section) {
+        segment.usage.put_bytes += section->size;
       }
-      if (sections.empty()) continue;
-      if (sections[0].slot == slot) live_inputs.push_back(&input);
-      next_slot = std::min(next_slot, sections[0].slot);
+      if (section == limit) continue;
+      if (section->slot == slot) live_inputs.push_back(&input);
+      next_slot = std::min(next_slot, section->slot);
     }
     if (IsYieldDue(batch.inputs.size() / 8)) co_await space_.context().runtime.Yield();
     if (live_inputs.empty()) {
@@ -149,16 +142,16 @@ Task<Status> KeyLoader::ApplySlot(SlotId slot, std::span<BatchInput* const> inpu
   const bool is_new = tables_.FindTable(slot) == nullptr;
   KeyTable& table = tables_.GetOrCreateTable(slot);
   uint64_t index_bytes = 0;
-  for (const BatchInput* input : inputs) index_bytes += CountIndexBytes(input->sections.first(1));
+  for (const BatchInput* input : inputs) index_bytes += input->sections.first->GetIndexSize();
   if (is_new) table.Reserve(index_bytes / kMinPutEntryBytes);
 
   for (BatchInput* input : inputs) {
-    const auto index = std::string_view(input->indexes)
-                           .substr(input->applied_bytes, CountIndexBytes(input->sections.first(1)));
-    IndexDecoder decoder(*space_.segments()[input->segment].content.file, input->sections[0],
-                         index);
+    const Section section = *input->sections.first;
+    const auto index =
+        std::string_view(input->indexes).substr(input->applied_bytes, section.GetIndexSize());
+    IndexDecoder decoder(*space_.segments()[input->segment].content.file, section, index);
     input->applied_bytes += index.size();
-    input->sections = input->sections.subspan(1);
+    ++input->sections.first;
     do {
       CO_RETURN_IF_ERROR(decoder.DecodeBlock(entries_));
       for (size_t entry_index = 0; entry_index < entries_.size(); ++entry_index) {

@@ -33,7 +33,7 @@ class KeyLoader {
   // The sections that one file has in a batch, and the concatenated indexes of the live ones.
   struct BatchInput {
     SegmentHandle segment = 0;
-    std::span<const Section> sections;
+    SectionRange sections;
     std::string indexes;
     size_t applied_bytes = 0;
   };
@@ -58,8 +58,6 @@ class KeyLoader {
   std::vector<IndexEntry> entries_;
   size_t step_entry_count_ = 0;
 };
-
-std::span<const Section> SelectSections(const SectionFile& file, SlotRange range);
 
 struct SlotPartition {
   std::vector<SlotRange> ranges;

@@ -50,7 +50,7 @@ FileSet SegmentSet::GetListedFiles() const {
 uint64_t SegmentSet::GetMemoryBytes() const {
   uint64_t size = segments_.capacity() * sizeof(ValueSegment);
   for (const ValueSegment& segment : segments_) {
-    if (segment.content.file) size += segment.content.file->sections().size_bytes();
+    if (segment.content.file) size += segment.content.file->sections().GetMemoryBytes();
   }
   return size;
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "retention/section_indexes.h"
 
 namespace pinkv {
 namespace {
@@ -164,12 +163,11 @@ Task<Status> ValueSegmentReader::ReadIndex(const Section& section,
   co_return Status{};
 }
 
-Task<Status> ValueSegmentReader::AppendIndexes(std::span<const Section> sections,
-                                               std::string& indexes) {
+Task<Status> ValueSegmentReader::AppendIndexes(SectionRange sections, std::string& indexes) {
   if (const std::optional<uint64_t> copy_offset = file_->index_copy_offset()) {
     const size_t initial_size = indexes.size();
-    uint64_t offset = *copy_offset + CountIndexBytes({file_->sections().data(), sections.data()});
-    for (const uint64_t end = offset + CountIndexBytes(sections); offset < end;
+    uint64_t offset = *copy_offset + sections.first.index_offset();
+    for (const uint64_t end = offset + sections.CountIndexBytes(); offset < end;
          offset += kBackgroundStepBytes) {
       CO_ASSIGN_OR_RETURN(const Buffer bytes,
                           co_await ReadPaced(offset, std::min(kBackgroundStepBytes, end - offset)));
@@ -189,7 +187,7 @@ Task<Status> ValueSegmentReader::AppendIndexes(std::span<const Section> sections
 Task<Status> ValueSegmentReader::AppendSectionIndex(const Section& section, std::string& indexes) {
   if (section.tag > section.size) co_return MakeIndexError(*file_, section);
   const uint64_t end = section.offset + section.size;
-  section_ = &section;
+  section_ = section;
   if (access_ == Access::kIndexAndRecords && section.size <= kBackgroundStepBytes) {
     CO_RETURN_IF_ERROR(co_await ReadRange(section.offset, end));
   }
@@ -222,8 +220,10 @@ Task<Result<std::string_view>> ValueSegmentReader::ReadRange(uint64_t begin, uin
 
 uint64_t ValueSegmentReader::FindReadAheadEnd(uint64_t begin) const {
   const uint64_t limit = begin + kBackgroundStepBytes;
-  uint64_t end = section_->offset + section_->size;
-  for (const Section& next : std::span(section_ + 1, std::to_address(file_->sections().end()))) {
+  uint64_t end = section_.offset + section_.size;
+  const SectionList& sections = file_->sections();
+  for (const Section& next :
+       SectionRange{++sections.FindLowerBound(section_.slot), sections.end()}) {
     if (next.offset + next.size > limit) break;
     if (access_ == Access::kIndexOnly && next.tag > kMaxSkippedBytes) break;
     end = next.offset + next.size;

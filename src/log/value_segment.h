@@ -49,7 +49,7 @@ class IndexDecoder {
 
  private:
   const SectionFile& file_;
-  const Section& section_;
+  Section section_;
   ByteReader reader_;
   uint64_t record_offset_;
 };
@@ -90,8 +90,8 @@ class ValueSegmentReader {
 
   // Replaces `entries` by the verified index of `section`, an element of file().sections().
   Task<Status> ReadIndex(const Section& section, std::vector<IndexEntry>& entries);
-  // Appends the input of an IndexDecoder for each of `sections`, a subspan of file().sections().
-  Task<Status> AppendIndexes(std::span<const Section> sections, std::string& indexes);
+  // Appends the input of an IndexDecoder for each of `sections`, a part of file().sections().
+  Task<Status> AppendIndexes(SectionRange sections, std::string& indexes);
   // The unverified stored record of a kPut entry from the last ReadIndex. Valid until the next
   // call.
   Task<Result<std::string_view>> ReadStoredRecord(const IndexEntry& entry);
@@ -107,7 +107,7 @@ class ValueSegmentReader {
   SectionFileRef file_;
   Access access_;
   std::optional<WorkClass> work_class_;
-  const Section* section_ = nullptr;
+  Section section_;
   Buffer buffer_;
   uint64_t buffer_offset_ = 0;
 };

@@ -13,7 +13,7 @@ constexpr auto kGetSortKey = [](const auto& extent) {
 
 // Marks the sections of entry.file outside the sorted `used_slots` as dropped. Returns their size.
 uint64_t DropUnusedSections(FileSetEntry& entry, std::span<const SlotId> used_slots) {
-  const std::span<const Section> sections = entry.file->sections();
+  const SectionList& sections = entry.file->sections();
   if (sections.size() == used_slots.size()) return 0;
   const auto is_used = [&](const Section& section) {
     return std::ranges::binary_search(used_slots, section.slot);
@@ -21,9 +21,12 @@ uint64_t DropUnusedSections(FileSetEntry& entry, std::span<const SlotId> used_sl
   uint64_t dropped_bytes = 0;
   auto first = sections.begin();
   while ((first = std::find_if_not(first, sections.end(), is_used)) != sections.end()) {
-    const auto end = std::find_if(first, sections.end(), is_used);
-    entry.dropped_slots = entry.dropped_slots | SlotSet(first->slot, std::prev(end)->slot);
-    for (; first != end; ++first) dropped_bytes += first->size;
+    SlotRange slots{.first = first->slot};
+    for (; first != sections.end() && !is_used(*first); ++first) {
+      slots.last = first->slot;
+      dropped_bytes += first->size;
+    }
+    entry.dropped_slots = entry.dropped_slots | SlotSet(slots.first, slots.last);
   }
   return dropped_bytes;
 }

@@ -67,7 +67,7 @@ Task<Status> RunMerger::ReadMissingBlocks() {
     const BlockPosition position = *std::exchange(input.missing_block, std::nullopt);
     const SectionFile& file = *position.group().file;
     const uint64_t offset = position.group().file_offset + position.info().offset;
-    const uint64_t end_offset = file.sections().back().offset + file.sections().back().size;
+    const uint64_t end_offset = file.sections().data_end();
     const uint64_t size = std::max<uint64_t>(position.info().size,
                                              std::min(kBackgroundStepBytes, end_offset - offset));
     co_await context_.scheduler.Acquire(context_.runtime, work_class_, size);

@@ -117,7 +117,8 @@ Task<Status> RunWriter::FinishFile() {
   file_.reset();
   for (const auto& [part, group] : std::exchange(file_groups_, {})) {
     group->file = file;
-    group->file_offset = file->FindSection(part->slot)->offset + group->offset_in_section;
+    group->file_offset =
+        file->sections().FindSection(part->slot)->offset + group->offset_in_section;
     if (group->offset_in_section == 0) part->files.push_back(file);
   }
   co_return {};

@@ -9,18 +9,12 @@ namespace {
 
 constexpr size_t kOpenConcurrency = 16;
 
-std::span<const Section> FindSections(const SectionFile& file, SlotRange range) {
-  const std::span<const Section> sections = file.sections();
-  return {std::ranges::lower_bound(sections, range.first, {}, &Section::slot),
-          std::ranges::upper_bound(sections, range.last, {}, &Section::slot)};
-}
-
 }  // namespace
 
 bool HasLiveSection(const FileSetEntry& entry) {
   const SlotSet live_slots = ~entry.dropped_slots;
   return std::ranges::any_of(live_slots.ranges(), [&](SlotRange range) {
-    return !FindSections(*entry.file, range).empty();
+    return !entry.file->sections().SelectSlots(range).empty();
   });
 }
 
@@ -28,9 +22,7 @@ uint64_t CountLiveBytes(const FileSetEntry& entry) {
   const SlotSet live_slots = ~entry.dropped_slots;
   uint64_t live_bytes = 0;
   for (const SlotRange range : live_slots.ranges()) {
-    const std::span<const Section> sections = FindSections(*entry.file, range);
-    if (sections.empty()) continue;
-    live_bytes += sections.back().offset + sections.back().size - sections.front().offset;
+    live_bytes += entry.file->sections().SelectSlots(range).CountBytes();
   }
   return live_bytes;
 }

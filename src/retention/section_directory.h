@@ -1,6 +1,7 @@
 // The directory of a section file: its layout and checksums. See docs/formats/section-file.md.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,9 @@ struct Section {
   uint64_t offset : 48 = 0;  // In the file. Has no particular alignment, and changes in a transfer.
   uint64_t size = 0;
   uint64_t tag = 0;  // Defined by the section's format, for example the offset of its index.
+
+  // A section's index is its bytes from offset `tag` to its end.
+  uint64_t GetIndexSize() const { return size - std::min(tag, size); }
 };
 static_assert(sizeof(Section) == 24);
 

@@ -10,21 +10,14 @@
 namespace pinkv {
 
 Task<Result<SectionFileRef>> SectionFile::Open(FileRef file, uint64_t expected_checksum) {
-  CO_ASSIGN_OR_RETURN(auto directory, co_await SectionDirectory::Read(file, expected_checksum));
-  co_return std::make_shared<const SectionFile>(std::move(file), expected_checksum,
-                                                std::move(directory));
+  CO_ASSIGN_OR_RETURN(const auto directory,
+                      co_await SectionDirectory::Read(file, expected_checksum));
+  co_return std::make_shared<const SectionFile>(std::move(file), expected_checksum, directory);
 }
 
-SectionFile::SectionFile(FileRef file, uint64_t checksum, SectionDirectory directory)
-    : file_(std::move(file)), checksum_(checksum) {
+SectionFile::SectionFile(FileRef file, uint64_t checksum, const SectionDirectory& directory)
+    : file_(std::move(file)), checksum_(checksum), sections_(directory.sections) {
   if (directory.has_index_copy) index_copy_offset_ = directory.GetIndexCopyOffset();
-  sections_ = std::move(directory.sections);
-  sections_.shrink_to_fit();
-}
-
-const Section* SectionFile::FindSection(SlotId slot) const {
-  const auto section = std::ranges::lower_bound(sections_, slot, {}, &Section::slot);
-  return section != sections_.end() && section->slot == slot ? &*section : nullptr;
 }
 
 Task<Result<std::unique_ptr<SectionFileWriter>>> SectionFileWriter::Create(FileRegistry& files,
@@ -74,8 +67,8 @@ Task<Result<SectionFileRef>> SectionFileWriter::Finish(std::string_view indexes)
   CopyToBuffer(BuildSectionFileTrailer(encoded_directory, directory_.has_index_copy).view());
   CO_RETURN_IF_ERROR(co_await WriteBuffer(size_ - buffer_offset_));
   CO_RETURN_IF_ERROR(co_await file_->file().Sync());
-  co_return std::make_shared<const SectionFile>(
-      std::move(file_), ComputeChecksum(encoded_directory), std::move(directory_));
+  co_return std::make_shared<const SectionFile>(std::move(file_),
+                                                ComputeChecksum(encoded_directory), directory_);
 }
 
 void SectionFileWriter::CopyToBuffer(std::string_view bytes) {

@@ -15,6 +15,7 @@
 
 #include "retention/file_registry.h"
 #include "retention/section_directory.h"
+#include "retention/section_list.h"
 
 namespace pinkv {
 
@@ -26,14 +27,13 @@ class SectionFile {
   // Reads the directory. Fails with kCorruption unless its checksum is `expected_checksum`.
   static Task<Result<SectionFileRef>> Open(FileRef file, uint64_t expected_checksum);
 
-  SectionFile(FileRef file, uint64_t checksum, SectionDirectory directory);
+  SectionFile(FileRef file, uint64_t checksum, const SectionDirectory& directory);
 
   const FileRef& data_file() const { return file_; }
   // Identifies the whole content.
   uint64_t checksum() const { return checksum_; }
   // In increasing slot order.
-  std::span<const Section> sections() const { return sections_; }
-  const Section* FindSection(SlotId slot) const;
+  const SectionList& sections() const { return sections_; }
   // Chunk checksums are not kept in memory: this reads them.
   Task<Result<SectionDirectory>> ReadDirectory() const {
     return SectionDirectory::Read(file_, checksum_);
@@ -46,7 +46,7 @@ class SectionFile {
   FileRef file_;
   uint64_t checksum_;
   std::optional<uint64_t> index_copy_offset_;
-  std::vector<Section> sections_;
+  SectionList sections_;
 };
 
 // Writes one SectionFile sequentially, in paced steps. An unfinished file is collected.

@@ -15,12 +15,9 @@ namespace pinkv {
 // The copy takes about 15 bytes per key, and saves one disk read per section at a restart.
 inline bool NeedsIndexCopy(std::span<const Section> sections) { return sections.size() > 128; }
 
-// A section's index is its bytes from offset `tag` to its end.
 inline uint64_t CountIndexBytes(std::span<const Section> sections) {
   uint64_t byte_count = 0;
-  for (const Section& section : sections) {
-    byte_count += section.size - std::min(section.tag, section.size);
-  }
+  for (const Section& section : sections) byte_count += section.GetIndexSize();
   return byte_count;
 }
 

@@ -80,7 +80,7 @@ Task<Result<SectionFileRef>> StagedFileWriter::Finish() {
   while (!writes_.empty()) co_await write_finished_.Wait();
   CO_RETURN_IF_ERROR(write_status_);
   CO_RETURN_IF_ERROR(co_await file_->file().Sync());
-  co_return std::make_shared<const SectionFile>(file_, checksum_, std::move(directory_));
+  co_return std::make_shared<const SectionFile>(file_, checksum_, directory_);
 }
 
 void StagedFileWriter::CollectIndexes(std::string_view bytes) {

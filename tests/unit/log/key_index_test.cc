@@ -332,7 +332,8 @@ TEST_F(KeyIndexTest, DamagedRecordStopsCompaction) {
 TEST_F(KeyIndexTest, DamagedIndexFailsImportAndRestart) {
   PutRange(0, 100);
   TakeCheckpoint();
-  const Section section = snapshot.files[0].file->sections().back();
+  const SectionList& sections = snapshot.files[0].file->sections();
+  const Section section = std::vector(sections.begin(), sections.end()).back();
   DamageFirstFile(section.offset + section.tag + 20);
   EXPECT_EQ(GetErrorCode(RunTask(index->PrepareImport({1}, snapshot))), ErrorCode::kCorruption);
   EXPECT_FALSE(index->IsImportPrepared({1}));

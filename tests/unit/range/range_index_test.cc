@@ -432,7 +432,7 @@ TEST_F(RangeIndexTest, EveryFlippedBitIsDetected) {
     CO_RETURN_IF_ERROR(co_await copy->ScanFields(kLeaderboard, 0, Direction::kAscending, visit));
     co_return co_await copy->ScanScores(kLeaderboard, 0, Direction::kAscending, visit);
   };
-  for (uint64_t offset = 0; offset < files[0].file->sections()[0].size; offset += 7) {
+  for (uint64_t offset = 0; offset < files[0].file->sections().begin()->size; offset += 7) {
     disk().FlipBit(path, offset);
     const Status status = harness.Run(read_everything());
     ASSERT_FALSE(status) << offset;

@@ -47,9 +47,9 @@ TEST_F(SectionFileTest, PreservesSectionsOfEverySizeAcrossPowerLoss) {
 
   const SectionFileRef file = Unwrap(RunTask(OpenCheckpoint(*files_, stored))).files.at(0).file;
   const std::string content = *disk_.ReadFile(file->data_file()->path());
-  EXPECT_EQ(file->FindSection(SlotId{1}), nullptr);
+  EXPECT_FALSE(file->sections().FindSection(SlotId{1}));
   for (SlotId slot; const uint64_t size : sizes) {
-    const Section& section = *file->FindSection(slot);
+    const Section section = *file->sections().FindSection(slot);
     EXPECT_EQ(section.tag, UINT64_MAX - size);
     EXPECT_TRUE(content.substr(section.offset, section.size) == MakeRandomBytes(slot.value, size));
     slot.value += 2;
