@@ -1,4 +1,4 @@
-// Loads the range-index blocks of a command while it waits for its key's lock. Otherwise all cache
+// Loads the range-index blocks of a command before it takes its key's lock. Otherwise all cache
 // misses on one large collection would be served one at a time. See journal/member-prefetch.md.
 #pragma once
 

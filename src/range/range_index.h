@@ -116,6 +116,8 @@ class RangeIndex {
 
   // Divided between memtables and caches. A full memtable is written out by itself.
   void SetMemoryBudget(uint64_t budget_bytes);
+  // True if the runs are much larger than the caches.
+  bool IsMostlyUncached() const { return scores_.capacity_bytes() > 0; }
   // True while flushes or merges are too far behind to accept more records.
   bool IsOverloaded() const;
   // The same with lower thresholds, at which bulk writes pause so that others never have to.

@@ -4,8 +4,6 @@
 
 namespace pinkv::range {
 
-// A new entry does not displace this many of a bucket, which have been used again.
-constexpr size_t kProtectedEntryCount = 4;
 // Bounds the time of Clear.
 constexpr uint64_t kMaxCapacityBytes = 64 * kMiB;
 
@@ -16,7 +14,8 @@ std::optional<double> ScoreCache::FindScore(CollectionKey collection, std::strin
   const auto found = std::ranges::find(entries, digest, &CachedScore::digest);
   if (found == entries.end()) return std::nullopt;
   const double score = found->score;
-  std::rotate(entries.begin(), found, found + 1);
+  // One step, because a prefetch and its command look up even a member that is used once twice.
+  if (found != entries.begin()) std::iter_swap(found, found - 1);
   return score;
 }
 
@@ -26,10 +25,8 @@ void ScoreCache::InsertScore(CollectionKey collection, std::string_view member, 
   if (std::unique_ptr<Page>& page = GetPage(digest); !page) page = std::make_unique<Page>();
   is_empty_ = false;
   const std::span<CachedScore> entries = GetEntries(digest);
-  const auto position =
-      std::ranges::find(entries.first(kProtectedEntryCount), KeyDigest{}, &CachedScore::digest);
-  std::shift_right(position, entries.end(), 1);
-  *position = {digest, score};
+  *std::ranges::find(entries.first(entries.size() - 1), KeyDigest{}, &CachedScore::digest) = {
+      digest, score};
 }
 
 void ScoreCache::ApplyRecord(const ScoreRecord& record) {

@@ -43,7 +43,7 @@ class ScoreCache {
     double score = 0;
   };
 #pragma pack(pop)
-  // Ordered from the most recently used entry to the next victim, followed by the empty ones.
+  // A hit moves an entry toward the front. A new one takes the first empty entry, or the last.
   struct alignas(kCacheLineBytes) Bucket {
     std::array<CachedScore, 6> entries;
   };

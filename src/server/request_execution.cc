@@ -56,9 +56,19 @@ bool HasRoutingTime(ClientSession& session) {
   return now < session.routing.deadline;
 }
 
+bool AccessesMember(const Request& request) {
+  return request.command != nullptr && request.command->member_access.argument_index != 0;
+}
+
+// Such a request would make all others on its key wait for its disk reads.
+bool AccessesColdMember(const Store& store, const Request& request) {
+  return AccessesMember(request) &&
+         store.IsColdCollection(request.slot, request.keys.front().digest);
+}
+
 Task<Status> PrefetchAndBegin(ClientSession& session, const Request& request,
                               Transaction& transaction) {
-  if (request.command != nullptr && request.command->member_access.argument_index != 0) {
+  if (AccessesMember(request)) {
     co_await PrefetchMember(*session.port.FindStore(), request.slot, request.keys.front(),
                             request.arguments, request.command->member_access);
   }
@@ -86,7 +96,7 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
       Transaction transaction(*session.port.FindStore(), slot, request.keys,
                               is_write ? TransactionMode::kReadWrite : TransactionMode::kReadOnly);
       CommandContext context{transaction, request.arguments, request.keys, reply};
-      if (!transaction.TryBegin())
+      if (AccessesColdMember(*session.port.FindStore(), request) || !transaction.TryBegin())
         status = co_await PrefetchAndBegin(session, request, transaction);
       if (status) status = co_await execute(context);
       if (status) [[likely]] {

@@ -62,7 +62,9 @@ class Store : private RetainedLog {
   // Overlaps the CPU cache misses of transactions that are about to run. Returns the distinct keys
   // whose small values they would read from disk.
   std::vector<KeyLookup> PrefetchKeys(std::span<const KeyLookup> lookups) const;
-  // Reads those values into the cache concurrently. Takes no lock.
+  // Whether the key is a collection whose members probably have to be read from disk.
+  bool IsColdCollection(SlotId slot, const KeyDigest& digest) const;
+  // Reads the values that PrefetchKeys returned into the cache concurrently. Takes no lock.
   Task<> LoadValues(std::vector<KeyLookup> lookups);
 
   // PrefetchKeys for members of one key, if that is a collection in the range index.

@@ -26,6 +26,11 @@ std::vector<KeyLookup> Store::PrefetchKeys(std::span<const KeyLookup> lookups) c
   return uncached;
 }
 
+bool Store::IsColdCollection(SlotId slot, const KeyDigest& digest) const {
+  return core_.IsReadable() && core_.ranges->IsMostlyUncached() &&
+         core_.keys->Find(slot, digest).value_or(KeyInfo{}).collection != CollectionId{};
+}
+
 Task<> Store::LoadValues(std::vector<KeyLookup> lookups) {
   const ActivityCount::Guard guard = readers_.AddOperation();
   const auto load_value = [&](size_t index) -> Task<Status> {
