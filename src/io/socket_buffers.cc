@@ -16,15 +16,21 @@ constexpr size_t kMinCapacity = 512;
 constexpr size_t kMaxRetainedCapacity = kMiB;
 // Copying a smaller buffer is cheaper than a separate iovec.
 constexpr size_t kMinReferencedSize = kKiB;
+constexpr size_t kOverflowPieceBytes = 16 * kKiB;
+// One Publish takes about this much of the overflow.
+constexpr size_t kMovedOverflowBytes = 256 * kKiB;
+
+void PooledBytes::Reserve(size_t min_capacity) {
+  if (min_capacity <= capacity_) return;
+  const size_t capacity = std::bit_ceil(std::max(min_capacity, kMinCapacity));
+  data_ = static_cast<char*>(data_ == nullptr ? AllocatePooled(capacity)
+                                              : GrowPooled(data_, capacity_, capacity));
+  capacity_ = capacity;
+}
 
 void PooledBytes::Append(std::string_view bytes) {
   if (bytes.empty()) return;
-  if (bytes.size() > capacity_ - size_) {
-    const size_t capacity = std::bit_ceil(std::max(size_ + bytes.size(), kMinCapacity));
-    data_ = static_cast<char*>(data_ == nullptr ? AllocatePooled(capacity)
-                                                : GrowPooled(data_, capacity_, capacity));
-    capacity_ = capacity;
-  }
+  Reserve(size_ + bytes.size());
   std::memcpy(data_ + size_, bytes.data(), bytes.size());
   size_ += bytes.size();
 }
@@ -65,15 +71,30 @@ void InputBuffer::InvalidateViews() {
     bytes_.RemovePrefix(consumed_size_);
     published_size_ -= std::exchange(consumed_size_, 0);
   }
-  if (overflow_.size() == 0) return;
-  if (bytes_.size() == 0) return bytes_.Swap(overflow_);
-  bytes_.Append(overflow_.view());
-  overflow_.Clear();
 }
 
 void InputBuffer::Publish() {
   InvalidateViews();
+  if (overflow_size_ > 0) MoveOverflow();
   published_size_ = bytes_.size();
+}
+
+void InputBuffer::AppendOverflow(std::string_view bytes) {
+  if (overflow_.empty() || overflow_.back().size() + bytes.size() > kOverflowPieceBytes)
+    overflow_.emplace_back();
+  overflow_.back().Append(bytes);
+  overflow_size_ += bytes.size();
+}
+
+void InputBuffer::MoveOverflow() {
+  size_t moved_size = 0;
+  auto end = overflow_.begin();
+  for (; end != overflow_.end() && moved_size < kMovedOverflowBytes; ++end)
+    moved_size += end->size();
+  bytes_.Reserve(bytes_.size() + moved_size);
+  for (const PooledBytes& piece : std::span(overflow_.begin(), end)) bytes_.Append(piece.view());
+  overflow_.erase(overflow_.begin(), end);
+  overflow_size_ -= moved_size;
 }
 
 void OutputQueue::Append(std::string_view bytes) {

@@ -19,13 +19,17 @@ namespace pinkv {
 class PooledBytes {
  public:
   PooledBytes() = default;
-  PooledBytes(const PooledBytes&) = delete;
-  PooledBytes& operator=(const PooledBytes&) = delete;
+  PooledBytes(PooledBytes&& other) noexcept { Swap(other); }
+  PooledBytes& operator=(PooledBytes&& other) noexcept {
+    Swap(other);
+    return *this;
+  }
   ~PooledBytes() { Clear(); }
 
   size_t size() const { return size_; }
   std::string_view view() const { return {data_, size_}; }
 
+  void Reserve(size_t min_capacity);
   void Append(std::string_view bytes);
   void RemovePrefix(size_t size);
   // Releases the memory.
@@ -46,18 +50,27 @@ class InputBuffer {
     has_views_ = true;
     return {bytes_.view().begin() + consumed_size_, published_size_ - consumed_size_};
   }
-  size_t unpublished_size() const { return bytes_.size() - published_size_ + overflow_.size(); }
+  size_t unpublished_size() const { return bytes_.size() - published_size_ + overflow_size_; }
 
   void Consume(size_t size);
-  void Append(std::string_view bytes) { (has_views_ ? overflow_ : bytes_).Append(bytes); }
+  void Append(std::string_view bytes) {
+    if (has_views_ || overflow_size_ > 0) [[unlikely]]
+      return AppendOverflow(bytes);
+    bytes_.Append(bytes);
+  }
   void InvalidateViews();
-  // Also invalidates views.
+  // Also invalidates views. A large backlog takes several calls.
   void Publish();
 
  private:
+  void AppendOverflow(std::string_view bytes);
+  void MoveOverflow();
+
   PooledBytes bytes_;
-  // Bytes that arrived while `bytes_` could not be reallocated.
-  PooledBytes overflow_;
+  // Bytes that arrived while `bytes_` could not be reallocated, and all later ones. Keeping them in
+  // pieces avoids allocations beyond the pool's sizes, which cause page faults.
+  std::vector<PooledBytes> overflow_;
+  size_t overflow_size_ = 0;
   size_t consumed_size_ = 0;
   size_t published_size_ = 0;
   mutable bool has_views_ = false;

@@ -25,6 +25,31 @@ TEST(InputBufferTest, ViewSurvivesAppendUntilPublish) {
   EXPECT_EQ(input.view(), "st" + large);
 }
 
+TEST(InputBufferTest, BacklogIsPublishedInOrderAndInParts) {
+  InputBuffer input;
+  std::string expected;
+  std::string received;
+  const auto append_pieces = [&](int count) {
+    for (; count > 0; --count) {
+      const std::string piece(5000 + expected.size() % 9973, static_cast<char>(expected.size()));
+      input.Append(piece);
+      expected += piece;
+    }
+  };
+  EXPECT_EQ(input.view(), "");
+  append_pieces(200);
+  for (int round = 0; input.unpublished_size() > 0; ++round) {
+    input.InvalidateViews();
+    if (round < 10) append_pieces(5);
+    input.Publish();
+    ASSERT_LT(input.view().size(), 512 * kKiB);
+    const std::string_view consumed = input.view().substr(0, input.view().size() - 100);
+    received += consumed;
+    input.Consume(consumed.size());
+  }
+  EXPECT_TRUE(received + std::string(input.view()) == expected);
+}
+
 TEST(OutputQueueTest, PartialSendsKeepOrderOfBytesAndBuffers) {
   std::seed_seq seed{1};
   std::mt19937 random(seed);
