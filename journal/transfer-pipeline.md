@@ -10,7 +10,7 @@ A transfer should run at the disk's limit, and a restart at 90% should cost unde
 | --- | --- |
 | Keep whole files only | Loses up to 64 MiB, which is most of a small migration. |
 | A durable bitmap of chunks | Needs a data sync and then a table write for each update. |
-| **Write the file's directory first and verify on resumption** | No progress record. A retry reads the partial file once. A sync after each 1/64 of the download bounds what a power loss takes. |
+| **Write the file's directory first and verify on resumption** | No progress record. A retry verifies the partial file, and writes it again because an earlier sync may have failed. A sync after each 1/64 of the download bounds what a power loss takes. |
 
 `RestartTest` (simulated; 60 MB in two files; restart at 90 to 92%) measures the extra bytes sent,
 framing included: 0.2 to 0.4% after a source restart or a receiver crash, and 2.0 to 2.6% after a

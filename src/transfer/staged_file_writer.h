@@ -30,6 +30,7 @@ class StagedFileWriter {
                                                                 FileKind kind, uint64_t data_bytes,
                                                                 std::string encoded_directory);
   // Keeps the longest prefix of valid chunks. Fails with kCorruption if the trailer is damaged.
+  // It writes the kept bytes again: if an earlier sync failed, no later one covers them.
   static Task<Result<std::unique_ptr<StagedFileWriter>>> Resume(WritePipeline& pipeline,
                                                                 FileRef file, uint64_t checksum);
 
@@ -54,6 +55,8 @@ class StagedFileWriter {
   // `bytes` are verified, and start at offset size_.
   void CollectIndexes(std::string_view bytes);
   Task<Status> VerifyWrittenChunks();
+  // Both offsets are multiples of kBlockSize. Returns when the writes have completed.
+  Task<Status> RewriteBlocks(uint64_t begin, uint64_t end);
   Task<Status> SubmitBuffer();
   Task<Status> SubmitWrite(uint64_t offset, Buffer bytes);
   Task<> RunWrite(uint64_t offset, Buffer bytes, Semaphore::Permit permit);

@@ -49,6 +49,25 @@ Status CheckDeletion(const SimulatedNode& node, const std::string& path) {
   return {};
 }
 
+Status CheckFilesAreDurable(const SimulatedNode& node, const std::string& directory) {
+  const std::shared_ptr<Inode> inode = node.disk().FindInode(directory);
+  if (!inode || node.HasFlippedBit(directory)) return {};
+  const CopyFiles files = ReadCopyFiles(inode->entries());
+  for (const auto& [name, file] : inode->entries()) {
+    const std::optional<FileId> id = ParseDataFileName(name);
+    if (!id || name.ends_with(".log") ||
+        !(files.manifest_files.contains(*id) || files.imported_files.contains(*id))) {
+      continue;
+    }
+    if (!inode->durable_entries().contains(name) ||
+        !file->content().SharesAllBlocks(file->durable_content())) {
+      return MakeError(ErrorCode::kConflict, "a table names {}/{}, which is not durable", directory,
+                       name);
+    }
+  }
+  return {};
+}
+
 Status CheckLeaseCap(const SimulatedNode& node) {
   const std::string& root = node.options().data_directory;
   const std::shared_ptr<Inode> root_inode = node.disk().FindInode(root);
@@ -95,6 +114,12 @@ void EnforceRetention(SimulatedCluster& cluster) {
       // A segment is recycled by renaming it.
       const Status status = CheckDeletion(node, path);
       PINKV_CHECK(status, "P4: a file is deleted although {}", status.error());
+      if (new_path.ends_with("/manifest") || new_path.ends_with("/imports")) {
+        cluster.simulation().clock().ScheduleAfter(0s, [&node, path] {
+          const Status file_status = CheckFilesAreDurable(node, path.substr(0, path.rfind('/')));
+          PINKV_CHECK(file_status, "P1: {}", file_status.error());
+        });
+      }
       if (!new_path.ends_with("/manifest") && !new_path.ends_with("/leases")) return;
       if (node.disk().GetUsedBytes() <= node.options().lease_cap_bytes) return;
       cluster.simulation().clock().ScheduleAfter(0s, [&node] {

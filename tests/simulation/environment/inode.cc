@@ -73,6 +73,12 @@ void FileContent::FlipBit(uint64_t offset, int bit_index) {
   size_ = size;
 }
 
+bool FileContent::SharesAllBlocks(const FileContent& other) const {
+  const auto [rest, other_rest] = std::ranges::mismatch(blocks_, other.blocks_);
+  return size_ == other.size_ && std::all_of(rest, blocks_.end(), std::logical_not()) &&
+         std::all_of(other_rest, other.blocks_.end(), std::logical_not());
+}
+
 std::shared_ptr<Inode> FindEntry(const Inode::Entries& entries, std::string_view name) {
   const auto entry = entries.find(name);
   return entry == entries.end() ? nullptr : entry->second;

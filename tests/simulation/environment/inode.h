@@ -35,6 +35,8 @@ class FileContent {
   void Resize(uint64_t size);
   // Does nothing if `offset` is past the end.
   void FlipBit(uint64_t offset, int bit_index);
+  // True if the sizes are equal and the same write produced each block.
+  bool SharesAllBlocks(const FileContent& other) const;
 
  private:
   std::vector<Block> blocks_;

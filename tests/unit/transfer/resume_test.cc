@@ -121,6 +121,23 @@ TEST_F(ResumeTest, DownloadsDamagedChunkOfPartialFileAgain) {
   EXPECT_EQ(receiver_.progress.bytes_received, 2 * kFileBytes - kShape.section_bytes);
 }
 
+TEST_F(ResumeTest, PartialFileBecomesDurableAlthoughAnEarlierSyncFailed) {
+  InterruptDownload();
+  // The file reads back intact, but the failed sync has dropped its blocks' writes for good.
+  SimulatedDisk& disk = receiver_.machine.disk();
+  const std::string bytes = disk.ReadFile(GetStagedPath(3)).value();
+  Inode& file = *disk.FindInode(GetStagedPath(3));
+  file.Write(0, std::string(bytes.size(), '\0'), /*is_durable=*/true);
+  file.Write(0, bytes, /*is_durable=*/false);
+  file.FailSync(simulation_.random());
+
+  const StoredCheckpoint stored = DescribeCheckpoint(Unwrap(receiver_.Download(request_)));
+  receiver_.Restart(/*loses_power=*/true);
+  EXPECT_EQ(
+      receiver_.ComputeDigest(receiver_.RunTask(OpenCheckpoint(receiver_.copy().files(), stored))),
+      ComputeSourceDigest());
+}
+
 TEST_F(ResumeTest, DownloadsFilesWithDamagedDirectoryAgain) {
   InterruptDownload();
   for (const size_t index : {0, 3}) {
