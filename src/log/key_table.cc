@@ -1,6 +1,7 @@
 #include "log/key_table.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace pinkv {
 namespace {
@@ -237,12 +238,16 @@ bool KeyTable::HasCollection(CollectionId collection) const {
 }
 
 void KeyTable::AccountMemory() {
-  const auto measure_map = [](const auto& map) {
-    return sizeof(map) + map.capacity() * (sizeof(*map.begin()) + 1);
+  // An estimate: after erasures, capacity() depends on the map's address and is not deterministic.
+  const auto measure_map = [&](const auto& map) {
+    const size_t capacity =
+        map.capacity() == 0 ? 0 : std::bit_ceil(side_maps_->peak_size * 8 / 7 + 1) - 1;
+    return sizeof(map) + capacity * (sizeof(*map.begin()) + 1);
   };
   const uint64_t partition_count = ((partitions_ ? 1UZ : 0) + (children_ ? 2 : 0)) << depth_;
   uint64_t size = sizeof(*this) + partition_count * sizeof(Partition);
   if (side_maps_) {
+    side_maps_->peak_size = std::max(side_maps_->peak_size, side_maps_->infos.size());
     size += measure_map(side_maps_->infos) + measure_map(side_maps_->reference_counts);
   }
   pool_.AccountResize(std::exchange(accounted_bytes_, size), size);

@@ -91,6 +91,7 @@ class alignas(kCacheLineBytes) KeyTable {
   struct SideMaps {
     absl::flat_hash_map<KeyDigest, KeyInfo> infos;
     absl::flat_hash_map<CollectionId, uint32_t> reference_counts;
+    size_t peak_size = 0;  // Of `infos`.
     uint64_t anchor_count = 0;
   };
 

@@ -21,5 +21,6 @@ set_tests_properties(Simulator.FixedSeeds PROPERTIES PROCESSORS 4 TIMEOUT 1800)
 
 # The two runs have different address space layouts, and group the seeds into different workers.
 add_test(NAME Simulator.IsDeterministic
-    COMMAND sh -exc [[first=$("$0" --seeds 1-12) second=$("$0" --seeds 1-12 --jobs 6)
+    COMMAND sh -exc [[first=$("$0" --seeds 1-12,465,467)
+                      second=$("$0" --seeds 1-12,465,467 --jobs 6)
                       test "$first" = "$second"]] $<TARGET_FILE:pinkv-simulator>)

@@ -73,6 +73,7 @@ void KeyWorkload::SpawnClients(TaskScope& scope) {
 
 Task<> KeyWorkload::ReadAllKeys() {
   SimulatedClient client(traffic_, /*uses_replicas=*/true);
+  client.set_timeout(30s);
   for (const auto& [text, keys] : keys_by_tag_) {
     co_await RepeatRead(client, traffic_.cluster().client_machine(), *keys.front()->tag, [&] {
       std::vector<ClientRequest> requests;

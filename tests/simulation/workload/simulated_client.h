@@ -37,6 +37,8 @@ class SimulatedClient {
   Task<bool> Exchange(std::vector<ClientRequest> requests);
   // Of the selected connection.
   const Endpoint& endpoint() const { return endpoint_; }
+  // For a whole pipeline. The default is random, and may be too short for many cold reads.
+  void set_timeout(Duration timeout) { timeout_ = timeout; }
   void Disconnect() { connections_.erase(endpoint_); }
 
  private:
