@@ -1,8 +1,10 @@
 // The scheduler simulates a server that divides the controller's rate continuously between the
 // classes with a backlog. A step starts when the earlier steps of its class have been served.
-// Waiters compute their own start time, so threads never wake each other, and cancellation needs
-// no bookkeeping: a cancelled step only leaves its share unused.
+// Waiters compute their own start time, so threads never wake each other. A cancelled step counts
+// as served, so that the steps which failed transfers had queued do not delay their retries.
 #include "io/background_scheduler.h"
+
+#include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
 
@@ -40,10 +42,17 @@ BackgroundScheduler::BackgroundScheduler(uint64_t max_transfer_bytes_per_second,
 Task<> BackgroundScheduler::Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count) {
   const auto class_index = static_cast<size_t>(work_class);
   const double position = EnqueueStep(runtime.Now(), class_index, byte_count);
+  absl::Cleanup cancel_step = [&] {
+    const std::lock_guard lock(mutex_);
+    served_bytes_[class_index] =
+        std::min(requested_bytes_[class_index],
+                 served_bytes_[class_index] + static_cast<double>(byte_count));
+  };
   co_await runtime.Yield();
   while (const auto delay = ComputeDelay(runtime.Now(), class_index, position)) {
     co_await runtime.Sleep(*delay);
   }
+  std::move(cancel_step).Cancel();
 }
 
 Duration BackgroundScheduler::ChargeCatchUp(Runtime& runtime, uint64_t byte_count) {

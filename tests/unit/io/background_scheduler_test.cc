@@ -211,5 +211,19 @@ TEST_F(BackgroundSchedulerTest, CeilingLimitsOnlyTransfers) {
   EXPECT_GT(rates[WorkClass::kCompaction], 180);
 }
 
+TEST_F(BackgroundSchedulerTest, CancelledStepsDoNotDelayLaterOnes) {
+  BackgroundScheduler limited(kMiB);
+  {
+    TaskScope steps(machine);
+    for (int index = 0; index < 100; ++index)
+      steps.Spawn(limited.Acquire(machine, WorkClass::kRebalance, kMiB));
+    simulation.RunFor(10ms);
+  }
+  const MonotonicTime start = machine.Now();
+  simulation.RunTask(machine, limited.Acquire(machine, WorkClass::kRebalance, kMiB));
+  // Only the first step had started.
+  EXPECT_NEAR(ToFractionalSeconds(machine.Now() - start), 1, 0.1);
+}
+
 }  // namespace
 }  // namespace pinkv
