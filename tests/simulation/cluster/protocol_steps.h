@@ -60,11 +60,14 @@ inline constexpr auto kRareSteps = std::to_array<std::string_view>({
     "replication.truncate_tail",
 });
 
-// Of storage, retention and the supervision of copies.
+// Of storage, retention and the supervision of copies, and steps that the fixed seeds may miss.
 inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
     "collector.file_deleted",
     "collector.segment_recycled",
+    "handover.postponed",
+    "handover.refused",
     "key_index.compacted",
+    "key_index.compacted_in_parallel",
     "key_index.segment_flushed",
     "lease.pinned",
     "lease.publication_charged",
@@ -73,6 +76,7 @@ inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
     "lease.table_written",
     "log.segment_activated",
     "log.truncating",
+    "migration.tail_truncated",
     "node.copy_damaged",
     "node.copy_removed",
     "node.copy_reopened",
@@ -84,6 +88,7 @@ inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
     "store.apply_waits_for_transaction",
     "store.checkpoint_begun",
     "store.checkpoint_flushed",
+    "store.collection_spilled",
     "store.manifest_published",
     "store.string_paged",
     "store.writing_manifest",

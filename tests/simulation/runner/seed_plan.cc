@@ -58,6 +58,12 @@ void AddBulkKeys(SeededRandom& random, CheckedClusterOptions& options) {
   NodeOptions& node = options.cluster.node;
   node.memory_bytes = random.DrawOneOf({4 * kMiB, 4 * kMiB, node.memory_bytes});
   node.max_transfer_bytes_per_second *= 20;
+  if (random.DrawBool(0.85)) return;
+  // Compaction uses several workers only if it lags on a shard of at least 64 segments.
+  options.keys.kinds = {KeyKind::kString};
+  options.keys.keys_per_bulk_hash_tag *= 2;
+  options.keys.bulk_load_count = 3;
+  node.segment_size_bytes = 16 * kKiB;
 }
 
 OperatorOptions DrawOperatorOptions(SeededRandom& random) {

@@ -170,12 +170,13 @@ Task<> KeyWorkload::RunWatchedTransaction(SimulatedClient& client, WorkloadKey& 
 
 Task<> KeyWorkload::RunBulkClient() {
   SimulatedClient client(traffic_, /*uses_replicas=*/true);
+  const size_t load_pipeline_count = options_.bulk_load_count * bulk_tags_.size();
   bool is_executed = true;
   for (size_t index = 0;
-       co_await traffic_.WaitForNextPipeline(is_executed && index < bulk_tags_.size());
+       co_await traffic_.WaitForNextPipeline(is_executed && index < load_pipeline_count);
        index += is_executed) {
     const HashTag& tag = bulk_tags_[index % bulk_tags_.size()];
-    const bool is_write = index < bulk_tags_.size() || random_.DrawBool(0.6);
+    const bool is_write = index < load_pipeline_count || random_.DrawBool(0.6);
     is_executed = co_await client.Connect(tag, !is_write);
     if (!is_executed) continue;
     const UnixMillis now = traffic_.cluster().client_machine().GetUnixTime();

@@ -19,6 +19,7 @@ struct KeyWorkloadOptions {
   // Further slots, through which one more client cycles. Their data can exceed the caches.
   size_t bulk_hash_tag_count = 0;
   size_t keys_per_bulk_hash_tag = 0;
+  size_t bulk_load_count = 1;  // How often that client first writes every key without pause.
   std::vector<KeyKind> kinds = {KeyKind::kString,    KeyKind::kCounter, KeyKind::kHash,
                                 KeyKind::kSortedSet, KeyKind::kSet,     KeyKind::kTokenArray};
   uint16_t max_value_bytes = 2000;
@@ -61,7 +62,6 @@ class KeyWorkload {
   Task<> RunClient(bool uses_replicas);
   // WATCH and a read; later MULTI, the same read, a write and EXEC.
   Task<> RunWatchedTransaction(SimulatedClient& client, WorkloadKey& key);
-  // Writes every bulk key without pause, and then reads and writes them at the usual pace.
   Task<> RunBulkClient();
   Task<> RunFlushClient();
   ClientRequest MakeFlushRequest(const Endpoint& endpoint);
