@@ -37,7 +37,7 @@ function is above 4%.
 
 ## What it found
 
-See bugs-found.md. No seed lost an acknowledged write, gave a wrong answer or had two owners. The
+See bugs-found.md. No seed lost an acknowledged write or had two owners; two had wrong answers about expiry. The
 convergence and leak checks found most bugs: each was an error path that never ended.
 
 Three checks were wrong at first:
@@ -65,11 +65,44 @@ only. After a failover there, the successor has truncated the log, and the copy 
 ## The first 100,000 seeds
 
 Seeds 1 to 100,000 at commit c45f95e took ten minutes on 26 shared cores. 99,995 passed. Earlier, interrupted runs had found the bugs of
-seeds 7605, 6357, 21897 and 34895 ([bugs-found.md](bugs-found.md)). Seeds 60091 and 66004 were fixed afterwards. Three are open, and join
-`seeds.txt` with their fixes:
+seeds 7605, 6357, 21897 and 34895 ([bugs-found.md](bugs-found.md)). That page also has the five that failed: 60091, 66004,
+76952 (a key outlived its expiry), 83302 (leases exceeded their cap) and 86393 (`verify` met a full sync).
 
-| Seed | Failure | What is known |
+## Operations, backups and more commands
+
+Those seeds used three operations and four key types. Drains, resharding, repair, scrubbing, backups, `FLUSHALL`, `WATCH` and scripts
+had only met faults in a few real-process tests.
+
+| Subject | Rejected (reasoned) | Chosen |
 | --- | --- | --- |
-| 76952 | HLEN saw a hash at least 236 ms after its expiry | Disks were stalled. `LogWriter::AdvanceTime` lets a suspended transaction hold back the time of the whole shard, which is the likely cause. |
-| 83302 | Leases kept 548,864 bytes under a cap of 524,288 | Fixed: leased files whose slots had all migrated were not charged. |
-| 86393 | `verify` found a copy that was not seeded, when it was not allowed to fail | The other two digests agree. Not diagnosed. |
+| A backup's content | Parsing its files would duplicate the formats. As one long read of every key, it would exceed the 64 commands of a history segment. | Each history records the states that the key may have during the backup. A second cluster restores it and is read like the first. |
+| An operation's effect | The final state proves nothing, because a later operation may undo it | Replay etcd's history: the goal must hold at some revision before the success |
+| `FLUSHALL` | A write of unknown outcome on every key could never fail | A deletion for the shard's keys and a rejected command for all others. It is unknown only if slots moved meanwhile. |
+| `APPEND`, `SETRANGE` | Whole strings in every state of the search | A string is an array of tokens of one size. Writes that overlap partly are left to unit tests. |
+
+Each new check was tried against a temporary mutation, on seeds 1 to 550:
+
+| Mutation | Failing seeds |
+| --- | --- |
+| A backup accepts an old checkpoint | 67 |
+| A backup trusts the routing map | 1 |
+| `EXEC` ignores `WATCH` | 136 |
+| A migration ignores `FLUSHALL` on its source | 22 |
+| `FLUSHALL` on the target deletes incoming slots | 1 |
+| A drain succeeds before the copies have moved | 63 |
+| A shard is removed before its handoffs are confirmed | 3 |
+| The scrubber takes one read error for damage | 12 |
+| A migration ignores a restore on its source | **0**. `RestoredSlotIsNotReplacedByTheEarlierCopy` was added, and fails at 4 of 13 steps. |
+
+The most serious find came from the simplest rule, that a copy is discarded only after a bit flip. The cluster had repaired
+files that a failed sync left undurable, so convergence never noticed. That rule needs a sync error and then a power loss, and fired in 2
+of about 23,000 seeds. Comparing each named file with its durable content found the same bug in 1 of 1,500.
+
+Nearly all reads used to hit a cache. In 12% of the seeds, a further client now fills up to 300 slots, mostly on nodes with 4 MiB.
+That raised retried transactions from 16 to 151 in 1,500 seeds, and exposed a nondeterminism. A seed now costs about 0.2 CPU seconds.
+
+Three failures were the harness's own, and no check changed for them:
+
+- An operator's request was still sampling the load when the last checks began. They now wait for its reply.
+- The `FLUSHALL` client slept longer than a removed copy keeps its port, and then asked only that copy for the slots. It now starts from a seed port.
+- The last read-back sent 160 cold reads in one pipeline under a timeout of 300 ms. That reader now has 30 s; the limit of two minutes for all keys stays.
