@@ -219,7 +219,9 @@ size_t Applier::ApplyRecords() {
       if (decoded.collection == CollectionId{}) {
         ++current.key_record_count;
         core_.keys->PrefetchSlot(decoded.slot);
-        lookups_.push_back({decoded.digest, decoded.slot});
+        // A put overwrites the cached value in place.
+        lookups_.push_back(
+            {decoded.digest, decoded.slot, std::holds_alternative<PutRecord>(decoded.record)});
       }
       count += 1 + decoded.size / kBytesPerRecordCost;
     }
