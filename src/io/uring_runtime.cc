@@ -31,7 +31,7 @@ class EventLoop final : public UringRuntime {
       : send_thread_count_(send_thread_count),
         ring_(std::move(ring)),
         mailbox_(*ring_, std::move(event)),
-        sockets_(*this, *ring_, send_thread_count > 0),
+        sockets_(*this, *ring_, send_thread_count),
         file_system_(*this, *ring_),
         network_(*this, *ring_, sockets_),
         wakeups_(wakeup_interval) {}

@@ -16,6 +16,8 @@ constexpr size_t kMaxUnpublishedBytes = 512 * kKiB;
 // Waking a send thread costs about as much as one small send.
 constexpr size_t kMinOffloadedSocketCount = 4;
 constexpr size_t kMinOffloadedBytes = 32 * kKiB;
+// Beyond this backlog the loop sends too.
+constexpr size_t kMaxBacklogPerSendThread = 128;
 
 class UringConnection {
  public:
@@ -69,7 +71,11 @@ class UringConnection {
       message_ = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
       io_uring_prep_sendmsg(entry, descriptor_.get(), &message_, MSG_NOSIGNAL);
     }
-    if (group_.has_send_threads_ && (is_burst || output_.size() >= kMinOffloadedBytes)) {
+    is_send_offloaded_ =
+        (is_burst || output_.size() >= kMinOffloadedBytes) &&
+        group_.offloaded_send_count_ < group_.send_thread_count_ * kMaxBacklogPerSendThread;
+    if (is_send_offloaded_) {
+      ++group_.offloaded_send_count_;
       entry->flags |= IOSQE_ASYNC;
     }
   }
@@ -103,6 +109,7 @@ class UringConnection {
 
   void HandleSend(const io_uring_cqe& completion) {
     is_sending_ = false;
+    if (is_send_offloaded_) --group_.offloaded_send_count_;
     if (is_closed_) return MarkChanged();
     if (completion.res >= 0) {
       output_.Consume(completion.res);
@@ -136,6 +143,7 @@ class UringConnection {
   bool is_closed_ = false;
   bool is_receiving_ = false;
   bool is_sending_ = false;
+  bool is_send_offloaded_ = false;
   bool is_input_finished_ = false;
   Handler<&UringConnection::HandleReceive> receive_handler_{*this};
   Handler<&UringConnection::HandleSend> send_handler_{*this};

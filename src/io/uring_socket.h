@@ -14,9 +14,9 @@ class UringConnection;
 // The sockets of one event loop. They prepare their operations together, at the end of a turn.
 class UringSocketGroup {
  public:
-  // With `has_send_threads`, kernel threads execute the sends of a busy turn.
-  UringSocketGroup(Executor& executor, IoRing& ring, bool has_send_threads)
-      : executor_(executor), ring_(ring), has_send_threads_(has_send_threads) {}
+  // `send_thread_count` kernel threads execute bursts of sends, unless they have a backlog.
+  UringSocketGroup(Executor& executor, IoRing& ring, size_t send_thread_count)
+      : executor_(executor), ring_(ring), send_thread_count_(send_thread_count) {}
 
   std::unique_ptr<Socket> MakeSocket(FileDescriptor descriptor, Endpoint peer);
   size_t socket_count() const { return socket_count_; }
@@ -31,7 +31,8 @@ class UringSocketGroup {
 
   Executor& executor_;
   IoRing& ring_;
-  const bool has_send_threads_;
+  const size_t send_thread_count_;
+  size_t offloaded_send_count_ = 0;
   std::vector<UringConnection*> changed_;
   size_t socket_count_ = 0;
 };
