@@ -54,6 +54,28 @@ def test_replies_match_valkey(cluster, valkey_address, seed, protocol, name_coun
     assert encodings >= (RANGE_INDEX_ENCODINGS if name_count > 128 else {"listpack"})
 
 
+def test_commands_on_paged_strings_match_valkey(cluster, valkey_address):
+    generator = CommandGenerator(5, 8)
+    offsets = random.Random(5)
+    with (
+        closing(WireConnection(cluster.get_seeds()[0], 3)) as pinkv,
+        closing(WireConnection(valkey_address, 3)) as valkey,
+    ):
+        comparison = ReplyComparison(pinkv, valkey)
+        requests = [generator.generate_request() for _ in range(REQUESTS_PER_PHASE)]
+        for request in [*requests, ["pexpireat", ALL_KEYS[0], "1"]]:
+            keys = [key for key in ALL_KEYS if key in request]
+            # Each key that is absent or a string becomes a paged string.
+            for key in keys:
+                comparison.check_request(["setrange", key, str(offsets.randint(4096, 5000)), "x"])
+            # Two such strings exceed the documented size limit of LCS.
+            if request[0].lower() == "lcs" and keys:
+                comparison.check_request(["set", keys[0], "axb"])
+            comparison.check_request(request)
+            for key in keys:
+                comparison.check_content(key)
+
+
 @pytest.mark.parametrize("protocol", [2, 3])
 def test_scripts_and_server_commands_match_valkey(start_cluster, valkey_address, protocol):
     generator = random.Random(protocol)

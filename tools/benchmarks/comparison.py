@@ -31,6 +31,7 @@ DATASETS = {
         {
             "set": UNPIPELINED,
             "set-pipelined": PIPELINED,
+            "set-depth-64": "--connections=64 --pipeline=64",
             "get": f"--workload=get {UNPIPELINED}",
             "get-pipelined": f"--workload=get {PIPELINED}",
             "hot-shard": "--rate=83000",
