@@ -35,14 +35,26 @@ lease can pin, so only a publication can leave a byte to leases alone.
   another filled the cap, and a test once found 36 KiB too much. Now a copy states its demand, the budget
   grants what is left of half the cap, and a refused charge waits until the spares are deleted.
 - **Admission** projects one checkpoint's obsolete bytes. Projecting the whole lease would allow one
-  150 GB sync at a time under a 10 GiB cap. The estimate is low; a revocation corrects it.
+  150 GB sync at a time under a 10 GiB cap. The estimate is low; a revocation corrects it for that
+  holder, and doubles it for the copy's other requests.
 
 ## Measured (simulated)
 
 `ConcurrentSyncTest`: ten syncs of 12 MiB from a source limited to 1 MiB/s, a 3 MiB cap, three of 48
-files replaced every 2 s, receivers paused in turn, and an eleventh that never resumes. In three
-seeds all ten finish, with 6 revocations each, and 111%, 106% and 106% of the data is sent. The test
-fails in all three seeds if admission is disabled, and likewise if the cap check is.
+files replaced every 2 s, receivers paused in turn, and an eleventh that never resumes. The test
+fails if admission is disabled, and likewise if the cap check is.
+
+Its three seeds sent 106 to 111% of the data, which was luck: an unrelated change of the random
+sequence made one send 125%. So we ran 24 seeds.
+
+| Projection of a new request | Data sent: median | Maximum |
+| --- | --- | --- |
+| One checkpoint's obsolete files | 114% | 125%, and 127% with one connection per download |
+| Always twice that | 103% | 115% |
+| Always three times | 102% | 109% |
+| **Twice that for 10 minutes after a revocation** | 107% | 119% |
+
+The fixed factors would also queue syncs on nodes whose cap is never reached.
 
 ## Bugs
 
