@@ -11,6 +11,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "transfer/staged_file_writer.h"
+#include "transfer/striped_connection.h"
 #include "transfer/throughput_meter.h"
 
 namespace pinkv::transfer {
@@ -28,6 +29,8 @@ constexpr uint64_t kSpareSegmentCount = 2;
 constexpr uint64_t kNodeWindowBytes = kMiB;
 constexpr Duration kWindowDuration = 8ms;
 constexpr uint64_t kMinWindowBytes = 2 * kChunkBytes;
+// A smaller download uses one connection.
+constexpr uint64_t kMinStripedSegments = 4;
 
 // Finds staged files by content. Each is handed out once, because a checkpoint may contain two
 // files with equal content.
@@ -82,11 +85,11 @@ class Download {
   ~Download() { budget_.ReleaseStagingBytes(reserved_bytes_); }
 
   Task<Result<DownloadOutcome>> Run(PeerNetwork& peers, PeerAddress source) {
-    CO_ASSIGN_OR_RETURN(connection_,
-                        co_await WithTimeout(runtime_, kSilenceTimeout,
-                                             peers.Connect(source, PeerService::kTransfer)));
-    source_name_ = source.endpoint.ToString();
-    connection_->Send(request_);
+    peers_ = &peers;
+    source_ = std::move(source);
+    source_name_ = source_.endpoint.ToString();
+    CO_RETURN_IF_ERROR(co_await OpenStripe());
+    connection_.first().Send(request_);
     co_return co_await Race(runtime_, DownloadOffer(), MonitorConnection());
   }
 
@@ -96,15 +99,48 @@ class Download {
     std::unique_ptr<StagedFileWriter> writer;
   };
 
+  Task<Status> OpenStripe() {
+    CO_ASSIGN_OR_RETURN(auto stripe,
+                        co_await WithTimeout(runtime_, kSilenceTimeout,
+                                             peers_->Connect(source_, PeerService::kTransfer)));
+    connection_.AddStripe(std::move(stripe));
+    co_return {};
+  }
+
+  // A source of version 0.1 sends no token.
+  Task<Status> JoinStripes() {
+    const uint64_t missing_bytes = progress_.bytes_total - progress_.bytes_done;
+    if (token_.empty() || missing_bytes < kMinStripedSegments * context_.segment_size_bytes) {
+      co_return {};
+    }
+    const size_t stripe_count =
+        StripedConnection::kMaxStripeCount / context_.scheduler.download_count();
+    while (connection_.stripes().size() < stripe_count) {
+      CO_RETURN_IF_ERROR(co_await OpenStripe());
+      PeerConnection& stripe = *connection_.stripes().back();
+      stripe.Send(OpenRequest{JoinRequest{token_}});
+      CO_RETURN_IF_ERROR(
+          co_await WithTimeout(runtime_, kSilenceTimeout, stripe.Receive<SourceMessage>()));
+      runtime_.ReachProbe("transfer.stripe_joined");
+    }
+    co_return {};
+  }
+
+  uint64_t CountReceivedBytes() const {
+    uint64_t byte_count = 0;
+    for (const auto& stripe : connection_.stripes()) byte_count += stripe->received_bytes();
+    return byte_count;
+  }
+
   // Reports local progress to the source. Returns only an error.
   Task<Result<DownloadOutcome>> MonitorConnection() {
     // Counting intervals keeps a pause of this process from being taken for the source's silence.
     for (Duration silence = 0s; silence < kSilenceTimeout;) {
-      const uint64_t received_bytes = connection_->received_bytes();
+      const uint64_t received_bytes = CountReceivedBytes();
       const uint64_t completed_io_count = pipeline_.completed_io_count;
       co_await runtime_.Sleep(kHeartbeatInterval);
       if (pipeline_.completed_io_count != completed_io_count) Send(ProgressReport{});
-      const bool is_silent = is_receiving_ && connection_->received_bytes() == received_bytes;
+      const bool is_silent = is_receiving_ && CountReceivedBytes() == received_bytes;
       silence = is_silent ? silence + kHeartbeatInterval : 0s;
     }
     co_return MakeError(ErrorCode::kTimeout, "{} sent nothing for {} s", source_name_,
@@ -113,6 +149,7 @@ class Download {
 
   Task<Result<DownloadOutcome>> DownloadOffer() {
     CO_ASSIGN_OR_RETURN(offer_, co_await Receive<Offer>());
+    token_ = connection_.previous().payload();
     CO_RETURN_IF_ERROR(co_await ReuseStagedFiles());
     if (std::ranges::any_of(offer_.files, &OfferedFile::is_released)) {
       runtime_.ReachProbe("transfer.released_file_lost");
@@ -213,14 +250,16 @@ class Download {
 
   void UpdateReceiveWindow(uint64_t received_bytes) {
     throughput_.RecordBytes(runtime_.Now(), received_bytes);
-    connection_->LimitReceiveWindow(
-        std::max({kMinWindowBytes, kNodeWindowBytes / context_.scheduler.download_count(),
-                  throughput_.EstimateBytesIn(kWindowDuration)}));
+    const uint64_t window_bytes = std::max(kNodeWindowBytes / context_.scheduler.download_count(),
+                                           throughput_.EstimateBytesIn(kWindowDuration));
+    connection_.previous().LimitReceiveWindow(
+        std::max(kMinWindowBytes, window_bytes / connection_.stripes().size()));
   }
 
   Task<Status> ReceiveFiles() {
     ++context_.scheduler.download_count();
     const absl::Cleanup end_download = [this] { --context_.scheduler.download_count(); };
+    CO_RETURN_IF_ERROR(co_await JoinStripes());
     pipeline_.sync_interval_bytes =
         std::max(kBackgroundStepBytes, progress_.bytes_total / kSyncsPerDownload);
     for (size_t index = 0; index < offer_.files.size(); ++index) {
@@ -237,7 +276,7 @@ class Download {
       CO_ASSIGN_OR_RETURN(PartialFile file, co_await BeginFile(index));
       while (file.writer->verified_bytes() < file.writer->data_bytes()) {
         CO_RETURN_IF_ERROR(co_await Receive<FileData>());
-        const std::string_view payload = connection_->payload();
+        const std::string_view payload = connection_.previous().payload();
         progress_.bytes_received += payload.size();
         UpdateReceiveWindow(payload.size());
         CO_RETURN_IF_ERROR(co_await file.writer->AppendChunks(payload));
@@ -303,16 +342,17 @@ class Download {
     return WithTimeout(runtime_, kHeartbeatInterval, Receive<FinishReply>());
   }
 
-  void Send(const ReceiverMessage& message) { connection_->Send(message); }
+  void Send(const ReceiverMessage& message) { connection_.first().Send(message); }
 
   // Skips heartbeats.
   template <typename Message>
   Task<Result<Message>> Receive() {
     while (true) {
       is_receiving_ = true;
-      CO_ASSIGN_OR_RETURN(auto message, co_await connection_->Receive<SourceMessage>());
+      CO_ASSIGN_OR_RETURN(auto message, co_await connection_.next().Receive<SourceMessage>());
       is_receiving_ = false;
       const auto* heartbeat = std::get_if<Heartbeat>(&message);
+      if (heartbeat == nullptr) connection_.CountMessage();
       progress_.queue_reason = heartbeat != nullptr ? heartbeat->queue_reason : "";
       progress_.is_queued = !progress_.queue_reason.empty();
       if (auto* expected = std::get_if<Message>(&message)) co_return std::move(*expected);
@@ -332,7 +372,10 @@ class Download {
   DownloadState& state_;
   TransferProgress& progress_;
 
-  std::unique_ptr<PeerConnection> connection_;
+  PeerNetwork* peers_ = nullptr;
+  PeerAddress source_;
+  StripedConnection connection_;
+  std::string token_;
   std::string source_name_;
   bool is_receiving_ = false;
   ThroughputMeter throughput_;

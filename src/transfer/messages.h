@@ -22,9 +22,14 @@ struct ImportRequest {
   bool accepts_relay = false;
 };
 
+// Adds a stripe to the upload whose offer had `token` as its payload. A Heartbeat confirms it.
+struct JoinRequest {
+  std::string token;
+};
+
 // The first message of a connection.
 struct OpenRequest {
-  std::variant<CheckpointRequest, ImportRequest> subject;
+  std::variant<CheckpointRequest, ImportRequest, JoinRequest> subject;
   WorkClass work_class = WorkClass::kRebalance;
 };
 

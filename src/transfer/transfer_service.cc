@@ -30,9 +30,7 @@ TransferService::TransferService(std::unique_ptr<TransferStore> store, PeerNetwo
       peers_(peers),
       incarnation_(runtime_.GetRandom()),
       scope_(runtime_) {
-  scope_.Spawn(peers.Serve(PeerService::kTransfer, [this](auto connection) {
-    return transfer::ServeUpload(*store_, downloads_, std::move(connection));
-  }));
+  scope_.Spawn(transfer::ServeUploads(*store_, downloads_, peers));
   scope_.Spawn(DiscardAbandonedDownloads());
 }
 

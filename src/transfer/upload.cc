@@ -1,5 +1,7 @@
 #include "transfer/upload.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <deque>
 #include <utility>
 
@@ -7,6 +9,7 @@
 #include "io/combinators.h"
 #include "transfer/chunks.h"
 #include "transfer/file_source.h"
+#include "transfer/striped_connection.h"
 #include "transfer/throughput_meter.h"
 
 namespace pinkv::transfer {
@@ -21,16 +24,17 @@ constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
 
 class Upload {
  public:
-  Upload(TransferStore& store, const RunningDownloads& downloads, PeerConnection& connection)
+  Upload(TransferStore& store, const RunningDownloads& downloads, StripedConnection& connection,
+         OpenRequest request, std::string token)
       : store_(store),
         runtime_(store.context().runtime),
         downloads_(downloads),
         connection_(connection),
+        request_(std::move(request)),
+        token_(std::move(token)),
         changed_(runtime_) {}
 
   Task<Status> Run() {
-    CO_ASSIGN_OR_RETURN(request_, co_await WithTimeout(runtime_, kSilenceTimeout,
-                                                       connection_.Receive<OpenRequest>()));
     if (request_.work_class != WorkClass::kRepair && request_.work_class != WorkClass::kRebalance) {
       co_return MakeError(ErrorCode::kInvalidArgument, "work_class {} is not one of a transfer",
                           std::to_underlying(request_.work_class));
@@ -64,20 +68,27 @@ class Upload {
   }
 
   void SendHeartbeat() {
-    if (connection_.queued_output_bytes() > 0) return;
-    connection_.Send(SourceMessage(Heartbeat{queue_reason_}));
+    for (const auto& stripe : connection_.stripes()) {
+      if (stripe->queued_output_bytes() == 0) stripe->Send(SourceMessage(Heartbeat{queue_reason_}));
+    }
+  }
+
+  void Send(const SourceMessage& message, Buffer payload = {}) {
+    connection_.next().Send(message, std::move(payload));
+    connection_.CountMessage();
   }
 
   Task<Status> ReceiveMessages() {
     while (true) {
-      CO_ASSIGN_OR_RETURN(const auto message, co_await connection_.Receive<ReceiverMessage>());
+      CO_ASSIGN_OR_RETURN(const auto message,
+                          co_await connection_.first().Receive<ReceiverMessage>());
       if (!source_) co_return MakeError(ErrorCode::kInvalidArgument, "message before the offer");
       if (const auto* request = std::get_if<FileRequest>(&message)) {
         CO_RETURN_IF_ERROR(QueueRequest(*request));
       } else if (const auto* confirmation = std::get_if<FileConfirmation>(&message)) {
         CO_RETURN_IF_ERROR(source_->ReleaseFile(confirmation->file_index));
       } else if (const auto* finish = std::get_if<FinishRequest>(&message)) {
-        connection_.Send(SourceMessage(source_->Finish(finish->is_abandoned)));
+        Send(source_->Finish(finish->is_abandoned));
         co_return {};
       } else {
         CO_RETURN_IF_ERROR(source_->RecordProgress());
@@ -113,7 +124,7 @@ class Upload {
     queue_reason_.clear();
     Offer offer = source_->BuildOffer();
     file_count_ = offer.files.size();
-    connection_.Send(SourceMessage(std::move(offer)));
+    Send(std::move(offer), Buffer::CopyPadded(token_).Slice(0, token_.size()));
     runtime_.ReachProbe("transfer.offered");
     const Status status = co_await Race(runtime_, source_->WaitUntilInvalid(),
                                         Race(runtime_, ReadFiles(), SendFrames()));
@@ -205,10 +216,11 @@ class Upload {
       sent_bytes_ += payload.size();
       pending_bytes_ -= payload.size();
       throughput_.RecordBytes(runtime_.Now(), payload.size());
-      connection_.Send(frames_.front().message, std::move(payload));
+      Send(frames_.front().message, std::move(payload));
       frames_.pop_front();
       changed_.NotifyAll();
-      CO_RETURN_IF_ERROR(co_await connection_.WaitForOutput(kMaxQueuedOutputBytes));
+      CO_RETURN_IF_ERROR(co_await connection_.previous().WaitForOutput(
+          kMaxQueuedOutputBytes / connection_.stripes().size()));
       CO_RETURN_IF_ERROR(source_->RecordProgress());
     }
   }
@@ -216,8 +228,9 @@ class Upload {
   TransferStore& store_;
   Runtime& runtime_;
   const RunningDownloads& downloads_;
-  PeerConnection& connection_;
+  StripedConnection& connection_;
   OpenRequest request_;
+  std::string token_;
   std::string queue_reason_;
   std::unique_ptr<FileSource> source_;
   size_t file_count_ = 0;
@@ -236,16 +249,48 @@ Task<Status> WaitForClose(PeerConnection& connection) {
   co_return co_await connection.WaitForOutput(0);
 }
 
+// By the token in their offers.
+using RunningUploads = std::map<std::string, StripedConnection*>;
+
+Task<> ServeConnection(TransferStore& store, const RunningDownloads& downloads,
+                       RunningUploads& uploads, std::unique_ptr<PeerConnection> stripe) {
+  Runtime& runtime = store.context().runtime;
+  stripe->set_max_frame_bytes(kMaxRequestBytes);
+  // A lower rate takes effect only after the kernel has sent what it holds.
+  stripe->LimitUnsentBytes(kBackgroundStepBytes);
+  auto request = co_await WithTimeout(runtime, kSilenceTimeout, stripe->Receive<OpenRequest>());
+  if (!request) co_return co_await stripe->Reply<SourceMessage>(std::unexpected(request.error()));
+  if (const auto* join = std::get_if<JoinRequest>(&request->subject)) {
+    const auto upload = uploads.find(join->token);
+    if (upload == uploads.end() || !upload->second->CanAddStripe()) {
+      co_return co_await stripe->Reply<SourceMessage>(
+          MakeError(ErrorCode::kConflict, "the upload has ended or accepts no more connections"));
+    }
+    stripe->Send(SourceMessage(Heartbeat{}));
+    co_return upload->second->AddStripe(std::move(stripe));
+  }
+
+  StripedConnection connection;
+  connection.AddStripe(std::move(stripe));
+  const std::string token = Encode(runtime.GetRandom());
+  uploads.emplace(token, &connection);
+  absl::Cleanup remove_token = [&] { uploads.erase(token); };
+  const Status status =
+      co_await Upload(store, downloads, connection, std::move(*request), token).Run();
+  std::move(remove_token).Invoke();
+  for (const auto& each : connection.stripes()) {
+    if (!status) each->SendError(status.error());
+  }
+  (void)co_await WithTimeout(runtime, kSilenceTimeout, WaitForClose(connection.first()));
+}
+
 }  // namespace
 
-Task<> ServeUpload(TransferStore& store, const RunningDownloads& downloads,
-                   std::unique_ptr<PeerConnection> connection) {
-  connection->set_max_frame_bytes(kMaxRequestBytes);
-  // A lower rate takes effect only after the kernel has sent what it holds.
-  connection->LimitUnsentBytes(kMaxQueuedOutputBytes);
-  const Status status = co_await Upload(store, downloads, *connection).Run();
-  if (!status) connection->SendError(status.error());
-  (void)co_await WithTimeout(store.context().runtime, kSilenceTimeout, WaitForClose(*connection));
+Task<> ServeUploads(TransferStore& store, const RunningDownloads& downloads, PeerNetwork& peers) {
+  RunningUploads uploads;
+  co_await peers.Serve(PeerService::kTransfer, [&](std::unique_ptr<PeerConnection> connection) {
+    return ServeConnection(store, downloads, uploads, std::move(connection));
+  });
 }
 
 }  // namespace pinkv::transfer

@@ -1,16 +1,14 @@
-// The source's side of one transfer connection.
+// The source's side of one transfer.
 #pragma once
 
-#include <memory>
-
-#include "rpc/peer_connection.h"
+#include "rpc/peer_network.h"
 #include "transfer/download_state.h"
 #include "transfer/transfer_store.h"
 
 namespace pinkv::transfer {
 
-// Sends only chunks that match their checksums. Buffers about ten background steps at most.
-Task<> ServeUpload(TransferStore& store, const RunningDownloads& downloads,
-                   std::unique_ptr<PeerConnection> connection);
+// Serves PeerService::kTransfer, and never returns. An upload sends only chunks that match their
+// checksums, and buffers about ten background steps at most.
+Task<> ServeUploads(TransferStore& store, const RunningDownloads& downloads, PeerNetwork& peers);
 
 }  // namespace pinkv::transfer

@@ -49,6 +49,41 @@ TEST_F(ProtocolTest, SourceRejectsInvalidRequests) {
   EXPECT_FALSE(source_.node->store->failure());
 }
 
+TEST_F(ProtocolTest, UploadAcceptsThreeMoreStripesWithItsTokenBeforeItsFirstFile) {
+  ReplaceSourceFiles(0, 1);
+  std::vector<std::unique_ptr<PeerConnection>> connections;
+  const auto open = [&](const OpenRequest& request) {
+    connections.push_back(Unwrap(receiver_.RunTask(
+        receiver_.node->peers->Connect(request_.source, PeerService::kTransfer))));
+    connections.back()->Send(request);
+    return GetErrorCode(receiver_.RunTask(connections.back()->Receive<SourceMessage>()));
+  };
+  const auto start_upload = [&] {
+    EXPECT_EQ(open({CheckpointRequest{request_.lease}}), std::nullopt);
+    return OpenRequest{JoinRequest{std::string(connections.back()->payload())}};
+  };
+  const OpenRequest join = start_upload();
+  EXPECT_EQ(open({JoinRequest{"other"}}), ErrorCode::kConflict);
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(open(join), std::nullopt);
+  EXPECT_EQ(open(join), ErrorCode::kConflict);
+
+  const OpenRequest late_join = start_upload();
+  connections.back()->Send(ReceiverMessage(FileRequest{}));
+  simulation_.RunFor(100ms);
+  EXPECT_EQ(open(late_join), ErrorCode::kConflict);
+}
+
+TEST_F(ProtocolTest, StripesExceedTheRateOfOneConnection) {
+  ReplaceSourceFiles(0, 20);
+  NetworkOptions& network = simulation_.network().options();
+  network.min_latency = network.max_latency = 10ms;
+  network.socket_buffer_bytes = 64 * kKiB;  // At most 6.6 MB/s per connection.
+  const MonotonicTime start_time = receiver_.machine.Now();
+  const Result<Checkpoint> checkpoint = receiver_.Download(request_);
+  EXPECT_LT(receiver_.machine.Now() - start_time, 2s);
+  EXPECT_EQ(receiver_.ComputeDigest(checkpoint), ComputeSourceDigest());
+}
+
 TEST_F(ProtocolTest, ReceiverRejectsInvalidHeadersAndChunks) {
   const std::string directory = SectionDirectory{{{.size = 4}}, {ComputeChecksum("data")}}.Encode();
   const FileHeader valid{0, FileKind::kRangeRun, directory};
