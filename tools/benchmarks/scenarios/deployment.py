@@ -121,8 +121,11 @@ class Deployment:
         self, host_index: int, data_directory: Path, is_preloaded: bool
     ) -> list[str]:
         host, port = self._get_endpoint(host_index)
-        if self.peer:
-            peer = replace(self.peer, is_durable=is_preloaded or not self.restarts_after_preload)
+        if peer := self.peer:
+            if self.restarts_after_preload and not is_preloaded:
+                # With the whole preload in its log, Kvrocks would replay it instead of a full sync.
+                settings = {"rocksdb.wal_ttl_seconds": 0, "rocksdb.wal_size_limit_mb": 0}
+                peer = replace(peer, is_durable=False, settings=settings)
             return peer.build_command(f"{host}:{port}", data_directory)
         data_bytes = max(self.options.data_size, self.options.members * MEMBER_BYTES)
         flags = (

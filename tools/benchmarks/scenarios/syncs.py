@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from benchmarks.moves import Move
 from benchmarks.options import MIB
-from benchmarks.peers import is_replica_synced
+from benchmarks.peers import is_replica_synced, read_info
 from benchmarks.results import Figure, Gate, evaluate_error_gate
 from benchmarks.scenarios.driver import Driver
 from benchmarks.scenarios.server_host import find_node
@@ -28,7 +28,16 @@ def start_sync(driver: Driver) -> Callable[[], bool]:
     if not driver.peer_cluster:
         return driver.start_replacement().poll_status
     address = driver.peer_cluster.add_replica()
-    return lambda: is_replica_synced(address)
+    if driver.options.product != "kvrocks":
+        return lambda: is_replica_synced(address)
+    # Kvrocks also reports its link as up while it is still empty.
+    replication = read_info(driver.peer_cluster.addresses[0], "INFO", "replication")
+
+    def has_reached_start_offset() -> bool:
+        offset = read_info(address, "INFO", "replication").get("slave_repl_offset", 0)
+        return int(offset) >= int(replication["master_repl_offset"])
+
+    return lambda: is_replica_synced(address) and has_reached_start_offset()
 
 
 def _evaluate_bandwidth(driver: Driver, move: Move, baseline: JsonObject) -> Findings:
