@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "replication/handover.h"
+#include "replication/seal_rule.h"
 #include "replication/timeouts.h"
 
 namespace pinkv {
@@ -54,8 +55,10 @@ std::optional<ShardRecord> MembershipManager::PlanChange() const {
 bool MembershipManager::RemovesVoterTooEarly(const ShardRecord& next) const {
   if (context_.runtime.Now() - start_time_ >= kDemotionLag) return false;
   const std::set<CopyId> holders = leader_.FindEpochRecordHolders();
-  return std::ranges::any_of(leader_.quorum().counted_voters(), [&](CopyId voter) {
-    return next.FindMember(voter) == nullptr && !holders.contains(voter);
+  const ShardRecord& record = metadata_.record();
+  return std::ranges::any_of(record.members, [&](const Member& member) {
+    return member.is_voter && !IsSuperseded(record, member) &&
+           next.FindMember(member.copy) == nullptr && !holders.contains(member.copy);
   });
 }
 
