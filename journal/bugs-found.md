@@ -30,6 +30,9 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | The scrubber took one read error for damage | A good copy was discarded. Together with a wiped disk, the shard could not be sealed. | Simulator, seeds 34895 and 44543 | A read is attempted five times, a minute apart | Those seeds |
 | Segments beyond the two spares were kept for recycling outside the cap (the likely cause; the failing run's files were not examined) | Obsolete files exceeded a cap of 4 MiB by 36 KiB (P5) | `test_ten_stalling_syncs_finish_under_a_tight_cap`, once | Extra spares are [reserved under the cap](lease-cap.md) | `ExtraSpareSegmentsUseHalfOfTheCapUntilALeaseNeedsIt` |
 | The manifest omits a file whose slots have all migrated, but the checkpoint in memory still listed it, so the cap took it for live data | A leftover migration lease kept 548,864 bytes under a cap of 524,288 (P5). The full disk and the restart in the trace, which we suspected first, were irrelevant. | Simulator, seed 83302 | The registry drops such files from a checkpoint before it charges the publication. The share of retained imports had the same error. | `LeasedFileIsChargedOnceAllItsSlotsAreDropped` |
+| A staged file of an import that was damaged after its verification was reused by every retry | The migration never finished | Simulator, seed 71 | A corrupt import drops its staged files | `DamagedStagedFileIsDownloadedAgain` |
+| A handover began although the successor's link was congested, and the old primary held requests without a reply | Clients closed their connections, which left writes with an unknown outcome in a planned operation | `bench/moves ten-syncs` | [A prepared handover](planned-handover.md) | `HandoverScenario` |
+| A sync kept waiting for a source that had lost its disk | A shard had two copies for 30 s longer | The VM fault check | It changes the source at once | `SyncLeavesASourceThatHasLostItsDisk` |
 | The staging table kept the entry of a file whose name a power loss had undone | A stale entry stayed on disk | Simulator, seed 60091 | Loading rewrites the table | That seed |
 | One of three nodes could be replaced by another before the first placement | The shards were never placed | Simulator, seed 66004 | The request is refused | That seed |
 | A voter whose log lease had been revoked during a partition began a full sync while `verify` waited for its digest. It had first spent 2 s asking for an import that the primary had already released. | `verify` failed because of a sync that took milliseconds. No data was wrong. | Simulator, seed 86393 | The poll waits for the sync, and `verify` then starts again as for any skipped digest | `VerifyIsRepeatedIfAVoterBeginsAFullSync` |

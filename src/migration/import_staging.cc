@@ -64,7 +64,7 @@ Task<Result<LogAddress>> StagedImport::Download(PeerAddress source, CheckpointLe
   CO_ASSIGN_OR_RETURN(Checkpoint files,
                       co_await context_.transfers.DownloadCheckpoint(request, progress));
   const LogAddress cut = files.cut_address;
-  CO_RETURN_IF_ERROR(co_await context_.store.AddImport(id_, std::move(files)));
+  CO_RETURN_IF_ERROR(co_await context_.transfers.AddImport(id_, std::move(files)));
   context_.runtime.ReachProbe("migration.copied");
   co_await WaitForVoters();
   co_return cut;

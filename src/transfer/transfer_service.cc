@@ -66,6 +66,14 @@ Task<Status> TransferService::StageImport(PeerAddress source, std::optional<Peer
   co_return co_await DownloadImport(source, relay.value_or(source), id, /*is_staging=*/true);
 }
 
+Task<Status> TransferService::AddImport(ImportId id, Checkpoint files) {
+  const Status status = co_await store_->AddImport(id, std::move(files));
+  if (!status && status.error().code == ErrorCode::kCorruption) {
+    CO_RETURN_IF_ERROR(co_await UnstageFiles(LeaseId{id.value}));
+  }
+  co_return status;
+}
+
 void TransferService::AdoptStagedFiles(ImportId id, CopyId self) {
   if (downloads_.contains(LeaseId{id.value})) return;
   for (const LeaseId download : ListStagedDownloads()) {
@@ -100,7 +108,7 @@ Task<Status> TransferService::DownloadImport(PeerAddress source, PeerAddress rel
       runtime_.ReachProbe("transfer.import_relayed");
       continue;
     }
-    co_return co_await store_->AddImport(id, BuildCheckpoint(state));
+    co_return co_await AddImport(id, BuildCheckpoint(state));
   }
   co_return MakeError(ErrorCode::kInvalidArgument,
                       "{} relayed import {:016x} without accepts_relay", source.endpoint.ToString(),

@@ -43,6 +43,9 @@ class TransferService {
   // copies, and leaves them staged. They come from `relay`, if given, which also calls StageImport.
   Task<Status> StageImport(PeerAddress source, std::optional<PeerAddress> relay, ImportId id);
 
+  // Store::AddImport of downloaded `files`. If one is damaged, the next attempt reuses none.
+  Task<Status> AddImport(ImportId id, Checkpoint files);
+
   // Lets import `id` reuse the files of earlier imports: of every idle download except the full
   // sync of `self`. Each attempt needs its own id, because an id names one file list on every copy.
   void AdoptStagedFiles(ImportId id, CopyId self);

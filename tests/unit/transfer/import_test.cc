@@ -53,6 +53,15 @@ TEST_F(ImportTest, SecondFetchContinuesCancelledOne) {
   ExpectFetchMatchesSource(second);
 }
 
+TEST_F(ImportTest, DamagedStagedFileIsDownloadedAgain) {
+  TransferService& transfers = *receiver_.node->transfers;
+  const Checkpoint damaged = Unwrap(receiver_.Download(request_));
+  receiver_.machine.disk().FlipBit(damaged.files[0].file->data_file()->path(), 0);
+  EXPECT_EQ(GetErrorCode(receiver_.RunTask(transfers.AddImport(id_, damaged))),
+            ErrorCode::kCorruption);
+  EXPECT_TRUE(receiver_.RunTask(transfers.AddImport(id_, Unwrap(receiver_.Download(request_)))));
+}
+
 TEST_F(ImportTest, RelaysFilesWhileTheyArrive) {
   SpawnedTask fetch(replica_.machine, FetchImport());
   receiver_.StartDownload(request_);

@@ -1,6 +1,7 @@
 // One TestCopy with a TransferService, on any Runtime.
 #pragma once
 
+#include "transfer/file_verification.h"
 #include "transfer/transfer_service.h"
 #include "unit/retention/test_copy.h"
 
@@ -33,6 +34,9 @@ class TestTransferStore final : public TransferStore {
   }
 
   Task<Status> AddImport(ImportId id, Checkpoint files) override {
+    for (const FileSetEntry& entry : files.files) {
+      CO_RETURN_IF_ERROR(co_await VerifyFile(copy_.files(), entry));
+    }
     imports_.emplace(id, std::move(files));
     co_return {};
   }
