@@ -1,6 +1,7 @@
 #include "range/counted_tree.h"
 
 #include <numeric>
+#include <span>
 
 #include "base/check.h"
 
@@ -48,16 +49,6 @@ void PrefetchObject(const T& object) {
 }
 
 }  // namespace
-
-// Followed in memory by the key and the value.
-struct CountedTree::Payload {
-  uint32_t key_size;
-  uint32_t value_size;
-
-  char* bytes() { return reinterpret_cast<char*>(this + 1); }
-  std::string_view key() { return {bytes(), key_size}; }
-  std::string_view value() { return {bytes() + key_size, value_size}; }
-};
 
 struct CountedTree::Item {
   std::array<uint64_t, 2> suffix;
@@ -250,26 +241,45 @@ BatchVector<CountedTree::Node*> CountedTree::DescendTogether(const Probes& probe
       visit(index, inner, child_index);
     }
   }
-  return nodes;
-}
-
-template <typename Probes>
-BatchVector<const CountedTree::Item*> CountedTree::PrefetchItems(const Probes& probes,
-                                                                 const BatchVector<Node*>& leaves) {
   BatchVector<const Item*> items;
-  for (size_t index = 0; index < leaves.size(); ++index) {
-    items.push_back(leaves[index]->PrefetchItem(probes[index].word));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    items.push_back(nodes[index]->PrefetchItem(probes[index].word));
   }
   for (const Item* item : items) {
     if (item != nullptr) __builtin_prefetch(item->payload);
   }
-  return items;
+  return nodes;
 }
 
 void CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
                               std::optional<std::string_view> value) {
+  EnqueuePayload(space, key, CreatePayload(key, value.value_or("")), weight_delta,
+                 value.has_value());
+}
+
+void CountedTree::UpdateIndexed(uint32_t space, std::string_view key, int weight_delta,
+                                std::optional<std::string_view> value) {
+  const uint32_t hash = PayloadIndex::ComputeHash(space, key);
+  Payload* current = index_.Find(hash, key);
+  if (current != nullptr && weight_delta == 0 && value && value->size() == current->value_size) {
+    std::ranges::copy(*value, current->bytes() + key.size());
+    return;
+  }
+  const int weight = (current != nullptr ? current->weight : 0) + weight_delta;
+  if (weight < -1 || weight > 1) [[unlikely]] {
+    has_invalid_weight_ = true;
+    return;
+  }
+  // Unless the entry is removed, the tree adopts this payload and frees the current one.
   Payload* payload = CreatePayload(key, value.value_or(""));
-  queued_updates_.push_back({Probe(space, key), payload, weight_delta, value.has_value()});
+  payload->weight = weight;
+  index_.Assign(hash, key, weight == 0 && !value ? nullptr : payload);
+  EnqueuePayload(space, key, payload, weight_delta, value.has_value());
+}
+
+void CountedTree::EnqueuePayload(uint32_t space, std::string_view key, Payload* payload,
+                                 int weight_delta, bool has_value) {
+  queued_updates_.push_back({Probe(space, key), payload, weight_delta, has_value});
   queued_updates_.back().key = payload->key();
   if (queued_updates_.size() == kMaxBatchKeyCount) CompleteUpdates();
 }
@@ -282,7 +292,6 @@ void CountedTree::CompleteUpdates() {
       DescendTogether(queued_updates_, [&](size_t index, Inner* inner, size_t child_index) {
         paths[index].AddStep(inner, child_index);
       });
-  PrefetchItems(queued_updates_, leaves);
   for (size_t index = 0; index < leaves.size(); ++index) {
     const QueuedUpdate& update = queued_updates_[index];
     Path& path = paths[index];
@@ -295,11 +304,6 @@ void CountedTree::CompleteUpdates() {
     ApplyUpdate(update, path, static_cast<Leaf*>(leaf));
   }
   queued_updates_.clear();
-}
-
-void CountedTree::CompleteUpdatesOf(uint32_t space, std::string_view key) {
-  const uint64_t word = Probe(space, key).word;
-  if (std::ranges::count(queued_updates_, word, &Probe::word) > 0) CompleteUpdates();
 }
 
 bool CountedTree::IsPathCurrent(const Path& path, const Node* leaf) const {
@@ -329,25 +333,34 @@ void CountedTree::ApplyUpdate(const QueuedUpdate& update, Path& path, Leaf* leaf
   FreePayload(std::exchange(leaf->GetItem(index).payload, update.payload));
 }
 
-BatchVector<std::string_view> CountedTree::PrefetchKeys(
+void CountedTree::PrefetchFind(uint32_t space, std::string_view key) const {
+  index_.PrefetchCell(PayloadIndex::ComputeHash(space, key));
+}
+
+BatchVector<std::string_view> CountedTree::PrefetchFinds(
     uint32_t space, const BatchVector<std::string_view>& keys) const {
-  BatchVector<Probe> probes;
-  for (const std::string_view key : keys) probes.emplace_back(space, key);
-  const BatchVector<Node*> leaves = DescendTogether(probes, [](size_t, Inner*, size_t) {});
-  const BatchVector<const Item*> items = PrefetchItems(probes, leaves);
+  BatchVector<uint32_t> hashes;
+  for (const std::string_view key : keys) {
+    index_.PrefetchCell(hashes.emplace_back(PayloadIndex::ComputeHash(space, key)));
+  }
   BatchVector<std::string_view> absent_keys;
-  for (size_t index = 0; index < items.size(); ++index) {
-    if (items[index] == nullptr) absent_keys.push_back(keys[index]);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (!index_.PrefetchPayload(hashes[index])) absent_keys.push_back(keys[index]);
   }
   return absent_keys;
 }
 
+void CountedTree::PrefetchSearches(uint32_t space,
+                                   const BatchVector<std::string_view>& keys) const {
+  BatchVector<Probe> probes;
+  for (const std::string_view key : keys) probes.emplace_back(space, key);
+  DescendTogether(probes, [](size_t, Inner*, size_t) {});
+}
+
 std::optional<Entry> CountedTree::Find(uint32_t space, std::string_view key) const {
-  const Probe probe(space, key);
-  const Leaf* leaf = Descend(probe, [](Inner*, size_t) {});
-  const auto [index, is_present] = leaf->Search(0, probe);
-  if (!is_present) return std::nullopt;
-  return leaf->GetEntry(index);
+  Payload* payload = index_.Find(PayloadIndex::ComputeHash(space, key), key);
+  if (payload == nullptr) return std::nullopt;
+  return Entry{payload->key(), payload->value(), payload->weight};
 }
 
 int64_t CountedTree::SumWeightsBelow(uint32_t space, std::string_view key) const {
@@ -394,9 +407,9 @@ void CountedTree::Bisect(uint32_t space, absl::FunctionRef<bool(std::string_view
   find_partition_point(0);
 }
 
-CountedTree::Payload* CountedTree::CreatePayload(std::string_view key, std::string_view value) {
+Payload* CountedTree::CreatePayload(std::string_view key, std::string_view value) {
   auto* payload = new (arena_.Allocate(sizeof(Payload) + key.size() + value.size()))
-      Payload{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
+      Payload{static_cast<uint32_t>(key.size()), 0, static_cast<uint32_t>(value.size())};
   std::copy(value.begin(), value.end(), std::copy(key.begin(), key.end(), payload->bytes()));
   return payload;
 }

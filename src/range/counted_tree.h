@@ -1,7 +1,7 @@
 // A B+-tree of weighted entries with prefix sums, ordered by (space index, key).
 //
-// Updates are queued and then descend together, so that their cache misses overlap. A query
-// requires that the updates on which it depends are complete.
+// Updates are queued and then descend together, so that their cache misses overlap. Every query
+// except Find requires that they are complete.
 //
 // Invariants:
 //   - An inner node stores the total weight of each child.
@@ -13,10 +13,10 @@
 #include <boost/container/static_vector.hpp>
 
 #include <optional>
-#include <span>
 
 #include "range/arena.h"
 #include "range/entry.h"
+#include "range/payload_index.h"
 
 namespace pinkv::range {
 
@@ -51,16 +51,20 @@ class CountedTree {
   // `value` is removed.
   void QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
                    std::optional<std::string_view> value);
+  // The same for a space in which Find is used. Find sees the update at once.
+  void UpdateIndexed(uint32_t space, std::string_view key, int weight_delta,
+                     std::optional<std::string_view> value);
   void CompleteUpdates();
-  // Enough for Find(space, key).
-  void CompleteUpdatesOf(uint32_t space, std::string_view key);
   // True once a completed update has taken a weight outside [-1, 1].
   bool has_invalid_weight() const { return has_invalid_weight_; }
 
-  // Loads what searches for `keys` read into the CPU cache. Returns those that are absent, with
-  // rare omissions.
-  BatchVector<std::string_view> PrefetchKeys(uint32_t space,
-                                             const BatchVector<std::string_view>& keys) const;
+  // These load what Find, or an ordered search, reads into the CPU cache. PrefetchFinds returns the
+  // keys that are absent, with rare omissions.
+  void PrefetchFind(uint32_t space, std::string_view key) const;
+  BatchVector<std::string_view> PrefetchFinds(uint32_t space,
+                                              const BatchVector<std::string_view>& keys) const;
+  void PrefetchSearches(uint32_t space, const BatchVector<std::string_view>& keys) const;
+
   std::optional<Entry> Find(uint32_t space, std::string_view key) const;
   // Of `space` alone.
   int64_t SumWeightsBelow(uint32_t space, std::string_view key) const;
@@ -71,10 +75,9 @@ class CountedTree {
   // space's last key that satisfies it and its first that does not, or tighter bounds.
   void Bisect(uint32_t space, absl::FunctionRef<bool(std::string_view)> is_low) const;
 
-  size_t GetMemoryBytes() const { return arena_.reserved_bytes(); }
+  size_t GetMemoryBytes() const { return arena_.reserved_bytes() + index_.GetMemoryBytes(); }
 
  private:
-  struct Payload;
   struct Item;
   struct Node;
   struct Inner;
@@ -97,14 +100,13 @@ class CountedTree {
   template <typename Visitor>
   Leaf* Descend(const Probe& probe, Visitor visit) const;
   // The same for several probes, one level at a time: visit(probe_index, inner, child_index).
+  // Also prefetches the items and payloads that the probes match.
   template <typename Probes, typename Visitor>
   BatchVector<Node*> DescendTogether(const Probes& probes, Visitor visit) const;
-  // Returns, for each probe, the first item of its leaf that has the same word, or null.
-  template <typename Probes>
-  static BatchVector<const Item*> PrefetchItems(const Probes& probes,
-                                                const BatchVector<Node*>& leaves);
   // Includes all lower spaces.
   int64_t SumWeightsBefore(const Probe& probe) const;
+  void EnqueuePayload(uint32_t space, std::string_view key, Payload* payload, int weight_delta,
+                      bool has_value);
   // Whether `path` still leads to `leaf`, and the leaf has lost no key range in this batch.
   bool IsPathCurrent(const Path& path, const Node* leaf) const;
   void ApplyUpdate(const QueuedUpdate& update, Path& path, Leaf* leaf);
@@ -119,6 +121,7 @@ class CountedTree {
   void EraseChild(Path& path);
 
   Arena arena_;
+  PayloadIndex index_;
   Node* root_;
   bool has_invalid_weight_ = false;
   size_t inner_level_count_ = 0;

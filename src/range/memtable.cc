@@ -12,8 +12,8 @@ int ComputeWeight(bool existed, bool exists) { return int{exists} - int{existed}
 void Memtable::Write(const FieldRecord& record) {
   const int weight = ComputeWeight(record.existed, record.value.has_value());
   const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  tree_.QueueUpdate(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(), weight,
-                    record.value);
+  tree_.UpdateIndexed(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(),
+                      weight, record.value);
 }
 
 void Memtable::Write(const ScoreRecord& record) {
@@ -30,22 +30,15 @@ void Memtable::Write(const ScoreRecord& record) {
                       std::nullopt);
     value = ViewScoreBytes(*record.new_score);
   }
-  tree_.QueueUpdate(collection.GetSpace(Ordering::kByField), FieldKey(record.member).view(), weight,
-                    value);
+  tree_.UpdateIndexed(collection.GetSpace(Ordering::kByField), FieldKey(record.member).view(),
+                      weight, value);
 }
 
-void Memtable::CompleteWritesOf(CollectionKey collection, std::string_view field_key) {
-  const auto slice = FindSlice({collection, Ordering::kByField});
-  if (slice) tree_.CompleteUpdatesOf(slice->space, field_key);
-}
-
-std::optional<std::string_view> Memtable::FindReplacedValue(const FieldRecord& record) {
+std::optional<std::string_view> Memtable::FindReplacedValue(const FieldRecord& record) const {
   if (!record.existed) return std::nullopt;
   const auto slice = FindSlice({{record.slot, record.collection}, Ordering::kByField});
   if (!slice) return std::nullopt;
-  const FieldKey key(record.field);
-  tree_.CompleteUpdatesOf(slice->space, key.view());
-  const std::optional<Entry> entry = tree_.Find(slice->space, key.view());
+  const std::optional<Entry> entry = tree_.Find(slice->space, FieldKey(record.field).view());
   return entry ? std::optional(entry->value) : std::nullopt;
 }
 
@@ -53,8 +46,8 @@ void Memtable::UndoWrite(const FieldRecord& record,
                          std::optional<std::string_view> replaced_value) {
   const int weight = -ComputeWeight(record.existed, record.value.has_value());
   const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  tree_.QueueUpdate(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(), weight,
-                    replaced_value);
+  tree_.UpdateIndexed(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(),
+                      weight, replaced_value);
 }
 
 void Memtable::UndoWrite(ScoreRecord record) {

@@ -29,11 +29,10 @@ class Memtable {
 
   void Write(const FieldRecord& record);
   void Write(const ScoreRecord& record);
-  // A slice's total weight includes a write at once, and its tree after one of these.
+  // A slice's total weight includes a write at once, and its tree's order after this.
   void CompleteWrites() { tree_.CompleteUpdates(); }
-  void CompleteWritesOf(CollectionKey collection, std::string_view field_key);
   // This memtable's value for the record's field, which UndoWrite needs.
-  std::optional<std::string_view> FindReplacedValue(const FieldRecord& record);
+  std::optional<std::string_view> FindReplacedValue(const FieldRecord& record) const;
   // Both revert the newest write to the record's member.
   void UndoWrite(const FieldRecord& record, std::optional<std::string_view> replaced_value);
   void UndoWrite(ScoreRecord record);

@@ -100,6 +100,8 @@ class RangeIndex {
   void Unstage(CollectionKey collection, size_t record_count);
   void DiscardStagedRecords();
 
+  // Shortens a later Apply for `member` whose record is not staged.
+  void PrefetchForApply(CollectionKey collection, std::string_view member) const;
   // Committed records, in log order. If the collection has staged records, this is the oldest.
   void Apply(const FieldRecord& record);
   void Apply(const ScoreRecord& record);
@@ -129,12 +131,10 @@ class RangeIndex {
  private:
   RangeIndex(StorageContext& context, LivenessCheck is_live);
 
-  // The active memtable's tree may lack the latest writes.
+  // Enough for lookups and total weights. An ordered query may miss the latest writes.
   range::Slices ListSlices(const range::KeySpace& space) const;
   // ListSlices with every write.
   range::Slices GetSlices(const range::KeySpace& space);
-  // ListSlices with every write to `key`.
-  range::Slices GetSlicesForField(CollectionKey collection, const range::FieldKey& key);
   // Repeats attempt(blocks) until it misses no block.
   template <typename T, typename Attempt>
   Task<Result<T>> RunQuery(Attempt attempt);

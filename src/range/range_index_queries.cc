@@ -45,14 +45,6 @@ Slices RangeIndex::GetSlices(const KeySpace& space) {
   return ListSlices(space);
 }
 
-Slices RangeIndex::GetSlicesForField(CollectionKey collection, const FieldKey& key) {
-  if (range::Memtable* memtable = active_.memtable()) {
-    memtable->CompleteWritesOf(collection, key.view());
-  }
-  CheckConsistency(active_.memtable());
-  return ListSlices({collection, Ordering::kByField});
-}
-
 void RangeIndex::PrefetchMembers(CollectionKey collection, const MemberLookups& lookups) {
   const Slices field_slices = ListSlices({collection, Ordering::kByField});
   if (field_slices.GetTotalWeight() < kMinPrefetchedMemberCount) return;
@@ -148,7 +140,7 @@ Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey coll
   return RunQuery<std::optional<std::string>>(
       [=, this](BlockLoader& blocks) -> std::optional<std::string> {
         const FieldKey key(field);
-        const Slices slices = GetSlicesForField(collection, key);
+        const Slices slices = ListSlices({collection, Ordering::kByField});
         std::optional<Entry> entry = FindInMemtables(slices, key.view());
         if (!entry) entry = FindInRuns(slices, blocks, collection.id, key.view());
         if (!entry || entry->weight < 0) return std::nullopt;
@@ -176,7 +168,7 @@ Task<Result<std::optional<double>>> RangeIndex::GetScore(CollectionKey collectio
   return RunQuery<std::optional<double>>(
       [=, this](BlockLoader& blocks) -> Result<std::optional<double>> {
         const FieldKey key(member);
-        const Slices slices = GetSlicesForField(collection, key);
+        const Slices slices = ListSlices({collection, Ordering::kByField});
         if (const auto entry = FindInMemtables(slices, key.view())) {
           return DecodeScore(collection, entry);
         }

@@ -40,7 +40,7 @@ void PrefetchBlocks(BatchVector<BlockSearch>& searches) {
 void PrefetchValues(const Slices& slices, CollectionId collection,
                     BatchVector<std::string_view> keys) {
   for (const MemtableSlice& slice : slices.memtables)
-    keys = slice.tree->PrefetchKeys(slice.space, keys);
+    keys = slice.tree->PrefetchFinds(slice.space, keys);
   BatchVector<uint64_t> hashes;
   absl::InlinedVector<const Extent*, 8 * kMaxBatchKeyCount> extents;
   for (const std::string_view key : keys) {
@@ -69,7 +69,8 @@ void PrefetchValues(const Slices& slices, CollectionId collection,
 }
 
 void PrefetchRanks(const Slices& slices, const BatchVector<std::string_view>& keys) {
-  for (const MemtableSlice& slice : slices.memtables) slice.tree->PrefetchKeys(slice.space, keys);
+  for (const MemtableSlice& slice : slices.memtables)
+    slice.tree->PrefetchSearches(slice.space, keys);
   for (const RunSlice& slice : slices.runs) {
     BatchVector<const Extent*> extents;
     for (const std::string_view key : keys) {

@@ -14,6 +14,11 @@ constexpr size_t kMaxSmallBatchBytes = 96 * kKiB;
 // RangeIndex::IsOverloaded has no notification.
 constexpr Duration kOverloadPollInterval = 1ms;
 
+std::string_view GetMember(const Record& record) {
+  const auto* field_record = std::get_if<FieldRecord>(&record);
+  return field_record != nullptr ? field_record->field : std::get<ScoreRecord>(record).member;
+}
+
 }  // namespace
 
 ObjectId Applier::DecodedRecord::GetObjectId() const {
@@ -222,6 +227,9 @@ size_t Applier::ApplyRecords() {
         // A put overwrites the cached value in place.
         lookups_.push_back(
             {decoded.digest, decoded.slot, std::holds_alternative<PutRecord>(decoded.record)});
+      } else if (!core_.is_writing) {
+        core_.ranges->PrefetchForApply({decoded.slot, decoded.collection},
+                                       GetMember(decoded.record));
       }
       count += 1 + decoded.size / kBytesPerRecordCost;
     }

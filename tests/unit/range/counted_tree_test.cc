@@ -14,7 +14,6 @@ using TreeModel = std::map<std::pair<uint32_t, std::string>, int>;
 void VerifyProbe(CountedTree& tree, const TreeModel& model, const TreeModel::key_type& probe) {
   const auto& [space, key] = probe;
   const auto bound = model.lower_bound(probe);
-  tree.CompleteUpdatesOf(space, key);
   EXPECT_EQ(tree.Find(space, key).has_value(), model.contains(probe));
   tree.CompleteUpdates();
   int64_t expected_sum = 0;
@@ -47,17 +46,31 @@ TEST(CountedTreeTest, MatchesModelWhileGrowingAndShrinkingToEmpty) {
   for (int cycle = 0; cycle < 2; ++cycle) {
     while (model.size() < 30'000) {
       const auto [entry, is_new] = model.emplace(draw_key(), random.DrawBool(0.5) ? 1 : -1);
-      if (is_new) tree.QueueUpdate(entry->first.first, entry->first.second, entry->second, {});
+      if (is_new) tree.UpdateIndexed(entry->first.first, entry->first.second, entry->second, {});
       if (random.DrawBelow(model.size()) < 10) VerifyProbe(tree, model, draw_key());
     }
     while (!model.empty()) {
       auto entry = model.lower_bound(draw_key());
       if (entry == model.end()) entry = model.begin();
-      tree.QueueUpdate(entry->first.first, entry->first.second, -entry->second, {});
+      ASSERT_EQ(tree.Find(entry->first.first, entry->first.second).value_or(Entry{}).weight,
+                entry->second);
+      tree.UpdateIndexed(entry->first.first, entry->first.second, -entry->second, {});
+      ASSERT_FALSE(tree.Find(entry->first.first, entry->first.second));
       model.erase(entry);
       if (random.DrawBelow(model.size() + 1) < 10) VerifyProbe(tree, model, draw_key());
     }
   }
+}
+
+TEST(CountedTreeTest, FindSeparatesEqualKeysOfManySpaces) {
+  constexpr uint32_t kSpaceCount = 300'000;  // The index takes several huge pages.
+  CountedTree tree;
+  for (uint32_t space = 0; space < kSpaceCount; ++space)
+    tree.UpdateIndexed(space, "key", 1, std::to_string(space));
+  for (uint32_t space = 0; space < kSpaceCount; ++space) {
+    ASSERT_EQ(tree.Find(space, "key").value_or(Entry{}).value, std::to_string(space));
+  }
+  EXPECT_FALSE(tree.Find(kSpaceCount, "key"));
 }
 
 TEST(CountedTreeTest, MovingKeysReuseMemory) {
