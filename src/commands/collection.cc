@@ -9,6 +9,8 @@
 namespace pinkv {
 namespace {
 
+constexpr size_t kPrefetchedNameCount = 32;
+
 // Divides a scan of the range index into steps of about 100 microseconds.
 class ScanStep {
  public:
@@ -84,6 +86,18 @@ Task<Result<std::optional<CollectionMember>>> Collection::FindIndexed(std::strin
   if (!value) co_return std::nullopt;
   found_value_ = std::move(*value);
   co_return CollectionMember{.name = name, .value = found_value_};
+}
+
+void Collection::PrefetchNames(std::span<const std::string_view> names, size_t index,
+                               size_t stride) {
+  if (!is_indexed() || index + 2 * stride >= names.size() ||
+      index / stride % kPrefetchedNameCount != 0)
+    return;
+  MemberLookups lookups;
+  for (; index < names.size() && lookups.size() < kPrefetchedNameCount; index += stride) {
+    lookups.push_back({.member = names[index]});
+  }
+  transaction_.range_index().PrefetchMembers(index_key_, lookups);
 }
 
 ReadyOrTask<Result<uint64_t>> Collection::CountBelow(const CollectionMember& bound) {

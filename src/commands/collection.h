@@ -57,6 +57,9 @@ class Collection {
   ReadyOrTask<Result<uint64_t>> CountMembers();
   // The result's name is `name`. Its value is valid until the next Find or edit.
   ReadyOrTask<Result<std::optional<CollectionMember>>> Find(std::string_view name);
+  // For iteration `index` of a loop that finds names[0], names[stride] and so on. Overlaps their
+  // cache misses.
+  void PrefetchNames(std::span<const std::string_view> names, size_t index, size_t stride = 1);
   // Sorted sets: the number of members that precede `bound`.
   ReadyOrTask<Result<uint64_t>> CountBelow(const CollectionMember& bound);
   // Lets the next ScanRanks, which precedes any edit, start at `bound`. `rank` is its CountBelow.

@@ -73,7 +73,9 @@ Task<Status> HandleMemberCount(CommandContext& context, ValueType type) {
 Task<Status> HandleMemberLookup(CommandContext& context, ValueType type) {
   Collection collection(context.transaction, context.keys[0], type);
   CO_RETURN_IF_ERROR(co_await collection.Open());
-  for (const std::string_view name : context.arguments.subspan(2)) {
+  const Arguments names = context.arguments.subspan(2);
+  for (size_t index = 0; const std::string_view name : names) {
+    collection.PrefetchNames(names, index++);
     CO_ASSIGN_OR_RETURN(const auto member, co_await collection.Find(name));
     if (type == ValueType::kSet) {
       context.reply.WriteInteger(member.has_value());
@@ -113,7 +115,9 @@ Task<Status> HandleMemberRemoval(CommandContext& context, ValueType type) {
   Collection collection(context.transaction, context.keys[0], type);
   CO_RETURN_IF_ERROR(co_await collection.Open());
   uint64_t removed_count = 0;
-  for (const std::string_view name : context.arguments.subspan(2)) {
+  const Arguments names = context.arguments.subspan(2);
+  for (size_t index = 0; const std::string_view name : names) {
+    collection.PrefetchNames(names, index++);
     CO_ASSIGN_OR_RETURN(const auto member, co_await collection.Find(name));
     if (member) collection.Remove(*member);
     removed_count += member.has_value();

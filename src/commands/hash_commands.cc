@@ -18,6 +18,7 @@ Task<Status> HandleSetFields(CommandContext& context, bool replies_with_count) {
   CO_RETURN_IF_ERROR(co_await hash.Open());
   uint64_t added_count = 0;
   for (size_t index = 2; index < arguments.size(); index += 2) {
+    hash.PrefetchNames(arguments.subspan(2), index - 2, /*stride=*/2);
     CO_ASSIGN_OR_RETURN(const auto field, co_await hash.Find(arguments[index]));
     CO_RETURN_IF_ERROR(hash.Write(field, {arguments[index], arguments[index + 1]}));
     added_count += !field;

@@ -13,7 +13,8 @@ Task<Result<uint64_t>> AddMembers(CommandContext& context, const Key& key, Argum
   Collection set(context.transaction, key, kSet);
   CO_RETURN_IF_ERROR(co_await set.Open());
   uint64_t added_count = 0;
-  for (const std::string_view name : names) {
+  for (size_t index = 0; const std::string_view name : names) {
+    set.PrefetchNames(names, index++);
     CO_ASSIGN_OR_RETURN(const auto member, co_await set.Find(name));
     if (!member) CO_RETURN_IF_ERROR(set.Write(member, {.name = name}));
     added_count += !member;

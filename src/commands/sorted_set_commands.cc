@@ -78,6 +78,7 @@ Task<Status> HandleAdd(CommandContext& context, bool increments) {
     const std::string_view name = options.pairs[index + 1];
     CO_ASSIGN_OR_RETURN(const double operand, ParseDoubleArgument(options.pairs[index]));
     if (index == 0) CO_RETURN_IF_ERROR(co_await set.Open());
+    set.PrefetchNames(options.pairs.subspan(1), index, /*stride=*/2);
     CO_ASSIGN_OR_RETURN(const auto current, co_await set.Find(name));
     score = ComputeNewScore(options, current, operand);
     if (score && std::isnan(*score)) {

@@ -18,6 +18,8 @@ namespace {
 
 // A smaller collection has too few cache misses to pay for searching it twice.
 constexpr int64_t kMinPrefetchedMemberCount = 32 * 1024;
+// No command has checked the names yet, and each is copied.
+constexpr size_t kMaxPrefetchedMemberBytes = kKiB;
 
 Result<std::optional<double>> DecodeScore(CollectionKey collection,
                                           const std::optional<Entry>& entry) {
@@ -50,8 +52,10 @@ void RangeIndex::PrefetchMembers(CollectionKey collection, const MemberLookups& 
   if (field_slices.GetTotalWeight() < kMinPrefetchedMemberCount) return;
   range::BatchVector<FieldKey> field_keys;
   range::BatchVector<std::string_view> keys;
-  for (const MemberLookup& lookup : lookups)
+  for (const MemberLookup& lookup : lookups) {
+    if (lookup.member.size() > kMaxPrefetchedMemberBytes) return;
     keys.push_back(field_keys.emplace_back(lookup.member).view());
+  }
   PrefetchValues(field_slices, collection.id, keys);
 
   BlockLoader blocks(context_, cache_);
