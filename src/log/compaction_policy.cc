@@ -7,12 +7,13 @@ namespace pinkv {
 namespace {
 
 // All are relative to the live bytes. Overhead is garbage plus markers.
-constexpr uint64_t kMaxOverheadPercent = 45;
+constexpr uint64_t kMaxOverheadPercent = 50;
 // Above this, compaction is behind and uses several workers.
-constexpr uint64_t kLaggingOverheadPercent = 55;
+constexpr uint64_t kLaggingOverheadPercent = 60;
 // Up to this, the overhead of leased files is tolerated.
 constexpr uint64_t kMaxLeasedOverheadPercent = 100;
 constexpr uint64_t kMaxMarkerPercent = 25;
+static_assert(kMaxMarkerPercent < kMaxOverheadPercent);
 
 // Each input needs a read buffer.
 constexpr size_t kMaxInputCount = 32;

@@ -10,6 +10,9 @@ namespace {
 // Compaction makes files obsolete without a notification.
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kFullDiskInterval = 1s;
+// Log and replaced files each stay on disk for up to two checkpoints, so this fraction of the data
+// in either triggers one.
+constexpr uint64_t kThresholdDivisor = 48;
 // Bounds, in segments, on the log bytes that trigger a checkpoint. The upper one bounds replay.
 constexpr uint64_t kMinLogThresholdSegments = 4;
 constexpr uint64_t kMaxLogThresholdSegments = 16;
@@ -163,9 +166,10 @@ void Checkpointer::UpdateSchedule() {
   }
   const uint64_t segment_bytes = core_.options.segment_size_bytes;
   cut_ = checkpoint.cut_address;
-  log_threshold_bytes_ = std::clamp(data_bytes / 32, kMinLogThresholdSegments * segment_bytes,
-                                    kMaxLogThresholdSegments * segment_bytes);
-  obsolete_threshold_bytes_ = std::max(data_bytes / 32, 2 * segment_bytes);
+  log_threshold_bytes_ =
+      std::clamp(data_bytes / kThresholdDivisor, kMinLogThresholdSegments * segment_bytes,
+                 kMaxLogThresholdSegments * segment_bytes);
+  obsolete_threshold_bytes_ = std::max(data_bytes / kThresholdDivisor, 2 * segment_bytes);
   // The jitter keeps copies that started together from flushing together.
   const Duration interval = core_.options.checkpoint_interval;
   const Duration jitter = interval / 1024 * static_cast<int>(core_.runtime.GetRandom() % 128);
