@@ -65,10 +65,8 @@ size_t Block::Bisect(std::string_view key, EntryRange range) const {
 
 void BlockBuilder::Add(const Entry& entry) {
   if (empty()) buffer_.resize(std::max(GetSizeWith(entry), kTargetBlockBytes));
-  weights_.total = static_cast<int16_t>(weights_.total + entry.weight);
-  weights_.minimum = std::min(weights_.minimum, weights_.total);
-  weights_.maximum = std::max(weights_.maximum, weights_.total);
-  directory_.push_back({static_cast<uint16_t>(data_size_), weights_.total});
+  weight_sum_ += entry.weight;
+  directory_.push_back({static_cast<uint16_t>(data_size_), static_cast<int16_t>(weight_sum_)});
 
   char* output = &buffer_[data_size_];
   *output++ = static_cast<char>(std::min<size_t>(entry.key.size(), Block::kLongKeyMarker));
@@ -84,6 +82,15 @@ void BlockBuilder::Add(const Entry& entry) {
   data_size_ = output - buffer_.data();
 }
 
+BlockWeights BlockBuilder::ComputeWeights() const {
+  BlockWeights weights{.total = static_cast<int16_t>(weight_sum_)};
+  for (const Block::DirectoryEntry& entry : directory_) {
+    weights.minimum = std::min(weights.minimum, entry.weight_sum);
+    weights.maximum = std::max(weights.maximum, entry.weight_sum);
+  }
+  return weights;
+}
+
 std::string_view BlockBuilder::Finish(uint64_t checksum_seed) {
   const size_t directory_size = directory_.size() * sizeof(Block::DirectoryEntry);
   std::memcpy(&buffer_[data_size_], directory_.data(), directory_size);
@@ -92,7 +99,7 @@ std::string_view BlockBuilder::Finish(uint64_t checksum_seed) {
   StoreFixed(&buffer_[content.size()], ComputeChecksum(content, checksum_seed));
   data_size_ = 0;
   directory_.clear();
-  weights_ = {};
+  weight_sum_ = 0;
   return {buffer_.data(), content.size() + sizeof(uint64_t)};
 }
 

@@ -96,7 +96,7 @@ class BlockBuilder {
   bool HasCapacityFor(const Entry& entry) const { return GetSizeWith(entry) <= kTargetBlockBytes; }
   // Keys strictly increase. Requires empty() or HasCapacityFor(entry).
   void Add(const Entry& entry);
-  const BlockWeights& weights() const { return weights_; }
+  BlockWeights ComputeWeights() const;
   // Returns the encoded block, which is valid until the next Add, and starts a new one.
   std::string_view Finish(uint64_t checksum_seed);
 
@@ -109,7 +109,7 @@ class BlockBuilder {
   std::string buffer_;
   size_t data_size_ = 0;
   std::vector<Block::DirectoryEntry> directory_;
-  BlockWeights weights_;
+  int weight_sum_ = 0;
 };
 
 }  // namespace pinkv::range

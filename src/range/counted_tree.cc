@@ -252,13 +252,13 @@ BatchVector<CountedTree::Node*> CountedTree::DescendTogether(const Probes& probe
 }
 
 void CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
-                              std::optional<std::string_view> value) {
+                              const std::optional<std::string_view>& value) {
   EnqueuePayload(space, key, CreatePayload(key, value.value_or("")), weight_delta,
                  value.has_value());
 }
 
 void CountedTree::UpdateIndexed(uint32_t space, std::string_view key, int weight_delta,
-                                std::optional<std::string_view> value) {
+                                const std::optional<std::string_view>& value) {
   const uint32_t hash = PayloadIndex::ComputeHash(space, key);
   Payload* current = index_.Find(hash, key);
   if (current != nullptr && weight_delta == 0 && value && value->size() == current->value_size) {

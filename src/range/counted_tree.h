@@ -50,10 +50,10 @@ class CountedTree {
   // Adds `weight_delta` to the key's weight and replaces its value. An entry with weight 0 and no
   // `value` is removed.
   void QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
-                   std::optional<std::string_view> value);
+                   const std::optional<std::string_view>& value);
   // The same for a space in which Find is used. Find sees the update at once.
   void UpdateIndexed(uint32_t space, std::string_view key, int weight_delta,
-                     std::optional<std::string_view> value);
+                     const std::optional<std::string_view>& value);
   void CompleteUpdates();
   // True once a completed update has taken a weight outside [-1, 1].
   bool has_invalid_weight() const { return has_invalid_weight_; }

@@ -80,7 +80,10 @@ bool MergingCursor::LoadMemtableEntry(Layer& layer) {
 }
 
 inline bool MergingCursor::Precedes(const Layer& first, const Layer& second) const {
-  std::strong_ordering order = first.prefix <=> second.prefix;
+  if (first.prefix.high != second.prefix.high) [[likely]] {
+    return (first.prefix.high < second.prefix.high) == (direction_ == Direction::kAscending);
+  }
+  std::strong_ordering order = first.prefix.low <=> second.prefix.low;
   if (order == 0) order = first.entry.key <=> second.entry.key;
   if (order == 0) return &first < &second;
   return (order < 0) == (direction_ == Direction::kAscending);

@@ -66,7 +66,7 @@ void RunWriter::FinishBlock() {
   }
   ++index_.extents.back().block_count;
 
-  const BlockWeights weights = block_.weights();
+  const BlockWeights weights = block_.ComputeWeights();
   const std::string_view bytes = block_.Finish(ComputeBlockSeed(collection, file_->section_size()));
   const Block block(bytes);
   std::string_view separator;
