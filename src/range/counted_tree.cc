@@ -115,8 +115,7 @@ struct CountedTree::Node {
     const size_t index = CountWordsBelow(word);
     const bool is_present = words[index] == word;
     const Item* item = &GetItem(is_present ? index : count);
-    __builtin_prefetch(item);
-    __builtin_prefetch(&item->payload);
+    PrefetchObject(*item);
     return is_present ? item : nullptr;
   }
 
