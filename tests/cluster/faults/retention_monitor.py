@@ -8,7 +8,7 @@ import fcntl
 import os
 import signal
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from copy_directory import list_copy_directories, read_copy_snapshot
@@ -31,6 +31,7 @@ class CopyMonitor:
         self._published_paths = set()
         self._obsolete_paths = set()
         self._retained_paths = set()
+        self.counted_sizes = {}  # By path, in the last sample.
 
     def count_retained_bytes(self, snapshot):
         if snapshot.checkpoint != self._checkpoint:
@@ -43,7 +44,8 @@ class CopyMonitor:
         self._retained_paths = (self._retained_paths | snapshot.leased_paths) & self._obsolete_paths
         released_paths = sorted((segment_paths & self._retained_paths) - snapshot.leased_paths)
         recycled_paths = set(released_paths[:RECYCLED_SEGMENT_COUNT])
-        return sum(sizes[path] for path in self._retained_paths - recycled_paths)
+        self.counted_sizes = {path: sizes[path] for path in self._retained_paths - recycled_paths}
+        return sum(self.counted_sizes.values())
 
 
 def is_process_paused(pid):
@@ -82,6 +84,15 @@ def read_node_pid(pid_file, node_directory):
     return pid if bytes(node_directory) in arguments else None
 
 
+def describe_counted_files(snapshots, copy_monitors):
+    totals = Counter()
+    for directory, snapshot in snapshots.items():
+        for path, size in copy_monitors[directory].counted_sizes.items():
+            state = "leased" if path in snapshot.leased_paths else "unleased"
+            totals[f"{directory.name.rpartition('-')[0]}/{state}{path.suffix}"] += size
+    return " ".join(f"{name}={size}" for name, size in sorted(totals.items()))
+
+
 def describe_sample(pid, arguments, copy_monitors):
     start_time = time.monotonic()
     try:
@@ -95,7 +106,9 @@ def describe_sample(pid, arguments, copy_monitors):
         for directory, snapshot in snapshots.items()
     )
     verdict = "retained" if retained_bytes <= arguments.cap_bytes else "P5 violation:"
-    return f"{verdict} {retained_bytes} bytes, paused for {time.monotonic() - start_time:.3f} s"
+    pause_seconds = time.monotonic() - start_time
+    files = describe_counted_files(snapshots, copy_monitors)
+    return f"{verdict} {retained_bytes} bytes, paused for {pause_seconds:.3f} s {files}"
 
 
 def main():
