@@ -96,7 +96,7 @@ Each new check was tried against a temporary mutation, on seeds 1 to 550:
 
 The most serious find came from the simplest rule, that a copy is discarded only after a bit flip. The cluster had repaired
 files that a failed sync left undurable, so convergence never noticed. That rule needs a sync error and then a power loss, and fired in 2
-of about 23,000 seeds. Comparing each named file with its durable content found the same bug in 1 of 1,500.
+of 24,000 fresh seeds. Comparing each named file with its durable content found the same bug in 1 of 1,500.
 
 Nearly all reads used to hit a cache. In 12% of the seeds, a further client now fills up to 300 slots, mostly on nodes with 4 MiB.
 That raised retried transactions from 16 to 151 in 1,500 seeds, and exposed a nondeterminism. A seed now costs about 0.2 CPU seconds.
