@@ -23,3 +23,7 @@ Two of these checks were added because of the mutations:
   the target's primary to fail within one commit of its answer.
 
 Checking the order of the two events catches both within three seeds.
+
+Three later patches cover backup, `WATCH` and `FLUSHALL` ([simulator.md](simulator.md#operations-backups-and-more-commands)).
+After the workload had grown, the fixed seeds still caught all twelve. The first failure of "seal one voter" and of
+"trust a restarted disk" was then a cluster that did not converge.

@@ -212,6 +212,7 @@ Task<> KeyWorkload::RunFlushClient() {
 ClientRequest KeyWorkload::MakeFlushRequest(const Endpoint& endpoint) {
   has_unanswered_flush_ = true;
   std::vector<size_t> entry_indexes;
+  entry_indexes.reserve(keys_.size());
   for (WorkloadKey& key : keys_) {
     entry_indexes.push_back(key.history.Begin({.opcode = Opcode::kFlushAll}, ++pipeline_count_, 0));
   }
