@@ -31,4 +31,5 @@ KEYS collects are not charged.
 
 Setting the whole quota aside would take an eighth of the memory from the caches for buffers that are almost always empty, and is impossible below 288 MiB (reasoned).
 Instead the bytes in use are subtracted from the copies' budgets at each balancing step, every 100 ms on a busy node. Before, the caches shrank only after the resident
-size had passed 85% of the limit. A limit so small that the caches hold less than the buffers need is still exceeded.
+size had passed 85% of the limit. With warm caches, 140 MiB of requests and `--memory 256MiB`, the peak is 221 and 225 MiB, against 241 MiB twice in version 0.1.0 (the caches changed too).
+A limit so small that the caches hold less than the buffers need is still exceeded.

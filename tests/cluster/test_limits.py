@@ -6,6 +6,7 @@ import random
 import re
 import shutil
 import subprocess
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -22,11 +23,11 @@ def get_client_memory(connection):
     return int(re.search(rb"mem_clients_normal:(\d+)", text)[1])
 
 
-def check_resident_size(cluster, key):
+def check_resident_size(cluster, key, excess_bytes=CLIENT_MEMORY_BYTES):
     if cluster.build.directory.name != "release":
         return  # A sanitizer multiplies the resident size.
     node = cluster.get_primary(cluster.find_shard(compute_slot(key)))["node"]
-    assert read_peak_resident_bytes(cluster.get_pid(node)) < 256 * MIB + CLIENT_MEMORY_BYTES
+    assert read_peak_resident_bytes(cluster.get_pid(node)) < 256 * MIB + excess_bytes
 
 
 def test_largest_key_and_value_survive_restart_sync_and_migration(cluster):
@@ -80,6 +81,21 @@ def test_incomplete_requests_share_the_client_memory(cluster):
     for sender in senders:
         sender.close()
     wait_until(lambda: get_client_memory(other) == 0, "the memory is released")
+
+
+def test_caches_make_room_for_client_buffers(start_cluster):
+    cluster = start_cluster(shard_count=1, segment_size="8MiB")
+    other, *senders = (cluster.connect_to_primary("a") for _ in range(15))
+    value = random.Random(1).randbytes(4000)
+    for first in range(0, 50_000, 500):
+        keys = [f"{{a}}{index}" for index in range(first, first + 500)]
+        other.execute_pipeline(("SET", key, value) for key in keys)
+        other.execute_pipeline(("GET", key) for key in keys)
+    for sender in senders:
+        sender.socket.sendall(encode_request("EXISTS", "a", bytes(10 * MIB))[:-10])
+        time.sleep(0.2)
+    wait_until(lambda: get_client_memory(other) > 130 * MIB, "the requests are charged")
+    check_resident_size(cluster, "a", excess_bytes=0)
 
 
 def test_slow_readers_delay_only_themselves(cluster):

@@ -78,6 +78,21 @@ def test_rebalance_outlasts_the_death_of_a_primary(start_loaded_cluster):
     assert sum(last - first + 1 for first, last in ranges) > 1000
 
 
+def test_replacement_shows_progress_rate_and_time_left(start_loaded_cluster):
+    cluster = start_loaded_cluster(shard_count=1, max_transfer_rate="800KB")
+    cluster.run_admin_command("verify")  # Its checkpoint puts the data into paced files.
+    command = ("replace-node", "n1", cluster.add_node())
+    cluster.run_admin_command(*command)
+    wait_until(
+        lambda: re.search(
+            r"in progress, about .* left", cluster.run_admin_command("status").stdout
+        ),
+        "status estimates the time left",
+    )
+    assert re.search(r"\d+%.*/s.* left", cluster.run_admin_command(*command, "--wait").stderr)
+    cluster.run_admin_command("failover", "--shard", 0)
+
+
 def test_drain_requires_three_other_nodes(start_loaded_cluster):
     cluster = start_loaded_cluster(shard_count=3)
     assert "add a node" in get_error(cluster, "drain-node", "n2")
