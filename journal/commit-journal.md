@@ -16,10 +16,31 @@ copy into each shard's log, and recovery. One run of 2 s per cell on an idle VM;
 | A log per copy, 1,200 writes/s per node (every 3.3 or 10 ms) | 2.4, 15 | 7.3, 34 |
 | One journal, 1,200 writes/s | 0.7, 1.2 | 0.7, 1.3 |
 
+From that we concluded that the journal would cut the p99 more than tenfold. The real server does not confirm it.
+
+## The real server
+
+`bench/throughput iops-cap --system 'pinkv SETTINGS'`: three nodes on one 8-core VM, each capped at 3,000 write IOPS, with 8,300 SETs per second and shard, and
+checkpoints running. The journal was not built. Its stand-in is one copy per node that takes the writes of all, which has the journal's commits without its second
+write. Cells are p50 and p99 in ms, the median of three runs of 5 s, on each of two VMs.
+
+| Layout | 4 copies | 12 copies |
+| --- | --- | --- |
+| A log per copy, adaptive (the default) | 19, 69; 8.1, 55 | 43, 87; 27, 80 |
+| A log per copy, fixed 1 ms | 1.5, 29; 2.4, 23 | 37, 78; 24, 73 |
+| **A log per copy, fixed 4 ms** | 3.0, 9.5; 3.5, 11 | 3.5, 9.3; 5.3, 13 |
+| A log per copy, fixed 10 ms | 6.5, 17; 7.3, 18 | 6.4, 12; 7.2, 14 |
+| One log per node, fixed 1 ms | 1.2, 6.0; 2.5, 10 | 1.2, 8.6; 1.8, 8.6 |
+| Control: the default without a cap | 1.6, 8.6; 2.1, 11 | 2.5, 17; 3.7, 15 |
+
+The worst single p99 at 4 ms was 11 ms with 4 copies and 25 ms with 12, against 12 ms for one log. An earlier build on two other VMs had the same order with longer tails:
+28 and 81 ms by default, 12 and 33 ms at 4 ms, 16 and 27 ms at 10 ms, and 14 and 21 ms with one log.
+
 ## Decision
 
-**The journal wins under a cap, and is not built.** We had expected four paced logs to stay within the p99 limit of 10 ms, and they did not in this run.
-A journal writes each byte once more, hands every commit to another thread, and adds a second source to recovery and tail truncation, on which P1 rests.
-That needs its own design and fault tests.
+**One log per copy stays, with a fixed interval under a cap.** That recovers over 90% of the p99 that the default loses against one log, and what remains is within
+the tail that these machines have without any cap. A journal would still save 1 to 3.5 ms at the median. It would write each byte once more, hand every commit to
+another thread, and add a second source to recovery and tail truncation, on which P1 rests.
 
-Until then, a node under a cap should set `--group-commit fixed` and a `--commit-interval` of about 2.5 × copies / IOPS seconds.
+The default is the wrong setting under a cap, and a node does not detect one. Set `--group-commit fixed` and a `--commit-interval` of 2.5 × copies / IOPS seconds.
+This cap counted writes only, so 12 copies did well at 4 ms; a real one must also leave room for reads. With 12 copies the rule gives 10 ms, which misses the p99 limit of 10 ms.
