@@ -14,11 +14,12 @@ struct Sensitivity {
   int slow_windows_per_decrease;
   // Fraction of the rate, per window.
   double min_increase;
+  int max_windows_without_baseline;
 };
 
 // A steady baseline makes one slow window significant, and any overshoot visible in the p99.
-constexpr Sensitivity kSteadySensitivity{20ms, 1, 0.0002};
-constexpr Sensitivity kNoisySensitivity{100ms, 3, 0.005};
+constexpr Sensitivity kSteadySensitivity{20ms, 1, 0.0002, 100};
+constexpr Sensitivity kNoisySensitivity{100ms, 3, 0.005, 300};
 
 const Sensitivity& SelectSensitivity(bool is_noisy) {
   return is_noisy ? kNoisySensitivity : kSteadySensitivity;
@@ -45,7 +46,6 @@ constexpr double kMaxIncrease = 0.12;
 constexpr double kUnusedRateDecay = 0.99;
 
 constexpr int kSlowWindowsPerProbe = 6;
-constexpr int kMaxWindowsWithoutBaseline = 100;
 // A probe allows this multiple of the latency for a queue to drain.
 constexpr double kDrainLatencyRatio = 10;
 constexpr double kMaxDrainSeconds = 1;
@@ -136,7 +136,7 @@ void RateController::FinishPacingWindow(MonotonicTime now, double latency, doubl
   }
 
   if (baseline_count_ == 0 || consecutive_slow_window_count_ >= kSlowWindowsPerProbe ||
-      ++windows_since_baseline_ > kMaxWindowsWithoutBaseline) {
+      ++windows_since_baseline_ > SelectSensitivity(is_noisy_).max_windows_without_baseline) {
     probe_ = Probe{now, latency};
     consecutive_slow_window_count_ = 0;
   }
