@@ -154,7 +154,12 @@ class Driver:
         self.continue_load()
 
     def continue_load(self) -> None:
-        time.sleep(self.options.phase_seconds)
+        """Polls the status as a move's phase does, because that delays the load generator."""
+        end_time = time.monotonic() + self.options.phase_seconds
+        while time.monotonic() < end_time:
+            if not self.peer_cluster:
+                self.run_admin_command("status", "--json", check=False)
+            time.sleep(POLL_INTERVAL_SECONDS)
 
     def start_phase(self, name: str) -> None:
         self._phase_names.append(name)
