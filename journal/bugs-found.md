@@ -33,6 +33,7 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | A staged file of an import that was damaged after its verification was reused by every retry | The migration never finished | Simulator, seed 71 | A corrupt import drops its staged files | `DamagedStagedFileIsDownloadedAgain` |
 | A handover began although the successor's link was congested, and the old primary held requests without a reply | Clients closed their connections, which left writes with an unknown outcome in a planned operation | `bench/moves ten-syncs` | [A prepared handover](planned-handover.md) | `HandoverScenario` |
 | A sync kept waiting for a source that had lost its disk | A shard had two copies for 30 s longer | The VM fault check | It changes the source at once | `SyncLeavesASourceThatHasLostItsDisk` |
+| A failed log write stayed readable, recovery's sync of it failed, and the next recovery's sync succeeded without storing it | The copy took it for durable; after a power loss its log had a hole and it was discarded | Simulator, seed 505203 | After a failed sync, recovery repeats the last write, for up to 10 s. Doing so always would expose acknowledged blocks to a torn write. If the disk fails for longer, it counts as a rolled-back one. | `FailedWriteThatIsRecoveredAfterAFailedSyncIsDurable` |
 | The staging table kept the entry of a file whose name a power loss had undone | A stale entry stayed on disk | Simulator, seed 60091 | Loading rewrites the table | That seed |
 | One of three nodes could be replaced by another before the first placement | The shards were never placed | Simulator, seed 66004 | The request is refused | That seed |
 | A voter whose log lease had been revoked during a partition began a full sync while `verify` waited for its digest. It had first spent 2 s asking for an import that the primary had already released. | `verify` failed because of a sync that took milliseconds. No data was wrong. | Simulator, seed 86393 | The poll waits for the sync, and `verify` then starts again as for any skipped digest | `VerifyIsRepeatedIfAVoterBeginsAFullSync` |

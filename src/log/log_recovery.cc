@@ -40,6 +40,21 @@ Task<Status> CheckChainEnds(const std::deque<LogSegmentRef>& chain, LogAddress c
   co_return Status{};
 }
 
+// A write that failed, or was in flight when the process ended, may be readable without being
+// durable. After a failed sync the next recovery's sync would succeed without storing it.
+Task<Status> SyncLastWrite(Runtime& runtime, LogSegment& segment) {
+  static constexpr Duration kRetryDelay = 100ms;
+  static constexpr Duration kRetryTimeout = 10s;
+  const Status synced = co_await segment.data_file()->file().Sync();
+  const MonotonicTime deadline = runtime.Now() + kRetryTimeout;
+  while (!synced && runtime.Now() < deadline) {
+    const Status repeated = co_await segment.RepeatLastWrite();
+    if (repeated || repeated.error().code != ErrorCode::kIo) break;
+    co_await runtime.Sleep(kRetryDelay);
+  }
+  co_return synced;
+}
+
 }  // namespace
 
 void AdvanceOrigin(LogOrigin& origin, const LogPosition& batch_end) {
@@ -57,9 +72,8 @@ Task<Result<RecoveredLog>> RecoverLog(FileRegistry& files, uint64_t log_id, LogO
   CO_ASSIGN_OR_RETURN(log.segments, co_await FindSegmentChain(files, log_id));
   if (log.segments.empty()) co_return log;
 
-  // A write that was in flight when the process ended may be readable without being durable.
-  const LogSegment& newest = *log.segments.back();
-  CO_RETURN_IF_ERROR(co_await newest.data_file()->file().Sync());
+  LogSegment& newest = *log.segments.back();
+  CO_RETURN_IF_ERROR(co_await SyncLastWrite(files.runtime(), newest));
   CO_RETURN_IF_ERROR(co_await CheckChainEnds(log.segments, cut));
 
   std::string unverified;

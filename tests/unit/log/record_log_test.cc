@@ -292,5 +292,25 @@ TEST_F(RecordLogTest, ReadDetectsLaterDamage) {
   EXPECT_EQ(GetErrorCode(RunTask(log->ReadBytes({60}, 10))), ErrorCode::kCorruption);
 }
 
+TEST(RecordLogRecoveryTest, FailedWriteThatIsRecoveredAfterAFailedSyncIsDurable) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    LogModel model(seed);
+    DiskOptions& disk = model.machine.disk().options();
+    model.AppendDurableBatches(2);
+    disk.write_error_probability = 1;
+    model.Append(100);
+    model.simulation.RunFor(10ms);
+    ASSERT_TRUE(std::exchange(model.failure, std::nullopt));
+    disk.write_error_probability = 0.5;
+    disk.sync_error_probability = 1;
+    ASSERT_FALSE(model.RunTask(RecoverLog(*model.files, LogModel::kLogId, model.boundaries[0])));
+    disk.write_error_probability = disk.sync_error_probability = 0;
+    Unwrap(model.Restart());
+    const LogAddress durable_address = model.log->durable_address();
+    Unwrap(model.Restart(/*loses_power=*/true));
+    ASSERT_EQ(model.log->durable_address(), durable_address) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace pinkv
