@@ -109,11 +109,53 @@ running repair has no backlog. That was our first guess at the cause, and the re
 (one machine, throttled network namespaces). It had started while the dead copy was still a voter, and so
 ran as rebalancing. With that fixed too, it ended 5 s earlier. The second fix was not measured by itself.
 
+## The controller was not why syncs were slow
+
+Equal syncs got 66 to 83% of the link, and a repair 61%. We blamed noise in the controller. A trace of each window showed a
+repair at a flat 46 MB/s while the controller allowed 120, and another at 35 MB/s with the link controller off. One plain TCP
+stream between those idle VMs carried 53 and 36 MB/s. The remedy was [more connections](transfer-pipeline.md#several-connections),
+and the benchmark now measures the path. The other loss was the installation, 2.5 s of a 28 s sync, which a faster index
+loader cut to 0.9 s.
+
+## Repair: bandwidth against latency
+
+In a repair every commit waits for the source. Where the link is the limit, the trace has a clear knee: the round trip is 2.3 ms
+without a move, 3 ms up to 58 MB/s, and 6 to 8 ms above that. The controller allows about 6 ms, so it spends a third of the time above
+the knee. We tried to hold it below. `bench/moves repair --data-size 1GB` on the same five VMs, one variant after the other; cells are
+the share of the spare bandwidth and the relative write p99.
+
+| Variant | Connections | Runs |
+| --- | --- | --- |
+| Version 8 | 1 | 66%, 1.12; 63%, 0.97; 78%, 1.30 |
+| When the rate is not used and latency is raised, cap it at 93% of the throughput for 8 s | 1 | 58%, 0.95; 73%, 1.31; 72%, 1.13; 72%, 1.15 |
+| **Version 8** | 4 | 84%, 1.12; 84%, 1.52 |
+| A limit from the baseline's median, one decrease from the measured throughput, slower growth near it | 4 | 84%, 1.04; 76%, 1.20; 69%, 1.46; 69%, 1.20 |
+
+Both variants lose bandwidth, because one noisy second sets a low rate that then lasts, and neither keeps the p99 under 1.25 in every
+run. The reference itself varies from 13 to 20 ms between phases of 20 s. Neither was kept. Probes of a noisy baseline took 2 to 3% of
+the time, and now run every 30 s instead of every 10 s (not measured by itself).
+
+## Catch-up
+
+A replica that returned after 30 s got its 40 MB of log at once, which filled the primary's link for 0.8 s. The log sender now paces a
+learner's backlog at the controllers' rate. It charges only a new minimum of the lag: charging every byte would never end at a write rate
+above the paced rate. The write p99 during the restart and catch-up fell from 4.1 to 0.96 times the steady one, and the catch-up took 1.4 s
+(one run each, same VMs).
+
+## Round trips that nobody waits for
+
+A commit needs only the faster replica. The primary now subtracts the slower one's excess from its own sample and from the timestamp that
+it echoes, so a source that another voter hides is not slowed. On a good path the sync got 83% before and after.
+
+## Operations
+
+A step is charged at least 32 KiB, so the disk's floor of 16 MiB/s is at most 512 operations per second. Steps of 4 KiB could take
+4,096 before, more than a 3,000 IOPS disk has. Simulated beside 1,000 commits/s on such a disk, they now get 1,950 operations per second
+at a commit p99 of 0.56 ms. That is 1.3 times the idle value, so this case misses 1.25.
+
 ## Weaknesses
 
-- The rate is set by noise as much as by the throttle: three equal syncs got 66 to 83%, and a repair 61%.
-- The link was the limit in every VM run. A disk limit was measured only in simulation.
-- Steps are charged by bytes, not by operations, and the latency of cold reads is not a signal.
-- A receiver without clients is not paced. When ten syncs end one by one, it takes over primary roles on
-  a saturated link, and such a handover stalled a shard for up to 0.67 s.
-- Compaction does not prefer files that no lease pins.
+- A repair does not reliably meet both targets.
+- With disks of 30 MiB/s as the limit (600 MB, one run), a sync got 91% at 1.04 times the p99, but a repair had 2.2 times. Short
+  checkpoint bursts raised the allowed rate to 70 MB/s, and their isolated stalls count as noise.
+- Reads and writes share one rate, as do a node's incoming and outgoing transfers. The latency of cold reads is not a signal.
