@@ -40,6 +40,10 @@ opposite. Slots heavier than the mean are left out of it; otherwise all other sh
 version still counted the hot slot's own shard as unbalanced, so every rebalance shuffled a few slots among the others. The moves are fixed
 when the command runs, since replanning on one-second samples might never converge.
 
+Once one shard was outside the tolerance, the planner brought every shard to the mean. On 180 VMs it undid 30 skewed pairs with 291 migrations, most of them
+a few slots of noise, in 73 s. Now it pairs the heaviest shard with the lightest and stops at 7.5%. For the same skew in `ShardsWithinTheToleranceAreLeftAlone`,
+277 migrations of 1,240 slots became 33 of 1,044; the skew itself is 30 migrations.
+
 ## Removing a shard
 
 The obvious design lets the planner delete a shard whose route is empty. It can lose data: an import may be activated and serving before

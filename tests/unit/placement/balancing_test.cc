@@ -211,6 +211,19 @@ TEST_F(BalancingTest, EmptyingAndRefillingAShardMovesFewSlots) {
   EXPECT_TRUE(BalanceSlots(view_, loads).empty());
 }
 
+TEST_F(BalancingTest, ShardsWithinTheToleranceAreLeftAlone) {
+  CreateCluster(180, 240);
+  for (uint32_t index = 0; index < 240; index += 8) {
+    const auto slots = view_.routes.at({index}).record.claims.front().slots.ToVector();
+    MoveSlots({{.target = {index + 1}, .slots = SlotSet(slots[slots.size() / 2], slots.back())}});
+  }
+  const auto loads = GenerateLoads();
+  const auto moves = BalanceSlots(view_, loads);
+  EXPECT_LT(moves.size(), 40);
+  EXPECT_LT(MoveSlots(moves), 1100);
+  EXPECT_TRUE(BalanceSlots(view_, loads).empty());
+}
+
 TEST_F(BalancingTest, AHotSlotStaysAndGetsItsShardForItself) {
   CreateCluster(6, 8);
   auto loads = GenerateLoads();
