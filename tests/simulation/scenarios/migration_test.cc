@@ -1,6 +1,8 @@
 // Slot migration, with a fault at each of its steps in turn.
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "backup/backup.h"
 #include "backup/restore.h"
 #include "simulation/scenarios/scenario.h"
@@ -138,6 +140,43 @@ TEST_P(MigrationScenario, RestoredSlotIsNotReplacedByTheEarlierCopy) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachStep, MigrationScenario, testing::ValuesIn(kMigrationSteps));
+
+TEST(MigrationHandoffScenario, HoldTakesThreeRoundTripsAndDelaysNoOtherSlot) {
+  constexpr Duration kRoundTrip = 20ms;
+  Scenario scenario("slow links", {.node_count = 6});
+  for (const SimulatedNode& from : scenario.nodes()) {
+    for (const SimulatedNode& to : scenario.nodes()) {
+      scenario.simulation().network().SetLinkDelay(from.name(), to.name(), kRoundTrip / 2);
+    }
+  }
+  std::map<std::string, Duration> step_times;
+  scenario.AddProbeObserver([&](SimulatedNode& /*node*/, std::string_view step) {
+    step_times[std::string(step)] = scenario.GetElapsedTime();
+  });
+  std::string other_key = "x";
+  while (scenario.GetView().FindSlotOwner(ComputeSlot(other_key)) != scenario.source_shard()) {
+    other_key += 'x';
+  }
+  const ShardRecord source = scenario.GetShard(scenario.source_shard());
+  std::map<std::string, Duration> max_latencies;
+  const auto write_key = [&](std::string key) -> Task<> {
+    const Duration start = scenario.GetElapsedTime();
+    EXPECT_TRUE(co_await SendCommand(scenario.client_machine(),
+                                     source.FindMember(source.primary)->GetClientEndpoint(),
+                                     {"INCR", key}));
+    max_latencies[key] = std::max(max_latencies[key], scenario.GetElapsedTime() - start);
+  };
+  scenario.RequestMigration();
+  TaskScope writes(scenario.client_machine());
+  while (!step_times.contains("migration.dropping")) {
+    writes.Spawn(write_key(scenario.MakeKey("counter")));
+    writes.Spawn(write_key(other_key));
+    scenario.RunFor(1ms);
+  }
+  EXPECT_LT(step_times["migration.decided"] - step_times["migration.holding"], 3.3 * kRoundTrip);
+  EXPECT_GT(max_latencies[scenario.MakeKey("counter")], 2.5 * kRoundTrip);
+  EXPECT_LT(max_latencies[other_key], 1.3 * kRoundTrip);
+}
 
 TEST(MigrationHandoffScenario, TargetDiscardsAWriteThatTheSourceNeverCommitted) {
   Scenario scenario("truncated tail", {.node_count = 6});
