@@ -67,6 +67,7 @@ Task<Status> ReadCandidate(StoreCore& core, Candidate& candidate) {
 
 Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count) {
   StoreCore& core = store.core_;
+  while (core.applied.address < store.writer_.activation_end()) co_await core.progress.Wait();
   while (core.IsReadable() && core.has_partial_batch) co_await core.progress.Wait();
   CO_RETURN_IF_ERROR(core.CheckReadable());
   const ActivityCount::Guard guard = store.readers_.AddOperation();

@@ -65,6 +65,8 @@ void LogWriter::Stop() {
   overlay_.Clear();
   pending_changes_.clear();
   core_.slots.RemoveAllHolds();
+  imported_records_end_ = {};
+  ClearPendingSlots();
 }
 
 std::optional<KeyInfo> LogWriter::FindNewestState(SlotId slot, const KeyDigest& digest) const {
@@ -85,6 +87,7 @@ Status LogWriter::CheckWriting() const {
 
 void LogWriter::HandleAppliedBatch(LogAddress end) {
   overlay_.RemoveAppliedBatch(end);
+  if (end == activation_end_) ClearPendingSlots();
   if (!pending_changes_.empty() && pending_changes_.front().end == end) {
     core_.slots.RemoveHold(pending_changes_.front().held_slots);
     pending_changes_.pop_front();
@@ -134,6 +137,13 @@ LogAddress LogWriter::AppendShardChange(const ShardChange& change) {
     core_.slots.AddHold(slots);
     pending_changes_.push_back({pending_end_, std::move(slots)});
   }
+  // Writes to new slots follow this record in the log, so they can share its commit. Imported
+  // records bypass the overlay, so transactions would not see unapplied ones.
+  if (SlotSet new_slots = change.owned_slots.value_or(SlotSet()) - core_.slots.owned_slots();
+      !new_slots.empty() && core_.applied.address >= imported_records_end_) {
+    activation_end_ = pending_end_;
+    core_.slots.SetPendingSlots(std::move(new_slots));
+  }
   return pending_end_;
 }
 
@@ -146,13 +156,14 @@ Result<LogAddress> LogWriter::AppendImportedRecords(std::string_view records,
   if (!records.empty() || logged_time > appended_time_) {
     AppendToLog(/*has_control_record=*/false, records);
   }
+  if (!records.empty()) imported_records_end_ = pending_end_;
   return pending_end_;
 }
 
 Task<Result<LogAddress>> LogWriter::DeleteAllKeys() {
   while (true) {
     CO_RETURN_IF_ERROR(CheckWriting());
-    const SlotSet slots = core_.slots.owned_slots();
+    const SlotSet slots = core_.slots.GetAccessibleSlots();
     if (core_.slots.HasHeldSlots()) {
       // Whoever holds a slot relies on its data not changing.
       co_await core_.state_changed.Wait();
@@ -189,6 +200,11 @@ void LogWriter::SealBatch() {
   const LogAddress expected_end = pending_end_;
   AppendToLog(/*has_control_record=*/false, overlay_.GetNewestRecords());
   PINKV_CHECK(pending_end_ == expected_end, "log end={} expected={}", pending_end_, expected_end);
+}
+
+void LogWriter::ClearPendingSlots() {
+  activation_end_ = {};
+  core_.slots.SetPendingSlots({});
 }
 
 void LogWriter::AppendToLog(bool has_control_record, std::string_view records) {

@@ -36,6 +36,8 @@ class LogWriter {
   LogAddress GetPendingEnd() const {
     return core_.is_writing ? pending_end_ : core_.log->end().address;
   }
+  // Zero, or the end of the unapplied record whose new slots transactions may use already.
+  LogAddress activation_end() const { return activation_end_; }
   Status CheckWriting() const;
   // Called for every applied batch.
   void HandleAppliedBatch(LogAddress end);
@@ -62,6 +64,7 @@ class LogWriter {
   Task<> SealBatchesAtEndOfGroup();
   void OpenBatch();
   void SealBatch();
+  void ClearPendingSlots();
   void AppendToLog(bool has_control_record, std::string_view records);
   void RaiseTime(UnixMillis time);
   UnixMillis GetTimeLimit(TransactionEntry& entry) const;
@@ -73,6 +76,8 @@ class LogWriter {
   Overlay overlay_;
   bool is_batch_open_ = false;
   LogAddress pending_end_;
+  LogAddress imported_records_end_;
+  LogAddress activation_end_;
   std::deque<PendingChange> pending_changes_;
   UnixMillis time_ = 0;
   UnixMillis appended_time_ = 0;

@@ -15,8 +15,17 @@ void SetBits(std::bitset<kSlotCount>& bits, const SlotSet& slots) {
 
 void SlotTable::SetOwnedSlots(SlotSet slots) {
   owned_slots_ = std::move(slots);
+  UpdateOwnedSlots();
+}
+
+void SlotTable::SetPendingSlots(SlotSet slots) {
+  pending_slots_ = std::move(slots);
+  UpdateOwnedSlots();
+}
+
+void SlotTable::UpdateOwnedSlots() {
   is_owned_.reset();
-  SetBits(is_owned_, owned_slots_);
+  SetBits(is_owned_, GetAccessibleSlots());
   changed_.NotifyAll();
 }
 

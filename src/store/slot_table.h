@@ -17,6 +17,8 @@ class SlotTable {
   explicit SlotTable(Notifier& changed) : changed_(changed) {}
 
   const SlotSet& owned_slots() const { return owned_slots_; }
+  // Includes the pending slots, as GetAccess does.
+  SlotSet GetAccessibleSlots() const { return owned_slots_ | pending_slots_; }
   SlotAccess GetAccess(SlotId slot) const {
     if (!is_owned_[slot.value]) return SlotAccess::kNotOwned;
     return !holds_.empty() && is_held_[slot.value] ? SlotAccess::kHeld : SlotAccess::kOwned;
@@ -24,16 +26,20 @@ class SlotTable {
   bool HasHeldSlots() const { return (is_owned_ & is_held_).any(); }
 
   void SetOwnedSlots(SlotSet slots);
+  // Makes `slots` accessible before owned_slots() includes them. Replaces the earlier ones.
+  void SetPendingSlots(SlotSet slots);
   void AddHold(const SlotSet& slots);
   // Removes one hold on exactly `slots`, if there is one.
   void RemoveHold(const SlotSet& slots);
   void RemoveAllHolds();
 
  private:
+  void UpdateOwnedSlots();
   void UpdateHeldSlots();
 
   Notifier& changed_;
   SlotSet owned_slots_;
+  SlotSet pending_slots_;
   std::vector<SlotSet> holds_;
   std::bitset<kSlotCount> is_owned_;
   std::bitset<kSlotCount> is_held_;

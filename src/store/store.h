@@ -145,7 +145,7 @@ class Store : private RetainedLog {
   const SlotSet& owned_slots() const { return core_.slots.owned_slots(); }
   const std::string& migration_state() const { return core_.migration_state; }
   UnixMillis logged_time() const { return core_.logged_time; }
-  // Constant time.
+  // Constant time. A primary has access to a new slot as soon as it has appended the change.
   SlotAccess GetSlotAccess(SlotId slot) const {
     return core_.failure ? SlotAccess::kNotOwned : core_.slots.GetAccess(slot);
   }

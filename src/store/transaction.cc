@@ -55,7 +55,8 @@ Result<TransactionOutcome> Transaction::Commit() {
     return std::unexpected(std::move(status).error());
   }
   LogWriter& writer = store_.writer_;
-  TransactionOutcome outcome{std::max(required_address_, store_.applied().address)};
+  TransactionOutcome outcome{
+      std::max({required_address_, store_.applied().address, writer.activation_end()})};
   if (writes_) {
     if (!store_.watches_.empty()) MarkWatches();
     outcome = {writer.AddWrites(entry_.slot, *writes_), /*has_writes=*/true};

@@ -276,8 +276,7 @@ inline publish_claim(claim) {
 
 proctype run_shard(byte shard) {
   do
-  :: d_step { writes > 0 && MAY_APPEND(shard) && COMMITTED(shard).is_owner &&
-              PENDING(shard).is_owner && !IS_HELD ->
+  :: d_step { writes > 0 && MAY_APPEND(shard) && PENDING(shard).is_owner && !IS_HELD ->
       writes--; append_record(shard); PENDING(shard).write_count++ }
   :: d_step { shards[shard].uncommitted_count > 0 -> commit_record() }
   :: d_step { failovers > 0 -> failovers--; fail_over() }

@@ -148,6 +148,53 @@ TEST_F(ImportTest, OnlyDataRecordsOfUnownedSlotsAreImported) {
   }
 }
 
+TEST_F(ImportTest, WriteSharesTheCommitOfTheActivation) {
+  ImportOnBothCopies();
+  Store& store = primary().store();
+  const LogAddress activation_end = store.AppendShardChange({.owned_slots = SlotSet::All()});
+  {
+    Transaction read(store, ComputeSlot("{moved}"), {}, TransactionMode::kReadOnly);
+    ASSERT_TRUE(read.TryBegin());
+    EXPECT_EQ(read.Commit()->required_address, activation_end);
+  }
+  primary().RunOrDie(SetString(store, "{moved}early", "value"));
+  ASSERT_LT(store.applied().address, activation_end);
+  ReplicateAndApply();
+  EXPECT_EQ(GetString(follower(), "{moved}early"), "value");
+}
+
+TEST_F(ImportTest, DeleteAllKeysCoversAWriteBeforeTheActivationIsApplied) {
+  ImportOnBothCopies();
+  Store& store = primary().store();
+  store.AppendShardChange({.owned_slots = SlotSet::All()});
+  primary().RunOrDie(SetString(store, "{moved}early", "value"));
+  const SpawnedTask deletion(primary().machine(), store.DeleteAllKeys());
+  simulation().RunFor(10ms);
+  ReplicateAndApply();
+  ASSERT_TRUE(simulation().RunUntil([&] { return deletion.is_finished(); }, 1s));
+  ReplicateAndApply();
+  EXPECT_EQ(store.CountKeys(ComputeSlot("{moved}")), 0);
+}
+
+TEST_F(ImportTest, UnappliedActivationNeedsAppliedRecordsAndThePrimaryRole) {
+  ImportOnBothCopies();
+  Store& store = primary().store();
+  const SlotId slot = ComputeSlot("{moved}");
+  std::string record;
+  AppendRecord(record, DeleteRecord{.slot = slot});
+  const SlotSet earlier_slots = store.owned_slots();
+  ASSERT_TRUE(store.AppendImportedRecords(record, 0));
+  store.AppendShardChange({.owned_slots = SlotSet::All()});
+  EXPECT_EQ(store.GetSlotAccess(slot), SlotAccess::kNotOwned);
+  store.AppendShardChange({.owned_slots = earlier_slots});
+  ReplicateAndApply();
+
+  store.AppendShardChange({.owned_slots = SlotSet::All()});
+  ASSERT_EQ(store.GetSlotAccess(slot), SlotAccess::kOwned);
+  store.StopWriting();
+  EXPECT_EQ(store.GetSlotAccess(slot), SlotAccess::kNotOwned);
+}
+
 TEST_F(ImportTest, TruncatedImportCanBeDiscarded) {
   SimulatedStore& copy = primary();
   AddImport(copy);
