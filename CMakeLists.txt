@@ -41,6 +41,7 @@ foreach(module IN LISTS PINKV_MODULES)
   set(previous_library pinkv_${module})
 endforeach()
 
+target_link_libraries(pinkv_transfer PUBLIC liblz4.a)
 target_include_directories(pinkv_commands SYSTEM PRIVATE /usr/include/lua5.1)
 target_link_libraries(pinkv_commands PUBLIC
     liblua5.1-cjson.a liblua5.1-bitop.a liblua5.1.a libboost_context.a libcrypto.a)

@@ -10,6 +10,7 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "transfer/frame_compression.h"
 #include "transfer/staged_file_writer.h"
 #include "transfer/striped_connection.h"
 #include "transfer/throughput_meter.h"
@@ -31,6 +32,11 @@ constexpr Duration kWindowDuration = 8ms;
 constexpr uint64_t kMinWindowBytes = 2 * kChunkBytes;
 // A smaller download uses one connection.
 constexpr uint64_t kMinStripedSegments = 4;
+
+bool IsMigration(const OpenRequest& request) {
+  const auto* checkpoint = std::get_if<CheckpointRequest>(&request.subject);
+  return checkpoint == nullptr || checkpoint->lease.pins_log;
+}
 
 // Finds staged files by content. Each is handed out once, because a checkpoint may contain two
 // files with equal content.
@@ -89,7 +95,8 @@ class Download {
     source_ = std::move(source);
     source_name_ = source_.endpoint.ToString();
     CO_RETURN_IF_ERROR(co_await OpenStripe());
-    connection_.first().Send(request_);
+    const std::string options = Encode(OpenOptions{.accepts_compression = IsMigration(request_)});
+    connection_.first().Send(request_, Buffer::CopyPadded(options).Slice(0, options.size()));
     co_return co_await Race(runtime_, DownloadOffer(), MonitorConnection());
   }
 
@@ -275,10 +282,9 @@ class Download {
       if (reused_files_[index].file) continue;
       CO_ASSIGN_OR_RETURN(PartialFile file, co_await BeginFile(index));
       while (file.writer->verified_bytes() < file.writer->data_bytes()) {
-        CO_RETURN_IF_ERROR(co_await Receive<FileData>());
-        const std::string_view payload = connection_.previous().payload();
+        CO_ASSIGN_OR_RETURN(const std::string_view payload, co_await ReceiveChunks());
         progress_.bytes_received += payload.size();
-        UpdateReceiveWindow(payload.size());
+        UpdateReceiveWindow(connection_.previous().payload().size());
         CO_RETURN_IF_ERROR(co_await file.writer->AppendChunks(payload));
         progress_.bytes_done += payload.size();
       }
@@ -344,9 +350,30 @@ class Download {
 
   void Send(const ReceiverMessage& message) { connection_.first().Send(message); }
 
-  // Skips heartbeats.
+  // The result is valid until the next message is received.
+  Task<Result<std::string_view>> ReceiveChunks() {
+    CO_ASSIGN_OR_RETURN(SourceMessage message, co_await ReceiveMessage());
+    if (std::holds_alternative<FileData>(message)) co_return connection_.previous().payload();
+    CO_RETURN_IF_ERROR(ExtractMessage<CompressedFileData>(std::move(message)));
+    CO_ASSIGN_OR_RETURN(decompressed_chunks_, DecompressFrame(connection_.previous().payload()));
+    co_return decompressed_chunks_.view();
+  }
+
   template <typename Message>
   Task<Result<Message>> Receive() {
+    CO_ASSIGN_OR_RETURN(SourceMessage message, co_await ReceiveMessage());
+    co_return ExtractMessage<Message>(std::move(message));
+  }
+
+  template <typename Message>
+  Result<Message> ExtractMessage(SourceMessage message) const {
+    if (auto* expected = std::get_if<Message>(&message)) return std::move(*expected);
+    return MakeError(ErrorCode::kInvalidArgument, "{} sent an unexpected message of type {}",
+                     source_name_, message.index());
+  }
+
+  // Skips heartbeats.
+  Task<Result<SourceMessage>> ReceiveMessage() {
     while (true) {
       is_receiving_ = true;
       CO_ASSIGN_OR_RETURN(auto message, co_await connection_.next().Receive<SourceMessage>());
@@ -355,11 +382,7 @@ class Download {
       if (heartbeat == nullptr) connection_.CountMessage();
       progress_.queue_reason = heartbeat != nullptr ? heartbeat->queue_reason : "";
       progress_.is_queued = !progress_.queue_reason.empty();
-      if (auto* expected = std::get_if<Message>(&message)) co_return std::move(*expected);
-      if (heartbeat == nullptr) {
-        co_return MakeError(ErrorCode::kInvalidArgument, "{} sent an unexpected message of type {}",
-                            source_name_, message.index());
-      }
+      if (heartbeat == nullptr) co_return message;
     }
   }
 
@@ -379,6 +402,7 @@ class Download {
   std::string source_name_;
   bool is_receiving_ = false;
   ThroughputMeter throughput_;
+  Buffer decompressed_chunks_;
 
   Offer offer_;
   FileSet

@@ -33,6 +33,11 @@ struct OpenRequest {
   WorkClass work_class = WorkClass::kRebalance;
 };
 
+// The encoded payload of OpenRequest. Version 0.1 sends none and ignores it.
+struct OpenOptions {
+  bool accepts_compression = false;
+};
+
 // ---- Source to receiver
 
 struct Heartbeat {
@@ -64,11 +69,15 @@ struct FileHeader {
 // The payload is the next whole chunks of the file.
 struct FileData {};
 
+// FileData whose payload is one LZ4 block.
+struct CompressedFileData {};
+
 struct FinishReply {
   uint64_t published_checkpoint_count = 0;
 };
 
-using SourceMessage = std::variant<Heartbeat, Offer, FileHeader, FileData, FinishReply>;
+using SourceMessage =
+    std::variant<Heartbeat, Offer, FileHeader, FileData, FinishReply, CompressedFileData>;
 
 // ---- Receiver to source
 

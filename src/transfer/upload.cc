@@ -9,6 +9,7 @@
 #include "io/combinators.h"
 #include "transfer/chunks.h"
 #include "transfer/file_source.h"
+#include "transfer/frame_compression.h"
 #include "transfer/striped_connection.h"
 #include "transfer/throughput_meter.h"
 
@@ -20,6 +21,8 @@ constexpr size_t kMaxPendingFrames = kMaxPendingBytes / kChunkBytes;
 // Each frame wakes both event loops, but delays the commits behind it on the link.
 constexpr Duration kMaxFrameDuration = 3ms;
 constexpr uint64_t kMaxQueuedOutputBytes = 2 * kBackgroundStepBytes;
+// At this rate compression takes a third of a core, and the link is not the limit.
+constexpr uint64_t kMaxCompressedBytesPerSecond = 150 * kMiB;
 constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
 
 class Upload {
@@ -32,6 +35,7 @@ class Upload {
         connection_(connection),
         request_(std::move(request)),
         token_(std::move(token)),
+        options_(Decode<OpenOptions>(connection.first().payload()).value_or(OpenOptions{})),
         changed_(runtime_) {}
 
   Task<Status> Run() {
@@ -206,6 +210,18 @@ class Upload {
     changed_.NotifyAll();
   }
 
+  // Only range runs are compressed: their sorted keys share prefixes, whatever the values are.
+  void SendFrame(const SourceMessage& message, Buffer payload) {
+    if (const auto* header = std::get_if<FileHeader>(&message)) {
+      compresses_file_ = options_.accepts_compression && header->kind == FileKind::kRangeRun;
+    } else if (compresses_file_ && throughput_.EstimateBytesIn(1s) < kMaxCompressedBytesPerSecond) {
+      if (std::optional<Buffer> compressed = CompressFrame(payload.view())) {
+        return Send(CompressedFileData{}, std::move(*compressed));
+      }
+    }
+    Send(message, std::move(payload));
+  }
+
   Task<Status> SendFrames() {
     while (true) {
       while (frames_.empty() || !frames_.front().payload || !frames_.front().is_scheduled) {
@@ -216,7 +232,7 @@ class Upload {
       sent_bytes_ += payload.size();
       pending_bytes_ -= payload.size();
       throughput_.RecordBytes(runtime_.Now(), payload.size());
-      Send(frames_.front().message, std::move(payload));
+      SendFrame(frames_.front().message, std::move(payload));
       frames_.pop_front();
       changed_.NotifyAll();
       CO_RETURN_IF_ERROR(co_await connection_.previous().WaitForOutput(
@@ -231,6 +247,8 @@ class Upload {
   StripedConnection& connection_;
   OpenRequest request_;
   std::string token_;
+  OpenOptions options_;
+  bool compresses_file_ = false;  // The one that is being sent.
   std::string queue_reason_;
   std::unique_ptr<FileSource> source_;
   size_t file_count_ = 0;

@@ -24,6 +24,7 @@ inline std::string MakeRandomBytes(uint64_t seed, size_t size) {
 struct FileShape {
   uint16_t section_count = 1;  // For slots 0, 1, and so on.
   uint64_t section_bytes = 60 * kKiB;
+  uint64_t zero_suffix_bytes = 0;  // Of each section.
 };
 
 // The disk size of a file of the default shape, and of a log segment.
@@ -36,7 +37,8 @@ inline Task<Result<SectionFileRef>> WriteRandomFile(FileRegistry& files, FileSha
                       co_await SectionFileWriter::Create(files, kind, WorkClass::kFlush));
   for (uint16_t slot = 0; slot < shape.section_count; ++slot) {
     writer->BeginSection(SlotId{slot});
-    writer->Append(MakeRandomBytes(seed + slot, shape.section_bytes));
+    writer->Append(MakeRandomBytes(seed + slot, shape.section_bytes - shape.zero_suffix_bytes));
+    writer->Append(std::string(shape.zero_suffix_bytes, '\0'));
     writer->EndSection(/*tag=*/slot + 7);
     if (writer->NeedsFlush()) CO_RETURN_IF_ERROR(co_await writer->Flush());
   }

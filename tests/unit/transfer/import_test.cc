@@ -43,6 +43,17 @@ TEST_F(ImportTest, ConcurrentFetchesShareOneTransfer) {
   EXPECT_LT(receiver_.machine.sent_bytes(), kImportBytes * 101 / 100);
 }
 
+TEST_F(ImportTest, RangeRunsAreCompressedOnlyIfTheReceiverAsks) {
+  FileShape shape = kShape;
+  shape.zero_suffix_bytes = shape.section_bytes - kChunkBytes;
+  ReplaceSourceFiles(10, 10, shape);
+  AddImport(receiver_.Download(request_));
+  EXPECT_GT(source_.machine.sent_bytes(), kImportBytes);
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  ExpectFetchMatchesSource(fetch);
+  EXPECT_LT(receiver_.machine.sent_bytes(), kImportBytes * 95 / 100);
+}
+
 TEST_F(ImportTest, SecondFetchContinuesCancelledOne) {
   AddImport(receiver_.Download(request_));
   auto first = std::make_unique<SpawnedTask<Status>>(replica_.machine, FetchImport());

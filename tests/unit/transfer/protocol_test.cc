@@ -1,4 +1,5 @@
 // Invalid messages from a peer.
+#include "transfer/frame_compression.h"
 #include "unit/transfer/transfer_fixture.h"
 
 namespace pinkv::transfer {
@@ -17,7 +18,8 @@ class ProtocolTest : public TransferFixture {
   }
 
   // The mock offers one file of 4 bytes.
-  Result<Checkpoint> DownloadFromMock(const FileHeader& header, std::string_view data) {
+  Result<Checkpoint> DownloadFromMock(const FileHeader& header, std::string_view data,
+                                      const SourceMessage& data_message = FileData{}) {
     ++request_.lease.id.value;
     ++request_.source.endpoint.port;
     PeerNetwork peers(source_.machine,
@@ -26,7 +28,7 @@ class ProtocolTest : public TransferFixture {
     const auto serve = [&](std::unique_ptr<PeerConnection> connection) -> Task<> {
       connection->Send(SourceMessage(Offer{.files = {{.live_bytes = 4}}}));
       connection->Send(SourceMessage(header));
-      connection->Send(SourceMessage(FileData{}), Buffer::CopyPadded(data).Slice(0, data.size()));
+      connection->Send(data_message, Buffer::CopyPadded(data).Slice(0, data.size()));
       co_await source_.machine.Sleep(1h);
     };
     const SpawnedTask server(source_.machine, peers.Serve(PeerService::kTransfer, serve));
@@ -97,6 +99,20 @@ TEST_F(ProtocolTest, ReceiverRejectsInvalidHeadersAndChunks) {
                                    {0, FileKind::kRangeRun, "malformed"},
                                    {0, FileKind::kRangeRun, SectionDirectory{}.Encode()}}) {
     EXPECT_EQ(GetErrorCode(DownloadFromMock(header, "data")), ErrorCode::kInvalidArgument);
+  }
+  EXPECT_FALSE(receiver_.node->store->failure());
+}
+
+TEST_F(ProtocolTest, ReceiverRejectsInvalidCompressedFrames) {
+  const FileHeader header{0, FileKind::kRangeRun,
+                          SectionDirectory{{{.size = 4}}, {ComputeChecksum("data")}}.Encode()};
+  // The token '@' announces four literal bytes.
+  ASSERT_TRUE(DownloadFromMock(header, "@data", CompressedFileData{}));
+
+  const Buffer oversized = CompressFrame(std::string(kBackgroundStepBytes + 1, 'x')).value();
+  for (const auto data : std::vector<std::string_view>{"@dato", "@dat", "", oversized.view()}) {
+    EXPECT_EQ(GetErrorCode(DownloadFromMock(header, data, CompressedFileData{})),
+              ErrorCode::kInvalidArgument);
   }
   EXPECT_FALSE(receiver_.node->store->failure());
 }

@@ -1,0 +1,27 @@
+#include "transfer/frame_compression.h"
+
+#include <lz4.h>
+
+#include "io/background_scheduler.h"
+
+namespace pinkv::transfer {
+
+std::optional<Buffer> CompressFrame(std::string_view chunks) {
+  const Buffer output = Buffer::Allocate(chunks.size());
+  const auto input_size = static_cast<int>(chunks.size());
+  const int size = LZ4_compress_default(
+      chunks.data(), output.data(), static_cast<int>(chunks.size()), input_size - input_size / 8);
+  if (size <= 0) return std::nullopt;
+  return output.Slice(0, size);
+}
+
+Result<Buffer> DecompressFrame(std::string_view payload) {
+  const Buffer output = Buffer::Allocate(kBackgroundStepBytes);
+  const int size = LZ4_decompress_safe(payload.data(), output.data(),
+                                       static_cast<int>(payload.size()), kBackgroundStepBytes);
+  if (size > 0) return output.Slice(0, size);
+  return MakeError(ErrorCode::kInvalidArgument, "malformed compressed frame of {} bytes",
+                   payload.size());
+}
+
+}  // namespace pinkv::transfer
