@@ -27,16 +27,8 @@ With that corrected, 0.05% was sent again (250 MB, one machine, throttled disks)
 
 ## A migration: fan-out or chain
 
-Three copies of the target shard need the files.
-
-| Topology | Busiest link | Evidence |
-| --- | --- | --- |
-| The source sends to all three | The source's primary, which serves the slot, sends 3 times the data | Reasoned |
-| **The target's primary relays to both replicas** | It sends 2 times the data: at most 31 MB/s of 62 | 28, 27 and 14 MB/s for 320 MB |
-| A chain through the target's copies | Each sends the data once | Reasoned; not built |
-
-Two of the three runs were at 90% of the fan-out's limit, so only a chain can make them much faster. It
-would need a fallback for a slow or dead middle copy.
+The files go from a replica of the source through a chain of the target's copies. [Migration speed](migration-speed.md) compares that with a
+fan-out from the target's primary: 7.0 s against 11.5 s.
 
 ## A planned handover that lost to its own side effect
 
