@@ -17,6 +17,8 @@ using Seconds = std::chrono::duration<double>;
 constexpr std::array kWeights = {16.0, 8.0, 4.0, 2.0, 1.0};
 // A waiter notices a higher rate after at most this long.
 constexpr Duration kMaxSleepDuration = 10ms;
+// A relay that wakes late may make up for this much time.
+constexpr Duration kMaxRelayCredit = 2ms;
 // A repair counts as running for this long after a step.
 constexpr Duration kRepairIdleTimeout = 500ms;
 constexpr auto kRepairIndex = static_cast<size_t>(WorkClass::kRepair);
@@ -55,12 +57,34 @@ Task<> BackgroundScheduler::Acquire(Runtime& runtime, WorkClass work_class, uint
   std::move(cancel_step).Cancel();
 }
 
+Task<> BackgroundScheduler::AcquireForRelay(Runtime& runtime, uint64_t byte_count) {
+  co_await runtime.Yield();
+  while (const auto delay = TryStartRelayStep(runtime.Now(), byte_count)) {
+    co_await runtime.Sleep(*delay);
+  }
+}
+
+std::optional<Duration> BackgroundScheduler::TryStartRelayStep(MonotonicTime now,
+                                                               uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(now);
+  const MonotonicTime start = std::max(relays_busy_until_, transfers_paused_until_);
+  if (now < start) return start - now;
+  relays_busy_until_ = std::max(start, now - kMaxRelayCredit) + ComputeUnsharedDuration(byte_count);
+  return std::nullopt;
+}
+
 Duration BackgroundScheduler::ChargeCatchUp(Runtime& runtime, uint64_t byte_count) {
   const std::lock_guard lock(mutex_);
   ServeUntil(runtime.Now());
   const auto bytes = static_cast<double>(byte_count);
   disk_controller_.RecordBackgroundBytes(bytes);
   link_controller_.RecordBackgroundBytes(bytes);
+  return ComputeUnsharedDuration(byte_count);
+}
+
+Duration BackgroundScheduler::ComputeUnsharedDuration(uint64_t byte_count) const {
+  const auto bytes = static_cast<double>(byte_count);
   const double rate =
       std::min(disk_controller_.GetRate(served_until_), link_controller_.GetRate(served_until_));
   return std::chrono::floor<Duration>(Seconds(bytes / std::max(rate, min_transfer_rate_)));

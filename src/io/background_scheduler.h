@@ -42,6 +42,11 @@ class BackgroundScheduler {
   // Waits until the caller may move `byte_count` bytes. Always yields to the event loop.
   Task<> Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
 
+  // Acquire for forwarding bytes that this node is downloading. They use the link's other
+  // direction, so all relays together get the transfers' rate once more. It ignores the ceiling.
+  Task<> AcquireForRelay(Runtime& runtime, uint64_t byte_count);
+  bool has_transfer_ceiling() const { return max_transfer_rate_ < RateController::kMaxRate; }
+
   // Reports log that was sent to a follower to reduce its lag. Returns the time to wait before
   // sending more. The ceiling on transfers does not apply.
   Duration ChargeCatchUp(Runtime& runtime, uint64_t byte_count);
@@ -68,7 +73,11 @@ class BackgroundScheduler {
   // Returns nullopt once `position` is reached.
   std::optional<Duration> ComputeDelay(MonotonicTime now, size_t class_index, double position);
 
+  // Returns nullopt after it has charged the step.
+  std::optional<Duration> TryStartRelayStep(MonotonicTime now, uint64_t byte_count);
+
   // These require `mutex_`.
+  Duration ComputeUnsharedDuration(uint64_t byte_count) const;
   double ComputeMinStepBytes(size_t class_index) const;
   void ServeUntil(MonotonicTime now);
   PerClass ComputeClassRates() const;
@@ -87,6 +96,7 @@ class BackgroundScheduler {
   MonotonicTime served_until_;
   MonotonicTime repair_active_until_;
   MonotonicTime transfers_paused_until_;
+  MonotonicTime relays_busy_until_;
   double required_rate_ = 0;
   // Both are cumulative.
   PerClass requested_bytes_{};

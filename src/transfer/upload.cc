@@ -128,6 +128,7 @@ class Upload {
     queue_reason_.clear();
     Offer offer = source_->BuildOffer();
     file_count_ = offer.files.size();
+    uses_relay_rate_ = offer.is_relayed && !store_.context().scheduler.has_transfer_ceiling();
     Send(std::move(offer), Buffer::CopyPadded(token_).Slice(0, token_.size()));
     runtime_.ReachProbe("transfer.offered");
     const Status status = co_await Race(runtime_, source_->WaitUntilInvalid(),
@@ -181,9 +182,9 @@ class Upload {
     while (!chunks.empty()) {
       const std::span<const Chunk> selected = SelectContiguousChunks(chunks, frame_bytes);
       chunks = chunks.subspan(selected.size());
-      frames_.push_back({.message = FileData{}, .is_scheduled = false});
+      frames_.push_back({.message = FileData{}, .is_scheduled = uses_relay_rate_});
       frames.push_back({&frames_.back(), CountBytes(selected)});
-      scope.Spawn(ScheduleFrame(frames.back()));
+      if (!uses_relay_rate_) scope.Spawn(ScheduleFrame(frames.back()));
     }
     return frames;
   }
@@ -227,8 +228,11 @@ class Upload {
       while (frames_.empty() || !frames_.front().payload || !frames_.front().is_scheduled) {
         co_await changed_.Wait();
       }
-      CO_RETURN_IF_ERROR(store_.CheckHealthy());
       CO_ASSIGN_OR_RETURN(Buffer payload, std::move(*frames_.front().payload));
+      if (uses_relay_rate_) {
+        co_await store_.context().scheduler.AcquireForRelay(runtime_, payload.size());
+      }
+      CO_RETURN_IF_ERROR(store_.CheckHealthy());
       sent_bytes_ += payload.size();
       pending_bytes_ -= payload.size();
       throughput_.RecordBytes(runtime_.Now(), payload.size());
@@ -248,6 +252,7 @@ class Upload {
   OpenRequest request_;
   std::string token_;
   OpenOptions options_;
+  bool uses_relay_rate_ = false;
   bool compresses_file_ = false;  // The one that is being sent.
   std::string queue_reason_;
   std::unique_ptr<FileSource> source_;

@@ -66,8 +66,8 @@ void ExpectSteadyRateWithoutFailover(Scenario& scenario, OperationType type) {
     EXPECT_GE(compute_mean(std::span(rates).subspan(index, quarter_size)), compute_mean(rates) / 2)
         << testing::PrintToString(rates);
   }
-  // A probe uses a quarter of the floor, which a relay divides between its two directions.
-  EXPECT_GE(std::ranges::min(rates), 0.8 * BackgroundScheduler::kMinLinkRate / 4 / 2);
+  // A probe uses a quarter of the floor.
+  EXPECT_GE(std::ranges::min(rates), 0.8 * BackgroundScheduler::kMinLinkRate / 4);
   EXPECT_EQ(scenario.GetProbeCount("failover.reserved"), election_count);
   scenario.HealAndCheckConvergence();
 }

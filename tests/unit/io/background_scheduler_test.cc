@@ -97,6 +97,24 @@ TEST_F(BackgroundSchedulerTest, DoesNotPaceWithoutCommits) {
   EXPECT_GT(Measure(0s, 200ms).total_mib_per_second, 950);
 }
 
+TEST_F(BackgroundSchedulerTest, RelayGetsTheTransferRateAgain) {
+  ThrottleDisk(150);
+  double relayed_mib = 0;
+  const auto relay_steps = [&]() -> Task<> {
+    while (true) {
+      co_await scheduler->AcquireForRelay(machine, step_bytes);
+      relayed_mib += static_cast<double>(step_bytes) / kMiB;
+    }
+  };
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRebalance);
+  simulation.RunFor(2s);
+  const SpawnedTask relay(machine, relay_steps());
+  const double download_rate = Measure(0s, 10s).total_mib_per_second;
+  EXPECT_NEAR(relayed_mib / 10, download_rate, download_rate / 10);
+  EXPECT_GE(download_rate, 0.8 * (150 - kCommitMibPerSecond));
+}
+
 TEST_F(BackgroundSchedulerTest, AcceleratesOnFastDisk) {
   ThrottleDisk(2000);
   scope.Spawn(CommitOpenLoop());
