@@ -232,6 +232,14 @@ void Collection::WriteIndexed(const std::optional<CollectionMember>& current,
   }
 }
 
+void Collection::PrefetchWrites(const std::deque<CollectionMember>& batch, size_t index) {
+  if (!is_indexed() || index % kPrefetchedNameCount != 0) return;
+  for (const size_t end = std::min(batch.size(), index + kPrefetchedNameCount); index < end;
+       ++index) {
+    transaction_.range_index().PrefetchWrite(index_key_, batch[index].name);
+  }
+}
+
 void Collection::Remove(const CollectionMember& current) {
   if (!is_indexed()) {
     is_key_modified_ = true;

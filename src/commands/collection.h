@@ -9,6 +9,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <optional>
 #include <string>
 
@@ -76,6 +77,8 @@ class Collection {
   // `current` is the member's present state, from Find or a copy from a scan. Fails with
   // kLimitExceeded if the name exceeds kMaxMemberNameBytes.
   Status Write(const std::optional<CollectionMember>& current, CollectionMember updated);
+  // For iteration `index` of a loop that writes the members of `batch`.
+  void PrefetchWrites(const std::deque<CollectionMember>& batch, size_t index);
   void Remove(const CollectionMember& current);
   // For a new collection, while the transaction writes nothing else. Awaiting it after each Write
   // bounds the memory that the members take, however many they are.

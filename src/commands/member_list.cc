@@ -15,7 +15,8 @@ Task<Status> AppendRanks(CommandContext& context, Collection& source, RankRange 
   while (range.size() > 0) {
     MemberList batch;
     CO_RETURN_IF_ERROR(co_await ReadBatch(source, range, batch));
-    for (const CollectionMember& member : batch.members()) {
+    for (size_t index = 0; const CollectionMember& member : batch.members()) {
+      destination.PrefetchWrites(batch.members(), index++);
       CO_RETURN_IF_ERROR(destination.Write(std::nullopt, member));
       CO_RETURN_IF_ERROR(co_await destination.SpillMembers());
       CO_RETURN_IF_ERROR(co_await PaceLoop(context));

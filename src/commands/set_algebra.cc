@@ -153,10 +153,11 @@ Task<Status> StoreSetExpression(CommandContext& context, SetExpression expressio
     if (may_have_duplicates) {
       CO_ASSIGN_OR_RETURN(totals, co_await FindScores(context, destination, batch));
     }
-    for (auto next_total = totals.begin(); CollectionMember member : batch) {
+    for (size_t index = 0; CollectionMember member : batch) {
+      destination.PrefetchWrites(batch, index);
       CO_RETURN_IF_ERROR(co_await PaceLoop(context));
       std::optional<CollectionMember> total;
-      if (const std::optional<double> score = *next_total++) {
+      if (const std::optional<double> score = totals[index++]) {
         total = {.name = member.name, .score = *score};
         member.score = AggregateScores(expression.aggregate, total->score, member.score);
         if (destination.type() == ValueType::kSet || member.score == total->score) continue;

@@ -29,8 +29,8 @@ void EraseAt(NodeArray<T>& array, size_t count, size_t index) {
 }
 
 template <typename T>
-void CopyUpperHalf(const NodeArray<T>& source, NodeArray<T>& destination) {
-  std::copy(source.begin() + kHalfFanout, source.end(), destination.begin());
+void CopyTail(const NodeArray<T>& source, size_t first_index, NodeArray<T>& destination) {
+  std::copy(source.begin() + first_index, source.end(), destination.begin());
 }
 
 // The fixed length lets the compiler vectorize the loop without a branch.
@@ -132,12 +132,14 @@ struct CountedTree::Node {
     words[--count] = kUnusedWord;
     cell_indexes[count] = cell_index;
   }
-  void MoveUpperHalf(Node& destination) {
-    CopyUpperHalf(words, destination.words);
-    for (size_t index = 0; index < kHalfFanout; ++index)
-      destination.GetItem(index) = GetItem(kHalfFanout + index);
-    std::fill(words.begin() + kHalfFanout, words.end(), kUnusedWord);
-    count = destination.count = kHalfFanout;
+  // Requires a full node.
+  void MoveTail(size_t first_index, Node& destination) {
+    CopyTail(words, first_index, destination.words);
+    for (size_t index = first_index; index < kFanout; ++index) {
+      destination.GetItem(destination.count++) = GetItem(index);
+    }
+    std::fill(words.begin() + first_index, words.end(), kUnusedWord);
+    count = first_index;
   }
 
   uint32_t count = 0;
@@ -423,16 +425,18 @@ void CountedTree::InsertItem(Path& path, Leaf* leaf, size_t index, const QueuedU
   if (leaf->count < kFanout) return;
 
   auto* right = new (arena_.Allocate(sizeof(Leaf))) Leaf;
-  leaf->MoveUpperHalf(*right);
-  CopyUpperHalf(leaf->weights, right->weights);
+  // Ascending insertions, such as those of a copy, would leave every leaf half empty.
+  const size_t left_count = leaf->next == nullptr && index == kFanout - 1 ? index : kHalfFanout;
+  leaf->MoveTail(left_count, *right);
+  CopyTail(leaf->weights, left_count, right->weights);
   leaf->split_batch_number = right->split_batch_number = batch_number_;
   right->previous = leaf;
   right->next = std::exchange(leaf->next, right);
   if (right->next != nullptr) right->next->previous = right;
   const Item separator{right->GetItem(0).suffix,
                        CreatePayload(right->GetItem(0).payload->key(), "")};
-  InsertSibling(path, separator, right, SumFirst(leaf->weights, kHalfFanout),
-                SumFirst(right->weights, kHalfFanout));
+  InsertSibling(path, separator, right, SumFirst(leaf->weights, leaf->count),
+                SumFirst(right->weights, right->count));
 }
 
 void CountedTree::InsertSibling(Path& path, const Item& separator, Node* right, int32_t left_weight,
@@ -453,9 +457,9 @@ void CountedTree::InsertSibling(Path& path, const Item& separator, Node* right, 
   if (parent->count < kFanout) return;
 
   auto* sibling = new (arena_.Allocate(sizeof(Inner))) Inner;
-  parent->MoveUpperHalf(*sibling);
-  CopyUpperHalf(parent->children, sibling->children);
-  CopyUpperHalf(parent->weights, sibling->weights);
+  parent->MoveTail(kHalfFanout, *sibling);
+  CopyTail(parent->children, kHalfFanout, sibling->children);
+  CopyTail(parent->weights, kHalfFanout, sibling->weights);
   InsertSibling(path, sibling->GetItem(0), sibling, SumFirst(parent->weights, kHalfFanout),
                 SumFirst(sibling->weights, kHalfFanout));
 }

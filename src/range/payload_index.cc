@@ -9,8 +9,10 @@
 namespace pinkv::range {
 
 uint32_t PayloadIndex::ComputeHash(uint32_t space, std::string_view key) {
+  // Debian's Abseil would hash a std::string_view without its seed.
+  const uint64_t key_hash = absl::Hash<absl::string_view>()({key.data(), key.size()});
   // The multiplier is odd, so the product identifies `space`.
-  return static_cast<uint32_t>(absl::Hash<std::string_view>()(key) >> 32) + space * 0x9e3779b1U;
+  return static_cast<uint32_t>(key_hash >> 32) + space * 0x9e3779b1U;
 }
 
 inline PayloadIndex::Cell& PayloadIndex::GetCell(size_t index) const {

@@ -67,7 +67,7 @@ void RangeIndex::DiscardStagedRecords() {
   RotateMemtableIfFull();
 }
 
-void RangeIndex::PrefetchForApply(CollectionKey collection, std::string_view member) const {
+void RangeIndex::PrefetchWrite(CollectionKey collection, std::string_view member) const {
   if (active_.memtable() == nullptr) return;
   if (const auto slice = active_.memtable()->FindSlice({collection, range::Ordering::kByField})) {
     slice->tree->PrefetchFind(slice->space, range::FieldKey(member).view());

@@ -100,8 +100,8 @@ class RangeIndex {
   void Unstage(CollectionKey collection, size_t record_count);
   void DiscardStagedRecords();
 
-  // Shortens a later Apply for `member` whose record is not staged.
-  void PrefetchForApply(CollectionKey collection, std::string_view member) const;
+  // Shortens a later Stage for `member`, or an Apply whose record is not staged.
+  void PrefetchWrite(CollectionKey collection, std::string_view member) const;
   // Committed records, in log order. If the collection has staged records, this is the oldest.
   void Apply(const FieldRecord& record);
   void Apply(const ScoreRecord& record);

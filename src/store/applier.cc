@@ -228,8 +228,7 @@ size_t Applier::ApplyRecords() {
         lookups_.push_back(
             {decoded.digest, decoded.slot, std::holds_alternative<PutRecord>(decoded.record)});
       } else if (!core_.is_writing) {
-        core_.ranges->PrefetchForApply({decoded.slot, decoded.collection},
-                                       GetMember(decoded.record));
+        core_.ranges->PrefetchWrite({decoded.slot, decoded.collection}, GetMember(decoded.record));
       }
       count += 1 + decoded.size / kBytesPerRecordCost;
     }
