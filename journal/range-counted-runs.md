@@ -29,7 +29,7 @@ All are reasoned.
 - **A block holds one collection.** Keys need no collection prefix, and dead bytes can be counted without I/O. The cost is
   index memory: 3.7 bytes per member measured for 1,000 sorted sets of 200 in three runs, against 1.9 for one large set.
   The same data in four runs needs 5.0, which misses the budget of 4. A test that demanded 4 had passed only because its writes happened to
-  end in three runs; it now checks the actual rule, 10 bits per member plus 200 bytes per collection and run.
+  end in three runs; it demands 4 again since the [merge policy](range-merge-policy.md#many-small-collections) counts memory.
 - **Queries retry instead of holding a snapshot.** An attempt is synchronous. After a cache miss the query reads and pins
   the blocks, and starts again on the current layers. Cursors never outlive a suspension, so memtables need no versions.
 - **Staged records go into the memtable, with an undo queue.** A separate overlay would cost each update three sets of tree

@@ -31,6 +31,24 @@ rewritten when a fifth of it is dead. Scans trigger a full merge once they have 
 
 The wide ranges match one 590 MB merge falling into one phase or the other.
 
+## Reads of a cold rank
+
+`RangeIndexTest.OnlyFilterErrorsTakeAColdRankPastFiveReads` counts each query's reads with four runs, no cache, and members of the oldest run.
+Of 10,000 ranks, 9,739 took five reads, 259 took six and 2 took seven. Each false positive of a newer run's filter adds one, so eight is the bound.
+Filters of 16 bits per member would make that about ten times rarer but not impossible, and cost RAM (reasoned).
+
+## Many small collections
+
+Each run takes about 150 bytes of RAM per sorted set. For 1,000 sets of 200 members that was 3.7 bytes per member in three runs and 5.0 in four.
+
+| Option | Result |
+| --- | --- |
+| Pack an extent into 32 bytes instead of 40 | Saves 0.08 bytes per member and run (computed). Kept |
+| Also pack a block's entry into 24 bytes | Reasoned: still 4.1 in four runs |
+| **Three runs while the index exceeds 4 bytes per member** | With the packed extent, 3.99, 3.35, 3.25, 3.96 and 3.32 after five consecutive flushes |
+
+The price is a level ratio of (total / newest)^(1/3) for such an index, so merges write more. Sets just above the inline limit of 128 members can still take 4.7 (computed).
+
 ## Costs
 
 - Four runs is the count after merges finish. Inputs serve queries until then, so a cold rank under heavy writes needs

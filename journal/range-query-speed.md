@@ -33,4 +33,4 @@ took 20 to 29 us there. Loading with a 32 MiB budget took 21 to 24 s.
 - **A 16 MiB memtable did not help**, although it fits the CPU cache better: 5.1 us against 5.3, with 44% more bytes written.
 
 Memtable descents are still about a third of the profile. An update makes three of them in sequence; overlapping their
-cache misses, or those of a batch of requests, is untried.
+cache misses came [later](range-cache-misses.md).

@@ -1,0 +1,35 @@
+# The slowest commands on large collections
+
+## Problem
+
+On 100,000 members, five commands took 2.5 to 3.4 times Valkey's CPU time.
+
+## Changes
+
+CPU microseconds per command from `bench/throughput commands` on an idle 32-core VM, pinkv / Valkey. "Before" is from another VM. Identical builds differ
+by up to 40% there, so "after" shows two clusters.
+
+| Command | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| ZRANGEBYSCORE | It ranked its bound, and then searched for the key with that rank | The scan starts at the bound. So does a cursor scan | 12 / 3.8 | 3.4, 5.2 / 3.8 |
+| SRANDMEMBER | An offset query takes about 17 rank estimates | Hashes are uniform, so two or three interpolation steps end within 32 fields. Bisection remains for skewed hashes and uncached blocks | 6.8 / 2.7 | 3.8, 5.3 / 3.4 |
+| SINTERCARD | One lookup per name, although both sets are in hash order | A merge join per batch, if it scans at most six members per name | 26,100 / 8,600 | 13,200, 18,700 / 8,900 |
+| SUNIONSTORE | The same lookups in the destination | The same join | 84,700 / 24,900 | 73,700, 87,300 / 19,700 |
+| COPY | | [Batched memtable updates](range-cache-misses.md) | 88,600 / 29,300 | 87,600, 89,800 / 25,300 |
+
+A random hash instead of a random rank would make SRANDMEMBER one seek, but favours members that follow large gaps (reasoned).
+
+## What did not work: commands that store
+
+We expected the join and the batching to halve SUNIONSTORE and COPY. Neither changed measurably. In COPY's profile, memtable updates take 38%, the kernel 22%
+(log writes, two replication streams, zeroing new pages) and the flush 11%. Valkey replicates the command; pinkv logs every member and later writes it to a run.
+
+The memtable's hash table then added a cache miss per member, 13% of both profiles, which these loops now prefetch. Leaves that ascending insertions
+fill are no longer split in half, which takes a third less memory per copied set member (reasoned). With both, three alternating runs on a loaded
+machine gave these CPU milliseconds against 0.1.0: SINTERCARD 15, 10, 14 against 30, 27, 28; SUNIONSTORE 139, 116, 113 against 130, 121, 106; COPY 142, 162, 121
+against 167, 158, 149.
+
+| Remaining option (reasoned, not built) | Cost |
+| --- | --- |
+| Write runs directly, and ship them as an import | Imports replace whole slots; one collection needs a new record type and transfer |
+| COPY shares the source's blocks | A block's checksum and filter hashes include the collection id, and merges would need reference counts |
