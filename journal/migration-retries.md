@@ -34,4 +34,5 @@ attempt had ended, met its record in the log, and fetched everything. That path 
 ## Limits
 
 - An exporter that stays away for longer than its files have taken so far is replaced, and that run starts from zero.
+- An exporter that is demoted before it has offered its files, as with a full disk, is replaced. One that is merely slow is not.
 - A new target primary takes a new lease, so it downloads the files that the exporter has compacted since. An exporter's restart resumes the old lease.

@@ -27,7 +27,8 @@ all three copies, and would load the source's primary.
 
 **A wrong guess.** A relay is charged for its write and for its send, and a loaded target got half the rate of an idle one. Removing the second
 charge changed nothing: the controller finds the rate at which latency rises, in whatever unit it counts. The relay's CPU was below 50%, and its
-link and disk bandwidth below half of their limits.
+link and disk bandwidth mostly below half of their limits. The double charge did halve the floor, which a steady-rate test found later, so a relay's sends
+are now paced separately.
 
 ## Fewer bytes
 

@@ -19,6 +19,20 @@ Task<> SendLeaseUpdate(SourceShard source, PeerAddress copy, UpdateLeaseRequest 
   (void)co_await source.CallCopy<Confirmation>(std::move(copy), request);
 }
 
+// A copy with a full disk would wait for its checkpoint indefinitely. Returns only an error.
+Task<Result<LogAddress>> DetectDemotionBeforeOffer(CopyContext& context, ShardId source,
+                                                   CopyId exporter,
+                                                   const TransferProgress& progress) {
+  while (true) {
+    co_await context.runtime.Sleep(kPeerTimeout);
+    const Member* member = GetShardRecord(*context.cluster.view(), source).FindMember(exporter);
+    if (progress.bytes_total == 0 && (member == nullptr || !member->is_voter)) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "the exporter {:016x} is not a voter of shard {}", exporter, source);
+    }
+  }
+}
+
 }  // namespace
 
 Task<Status> SlotImporter::Import(ShardId source_id, SlotSet slots, std::string& exporter_node,
@@ -91,8 +105,10 @@ Task<Result<LogAddress>> SlotImporter::TryImportFiles(IncomingSlots incoming,
   context_.runtime.ReachProbe("migration.copying");
   const CheckpointLeaseRequest lease{
       .slots = incoming.slots, .minimum_cut = minimum_cut, .pins_log = true};
-  CO_ASSIGN_OR_RETURN(const LogAddress cut,
-                      co_await staged.Download(std::move(exporter), lease, progress));
+  CO_ASSIGN_OR_RETURN(
+      const LogAddress cut,
+      co_await Race(context_.runtime, staged.Download(exporter, lease, progress),
+                    DetectDemotionBeforeOffer(context_, incoming.source, exporter.copy, progress)));
   CO_RETURN_IF_ERROR(
       log_.Append([&](Ownership& ownership) { return ownership.BeginImport(incoming); }));
   context_.runtime.ReachProbe("migration.importing");

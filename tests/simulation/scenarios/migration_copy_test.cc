@@ -107,6 +107,25 @@ TEST(MigrationCopyScenario, TakesAnotherExporterIfTheFirstStaysDown) {
   scenario.ExpectCompletion();
 }
 
+TEST(MigrationCopyScenario, TakesAnotherExporterIfTheFirstCannotTakeACheckpoint) {
+  Scenario scenario("full disk", {.node_count = 6});
+  const ShardRecord shard = scenario.GetShard(scenario.source_shard());
+  const Member exporter = std::ranges::min(shard.members, {}, [&](const Member& member) {
+    return std::pair(member.copy == shard.primary, member.copy);
+  });
+  scenario.StartLoad();
+  scenario.CallPrimary({"SET", scenario.MakeKey("string"), "value"});
+  scenario.RequestMigration();
+  scenario.RunUntilProbe("migration.copying", [](auto&) {});
+  SimulatedNode& node = scenario.GetNode(exporter.node);
+  scenario.InjectFault(FaultKind::kFullDisk, node, 1h);
+  node.disk().options().capacity_bytes = 0;
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.GetProbeCount("migration.copying"), 2);
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(MigrationCopyScenario, NextTargetPrimaryReusesTheFiles) {
   for (const char* step : {"transfer.file_staged", "migration.copied", "migration.catching_up"}) {
     SlowMigration scenario(fmt::format("target primary at {}", step));
