@@ -91,6 +91,8 @@ void AddLoadFlags(CLI::App& app, Options& options, TextFlags& text) {
       ->check(CLI::Range(0, 100'000'000));
   AddDurationFlag(app, "--batch-interval", options.batch_interval, 0,
                   "Each thread sends its open-loop arrivals at most this often");
+  AddDurationFlag(app, "--wakeup-interval", options.wakeup_interval, 0,
+                  "Replies wake a busy thread at most this often");
   app.add_option("--threads", options.thread_count, "Load threads")->check(CLI::Range(1, 256));
   app.add_option("--connections", options.connection_count, "Connections to each server")
       ->check(CLI::Range(1, 16384));

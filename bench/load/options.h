@@ -44,6 +44,7 @@ struct Options {
   size_t pipeline_depth = 16;
   uint32_t requests_per_second = 0;  // 0 selects a closed loop.
   Duration batch_interval = 0s;      // Least time between one thread's open-loop sends.
+  Duration wakeup_interval = 0s;     // Least time between wakeups of a busy thread by replies.
   bool reads_from_replicas = false;
   Durability durability = Durability::kNone;
   std::optional<SlotRange> isolated_slots;  // By default the leaderboard's slot.

@@ -10,7 +10,7 @@ from benchmarks.results import Gate, Results, print_lines
 from harness import LoadGenerator, LocalCluster
 
 # The measured rate includes installation and catch-up, so the ceiling must be above it.
-TRANSFER_CEILING_RATIO = 1.6
+TRANSFER_CEILING_RATIO = 1.35
 INITIAL_RATE = 20_000
 
 

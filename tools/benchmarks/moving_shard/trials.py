@@ -22,7 +22,8 @@ LATENCY_LIMITS = (("p99", "p99_ms", 10), ("p99.9", "p999_ms", 50))
 # catch up. Its files are less than twice --shard-size, unless the leaderboard dominates.
 OVERLOAD_DURATION_RATIO = 4
 BISECTION_STEP_COUNT = 2
-WARMUP_SECONDS = 3
+# On loopback, a server's send would otherwise pay for waking the generator's thread each time.
+OPEN_LOOP_FLAGS = ("--warmup=3s", "--wakeup-interval=0.4ms")
 # The closed loop also fills the caches, so its duration follows the size of the data.
 CLOSED_LOOP_SECONDS_PER_BYTE = 10e-9
 
@@ -115,7 +116,7 @@ class Trials:
         print_lines([f"==> Syncing under {rate} requests/s"])
         shard, transfer_rate = self._shard, self._options.transfer_rate
         pids = shard.get_pids()
-        load = self._start_measurement(f"--rate={rate}", f"--warmup={WARMUP_SECONDS}s")
+        load = self._start_measurement(f"--rate={rate}", *OPEN_LOOP_FLAGS)
 
         meter = CpuMeter(pids)
         shard.start_sync()
