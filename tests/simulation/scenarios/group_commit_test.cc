@@ -1,0 +1,52 @@
+// The seeded runs use adaptive group commit only.
+#include <gtest/gtest.h>
+
+#include <tuple>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+ClusterOptions MakeFixedGroupOptions() {
+  ClusterOptions options;
+  options.node.group_commit = {.interval = 2ms, .is_adaptive = false};
+  return options;
+}
+
+TEST(FixedGroupCommitTest, ClientsContinueThroughAFailover) {
+  Scenario scenario("fixed groups through a failover", MakeFixedGroupOptions());
+  scenario.StartLoad();
+  scenario.InjectFault(FaultKind::kPowerLoss, scenario.GetPrimaryNode(scenario.source_shard()), 1s);
+  scenario.RunFor(3s);
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(FixedGroupCommitTest, ReadDoesNotWaitForAStalledWrite) {
+  Scenario scenario("fixed groups with a stalled disk", MakeFixedGroupOptions());
+  const std::string key = scenario.MakeKey("committed");
+  scenario.CallPrimary({"SET", key, "value"});
+  const std::string expected = scenario.CallPrimary({"GET", key});
+
+  const ShardId shard = scenario.source_shard();
+  SimulatedNode& primary = scenario.GetPrimaryNode(shard);
+  primary.machine().disk().Stall(200ms);
+  const auto write_other_key = [&]() -> Task<> {
+    const Member* member = scenario.GetShard(shard).FindMember(primary.FindCopy(shard)->id);
+    const std::string other_key = scenario.MakeKey("stalled");
+    std::ignore = co_await SendCommand(scenario.client_machine(), member->GetClientEndpoint(),
+                                       {"SET", other_key, "value"});
+  };
+  TaskScope scope(scenario.client_machine());
+  scope.Spawn(write_other_key());
+  scenario.RunFor(10ms);
+
+  const MonotonicTime start_time = scenario.client_machine().Now();
+  EXPECT_EQ(scenario.CallPrimary({"GET", key}), expected);
+  const Duration latency = scenario.client_machine().Now() - start_time;
+  EXPECT_LT(latency, 6ms);
+  EXPECT_FALSE(scope.empty());
+}
+
+}  // namespace
+}  // namespace pinkv
