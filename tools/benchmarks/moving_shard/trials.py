@@ -73,11 +73,13 @@ class Trials:
         cpu_seconds = sum(meter.read_seconds().values())
         self.load_reports.append(load.wait_for_report())
         writes = self.load_reports[-1]["total"]["writes"]
-        return [
+        figures = [
             Figure("no_move_writes", writes["per_second"], "writes/s"),
             Figure("no_move_write_p99", writes["p99_ms"], "ms"),
             Figure("no_move_writes_per_core", writes["count"] / cpu_seconds, "writes/s"),
         ]
+        print_lines(f"  {figure}" for figure in figures)
+        return figures
 
     def find_best_trial(self, rates: Sequence[int], initial_rate: int) -> Results:
         """Returns the passing trial with the highest rate, or else the one with the lowest.
