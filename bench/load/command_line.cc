@@ -98,6 +98,9 @@ void AddLoadFlags(CLI::App& app, Options& options, TextFlags& text) {
       ->check(CLI::Range(1, 16384));
   app.add_option("--pipeline", options.pipeline_depth, "Requests in flight per connection")
       ->check(CLI::Range(1, 4096));
+  app.add_option("--loaded-servers", options.loaded_server_count,
+                 "Multiplies the outstanding requests of a closed loop")
+      ->check(CLI::Range(1, 4096));
   app.add_flag("--replica-reads", options.reads_from_replicas, "Send reads to replicas");
   app.add_option("--durability", options.durability, "Follow writes with WAITAOF 1 1 0 or WAIT 1 0")
       ->transform(CLI::CheckedTransformer(durabilities))

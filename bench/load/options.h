@@ -42,6 +42,7 @@ struct Options {
   size_t thread_count = 4;
   size_t connection_count = 64;  // Per server, over all threads. At least thread_count.
   size_t pipeline_depth = 16;
+  size_t loaded_server_count = 1;    // A closed loop fills the connections of this many servers.
   uint32_t requests_per_second = 0;  // 0 selects a closed loop.
   Duration batch_interval = 0s;      // Least time between one thread's open-loop sends.
   Duration wakeup_interval = 0s;     // Least time between wakeups of a busy thread by replies.

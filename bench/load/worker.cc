@@ -94,7 +94,8 @@ Task<> Worker::GenerateScan() {
 Task<> Worker::GenerateClosedLoop() {
   while (true) {
     const MonotonicTime now = context_.runtime.Now();
-    while (outstanding_count_ < context_.connection_count * context_.pipeline_depth) {
+    while (outstanding_count_ < context_.connection_count * context_.pipeline_depth *
+                                    context_.options.loaded_server_count) {
       BeginRequest(workload_.DrawCommand(random_), now);
     }
     co_await request_finished_.Wait();

@@ -70,7 +70,7 @@ def measure_scaling(environment: Environment, specification: str) -> Iterator[st
         node_flags = [f"--memory={256 * loop_count}MiB", "--segment-size=16MiB"]
         # With skewed keys, the shard of the hottest key would limit the closed loop.
         flags = [*STRING_FLAGS.split(), f"--keys={20_000 * loop_count}", "--zipf=0"]
-        flags.append(f"--threads={loop_count + (loop_count + 1) // 2}")
+        flags += [f"--threads={(3 * loop_count + 1) // 2}", f"--loaded-servers={loop_count}"]
         with start_system(environment, specification, node_flags, loop_count) as system:
             for name, load_flags in SCALING_LOADS.items():
                 all_flags = [*flags, *load_flags.split(), f"--key-prefix={name}"]
