@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from dataclasses import replace
 
 from benchmarks import results
 from benchmarks.moving_shard.trials import MIN_RATE, SHARD_COUNT, Trials, preload_data
@@ -14,7 +15,7 @@ from benchmarks.peers import (
     read_info,
     start_local_peer_cluster,
 )
-from benchmarks.results import Gate, Results
+from benchmarks.results import Gate, Results, print_lines
 from harness import Build, LoadGenerator
 
 # Each trial uses a new server. This many trials reach 320,000 requests/s.
@@ -30,6 +31,7 @@ class PeerShard:
         self._receiver_index = COPY_COUNT
         self._sync_start_time = 0.0
         self._sync_seconds = 0.0
+        self._start_offset = 0
 
     def start_load(self, *flags: str) -> LoadGenerator:
         cluster = self._cluster
@@ -48,11 +50,15 @@ class PeerShard:
 
     def start_sync(self) -> None:
         self._sync_start_time, self._sync_seconds = time.monotonic(), 0
+        primary = read_info(self._cluster.addresses[0], "INFO", "replication")
+        self._start_offset = int(primary["master_repl_offset"])
         self._cluster.add_replica()
 
     def poll_sync(self) -> bool:
         address = self._cluster.addresses[self._receiver_index]
-        if not self._sync_seconds and is_replica_synced(address):
+        # Kvrocks reports its link as up while it still replays the primary's log.
+        offset = int(read_info(address, "INFO", "replication").get("slave_repl_offset", 0))
+        if not self._sync_seconds and offset >= self._start_offset and is_replica_synced(address):
             self._sync_seconds = time.monotonic() - self._sync_start_time
         return self._sync_seconds > 0
 
@@ -71,12 +77,20 @@ class PeerShard:
 
 
 def measure_peer(options: Options, peer: Peer) -> Results:
+    if peer.name == "kvrocks":
+        # While the whole log exists, a new replica replays it, which is slower than copying files.
+        peer = replace(peer, settings={"rocksdb.wal_ttl_seconds": 10, **peer.settings})
     with start_local_peer_cluster(peer, SHARD_COUNT, MAX_TRIAL_COUNT, options.data_dir) as cluster:
         shard = PeerShard(options, cluster)
         with cluster.suspend_durability():
             preload_data(shard)
         trials = Trials(options, shard)
         figures = trials.measure_closed_loop()
-        best = trials.find_best_trial((), MIN_RATE)
+        try:
+            best = trials.find_best_trial((), MIN_RATE)
+        except TimeoutError as error:
+            # Kvrocks computes a rank by scanning, which can block all of its workers.
+            best = Results([Gate("the servers answer during the sync", False, str(error))])
+            print_lines(best.gates)
     gates = [*best.gates, results.evaluate_answer_gate(trials.load_reports)]
     return Results(gates, [*figures, *best.figures])
