@@ -1,4 +1,4 @@
-# The first end-to-end profile
+# End-to-end profiles of the write path
 
 ## Problem
 
@@ -21,7 +21,7 @@ One binary with a temporary switch per change, alternating runs of 1 or 2 s on a
 | [Adaptive group commit](group-commit.md) | `open-loop`, CPU µs | 34.7 | 22.0 | Kept |
 | A pipeline's cold values are read concurrently | `cold-pipeline`, k/s | 11.4, 8.7, 9.4 | 29.5, 26.6, 27.4 | Kept: 2.9× |
 | Prefetch one level for all keys, then the next | `set-pipelined`, CPU µs, on two VMs | 5.38; 5.19 | 4.90; 5.03 | Kept. Within noise, but its share of a replica's profile fell to 4% |
-| AVX2 checksums | The same | 4.16; 4.98 | 4.90; 5.03 | No gain, perhaps a loss. Not measured on large values; remove it unless they gain |
+| AVX2 checksums | The same | 4.16; 4.98 | 4.90; 5.03 | Removed later: see below |
 | A floor for background work that follows the write rate | The same, p99.9 in ms | 89; 626 | 44; 21 | Kept |
 | Recycle all segments of a checkpoint interval | `overwrite`, write amplification, one run | 3.32 | 2.51 | Kept. No gain in CPU time was shown |
 | ThinLTO | `get-pipelined`; `set-pipelined`, k/s | 820; 381 | 878; 289 | Rejected: no consistent gain, and slower links |
@@ -60,8 +60,55 @@ raw log segments as value files ([eager-flush.md](eager-flush.md)) was not built
 We expected 20% to meet the target of 2× and to cost far more writes. It did neither, so at full write speed compaction evidently lags, and its one
 serial task, not the threshold, limits disk use. The default stays at 60%.
 
+## The second profile: pipelined SET
+
+On an idle VM the primary's loop was 93% busy at 385 k/s, and each replica 45%. The disk took 400 MB/s, and three `dd` writers reach 1,800 MB/s with durable 256 KiB
+overwrites. A load generator that never sleeps did not help (319 and 345 k/s). On tmpfs the rate was 473 and 490 k/s. So the primary's CPU limits first:
+
+| Part of the primary, on tmpfs | Share |
+| --- | --- |
+| Sending replies; sending to the replicas; receiving | 24%; 9%; 5% |
+| Parsing and prefetching; executing | 12%; 10% |
+| Applying to the index and the cache | 9% |
+| All copies of values in user space, counted above | 2.6% |
+| Allocating coroutine frames, counted above | 0.7% |
+
+We had suspected the frames and the copies. Removing both could gain 3%, so neither was redesigned. The overlay takes 2%, and a blind SET searches the index only once.
+
+Alternating clusters on an idle VM cannot resolve less than about 10%: two builds with the same changes took 2.45 and 2.65 µs, and two that each lacked one took
+2.23 and 2.28. A **pair** resolves more. The two replicas of one cluster do identical work, so one runs the change, both loops share a core, and we compare their CPU times.
+Identical replicas differed by 3 to 5%. Pairs and shares are from a busy machine.
+
+| Change | Alternating, k/s without; with | Pair or profile | Verdict |
+| --- | --- | --- | --- |
+| [Send threads](send-threads.md), one | 314, 409, 426; 522, 525, 490 | | A setting |
+| Prefetch the cached value that a put overwrites | Median of five: 399; 347 | Replica: -14, -13, -15, -22% | Kept, on the pairs alone |
+| Keep the flush buffer between frequent checkpoints | Median of five: 400; 347 | Replica: -11, -10, -8, +8%. Page zeroing fell from 10% to 1.5% | Kept, on the pairs alone |
+| One request list per port; prefetch the overlay and the slot counters | 342, 388, 408; 314, 409, 426 | Those functions fell from 7.1% to 3.0% | Kept |
+| [Log only a batch's last value](#replaced-values) | 342, 388, 408; 345, 410, 464 | | Rejected |
+| At most 256 requests per turn, not 4,096 | Median of five: 347; 373 | | Rejected: within noise, also with send threads |
+| `-O3` with ThinLTO | 314, 409, 426; 330, 307, 384 | | Rejected again |
+| The heap on huge pages | 314, 409, 426; 369, 371, 413 | | Rejected again |
+| AVX2 checksums | 373, 343, 355; 314, 409, 426 | 125 against 182 ns per 4 KiB, and equal at 290 bytes: 0.5% of a SET | Removed |
+
+The first profile blamed page zeroing on the growing cache. That was wrong in part: every checkpoint mapped a new flush buffer.
+
+### Replaced values
+
+A batch is atomic, so a value that a later write of the same batch replaces is never visible. `experiments/replaced-values.patch` leaves it out of the log.
+With Zipf keys the disks wrote 388 instead of 551 MB/s, and all copies took 4.3 instead of 5.1 µs. The primary, which limits, gained only 4%.
+
+P1 says that an acknowledged write is on two disks, and the simulator looks for its bytes there: 224 of 500 seeds failed that check. The gain does not justify a weaker promise.
+
+## Scaling over event loops
+
+The rate did not grow from 1 to 8 loops, and we blamed the shared disk. That was wrong. It stayed flat with 16-byte values at 120 MB/s, and on tmpfs, and eight Valkey
+shards reached only 1.5 to 2 times one. The load generator kept 1,024 requests outstanding over the whole cluster, so the rate was 1,024 divided by the latency.
+The benchmark now gives each shard that many, with uniform keys; [Performance](../docs/performance.md#scaling) has the result.
+
+The loops share one mutex, the background scheduler's. Locking took 0.2% of a profile with eight loops.
+
 ## Open
 
 - The moving shard is limited by cold reads on the primary's loop and by its p99. With 2.9 million keys and 250 MB, the index leaves about 30 MB of caches.
-- SETRANGE on a 64 KiB string is the worst gap to Valkey, 97×. Closing it needs a delta record for strings.
 - ZINCRBY takes its cache misses one at a time. Overlapping them across a pipeline was not tried.

@@ -1,0 +1,38 @@
+# Sending on other cores
+
+## Problem
+
+Without pipelining, 57% of a saturated loop is one kernel call, the TCP send of each reply. All of user space is about 27%. So pinkv and Valkey without persistence both stop
+near 90,000 GET/s on one thread, and no change to our own code could lift the cart mix from 2.6 to 3 times the durable peers. Valkey with four I/O threads reached
+215 and 242 k/s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Registered files, a registered ring | Reasoned: the descriptor lookup is 0.5% of the profile. |
+| `SQPOLL` | Reasoned: one thread takes all kernel work, spins when idle, and excludes `DEFER_TASKRUN`. |
+| Our own I/O threads | Reasoned: they could parse too, but connections would need queues and shared ownership. |
+| **`IOSQE_ASYNC` on sends** | Chosen. io_uring's workers send, and the completions, cancellation and buffers stay as they were. |
+
+A send goes to a worker if the turn has at least four sockets to serve, or if it has 32 KiB. A serial client therefore never waits for a worker to wake.
+
+## Results
+
+Three alternating runs of 1 to 1.5 s on an idle 32-core VM. CPU time is the primary's, workers included. [Performance](../docs/performance.md#throughput) has longer runs.
+
+| Send threads | `cart`, k/s | CPU µs | `set-pipelined`, k/s | CPU µs |
+| --- | --- | --- | --- | --- |
+| 0 | 74, 76, 67 | 13.1 | 314, 409, 426 | 2.3 |
+| 1 | 104, 96, 87 | 19.6 | 522, 525, 490 | 2.7 |
+| 3 | 173, 159, 144 | 15.6 | 343, 404, 377 | 3.3 |
+
+With one worker, the worker limited the carts. The loop now sends by itself while each worker has 128 sends waiting. We expected a higher rate and got less CPU time:
+94, 90 and 95 k/s at 15.2 µs, against 92, 108 and 90 k/s at 20.5 µs. With three workers it changed nothing measurable.
+
+Pipelined SET gains much less. Its 1,024 outstanding requests each wait for one or two disk writes of 0.3 to 0.45 ms, and for a turn of the loop on either side of them.
+With 4,096 outstanding and one worker it ran at 665, 632 and 592 k/s.
+
+## Decision
+
+`send-threads` is 0 by default. It costs 15 to 40% more CPU time per request, and the main figure of merit is writes per core. It suits a hot shard on a node with idle cores.
