@@ -51,6 +51,10 @@ class RelayedWatch {
     return relay != nullptr ? std::optional(relay->seed_endpoint) : std::nullopt;
   }
 
+  std::string FormatClusterId() const {
+    return std::to_string(loop_.cluster.view()->cluster.value_or(ClusterRecord{}).cluster_id);
+  }
+
   Task<Status> WaitForOtherRelay(std::optional<Endpoint> relay) {
     while (FindRelay() == relay) co_await loop_.cluster.changed().Wait();
     co_return {};
@@ -70,7 +74,6 @@ class RelayedWatch {
     co_return snapshot.revision;
   }
 
-  // This and the following functions return only with an error.
   Task<Status> WatchEtcd() {
     co_return std::unexpected(
         co_await loop_.metadata->Watch(std::string(kMetadataPrefix), revision_,
@@ -97,18 +100,22 @@ class RelayedWatch {
       const Status status = co_await Race(runtime_, PollRelay(relay), FailWhenStale());
       LogInfo("watching etcd instead of the relay {}: {}", relay.ToString(), status.error());
       runtime_.ReachProbe("node.relay_failed");
-      CO_RETURN_IF_ERROR(co_await Race(runtime_, WatchEtcd(), WaitForFallbackEnd()));
+      CO_RETURN_IF_ERROR(co_await Race(runtime_, WatchEtcd(), WaitUntilRelayAnswers(relay)));
     }
   }
 
-  Task<Status> WaitForFallbackEnd() {
-    co_await runtime_.Sleep(kFallbackTime);
+  // The watch on etcd continues meanwhile, so a relay that stays silent delays changes only once.
+  Task<Status> WaitUntilRelayAnswers(Endpoint relay) {
+    do {
+      co_await runtime_.Sleep(kFallbackTime);
+    } while (!co_await CallAdminCommand(runtime_, relay,
+                                        {"changes", FormatClusterId(), std::to_string(revision_)},
+                                        kRelayTimeout, loop_.GetNodeCredentials()));
     co_return {};
   }
 
   Task<Status> PollRelay(Endpoint relay) {
-    const std::string cluster_id =
-        std::to_string(loop_.cluster.view()->cluster.value_or(ClusterRecord{}).cluster_id);
+    const std::string cluster_id = FormatClusterId();
     CO_ASSIGN_OR_RETURN(const auto socket,
                         co_await WithTimeout(
                             runtime_, kRelayTimeout,

@@ -56,10 +56,14 @@ TEST_F(WatchRelayScenario, OnlyRelaysWatchEtcdEvenAfterTheLossOfAZone) {
 }
 
 TEST_F(WatchRelayScenario, AGroupOutlastsAPausedRelayAndReturnsToIt) {
-  scenario_.InjectFault(FaultKind::kPause, scenario_.GetNode("n0"), 5s);
+  scenario_.InjectFault(FaultKind::kPause, scenario_.GetNode("n0"), 15s);
   const Duration delay = MeasurePropagation("n0");
   EXPECT_GT(delay, 100ms);
   EXPECT_LT(delay, 1s);
+  for (int index = 0; index < 24; ++index) {
+    scenario_.RunFor(500ms);
+    EXPECT_LT(MeasurePropagation("n0"), 50ms);
+  }
   scenario_.RunFor(20s);
   EXPECT_LT(MeasurePropagation(), 50ms);
   scenario_.RunFor(5s);
