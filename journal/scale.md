@@ -1,6 +1,7 @@
 # Scaling to 180 nodes
 
-The question was what breaks between 4 nodes and 180. The figures are in docs/performance.md. The data path needed no change; the control plane needed two.
+The question was what breaks between 4 nodes and 180. The figures are in docs/performance.md. The data path needed no change; the control plane needed the two below
+and [watch relays](watch-relays.md).
 
 ## A lost zone takes an etcd member with it
 
@@ -34,14 +35,43 @@ change. That took 180 nodes to 27 s, and 1,000 nodes then ran in 8 minutes. A pe
 - The first 12 VMs gave 0.3 million writes/s with stalls of 2 to 4 s. It looked like a scaling problem, but `--min-transfer-rate 300MB` alone gave 1.04 million and
   no stall above 120 ms: checkpoints had been paced too slowly. The build whose pacing floor follows the write rate needs no flag and gave 1.26 million.
 - The scenario first left the dead node alone, and never finished. A rebalance waits for repairs, a replacement waits if one of its shards has a copy on the dead
-  node, and repair starts only after `repair-delay`. The scenario now drains the dead node, as an operator would. The waiting replacement shows no reason in `status`.
+  node, and repair starts only after `repair-delay`. The scenario now drains the dead node, as an operator would.
+
+## Latency at a low rate
+
+The first 180-node run had a p50 of 17 ms and a p99 of 46 ms at only 11,300 writes/s per node. Per-thread CPU times on 12 VMs at that rate showed why. pinkv's two loops used 0.5 to 0.7
+cores, the network tunnel 0.8 to 1.1, kernel workers 0.3 to 0.5, and the hypervisor withheld up to 1.2. A bare PING to a seed port took 5.5 to 7 ms under that load and
+2.6 to 3.4 ms idle. A write needs two such round trips. The generator sent each request in its own packet, and the tunnel's cost is per packet.
+
+| Attempt at 12 nodes, one run of 10 s, range over generators | p50, ms | p99, ms | TCP segments/s on one server |
+| --- | --- | --- | --- |
+| 1,000 writes/s per generator: the floor | 5.3 to 6.4 | 11 to 16 | 10k |
+| 16 connections per shard, as before | 10.0 to 11.2 | 23 to 28 | 114k |
+| 2 connections | 9.0 to 10.0 | 22 to 26 | 92k |
+| 2 connections, `--group-commit fixed` | 8.9 to 9.5 | 20 to 22 | 88k |
+| The same with `--commit-interval 2ms` ‡ | 9.0 to 10.9 | 28 to 30 | 62k |
+| Default commits; two generator threads that each send once per 1 ms ‡ | 7.0 to 7.8 | 17 to 19 | 74k |
+| Fixed 2 ms commits; one thread, 1 ms ‡ | 7.1 to 9.8 | 17 to 22 | 37k |
+| **Default commits; one thread, 2 ms** ‡ | 6.3 to 6.9 | 15 to 16 | 33k |
+
+‡ Two generators instead of three.
+
+The wait for the next batch is part of the measured latency. My guess had been that adaptive group commit ends groups too early with few connections; fixing the interval
+gained only about a tenth, so the default stays. The gain is therefore the client's, not the server's: clients that send one packet per request see the earlier figures on this network.
+
+## Throughput per node
+
+The first runs gave 105k writes/s per node at 12 nodes, 92k at 45 and 90k at 180. Two things were wrong with that comparison.
+
+- **The generators were the limit.** An 8-core generator VM stops at 380k to 480k writes/s, and 64 connections to each of eight shards made it retransmit and fall as low as 128k. No event loop was more than 60% busy.
+  With one generator on each server and 8,192 requests in flight, the same 12 VMs gave 164k per node (105k with 2,048, and 145k with 4,096).
+- **VMs are slower when more of them run.** Those 12 VMs, as one of fifteen independent 12-node clusters, gave 147k to 150k: 0.9× with no change in the cluster's size, though on a later build. So sizes must be
+  compared on the same VMs with all of them loaded.
+
+Uneven loops are not the cause: at the ceiling of 45 nodes the busier loop of the median node used 0.55 cores, and the busiest of all 0.72. Uneven zones were real, and are
+[fixed](placement-planner.md#first-placement); the gain of that was not measured separately.
 
 ## Open
 
-- Per-node throughput is 0.85× that at 12 nodes. Nearly all of the loss is already there at 45 (105k, 92k, 90k), and control traffic is flat, so the cluster's size
-  is an unlikely cause. Generators in one run differed by 2×, and 12 VMs are a small sample. The cause was not isolated: that needs fifteen 12-node clusters on the
-  same VMs at once.
-- The p99 at 2 million writes/s misses the latency gate. It is about the same at 12 nodes.
-- A rebalance stores all its moves in one record and rewrites it at each step. From the start of the 180 VMs to the end of the moves, etcd sent 506 MB.
-- `rebalance` is refused, after 8 s, if a primary dies while its load is sampled. The scenario repeats the command once.
-- Every node watches every shard record. Towards 1,000 nodes, watching only routes and primaries would cut etcd's output.
+- A rebalance stores all its moves in one record and rewrites it at each step.
+- Copies are assigned to event loops by count, so two primaries can share a loop while another has only replicas. One thread per copy avoids it.

@@ -33,9 +33,11 @@ A wrong measurement came first: with one Python thread per election, the electio
 Groups are runs of names within a zone, so every node computes the same relays from its view, and a lost zone takes no survivor's relay with it. A poll waits at the
 relay until something changes, which adds one round trip to a change and gathers a burst into few replies.
 
-Nothing depends on a relay. Elections read and write etcd directly, and a view was always allowed to be stale. A node watches etcd itself for 10 s if its relay
+Nothing depends on a relay. Elections read and write etcd directly, and a view was always allowed to be stale. A node watches etcd itself while its relay
 refuses, is silent for 0.8 s, or stays behind the revision that the node reads from etcd every 2 s while idle. An older build refuses, so an upgrade needs no step.
 The price is that a silently lost relay delays the views of 15 nodes by up to 0.8 s, and one that is cut off only from etcd by up to 6 s. Clusters of up to 64 nodes
 gain nothing and use no relays. A quarter of the simulator's seeds use them anyway.
+
+At first a node returned to its relay every 10 s to try it, and so was blind for 0.8 s each time while the relay stayed paused. It now probes without leaving etcd.
 
 A relay resumes a broken watch instead of listing again. A listing would leave a gap in its history, and send its whole group to etcd at the moment when etcd has lost a member.
