@@ -43,3 +43,4 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | After a failed sync of a staged file the copy reopened and resumed that file. Its bytes read back intact, and the next sync succeeded without covering them. | A manifest or import named a file that was not durable, so a power loss destroyed that copy. With a second such copy, P1 would break. | Simulator, seed 135403, by the rule that only a corrupted disk may discard a copy | Resuming writes the kept bytes again. The simulator now checks each named file when a table is written. | `PartialFileBecomesDurableAlthoughAnEarlierSyncFailed` |
 | The background scheduler kept cancelled steps as a backlog | After 33 failed attempts under a low transfer rate, a migration ran at a twentieth of that rate | Simulator, convergence: seed 138285 | A cancelled step counts as served | `CancelledStepsDoNotDelayLaterOnes` |
 | The key index's memory figure included the capacity of a hash map, which after erasures depends on the map's address | Cache sizes, and so simulator runs, were not deterministic | Seed 465 failed in a batch and passed alone | The figure is estimated from the peak size | `Simulator.IsDeterministic` |
+| A copy that began a full sync counted its log as gone at once, but a running publication still advanced the manifest | Leases kept two segments under a cap of one, until the reset revoked them (P5) | Simulator, seed 800108 | The log counts until the checkpointer has stopped | `CheckpointThatRunsWhenAFullSyncBeginsRespectsTheCap` |

@@ -52,6 +52,7 @@ static_assert(std::ranges::is_sorted(kProtocolSteps));
 
 // The protocol steps that only an earlier fault leads to.
 inline constexpr auto kRareSteps = std::to_array<std::string_view>({
+    "failover.fetching_log",
     "failover.superseding_reservation",
     "migration.aborting",
     "migration.hold_timed_out",

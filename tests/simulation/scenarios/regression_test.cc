@@ -135,5 +135,24 @@ TEST(RegressionScenario, SyncAbandonsACheckpointThatPrecedesItsNewLog) {
   EXPECT_EQ(scenario.GetProbeCount("sync.downloaded"), 1);
 }
 
+TEST(RegressionScenario, CheckpointThatRunsWhenAFullSyncBeginsRespectsTheCap) {
+  ClusterOptions options{.shard_count = 1};
+  options.node.lease_cap_bytes = 64 * kKiB;
+  Scenario scenario("seeding during a publication", options);
+  scenario.InjectFault(FaultKind::kPause, scenario.FindReplicaNode(), 2s);
+  for (int index = 0; index < 8; ++index) {
+    scenario.CallPrimary({"SET", "key", std::string(60 * kKiB, 'x')});
+  }
+  SimulatedNode* replica = nullptr;
+  while (replica == nullptr || replica == &scenario.GetPrimaryNode(kShard)) {
+    scenario.RunUntilProbe("store.checkpoint_flushed",
+                           [&](SimulatedNode& node) { replica = &node; });
+  }
+  Store& store = replica->FindCopy(kShard)->store;
+  ASSERT_TRUE(scenario.simulation().RunTask(
+      replica->machine(), store.BeginSeeding({store.log().end(), store.log().history()})));
+  scenario.HealAndCheckConvergence();
+}
+
 }  // namespace
 }  // namespace pinkv
