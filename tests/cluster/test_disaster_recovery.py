@@ -97,12 +97,12 @@ def test_a_surviving_primary_needs_only_new_replicas(start_loaded_cluster):
 
 
 @pytest.mark.parametrize("has_snapshot", [True, False])
-def test_etcd_is_rebuilt_without_losing_a_write(start_cluster, has_snapshot):
+def test_etcd_is_rebuilt_without_losing_a_write(start_loaded_cluster, has_snapshot):
     def export_metadata(name, check=True):
         flags = ("--name", name, "--data-dir", directory / name, "--output-dir", exports)
         return cluster.build.run_pinkv("export-metadata", *flags, check=check)
 
-    cluster = start_cluster(node_count=4)
+    cluster = start_loaded_cluster("--key-prefix=concurrent", node_count=4, has_faults=True)
     directory = cluster.directory
     exports = directory / "exports"
     assert export_metadata("n1", check=False).returncode == 1
