@@ -322,8 +322,9 @@ TEST_F(NodeTest, StopsOnlyAfterItsClientsHaveLeft) {
   processes_.at("n2").node.RequestShutdown();
   simulation_.RunFor(2s);
   slow_client->Send("te\r\n");
-  ASSERT_TRUE(simulation_.RunTask(client_, slow_client->Receive()));
-  EXPECT_EQ(slow_client->input(), "$4\r\nlate\r\n");
+  ReplyParser parser;
+  EXPECT_EQ(simulation_.RunTask(client_, ReceiveReply(*slow_client, parser)).value().text(),
+            "late");
   for (int index = 0; index < 10; ++index) {
     simulation_.RunFor(300ms);
     ASSERT_THAT(CallCopy(*reader, {"GET", "1"}), HasSubstr("MOVED"));
