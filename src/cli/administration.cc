@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "cli/output.h"
 #include "cli/progress_meter.h"
 #include "cli/quantities.h"
 #include "cli/status_text.h"
@@ -44,9 +45,9 @@ class ProgressLine {
   void Show(std::string_view text) {
     if (is_terminal_) {
       // Line wrapping is off while the text is written.
-      fmt::print(stderr, "\r\033[K\033[?7l  {}\033[?7h", text);
+      PrintText(stderr, "\r\033[K\033[?7l  {}\033[?7h", text);
     } else if (executor_.Now() - last_print_time_ >= 2s) {
-      fmt::print(stderr, "  {}\n", text);
+      PrintText(stderr, "  {}\n", text);
       last_print_time_ = executor_.Now();
     }
   }
@@ -157,7 +158,7 @@ Task<Status> PrintStatus(ClusterClient& client, StatusFormat format) {
                : FormatClusterStatus(status, format == StatusFormat::kFullText);
   };
   CO_ASSIGN_OR_RETURN(const std::string text, ParseJson<std::string>(reply, format_status));
-  fmt::print("{}", text);
+  PrintText(stdout, "{}", text);
   co_return {};
 }
 
@@ -165,16 +166,16 @@ Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> comman
   const MonotonicTime start_time = client.runtime().Now();
   CO_ASSIGN_OR_RETURN(OperationProgress progress,
                       co_await CallOperationCommand(client, std::move(command), kCommandTimeout));
-  fmt::print("Started {}.\n", progress.title);
+  PrintText(stdout, "Started {}.\n", progress.title);
   if (!waits) co_return {};
   CO_ASSIGN_OR_RETURN(progress, co_await WaitForOperation(client, progress));
   if (progress.state != "succeeded") {
     co_return MakeError(ErrorCode::kAborted, "{} {}: {}", progress.title, progress.state,
                         progress.detail);
   }
-  fmt::print("Operation {} succeeded in {}{}.\n", progress.id,
-             FormatDuration(client.runtime().Now() - start_time),
-             progress.bytes_total > 0 ? " and moved " + FormatSize(progress.bytes_total) : "");
+  PrintText(stdout, "Operation {} succeeded in {}{}.\n", progress.id,
+            FormatDuration(client.runtime().Now() - start_time),
+            progress.bytes_total > 0 ? " and moved " + FormatSize(progress.bytes_total) : "");
   co_return {};
 }
 
@@ -184,22 +185,22 @@ Task<Status> PrintRebalancePlan(ClusterClient& client) {
   CO_ASSIGN_OR_RETURN(const auto plan,
                       DecodeRecord<OperationRecord>(GetRecordKey(OperationRecord{}), reply));
   for (const SlotMove& move : plan.slot_moves) {
-    fmt::print("slots {} from shard {} to shard {}: {}\n", move.slots.ToString(), move.source,
-               move.target, FormatSize(move.bytes));
+    PrintText(stdout, "slots {} from shard {} to shard {}: {}\n", move.slots.ToString(),
+              move.source, move.target, FormatSize(move.bytes));
   }
   for (const CopyMove& move : plan.copy_moves) {
-    fmt::print("copy of shard {} from {} to {}: {}\n", move.shard, move.source_node,
-               move.target_node, FormatSize(move.bytes));
+    PrintText(stdout, "copy of shard {} from {} to {}: {}\n", move.shard, move.source_node,
+              move.target_node, FormatSize(move.bytes));
   }
-  fmt::print("A rebalance would make {} moves of {} in total.\n",
-             plan.slot_moves.size() + plan.copy_moves.size(), FormatSize(plan.bytes_total));
+  PrintText(stdout, "A rebalance would make {} moves of {} in total.\n",
+            plan.slot_moves.size() + plan.copy_moves.size(), FormatSize(plan.bytes_total));
   co_return {};
 }
 
 Task<Status> RunCancellation(ClusterClient& client, std::string operation_id) {
   CO_ASSIGN_OR_RETURN(const auto progress, co_await CallOperationCommand(
                                                client, {"cancel", operation_id}, kCommandTimeout));
-  fmt::print("Cancelled {}.\n", progress.title);
+  PrintText(stdout, "Cancelled {}.\n", progress.title);
   co_return {};
 }
 
@@ -209,7 +210,7 @@ Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts
   if (accepts_data_loss) command.emplace_back("accept-data-loss");
   CO_ASSIGN_OR_RETURN(std::string reply, co_await client.Call(std::move(command), kCommandTimeout));
   CO_ASSIGN_OR_RETURN(const std::string description, ParseJson<std::string>(reply));
-  fmt::print("Recovery started: {}.\n", description);
+  PrintText(stdout, "Recovery started: {}.\n", description);
   ProgressLine line(client.runtime());
   const auto is_recovering = [&](const Json& status) -> Result<bool> {
     for (const Json& entry : status.at("shards")) {
@@ -233,9 +234,9 @@ Task<Status> VerifyShards(ClusterClient& client, std::vector<ShardId> shards) {
   const auto verify_shard = [&](size_t index) -> Task<Status> {
     const auto verification = co_await CallVerify(client, shards[index]);
     if (!verification || !verification->IsConsistent()) ++failure_count;
-    fmt::print("shard {}: {}\n", shards[index],
-               verification ? FormatVerification(*verification)
-                            : "NOT CHECKED: " + verification.error().message);
+    PrintText(stdout, "shard {}: {}\n", shards[index],
+              verification ? FormatVerification(*verification)
+                           : "NOT CHECKED: " + verification.error().message);
     co_return {};
   };
   CO_RETURN_IF_ERROR(co_await RunConcurrently(client.runtime(), shards.size(),
@@ -244,7 +245,7 @@ Task<Status> VerifyShards(ClusterClient& client, std::vector<ShardId> shards) {
     co_return MakeError(ErrorCode::kAborted, "verification failed for {} of {} shards",
                         failure_count, shards.size());
   }
-  fmt::print("Verified {} shards.\n", shards.size());
+  PrintText(stdout, "Verified {} shards.\n", shards.size());
   co_return {};
 }
 

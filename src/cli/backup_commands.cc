@@ -3,6 +3,7 @@
 #include "backup/backup.h"
 #include "base/logging.h"
 #include "cli/files.h"
+#include "cli/output.h"
 #include "cli/progress_meter.h"
 #include "cli/quantities.h"
 
@@ -34,8 +35,8 @@ Task<Status> RunWithProgress(Runtime& runtime, const BackupProgress& progress, T
     ProgressMeter meter;
     while (true) {
       co_await runtime.Sleep(1s);
-      fmt::print(stderr, "{}\n",
-                 meter.AddSample(runtime.Now(), progress.bytes_done, progress.bytes_total));
+      PrintText(stderr, "{}\n",
+                meter.AddSample(runtime.Now(), progress.bytes_done, progress.bytes_total));
     }
   };
   co_return co_await Race(runtime, std::move(work), print_progress());
@@ -51,8 +52,9 @@ Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string dire
   BackupProgress progress;
   CO_RETURN_IF_ERROR(co_await RunWithProgress(cluster.runtime, progress,
                                               CreateBackup(cluster, directory, progress)));
-  fmt::print("The backup in {} is complete and verified: {}, of which {} bytes were copied.\n",
-             directory, FormatSize(progress.bytes_total), progress.bytes_received);
+  PrintText(stdout,
+            "The backup in {} is complete and verified: {}, of which {} bytes were copied.\n",
+            directory, FormatSize(progress.bytes_total), progress.bytes_received);
   co_return {};
 }
 
@@ -62,7 +64,8 @@ Task<Status> RunBackupVerification(Runtime& runtime, std::string directory) {
   BackupProgress progress;
   CO_RETURN_IF_ERROR(
       co_await RunWithProgress(runtime, progress, VerifyBackup(runtime, directory, progress)));
-  fmt::print("The backup in {} is intact: {}.\n", directory, FormatSize(progress.bytes_total));
+  PrintText(stdout, "The backup in {} is intact: {}.\n", directory,
+            FormatSize(progress.bytes_total));
   co_return {};
 }
 
@@ -85,7 +88,8 @@ Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions 
                             ? "\nAdd --replace to discard the keys in those slots."
                             : "");
   }
-  fmt::print("Restored {} slots: {}.\n", restored_slots.size(), FormatSize(progress.bytes_done));
+  PrintText(stdout, "Restored {} slots: {}.\n", restored_slots.size(),
+            FormatSize(progress.bytes_done));
   co_return {};
 }
 

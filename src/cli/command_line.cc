@@ -4,6 +4,7 @@
 #include <span>
 #include <system_error>
 
+#include "cli/output.h"
 #include "cli/subcommands.h"
 
 namespace pinkv {
@@ -48,8 +49,10 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   } catch (const std::system_error& error) {
     status = MakeError(ErrorCode::kIo, "{}", error.what());
   }
+  if (status && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0))
+    status = MakeError(ErrorCode::kIo, "cannot write to standard output");
   if (status) return 0;
-  std::fputs(fmt::format("pinkv: error: {}\n", status.error()).c_str(), stderr);
+  PrintText(stderr, "pinkv: error: {}\n", status.error());
   return status.error().code == ErrorCode::kInvalidArgument ? kUsageExitCode : kFailureExitCode;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/serialization.h"
 #include "cli/files.h"
+#include "cli/output.h"
 #include "placement/recovery.h"
 #include "server/data_directory.h"
 #include "server/saved_metadata.h"
@@ -29,8 +30,8 @@ Task<Status> ExportNodeMetadata(Runtime& runtime, std::string node_name, std::st
   CO_RETURN_IF_ERROR(co_await runtime.file_system().CreateDirectories(output_directory));
   StateFile file(runtime, output_directory, node_name + kExportSuffix, kExportFormatVersion);
   CO_RETURN_IF_ERROR(co_await file.Write(Encode(node)));
-  fmt::print("Exported {} records and the identities of {} copies.\n", node.records.size(),
-             node.copies.size());
+  PrintText(stdout, "Exported {} records and the identities of {} copies.\n", node.records.size(),
+            node.copies.size());
   co_return {};
 }
 
@@ -64,8 +65,8 @@ Task<Status> RecoverEtcd(Runtime& runtime, MetadataStore& etcd, std::string inpu
       CO_RETURN_IF_ERROR(co_await etcd.Commit(std::exchange(transaction, {})));
     }
   }
-  fmt::print("Wrote {} records from the exports of {} nodes. Start all of those nodes.\n",
-             writes.size(), exports.size());
+  PrintText(stdout, "Wrote {} records from the exports of {} nodes. Start all of those nodes.\n",
+            writes.size(), exports.size());
   co_return {};
 }
 

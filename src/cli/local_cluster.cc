@@ -9,6 +9,7 @@
 
 #include "cli/background_process.h"
 #include "cli/files.h"
+#include "cli/output.h"
 #include "cli/quantities.h"
 #include "cli/status_text.h"
 #include "metadata/etcd_client.h"
@@ -268,7 +269,8 @@ Task<Status> StartLocalCluster(Runtime& runtime, std::string directory, LocalClu
     CO_RETURN_IF_ERROR(co_await launcher.WaitForNode(index, revision));
   }
   launcher.DetachProcesses();
-  fmt::print(
+  PrintText(
+      stdout,
       "The cluster is up: {} nodes, {} shards, ports {} to {}.\nConnect with: redis-cli -c -p "
       "{}{}\n",
       layout.node_count, layout.shard_count, layout.port, layout.GetLastPort(), layout.port,
@@ -280,7 +282,7 @@ Task<Status> AddLocalNode(Runtime& runtime, std::string directory, Duration time
   CO_ASSIGN_OR_RETURN(LockedLayout locked, LockAndLoadLayout(directory, timeout));
   const uint32_t index = locked.layout.node_count++;
   CO_RETURN_IF_ERROR(co_await StartOneNode(runtime, locked.layout, index, timeout));
-  fmt::print("{}\n", LocalLayout::GetNodeName(index));
+  PrintText(stdout, "{}\n", LocalLayout::GetNodeName(index));
   co_return {};
 }
 
@@ -294,7 +296,8 @@ Task<Status> StartLocalNode(Runtime& runtime, std::string directory, std::string
     if (!process || process->WaitForExit(kRestartExitTimeout)) {
       CO_RETURN_IF_ERROR(co_await StartOneNode(runtime, layout, index, timeout));
     }
-    fmt::print("Node {} is running at {}.\n", name, layout.GetSeedEndpoint(index).ToString());
+    PrintText(stdout, "Node {} is running at {}.\n", name,
+              layout.GetSeedEndpoint(index).ToString());
     co_return {};
   }
   co_return MakeError(ErrorCode::kNotFound, "there is no node {:?}; the nodes are n1 to n{}", name,
@@ -311,7 +314,8 @@ Status StopLocalCluster(const std::string& directory, Duration timeout) {
     if (process) processes.push_back(std::move(*process));
   }
   RETURN_IF_ERROR(StopProcesses(layout, processes));
-  fmt::print("Stopped {} processes. The data remains in {}.\n", processes.size(), layout.directory);
+  PrintText(stdout, "Stopped {} processes. The data remains in {}.\n", processes.size(),
+            layout.directory);
   return {};
 }
 

@@ -1,4 +1,5 @@
 #include "cli/node_process.h"
+#include "cli/output.h"
 #include "cli/subcommands.h"
 #include "placement/initialization.h"
 
@@ -18,7 +19,7 @@ void DefineNodeCommand(CommandRegistry& registry, NodeArguments& arguments) {
         ASSIGN_OR_RETURN(NodeConfiguration configuration,
                          LoadNodeConfiguration(arguments.node_flags));
         if (!arguments.checks_only) return RunNodeProcess(std::move(configuration));
-        fmt::print("{}", FormatNodeConfiguration(configuration));
+        PrintText(stdout, "{}", FormatNodeConfiguration(configuration));
         return {};
       });
   AddNodeFlags(command, arguments.node_flags);
@@ -31,7 +32,8 @@ void DefineInitCommand(CommandRegistry& registry, NodeArguments& arguments) {
       [&](Runtime& runtime, MetadataStore& etcd) -> Task<Status> {
         CO_RETURN_IF_ERROR(co_await InitializeCluster(runtime, etcd, *arguments.shard_count,
                                                       *arguments.node_count));
-        fmt::print(
+        PrintText(
+            stdout,
             "The cluster has {} shards. They are placed once at least {} nodes are running.\n",
             *arguments.shard_count,
             GetRequiredNodeCount({.initial_node_count = *arguments.node_count}));

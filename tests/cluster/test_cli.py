@@ -3,6 +3,7 @@
 import socket
 import subprocess
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -97,6 +98,14 @@ def test_invalid_operation_changes_nothing(shared_cluster, arguments, exit_code,
 def test_local_command_must_match_the_cluster(build, shared_cluster, arguments, expected_text):
     command = ("local", *arguments.split(), "--dir", shared_cluster.directory)
     assert_failure(build.run_pinkv(*command, check=False), 1, expected_text)
+
+
+def test_unwritable_output_is_an_error(build, shared_cluster):
+    command = [build.pinkv, "status", "--seed", shared_cluster.get_seeds()[0]]
+    with Path("/dev/full").open("w") as output:
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1
+    assert "cannot write to standard output" in result.stderr
 
 
 def test_flags_override_the_configuration_file(build, tmp_path):
