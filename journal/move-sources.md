@@ -43,6 +43,6 @@ The later changes are in [Planned handovers](planned-handover.md).
 
 The first soak reported a stall of 4.2 s. We suspected that writes waited for a checkpoint. A two-minute repeat had stalls of 1.1 and 2.1 s,
 but the shard acknowledged about 1,300 writes in each 500 ms of them: only single connections stood still. The closed loop keeps megabytes in
-flight, so the primary offered 72 MB/s to a link of 62, and its kernel counted hundreds of retransmission timeouts. The durations match their
+flight, which saturates the primary's link, and its kernel counted hundreds of retransmission timeouts. The durations match their
 exponential backoff. `TCP_THIN_LINEAR_TIMEOUTS` changed nothing (22 and 23 intervals with a write over 1 s) and was not kept. The benchmark now
 also counts intervals without any write.
