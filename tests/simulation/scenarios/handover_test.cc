@@ -43,13 +43,13 @@ TEST(HandoverScenario, WaitsUntilTheSuccessorsLinkIsNoLongerCongested) {
   EXPECT_EQ(scenario.traffic().counters().unanswered_count, 0);
 }
 
-TEST(HandoverScenario, TakesAtMostFourRoundTripsOnALinkThatStaysSlow) {
+TEST(HandoverScenario, TakesAtMostThreeRoundTripsOnALinkThatStaysSlow) {
   Scenario scenario("slow successor", {.shard_count = 1});
   scenario.StartLoad();
   SimulatedNode& successor = scenario.FindReplicaNode();
   DelayIncomingLinks(scenario, successor, 60ms);
   scenario.SubmitAdminCommand({"failover", "0", successor.name()});
-  EXPECT_LE(WaitUntilPrimary(scenario, successor), 4 * 60ms + 10ms);
+  EXPECT_LE(WaitUntilPrimary(scenario, successor), 3 * 60ms + 10ms);
   scenario.HealAndCheckConvergence();
   EXPECT_EQ(scenario.GetShard(kShard).epoch, Epoch{2});
 }
@@ -79,6 +79,12 @@ TEST(HandoverScenario, ReplacedPrimaryWithAStalledDiskAnswersItsLastWrites) {
   scenario.RunUntilProbe("failover.reserving", [&](auto&) {
     scenario.InjectFault(FaultKind::kDiskStall, primary, 800ms);
     DelayIncomingLinks(scenario, primary, 10ms);  // The write below arrives before the seal.
+  });
+  scenario.AddProbeObserver([&](SimulatedNode& node, std::string_view probe) {
+    if (probe != "failover.recovered") return;
+    SimulatedNetwork& network = scenario.simulation().network();
+    network.BlockLink(node.name(), primary.name());
+    scenario.simulation().clock().ScheduleAfter(1s, [&network] { network.HealLinks(); });
   });
   EXPECT_EQ(scenario.CallCopy(primary, kShard, {"INCR", "counter"}), "1");
   EXPECT_EQ(scenario.GetShard(kShard).epoch, Epoch{2});

@@ -41,13 +41,16 @@ TEST(ReplicationScenario, SyncLeavesASourceThatHasLostItsDisk) {
   Scenario scenario("wiped source", options);
   scenario.CreateSortedSet(scenario.MakeKey("leaderboard"), 10'000);
   scenario.StartLoad();
-  SimulatedNode& source = scenario.FindReplicaNode();
-  scenario.SubmitAdminCommand({"replace-node", source.name(), scenario.FindSpareNode().name()});
+  SimulatedNode& receiver = scenario.FindSpareNode();
+  scenario.SubmitAdminCommand(
+      {"replace-node", scenario.GetPrimaryNode(kShard).name(), receiver.name()});
+  SimulatedNode* source = nullptr;
+  scenario.RunUntilProbe("transfer.offered", [&](SimulatedNode& node) { source = &node; });
   scenario.RunUntilProbe("transfer.file_staged",
-                         [&](auto&) { scenario.InjectFault(FaultKind::kEmptyDisk, source, 0s); });
-  const Duration start = scenario.GetElapsedTime();
-  scenario.RunUntilProbe("sync.installed", [](auto&) {});
-  EXPECT_LT(scenario.GetElapsedTime() - start, 20s);
+                         [&](auto&) { scenario.InjectFault(FaultKind::kEmptyDisk, *source, 0s); });
+  scenario.RunFor(2s);
+  // One more for the receiver, and one for the wiped node's own sync.
+  EXPECT_EQ(scenario.GetProbeCount("transfer.offered"), 3);
   scenario.HealAndCheckConvergence();
 }
 
