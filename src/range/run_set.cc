@@ -52,16 +52,10 @@ void RunSet::RequestFullMerge() {
 }
 
 void RunSet::AppendSlices(const KeySpace& space, Slices& slices) const {
-  auto& [collection, run_slices] = recent_slices_[std::to_underlying(space.ordering)];
-  if (collection != space.collection) {
-    collection = space.collection;
-    run_slices.clear();
-    for (size_t index = runs_.size(); index-- > 0;) {
-      const std::span<const Extent> extents = runs_[index].run->FindExtents(space);
-      if (!extents.empty()) run_slices.push_back({extents, index});
-    }
+  for (size_t index = runs_.size(); index-- > 0;) {
+    const std::span<const Extent> extents = runs_[index].run->FindExtents(space);
+    if (!extents.empty()) slices.runs.push_back({extents, index});
   }
-  slices.runs.assign(run_slices.begin(), run_slices.end());
 }
 
 std::vector<RunRef> RunSet::GetRuns() const {
@@ -93,7 +87,6 @@ std::vector<RunSummary> RunSet::Summarize() const {
 }
 
 void RunSet::StartBackgroundWork() {
-  recent_slices_ = {};
   std::erase_if(
       runs_, [](const LiveRun& live) { return live.merge_id == 0 && live.run->parts().empty(); });
   if (runs_.size() <= 1) needs_full_merge_ = false;

@@ -42,13 +42,7 @@ class RunSet {
     uint64_t merge_id = 0;
   };
 
-  struct RecentSlices {
-    std::optional<CollectionKey> collection;
-    std::vector<RunSlice> slices;
-  };
-
   std::vector<RunSummary> Summarize() const;
-  // Called after every change of runs_.
   void StartBackgroundWork();
   Task<> RunMerge(uint64_t merge_id);
   Task<Result<RunRef>> WriteMergedRun(uint64_t merge_id, std::span<const RunRef> inputs);
@@ -68,7 +62,6 @@ class RunSet {
   BlockCache& cache_;
   RunMerger::CollectionFilter is_live_;
   std::vector<LiveRun> runs_;
-  mutable std::array<RecentSlices, 2> recent_slices_;  // Of the last query in each ordering.
   std::map<uint64_t, SlotSet> merges_;  // The slots dropped since each running merge started.
   uint64_t last_merge_id_ = 0;
   uint64_t written_bytes_ = 0;
