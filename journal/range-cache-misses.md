@@ -9,8 +9,8 @@ as an overlapped one on these VMs, and all of these were dependent.
 ## Each change alone
 
 One binary with a temporary switch per change. "Server" is `bench/throughput` on an idle 32-core VM: CPU µs per request of the primary / all copies, the median of
-three 2 s runs. "Index" is `range_index_benchmark` on a machine with a load average near 70: CPU µs per operation in simultaneous runs. Whether a full merge falls
-into a phase changes either by up to 30%, so only runs with similar merges are compared.
+three runs of 2 or 3 s. "Index" is `range_index_benchmark` on a machine with a load average near 70: CPU µs per operation in simultaneous runs. Whether a full merge falls
+into a phase changes either by up to 30%, so a small difference shows nothing.
 
 | Change | Measured | Without | With | Verdict |
 | --- | --- | --- | --- | --- |
@@ -21,7 +21,8 @@ into a phase changes either by up to 30%, so only runs with similar merges are c
 | | Index, uniform rank | 3.09, 3.75 | 2.40, 3.25 | |
 | | Server, Zipf ZREVRANK | 4.18 | 4.21 | No gain: the second search costs what it saves |
 | Interpolate within a block, and load 24 entries instead of 4 KiB | Server, ZINCRBY | 3.82 | 3.63 | Kept, but within the noise. A batch would otherwise load 300 KB |
-| Remember the runs of the last collection | Index, ZINCRBY | 2.15, 1.53 | 2.54, 1.78 | No gain shown. Kept only because it removed 2.4% from the server's profile |
+| Remember the runs of the last collection | Index, ZINCRBY | 2.15, 1.53 | 2.54, 1.78 | Reverted, as once before, although the search was 2.4% of a profile |
+| | Server, ZINCRBY; ZREVRANK | 3.32; 2.92 | 3.10; 3.36 | |
 | A hash table for the memtable's fields | Index, ZINCRBY | 1.51 to 2.07 | 1.26 to 1.36 | Kept. An update of a recently written member descends twice, not five times |
 | | Index, load without prefetching | 0.97 to 1.24 | 1.41 to 1.89 | Its price, with 21 bytes per member. Commands and replicas prefetch the cell |
 | Memtables of 160 MiB instead of 64 | Server, ZINCRBY | 3.63 | 3.72 | Rejected. A third fewer bytes are written, but the tree misses more |
@@ -34,9 +35,21 @@ The first version of the hash table was not seeded, although it used `absl::Hash
 ## Merges emptied the cache
 
 Two of five clusters answered ZREVRANK in 6.4 µs instead of 4.2, and an earlier profile of this "cached" load had contained disk reads. A merge cached its output only in
-unused capacity and then evicted its inputs, so 600 MB in a 1 GB cache were mostly lost with each full merge. While the runs are at most twice the cache, a merge now reads
+unused capacity and then evicted its inputs, so 600 MB in a 1 GB cache were mostly lost with each full merge (reasoned). While the runs are at most twice the cache, a merge now reads
 cached inputs from memory, caches the output of recently used inputs, and afterwards reads the rest into the freed capacity. A smaller cache gets only the
 first of these, because the others would spend disk reads and capacity on blocks that are evicted before their use (reasoned).
+
+We could not confirm the gain. In a later comparison the slow mode did not occur with either setting: ZINCRBY took 3.26 µs without the last two steps and 3.10 with them,
+and ZREVRANK 3.40 and 3.36. A unit test checks that such a collection stays cached.
+
+## Result
+
+Thousands of requests per second, three alternating 3 s runs on the idle VM. This includes the gains of the request pipeline in the same period.
+
+| | pinkv | Valkey without persistence | Ratio of medians; before | Target |
+| --- | --- | --- | --- | --- |
+| ZINCRBY | 326, 292, 317 | 155, 135, 124 | 2.3; 1.7 | 3: **missed** |
+| ZREVRANK | 297, 280, 297 | 187, 174, 172 | 1.7; 0.8 to 1.1 | 1 |
 
 ## What remains
 

@@ -58,7 +58,7 @@ raw log segments as value files ([eager-flush.md](eager-flush.md)) was not built
 | 150% | 2.78, 2.94 | 2.14 | 7.9 |
 
 We expected 20% to meet the target of 2× and to cost far more writes. It did neither, so at full write speed compaction evidently lags, and its one
-serial task, not the threshold, limits disk use. The default stays at 60%.
+serial task, not the threshold, limits disk use. That was [mostly wrong](value-compaction.md#at-full-write-speed).
 
 ## The second profile: pipelined SET
 

@@ -26,7 +26,7 @@ log; the peak includes replaced files that wait for the next checkpoint.
 | **60%** | 1.96 | 2.63 |
 | 100% | 2.39 | 2.32 |
 
-Only 60% meets both goals, and narrowly. Larger checkpoint windows raise the peak.
+Only 60% met both goals, and narrowly. Larger checkpoint windows raise the peak. The threshold is now 50%; see below.
 
 Two more triggers:
 
@@ -48,6 +48,49 @@ all expiry entries, not folding in the expiry, numbering an output when it is fi
 drop during a compaction, during a flush or before the cut, and forgetting that a log record replaces a
 flushed one.
 
+## At full write speed
+
+`bench/throughput overwrite` (2 million keys, 4 MiB segments) used 2.25 to 2.52 times its live data. We blamed the one serial compaction task. But a run at a quarter of
+the speed still used 2.11 times: the log and the replaced files each stay for up to two checkpoints, and an eighth of the data in either triggered one.
+
+One run per row on an idle 32-core VM, at 250,000 to 280,000 writes/s. The three copies write 620 to 690 MB/s to one disk.
+
+| Garbage | Checkpoint trigger: log, replaced files | Workers when behind | Disk / live: end, peak | Write amplification |
+| --- | --- | --- | --- | --- |
+| 60% (0.1.0, another VM) | 1/8, 1/8 | 1 | 2.25, 2.52 | 2.76 |
+| 45% | 1/24, 1/16 | 1 | 1.97, 2.06 | 2.78 |
+| 45% | 1/24, 1/16 | 4 | 1.97, 2.08 | 2.96 |
+| 50% | 1/48, 1/48 | 1 | 1.94, 2.05 | 2.94 |
+| **50%** | **1/48, 1/48** | **4** | 2.00, 2.04 | 2.99 |
+
+Smaller triggers and less garbage gave the whole gain. **Several workers, each with its own slot range, gave none.** They only run once garbage is 10 points above the
+threshold, and should be removed unless a faster disk shows a gain. With default segments the log trigger is 256 MiB to 1 GiB, so a shard above 48 GiB is not affected by its fraction.
+
+The peak stays just above 2 when writes saturate the copy. A probable cause, not tested: background work is guaranteed twice the log's bytes, but flush and compaction
+move more than three times as many, so the flush falls behind until it is urgent. The log then outgrows the recycled segments, and we saw new ones being filled with zeros.
+
+## Eager against lazy compaction
+
+The same scenario with the 1/48 triggers, one run each in sequence, on a loaded machine at 100,000 to 200,000 writes/s. Compaction keeps up at that rate, so the
+threshold decides. Byte counts depend little on the other load; CPU times do, and are omitted.
+
+| Garbage | Disk / live: end, peak | Write amplification |
+| --- | --- | --- |
+| 30% | 1.53, 1.69 | 3.25 |
+| 45% | 1.70, 1.73 | 2.88 |
+| **50%** | 1.77, 1.93 | 2.89 |
+| 55% | 1.81, 1.82 | 2.75 |
+| 100% | 2.32, 2.32 | 2.35 |
+| Never (by a mistake in the experiment) | 6.47, 6.47 | 2.15 |
+
+Everything from 45 to 55% meets both goals. The log and the flush alone write 2.15 bytes per logged byte, so laziness can save at most a quarter of the writes.
+
+## Leased files (reasoned)
+
+Rewriting a file that a lease pins frees nothing, and its size then counts against the lease cap. Compaction therefore considers only the unleased files and their own garbage
+ratio, so clean files are not rewritten to offset leased garbage. Once all garbage exceeds the live data, leases are ignored: the disk stays bounded, and the cap decides
+about the lease. Files without live records, and the marker trigger, ignore leases too. Garbage that a lease sheltered is compacted after the next checkpoint.
+
 ## Not done
 
-Selection does not prefer files that no lease pins, and does not separate hot from cold records.
+Selection does not separate hot from cold records.
