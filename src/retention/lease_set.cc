@@ -72,8 +72,8 @@ Result<CheckpointLease> LeaseSet::Acquire(const CheckpointLeaseRequest& request,
   // A recent revocation shows that leases keep more than one checkpoint's obsolete files.
   const bool had_revocation = std::ranges::any_of(
       histories_, [](const auto& entry) { return entry.second.minimum_projected_bytes > 0; });
-  const uint64_t churn_bytes =
-      std::min(disk_bytes, (had_revocation ? 2 : 1) * file_churn_bytes) + (request.pins_log ? log_churn_bytes : 0);
+  const uint64_t churn_bytes = std::min(disk_bytes, (had_revocation ? 2 : 1) * file_churn_bytes) +
+                               (request.pins_log ? log_churn_bytes : 0);
   const LeaseClaim claim{.key = {true, request.id.value},
                          .is_queued = true,
                          .start_time = history.start_time,

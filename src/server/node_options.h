@@ -31,7 +31,7 @@ struct NodeOptions {
   Duration primary_spread_delay = 10min;
   uint64_t segment_size_bytes = 64 * kMiB;
   uint64_t max_unpaged_string_bytes = 4 * kKiB;  // Not a setting. See journal/paged-strings.md.
-  uint64_t max_transfer_bytes_per_second = 0;     // 0 means no ceiling.
+  uint64_t max_transfer_bytes_per_second = 0;    // 0 means no ceiling.
   // Gives moves a predictable duration. Off by default, because a rate above the disk's spare
   // bandwidth stalls commits. Set it on a disk with noisy latency: journal/background-pacing.md.
   uint64_t min_transfer_bytes_per_second = 0;

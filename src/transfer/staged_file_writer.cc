@@ -46,7 +46,8 @@ Task<Result<std::unique_ptr<StagedFileWriter>>> StagedFileWriter::Resume(WritePi
       new StagedFileWriter(pipeline, std::move(file), checksum, std::move(directory)));
   CO_RETURN_IF_ERROR(co_await writer->VerifyWrittenChunks());
   CO_RETURN_IF_ERROR(co_await writer->RewriteBlocks(0, writer->buffer_offset_));
-  CO_RETURN_IF_ERROR(co_await writer->RewriteBlocks(AlignUp(writer->data_bytes(), kBlockSize), writer->file_->file().size()));
+  CO_RETURN_IF_ERROR(co_await writer->RewriteBlocks(AlignUp(writer->data_bytes(), kBlockSize),
+                                                    writer->file_->file().size()));
   co_return writer;
 }
 
@@ -115,7 +116,8 @@ Task<Status> StagedFileWriter::VerifyWrittenChunks() {
 
 Task<Status> StagedFileWriter::RewriteBlocks(uint64_t begin, uint64_t end) {
   for (uint64_t offset = begin; offset < end; offset += kBackgroundStepBytes) {
-    CO_ASSIGN_OR_RETURN(Buffer bytes, co_await file_->file().Read(offset, std::min(kBackgroundStepBytes, end - offset)));
+    CO_ASSIGN_OR_RETURN(Buffer bytes, co_await file_->file().Read(
+                                          offset, std::min(kBackgroundStepBytes, end - offset)));
     CO_RETURN_IF_ERROR(co_await SubmitWrite(offset, std::move(bytes)));
   }
   while (!writes_.empty()) co_await write_finished_.Wait();
