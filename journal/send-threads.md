@@ -33,6 +33,12 @@ With one worker, the worker limited the carts. The loop now sends by itself whil
 Pipelined SET gains much less. Its 1,024 outstanding requests each wait for one or two disk writes of 0.3 to 0.45 ms, and for a turn of the loop on either side of them.
 With 4,096 outstanding and one worker it ran at 665, 632 and 592 k/s.
 
+## Cancellation
+
+Reading the kernel's `io_try_cancel` and `io_wq_submit_work` showed a race. A worker tests for a cancellation before it sends, and arms a poll if the socket is full.
+A cancellation between the two finds no poll and returns `EALREADY`. Closing the connection of a client that never reads would then keep its descriptor and its
+output forever. It was not observed, and no test can time it. Closing now also shuts down the sending direction, which fails such a send.
+
 ## Decision
 
 `send-threads` is 0 by default. It costs 15 to 40% more CPU time per request, and the main figure of merit is writes per core. It suits a hot shard on a node with idle cores.

@@ -83,6 +83,8 @@ class UringConnection {
   void PrepareClose() {
     if (is_receiving_) group_.ring_.PrepareCancel(&receive_handler_);
     if (is_sending_) group_.ring_.PrepareCancel(&send_handler_);
+    // A cancellation can miss a send that a worker is executing, which then waits for the peer.
+    if (is_sending_ && is_send_offloaded_) shutdown(descriptor_.get(), SHUT_WR);
     if (is_receiving_ || is_sending_) return;
     io_uring_prep_close(group_.ring_.Prepare(nullptr), descriptor_.Release());
     delete this;
