@@ -123,6 +123,42 @@ Each of these temporary changes to the server was run once against one fault tes
 `reverted-expiry` and `planned-disruption` have failed only on constructed histories. No history covers clock jumps, which
 would void the expiry rules, or `rebalance` and `remove-shard`, whose migrations the recorder does not see. The simulator has these.
 
+## Throttled VMs at peak load
+
+Five 3-core nodes hold five shards, and are limited to 150 MiB/s, 3,000 IOPS and 500 Mbit/s. They run with passwords, the cluster secret and
+`--threads 2 --memory 256MiB --checkpoint-interval 5s`, without TLS. Three etcd members, `pinkv-bench` and the recorder have their own VMs.
+`pinkv-bench --connections 8 --replica-reads` runs a closed loop. The recorder has 24 clients, and keeps two migrations, a planned failover, a node
+replacement and a backup running. The large leaderboard migrates and one shard is verified in turn, with 20 s between rounds.
+Every 3 s the retention monitor pauses each node, typically for tens of milliseconds and sometimes for 0.3 s, so these runs measure no latency.
+
+| Profile | `pinkv-bench` | Nodes |
+| --- | --- | --- |
+| Large | `--data-size 1500MB --value-size 128-8192 --members 1000000 --pipeline 32` (16 in the first run) | `--segment-size 8MiB --lease-cap 256MiB`; up to 2 GB of files each |
+| Small, for more handoffs and syncs | `--data-size 80MB --members 100000 --pipeline 128` | `--segment-size 2MiB --lease-cap 32MiB` |
+
+A random fault starts 4 to 14 s after the previous one ends, without waiting for recovery. Only an empty or old disk waits, for up to 9 s, until `status` has shown
+every shard healthy; otherwise it is skipped. An old disk is a copy of the paused node's directory, taken 4 to 22 s earlier.
+
+These shorter runs followed the changes as they were made. Each began with empty directories. In each, the read-back and `verify` passed, and no node crashed.
+
+| Commit | Profile | Seconds | `pinkv-bench` writes | Recorded writes | Migrations, failovers, replacements, backups | Longest stall | History and files |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5fd7e63 | Large | 787 | 2,219,962 | 231,836 | 192, 301, 8, 37 | 30 s | Passed |
+| 2aac43f | Small | 767 | 16,703,364 | 235,428 | 610, 337, 75, 112 | 21 s | Passed |
+| c072305 | Large | 871 | 3,962,920 | 224,730 | 200, 297, 7, 27 | 37 s | **Four samples over the cap** |
+| 9bdb73e | Small | 630 | 15,661,132 | 216,440 | 540, 296, 72, 109 | 3.2 s | **`early-expiry`** |
+| 2f6cfcc | Large | 430 | 2,481,563 | 136,214 | 104, 167, 7, 11 | 6.7 s | Passed |
+
+- **Over the cap, by up to 4.8% for 10 s.** The node was the source of four syncs while `verify` read one of its shards. The first guess was either that
+  reader or the new spare segments. The monitor then listed what it counts, and four minutes of 095d4dd with half the cap and no fault gave one such sample: 100 MB were
+  leased, the cap was 134 MB, and 49 MB were unleased files of the shard under `verify`. No lease keeps those, so P5 excludes them, but the guarantees had not said so.
+  The four earlier samples have no such list, and are attributed to `verify` only by their time. The monitor's rule is unchanged.
+- **Keys expired 101 to 124 ms early**, with a tolerance of 100 ms. The VMs' clocks had drifted for 70 minutes: ten minutes later one node was 143 ms ahead of the recorder.
+  The tolerance is unchanged. The clocks are now set before a run, and their offsets are logged.
+- **A sync kept a wiped source for 30 s**, twice, while its shard had two copies. The source was matched by node name, although it had become a learner. This is fixed.
+- **A 25 MB migration took over 15 attempts** and more than a minute without any fault, because each planned failover restarted its copy. Migrations now reuse their files.
+- The stall of 30 s followed a power loss of all nodes and then of one. A restart took 10 to 13 s at 5fd7e63, and a shard then needs all three copies.
+
 ## Writes that outlive SIGKILL
 
 A C program locked a directory, submitted 32 direct writes of 1 MiB and killed itself. Its parent took
