@@ -176,6 +176,13 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
       RecordRoundTrip(ack, ack.round > std::exchange(acknowledged_round, ack.round));
     }
     needed_address_ = std::max(*needed_address_, ack.durable_address);
+    // What a follower has applied is committed. A restarted candidate has forgotten that, and could
+    // not otherwise take the checkpoint for which a seeding voter, and so its activation, waits.
+    if (!leader_.is_activated && !ack.is_complete && !store_.failure()) {
+      const LogAddress committed =
+          std::min({ack.applied_address, ack.durable_address, store_.log().durable_address()});
+      if (committed > store_.commit_address()) store_.Commit(committed);
+    }
     leader_.quorum.RecordAck(follower_.copy, ack);
     leader_.on_quorum_changed();
     if (ack.read_request > read_request_) AcceptReadRequest(ack.read_request);

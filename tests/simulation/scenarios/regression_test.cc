@@ -154,5 +154,22 @@ TEST(RegressionScenario, CheckpointThatRunsWhenAFullSyncBeginsRespectsTheCap) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(RegressionScenario, ShardRecoversIfItsPrimaryRestartsWhileBothReplicasAreSeeding) {
+  ClusterOptions options{.shard_count = 1};
+  options.node.checkpoint_interval = 10s;
+  Scenario scenario("restart of the only complete copy", options);
+  scenario.CallPrimary({"INCR", "key"});
+  scenario.RunFor(100ms);
+  scenario.InjectFault(FaultKind::kCrash, scenario.GetPrimaryNode(kShard), 100ms);
+  for (const SimulatedNode& node : scenario.nodes()) {
+    const ServedCopy* copy = node.FindCopy(kShard);
+    if (copy == nullptr) continue;
+    const LogOrigin origin{copy->store.log().end(), copy->store.log().history()};
+    ASSERT_TRUE(scenario.simulation().RunTask(node.machine(), copy->store.BeginSeeding(origin)));
+  }
+  scenario.HealAndCheckConvergence();
+  EXPECT_EQ(scenario.CallPrimary({"INCR", "key"}), "2");
+}
+
 }  // namespace
 }  // namespace pinkv
