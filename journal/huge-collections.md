@@ -44,5 +44,12 @@ whose load average was between 45 and 125. The epoch never changed, and the peak
 | RENAME | 0.006 | 1.5 | 1.5 |
 | DEL | 0.007 | 1.5 | 1.5 |
 
-The cause of the 212 ms stall was not isolated. COPY takes 6 us per member, and was not profiled. Writing sorted runs
-directly and shipping them as an import should be much faster.
+## The stalls, repeated
+
+After [the memtable was made faster](range-cache-misses.md), COPY took 26 s on an idle 32-core VM, and the other key's maximum was 107 ms (p99 5.5 ms). That run
+reached its timeout before ZUNIONSTORE ended.
+
+A second run, on a machine with a load average near 80, added a client that sent PING every millisecond. During COPY more than 70 writes took over 30 ms, up to 235 ms,
+but no PING did. So the event loop does not stall: writes wait for admission or for their commit. We did not separate the two; other jobs shared that disk. This is not fixed.
+
+Writing sorted runs directly and shipping them as an import should be much faster; see [collection-commands.md](collection-commands.md).

@@ -111,4 +111,4 @@ The loops share one mutex, the background scheduler's. Locking took 0.2% of a pr
 ## Open
 
 - The moving shard is limited by cold reads on the primary's loop and by its p99. With 2.9 million keys and 250 MB, the index leaves about 30 MB of caches.
-- ZINCRBY takes its cache misses one at a time. Overlapping them across a pipeline was not tried.
+- ZINCRBY still misses its target, although its [cache misses now overlap](range-cache-misses.md).
