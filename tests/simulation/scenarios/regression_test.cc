@@ -171,5 +171,20 @@ TEST(RegressionScenario, ShardRecoversIfItsPrimaryRestartsWhileBothReplicasAreSe
   EXPECT_EQ(scenario.CallPrimary({"INCR", "key"}), "2");
 }
 
+TEST(RegressionScenario, NewTargetPrimaryDoesNotRedirectToTheSourceWhileItReplays) {
+  Scenario scenario("failover of the target at the handoff", {.node_count = 6});
+  const std::string key = scenario.MakeKey("counter");
+  scenario.CallPrimary({"INCR", key});
+  scenario.RequestMigration();
+  const ShardId target = scenario.target_shard();
+  scenario.RunUntilProbe("migration.deciding", [&](auto&) {
+    scenario.InjectFault(FaultKind::kCrash, scenario.GetPrimaryNode(target), 1s);
+  });
+  SimulatedNode* successor = nullptr;
+  scenario.RunUntilProbe("failover.activating", [&](SimulatedNode& node) { successor = &node; });
+  EXPECT_EQ(scenario.CallCopy(*successor, target, {"INCR", key}), "2");
+  scenario.HealAndCheckConvergence();
+}
+
 }  // namespace
 }  // namespace pinkv
