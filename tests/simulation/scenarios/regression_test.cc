@@ -160,13 +160,15 @@ TEST(RegressionScenario, ShardRecoversIfItsPrimaryRestartsWhileBothReplicasAreSe
   Scenario scenario("restart of the only complete copy", options);
   scenario.CallPrimary({"INCR", "key"});
   scenario.RunFor(100ms);
-  scenario.InjectFault(FaultKind::kCrash, scenario.GetPrimaryNode(kShard), 100ms);
+  // After a crash, a replica would start an election before it begins to seed.
+  scenario.InjectFault(FaultKind::kPause, scenario.GetPrimaryNode(kShard), 50ms);
   for (const SimulatedNode& node : scenario.nodes()) {
     const ServedCopy* copy = node.FindCopy(kShard);
-    if (copy == nullptr) continue;
+    if (copy == nullptr || copy->store.is_writing()) continue;
     const LogOrigin origin{copy->store.log().end(), copy->store.log().history()};
     ASSERT_TRUE(scenario.simulation().RunTask(node.machine(), copy->store.BeginSeeding(origin)));
   }
+  scenario.InjectFault(FaultKind::kCrash, scenario.GetPrimaryNode(kShard), 100ms);
   scenario.HealAndCheckConvergence();
   EXPECT_EQ(scenario.CallPrimary({"INCR", "key"}), "2");
 }
