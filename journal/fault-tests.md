@@ -159,6 +159,14 @@ These shorter runs followed the changes as they were made. Each began with empty
 - **A 25 MB migration took over 15 attempts** and more than a minute without any fault, because each planned failover restarted its copy. Migrations now reuse their files.
 - The stall of 30 s followed a power loss of all nodes and then of one. A restart took 10 to 13 s at 5fd7e63, and a shard then needs all three copies.
 
+Two attempts at the full check, with the large profile, were stopped before their read-back because the server changed. Neither history had a violation:
+9c007f3 for 11 minutes with 171,991 recorded writes, and 3c45163 for 7 minutes with 121,225.
+
+The first had six consecutive samples over the cap, by up to 22%, **with no `verify` running**. At most 43 MB were leased. The other 285 MB were unleased files of two copies
+that had just installed checkpoints, and were deleted within 45 s. Both shards had been verified during those syncs. A test on one machine confirmed that such a copy
+replays the digest record and reads a whole checkpoint after the command has ended. That this reader kept the files is inferred: the unthrottled
+test retained nothing. The work is wasted, because nobody asks for that digest.
+
 ## Writes that outlive SIGKILL
 
 A C program locked a directory, submitted 32 direct writes of 1 MiB and killed itself. Its parent took
