@@ -59,3 +59,9 @@ An idle 32-core VM whose one disk serves all six copies; 10 million members and 
 Loopback has no link limit, so this gain belongs to the replica. The last row shows that about 4 s is the limit of the shared disk, which moves
 each byte six times. The host delayed the virtual CPUs by 38 and 62 s in total in the last two rows. Relaying from memory would save two of the six
 passes and most of the delay per hop; it was not built.
+
+## Result
+
+With striped downloads and the separate pacing of relays as well, the set took 4.8 to 5.5 s into an idle shard and 9.0 and 12.5 s into a loaded one, on
+other VMs. Those two changes were not measured alone. 3.1 GB took 39 to 49 s instead of 219 s. On loopback the faster copy costs latency: the target's idle
+nodes have no commits to pace by, and share their disk with the source. The write p99 during it reached 195 ms, against 65 ms before.
