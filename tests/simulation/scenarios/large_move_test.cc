@@ -67,7 +67,7 @@ void ExpectSteadyRateWithoutFailover(Scenario& scenario, OperationType type) {
         << testing::PrintToString(rates);
   }
   // A probe uses a quarter of the floor.
-  EXPECT_GE(std::ranges::min(rates), 0.8 * BackgroundScheduler::kMinLinkRate / 4);
+  EXPECT_GE(std::ranges::min(rates), BackgroundScheduler::kMinLinkRate / 4);
   EXPECT_EQ(scenario.GetProbeCount("failover.reserved"), election_count);
   scenario.HealAndCheckConvergence();
 }
