@@ -7,7 +7,7 @@ Without pipelining, each request costs one receive and one send, which is likely
 ## Single-shot against multishot receive
 
 - **Single-shot:** one `recv` per message with `POLL_FIRST`, into a per-connection buffer that grows to
-  256 KiB. Apply `experiments/single-shot-receive.patch` to build it. It copies once, like the other
+  256 KiB. Apply `experiments/single-shot-receive.patch` to commit `c56a39b13509` to build it. It copies once, like the other
   option; a version without that copy was not built, and should be better for bulk data.
 - **Multishot:** one request per connection, with a ring of 128 buffers of about 16 KiB per loop. The
   bytes are copied out and the buffer is recycled at once, so a slow connection cannot exhaust the ring.

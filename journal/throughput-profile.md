@@ -95,7 +95,7 @@ The first profile blamed page zeroing on the growing cache. That was wrong in pa
 
 ### Replaced values
 
-A batch is atomic, so a value that a later write of the same batch replaces is never visible. `experiments/replaced-values.patch` leaves it out of the log.
+A batch is atomic, so a value that a later write of the same batch replaces is never visible. `experiments/replaced-values.patch`, which applies to commit `06979bf320a0`, leaves it out of the log.
 With Zipf keys the disks wrote 388 instead of 551 MB/s, and all copies took 4.3 instead of 5.1 µs. The primary, which limits, gained only 4%.
 
 P1 says that an acknowledged write is on two disks, and the simulator looks for its bytes there: 224 of 500 seeds failed that check. The gain does not justify a weaker promise.
