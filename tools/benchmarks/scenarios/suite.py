@@ -67,6 +67,8 @@ def _prepare_load(driver: Driver) -> None:
     signal.signal(signal.SIGUSR1, lambda *_: may_start.set())
     print_lines(["==> Loading the data"])
     driver.preload_data()
+    if not driver.peer_cluster:
+        driver.wait_until_healthy()
     if driver.options.wait_for_signal:
         print_lines(["==> Waiting for SIGUSR1"])
         driver.wait_until(may_start.is_set, "SIGUSR1 arrives")
