@@ -155,7 +155,7 @@ at a commit p99 of 0.56 ms. That is 1.3 times the idle value, so this case misse
 
 ## Weaknesses
 
-- A repair does not reliably meet both targets.
+- A repair does not reliably meet both targets. With 2 GB, three of six runs got only 62 to 76% of the bandwidth, while three syncs got 88 to 92%.
 - With disks of 30 MiB/s as the limit (600 MB, one run), a sync got 91% at 1.04 times the p99, but a repair had 2.2 times. Short
   checkpoint bursts raised the allowed rate to 70 MB/s, and their isolated stalls count as noise.
 - Reads and writes share one rate, as do a node's incoming and outgoing transfers. The latency of cold reads is not a signal.
