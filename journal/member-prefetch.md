@@ -27,7 +27,10 @@ The second run also had `min-transfer-rate`. Nothing moves in this phase, but th
 ## Choice
 
 A command that finds its key locked looks up its member, and its rank if it needs one, in a transaction without keys. It discards the
-result and then queues for the lock. Correctness still rests on the lock alone, and an uncontended command pays nothing.
+result and then queues for the lock. Correctness still rests on the lock alone, and an uncontended command on a cached collection pays nothing.
+
+On a collection much larger than the caches, an uncontended command does the same, because it would otherwise read the disk while it holds the lock. On the moving
+shard, the leaderboard's median latency exceeded that of other keys by 1.4 ms without this (one run), and by 0.3 to 0.8 ms with it (eight runs at the same rate, with various settings).
 
 - Only the first member of a single command is loaded. MULTI blocks, scripts and range commands are not covered.
 - The misses of one connection are still serial.

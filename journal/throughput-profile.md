@@ -110,5 +110,5 @@ The loops share one mutex, the background scheduler's. Locking took 0.2% of a pr
 
 ## Open
 
-- The moving shard is limited by cold reads on the primary's loop and by its p99. With 2.9 million keys and 250 MB, the index leaves about 30 MB of caches.
+- The moving shard has [its own entry](moving-shard.md).
 - ZINCRBY still misses its target, although its [cache misses now overlap](range-cache-misses.md).
