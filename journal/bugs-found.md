@@ -39,7 +39,7 @@ Seed numbers refer to the code of the time; a seed's run changes with the code.
 | A voter whose log lease had been revoked during a partition began a full sync while `verify` waited for its digest. It had first spent 2 s asking for an import that the primary had already released. | `verify` failed because of a sync that took milliseconds. No data was wrong. | Simulator, seed 86393 | The poll waits for the sync, and `verify` then starts again as for any skipped digest | `VerifyIsRepeatedIfAVoterBeginsAFullSync` |
 | A suspended write held back the time of its whole shard | Other keys stayed readable after their expiry, by 236 ms during a disk stall, and relative expiries were too early | Simulator, seed 76952 | [The expiry aborts the write](expiry.md), which is repeated | `SuspendedWriterDoesNotDelayTheTimeOfOtherKeys` |
 | Two `remove-shard` requests each passed the check that no slots are moving, because both first sample the load for a second | The second never finished, and blocked every later `rebalance` and `remove-shard` | Simulator, 12 of the first 2,000 seeds with these operations | The planner runs only the oldest, ends a removal whose shard is gone, and cancels a migration into a shard that is being removed | `ReshardingScenario` |
-| The scrubber discarded a copy although the damaged file had been compacted away while it waited for etcd | An intact copy was synced again, at an arbitrary later time | Simulator: the last `verify` of a seed met the stopping copy | It discards the copy only if the file still exists | `KeepsACopyWhoseDamagedFileHasBecomeObsolete` |
+| The scrubber discarded a copy although the damaged file had been compacted away while it waited for etcd | An intact copy was synced again, at an arbitrary later time | Simulator, seed 710051: the last `verify` met the stopping copy | It discards the copy only if the file still exists | `KeepsACopyWhoseDamagedFileHasBecomeObsolete` |
 | After a failed sync of a staged file the copy reopened and resumed that file. Its bytes read back intact, and the next sync succeeded without covering them. | A manifest or import named a file that was not durable, so a power loss destroyed that copy. With a second such copy, P1 would break. | Simulator, seed 135403, by the rule that only a corrupted disk may discard a copy | Resuming writes the kept bytes again. The simulator now checks each named file when a table is written. | `PartialFileBecomesDurableAlthoughAnEarlierSyncFailed` |
 | The background scheduler kept cancelled steps as a backlog | After 33 failed attempts under a low transfer rate, a migration ran at a twentieth of that rate | Simulator, convergence: seed 138285 | A cancelled step counts as served | `CancelledStepsDoNotDelayLaterOnes` |
 | The key index's memory figure included the capacity of a hash map, which after erasures depends on the map's address | Cache sizes, and so simulator runs, were not deterministic | Seed 465 failed in a batch and passed alone | The figure is estimated from the peak size | `Simulator.IsDeterministic` |

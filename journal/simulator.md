@@ -106,3 +106,26 @@ Three failures were the harness's own, and no check changed for them:
 - An operator's request was still sampling the load when the last checks began. They now wait for its reply.
 - The `FLUSHALL` client slept longer than a removed copy keeps its port, and then asked only that copy for the slots. It now starts from a seed port.
 - The last read-back sent 160 cold reads in one pipeline under a timeout of 300 ms. That reader now has 30 s; the limit of two minutes for all keys stays.
+
+A model that had not written these three corrections reviewed them and found them as strict.
+
+## The second 100,000 seeds
+
+While the code changed, 87,000 fresh seeds ran on its successive versions, and 1,500 under ASan and UBSan, which reported nothing.
+Seeds 1,000,001 to 1,100,000 were kept for the end. Two of them failed: 1031383 (a shard
+stayed down) and 1051512 (a redirect loop). The run started again after each fix, and **all 100,000 passed on the code of a016bd0**,
+in 19 minutes on 20 shared cores.
+
+That clean run repeats seeds whose failures had been fixed. The estimate for unseen seeds is the first result: about 2 failures in 100,000.
+
+| In that run | Count |
+| --- | --- |
+| Virtual days; faults; executed commands | 24; 1.18 million; 175 million |
+| Finished syncs; migrations; planned failovers; backups | 234,517; 202,532; 79,372; 88,629 |
+| Finished replacements; drains; rebalances; shard additions; removals | 72,700; 14,079; 12,839; 20,191; 11,709 |
+
+Every probe was reached, some only rarely: `migration.tail_truncated` twice, `transfer.released_file_lost` 42 times
+and `key_index.compacted_in_parallel` 454 times. Those paths rest on their scenarios and unit tests.
+
+The first scenario for 1031383 passed without the fix, because a replica won an election before it began to seed.
+A regression test counts only after it has been seen to fail.
