@@ -71,7 +71,27 @@ The first runs gave 105k writes/s per node at 12 nodes, 92k at 45 and 90k at 180
 Uneven loops are not the cause: at the ceiling of 45 nodes the busier loop of the median node used 0.55 cores, and the busiest of all 0.72. Uneven zones were real, and are
 [fixed](placement-planner.md#first-placement); the gain of that was not measured separately.
 
+## The second 180-node run
+
+One 180-node cluster gave 149k writes/s per node in its first 8 s, and fifteen 12-node clusters on the same VMs then gave 155k: 0.96×. The small clusters ranged from
+139k to 170k, so one of them alone could have made the ratio anything from 0.88 to 1.07. The comparison was not repeated or alternated.
+
+| Through the moves | First run | Second run |
+| --- | --- | --- |
+| p50 and p99 of the worst generator, ms | 17, 46 | 8, 50 |
+| p99 of the median generator, ms | 25 | 20 |
+| Migrations of the rebalance; its end | 291; 73 s | 93; 47 s |
+| Watches on etcd; its output since the start | One per node; 506 MB | 12; 92 MB |
+| The replacement and the drain end after | 8 s, 12 s | 18 s, 20 s |
+
+Three attempts before it measured no large cluster. Two of 180 new VMs were unreachable, and `init --nodes` waits for all. Then a fixed timetable slipped, so nodes were wiped while
+others still read back. Then a typing error ended the script at once. Spare VMs, barriers between the steps and a dry run on loopback fixed that.
+
 ## Open
 
+- 26 of 240 shards miss the latency gate, and more did so in the 5 s before any move. The hypervisor withheld up to 2.1 of a server's four cores, which is the likely cause,
+  but slow shards were not matched to slow VMs.
+- At the ceiling, a slot stalled for 1.6 s once. The cause was not found.
+- A sync whose source stops silently waits 10 s before it chooses another. That delayed three syncs in the second run.
 - A rebalance stores all its moves in one record and rewrites it at each step.
 - Copies are assigned to event loops by count, so two primaries can share a loop while another has only replicas. One thread per copy avoids it.
