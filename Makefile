@@ -46,6 +46,7 @@ cluster-test: all $(NODE_MODULES)
 
 # Compares with Valkey, and repeats the client tests with redis-py 7 and valkey-cli.
 compatibility-test: all $(NODE_MODULES) $(CONDA)/installed
+	tools/install-packages test
 	PATH="$(CURDIR)/$(CONDA)/bin:$$PATH" \
 	  PYTHONPATH="$(CURDIR)/$(CONDA)/lib/python3.11/site-packages" \
 	  $(PYTHON) $(PYTEST) -k 'conda or test_stock_clients'
