@@ -41,4 +41,4 @@ output forever. It was not observed, and no test can time it. Closing now also s
 
 ## Decision
 
-`send-threads` is 0 by default. It costs 15 to 40% more CPU time per request, and the main figure of merit is writes per core. It suits a hot shard on a node with idle cores.
+`send-threads` is 0 by default. It costs up to 40% more CPU time per request, and the main figure of merit is writes per core. It suits a hot shard on a node with idle cores.
