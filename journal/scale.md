@@ -87,6 +87,8 @@ One 180-node cluster gave 149k writes/s per node in its first 8 s, and fifteen 1
 Three attempts before it measured no large cluster. Two of 180 new VMs were unreachable, and `init --nodes` waits for all. Then a fixed timetable slipped, so nodes were wiped while
 others still read back. Then a typing error ended the script at once. Spare VMs, barriers between the steps and a dry run on loopback fixed that.
 
+In that run the VM network could delay the first packet to a peer after half a minute of silence. Extra traffic kept its tunnels open, so the figures exclude that delay.
+
 ## Open
 
 - 26 of 240 shards miss the latency gate, and more did so in the 5 s before any move. The hypervisor withheld up to 2.1 of a server's four cores, which is the likely cause,

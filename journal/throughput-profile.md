@@ -108,6 +108,19 @@ The benchmark now gives each shard that many, with uniform keys; [Performance](.
 
 The loops share one mutex, the background scheduler's. Locking took 0.2% of a profile with eight loops.
 
+## A suspected regression
+
+Between two comparisons on different VMs, `session` fell from 92 to 65 k/s, and the ratio of `set` to the best durable peer from 4.0 to 2.5.
+Five alternating runs of 3 s on a third, slower VM showed no difference between 0.1.0 and `5c4d794`:
+
+| k/s, median and range | 0.1.0 | `5c4d794` |
+| --- | --- | --- |
+| `set` | 60 (53-68) | 57 (53-66) |
+| `cart` | 52 (46-54) | 51 (42-56) |
+| `session` | 50 (46-54) | 50 (47-54) |
+
+So the unpipelined path neither gained nor lost measurably, and a ratio from one VM does not carry over to another.
+
 ## Open
 
 - The moving shard has [its own entry](moving-shard.md).
