@@ -65,3 +65,37 @@ The first full-size run had no wrong answer or lost write, but 623,774 timeouts,
 - The sync began at 150 MB/s and decayed to 3 MB/s within 100 s. That rate is its share of the controller's floor of 16 MiB/s, so the controller
   evidently took the shared disk's noise for congestion. A higher built-in floor would stall commits on slow disks (reasoned), so the floor
   became the setting `min-transfer-rate`. The benchmark sets it, which also keeps a change of the controller from changing the workload.
+
+## An earlier comparison, with `1b35c65d1504`
+
+[Performance](../docs/performance.md#the-main-job-against-the-baseline) has the current comparison. It uses half of these sizes, at which the baseline passes the
+memory gate, so the two tables are not comparable row by row.
+
+    # In each checkout, after make
+    CANDIDATE/bench/main-job --build-dir build/release --data-dir build \
+      --shard-size 256MB --members 1000000 --transfer-rate 50MB --rate 20000
+
+This is the [main job](../docs/main-job.md) at an eighth of its default shard size, on an otherwise idle VM: 32 AMD EPYC cores, 125 GiB, Linux 6.18,
+ext4, loopback. Figures are the median and range of three alternating runs. Each commit uses its own `pinkv-bench`.
+
+| Figure | `baseline` (`3a0f0732f77a`) | Candidate (`1b35c65d1504`) | Change |
+| --- | --- | --- | --- |
+| Steady: writes/s per core | 4,404 (4,118-4,418) | 5,209 (5,200-5,347) | +18% |
+| Replacement: writes/s per core | 3,610 (3,457-3,612) | 4,186 (4,043-4,235) | +16% |
+| Migration: writes/s per core | 4,087 (4,024-4,153) | 4,660 (4,636-4,668) | +14% |
+| Preload: duration (s) | 20.9 (19.5-22.9) | 14.6 (14.4-14.8) | -30% |
+| Replacement: duration (s) | 17.1 (17.1-17.3) | 16.8 (16.7-16.8) | -2% |
+| Migration: duration (s) | 4.9 (4.4-4.9) | 4.2 (4.1-4.3) | -14% |
+| Steady: write p99 (ms) | 7.7 (6.0-9.5) | 8.3 (4.9-9.9) | Ranges overlap |
+| Replacement: write p99 (ms) | 14.5 (14.0-40.7) | 11.6 (9.1-16.1) | Ranges overlap |
+| Replacement: write p99.9 (ms) | 117 (94-251) | 43 (27-52) | -64% |
+| Replacement: longest stall (ms) | 151 (135-276) | 70 (44-71) | -53% |
+| Migration: write p99 (ms) | 13.9 (10.1-65.3) | 10.3 (9.0-13.8) | Ranges overlap |
+| Failover: write p99.9 (ms) | 19 (19-26) | 25 (20-50) | Ranges overlap |
+| Failover: read p99.9 (ms) | 53 (46-59) | 60 (46-71) | Ranges overlap |
+| Failover: longest stall (ms) | 63 (57-74) | 70 (58-92) | Ranges overlap |
+| Peak resident size (MiB, limit 177) | 180 (179-181) | 165 (160-175) | -8% |
+
+The candidate passed every gate in every run. **The baseline failed the memory gate in all three runs**, and passed the other gates.
+**The candidate's median tail latencies are higher in the steady and failover phases.** The ranges overlap, so three runs neither establish
+nor exclude a regression there. The host delayed the virtual CPUs in one run of each commit: by 8 s in total for the baseline, 16 s for the candidate.
