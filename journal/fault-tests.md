@@ -167,6 +167,34 @@ that had just installed checkpoints, and were deleted within 45 s. Both shards h
 replays the digest record and reads a whole checkpoint after the command has ended. That this reader kept the files is inferred: the unthrottled
 test retained nothing. The work is wasted, because nobody asks for that digest.
 
+## The full check
+
+Commit 5c4d794036ec0c2bd5a910b60cd698b5fdf4aace **passed**, in its only run: the large profile, 1,888 s of load, and 30.6 minutes from the first fault to the last.
+
+| Fault | Count |
+| --- | --- |
+| Power loss of one node; of all running nodes; of one etcd member | 15; 27, once with all of etcd; 5 |
+| Pause of 4 s, once of 10 s; SIGTERM | 21; 6 |
+| Partition of 3 to 6 s: two-way; one-way | 18; 14 |
+| Empty disk; old disk, on a node with copies | At least 9; at least 6. At least 19 more were skipped because a shard was not healthy. |
+| 30 IOPS with 10% packet loss | 1 |
+| Destroyed and replaced machine | 2, one of them unplanned |
+
+| Check | Result |
+| --- | --- |
+| History: 490,276 acknowledged writes, 6,581 unknown and 126,182 refused; 1,517,819 reads, 1,044,115 of them from replicas | No violation. The check took 11 s on seven cores. Clock offsets were -9 to 64 ms. |
+| Moves: 492 migrations by the recorder, 594 planned failovers, 13 node replacements, 73 restored backups | A sync was listed in 97% of the status samples, and a migration in 96%. Every operation ended. Four failovers and three syncs failed because their target had left the shard. |
+| `pinkv-bench`: 9,504,665 writes, 18,740 unknown; 6,345,290 reads; a read-back of 1,624,100 requests | No wrong answer, lost write, error or timeout |
+| Files: 2,712 samples | No leased data was missing. The peak was 99.0% of the cap. |
+| `verify` | Passed at the end. Of 44 during the faults, 9 were complete, 26 partial and 9 did not run; none had a mismatch. |
+| Logs | No crash and no error |
+
+The VM service lost one machine about 25 minutes in, for an unknown reason. That node's log, file samples and disk faults are missing from these figures.
+It was replaced, without a throttle, only after the load. In the last five minutes, the replacement that targeted it therefore made no progress, two or three shards had two copies,
+and no disk fault was allowed.
+
+The longest stall of a slot was 51 s, for reads. The slowest write took 21 s.
+
 ## Writes that outlive SIGKILL
 
 A C program locked a directory, submitted 32 direct writes of 1 MiB and killed itself. Its parent took
