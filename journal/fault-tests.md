@@ -193,7 +193,11 @@ The VM service lost one machine about 25 minutes in, for an unknown reason. That
 It was replaced, without a throttle, only after the load. In the last five minutes, the replacement that targeted it therefore made no progress, two or three shards had two copies,
 and no disk fault was allowed.
 
-The longest stall of a slot was 51 s, for reads. The slowest write took 21 s.
+**One shard was unavailable for 51 s, which the faults explain only in part.** It had two voters and a learner. Three partitions separated the voters during that
+time, and one voter lost power. But for about 15 s between that voter's restart and the third partition, only a one-way partition of the learner's node was injected, and no
+election succeeded. The restarted voter logged that it could not seal. The former primary reserved no epoch for 36 s, and then won within a second. The cause is
+not diagnosed: it may be the election's retry logic, TCP backoff after the partitions, or the VMs' network. The only other stall above 12 s was the deliberate one at the start,
+where a voter with the newest log stayed paused.
 
 ## Writes that outlive SIGKILL
 
