@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(pinkv VERSION 0.1.0 LANGUAGES CXX)
+project(pinkv VERSION 0.3.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -25,8 +25,8 @@ target_link_libraries(pinkv_dependencies INTERFACE
     Boost::headers Threads::Threads liburing.a libssl.a libcrypto.a ${ABSEIL_ARCHIVES})
 
 # Each module links only the modules before it.
-set(PINKV_MODULES base io retention log range store rpc metadata transfer replication migration
-    backup placement resp commands server cli)
+set(PINKV_MODULES base io retention log keys range store rpc metadata transfer replication migration
+    backup placement resp commands scripting client admin node cli)
 set(previous_library pinkv_dependencies)
 foreach(module IN LISTS PINKV_MODULES)
   file(GLOB sources CONFIGURE_DEPENDS src/${module}/*.cc)
@@ -42,8 +42,8 @@ foreach(module IN LISTS PINKV_MODULES)
 endforeach()
 
 target_link_libraries(pinkv_transfer PUBLIC liblz4.a)
-target_include_directories(pinkv_commands SYSTEM PRIVATE /usr/include/lua5.1)
-target_link_libraries(pinkv_commands PUBLIC
+target_include_directories(pinkv_scripting SYSTEM PRIVATE /usr/include/lua5.1)
+target_link_libraries(pinkv_scripting PUBLIC
     liblua5.1-cjson.a liblua5.1-bitop.a liblua5.1.a libboost_context.a libcrypto.a)
 
 add_executable(pinkv src/cli/main.cc)

@@ -9,7 +9,7 @@
 
 #include "base/check.h"
 #include "io/uring_runtime.h"
-#include "log/key_index.h"
+#include "keys/key_index.h"
 
 namespace pinkv {
 namespace {

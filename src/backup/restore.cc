@@ -1,6 +1,6 @@
 #include "backup/restore.h"
 
-#include "log/rehash.h"
+#include "keys/rehash.h"
 #include "migration/messages.h"
 #include "retention/file_removal.h"
 #include "store/manifest.h"

@@ -1,6 +1,6 @@
+#include "admin/operation_requests.h"
 #include "cli/backup_commands.h"
 #include "cli/subcommands.h"
-#include "server/operation_requests.h"
 
 namespace pinkv {
 namespace {

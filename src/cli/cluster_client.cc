@@ -7,10 +7,10 @@
 #include <optional>
 #include <utility>
 
+#include "admin/admin_client.h"
 #include "io/synchronization.h"
 #include "io/task_scope.h"
 #include "metadata/json.h"
-#include "server/admin_client.h"
 
 namespace pinkv {
 namespace {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "client/node_security.h"
 #include "io/runtime.h"
-#include "server/node_security.h"
 
 namespace pinkv {
 

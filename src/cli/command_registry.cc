@@ -1,9 +1,9 @@
 #include "cli/command_registry.h"
 
+#include "admin/operation_requests.h"
 #include "cli/quantities.h"
 #include "io/uring_runtime.h"
 #include "metadata/etcd_client.h"
-#include "server/operation_requests.h"
 
 namespace pinkv {
 

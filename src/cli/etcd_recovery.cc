@@ -5,9 +5,9 @@
 #include "base/serialization.h"
 #include "cli/files.h"
 #include "cli/output.h"
+#include "node/data_directory.h"
+#include "node/saved_metadata.h"
 #include "placement/recovery.h"
-#include "server/data_directory.h"
-#include "server/saved_metadata.h"
 
 namespace pinkv {
 namespace {

@@ -7,16 +7,16 @@
 #include <utility>
 #include <vector>
 
+#include "admin/admin_client.h"
+#include "admin/node_report.h"
 #include "cli/background_process.h"
 #include "cli/files.h"
 #include "cli/output.h"
 #include "cli/quantities.h"
 #include "cli/status_text.h"
 #include "metadata/etcd_client.h"
+#include "node/listen_retry.h"
 #include "placement/initialization.h"
-#include "server/admin_client.h"
-#include "server/listen_retry.h"
-#include "server/node_report.h"
 
 namespace pinkv {
 namespace {

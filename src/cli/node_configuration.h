@@ -8,10 +8,10 @@
 #include <string_view>
 #include <vector>
 
+#include "admin/node_options.h"
 #include "base/logging.h"
 #include "cli/security_settings.h"
 #include "io/network.h"
-#include "server/node_options.h"
 
 namespace pinkv {
 

@@ -15,7 +15,7 @@
 #include "io/memory_pool_capacity.h"
 #include "io/uring_runtime.h"
 #include "metadata/etcd_client.h"
-#include "server/node.h"
+#include "node/node.h"
 
 namespace pinkv {
 namespace {

@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "admin/node_options.h"
 #include "metadata/etcd_client.h"
-#include "server/node_options.h"
 
 namespace pinkv {
 

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "admin/verification.h"
 #include "cli/output.h"
-#include "server/verification.h"
 
 namespace pinkv {
 namespace {

@@ -49,7 +49,7 @@ class BackgroundScheduler {
   Task<> AcquireForRelay(Runtime& runtime, uint64_t byte_count);
   bool has_transfer_ceiling() const { return max_transfer_rate_ < RateController::kMaxRate; }
 
-  // Reports log that was sent to a follower to reduce its lag. Returns the time to wait before
+  // Reports log that was sent to a replica to reduce its lag. Returns the time to wait before
   // sending more. The ceiling on transfers does not apply.
   Duration ChargeCatchUp(Runtime& runtime, uint64_t byte_count);
   // The downloads that share the node's incoming link.

@@ -41,7 +41,7 @@ struct NodeRecord {
   bool is_down = false;
   bool is_lost = false;
   uint32_t format_level = 1;  // The kFormatLevel of the node's build.
-  // The node itself writes these three. See server/node_conditions.h.
+  // The node itself writes these three. See admin/node_conditions.h.
   bool is_stopping = false;   // Clients are not told about its replicas.
   bool is_disk_low = false;   // New copies go to other nodes where zones allow.
   bool is_disk_full = false;  // Only the space that its copies reserve is free.

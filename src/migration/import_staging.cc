@@ -135,16 +135,16 @@ Task<Status> StagedImport::RequestStaging(PeerAddress member, MigrationRequest r
   co_return co_await WaitForClose(*connection);
 }
 
-ImportKeeper::ImportKeeper(CopyContext& context, Replicator& replicator)
+ImportStagingService::ImportStagingService(CopyContext& context, Replicator& replicator)
     : context_(context), replicator_(replicator), scope_(context.runtime) {
   scope_.Spawn(DiscardAbandonedImports());
 }
 
-Task<> ImportKeeper::Answer(StageRequest request, PeerConnection& connection) {
+Task<> ImportStagingService::Answer(StageRequest request, PeerConnection& connection) {
   return StageUntilClosed(request.id, std::nullopt, connection);
 }
 
-Task<> ImportKeeper::Answer(RelayedStageRequest request, PeerConnection& connection) {
+Task<> ImportStagingService::Answer(RelayedStageRequest request, PeerConnection& connection) {
   const Member* relay =
       GetShardRecord(*context_.cluster.view(), context_.shard).FindMember(request.relay);
   return StageUntilClosed(request.id,
@@ -152,8 +152,8 @@ Task<> ImportKeeper::Answer(RelayedStageRequest request, PeerConnection& connect
                           connection);
 }
 
-Task<> ImportKeeper::StageUntilClosed(ImportId id, std::optional<PeerAddress> relay,
-                                      PeerConnection& connection) {
+Task<> ImportStagingService::StageUntilClosed(ImportId id, std::optional<PeerAddress> relay,
+                                              PeerConnection& connection) {
   const auto active = active_imports_.insert(id);
   const absl::Cleanup deactivate = [&] { active_imports_.erase(active); };
   context_.transfers.AdoptStagedFiles(id, context_.self.copy);
@@ -164,8 +164,8 @@ Task<> ImportKeeper::StageUntilClosed(ImportId id, std::optional<PeerAddress> re
 }
 
 // Returns only an error.
-Task<Status> ImportKeeper::FetchAndConfirm(ImportId id, std::optional<PeerAddress> relay,
-                                           PeerConnection& connection) {
+Task<Status> ImportStagingService::FetchAndConfirm(ImportId id, std::optional<PeerAddress> relay,
+                                                   PeerConnection& connection) {
   const Epoch epoch = replicator_.epoch();
   // A primary that lost power never closes its connections.
   const auto wait_for_next_epoch = [&]() -> Task<Status> {
@@ -187,7 +187,7 @@ Task<Status> ImportKeeper::FetchAndConfirm(ImportId id, std::optional<PeerAddres
 
 // An import goes once two consecutive sweeps find it unused, so files that were just fetched for a
 // record get time to be named by it.
-Task<> ImportKeeper::DiscardAbandonedImports() {
+Task<> ImportStagingService::DiscardAbandonedImports() {
   std::set<ImportId> previously_unused;
   while (true) {
     co_await context_.runtime.Sleep(kSweepInterval);

@@ -50,9 +50,9 @@ class StagedImport {
 };
 
 // On every copy: stages imports on request, and discards the files of abandoned ones.
-class ImportKeeper {
+class ImportStagingService {
  public:
-  ImportKeeper(CopyContext& context, Replicator& replicator);
+  ImportStagingService(CopyContext& context, Replicator& replicator);
 
   Task<> Answer(StageRequest request, PeerConnection& connection);
   Task<> Answer(RelayedStageRequest request, PeerConnection& connection);

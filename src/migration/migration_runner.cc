@@ -55,7 +55,7 @@ std::optional<OperationRecord> MigrationRunner::FindNextOperation() const {
 
 Task<> MigrationRunner::SettleImport() {
   while (true) {
-    const Status status = co_await importer_.Settle();
+    const Status status = co_await importer_.ResolvePendingImport();
     if (status) co_return;
     operation_.detail = fmt::format("waiting for the source's decision: {}", status.error());
     co_await context_.runtime.Sleep(kMinRetryDelay);

@@ -38,7 +38,7 @@ class Migrator {
   Replicator& replicator_;
   mutable std::string encoded_state_;
   mutable MigrationState decoded_state_;
-  ImportKeeper imports_;
+  ImportStagingService imports_;
   FileExporter file_exporter_;
   std::unique_ptr<PrimaryTasks> primary_tasks_;
   TaskScope scope_;

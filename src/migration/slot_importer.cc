@@ -173,7 +173,7 @@ Task<Status> SlotImporter::Activate(Decision decision) {
   co_return co_await log_.WaitForLastAppend();
 }
 
-Task<Status> SlotImporter::Settle() {
+Task<Status> SlotImporter::ResolvePendingImport() {
   const std::optional<IncomingSlots> incoming = log_.pending().state.incoming;
   const std::optional<IncomingSlots> run = incoming ? incoming : leased_run_;
   if (!run) co_return {};

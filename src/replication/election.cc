@@ -77,9 +77,9 @@ class Election {
     CO_RETURN_IF_ERROR(co_await SealVoters());
     context_.runtime.ReachProbe("failover.sealed");
     CO_RETURN_IF_ERROR(co_await RecoverHighestLog());
-    Leader& leader = participant_.BeginLeading();
+    Primary& primary = participant_.BeginLeading();
     context_.runtime.ReachProbe("failover.recovered");
-    const Status activated = co_await Activate(leader);
+    const Status activated = co_await Activate(primary);
     if (!activated) participant_.StepDown();
     co_return activated;
   }
@@ -177,7 +177,7 @@ class Election {
                           highest.end.epoch);
     }
     if (highest.end != context_.store.log().end()) {
-      CO_RETURN_IF_ERROR(co_await RecoverLog(
+      CO_RETURN_IF_ERROR(co_await FetchLog(
           context_, epoch_, base_.record.FindMember(copy)->GetPeerAddress(), highest));
     }
     if (const auto& failure = context_.store.failure()) co_return std::unexpected(*failure);
@@ -185,22 +185,22 @@ class Election {
   }
 
   // Waits as long as some member responds, since that member may need a full sync first.
-  Task<Result<std::set<CopyId>>> WaitForEpochRecordHolders(Leader& leader) {
+  Task<Result<std::set<CopyId>>> WaitForEpochRecordHolders(Primary& primary) {
     MonotonicTime deadline = context_.runtime.Now() + kPeerTimeout;
     while (context_.runtime.Now() < deadline && metadata_.record().reserved_epoch == epoch_ &&
-           !leader.IsLocalDiskLagging()) {
-      if (auto holders = leader.FindEpochRecordHolders(); !holders.empty()) co_return holders;
-      if (leader.HasRecentAck(/*from_counted_voter=*/false)) {
+           !primary.IsLocalDiskLagging()) {
+      if (auto holders = primary.FindEpochRecordHolders(); !holders.empty()) co_return holders;
+      if (primary.HasRecentAck(/*from_counted_voter=*/false)) {
         deadline = context_.runtime.Now() + kPeerTimeout;
       }
-      co_await leader.quorum_changed().WaitFor(kHeartbeatInterval);
+      co_await primary.quorum_changed().WaitFor(kHeartbeatInterval);
     }
     co_return MakeError(ErrorCode::kUnavailable, "two copies did not store the record of epoch {}",
                         epoch_);
   }
 
-  Task<Status> Activate(Leader& leader) {
-    CO_ASSIGN_OR_RETURN(const auto holders, co_await WaitForEpochRecordHolders(leader));
+  Task<Status> Activate(Primary& primary) {
+    CO_ASSIGN_OR_RETURN(const auto holders, co_await WaitForEpochRecordHolders(primary));
     context_.runtime.ReachProbe("failover.activating");
     Status swapped;
     for (int attempt = 0; metadata_.record().epoch != epoch_; ++attempt) {
@@ -214,7 +214,7 @@ class Election {
           MakeActivatedRecord(record, epoch_, self_, GetSealedMembers(), holders), revision);
       if (!swapped) CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
     }
-    participant_.ActivateLeader(GetReplicaVoters(metadata_.record()));
+    participant_.ActivatePrimary(GetReplicaVoters(metadata_.record()));
     LogInfo("{}: primary of epoch {}", context_.GetName(), epoch_);
     context_.runtime.ReachProbe("failover.activated");
     co_return {};

@@ -14,7 +14,7 @@ enum class ElectionKind {
 // are open; the others continue in `scope`.
 Task<Status> PrepareTakeover(Participant& participant, TaskScope& scope);
 
-// Runs inside Participant::StartElection. On success the participant's leader is activated.
+// Runs inside Participant::StartElection. On success the participant's primary is activated.
 Task<Status> RunElection(Participant& participant, ElectionKind kind);
 
 }  // namespace pinkv

@@ -21,10 +21,9 @@ constexpr Duration kReportInterval = 500ms;
 bool IsCopyMissing(const ShardRecord& record, const PlacementRecord& placement,
                    const std::string& source_node) {
   const size_t voter_count = std::ranges::count_if(record.members, [&](const Member& member) {
-    const bool was_passed_over = member.copy != record.primary &&
-                                 !IsPlaced(placement, member.node) &&
-                                 IsPlaced(placement, source_node);
-    return member.is_voter && !was_passed_over;
+    const bool was_skipped = member.copy != record.primary && !IsPlaced(placement, member.node) &&
+                             IsPlaced(placement, source_node);
+    return member.is_voter && !was_skipped;
   });
   return voter_count < placement.nodes.size();
 }

@@ -15,20 +15,20 @@ constexpr Duration kMaxPlannedDelay = 20s;
 constexpr Duration kMaxResignationDelay = 1s;
 
 // Clients wait at least as long for the successor after the seal as this call does.
-Task<bool> WaitUntilLogIsApplied(CopyContext& context, Leader& leader, CopyId successor,
+Task<bool> WaitUntilLogIsApplied(CopyContext& context, Primary& primary, CopyId successor,
                                  Duration timeout) {
   const LogAddress end = context.store.log().end().address;
   const MonotonicTime deadline = context.runtime.Now() + timeout;
   do {
-    const StreamAck* ack = leader.quorum().FindAck(successor);
+    const StreamAck* ack = primary.quorum().FindAck(successor);
     if (ack != nullptr && ack->applied_address >= end) co_return true;
-  } while (co_await leader.quorum_changed().Wait(deadline));
+  } while (co_await primary.quorum_changed().Wait(deadline));
   co_return false;
 }
 
 }  // namespace
 
-Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Leader& leader,
+Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Primary& primary,
                         const bool& is_resigning) {
   Runtime& runtime = context.runtime;
   // A voter that was asked and did not take over is skipped once.
@@ -36,10 +36,10 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Lea
   MonotonicTime due_time = kNoDeadline;
   while (true) {
     co_await runtime.Sleep(kHeartbeatInterval);
-    MemberHealthMap health = leader.GetMemberHealth();
+    MemberHealthMap health = primary.GetMemberHealth();
     health.erase(std::exchange(skipped_voter, {}));
     const Member* chosen = ChooseSuccessor(metadata.record(), metadata.placement(), health,
-                                           is_resigning || leader.IsLocalDiskLagging());
+                                           is_resigning || primary.IsLocalDiskLagging());
     if (chosen == nullptr) {
       if (runtime.Now() - 2 * kMaxPlannedDelay > due_time) due_time = kNoDeadline;
       continue;
@@ -49,10 +49,10 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Lea
     due_time = std::min(due_time, runtime.Now());
     const Duration delay = runtime.Now() - due_time;
     const Duration max_delay = is_resigning ? kMaxResignationDelay : kMaxPlannedDelay;
-    if (delay < max_delay && !leader.IsLocalDiskLagging()) {
+    if (delay < max_delay && !primary.IsLocalDiskLagging()) {
       const Duration timeout = kMinApplyTimeout + (kMaxApplyTimeout - kMinApplyTimeout) *
                                                       (delay / 1ms) / (max_delay / 1ms);
-      if (!co_await WaitUntilLogIsApplied(context, leader, successor.copy, timeout)) {
+      if (!co_await WaitUntilLogIsApplied(context, primary, successor.copy, timeout)) {
         runtime.ReachProbe("handover.postponed");
         if (is_resigning) skipped_voter = successor.copy;
         continue;
@@ -63,7 +63,7 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Lea
     context.store.context().scheduler.PauseTransfers(runtime, kHandoverTransferPause);
     const auto reply = co_await context.peers.Call<TakeOverReply>(
         successor.GetPeerAddress(), PeerService::kMembership,
-        MembershipRequest(TakeOverRequest{leader.epoch()}), kPeerTimeout);
+        MembershipRequest(TakeOverRequest{primary.epoch()}), kPeerTimeout);
     // The successor's connections were slow, and it will accept a later request.
     if (!reply && reply.error().code == ErrorCode::kLimitExceeded) continue;
     skipped_voter = successor.copy;

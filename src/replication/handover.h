@@ -1,13 +1,13 @@
 // A primary's side of a planned handover. See journal/planned-handover.md.
 #pragma once
 
-#include "replication/leader.h"
+#include "replication/primary.h"
 
 namespace pinkv {
 
 // Asks a voter to take over whenever the placement, `is_resigning` or a lagging disk requires it,
 // once that voter is fast enough to keep the pause short. Never returns.
-Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Leader& leader,
+Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Primary& primary,
                         const bool& is_resigning);
 
 }  // namespace pinkv

@@ -36,7 +36,7 @@ Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& sour
   }
 }
 
-Task<Status> RecoverLog(CopyContext& context, Epoch epoch, PeerAddress source, SealReply reported) {
+Task<Status> FetchLog(CopyContext& context, Epoch epoch, PeerAddress source, SealReply reported) {
   Store& store = context.store;
   const LogAddress common = FindCommonPrefix(store.log().history(), reported.history);
   if (common < store.log().end().address) CO_RETURN_IF_ERROR(co_await store.TruncateTail(common));

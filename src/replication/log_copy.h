@@ -15,7 +15,7 @@ Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& sour
                                    std::string_view batches);
 
 // Makes the local log equal to the one that `source` reported when it was sealed for `epoch`.
-Task<Status> RecoverLog(CopyContext& context, Epoch epoch, PeerAddress source, SealReply reported);
+Task<Status> FetchLog(CopyContext& context, Epoch epoch, PeerAddress source, SealReply reported);
 
 // Answers `request`, and stops if `promised_epoch` ceases to be its epoch.
 Task<Status> SendLogRange(Store& store, const Epoch& promised_epoch, PeerConnection& connection,

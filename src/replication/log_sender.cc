@@ -10,31 +10,31 @@ namespace {
 // No commit waits for a copy that is being synced, so it gets this much log per message and disk
 // write, or whatever there is at each heartbeat.
 constexpr uint64_t kMinSeedingChunkBytes = 128 * kKiB;
-// A follower that lags by less gets the rest at once.
+// A replica that lags by less gets the rest at once.
 constexpr uint64_t kMinPacedLagBytes = 512 * kKiB;
 constexpr size_t kPacedChunkBytes = 128 * kKiB;
 
 }  // namespace
 
-LogSender::LogSender(LeaderState& leader, PeerAddress follower)
-    : leader_(leader),
-      runtime_(leader.context.runtime),
-      store_(leader.context.store),
-      follower_(std::move(follower)),
+LogSender::LogSender(PrimaryState& primary, PeerAddress replica)
+    : primary_(primary),
+      runtime_(primary.context.runtime),
+      store_(primary.context.store),
+      replica_(std::move(replica)),
       scope_(runtime_) {
   scope_.Spawn(Run());
 }
 
-LogSender::~LogSender() { leader_.quorum.RemoveFollower(follower_.copy); }
+LogSender::~LogSender() { primary_.quorum.RemoveReplica(replica_.copy); }
 
 Task<> LogSender::Run() {
   while (true) {
     const MonotonicTime next_attempt = runtime_.Now() + 2 * kHeartbeatInterval;
     const Status status = co_await StreamOnce();
-    LogDebug("{}: log stream to {} ended: {}", leader_.context.GetName(),
-             follower_.endpoint.ToString(), status.error());
-    leader_.quorum.RemoveFollower(follower_.copy);
-    leader_.on_quorum_changed();
+    LogDebug("{}: log stream to {} ended: {}", primary_.context.GetName(),
+             replica_.endpoint.ToString(), status.error());
+    primary_.quorum.RemoveReplica(replica_.copy);
+    primary_.on_quorum_changed();
     co_await runtime_.SleepUntil(next_attempt);
   }
 }
@@ -46,7 +46,7 @@ Task<Status> LogSender::StreamOnce() {
   needed_address_ = start;
   last_ack_time_ = runtime_.Now();
   read_request_ = 0;
-  is_follower_seeding_ = false;
+  is_replica_seeding_ = false;
   min_lag_bytes_ = store_.log().end().address - start;
   round_trips_.emplace(runtime_, store_.context().scheduler);
   co_return co_await Race(runtime_, ReceiveAcks(*connection), SendLog(*connection, start));
@@ -54,8 +54,8 @@ Task<Status> LogSender::StreamOnce() {
 
 Task<Result<LogAddress>> LogSender::OpenStream(std::unique_ptr<PeerConnection>& connection) {
   CO_ASSIGN_OR_RETURN(connection,
-                      co_await leader_.context.peers.Connect(follower_, PeerService::kLogStream));
-  connection->Send(StreamOpen{leader_.epoch, leader_.context.self});
+                      co_await primary_.context.peers.Connect(replica_, PeerService::kLogStream));
+  connection->Send(StreamOpen{primary_.epoch, primary_.context.self});
   CO_ASSIGN_OR_RETURN(const auto accept, co_await connection->Receive<StreamAccept>());
 
   const RecordLog& log = store_.log();
@@ -73,10 +73,10 @@ Task<Result<LogAddress>> LogSender::OpenStream(std::unique_ptr<PeerConnection>& 
 }
 
 StreamAppend LogSender::PrepareMessage(const StreamAppend& previous) const {
-  const bool is_counted = leader_.quorum.counted_voters().contains(follower_.copy);
+  const bool is_counted = primary_.quorum.counted_voters().contains(replica_.copy);
   return {.commit_address = store_.commit_address(),
-          .is_activated = leader_.is_activated,
-          .round = is_counted ? leader_.sendable_round : previous.round,
+          .is_activated = primary_.is_activated,
+          .round = is_counted ? primary_.sendable_round : previous.round,
           .answered_read_request = store_.commit_address() >= read_index_
                                        ? read_request_
                                        : previous.answered_read_request};
@@ -96,8 +96,8 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     std::optional<Buffer> batches = Buffer();
     const uint64_t unsent_bytes = store_.log().end().address - next_address;
     const bool is_deferred = unsent_bytes < kMinSeedingChunkBytes &&
-                             runtime_.Now() < next_heartbeat && is_follower_seeding_;
-    // Reading a truncated address fails, which makes a paused follower discard its stale data.
+                             runtime_.Now() < next_heartbeat && is_replica_seeding_;
+    // Reading a truncated address fails, which makes a paused replica discard its stale data.
     const bool is_paused = is_paused_ && next_address >= store_.log().first_address();
     const bool is_batch_due = runtime_.Now() >= next_batch_time_;
     if (unsent_bytes > 0 && !is_deferred && !is_paused && is_batch_due) {
@@ -113,17 +113,17 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     if (batches->empty() && message.round == sent.round &&
         message.answered_read_request == sent.answered_read_request &&
         message.is_activated == sent.is_activated && runtime_.Now() < next_heartbeat) {
-      co_await leader_.has_output.Wait(is_batch_due ? next_heartbeat
-                                                    : std::min(next_heartbeat, next_batch_time_));
+      co_await primary_.has_output.Wait(is_batch_due ? next_heartbeat
+                                                     : std::min(next_heartbeat, next_batch_time_));
       co_await runtime_.WaitForEndOfTurn();
       continue;
     }
     sent = message;
-    if (std::exchange(sent_leases_version, leader_.log_leases_version) !=
-        leader_.log_leases_version) {
-      message.log_leases = leader_.log_leases;
+    if (std::exchange(sent_leases_version, primary_.log_leases_version) !=
+        primary_.log_leases_version) {
+      message.log_leases = primary_.log_leases;
     }
-    leader_.started_round = std::max(leader_.started_round, message.round);
+    primary_.started_round = std::max(primary_.started_round, message.round);
     next_address = next_address + batches->size();
     if (!batches->empty()) PaceCatchUp(next_address);
     next_heartbeat = runtime_.Now() + kHeartbeatInterval;
@@ -136,11 +136,11 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
 // Sent at once, the backlog of a returning learner would fill the link that commits need.
 bool LogSender::IsCatchUpPaced(LogAddress sent_address) const {
   return store_.log().end().address - sent_address > kMinPacedLagBytes &&
-         !leader_.quorum.counted_voters().contains(follower_.copy) &&
-         leader_.quorum.HasConnectedVoter();
+         !primary_.quorum.counted_voters().contains(replica_.copy) &&
+         primary_.quorum.HasConnectedVoter();
 }
 
-// Only a new minimum of the lag is charged, so the follower catches up at any write rate.
+// Only a new minimum of the lag is charged, so the replica catches up at any write rate.
 void LogSender::PaceCatchUp(LogAddress sent_address) {
   const uint64_t lag_bytes = store_.log().end().address - sent_address;
   if (lag_bytes >= min_lag_bytes_) return;
@@ -151,51 +151,51 @@ void LogSender::PaceCatchUp(LogAddress sent_address) {
 }
 
 void LogSender::RecordRoundTrip(const StreamAck& ack, bool is_new_round) {
-  const Quorum& quorum = leader_.quorum;
+  const Quorum& quorum = primary_.quorum;
   const bool is_first =
       ack.durable_address > quorum.GetReplicatedAddress() || ack.round > quorum.GetConfirmedRound();
   const std::optional<Duration> round_trip = round_trips_->RecordTimestamps(
       ack.timestamps, is_new_round || ack.durable_address > *needed_address_,
-      is_first ? kPeerTimeout : leader_.quorum_round_trip);
-  if (round_trip && is_first) leader_.quorum_round_trip = *round_trip;
+      is_first ? kPeerTimeout : primary_.quorum_round_trip);
+  if (round_trip && is_first) primary_.quorum_round_trip = *round_trip;
 }
 
 Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
   uint64_t acknowledged_round = 0;
   while (true) {
     CO_ASSIGN_OR_RETURN(const StreamAck ack, co_await connection.Receive<StreamAck>());
-    if (ack.durable_address > store_.log().end().address || ack.round > leader_.started_round) {
+    if (ack.durable_address > store_.log().end().address || ack.round > primary_.started_round) {
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "acknowledgement of unsent address {} or round {}", ack.durable_address,
                           ack.round);
     }
     last_ack_time_ = runtime_.Now();
-    if (std::exchange(is_follower_seeding_, !ack.is_complete)) leader_.has_output.NotifyAll();
+    if (std::exchange(is_replica_seeding_, !ack.is_complete)) primary_.has_output.NotifyAll();
     // Without an echo, neither end measures the stream of a copy that is being synced.
     if (ack.is_complete) {
       RecordRoundTrip(ack, ack.round > std::exchange(acknowledged_round, ack.round));
     }
     needed_address_ = std::max(*needed_address_, ack.durable_address);
-    // What a follower has applied is committed. A restarted candidate has forgotten that, and could
+    // What a replica has applied is committed. A restarted candidate has forgotten that, and could
     // not otherwise take the checkpoint for which a seeding voter, and so its activation, waits.
-    if (!leader_.is_activated && !ack.is_complete && !store_.failure()) {
+    if (!primary_.is_activated && !ack.is_complete && !store_.failure()) {
       const LogAddress committed =
           std::min({ack.applied_address, ack.durable_address, store_.log().durable_address()});
       if (committed > store_.commit_address()) store_.Commit(committed);
     }
-    leader_.quorum.RecordAck(follower_.copy, ack);
-    leader_.on_quorum_changed();
+    primary_.quorum.RecordAck(replica_.copy, ack);
+    primary_.on_quorum_changed();
     if (ack.read_request > read_request_) AcceptReadRequest(ack.read_request);
   }
 }
 
 // A counted voter sent the request after its reads arrived and before it was sealed, and this
-// leader is not sealed yet, so the request itself is the confirmation round.
+// primary is not sealed yet, so the request itself is the confirmation round.
 void LogSender::AcceptReadRequest(uint64_t read_request) {
-  if (!leader_.quorum.counted_voters().contains(follower_.copy) || !store_.is_writing()) return;
+  if (!primary_.quorum.counted_voters().contains(replica_.copy) || !store_.is_writing()) return;
   read_request_ = read_request;
   read_index_ = store_.RefreshLoggedTime();
-  leader_.has_output.NotifyAll();
+  primary_.has_output.NotifyAll();
 }
 
 }  // namespace pinkv

@@ -1,4 +1,4 @@
-// A leader's log stream to one follower. It reconnects until it is destroyed.
+// A primary's log stream to one replica. It reconnects until it is destroyed.
 #pragma once
 
 #include <functional>
@@ -11,8 +11,8 @@
 
 namespace pinkv {
 
-// The state of one epoch that its leader and log senders share.
-struct LeaderState {
+// The state of one epoch that its primary and log senders share.
+struct PrimaryState {
   CopyContext& context;
   Epoch epoch;
   // Notified when there may be something to send.
@@ -34,11 +34,11 @@ struct LeaderState {
 
 class LogSender {
  public:
-  LogSender(LeaderState& leader, PeerAddress follower);
+  LogSender(PrimaryState& primary, PeerAddress replica);
   ~LogSender();
 
-  const PeerAddress& follower() const { return follower_; }
-  // The address from which the follower needs the log, once it has connected in this epoch.
+  const PeerAddress& replica() const { return replica_; }
+  // The address from which the replica needs the log, once it has connected in this epoch.
   std::optional<LogAddress> needed_address() const { return needed_address_; }
   MonotonicTime last_ack_time() const { return last_ack_time_; }
   // A paused stream carries no batches.
@@ -57,18 +57,18 @@ class LogSender {
   void AcceptReadRequest(uint64_t read_request);
   StreamAppend PrepareMessage(const StreamAppend& previous) const;
 
-  LeaderState& leader_;
+  PrimaryState& primary_;
   Runtime& runtime_;
   Store& store_;
-  PeerAddress follower_;
+  PeerAddress replica_;
   std::optional<RoundTripMeter> round_trips_;  // Of the current connection.
   std::optional<LogAddress> needed_address_;
   MonotonicTime last_ack_time_;
-  bool is_follower_seeding_ = false;
+  bool is_replica_seeding_ = false;
   bool is_paused_ = false;
   uint64_t min_lag_bytes_ = 0;  // Unsent log, on the current connection.
   MonotonicTime next_batch_time_;
-  // The follower's read request, which is answered once read_index_ is committed.
+  // The replica's read request, which is answered once read_index_ is committed.
   uint64_t read_request_ = 0;
   LogAddress read_index_;
   TaskScope scope_;

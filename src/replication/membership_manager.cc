@@ -19,15 +19,15 @@ std::string DescribeMembers(const ShardRecord& record) {
 
 }  // namespace
 
-MembershipManager::MembershipManager(CopyContext& context, ShardMetadata& metadata, Leader& leader,
-                                     const bool& is_resigning)
+MembershipManager::MembershipManager(CopyContext& context, ShardMetadata& metadata,
+                                     Primary& primary, const bool& is_resigning)
     : context_(context),
       metadata_(metadata),
-      leader_(leader),
+      primary_(primary),
       start_time_(context.runtime.Now()),
       scope_(context.runtime) {
   scope_.Spawn(ReconcileMembers());
-  scope_.Spawn(RequestTakeovers(context, metadata, leader, is_resigning));
+  scope_.Spawn(RequestTakeovers(context, metadata, primary, is_resigning));
 }
 
 Task<> MembershipManager::ReconcileMembers() {
@@ -43,10 +43,11 @@ Task<> MembershipManager::ReconcileMembers() {
 
 std::optional<ShardRecord> MembershipManager::PlanChange() const {
   const ShardRecord& record = metadata_.record();
-  if (record.epoch != leader_.epoch() || record.reserved_epoch != leader_.epoch()) return {};
+  if (record.epoch != primary_.epoch() || record.reserved_epoch != primary_.epoch()) return {};
   // After an unknown outcome, rewriting the record unchanged fences the earlier swap.
-  if (GetReplicaVoters(record) != leader_.quorum().counted_voters()) return record;
-  ShardRecord next = PlanMembershipChange(record, metadata_.placement(), leader_.GetMemberHealth());
+  if (GetReplicaVoters(record) != primary_.quorum().counted_voters()) return record;
+  ShardRecord next =
+      PlanMembershipChange(record, metadata_.placement(), primary_.GetMemberHealth());
   if (next == record || RemovesVoterTooEarly(next)) return {};
   return next;
 }
@@ -54,7 +55,7 @@ std::optional<ShardRecord> MembershipManager::PlanChange() const {
 // The previous primary learns the outcome of its last writes from this epoch's record.
 bool MembershipManager::RemovesVoterTooEarly(const ShardRecord& next) const {
   if (context_.runtime.Now() - start_time_ >= kDemotionLag) return false;
-  const std::set<CopyId> holders = leader_.FindEpochRecordHolders();
+  const std::set<CopyId> holders = primary_.FindEpochRecordHolders();
   const ShardRecord& record = metadata_.record();
   return std::ranges::any_of(record.members, [&](const Member& member) {
     return member.is_voter && !IsSuperseded(record, member) &&
@@ -67,16 +68,16 @@ Task<Status> MembershipManager::ChangeMembers() {
   const std::optional<ShardRecord> next = PlanChange();
   if (!next) co_return {};
   const Revision revision = metadata_.versioned_record().revision;
-  const std::set<CopyId> previous_voters = leader_.quorum().counted_voters();
+  const std::set<CopyId> previous_voters = primary_.quorum().counted_voters();
   const std::set<CopyId> next_voters = GetReplicaVoters(*next);
 
   std::set<CopyId> remaining_voters = previous_voters;
   if (std::erase_if(remaining_voters, [&](CopyId copy) { return !next_voters.contains(copy); })) {
     const LogAddress commit_address = context_.store.commit_address();
-    leader_.SetCountedVoters(remaining_voters);
+    primary_.SetCountedVoters(remaining_voters);
     context_.runtime.ReachProbe("membership.demoting");
     if (const Status status = co_await WaitForCountedVoter(commit_address); !status) {
-      leader_.SetCountedVoters(previous_voters);
+      primary_.SetCountedVoters(previous_voters);
       co_return status;
     }
   }
@@ -84,19 +85,19 @@ Task<Status> MembershipManager::ChangeMembers() {
   context_.runtime.ReachProbe("membership.swapping");
   const Status status = co_await metadata_.Swap(*next, revision);
   if (status) {
-    leader_.SetCountedVoters(next_voters);
+    primary_.SetCountedVoters(next_voters);
     LogInfo("{}: the members are {}", context_.GetName(), DescribeMembers(*next));
     context_.runtime.ReachProbe("membership.changed");
   } else if (status.error().code == ErrorCode::kConflict) {
-    leader_.SetCountedVoters(previous_voters);
+    primary_.SetCountedVoters(previous_voters);
   }
   co_return status;
 }
 
 Task<Status> MembershipManager::WaitForCountedVoter(LogAddress address) {
   const MonotonicTime deadline = context_.runtime.Now() + 2 * kCaughtUpLag;
-  while (leader_.quorum().GetReplicatedAddress() < address) {
-    if (!co_await leader_.quorum_changed().Wait(deadline)) {
+  while (primary_.quorum().GetReplicatedAddress() < address) {
+    if (!co_await primary_.quorum_changed().Wait(deadline)) {
       co_return MakeError(ErrorCode::kTimeout, "no remaining voter holds address {}", address);
     }
   }

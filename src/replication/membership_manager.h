@@ -4,14 +4,14 @@
 // may still come to hold in this epoch.
 #pragma once
 
-#include "replication/leader.h"
+#include "replication/primary.h"
 
 namespace pinkv {
 
 class MembershipManager {
  public:
-  // `leader` is activated. While `is_resigning` is true, any caught-up voter may succeed it.
-  MembershipManager(CopyContext& context, ShardMetadata& metadata, Leader& leader,
+  // `primary` is activated. While `is_resigning` is true, any caught-up voter may succeed it.
+  MembershipManager(CopyContext& context, ShardMetadata& metadata, Primary& primary,
                     const bool& is_resigning);
 
  private:
@@ -24,7 +24,7 @@ class MembershipManager {
 
   CopyContext& context_;
   ShardMetadata& metadata_;
-  Leader& leader_;
+  Primary& primary_;
   MonotonicTime start_time_;
   TaskScope scope_;
 };

@@ -10,22 +10,22 @@
 
 namespace pinkv {
 
-// ---- PeerService::kLogStream. The leader connects and sends StreamOpen, the follower answers
-// StreamAccept, the leader sends StreamStart, and then StreamAppend and StreamAck flow freely.
+// ---- PeerService::kLogStream. The primary connects and sends StreamOpen, the replica answers
+// StreamAccept, the primary sends StreamStart, and then StreamAppend and StreamAck flow freely.
 
 struct StreamOpen {
   Epoch epoch;
-  Member leader;
+  Member primary;
 };
 
 struct StreamAccept {
-  std::optional<EpochHistory> history;  // Absent if the follower has no log.
+  std::optional<EpochHistory> history;  // Absent if the replica has no log.
 };
 
 struct StreamStart {
-  // The follower truncates its log to the address, or discards its data and seeds from the origin.
+  // The replica truncates its log to the address, or discards its data and seeds from the origin.
   std::variant<LogAddress, LogOrigin> from;
-  // The leader's append end. The follower is trusted once its log is durable through it.
+  // The primary's append end. The replica is trusted once its log is durable through it.
   LogAddress trust_address;
 };
 
@@ -62,8 +62,8 @@ struct PollRequest {};
 
 enum class Vote : uint8_t {
   kGrant,
-  kDeny,  // The member hears a leader.
-  kVeto,  // The member is a healthy leader, or a candidate that holds a reservation.
+  kDeny,  // The member hears a primary.
+  kVeto,  // The member is a healthy primary, or a candidate that holds a reservation.
 };
 
 struct PollReply {

@@ -18,7 +18,7 @@ void Participant::RaisePromise(Epoch epoch) {
   promised_epoch_ = epoch;
   if (reserved_epoch_ < epoch) election_scope_.CancelAll();
   StepDown();
-  ReplaceFollower(nullptr);
+  ReplaceReplica(nullptr);
 }
 
 Status Participant::CheckEpoch(Epoch epoch) const {
@@ -28,15 +28,15 @@ Status Participant::CheckEpoch(Epoch epoch) const {
                    promised_epoch_, context_.self.node);
 }
 
-Task<> Participant::DrainLeader(Epoch next_epoch) {
+Task<> Participant::DrainPrimary(Epoch next_epoch) {
   const MonotonicTime deadline = context_.runtime.Now() + kDrainTimeout;
   // A transaction that was waiting for the disk may add a barrier after serving has stopped.
-  while (leader_ && leader_->epoch() < next_epoch && context_.store.is_writing()) {
-    leader_->StopServing();
-    const ReplyBarrier last = leader_->GetLastBarrier();
+  while (primary_ && primary_->epoch() < next_epoch && context_.store.is_writing()) {
+    primary_->StopServing();
+    const ReplyBarrier last = primary_->GetLastBarrier();
     const Duration remaining = deadline - context_.runtime.Now();
     if (barriers_.GetState(last) != BarrierState::kPending || remaining <= Duration{} ||
-        !leader_->HasRecentAck(/*from_counted_voter=*/true)) {
+        !primary_->HasRecentAck(/*from_counted_voter=*/true)) {
       break;
     }
     co_await barriers_.Wait(last, remaining);
@@ -44,9 +44,9 @@ Task<> Participant::DrainLeader(Epoch next_epoch) {
 }
 
 Task<Result<SealReply>> Participant::Seal(Epoch epoch) {
-  co_await DrainLeader(epoch);
+  co_await DrainPrimary(epoch);
   CO_RETURN_IF_ERROR(CheckEpoch(epoch));
-  if (leader_) successor_deadline_ = context_.runtime.Now() + kPeerTimeout;
+  if (primary_) successor_deadline_ = context_.runtime.Now() + kPeerTimeout;
   RaisePromise(epoch);
   if (epoch != reserved_epoch_) candidate_deadline_ = context_.runtime.Now() + kSuspicionTimeout;
   context_.runtime.ReachProbe("failover.promised");
@@ -63,14 +63,14 @@ Status Participant::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& con
   }
   RaisePromise(open.epoch);
   candidate_deadline_ = {};
-  ReplaceFollower(std::make_unique<Follower>(context_, is_trusted_, role_changed_, std::move(open),
-                                             std::move(connection)));
+  ReplaceReplica(std::make_unique<Replica>(context_, is_trusted_, role_changed_, std::move(open),
+                                           std::move(connection)));
   return {};
 }
 
-void Participant::ReplaceFollower(std::unique_ptr<Follower> follower) {
-  follower_ = std::move(follower);
-  ++follower_generation_;
+void Participant::ReplaceReplica(std::unique_ptr<Replica> replica) {
+  replica_ = std::move(replica);
+  ++replica_generation_;
   role_changed_.NotifyAll();
   context_.store.progress().NotifyAll();
 }
@@ -78,12 +78,12 @@ void Participant::ReplaceFollower(std::unique_ptr<Follower> follower) {
 Task<Status> Participant::WaitForReadIndex() {
   Store& store = context_.store;
   const MonotonicTime deadline = context_.runtime.Now() + kReadIndexTimeout;
-  const uint64_t generation = follower_generation_;
-  const uint64_t request = follower_ ? follower_->RequestReadIndex() : 0;
+  const uint64_t generation = replica_generation_;
+  const uint64_t request = replica_ ? replica_->RequestReadIndex() : 0;
   std::optional<LogAddress> read_index;
-  while (generation == follower_generation_ && follower_ && follower_->is_connected()) {
-    if (!read_index && follower_->answered_read_request() >= request) {
-      read_index = follower_->read_index();
+  while (generation == replica_generation_ && replica_ && replica_->is_connected()) {
+    if (!read_index && replica_->answered_read_request() >= request) {
+      read_index = replica_->read_index();
     }
     if (read_index && store.state() == StoreState::kComplete &&
         store.applied().address >= *read_index) {
@@ -99,19 +99,18 @@ Task<Status> Participant::WaitForReadIndex() {
 
 bool Participant::IsAwaitingLogStream() const {
   return context_.runtime.Now() < successor_deadline_ &&
-         (!follower_ || (follower_->is_connected() && !follower_->is_leader_activated()));
+         (!replica_ || (replica_->is_connected() && !replica_->is_primary_activated()));
 }
 
-bool Participant::SuspectsLeader() {
-  if (leader_ || context_.runtime.Now() < candidate_deadline_) return false;
-  return !follower_ || !follower_->is_connected() ||
-         follower_->MeasureSilence() >= kSuspicionTimeout;
+bool Participant::SuspectsPrimary() {
+  if (primary_ || context_.runtime.Now() < candidate_deadline_) return false;
+  return !replica_ || !replica_->is_connected() || replica_->MeasureSilence() >= kSuspicionTimeout;
 }
 
 PollReply Participant::AnswerPoll() {
   if (context_.store.failure()) return {Vote::kDeny, false};
-  if (leader_) {
-    const bool is_healthy = leader_->HasRecentAck(leader_->is_activated());
+  if (primary_) {
+    const bool is_healthy = primary_->HasRecentAck(primary_->is_activated());
     return {is_healthy ? Vote::kVeto : Vote::kGrant, is_trusted_};
   }
   if (is_electing() && reserved_epoch_ == promised_epoch_ &&
@@ -119,12 +118,12 @@ PollReply Participant::AnswerPoll() {
     return {Vote::kVeto, is_trusted_};
   }
   // The threshold is lower than the poller's, because the last heartbeats arrived at other times.
-  const bool hears_leader =
-      follower_ && follower_->is_connected() &&
-      follower_->MeasureSilence() < kSuspicionTimeout - 2 * kHeartbeatInterval;
+  const bool has_recent_heartbeat =
+      replica_ && replica_->is_connected() &&
+      replica_->MeasureSilence() < kSuspicionTimeout - 2 * kHeartbeatInterval;
   // Sealing a primary closes its log streams, which must not start a rival election.
   const bool awaits_candidate = context_.runtime.Now() < candidate_deadline_;
-  return {hears_leader || awaits_candidate ? Vote::kDeny : Vote::kGrant, is_trusted_};
+  return {has_recent_heartbeat || awaits_candidate ? Vote::kDeny : Vote::kGrant, is_trusted_};
 }
 
 void Participant::StartElection(Task<> election) {
@@ -133,24 +132,24 @@ void Participant::StartElection(Task<> election) {
 }
 
 // The candidate holds the highest log of a complete seal, and with it every committed record.
-Leader& Participant::BeginLeading() {
-  PINKV_CHECK(reserved_epoch_ == promised_epoch_ && !leader_ && !follower_);
+Primary& Participant::BeginLeading() {
+  PINKV_CHECK(reserved_epoch_ == promised_epoch_ && !primary_ && !replica_);
   is_trusted_ = true;
-  leader_ =
-      std::make_unique<Leader>(context_, metadata_, barriers_, role_changed_, promised_epoch_);
-  return *leader_;
+  primary_ =
+      std::make_unique<Primary>(context_, metadata_, barriers_, role_changed_, promised_epoch_);
+  return *primary_;
 }
 
-void Participant::ActivateLeader(std::set<CopyId> voters) {
-  leader_->Activate(std::move(voters));
-  membership_ = std::make_unique<MembershipManager>(context_, metadata_, *leader_, is_resigning_);
+void Participant::ActivatePrimary(std::set<CopyId> voters) {
+  primary_->Activate(std::move(voters));
+  membership_ = std::make_unique<MembershipManager>(context_, metadata_, *primary_, is_resigning_);
 }
 
 void Participant::StepDown() {
   if (membership_)
-    LogInfo("{}: no longer primary of epoch {}", context_.GetName(), leader_->epoch());
+    LogInfo("{}: no longer primary of epoch {}", context_.GetName(), primary_->epoch());
   membership_.reset();
-  leader_.reset();
+  primary_.reset();
 }
 
 }  // namespace pinkv

@@ -1,7 +1,7 @@
 // A copy's promise, and the role that it holds under that promise.
 //
 // Invariants:
-//   - The leader and the follower, if any, belong to the promised epoch, and at most one exists.
+//   - The primary and the replica, if any, belong to the promised epoch, and at most one exists.
 //   - Raising the promise ends every activity of a lower epoch before the call returns.
 //
 // The promise is not stored: a starting copy adopts etcd's reserved epoch, which is at least any
@@ -10,9 +10,9 @@
 
 #include <memory>
 
-#include "replication/follower.h"
-#include "replication/leader.h"
 #include "replication/membership_manager.h"
+#include "replication/primary.h"
+#include "replication/replica.h"
 
 namespace pinkv {
 
@@ -29,8 +29,8 @@ class Participant {
   // False from a restart until the copy holds everything that it may have acknowledged before.
   bool is_trusted() const { return is_trusted_; }
   // Any suspension may destroy these.
-  Leader* leader() const { return leader_.get(); }
-  Follower* follower() const { return follower_.get(); }
+  Primary* primary() const { return primary_.get(); }
+  Replica* replica() const { return replica_.get(); }
 
   bool is_resigning() const { return is_resigning_; }
   void BeginResigning() { is_resigning_ = true; }
@@ -40,15 +40,15 @@ class Participant {
   // Lets a primary finish its outstanding replies, raises the promise and reports the log. Fails
   // with kConflict if the promise is higher.
   Task<Result<SealReply>> Seal(Epoch epoch);
-  // Replaces the current role by a follower. Fails with kConflict if the promise is higher.
+  // Replaces the current role by a replica. Fails with kConflict if the promise is higher.
   Status Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection);
   Task<Status> WaitForReadIndex();
 
   // True for a limited time after this copy was sealed as primary, until its successor's log stream
   // reports the activation or ends.
   bool IsAwaitingLogStream() const;
-  // True if neither a leader nor a candidate has been heard recently.
-  bool SuspectsLeader();
+  // True if neither a primary nor a candidate has been heard recently.
+  bool SuspectsPrimary();
   PollReply AnswerPoll();
 
   // Runs `election` until it ends or a higher epoch is promised.
@@ -56,16 +56,16 @@ class Participant {
   bool is_electing() const { return !election_scope_.empty(); }
   // The steps of that election, in order.
   void RecordReservation(Epoch epoch) { reserved_epoch_ = epoch; }
-  Leader& BeginLeading();
-  void ActivateLeader(std::set<CopyId> voters);
+  Primary& BeginLeading();
+  void ActivatePrimary(std::set<CopyId> voters);
 
-  // Ends the role as leader, if held.
+  // Ends the role as primary, if held.
   void StepDown();
 
  private:
   Status CheckEpoch(Epoch epoch) const;
-  Task<> DrainLeader(Epoch next_epoch);
-  void ReplaceFollower(std::unique_ptr<Follower> follower);
+  Task<> DrainPrimary(Epoch next_epoch);
+  void ReplaceReplica(std::unique_ptr<Replica> replica);
 
   CopyContext& context_;
   ShardMetadata metadata_;
@@ -77,9 +77,9 @@ class Participant {
   MonotonicTime successor_deadline_;
   bool is_trusted_ = false;
   bool is_resigning_ = false;
-  uint64_t follower_generation_ = 0;
-  std::unique_ptr<Follower> follower_;
-  std::unique_ptr<Leader> leader_;
+  uint64_t replica_generation_ = 0;
+  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<Primary> primary_;
   std::unique_ptr<MembershipManager> membership_;
   TaskScope election_scope_;
 };

@@ -1,4 +1,4 @@
-// What a leader's followers have acknowledged, and what follows from it. A pure state machine.
+// What a primary's replicas have acknowledged, and what follows from it. A pure state machine.
 #pragma once
 
 #include <algorithm>
@@ -16,10 +16,10 @@ class Quorum {
   void SetCountedVoters(std::set<CopyId> voters) { counted_voters_ = std::move(voters); }
 
   void RecordAck(CopyId copy, const StreamAck& ack) { acks_[copy] = ack; }
-  // A disconnected follower may come back with less than it acknowledged.
-  void RemoveFollower(CopyId copy) { acks_.erase(copy); }
+  // A disconnected replica may come back with less than it acknowledged.
+  void RemoveReplica(CopyId copy) { acks_.erase(copy); }
 
-  // Null unless the follower is connected and has the whole shard.
+  // Null unless the replica is connected and has the whole shard.
   const StreamAck* FindAck(CopyId copy) const {
     const auto ack = acks_.find(copy);
     return ack != acks_.end() && ack->second.is_complete ? &ack->second : nullptr;
@@ -30,7 +30,7 @@ class Quorum {
   uint64_t GetConfirmedRound() const { return GetMaximum(&StreamAck::round); }
   bool HasConnectedVoter() const { return GetMaximum(&StreamAck::is_complete); }
 
-  // The followers, counted or not, that have the whole shard on disk through `address`.
+  // The replicas, counted or not, that have the whole shard on disk through `address`.
   std::set<CopyId> FindHolders(LogAddress address) const {
     std::set<CopyId> holders;
     for (const auto& [copy, ack] : acks_) {

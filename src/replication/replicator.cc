@@ -43,8 +43,8 @@ Replicator::~Replicator() = default;
 
 ServingRole Replicator::role() const {
   if (context_.store.failure()) return ServingRole::kNone;
-  if (const Leader* leader = participant_->leader()) {
-    return leader->is_serving() ? ServingRole::kPrimary : ServingRole::kNone;
+  if (const Primary* primary = participant_->primary()) {
+    return primary->is_serving() ? ServingRole::kPrimary : ServingRole::kNone;
   }
   const Member* self = participant_->metadata().record().FindMember(context_.self.copy);
   const bool is_replica = FindPrimary() != nullptr && !participant_->IsAwaitingLogStream() &&
@@ -56,8 +56,8 @@ ServingRole Replicator::role() const {
 Epoch Replicator::epoch() const { return participant_->promised_epoch(); }
 
 const Member* Replicator::FindPrimary() const {
-  const Follower* follower = participant_->follower();
-  if (follower != nullptr && follower->is_leader_activated()) return &follower->leader();
+  const Replica* replica = participant_->replica();
+  if (replica != nullptr && replica->is_primary_activated()) return &replica->primary();
   const ShardRecord& record = participant_->metadata().record();
   // A client that has learned of the successor gives up on the requests that this copy holds.
   const bool is_sealer_activated = participant_->IsAwaitingLogStream() && record.epoch == epoch() &&
@@ -70,8 +70,8 @@ const Member* Replicator::FindPrimary() const {
 Notifier& Replicator::role_changed() { return participant_->role_changed(); }
 
 ReplyBarrier Replicator::CreateBarrier(LogAddress required_address, bool has_writes) {
-  PINKV_CHECK(participant_->leader() != nullptr);
-  return participant_->leader()->CreateBarrier(required_address, has_writes);
+  PINKV_CHECK(participant_->primary() != nullptr);
+  return participant_->primary()->CreateBarrier(required_address, has_writes);
 }
 
 BarrierState Replicator::GetBarrierState(const ReplyBarrier& barrier) const {
@@ -86,7 +86,7 @@ Task<Status> Replicator::WaitForReadIndex() { return participant_->WaitForReadIn
 
 Task<Status> Replicator::Resign() {
   participant_->BeginResigning();
-  if (participant_->leader() == nullptr && !participant_->is_electing()) co_return {};
+  if (participant_->primary() == nullptr && !participant_->is_electing()) co_return {};
   // The successor may need this copy until it is activated, and clients until they are redirected.
   const MonotonicTime deadline = context_.runtime.Now() + kResignTimeout;
   while (FindPrimary() == nullptr || participant_->is_electing() ||
@@ -107,18 +107,18 @@ ReplicationStatus Replicator::GetStatus() const {
                            .epoch = epoch(),
                            .commit_waits = participant_->barriers().wait_times(),
                            .is_trusted = participant_->is_trusted()};
-  const Leader* leader = participant_->leader();
-  if (leader != nullptr) {
-    for (const auto [copy, health] : leader->GetMemberHealth()) {
-      status.followers.push_back(
-          {copy, health == MemberHealth::kCaughtUp, leader->GetLagBytes(copy)});
+  const Primary* primary = participant_->primary();
+  if (primary != nullptr) {
+    for (const auto [copy, health] : primary->GetMemberHealth()) {
+      status.replicas.push_back(
+          {copy, health == MemberHealth::kCaughtUp, primary->GetLagBytes(copy)});
     }
   }
   if (status.role != ServingRole::kNone) return status;
   if (const auto& failure = context_.store.failure()) {
     status.detail = failure->message;
-  } else if (leader != nullptr) {
-    const bool is_replaying = leader->is_activated() && !context_.store.is_writing();
+  } else if (primary != nullptr) {
+    const bool is_replaying = primary->is_activated() && !context_.store.is_writing();
     status.detail = is_replaying ? "replaying the log" : "waiting for a second voter";
   } else if (full_sync_ && context_.store.state() == StoreState::kSeeding) {
     const std::string delay = full_sync_->DescribeDelay();
@@ -180,16 +180,16 @@ Task<> Replicator::DetectFailures() {
     // Heartbeats that arrived during a pause of this process are read first.
     co_await context_.runtime.WaitForEndOfTurn();
     if (participant_->is_electing()) continue;
-    if (participant_->leader() != nullptr) {
-      SuperviseLeader();
-    } else if (participant_->SuspectsLeader() && IsEligible() &&
+    if (participant_->primary() != nullptr) {
+      SupervisePrimary();
+    } else if (participant_->SuspectsPrimary() && IsEligible() &&
                context_.runtime.Now() >= next_election_time_) {
       participant_->StartElection(Elect(ElectionKind::kFailover));
     }
   }
 }
 
-void Replicator::SuperviseLeader() {
+void Replicator::SupervisePrimary() {
   const ShardRecord& record = participant_->metadata().record();
   const MonotonicTime now = context_.runtime.Now();
   if (context_.store.failure() || record.epoch > epoch()) {

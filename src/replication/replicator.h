@@ -19,7 +19,7 @@ enum class ServingRole {
 };
 
 struct ReplicationStatus {
-  struct Follower {
+  struct Replica {
     CopyId copy;
     bool is_caught_up = false;  // Connected, complete, trusted and near the end of the log.
     uint64_t lag_bytes = 0;
@@ -27,8 +27,8 @@ struct ReplicationStatus {
 
   ServingRole role = ServingRole::kNone;
   Epoch epoch;
-  std::vector<Follower> followers;  // On the primary.
-  std::string detail;               // Why the copy does not serve.
+  std::vector<Replica> replicas;  // On the primary.
+  std::string detail;             // Why the copy does not serve.
   LatencyHistogram commit_waits;
   bool is_trusted = false;  // It has caught up since its last restart.
 };
@@ -78,7 +78,7 @@ class Replicator {
   void StartParticipating();
   Task<> WatchClusterView();
   Task<> DetectFailures();
-  void SuperviseLeader();
+  void SupervisePrimary();
   bool IsEligible() const;
   bool IsBootstrapDue() const;
   Task<> Elect(ElectionKind kind);

@@ -19,7 +19,7 @@ class ShardMetadata {
   // Linearizable: afterwards both records are at least as new as etcd's were at the call.
   Task<Status> Refresh();
   // Fails with kConflict unless both records are current. Unlike a read, this passes through etcd's
-  // log, so a deposed etcd leader cannot answer it. See journal/volatile-promise.md.
+  // log, so a deposed etcd primary cannot answer it. See journal/volatile-promise.md.
   Task<Status> ConfirmRecords();
   // Compare-and-swap, with the outcomes of MetadataStore::Commit.
   Task<Status> Swap(ShardRecord record, Revision expected_revision);

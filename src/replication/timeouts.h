@@ -6,7 +6,7 @@
 namespace pinkv {
 
 inline constexpr Duration kHeartbeatInterval = 50ms;
-// Silence after which a copy suspects its leader, and a leader doubts its quorum.
+// Silence after which a copy suspects its primary, and a primary doubts its quorum.
 inline constexpr Duration kSuspicionTimeout = 400ms;
 // How long a successful pre-vote still waits for a veto from members that have not replied.
 inline constexpr Duration kVetoTimeout = 200ms;
@@ -16,7 +16,7 @@ inline constexpr Duration kPeerTimeout = 2s;
 inline constexpr Duration kDrainTimeout = 250ms;
 // How long both nodes of a planned handover keep their transfers off the network.
 inline constexpr Duration kHandoverTransferPause = 200ms;
-// A follower that has what the leader had this long ago is caught up.
+// A replica that has what the primary had this long ago is caught up.
 inline constexpr Duration kCaughtUpLag = 500ms;
 // A voter that lags this much is demoted, and a primary whose disk lags this much hands over.
 inline constexpr Duration kDemotionLag = 3s;

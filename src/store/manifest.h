@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "log/key_index.h"
+#include "keys/key_index.h"
 #include "store/store_options.h"
 
 namespace pinkv {

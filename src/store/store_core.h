@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/check.h"
-#include "log/key_index.h"
+#include "keys/key_index.h"
 #include "log/record_log.h"
 #include "range/range_index.h"
 #include "retention/lease_registry.h"

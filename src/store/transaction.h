@@ -16,7 +16,7 @@
 #include <string_view>
 #include <vector>
 
-#include "log/key_index.h"
+#include "keys/key_index.h"
 #include "range/range_index.h"
 #include "store/key_watch.h"
 #include "store/store.h"

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "log/key_index.h"
+#include "keys/key_index.h"
 #include "store/key.h"
 
 namespace pinkv {

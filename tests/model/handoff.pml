@@ -45,7 +45,7 @@ typedef Call {
 typedef Shard {
   Ownership log[MAX_UNCOMMITTED + 1];  /* log[0] is committed. */
   byte uncommitted_count;
-  bool is_importing;  /* SlotImporter::Import runs. Otherwise Settle does. */
+  bool is_importing;  /* SlotImporter::Import runs. Otherwise ResolvePendingImport does. */
   Call decision;      /* Its DecisionRequest. The value is the generation, or 0 for no handoff. */
   byte published_claim;
   byte late_claim = NO_SWAP

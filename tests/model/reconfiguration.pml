@@ -9,7 +9,7 @@
  *   - An epoch has its epoch record and at most one write. A log is a bit set of these entries, so
  *     `&` is the common prefix, and `>` compares (last epoch, address).
  *   - A message takes effect when it is sent. Its receiver acts on it in a later step, or never,
- *     which covers delay and loss. A leader keeps the acknowledgements of a dead follower.
+ *     which covers delay and loss. A primary keeps the acknowledgements of a dead replica.
  *   - Pre-votes, timeouts and health checks only disable steps, so they are omitted. Every copy that
  *     is not a voter is a registered learner.
  *   - Copies from index 3 start empty. Each is a replacement node or a wiped node's new incarnation.
@@ -36,14 +36,14 @@ typedef Copy {
   byte truncated_log;  /* The last abandoned branch, which a rollback can restore. */
   byte promise;
   bool is_trusted;
-  byte trust_log;      /* The leader's log when its stream opened. */
+  byte trust_log;      /* The primary's log when its stream opened. */
 
   /* As a candidate. */
   byte candidate_epoch, base_primary, base_voters;
   byte replies, trusted_replies, highest_log;
 
-  /* As the leader of epoch `promise`. It is activated if it counts a voter. */
-  bool is_leader;
+  /* As the primary of epoch `promise`. It is activated if it counts a voter. */
+  bool is_primary;
   byte counted_voters, epoch_record_holders, write_holders;
 }
 Copy copies[COPIES];
@@ -72,7 +72,7 @@ hidden byte cursor, missing_entries;
 #define IS_SEALED (IS_PAIR_SEALED(0) && IS_PAIR_SEALED(1) && IS_PAIR_SEALED(2) && IS_PAIR_SEALED(3))
 #endif
 
-#define HOLDS_RESERVATION (self.is_leader && reserved_epoch == self.promise)
+#define HOLDS_RESERVATION (self.is_primary && reserved_epoch == self.promise)
 #define IS_PRIMARY (HOLDS_RESERVATION && self.counted_voters != 0)
 #define REPLICA_VOTERS (voters & ~BIT(_pid))
 #define MAY_CHANGE_VOTERS (IS_PRIMARY && voter_changes > 0 && self.counted_voters == REPLICA_VOTERS)
@@ -105,7 +105,7 @@ inline end_election(copy) {
 }
 
 inline end_role(copy) {
-  copy.is_leader = false; copy.counted_voters = 0;
+  copy.is_primary = false; copy.counted_voters = 0;
   copy.epoch_record_holders = 0; copy.write_holders = 0; copy.trust_log = 0
 }
 
@@ -172,32 +172,32 @@ inline seal_voter(index) {
   self.highest_log = (copies[index].log > self.highest_log -> copies[index].log : self.highest_log)
 }
 
-/* Opens the stream to a follower, or sends it one entry, and records its acknowledgement. */
-inline stream_log(follower, index) {
+/* Opens the stream to a replica, or sends it one entry, and records its acknowledgement. */
+inline stream_log(replica, index) {
   if
-  :: follower.promise < self.promise || !IS_PREFIX(follower.log, self.log) ||
-     (!follower.is_trusted && follower.trust_log == 0) ->
-    raise_promise(follower, self.promise);
-    truncate_log(follower, self.log);
+  :: replica.promise < self.promise || !IS_PREFIX(replica.log, self.log) ||
+     (!replica.is_trusted && replica.trust_log == 0) ->
+    raise_promise(replica, self.promise);
+    truncate_log(replica, self.log);
 #ifdef WEAKEN_TRUST_BEFORE_CATCHING_UP
-    follower.trust_log = 0
+    replica.trust_log = 0
 #else
-    follower.trust_log = self.log
+    replica.trust_log = self.log
 #endif
-  :: else -> append_next_entry(follower, self.log)
+  :: else -> append_next_entry(replica, self.log)
   fi;
-  follower.durable_log = follower.log;
+  replica.durable_log = replica.log;
   if
-  :: follower.is_trusted || IS_PREFIX(follower.trust_log, follower.log) ->
-    follower.is_trusted = true;
-    follower.trust_log = 0;
+  :: replica.is_trusted || IS_PREFIX(replica.trust_log, replica.log) ->
+    replica.is_trusted = true;
+    replica.trust_log = 0;
     damaged_copies = damaged_copies & ~BIT(index)
   :: else
   fi;
   self.epoch_record_holders = self.epoch_record_holders & ~BIT(index) |
-                              (((follower.log & EPOCH_RECORD(self.promise)) != 0) << index);
+                              (((replica.log & EPOCH_RECORD(self.promise)) != 0) << index);
   self.write_holders = self.write_holders & ~BIT(index) |
-                       (((follower.log & WRITE_RECORD(self.promise)) != 0) << index);
+                       (((replica.log & WRITE_RECORD(self.promise)) != 0) << index);
   assert(!HAS(self.counted_voters, index) || active_epoch == self.promise)
 }
 
@@ -231,7 +231,7 @@ inline damage_disk() {
 #define PEER_STEPS(index) \
   :: d_step { IS_RUNNING(index) && HAS(self.base_voters & ~self.replies, index) && \
               copies[index].promise <= self.candidate_epoch -> seal_voter(index) } \
-  :: d_step { IS_RUNNING(index) && index != _pid && self.is_leader && \
+  :: d_step { IS_RUNNING(index) && index != _pid && self.is_primary && \
               copies[index].promise <= self.promise -> stream_log(copies[index], index) } \
   :: atomic { IS_RUNNING(index) && MAY_CHANGE_VOTERS && !HAS(voters, index) -> \
               voter_changes--; swap_voters(voters | BIT(index)) } \
@@ -265,7 +265,7 @@ active [COPIES] proctype run_copy() {
       if
       :: self.log == self.highest_log ->
         end_election(self);
-        self.is_leader = true; self.is_trusted = true;
+        self.is_primary = true; self.is_trusted = true;
         self.log = self.log | EPOCH_RECORD(self.promise)
       :: !IS_PREFIX(self.log, self.highest_log) -> truncate_log(self, self.highest_log)
       :: else -> append_next_entry(self, self.highest_log)
@@ -286,7 +286,7 @@ active [COPIES] proctype run_copy() {
       choice = 0 }
 
   /* Learn that the epoch is active. */
-  :: d_step { self.is_leader && self.counted_voters == 0 && active_epoch == self.promise ->
+  :: d_step { self.is_primary && self.counted_voters == 0 && active_epoch == self.promise ->
       self.counted_voters = REPLICA_VOTERS;
       commit_log() }
 
@@ -336,7 +336,7 @@ active proctype run_etcd() {
       copies[cursor].log = HAS(voters, cursor);
       copies[cursor].durable_log = HAS(voters, cursor)
     }
-    copies[0].is_leader = true; copies[0].counted_voters = 6; copies[0].epoch_record_holders = 6;
+    copies[0].is_primary = true; copies[0].counted_voters = 6; copies[0].epoch_record_holders = 6;
     is_initialized = true
   }
   do

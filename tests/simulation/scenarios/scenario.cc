@@ -1,8 +1,8 @@
 #include "simulation/scenarios/scenario.h"
 
+#include "admin/admin_client.h"
 #include "base/logging.h"
 #include "commands/inline_collection.h"
-#include "server/admin_client.h"
 
 namespace pinkv {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "server/cluster_status.h"
+#include "admin/cluster_status.h"
 
 namespace pinkv {
 namespace {

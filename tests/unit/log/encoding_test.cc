@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "base/slots.h"
+#include "keys/key_entry.h"
 #include "log/batch.h"
 #include "log/epoch_history.h"
-#include "log/key_entry.h"
 
 namespace pinkv {
 namespace {

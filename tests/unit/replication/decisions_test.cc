@@ -119,7 +119,7 @@ TEST(QuorumTest, IgnoresLearnersSeedingAndDisconnectedVoters) {
   quorum.RecordAck(kFourth, {.durable_address = {30}, .is_complete = true, .round = 4});
   EXPECT_EQ(quorum.GetReplicatedAddress(), LogAddress{10});
   EXPECT_EQ(quorum.GetConfirmedRound(), 2U);
-  quorum.RemoveFollower(kSecond);
+  quorum.RemoveReplica(kSecond);
   EXPECT_EQ(quorum.GetReplicatedAddress(), LogAddress{});
   EXPECT_FALSE(quorum.HasConnectedVoter());
 }

@@ -30,7 +30,7 @@ class ImportTest : public testing::Test, public StorePair {
   }
   void ImportOnBothCopies() {
     AddImport(primary());
-    AddImport(follower());
+    AddImport(replica());
     AppendImportRecord();
     ReplicateAndApply();
   }
@@ -49,7 +49,7 @@ class ImportTest : public testing::Test, public StorePair {
     ReplicateAndApply();
   }
   void RestartBothCopies() {
-    for (SimulatedStore* copy : {&primary(), &follower()}) {
+    for (SimulatedStore* copy : {&primary(), &replica()}) {
       copy->LosePower();
       copy->RunOrDie(copy->Open());
     }
@@ -71,26 +71,26 @@ class ImportTest : public testing::Test, public StorePair {
 TEST_F(ImportTest, RecordIsRefusedWithoutItsFiles) {
   AddImport(primary());
   AppendImportRecord();
-  Store& replica = follower().store();
+  Store& replica_store = replica().store();
   const Buffer batches =
-      primary().RunOrDie(primary().store().ReadBatches(replica.log().end().address, kMiB));
-  EXPECT_EQ(*replica.FindMissingImport(batches.view()), kImportId);
-  EXPECT_FALSE(replica.AppendBatches(batches.view()));
-  AddImport(follower());
-  EXPECT_TRUE(replica.AppendBatches(batches.view()));
+      primary().RunOrDie(primary().store().ReadBatches(replica_store.log().end().address, kMiB));
+  EXPECT_EQ(*replica_store.FindMissingImport(batches.view()), kImportId);
+  EXPECT_FALSE(replica_store.AppendBatches(batches.view()));
+  AddImport(replica());
+  EXPECT_TRUE(replica_store.AppendBatches(batches.view()));
 }
 
 TEST_F(ImportTest, SurvivesARestartAtEachStep) {
   AddImport(primary());
-  AddImport(follower());
+  AddImport(replica());
   source_.RunOrDie(IncrementScore(source_.store(), "{moved}board", "member"));
   source_.RunOrDie(DeleteKey(source_.store(), "{moved}0"));
   RestartBothCopies();
-  EXPECT_EQ(follower().store().ListUnusedImports(), std::vector{kImportId});
+  EXPECT_EQ(replica().store().ListUnusedImports(), std::vector{kImportId});
   AppendImportRecord();
   ReplicateAndApply();
   RestartBothCopies();
-  EXPECT_TRUE(follower().store().ListUnusedImports().empty());
+  EXPECT_TRUE(replica().store().ListUnusedImports().empty());
   EXPECT_EQ(primary().store().GetStatistics().key_count, 0);
   CatchUpAndActivate();
   primary().TakeCheckpoint();
@@ -105,7 +105,7 @@ TEST_F(ImportTest, SurvivesARestartAtEachStep) {
 
 TEST_F(ImportTest, PreparedImportIsAppliedInsideCommit) {
   AddImport(primary());
-  AddImport(follower());
+  AddImport(replica());
   AppendImportRecord();
   Replicate();
   EXPECT_EQ(primary().store().applied(), primary().store().log().end());
@@ -126,7 +126,7 @@ TEST_F(ImportTest, KeyWhoseExpiryWasExtendedAfterTheCutArrivesWhole) {
   RollLogOverAndCheckpoint();
   CatchUpAndActivate();
   EXPECT_EQ(GetString(primary(), "{moved}session"), value_);
-  EXPECT_EQ(GetString(follower(), "{moved}session"), value_);
+  EXPECT_EQ(GetString(replica(), "{moved}session"), value_);
 }
 
 TEST_F(ImportTest, LoggedTimeTravelsWithTheImport) {
@@ -134,7 +134,7 @@ TEST_F(ImportTest, LoggedTimeTravelsWithTheImport) {
   WriteKeys(source_, "{moved}", 1, "1");
   source_.TakeCheckpoint();
   ImportOnBothCopies();
-  EXPECT_EQ(follower().store().logged_time(), source_.store().logged_time());
+  EXPECT_EQ(replica().store().logged_time(), source_.store().logged_time());
 }
 
 TEST_F(ImportTest, OnlyDataRecordsOfUnownedSlotsAreImported) {
@@ -160,7 +160,7 @@ TEST_F(ImportTest, WriteSharesTheCommitOfTheActivation) {
   primary().RunOrDie(SetString(store, "{moved}early", "value"));
   ASSERT_LT(store.applied().address, activation_end);
   ReplicateAndApply();
-  EXPECT_EQ(GetString(follower(), "{moved}early"), "value");
+  EXPECT_EQ(GetString(replica(), "{moved}early"), "value");
 }
 
 TEST_F(ImportTest, DeleteAllKeysCoversAWriteBeforeTheActivationIsApplied) {

@@ -1,4 +1,4 @@
-// Concurrent transactions on a primary and a follower, under faults, against a versioned model.
+// Concurrent transactions on a primary and a replica, under faults, against a versioned model.
 #include <gtest/gtest.h>
 
 #include <array>
@@ -189,9 +189,9 @@ StoreOptions MakeModelOptions(uint64_t seed) {
 class StoreModelTest : public testing::TestWithParam<uint64_t>, public StorePair {
  protected:
   StoreModelTest() : StorePair(GetParam(), MakeModelOptions(GetParam())), random_(GetParam()) {
-    follower().machine().JumpWallClock(random_.DrawDuration(0ms, 200ms) - 100ms);
+    replica().machine().JumpWallClock(random_.DrawDuration(0ms, 200ms) - 100ms);
     StartClients(primary());
-    StartClients(follower());
+    StartClients(replica());
   }
 
   void StartClients(SimulatedStore& copy) {
@@ -219,7 +219,7 @@ class StoreModelTest : public testing::TestWithParam<uint64_t>, public StorePair
     if (random_.DrawBool(0.7)) ShipBatches();
     if (random_.DrawBool(0.7)) CommitDurableBatches();
     if (random_.DrawBool(0.02)) FailOver();
-    if (random_.DrawBool(0.01)) Restart(follower());
+    if (random_.DrawBool(0.01)) Restart(replica());
     if (random_.DrawBool(0.01)) Reseed();
     if (random_.DrawBool(0.01)) ReimportSlot();
     if (random_.DrawBool(0.01)) ExpectEqualDigests();
@@ -245,10 +245,10 @@ class StoreModelTest : public testing::TestWithParam<uint64_t>, public StorePair
   }
 
   void Reseed() {
-    follower().RunOrDie(BeginSeeding());
+    replica().RunOrDie(BeginSeeding());
     Replicate();
-    if (random_.DrawBool(0.3)) Restart(follower());
-    EXPECT_EQ(follower().store().state(), StoreState::kSeeding);
+    if (random_.DrawBool(0.3)) Restart(replica());
+    EXPECT_EQ(replica().store().state(), StoreState::kSeeding);
     FinishSeeding();
   }
 
@@ -261,7 +261,7 @@ class StoreModelTest : public testing::TestWithParam<uint64_t>, public StorePair
     primary().Run(store.WaitForTransactions(slots));
     Replicate();
     primary().RunOrDie(store.WaitForCheckpoint(store.commit_address()));
-    for (SimulatedStore* copy : {&primary(), &follower()}) {
+    for (SimulatedStore* copy : {&primary(), &replica()}) {
       copy->RunOrDie(copy->store().AddImport(id, CopyCheckpoint(primary(), *copy, slots)));
     }
     store.AppendShardChange({.import = id, .imported_slots = slots});
@@ -279,8 +279,8 @@ class StoreModelTest : public testing::TestWithParam<uint64_t>, public StorePair
   }
 
   void ExpectEqualDigests() {
-    const auto [primary_digest, follower_digest] = ComputeDigests();
-    EXPECT_EQ(primary_digest, follower_digest);
+    const auto [primary_digest, replica_digest] = ComputeDigests();
+    EXPECT_EQ(primary_digest, replica_digest);
   }
 
   Task<Status> CheckEveryKey(Store& store) {
@@ -300,14 +300,14 @@ class StoreModelTest : public testing::TestWithParam<uint64_t>, public StorePair
 TEST_P(StoreModelTest, BothCopiesMatchTheModel) {
   for (int step = 0; step < kStepCount && !HasFailure(); ++step) {
     RunStep();
-    ASSERT_FALSE(primary().store().failure() || follower().store().failure());
+    ASSERT_FALSE(primary().store().failure() || replica().store().failure());
   }
   ExpectEqualDigests();
   primary().scope().CancelAll();
   Replicate();
   primary().store().StopWriting();
   ReplicateAndApply();
-  for (SimulatedStore* copy : {&primary(), &follower()})
+  for (SimulatedStore* copy : {&primary(), &replica()})
     copy->RunOrDie(CheckEveryKey(copy->store()));
   EXPECT_GT(transaction_count_, kStepCount);
 }

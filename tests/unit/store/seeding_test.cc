@@ -16,9 +16,9 @@ class SeedingTest : public testing::Test, public StorePair {
     primary().RunOrDie(primary().WaitUntilApplied(primary().store().commit_address()));
   }
 
-  void RestartFollower() {
-    follower().LosePower();
-    follower().RunOrDie(follower().Open());
+  void RestartReplica() {
+    replica().LosePower();
+    replica().RunOrDie(replica().Open());
   }
 };
 
@@ -33,30 +33,30 @@ TEST_F(SeedingTest, EmptyStoreStaysEmptyAndAcceptsNoBatches) {
 }
 
 TEST_F(SeedingTest, CutOutsideTheLogIsRejected) {
-  follower().RunOrDie(BeginSeeding());
-  Store& store = follower().store();
+  replica().RunOrDie(BeginSeeding());
+  Store& store = replica().store();
   EXPECT_EQ(store.commit_address(), primary().store().applied().address);
   EXPECT_EQ(
-      GetErrorCode(follower().Run(store.InstallCheckpoint(CopyCheckpoint(primary(), follower())))),
+      GetErrorCode(replica().Run(store.InstallCheckpoint(CopyCheckpoint(primary(), replica())))),
       ErrorCode::kConflict);
-  EXPECT_EQ(GetErrorCode(follower().Run(ReadKey(store, "key"))), ErrorCode::kUnavailable);
+  EXPECT_EQ(GetErrorCode(replica().Run(ReadKey(store, "key"))), ErrorCode::kUnavailable);
   FinishSeeding();
-  EXPECT_EQ(GetString(follower(), "key"), "1");
+  EXPECT_EQ(GetString(replica(), "key"), "1");
 }
 
 TEST_F(SeedingTest, WaitsForAbortedTransactionsAndSurvivesCancellation) {
-  KeyTransaction reader(follower().store(), "key", TransactionMode::kReadOnly);
+  KeyTransaction reader(replica().store(), "key", TransactionMode::kReadOnly);
   ASSERT_TRUE(reader->TryBegin());
   {
-    const SpawnedTask seeding(follower().machine(), BeginSeeding());
+    const SpawnedTask seeding(replica().machine(), BeginSeeding());
     simulation().RunFor(1s);
     EXPECT_FALSE(seeding.is_finished());
-    EXPECT_EQ(follower().store().state(), StoreState::kEmpty);
+    EXPECT_EQ(replica().store().state(), StoreState::kEmpty);
   }
   EXPECT_TRUE(reader->Find(reader.key));
   EXPECT_EQ(GetErrorCode(reader->Commit()), ErrorCode::kUnavailable);
-  follower().Run(follower().store().WaitForLogMutations());
-  EXPECT_EQ(follower().store().log().first_address(), primary().store().applied().address);
+  replica().Run(replica().store().WaitForLogMutations());
+  EXPECT_EQ(replica().store().log().first_address(), primary().store().applied().address);
 }
 
 TEST_F(SeedingTest, PowerLossAtAnyStepLeavesAllDataOrNone) {
@@ -66,27 +66,27 @@ TEST_F(SeedingTest, PowerLossAtAnyStepLeavesAllDataOrNone) {
     primary().TakeCheckpoint();
     Task<Status> operation = BeginSeeding();
     if (attempt % 2 == 1) {
-      follower().RunOrDie(std::move(operation));
-      operation = follower().store().InstallCheckpoint(CopyCheckpoint(primary(), follower()));
+      replica().RunOrDie(std::move(operation));
+      operation = replica().store().InstallCheckpoint(CopyCheckpoint(primary(), replica()));
     }
     {
-      const SpawnedTask interrupted(follower().machine(), std::move(operation));
+      const SpawnedTask interrupted(replica().machine(), std::move(operation));
       simulation().RunFor(attempt * 60us);
     }
-    RestartFollower();
-    if (follower().store().state() == StoreState::kSeeding) {
-      EXPECT_TRUE(follower().store().owned_slots().empty());
+    RestartReplica();
+    if (replica().store().state() == StoreState::kSeeding) {
+      EXPECT_TRUE(replica().store().owned_slots().empty());
       FinishSeeding();
     }
     ReplicateAndApply();
-    EXPECT_EQ(GetString(follower(), "key"), value);
+    EXPECT_EQ(GetString(replica(), "key"), value);
   }
 }
 
 TEST_F(SeedingTest, CommittedRecordsCannotBeTruncated) {
-  EXPECT_EQ(GetErrorCode(follower().Run(follower().store().TruncateTail({}))),
+  EXPECT_EQ(GetErrorCode(replica().Run(replica().store().TruncateTail({}))),
             ErrorCode::kCorruption);
-  EXPECT_EQ(follower().store().log().end(), primary().store().log().end());
+  EXPECT_EQ(replica().store().log().end(), primary().store().log().end());
 }
 
 TEST_F(SeedingTest, DigestDependsOnContentAndNotOnHistory) {
@@ -96,7 +96,7 @@ TEST_F(SeedingTest, DigestDependsOnContentAndNotOnHistory) {
   SetAndApply("key", "2");
   EXPECT_NE(ComputeDigests().second, original);
   SetAndApply("key", "1");
-  follower().RunOrDie(BeginSeeding());
+  replica().RunOrDie(BeginSeeding());
   FinishSeeding();
   EXPECT_EQ(ComputeDigests(), std::pair(original, original));
   primary().RunOrDie(IncrementScore(primary().store(), "board", "member"));
@@ -117,19 +117,19 @@ TEST_F(SeedingTest, DigestIsNotLoggedDuringThePrimarysCheckpoint) {
 
 TEST_F(SeedingTest, ReplayedDigestRecordIsAbandonedWithoutAWaiter) {
   Store& source = primary().store();
-  follower().RunOrDie(BeginSeeding());
+  replica().RunOrDie(BeginSeeding());
   primary().RunOrDie(source.WaitForCheckpoint(source.applied().address));
-  Checkpoint checkpoint = CopyCheckpoint(primary(), follower());
+  Checkpoint checkpoint = CopyCheckpoint(primary(), replica());
   const LogAddress address = primary().RunOrDie(source.OrderDigest());
   Replicate();
-  follower().RunOrDie(follower().store().InstallCheckpoint(std::move(checkpoint)));
+  replica().RunOrDie(replica().store().InstallCheckpoint(std::move(checkpoint)));
   simulation().RunFor(1s);
-  const SectionFileRef file = follower().store().leases().current_checkpoint().files.at(0).file;
+  const SectionFileRef file = replica().store().leases().current_checkpoint().files.at(0).file;
   const auto reference_count = file.use_count();
 
   simulation().RunFor(6s);
   EXPECT_EQ(file.use_count(), reference_count - 1);
-  EXPECT_EQ(GetErrorCode(follower().Run(follower().store().GetDigest(address))),
+  EXPECT_EQ(GetErrorCode(replica().Run(replica().store().GetDigest(address))),
             ErrorCode::kNotFound);
   EXPECT_FALSE(simulation().probe_counts().contains("store.digest_begun"));
   ComputeDigests();
@@ -139,9 +139,9 @@ TEST_F(SeedingTest, ReplayedDigestRecordIsAbandonedWithoutAWaiter) {
 TEST_F(SeedingTest, SlowDigestFinishesWhileItHasAWaiter) {
   const LogAddress address = primary().RunOrDie(primary().store().OrderDigest());
   ReplicateAndApply();
-  follower().machine().disk().Stall(20s);
+  replica().machine().disk().Stall(20s);
   const MonotonicTime start_time = simulation().clock().now();
-  EXPECT_EQ(follower().RunOrDie(follower().store().GetDigest(address)).key_count, 1);
+  EXPECT_EQ(replica().RunOrDie(replica().store().GetDigest(address)).key_count, 1);
   EXPECT_GE(simulation().clock().now() - start_time, 20s);
 }
 

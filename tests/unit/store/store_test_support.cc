@@ -137,19 +137,18 @@ StorePair::StorePair(uint64_t seed, const StoreOptions& options, const SlotSet& 
     : simulation_(seed),
       first_(simulation_, "first", options),
       second_(simulation_, "second", options) {
-  for (SimulatedStore* copy : {primary_, follower_})
-    copy->RunOrDie(copy->store().Initialize(slots));
+  for (SimulatedStore* copy : {primary_, replica_}) copy->RunOrDie(copy->store().Initialize(slots));
   StartEpoch();
 }
 
 void StorePair::ShipBatches() {
   Store& source = primary_->store();
-  Store& target = follower_->store();
+  Store& target = replica_->store();
   for (const LogAddress end = source.log().end().address; target.log().end().address < end;) {
     const Buffer batches = primary_->RunOrDie(source.ReadBatches(target.log().end().address, kMiB));
     while (const std::optional<ImportId> id = *target.FindMissingImport(batches.view())) {
-      follower_->RunOrDie(
-          target.AddImport(*id, CopyFiles(*primary_, *follower_, *source.FindImport(*id))));
+      replica_->RunOrDie(
+          target.AddImport(*id, CopyFiles(*primary_, *replica_, *source.FindImport(*id))));
     }
     const Status status = target.AppendBatches(batches.view());
     PINKV_CHECK(status, "{}", status.error());
@@ -158,8 +157,8 @@ void StorePair::ShipBatches() {
 
 void StorePair::CommitDurableBatches() {
   const LogAddress address = std::min(primary_->store().log().durable_address(),
-                                      follower_->store().log().durable_address());
-  for (SimulatedStore* copy : {primary_, follower_}) copy->store().Commit(address);
+                                      replica_->store().log().durable_address());
+  for (SimulatedStore* copy : {primary_, replica_}) copy->store().Commit(address);
 }
 
 void StorePair::Replicate() {
@@ -170,21 +169,21 @@ void StorePair::Replicate() {
   };
   wait_until_durable(*primary_);
   ShipBatches();
-  wait_until_durable(*follower_);
+  wait_until_durable(*replica_);
   CommitDurableBatches();
 }
 
 void StorePair::ReplicateAndApply() {
   Replicate();
-  for (SimulatedStore* copy : {primary_, follower_}) {
+  for (SimulatedStore* copy : {primary_, replica_}) {
     copy->RunOrDie(copy->WaitUntilApplied(copy->store().commit_address()));
   }
 }
 
 void StorePair::StartEpoch() {
   Store& store = primary_->store();
-  follower_->RunOrDie(follower_->store().TruncateTail(
-      FindCommonPrefix(store.log().history(), follower_->store().log().history())));
+  replica_->RunOrDie(replica_->store().TruncateTail(
+      FindCommonPrefix(store.log().history(), replica_->store().log().history())));
   store.AppendEpochRecord(epoch_ = Epoch{epoch_.value + 1});
   Replicate();
   primary_->RunOrDie(primary_->WaitUntilApplied(store.log().end().address));
@@ -193,22 +192,22 @@ void StorePair::StartEpoch() {
 
 void StorePair::SwapRoles() {
   primary_->store().StopWriting();
-  std::swap(primary_, follower_);
+  std::swap(primary_, replica_);
 }
 
 Task<Status> StorePair::BeginSeeding() {
   Store& store = primary_->store();
   const LogAddress address = store.applied().address;
   store.leases().SetLogLeases({{.member = CopyId{1}, .address = address}});
-  return follower_->store().BeginSeeding(
+  return replica_->store().BeginSeeding(
       {store.applied(), TruncateHistory(store.log().history(), address)});
 }
 
 void StorePair::FinishSeeding() {
-  primary_->RunOrDie(primary_->store().WaitForCheckpoint(follower_->store().applied().address));
-  Checkpoint checkpoint = CopyCheckpoint(*primary_, *follower_);
+  primary_->RunOrDie(primary_->store().WaitForCheckpoint(replica_->store().applied().address));
+  Checkpoint checkpoint = CopyCheckpoint(*primary_, *replica_);
   Replicate();
-  follower_->RunOrDie(follower_->store().InstallCheckpoint(std::move(checkpoint)));
+  replica_->RunOrDie(replica_->store().InstallCheckpoint(std::move(checkpoint)));
   primary_->store().leases().SetLogLeases({});
 }
 
@@ -216,7 +215,7 @@ std::pair<ContentDigest, ContentDigest> StorePair::ComputeDigests() {
   const LogAddress address = primary_->RunOrDie(primary_->store().OrderDigest());
   Replicate();
   return {primary_->RunOrDie(primary_->store().GetDigest(address)),
-          follower_->RunOrDie(follower_->store().GetDigest(address))};
+          replica_->RunOrDie(replica_->store().GetDigest(address))};
 }
 
 }  // namespace pinkv

@@ -66,22 +66,22 @@ class StorePair {
 
   Simulation& simulation() { return simulation_; }
   SimulatedStore& primary() { return *primary_; }
-  SimulatedStore& follower() { return *follower_; }
+  SimulatedStore& replica() { return *replica_; }
 
-  // Appends the primary's log to the follower's, with the imports that it names.
+  // Appends the primary's log to the replica's, with the imports that it names.
   void ShipBatches();
   // Commits what both copies have on disk.
   void CommitDurableBatches();
   // Ships and commits everything written so far. The copies may not have applied it yet.
   void Replicate();
   void ReplicateAndApply();
-  // Truncates the follower's divergent tail and makes the primary write in a new epoch.
+  // Truncates the replica's divergent tail and makes the primary write in a new epoch.
   void StartEpoch();
   void SwapRoles();
-  // The two steps of rebuilding the follower from a new checkpoint of the primary.
+  // The two steps of rebuilding the replica from a new checkpoint of the primary.
   Task<Status> BeginSeeding();
   void FinishSeeding();
-  // The digests of the primary and the follower at one address.
+  // The digests of the primary and the replica at one address.
   std::pair<ContentDigest, ContentDigest> ComputeDigests();
 
  private:
@@ -89,7 +89,7 @@ class StorePair {
   SimulatedStore first_;
   SimulatedStore second_;
   SimulatedStore* primary_ = &first_;
-  SimulatedStore* follower_ = &second_;
+  SimulatedStore* replica_ = &second_;
   Epoch epoch_;
 };
 

@@ -47,7 +47,7 @@ TEST_F(TransactionTest, OnlyReadsOfUncommittedStateWait) {
 
   ShipBatches();
   simulation().RunFor(10ms);
-  EXPECT_EQ(GetString(follower(), "pending"), std::nullopt);
+  EXPECT_EQ(GetString(replica(), "pending"), std::nullopt);
 }
 
 TEST_F(TransactionTest, ReadsOfStagedMembersWait) {
@@ -128,7 +128,7 @@ TEST_F(TransactionTest, HoldDelaysNewTransactionsUntilTheSlotIsGone) {
 TEST_F(TransactionTest, RoleChangeAbortsSuspendedTransactions) {
   primary().RunOrDie(IncrementScore(store(), "board", "lost"));
   KeyTransaction writer(store(), "board");
-  KeyTransaction reader(follower().store(), "board", TransactionMode::kReadOnly);
+  KeyTransaction reader(replica().store(), "board", TransactionMode::kReadOnly);
   ASSERT_TRUE(writer->TryBegin() && reader->TryBegin());
   writer->WriteScore(writer->Find(writer.key)->collection, "staged", std::nullopt, 1);
   SwapRoles();
@@ -137,22 +137,22 @@ TEST_F(TransactionTest, RoleChangeAbortsSuspendedTransactions) {
   EXPECT_EQ(GetErrorCode(writer->Commit()), ErrorCode::kUnavailable);
   EXPECT_EQ(GetErrorCode(reader->Commit()), ErrorCode::kUnavailable);
   ReplicateAndApply();
-  EXPECT_EQ(GetString(follower(), "board"), std::nullopt);
+  EXPECT_EQ(GetString(replica(), "board"), std::nullopt);
 }
 
 TEST_F(TransactionTest, WriteOnReplicaFails) {
-  Store& replica = follower().store();
-  EXPECT_EQ(GetErrorCode(follower().Run(IncrementScore(replica, "key", "member"))),
+  Store& replica_store = replica().store();
+  EXPECT_EQ(GetErrorCode(replica().Run(IncrementScore(replica_store, "key", "member"))),
             ErrorCode::kUnavailable);
-  EXPECT_EQ(GetString(follower(), "key"), std::nullopt);
-  EXPECT_EQ(replica.log().end(), store().log().end());
+  EXPECT_EQ(GetString(replica(), "key"), std::nullopt);
+  EXPECT_EQ(replica_store.log().end(), store().log().end());
 }
 
 TEST_F(TransactionTest, ReplicaDelaysOnlyBatchesThatConflictWithAReader) {
   primary().RunOrDie(IncrementScore(store(), "board", "member"));
   ReplicateAndApply();
-  Store& replica = follower().store();
-  KeyTransaction reader(replica, "board", TransactionMode::kReadOnly);
+  Store& replica_store = replica().store();
+  KeyTransaction reader(replica_store, "board", TransactionMode::kReadOnly);
   ASSERT_TRUE(reader->TryBegin());
 
   const LogAddress unrelated = SetValue("{board}other", "1");
@@ -160,11 +160,11 @@ TEST_F(TransactionTest, ReplicaDelaysOnlyBatchesThatConflictWithAReader) {
   primary().RunOrDie(IncrementScore(store(), "board", "member"));
   Replicate();
   simulation().RunFor(10ms);
-  EXPECT_EQ(replica.applied().address, unrelated);
-  EXPECT_FALSE(KeyTransaction(replica, "board", TransactionMode::kReadOnly)->TryBegin());
-  EXPECT_EQ(follower().RunOrDie(ReadContent(reader.transaction, reader.key))->scores["member"], 1);
+  EXPECT_EQ(replica_store.applied().address, unrelated);
+  EXPECT_FALSE(KeyTransaction(replica_store, "board", TransactionMode::kReadOnly)->TryBegin());
+  EXPECT_EQ(replica().RunOrDie(ReadContent(reader.transaction, reader.key))->scores["member"], 1);
   EXPECT_TRUE(reader->Commit());
-  EXPECT_EQ(follower().RunOrDie(ReadKey(replica, "board"))->scores["member"], 2);
+  EXPECT_EQ(replica().RunOrDie(ReadKey(replica_store, "board"))->scores["member"], 2);
 }
 
 TEST_F(TransactionTest, ExpiryIsReportedOnlyWithACommittedTime) {
@@ -172,13 +172,13 @@ TEST_F(TransactionTest, ExpiryIsReportedOnlyWithACommittedTime) {
   SetValue("key", "1", expiry);
   ReplicateAndApply();
   primary().machine().JumpWallClock(1h);
-  follower().machine().JumpWallClock(1h);
+  replica().machine().JumpWallClock(1h);
   EXPECT_GT(GetRequiredAddress("key"), store().applied().address);
-  EXPECT_EQ(GetString(follower(), "key"), "1");
+  EXPECT_EQ(GetString(replica(), "key"), "1");
   ReplicateAndApply();
-  EXPECT_EQ(GetString(follower(), "key"), std::nullopt);
+  EXPECT_EQ(GetString(replica(), "key"), std::nullopt);
 
-  follower().machine().JumpWallClock(-2h);
+  replica().machine().JumpWallClock(-2h);
   SwapRoles();
   StartEpoch();
   KeyTransaction reader(store(), "key");
@@ -194,13 +194,13 @@ TEST_F(TransactionTest, SuspendedWriterDoesNotRestoreAnExpiredKey) {
   simulation().RunFor(1s);
   SetValue("other", "1");
   ReplicateAndApply();
-  EXPECT_EQ(GetString(follower(), "key"), std::nullopt);
+  EXPECT_EQ(GetString(replica(), "key"), std::nullopt);
   writer->SetExpiry(writer.key, kNoExpiry);
   const Result<TransactionOutcome> outcome = writer->Commit();
   ASSERT_FALSE(outcome);
   EXPECT_EQ(outcome.error().code, ErrorCode::kUnavailable);
   ReplicateAndApply();
-  EXPECT_EQ(GetString(follower(), "key"), std::nullopt);
+  EXPECT_EQ(GetString(replica(), "key"), std::nullopt);
   EXPECT_EQ(GetString(primary(), "key"), std::nullopt);
 }
 
@@ -238,7 +238,7 @@ TEST_F(TransactionTest, LoggedTimeIsRefreshedOnlyIfKeysCanExpire) {
   const UnixMillis time = GetTime();
   EXPECT_GT(store().RefreshLoggedTime(), store().applied().address);
   ReplicateAndApply();
-  EXPECT_EQ(follower().store().logged_time(), time);
+  EXPECT_EQ(replica().store().logged_time(), time);
 }
 
 TEST_F(TransactionTest, LoggedTimeIsRefreshedIfTheOnlyExpiringKeyIsUncommitted) {
@@ -248,7 +248,7 @@ TEST_F(TransactionTest, LoggedTimeIsRefreshedIfTheOnlyExpiringKeyIsUncommitted) 
   const LogAddress write_end = store().GetPendingEnd();
   EXPECT_GT(store().RefreshLoggedTime(), write_end);
   ReplicateAndApply();
-  EXPECT_GE(follower().store().logged_time(), time);
+  EXPECT_GE(replica().store().logged_time(), time);
 }
 
 TEST_F(TransactionTest, WriteThatWasSuspendedDuringARefreshLogsItsTime) {
@@ -262,7 +262,7 @@ TEST_F(TransactionTest, WriteThatWasSuspendedDuringARefreshLogsItsTime) {
     ASSERT_TRUE(writer->Commit());
   }
   ReplicateAndApply();
-  EXPECT_GT(follower().store().logged_time(), expiry);
+  EXPECT_GT(replica().store().logged_time(), expiry);
 }
 
 TEST_F(TransactionTest, ActiveExpirySkipsHeldSlotsAndUncommittedExtensions) {
@@ -274,13 +274,13 @@ TEST_F(TransactionTest, ActiveExpirySkipsHeldSlotsAndUncommittedExtensions) {
   SetValue("extended", "2");
   simulation().RunFor(2s);
   ReplicateAndApply();
-  EXPECT_EQ(follower().store().CountKeys(ComputeSlot("due")), 0);
-  EXPECT_EQ(follower().store().CountKeys(ComputeSlot("held")), 1);
-  EXPECT_EQ(GetString(follower(), "extended"), "2");
+  EXPECT_EQ(replica().store().CountKeys(ComputeSlot("due")), 0);
+  EXPECT_EQ(replica().store().CountKeys(ComputeSlot("held")), 1);
+  EXPECT_EQ(GetString(replica(), "extended"), "2");
   store().ReleaseSlots(held_slots);
   simulation().RunFor(2s);
   ReplicateAndApply();
-  EXPECT_EQ(follower().store().GetStatistics().key_count, 1);
+  EXPECT_EQ(replica().store().GetStatistics().key_count, 1);
 }
 
 TEST_F(TransactionTest, WatchDetectsMemberWritesOnBothCopies) {
@@ -288,16 +288,16 @@ TEST_F(TransactionTest, WatchDetectsMemberWritesOnBothCopies) {
   KeyWatch primary_watch(store());
   AddKey(primary_watch, store(), "board");
   ReplicateAndApply();
-  KeyWatch replica_watch(follower().store());
-  AddKey(replica_watch, follower().store(), "board");
+  KeyWatch replica_watch(replica().store());
+  AddKey(replica_watch, replica().store(), "board");
   SetValue("{board}other", "1");
   ReplicateAndApply();
-  EXPECT_FALSE(IsModified(store(), primary_watch) || IsModified(follower().store(), replica_watch));
+  EXPECT_FALSE(IsModified(store(), primary_watch) || IsModified(replica().store(), replica_watch));
 
   primary().RunOrDie(IncrementScore(store(), "board", "member"));
   EXPECT_TRUE(IsModified(store(), primary_watch));
   ReplicateAndApply();
-  EXPECT_TRUE(IsModified(follower().store(), replica_watch));
+  EXPECT_TRUE(IsModified(replica().store(), replica_watch));
 }
 
 TEST_F(TransactionTest, WatchDetectsEveryOtherKindOfChange) {
@@ -329,8 +329,8 @@ TEST_F(TransactionTest, DeleteAllKeysIsOrderedWithUncommittedWrites) {
   ReplicateAndApply();
   ASSERT_TRUE(increment.is_finished());
   ReplicateAndApply();
-  EXPECT_EQ(GetString(follower(), "counter"), "1");
-  EXPECT_EQ(follower().store().GetStatistics().key_count, 1);
+  EXPECT_EQ(GetString(replica(), "counter"), "1");
+  EXPECT_EQ(replica().store().GetStatistics().key_count, 1);
 }
 
 TEST_F(TransactionTest, ScanCursorWorksAcrossCopies) {
@@ -344,7 +344,7 @@ TEST_F(TransactionTest, ScanCursorWorksAcrossCopies) {
   uint64_t cursor = 0;
   int page_count = 0;
   do {
-    SimulatedStore& copy = ++page_count % 2 == 0 ? primary() : follower();
+    SimulatedStore& copy = ++page_count % 2 == 0 ? primary() : replica();
     const ScanPage page = copy.RunOrDie(ScanKeys(copy.store(), SlotSet::All(), cursor, 25));
     for (const ScannedKey& key : page.keys) names.insert(key.name);
     cursor = page.next_cursor;

@@ -1,0 +1,244 @@
+#include "admin/cluster_status.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "admin/node_loop.h"
+#include "placement/copy_moves.h"
+#include "placement/initialization.h"
+#include "placement/replacement.h"
+#include "placement/resharding.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kEtcdProbeTimeout = 500ms;
+
+// The report of the copy `id`, or of any copy of `shard` if `id` is zero. If there is no such open
+// copy, the result has id zero and its detail says why.
+CopyReport FindCopyReport(const NodeReports& reports, const std::string& node, ShardId shard,
+                          CopyId id = {}) {
+  const auto report = reports.find(node);
+  if (report == reports.end() || !report->second) return {.detail = "the node is down"};
+  const std::vector<CopyReport>& copies = report->second->copies;
+  const auto copy = std::ranges::find(copies, shard, &CopyReport::shard);
+  if (copy == copies.end()) return {.detail = "the node runs no copy of this shard"};
+  if (id != CopyId{} && copy->id != CopyId{} && copy->id != id) {
+    return {.detail = "its data is lost, and the node has created a new copy"};
+  }
+  return *copy;
+}
+
+Json BuildCopyStatus(const ShardRecord& shard, const Member& member, const CopyReport& report,
+                     const CopyReport& primary) {
+  const bool is_primary = member.copy == shard.primary;
+  const bool is_open = report.id != CopyId{};
+  const auto replica =
+      std::ranges::find(primary.followers, member.copy, &ReplicationStatus::Replica::copy);
+  const bool is_replica = replica != primary.followers.end();
+  const bool is_caught_up = report.is_serving && report.epoch == shard.epoch &&
+                            (is_primary ? report.is_primary : is_replica && replica->is_caught_up);
+  Json status = is_open ? Json(report.store) : Json::object();
+  status.update({{"node", member.node},
+                 {"id", fmt::format("{:016x}", member.copy)},
+                 {"address", member.GetClientEndpoint().ToString()},
+                 {"role", is_primary ? "primary" : (member.is_voter ? "replica" : "learner")},
+                 {"up", is_open},
+                 {"caught_up", is_caught_up},
+                 {"lag_bytes", is_replica ? replica->lag_bytes : 0},
+                 {"detail", report.detail}});
+  return status;
+}
+
+std::string DescribeMissingPlacement(const ClusterView& view) {
+  return fmt::format("not placed yet: {} nodes are registered, and at least {} are required",
+                     view.nodes.size(),
+                     GetRequiredNodeCount(view.cluster.value_or(ClusterRecord{})));
+}
+
+Json BuildShardStatus(const ClusterView& view, const NodeReports& reports,
+                      const ShardRecord& shard) {
+  const Member* primary_member = shard.FindMember(shard.primary);
+  const CopyReport primary =
+      primary_member == nullptr
+          ? CopyReport{}
+          : FindCopyReport(reports, primary_member->node, shard.id, shard.primary);
+  std::vector<std::string> problems;
+  if (!primary.is_primary) problems.emplace_back("no primary is serving");
+  const auto add_problem = [&](const std::string& node, const CopyReport& report,
+                               const char* fallback) {
+    problems.push_back(
+        fmt::format("{}: {}", node, report.detail.empty() ? fallback : report.detail));
+  };
+
+  Json copies = Json::array();
+  size_t caught_up_voter_count = 0;
+  for (const Member& member : shard.members) {
+    const CopyReport report = FindCopyReport(reports, member.node, shard.id, member.copy);
+    copies.push_back(BuildCopyStatus(shard, member, report, primary));
+    if (member.is_voter && copies.back().at("caught_up")) {
+      ++caught_up_voter_count;
+    } else if (report.id != CopyId{} && view.HasNodeFlag(member.node, &NodeRecord::is_disk_full)) {
+      problems.push_back(member.node + ": the disk is nearly full");
+    } else {
+      add_problem(member.node, report, "catching up");
+    }
+  }
+  const auto placement = view.placements.find(shard.id);
+  const bool is_placed = placement != view.placements.end();
+  const auto placed_nodes = is_placed ? placement->second.record.nodes : std::vector<std::string>();
+  if (!is_placed) problems = {DescribeMissingPlacement(view)};
+  for (const std::string& node : placed_nodes) {
+    if (std::ranges::count(shard.members, node, &Member::node) == 0) {
+      add_problem(node, FindCopyReport(reports, node, shard.id), "joining");
+    }
+  }
+  return {{"id", shard.id},
+          {"epoch", shard.epoch},
+          {"healthy", primary.is_primary && caught_up_voter_count >= kCopiesPerShard},
+          {"serving", primary.is_primary && caught_up_voter_count >= 2},
+          {"placement", placed_nodes},
+          {"copies", std::move(copies)},
+          {"detail", fmt::format("{}", fmt::join(problems, "; "))}};
+}
+
+Json BuildNodeStatus(const NodeRecord& node, const NodeReports& reports) {
+  const auto entry = reports.find(node.name);
+  const Result<NodeReport> report =
+      entry != reports.end() ? entry->second
+                             : MakeError(ErrorCode::kNotFound, "the node has just registered");
+  Json status = report.value_or(NodeReport{});
+  status.erase("copies");
+  status.update({{"name", node.name},
+                 {"address", node.seed_endpoint.ToString()},
+                 {"zone", node.zone},
+                 {"retired", node.is_retired},
+                 {"lost", node.is_lost},
+                 {"disk_low", node.is_disk_low},
+                 {"disk_full", node.is_disk_full},
+                 {"up", report.has_value()},
+                 {"detail", report ? "" : report.error().message}});
+  // A script that passed pid 0 to kill(2) would signal its own process group.
+  if (!report) status["pid"] = nullptr;
+  return status;
+}
+
+Json BuildLeaseList(const NodeReports& reports) {
+  Json leases = Json::array();
+  for (const auto& [node, report] : reports) {
+    if (!report) continue;
+    for (const CopyReport& copy : report->copies) {
+      for (const LeaseReport& lease : copy.leases) {
+        leases.emplace_back(lease).update({{"node", node}, {"shard", copy.shard}});
+      }
+    }
+  }
+  return leases;
+}
+
+std::map<ShardId, SlotSet> GroupSlotsByOwner(const ClusterView& view) {
+  std::map<ShardId, SlotSet> slots;
+  for (uint16_t first = 0, end = 0; first < kSlotCount; first = end) {
+    const std::optional<ShardId> owner = view.FindSlotOwner({first});
+    while (end < kSlotCount && view.FindSlotOwner({end}) == owner) ++end;
+    if (owner) slots[*owner] = slots[*owner] | SlotSet({first}, {static_cast<uint16_t>(end - 1)});
+  }
+  return slots;
+}
+
+Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
+                          OperationRecord operation) {
+  using enum OperationType;
+  const bool empties_node = operation.type == kReplaceNode || operation.type == kDrainNode;
+  const bool has_moves = operation.type == kRebalance || operation.type == kRemoveShard;
+  const bool has_shard = !empties_node && operation.type != kRebalance &&
+                         (operation.type != kAddShard || operation.attempt > 0);
+  if (empties_node && !operation.IsFinished()) SumSyncProgress(view, operation);
+  for (const auto& [node, shard] : FindAwaitedNodes(view, operation)) {
+    if (!reports.contains(node) || reports.at(node)) continue;
+    operation.detail = fmt::format(
+        "shard {0} waits for its copy on {1}, which is down; start, drain or replace {1}", shard,
+        node);
+  }
+  if (has_moves && !operation.IsFinished()) SumMoveProgress(view, operation);
+  if (has_moves && operation.state == OperationState::kSucceeded)
+    operation.bytes_done = operation.bytes_total;
+  return {{"id", std::to_string(operation.id.value)},
+          {"type", GetName(operation.type)},
+          {"state", GetName(operation.state)},
+          {"attempt", operation.attempt},
+          {"bytes_done", operation.bytes_done},
+          {"bytes_total", operation.bytes_total},
+          {"shard", has_shard ? Json(operation.shard) : Json()},
+          {"slots", operation.slots},
+          {"source_node", operation.source_node},
+          {"target_node", operation.target_node},
+          {"detail", operation.detail},
+          {"created_at", operation.created_at},
+          {"finished_at", operation.finished_at}};
+}
+
+}  // namespace
+
+Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
+  Json status = {{"initialized", view.cluster.has_value()},
+                 {"revision", view.revision},
+                 {"nodes", Json::array()},
+                 {"shards", Json::array()},
+                 {"leases", BuildLeaseList(reports)},
+                 {"operations", Json::array()}};
+  for (const auto& [name, node] : view.nodes) {
+    status["nodes"].push_back(BuildNodeStatus(node.record, reports));
+  }
+  std::map<ShardId, SlotSet> slots = GroupSlotsByOwner(view);
+  size_t routed_slot_count = 0;
+  bool are_shards_healthy = true;
+  for (const auto& [id, shard] : view.shards) {
+    Json& shard_status =
+        status["shards"].emplace_back(BuildShardStatus(view, reports, shard.record));
+    shard_status["slots"] = slots[id];
+    routed_slot_count += slots[id].size();
+    are_shards_healthy = are_shards_healthy && shard_status.at("healthy");
+  }
+  const Status repair_status = CheckRepairAllowed(view);
+  status["repair_detail"] = repair_status ? "" : repair_status.error().message;
+  status["healthy"] = are_shards_healthy && routed_slot_count == kSlotCount;
+  for (const auto& [id, operation] : view.operations) {
+    status["operations"].push_back(BuildOperationStatus(view, reports, operation.record));
+  }
+  return status;
+}
+
+Task<Json> CollectOperationStatus(NodeLoop& loop, OperationRecord operation) {
+  const auto view = loop.cluster.view();
+  std::vector<NodeRecord> nodes;
+  for (const auto& [name, shard] : FindAwaitedNodes(*view, operation)) {
+    if (view->nodes.contains(name)) nodes.push_back(view->nodes.at(name).record);
+  }
+  const NodeReports reports =
+      co_await FetchNodeReports(loop.runtime, std::move(nodes), loop.GetNodeCredentials());
+  co_return BuildOperationStatus(*view, reports, std::move(operation));
+}
+
+Task<Json> CollectClusterStatus(NodeLoop& loop) {
+  const auto view = loop.cluster.view();
+  NodeReports reports;
+  bool is_etcd_reachable = false;
+  (void)co_await RunConcurrently(loop.runtime, 2, 2, [&](size_t index) -> Task<Status> {
+    if (index == 0) {
+      reports = co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
+    } else {
+      const auto entry = co_await WithTimeout(loop.runtime, kEtcdProbeTimeout,
+                                              loop.metadata->Get(GetRecordKey(ClusterRecord{})));
+      is_etcd_reachable = entry.has_value();
+    }
+    co_return {};
+  });
+  Json status = BuildClusterStatus(*loop.cluster.view(), reports);
+  status["time"] = loop.runtime.GetUnixTime();
+  status["etcd_reachable"] = is_etcd_reachable;
+  co_return status;
+}
+
+}  // namespace pinkv

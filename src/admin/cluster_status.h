@@ -1,0 +1,18 @@
+// The document that `pinkv status --json` prints. See docs/operations.md.
+#pragma once
+
+#include "admin/node_report.h"
+#include "metadata/cluster_view.h"
+
+namespace pinkv {
+
+// Membership and roles come from `view`; liveness, lag and sizes come from `reports`.
+Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports);
+
+// One element of "operations". It asks the nodes for which the operation waits.
+Task<Json> CollectOperationStatus(NodeLoop& loop, OperationRecord operation);
+
+// Asks every node for its report. It needs no answer from any of them, or from etcd.
+Task<Json> CollectClusterStatus(NodeLoop& loop);
+
+}  // namespace pinkv

@@ -1,0 +1,19 @@
+// A node's state in the Prometheus text format. See docs/monitoring.md.
+#pragma once
+
+#include <string>
+
+#include "admin/node_report.h"
+
+namespace pinkv {
+
+struct NodeResources {
+  uint64_t resident_bytes = 0;
+  uint64_t memory_limit_bytes = 0;
+  double log_write_limit = 0;
+};
+
+std::string FormatMetrics(const NodeReport& report, const ClusterView& view,
+                          const NodeResources& resources);
+
+}  // namespace pinkv

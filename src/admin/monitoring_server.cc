@@ -1,0 +1,96 @@
+#include "admin/monitoring_server.h"
+
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/parser.hpp>
+
+#include "admin/metrics.h"
+
+namespace pinkv {
+namespace {
+
+namespace http = boost::beast::http;
+
+constexpr size_t kMaxConnections = 64;
+constexpr Duration kRequestTimeout = 5s;
+
+struct Response {
+  std::string_view status;
+  std::string body;
+};
+
+Task<Response> BuildMetrics(NodeLoop& loop) {
+  const NodeReport report = co_await CollectNodeReport(loop);
+  co_return Response{"200 OK",
+                     FormatMetrics(report, *loop.cluster.view(),
+                                   {loop.node.resident_bytes, loop.node.options.memory_bytes,
+                                    loop.node.scheduler.GetLogWriteLimit().value_or(0)})};
+}
+
+// A learner is expected not to serve, so a node that receives a sync is healthy.
+Task<Response> CheckHealth(NodeLoop& loop) {
+  const NodeReport report = co_await CollectNodeReport(loop);
+  const ClusterView& view = *loop.cluster.view();
+  std::string problems;
+  if (loop.is_stopping) problems += "the node is stopping\n";
+  if (view.revision == 0) problems += "the node has not reached etcd\n";
+  for (const CopyReport& copy : report.copies) {
+    const auto shard = view.shards.find(copy.shard);
+    const Member* member =
+        shard == view.shards.end() ? nullptr : shard->second.record.FindMember(copy.id);
+    const bool is_open = copy.id != CopyId{};
+    if (!is_open || (member != nullptr && member->is_voter && !copy.is_serving)) {
+      problems += fmt::format("shard {}: {}\n", copy.shard, copy.detail);
+    }
+  }
+  if (problems.empty()) co_return Response{"200 OK", "ok\n"};
+  co_return Response{"503 Service Unavailable", problems};
+}
+
+Task<Result<Response>> AnswerRequest(NodeLoop& loop, Socket& socket) {
+  http::request_parser<http::empty_body> parser;  // Limits the header to 8 KiB.
+  while (!parser.is_header_done()) {
+    CO_RETURN_IF_ERROR(co_await socket.Receive());
+    boost::beast::error_code error;
+    socket.Consume(parser.put(boost::asio::buffer(socket.input()), error));
+    if (error && error != http::error::need_more)
+      co_return Response{"400 Bad Request", error.message() + "\n"};
+  }
+  const std::string_view target = parser.get().target();
+  const std::string_view path = target.substr(0, target.find('?'));
+  if (parser.get().method() == http::verb::get) {
+    if (path == "/metrics") co_return co_await BuildMetrics(loop);
+    if (path == "/health") co_return co_await CheckHealth(loop);
+  }
+  co_return Response{"404 Not Found", "expected GET /metrics or GET /health\n"};
+}
+
+Task<Status> ServeRequest(NodeLoop& loop, Socket& socket) {
+  CO_ASSIGN_OR_RETURN(const Response response, co_await AnswerRequest(loop, socket));
+  socket.Send(
+      fmt::format("HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; "
+                  "charset=utf-8\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{}",
+                  response.status, response.body.size(), response.body));
+  co_return co_await socket.WaitForOutput(0);
+}
+
+Task<> ServeConnection(NodeLoop& loop, std::unique_ptr<Socket> socket,
+                       Semaphore::Permit /*permit*/) {
+  (void)co_await WithTimeout(loop.runtime, kRequestTimeout, ServeRequest(loop, *socket));
+}
+
+}  // namespace
+
+Task<> ServeMonitoring(NodeLoop& loop, Listener& listener) {
+  Semaphore permits(loop.runtime, kMaxConnections);
+  TaskScope connections(loop.runtime);
+  while (true) {
+    Semaphore::Permit permit = co_await permits.Acquire();
+    if (auto socket = co_await listener.Accept()) {
+      connections.Spawn(ServeConnection(loop, std::move(*socket), std::move(permit)));
+    } else {
+      co_await loop.runtime.Sleep(100ms);
+    }
+  }
+}
+
+}  // namespace pinkv

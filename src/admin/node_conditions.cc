@@ -1,0 +1,111 @@
+#include "admin/node_conditions.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "admin/node_loop.h"
+#include "admin/node_report.h"
+#include "base/logging.h"
+#include "placement/copy_moves.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+// Applies while the free space approaches the reserve.
+constexpr uint64_t kShortPollReserveFactor = 4;
+constexpr Duration kShortPollInterval = 50ms;
+constexpr Duration kRemoteSampleInterval = 30s;
+
+DiskDemand CombineDemands(DiskDemand left, DiskDemand right) {
+  return {std::max(left.reserved_bytes, right.reserved_bytes),
+          std::max(left.copy_bytes, right.copy_bytes)};
+}
+
+Task<DiskDemand> MeasureLoopDemand(NodeLoop& loop) {
+  DiskDemand demand;
+  for (const auto& [shard, copy] : loop.open_copies) {
+    Store& store = copy->store;
+    demand =
+        CombineDemands(demand, {store.ComputeDiskReserve(), store.context().files.GetDiskBytes()});
+  }
+  co_return demand;
+}
+
+// The largest copy on a random node that has copies; 0 if it does not answer.
+Task<uint64_t> SampleRemoteCopyBytes(NodeLoop& loop) {
+  const ClusterView& view = *loop.cluster.view();
+  if (view.placements.empty()) co_return 0;
+  const auto index = static_cast<ptrdiff_t>(loop.runtime.GetRandom() % view.placements.size());
+  const std::vector<std::string>& names =
+      std::next(view.placements.begin(), index)->second.record.nodes;
+  if (names.empty() || !view.nodes.contains(names.front())) co_return 0;
+  const auto report = co_await FetchNodeReport(loop.runtime, view.nodes.at(names.front()).record,
+                                               loop.GetNodeCredentials());
+  if (!report) co_return 0;
+  uint64_t copy_bytes = 0;
+  for (const CopyReport& copy : report->copies)
+    copy_bytes = std::max(copy_bytes, copy.store.disk_bytes);
+  co_return copy_bytes;
+}
+
+// A node without copies has no size of its own with which to compare its free space.
+Task<> EstimateCopyBytesWhileEmpty(NodeLoop& loop, uint64_t& copy_bytes) {
+  while (loop.cluster.view()->placements.empty()) co_await loop.cluster.changed().Wait();
+  while (true) {
+    copy_bytes = loop.closed_copy_details.empty() ? co_await SampleRemoteCopyBytes(loop) : 0;
+    co_await loop.runtime.Sleep(kRemoteSampleInterval);
+  }
+}
+
+// Returns the time until the next call.
+Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stopping) {
+  NodeState& node = loop.node;
+  for (const DiskDemand other : co_await loop.CallOnAllLoops<DiskDemand>(MeasureLoopDemand))
+    demand = CombineDemands(demand, other);
+  const auto free_bytes =
+      co_await loop.runtime.file_system().GetFreeBytes(node.options.data_directory);
+  if (free_bytes) node.free_disk_bytes = *free_bytes;
+
+  const auto& nodes = loop.cluster.view()->nodes;
+  if (!nodes.contains(node.options.name)) co_return kShortPollInterval;
+  const Versioned<NodeRecord>& stored = nodes.at(node.options.name);
+  NodeRecord record = stored.record;
+  // Another process has taken over the name.
+  if (record.seed_endpoint != node.info.seed_endpoint) co_return kPollInterval;
+  record.is_stopping = is_stopping;
+  if (free_bytes) UpdateDiskFlags(record, *free_bytes, demand);
+  if (record != stored.record && co_await SwapRecord(*loop.metadata, record, stored.revision) &&
+      record.is_disk_full) {
+    LogWarning("{} bytes of disk space are free and {} are reserved; replicas stop following",
+               node.free_disk_bytes.load(), demand.reserved_bytes);
+  }
+  const bool is_near_reserve =
+      node.free_disk_bytes < kShortPollReserveFactor * demand.reserved_bytes;
+  co_return is_near_reserve && !record.is_disk_full ? kShortPollInterval : kPollInterval;
+}
+
+}  // namespace
+
+void UpdateDiskFlags(NodeRecord& node, uint64_t free_bytes, DiskDemand demand) {
+  const auto update_flag = [&](bool& flag, uint64_t limit_bytes) {
+    flag = free_bytes < limit_bytes + (flag ? limit_bytes / 4 : 0);
+  };
+  update_flag(node.is_disk_full, demand.reserved_bytes);
+  update_flag(
+      node.is_disk_low,
+      demand.reserved_bytes + kMaxIncomingCopies * (demand.reserved_bytes + demand.copy_bytes));
+}
+
+Task<> PublishNodeConditions(NodeLoop& control_loop, const bool& is_stopping) {
+  DiskDemand remote_demand;
+  TaskScope scope(control_loop.runtime);
+  scope.Spawn(EstimateCopyBytesWhileEmpty(control_loop, remote_demand.copy_bytes));
+  while (true) {
+    const bool was_stopping = is_stopping;
+    const Duration delay = co_await UpdateOwnRecord(control_loop, remote_demand, was_stopping);
+    if (is_stopping == was_stopping) co_await control_loop.shutdown_changed.WaitFor(delay);
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,147 @@
+#include "admin/verification.h"
+
+#include <algorithm>
+
+#include "admin/admin_client.h"
+
+namespace pinkv {
+namespace {
+
+// A digest of a large copy takes minutes. Polling distinguishes that from an unresponsive copy.
+constexpr Duration kPollDuration = 5s;
+constexpr Duration kCallTimeout = kPollDuration + 3s;
+// The primary first waits for its running checkpoint.
+constexpr Duration kOrderTimeout = 2min;
+constexpr Duration kPrimaryTimeout = 10s;
+constexpr Duration kRetryDelay = 100ms;
+
+Task<Result<LogAddress>> CallOrderDigest(NodeLoop& loop, ShardRecord shard) {
+  const Member* primary = shard.FindMember(shard.primary);
+  if (primary == nullptr) co_return MakeError(ErrorCode::kUnavailable, "the shard has no primary");
+  CO_ASSIGN_OR_RETURN(
+      const std::string reply,
+      co_await CallAdminCommand(loop.runtime, primary->GetClientEndpoint(),
+                                {"order-digest", fmt::format("{:016x}", primary->copy)},
+                                kOrderTimeout, loop.GetNodeCredentials()));
+  co_return ParseJson<LogAddress>(reply);
+}
+
+Task<Result<LogAddress>> FailOnNewEpoch(ClusterViewCache& cluster, ShardRecord shard) {
+  while (cluster.view()->shards.contains(shard.id) &&
+         cluster.view()->shards.at(shard.id).record.epoch == shard.epoch) {
+    co_await cluster.changed().Wait();
+  }
+  co_return MakeError(ErrorCode::kConflict, "the primary of epoch {} was replaced", shard.epoch);
+}
+
+Task<Result<CopyDigest>> FetchDigest(NodeLoop& loop, const Member& member, LogAddress address) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(
+        const std::string reply,
+        co_await CallAdminCommand(
+            loop.runtime, member.GetClientEndpoint(),
+            {"poll-digest", fmt::format("{:016x}", member.copy), std::to_string(address.value)},
+            kCallTimeout, loop.GetNodeCredentials()));
+    Result<CopyDigest> digest = ParseJson<CopyDigest>(reply);
+    if (!digest || !digest->digest.empty() || !digest->error.empty()) co_return digest;
+  }
+}
+
+// Sets `is_skipped` if a copy applied the record without computing a digest.
+Task<ShardVerification> CollectDigests(NodeLoop& loop, const ClusterView& view, ShardId shard,
+                                       LogAddress address, bool& is_skipped) {
+  const std::vector<Member>& members = view.shards.at(shard).record.members;
+  ShardVerification verification{address, std::vector<CopyDigest>(members.size())};
+  const auto fetch_digest = [&](size_t index) -> Task<Status> {
+    const auto digest = co_await FetchDigest(loop, members[index], address);
+    is_skipped |= digest && !digest->error.empty();
+    verification.copies[index] =
+        digest ? *digest : CopyDigest{.node = members[index].node, .error = digest.error().message};
+    co_return {};
+  };
+  (void)co_await RunConcurrently(loop.runtime, members.size(), members.size(), fetch_digest);
+  if (const auto placement = view.placements.find(shard); placement != view.placements.end()) {
+    for (const std::string& node : placement->second.record.nodes) {
+      if (std::ranges::count(members, node, &Member::node) == 0) {
+        verification.copies.push_back({.node = node, .error = "it has not joined the shard"});
+      }
+    }
+  }
+  co_return verification;
+}
+
+// A lagging voter can begin a full sync at any time. It then skips the digest, or computes it
+// later.
+Task<Result<ContentDigest>> WaitForSyncAndDigest(Store& store, LogAddress address) {
+  while (true) {
+    Result<ContentDigest> digest = co_await store.GetDigest(address);
+    if (digest || store.failure() || store.state() == StoreState::kComplete) co_return digest;
+    co_await store.state_changed().Wait();
+  }
+}
+
+}  // namespace
+
+bool ShardVerification::IsConsistent() const {
+  return !copies.empty() && std::ranges::all_of(copies, [&](const CopyDigest& copy) {
+    return !copy.digest.empty() && copy.digest == copies.front().digest &&
+           copy.key_count == copies.front().key_count;
+  });
+}
+
+Task<Result<LogAddress>> OrderDigest(ServedCopy& copy) {
+  Replicator& replicator = copy.replicator;
+  const auto error = MakeError(ErrorCode::kUnavailable, "copy {:016x} is not the primary", copy.id);
+  const Epoch epoch = replicator.epoch();
+  if (replicator.role() != ServingRole::kPrimary) co_return error;
+  CO_ASSIGN_OR_RETURN(const LogAddress address, co_await copy.store.OrderDigest());
+  if (replicator.role() != ServingRole::kPrimary || replicator.epoch() != epoch) co_return error;
+  const ReplyBarrier barrier = replicator.CreateBarrier(address, /*has_writes=*/true);
+  if (co_await replicator.WaitForBarrier(barrier) != BarrierState::kPassed) co_return error;
+  co_return address;
+}
+
+Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress address) {
+  Store& store = copy.store;
+  const LogAddress applied_before = store.applied().address;
+  const auto digest =
+      co_await WithTimeout(loop.runtime, kPollDuration, WaitForSyncAndDigest(store, address));
+  const std::string& node = loop.node.info.name;
+  if (digest)
+    co_return CopyDigest{.node = node,
+                         .key_count = digest->key_count,
+                         .digest = fmt::format("{:016x}", digest->digest)};
+  if (digest.error().code == ErrorCode::kNotFound) {
+    co_return CopyDigest{.node = node, .error = digest.error().message};
+  }
+  if (digest.error().code != ErrorCode::kTimeout) co_return std::unexpected(digest.error());
+  if (store.state() != StoreState::kComplete) {
+    co_return MakeError(ErrorCode::kUnavailable, "its full sync has not finished");
+  }
+  if (applied_before < address && store.applied().address == applied_before) {
+    co_return MakeError(ErrorCode::kUnavailable, "it has stopped at address {}, before {}",
+                        applied_before, address);
+  }
+  co_return CopyDigest{.node = node};
+}
+
+Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard) {
+  const MonotonicTime deadline = loop.runtime.Now() + kPrimaryTimeout;
+  while (loop.cluster.view()->shards.contains(shard)) {
+    const auto view = loop.cluster.view();
+    const ShardRecord& record = view->shards.at(shard).record;
+    const auto address = co_await Race(loop.runtime, CallOrderDigest(loop, record),
+                                       FailOnNewEpoch(loop.cluster, record));
+    if (address) {
+      bool is_skipped = false;
+      auto verification = co_await CollectDigests(loop, *view, shard, *address, is_skipped);
+      if (!is_skipped || loop.runtime.Now() >= deadline) co_return verification;
+    } else if (loop.runtime.Now() >= deadline) {
+      co_return std::unexpected(address.error());
+    }
+    co_await loop.runtime.Sleep(kRetryDelay);
+  }
+  co_return MakeError(ErrorCode::kNotFound, "shard {} does not exist", shard);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,41 @@
+// Compares the content digests of a shard's copies at one log address.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/node_loop.h"
+#include "metadata/json.h"
+
+namespace pinkv {
+
+struct CopyDigest {
+  std::string node;
+  uint64_t key_count = 0;
+  std::string digest;  // Hexadecimal. Empty while it is being computed, and after an error.
+  std::string error;
+};
+
+struct ShardVerification {
+  LogAddress address;
+  std::vector<CopyDigest> copies;
+
+  // True if there are copies, each one was checked, and all have the same content.
+  bool IsConsistent() const;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyDigest, node, key_count, digest, error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardVerification, address, copies)
+
+// On a primary: commits the record that makes every copy compute a digest, and returns its address.
+Task<Result<LogAddress>> OrderDigest(ServedCopy& copy);
+// On any copy: waits a few seconds for that digest. Fails if the copy is in a full sync by then,
+// or has not applied the record and has made no progress towards it.
+Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress address);
+
+// Calls the two above on the shard's client ports. A placed copy that is not a member, or that
+// stops answering, has an error. Fails if the shard has no primary for several seconds.
+// Within that time it starts again if a copy has skipped the digest, for example on a full disk.
+Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard);
+
+}  // namespace pinkv

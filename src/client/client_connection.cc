@@ -1,0 +1,218 @@
+#include "client/client_connection.h"
+
+#include "base/logging.h"
+#include "client/multi_commands.h"
+#include "client/request_execution.h"
+#include "io/combinators.h"
+
+namespace pinkv {
+namespace {
+
+// A unit of work is one request, or one KiB of a request or a reply: about a microsecond.
+constexpr size_t kMaxConnectionWorkPerTurn = 256;
+constexpr size_t kMaxPortWorkPerTurn = 4096;
+constexpr Duration kLingerIdleTimeout = 50ms;
+constexpr Duration kMaxLingerTime = 2s;
+
+Task<ReplyCondition> RefuseRequest(ClientSession& session, const Request& request,
+                                   ReplyWriter& reply) {
+  reply.WriteError(session.access.FormatRefusal(*request.command));
+  if (session.multi) session.multi->has_rejected_command = true;
+  co_return {};
+}
+
+class RequestPipeline {
+ public:
+  explicit RequestPipeline(ClientSession& session)
+      : session_(session), port_(session.port), runtime_(port_.context.runtime) {}
+
+  // Executes requests until the input ends or the reply queue is closed, and then closes the queue.
+  Task<> Run() {
+    Socket& socket = session_.socket;
+    while (!session_.replies.is_closed()) {
+      if (IsYieldDue() && !socket.input().empty()) co_await YieldToOtherTasks();
+      const bool is_restricted = !session_.access.is_authenticated();
+      batch_.SetRestricted(is_restricted);
+      batch_.SwapStorage(port_.request_storage);
+      const size_t size = batch_.Parse(socket.input(), port_.commands, port_.FindStore());
+      if (size > 0 || batch_.rejection()) {
+        socket.Consume(size);
+        AddWork(std::max<size_t>(batch_.requests().size(), 1) + size / kKiB);
+        co_await ExecuteBatch();
+        batch_.SwapStorage(port_.request_storage);
+        if (is_restricted && !session_.access.is_authenticated() &&
+            !session_.access.CountUnauthenticatedRequest())
+          break;
+        continue;
+      }
+      batch_.SwapStorage(port_.request_storage);
+      const bool is_large_request = socket.input().size() > kMaxUnchargedBytes;
+      if (!is_large_request) input_reservation_.Resize(0);
+      if (!co_await (is_restricted      ? ReceiveBeforeLoginDeadline()
+                     : is_large_request ? ReceiveLargeRequest()
+                                        : socket.Receive()))
+        break;
+      session_.routing = {};
+      session_.last_input_time = runtime_.Now();
+      work_since_yield_ = 0;
+    }
+    session_.replies.Close();
+  }
+
+ private:
+  Task<Status> ReceiveBeforeLoginDeadline() {
+    const Duration timeout = session_.access.login_deadline() - runtime_.Now();
+    return WithTimeout(runtime_, std::max(timeout, Duration{}), session_.socket.Receive());
+  }
+
+  Task<> ExecuteBatch() {
+    ReplyQueue& replies = session_.replies;
+    Store* store = session_.access.is_authenticated() ? port_.FindStore() : nullptr;
+    if (const auto lookups = batch_.requests().lookups(); store != nullptr && lookups.size() > 1) {
+      for (const KeyLookup& lookup : lookups) {
+        __builtin_prefetch(&port_.context.copy->slot_write_counts[lookup.slot.value]);
+      }
+      std::vector<KeyLookup> uncached = store->PrefetchKeys(lookups);
+      if (uncached.size() > 1) co_await store->LoadValues(std::move(uncached));
+      batch_.requests().PrefetchMembers(*store);
+    }
+    if (store != nullptr) store->commit_group().RecordArrival(commit_group_client_);
+    for (size_t index = 0; index < batch_.requests().size(); ++index) {
+      if (IsOutputFull()) co_await WaitForOutputCapacity();
+      if (replies.is_closed()) co_return;
+      const Request request = batch_.requests().GetRequest(index);
+      session_.last_command = request.command;
+      ++port_.request_count;
+      const MonotonicTime start_time = runtime_.Now();
+      ReplyWriter reply = replies.CreateWriter(session_.protocol);
+      auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
+      // The only permission check: every request passes it before it is executed or queued.
+      if (!session_.access.Permits(*request.command)) [[unlikely]]
+        execute = RefuseRequest;
+      const ReplyCondition condition = co_await execute(session_, request, reply);
+      AddWork(reply.size() / kKiB);
+      replies.FinishReply(condition);
+      const Duration duration = runtime_.Now() - start_time;
+      if (duration >= kSlowLogThreshold) LogSlowRequest(request, duration);
+    }
+    if (const auto& rejection = batch_.rejection()) {
+      if (IsOutputFull()) co_await WaitForOutputCapacity();
+      if (replies.is_closed()) co_return;
+      replies.CreateWriter(session_.protocol).WriteError(rejection->reply);
+      replies.FinishReply();
+      if (session_.multi) session_.multi->has_rejected_command = true;
+      if (rejection->is_protocol_error) replies.Close();
+    }
+  }
+
+  // Receives more of a request that is charged to the node's client memory.
+  Task<Status> ReceiveLargeRequest() {
+    Socket& socket = session_.socket;
+    if (input_reservation_.TryResize(socket.input().size())) {
+      co_return co_await WithTimeout(runtime_, kInputTimeout, socket.Receive());
+    }
+    const auto refusal = input_reservation_.MakeRefusal("ERR request");
+    session_.replies.CreateWriter(session_.protocol).WriteError(refusal.error().message);
+    session_.replies.FinishReply();
+    input_reservation_.Resize(0);
+    // A client reads the error only after it has sent the whole request.
+    for (uint64_t size = 0; size < RequestLimits().max_request_bytes;) {
+      size += socket.input().size();
+      socket.Consume(socket.input().size());
+      if (!co_await WithTimeout(runtime_, kMaxLingerTime, socket.Receive())) break;
+    }
+    co_return refusal;
+  }
+
+  bool IsOutputFull() const {
+    const size_t unread_bytes = session_.socket.queued_output_bytes();
+    return session_.replies.IsFull() || (unread_bytes > kMaxUnchargedBytes &&
+                                         unread_bytes > session_.replies.GetUnreadOutputLimit());
+  }
+
+  Task<> WaitForOutputCapacity() {
+    co_await session_.replies.WaitForCapacity();
+    if (!co_await WaitForClientToRead(runtime_, session_.socket,
+                                      session_.replies.GetUnreadOutputLimit())) {
+      session_.replies.Close();
+    }
+  }
+
+  void AddWork(size_t work) {
+    work_since_yield_ += work;
+    port_.work_since_yield += work;
+  }
+
+  bool IsYieldDue() const {
+    return work_since_yield_ >= kMaxConnectionWorkPerTurn ||
+           port_.work_since_yield >= kMaxPortWorkPerTurn;
+  }
+
+  // Connections resume in the order in which they yielded. The first one renews the port's budget.
+  Task<> YieldToOtherTasks() {
+    work_since_yield_ = 0;
+    do {
+      const uint64_t yield_count = port_.yield_count;
+      co_await runtime_.Yield();
+      if (port_.yield_count == yield_count) {
+        ++port_.yield_count;
+        port_.work_since_yield = 0;
+      }
+    } while (IsYieldDue());
+  }
+
+  void LogSlowRequest(const Request& request, Duration duration) {
+    if (request.command->flags & (CommandFlag::kSkipSlowLog | CommandFlag::kBlocking)) return;
+    port_.slow_log.Add({.finished_at = runtime_.GetUnixTime(),
+                        .duration = duration,
+                        .client_address = session_.socket.GetPeerEndpoint().ToString(),
+                        .client_name = session_.name},
+                       request.arguments);
+  }
+
+  ClientSession& session_;
+  ClientPort& port_;
+  Runtime& runtime_;
+  CommitGroup::Client commit_group_client_;
+  RequestBatch batch_;
+  MemoryReservation input_reservation_{port_.context.counters.client_memory};
+  size_t work_since_yield_ = 0;
+};
+
+}  // namespace
+
+Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id) {
+  Runtime& runtime = port.context.runtime;
+  {
+    ClientSession session(port, socket, client_id);
+    RequestPipeline pipeline(session);
+    TaskScope scope(runtime);
+    scope.Spawn(pipeline.Run());
+    co_await session.replies.SendUntilClosed();
+  }
+  co_await FinishOutput(runtime, socket);
+}
+
+Task<> FinishOutput(Runtime& runtime, Socket& socket) {
+  // Input is discarded meanwhile: a client may not read before it has written everything, and
+  // closing a socket with unread input resets the connection, which can destroy sent replies.
+  std::optional<MonotonicTime> last_input_time;
+  const auto discard_input = [&]() -> Task<> {
+    do {
+      if (!socket.input().empty()) last_input_time = runtime.Now();
+      socket.Consume(socket.input().size());
+    } while (co_await socket.Receive());
+    last_input_time.reset();
+  };
+  TaskScope scope(runtime);
+  scope.Spawn(discard_input());
+  co_await runtime.Yield();
+  if (!co_await WaitForClientToRead(runtime, socket, 0)) co_return;
+  const MonotonicTime deadline = runtime.Now() + kMaxLingerTime;
+  while (last_input_time &&
+         runtime.Now() < std::min(deadline, *last_input_time + kLingerIdleTimeout)) {
+    co_await runtime.Sleep(kLingerIdleTimeout);
+  }
+}
+
+}  // namespace pinkv

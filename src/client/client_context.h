@@ -1,0 +1,73 @@
+// What the client connections of one port can reach. Everything in it outlives them.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/memory_quota.h"
+#include "client/node_security.h"
+#include "migration/migrator.h"
+#include "replication/replicator.h"
+
+namespace pinkv {
+
+struct ClientPort;
+
+// Admits a request and a reply of the largest value at the same time.
+inline constexpr uint64_t kMinClientMemoryBytes = 144 * kMiB;
+
+// Constant while the node runs.
+struct NodeInfo {
+  std::string name;
+  std::string zone;
+  Endpoint seed_endpoint;  // As advertised.
+  std::string data_directory;
+  int64_t process_id = 0;
+  UnixMillis started_at = 0;
+  uint64_t memory_limit_bytes = 0;
+  size_t thread_count = 0;
+  NodeSecurity security;
+};
+
+// Shared by all event loops of the node, so update them per connection and never per request.
+struct NodeCounters {
+  std::atomic<uint64_t> open_connection_count = 0;
+  std::atomic<uint64_t> accepted_connection_count = 0;
+  // Requests, replies, MULTI blocks, intermediate results and Lua heaps.
+  MemoryQuota client_memory{kMinClientMemoryBytes};
+};
+
+// The shard copy behind a client port.
+struct ServedCopy {
+  ShardId shard;
+  CopyId id;
+  Store& store;
+  Replicator& replicator;
+  Migrator& migrator;
+  bool is_stopping = false;  // Replica reads are redirected.
+  uint64_t request_count = 0;
+  // Write transactions by slot, modulo 2^32.
+  std::vector<uint32_t> slot_write_counts = std::vector<uint32_t>(kSlotCount);
+};
+
+// Executes `PINKV arguments...`. The result is JSON, sent as a bulk string; an error is sent as
+// "ERR " and its message.
+using AdminHandler = std::function<Task<Result<std::string>>(std::vector<std::string> arguments)>;
+
+struct ClientContext {
+  Runtime& runtime;
+  ClusterViewCache& cluster;
+  const NodeInfo& node;
+  NodeCounters& counters;
+  Endpoint endpoint;           // Of this port, as advertised.
+  ServedCopy* copy = nullptr;  // Null on the seed port.
+  AdminHandler execute_admin_command = nullptr;
+  // Lists the port while it is served. Null if the port belongs to no node.
+  std::vector<const ClientPort*>* open_ports = nullptr;
+  size_t max_connection_count = 10000;  // Of this port.
+};
+
+}  // namespace pinkv

@@ -1,0 +1,106 @@
+// The state of a client port and of each of its connections.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/access_control.h"
+#include "client/reply_queue.h"
+#include "client/request_batch.h"
+#include "client/request_router.h"
+#include "client/server_command.h"
+#include "client/slow_log.h"
+#include "scripting/script_engine.h"
+#include "store/key_watch.h"
+
+namespace pinkv {
+
+struct ClientSession;
+
+// Shared by the connections of one port, and outlives them.
+struct ClientPort {
+  explicit ClientPort(ClientContext& context) : context(context), router(context) {}
+
+  // Null on the seed port.
+  Store* FindStore() const { return context.copy != nullptr ? &context.copy->store : nullptr; }
+
+  ClientContext& context;
+  const ServerCommandTable commands;
+  RequestRouter router;
+  SlowLog slow_log;
+  ScriptEngine scripts{context.runtime, commands, context.counters.client_memory};
+  std::map<uint64_t, ClientSession*> sessions;  // By id.
+  size_t connection_count = 0;
+  uint64_t accepted_connection_count = 0;
+  uint64_t rejected_connection_count = 0;
+  uint64_t seed_request_count = 0;
+  uint64_t& request_count =
+      context.copy != nullptr ? context.copy->request_count : seed_request_count;
+  // The work of all connections since the port last yielded, and the number of those yields.
+  size_t work_since_yield = 0;
+  uint64_t yield_count = 0;
+  // Lent to the running connection, so that all of them parse into the same cache lines.
+  RequestList request_storage;
+};
+
+// The commands between MULTI and EXEC.
+struct MultiBlock {
+  explicit MultiBlock(MemoryQuota& quota) : reservation(quota) {}
+
+  MemoryReservation reservation;
+  RequestList requests;
+  std::deque<std::string> argument_storage;
+  size_t size_bytes = 0;
+  std::optional<SlotId> slot;
+  bool has_write_command = false;
+  bool has_several_slots = false;
+  bool has_rejected_command = false;
+};
+
+// Applies to the requests that have been received so far, and is reset when more arrive.
+struct RoutingState {
+  ReplicaRead replica_read = ReplicaRead::kBeforeReadIndex;  // kForbidden once a read index fails.
+  // Shared by consecutive requests, so that a pipeline fails after one timeout.
+  MonotonicTime deadline = kNoDeadline;
+};
+
+struct ClientSession {
+  ClientSession(ClientPort& port, Socket& socket, uint64_t id)
+      : port(port), socket(socket), replies(port.context, port.router, socket), id(id) {
+    port.sessions[id] = this;
+  }
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+  ~ClientSession() { port.sessions.erase(id); }
+
+  void ClearWatch() {
+    watch.reset();
+    watched_key_count = 0;
+  }
+
+  ClientPort& port;
+  Socket& socket;
+  ReplyQueue replies;
+  Protocol protocol = Protocol::kResp2;
+  bool allows_replica_reads = false;
+  AccessControl access{port.context.node.security, port.context.runtime.Now()};
+  RoutingState routing;
+  std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
+  const Command* last_command = nullptr;
+  LogAddress last_write_address;
+  MonotonicTime last_input_time = port.context.runtime.Now();
+
+  std::unique_ptr<KeyWatch> watch;
+  size_t watched_key_count = 0;
+  SlotId watched_slot;  // Of the last WATCH.
+  uint64_t id;
+  MonotonicTime connect_time = last_input_time;
+  std::string name;
+  std::string library_name;
+  std::string library_version;
+};
+
+}  // namespace pinkv

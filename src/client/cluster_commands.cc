@@ -1,0 +1,201 @@
+// The CLUSTER subcommands that describe the topology.
+#include <algorithm>
+
+#include "client/client_session.h"
+#include "commands/errors.h"
+
+namespace pinkv {
+namespace {
+
+const Topology& GetTopology(const ServerRequest& request) {
+  return request.session.port.router.GetTopology();
+}
+
+bool IsOwnCopy(const ClientContext& context, const Member& member) {
+  return context.copy != nullptr && context.copy->id == member.copy;
+}
+
+// Null on the seed port, and before the shard's first election.
+const TopologyShard* FindOwnShard(const ServerRequest& request) {
+  if (request.context.copy == nullptr) return nullptr;
+  const Topology& topology = GetTopology(request);
+  const auto shard = std::ranges::find(topology, request.context.copy->shard, &TopologyShard::id);
+  return shard == topology.end() ? nullptr : &*shard;
+}
+
+Task<Status> HandleSlots(ServerRequest& request) {
+  std::vector<std::pair<SlotRange, const TopologyShard*>> ranges;
+  for (const TopologyShard& shard : GetTopology(request)) {
+    for (const SlotRange& range : shard.slots) ranges.emplace_back(range, &shard);
+  }
+  std::ranges::sort(ranges, {}, [](const auto& entry) { return entry.first.first; });
+  ReplyWriter& reply = request.reply;
+  reply.WriteArrayHeader(ranges.size());
+  for (const auto& [range, shard] : ranges) {
+    reply.WriteArrayHeader(2 + shard->voters.size());
+    reply.WriteInteger(range.first.value);
+    reply.WriteInteger(range.last.value);
+    for (const Member& member : shard->voters) {
+      reply.WriteArrayHeader(4);
+      reply.WriteBulkString(member.host);
+      reply.WriteInteger(member.client_port);
+      reply.WriteBulkString(FormatNodeId(shard->id, member.copy));
+      reply.WriteMapHeader(0);
+    }
+  }
+  co_return {};
+}
+
+void WriteShardNode(ServerRequest& request, const TopologyShard& shard, const Member& member) {
+  const ClientContext& context = request.context;
+  ReplyWriter& reply = request.reply;
+  reply.WriteMapHeader(7);
+  WriteMapEntry(reply, "id", FormatNodeId(shard.id, member.copy));
+  WriteMapEntry(reply, "port", member.client_port);
+  WriteMapEntry(reply, "ip", member.host);
+  WriteMapEntry(reply, "endpoint", member.host);
+  WriteMapEntry(reply, "role", member.copy == shard.voters.front().copy ? "master" : "replica");
+  WriteMapEntry(reply, "replication-offset",
+                IsOwnCopy(context, member) ? context.copy->store.applied().address.value : 0);
+  WriteMapEntry(reply, "health", "online");
+}
+
+Task<Status> HandleShards(ServerRequest& request) {
+  ReplyWriter& reply = request.reply;
+  reply.WriteArrayHeader(GetTopology(request).size());
+  for (const TopologyShard& shard : GetTopology(request)) {
+    reply.WriteMapHeader(3);
+    reply.WriteBulkString("slots");
+    reply.WriteArrayHeader(2 * shard.slots.size());
+    for (const SlotRange& range : shard.slots) {
+      reply.WriteInteger(range.first.value);
+      reply.WriteInteger(range.last.value);
+    }
+    reply.WriteBulkString("nodes");
+    reply.WriteArrayHeader(shard.voters.size());
+    for (const Member& member : shard.voters) WriteShardNode(request, shard, member);
+    WriteMapEntry(reply, "id", FormatShardId(shard.id));
+  }
+  co_return {};
+}
+
+// A line of CLUSTER NODES, without its newline.
+std::string DescribeNode(const ClientContext& context, const TopologyShard& shard,
+                         const Member& member) {
+  const CopyId primary = shard.voters.front().copy;
+  std::string line = fmt::format(
+      "{} {}:{}@{} {}{} 0 0 {} connected", FormatNodeId(shard.id, member.copy), member.host,
+      member.client_port, member.peer_port, IsOwnCopy(context, member) ? "myself," : "",
+      member.copy == primary ? "master -" : "slave " + FormatNodeId(shard.id, primary),
+      shard.epoch);
+  if (member.copy != primary) return line;
+  for (const auto& [first, last] : shard.slots) {
+    line += first == last ? fmt::format(" {}", first) : fmt::format(" {}-{}", first, last);
+  }
+  return line;
+}
+
+// Tools require a "myself" line, also from the seed port and from a learner.
+std::string DescribeUnlistedSelf(const ServerRequest& request) {
+  const ClientContext& context = request.context;
+  const auto& [host, port] = context.endpoint;
+  if (const TopologyShard* shard = FindOwnShard(request)) {
+    return DescribeNode(context, *shard,
+                        {.copy = context.copy->id, .host = host, .client_port = port});
+  }
+  return fmt::format("{} {}:{}@0 myself,master - 0 0 0 connected", FormatOwnNodeId(context), host,
+                     port);
+}
+
+bool IsListedAsVoter(const ServerRequest& request) {
+  const TopologyShard* shard = FindOwnShard(request);
+  return shard != nullptr &&
+         std::ranges::count(shard->voters, request.context.copy->id, &Member::copy) > 0;
+}
+
+Task<Status> HandleNodes(ServerRequest& request) {
+  std::string text = IsListedAsVoter(request) ? "" : DescribeUnlistedSelf(request) + '\n';
+  for (const TopologyShard& shard : GetTopology(request)) {
+    for (const Member& member : shard.voters) {
+      text += DescribeNode(request.context, shard, member) + '\n';
+    }
+  }
+  request.reply.WriteVerbatimString(text);
+  co_return {};
+}
+
+Task<Status> HandleReplicas(ServerRequest& request) {
+  for (const TopologyShard& shard : GetTopology(request)) {
+    const auto member = std::ranges::find_if(shard.voters, [&](const Member& voter) {
+      return FormatNodeId(shard.id, voter.copy) == request.arguments[2];
+    });
+    if (member == shard.voters.end()) continue;
+    if (member != shard.voters.begin()) {
+      co_return MakeUserError("ERR The specified node is not a master");
+    }
+    request.reply.WriteArrayHeader(shard.voters.size() - 1);
+    for (const Member& replica : std::span(shard.voters).subspan(1)) {
+      request.reply.WriteBulkString(DescribeNode(request.context, shard, replica));
+    }
+    co_return {};
+  }
+  co_return MakeUserError(fmt::format("ERR Unknown node {}", request.arguments[2]));
+}
+
+Task<Status> HandleInfo(ServerRequest& request) {
+  size_t slot_count = 0;
+  size_t node_count = IsListedAsVoter(request) ? 0 : 1;
+  size_t owner_count = 0;
+  Epoch highest_epoch;
+  for (const TopologyShard& shard : GetTopology(request)) {
+    for (const auto& [first, last] : shard.slots) slot_count += last.value - first.value + 1;
+    node_count += shard.voters.size();
+    owner_count += shard.slots.empty() ? 0 : 1;
+    highest_epoch = std::max(highest_epoch, shard.epoch);
+  }
+  const TopologyShard* own_shard = FindOwnShard(request);
+  request.reply.WriteVerbatimString(
+      fmt::format("cluster_state:{0}\r\ncluster_slots_assigned:{1}\r\ncluster_slots_ok:{1}\r\n"
+                  "cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{2}\r\n"
+                  "cluster_size:{3}\r\ncluster_current_epoch:{4}\r\ncluster_my_epoch:{5}\r\n",
+                  slot_count == kSlotCount ? "ok" : "fail", slot_count, node_count, owner_count,
+                  highest_epoch, own_shard != nullptr ? own_shard->epoch : Epoch{}));
+  co_return {};
+}
+
+Task<Status> HandleMyId(ServerRequest& request) {
+  request.reply.WriteBulkString(FormatOwnNodeId(request.context));
+  co_return {};
+}
+
+Task<Status> HandleMyShardId(ServerRequest& request) {
+  const ServedCopy* copy = request.context.copy;
+  request.reply.WriteBulkString(copy != nullptr ? FormatShardId(copy->shard)
+                                                : FormatOwnNodeId(request.context));
+  co_return {};
+}
+
+Task<Status> HandleKeySlot(ServerRequest& request) {
+  request.reply.WriteInteger(ComputeSlot(request.arguments[2]).value);
+  co_return {};
+}
+
+constexpr uint32_t kAdminFlags = kAnyRoleFlags | CommandFlag::kAdmin;
+
+constexpr ServerCommand kCommands[] = {
+    {"cluster|slots", 2, kAnyRoleFlags, 0, HandleSlots},
+    {"cluster|shards", 2, kAnyRoleFlags, 0, HandleShards},
+    {"cluster|nodes", 2, kAnyRoleFlags, 0, HandleNodes},
+    {"cluster|replicas", 3, kAdminFlags, 0, HandleReplicas},
+    {"cluster|slaves", 3, kAdminFlags, 0, HandleReplicas},
+    {"cluster|info", 2, kAnyRoleFlags, 0, HandleInfo},
+    {"cluster|myid", 2, kAnyRoleFlags, 0, HandleMyId},
+    {"cluster|myshardid", 2, kAnyRoleFlags, 0, HandleMyShardId},
+    {"cluster|keyslot", 3, kAnyRoleFlags, 0, HandleKeySlot},
+};
+
+}  // namespace
+
+std::span<const ServerCommand> GetClusterCommands() { return kCommands; }
+
+}  // namespace pinkv

@@ -1,0 +1,232 @@
+// Commands on all keys of a shard or of a slot. The seed port answers as a node without slots.
+#include <limits>
+
+#include "client/client_session.h"
+#include "commands/arguments.h"
+#include "commands/glob.h"
+#include "commands/scan_options.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint64_t kPageKeyCount = 256;
+
+std::unexpected<Error> MakeStoreError(const Error& error) {
+  const bool is_retryable = error.code == ErrorCode::kUnavailable;
+  return MakeError(error.code, "{} {}", is_retryable ? "TRYAGAIN" : "ERR", error);
+}
+
+std::unexpected<Error> MakeShardDownError(const ServedCopy& copy) {
+  return MakeError(ErrorCode::kUnavailable, "CLUSTERDOWN This copy of shard {} is not serving",
+                   copy.shard);
+}
+
+// The reads in this file see only applied records. Returns once those include every acknowledged
+// write and every earlier write of this connection.
+Task<Status> WaitForCurrentData(ServerRequest& request) {
+  const ServedCopy* copy = request.context.copy;
+  if (copy == nullptr) co_return {};
+  co_await request.session.replies.WaitUntilEmpty();
+  Replicator& replicator = copy->replicator;
+  const MonotonicTime deadline = request.context.runtime.Now() + kRoutingTimeout;
+  while (request.context.runtime.Now() < deadline) {
+    if (replicator.role() == ServingRole::kPrimary) {
+      copy->store.RefreshLoggedTime();
+      const ReplyBarrier barrier =
+          replicator.CreateBarrier(copy->store.GetPendingEnd(), /*has_writes=*/false);
+      if (co_await replicator.WaitForBarrier(barrier) == BarrierState::kPassed) co_return {};
+    } else if (replicator.role() == ServingRole::kReplica) {
+      if (co_await replicator.WaitForReadIndex()) co_return {};
+    }
+    co_await request.session.port.router.changed().WaitFor(50ms);
+  }
+  co_return MakeShardDownError(*copy);
+}
+
+Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, uint64_t cursor,
+                                const ScanOptions& options) {
+  if (request.context.copy == nullptr) co_return ScanPage{};
+  Result<ScanPage> page =
+      co_await ScanKeys(request.context.copy->store, slots, cursor, options.count);
+  if (!page) co_return MakeStoreError(page.error());
+  std::erase_if(page->keys, [&](const ScannedKey& key) {
+    return (options.key_type && key.type != options.key_type) ||
+           !MatchesGlob(options.pattern, key.name);
+  });
+  co_return page;
+}
+
+Task<Result<std::vector<ScannedKey>>> CollectKeys(ServerRequest& request, SlotSet slots,
+                                                  std::string_view pattern, uint64_t max_count) {
+  std::vector<ScannedKey> keys;
+  uint64_t size_bytes = 0;
+  uint64_t cursor = 0;
+  while (keys.size() < max_count) {
+    const ScanOptions options{.pattern = pattern, .count = std::min(max_count, kPageKeyCount)};
+    CO_ASSIGN_OR_RETURN(ScanPage page, co_await ReadPage(request, slots, cursor, options));
+    for (ScannedKey& key : page.keys) {
+      size_bytes += sizeof(key) + key.name.size();
+      if (keys.size() < max_count) keys.push_back(std::move(key));
+    }
+    if (size_bytes > kMaxReplyBytes) {
+      co_return MakeUserError(
+          fmt::format("ERR the matching keys exceed {} bytes; use SCAN", kMaxReplyBytes));
+    }
+    cursor = page.next_cursor;
+    if (cursor == 0) break;
+    co_await request.context.runtime.Yield();
+  }
+  co_return keys;
+}
+
+void WriteKeyNames(ReplyWriter& reply, std::span<const ScannedKey> keys) {
+  reply.WriteArrayHeader(keys.size());
+  for (const ScannedKey& key : keys) reply.WriteBulkString(key.name);
+}
+
+Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, std::string_view pattern,
+                               uint64_t max_count) {
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  CO_ASSIGN_OR_RETURN(const auto keys, co_await CollectKeys(request, slots, pattern, max_count));
+  WriteKeyNames(request.reply, keys);
+  co_return {};
+}
+
+// A large batch is applied in steps, between which the key counts include a part of a command. A
+// scan of no slots returns at a batch boundary, or fails if the store has stopped.
+Task<Status> WaitForCurrentKeyCounts(ServerRequest& request) {
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  CO_RETURN_IF_ERROR(co_await ReadPage(request, SlotSet{}, /*cursor=*/0, ScanOptions{}));
+  co_return {};
+}
+
+Task<Status> HandleDatabaseSize(ServerRequest& request) {
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentKeyCounts(request));
+  const Store* store = request.session.port.FindStore();
+  request.reply.WriteInteger(store != nullptr ? store->GetStatistics().key_count : 0);
+  co_return {};
+}
+
+Task<Status> HandleScan(ServerRequest& request) {
+  CO_ASSIGN_OR_RETURN(const uint64_t cursor, ParseScanCursor(request.arguments[1]));
+  CO_ASSIGN_OR_RETURN(const ScanOptions options,
+                      ParseScanOptions(request.arguments.subspan(2), std::nullopt));
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  CO_ASSIGN_OR_RETURN(const auto page, co_await ReadPage(request, SlotSet::All(), cursor, options));
+  request.reply.WriteArrayHeader(2);
+  request.reply.WriteBulkString(fmt::to_string(page.next_cursor));
+  WriteKeyNames(request.reply, page.keys);
+  co_return {};
+}
+
+Task<Status> HandleKeys(ServerRequest& request) {
+  return WriteMatchingKeys(request, SlotSet::All(), request.arguments[1],
+                           std::numeric_limits<uint64_t>::max());
+}
+
+// Selects a slot with a probability proportional to its key count.
+SlotId SelectRandomSlot(const Store& store, uint64_t random_bits) {
+  uint64_t rank = random_bits % std::max<uint64_t>(store.GetStatistics().key_count, 1);
+  for (const SlotId slot : store.owned_slots().ToVector()) {
+    if (rank < store.CountKeys(slot)) return slot;
+    rank -= store.CountKeys(slot);
+  }
+  return {};
+}
+
+Task<Status> HandleRandomKey(ServerRequest& request) {
+  constexpr uint64_t kSampleSize = 16;
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  Runtime& runtime = request.context.runtime;
+  const Store* store = request.session.port.FindStore();
+  const SlotId slot = store != nullptr ? SelectRandomSlot(*store, runtime.GetRandom()) : SlotId{};
+  // All keys of the selected slot may have expired.
+  for (const SlotSet& slots : {SlotSet(slot), SlotSet::All()}) {
+    CO_ASSIGN_OR_RETURN(const auto keys, co_await CollectKeys(request, slots, "*", kSampleSize));
+    if (keys.empty()) continue;
+    request.reply.WriteBulkString(keys[runtime.GetRandom() % keys.size()].name);
+    co_return {};
+  }
+  request.reply.WriteNull();
+  co_return {};
+}
+
+Task<Status> WaitForPrimaryRole(Runtime& runtime, const ServedCopy& copy) {
+  const MonotonicTime deadline = runtime.Now() + kRoutingTimeout;
+  while (copy.replicator.role() != ServingRole::kPrimary) {
+    if (copy.replicator.FindPrimary() != nullptr) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "READONLY You can't write against a read only replica.");
+    }
+    if (!co_await copy.replicator.role_changed().Wait(deadline)) co_return MakeShardDownError(copy);
+  }
+  co_return {};
+}
+
+Task<Status> HandleFlush(ServerRequest& request) {
+  const Arguments options = request.arguments.subspan(1);
+  if (options.size() > 1 ||
+      (!options.empty() && !IsKeyword(options[0], "sync") && !IsKeyword(options[0], "async"))) {
+    co_return MakeUserError(kSyntaxError);
+  }
+  const ServedCopy* copy = request.context.copy;
+  if (copy == nullptr) {
+    co_return MakeUserError(
+        "ERR the seed port holds no keys; send the command to each primary in CLUSTER SLOTS");
+  }
+  Result<LogAddress> address;
+  // A handover can interrupt the wait for running transactions. Nothing is deleted then.
+  do {
+    CO_RETURN_IF_ERROR(co_await WaitForPrimaryRole(request.context.runtime, *copy));
+    address = co_await copy->store.DeleteAllKeys();
+  } while (!address && copy->replicator.role() != ServingRole::kPrimary);
+  if (!address) co_return MakeStoreError(address.error());
+  request.session.last_write_address = *address;
+  request.condition = {.barrier = copy->replicator.CreateBarrier(*address, /*has_writes=*/true),
+                       .kind = ReplyCondition::kWrite};
+  request.reply.WriteOk();
+  co_return {};
+}
+
+Result<SlotId> ParseSlot(std::string_view argument, std::string_view range_error) {
+  ASSIGN_OR_RETURN(const int64_t slot, ParseIntegerArgument(argument));
+  if (slot < 0 || slot >= kSlotCount) return MakeUserError(range_error);
+  return SlotId{static_cast<uint16_t>(slot)};
+}
+
+Task<Status> HandleCountKeysInSlot(ServerRequest& request) {
+  CO_ASSIGN_OR_RETURN(const SlotId slot, ParseSlot(request.arguments[2], "ERR Invalid slot"));
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentKeyCounts(request));
+  const Store* store = request.session.port.FindStore();
+  request.reply.WriteInteger(store != nullptr ? store->CountKeys(slot) : 0);
+  co_return {};
+}
+
+Task<Status> HandleGetKeysInSlot(ServerRequest& request) {
+  constexpr std::string_view kRangeError = "ERR Invalid slot or number of keys";
+  CO_ASSIGN_OR_RETURN(const SlotId slot, ParseSlot(request.arguments[2], kRangeError));
+  CO_ASSIGN_OR_RETURN(const auto count, ParseCountArgument(request.arguments[3], 0, kRangeError));
+  co_return co_await WriteMatchingKeys(request, SlotSet(slot), "*", count);
+}
+
+constexpr uint32_t kReadFlags = CommandFlag::kReadOnly | CommandFlag::kNoMulti;
+constexpr uint32_t kWriteFlags = CommandFlag::kWrite | CommandFlag::kNoMulti;
+constexpr uint32_t kSlotFlags = CommandFlag::kStale | CommandFlag::kNoMulti;
+constexpr uint32_t kDangerous = AclCategory::kKeyspace | AclCategory::kDangerous;
+
+constexpr ServerCommand kCommands[] = {
+    {"dbsize", 1, kReadFlags | CommandFlag::kFast, AclCategory::kKeyspace, HandleDatabaseSize},
+    {"scan", -2, kReadFlags, AclCategory::kKeyspace, HandleScan},
+    {"keys", 2, kReadFlags, kDangerous, HandleKeys},
+    {"randomkey", 1, kReadFlags, AclCategory::kKeyspace, HandleRandomKey},
+    {"flushall", -1, kWriteFlags, kDangerous, HandleFlush},
+    {"flushdb", -1, kWriteFlags, kDangerous, HandleFlush},
+    {"cluster|countkeysinslot", 3, kSlotFlags, 0, HandleCountKeysInSlot},
+    {"cluster|getkeysinslot", 4, kSlotFlags, 0, HandleGetKeysInSlot},
+};
+
+}  // namespace
+
+std::span<const ServerCommand> GetKeyspaceCommands() { return kCommands; }
+
+}  // namespace pinkv

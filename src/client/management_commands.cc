@@ -1,0 +1,146 @@
+// COMMAND, CONFIG, SLOWLOG, TIME and PINKV.
+#include <algorithm>
+
+#include "client/client_session.h"
+#include "commands/arguments.h"
+#include "commands/glob.h"
+#include "commands/introspection.h"
+
+namespace pinkv {
+namespace {
+
+template <void (*WriteReply)(const CommandTable&, Arguments, ReplyWriter&)>
+Task<Status> HandleIntrospection(ServerRequest& request) {
+  WriteReply(request.session.port.commands, request.arguments, request.reply);
+  co_return {};
+}
+
+Task<Status> HandleCommandCount(ServerRequest& request) {
+  request.reply.WriteInteger(request.session.port.commands.entries().size());
+  co_return {};
+}
+
+// The table holds no documentation, and every field of a command's map is optional.
+Task<Status> HandleCommandDocs(ServerRequest& request) {
+  const CommandTable& table = request.session.port.commands;
+  std::vector<std::string_view> names;
+  for (const std::string_view name : request.arguments.subspan(2)) {
+    if (const CommandTable::Entry* entry = table.Find(name)) names.push_back(entry->command.name);
+  }
+  if (request.arguments.size() == 2) {
+    for (const CommandTable::Entry& entry : table.entries()) names.push_back(entry.command.name);
+  }
+  request.reply.WriteMapHeader(names.size());
+  for (const std::string_view name : names) {
+    request.reply.WriteBulkString(name);
+    request.reply.WriteMapHeader(0);
+  }
+  co_return {};
+}
+
+Task<Status> HandleConfigGet(ServerRequest& request) {
+  const ClientContext& context = request.context;
+  std::vector<std::pair<std::string_view, std::string>> parameters = {
+      {"appendfsync", "always"},
+      {"appendonly", "yes"},
+      {"cluster-enabled", "yes"},
+      {"cluster-require-full-coverage", "no"},
+      {"databases", "1"},
+      {"maxclients", fmt::to_string(context.max_connection_count)},
+      {"maxmemory", fmt::to_string(context.node.memory_limit_bytes)},
+      {"maxmemory-policy", "noeviction"},
+      {"port", fmt::to_string(context.endpoint.port)},
+      {"proto-max-bulk-len", fmt::to_string(kMaxBulkBytes)},
+      {"replica-read-only", "yes"},
+      {"save", ""},
+      {"slowlog-log-slower-than", fmt::to_string(kSlowLogThreshold / 1us)},
+      {"slowlog-max-len", fmt::to_string(kMaxSlowLogEntryCount)},
+      {"timeout", "0"},
+  };
+  std::erase_if(parameters, [&](const auto& parameter) {
+    return std::ranges::none_of(request.arguments.subspan(2), [&](std::string_view pattern) {
+      return MatchesGlob(absl::AsciiStrToLower(std::string(pattern)), parameter.first);
+    });
+  });
+  request.reply.WriteMapHeader(parameters.size());
+  for (const auto& [name, value] : parameters) WriteMapEntry(request.reply, name, value);
+  co_return {};
+}
+
+Task<Status> HandleSlowLogGet(ServerRequest& request) {
+  constexpr std::string_view kCountError = "ERR count should be greater than or equal to -1";
+  if (request.arguments.size() > 3) co_return MakeArityError(request.command->name);
+  int64_t count = 10;
+  if (request.arguments.size() == 3) {
+    CO_ASSIGN_OR_RETURN(count, ParseIntegerArgument(request.arguments[2], kCountError));
+    if (count < -1) co_return MakeUserError(kCountError);
+  }
+  const auto& entries = request.session.port.slow_log.entries();
+  if (count == -1 || count > std::ssize(entries)) count = std::ssize(entries);
+  ReplyWriter& reply = request.reply;
+  reply.WriteArrayHeader(count);
+  for (int64_t index = 0; index < count; ++index) {
+    const SlowLog::Entry& entry = entries[index];
+    reply.WriteArrayHeader(6);
+    reply.WriteInteger(entry.id);
+    reply.WriteInteger(entry.finished_at / 1000);
+    reply.WriteInteger(entry.duration / 1us);
+    reply.WriteArrayHeader(entry.arguments.size());
+    for (const std::string& argument : entry.arguments) reply.WriteBulkString(argument);
+    reply.WriteBulkString(entry.client_address);
+    reply.WriteBulkString(entry.client_name);
+  }
+  co_return {};
+}
+
+Task<Status> HandleSlowLogLength(ServerRequest& request) {
+  request.reply.WriteInteger(request.session.port.slow_log.entries().size());
+  co_return {};
+}
+
+Task<Status> HandleSlowLogReset(ServerRequest& request) {
+  request.session.port.slow_log.Clear();
+  return HandleNoOperation(request);
+}
+
+Task<Status> HandleTime(ServerRequest& request) {
+  const UnixMillis now = request.context.runtime.GetUnixTime();
+  request.reply.WriteArrayHeader(2);
+  request.reply.WriteBulkString(fmt::to_string(now / 1000));
+  request.reply.WriteBulkString(fmt::to_string(now % 1000 * 1000));
+  co_return {};
+}
+
+Task<Status> HandleAdministration(ServerRequest& request) {
+  std::vector<std::string> arguments(request.arguments.begin() + 1, request.arguments.end());
+  const auto json = co_await request.context.execute_admin_command(std::move(arguments));
+  if (!json) co_return MakeUserError("ERR " + json.error().message);
+  request.reply.WriteBulkString(*json);
+  co_return {};
+}
+
+constexpr uint32_t kAdminFlags = kAnyRoleFlags | CommandFlag::kAdmin;
+constexpr uint32_t kConnection = AclCategory::kConnection;
+
+constexpr ServerCommand kCommands[] = {
+    {"command", -1, kAnyRoleFlags, kConnection, HandleIntrospection<WriteCommandInfo>},
+    {"command|info", -2, kAnyRoleFlags, kConnection, HandleIntrospection<WriteCommandInfo>},
+    {"command|list", -2, kAnyRoleFlags, kConnection, HandleIntrospection<WriteCommandList>},
+    {"command|getkeys", -3, kAnyRoleFlags, kConnection, HandleIntrospection<WriteCommandKeys>},
+    {"command|count", 2, kAnyRoleFlags, kConnection, HandleCommandCount},
+    {"command|docs", -2, kAnyRoleFlags, kConnection, HandleCommandDocs},
+    {"config|get", -3, kAdminFlags | CommandFlag::kNoScript, 0, HandleConfigGet},
+    {"slowlog|get", -2, kAdminFlags, 0, HandleSlowLogGet},
+    {"slowlog|len", 2, kAdminFlags, 0, HandleSlowLogLength},
+    {"slowlog|reset", 2, kAdminFlags, 0, HandleSlowLogReset},
+    {"time", 1, kAnyRoleFlags | CommandFlag::kFast, 0, HandleTime},
+    {"pinkv", -2,
+     kAdminFlags | CommandFlag::kNoScript | CommandFlag::kNoMulti | CommandFlag::kSkipSlowLog, 0,
+     HandleAdministration},
+};
+
+}  // namespace
+
+std::span<const ServerCommand> GetManagementCommands() { return kCommands; }
+
+}  // namespace pinkv

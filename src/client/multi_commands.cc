@@ -1,0 +1,121 @@
+#include "client/multi_commands.h"
+
+#include <algorithm>
+
+#include "client/request_execution.h"
+#include "commands/errors.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kMaxWatchedKeyCount = 1 << 20;
+constexpr size_t kArgumentOverheadBytes = 96;
+constexpr std::string_view kUnqueuedCommands[] = {"exec", "discard", "quit", "reset"};
+
+Task<Status> QueueRequest(ClientSession& session, const Request& request) {
+  MultiBlock& block = *session.multi;
+  if (request.command->flags & CommandFlag::kNoMulti) {
+    co_return MakeUserError(
+        fmt::format("ERR Command '{}' not allowed inside a transaction", request.command->name));
+  }
+  if (!request.keys.empty()) {
+    const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
+    CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, is_write));
+    block.has_write_command |= is_write;
+    block.has_several_slots |= block.slot && block.slot != request.slot;
+    block.slot = request.slot;
+  }
+  if (block.has_rejected_command) co_return {};
+  for (const std::string_view argument : request.arguments) {
+    block.size_bytes += argument.size() + kArgumentOverheadBytes;
+    if (block.size_bytes > kMaxMultiBlockBytes) {
+      co_return MakeUserError(
+          fmt::format("ERR the queued commands exceed {} bytes", kMaxMultiBlockBytes));
+    }
+    if (!block.reservation.TryResize(block.size_bytes)) {
+      co_return block.reservation.MakeRefusal("ERR transaction");
+    }
+    block.requests.arguments().push_back(block.argument_storage.emplace_back(argument));
+  }
+  co_return block.requests.AddRequest(session.port.commands, session.port.FindStore());
+}
+
+Task<Status> HandleMulti(ServerRequest& request) {
+  request.session.multi = std::make_unique<MultiBlock>(request.context.counters.client_memory);
+  return HandleNoOperation(request);
+}
+
+Task<Status> HandleExec(ServerRequest& request) {
+  ClientSession& session = request.session;
+  if (!session.multi) co_return MakeUserError("ERR EXEC without MULTI");
+  const std::unique_ptr<MultiBlock> block = std::move(session.multi);
+  const std::unique_ptr<KeyWatch> watch = std::move(session.watch);
+  session.ClearWatch();
+  if (block->has_rejected_command) {
+    co_return MakeError(ErrorCode::kAborted,
+                        "EXECABORT Transaction discarded because of previous errors.");
+  }
+  if (block->has_several_slots) co_return MakeError(ErrorCode::kInvalidArgument, kCrossSlotError);
+  request.condition = co_await ExecuteMultiBlock(session, *block, watch.get(), request.reply);
+  co_return {};
+}
+
+Task<Status> HandleDiscard(ServerRequest& request) {
+  if (!request.session.multi) co_return MakeUserError("ERR DISCARD without MULTI");
+  request.session.multi.reset();
+  request.session.ClearWatch();
+  request.reply.WriteOk();
+  co_return {};
+}
+
+Task<Status> HandleWatch(ServerRequest& request) {
+  ClientSession& session = request.session;
+  if (session.watched_key_count + request.keys.size() > kMaxWatchedKeyCount) {
+    co_return MakeUserError(
+        fmt::format("ERR a connection can watch at most {} keys", kMaxWatchedKeyCount));
+  }
+  CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, /*is_write=*/false));
+  if (!session.watch) session.watch = std::make_unique<KeyWatch>(request.context.copy->store);
+  for (const Key& key : request.keys) session.watch->Add(request.slot, key);
+  session.watched_key_count += request.keys.size();
+  session.watched_slot = request.slot;
+  request.reply.WriteOk();
+  co_return {};
+}
+
+Task<Status> HandleUnwatch(ServerRequest& request) {
+  request.session.ClearWatch();
+  return HandleNoOperation(request);
+}
+
+constexpr uint32_t kExecFlags = kAnyRoleFlags | CommandFlag::kNoScript;
+constexpr uint32_t kFlags = kExecFlags | CommandFlag::kFast | CommandFlag::kAllowBusy;
+constexpr uint32_t kCategory = AclCategory::kTransaction;
+
+constexpr ServerCommand kCommands[] = {
+    {"multi", 1, kFlags | CommandFlag::kNoMulti, kCategory, HandleMulti},
+    {"exec", 1, kExecFlags, kCategory, HandleExec},
+    {"discard", 1, kFlags, kCategory, HandleDiscard},
+    {"watch", -2, kFlags | CommandFlag::kNoMulti, kCategory, HandleWatch, kAllKeys},
+    {"unwatch", 1, kFlags, kCategory, HandleUnwatch},
+};
+
+}  // namespace
+
+Task<ReplyCondition> HandleRequestInMulti(ClientSession& session, const Request& request,
+                                          ReplyWriter& reply) {
+  if (std::ranges::count(kUnqueuedCommands, request.command->name) > 0) {
+    co_return co_await ExecuteRequest(session, request, reply);
+  }
+  if (const Status status = co_await QueueRequest(session, request)) {
+    reply.WriteEncoded("+QUEUED\r\n");
+  } else {
+    session.multi->has_rejected_command = true;
+    reply.WriteError(status.error().message);
+  }
+  co_return {};
+}
+
+std::span<const ServerCommand> GetMultiCommands() { return kCommands; }
+
+}  // namespace pinkv

@@ -1,0 +1,153 @@
+#include "client/reply_queue.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "io/combinators.h"
+
+namespace pinkv {
+
+// An empty queue releases a larger allocation.
+constexpr size_t kMaxRetainedBytes = 64 * kKiB;
+constexpr size_t kLargeReplyPartBytes = 256 * kKiB;
+// How often an idle connection returns the memory of output that the client has read.
+constexpr Duration kOutputPollInterval = 20ms;
+
+Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_queued_bytes) {
+  while (socket.queued_output_bytes() > max_queued_bytes) {
+    const size_t queued_bytes = socket.queued_output_bytes();
+    const Status status =
+        co_await WithTimeout(runtime, kOutputTimeout, socket.WaitForOutput(max_queued_bytes));
+    if (status || status.error().code != ErrorCode::kTimeout) co_return status;
+    if (socket.queued_output_bytes() == queued_bytes) {
+      LogWarning("client {} has not read any of {} reply bytes for {} s",
+                 socket.GetPeerEndpoint().ToString(), queued_bytes, kOutputTimeout / 1s);
+      co_return status;
+    }
+  }
+  co_return {};
+}
+
+void ReplyQueue::FinishReply(const ReplyCondition& condition) {
+  replies_.push_back({condition, bytes_.size() - finished_size_});
+  finished_size_ = bytes_.size();
+  has_writer_ = false;
+  writer_reservation_.Resize(0);
+  ChargeOutput();
+  if (sent_reply_count_ > 0) DiscardSentReplies();
+  finished_.NotifyAll();
+}
+
+Task<> ReplyQueue::WaitForCapacity() {
+  while (IsFull()) co_await sent_.Wait();
+}
+
+size_t ReplyQueue::GetUnreadOutputLimit() const {
+  const MemoryQuota& quota = output_reservation_.quota();
+  return quota.used_bytes() < quota.limit_bytes() / 2 ? kMaxUnreadOutputBytes : kMaxUnchargedBytes;
+}
+
+Task<> ReplyQueue::WaitUntilEmpty() {
+  while (reply_count() > 0) co_await sent_.Wait();
+}
+
+void ReplyQueue::Close() {
+  is_closed_ = true;
+  finished_.NotifyAll();
+}
+
+Task<> ReplyQueue::SendUntilClosed() {
+  while (true) {
+    SendPassedReplies();
+    if (reply_count() == 0) {
+      if (is_closed_) co_return;
+      routing_deadline_ = kNoDeadline;
+      ChargeOutput();
+      co_await finished_.Wait(
+          output_reservation_.empty() ? kNoDeadline : context_.runtime.Now() + kOutputPollInterval);
+      continue;
+    }
+    const HeldReply reply = replies_[sent_reply_count_];
+    const BarrierState state =
+        reply.condition.kind == ReplyCondition::kNone
+            ? BarrierState::kPassed
+            : co_await context_.copy->replicator.WaitForBarrier(reply.condition.barrier);
+    if (state == BarrierState::kPassed) {
+      routing_deadline_ = kNoDeadline;
+      if (reply.size > kMaxHeldBytes && !co_await SendLargeReply(reply.size)) co_return Close();
+    } else if (reply.condition.kind == ReplyCondition::kRead) {
+      co_await RedirectFailedRead(reply);
+    } else {
+      context_.runtime.ReachProbe("client.write_outcome_unknown");
+      is_closed_ = true;
+      co_return;
+    }
+  }
+}
+
+void ReplyQueue::SendPassedReplies() {
+  size_t size = 0;
+  for (; sent_reply_count_ < replies_.size(); ++sent_reply_count_) {
+    const auto& [condition, reply_size] = replies_[sent_reply_count_];
+    if (reply_size > kMaxHeldBytes) break;
+    if (condition.kind != ReplyCondition::kNone &&
+        context_.copy->replicator.GetBarrierState(condition.barrier) != BarrierState::kPassed) {
+      break;
+    }
+    size += reply_size;
+  }
+  if (size == 0) return;
+  socket_.Send(std::string_view(bytes_).substr(sent_size_, size));
+  sent_size_ += size;
+  DiscardSentReplies();
+}
+
+// The queue is full meanwhile, so no request executes.
+Task<Status> ReplyQueue::SendLargeReply(size_t size) {
+  for (size_t offset = 0; offset < size; offset += kLargeReplyPartBytes) {
+    CO_RETURN_IF_ERROR(
+        co_await WaitForClientToRead(context_.runtime, socket_, GetUnreadOutputLimit()));
+    socket_.Send(
+        std::string_view(bytes_).substr(sent_size_, size).substr(offset, kLargeReplyPartBytes));
+    ChargeOutput();
+    co_await context_.runtime.Yield();
+  }
+  ++sent_reply_count_;
+  sent_size_ += size;
+  DiscardSentReplies();
+  co_return {};
+}
+
+Task<> ReplyQueue::RedirectFailedRead(HeldReply reply) {
+  context_.runtime.ReachProbe("client.read_unconfirmed");
+  routing_deadline_ = std::min(routing_deadline_, context_.runtime.Now() + kRoutingTimeout);
+  const SlotId slot = reply.condition.slot;
+  const auto find_route = [&] { return router_.FindRoute(slot); };
+  while (!find_route().IsKnown() && context_.runtime.Now() < routing_deadline_) {
+    co_await router_.changed().Wait(routing_deadline_);
+  }
+  socket_.Send(fmt::format("-{}\r\n", FormatRouteError(find_route(), slot)));
+  ++sent_reply_count_;
+  sent_size_ += reply.size;
+  DiscardSentReplies();
+}
+
+// Moves no more than was sent, which keeps the total cost linear.
+void ReplyQueue::DiscardSentReplies() {
+  sent_.NotifyAll();
+  if (has_writer_) return;
+  if (2 * sent_size_ >= bytes_.size()) {
+    bytes_.erase(0, sent_size_);
+    finished_size_ -= std::exchange(sent_size_, 0);
+  }
+  ChargeOutput();
+  if (2 * sent_reply_count_ >= replies_.size()) {
+    const auto count = static_cast<ptrdiff_t>(std::exchange(sent_reply_count_, 0));
+    replies_.erase(replies_.begin(), replies_.begin() + count);
+  }
+  if (!replies_.empty()) return;
+  if (bytes_.capacity() > kMaxRetainedBytes) bytes_.shrink_to_fit();
+  if (replies_.capacity() * sizeof(HeldReply) > kMaxRetainedBytes) replies_.shrink_to_fit();
+}
+
+}  // namespace pinkv

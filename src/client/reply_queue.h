@@ -1,0 +1,108 @@
+// The replies of one connection, from execution until they may be sent.
+//
+// Invariants:
+//   - Replies reach the socket in request order, each only after its barrier has passed.
+//   - Nothing is sent for a write whose barrier failed, or for any later request.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/request_router.h"
+#include "io/network.h"
+#include "resp/reply_writer.h"
+
+namespace pinkv {
+
+inline constexpr size_t kMaxUnchargedBytes = MemoryReservation::kStepBytes - 1;
+// Execution pauses while the client has not read this much output. While half of the node's client
+// memory is in use, it pauses at any output that would be charged.
+inline constexpr size_t kMaxUnreadOutputBytes = 64 * kMiB;
+// A paused or closing connection is dropped if the client reads nothing for this long.
+inline constexpr Duration kOutputTimeout = 60s;
+
+// Fails if the connection is broken, or if the client reads nothing for kOutputTimeout.
+Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_queued_bytes);
+
+struct ReplyCondition {
+  enum Kind : uint8_t { kNone, kRead, kWrite };
+
+  ReplyBarrier barrier;
+  SlotId slot;
+  Kind kind = kNone;
+};
+
+class ReplyQueue {
+ public:
+  ReplyQueue(ClientContext& context, RequestRouter& router, Socket& socket)
+      : context_(context), router_(router), socket_(socket) {}
+
+  // Everything that the returned writers append until FinishReply is one reply.
+  ReplyWriter CreateWriter(Protocol protocol) {
+    has_writer_ = true;
+    return {bytes_, protocol, &writer_reservation_};
+  }
+  void FinishReply(const ReplyCondition& condition = {});
+
+  // While true, the connection executes no request.
+  bool IsFull() const {
+    return reply_count() >= kMaxHeldReplyCount || held_bytes() >= kMaxHeldBytes;
+  }
+  Task<> WaitForCapacity();
+  size_t GetUnreadOutputLimit() const;
+  // Returns once every finished reply is sent, and therefore every earlier write is committed.
+  Task<> WaitUntilEmpty();
+  size_t reply_count() const { return replies_.size() - sent_reply_count_; }
+  // True if no request is executing and the kernel has every reply.
+  bool IsIdle() const {
+    return !has_writer_ && reply_count() == 0 && socket_.queued_output_bytes() == 0;
+  }
+  size_t held_bytes() const { return finished_size_ - sent_size_; }
+
+  // Stops the execution of requests. The finished replies are still sent.
+  void Close();
+  bool is_closed() const { return is_closed_; }
+
+  // Sends replies. Returns when the queue is closed and empty, a write's outcome is unknown, or the
+  // client stops reading a large reply.
+  Task<> SendUntilClosed();
+
+ private:
+  struct HeldReply {
+    ReplyCondition condition;
+    size_t size = 0;
+  };
+
+  static constexpr size_t kMaxHeldReplyCount = 8192;
+  static constexpr size_t kMaxHeldBytes = kMiB;
+
+  // Stops at a reply of more than kMaxHeldBytes, which SendLargeReply sends in parts.
+  void SendPassedReplies();
+  Task<Status> SendLargeReply(size_t size);
+  void ChargeOutput() {
+    output_reservation_.Resize(finished_size_ + socket_.queued_output_bytes());
+  }
+  Task<> RedirectFailedRead(HeldReply reply);
+  void DiscardSentReplies();
+
+  ClientContext& context_;
+  RequestRouter& router_;
+  Socket& socket_;
+  // Sent replies, then finished ones, then the one being written.
+  std::string bytes_;
+  size_t sent_size_ = 0;
+  size_t finished_size_ = 0;
+  std::vector<HeldReply> replies_;
+  size_t sent_reply_count_ = 0;
+  // For the reply being written, and for the finished ones until the client has read them.
+  MemoryReservation writer_reservation_{context_.counters.client_memory};
+  MemoryReservation output_reservation_{context_.counters.client_memory};
+  bool has_writer_ = false;
+  bool is_closed_ = false;
+  // Shared by consecutive failed reads.
+  MonotonicTime routing_deadline_ = kNoDeadline;
+  Notifier finished_{context_.runtime};
+  Notifier sent_{context_.runtime};
+};
+
+}  // namespace pinkv

@@ -1,0 +1,226 @@
+#include "client/request_execution.h"
+
+#include <algorithm>
+
+#include "client/script_commands.h"
+#include "commands/member_prefetch.h"
+
+namespace pinkv {
+namespace {
+
+// Store::progress() does not report role changes.
+constexpr Duration kOverloadPollInterval = 50ms;
+constexpr Duration kRetryDelay = 100us;
+constexpr size_t kQueuedRequestsPerYield = 128;
+
+// The usual result of WaitForRoute, without a coroutine.
+bool IsReadyAsPrimary(const ClientPort& port, SlotId slot, bool is_write) {
+  return port.router.FindRoute(slot).kind == Route::kPrimary &&
+         !(is_write && port.FindStore()->IsOverloaded());
+}
+
+Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& transaction,
+                                         SlotId slot, ServingRole routed_role) {
+  Replicator& replicator = session.port.context.copy->replicator;
+  // A primary that hands over has already chosen the last write that it waits for.
+  if (replicator.role() != routed_role) [[unlikely]] {
+    return MakeError(ErrorCode::kUnavailable, "the role of the copy changed");
+  }
+  ASSIGN_OR_RETURN(const TransactionOutcome outcome, transaction.Commit());
+  session.routing.deadline = kNoDeadline;
+  if (routed_role == ServingRole::kReplica) return ReplyCondition{};
+  session.routing.replica_read = ReplicaRead::kBeforeReadIndex;
+  if (outcome.has_writes) {
+    session.last_write_address = outcome.required_address;
+    ++session.port.context.copy->slot_write_counts[slot.value];
+  }
+  return ReplyCondition{replicator.CreateBarrier(outcome.required_address, outcome.has_writes),
+                        slot, outcome.has_writes ? ReplyCondition::kWrite : ReplyCondition::kRead};
+}
+
+// A failure such as a size limit can result from uncommitted data, so it is held like a read.
+ReplyCondition WriteFailure(ClientSession& session, SlotId slot, const Error& error,
+                            ReplyWriter& reply) {
+  reply.WriteError("ERR " + error.message);
+  const ServedCopy& copy = *session.port.context.copy;
+  // A full disk reveals no data, and may be what keeps the pending writes from committing.
+  if (!copy.store.is_writing() || error.code == ErrorCode::kNoSpace) return {};
+  return {copy.replicator.CreateBarrier(copy.store.GetPendingEnd(), /*has_writes=*/false), slot,
+          ReplyCondition::kRead};
+}
+
+// Starts the routing timeout if necessary. Returns false once it has expired.
+bool HasRoutingTime(ClientSession& session) {
+  const MonotonicTime now = session.port.context.runtime.Now();
+  session.routing.deadline = std::min(session.routing.deadline, now + kRoutingTimeout);
+  return now < session.routing.deadline;
+}
+
+bool AccessesMember(const Request& request) {
+  return request.command != nullptr && request.command->member_access.argument_index != 0;
+}
+
+// Such a request would make all others on its key wait for its disk reads.
+bool AccessesColdMember(const Store& store, const Request& request) {
+  return AccessesMember(request) &&
+         store.IsColdCollection(request.slot, request.keys.front().digest);
+}
+
+Task<Status> PrefetchAndBegin(ClientSession& session, const Request& request,
+                              Transaction& transaction) {
+  if (AccessesMember(request)) {
+    co_await PrefetchMember(*session.port.FindStore(), request.slot, request.keys.front(),
+                            request.arguments, request.command->member_access);
+  }
+  co_return co_await transaction.Begin();
+}
+
+// Awaits `execute(CommandContext&)` in a transaction on the slot and keys of `request`. A
+// transaction that a role or ownership change aborts has no effect, so it is routed again.
+template <typename Function>
+Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& request, bool is_write,
+                                    ReplyWriter& reply, Function execute) {
+  const SlotId slot = request.slot;
+  while (true) {
+    ServingRole role = ServingRole::kPrimary;
+    if (!IsReadyAsPrimary(session.port, slot, is_write)) {
+      const Route route = co_await WaitForRoute(session, slot, is_write);
+      if (!route.IsLocal()) {
+        reply.WriteError(FormatRouteError(route, slot));
+        co_return {};
+      }
+      if (route.kind == Route::kReplica) role = ServingRole::kReplica;
+    }
+    Status status;
+    {
+      Transaction transaction(*session.port.FindStore(), slot, request.keys,
+                              is_write ? TransactionMode::kReadWrite : TransactionMode::kReadOnly);
+      CommandContext context{transaction, request.arguments, request.keys, reply};
+      if (AccessesColdMember(*session.port.FindStore(), request) || !transaction.TryBegin())
+        status = co_await PrefetchAndBegin(session, request, transaction);
+      if (status) status = co_await execute(context);
+      if (status) [[likely]] {
+        Result<ReplyCondition> condition = CommitTransaction(session, transaction, slot, role);
+        if (condition) co_return *condition;
+        status = std::unexpected(std::move(condition).error());
+      }
+    }
+    reply.Truncate(0);
+    const bool is_retryable = status.error().code == ErrorCode::kUnavailable;
+    if (!is_retryable) co_return WriteFailure(session, slot, status.error(), reply);
+    if (!HasRoutingTime(session)) {
+      reply.WriteError("TRYAGAIN " + status.error().message);
+      co_return {};
+    }
+    session.port.context.runtime.ReachProbe("client.transaction_retried");
+    co_await session.port.context.runtime.Sleep(kRetryDelay);
+  }
+}
+
+Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request& request,
+                                          ReplyWriter& reply) {
+  ServerRequest server_request{request, session, session.port.context, reply, {}};
+  const Status status = co_await session.port.commands.GetHandler(*request.command)(server_request);
+  if (!status) reply.WriteError(status.error().message);
+  co_return server_request.condition;
+}
+
+Task<ReplyCondition> RunScriptTransaction(ClientSession& session, const Request& request,
+                                          ReplyWriter& reply) {
+  const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
+  return RunTransaction(session, request, is_write, reply, [&](CommandContext& context) {
+    return ExecuteScriptRequest(session, request, &context.transaction, reply);
+  });
+}
+
+// `transaction` is null if `block` has no data command and nothing is watched.
+Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& block,
+                                   Transaction* transaction, ReplyWriter& reply) {
+  reply.WriteArrayHeader(block.requests.size());
+  for (size_t index = 0; index < block.requests.size(); ++index) {
+    const Request request = block.requests.GetRequest(index);
+    if (IsScriptWithKeys(request)) {
+      CO_RETURN_IF_ERROR(co_await ExecuteScriptRequest(session, request, transaction, reply));
+    } else if (transaction == nullptr || request.command->handler == nullptr) {
+      co_await ExecuteServerCommand(session, request, reply);
+      CO_RETURN_IF_ERROR(reply.CheckSize());
+    } else {
+      CommandContext context{*transaction, request.arguments, request.keys, reply};
+      CO_RETURN_IF_ERROR(co_await ExecuteCommand(*request.command, context));
+      CO_RETURN_IF_ERROR(transaction->CheckSize());
+    }
+    if ((index + 1) % kQueuedRequestsPerYield == 0) co_await session.port.context.runtime.Yield();
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Route> WaitForRoute(ClientSession& session, SlotId slot, bool is_write) {
+  ClientPort& port = session.port;
+  RoutingState& state = session.routing;
+  while (true) {
+    const bool allows_replica = session.allows_replica_reads && !is_write;
+    const Route route =
+        port.router.FindRoute(slot, allows_replica ? state.replica_read : ReplicaRead::kForbidden);
+    if (route.kind == Route::kPrimary && is_write && port.FindStore()->IsOverloaded()) {
+      co_await port.FindStore()->progress().WaitFor(kOverloadPollInterval);
+    } else if (route.kind == Route::kNeedsReadIndex) {
+      // The index must cover the writes that this connection made while the copy was primary.
+      co_await session.replies.WaitUntilEmpty();
+      const Status status = co_await port.context.copy->replicator.WaitForReadIndex();
+      state.replica_read = status ? ReplicaRead::kAtReadIndex : ReplicaRead::kForbidden;
+    } else if (route.IsKnown() || !HasRoutingTime(session)) {
+      co_return route;
+    } else {
+      co_await port.router.changed().Wait(state.deadline);
+    }
+  }
+}
+
+Task<Status> RequireLocalRoute(ClientSession& session, SlotId slot, bool is_write) {
+  const Route route = co_await WaitForRoute(session, slot, is_write);
+  if (route.IsLocal()) co_return {};
+  co_return std::unexpected(Error{ErrorCode::kUnavailable, FormatRouteError(route, slot)});
+}
+
+Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& request,
+                                    ReplyWriter& reply) {
+  const Command* command = request.command;
+  if (command->handler == nullptr) {
+    return IsScriptWithKeys(request) ? RunScriptTransaction(session, request, reply)
+                                     : ExecuteServerCommand(session, request, reply);
+  }
+  return RunTransaction(
+      session, request, (command->flags & CommandFlag::kWrite) != 0, reply,
+      [command](CommandContext& context) { return ExecuteCommand(*command, context); });
+}
+
+Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock& block,
+                                       const KeyWatch* watch, ReplyWriter& reply) {
+  if (!block.slot && watch == nullptr) {
+    const Status status = co_await ExecuteQueuedRequests(session, block, nullptr, reply);
+    if (status) co_return {};
+    reply.Truncate(0);
+    reply.WriteError("ERR " + status.error().message);
+    co_return {};
+  }
+  const auto execute = [&](CommandContext& context) -> Task<Status> {
+    const auto is_modified = [&] {
+      return watch != nullptr && context.transaction.IsModified(*watch);
+    };
+    if (is_modified()) {
+      reply.WriteNullArray();
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
+    // Watched keys are not locked, and may be in other slots. The next attempt replies with null.
+    if (is_modified()) co_return MakeError(ErrorCode::kUnavailable, "a watched key was modified");
+    co_return {};
+  };
+  const Request request{.keys = block.requests.keys(),
+                        .slot = block.slot.value_or(session.watched_slot)};
+  co_return co_await RunTransaction(session, request, block.has_write_command, reply, execute);
+}
+
+}  // namespace pinkv

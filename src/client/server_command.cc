@@ -1,0 +1,55 @@
+#include "client/server_command.h"
+
+#include <absl/strings/ascii.h>
+
+#include "client/client_session.h"
+
+namespace pinkv {
+namespace {
+
+Task<Status> HandleHelp(ServerRequest& request) {
+  const CommandTable::Entry& entry = *request.session.port.commands.Find(request.arguments[0]);
+  const auto to_upper = [](std::string_view name) {
+    return absl::AsciiStrToUpper(std::string(name));
+  };
+  request.reply.WriteArrayHeader(entry.subcommands.size() + 1);
+  request.reply.WriteSimpleString(to_upper(entry.command.name) +
+                                  " <subcommand> [<arg> ...]. Subcommands are:");
+  for (const Command& subcommand : entry.subcommands) {
+    request.reply.WriteSimpleString(
+        to_upper(subcommand.name.substr(entry.command.name.size() + 1)));
+  }
+  co_return {};
+}
+
+}  // namespace
+
+ServerCommandTable::ServerCommandTable() {
+  for (const auto family : {GetConnectionCommands(), GetClientCommands(), GetMultiCommands(),
+                            GetKeyspaceCommands(), GetClusterCommands(), GetReplicationCommands(),
+                            GetInfoCommands(), GetManagementCommands(), GetScriptCommands()}) {
+    for (const ServerCommand& command : family) AddServerCommand(command);
+  }
+  for (const std::string_view name :
+       {"acl|help", "nodeauth|help", "client|help", "cluster|help", "command|help", "config|help",
+        "object|help", "script|help", "slowlog|help"}) {
+    AddServerCommand({name, 2, kAnyRoleFlags, 0, HandleHelp});
+  }
+}
+
+void ServerCommandTable::AddServerCommand(const ServerCommand& command) {
+  Add({.name = command.name,
+       .arity = command.arity,
+       .flags = command.flags,
+       .keys = command.keys,
+       .categories = command.categories,
+       .server_handler_index = static_cast<uint32_t>(handlers_.size())});
+  handlers_.push_back(command.handler);
+}
+
+Task<Status> HandleNoOperation(ServerRequest& request) {
+  request.reply.WriteOk();
+  co_return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,81 @@
+// Commands that act on the connection, the port or the whole copy instead of on keys.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "client/reply_queue.h"
+#include "client/request_batch.h"
+#include "commands/command_table.h"
+
+namespace pinkv {
+
+// The Redis version reported to clients, which select features by it. Valkey reports the same.
+inline constexpr std::string_view kCompatibleRedisVersion = "7.2.4";
+// The flags of a command that is answered in every role of the copy.
+inline constexpr uint32_t kAnyRoleFlags = CommandFlag::kLoading | CommandFlag::kStale;
+
+struct ClientSession;
+
+struct ServerRequest : Request {
+  ClientSession& session;
+  ClientContext& context;
+  ReplyWriter& reply;
+  ReplyCondition condition;  // Set by a handler whose reply depends on uncommitted state.
+};
+
+// Writes one reply, or fails before writing any. The message of the error is then the reply.
+// A handler that waits has CommandFlag::kNoMulti, because EXEC runs handlers in a transaction.
+using ServerHandler = Task<Status> (*)(ServerRequest&);
+
+struct ServerCommand {
+  std::string_view name;
+  int arity = 0;
+  uint32_t flags = 0;
+  uint32_t categories = 0;
+  ServerHandler handler = nullptr;
+  KeyPositions keys = kNoKeys;
+};
+
+// The data commands, the server commands, and a HELP subcommand for each command that has others.
+class ServerCommandTable : public CommandTable {
+ public:
+  ServerCommandTable();
+
+  // Requires that `command` is a server command.
+  ServerHandler GetHandler(const Command& command) const {
+    return handlers_[command.server_handler_index];
+  }
+
+ private:
+  void AddServerCommand(const ServerCommand& command);
+
+  std::vector<ServerHandler> handlers_;
+};
+
+inline void WriteMapEntry(ReplyWriter& reply, std::string_view key, std::string_view value) {
+  reply.WriteBulkString(key);
+  reply.WriteBulkString(value);
+}
+void WriteMapEntry(ReplyWriter& reply, std::string_view key, std::integral auto value) {
+  reply.WriteBulkString(key);
+  reply.WriteInteger(value);
+}
+
+// Replies OK and does nothing else.
+Task<Status> HandleNoOperation(ServerRequest& request);
+// Validates `name` and makes it the name of the connection.
+Status SetClientName(ClientSession& session, std::string_view name);
+
+std::span<const ServerCommand> GetConnectionCommands();
+std::span<const ServerCommand> GetClientCommands();
+std::span<const ServerCommand> GetMultiCommands();
+std::span<const ServerCommand> GetScriptCommands();
+std::span<const ServerCommand> GetKeyspaceCommands();
+std::span<const ServerCommand> GetClusterCommands();
+std::span<const ServerCommand> GetReplicationCommands();
+std::span<const ServerCommand> GetInfoCommands();
+std::span<const ServerCommand> GetManagementCommands();
+
+}  // namespace pinkv

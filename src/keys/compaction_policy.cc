@@ -1,0 +1,172 @@
+#include "keys/compaction_policy.h"
+
+#include <algorithm>
+#include <map>
+
+namespace pinkv {
+namespace {
+
+// All are relative to the live bytes. Overhead is garbage plus markers.
+constexpr uint64_t kMaxOverheadPercent = 50;
+// Above this, compaction is behind and uses several workers.
+constexpr uint64_t kLaggingOverheadPercent = 60;
+// Up to this, the overhead of leased files is tolerated.
+constexpr uint64_t kMaxLeasedOverheadPercent = 100;
+constexpr uint64_t kMaxMarkerPercent = 25;
+static_assert(kMaxMarkerPercent < kMaxOverheadPercent);
+
+// Each input needs a read buffer.
+constexpr size_t kMaxInputCount = 32;
+constexpr uint64_t kMaxOutputCount = 4;
+constexpr size_t kSmallSegmentFanIn = 16;
+constexpr size_t kToleratedSmallSegmentCount = 32;
+// The outputs of one compaction have about kSlotCount sections at most.
+constexpr uint64_t kMinMergedSectionCount = 2 * kSlotCount;
+// A merge of small sections writes up to this fraction of the live bytes, within the disk reserve.
+constexpr uint64_t kSectionMergeDivisor = 16;
+
+double ComputeGarbageRatio(const SegmentUsage& usage) {
+  return static_cast<double>(usage.garbage_bytes()) / static_cast<double>(usage.total_bytes());
+}
+
+bool ExceedsOverhead(const SegmentUsage& usage, uint64_t percent) {
+  return (usage.total_bytes() - usage.live_bytes) * 100 > usage.live_bytes * percent;
+}
+
+SegmentUsage SumUsage(std::span<const CompactionCandidate> segments, bool includes_leased) {
+  SegmentUsage total;
+  for (const CompactionCandidate& segment : segments) {
+    if (segment.is_leased && !includes_leased) continue;
+    total.live_bytes += segment.live_bytes;
+    total.put_bytes += segment.put_bytes;
+    total.marker_bytes += segment.marker_bytes;
+  }
+  return total;
+}
+
+template <typename Predicate>
+std::vector<size_t> FindSegments(std::span<const CompactionCandidate> segments,
+                                 Predicate is_selected) {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    if (is_selected(segments[index])) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+// Returns kSmallSegmentFanIn small segments of similar size, so that a record is merged only a
+// logarithmic number of times.
+std::vector<size_t> FindSmallSegments(std::span<const CompactionCandidate> segments,
+                                      uint64_t small_segment_bytes) {
+  std::map<int, std::vector<size_t>> tiers;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    int tier = 0;
+    for (uint64_t limit = small_segment_bytes; segments[index].total_bytes() < limit;
+         limit /= kSmallSegmentFanIn) {
+      ++tier;
+    }
+    if (tier == 0 || segments[index].is_leased) continue;
+    tiers[tier].push_back(index);
+    if (tiers[tier].size() == kSmallSegmentFanIn) return tiers[tier];
+  }
+  return {};
+}
+
+// In order of decreasing benefit.
+std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments,
+                                   const SegmentUsage& total, uint64_t target_segment_bytes) {
+  std::vector<size_t> candidates =
+      FindSegments(segments, [](const SegmentUsage& usage) { return usage.retained_bytes() == 0; });
+  if (!candidates.empty()) return candidates;
+
+  // The markers of the oldest segments have nothing older to modify, so all of them are dropped.
+  if (total.marker_bytes * 100 > total.live_bytes * kMaxMarkerPercent) {
+    return FindSegments(segments, [](const SegmentUsage&) { return true; });
+  }
+
+  const bool includes_leased = ExceedsOverhead(total, kMaxLeasedOverheadPercent);
+  const SegmentUsage eligible = SumUsage(segments, includes_leased);
+  // Markers may all survive, so selecting by them would never end. Without leases this holds
+  // anyway.
+  const bool has_garbage = eligible.garbage_bytes() * 100 >
+                           eligible.live_bytes * (kMaxOverheadPercent - kMaxMarkerPercent);
+  if (ExceedsOverhead(total, kMaxOverheadPercent) &&
+      ExceedsOverhead(eligible, kMaxOverheadPercent) && has_garbage) {
+    candidates = FindSegments(segments, [&](const CompactionCandidate& segment) {
+      return (includes_leased || !segment.is_leased) &&
+             ComputeGarbageRatio(segment) >= ComputeGarbageRatio(eligible);
+    });
+    std::ranges::sort(candidates, {}, [&](size_t index) {
+      return std::pair(-ComputeGarbageRatio(segments[index]), index);
+    });
+    return candidates;
+  }
+
+  const uint64_t small_segment_bytes = target_segment_bytes / kSmallSegmentFanIn;
+  if (segments.size() > kToleratedSmallSegmentCount + total.total_bytes() / small_segment_bytes) {
+    return FindSmallSegments(segments, small_segment_bytes);
+  }
+  return {};
+}
+
+// The longest prefix of `candidates` that one compaction can take.
+std::vector<size_t> LimitInputs(std::span<const CompactionCandidate> segments,
+                                std::span<const size_t> candidates, uint64_t max_output_bytes) {
+  std::vector<size_t> inputs;
+  uint64_t output_bytes = 0;
+  for (const size_t index : candidates) {
+    output_bytes += segments[index].retained_bytes();
+    if (inputs.size() == kMaxInputCount || (!inputs.empty() && output_bytes > max_output_bytes)) {
+      break;
+    }
+    inputs.push_back(index);
+  }
+  return inputs;
+}
+
+// The unleased segments with the smallest sections, if merging them about halves their sections.
+// See journal/section-list.md.
+std::vector<size_t> SelectFragmentedSegments(std::span<const CompactionCandidate> segments,
+                                             uint64_t max_output_bytes,
+                                             uint64_t max_section_count) {
+  uint64_t section_count = 0;
+  for (const CompactionCandidate& segment : segments) section_count += segment.section_count;
+  if (section_count <= max_section_count) return {};
+
+  std::vector<size_t> inputs = FindSegments(segments, [](const CompactionCandidate& segment) {
+    return !segment.is_leased && segment.section_count >= kMinMergedSectionCount / kMaxInputCount;
+  });
+  std::ranges::sort(inputs, {}, [&](size_t index) {
+    return std::pair(segments[index].retained_bytes() / segments[index].section_count, index);
+  });
+  inputs = LimitInputs(segments, inputs, max_output_bytes);
+  uint64_t input_section_count = 0;
+  for (const size_t index : inputs) input_section_count += segments[index].section_count;
+  if (input_section_count < kMinMergedSectionCount) return {};
+  return inputs;
+}
+
+}  // namespace
+
+CompactionPlan PlanCompaction(std::span<const CompactionCandidate> segments,
+                              uint64_t target_segment_bytes, uint64_t max_section_count) {
+  const SegmentUsage total = SumUsage(segments, /*includes_leased=*/true);
+  // Several outputs divide the slots between them, which gives fewer and larger sections.
+  const uint64_t max_output_bytes = std::clamp(total.live_bytes / 32, target_segment_bytes,
+                                               kMaxOutputCount * target_segment_bytes);
+  std::vector<size_t> inputs = LimitInputs(
+      segments, FindCandidates(segments, total, target_segment_bytes), max_output_bytes);
+  if (inputs.empty()) {
+    inputs = SelectFragmentedSegments(
+        segments, std::max(max_output_bytes, total.live_bytes / kSectionMergeDivisor),
+        max_section_count);
+  }
+  std::ranges::sort(inputs);
+  uint64_t output_bytes = 0;
+  for (const size_t index : inputs) output_bytes += segments[index].retained_bytes();
+  const uint64_t output_count = std::min(output_bytes, max_output_bytes) / target_segment_bytes;
+  return {std::move(inputs),
+          ExceedsOverhead(total, kLaggingOverheadPercent) ? std::max<size_t>(output_count, 1) : 1};
+}
+
+}  // namespace pinkv

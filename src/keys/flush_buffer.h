@@ -1,0 +1,60 @@
+// Collects live log records for one value segment, and reorders them by slot.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string_view>
+#include <vector>
+
+#include "keys/segment_builder.h"
+
+namespace pinkv {
+
+class FlushBuffer {
+ public:
+  // `log_bytes` is the length of the log that will be flushed.
+  FlushBuffer(StorageContext& context, uint64_t log_bytes);
+
+  bool empty() const { return items_.empty(); }
+  bool IsFull() const {
+    return record_bytes_ >= max_record_bytes_ || items_.size() >= kMaxSegmentEntries;
+  }
+
+  // Records are added in log order.
+  void AddPut(const PutRecord& record, std::string_view encoded, LogAddress address);
+  void AddDelete(const DeleteRecord& record);
+  void AddExpiry(const ExpiryRecord& record);
+
+  // Passes the content to `builder`, and empties the buffer.
+  Task<Status> WriteTo(SegmentBuilder& builder);
+
+ private:
+  // A put's stored record directly follows its Item in memory.
+  struct Item {
+    IndexEntry entry;
+    LogAddress address;
+  };
+
+  struct ItemReference {
+    Item* item;  // Null if a later item supersedes it.
+    SlotId slot;
+  };
+
+  Item& AddItem(SlotId slot, const Item& item);
+  char* AllocateMemory(size_t size);
+  Task<> SortBySlot();
+
+  StorageContext& context_;
+  const uint64_t max_record_bytes_;
+  const size_t block_bytes_;
+  std::vector<MemoryBlock> blocks_;  // Reused for each segment.
+  size_t used_block_count_ = 0;
+  std::span<char> free_memory_;
+  uint64_t record_bytes_ = 0;
+  std::vector<ItemReference> items_;
+  std::vector<ItemReference> sorted_items_;
+  // Index in items_ of each key's newest item. Maintained from the first ExpiryRecord on.
+  absl::flat_hash_map<std::pair<SlotId, KeyDigest>, uint32_t> newest_items_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,387 @@
+#include "keys/key_index.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/check.h"
+#include "base/serialization.h"
+#include "keys/compaction_policy.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint64_t kValueSegmentFormatVersion = 1;
+constexpr uint64_t kMemoryBytesPerSection = 5;
+constexpr size_t kMaxKeysToRefresh = 1024;
+// In units of one examined cell.
+constexpr size_t kExpiryStepCost = 8192;
+constexpr size_t kExpiredKeyCost = 32;
+// A failed compaction fills the disk for a moment, so it is not repeated often.
+constexpr Duration kCompactionRetryInterval = 10 * kOutOfSpaceRetryInterval;
+// VisitSnapshotKeys loads about this much index at a time, or one slot if that is more.
+constexpr uint64_t kVisitedIndexBytes = 4 * kMiB;
+
+Status CheckFormatVersion(const KeyIndexSnapshot& snapshot) {
+  if (snapshot.files.empty()) return {};
+  ASSIGN_OR_RETURN(const auto version, Decode<uint64_t>(snapshot.metadata));
+  if (version == kValueSegmentFormatVersion) return {};
+  return MakeError(ErrorCode::kUnsupportedVersion,
+                   "value segments have format version {}, expected {}", version,
+                   kValueSegmentFormatVersion);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<KeyIndex>>> KeyIndex::Open(StorageContext& context, RecordLog& log,
+                                                       KeyIndexSnapshot snapshot, LogAddress cut) {
+  CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
+  std::unique_ptr<KeyIndex> index(new KeyIndex(context, log, cut));
+  KeyLoader loader(index->space_, std::nullopt);
+  CO_RETURN_IF_ERROR(co_await loader.Load(std::move(snapshot.files)));
+  loader.Install(SlotSet::All());
+  for (const SlotId slot : SlotSet::All().ToVector()) index->RecountKeys(slot);
+  index->expiring_key_count_ = index->CountExpiringKeysIn(SlotSet::All());
+  index->scope_.Spawn(index->RunCompactions());
+  co_return index;
+}
+
+KeyIndex::KeyIndex(StorageContext& context, RecordLog& log, LogAddress cut)
+    : context_(context),
+      log_(log),
+      space_(context),
+      flusher_(space_, log, cut),
+      import_mutex_(context.runtime, 1),
+      large_read_mutex_(context.runtime, 1),
+      segments_changed_(context.runtime),
+      scope_(context.runtime) {}
+
+// ---- Lookups
+
+void KeyIndex::Prefetch(std::span<const KeyLookup> lookups) const {
+  space_.tables().PrefetchAll(lookups);
+  for (const KeyLookup& lookup : lookups) {
+    if (!lookup.reads_value) continue;
+    if (const KeyEntry* entry = space_.tables().FindEntry(lookup.slot, lookup.digest)) {
+      cache_.Prefetch(entry->cache_position, DecodeSizeClass(entry->size_class));
+    }
+  }
+}
+
+std::optional<KeyInfo> KeyIndex::Find(SlotId slot, const KeyDigest& digest) const {
+  const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  if (!entry) return std::nullopt;
+  return space_.tables().FindTable(slot)->GetInfo(*entry);
+}
+
+bool KeyIndex::IsCollectionLive(SlotId slot, CollectionId collection) const {
+  const KeyTable* table = space_.tables().FindTable(slot);
+  return table && table->HasCollection(collection);
+}
+
+uint64_t KeyIndex::CountKeysIn(const SlotSet& slots) const {
+  uint64_t count = 0;
+  for (const auto [first, last] : slots.ranges()) {
+    count += std::reduce(key_counts_.begin() + first.value, key_counts_.begin() + last.value + 1);
+  }
+  return count;
+}
+
+void KeyIndex::RecountKeys(SlotId slot) {
+  const KeyTable* table = space_.tables().FindTable(slot);
+  key_counts_[slot.value] = table ? table->key_count() - table->CountAnchors() : 0;
+}
+
+uint64_t KeyIndex::CountExpiringKeysIn(const SlotSet& slots) const {
+  uint64_t count = 0;
+  for (const SlotId slot : slots.ToVector()) {
+    if (const KeyTable* table = space_.tables().FindTable(slot))
+      count += table->expiring_key_count();
+  }
+  return count;
+}
+
+uint64_t KeyIndex::GetIndexMemoryBytes() const {
+  return space_.GetMemoryBytes() + flusher_.GetMemoryBytes();
+}
+
+void KeyIndex::SetSectionMemoryLimit(uint64_t limit_bytes) {
+  max_section_count_ = limit_bytes / kMemoryBytesPerSection;
+}
+
+// ---- Values
+
+std::optional<PutRecord> KeyIndex::ReadCached(SlotId slot, const KeyDigest& digest) {
+  const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  if (!entry) return std::nullopt;
+  const std::optional<ValueCache::Item> item = cache_.Find(entry->cache_position, digest);
+  if (!item) return std::nullopt;
+  // Storing the item again now could evict one that the caller still uses.
+  if (item->is_near_eviction && keys_to_refresh_.size() < kMaxKeysToRefresh) {
+    if (keys_to_refresh_.empty()) scope_.Spawn(RefreshCachedValues());
+    keys_to_refresh_.emplace_back(slot, digest);
+  }
+  const KeyInfo info = space_.tables().FindTable(slot)->GetInfo(*entry);
+  return PutRecord{slot, item->key, info.type, info.expiry, info.collection, item->value};
+}
+
+uint64_t KeyIndex::GetUncachedSize(SlotId slot, const KeyDigest& digest) const {
+  const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  if (!entry || cache_.Find(entry->cache_position, digest)) return 0;
+  return DecodeSizeClass(entry->size_class);
+}
+
+Task<> KeyIndex::RefreshCachedValues() {
+  std::string key;
+  std::string value;
+  for (const auto& [slot, digest] : keys_to_refresh_) {
+    KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+    const auto item = entry ? cache_.Find(entry->cache_position, digest) : std::nullopt;
+    if (!item || !item->is_near_eviction) continue;
+    entry->cache_position = cache_.Store(entry->cache_position, digest, key.assign(item->key),
+                                         value.assign(item->value));
+  }
+  keys_to_refresh_.clear();
+  co_return;
+}
+
+Task<Result<PutRecord>> KeyIndex::Read(SlotId slot, KeyDigest digest, Buffer& storage) {
+  KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  Semaphore::Permit large_read_permit;
+  if (entry && DecodeSizeClass(entry->size_class) > kMiB) {
+    large_read_permit = co_await large_read_mutex_.Acquire();
+    entry = space_.tables().FindEntry(slot, digest);
+  }
+  if (!entry) co_return MakeError(ErrorCode::kNotFound, "the key does not exist in slot {}", slot);
+  const ValueLocation location = entry->location();
+  const SectionFileRef file = GetFile(location);
+
+  Result<PutRecord> record = co_await ReadFromDisk(file, *entry, storage);
+  if (record && context_.hasher.ComputeDigest(record->key) != digest) {
+    record = MakeError(ErrorCode::kCorruption, "a record of slot {} in {} belongs to another key",
+                       slot, file ? file->data_file()->path() : "the log");
+  }
+  if (!record) {
+    context_.report_failure(record.error());
+    co_return record;
+  }
+  // The key may have changed meanwhile, and the segment's handle may have been reused.
+  entry = space_.tables().FindEntryAt(slot, digest, location);
+  if (entry && GetFile(location) == file) {
+    entry->cache_position = cache_.Store(entry->cache_position, digest, record->key, record->value);
+  }
+  co_return record;
+}
+
+SectionFileRef KeyIndex::GetFile(ValueLocation location) const {
+  return location.is_in_log() ? nullptr : space_.segments()[location.segment()].content.file;
+}
+
+Task<Result<PutRecord>> KeyIndex::ReadFromDisk(SectionFileRef file, KeyEntry entry,
+                                               Buffer& storage) {
+  const uint64_t max_size = DecodeSizeClass(entry.size_class);
+  if (file) {
+    File& data = file->data_file()->file();
+    const uint64_t offset = entry.location().offset();
+    const uint64_t size = std::min(kRecordChecksumBytes + max_size, data.size() - offset);
+    CO_ASSIGN_OR_RETURN(storage, co_await data.Read(offset, size));
+    co_return DecodeStoredRecord(storage.view(), *file, offset);
+  }
+  const LogAddress address = entry.location().GetAddress(flusher_.flushed_address());
+  CO_ASSIGN_OR_RETURN(storage, co_await log_.ReadBytes(address, max_size));
+  ByteReader reader(storage.view());
+  const Record record = ReadRecord(reader);
+  if (!reader.ok() || !std::holds_alternative<PutRecord>(record)) {
+    co_return MakeError(ErrorCode::kCorruption, "no put record at log address {}", address);
+  }
+  co_return std::get<PutRecord>(record);
+}
+
+// ---- Scans
+
+std::optional<uint32_t> KeyIndex::Scan(SlotId slot, uint32_t cursor, size_t count,
+                                       const KeyVisitor& visit) const {
+  const KeyTable* table = space_.tables().FindTable(slot);
+  if (!table) return std::nullopt;
+  return table->Scan(cursor, count, [&](const KeyEntry& entry) {
+    visit(slot, entry.digest, table->GetInfo(entry));
+  });
+}
+
+bool KeyIndex::ScanExpired(UnixMillis now, const KeyVisitor& visit) {
+  ExpiryCycle& cycle = expiry_cycle_;
+  if (now < cycle.earliest_expiry) return false;
+  for (size_t cost = 0; cost < kExpiryStepCost && cycle.slot.value < kSlotCount; ++cost) {
+    KeyTable::ExpiryScan scan;
+    if (KeyTable* table = space_.tables().FindTable(cycle.slot)) {
+      scan = table->ScanExpired(cycle.cursor, now, [&](const KeyEntry& entry) {
+        visit(cycle.slot, entry.digest, table->GetInfo(entry));
+        cost += kExpiredKeyCost;
+      });
+    }
+    cost += scan.scanned_entry_count;
+    cycle.earliest_passed_expiry = std::min(cycle.earliest_passed_expiry, scan.earliest_expiry);
+    cycle.cursor = scan.next_cursor.value_or(0);
+    if (!scan.next_cursor) ++cycle.slot.value;
+  }
+  if (cycle.slot.value == kSlotCount) cycle = {.earliest_expiry = cycle.earliest_passed_expiry};
+  return now >= cycle.earliest_expiry;
+}
+
+// ---- Committed records
+
+void KeyIndex::Apply(const PutRecord& record, const KeyDigest& digest, LogAddress address,
+                     uint32_t size) {
+  KeyTable& table = space_.tables().GetOrCreateTable(record.slot);
+  auto [entry, is_new] = table.FindOrInsert(digest);
+  if (!is_new) {
+    space_.segments().RemoveReference(entry);
+    entry.replaces_flushed_record = flusher_.MarkSuperseded(entry);
+  }
+  flusher_.MarkNeeded(address);
+  entry.location_bits = ValueLocation(address).bits();
+  entry.size_class = EncodeSizeClass(size);
+  entry.cache_position = cache_.Store(entry.cache_position, digest, record.key, record.value);
+  TrackExpiry(table, entry, record.expiry);
+  table.SetInfo(entry, {record.type, record.expiry, record.collection});
+  RecountKeys(record.slot);
+}
+
+void KeyIndex::Apply(const DeleteRecord& record, LogAddress address) {
+  KeyTable& table = space_.tables().GetOrCreateTable(record.slot);
+  KeyEntry* entry = table.Find(record.digest);
+  if (!entry) return;
+  space_.segments().RemoveReference(*entry);
+  if (flusher_.MarkSuperseded(*entry)) flusher_.MarkNeeded(address);
+  TrackExpiry(table, *entry, kNoExpiry);
+  table.Erase(*entry);
+  RecountKeys(record.slot);
+}
+
+void KeyIndex::Apply(const ExpiryRecord& record, LogAddress address) {
+  KeyTable& table = space_.tables().GetOrCreateTable(record.slot);
+  KeyEntry* entry = table.Find(record.digest);
+  if (!entry) return;
+  flusher_.MarkNeeded(address);
+  TrackExpiry(table, *entry, record.expiry);
+  table.SetExpiry(*entry, record.expiry);
+  RecountKeys(record.slot);
+}
+
+void KeyIndex::TrackExpiry(const KeyTable& table, const KeyEntry& entry, UnixMillis new_expiry) {
+  if (table.GetInfo(entry).expiry != kNoExpiry) --expiring_key_count_;
+  if (new_expiry == kNoExpiry) return;
+  ++expiring_key_count_;
+  expiry_cycle_.LowerBounds(new_expiry);
+}
+
+// ---- Whole slots
+
+void KeyIndex::DropSlots(const SlotSet& slots, LogAddress address) {
+  if (slots.empty()) return;
+  expiring_key_count_ -= CountExpiringKeysIn(slots);
+  for (const SlotId slot : slots.ToVector()) {
+    space_.RetireTable(space_.tables().ExchangeTable(slot, nullptr));
+    RecountKeys(slot);
+  }
+  space_.segments().DropSlots(slots);
+  flusher_.DropSlots(slots, address);
+  if (compaction_) compaction_->DropSlots(slots);
+  segments_changed_.NotifyAll();
+}
+
+Task<Status> KeyIndex::PrepareImport(ImportId id, KeyIndexSnapshot snapshot) {
+  if (IsImportPrepared(id)) co_return Status{};
+  CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
+  const Semaphore::Permit permit = co_await import_mutex_.Acquire();
+  if (IsImportPrepared(id)) co_return Status{};
+  // The apply loop may be waiting for this, so it has the highest priority.
+  auto loader = std::make_unique<KeyLoader>(space_, WorkClass::kFlush);
+  CO_RETURN_IF_ERROR(co_await loader->Load(std::move(snapshot.files)));
+  imports_[id] = std::move(loader);
+  co_return Status{};
+}
+
+void KeyIndex::ImportSlots(ImportId id, const SlotSet& slots, LogAddress address) {
+  const auto import = imports_.extract(id);
+  PINKV_CHECK(import, "import {} is not prepared", id);
+  DropSlots(slots, address);
+  import.mapped()->Install(slots);
+  for (const SlotId slot : slots.ToVector()) RecountKeys(slot);
+  expiring_key_count_ += CountExpiringKeysIn(slots);
+  expiry_cycle_.LowerBounds(0);
+}
+
+// ---- Checkpoints and compaction
+
+void KeyIndex::Freeze(LogAddress cut) {
+  flusher_.Freeze(cut);
+  frozen_replaced_bytes_ = space_.segments().replaced_bytes();
+}
+
+Task<Result<KeyIndexSnapshot>> KeyIndex::Flush() {
+  Result<FileSet> files = co_await flusher_.Flush();
+  segments_changed_.NotifyAll();
+  if (!files) co_return std::unexpected(files.error());
+  released_replaced_bytes_ = frozen_replaced_bytes_;
+  co_return KeyIndexSnapshot{std::move(*files), Encode(kValueSegmentFormatVersion)};
+}
+
+uint64_t KeyIndex::GetObsoleteBytes() const {
+  return space_.segments().replaced_bytes() - released_replaced_bytes_;
+}
+
+Task<> KeyIndex::RunCompactions() {
+  const SegmentSet& segments = space_.segments();
+  while (true) {
+    co_await context_.runtime.Yield();
+    co_await space_.WaitForRetiredTables();
+    std::vector<CompactionCandidate> candidates;
+    for (const SegmentHandle handle : segments.listed()) {
+      SegmentUsage usage = segments[handle].usage;
+      // Markers of dropped slots are garbage too.
+      if (usage.live_bytes == 0 && !HasLiveSection(segments[handle].content))
+        usage.marker_bytes = 0;
+      const SectionFile& file = *segments[handle].content.file;
+      candidates.push_back({usage, file.data_file()->is_leased(), file.sections().size()});
+    }
+    const CompactionPlan plan =
+        PlanCompaction(candidates, GetTargetSegmentBytes(context_), max_section_count_);
+    std::vector<SegmentHandle> inputs;
+    inputs.reserve(plan.input_indexes.size());
+    for (const size_t index : plan.input_indexes) {
+      inputs.push_back(segments.listed()[index]);
+    }
+    if (inputs.empty()) {
+      co_await segments_changed_.Wait();
+      continue;
+    }
+    const Status status = co_await compaction_.emplace(space_, inputs).Run(plan.worker_count);
+    compaction_.reset();
+    if (status) continue;
+    if (status.error().code != ErrorCode::kNoSpace) {
+      co_return context_.report_failure(status.error());
+    }
+    co_await context_.runtime.Sleep(kCompactionRetryInterval);
+  }
+}
+
+Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& snapshot,
+                               const std::function<void(const PutRecord&)>& visit,
+                               const std::function<Task<Status>()>& after_visit) {
+  CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
+  const SlotPartition partition =
+      co_await PartitionSlots(context.runtime, snapshot.files, kVisitedIndexBytes, kSlotCount);
+  KeySpace space(context);
+  for (const SlotRange& range : partition.ranges) {
+    co_await space.WaitForRetiredTables();
+    FileSet files = snapshot.files;
+    const SlotSet other_slots = ~SlotSet(range.first, range.last);
+    for (FileSetEntry& file : files) file.dropped_slots = file.dropped_slots | other_slots;
+    KeyLoader loader(space, WorkClass::kMaintenance);
+    CO_RETURN_IF_ERROR(co_await loader.Load(std::move(files)));
+    CO_RETURN_IF_ERROR(co_await loader.VisitRecords(visit, after_visit));
+  }
+  co_return Status{};
+}
+
+}  // namespace pinkv

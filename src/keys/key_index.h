@@ -1,0 +1,156 @@
+// The committed keys of one shard copy: an in-memory hash index over values on disk.
+//
+// A value is in the record log until a checkpoint copies it to a value segment, which is immutable
+// and clustered by slot. Compaction rewrites value segments in the background. No clock is used:
+// an expired key exists until a DeleteRecord removes it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "keys/compaction.h"
+#include "keys/key_loader.h"
+#include "keys/log_flusher.h"
+#include "keys/value_cache.h"
+#include "log/record.h"
+#include "log/record_log.h"
+#include "retention/checkpoint.h"
+
+namespace pinkv {
+
+// The key index's part of a checkpoint.
+struct KeyIndexSnapshot {
+  FileSet files;         // Of kind kValueSegment, oldest first.
+  std::string metadata;  // The format version of the files. May be empty if there are none.
+};
+
+class KeyIndex {
+ public:
+  // Loads the index blocks of `snapshot`, which is the state at `cut`. Reads no values.
+  static Task<Result<std::unique_ptr<KeyIndex>>> Open(StorageContext& context, RecordLog& log,
+                                                      KeyIndexSnapshot snapshot, LogAddress cut);
+
+  // Prefetch loads the index entries, and the cached values that are read, into the CPU cache.
+  // An earlier PrefetchSlot for each key shortens it.
+  void PrefetchSlot(SlotId slot) const { space_.tables().PrefetchSlot(slot); }
+  void Prefetch(std::span<const KeyLookup> lookups) const;
+  std::optional<KeyInfo> Find(SlotId slot, const KeyDigest& digest) const;
+  bool IsCollectionLive(SlotId slot, CollectionId collection) const;
+  uint64_t CountKeys(SlotId slot) const { return key_counts_[slot.value]; }
+  uint64_t CountKeysIn(const SlotSet& slots) const;
+  uint64_t CountExpiringKeys() const { return expiring_key_count_; }
+
+  // The record of an existing key if it is in memory. Valid until the caller suspends or applies.
+  // Its `expiry` may be outdated; Find has the current one.
+  std::optional<PutRecord> ReadCached(SlotId slot, const KeyDigest& digest);
+  // The approximate bytes that Read would fetch, or 0 if the key is absent or its value is cached.
+  uint64_t GetUncachedSize(SlotId slot, const KeyDigest& digest) const;
+  // The record that is current when the task starts, in one disk read. It points into `storage`.
+  Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage);
+
+  // Held while a value of more than 1 MiB is read.
+  Semaphore& large_read_mutex() { return large_read_mutex_; }
+
+  using KeyVisitor = std::function<void(SlotId, const KeyDigest&, const KeyInfo&)>;
+  // Visits about `count` keys of `slot` whose digest.words[0] is at least `cursor`, and returns the
+  // next cursor, or nullopt at the end. A cursor is valid on every copy and across table growth.
+  std::optional<uint32_t> Scan(SlotId slot, uint32_t cursor, size_t count,
+                               const KeyVisitor& visit) const;
+  // One bounded step of a cyclic search for keys with expiry <= `now`. Returns false if no key can
+  // be due.
+  bool ScanExpired(UnixMillis now, const KeyVisitor& visit);
+
+  // Committed records, in log order. The encoded record is at [address, address + size).
+  void Apply(const PutRecord& record, const KeyDigest& digest, LogAddress address, uint32_t size);
+  void Apply(const DeleteRecord& record, LogAddress address);
+  void Apply(const ExpiryRecord& record, LogAddress address);
+  // Removes all data of `slots`, as the record at `address` orders.
+  void DropSlots(const SlotSet& slots, LogAddress address);
+
+  // Loads another shard's keys for ImportSlots, while records are applied. Does nothing if `id` is
+  // prepared. Calls may overlap.
+  Task<Status> PrepareImport(ImportId id, KeyIndexSnapshot snapshot);
+  bool IsImportPrepared(ImportId id) const { return imports_.contains(id); }
+  // Replaces the data of `slots` by that of a prepared import, which it consumes. Does no I/O and
+  // no work per key.
+  void ImportSlots(ImportId id, const SlotSet& slots, LogAddress address);
+  // Frees the import if it is prepared.
+  void DiscardImport(ImportId id) { imports_.erase(id); }
+
+  // Begins a checkpoint at `cut`, the applied address, without work per key.
+  void Freeze(LogAddress cut);
+  // Returns the exact state at the frozen cut, while records are applied. Afterwards the index
+  // reads no log before the cut. After kNoSpace it may be repeated, with or without a new Freeze.
+  // It is cancelled only to destroy the index.
+  Task<Result<KeyIndexSnapshot>> Flush();
+  // Disk bytes of replaced files that the next checkpoint would release.
+  uint64_t GetObsoleteBytes() const;
+
+  // Excludes the value cache, and the buffers of a running flush or compaction.
+  uint64_t GetIndexMemoryBytes() const;
+  void SetCacheCapacity(uint64_t capacity_bytes) { cache_.SetCapacity(capacity_bytes); }
+  // Compaction merges small sections while their directories take more than about `limit_bytes`.
+  void SetSectionMemoryLimit(uint64_t limit_bytes);
+
+ private:
+  // The progress of ScanExpired. Both times are lower bounds of expiries.
+  struct ExpiryCycle {
+    SlotId slot;
+    uint32_t cursor = 0;
+    UnixMillis earliest_expiry = 0;                      // Of all keys.
+    UnixMillis earliest_passed_expiry = kMaxUnixMillis;  // Of the keys before (slot, cursor).
+
+    void LowerBounds(UnixMillis expiry) {
+      earliest_expiry = std::min(earliest_expiry, expiry);
+      earliest_passed_expiry = std::min(earliest_passed_expiry, expiry);
+    }
+  };
+
+  KeyIndex(StorageContext& context, RecordLog& log, LogAddress cut);
+
+  void RecountKeys(SlotId slot);
+  uint64_t CountExpiringKeysIn(const SlotSet& slots) const;
+  // Called before the expiry of `entry` changes. A deletion counts as a change to kNoExpiry.
+  void TrackExpiry(const KeyTable& table, const KeyEntry& entry, UnixMillis new_expiry);
+  // Reads from `file`, or from the log if that is null.
+  Task<Result<PutRecord>> ReadFromDisk(SectionFileRef file, KeyEntry entry, Buffer& storage);
+  SectionFileRef GetFile(ValueLocation location) const;
+  Task<> RefreshCachedValues();
+  Task<> RunCompactions();
+
+  StorageContext& context_;
+  RecordLog& log_;
+  KeySpace space_;
+  LogFlusher flusher_;
+  ValueCache cache_;
+  std::vector<std::pair<SlotId, KeyDigest>> keys_to_refresh_;
+  ExpiryCycle expiry_cycle_;
+  uint64_t expiring_key_count_ = 0;
+  // By slot. Summing over the tables instead would take a cache miss for each.
+  std::vector<uint64_t> key_counts_ = std::vector<uint64_t>(kSlotCount);
+
+  std::map<ImportId, std::unique_ptr<KeyLoader>> imports_;
+  Semaphore import_mutex_;
+  Semaphore large_read_mutex_;  // Bounds the memory of concurrent reads.
+
+  std::optional<Compaction> compaction_;
+  uint64_t max_section_count_ = UINT64_MAX;
+  Notifier segments_changed_;
+  // Values of SegmentSet::replaced_bytes at the last Freeze, and at that of the last finished
+  // Flush.
+  uint64_t frozen_replaced_bytes_ = 0;
+  uint64_t released_replaced_bytes_ = 0;
+  TaskScope scope_;
+};
+
+// Reads every key of `snapshot` from disk, with its final expiry, in no particular order.
+// `after_visit`, if given, is awaited after each key.
+Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& snapshot,
+                               const std::function<void(const PutRecord&)>& visit,
+                               const std::function<Task<Status>()>& after_visit = {});
+
+}  // namespace pinkv

@@ -1,0 +1,113 @@
+#include "keys/log_flusher.h"
+
+#include "base/check.h"
+
+namespace pinkv {
+
+LogFlusher::LogFlusher(KeySpace& space, RecordLog& log, LogAddress cut)
+    : space_(space),
+      log_(log),
+      flushed_address_(cut),
+      resume_address_(cut),
+      frozen_cut_(cut),
+      needed_records_(cut) {}
+
+void LogFlusher::DropSlots(const SlotSet& slots, LogAddress address) {
+  drops_after_cut_.push_back({slots, address});
+}
+
+void LogFlusher::Freeze(LogAddress cut) {
+  PINKV_CHECK(cut >= frozen_cut_ && cut >= needed_end_, "cut {} is not the applied address", cut);
+  needed_records_.CompleteErasures();
+  frozen_cut_ = cut;
+  frozen_files_ = space_.segments().GetListedFiles();
+  for (const Drop& drop : std::exchange(drops_after_cut_, {})) {
+    drop_addresses_.resize(kSlotCount);
+    for (const SlotId slot : drop.slots.ToVector()) drop_addresses_[slot.value] = drop.address;
+  }
+}
+
+Task<Result<FileSet>> LogFlusher::Flush() {
+  StorageContext& context = space_.context();
+  FlushBuffer buffer(context, frozen_cut_ - resume_address_);
+  for (LogAddress address = resume_address_; address < std::min(frozen_cut_, needed_end_);) {
+    const uint64_t max_bytes = std::min(kBackgroundStepBytes, frozen_cut_ - address);
+    std::optional<Buffer> batches = log_.ReadCachedBatches(address, max_bytes);
+    if (batches) {
+      co_await context.runtime.Yield();
+    } else {
+      co_await context.scheduler.Acquire(context.runtime, WorkClass::kFlush, max_bytes);
+      CO_ASSIGN_OR_RETURN(batches, co_await log_.ReadBatches(address, max_bytes));
+    }
+    CO_RETURN_IF_ERROR(co_await FlushBatches(batches->view(), buffer));
+    address = address + batches->size();
+  }
+  if (!buffer.empty()) CO_RETURN_IF_ERROR(co_await WriteSegment(buffer));
+
+  flushed_address_ = resume_address_ = frozen_cut_;
+  needed_records_.ReleaseBefore(frozen_cut_);
+  drop_addresses_ = std::vector<LogAddress>();
+  co_return std::exchange(frozen_files_, {});
+}
+
+Task<Status> LogFlusher::FlushBatches(std::string_view batches, FlushBuffer& buffer) {
+  while (!batches.empty()) {
+    CO_ASSIGN_OR_RETURN(const Batch batch, ReadBatch(batches));
+    const LogAddress end = batch.end.address;
+    const size_t unflushed_bytes = std::min(batch.records.size(), end - flushed_address_);
+    ByteReader records(batch.records.substr(batch.records.size() - unflushed_bytes));
+    while (!records.empty()) {
+      CO_RETURN_IF_ERROR(BufferRecords(records, end, buffer));
+      if (buffer.IsFull()) {
+        CO_RETURN_IF_ERROR(co_await WriteSegment(buffer));
+        flushed_address_ = LogAddress{end.value - records.remaining().size()};
+        resume_address_ = batch.address;
+      } else if (!records.empty()) {
+        co_await space_.context().runtime.Yield();
+      }
+    }
+  }
+  co_return Status{};
+}
+
+Status LogFlusher::BufferRecords(ByteReader& records, LogAddress end, FlushBuffer& buffer) const {
+  for (size_t consumed_bytes = 0;
+       !records.empty() && !buffer.IsFull() && consumed_bytes < kBackgroundStepBytes;) {
+    std::string_view encoded = records.remaining();
+    const LogAddress address{end.value - encoded.size()};
+    const Record record = ReadRecord(records);
+    if (!records.ok()) {
+      return MakeError(ErrorCode::kCorruption, "malformed record at log address {}", address);
+    }
+    encoded.remove_suffix(records.remaining().size());
+    consumed_bytes += encoded.size();
+    if (!needed_records_.Contains(address)) continue;
+
+    if (const auto* put = std::get_if<PutRecord>(&record)) {
+      if (!IsDroppedAtCut(put->slot, address)) buffer.AddPut(*put, encoded, address);
+    } else if (const auto* deletion = std::get_if<DeleteRecord>(&record)) {
+      if (!IsDroppedAtCut(deletion->slot, address)) buffer.AddDelete(*deletion);
+    } else if (const auto* expiry = std::get_if<ExpiryRecord>(&record)) {
+      if (!IsDroppedAtCut(expiry->slot, address)) buffer.AddExpiry(*expiry);
+    }
+  }
+  return {};
+}
+
+Task<Status> LogFlusher::WriteSegment(FlushBuffer& buffer) {
+  CO_ASSIGN_OR_RETURN(SegmentBuilder builder,
+                      co_await SegmentBuilder::Create(space_, WorkClass::kFlush));
+  CO_RETURN_IF_ERROR(co_await buffer.WriteTo(builder));
+  CO_ASSIGN_OR_RETURN(const SegmentHandle segment, co_await builder.Finish());
+
+  // A slot that was dropped after the cut is live in this checkpoint, and dead in later ones.
+  SegmentSet& segments = space_.segments();
+  frozen_files_.push_back(segments[segment].content);
+  SlotSet dropped_slots;
+  for (const Drop& drop : drops_after_cut_) dropped_slots = dropped_slots | drop.slots;
+  segments.List(segment, segments.ReserveSequence(), dropped_slots);
+  space_.context().runtime.ReachProbe("key_index.segment_flushed");
+  co_return Status{};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,78 @@
+// Copies the log records that are live at a checkpoint's cut into value segments.
+//
+// Invariants:
+//   - No KeyEntry of a live table refers to the log before flushed_address().
+//   - The listed segments, followed by the needed records from flushed_address() on, yield the
+//     current state.
+//   - Whether a record before the frozen cut is needed never changes. That keeps a flush exact
+//   while
+//     later records are applied.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "keys/flush_buffer.h"
+#include "keys/record_bitmap.h"
+#include "log/record_log.h"
+
+namespace pinkv {
+
+class LogFlusher {
+ public:
+  LogFlusher(KeySpace& space, RecordLog& log, LogAddress cut);
+
+  LogAddress flushed_address() const { return flushed_address_; }
+  uint64_t GetMemoryBytes() const { return needed_records_.GetMemoryBytes(); }
+
+  // The applied record at `address` must be flushed.
+  void MarkNeeded(LogAddress address) {
+    needed_records_.Insert(address);
+    needed_end_ = address + 1;
+  }
+  // Called before the record of `entry` is replaced or deleted. Returns whether a value segment
+  // has, or will have, a record of the key that no tombstone covers.
+  bool MarkSuperseded(const KeyEntry& entry) {
+    if (!entry.location().is_in_log()) return true;
+    const LogAddress address = entry.location().GetAddress(flushed_address_);
+    if (address < frozen_cut_) return true;
+    needed_records_.QueueErasure(address);
+    return entry.replaces_flushed_record;
+  }
+  void DropSlots(const SlotSet& slots, LogAddress address);
+
+  // No Flush may be running. If the last one failed, this cut replaces its cut.
+  void Freeze(LogAddress cut);
+  // Returns the files that hold the state at the frozen cut. After an error, the next call
+  // continues behind the last finished segment.
+  Task<Result<FileSet>> Flush();
+
+ private:
+  struct Drop {
+    SlotSet slots;
+    LogAddress address;
+  };
+
+  bool IsDroppedAtCut(SlotId slot, LogAddress address) const {
+    return !drop_addresses_.empty() && address < drop_addresses_[slot.value];
+  }
+  Task<Status> FlushBatches(std::string_view batches, FlushBuffer& buffer);
+  // Consumes records that end at `end`, until `buffer` is full or one step is done.
+  Status BufferRecords(ByteReader& records, LogAddress end, FlushBuffer& buffer) const;
+  Task<Status> WriteSegment(FlushBuffer& buffer);
+
+  KeySpace& space_;
+  RecordLog& log_;
+  LogAddress flushed_address_;  // A record boundary.
+  LogAddress resume_address_;   // The last batch boundary at or before flushed_address_.
+  LogAddress frozen_cut_;
+  FileSet frozen_files_;
+  RecordBitmap needed_records_;
+  LogAddress needed_end_;  // No needed record starts at or after it.
+  std::vector<Drop> drops_after_cut_;
+  // For each slot, the address of its last drop before the frozen cut. Empty if no unflushed
+  // record can be affected.
+  std::vector<LogAddress> drop_addresses_;
+};
+
+}  // namespace pinkv

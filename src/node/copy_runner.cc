@@ -1,0 +1,102 @@
+#include "node/copy_runner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <utility>
+
+#include "admin/admin_commands.h"
+#include "base/logging.h"
+#include "client/client_server.h"
+#include "node/scrubber.h"
+
+namespace pinkv {
+namespace {
+
+// A removed copy keeps redirecting for this long, so that clients refresh their slot maps.
+constexpr Duration kRemovalGracePeriod = 2s;
+
+Task<Status> WaitForFailure(Store& store) {
+  while (!store.failure()) co_await store.state_changed().Wait();
+  co_return std::unexpected(*store.failure());
+}
+
+Task<Status> WaitForRemoval(CopyContext& context, Replicator& replicator) {
+  while (!replicator.is_removed() && !context.cluster.view()->IsShardRemoved(context.shard)) {
+    co_await replicator.role_changed().WaitFor(kRemovalGracePeriod);
+  }
+  co_await context.runtime.Sleep(kRemovalGracePeriod);
+  co_return {};
+}
+
+Task<> ResignAtShutdown(NodeLoop& loop, ServedCopy& copy) {
+  ++loop.unresigned_copy_count;
+  const absl::Cleanup count_resignation = [&] {
+    --loop.unresigned_copy_count;
+    loop.shutdown_changed.NotifyAll();
+  };
+  while (!loop.is_stopping) co_await loop.shutdown_changed.Wait();
+  if (const Status status = co_await copy.replicator.Resign(); !status) {
+    LogWarning("shard {}: cannot hand over the primary role: {}", copy.shard, status.error());
+  }
+}
+
+Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
+  while (!loop.cluster.view()->SupportsFormatLevel(kPagedStringFormatLevel)) {
+    co_await loop.cluster.changed().Wait();
+  }
+  store.EnablePagedStrings(loop.node.options.max_unpaged_string_bytes);
+}
+
+// The ports open after recovery, so that a caller is refused instead of waiting in the backlog.
+Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
+  Runtime& runtime = loop.runtime;
+  NodeState& node = loop.node;
+  const CopyIdentity& identity = options.identity;
+  const MonotonicTime start_time = runtime.Now();
+  CO_ASSIGN_OR_RETURN(const auto store, co_await Store::Open(runtime, node.scheduler,
+                                                             node.lease_budget, options.store));
+  if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
+  CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));
+  CO_ASSIGN_OR_RETURN(auto peer_listener, loop.ListenOnPort(identity.peer_port()));
+  PeerNetwork peers(runtime, std::move(peer_listener), options.cluster_id, identity.id,
+                    node.options.security.peers);
+  TransferService transfers(*store, peers);
+  CopyContext context{.runtime = runtime,
+                      .store = *store,
+                      .peers = peers,
+                      .transfers = transfers,
+                      .metadata = *loop.metadata,
+                      .cluster = loop.cluster,
+                      .shard = identity.shard,
+                      .self = {.copy = identity.id,
+                               .node = node.options.name,
+                               .host = node.options.advertised_host,
+                               .client_port = identity.client_port,
+                               .peer_port = identity.peer_port()},
+                      .directory = options.store.directory};
+  CO_ASSIGN_OR_RETURN(const auto replicator, co_await Replicator::Open(context));
+  Migrator migrator(context, *replicator);
+
+  ServedCopy copy{identity.shard, identity.id, *store, *replicator, migrator};
+  loop.open_copies[identity.shard] = &copy;
+  const absl::Cleanup unregister = [&] { loop.open_copies.erase(identity.shard); };
+  ClientContext client_context = MakeClientContext(loop, identity.client_port, &copy);
+  TaskScope scope(runtime);
+  scope.Spawn(ResignAtShutdown(loop, copy));
+  scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
+  scope.Spawn(ScrubCopy(context, *replicator, node.options.scrub_interval));
+  scope.Spawn(ServeClients(client_context, *client_listener));
+  LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
+          identity.client_port, (runtime.Now() - start_time) / 1ms);
+  co_return co_await Race(runtime, WaitForFailure(*store), WaitForRemoval(context, *replicator));
+}
+
+}  // namespace
+
+Task<Status> RunCopy(NodeLoop& loop, CopyOptions options) {
+  Status status = co_await OpenAndServeCopy(loop, options);
+  co_await loop.runtime.file_system().WaitForCancelledOperations();
+  co_return status;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,159 @@
+#include "node/node.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "admin/admin_commands.h"
+#include "admin/monitoring_server.h"
+#include "admin/node_conditions.h"
+#include "admin/node_report.h"
+#include "admin/watch_relay.h"
+#include "base/logging.h"
+#include "client/client_server.h"
+#include "node/copy_supervisor.h"
+#include "node/listen_retry.h"
+#include "node/memory_budget.h"
+#include "node/node_registration.h"
+#include "placement/liveness.h"
+#include "placement/planner.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kResignTimeout = 5s;
+
+Task<Status> ResignCopies(NodeLoop& loop) {
+  loop.BeginShutdown();
+  const MonotonicTime deadline = loop.runtime.Now() + kResignTimeout;
+  while (loop.unresigned_copy_count > 0) {
+    if (co_await loop.shutdown_changed.Wait(deadline)) continue;
+    LogWarning("{} copies did not hand over their role in time", loop.unresigned_copy_count);
+    break;
+  }
+  co_return {};
+}
+
+Task<Status> DrainReplicaReaders(NodeLoop& loop) {
+  for (const auto& [shard, copy] : loop.open_copies) copy->is_stopping = true;
+  return DrainClients(loop.runtime, loop.client_ports);
+}
+
+Task<bool> ProbeNode(NodeLoop& loop, NodeRecord node) {
+  co_return (co_await FetchNodeReport(loop.runtime, std::move(node), loop.GetNodeCredentials()))
+      .has_value();
+}
+
+}  // namespace
+
+Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
+           const MetadataStoreFactory& create_metadata_store)
+    : state_{.options = options,
+             .info = {.name = options.name,
+                      .zone = options.zone,
+                      .seed_endpoint = {options.advertised_host, options.port},
+                      .data_directory = options.data_directory,
+                      .process_id = options.process_id,
+                      .started_at = runtimes[kControlLoopIndex]->GetUnixTime(),
+                      .memory_limit_bytes = options.memory_bytes,
+                      .thread_count = runtimes.size(),
+                      .security = options.security}},
+      directory_(*runtimes[kControlLoopIndex], options.data_directory, options.name),
+      saved_metadata_(*runtimes[kControlLoopIndex], options.data_directory) {
+  state_.counters.client_memory.set_limit_bytes(
+      std::max(kMinClientMemoryBytes, options.memory_bytes / 8));
+  for (Runtime* runtime : runtimes) {
+    loops_.push_back(std::make_shared<NodeLoop>(state_, *runtime, create_metadata_store(*runtime)));
+    state_.loops.push_back({runtime, loops_.back()});
+  }
+}
+
+Task<Status> Node::Run() {
+  NodeLoop& loop = control_loop();
+  CO_ASSIGN_OR_RETURN(const DataDirectoryContents contents, co_await directory_.Open());
+  CO_RETURN_IF_ERROR(co_await saved_metadata_.Load());
+  CO_ASSIGN_OR_RETURN(
+      const auto listener,
+      co_await ListenWithRetry(loop.runtime, loop.GetBindEndpoint(state_.options.port)));
+  const Endpoint monitoring_endpoint{
+      state_.options.metrics_bind_address,
+      static_cast<uint16_t>(state_.options.port + kMonitoringPortOffset)};
+  CO_ASSIGN_OR_RETURN(const auto monitoring_listener,
+                      co_await ListenWithRetry(loop.runtime, monitoring_endpoint));
+  LogInfo("node {} listens on {}", state_.options.name, state_.info.seed_endpoint.ToString());
+  ClientContext client_context = MakeClientContext(loop, state_.options.port, nullptr);
+  TaskScope scope(loop.runtime);
+  scope.Spawn(ServeClients(client_context, *listener));
+  scope.Spawn(ServeMonitoring(loop, *monitoring_listener));
+  co_return co_await Race(loop.runtime, RegisterAndRunCopies(contents), WaitForShutdown());
+}
+
+void Node::RequestShutdown() {
+  const NodeState::LoopHandle& handle = state_.loops[kControlLoopIndex];
+  handle.runtime->Post([target = handle.loop] {
+    if (const auto loop = target.lock()) loop->BeginShutdown();
+  });
+}
+
+// If etcd loses its data or holds another cluster, the copies keep serving from the last view.
+void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
+  Status status = CheckClusterId(directory_.cluster_id(), view->cluster);
+  if (status) status = saved_metadata_.CheckNoRollback(*view);
+  if (!status) {
+    LogError("ignoring revision {} of etcd: {}", view->revision, status.error());
+    return;
+  }
+  for (const NodeState::LoopHandle& handle : state_.loops) {
+    handle.runtime->Post([target = handle.loop, view] {
+      if (const auto loop = target.lock()) loop->cluster.Update(view);
+    });
+  }
+}
+
+Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
+  NodeLoop& loop = control_loop();
+  CO_ASSIGN_OR_RETURN(const Revision revision,
+                      co_await RegisterNode(loop, directory_.cluster_id()));
+  RelayedMetadata relayed_metadata(loop);
+  TaskScope scope(loop.runtime);
+  scope.Spawn(WatchCluster(loop.runtime, relayed_metadata,
+                           [this](const auto& view) { PublishView(view); }));
+  const NodeOptions& options = state_.options;
+  scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, options.name,
+                         options.primary_spread_delay));
+  scope.Spawn(MonitorSuccessors(loop.runtime, *loop.metadata, loop.cluster, options.name,
+                                options.repair_delay, std::bind_front(ProbeNode, std::ref(loop))));
+  scope.Spawn(ClearOwnDownFlags(loop.runtime, *loop.metadata, loop.cluster, options.name));
+  scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
+  scope.Spawn(BalanceMemory(loop));
+  scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
+
+  const auto run_copies = [&]() -> Task<Status> {
+    while (!loop.cluster.view()->cluster) co_await loop.cluster.changed().Wait();
+    const ClusterRecord cluster = *loop.cluster.view()->cluster;
+    if (directory_.cluster_id() == 0) {
+      CO_RETURN_IF_ERROR(co_await directory_.BindToCluster(cluster.cluster_id));
+    }
+    CopySupervisor supervisor(loop, directory_, cluster, contents);
+    co_return std::unexpected(co_await supervisor.Run());
+  };
+  co_return co_await Race(loop.runtime, run_copies(), WaitForRegistrationLoss(loop, revision));
+}
+
+Task<Status> Node::WaitForShutdown() {
+  NodeLoop& loop = control_loop();
+  while (!loop.is_stopping) co_await loop.shutdown_changed.Wait();
+  LogInfo("node {} hands over its primary roles and stops", state_.options.name);
+  co_await loop.CallOnAllLoops<Status>(ResignCopies);
+  // Some clients close their connections to a copy that leaves the topology, and then send the
+  // unanswered writes again. So the writers leave first.
+  co_await loop.CallOnAllLoops<Status>(
+      [](NodeLoop& loop) { return DrainClients(loop.runtime, loop.client_ports); });
+  has_left_topology_ = true;
+  loop.shutdown_changed.NotifyAll();
+  for (const Status& status : co_await loop.CallOnAllLoops<Status>(DrainReplicaReaders)) {
+    if (!status) LogWarning("{}", status.error());
+  }
+  co_return {};
+}
+
+}  // namespace pinkv

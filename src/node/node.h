@@ -1,0 +1,57 @@
+// One node: its seed port, its registration, its planner and its shard copies.
+//
+// It creates no thread and handles no signal, so the simulator runs it unchanged.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "admin/node_loop.h"
+#include "node/data_directory.h"
+#include "node/saved_metadata.h"
+
+namespace pinkv {
+
+class Node {
+ public:
+  using MetadataStoreFactory = std::function<std::unique_ptr<MetadataStore>(Runtime&)>;
+
+  // `runtimes` outlive the node. Construct and destroy it while no other thread runs one of them.
+  // Destruction is equivalent to a process crash; cancel Run first.
+  Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
+       const MetadataStoreFactory& create_metadata_store);
+
+  // Run it once, on the first runtime. It waits for etcd and for `pinkv init` as long as necessary.
+  // Succeeds after RequestShutdown; an error means that the node must not run.
+  Task<Status> Run();
+
+  // Makes Run hand over the primary roles, drain the client connections, and return. Thread-safe.
+  void RequestShutdown();
+
+  // Lets the node shrink its caches when the process nears the memory limit. Thread-safe.
+  void ReportResidentMemory(uint64_t bytes) { state_.resident_bytes = bytes; }
+
+  // Destroys the copies and connections of one loop. With one thread per loop, each thread calls it
+  // after its runtime has stopped.
+  void CloseLoop(size_t index) { loops_[index].reset(); }
+
+  // For inspection, each on its own thread.
+  std::span<const std::shared_ptr<NodeLoop>> loops() const { return loops_; }
+
+ private:
+  NodeLoop& control_loop() { return *loops_[kControlLoopIndex]; }
+
+  void PublishView(const std::shared_ptr<const ClusterView>& view);
+  Task<Status> RegisterAndRunCopies(const DataDirectoryContents& contents);
+  Task<Status> WaitForShutdown();
+
+  NodeState state_;
+  DataDirectory directory_;
+  SavedMetadata saved_metadata_;
+  bool has_left_topology_ = false;
+  std::vector<std::shared_ptr<NodeLoop>> loops_;
+};
+
+}  // namespace pinkv

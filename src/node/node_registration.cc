@@ -1,0 +1,78 @@
+#include "node/node_registration.h"
+
+#include "admin/node_report.h"
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kWarningInterval = 10s;
+
+Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluster_id) {
+  CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(*loop.metadata, ClusterRecord{}));
+  const bool is_initialized = cluster.revision != 0;
+  CO_RETURN_IF_ERROR(CheckClusterId(bound_cluster_id,
+                                    is_initialized ? std::optional(cluster.record) : std::nullopt));
+  if (!is_initialized) LogInfo("the cluster is not initialized yet; waiting for `pinkv init`");
+
+  const NodeInfo& info = loop.node.info;
+  NodeRecord record{.name = info.name, .seed_endpoint = info.seed_endpoint, .zone = info.zone};
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchRecordOr(*loop.metadata, record));
+  record.format_level = kFormatLevel;
+  record.is_retired = stored.record.is_retired;
+  if (stored.revision != 0 && stored.record == record) co_return stored.revision;
+  if (stored.record.seed_endpoint != record.seed_endpoint) {
+    // The old endpoint may be another name for this process's own port.
+    const auto report =
+        co_await FetchNodeReport(loop.runtime, stored.record, loop.GetNodeCredentials());
+    if (report && (report->pid != info.process_id || report->started_at != info.started_at)) {
+      co_return MakeError(ErrorCode::kAlreadyExists, "a node named {:?} is already running at {}",
+                          info.name, stored.record.seed_endpoint.ToString());
+    }
+  }
+  co_return co_await SwapRecord(*loop.metadata, record, stored.revision);
+}
+
+bool IsTransient(ErrorCode code) {
+  return code == ErrorCode::kConflict || code == ErrorCode::kUnavailable ||
+         code == ErrorCode::kTimeout;
+}
+
+}  // namespace
+
+Status CheckClusterId(uint64_t bound_cluster_id, const std::optional<ClusterRecord>& cluster) {
+  if (bound_cluster_id == 0 || (cluster && cluster->cluster_id == bound_cluster_id)) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the data directory belongs to cluster {}, but etcd holds {}", bound_cluster_id,
+                   cluster ? fmt::format("cluster {}", cluster->cluster_id) : "no cluster");
+}
+
+Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id) {
+  MonotonicTime next_warning_time = loop.runtime.Now();
+  while (true) {
+    Result<Revision> revision = co_await AttemptRegistration(loop, bound_cluster_id);
+    if (revision || !IsTransient(revision.error().code)) co_return revision;
+    if (loop.runtime.Now() >= next_warning_time) {
+      LogWarning("cannot register the node, retrying: {}", revision.error());
+      next_warning_time = loop.runtime.Now() + kWarningInterval;
+    }
+    co_await loop.runtime.Sleep(kRetryDelay);
+  }
+}
+
+Task<Status> WaitForRegistrationLoss(NodeLoop& loop, Revision revision) {
+  const NodeInfo& info = loop.node.info;
+  while (true) {
+    const auto& nodes = loop.cluster.view()->nodes;
+    const auto node = nodes.find(info.name);
+    if (node != nodes.end() && node->second.revision > revision &&
+        node->second.record.seed_endpoint != info.seed_endpoint) {
+      co_return MakeError(ErrorCode::kAlreadyExists, "the node at {} has taken over the name {:?}",
+                          node->second.record.seed_endpoint.ToString(), info.name);
+    }
+    co_await loop.cluster.changed().Wait();
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,224 @@
+#include "replication/primary.h"
+
+#include "replication/log_copy.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+namespace {
+
+// A replica with more log than this to replay would delay a takeover noticeably.
+constexpr uint64_t kMaxCaughtUpUnappliedBytes = 16 * kMiB;
+
+}  // namespace
+
+Primary::Primary(CopyContext& context, const ShardMetadata& metadata, ReplyBarriers& barriers,
+                 Notifier& role_changed, Epoch epoch)
+    : state_{.context = context,
+             .epoch = epoch,
+             .has_output = Notifier(context.runtime),
+             .on_quorum_changed = [this] { AdvanceCommit(); },
+             .log_leases = context.store.leases().GetLogLeases()},
+      store_(context.store),
+      metadata_(metadata),
+      barriers_(barriers),
+      role_changed_(role_changed),
+      quorum_changed_(context.runtime),
+      round_requested_(context.runtime),
+      scope_(context.runtime) {
+  store_.AppendEpochRecord(epoch);
+  epoch_record_end_ = store_.log().end().address;
+  barriers_.BeginEpoch(epoch);
+  scope_.Spawn(WatchStore());
+  scope_.Spawn(ReleaseRounds());
+  scope_.Spawn(RunTicks());
+}
+
+Primary::~Primary() {
+  if (store_.is_writing()) store_.StopWriting();
+  store_.SetReplicaDiskFull(false);
+  barriers_.EndEpoch();
+  role_changed_.NotifyAll();
+}
+
+std::set<CopyId> Primary::FindEpochRecordHolders() const {
+  if (store_.log().durable_address() < epoch_record_end_) return {};
+  return state_.quorum.FindHolders(epoch_record_end_);
+}
+
+void Primary::Activate(std::set<CopyId> voters) {
+  state_.is_activated = true;
+  // Activation required the epoch record on two voters' disks. Committing it now, even if that
+  // voter has disconnected, makes every later demotion wait until another voter has it.
+  store_.Commit(epoch_record_end_);
+  SetCountedVoters(std::move(voters));
+}
+
+void Primary::SetCountedVoters(std::set<CopyId> voters) {
+  state_.quorum.SetCountedVoters(std::move(voters));
+  state_.has_output.NotifyAll();
+  AdvanceCommit();
+}
+
+void Primary::StopServing() {
+  has_stopped_serving_ = true;
+  AdvanceCommit();
+}
+
+// A write needs no round: a voter's acknowledgement of its batch confirms the epoch.
+ReplyBarrier Primary::CreateBarrier(LogAddress required_address, bool has_writes) {
+  if (has_writes) return {state_.epoch, required_address, 0};
+  if (state_.requested_round == state_.started_round) {
+    ++state_.requested_round;
+    round_requested_.NotifyAll();
+  }
+  return {state_.epoch, required_address, state_.requested_round};
+}
+
+ReplyBarrier Primary::GetLastBarrier() const {
+  return {state_.epoch, store_.GetPendingEnd(), state_.requested_round};
+}
+
+bool Primary::HasRecentAck(bool from_counted_voter) const {
+  const MonotonicTime now = state_.context.runtime.Now();
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const auto& [copy, peer] = entry;
+    const bool counts =
+        state_.quorum.counted_voters().contains(copy) && state_.quorum.FindAck(copy);
+    return peer.sender->needed_address() &&
+           now - peer.sender->last_ack_time() < kSuspicionTimeout &&
+           (counts || !from_counted_voter);
+  });
+}
+
+MemberHealthMap Primary::GetMemberHealth() const {
+  MemberHealthMap health;
+  for (const auto& [copy, peer] : peers_) {
+    const StreamAck* ack = state_.quorum.FindAck(copy);
+    const Member* member = metadata_.record().FindMember(copy);
+    const bool is_syncing =
+        ack == nullptr && member != nullptr && !member->is_voter &&
+        IsPlaced(metadata_.placement(), member->node) &&
+        state_.context.runtime.Now() - peer.sender->last_ack_time() < kDemotionLag;
+    if (peer.lag.lag() >= kDemotionLag && !is_syncing) {
+      health[copy] = MemberHealth::kFailing;
+    } else if (ack != nullptr && peer.lag.has_reached_target() && peer.lag.lag() <= kCaughtUpLag &&
+               ack->durable_address <= ack->applied_address + kMaxCaughtUpUnappliedBytes) {
+      health[copy] = MemberHealth::kCaughtUp;
+    } else {
+      health[copy] = MemberHealth::kBehind;
+    }
+  }
+  return health;
+}
+
+uint64_t Primary::GetLagBytes(CopyId copy) const {
+  const auto lease = std::ranges::find(state_.log_leases, copy, &LogLease::member);
+  const LogAddress leased = lease == state_.log_leases.end() ? LogAddress{} : lease->address;
+  return store_.log().end().address - peers_.at(copy).sender->needed_address().value_or(leased);
+}
+
+bool Primary::IsLocalDiskLagging() const { return local_lag_.lag() >= kDemotionLag; }
+
+Task<> Primary::WatchStore() {
+  while (true) {
+    AdvanceCommit();
+    state_.has_output.NotifyAll();
+    co_await store_.progress().Wait();
+  }
+}
+
+Task<> Primary::ReleaseRounds() {
+  while (true) {
+    while (state_.sendable_round == state_.requested_round) co_await round_requested_.Wait();
+    co_await store_.commit_group().WaitForEnd();
+    state_.sendable_round = state_.requested_round;
+    state_.has_output.NotifyAll();
+  }
+}
+
+Task<> Primary::RunTicks() {
+  while (true) {
+    UpdatePeers();
+    ProtectDiskReserves();
+    UpdateLogLeases();
+    co_await state_.context.runtime.Sleep(kHeartbeatInterval);
+    const LogAddress end = store_.log().end().address;
+    const LogAddress durable = store_.log().durable_address();
+    local_lag_.Sample(&durable, end, kHeartbeatInterval);
+    for (auto& [copy, peer] : peers_) {
+      const StreamAck* ack = state_.quorum.FindAck(copy);
+      peer.lag.Sample(ack != nullptr ? &ack->durable_address : nullptr, end, kHeartbeatInterval);
+    }
+  }
+}
+
+void Primary::AdvanceCommit() {
+  quorum_changed_.NotifyAll();
+  if (!state_.is_activated || store_.failure()) return;
+  const LogAddress committed =
+      std::min(store_.log().durable_address(), state_.quorum.GetReplicatedAddress());
+  if (committed > store_.commit_address()) store_.Commit(committed);
+  barriers_.ConfirmRound(state_.quorum.GetConfirmedRound());
+
+  if (!store_.is_writing() && store_.applied() == store_.log().end()) {
+    store_.StartWriting();
+    state_.context.runtime.ReachProbe("failover.serving");
+  }
+  const bool can_serve =
+      store_.is_writing() && !has_stopped_serving_ && state_.quorum.HasConnectedVoter();
+  if (std::exchange(is_serving_, can_serve) != can_serve) role_changed_.NotifyAll();
+}
+
+void Primary::UpdatePeers() {
+  const ShardRecord& record = metadata_.record();
+  const size_t removed_count = std::erase_if(peers_, [&](const auto& entry) {
+    const Member* member = record.FindMember(entry.first);
+    return member == nullptr || member->GetPeerAddress() != entry.second.sender->replica();
+  });
+  if (removed_count > 0) AdvanceCommit();
+  for (const Member& member : record.members) {
+    if (member.copy == state_.context.self.copy || peers_.contains(member.copy)) continue;
+    peers_[member.copy].sender = std::make_unique<LogSender>(state_, member.GetPeerAddress());
+  }
+}
+
+// A replica would use up the space that the copies on its node reserve for checkpoints. It gets no
+// batches while another voter can commit them. Otherwise the shard only stops growing, so that
+// deletions and migrations still commit.
+void Primary::ProtectDiskReserves() {
+  const ClusterView& view = *state_.context.cluster.view();
+  std::vector<LogSender*> full_senders;
+  bool has_voter_with_space = false;
+  for (const auto& [copy, peer] : peers_) {
+    peer.sender->set_paused(false);
+    if (view.HasNodeFlag(metadata_.record().FindMember(copy)->node, &NodeRecord::is_disk_full)) {
+      full_senders.push_back(peer.sender.get());
+    } else if (state_.quorum.counted_voters().contains(copy) &&
+               state_.quorum.FindAck(copy) != nullptr && peer.lag.lag() <= kCaughtUpLag) {
+      has_voter_with_space = true;
+    }
+  }
+  for (LogSender* sender : full_senders) sender->set_paused(has_voter_with_space);
+  store_.SetReplicaDiskFull(state_.is_activated && !full_senders.empty() && !has_voter_with_space);
+}
+
+// A lease never passes the commit address, because a member's uncommitted tail may be truncated.
+void Primary::UpdateLogLeases() {
+  std::vector<LogLease> leases;
+  for (const Member& member : metadata_.record().members) {
+    std::optional<LogAddress> address = member.copy == state_.context.self.copy
+                                            ? store_.log().durable_address()
+                                            : peers_.at(member.copy).sender->needed_address();
+    const auto inherited = std::ranges::find(state_.log_leases, member.copy, &LogLease::member);
+    if (!address && inherited != state_.log_leases.end()) address = inherited->address;
+    if (!address) continue;
+    leases.push_back(
+        {member.copy, member.node, std::min(*address, store_.commit_address()), member.is_voter});
+  }
+  if (leases == state_.log_leases) return;
+  state_.log_leases = leases;
+  ++state_.log_leases_version;
+  RetainLogForMembers(state_.context, std::move(leases));
+}
+
+}  // namespace pinkv

@@ -1,0 +1,83 @@
+// The copy that writes one epoch's log: a recovered candidate, and after activation the primary.
+//
+// Invariants:
+//   - An address commits only when this copy and a counted voter have it on disk, and only at or
+//     after the epoch record.
+//   - No voter is counted before the epoch is activated.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "replication/lag_meter.h"
+#include "replication/log_sender.h"
+#include "replication/membership_policy.h"
+#include "replication/reply_barriers.h"
+#include "replication/shard_metadata.h"
+
+namespace pinkv {
+
+class Primary {
+ public:
+  // Appends the epoch record and streams the log to every member. Notifies `role_changed` when
+  // is_serving() changes.
+  Primary(CopyContext& context, const ShardMetadata& metadata, ReplyBarriers& barriers,
+          Notifier& role_changed, Epoch epoch);
+  ~Primary();
+
+  Epoch epoch() const { return state_.epoch; }
+  bool is_activated() const { return state_.is_activated; }
+  // True while it accepts client requests.
+  bool is_serving() const { return is_serving_; }
+  const Quorum& quorum() const { return state_.quorum; }
+  // Notified when quorum() or the local durable address changes.
+  Notifier& quorum_changed() { return quorum_changed_; }
+
+  // The other complete copies that have the epoch record on disk. Empty until this copy has too.
+  std::set<CopyId> FindEpochRecordHolders() const;
+  // Called once etcd holds this epoch as active, with its other voters.
+  void Activate(std::set<CopyId> voters);
+  void SetCountedVoters(std::set<CopyId> voters);
+  // Stops accepting client requests, permanently.
+  void StopServing();
+
+  ReplyBarrier CreateBarrier(LogAddress required_address, bool has_writes);
+  // Passes when every barrier created so far has passed.
+  ReplyBarrier GetLastBarrier() const;
+
+  // Whether a member acknowledged within kSuspicionTimeout.
+  bool HasRecentAck(bool from_counted_voter) const;
+  MemberHealthMap GetMemberHealth() const;
+  uint64_t GetLagBytes(CopyId copy) const;
+  bool IsLocalDiskLagging() const;
+
+ private:
+  struct Peer {
+    std::unique_ptr<LogSender> sender;
+    LagMeter lag;
+  };
+
+  Task<> WatchStore();
+  Task<> ReleaseRounds();
+  Task<> RunTicks();
+  void AdvanceCommit();
+  void UpdatePeers();
+  void ProtectDiskReserves();
+  void UpdateLogLeases();
+
+  PrimaryState state_;
+  Store& store_;
+  const ShardMetadata& metadata_;
+  ReplyBarriers& barriers_;
+  Notifier& role_changed_;
+  Notifier quorum_changed_;
+  Notifier round_requested_;
+  LogAddress epoch_record_end_;
+  bool is_serving_ = false;
+  bool has_stopped_serving_ = false;
+  LagMeter local_lag_;
+  std::map<CopyId, Peer> peers_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,148 @@
+#include "replication/replica.h"
+
+#include "base/logging.h"
+#include "replication/log_copy.h"
+#include "replication/timeouts.h"
+
+namespace pinkv {
+
+Replica::Replica(CopyContext& context, bool& is_trusted, Notifier& role_changed, StreamOpen open,
+                 std::unique_ptr<PeerConnection> connection)
+    : context_(context),
+      store_(context.store),
+      is_trusted_(is_trusted),
+      role_changed_(role_changed),
+      open_(std::move(open)),
+      connection_(std::move(connection)),
+      round_trips_(context.runtime, store_.context().scheduler),
+      last_receive_time_(context.runtime.Now()),
+      has_output_(context.runtime),
+      scope_(context.runtime) {
+  scope_.Spawn(Run());
+  scope_.Spawn(WatchStore());
+}
+
+Duration Replica::MeasureSilence() {
+  const MonotonicTime now = context_.runtime.Now();
+  if (connection_ && connection_->received_bytes() != observed_bytes_) {
+    observed_bytes_ = connection_->received_bytes();
+    last_receive_time_ = now;
+  }
+  return now - last_receive_time_;
+}
+
+uint64_t Replica::RequestReadIndex() {
+  has_output_.NotifyAll();
+  next_read_request_ = sent_read_request_ + 1;
+  return next_read_request_;
+}
+
+Task<> Replica::Run() {
+  co_await store_.WaitForLogMutations();
+  StreamAccept accept;
+  if (store_.state() != StoreState::kEmpty) accept.history = store_.log().history();
+  connection_->Send(accept);
+
+  const Status status = co_await Race(context_.runtime, ReceiveLog(), SendAcks());
+  LogInfo("{}: log stream of epoch {} from {} ended: {}", context_.GetName(), open_.epoch,
+          open_.primary.node, status.error());
+  connection_.reset();
+  role_changed_.NotifyAll();
+}
+
+Task<Status> Replica::ReceiveLog() {
+  CO_ASSIGN_OR_RETURN(StreamStart start, co_await connection_->Receive<StreamStart>());
+  CO_RETURN_IF_ERROR(co_await MatchLog(std::move(start)));
+  const PeerAddress source = open_.primary.GetPeerAddress();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(StreamAppend message, co_await connection_->Receive<StreamAppend>());
+    MeasureSilence();
+    round_trips_.RecordTimestamps(message.timestamps,
+                                  !connection_->payload().empty() || message.round > round_);
+    if (!connection_->payload().empty()) {
+      CO_RETURN_IF_ERROR(co_await AppendReceivedBatches(context_, source, connection_->payload()));
+    }
+    HandleAppend(message);
+  }
+}
+
+Task<Status> Replica::MatchLog(StreamStart start) {
+  if (auto* origin = std::get_if<LogOrigin>(&start.from)) {
+    LogInfo("{}: needs a full sync; its log starts at address {}", context_.GetName(),
+            origin->position.address);
+    context_.runtime.ReachProbe("sync.begin_seeding");
+    CO_RETURN_IF_ERROR(co_await store_.BeginSeeding(std::move(*origin)));
+  } else if (const auto common = std::get<LogAddress>(start.from);
+             common < store_.log().end().address) {
+    context_.runtime.ReachProbe("replication.truncate_tail");
+    CO_RETURN_IF_ERROR(co_await store_.TruncateTail(common));
+  }
+  trust_address_ = start.trust_address;
+  has_output_.NotifyAll();
+  co_return {};
+}
+
+void Replica::HandleAppend(StreamAppend& message) {
+  const LogAddress committed = std::min(message.commit_address, store_.log().end().address);
+  if (committed > store_.commit_address()) store_.Commit(committed);
+  if (message.log_leases) RetainLogForMembers(context_, std::move(*message.log_leases));
+  if (message.round > round_) {
+    round_ = message.round;
+    has_output_.NotifyAll();
+  }
+  if (message.answered_read_request > answered_read_request_) {
+    answered_read_request_ = message.answered_read_request;
+    read_index_ = message.commit_address;
+    store_.progress().NotifyAll();
+  }
+  if (message.is_activated && !is_primary_activated_) {
+    is_primary_activated_ = true;
+    role_changed_.NotifyAll();
+  }
+}
+
+StreamAck Replica::PrepareAck() {
+  if (!trust_address_ || store_.failure()) return {};
+  if (!is_trusted_ && store_.log().durable_address() >= *trust_address_) {
+    is_trusted_ = true;
+    role_changed_.NotifyAll();
+  }
+  // One read request is outstanding at a time, so later ones cannot postpone its answer.
+  if (answered_read_request_ == sent_read_request_) sent_read_request_ = next_read_request_;
+  return {.durable_address = store_.log().durable_address(),
+          .applied_address = store_.applied().address,
+          .is_complete = store_.state() == StoreState::kComplete,
+          .round = round_,
+          .read_request = sent_read_request_};
+}
+
+Task<Status> Replica::SendAcks() {
+  Runtime& runtime = context_.runtime;
+  StreamAck sent;
+  MonotonicTime next_heartbeat = runtime.Now();
+  while (true) {
+    const StreamAck ack = PrepareAck();
+    if (ack.durable_address == sent.durable_address && ack.round == sent.round &&
+        ack.read_request == sent.read_request && runtime.Now() < next_heartbeat) {
+      co_await has_output_.Wait(next_heartbeat);
+      co_await runtime.WaitForEndOfTurn();
+      continue;
+    }
+    sent = ack;
+    next_heartbeat = runtime.Now() + kHeartbeatInterval;
+    sent.timestamps = round_trips_.MakeTimestamps();
+    connection_->Send(sent);
+    if (connection_->queued_output_bytes() > kLogChunkBytes) {
+      CO_RETURN_IF_ERROR(co_await connection_->WaitForOutput(0));
+    }
+  }
+}
+
+Task<> Replica::WatchStore() {
+  while (is_connected()) {
+    co_await store_.progress().Wait();
+    has_output_.NotifyAll();
+  }
+}
+
+}  // namespace pinkv

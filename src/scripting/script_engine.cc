@@ -1,0 +1,145 @@
+#include "scripting/script_engine.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "commands/errors.h"
+#include "scripting/lua_interpreter.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kMaxInterpreterCount = 64;
+constexpr size_t kMaxIdleInterpreterCount = 16;
+
+Result<std::vector<Key>> AddKeys(Transaction* transaction, const Command& command,
+                                 Arguments arguments) {
+  std::vector<std::string_view> names;
+  RETURN_IF_ERROR(AppendKeyNames(command, arguments, names));
+  if (transaction == nullptr) {
+    return MakeUserError("ERR Script attempted to access a key, but numkeys is 0");
+  }
+  std::vector<Key> keys;
+  for (const std::string_view name : names) {
+    if (ComputeSlot(name) != transaction->slot()) {
+      return MakeUserError("ERR Script attempted to access keys that do not hash to the same slot");
+    }
+    ASSIGN_OR_RETURN(keys.emplace_back(), transaction->AddKey(name));
+  }
+  return keys;
+}
+
+}  // namespace
+
+ScriptEngine::ScriptEngine(Runtime& runtime, const CommandTable& commands, MemoryQuota& quota)
+    : runtime_(runtime),
+      commands_(commands),
+      quota_(quota),
+      interpreter_permits_(runtime, kMaxInterpreterCount) {}
+
+ScriptEngine::~ScriptEngine() = default;
+
+Task<Result<std::shared_ptr<const Script>>> ScriptEngine::Load(std::string_view source) {
+  CO_ASSIGN_OR_RETURN(Script script, ParseScript(source));
+  if (auto cached = cache_.Find(script.digest)) co_return cached;
+  ScriptRun run{.digest = script.digest,
+                .code = script.code,
+                .random = std::minstd_rand(runtime_.GetRandom())};
+  CO_RETURN_IF_ERROR(co_await RunToCompletion(run, nullptr));
+  if (run.error_reply) co_return MakeUserError(*run.error_reply);
+  co_return cache_.Add(std::move(script));
+}
+
+Task<Status> ScriptEngine::Execute(const Script& script, ScriptContext context) {
+  context.is_read_only |= script.is_read_only;
+  ReplyWriter& reply = context.reply;
+  const size_t reply_offset = reply.size();
+  ScriptRun run{.digest = script.digest,
+                .code = script.code,
+                .keys = context.key_names,
+                .arguments = context.arguments,
+                .reply = &reply,
+                .random = std::minstd_rand(runtime_.GetRandom())};
+  const Status status = co_await RunToCompletion(run, &context);
+  if (!status || run.error_reply) reply.Truncate(reply_offset);
+  if (status && run.error_reply) reply.WriteError(*run.error_reply);
+  co_return status;
+}
+
+bool ScriptEngine::KillRunningScripts() {
+  ++kill_count_;
+  return running_count_ > 0;
+}
+
+Task<Status> ScriptEngine::RunToCompletion(ScriptRun& run, const ScriptContext* context) {
+  using enum LuaInterpreter::Event;
+  const MonotonicTime deadline = runtime_.Now() + kScriptTimeout;
+  const Semaphore::Permit permit = co_await interpreter_permits_.Acquire();
+  const uint64_t initial_kill_count = kill_count_;
+  ++running_count_;
+  const absl::Cleanup count_end = [this] { --running_count_; };
+  std::unique_ptr<LuaInterpreter> interpreter = AcquireInterpreter();
+  std::string command_output;
+  MemoryReservation output_reservation(quota_);
+  ReplyParser parser;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const LuaInterpreter::Event event, interpreter->Resume(run));
+    if (run.reply != nullptr) CO_RETURN_IF_ERROR(run.reply->CheckSize());
+    if (event == kFinished) break;
+    if (event == kPreempted) co_await runtime_.Yield();
+    if (context != nullptr && context->transaction != nullptr) {
+      CO_RETURN_IF_ERROR(context->transaction->CheckSize());
+    }
+    if (kill_count_ != initial_kill_count) {
+      co_return MakeError(ErrorCode::kAborted, "Script killed by user with SCRIPT KILL");
+    }
+    if (runtime_.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kLimitExceeded, "script exceeds the time limit of {} s",
+                          kScriptTimeout / 1s);
+    }
+    if (event != kCommand) continue;
+    command_output.clear();
+    ReplyWriter reply(command_output, run.command_protocol, &output_reservation);
+    CO_RETURN_IF_ERROR(
+        co_await CommandExecution(ExecuteScriptCommand(*context, run.command, reply), reply));
+    // Parsing is one step, and takes up to ten times the size of an aggregate.
+    if (command_output.size() > kMaxScriptMemoryBytes / 8 && !command_output.starts_with('$')) {
+      co_return MakeError(ErrorCode::kLimitExceeded, "reply to a script exceeds {} bytes",
+                          kMaxScriptMemoryBytes / 8);
+    }
+    CO_ASSIGN_OR_RETURN(run.command_reply, parser.Parse(command_output));
+  }
+  if (interpreter->IsReusable() && idle_interpreters_.size() < kMaxIdleInterpreterCount) {
+    idle_interpreters_.push_back(std::move(interpreter));
+  }
+  co_return {};
+}
+
+Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Arguments arguments,
+                                                ReplyWriter& reply) {
+  const Result<const Command*> resolved = commands_.Resolve(arguments);
+  if (!resolved) {
+    co_return MakeUserError(resolved.error().code == ErrorCode::kNotFound
+                                ? "ERR Unknown command called from script"
+                                : "ERR Wrong number of args calling command from script");
+  }
+  const Command& command = **resolved;
+  if (command.handler == nullptr) {
+    co_await context.execute_server_command(command, arguments, reply);
+    co_return {};
+  }
+  if (context.is_read_only && (command.flags & CommandFlag::kWrite)) {
+    co_return MakeUserError("ERR Write commands are not allowed from read-only scripts.");
+  }
+  CO_ASSIGN_OR_RETURN(const auto keys, AddKeys(context.transaction, command, arguments));
+  CommandContext command_context{*context.transaction, arguments, keys, reply};
+  co_return co_await ExecuteCommand(command, command_context);
+}
+
+std::unique_ptr<LuaInterpreter> ScriptEngine::AcquireInterpreter() {
+  if (idle_interpreters_.empty()) return std::make_unique<LuaInterpreter>(quota_);
+  std::unique_ptr<LuaInterpreter> interpreter = std::move(idle_interpreters_.back());
+  idle_interpreters_.pop_back();
+  return interpreter;
+}
+
+}  // namespace pinkv

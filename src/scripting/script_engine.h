@@ -1,0 +1,63 @@
+// Runs the Lua scripts of one port. Scripts on different keys interleave, each in an interpreter of
+// its own. A script's commands execute in one transaction, so only their effects are logged.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <vector>
+
+#include "commands/command_table.h"
+#include "io/synchronization.h"
+#include "scripting/script_cache.h"
+
+namespace pinkv {
+
+inline constexpr Duration kScriptTimeout = 5s;
+
+class LuaInterpreter;
+struct ScriptRun;
+
+struct ScriptContext {
+  Transaction* transaction = nullptr;  // Null if the script may use no key.
+  Arguments key_names;
+  Arguments arguments;
+  bool is_read_only = false;
+  ReplyWriter& reply;
+  // Writes the reply of a command that has no data handler.
+  absl::FunctionRef<Task<>(const Command&, Arguments, ReplyWriter&)> execute_server_command;
+};
+
+class ScriptEngine {
+ public:
+  ScriptEngine(Runtime& runtime, const CommandTable& commands, MemoryQuota& quota);
+  ~ScriptEngine();
+
+  ScriptCache& cache() { return cache_; }
+  // Compiles and caches `source`. Invalid source is a user error.
+  Task<Result<std::shared_ptr<const Script>>> Load(std::string_view source);
+  // Has the contract of ExecuteCommand. A Lua error is a reply, and keeps the earlier writes. A
+  // limit or KillRunningScripts is a failure, which pcall cannot catch.
+  Task<Status> Execute(const Script& script, ScriptContext context);
+  // Returns false if no script is running.
+  bool KillRunningScripts();
+
+ private:
+  // `context` is null if `run` only compiles.
+  Task<Status> RunToCompletion(ScriptRun& run, const ScriptContext* context);
+  // Fails with a user error if the command is refused.
+  Task<Status> ExecuteScriptCommand(const ScriptContext& context, Arguments arguments,
+                                    ReplyWriter& reply);
+  std::unique_ptr<LuaInterpreter> AcquireInterpreter();
+
+  Runtime& runtime_;
+  const CommandTable& commands_;
+  MemoryQuota& quota_;
+  ScriptCache cache_;
+  Semaphore interpreter_permits_;
+  std::vector<std::unique_ptr<LuaInterpreter>> idle_interpreters_;
+  size_t running_count_ = 0;
+  uint64_t kill_count_ = 0;
+};
+
+}  // namespace pinkv
