@@ -15,6 +15,7 @@ DATA_DIRECTORY_NAMES = ("etcd", "n1", "n2", "n3")
 BACKUP_DIRECTORY_NAME = "backup"
 KEY_COUNT = 900
 MEMBER_COUNTS = {"small": 6, "large": 1500}
+PAGED_OFFSET = 20_000
 EXPIRY_MILLIS = 4_000_000_000_000
 NODE_FLAGS = ("--segment-size", "1MiB", "--memory", "256MiB")
 
@@ -71,22 +72,36 @@ def assert_data(client):
         assert sorted(client.execute_command("SMEMBERS", f"set:{size}")) == sorted(members)
 
 
+def write_paged_string(client, version):
+    """Since 0.2.0, an edited string over 4 KiB is stored in pages."""
+    client.execute_command("SETRANGE", "{large}paged", version * PAGED_OFFSET, b"x" * PAGED_OFFSET)
+    client.execute_command("SETRANGE", "{large}paged", version, str(version))
+
+
+def assert_paged_string(client):
+    expected = b"\x0012".ljust(PAGED_OFFSET, b"\0") + b"x" * 2 * PAGED_OFFSET
+    assert client.execute_command("GET", "{large}paged") == expected
+
+
 def create_archive(build, path):
     """Version 1 ends in checkpoint files, some of them imported, and version 2 in the log."""
     with LocalCluster(build, node_flags=(*NODE_FLAGS, "--checkpoint-interval", "1s")) as cluster:
         write_version(cluster.create_client(), 1)
+        write_paged_string(cluster.create_client(), 1)
         time.sleep(3)
         slot = compute_slot("large")
         cluster.migrate_slots(f"{slot - 200}-{slot + 200}", 1 - cluster.find_shard(slot))
         cluster.stop_cluster()
         cluster.start_cluster(*NODE_FLAGS, "--checkpoint-interval", "1h")
         write_version(cluster.create_client(), 2)
+        write_paged_string(cluster.create_client(), 2)
         backup_directory = cluster.directory / BACKUP_DIRECTORY_NAME
         cluster.run_admin_command("backup", "--output-dir", backup_directory)
         # The backup took a checkpoint, so this puts the same results into the log again.
         write_version(cluster.create_client(), 1)
         write_version(cluster.create_client(), 2)
         assert_data(cluster.create_client())
+        assert_paged_string(cluster.create_client())
         for name in reversed(DATA_DIRECTORY_NAMES):
             cluster.kill_node(name)
         with tarfile.open(path, "w:xz", preset=9) as archive:

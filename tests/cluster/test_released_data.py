@@ -9,14 +9,21 @@ from released_data import (
     BACKUP_DIRECTORY_NAME,
     DATA_DIRECTORY_NAMES,
     assert_data,
+    assert_paged_string,
     write_version,
 )
 
-pytestmark = pytest.mark.parametrize("version", ["0.1.0"])
+pytestmark = pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
 
 
 def extract_archive(version, directory):
     shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{version}.tar.xz", directory)
+
+
+def assert_release_data(cluster, version):
+    assert_data(cluster.create_client())
+    if version != "0.1.0":
+        assert_paged_string(cluster.create_client())
 
 
 def test_released_data_directories_open_and_move(cluster, version):
@@ -25,20 +32,20 @@ def test_released_data_directories_open_and_move(cluster, version):
         shutil.rmtree(cluster.directory / name)
     extract_archive(version, cluster.directory)
     cluster.start_cluster()
-    assert_data(cluster.create_client())
+    assert_release_data(cluster, version)
     cluster.run_admin_command("verify")
 
     cluster.run_admin_command("replace-node", "n1", cluster.add_node(), "--wait")
     cluster.migrate_slots("0-4000", 1)
-    assert_data(cluster.create_client())
+    assert_release_data(cluster, version)
     write_version(cluster.create_client(), 1)
     write_version(cluster.create_client(), 2)
-    assert_data(cluster.create_client())
+    assert_release_data(cluster, version)
     cluster.run_admin_command("verify")
 
 
 def test_released_backup_is_restored(cluster, version, tmp_path):
     extract_archive(version, tmp_path)
     cluster.run_admin_command("restore", "--input-dir", tmp_path / BACKUP_DIRECTORY_NAME)
-    assert_data(cluster.create_client())
+    assert_release_data(cluster, version)
     cluster.run_admin_command("verify")
