@@ -89,7 +89,7 @@ Status Connection::ProcessInput() {
     ASSIGN_OR_RETURN(const std::optional<ReplyView> reply, parser_.Parse(input.substr(offset)));
     if (!reply) break;
     if (is_idle()) {
-      return MakeError(ErrorCode::kCorruption, "reply {} matches no request", reply->ToString());
+      return MakeError(ErrorCode::kMalformed, "reply {} matches no request", reply->ToString());
     }
     if (attempts_.empty()) {
       ProcessDurabilityReply(*reply);

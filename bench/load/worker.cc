@@ -238,7 +238,7 @@ void Worker::RetryRequest(Request request) {
 }
 
 void Worker::RecordConnectionLoss(const Endpoint& endpoint, const Error& error) {
-  RecordEvent(error.code == ErrorCode::kCorruption ? kWrongAnswer : kConnectionLoss,
+  RecordEvent(error.code == ErrorCode::kMalformed ? kWrongAnswer : kConnectionLoss,
               fmt::format("{}: {}", endpoint.ToString(), error));
   monitor_.RequestRefresh();
 }

@@ -165,7 +165,7 @@ Status Workload::DecodeModel(std::string_view encoded) {
   run_index_ = reader.ReadVarint() + 1;
   for (const auto& keyspace : keyspaces_) keyspace->DecodeFrom(reader);
   if (reader.ok() && reader.empty()) return {};
-  return MakeError(ErrorCode::kCorruption, "--model-file is malformed");
+  return MakeError(ErrorCode::kMalformed, "--model-file is malformed");
 }
 
 }  // namespace pinkv::bench

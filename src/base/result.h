@@ -19,12 +19,22 @@ enum class ErrorCode : uint8_t {
   kLimitExceeded,  // A stated size, count or memory limit.
   kNoSpace,
   kIo,
+  // Media damage: a stored file is missing, truncated or fails its checksum. No other code may lead
+  // to the repair of a file.
   kCorruption,
   kUnsupportedVersion,
   kUnavailable,  // Connection closed or refused, or the callee cannot serve now.
   kTimeout,
   kAborted,
+  kMalformed,  // A reply, message or record arrived intact, but cannot be parsed.
+  kInternal,   // An invariant does not hold, although every checksum matches.
 };
+
+// True if `code`, from an operation on a store's own files, means that the store must stop.
+constexpr bool IsStorageFailure(ErrorCode code) {
+  return code == ErrorCode::kIo || code == ErrorCode::kCorruption ||
+         code == ErrorCode::kMalformed || code == ErrorCode::kInternal;
+}
 
 struct Error {
   ErrorCode code = ErrorCode::kAborted;

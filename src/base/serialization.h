@@ -118,14 +118,14 @@ std::string Encode(const T& value) {
   return output;
 }
 
-// Fails with kCorruption unless `input` is exactly one encoded T.
+// Fails with kMalformed unless `input` is exactly one encoded T.
 template <typename T>
 Result<T> Decode(std::string_view input) {
   ByteReader reader(input);
   T value{};
   DecodeValue(reader, value);
   if (!reader.ok() || !reader.empty()) {
-    return MakeError(ErrorCode::kCorruption, "malformed encoding of {} bytes", input.size());
+    return MakeError(ErrorCode::kMalformed, "malformed encoding of {} bytes", input.size());
   }
   return value;
 }

@@ -156,7 +156,7 @@ Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, 
     co_await transaction_.runtime().Yield();
     CO_RETURN_IF_ERROR(transaction_.CheckSize());
     if (!step.is_full()) {
-      co_return MakeError(ErrorCode::kCorruption, "collection {} has no members at ranks [{}, {})",
+      co_return MakeError(ErrorCode::kInternal, "collection {} has no members at ranks [{}, {})",
                           info_.collection, range.begin, range.end);
     }
   }

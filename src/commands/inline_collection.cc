@@ -24,7 +24,7 @@ Status InlineCollection::Load(std::string_view encoded) {
   }
   if (encoded.size() <= kHeaderBytes || encoded.size() > kMaxInlineBytes ||
       static_cast<uint8_t>(encoded[kCountOffset]) > kMaxInlineMembers) {
-    return MakeError(ErrorCode::kCorruption,
+    return MakeError(ErrorCode::kInternal,
                      "inline collection of {} bytes has an invalid size or member count",
                      encoded.size());
   }

@@ -61,7 +61,7 @@ Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& bat
   };
   CO_RETURN_IF_ERROR(co_await collection.ScanRanks(range, Direction::kAscending, add));
   if (batch.members().empty()) {
-    co_return MakeError(ErrorCode::kCorruption, "collection has no member at rank {}", range.begin);
+    co_return MakeError(ErrorCode::kInternal, "collection has no member at rank {}", range.begin);
   }
   range.begin += batch.members().size();
   co_return {};

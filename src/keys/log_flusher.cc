@@ -77,7 +77,7 @@ Status LogFlusher::BufferRecords(ByteReader& records, LogAddress end, FlushBuffe
     const LogAddress address{end.value - encoded.size()};
     const Record record = ReadRecord(records);
     if (!records.ok()) {
-      return MakeError(ErrorCode::kCorruption, "malformed record at log address {}", address);
+      return MakeError(ErrorCode::kMalformed, "malformed record at log address {}", address);
     }
     encoded.remove_suffix(records.remaining().size());
     consumed_bytes += encoded.size();

@@ -21,7 +21,7 @@ struct StorageContext {
   const KeyHasher& hasher;
   // Size of a log segment, and the target size of an immutable file. At least 64 KiB.
   uint64_t segment_size_bytes = 0;
-  // Stops the copy. Called for kIo and kCorruption; background work retries after kNoSpace.
+  // Stops the copy. Called for storage failures; background work retries after kNoSpace.
   std::function<void(const Error&)> report_failure;
   // Memory in which a checkpoint sorts records by slot. It also limits the segments that it writes.
   uint64_t flush_buffer_bytes = kMaxFlushBufferBytes;

@@ -81,7 +81,7 @@ Result<std::string> DecodeAuthenticationResponse(std::string_view body) {
       body, [](const Json& response) { return response.at("token").get<std::string>(); });
   // The token becomes an HTTP header.
   if (token && std::ranges::all_of(*token, absl::ascii_isgraph)) return token;
-  return MakeError(ErrorCode::kCorruption, "the authentication response has no valid token");
+  return MakeError(ErrorCode::kMalformed, "the authentication response has no valid token");
 }
 
 Result<MetadataSnapshot> DecodeRangeResponse(std::string_view body) {

@@ -1,4 +1,4 @@
-// The JSON bodies of etcd's v3 gateway. A malformed response fails with kCorruption.
+// The JSON bodies of etcd's v3 gateway. A malformed response fails with kMalformed.
 #pragma once
 
 #include <optional>

@@ -44,14 +44,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, host, port)
 // Replaces bytes that are not UTF-8. A negative `indent` yields one line.
 std::string FormatJson(const Json& json, int indent = -1);
 
-// Returns convert(parsed `text`). Fails with kCorruption if parsing or `convert` throws.
+// Returns convert(parsed `text`). Fails with kMalformed if parsing or `convert` throws.
 template <typename T, typename Convert>
 Result<T> ParseJson(std::string_view text, Convert convert,
                     const Json::parser_callback_t& callback = nullptr) {
   try {
     return convert(Json::parse(text, callback));
   } catch (const std::exception& exception) {
-    return MakeError(ErrorCode::kCorruption, "unexpected JSON: {}", exception.what());
+    return MakeError(ErrorCode::kMalformed, "unexpected JSON: {}", exception.what());
   }
 }
 

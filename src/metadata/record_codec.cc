@@ -76,7 +76,7 @@ Result<Record> DecodeRecord(std::string_view key, std::string_view value) {
   auto record = ParseVersionedJson<Record>(value, kRecordFormatVersion);
   if (!record) return MakeError(record.error().code, "etcd key {:?}: {}", key, record.error());
   if (GetRecordKey(*record) != key) {
-    return MakeError(ErrorCode::kCorruption, "etcd key {:?} holds the record of {:?}", key,
+    return MakeError(ErrorCode::kMalformed, "etcd key {:?} holds the record of {:?}", key,
                      GetRecordKey(*record));
   }
   return record;

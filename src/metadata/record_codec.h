@@ -54,7 +54,7 @@ std::string GetRecordKey(const Record& record) {
 template <typename Record>
 std::string EncodeRecord(const Record& record);
 
-// Ignores unknown fields. Fails with kUnsupportedVersion or kCorruption.
+// Ignores unknown fields. Fails with kUnsupportedVersion or kMalformed.
 template <typename Record>
 Result<Record> DecodeRecord(std::string_view key, std::string_view value);
 

@@ -30,7 +30,7 @@ Result<TailRecords> FilterBatches(std::string_view batches, const SlotSet& slots
       const std::string_view start = reader.remaining();
       const Record record = ReadRecord(reader);
       if (!reader.ok()) {
-        return MakeError(ErrorCode::kCorruption, "malformed record in the batch at address {}",
+        return MakeError(ErrorCode::kMalformed, "malformed record in the batch at address {}",
                          batch.address);
       }
       ASSIGN_OR_RETURN(

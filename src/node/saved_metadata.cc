@@ -61,7 +61,7 @@ Status SavedMetadata::CheckNoRollback(const ClusterView& view) {
   if (!rollback_status_ || !view.cluster) return rollback_status_;
   const uint32_t recovery_count = view.cluster->recovery_count;
   if (std::pair(recovery_count, view.revision) < std::pair(recovery_count_, revision_)) {
-    rollback_status_ = MakeError(ErrorCode::kCorruption,
+    rollback_status_ = MakeError(ErrorCode::kInternal,
                                  "etcd has lost writes: it is at revision {} of recovery {}, but "
                                  "this node has seen revision {} "
                                  "of recovery {}; stop all nodes and use `pinkv recover-etcd`",

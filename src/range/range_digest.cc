@@ -44,7 +44,7 @@ class RangeDigestBuilder {
 
   void RecordError(std::string_view problem) {
     if (!status_) return;
-    status_ = MakeError(ErrorCode::kCorruption, "collection {} in slot {} has {}", collection_.id,
+    status_ = MakeError(ErrorCode::kInternal, "collection {} in slot {} has {}", collection_.id,
                         collection_.slot, problem);
   }
 

@@ -178,7 +178,7 @@ RangeStatistics RangeIndex::GetStatistics() const {
 bool RangeIndex::CheckConsistency(const range::Memtable* memtable) {
   if (memtable == nullptr || !memtable->is_inconsistent()) return true;
   context_.report_failure(
-      {ErrorCode::kCorruption, "a member record's old state is not the member's current state"});
+      {ErrorCode::kInternal, "a member record's old state is not the member's current state"});
   return false;
 }
 

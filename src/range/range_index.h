@@ -169,7 +169,7 @@ class RangeIndex {
 };
 
 // Reads `files` from disk and returns a digest of their live collections that does not depend on
-// the layout of runs. Fails with kCorruption if a sorted set's two orderings disagree.
+// the layout of runs. Fails with kInternal if a sorted set's two orderings disagree.
 Task<Result<uint64_t>> ComputeRangeDigest(StorageContext& context, FileSet files,
                                           RangeIndex::LivenessCheck is_live);
 

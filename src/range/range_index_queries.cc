@@ -25,7 +25,7 @@ Result<std::optional<double>> DecodeScore(CollectionKey collection,
                                           const std::optional<Entry>& entry) {
   if (!entry || entry->weight < 0) return std::nullopt;
   if (entry->value.size() == sizeof(double)) return LoadFixed<double>(entry->value.begin());
-  return MakeError(ErrorCode::kCorruption, "collection {} in slot {} has a score of {} bytes",
+  return MakeError(ErrorCode::kInternal, "collection {} in slot {} has a score of {} bytes",
                    collection.id, collection.slot, entry->value.size());
 }
 

@@ -108,7 +108,7 @@ Status RunMerger::MergeEntries(int64_t cost, EntrySink emit) {
     const MergedEntry entry = cursor_->TakeNext();
     cost -= ComputeEntryCost(entry);
     if (std::abs(entry.weight) > 1) {
-      return MakeError(ErrorCode::kCorruption, "collection {} in slot {} has a key of weight {}",
+      return MakeError(ErrorCode::kInternal, "collection {} in slot {} has a key of weight {}",
                        space_.collection.id, space_.collection.slot, entry.weight);
     }
     const bool replaces_value = space_.ordering == Ordering::kByField && !entry.is_removal;

@@ -119,7 +119,7 @@ std::string ReplyView::ToString() const {
 Result<bool> ReplyParser::ParseNode(std::string_view input) {
   const std::string_view remaining = input.substr(offset_);
   const auto reject = [&](std::string_view cause) {
-    return MakeError(ErrorCode::kCorruption, "malformed reply: {} in {:?}", cause,
+    return MakeError(ErrorCode::kMalformed, "malformed reply: {} in {:?}", cause,
                      remaining.substr(0, kMaxRenderedBytes));
   };
   if (remaining.empty()) return false;
@@ -176,7 +176,7 @@ Result<std::optional<ReplyView>> ReplyParser::Parse(std::string_view input) {
     if (!is_complete) return std::nullopt;
     if (nodes_.back().element_count > 0) {
       if (open_aggregates_.size() == kMaxDepth) {
-        return MakeError(ErrorCode::kCorruption, "reply is nested more than {} deep", kMaxDepth);
+        return MakeError(ErrorCode::kMalformed, "reply is nested more than {} deep", kMaxDepth);
       }
       open_aggregates_.push_back({nodes_.size() - 1, nodes_.back().element_count});
       continue;

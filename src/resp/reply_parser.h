@@ -103,7 +103,7 @@ class ReplyParser {
 
   // Parses the reply at the start of `input`. On nullopt, call again with the same bytes followed
   // by more; complete elements are not parsed again. After a reply, drop encoded_size() bytes from
-  // the input. After an error (kCorruption), discard the parser and the connection.
+  // the input. After an error (kMalformed), discard the parser and the connection.
   Result<std::optional<ReplyView>> Parse(std::string_view input);
 
   // The length of the reply that Parse just returned.

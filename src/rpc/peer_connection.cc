@@ -24,9 +24,7 @@ uint32_t ComputeFrameChecksum(const FrameHeader& header, std::string_view messag
 Error DecodeRemoteError(std::string_view message) {
   Error error = Decode<Error>(message).value_or(
       Error{ErrorCode::kInvalidArgument, "peer sent a malformed error"});
-  if (error.code == ErrorCode::kIo || error.code == ErrorCode::kCorruption) {
-    error.code = ErrorCode::kUnavailable;
-  }
+  if (IsStorageFailure(error.code)) error.code = ErrorCode::kUnavailable;
   return error;
 }
 
@@ -34,7 +32,9 @@ Error DecodeRemoteError(std::string_view message) {
 
 void PeerConnection::SendError(const Error& error) {
   BeginFrame();
-  EncodeValue(frame_, error);
+  // Release 0.2.0 knows neither kMalformed nor kInternal.
+  EncodeValue(frame_,
+              IsStorageFailure(error.code) ? Error{ErrorCode::kUnavailable, error.message} : error);
   SendFrame(/*is_error=*/true, {});
 }
 

@@ -26,7 +26,7 @@ class PeerConnection {
     EncodeValue(frame_, message);
     SendFrame(/*is_error=*/false, std::move(payload));
   }
-  // Makes the peer's Receive fail with `error`. kIo and kCorruption arrive as kUnavailable, so that
+  // Makes the peer's Receive fail with `error`. A storage failure arrives as kUnavailable, so that
   // a peer's failure is never taken for a local one.
   void SendError(const Error& error);
   // Sends a message or an error and waits until the kernel has it, so the caller may close.

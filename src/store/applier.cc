@@ -217,7 +217,7 @@ size_t Applier::ApplyRecords() {
                                           : nullptr;
       if (!DecodeRecord(current.unapplied_records, known_digest, decoded)) [[unlikely]] {
         core_.context.report_failure(
-            MakeError(ErrorCode::kCorruption, "malformed log record at address {}", decoded.address)
+            MakeError(ErrorCode::kMalformed, "malformed log record at address {}", decoded.address)
                 .error());
         return count;
       }

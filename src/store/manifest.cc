@@ -19,7 +19,7 @@ uint32_t ComputeSeedFingerprint(const KeyHasher& hasher) {
 Result<EncodedMetadata> DecodeMetadata(std::string_view bytes) {
   ByteReader reader(bytes);
   const uint64_t version = reader.ReadVarint();
-  if (!reader.ok()) return MakeError(ErrorCode::kCorruption, "the checkpoint has no metadata");
+  if (!reader.ok()) return MakeError(ErrorCode::kMalformed, "the checkpoint has no metadata");
   if (version != kCheckpointFormatVersion) {
     return MakeError(ErrorCode::kUnsupportedVersion, "checkpoint format version is {}, expected {}",
                      version, kCheckpointFormatVersion);
@@ -48,7 +48,7 @@ Result<CheckpointParts> SplitCheckpoint(const Checkpoint& checkpoint, const KeyH
                      "the checkpoint was written under another cluster's hash seed");
   }
   if (encoded.shard.cut.position.address != checkpoint.cut_address) {
-    return MakeError(ErrorCode::kCorruption, "the checkpoint's cut is {}, but its metadata says {}",
+    return MakeError(ErrorCode::kInternal, "the checkpoint's cut is {}, but its metadata says {}",
                      checkpoint.cut_address, encoded.shard.cut.position.address);
   }
   CheckpointParts parts{.metadata = std::move(encoded.shard),

@@ -35,7 +35,7 @@ Task<Result<PagedString>> PagedString::Open(Transaction& transaction, Collection
   CO_RETURN_IF_ERROR(transaction.CheckSize());
   if (size) string.size_ = ByteReader(*size).ReadVarint();
   if (!size || string.size_ > kMaxValueBytes) {
-    co_return MakeError(ErrorCode::kCorruption, "paged string {} has no valid size", collection);
+    co_return MakeError(ErrorCode::kInternal, "paged string {} has no valid size", collection);
   }
   co_return string;
 }

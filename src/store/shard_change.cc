@@ -15,7 +15,7 @@ Result<ShardChange> ReadShardChange(const Batch& batch) {
   const Record record = ReadRecord(reader);
   const auto* control = std::get_if<ControlRecord>(&record);
   if (!reader.ok() || !reader.empty() || control == nullptr) {
-    return MakeError(ErrorCode::kCorruption,
+    return MakeError(ErrorCode::kMalformed,
                      "the batch at address {} does not consist of one control record",
                      batch.address);
   }

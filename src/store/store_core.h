@@ -48,11 +48,9 @@ struct StoreCore {
     if (failure) return std::unexpected(*failure);
     return {};
   }
-  // Stops the store if `error`, from an operation on its own files, is kIo or kCorruption.
+  // Stops the store if `error`, from an operation on its own files, is a storage failure.
   void ReportIfFatal(const Error& error) const {
-    if (error.code == ErrorCode::kIo || error.code == ErrorCode::kCorruption) {
-      context.report_failure(error);
-    }
+    if (IsStorageFailure(error.code)) context.report_failure(error);
   }
 
   Runtime& runtime;

@@ -135,7 +135,7 @@ Task<Status> Store::RunTruncation(LogAddress address) {
   const Semaphore::Permit permit = co_await lifecycle_mutex_.Acquire();
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   if (address < commit_address()) {
-    co_return MakeError(ErrorCode::kCorruption,
+    co_return MakeError(ErrorCode::kInternal,
                         "truncation at address {} would remove records committed through {}",
                         address, commit_address());
   }

@@ -21,9 +21,10 @@ class TransferStore {
   virtual const Checkpoint* FindImport(ImportId id) const = 0;
   virtual Task<Status> AddImport(ImportId id, Checkpoint files) = 0;
 
-  // Stops the copy for kIo and kCorruption. A peer's errors never arrive with these codes.
+  // Stops the copy for a storage failure. A peer's errors never arrive with those codes, but what a
+  // peer sent may be malformed.
   void ReportIfLocalFailure(const Error& error) {
-    if (error.code == ErrorCode::kIo || error.code == ErrorCode::kCorruption) {
+    if (IsStorageFailure(error.code) && error.code != ErrorCode::kMalformed) {
       context().report_failure(error);
     }
   }

@@ -150,9 +150,9 @@ TEST(InlineCollectionTest, RejectsInvalidHeaders) {
   InlineCollection set(ValueType::kSet);
   EXPECT_TRUE(set.Load("\x01\x01\x01x"));
   EXPECT_EQ(set.Load("\x02\x01\x01x").error().code, ErrorCode::kUnsupportedVersion);
-  EXPECT_EQ(set.Load("\x01\xff\x01x").error().code, ErrorCode::kCorruption);
-  EXPECT_EQ(set.Load("").error().code, ErrorCode::kCorruption);
-  EXPECT_EQ(set.Load(std::string(kMaxInlineBytes + 1, 1)).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(set.Load("\x01\xff\x01x").error().code, ErrorCode::kInternal);
+  EXPECT_EQ(set.Load("").error().code, ErrorCode::kInternal);
+  EXPECT_EQ(set.Load(std::string(kMaxInlineBytes + 1, 1)).error().code, ErrorCode::kInternal);
 }
 
 }  // namespace

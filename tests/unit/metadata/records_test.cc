@@ -75,7 +75,7 @@ TEST(RecordCodecTest, ChecksTheVersionTheKeyAndTheContent) {
   for (const char* value :
        {"", "{", "[]", R"({"version":1,"id":1})", R"({"version":1,"id":2,"address":0,"claims":[]})",
         R"({"version":1,"id":1,"address":0,"claims":[{"generation":0,"slots":[[0,16384]]}]})"}) {
-    EXPECT_EQ(decode(value).error().code, ErrorCode::kCorruption) << value;
+    EXPECT_EQ(decode(value).error().code, ErrorCode::kMalformed) << value;
     EXPECT_THAT(decode(value).error().message, testing::HasSubstr("/pinkv/routes/1"));
   }
 }

@@ -181,7 +181,7 @@ TEST_F(RangeIndexTest, ContradictoryRecordStopsTheCopyBeforeAQueryOrACheckpoint)
       harness.RunChecked(index().CountScoresBelow(kLeaderboard, 1, ""));
     }
     ASSERT_FALSE(harness.failures.empty());
-    EXPECT_EQ(std::exchange(harness.failures, {})[0].code, ErrorCode::kCorruption);
+    EXPECT_EQ(std::exchange(harness.failures, {})[0].code, ErrorCode::kInternal);
     harness.Reopen({});
   }
 }
@@ -447,7 +447,7 @@ TEST_F(RangeIndexTest, DigestRejectsOrderingsThatDisagree) {
   index().Apply(FieldRecord{kLeaderboard.slot, kLeaderboard.id, FormatMember(1), true, "12345678"});
   const Result<uint64_t> digest = ComputeDigest(harness.TakeCheckpoint());
   ASSERT_FALSE(digest);
-  EXPECT_EQ(digest.error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(digest.error().code, ErrorCode::kInternal);
 }
 
 TEST_F(RangeIndexTest, CancelledQueryReleasesItsBlocks) {

@@ -84,8 +84,7 @@ TEST_F(SeedingTest, PowerLossAtAnyStepLeavesAllDataOrNone) {
 }
 
 TEST_F(SeedingTest, CommittedRecordsCannotBeTruncated) {
-  EXPECT_EQ(GetErrorCode(replica().Run(replica().store().TruncateTail({}))),
-            ErrorCode::kCorruption);
+  EXPECT_EQ(GetErrorCode(replica().Run(replica().store().TruncateTail({}))), ErrorCode::kInternal);
   EXPECT_EQ(replica().store().log().end(), primary().store().log().end());
 }
 
