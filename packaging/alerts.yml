@@ -7,6 +7,16 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: PinkvUnhealthy
+        expr: pinkv_condition{severity="unhealthy"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.name }} on {{ $labels.instance }}; pinkv status has details"}
+      - alert: PinkvWarning
+        expr: pinkv_condition{severity="warning"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.name }} on {{ $labels.instance }}; pinkv status has details"}
       - alert: PinkvShardHasNoPrimary
         expr: max by (shard) (pinkv_copy_primary) == 0
         for: 30s

@@ -57,8 +57,23 @@ std::string DescribeMissingPlacement(const ClusterView& view) {
                      GetRequiredNodeCount(view.cluster.value_or(ClusterRecord{})));
 }
 
-Json BuildShardStatus(const ClusterView& view, const NodeReports& reports,
-                      const ShardRecord& shard) {
+// A retired node that holds no copy cannot affect a write or a failover.
+Json BuildConditionList(const ClusterView& view, const NodeReports& reports) {
+  Json conditions = Json::array();
+  for (const auto& [node, report] : reports) {
+    if (!report || (report->copies.empty() && view.HasNodeFlag(node, &NodeRecord::is_retired))) {
+      continue;
+    }
+    for (const ConditionReport& condition : report->conditions) {
+      conditions.emplace_back(condition)["node"] = node;
+    }
+  }
+  return conditions;
+}
+
+// `condition_problems` describes the unhealthy conditions of the shard's copies.
+Json BuildShardStatus(const ClusterView& view, const NodeReports& reports, const ShardRecord& shard,
+                      const std::vector<std::string>& condition_problems) {
   const Member* primary_member = shard.FindMember(shard.primary);
   const CopyReport primary =
       primary_member == nullptr
@@ -94,9 +109,12 @@ Json BuildShardStatus(const ClusterView& view, const NodeReports& reports,
       add_problem(node, FindCopyReport(reports, node, shard.id), "joining");
     }
   }
+  problems.insert(problems.end(), condition_problems.begin(), condition_problems.end());
+  const bool is_replicated = primary.is_primary && caught_up_voter_count >= kCopiesPerShard;
   return {{"id", shard.id},
           {"epoch", shard.epoch},
-          {"healthy", primary.is_primary && caught_up_voter_count >= kCopiesPerShard},
+          {"healthy", is_replicated && condition_problems.empty()},
+          {"replicated", is_replicated},
           {"serving", primary.is_primary && caught_up_voter_count >= 2},
           {"placement", placed_nodes},
           {"copies", std::move(copies)},
@@ -110,6 +128,7 @@ Json BuildNodeStatus(const NodeRecord& node, const NodeReports& reports) {
                              : MakeError(ErrorCode::kNotFound, "the node has just registered");
   Json status = report.value_or(NodeReport{});
   status.erase("copies");
+  status.erase("conditions");
   status.update({{"name", node.name},
                  {"address", node.seed_endpoint.ToString()},
                  {"zone", node.zone},
@@ -186,24 +205,36 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
                  {"revision", view.revision},
                  {"nodes", Json::array()},
                  {"shards", Json::array()},
+                 {"conditions", BuildConditionList(view, reports)},
                  {"leases", BuildLeaseList(reports)},
                  {"operations", Json::array()}};
   for (const auto& [name, node] : view.nodes) {
     status["nodes"].push_back(BuildNodeStatus(node.record, reports));
   }
+  bool has_unhealthy_condition = false;
+  std::map<ShardId, std::vector<std::string>> condition_problems;
+  for (const Json& condition : status["conditions"]) {
+    if (condition.at("severity") != Json(Severity::kUnhealthy)) continue;
+    has_unhealthy_condition = true;
+    if (condition.at("shard").is_null()) continue;
+    condition_problems[condition.at("shard").get<ShardId>()].push_back(
+        fmt::format("{}: {}", condition.at("node").get<std::string>(),
+                    condition.at("name").get<std::string>()));
+  }
   std::map<ShardId, SlotSet> slots = GroupSlotsByOwner(view);
   size_t routed_slot_count = 0;
   bool are_shards_healthy = true;
   for (const auto& [id, shard] : view.shards) {
-    Json& shard_status =
-        status["shards"].emplace_back(BuildShardStatus(view, reports, shard.record));
+    Json& shard_status = status["shards"].emplace_back(
+        BuildShardStatus(view, reports, shard.record, condition_problems[id]));
     shard_status["slots"] = slots[id];
     routed_slot_count += slots[id].size();
     are_shards_healthy = are_shards_healthy && shard_status.at("healthy");
   }
   const Status repair_status = CheckRepairAllowed(view);
   status["repair_detail"] = repair_status ? "" : repair_status.error().message;
-  status["healthy"] = are_shards_healthy && routed_slot_count == kSlotCount;
+  status["healthy"] =
+      are_shards_healthy && !has_unhealthy_condition && routed_slot_count == kSlotCount;
   for (const auto& [id, operation] : view.operations) {
     status["operations"].push_back(BuildOperationStatus(view, reports, operation.record));
   }

@@ -36,6 +36,13 @@ class MetricWriter {
     AddSample(family, name + "_count", labels, count);
   }
 
+  // The metric is described even if it has no sample.
+  void AddIndicators(std::string_view name, std::string_view help,
+                     const std::vector<std::string>& label_sets) {
+    std::string& family = GetFamily(name, "gauge", help);
+    for (const std::string& labels : label_sets) AddSample(family, name, labels, 1);
+  }
+
   std::string ToString() const {
     std::string text;
     for (const auto& [name, family] : families_) text += family;
@@ -83,6 +90,18 @@ void AddNodeMetrics(MetricWriter& writer, const NodeReport& report,
   writer.AddGauge("log_write_limit",
                   "Log writes per second allowed under an IOPS cap; 0 without one.", "",
                   resources.log_write_limit);
+}
+
+void AddConditionMetrics(MetricWriter& writer, const NodeReport& report) {
+  std::vector<std::string> label_sets;
+  label_sets.reserve(report.conditions.size());
+  for (const ConditionReport& condition : report.conditions) {
+    label_sets.push_back(
+        fmt::format(R"({},severity="{}",shard="{}")", FormatLabel("name", condition.name),
+                    GetSeverityName(condition.severity),
+                    condition.shard ? std::to_string(condition.shard->value) : ""));
+  }
+  writer.AddIndicators("condition", "1 for each raised condition.", label_sets);
 }
 
 void AddCopyMetrics(MetricWriter& writer, const CopyReport& copy) {
@@ -133,6 +152,7 @@ std::string FormatMetrics(const NodeReport& report, const ClusterView& view,
                           const NodeResources& resources) {
   MetricWriter writer;
   AddNodeMetrics(writer, report, resources);
+  AddConditionMetrics(writer, report);
   for (const CopyReport& copy : report.copies) AddCopyMetrics(writer, copy);
   for (const auto& [id, operation] : view.operations)
     AddOperationMetrics(writer, report, operation.record);

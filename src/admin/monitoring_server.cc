@@ -42,8 +42,16 @@ Task<Response> CheckHealth(NodeLoop& loop) {
       problems += fmt::format("shard {}: {}\n", copy.shard, copy.detail);
     }
   }
-  if (problems.empty()) co_return Response{"200 OK", "ok\n"};
-  co_return Response{"503 Service Unavailable", problems};
+  std::string warnings;
+  for (const ConditionReport& condition : report.conditions) {
+    const bool is_warning = condition.severity == Severity::kWarning;
+    (is_warning ? warnings : problems) +=
+        fmt::format("{}{}{}: {}\n", is_warning ? "warning: " : "",
+                    condition.shard ? fmt::format("shard {}: ", *condition.shard) : "",
+                    condition.name, condition.detail);
+  }
+  if (problems.empty()) co_return Response{"200 OK", "ok\n" + warnings};
+  co_return Response{"503 Service Unavailable", problems + warnings};
 }
 
 Task<Result<Response>> AnswerRequest(NodeLoop& loop, Socket& socket) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "admin/node_options.h"
+#include "base/condition_registry.h"
 #include "client/client_context.h"
 #include "io/combinators.h"
 #include "metadata/change_history.h"
@@ -31,6 +32,7 @@ struct NodeState {
   NodeOptions options;
   NodeInfo info;
   NodeCounters counters;
+  ConditionRegistry conditions;
   std::atomic<uint64_t> resident_bytes = 0;
   std::atomic<uint64_t> free_disk_bytes = 0;
   BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,

@@ -54,6 +54,12 @@ Task<std::vector<CopyReport>> CollectCopyReports(NodeLoop& loop) {
 
 }  // namespace
 
+void to_json(Json& output, Severity severity) { output = GetSeverityName(severity); }
+
+void from_json(const Json& input, Severity& severity) {
+  severity = input == Json(Severity::kWarning) ? Severity::kWarning : Severity::kUnhealthy;
+}
+
 Task<NodeReport> CollectNodeReport(NodeLoop& loop) {
   // The control loop is first, so the report of an open copy replaces that of the closed one.
   std::map<ShardId, CopyReport> copies;
@@ -71,7 +77,8 @@ Task<NodeReport> CollectNodeReport(NodeLoop& loop) {
                     .lease_cap_bytes = node.lease_budget.cap_bytes(),
                     .leases_revoked = node.lease_budget.GetRevokedCount(),
                     .connection_count = node.counters.open_connection_count,
-                    .free_disk_bytes = node.free_disk_bytes};
+                    .free_disk_bytes = node.free_disk_bytes,
+                    .conditions = node.conditions.ListRaised()};
   for (auto& [shard, copy] : copies) report.copies.push_back(std::move(copy));
   co_return report;
 }

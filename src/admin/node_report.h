@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/condition_registry.h"
 #include "client/node_security.h"
 #include "io/runtime.h"
 #include "metadata/cluster_view.h"
@@ -64,8 +65,12 @@ struct NodeReport {
   uint64_t connection_count = 0;
   uint64_t free_disk_bytes = 0;
   std::vector<CopyReport> copies;
+  std::vector<ConditionReport> conditions;
 };
 
+void to_json(Json& output, Severity severity);
+void from_json(const Json& input, Severity& severity);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConditionReport, name, shard, severity, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicationStatus::Replica, copy, is_caught_up, lag_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LeaseReport, holder, type, address, pinned_bytes,
                                                 idle_ms)
@@ -79,7 +84,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primar
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, pid, started_at, version,
                                                 data_dir, revision, lease_bytes, lease_cap_bytes,
                                                 leases_revoked, connection_count, free_disk_bytes,
-                                                copies)
+                                                copies, conditions)
 
 // Asks every event loop of this node.
 Task<NodeReport> CollectNodeReport(NodeLoop& loop);

@@ -71,13 +71,16 @@ std::string FormatSummary(const Json& status) {
   const Json& nodes = status.at("nodes");
   const Json& shards = status.at("shards");
   const size_t serving_count = CountTrue(shards, "serving");
+  // Nodes of release 0.2.0 report only "healthy".
+  const auto replicated_count = std::count_if(shards.begin(), shards.end(), [](const Json& shard) {
+    return shard.value("replicated", shard.at("healthy")) == true;
+  });
   std::string_view state = serving_count == shards.size() ? "degraded" : "unavailable";
   if (status.at("healthy")) state = "healthy";
   if (!status.at("initialized")) state = "not initialized (run `pinkv init`)";
   return fmt::format(
       "Cluster {}: {} of {} nodes up; {} of {} shards serving, {} with three current copies.\n{}",
-      state, CountTrue(nodes, "up"), nodes.size(), serving_count, shards.size(),
-      CountTrue(shards, "healthy"),
+      state, CountTrue(nodes, "up"), nodes.size(), serving_count, shards.size(), replicated_count,
       status.at("etcd_reachable")
           ? ""
           : "etcd is unreachable: the configuration may be stale, and failovers wait.\n");
@@ -114,6 +117,28 @@ std::string FormatActivity(const Json& status) {
                      repair_detail.empty() ? "" : "Warning: " + repair_detail + ".\n", active_count,
                      time_left ? ", about " + FormatDuration(*time_left) + " left" : "",
                      FormatSize(lease_bytes));
+}
+
+// Unless `lists_all`, one row stands for all conditions of its name and severity.
+std::string FormatConditions(const Json& conditions, bool lists_all) {
+  std::map<std::pair<std::string, std::string>, std::vector<const Json*>> groups;
+  for (const Json& condition : conditions) {
+    groups[{GetText(condition, "name"), GetText(condition, "severity")}].push_back(&condition);
+  }
+  Table table({"CONDITION", "SEVERITY", "ON", "DETAIL"});
+  for (const auto& [key, group] : groups) {
+    const auto& [name, severity] = key;
+    for (const Json* condition : group) {
+      std::string location = GetText(*condition, "node");
+      if (!condition->at("shard").is_null()) location += " shard " + GetText(*condition, "shard");
+      if (!lists_all && group.size() > 1) location += fmt::format(" and {} more", group.size() - 1);
+      table.AddRow({name, severity, location, GetText(*condition, "detail")},
+                   severity == "warning" ? 0 : 1);
+      if (!lists_all) break;
+    }
+  }
+  if (!lists_all) table.LimitRows(kMaxAttentionRows);
+  return table.Format();
 }
 
 std::string FormatNodeState(const Json& node) {
@@ -228,8 +253,9 @@ std::string FormatOperations(const Json& operations, UnixMillis now, bool lists_
 }  // namespace
 
 std::string FormatClusterStatus(const Json& status, bool lists_all) {
-  return FormatSummary(status) + FormatActivity(status) + FormatNodes(status, lists_all) +
-         FormatShards(status.at("shards"), lists_all) +
+  return FormatSummary(status) + FormatActivity(status) +
+         FormatConditions(status.value("conditions", Json::array()), lists_all) +
+         FormatNodes(status, lists_all) + FormatShards(status.at("shards"), lists_all) +
          FormatLeases(status.at("leases"), lists_all) +
          FormatOperations(status.at("operations"), status.value("time", UnixMillis{0}), lists_all);
 }

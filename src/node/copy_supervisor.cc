@@ -141,7 +141,8 @@ Task<Status> CopySupervisor::RunCopyOnce(HostedCopy& copy) {
                 .checkpoint_interval = node.checkpoint_interval,
                 .memory_budget_bytes =
                     ComputeMemoryShare(node.memory_bytes, 0, copies_.size()).share_bytes,
-                .group_commit = node.group_commit}};
+                .group_commit = node.group_commit,
+                .conditions = loop_.node.conditions.GetCopyScope(copy.identity.shard)}};
   co_return co_await loop_.CallOnLoop<Status>(
       copy.loop_index, [options](NodeLoop& loop) { return RunCopy(loop, options); });
 }

@@ -45,6 +45,7 @@ class Store : private RetainedLog {
   Notifier& state_changed() { return core_.state_changed; }
 
   StorageContext& context() { return core_.context; }
+  ConditionScope conditions() const { return core_.options.conditions; }
   LeaseRegistry& leases() { return *core_.leases; }
   // Visits every owned slot.
   StoreStatistics GetStatistics() const;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/condition.h"
 #include "base/units.h"
 
 namespace pinkv {
@@ -24,6 +25,7 @@ struct StoreOptions {
   Duration checkpoint_interval = 120s;
   uint64_t memory_budget_bytes = 256 * kMiB;
   GroupCommitOptions group_commit;
+  ConditionScope conditions;
 };
 
 // The numeric values are part of the manifest format.

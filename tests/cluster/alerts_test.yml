@@ -8,6 +8,8 @@ tests:
       - {series: 'pinkv_shard_caught_up_copies{instance="b",shard="1"}', values: "2x15"}
       - {series: 'pinkv_copy_disk_bytes{instance="a",shard="0"}', values: "100x15"}
       - {series: 'pinkv_free_disk_bytes{instance="a"}', values: "10x15"}
+      - {series: 'pinkv_condition{name="x",severity="unhealthy",shard="1"}', values: "1x15"}
+      - {series: 'pinkv_condition{name="y",severity="warning"}', values: "1x15"}
     promql_expr_test:
       - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
         eval_time: 12m
@@ -15,3 +17,5 @@ tests:
           - {labels: '{alertname="PinkvShardHasNoPrimary",shard="0"}', value: 1}
           - {labels: '{alertname="PinkvShardLacksCopies",shard="1"}', value: 1}
           - {labels: '{alertname="PinkvDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="PinkvUnhealthy",shard="1"}', value: 1}
+          - {labels: '{alertname="PinkvWarning"}', value: 1}

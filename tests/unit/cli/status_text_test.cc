@@ -32,5 +32,34 @@ TEST(StatusTextTest, ALargeClusterInAnOutageFitsOnOneScreen) {
   EXPECT_GT(std::ranges::count(FormatClusterStatus(status, /*lists_all=*/true), '\n'), 900);
 }
 
+TEST(StatusTextTest, OnlyAnUnhealthyConditionDegradesTheCluster) {
+  const ShardId shard{0};
+  ClusterView view{.cluster = ClusterRecord{}};
+  view.shards[shard].record = {.id = shard, .primary = {1}};
+  view.placements[shard].record = {.id = shard};
+  NodeReports reports;
+  for (const CopyId copy : {CopyId{1}, CopyId{2}, CopyId{3}}) {
+    const std::string node = fmt::format("n{}", copy);
+    view.nodes[node].record = {.name = node};
+    view.shards[shard].record.members.push_back({.copy = copy, .node = node, .is_voter = true});
+    reports.emplace(
+        node,
+        NodeReport{.copies = {{.id = copy, .is_primary = copy.value == 1, .is_serving = true}},
+                   .conditions = {{"low", {}, Severity::kWarning, "3 left"}}});
+    reports.at("n1")->copies[0].followers.push_back({.copy = copy, .is_caught_up = true});
+  }
+  EXPECT_EQ(BuildClusterStatus(view, reports)["shards"][0]["healthy"], true);
+
+  reports.at("n2")->conditions.push_back({"stuck", shard, Severity::kUnhealthy, "for 9 s"});
+  reports.at("n2") = Json(*reports.at("n2")).get<NodeReport>();
+  Json status = BuildClusterStatus(view, reports);
+  EXPECT_EQ(status["shards"][0]["healthy"], false);
+  status["etcd_reachable"] = true;
+  const std::string text = FormatClusterStatus(status, /*lists_all=*/false);
+  EXPECT_THAT(text, HasSubstr("Cluster degraded: 3 of 3 nodes up; 1 of 1 shards serving, 1 with"));
+  EXPECT_THAT(text, testing::ContainsRegex("stuck +unhealthy +n2 shard 0 +for 9 s\n"
+                                           "low +warning +n1 and 2 more +3 left\n"));
+}
+
 }  // namespace
 }  // namespace pinkv
