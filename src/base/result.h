@@ -28,6 +28,7 @@ enum class ErrorCode : uint8_t {
   kAborted,
   kMalformed,  // A reply, message or record arrived intact, but cannot be parsed.
   kInternal,   // An invariant does not hold, although every checksum matches.
+  kDataLoss,   // No copy of the shard can read the requested data.
 };
 
 // True if `code`, from an operation on a store's own files, means that the store must stop.

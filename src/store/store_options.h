@@ -9,6 +9,8 @@
 
 namespace pinkv {
 
+class RepairSource;
+
 struct GroupCommitOptions {
   // The time for which a busy primary collects requests. 0 commits at the end of every turn.
   Duration interval = 1ms;
@@ -26,6 +28,7 @@ struct StoreOptions {
   uint64_t memory_budget_bytes = 256 * kMiB;
   GroupCommitOptions group_commit;
   ConditionScope conditions;
+  RepairSource* repair = nullptr;  // See StorageContext::repair. Outlives the store.
 };
 
 // The numeric values are part of the manifest format.
