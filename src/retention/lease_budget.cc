@@ -6,6 +6,10 @@
 namespace pinkv {
 namespace {
 
+// The share of the space beyond the copies' reserve that leases may take. The rest absorbs the
+// writes and checkpoints between a measurement and the deletion of a revoked lease's files.
+constexpr uint64_t kLeasedDiskPercent = 75;
+
 uint64_t SumPinnedBytes(const LeaseUsage& usage) {
   uint64_t pinned_bytes = 0;
   for (const LeaseClaim& claim : usage.claims) pinned_bytes += claim.pinned_bytes;
@@ -81,13 +85,13 @@ Status LeaseBudget::Account::TryAdmit(LeaseClaim claim) {
       if (other.key.is_checkpoint_lease) ++predecessor_count;
     }
   }
-  claim.is_queued = predecessor_count > 0 && required_bytes > budget_.cap_bytes_;
+  claim.is_queued = predecessor_count > 0 && required_bytes > budget_.limit_bytes_;
   usage_.claims.push_back(claim);
   if (!claim.is_queued) return {};
   return MakeError(ErrorCode::kLimitExceeded,
                    "queued behind {} transfers: starting now needs a lease cap of {} bytes, and "
-                   "lease-cap is {}",
-                   predecessor_count, required_bytes, budget_.cap_bytes_);
+                   "{}",
+                   predecessor_count, required_bytes, budget_.FormatLimit());
 }
 
 uint64_t LeaseBudget::Account::ReserveSpareBytes(uint64_t byte_count) {
@@ -109,6 +113,33 @@ void LeaseBudget::Account::LowerSpareReservation(uint64_t byte_count) {
   spare_bytes_ = std::min(spare_bytes_, byte_count);
 }
 
+void LeaseBudget::Account::ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes) {
+  const std::scoped_lock lock(budget_.mutex_);
+  reserved_disk_bytes_ = reserved_bytes;
+  for (const Account* account : budget_.accounts_) {
+    reserved_bytes = std::max(reserved_bytes, account->reserved_disk_bytes_);
+  }
+  const uint64_t room_bytes = available_bytes - std::min(available_bytes, reserved_bytes);
+  budget_.limit_bytes_ = std::min(budget_.cap_bytes_, room_bytes / 100 * kLeasedDiskPercent);
+  budget_.is_over_limit_ = budget_.SumOpenCharges() > budget_.limit_bytes_;
+  if (budget_.is_over_limit_) budget_.WakeAccountsWithSpace();
+}
+
+uint64_t LeaseBudget::GetRevocableBytes() const {
+  const std::scoped_lock lock(mutex_);
+  return SumOpenCharges();
+}
+
+uint64_t LeaseBudget::GetLimitBytes() const {
+  const std::scoped_lock lock(mutex_);
+  return limit_bytes_;
+}
+
+std::string LeaseBudget::DescribeLimit() const {
+  const std::scoped_lock lock(mutex_);
+  return FormatLimit();
+}
+
 uint64_t LeaseBudget::GetPinnedBytes() const {
   const std::scoped_lock lock(mutex_);
   return SumCharges();
@@ -127,6 +158,16 @@ void LeaseBudget::ForgetCopy(const std::string& directory) {
 
 void LeaseBudget::RequestSpace() {
   const std::scoped_lock lock(mutex_);
+  WakeAccountsWithSpace();
+}
+
+std::string LeaseBudget::FormatLimit() const {
+  if (limit_bytes_ == cap_bytes_) return fmt::format("lease-cap is {}", cap_bytes_);
+  return fmt::format("lease-cap is {}, of which the free disk space allows {}", cap_bytes_,
+                     limit_bytes_);
+}
+
+void LeaseBudget::WakeAccountsWithSpace() const {
   const Victim victim = SelectVictim();
   for (const Account* account : accounts_) {
     if (account == victim.account || account->spare_bytes_ > 0 ||
@@ -153,9 +194,14 @@ void LeaseBudget::ReleaseStagingBytes(uint64_t byte_count) {
   staging_bytes_ -= byte_count;
 }
 
-uint64_t LeaseBudget::SumCharges() const {
+uint64_t LeaseBudget::SumOpenCharges() const {
   uint64_t charged_bytes = 0;
   for (const Account* account : accounts_) charged_bytes += account->charged_bytes_;
+  return charged_bytes;
+}
+
+uint64_t LeaseBudget::SumCharges() const {
+  uint64_t charged_bytes = SumOpenCharges();
   for (const auto& [directory, charge] : closed_copy_charges_) charged_bytes += charge;
   return charged_bytes;
 }
@@ -178,7 +224,7 @@ LeaseBudget::Victim LeaseBudget::SelectVictim() const {
       }
     }
   }
-  return pinned_bytes > cap_bytes_ ? victim : Victim{};
+  return pinned_bytes > (is_over_limit_ ? limit_bytes_ : cap_bytes_) ? victim : Victim{};
 }
 
 }  // namespace pinkv

@@ -1,5 +1,6 @@
 // A node's cap on disk bytes that only leases keep alive (P5), and the decisions that span its
-// copies: which lease to revoke, and which request to admit.
+// copies: which lease to revoke, and which request to admit. Where the disk has less room than the
+// cap, that room is the limit.
 //
 // Invariant: the sum of the charges and the reservations for spare log segments is never raised
 // past the cap, except by leases that were restored from disk.
@@ -76,7 +77,7 @@ class LeaseBudget {
     uint64_t GetChargedBytes() const;
     // Whether the last recorded claims could be charged once the released bytes are gone.
     bool CanChargeClaims() const;
-    // The node's lease of lowest priority, if the claims exceed the cap and it is on this copy.
+    // The node's lease of lowest priority, if the claims exceed the limit and it is on this copy.
     std::optional<LeaseKey> FindVictim() const;
     // Adds `claim` to this account. Fails with kLimitExceeded, and adds it as queued, if its
     // projected bytes do not fit beside those of running transfers and older requests. A request
@@ -87,6 +88,9 @@ class LeaseBudget {
     uint64_t ReserveSpareBytes(uint64_t byte_count);
     // Called once the spare segments beyond `byte_count` are deleted.
     void LowerSpareReservation(uint64_t byte_count);
+    // `available_bytes` is the free space plus GetRevocableBytes(), and `reserved_bytes` is what
+    // this copy needs of it to accept writes. Starts revocations if the leases leave too little.
+    void ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes);
 
    private:
     friend class LeaseBudget;
@@ -99,6 +103,7 @@ class LeaseBudget {
     std::string directory_;
     uint64_t charged_bytes_ = 0;
     uint64_t spare_bytes_ = 0;
+    uint64_t reserved_disk_bytes_ = 0;
     LeaseUsage usage_;
   };
 
@@ -108,7 +113,13 @@ class LeaseBudget {
   uint64_t cap_bytes() const { return cap_bytes_; }
   const LeaseTimeouts& timeouts() const { return timeouts_; }
   uint64_t GetPinnedBytes() const;
-  // Leases that expired or were revoked for the cap.
+  // The part of it on open copies.
+  uint64_t GetRevocableBytes() const;
+  // The cap, or less if the disk has no room for it.
+  uint64_t GetLimitBytes() const;
+  // Names the current limit and its cause, for messages.
+  std::string DescribeLimit() const;
+  // Leases that expired or were revoked for the limit.
   uint64_t GetRevokedCount() const { return revoked_count_; }
   void CountRevocation() { ++revoked_count_; }
 
@@ -133,6 +144,9 @@ class LeaseBudget {
   };
 
   // These require mutex_.
+  std::string FormatLimit() const;
+  void WakeAccountsWithSpace() const;
+  uint64_t SumOpenCharges() const;
   uint64_t SumCharges() const;
   uint64_t SumChargesAndReservations() const;
   Victim SelectVictim() const;
@@ -145,6 +159,10 @@ class LeaseBudget {
   std::map<std::string, uint64_t> closed_copy_charges_;
   std::set<std::string> expected_copies_;
   uint64_t staging_bytes_ = 0;
+  uint64_t limit_bytes_ = cap_bytes_;
+  // Whether the charges exceeded limit_bytes_ at the last report. Bytes that a publication is about
+  // to pin take no further disk space, so until then only the cap causes revocations.
+  bool is_over_limit_ = false;
 };
 
 }  // namespace pinkv

@@ -64,6 +64,11 @@ class LeaseRegistry {
   // space.
   void SetSpareSegmentDemand(uint64_t byte_count) { spare_demand_bytes_ = byte_count; }
 
+  // See LeaseBudget::Account.
+  void ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes) {
+    account_.ReportDiskSpace(available_bytes, reserved_bytes);
+  }
+
   // Durably drops every lease, before the copy discards its data. Staged downloads stay.
   Task<Status> RevokeAll();
 

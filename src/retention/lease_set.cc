@@ -199,10 +199,10 @@ void LeaseSet::ExpireIdleLeases(const ObsoleteData& obsolete) {
 
 void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
   const uint64_t pinned_bytes = CountPinnedBytes(key, obsolete);
+  const bool fits_alone = pinned_bytes <= budget_.GetLimitBytes();
   const std::string cause = fmt::format(
-      "was revoked: it needs a lease cap of at least {} bytes{}, and lease-cap is {}", pinned_bytes,
-      pinned_bytes > budget_.cap_bytes() ? "" : " beyond what the node's other leases keep",
-      budget_.cap_bytes());
+      "was revoked: it needs a lease cap of at least {} bytes{}, and {}", pinned_bytes,
+      fits_alone ? " beyond what the node's other leases keep" : "", budget_.DescribeLimit());
   budget_.CountRevocation();
   runtime_.ReachProbe("lease.revoked");
   if (!key.is_checkpoint_lease) {
@@ -211,7 +211,7 @@ void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
   RequestHistory& history = UpdateHistory(LeaseId{key.id});
   history.minimum_projected_bytes = std::max(history.minimum_projected_bytes, pinned_bytes);
   // A transfer that does not fit even alone must not block the queue forever.
-  if (pinned_bytes > budget_.cap_bytes()) history.start_time = runtime_.GetUnixTime();
+  if (!fits_alone) history.start_time = runtime_.GetUnixTime();
   EndCheckpointLease(LeaseId{key.id}, cause);
 }
 

@@ -57,8 +57,10 @@ class Store : private RetainedLog {
     resources_.SetIndexMemoryExhausted(is_exhausted);
   }
   // While set, they fail with kNoSpace, as they do when only the reserve is free.
-  void SetReplicaDiskFull(bool is_full) { resources_.SetReplicaDiskFull(is_full); }
-  uint64_t ComputeDiskReserve() const { return resources_.ComputeDiskReserve(); }
+  void SetReplicaDiskFull(bool is_full) { resources_.disk().SetReplicaDiskFull(is_full); }
+  uint64_t ComputeDiskReserve() const { return resources_.disk().ComputeReserve(); }
+  // The error with which a transaction that adds data would fail now. Requires is_writing().
+  Status CheckGrowth() const { return resources_.CheckWrite(/*adds_data=*/true); }
 
   // Overlaps the CPU cache misses of transactions that are about to run. Returns the distinct keys
   // whose small values they would read from disk.

@@ -1,0 +1,63 @@
+// Keeps a copy within its disk space. As space runs out, the node's leases are revoked first, then
+// checkpoints come sooner, and only then are writes refused. See journal/disk-reserve.md.
+#pragma once
+
+#include <optional>
+
+#include "store/checkpointer.h"
+
+namespace pinkv {
+
+class DiskMonitor {
+ public:
+  DiskMonitor(StoreCore& core, Checkpointer& checkpointer)
+      : core_(core), checkpointer_(checkpointer) {}
+
+  // Measures the free space and acts on it. `is_idle`: the log has not grown since the last call.
+  Task<> Update(bool is_idle);
+  // Returns when the next Update is due.
+  Task<> WaitForNextUpdate();
+
+  void SetReplicaDiskFull(bool is_full) { is_replica_disk_full_ = is_full; }
+  // The free bytes that checkpoints and deletions need.
+  uint64_t ComputeReserve() const;
+  // The log since the cut, and the amount of it for which a checkpoint would find space.
+  uint64_t CountUnflushedBytes() const;
+  uint64_t GetUnflushedLimit() const;
+
+  // True while the reserve is in use but revoking leases may restore it. Writes wait meanwhile.
+  bool IsReclaiming() const { return IsSpaceExhausted() && CanReclaim(); }
+  // True while the reserve is in use and no lease is left to revoke.
+  bool IsFull() const { return IsSpaceExhausted() && !CanReclaim(); }
+  // `needs_checkpoint`: the write could proceed only after a checkpoint or a merge.
+  Status CheckWrite(bool adds_data, bool needs_checkpoint) const;
+
+ private:
+  // One period in which writes wait for revoked leases' files to be deleted.
+  struct Reclamation {
+    uint64_t max_free_bytes = 0;
+    MonotonicTime deadline;  // Postponed whenever `max_free_bytes` rises.
+  };
+
+  bool HasFailedAllocation() const {
+    return core_.log->is_out_of_space() || checkpointer_.is_out_of_space();
+  }
+  bool IsSpaceExhausted() const { return free_bytes_ < reserved_bytes_ || HasFailedAllocation(); }
+  bool CanReclaim() const;
+  Task<> MeasureFreeSpace();
+  void UpdateReclamation();
+
+  StoreCore& core_;
+  Checkpointer& checkpointer_;
+  bool is_replica_disk_full_ = false;
+  // As of the last Update.
+  uint64_t free_bytes_ = 0;
+  uint64_t revocable_bytes_ = 0;  // On any copy of the node.
+  uint64_t reserved_bytes_ = 0;
+  LogAddress measured_end_;
+  bool was_exhausted_ = false;
+  MonotonicTime last_write_time_;
+  std::optional<Reclamation> reclamation_;
+};
+
+}  // namespace pinkv
