@@ -8,9 +8,8 @@
 namespace pinkv {
 namespace {
 
-// A unit of work is one request, or one KiB of a request or a reply: about a microsecond.
-constexpr size_t kMaxConnectionWorkPerTurn = 256;
-constexpr size_t kMaxPortWorkPerTurn = 4096;
+// Reading the clock costs a few percent of the cheapest request.
+constexpr size_t kRequestsPerClockCheck = 4;
 constexpr Duration kLingerIdleTimeout = 50ms;
 constexpr Duration kMaxLingerTime = 2s;
 
@@ -30,14 +29,13 @@ class RequestPipeline {
   Task<> Run() {
     Socket& socket = session_.socket;
     while (!session_.replies.is_closed()) {
-      if (IsYieldDue() && !socket.input().empty()) co_await YieldToOtherTasks();
+      if (!socket.input().empty() && runtime_.IsYieldDue()) co_await runtime_.Yield();
       const bool is_restricted = !session_.access.is_authenticated();
       batch_.SetRestricted(is_restricted);
       batch_.SwapStorage(port_.request_storage);
       const size_t size = batch_.Parse(socket.input(), port_.commands, port_.FindStore());
       if (size > 0 || batch_.rejection()) {
         socket.Consume(size);
-        AddWork(std::max<size_t>(batch_.requests().size(), 1) + size / kKiB);
         co_await ExecuteBatch();
         batch_.SwapStorage(port_.request_storage);
         if (is_restricted && !session_.access.is_authenticated() &&
@@ -54,7 +52,6 @@ class RequestPipeline {
         break;
       session_.routing = {};
       session_.last_input_time = runtime_.Now();
-      work_since_yield_ = 0;
     }
     session_.replies.Close();
   }
@@ -78,6 +75,9 @@ class RequestPipeline {
     }
     if (store != nullptr) store->commit_group().RecordArrival(commit_group_client_);
     for (size_t index = 0; index < batch_.requests().size(); ++index) {
+      if ((index + 1) % kRequestsPerClockCheck == 0 && runtime_.IsTimeSliceOver()) {
+        co_await runtime_.Yield();
+      }
       if (IsOutputFull()) co_await WaitForOutputCapacity();
       if (replies.is_closed()) co_return;
       const Request request = batch_.requests().GetRequest(index);
@@ -90,7 +90,6 @@ class RequestPipeline {
       if (!session_.access.Permits(*request.command)) [[unlikely]]
         execute = RefuseRequest;
       const ReplyCondition condition = co_await execute(session_, request, reply);
-      AddWork(reply.size() / kKiB);
       replies.FinishReply(condition);
       const Duration duration = runtime_.Now() - start_time;
       if (duration >= kSlowLogThreshold) LogSlowRequest(request, duration);
@@ -138,29 +137,6 @@ class RequestPipeline {
     }
   }
 
-  void AddWork(size_t work) {
-    work_since_yield_ += work;
-    port_.work_since_yield += work;
-  }
-
-  bool IsYieldDue() const {
-    return work_since_yield_ >= kMaxConnectionWorkPerTurn ||
-           port_.work_since_yield >= kMaxPortWorkPerTurn;
-  }
-
-  // Connections resume in the order in which they yielded. The first one renews the port's budget.
-  Task<> YieldToOtherTasks() {
-    work_since_yield_ = 0;
-    do {
-      const uint64_t yield_count = port_.yield_count;
-      co_await runtime_.Yield();
-      if (port_.yield_count == yield_count) {
-        ++port_.yield_count;
-        port_.work_since_yield = 0;
-      }
-    } while (IsYieldDue());
-  }
-
   void LogSlowRequest(const Request& request, Duration duration) {
     if (request.command->flags & (CommandFlag::kSkipSlowLog | CommandFlag::kBlocking)) return;
     port_.slow_log.Add({.finished_at = runtime_.GetUnixTime(),
@@ -176,7 +152,6 @@ class RequestPipeline {
   CommitGroup::Client commit_group_client_;
   RequestBatch batch_;
   MemoryReservation input_reservation_{port_.context.counters.client_memory};
-  size_t work_since_yield_ = 0;
 };
 
 }  // namespace
@@ -186,7 +161,7 @@ Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id) {
   {
     ClientSession session(port, socket, client_id);
     RequestPipeline pipeline(session);
-    TaskScope scope(runtime);
+    TaskScope scope(runtime, &port.request_group);
     scope.Spawn(pipeline.Run());
     co_await session.replies.SendUntilClosed();
   }

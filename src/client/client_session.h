@@ -39,9 +39,7 @@ struct ClientPort {
   uint64_t seed_request_count = 0;
   uint64_t& request_count =
       context.copy != nullptr ? context.copy->request_count : seed_request_count;
-  // The work of all connections since the port last yielded, and the number of those yields.
-  size_t work_since_yield = 0;
-  uint64_t yield_count = 0;
+  SchedulingGroup request_group;
   // Lent to the running connection, so that all of them parse into the same cache lines.
   RequestList request_storage;
 };

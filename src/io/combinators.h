@@ -1,4 +1,5 @@
-// Running tasks concurrently: first result, timeout, all results.
+// Running tasks concurrently: first result, timeout, all results. The tasks belong to the
+// caller's scheduling group.
 #pragma once
 
 #include <algorithm>
@@ -22,7 +23,7 @@ Task<T> Race(Executor& executor, Task<T> first, Task<T> second) {
     if (!result) result.emplace(std::move(value));
     finished.NotifyAll();
   };
-  TaskScope scope(executor);
+  TaskScope scope(executor, executor.current_group());
   scope.Spawn(run(std::move(first)));
   scope.Spawn(run(std::move(second)));
   co_await finished.Wait();
@@ -55,7 +56,7 @@ inline Task<Status> RunConcurrently(Executor& executor, size_t count, size_t con
     --worker_count;
     finished.NotifyAll();
   };
-  TaskScope scope(executor);
+  TaskScope scope(executor, executor.current_group());
   for (size_t index = 0; index < worker_count; ++index) scope.Spawn(run_worker());
   while (status && worker_count > 0) co_await finished.Wait();
   co_return status;

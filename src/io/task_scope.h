@@ -13,7 +13,9 @@ namespace pinkv {
 // the tasks are destroyed before the members that they use.
 class TaskScope {
  public:
-  explicit TaskScope(Executor& executor) : executor_(executor) {}
+  // The tasks belong to `group`, which may be null.
+  explicit TaskScope(Executor& executor, SchedulingGroup* group = nullptr)
+      : executor_(executor), group_(group) {}
   TaskScope(const TaskScope&) = delete;
   TaskScope& operator=(const TaskScope&) = delete;
   ~TaskScope() { CancelAll(); }
@@ -38,12 +40,12 @@ class TaskScope {
     explicit StartAwaiter(Executor& executor) : Waiter(executor, nullptr) {}
     void await_suspend(std::coroutine_handle<Promise> handle) {
       Waiter::await_suspend(handle);
-      handle.promise().executor.Wake(*this);
+      handle.promise().executor.Start(*this, handle.promise().group);
     }
   };
 
   struct Promise : IntrusiveListHook, PoolAllocated {
-    Promise(TaskScope& scope, Task<>& /*task*/) : executor(scope.executor_) {
+    Promise(TaskScope& scope, Task<>& /*task*/) : executor(scope.executor_), group(scope.group_) {
       scope.roots_.push_back(*this);
     }
     Root get_return_object() { return {}; }
@@ -53,11 +55,13 @@ class TaskScope {
     void unhandled_exception() noexcept { std::terminate(); }
 
     Executor& executor;
+    SchedulingGroup* group;
   };
 
   static Root RunRoot(TaskScope& /*scope*/, Task<> task) { co_await task; }
 
   Executor& executor_;
+  SchedulingGroup* group_;
   IntrusiveList<Promise> roots_;
 };
 

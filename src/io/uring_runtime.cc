@@ -89,6 +89,8 @@ class EventLoop final : public UringRuntime {
   }
 
  private:
+  MonotonicTime ReadStopwatch() override { return MonotonicTime::clock::now(); }
+
   static UnixMillis ReadUnixTime() {
     return std::chrono::system_clock::now().time_since_epoch() / 1ms;
   }

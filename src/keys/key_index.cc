@@ -53,7 +53,7 @@ KeyIndex::KeyIndex(StorageContext& context, RecordLog& log, LogAddress cut)
       import_mutex_(context.runtime, 1),
       large_read_mutex_(context.runtime, 1),
       segments_changed_(context.runtime),
-      scope_(context.runtime) {}
+      scope_(context.runtime, &context.background_group) {}
 
 // ---- Lookups
 

@@ -87,6 +87,8 @@ class KeyIndex {
   // reads no log before the cut. After kNoSpace it may be repeated, with or without a new Freeze.
   // It is cancelled only to destroy the index.
   Task<Result<KeyIndexSnapshot>> Flush();
+  // Advances toward the frozen cut while Flush runs.
+  LogAddress flushed_address() const { return flusher_.flushed_address(); }
   // Disk bytes of replaced files that the next checkpoint would release.
   uint64_t GetObsoleteBytes() const;
 

@@ -14,6 +14,8 @@ namespace pinkv {
 inline constexpr Duration kOutOfSpaceRetryInterval = 100ms;
 inline constexpr uint64_t kMaxFlushBufferBytes = 32 * kMiB;
 
+class RepairSource;
+
 struct StorageContext {
   Runtime& runtime;
   BackgroundScheduler& scheduler;
@@ -29,6 +31,10 @@ struct StorageContext {
   bool is_seeding = false;
   // Set while writes will soon have to wait for a checkpoint or a merge.
   bool is_background_work_urgent = false;
+  // Flushes, merges and compactions. Its weight follows their backlog.
+  SchedulingGroup background_group{};
+  // Restores damaged data from other copies. If null, damage stops the copy.
+  RepairSource* repair = nullptr;
 };
 
 }  // namespace pinkv

@@ -56,6 +56,12 @@ uint64_t FlushQueue::GetMemoryBytes() const {
   return sum;
 }
 
+double FlushQueue::EstimateProgress() const {
+  if (queue_.empty()) return 1;
+  return std::min(1.0, static_cast<double>(step_count_ * memory_bytes_per_step_) /
+                           static_cast<double>(queue_.front().memtable->GetMemoryBytes() + 1));
+}
+
 Task<> FlushQueue::FlushMemtables() {
   while (!queue_.empty()) {
     const Result<RunRef> run = co_await WriteRun(*queue_.front().memtable);
@@ -76,6 +82,7 @@ Task<Result<RunRef>> FlushQueue::WriteRun(const Memtable& memtable) {
   RunWriter writer(context_, cache_, WorkClass::kFlush, runs_.GetDiskBytes(),
                    memtable.GetMemoryBytes() / kMemoryBytesPerDiskByte);
   int64_t remaining_cost = 0;
+  step_count_ = 0;
   for (const auto& [collection, description] : memtable.collections()) {
     for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
       const KeySpace space{collection, ordering};
@@ -87,6 +94,7 @@ Task<Result<RunRef>> FlushQueue::WriteRun(const Memtable& memtable) {
           co_await context_.runtime.Yield();
           CO_RETURN_IF_ERROR(co_await writer.PrepareStep());
           remaining_cost = kStepCost;
+          ++step_count_;
         }
         const Entry entry = cursor.GetEntry();
         writer.Add(space, entry);
@@ -101,6 +109,7 @@ void FlushQueue::InstallRun(const RunRef& run) {
   const QueuedMemtable flushed = std::move(queue_.front());
   queue_.erase(queue_.begin());
   written_bytes_ += run->disk_bytes();
+  memory_bytes_per_step_ = flushed.memtable->GetMemoryBytes() / (std::exchange(step_count_, 0) + 1);
   if (flushed.snapshot_dropped_slots) {
     snapshot_runs_->push_back(RemoveSlots(run, *flushed.snapshot_dropped_slots));
   }

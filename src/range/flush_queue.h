@@ -16,7 +16,7 @@ class FlushQueue {
         cache_(cache),
         runs_(runs),
         attempt_finished_(context.runtime),
-        tasks_(context.runtime) {}
+        tasks_(context.runtime, &context.background_group) {}
 
   // Ignores null.
   void Add(std::unique_ptr<const Memtable> memtable);
@@ -33,6 +33,8 @@ class FlushQueue {
   void AppendSlices(const KeySpace& space, Slices& slices) const;
   size_t size() const { return queue_.size(); }
   uint64_t GetMemoryBytes() const;
+  // The estimated fraction of the oldest memtable that is written.
+  double EstimateProgress() const;
   // The total size of all flush outputs.
   uint64_t written_bytes() const { return written_bytes_; }
 
@@ -56,6 +58,9 @@ class FlushQueue {
   std::vector<QueuedMemtable> queue_;  // From oldest to newest.
   std::optional<std::vector<RunRef>> snapshot_runs_;
   uint64_t written_bytes_ = 0;
+  uint64_t step_count_ = 0;  // Of the running flush.
+  // Of the previous flush. 0 before the first.
+  uint64_t memory_bytes_per_step_ = 0;
   Status last_attempt_status_;
   Notifier attempt_finished_;
   TaskScope tasks_;

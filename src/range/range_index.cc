@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "log/write_pressure.h"
 #include "range/run_loader.h"
 
 namespace pinkv {
@@ -162,6 +163,18 @@ bool RangeIndex::IsNearlyOverloaded() const {
   if (runs_.is_merging() && runs_.size() >= kMaxRunCount - kMaxQueuedMemtables) return true;
   return flush_queue_.size() > 0 &&
          flush_queue_.GetMemoryBytes() + active_.GetMemoryBytes() >= memtable_limit_bytes_ / 2 * 3;
+}
+
+double RangeIndex::GetWritePressure() const {
+  const double merge_pressure =
+      runs_.is_merging() ? ComputeWritePressure(runs_.size(), kMaxRunCount - 1, /*progress=*/0.5)
+                         : 0;
+  if (flush_queue_.size() == 0) return merge_pressure;
+  // The memory beyond one full memtable has to last until the flush ends.
+  const uint64_t bytes = flush_queue_.GetMemoryBytes() + active_.GetMemoryBytes();
+  return std::max(merge_pressure,
+                  ComputeWritePressure(bytes - std::min(bytes, memtable_limit_bytes_),
+                                       memtable_limit_bytes_, flush_queue_.EstimateProgress()));
 }
 
 uint64_t RangeIndex::GetIndexMemoryBytes() const { return runs_.GetMemoryBytes(); }

@@ -124,6 +124,8 @@ class RangeIndex {
   bool IsOverloaded() const;
   // The same with lower thresholds, at which bulk writes pause so that others never have to.
   bool IsNearlyOverloaded() const;
+  // See ComputeWritePressure. It approaches 1 before IsOverloaded becomes true.
+  double GetWritePressure() const;
   // Filters and block indexes, which the budget does not cover.
   uint64_t GetIndexMemoryBytes() const;
   RangeStatistics GetStatistics() const;

@@ -16,7 +16,10 @@ namespace pinkv::range {
 class RunSet {
  public:
   RunSet(StorageContext& context, BlockCache& cache, RunMerger::CollectionFilter is_live)
-      : context_(context), cache_(cache), is_live_(std::move(is_live)), tasks_(context.runtime) {}
+      : context_(context),
+        cache_(cache),
+        is_live_(std::move(is_live)),
+        tasks_(context.runtime, &context.background_group) {}
 
   void AddNewest(RunRef run);
   // `runs`, from oldest to newest, share no slot with the present ones.

@@ -27,7 +27,7 @@ Checkpointer::Checkpointer(StoreCore& core, ManifestPublisher& publisher, Digest
       publisher_(publisher),
       digests_(digests),
       changed_(core.runtime),
-      scope_(core.runtime) {}
+      scope_(core.runtime, &core.context.background_group) {}
 
 void Checkpointer::Start() {
   UpdateSchedule();
@@ -175,6 +175,17 @@ void Checkpointer::UpdateSchedule() {
   const Duration jitter = interval / 1024 * static_cast<int>(core_.runtime.GetRandom() % 128);
   publication_time_ = core_.runtime.Now();
   interval_end_ = publication_time_ + interval - jitter;
+}
+
+uint64_t Checkpointer::CountUnfrozenBytes() const {
+  if (!core_.IsReadable()) return 0;
+  return core_.applied.address - (frozen_ ? frozen_->cut.position.address : cut_);
+}
+
+double Checkpointer::EstimateProgress() const {
+  if (!frozen_) return 1;
+  return static_cast<double>(std::max(core_.keys->flushed_address(), cut_) - cut_ + 1) /
+         static_cast<double>(frozen_->cut.position.address - cut_ + 1);
 }
 
 uint64_t Checkpointer::EstimateLogBytesPerCheckpoint() const {

@@ -23,8 +23,13 @@ class Checkpointer {
   Notifier& changed() { return changed_; }
   bool is_running() const { return frozen_.has_value(); }
   bool is_out_of_space() const { return is_out_of_space_; }
-  // True if the log since the last cut is so long that writes must wait for a checkpoint.
-  bool IsFarBehind() const { return core_.applied.address - cut_ > 4 * log_threshold_bytes_; }
+  // The applied log that neither the current nor the running checkpoint covers.
+  uint64_t CountUnfrozenBytes() const;
+  // Writes stop at this value of CountUnfrozenBytes, and are paced to reach half of it.
+  uint64_t GetUnfrozenLimit() const { return 4 * log_threshold_bytes_; }
+  bool IsFarBehind() const { return CountUnfrozenBytes() > GetUnfrozenLimit(); }
+  // The fraction of the running checkpoint's log that is flushed. 1 if none runs.
+  double EstimateProgress() const;
   // The size of the log segments that a checkpoint releases. Requires a complete store.
   uint64_t EstimateLogBytesPerCheckpoint() const;
 

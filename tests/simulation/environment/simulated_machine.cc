@@ -24,6 +24,9 @@ UnixMillis SimulatedMachine::GetUnixTime() const {
   return (clock_.now().time_since_epoch() + wall_clock_offset_) / 1ms;
 }
 
+// Readings are far enough apart that time slices end and deficits arise.
+MonotonicTime SimulatedMachine::ReadStopwatch() { return stopwatch_ += 40us; }
+
 uint64_t SimulatedMachine::GetRandom() { return simulation_.random().DrawBits(); }
 
 void SimulatedMachine::Post(std::move_only_function<void()> function) {

@@ -55,6 +55,7 @@ class SimulatedMachine final : public Runtime {
   void SetTurnObserver(std::function<void()> observer) { turn_observer_ = std::move(observer); }
 
  private:
+  MonotonicTime ReadStopwatch() override;
   void HandleActivation() override { ScheduleTurn(); }
   void ScheduleTurn();
   void ScheduleTimer();
@@ -69,6 +70,7 @@ class SimulatedMachine final : public Runtime {
   bool is_turn_scheduled_ = false;
   // The simulation time of the earliest timer event in the clock's queue.
   MonotonicTime timer_event_time_ = kNoDeadline;
+  MonotonicTime stopwatch_;
   bool is_paused_ = false;
   std::optional<MonotonicTime> clock_stop_time_;
   Duration stopped_duration_ = 0s;
