@@ -51,7 +51,12 @@ Result<pid_t> SpawnDetached(std::vector<std::string> arguments, const std::strin
   posix_spawn_file_actions_adddup2(&actions, log.get(), STDERR_FILENO);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  // The pid file may be read before the program has been loaded and handles SIGHUP.
+  sigset_t blocked_signals;
+  sigemptyset(&blocked_signals);
+  sigaddset(&blocked_signals, SIGHUP);
+  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
 
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(),

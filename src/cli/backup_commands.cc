@@ -23,9 +23,11 @@ Task<Result<ClusterLayout>> FetchLayout(ClusterClient& client) {
 }
 
 Result<ClusterAccess> MakeClusterAccess(ClusterClient& client, const PeerOptions& peer) {
+  SettingFiles files;
   ASSIGN_OR_RETURN(
       NodeSecurity security,
-      LoadNodeSecurity(peer.security, {.bind_address = peer.host, .advertised_host = peer.host}));
+      LoadNodeSecurity(peer.security, {.bind_address = peer.host, .advertised_host = peer.host},
+                       files));
   return ClusterAccess{client.runtime(), [&client] { return FetchLayout(client); },
                        std::move(security.peers), peer.host};
 }

@@ -4,6 +4,7 @@
 #include <span>
 #include <system_error>
 
+#include "cli/files.h"
 #include "cli/output.h"
 #include "cli/subcommands.h"
 
@@ -12,6 +13,20 @@ namespace {
 
 constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
+
+void AddPathChecks(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!IsPathSetting(option->get_name())) continue;
+    // A transformer runs before validators such as CLI::ExistingFile.
+    option->transform(CLI::Validator(
+        [](const std::string& path) {
+          const Status status = CheckPathSyntax(path);
+          return status ? "" : status.error().message;
+        },
+        ""));
+  }
+  for (CLI::App* subcommand : command.get_subcommands(nullptr)) AddPathChecks(*subcommand);
+}
 
 void ParseArguments(std::span<const char* const> arguments, CLI::App& application,
                     CLI::App& node_flag_parser) {
@@ -36,6 +51,8 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   DefineAdminSubcommands(registry);
   DefineRecoverySubcommands(registry);
   DefineBackupSubcommands(registry);
+  AddPathChecks(application);
+  AddPathChecks(node_flag_parser);
 
   Status status;
   try {

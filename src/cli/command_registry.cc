@@ -44,8 +44,9 @@ CLI::App& CommandRegistry::AddEtcdCommand(const std::string& name, const std::st
       const auto endpoints = ParseEtcdUrls(etcd_urls_);
       if (!endpoints)
         co_return MakeError(ErrorCode::kInvalidArgument, "--etcd: {}", endpoints.error());
+      SettingFiles files;
       CO_ASSIGN_OR_RETURN(const auto credentials,
-                          LoadEtcdCredentials(etcd_security_, HasHttpsScheme(etcd_urls_)));
+                          LoadEtcdCredentials(etcd_security_, HasHttpsScheme(etcd_urls_), files));
       EtcdClient etcd(runtime, *endpoints, {}, credentials);
       co_return co_await action(runtime, etcd);
     });

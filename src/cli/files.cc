@@ -1,22 +1,47 @@
 #include "cli/files.h"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <thread>
+
+#include "io/setting_files.h"
 
 namespace pinkv {
 namespace {
 
-constexpr size_t kMaxTextFileBytes = kMiB;
 constexpr Duration kLockPollInterval = 10ms;
 
 using Stream = std::unique_ptr<FILE, decltype([](FILE* file) { std::fclose(file); })>;
+
+// Why `name`, one component of a path, is probably not meant literally.
+std::optional<std::string_view> FindPathAmbiguity(const std::string& name, bool is_first) {
+  if (name.empty()) return std::nullopt;
+  if (is_first && name.starts_with('~')) return "starts with ~, which only a shell expands";
+  if (name.contains('$') || (name.starts_with('%') && name.size() > 1) || name.ends_with('%')) {
+    return "has a variable, which pinkv does not expand";
+  }
+  if (name.contains('\\') || std::ranges::any_of(name, absl::ascii_iscntrl)) {
+    return "has a backslash or a control character";
+  }
+  if (is_first && name.ends_with(':')) return "starts with a drive letter or a URL scheme";
+  for (const std::string_view quote : {"\"", "'", "\u2018", "\u2019", "\u201c", "\u201d"}) {
+    if (name.starts_with(quote) || name.ends_with(quote)) return "includes quotes";
+  }
+  for (const std::string_view space : {" ", "\u00a0"}) {
+    if (name.starts_with(space) || name.ends_with(space))
+      return "has leading or trailing whitespace";
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -29,19 +54,31 @@ Result<std::string> ResolvePath(const std::string& path) {
   return (resolved.has_filename() ? resolved : resolved.parent_path()).string();
 }
 
+bool IsPathSetting(std::string_view name) {
+  return name.ends_with("-file") || name.ends_with("-dir") || name == "--config";
+}
+
+Status CheckPathSyntax(const std::string& path) {
+  if (path.empty()) return MakeError(ErrorCode::kInvalidArgument, "the value is empty");
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& name : std::filesystem::path(path)) {
+    const auto ambiguity = FindPathAmbiguity(name, /*is_first=*/prefix.empty());
+    prefix /= name;
+    // A directory named "~" is itself the result of such a mistake, and justifies no other path.
+    std::error_code error;
+    if (!ambiguity || std::filesystem::exists(prefix == "~" ? path : prefix.string(), error)) {
+      continue;
+    }
+    return MakeError(ErrorCode::kInvalidArgument, "the path {:?} {}; write the plain absolute path",
+                     path, *ambiguity);
+  }
+  return {};
+}
+
 Result<std::string> ReadTextFile(const std::string& path, uint64_t offset) {
-  const Stream file(std::fopen(path.c_str(), "re"));
-  if (!file || (offset > 0 && fseeko(file.get(), static_cast<off_t>(offset), SEEK_SET) != 0)) {
-    return MakeFileError(errno, "cannot open", path);
-  }
-  std::string text(kMaxTextFileBytes + 1, '\0');
-  text.resize(std::fread(text.data(), 1, text.size(), file.get()));
-  if (std::ferror(file.get()) != 0) return MakeFileError(errno, "cannot read", path);
-  if (text.size() > kMaxTextFileBytes) {
-    return MakeError(ErrorCode::kLimitExceeded, "{} is larger than {} bytes", path,
-                     kMaxTextFileBytes);
-  }
-  return text;
+  Result<std::string> text = ReadSmallFile(path, offset);
+  if (text) return text;
+  return MakeError(text.error().code, "cannot read {}: {}", path, text.error());
 }
 
 Status WriteTextFile(const std::string& path, std::string_view text) {

@@ -14,7 +14,13 @@ namespace pinkv {
 // The absolute form of `path`, without symbolic links or a trailing slash. It need not exist.
 Result<std::string> ResolvePath(const std::string& path);
 
-// The content from `offset` on. Fails with kNotFound, or with kLimitExceeded beyond 1 MiB.
+// Whether the setting or flag `name` takes a path.
+bool IsPathSetting(std::string_view name);
+// Fails if `path` has syntax that only a shell or Windows interprets, such as "~" or "$HOME", or
+// stray quotes or whitespace. It is accepted if that part of the path exists as written.
+Status CheckPathSyntax(const std::string& path);
+
+// ReadSmallFile, with `path` in the message of an error.
 Result<std::string> ReadTextFile(const std::string& path, uint64_t offset = 0);
 // Replaces the file atomically.
 Status WriteTextFile(const std::string& path, std::string_view text);

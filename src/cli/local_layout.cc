@@ -1,6 +1,7 @@
 #include "cli/local_layout.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <limits>
 
 #include "cli/files.h"
@@ -95,7 +96,8 @@ Result<LocalLayout> ResolveLocalLayout(const std::string& directory,
   if (!request.node_flags.empty()) layout->node_flags = request.node_flags;
   for (auto& [name, value] : layout->node_flags) {
     if (name != kConfigFlag && !name.ends_with("-file")) continue;
-    ASSIGN_OR_RETURN(value, ResolvePath(value));
+    // Symbolic links stay, because a rotation may point them at other files.
+    value = std::filesystem::absolute(value);
   }
   RETURN_IF_ERROR(layout->BuildNodeFlags(0));
   return layout;

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
 #include <sstream>
 #include <utility>
 
@@ -106,7 +105,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      }},
     {"lease-cap", "SIZE", "Limit on disk space that only leases keep in use (default: 10GiB)",
      [](Value value, Output output) {
-       return AssignInRange(output.node.lease_cap_bytes, ParseSize(value), 0, kMaxSizeBytes,
+       return AssignInRange(output.node.lease_cap_bytes, ParseSizeLimit(value), 0, kMaxSizeBytes,
                             FormatSize);
      }},
     {"commit-interval", "DURATION",
@@ -159,13 +158,13 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"max-transfer-rate", "SIZE",
      "Bytes per second for syncs and migrations (default: 0, no ceiling)",
      [](Value value, Output output) {
-       return AssignInRange(output.node.max_transfer_bytes_per_second, ParseSize(value), 0,
+       return AssignInRange(output.node.max_transfer_bytes_per_second, ParseRate(value), 0,
                             kMaxSizeBytes, FormatSize);
      }},
     {"min-transfer-rate", "SIZE",
      "Bytes per second that syncs and migrations get at any commit latency (default: 0)",
      [](Value value, Output output) {
-       return AssignInRange(output.node.min_transfer_bytes_per_second, ParseSize(value), 0,
+       return AssignInRange(output.node.min_transfer_bytes_per_second, ParseRate(value), 0,
                             kMaxSizeBytes, FormatSize);
      }},
     {"log-level", "LEVEL", "debug, info, warning or error (default: info)",
@@ -192,9 +191,12 @@ std::optional<std::string> ConvertToText(const toml::node& node) {
   return std::nullopt;
 }
 
-Result<std::vector<Assignment>> ReadConfigurationFile(const std::string& path) {
-  ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path));
-  const toml::parse_result document = toml::parse(text);
+Result<std::vector<Assignment>> ReadConfigurationFile(SettingFiles& files,
+                                                      const std::string& path) {
+  const Result<std::string>& text = files.Read(path);
+  const Status status = text ? CheckByteEncoding(*text) : std::unexpected(text.error());
+  if (!status) return MakeLoadError("settings", path, status.error().message);
+  const toml::parse_result document = toml::parse(*text);
   if (!document) {
     return MakeError(ErrorCode::kInvalidArgument, "{}:{}: invalid TOML: {}", path,
                      document.error().source().begin.line, document.error().description());
@@ -227,6 +229,7 @@ Status ApplyAssignment(const Assignment& assignment, NodeConfiguration& configur
   }
   if (!assignment.value)
     return MakeError(ErrorCode::kInvalidArgument, "expected a string or an integer");
+  if (IsPathSetting(assignment.name)) RETURN_IF_ERROR(CheckPathSyntax(*assignment.value));
   if (setting != kSettings.end()) return setting->apply(*assignment.value, configuration);
   // An unset shell variable must not turn a protection off.
   if (assignment.value->empty())
@@ -235,43 +238,64 @@ Status ApplyAssignment(const Assignment& assignment, NodeConfiguration& configur
   return {};
 }
 
+// ParseSizeLimit and ParseRate require a unit for a small value.
+void InsertSizeLimit(toml::table& table, std::string_view name, uint64_t bytes) {
+  if (bytes >= kMinSizeWithoutUnit) {
+    table.insert(name, static_cast<int64_t>(bytes));
+  } else {
+    table.insert(name, fmt::format("{}B", bytes));
+  }
+}
+
 }  // namespace
 
 std::span<const SettingDefinition> GetSettingDefinitions() { return kSettings; }
 
-Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags) {
+Result<NodeConfiguration> ParseNodeSettings(const NodeFlags& flags, SettingFiles& files) {
   std::vector<Assignment> assignments;
   if (flags.contains(kConfigFlag)) {
-    ASSIGN_OR_RETURN(assignments, ReadConfigurationFile(flags.at(kConfigFlag)));
+    ASSIGN_OR_RETURN(assignments, ReadConfigurationFile(files, flags.at(kConfigFlag)));
   }
   for (const auto& [name, value] : flags) {
     if (name != kConfigFlag) assignments.push_back({name, value, "--" + name});
   }
   NodeConfiguration configuration;
-  std::set<std::string_view> assigned_names;
   for (const Assignment& assignment : assignments) {
     if (const Status status = ApplyAssignment(assignment, configuration); !status) {
       return MakeError(ErrorCode::kInvalidArgument, "{}: {}", assignment.origin, status.error());
     }
-    assigned_names.insert(assignment.name);
+    configuration.assigned_values[assignment.name] = *assignment.value;
   }
-  for (const std::string_view name : {"name", "data-dir", "etcd", "port"}) {
-    if (!assigned_names.contains(name)) {
+  for (const char* name : {"name", "data-dir", "etcd", "port"}) {
+    if (!configuration.assigned_values.contains(name)) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "--{} is required, as a flag or in the configuration file", name);
     }
   }
   NodeOptions& node = configuration.node;
-  if (!assigned_names.contains("advertise")) node.advertised_host = node.bind_address;
+  if (!configuration.assigned_values.contains("advertise"))
+    node.advertised_host = node.bind_address;
   if (node.advertised_host == "0.0.0.0" || node.advertised_host == "::") {
     return MakeError(ErrorCode::kInvalidArgument,
                      "clients cannot connect to {}; set --advertise to this machine's address",
                      node.advertised_host);
   }
-  ASSIGN_OR_RETURN(node.security, LoadNodeSecurity(configuration.security, node));
-  ASSIGN_OR_RETURN(configuration.etcd_credentials,
-                   LoadEtcdCredentials(configuration.security, configuration.etcd_uses_tls));
   return configuration;
+}
+
+Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags, SettingFiles& files) {
+  ASSIGN_OR_RETURN(NodeConfiguration configuration, ParseNodeSettings(flags, files));
+  const SecuritySettings& settings = configuration.security;
+  ASSIGN_OR_RETURN(configuration.node.security,
+                   LoadNodeSecurity(settings, configuration.node, files));
+  ASSIGN_OR_RETURN(configuration.etcd_credentials,
+                   LoadEtcdCredentials(settings, configuration.etcd_uses_tls, files));
+  return configuration;
+}
+
+Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags) {
+  SettingFiles files;
+  return LoadNodeConfiguration(flags, files);
 }
 
 std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
@@ -288,7 +312,6 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
       {"advertise", node.advertised_host},
       {"send-threads", static_cast<int64_t>(configuration.send_thread_count)},
       {"memory", static_cast<int64_t>(node.memory_bytes)},
-      {"lease-cap", static_cast<int64_t>(node.lease_cap_bytes)},
       {"commit-interval", fmt::format("{:f}ms", node.group_commit.interval / 1.0ms)},
       {"wakeup-interval", fmt::format("{:f}ms", configuration.wakeup_interval / 1.0ms)},
       {"group-commit", node.group_commit.is_adaptive ? "adaptive" : "fixed"},
@@ -298,9 +321,10 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
       {"primary-spread-delay", fmt::format("{}ms", node.primary_spread_delay / 1ms)},
       {"metrics-bind", node.metrics_bind_address},
       {"segment-size", static_cast<int64_t>(node.segment_size_bytes)},
-      {"max-transfer-rate", static_cast<int64_t>(node.max_transfer_bytes_per_second)},
-      {"min-transfer-rate", static_cast<int64_t>(node.min_transfer_bytes_per_second)},
       {"log-level", kLogLevelNames.at(std::to_underlying(configuration.log_level))}};
+  InsertSizeLimit(table, "lease-cap", node.lease_cap_bytes);
+  InsertSizeLimit(table, "max-transfer-rate", node.max_transfer_bytes_per_second);
+  InsertSizeLimit(table, "min-transfer-rate", node.min_transfer_bytes_per_second);
   if (!node.zone.empty()) table.insert("zone", node.zone);
   if (configuration.thread_count > 0)
     table.insert("threads", static_cast<int64_t>(configuration.thread_count));

@@ -30,6 +30,8 @@ struct NodeConfiguration {
   // costs more CPU time. Set it if a loop is saturated and cores are idle: journal/send-threads.md.
   size_t send_thread_count = 0;
   LogLevel log_level = LogLevel::kInfo;
+  // The text of each setting that the file or a flag has assigned.
+  std::map<std::string, std::string> assigned_values;
 };
 
 struct SettingDefinition {
@@ -47,7 +49,11 @@ inline constexpr const char* kConfigFlag = "config";
 // All settings except kSecuritySettings.
 std::span<const SettingDefinition> GetSettingDefinitions();
 
-// Flags override the file. An error names the setting and where it came from.
+// Flags override the file. An error names the setting and where it came from. It leaves
+// `node.security` and `etcd_credentials` empty.
+Result<NodeConfiguration> ParseNodeSettings(const NodeFlags& flags, SettingFiles& files);
+// ParseNodeSettings, followed by loading the secrets and certificates.
+Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags, SettingFiles& files);
 Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags);
 
 // A configuration file with the same effect.

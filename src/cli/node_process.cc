@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <csignal>
 #include <memory>
 #include <thread>
@@ -11,6 +12,7 @@
 
 #include "cli/files.h"
 #include "cli/memory_sampler.h"
+#include "cli/settings_reloader.h"
 #include "io/huge_page_buffers.h"
 #include "io/memory_pool_capacity.h"
 #include "io/uring_runtime.h"
@@ -29,16 +31,39 @@ constexpr Duration kLockTimeout = 2s;
 constexpr Duration kPendingWriteTimeout = 60s;
 // Of the memory limit. It is above the target of BalanceMemory, so a steady node never trims.
 constexpr uint64_t kTrimThresholdPercent = 88;
+constexpr timespec kReloadPollInterval = {.tv_sec = 1};
 
 using Runtimes = std::vector<std::unique_ptr<UringRuntime>>;
 
-sigset_t BlockStopSignals() {
+sigset_t BlockSignals(std::initializer_list<int> numbers) {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGTERM, SIGINT, SIGQUIT}) sigaddset(&signals, signal);
+  for (const int number : numbers) sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
+
+// A thread of its own, so that a slow file system delays neither a request nor a handover.
+std::jthread StartReloadThread(SettingsReloader& reloader) {
+  return std::jthread([&reloader](const std::stop_token& stop) {
+    const pthread_t thread = pthread_self();
+    pthread_setname_np(thread, "pinkv-reload");
+    const sigset_t signals = BlockSignals({SIGHUP});
+    const std::stop_callback interrupt_wait(stop, [thread] { pthread_kill(thread, SIGHUP); });
+    while (true) {
+      reloader.CheckCertificateExpiry(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+      const int signal = sigtimedwait(&signals, nullptr, &kReloadPollInterval);
+      if (stop.stop_requested()) return;
+      if (signal == SIGHUP) {
+        reloader.ReloadAll();
+      } else if (errno == EAGAIN) {
+        reloader.ReloadChangedCredentials();
+      }
+    }
+  });
+}
+
+void ApplyLogLevel(const NodeConfiguration& configuration) { SetLogLevel(configuration.log_level); }
 
 Status RunControlLoop(Node& node, UringRuntime& runtime) {
   Status status;
@@ -88,9 +113,13 @@ Status RunThreads(Node& node, const Runtimes& runtimes, const sigset_t& stop_sig
 
 }  // namespace
 
-Status RunNodeProcess(NodeConfiguration configuration) {
-  SetLogLevel(configuration.log_level);
-  const sigset_t stop_signals = BlockStopSignals();
+void BlockReloadSignal() { BlockSignals({SIGHUP}); }
+
+Status RunNodeProcess(const NodeFlags& flags) {
+  SettingFiles files;
+  ASSIGN_OR_RETURN(NodeConfiguration configuration, LoadNodeConfiguration(flags, files));
+  ApplyLogLevel(configuration);
+  const sigset_t stop_signals = BlockSignals({SIGTERM, SIGINT, SIGQUIT});
   // A write to a closed log pipe, or beyond RLIMIT_FSIZE, fails instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -127,6 +156,9 @@ Status RunNodeProcess(NodeConfiguration configuration) {
                          std::min(options.memory_bytes / kPoolMemoryDivisor,
                                   kReservedPageBytesPerLoop * runtimes.size()),
                          [&](uint64_t bytes) { node.ReportResidentMemory(bytes); });
+  SettingsReloader reloader(flags, configuration, std::move(files), {{"log-level", ApplyLogLevel}},
+                            node.GetConditionScope());
+  const std::jthread reload_thread = StartReloadThread(reloader);
   RETURN_IF_ERROR(RunThreads(node, runtimes, stop_signals, options.memory_bytes));
   LogInfo("node {} stopped", options.name);
   return {};

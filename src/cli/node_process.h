@@ -5,9 +5,13 @@
 
 namespace pinkv {
 
+// Keeps SIGHUP pending until RunNodeProcess handles it. Call it first in the process.
+void BlockReloadSignal();
+
 // Runs until a signal or a fatal error. SIGTERM and SIGINT hand over the primary roles first;
-// SIGQUIT, or a second signal, does not. Call it before the process creates any thread.
-Status RunNodeProcess(NodeConfiguration configuration);
+// SIGQUIT, or a second signal, does not. SIGHUP reloads the settings. Call it after
+// BlockReloadSignal, and before the process creates any thread.
+Status RunNodeProcess(const NodeFlags& flags);
 
 // The number of cores on which this process may run.
 size_t CountAvailableCores();

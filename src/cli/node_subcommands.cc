@@ -16,9 +16,9 @@ struct NodeArguments {
 void DefineNodeCommand(CommandRegistry& registry, NodeArguments& arguments) {
   CLI::App& command =
       registry.AddCommand(registry.application(), "node", "Run a node", [&]() -> Status {
-        ASSIGN_OR_RETURN(NodeConfiguration configuration,
+        if (!arguments.checks_only) return RunNodeProcess(arguments.node_flags);
+        ASSIGN_OR_RETURN(const NodeConfiguration configuration,
                          LoadNodeConfiguration(arguments.node_flags));
-        if (!arguments.checks_only) return RunNodeProcess(std::move(configuration));
         PrintText(stdout, "{}", FormatNodeConfiguration(configuration));
         return {};
       });

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
@@ -28,35 +29,67 @@ constexpr auto kSizeUnits = std::to_array<Unit>({{"", 1},
                                                  {"mib", 0x1p20},
                                                  {"gib", 0x1p30},
                                                  {"tib", 0x1p40}});
-constexpr auto kDurationUnits =
-    std::to_array<Unit>({{"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}});
+constexpr auto kDurationUnits = std::to_array<Unit>(
+    {{"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}, {"d", 86400e9}});
 
-std::optional<int64_t> ParseQuantity(const std::string& text, std::span<const Unit> units) {
+struct Quantity {
+  int64_t value;
+  std::string unit_name;  // As written.
+};
+
+std::optional<Quantity> ParseQuantity(const std::string& text, std::span<const Unit> units) {
   const absl::string_view trimmed = absl::StripAsciiWhitespace(text);
   double number = 0;
   const auto [end, error] =
       std::from_chars(trimmed.begin(), trimmed.end(), number, std::chars_format::fixed);
-  const std::string name =
-      absl::AsciiStrToLower(absl::StripAsciiWhitespace(trimmed.substr(end - trimmed.begin())));
-  const auto unit = std::ranges::find(units, name, &Unit::name);
+  const std::string name(absl::StripAsciiWhitespace(trimmed.substr(end - trimmed.begin())));
+  const auto unit = std::ranges::find(units, absl::AsciiStrToLower(name), &Unit::name);
   if (error != std::errc() || unit == units.end()) return std::nullopt;
   const double value = number * unit->factor;
   if (std::isnan(value) || value < 0 || value >= 0x1p62) return std::nullopt;
-  return std::llround(value);
+  // Only an exact 0 may become 0, which turns some limits off.
+  return Quantity{std::max<int64_t>(std::llround(value), value > 0), name};
 }
 
 }  // namespace
 
 Result<uint64_t> ParseSize(const std::string& text) {
-  if (const auto bytes = ParseQuantity(text, kSizeUnits)) return *bytes;
+  if (const auto size = ParseQuantity(text, kSizeUnits)) return size->value;
   return MakeError(ErrorCode::kInvalidArgument,
                    "expected a size in B, KB, MB, GB, TB, KiB, MiB, GiB or TiB, got {:?}", text);
 }
 
-Result<Duration> ParseDuration(const std::string& text) {
-  if (const auto nanoseconds = ParseQuantity(text, kDurationUnits)) return Duration(*nanoseconds);
+Result<uint64_t> ParseSizeLimit(const std::string& text) {
+  ASSIGN_OR_RETURN(const uint64_t bytes, ParseSize(text));
+  if (bytes >= kMinSizeWithoutUnit || !ParseQuantity(text, kSizeUnits)->unit_name.empty()) {
+    return bytes;
+  }
   return MakeError(ErrorCode::kInvalidArgument,
-                   "expected a duration with the unit ms, s, m or h, got {:?}", text);
+                   "{0:?} has no unit; write \"{0}GiB\" or \"{0}MB\", or \"{0}B\" for bytes", text);
+}
+
+Result<uint64_t> ParseRate(const std::string& text) {
+  const std::string size_text(absl::StripSuffix(absl::StripAsciiWhitespace(text), "/s"));
+  ASSIGN_OR_RETURN(const uint64_t bytes, ParseSize(size_text));
+  if (bytes == 0) return bytes;
+  const std::string unit_name = ParseQuantity(size_text, kSizeUnits)->unit_name;
+  if (unit_name.ends_with('b') && absl::ascii_isupper(unit_name.front())) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{:?} could mean bits or bytes; write bytes per second, with a capital B",
+                     text);
+  }
+  return ParseSizeLimit(size_text);
+}
+
+Result<Duration> ParseDuration(const std::string& text) {
+  const auto duration = ParseQuantity(text, kDurationUnits);
+  if (!duration) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "expected a duration with the unit ms, s, m, h or d, got {:?}", text);
+  }
+  if (duration->unit_name != "M") return Duration(duration->value);
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "{:?} could mean minutes or months; write m for minutes or d for days", text);
 }
 
 Result<uint64_t> ParseCount(const std::string& text) {

@@ -2,6 +2,8 @@
 
 #include <arpa/inet.h>
 
+#include <chrono>
+
 namespace pinkv {
 namespace {
 
@@ -17,16 +19,33 @@ bool IsLoopbackHost(const std::string& host) {
   return host == "::1" || host == "localhost";
 }
 
-Status LoadSecrets(const SecuritySettings& settings, NodeSecurity& security) {
-  ASSIGN_OR_RETURN(security.application_password,
-                   Secret::Load(settings.password_file, kPasswordVariable));
-  ASSIGN_OR_RETURN(security.readonly_password,
-                   Secret::Load(settings.readonly_password_file, "PINKV_READONLY_PASSWORD"));
-  ASSIGN_OR_RETURN(security.admin_password,
-                   Secret::Load(settings.admin_password_file, kAdminPasswordVariable));
-  ASSIGN_OR_RETURN(
-      security.peers.cluster_secret,
-      Secret::Load(settings.cluster_secret_file, "PINKV_CLUSTER_SECRET", kMinClusterSecretBytes));
+struct SecretSource {
+  Result<Secret> Load(const SecuritySettings& settings, SettingFiles& files) const {
+    return Secret::Load(files, settings.*path, environment_variable, min_value_bytes);
+  }
+
+  std::string_view name;
+  std::string SecuritySettings::* path;
+  const char* environment_variable;
+  size_t min_value_bytes = 1;
+};
+
+constexpr SecretSource kApplicationPassword{"password-file", &SecuritySettings::password_file,
+                                            kPasswordVariable};
+constexpr SecretSource kReadOnlyPassword{
+    "readonly-password-file", &SecuritySettings::readonly_password_file, "PINKV_READONLY_PASSWORD"};
+constexpr SecretSource kAdminPassword{"admin-password-file", &SecuritySettings::admin_password_file,
+                                      kAdminPasswordVariable};
+constexpr SecretSource kClusterSecret{"cluster-secret-file", &SecuritySettings::cluster_secret_file,
+                                      "PINKV_CLUSTER_SECRET", kMinClusterSecretBytes};
+constexpr SecretSource kEtcdPassword{"etcd-password-file", &SecuritySettings::etcd_password_file,
+                                     "PINKV_ETCD_PASSWORD"};
+
+Status LoadSecrets(const SecuritySettings& settings, SettingFiles& files, NodeSecurity& security) {
+  ASSIGN_OR_RETURN(security.application_password, kApplicationPassword.Load(settings, files));
+  ASSIGN_OR_RETURN(security.readonly_password, kReadOnlyPassword.Load(settings, files));
+  ASSIGN_OR_RETURN(security.admin_password, kAdminPassword.Load(settings, files));
+  ASSIGN_OR_RETURN(security.peers.cluster_secret, kClusterSecret.Load(settings, files));
   return {};
 }
 
@@ -47,7 +66,7 @@ Status CheckRequiredSecrets(const NodeSecurity& security, const std::string& bin
 }
 
 Status LoadCertificates(const SecuritySettings& settings, const std::string& advertised_host,
-                        NodeSecurity& security) {
+                        SettingFiles& files, NodeSecurity& security) {
   TlsOptions options{settings.tls_ca_file, settings.tls_cert_file, settings.tls_key_file,
                      advertised_host};
   const std::string& ports = settings.tls_ports;
@@ -60,29 +79,68 @@ Status LoadCertificates(const SecuritySettings& settings, const std::string& adv
                      "--tls-ports: expected all, client or peer, got {:?}", ports);
   }
   if (ports != "peer") {
-    ASSIGN_OR_RETURN(security.client_tls, TlsContext::Load(options));
+    ASSIGN_OR_RETURN(security.client_tls, TlsContext::Load(files, options));
   }
   if (ports != "client") {
     options.requires_client_certificate = true;
-    ASSIGN_OR_RETURN(security.peers.tls, TlsContext::Load(options));
+    ASSIGN_OR_RETURN(security.peers.tls, TlsContext::Load(files, options));
   }
+  return {};
+}
+
+Result<SharedTlsContext> LoadEtcdCertificates(const SecuritySettings& settings,
+                                              SettingFiles& files) {
+  return TlsContext::Load(files, {.ca_file = settings.etcd_ca_file,
+                                  .certificate_file = settings.etcd_cert_file,
+                                  .key_file = settings.etcd_key_file});
+}
+
+Status ReloadSecret(const SecuritySettings& settings, SecretSource source, Secret secret,
+                    SettingFiles& files) {
+  ASSIGN_OR_RETURN(const Secret loaded, source.Load(settings, files));
+  secret.ReplaceValues(loaded);
+  return {};
+}
+
+Status ReloadCertificates(const SecuritySettings& settings, const NodeOptions& node,
+                          SettingFiles& files) {
+  NodeSecurity loaded;
+  RETURN_IF_ERROR(LoadCertificates(settings, node.advertised_host, files, loaded));
+  if (loaded.client_tls) node.security.client_tls->ReplaceCertificates(*loaded.client_tls);
+  if (loaded.peers.tls) node.security.peers.tls->ReplaceCertificates(*loaded.peers.tls);
+  return {};
+}
+
+Status ReloadEtcdCertificates(const SecuritySettings& settings, const SharedTlsContext& context,
+                              SettingFiles& files) {
+  ASSIGN_OR_RETURN(const SharedTlsContext loaded, LoadEtcdCertificates(settings, files));
+  // Only etcd has the authority of the client certificate, so only its dates can be checked.
+  const CertificateValidity first = loaded->ListValidities().front();
+  const UnixMillis now = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const bool is_early = now < first.start_time && !settings.etcd_cert_file.empty();
+  if (is_early || now >= first.expiry_time) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} {}", first.description,
+                     is_early ? "is not yet valid" : "has expired");
+  }
+  context->ReplaceCertificates(*loaded);
   return {};
 }
 
 }  // namespace
 
-Result<NodeSecurity> LoadNodeSecurity(const SecuritySettings& settings, const NodeOptions& node) {
+Result<NodeSecurity> LoadNodeSecurity(const SecuritySettings& settings, const NodeOptions& node,
+                                      SettingFiles& files) {
   NodeSecurity security;
-  RETURN_IF_ERROR(LoadSecrets(settings, security));
+  RETURN_IF_ERROR(LoadSecrets(settings, files, security));
   RETURN_IF_ERROR(CheckRequiredSecrets(security, node.bind_address));
-  RETURN_IF_ERROR(LoadCertificates(settings, node.advertised_host, security));
+  RETURN_IF_ERROR(LoadCertificates(settings, node.advertised_host, files, security));
   return security;
 }
 
-Result<EtcdCredentials> LoadEtcdCredentials(const SecuritySettings& settings, bool uses_tls) {
+Result<EtcdCredentials> LoadEtcdCredentials(const SecuritySettings& settings, bool uses_tls,
+                                            SettingFiles& files) {
   EtcdCredentials credentials{.user = settings.etcd_user};
-  ASSIGN_OR_RETURN(credentials.password,
-                   Secret::Load(settings.etcd_password_file, "PINKV_ETCD_PASSWORD"));
+  ASSIGN_OR_RETURN(credentials.password, kEtcdPassword.Load(settings, files));
   if (credentials.user.empty() != credentials.password.empty()) {
     return MakeSettingError(
         "--etcd-user and --etcd-password-file (or PINKV_ETCD_PASSWORD) require each other");
@@ -97,9 +155,33 @@ Result<EtcdCredentials> LoadEtcdCredentials(const SecuritySettings& settings, bo
   if (settings.etcd_ca_file.empty()) {
     return MakeSettingError("https URLs in --etcd require --etcd-ca-file");
   }
-  ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load({.ca_file = settings.etcd_ca_file,
-                                                      .certificate_file = settings.etcd_cert_file,
-                                                      .key_file = settings.etcd_key_file}));
+  ASSIGN_OR_RETURN(credentials.tls, LoadEtcdCertificates(settings, files));
+  return credentials;
+}
+
+std::vector<ReloadableCredential> ListReloadableCredentials(const SecuritySettings& settings,
+                                                            const NodeOptions& node,
+                                                            const EtcdCredentials& etcd) {
+  const NodeSecurity& security = node.security;
+  std::vector<ReloadableCredential> credentials = {
+      {"tls-*-file",
+       {settings.tls_cert_file, settings.tls_key_file, settings.tls_ca_file},
+       std::bind_front(ReloadCertificates, settings, node)},
+      {"etcd-*-file",
+       {settings.etcd_cert_file, settings.etcd_key_file, settings.etcd_ca_file},
+       std::bind_front(ReloadEtcdCertificates, settings, etcd.tls)}};
+  for (const auto& [source, secret] :
+       {std::pair(kApplicationPassword, security.application_password),
+        std::pair(kReadOnlyPassword, security.readonly_password),
+        std::pair(kAdminPassword, security.admin_password),
+        std::pair(kClusterSecret, security.peers.cluster_secret),
+        std::pair(kEtcdPassword, etcd.password)}) {
+    credentials.push_back({source.name,
+                           {settings.*source.path},
+                           std::bind_front(ReloadSecret, settings, source, secret)});
+  }
+  for (ReloadableCredential& credential : credentials) std::erase(credential.paths, "");
+  std::erase_if(credentials, [](const auto& credential) { return credential.paths.empty(); });
   return credentials;
 }
 

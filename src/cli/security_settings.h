@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "admin/node_options.h"
 #include "metadata/etcd_client.h"
@@ -63,8 +65,24 @@ inline constexpr auto kSecuritySettings = std::to_array<SecuritySettingDefinitio
 });
 
 // Fails if `node` binds beyond loopback without client and peer credentials.
-Result<NodeSecurity> LoadNodeSecurity(const SecuritySettings& settings, const NodeOptions& node);
+Result<NodeSecurity> LoadNodeSecurity(const SecuritySettings& settings, const NodeOptions& node,
+                                      SettingFiles& files);
 // `uses_tls` is true if the URLs of etcd have the scheme https.
-Result<EtcdCredentials> LoadEtcdCredentials(const SecuritySettings& settings, bool uses_tls);
+Result<EtcdCredentials> LoadEtcdCredentials(const SecuritySettings& settings, bool uses_tls,
+                                            SettingFiles& files);
+
+// A secret, or a certificate with its key and authorities.
+struct ReloadableCredential {
+  std::string_view name;  // The setting, or the prefix of the settings.
+  std::vector<std::string> paths;
+  // Replaces the value in use on all event loops, or fails and changes nothing.
+  std::function<Status(SettingFiles&)> reload;
+};
+
+// The credentials in `node.security` and `etcd` that come from files. `settings` may name other
+// paths than those from which they were loaded, but has the same members set.
+std::vector<ReloadableCredential> ListReloadableCredentials(const SecuritySettings& settings,
+                                                            const NodeOptions& node,
+                                                            const EtcdCredentials& etcd);
 
 }  // namespace pinkv

@@ -1,17 +1,14 @@
 #include "io/secret.h"
 
-#include <absl/strings/str_split.h>
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
-#include <cerrno>
 #include <cstdlib>
-#include <fstream>
 
 #include "base/check.h"
-#include "io/posix.h"
+#include "io/secret_text.h"
 
 namespace pinkv {
 namespace {
@@ -26,16 +23,14 @@ std::string ComputeHmac(std::string_view key, std::string_view message) {
   return mac;
 }
 
-// Reads at most one byte more than Parse accepts.
-Result<std::string> ReadSecretFile(const std::string& path) {
-  std::string text(kMaxTextBytes + 1, '\0');
-  std::ifstream file(path);
-  file.read(text.data(), std::ssize(text));
-  if (!file.is_open() || file.bad()) {
-    return MakeSystemError(ErrorCode::kInvalidArgument, errno, "cannot read", path);
+// No editor has touched a variable of one line. Several lines usually come from a file.
+std::string ConvertVariableToFileText(std::string_view text) {
+  const std::string_view line = text.substr(0, text.find_last_not_of("\r\n") + 1);
+  if (line.empty() || line.contains('\n') || line.contains('\r') ||
+      line.starts_with(kLiteralPrefix)) {
+    return std::string(text);
   }
-  text.resize(file.gcount());
-  return text;
+  return fmt::format("{}{}", kLiteralPrefix, line);
 }
 
 }  // namespace
@@ -44,27 +39,34 @@ Result<Secret> Secret::Parse(std::string_view text, size_t min_value_bytes) {
   if (text.size() > kMaxTextBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "is larger than {} bytes", kMaxTextBytes);
   }
-  Secret secret;
-  secret.values_ = absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n"), absl::SkipEmpty());
-  if (secret.empty()) return MakeError(ErrorCode::kInvalidArgument, "is empty");
-  for (const std::string& value : secret.values_) {
+  ASSIGN_OR_RETURN(std::vector<std::string> values, ParseSecretLines(text));
+  if (values.empty()) return MakeError(ErrorCode::kInvalidArgument, "is empty");
+  for (const std::string& value : values) {
     if (value.size() < min_value_bytes || value.size() > kMaxValueBytes) {
       return MakeError(ErrorCode::kInvalidArgument, "must have {} to {} bytes on each line",
                        min_value_bytes, kMaxValueBytes);
     }
   }
+  Secret secret;
+  secret.values_ = std::make_shared<Reloadable<std::vector<std::string>>>(std::move(values));
   return secret;
 }
 
-Result<Secret> Secret::Load(const std::string& path, const char* environment_variable,
-                            size_t min_value_bytes) {
+Result<Secret> Secret::Load(SettingFiles& files, const std::string& path,
+                            const char* environment_variable, size_t min_value_bytes) {
   const char* variable_text = std::getenv(environment_variable);
   if (path.empty() && variable_text == nullptr) return Secret();
-  ASSIGN_OR_RETURN(const std::string text, path.empty() ? variable_text : ReadSecretFile(path));
-  Result<Secret> secret = Parse(text, min_value_bytes);
+  const Result<std::string> text =
+      path.empty() ? ConvertVariableToFileText(variable_text) : files.Read(path);
+  if (!text) return MakeLoadError("a secret", path, text.error().message);
+  Result<Secret> secret = Parse(*text, min_value_bytes);
   if (secret) return secret;
   return MakeError(ErrorCode::kInvalidArgument, "{} {}", path.empty() ? environment_variable : path,
                    secret.error());
+}
+
+std::vector<std::string> Secret::RevealAllValues() const {
+  return empty() ? std::vector<std::string>() : *values_->Get();
 }
 
 std::string Secret::ComputeMac(std::string_view message) const {
@@ -76,7 +78,7 @@ bool Secret::AcceptsPassword(std::string_view password) const {
   constexpr std::string_view kDigestKey = "password";
   const std::string digest = ComputeHmac(kDigestKey, password);
   bool is_accepted = false;
-  for (const std::string& value : values_) {
+  for (const std::string& value : RevealAllValues()) {
     const std::string expected = ComputeHmac(kDigestKey, value);
     is_accepted |= CRYPTO_memcmp(expected.data(), digest.data(), digest.size()) == 0;
   }
@@ -86,7 +88,7 @@ bool Secret::AcceptsPassword(std::string_view password) const {
 bool Secret::AcceptsMac(std::string_view message, std::string_view mac) const {
   if (mac.size() != SHA256_DIGEST_LENGTH) return false;
   bool is_accepted = false;
-  for (const std::string& value : values_) {
+  for (const std::string& value : RevealAllValues()) {
     is_accepted |= CRYPTO_memcmp(ComputeHmac(value, message).data(), mac.data(), mac.size()) == 0;
   }
   return is_accepted;

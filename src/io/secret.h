@@ -1,31 +1,40 @@
 // Passwords and keys, and the cryptographic operations on them.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/reloadable.h"
 #include "base/result.h"
+#include "io/setting_files.h"
 
 namespace pinkv {
 
 // One or more values: the first is presented to others and all are accepted, so that a secret can
 // be rotated. The type has no formatter, which keeps it out of logs and error messages.
+//
+// Copies share their values, so ReplaceValues reaches all of them. All methods are thread-safe.
 class Secret {
  public:
   static constexpr size_t kMaxValueBytes = 512;
 
   Secret() = default;
-  // One value per non-empty line of `text`.
+  // One value per line of `text`. Fails on a line that is ambiguous: see io/secret_text.h.
   static Result<Secret> Parse(std::string_view text, size_t min_value_bytes = 1);
   // Parses the file at `path`, or, if `path` is empty, `environment_variable`. The secret is empty
-  // if that is not set either. Blocks, so call it only at startup.
-  static Result<Secret> Load(const std::string& path, const char* environment_variable,
-                             size_t min_value_bytes = 1);
+  // if that is not set either. A variable of one line is the value exactly. Blocks.
+  static Result<Secret> Load(SettingFiles& files, const std::string& path,
+                             const char* environment_variable, size_t min_value_bytes = 1);
 
-  bool empty() const { return values_.empty(); }
-  // Requires !empty().
-  const std::string& RevealValue() const { return values_.front(); }
+  // Requires that neither secret is empty, so empty() never changes.
+  void ReplaceValues(const Secret& other) { values_->Replace(other.values_->Get()); }
+
+  bool empty() const { return values_ == nullptr; }
+  // The first value. Requires !empty().
+  std::string RevealValue() const { return values_->Get()->front(); }
+  std::vector<std::string> RevealAllValues() const;
   // The HMAC-SHA256 of `message`. Requires !empty().
   std::string ComputeMac(std::string_view message) const;
 
@@ -34,7 +43,7 @@ class Secret {
   bool AcceptsMac(std::string_view message, std::string_view mac) const;
 
  private:
-  std::vector<std::string> values_;
+  std::shared_ptr<Reloadable<std::vector<std::string>>> values_;
 };
 
 inline constexpr size_t kNonceBytes = 32;

@@ -5,8 +5,12 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "base/reloadable.h"
 #include "base/result.h"
+#include "io/certificates.h"
+#include "io/setting_files.h"
 
 namespace pinkv {
 
@@ -22,17 +26,25 @@ struct TlsOptions {
 
 class TlsContext;
 // Null means that TLS is off.
-using SharedTlsContext = std::shared_ptr<const TlsContext>;
+using SharedTlsContext = std::shared_ptr<TlsContext>;
 
-template <typename T>
-using OpenSslPointer = std::unique_ptr<T, void (*)(T*)>;
-
+// Thread-safe.
 class TlsContext {
  public:
-  // Blocks, so call it only at startup. An error names the file and the cause.
-  static Result<SharedTlsContext> Load(const TlsOptions& options);
+  struct State {
+    OpenSslPointer<SSL_CTX> context;
+    // The certificates whose expiry would make handshakes fail, starting with the own one.
+    std::vector<CertificateValidity> validities;
+  };
 
-  explicit TlsContext(OpenSslPointer<SSL_CTX> context) : context_(std::move(context)) {}
+  // Blocks. An error names the file and the cause.
+  static Result<SharedTlsContext> Load(SettingFiles& files, const TlsOptions& options);
+
+  explicit TlsContext(State state) : state_(std::move(state)) {}
+
+  // Later sessions use the certificates of `other`. Existing sessions are unaffected.
+  void ReplaceCertificates(const TlsContext& other) { state_.Replace(other.state_.Get()); }
+  std::vector<CertificateValidity> ListValidities() const { return state_.Get()->validities; }
 
   // A session may outlive the context.
   OpenSslPointer<SSL> CreateServerSession() const;
@@ -42,10 +54,7 @@ class TlsContext {
  private:
   OpenSslPointer<SSL> CreateSession() const;
 
-  OpenSslPointer<SSL_CTX> context_;
+  Reloadable<State> state_;
 };
-
-// Describes the first error in this thread's OpenSSL error queue, and clears the queue.
-std::string TakeOpenSslError();
 
 }  // namespace pinkv

@@ -135,16 +135,21 @@ Task<Result<std::string>> EtcdClient::AcquireToken() {
   if (credentials_.user.empty()) co_return "";
   // Each authentication costs etcd a bcrypt hash, so concurrent requests share one.
   const Semaphore::Permit permit = co_await authentication_mutex_.Acquire();
-  for (size_t attempt = 1; !token_; ++attempt) {
+  // etcd has one password per user, so during a rotation any line may be the valid one.
+  const std::vector<std::string> passwords = credentials_.password.RevealAllValues();
+  for (size_t attempt = 1, password_index = 0; !token_;) {
     const std::string request =
-        EncodeAuthenticationRequest(credentials_.user, credentials_.password.RevealValue());
+        EncodeAuthenticationRequest(credentials_.user, passwords.at(password_index));
     CO_ASSIGN_OR_RETURN(auto connection, co_await AcquireConnection());
     auto token = co_await ExchangeMessages(std::move(connection), "/v3/auth/authenticate", request,
                                            /*token=*/"", DecodeAuthenticationResponse);
     // Nodes get their credentials before an operator enables authentication in a running etcd.
     if (token || token.error().message.contains("authentication is not enabled")) {
       token_ = token.value_or("");
-    } else if (attempt == endpoints_.size()) {
+    } else if (token.error().message.contains("authentication failed") &&
+               password_index + 1 < passwords.size()) {
+      ++password_index;
+    } else if (attempt++ == endpoints_.size()) {
       co_return token;
     }
   }

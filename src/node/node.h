@@ -33,6 +33,9 @@ class Node {
   // Lets the node shrink its caches when the process nears the memory limit. Thread-safe.
   void ReportResidentMemory(uint64_t bytes) { state_.resident_bytes = bytes; }
 
+  // For conditions that the process detects outside the event loops. Thread-safe.
+  ConditionScope GetConditionScope() { return state_.conditions.GetNodeScope(); }
+
   // Destroys the copies and connections of one loop. With one thread per loop, each thread calls it
   // after its runtime has stopped.
   void CloseLoop(size_t index) { loops_[index].reset(); }

@@ -9,12 +9,13 @@ namespace pinkv {
 
 Result<ClientCredentials> LoadClientCredentials(const ClientCredentialFlags& flags) {
   ClientCredentials credentials{.user = flags.user};
+  SettingFiles files;
   ASSIGN_OR_RETURN(credentials.password,
-                   Secret::Load(flags.password_file, flags.password_variable));
+                   Secret::Load(files, flags.password_file, flags.password_variable));
   const char* ca_file =
       flags.tls_ca_file.empty() ? std::getenv("PINKV_TLS_CA_FILE") : flags.tls_ca_file.c_str();
   if (ca_file != nullptr) {
-    ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load({.ca_file = ca_file}));
+    ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load(files, {.ca_file = ca_file}));
   }
   return credentials;
 }

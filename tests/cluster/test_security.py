@@ -1,6 +1,7 @@
 """A cluster with passwords and TLS on every port, and each refusal."""
 
 import os
+import signal
 import socket
 import ssl
 import subprocess
@@ -42,9 +43,17 @@ def get_etcd_url(cluster):
     return f"https://127.0.0.1:{cluster.ports[1]}"
 
 
+def run_etcdctl(cluster, credentials, arguments, password):
+    command = (
+        f"etcdctl --endpoints={get_etcd_url(cluster)} --cacert=ca.crt --cert=node.crt "
+        f"--key=node.key --command-timeout=60s {arguments}"
+    )
+    subprocess.run(
+        command.split(), input=password, text=True, cwd=credentials.directory, check=True
+    )
+
+
 def enable_etcd_authentication(cluster, credentials):
-    password = credentials.secrets["etcd-password"]
-    etcdctl = f"etcdctl --endpoints={get_etcd_url(cluster)} --cacert=ca.crt"
     for arguments in (
         "user add root --interactive=false",
         "user grant-role root root",
@@ -54,10 +63,7 @@ def enable_etcd_authentication(cluster, credentials):
         "user grant-role pinkv pinkv",
         "auth enable",
     ):
-        command = f"{etcdctl} --cert=node.crt --key=node.key --command-timeout=60s {arguments}"
-        subprocess.run(
-            command.split(), input=password, text=True, cwd=credentials.directory, check=True
-        )
+        run_etcdctl(cluster, credentials, arguments, credentials.secrets["etcd-password"])
 
 
 @contextmanager
@@ -168,6 +174,73 @@ def test_clients_continue_through_a_sync_a_migration_and_a_failover(secured_clus
     assert run_redis_cli(cluster, credentials, "readonly", "GET", "{tag}cli") == "value"
 
 
+def reload_nodes(cluster):
+    for name in cluster.node_names:
+        expected_count = cluster.read_log(name).count("the reload has finished\n") + 1
+        os.kill(cluster.get_pid(name), signal.SIGHUP)
+        wait_until(
+            lambda name=name, count=expected_count: (
+                cluster.read_log(name).count("the reload has finished\n") == count
+            ),
+            f"{name} has reloaded",
+        )
+
+
+def test_rotation_runbook_replaces_every_credential_without_a_restart(
+    secured_cluster, credentials, foreign_credentials, monkeypatch
+):
+    cluster, old, new = secured_cluster, credentials, foreign_credentials
+    process_ids = [*map(cluster.get_pid, cluster.node_names)]
+    shared_names = ("ca.crt", *old.secrets)
+    old_text = {name: (old.directory / name).read_text() for name in shared_names}
+    new_text = {path.name: path.read_text() for path in new.directory.iterdir()}
+
+    def install_files(texts):
+        for name, text in texts.items():
+            (old.directory / "next").write_text(text)
+            (old.directory / "next").replace(old.directory / name)
+        reload_nodes(cluster)
+
+    def restart_etcd():
+        """etcd reads its authorities only at startup."""
+        cluster.kill_node("etcd", signal.SIGTERM)
+        cluster.start_cluster()
+
+    old_connection = cluster.connect_to_primary("key")
+    install_files({name: old_text[name] + new_text[name] for name in shared_names})
+    restart_etcd()
+    monkeypatch.setenv("PINKV_PASSWORD", new.secrets["password"])
+    monkeypatch.setenv("PINKV_ADMIN_PASSWORD", new.secrets["admin-password"])
+    load = cluster.start_load(
+        *("--keys=3000", "--members=5000", "--rate=500", "--connections=4", "--duration=1h"),
+        "--replica-timeout=30s",
+    )
+    load.wait_for_measurement()
+
+    root_login = f"--user=root:{old.secrets['etcd-password']}"
+    command = f"{root_login} user passwd pinkv --interactive=false"
+    run_etcdctl(cluster, old, command, new.secrets["etcd-password"])
+    install_files({name: new_text[name] for name in ("node.crt", "node.key")})
+    cluster.run_admin_command("failover", "--shard", 1 - cluster.find_shard(compute_slot("key")))
+    install_files({"cluster-secret": new_text["cluster-secret"] + old_text["cluster-secret"]})
+    install_files({name: new_text[name] for name in shared_names})
+    restart_etcd()
+
+    assert old_connection.execute_command("INCR", "key") == 1
+    assert [*map(cluster.get_pid, cluster.node_names)] == process_ids
+    for user in ("default", "readonly", "admin"):
+        assert run_redis_cli(cluster, new, user, "GET", "key") == "1"
+        secret = old.secrets["password" if user == "default" else f"{user}-password"]
+        assert "WRONGPASS" in run_redis_cli(cluster, new, None, "AUTH", user, secret)
+    # This node has never had an old credential.
+    cluster.run_admin_command("replace-node", "n1", cluster.add_node(), "--wait")
+    cluster.wait_until_healthy()
+    report = load.stop_load()
+    assert report["read_back"] == "complete"
+    assert [report[name] for name in ("errors", "timeouts", "unknown_outcomes")] == [0, 0, 0]
+    cluster.run_admin_command("verify")
+
+
 def test_refuses_clients_without_credentials(secured_cluster, credentials, foreign_credentials):
     cluster = secured_cluster
     for user, command, code in (
@@ -254,6 +327,7 @@ def test_reveals_no_secret(secured_cluster, credentials):
         ({"cluster-secret-file": None}, "has a password requires --cluster-secret-file"),
         ({"cluster-secret-file": "short"}, "short must have 32 to 512 bytes"),
         ({"password-file": "empty"}, "empty is empty"),
+        ({"admin-password-file": "commented"}, "commented is ambiguous: line 1 starts with #"),
         ({"password-file": "missing"}, "No such file or directory"),
         ({"password-file": "."}, "Is a directory"),
         ({"tls-cert-file": "missing"}, "certificate from missing: No such file or directory"),
@@ -273,6 +347,7 @@ def test_reveals_no_secret(secured_cluster, credentials):
 def test_names_the_cause_of_an_invalid_setting(build, credentials, monkeypatch, overrides, cause):
     monkeypatch.chdir(credentials.directory)
     Path("empty").touch()
+    Path("commented").write_text("#\n" + credentials.secrets["admin-password"])
     Path("short").write_text("x" * 31)
     settings = credentials.get_secret_settings() | credentials.get_tls_settings()
     result = check_node_settings(build, settings | overrides)

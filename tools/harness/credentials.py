@@ -2,9 +2,22 @@
 
 import secrets
 import subprocess
+from datetime import datetime
 from pathlib import Path
 
 _SECRET_NAMES = ("password", "readonly-password", "admin-password", "cluster-secret")
+_AUTHORITY_CONFIGURATION = """
+[ca]
+default_ca = ca
+database = ca.index
+new_certs_dir = .
+rand_serial = yes
+default_md = sha256
+policy = policy
+copy_extensions = copy
+[policy]
+organizationName = supplied
+"""
 
 
 class Credentials:
@@ -27,6 +40,20 @@ class Credentials:
             *("-addext", f"subjectAltName={alternative_name}"),
         )
 
+    def set_validity(self, name: str, start_time: datetime, expiry_time: datetime) -> None:
+        """Issues NAME.crt again. The times are in UTC."""
+        (self.directory / "ca.cnf").write_text(_AUTHORITY_CONFIGURATION)
+        (self.directory / "ca.index").write_text("")
+        self._run_command(
+            f"openssl x509 -x509toreq -copy_extensions copy -in {name}.crt -key {name}.key "
+            "-out request.csr"
+        )
+        self._run_command(
+            "openssl ca -batch -notext -config ca.cnf -cert ca.crt -keyfile ca.key -in request.csr "
+            f"-startdate {start_time:%y%m%d%H%M%SZ} -enddate {expiry_time:%y%m%d%H%M%SZ} "
+            f"-out {name}.crt"
+        )
+
     def get_secret_settings(self) -> dict[str, object]:
         return {f"{name}-file": self.directory / name for name in _SECRET_NAMES}
 
@@ -40,10 +67,13 @@ class Credentials:
 
     def _run_openssl(self, name: str, *arguments: str) -> None:
         # etcd's gateway refuses a client certificate that has a common name.
-        command = (
+        self._run_command(
             "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 2 "
-            f"-subj /O={name} -keyout {name}.key -out {name}.crt"
+            f"-subj /O={Path(name).name} -keyout {name}.key -out {name}.crt",
+            *arguments,
         )
+
+    def _run_command(self, command: str, *arguments: str) -> None:
         subprocess.run(
             [*command.split(), *arguments], cwd=self.directory, check=True, capture_output=True
         )

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <filesystem>
+
 #include "cli/files.h"
 #include "cli/node_configuration.h"
 #include "cli/progress_meter.h"
@@ -31,6 +33,69 @@ TEST(QuantitiesTest, ParsesUnits) {
   EXPECT_EQ(ParseDuration("0.25s"), 250ms);
   EXPECT_EQ(ParseDuration("2m"), 120s);
   for (const char* text : {"120", "s", "1m30s", "-1s"}) EXPECT_FALSE(ParseDuration(text)) << text;
+}
+
+TEST(QuantitiesTest, ParsesLimitsAndRates) {
+  EXPECT_EQ(ParseSizeLimit("10B"), 10U);
+  EXPECT_EQ(ParseSizeLimit("4194304"), 4 * kMiB);
+  EXPECT_EQ(ParseRate("0"), 0U);
+  EXPECT_EQ(ParseRate("0.1B"), 1U);
+  for (const char* text : {"150MB", "150 MB/s", "150mb", "150000000"})
+    EXPECT_EQ(ParseRate(text), 150'000'000U) << text;
+  EXPECT_EQ(ParseDuration("7d"), 168h);
+}
+
+TEST(NodeConfigurationTest, RefusesAnAmbiguousValueInTheFileAndAsAFlag) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"lease-cap", "10", "has no unit"},
+      {"lease-cap", "0", "has no unit"},
+      {"lease-cap", "102400", "has no unit"},
+      {"max-transfer-rate", "150", "has no unit"},
+      {"max-transfer-rate", "0.4", "has no unit"},
+      {"min-transfer-rate", "100Mb", "bits or bytes"},
+      {"min-transfer-rate", "100Mbit", "expected a size"},
+      {"segment-size", "64", "expected 64.0 KiB to"},
+      {"scrub-interval", "1M", "minutes or months"},
+      {"data-dir", "~/pinkv", "starts with ~"},
+      {"data-dir", "~pinkv/data", "starts with ~"},
+      {"data-dir", "$HOME/pinkv", "has a variable"},
+      {"data-dir", "/srv/${NAME}/", "has a variable"},
+      {"data-dir", "%APPDATA%/pinkv", "has a variable"},
+      {"data-dir", "C:\\pinkv", "has a backslash"},
+      {"data-dir", "file:///srv/pinkv", "URL scheme"},
+      {"data-dir", "\"/srv/pinkv\"", "includes quotes"},
+      {"data-dir", " /srv/pinkv", "whitespace"},
+      {"data-dir", "/srv/pinkv ", "whitespace"},
+      {"admin-password-file", "~/password", "starts with ~"},
+  };
+  for (const auto& [name, value, expected] : cases) {
+    for (const auto& configuration : {LoadFile(fmt::format("{} = '{}'", name, value)),
+                                      LoadFile(kRequiredSettings, {{name, value}})}) {
+      ASSERT_FALSE(configuration) << value;
+      EXPECT_THAT(configuration.error().message, HasSubstr(name));
+      EXPECT_THAT(configuration.error().message, HasSubstr(expected));
+    }
+  }
+}
+
+TEST(NodeConfigurationTest, AcceptsAnUnusualPathThatExists) {
+  const TemporaryDirectory directory;
+  const std::string parent = directory.path() + "/$HOME";
+  EXPECT_FALSE(CheckPathSyntax(parent + "/data"));
+  std::filesystem::create_directory(parent);
+  EXPECT_TRUE(CheckPathSyntax(parent + "/data"));
+  EXPECT_TRUE(CheckPathSyntax(directory.path() + "/my data/a~b/"));
+}
+
+TEST(NodeConfigurationTest, FormattingKeepsASmallLimit) {
+  const auto configuration = LoadFile(kRequiredSettings, {{"lease-cap", "64KiB"}});
+  const auto reloaded = LoadFile(FormatNodeConfiguration(configuration.value()));
+  EXPECT_EQ(reloaded.value().node.lease_cap_bytes, 64 * kKiB);
+}
+
+TEST(NodeConfigurationTest, NamesTheEncodingOfAUtf16File) {
+  EXPECT_THAT(LoadFile({"\xff\xfe#\0", 4}).error().message,
+              HasSubstr("node.toml: it has NUL bytes, so it is UTF-16"));
 }
 
 TEST(NodeConfigurationTest, FlagsOverrideAFileWithByteOrderMarkAndCrlf) {

@@ -1,10 +1,11 @@
 #include "io/tls_socket.h"
 
 #include <gmock/gmock.h>
-#include <openssl/pem.h>
-#include <openssl/x509v3.h>
+
+#include <fstream>
 
 #include "io/combinators.h"
+#include "unit/certificate_support.h"
 #include "unit/io/test_environment.h"
 #include "unit/temporary_directory.h"
 
@@ -18,27 +19,13 @@ class TlsSocketTest : public RuntimeContractTest {
   // Returns the path of a file with a key and its self-signed certificate.
   std::string CreateCertificate(const char* alternative_name = "IP:127.0.0.1",
                                 int lifetime_seconds = 3600) {
-    const OpenSslPointer<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"),
-                                       EVP_PKEY_free);
-    const OpenSslPointer<X509> certificate(X509_new(), X509_free);
     const std::string name = fmt::format("certificate{}", ++certificate_count_);
-    X509_NAME* subject = X509_get_subject_name(certificate.get());
-    X509_NAME_add_entry_by_txt(subject, "CN", MBSTRING_ASC,
-                               reinterpret_cast<const uint8_t*>(name.c_str()), -1, -1, 0);
-    X509_set_issuer_name(certificate.get(), subject);
-    X509_set_version(certificate.get(), X509_VERSION_3);
-    X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -7200);
-    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), lifetime_seconds);
-    X509_set_pubkey(certificate.get(), key.get());
-    const OpenSslPointer<X509_EXTENSION> extension(
-        X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, alternative_name),
-        X509_EXTENSION_free);
-    X509_add_ext(certificate.get(), extension.get(), -1);
-    EXPECT_GT(X509_sign(certificate.get(), key.get(), EVP_sha256()), 0);
+    const PemCertificate pem =
+        CreateSelfSignedCertificate({.common_name = name,
+                                     .alternative_name = alternative_name,
+                                     .expiry_offset = lifetime_seconds * 1s});
     std::string path = fmt::format("{}/{}", directory_.path(), name);
-    const OpenSslPointer<BIO> file(BIO_new_file(path.c_str(), "w"), BIO_free_all);
-    PEM_write_bio_X509(file.get(), certificate.get());
-    PEM_write_bio_PrivateKey(file.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+    std::ofstream(path) << pem.certificate << pem.key;
     return path;
   }
 
@@ -51,7 +38,9 @@ class TlsSocketTest : public RuntimeContractTest {
     const auto listener = runtime().network().Listen({"127.0.0.1", 0}).value();
     std::string errors;
     const auto open_socket = [&](size_t index) -> Task<Status> {
-      const auto context = TlsContext::Load(index == 0 ? client_options : server_options).value();
+      SettingFiles files;
+      const auto context =
+          TlsContext::Load(files, index == 0 ? client_options : server_options).value();
       Result<std::unique_ptr<Socket>> socket;
       if (index == 0) {
         socket = co_await ConnectSocket(runtime(), {"127.0.0.1", listener->port()}, context);
