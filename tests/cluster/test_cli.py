@@ -53,8 +53,6 @@ def assert_failure(result, exit_code, expected_text):
         (f"{CHECK_NODE} --min-transfer-rate fast", 2, "min-transfer-rate"),
         (f"{CHECK_NODE} --lease-cap 10", 2, "has no unit"),
         (f"{CHECK_NODE} --config=~/pinkv.toml", 2, "starts with ~"),
-        ("status --admin-password-file=~/password", 2, "starts with ~"),
-        ("backup --output-dir=$HOME/backup", 2, "has a variable"),
         ("local down --dir=~/cluster", 2, "starts with ~"),
         ("local up --dir DIR -- --tls-ca-file=~/ca.crt", 2, "starts with ~"),
         ("init --shards 4", 2, "--etcd"),
@@ -78,6 +76,8 @@ def test_invalid_arguments_are_named(build, tmp_path, arguments, exit_code, expe
     ("arguments", "exit_code", "expected_text"),
     [
         ("status --yaml", 2, "--yaml"),
+        ("status --admin-password-file=~/password", 2, "starts with ~"),
+        ("backup --output-dir=$HOME/backup", 2, "has a variable"),
         ("migrate --slots 5", 2, "--to-shard"),
         ("migrate --slots 9-5 --to-shard 0", 2, "9-5"),
         ("migrate --slots 16384 --to-shard 0", 2, "16384"),
