@@ -6,6 +6,7 @@
 // effect. Errors name the path: kNotFound, kAlreadyExists, kNoSpace, otherwise kIo.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -58,6 +59,13 @@ struct DirectoryEntry {
   uint64_t size_bytes = 0;
 };
 
+// The descriptors that the immutable data files of a process may use. Shared by its event loops.
+struct DescriptorBudget {
+  std::atomic<size_t> limit = SIZE_MAX;
+  std::atomic<size_t> open_count = 0;
+  std::atomic<size_t> cache_count = 0;  // Of the DescriptorCaches that share it.
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -77,6 +85,16 @@ class FileSystem {
   // Waits for every operation whose task was cancelled before this call, except reads. Call it
   // before reopening files that a destroyed object was modifying.
   virtual Task<> WaitForCancelledOperations() = 0;
+
+  const std::shared_ptr<DescriptorBudget>& descriptor_budget() const { return descriptor_budget_; }
+
+ protected:
+  explicit FileSystem(
+      std::shared_ptr<DescriptorBudget> budget = std::make_shared<DescriptorBudget>())
+      : descriptor_budget_(std::move(budget)) {}
+
+ private:
+  std::shared_ptr<DescriptorBudget> descriptor_budget_;
 };
 
 }  // namespace pinkv

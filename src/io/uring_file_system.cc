@@ -109,10 +109,18 @@ Result<uint64_t> GetFreeBytesBlocking(const std::string& path) {
   return status.f_bavail * status.f_frsize;
 }
 
+// The other half of RLIMIT_NOFILE is for sockets and log segments.
+std::shared_ptr<DescriptorBudget> GetProcessDescriptorBudget() {
+  static const auto kBudget = std::make_shared<DescriptorBudget>();
+  kBudget->limit = sysconf(_SC_OPEN_MAX) / 2;
+  return kBudget;
+}
+
 }  // namespace
 
 UringFileSystem::UringFileSystem(Runtime& runtime, IoRing& ring)
-    : context_{runtime, ring, WorkerPool(runtime, kMaxWorkerCount), CancellationShield(runtime)} {}
+    : FileSystem(GetProcessDescriptorBudget()),
+      context_{runtime, ring, WorkerPool(runtime, kMaxWorkerCount), CancellationShield(runtime)} {}
 
 Task<Result<std::unique_ptr<File>>> UringFileSystem::OpenFile(std::string path, OpenMode mode) {
   CO_ASSIGN_OR_RETURN(OpenResult opened, co_await RunOnWorker(OpenBlocking, path, mode));

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/combinators.h"
+#include "retention/descriptor_cache.h"
 #include "retention/file_removal.h"
 
 namespace pinkv {
@@ -20,12 +21,18 @@ namespace {
 constexpr std::array<std::string_view, 4> kExtensions = {"log", "values", "range", "spare"};
 constexpr int kRandomIdBits = 24;
 constexpr size_t kOpenConcurrency = 16;
+constexpr size_t kRegisteredFilesPerStep = 16;
 constexpr Duration kDeletionRetryDelay = 1s;
 
 struct DataFileName {
   FileId id;
   FileKind kind{};
+  uint64_t size_bytes = 0;
 };
+
+bool IsSectionFile(FileKind kind) {
+  return kind == FileKind::kValueSegment || kind == FileKind::kRangeRun;
+}
 
 std::string FormatFileName(FileId id, FileKind kind) {
   return fmt::format("{:016x}.{}", id, kExtensions.at(std::to_underlying(kind)));
@@ -48,6 +55,7 @@ FileRegistry::FileRegistry(Runtime& runtime, BackgroundScheduler& scheduler, std
       scheduler_(scheduler),
       directory_(std::move(directory)),
       self_(std::make_shared<FileRegistry*>(this)),
+      descriptors_(std::make_shared<DescriptorCache>(runtime)),
       changed_(runtime),
       scope_(runtime) {}
 
@@ -68,13 +76,20 @@ Task<Result<std::unique_ptr<FileRegistry>>> FileRegistry::Open(Runtime& runtime,
   std::vector<DataFileName> names;
   for (const DirectoryEntry& entry : listing) {
     const auto name = ParseFileName(entry.name);
-    if (name && !entry.is_directory) names.push_back(*name);
+    if (name && !entry.is_directory) names.push_back({name->id, name->kind, entry.size_bytes});
   }
 
   std::unique_ptr<FileRegistry> files(new FileRegistry(runtime, scheduler, std::move(directory)));
   const auto open_file = [&](size_t index) -> Task<Status> {
-    const auto [id, kind] = names[index];
-    CO_ASSIGN_OR_RETURN(auto file, co_await file_system.OpenFile(files->MakePath(id, kind), mode));
+    const auto [id, kind, size_bytes] = names[index];
+    const std::string path = files->MakePath(id, kind);
+    std::unique_ptr<File> file;
+    if (IsSectionFile(kind)) {
+      file = std::make_unique<CachedFile>(files->descriptors_, path, mode, size_bytes);
+      if ((index + 1) % kRegisteredFilesPerStep == 0) co_await runtime.Yield();
+    } else {
+      CO_ASSIGN_OR_RETURN(file, co_await file_system.OpenFile(path, mode));
+    }
     if (files->entries_.contains(id)) {
       co_return MakeError(ErrorCode::kCorruption, "two files in {} have the id {:016x}",
                           files->directory_, id);
@@ -88,8 +103,8 @@ Task<Result<std::unique_ptr<FileRegistry>>> FileRegistry::Open(Runtime& runtime,
 }
 
 uint64_t FileRegistry::GetDiskBytes() const {
-  uint64_t disk_bytes = 0;
-  for (const auto& [id, entry] : entries_) disk_bytes += entry.file->file().size();
+  uint64_t disk_bytes = descriptors_->total_bytes();
+  for (const FileId id : segment_ids_) disk_bytes += entries_.at(id).file->file().size();
   for (const auto& segment : recycled_) disk_bytes += segment->file().size();
   return disk_bytes;
 }
@@ -103,9 +118,14 @@ Result<FileRef> FileRegistry::Find(FileId id) const {
 
 std::vector<FileRef> FileRegistry::List(FileKind kind) const {
   std::vector<FileRef> files;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.file->kind() != kind) continue;
+  const auto add_file = [&](const Entry& entry) {
+    if (entry.file->kind() != kind) return;
     if (FileRef file = entry.reference.lock()) files.push_back(std::move(file));
+  };
+  if (IsSectionFile(kind)) {
+    for (const auto& [id, entry] : entries_) add_file(entry);
+  } else {
+    for (const FileId id : segment_ids_) add_file(entries_.at(id));
   }
   return files;
 }
@@ -118,7 +138,11 @@ Task<Result<FileRef>> FileRegistry::CreateAndRegister(FileKind kind) {
   const FileId id = AllocateId();
   CO_ASSIGN_OR_RETURN(auto file, co_await runtime_.file_system().OpenFile(MakePath(id, kind),
                                                                           OpenMode::kCreateNew));
-  co_return Register(id, kind, std::move(file));
+  if (!IsSectionFile(kind)) co_return Register(id, kind, std::move(file));
+  auto cached =
+      std::make_unique<CachedFile>(descriptors_, MakePath(id, kind), OpenMode::kExisting, 0);
+  cached->Adopt(std::move(file));
+  co_return Register(id, kind, std::move(cached));
 }
 
 Task<Result<FileRef>> FileRegistry::AcquireLogSegment(uint64_t size) {
@@ -152,7 +176,7 @@ Task<Result<FileRef>> FileRegistry::RenameToLogSegment(FileRef segment) {
   const FileId id = AllocateId();
   CO_RETURN_IF_ERROR(
       co_await runtime_.file_system().Rename(segment->path(), MakePath(id, FileKind::kLogSegment)));
-  entries_.erase(segment->id());
+  Unregister(segment->id());
   segment = Register(id, FileKind::kLogSegment, std::move(segment->file_));
   CO_RETURN_IF_ERROR(co_await SyncDirectory());
   co_return segment;
@@ -197,10 +221,7 @@ Task<> FileRegistry::WaitForCollection(std::vector<FileId> ids, MonotonicTime re
 }
 
 Task<> FileRegistry::WaitForUnreferencedFiles() {
-  std::vector<FileId> ids;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.reference.expired()) ids.push_back(id);
-  }
+  std::vector<FileId> ids(unreferenced_.begin(), unreferenced_.end());
   return WaitForCollection(std::move(ids), runtime_.Now());
 }
 
@@ -234,7 +255,13 @@ FileRef FileRegistry::Register(FileId id, FileKind kind, std::unique_ptr<File> f
     owner.reset();  // The deleter itself lives as long as any weak_ptr.
   });
   entries_.emplace(id, Entry{std::move(owner), reference});
+  if (!IsSectionFile(kind)) segment_ids_.insert(id);
   return reference;
+}
+
+void FileRegistry::Unregister(FileId id) {
+  entries_.erase(id);
+  segment_ids_.erase(id);
 }
 
 void FileRegistry::QueueForCollection(FileId id) {
@@ -278,8 +305,9 @@ Task<> FileRegistry::RunCollector() {
       continue;
     }
     const FileId id = unreferenced_.front();
+    const Status status = co_await CollectFile(id);
     unreferenced_.pop_front();
-    if (const Status status = co_await CollectFile(id); !status) {
+    if (!status) {
       LogWarning("cannot delete a data file, retrying: {}", status.error());
       unreferenced_.push_back(id);
       co_await runtime_.Sleep(kDeletionRetryDelay);
@@ -293,7 +321,7 @@ Task<Status> FileRegistry::CollectFile(FileId id) {
   if (file->kind() == FileKind::kLogSegment && file->file().size() == segment_size_ &&
       recycled_.size() < GetMaxRecycledCount()) {
     recycled_.push_back(file);
-    entries_.erase(id);
+    Unregister(id);
     co_return {};
   }
 
@@ -308,6 +336,8 @@ Task<Status> FileRegistry::CollectFile(FileId id) {
     co_return true;
   };
   co_await Race(runtime_, wait_for_waiter(), wait_for_scheduler());
+  // Without a descriptor, the removal frees the whole file at once.
+  if (IsSectionFile(file->kind())) (void)co_await static_cast<CachedFile&>(file->file()).KeepOpen();
   if (phase_ != Phase::kCollecting) co_return {};
 
   const Status status = co_await runtime_.file_system().Remove(file->path());
@@ -316,7 +346,7 @@ Task<Status> FileRegistry::CollectFile(FileId id) {
       !shrunk) {
     ReportFailure(shrunk.error());
   }
-  entries_.erase(id);
+  Unregister(id);
   runtime_.ReachProbe("collector.file_deleted");
   co_return {};
 }

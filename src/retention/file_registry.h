@@ -12,6 +12,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,7 +32,9 @@ enum class FileKind : uint8_t {
   kSpareSegment,  // Internal: a future log segment while it is filled with zeros or renamed.
 };
 
-// An open data file.
+class DescriptorCache;
+
+// A data file. That of a SectionFile has a descriptor only while the budget allows.
 class DataFile {
  public:
   DataFile(FileId id, FileKind kind, std::string path, std::unique_ptr<File> file)
@@ -126,6 +129,7 @@ class FileRegistry {
   FileId AllocateId();
   std::string MakePath(FileId id, FileKind kind) const;
   FileRef Register(FileId id, FileKind kind, std::unique_ptr<File> file);
+  void Unregister(FileId id);
   void QueueForCollection(FileId id);
   size_t GetMaxRecycledCount() const;
   FileRef TakeRecycledSegment(uint64_t size);
@@ -142,9 +146,11 @@ class FileRegistry {
   uint64_t segment_size_ = 0;  // Of the last AcquireLogSegment. Only this size is recycled.
   // Null after destruction. Shared with the FileRefs.
   std::shared_ptr<FileRegistry*> self_;
+  std::shared_ptr<DescriptorCache> descriptors_;
   std::map<FileId, Entry> entries_;
+  std::set<FileId> segment_ids_;  // Of the entries that are not SectionFiles.
   std::vector<FileRef> recovered_files_;
-  std::deque<FileId> unreferenced_;
+  std::deque<FileId> unreferenced_;  // The first one may be in CollectFile.
   std::vector<std::shared_ptr<DataFile>> recycled_;
   uint64_t extra_recycled_bytes_ = 0;
   size_t collection_waiter_count_ = 0;
