@@ -19,7 +19,12 @@ static_assert(kMaxMarkerPercent < kMaxOverheadPercent);
 constexpr size_t kMaxInputCount = 32;
 constexpr uint64_t kMaxOutputCount = 4;
 constexpr size_t kSmallSegmentFanIn = 16;
+// Tolerated small segments: this many, and one more for each kSegmentsPerSmallSegment full ones.
+// Their records may die meanwhile, which saves the merge.
 constexpr size_t kToleratedSmallSegmentCount = 32;
+constexpr uint64_t kSegmentsPerSmallSegment = 8;
+// Up to this, twice the tolerated small segments are merged before any garbage is removed.
+constexpr uint64_t kMaxDeferredOverheadPercent = 75;
 // The outputs of one compaction have about kSlotCount sections at most.
 constexpr uint64_t kMinMergedSectionCount = 2 * kSlotCount;
 // A merge of small sections writes up to this fraction of the live bytes, within the disk reserve.
@@ -54,30 +59,65 @@ std::vector<size_t> FindSegments(std::span<const CompactionCandidate> segments,
   return indexes;
 }
 
-// Returns kSmallSegmentFanIn small segments of similar size, so that a record is merged only a
-// logarithmic number of times.
-std::vector<size_t> FindSmallSegments(std::span<const CompactionCandidate> segments,
-                                      uint64_t small_segment_bytes) {
-  std::map<int, std::vector<size_t>> tiers;
-  for (size_t index = 0; index < segments.size(); ++index) {
-    int tier = 0;
-    for (uint64_t limit = small_segment_bytes; segments[index].total_bytes() < limit;
-         limit /= kSmallSegmentFanIn) {
-      ++tier;
-    }
-    if (tier == 0 || segments[index].is_leased) continue;
-    tiers[tier].push_back(index);
-    if (tiers[tier].size() == kSmallSegmentFanIn) return tiers[tier];
+// Small segments by size. Each tier is kSmallSegmentFanIn times smaller than the previous one.
+using SizeTiers = std::map<int, std::vector<size_t>, std::greater<>>;
+
+// The lowest tier that has kSmallSegmentFanIn eligible segments. Merging only similar sizes merges
+// a record a logarithmic number of times.
+std::vector<size_t> FindFullTier(std::span<const CompactionCandidate> segments, SizeTiers tiers,
+                                 bool includes_leased) {
+  for (auto& [tier, indexes] : tiers) {
+    std::erase_if(indexes,
+                  [&](size_t index) { return segments[index].is_leased && !includes_leased; });
+    if (indexes.size() >= kSmallSegmentFanIn) return std::move(indexes);
   }
   return {};
 }
 
+struct SmallSegmentMerge {
+  std::vector<size_t> candidates;  // Oldest first.
+  bool is_urgent = false;
+};
+
+SmallSegmentMerge FindSmallSegments(std::span<const CompactionCandidate> segments,
+                                    const SegmentUsage& total, const CompactionLimits& limits) {
+  SizeTiers tiers;
+  size_t small_count = 0;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    if (segments[index].entry_count >= kMaxSegmentEntries / kSmallSegmentDivisor) continue;
+    int tier = 0;
+    for (uint64_t limit = limits.small_segment_bytes; segments[index].total_bytes() < limit;
+         limit /= kSmallSegmentFanIn) {
+      ++tier;
+    }
+    if (tier == 0) continue;
+    tiers[tier].push_back(index);
+    ++small_count;
+  }
+  const size_t tolerated_count = kToleratedSmallSegmentCount + total.total_bytes() /
+                                                                   limits.target_segment_bytes /
+                                                                   kSegmentsPerSmallSegment;
+  if (small_count <= tolerated_count) return {};
+  SmallSegmentMerge merge{FindFullTier(segments, tiers, /*includes_leased=*/false),
+                          small_count > 2 * tolerated_count};
+  if (merge.candidates.empty() && merge.is_urgent && limits.may_merge_leased) {
+    merge.candidates = FindFullTier(segments, std::move(tiers), /*includes_leased=*/true);
+  }
+  return merge;
+}
+
 // In order of decreasing benefit.
 std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments,
-                                   const SegmentUsage& total, uint64_t target_segment_bytes) {
+                                   const SegmentUsage& total, const CompactionLimits& limits) {
   std::vector<size_t> candidates =
       FindSegments(segments, [](const SegmentUsage& usage) { return usage.retained_bytes() == 0; });
   if (!candidates.empty()) return candidates;
+
+  SmallSegmentMerge small = FindSmallSegments(segments, total, limits);
+  if (small.is_urgent && !small.candidates.empty() &&
+      !ExceedsOverhead(total, kMaxDeferredOverheadPercent)) {
+    return std::move(small.candidates);
+  }
 
   // The markers of the oldest segments have nothing older to modify, so all of them are dropped.
   if (total.marker_bytes * 100 > total.live_bytes * kMaxMarkerPercent) {
@@ -101,12 +141,7 @@ std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments
     });
     return candidates;
   }
-
-  const uint64_t small_segment_bytes = target_segment_bytes / kSmallSegmentFanIn;
-  if (segments.size() > kToleratedSmallSegmentCount + total.total_bytes() / small_segment_bytes) {
-    return FindSmallSegments(segments, small_segment_bytes);
-  }
-  return {};
+  return std::move(small.candidates);
 }
 
 // The longest prefix of `candidates` that one compaction can take.
@@ -149,17 +184,18 @@ std::vector<size_t> SelectFragmentedSegments(std::span<const CompactionCandidate
 }  // namespace
 
 CompactionPlan PlanCompaction(std::span<const CompactionCandidate> segments,
-                              uint64_t target_segment_bytes, uint64_t max_section_count) {
+                              const CompactionLimits& limits) {
+  const uint64_t target_segment_bytes = limits.target_segment_bytes;
   const SegmentUsage total = SumUsage(segments, /*includes_leased=*/true);
   // Several outputs divide the slots between them, which gives fewer and larger sections.
   const uint64_t max_output_bytes = std::clamp(total.live_bytes / 32, target_segment_bytes,
                                                kMaxOutputCount * target_segment_bytes);
-  std::vector<size_t> inputs = LimitInputs(
-      segments, FindCandidates(segments, total, target_segment_bytes), max_output_bytes);
+  std::vector<size_t> inputs =
+      LimitInputs(segments, FindCandidates(segments, total, limits), max_output_bytes);
   if (inputs.empty()) {
     inputs = SelectFragmentedSegments(
         segments, std::max(max_output_bytes, total.live_bytes / kSectionMergeDivisor),
-        max_section_count);
+        limits.max_section_count);
   }
   std::ranges::sort(inputs);
   uint64_t output_bytes = 0;

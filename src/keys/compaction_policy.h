@@ -18,9 +18,17 @@ struct CompactionPlan {
   size_t worker_count = 1;
 };
 
+struct CompactionLimits {
+  uint64_t target_segment_bytes = 0;
+  uint64_t small_segment_bytes = 0;
+  uint64_t max_section_count = UINT64_MAX;  // Above this total, small sections are merged.
+  // Whether far too many small segments justify merging leased ones.
+  bool may_merge_leased = false;
+};
+
 // `segments` is ordered oldest first. Without new writes, repeated compaction reaches a state in
-// which no input is selected. Above a total of `max_section_count`, small sections are merged.
+// which no input is selected.
 CompactionPlan PlanCompaction(std::span<const CompactionCandidate> segments,
-                              uint64_t target_segment_bytes, uint64_t max_section_count);
+                              const CompactionLimits& limits);
 
 }  // namespace pinkv

@@ -26,13 +26,15 @@ struct KeyInfo {
 };
 
 // Names an open value segment within one KeyIndex.
-using SegmentHandle = uint16_t;
+using SegmentHandle = uint32_t;
 
 // Where a key's PutRecord is: at a log address, or at an offset of a value segment.
 class ValueLocation {
  public:
   static constexpr int kBitCount = 46;
-  static constexpr int kOffsetBitCount = 29;
+  // A record starts after at most 64 MiB of others, or after 32 MiB and one of the largest size.
+  static constexpr int kOffsetBitCount = 27;
+  static constexpr SegmentHandle kSegmentCount = 1 << (kBitCount - 1 - kOffsetBitCount);
   static constexpr uint64_t kMaxOffset = (uint64_t{1} << kOffsetBitCount) - 1;
 
   explicit ValueLocation(uint64_t bits) : bits_(bits) {}

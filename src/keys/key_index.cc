@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "base/serialization.h"
-#include "keys/compaction_policy.h"
+#include "keys/compaction_planner.h"
 
 namespace pinkv {
 namespace {
@@ -331,31 +331,15 @@ uint64_t KeyIndex::GetObsoleteBytes() const {
 }
 
 Task<> KeyIndex::RunCompactions() {
-  const SegmentSet& segments = space_.segments();
+  CompactionPlanner planner(space_);
   while (true) {
     co_await context_.runtime.Yield();
-    co_await space_.WaitForRetiredTables();
-    std::vector<CompactionCandidate> candidates;
-    for (const SegmentHandle handle : segments.listed()) {
-      SegmentUsage usage = segments[handle].usage;
-      // Markers of dropped slots are garbage too.
-      if (usage.live_bytes == 0 && !HasLiveSection(segments[handle].content))
-        usage.marker_bytes = 0;
-      const SectionFile& file = *segments[handle].content.file;
-      candidates.push_back({usage, file.data_file()->is_leased(), file.sections().size()});
-    }
-    const CompactionPlan plan =
-        PlanCompaction(candidates, GetTargetSegmentBytes(context_), max_section_count_);
-    std::vector<SegmentHandle> inputs;
-    inputs.reserve(plan.input_indexes.size());
-    for (const size_t index : plan.input_indexes) {
-      inputs.push_back(segments.listed()[index]);
-    }
+    auto [inputs, worker_count] = co_await planner.ChooseInputs(max_section_count_);
     if (inputs.empty()) {
       co_await segments_changed_.Wait();
       continue;
     }
-    const Status status = co_await compaction_.emplace(space_, inputs).Run(plan.worker_count);
+    const Status status = co_await compaction_.emplace(space_, inputs).Run(worker_count);
     compaction_.reset();
     if (status) continue;
     if (status.error().code != ErrorCode::kNoSpace) {

@@ -20,7 +20,8 @@ void LogFlusher::Freeze(LogAddress cut) {
   PINKV_CHECK(cut >= frozen_cut_ && cut >= needed_end_, "cut {} is not the applied address", cut);
   needed_records_.CompleteErasures();
   frozen_cut_ = cut;
-  frozen_files_ = space_.segments().GetListedFiles();
+  frozen_files_.clear();
+  space_.segments().Freeze();
   for (const Drop& drop : std::exchange(drops_after_cut_, {})) {
     drop_addresses_.resize(kSlotCount);
     for (const SlotId slot : drop.slots.ToVector()) drop_addresses_[slot.value] = drop.address;
@@ -29,6 +30,8 @@ void LogFlusher::Freeze(LogAddress cut) {
 
 Task<Result<FileSet>> LogFlusher::Flush() {
   StorageContext& context = space_.context();
+  if (frozen_files_.empty())
+    frozen_files_ = co_await space_.segments().TakeFrozenFiles(context.runtime);
   FlushBuffer buffer(context, frozen_cut_ - resume_address_);
   for (LogAddress address = resume_address_; address < std::min(frozen_cut_, needed_end_);) {
     const uint64_t max_bytes = std::min(kBackgroundStepBytes, frozen_cut_ - address);

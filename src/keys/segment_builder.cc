@@ -16,18 +16,16 @@ void SegmentBuilder::AddPut(SlotId slot, const IndexEntry& entry, std::string_vi
   const auto file_offset = static_cast<uint32_t>(writer_.Add(slot, entry, stored_record));
   relocations_.push_back({entry.digest, file_offset, source.bits(), slot});
   usage_.CountEntry(entry);
-  ++entry_count_;
 }
 
 void SegmentBuilder::AddMarker(SlotId slot, const IndexEntry& entry) {
   writer_.Add(slot, entry, {});
   usage_.CountEntry(entry);
-  ++entry_count_;
 }
 
 bool SegmentBuilder::IsFull() const {
-  return usage_.total_bytes() >= GetTargetSegmentBytes(space_->context()) ||
-         entry_count_ >= kMaxSegmentEntries;
+  return usage_.total_bytes() >= space_->segments().GetTargetBytes(space_->context()) ||
+         usage_.entry_count >= kMaxSegmentEntries;
 }
 
 Task<Result<SegmentHandle>> SegmentBuilder::Finish() {

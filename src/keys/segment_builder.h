@@ -38,7 +38,6 @@ class SegmentBuilder {
   KeySpace* space_;
   ValueSegmentWriter writer_;
   SegmentUsage usage_;
-  size_t entry_count_ = 0;
   std::deque<Relocation> relocations_;
 };
 

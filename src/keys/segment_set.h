@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -11,6 +13,11 @@ namespace pinkv {
 
 // Bounds the memory of writing or compacting a file of small records.
 inline constexpr size_t kMaxSegmentEntries = 256 * 1024;
+inline constexpr uint64_t kMaxTargetSegmentBytes = 64 * kMiB;
+// A segment is small if it has less than this fraction of both the bytes and the entries of a full
+// one.
+inline constexpr uint64_t kSmallSegmentDivisor = 4;
+inline constexpr uint64_t kUnlistedSequence = UINT64_MAX;
 // The disk bytes that accounting assumes for an index entry and a record checksum.
 inline constexpr uint64_t kEntryOverheadBytes = 20;
 
@@ -19,7 +26,7 @@ constexpr uint64_t EstimatePutBytes(uint32_t size_class) {
 }
 
 inline uint64_t GetTargetSegmentBytes(const StorageContext& context) {
-  return std::min(context.segment_size_bytes, 64 * kMiB);
+  return std::min(context.segment_size_bytes, kMaxTargetSegmentBytes);
 }
 
 // Estimated disk bytes.
@@ -27,6 +34,7 @@ struct SegmentUsage {
   uint64_t live_bytes = 0;  // Of the records that a KeyEntry refers to.
   uint64_t put_bytes = 0;   // Of all records, and of the sections that were never loaded.
   uint64_t marker_bytes = 0;
+  uint64_t entry_count = 0;
 
   uint64_t total_bytes() const { return put_bytes + marker_bytes; }
   uint64_t garbage_bytes() const { return put_bytes - live_bytes; }
@@ -34,6 +42,7 @@ struct SegmentUsage {
   uint64_t retained_bytes() const { return live_bytes + marker_bytes; }
 
   void CountEntry(const IndexEntry& entry) {
+    ++entry_count;
     if (entry.kind == IndexEntryKind::kPut) {
       put_bytes += EstimatePutBytes(EncodeSizeClass(entry.record_size));
     } else {
@@ -44,10 +53,10 @@ struct SegmentUsage {
 
 struct ValueSegment {
   SegmentUsage usage;
-  // Entries override those of lower sequence numbers. A segment that is not listed yet has the
-  // maximum.
-  uint64_t sequence = UINT64_MAX;
+  // Entries override those of lower sequence numbers.
+  uint64_t sequence = kUnlistedSequence;
   FileSetEntry content;  // The file is null after Close.
+  bool is_pruned = false;
 };
 
 class SegmentSet {
@@ -61,12 +70,26 @@ class SegmentSet {
   // Releases the file. The handle is reused once no KeyEntry refers to it.
   void Close(SegmentHandle handle);
   void DropSlots(const SlotSet& slots);
+  // Forgets the dropped slots of which the file has no section, so that migrations do not enlarge
+  // the manifest entries of old files.
+  void PruneDroppedSlots(SegmentHandle handle);
+
+  // Records the listed files, by copying only their handles.
+  void Freeze();
+  // The listed files as of Freeze. Later calls return none.
+  Task<FileSet> TakeFrozenFiles(Executor& executor);
+  uint64_t freeze_count() const { return freeze_count_; }
+  // Of the calls of List, DropSlots and Freeze.
+  uint64_t change_count() const { return change_count_; }
+
+  // The size at which a compaction ends an output, and the size below which a segment is small.
+  uint64_t GetTargetBytes(const StorageContext& context) const;
+  uint64_t GetSmallBytes(const StorageContext& context) const;
 
   ValueSegment& operator[](SegmentHandle handle) { return segments_[handle]; }
   const ValueSegment& operator[](SegmentHandle handle) const { return segments_[handle]; }
   // In sequence order.
   std::span<const SegmentHandle> listed() const { return listed_; }
-  FileSet GetListedFiles() const;
   // The total size of the listed files that were closed.
   uint64_t replaced_bytes() const { return replaced_bytes_; }
   uint64_t GetMemoryBytes() const;
@@ -81,10 +104,21 @@ class SegmentSet {
   }
 
  private:
+  void CopyFrozenFiles(size_t max_count);
+
   std::vector<ValueSegment> segments_;
   std::vector<SegmentHandle> listed_;
+  std::deque<SegmentHandle> closed_;  // Not reused yet, oldest first.
   uint64_t next_sequence_ = 0;
+  uint64_t listed_bytes_ = 0;
   uint64_t replaced_bytes_ = 0;
+  uint64_t section_memory_bytes_ = 0;
+  uint64_t change_count_ = 0;
+
+  uint64_t freeze_count_ = 0;
+  std::vector<SegmentHandle> frozen_handles_;  // Empty once all are copied to frozen_files_.
+  FileSet frozen_files_;
+  std::map<SegmentHandle, FileSetEntry> closed_since_freeze_;
 };
 
 }  // namespace pinkv

@@ -98,11 +98,12 @@ Status IndexDecoder::DecodeBlock(std::vector<IndexEntry>& entries) {
   while (!block.empty()) {
     IndexEntry& entry = entries.emplace_back(ReadIndexEntry(block));
     if (entry.kind != IndexEntryKind::kPut) continue;
+    if (record_offset_ > ValueLocation::kMaxOffset) block.MarkInvalid();
     entry.file_offset = record_offset_;
     record_offset_ += kRecordChecksumBytes + entry.record_size;
   }
   const uint64_t records_end = section_.offset + section_.tag;
-  if (!reader_.ok() || !block.ok() || records_end > ValueLocation::kMaxOffset ||
+  if (!reader_.ok() || !block.ok() ||
       (is_finished() ? record_offset_ != records_end : record_offset_ > records_end)) {
     return MakeIndexError(file_, section_);
   }

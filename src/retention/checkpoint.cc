@@ -12,6 +12,7 @@ constexpr size_t kOpenConcurrency = 16;
 }  // namespace
 
 bool HasLiveSection(const FileSetEntry& entry) {
+  if (entry.dropped_slots.empty()) return entry.file->sections().size() > 0;
   const SlotSet live_slots = ~entry.dropped_slots;
   return std::ranges::any_of(live_slots.ranges(), [&](SlotRange range) {
     return !entry.file->sections().SelectSlots(range).empty();

@@ -18,6 +18,9 @@ struct FileSetEntry {
 // Manifests and transfers preserve order and tags, but omit files that have no live section.
 using FileSet = std::vector<FileSetEntry>;
 
+// A task that goes through the files of a shard yields after this many.
+inline constexpr size_t kFilesPerStep = 256;
+
 struct Checkpoint {
   LogAddress cut_address;
   std::string metadata;  // Encoded by the store.

@@ -6,6 +6,7 @@ namespace pinkv {
 namespace {
 
 constexpr uint64_t kSegmentBytes = 1000;
+constexpr CompactionLimits kLimits{kSegmentBytes, kSegmentBytes / 4};
 using Indexes = std::vector<size_t>;
 
 CompactionCandidate MakeSegment(uint64_t live_bytes, bool is_leased = false) {
@@ -14,7 +15,9 @@ CompactionCandidate MakeSegment(uint64_t live_bytes, bool is_leased = false) {
 
 Indexes SelectInputs(const std::vector<CompactionCandidate>& segments,
                      uint64_t max_section_count = UINT64_MAX) {
-  return PlanCompaction(segments, kSegmentBytes, max_section_count).input_indexes;
+  CompactionLimits limits = kLimits;
+  limits.max_section_count = max_section_count;
+  return PlanCompaction(segments, limits).input_indexes;
 }
 
 TEST(CompactionPolicyTest, PrefersUnleasedFiles) {
@@ -46,13 +49,49 @@ TEST(CompactionPolicyTest, MergesSectionsAboveTheLimitIfThatHalvesThem) {
   EXPECT_EQ(count_inputs(8'000, false, 0), 0U);
 }
 
+std::vector<CompactionCandidate> MakeShard(size_t full_count, uint64_t full_live_bytes,
+                                           size_t small_count, CompactionCandidate small) {
+  std::vector segments(full_count, MakeSegment(full_live_bytes));
+  segments.insert(segments.end(), small_count, small);
+  return segments;
+}
+
+constexpr SegmentUsage kSmallUsage{.live_bytes = 100, .put_bytes = 100, .entry_count = 1};
+
+TEST(CompactionPolicyTest, ToleratesOneSmallSegmentPerEightFullOnes) {
+  EXPECT_EQ(SelectInputs(MakeShard(2400, kSegmentBytes, 330, {kSmallUsage})), Indexes{});
+  const Indexes inputs = SelectInputs(MakeShard(2400, kSegmentBytes, 340, {kSmallUsage}));
+  ASSERT_EQ(inputs.size(), 32U);
+  EXPECT_EQ(inputs.front(), 2400U);
+}
+
+TEST(CompactionPolicyTest, DoesNotMergeSegmentsThatAreFullOfTinyRecords) {
+  CompactionCandidate segment{kSmallUsage};
+  segment.entry_count = kMaxSegmentEntries;
+  EXPECT_EQ(SelectInputs(std::vector(1000, segment)), Indexes{});
+}
+
+TEST(CompactionPolicyTest, ConstantGarbageDoesNotStarveTheMergeOfSmallSegments) {
+  EXPECT_LT(SelectInputs(MakeShard(800, 600, 200, {kSmallUsage})).at(0), 800U);
+  EXPECT_EQ(SelectInputs(MakeShard(800, 600, 300, {kSmallUsage})).at(0), 800U);
+  EXPECT_LT(SelectInputs(MakeShard(800, 500, 300, {kSmallUsage})).at(0), 800U);
+}
+
+TEST(CompactionPolicyTest, MergesLeasedSmallSegmentsOnlyAtTwiceTheTolerance) {
+  const auto count_inputs = [](size_t segment_count, bool may_merge_leased) {
+    CompactionLimits limits = kLimits;
+    limits.may_merge_leased = may_merge_leased;
+    const std::vector<CompactionCandidate> segments(segment_count, {kSmallUsage, true});
+    return PlanCompaction(segments, limits).input_indexes.size();
+  };
+  EXPECT_EQ(count_inputs(64, true), 0U);
+  EXPECT_EQ(count_inputs(65, false), 0U);
+  EXPECT_EQ(count_inputs(65, true), 10U);
+}
+
 TEST(CompactionPolicyTest, UsesSeveralWorkersOnlyWhileBehind) {
-  EXPECT_EQ(
-      PlanCompaction(std::vector(400, MakeSegment(660)), kSegmentBytes, UINT64_MAX).worker_count,
-      1U);
-  EXPECT_EQ(
-      PlanCompaction(std::vector(400, MakeSegment(500)), kSegmentBytes, UINT64_MAX).worker_count,
-      4U);
+  EXPECT_EQ(PlanCompaction(std::vector(400, MakeSegment(660)), kLimits).worker_count, 1U);
+  EXPECT_EQ(PlanCompaction(std::vector(400, MakeSegment(500)), kLimits).worker_count, 4U);
 }
 
 }  // namespace
