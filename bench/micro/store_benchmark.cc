@@ -70,7 +70,7 @@ class StoreBenchmark {
   Task<> RunTurn(auto draw_key_index, Operation operation) {
     store_->Commit(store_->log().durable_address());
     while (store_->IsOverloaded()) {
-      co_await store_->progress().Wait();
+      co_await store_->progress().WaitFor(1ms);
       store_->Commit(store_->log().durable_address());
     }
     for (Request& request : requests_) {

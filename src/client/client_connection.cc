@@ -64,6 +64,7 @@ class RequestPipeline {
 
   Task<> ExecuteBatch() {
     ReplyQueue& replies = session_.replies;
+    session_.is_write_admitted = false;
     Store* store = session_.access.is_authenticated() ? port_.FindStore() : nullptr;
     if (const auto lookups = batch_.requests().lookups(); store != nullptr && lookups.size() > 1) {
       for (const KeyLookup& lookup : lookups) {

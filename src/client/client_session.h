@@ -84,6 +84,8 @@ struct ClientSession {
   ReplyQueue replies;
   Protocol protocol = Protocol::kResp2;
   bool allows_replica_reads = false;
+  // One wait for the copy's WriteThrottle covers the rest of the current batch of requests.
+  bool is_write_admitted = false;
   AccessControl access{port.context.node.security, port.context.runtime.Now()};
   RoutingState routing;
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.

@@ -8,15 +8,18 @@
 namespace pinkv {
 namespace {
 
-// Store::progress() does not report role changes.
-constexpr Duration kOverloadPollInterval = 50ms;
 constexpr Duration kRetryDelay = 100us;
 constexpr size_t kQueuedRequestsPerYield = 128;
 
+bool MustWaitToWrite(const ClientSession& session) {
+  const WriteThrottle& throttle = session.port.FindStore()->throttle();
+  return session.is_write_admitted ? throttle.IsOverloaded() : throttle.IsAdmissionDelayed();
+}
+
 // The usual result of WaitForRoute, without a coroutine.
-bool IsReadyAsPrimary(const ClientPort& port, SlotId slot, bool is_write) {
-  return port.router.FindRoute(slot).kind == Route::kPrimary &&
-         !(is_write && port.FindStore()->IsOverloaded());
+bool IsReadyAsPrimary(const ClientSession& session, SlotId slot, bool is_write) {
+  return session.port.router.FindRoute(slot).kind == Route::kPrimary &&
+         !(is_write && MustWaitToWrite(session));
 }
 
 Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& transaction,
@@ -83,7 +86,7 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
   const SlotId slot = request.slot;
   while (true) {
     ServingRole role = ServingRole::kPrimary;
-    if (!IsReadyAsPrimary(session.port, slot, is_write)) {
+    if (!IsReadyAsPrimary(session, slot, is_write)) {
       const Route route = co_await WaitForRoute(session, slot, is_write);
       if (!route.IsLocal()) {
         reply.WriteError(FormatRouteError(route, slot));
@@ -163,8 +166,9 @@ Task<Route> WaitForRoute(ClientSession& session, SlotId slot, bool is_write) {
     const bool allows_replica = session.allows_replica_reads && !is_write;
     const Route route =
         port.router.FindRoute(slot, allows_replica ? state.replica_read : ReplicaRead::kForbidden);
-    if (route.kind == Route::kPrimary && is_write && port.FindStore()->IsOverloaded()) {
-      co_await port.FindStore()->progress().WaitFor(kOverloadPollInterval);
+    if (route.kind == Route::kPrimary && is_write && MustWaitToWrite(session)) {
+      co_await port.FindStore()->throttle().WaitForAdmission();
+      session.is_write_admitted = true;
     } else if (route.kind == Route::kNeedsReadIndex) {
       // The index must cover the writes that this connection made while the copy was primary.
       co_await session.replies.WaitUntilEmpty();

@@ -24,6 +24,7 @@ RequestRouter::RequestRouter(ClientContext& context)
   if (context.copy == nullptr) return;
   scope_.Spawn(ForwardChanges(context.copy->store.state_changed()));
   scope_.Spawn(ForwardChanges(context.copy->replicator.role_changed()));
+  scope_.Spawn(ReleaseWritersWithoutPrimary());
 }
 
 Route RequestRouter::FindRoute(SlotId slot, ReplicaRead replica_read) const {
@@ -70,6 +71,14 @@ Route RequestRouter::RouteToMember(const Member* primary) const {
   }
   last_redirect_time_ = context_.runtime.Now();
   return {Route::kRedirect, primary};
+}
+
+Task<> RequestRouter::ReleaseWritersWithoutPrimary() {
+  ServedCopy& copy = *context_.copy;
+  while (true) {
+    co_await copy.replicator.role_changed().Wait();
+    if (copy.replicator.role() != ServingRole::kPrimary) copy.store.throttle().ReleaseWaiters();
+  }
 }
 
 Task<> RequestRouter::ForwardChanges(Notifier& source) {

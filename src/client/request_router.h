@@ -47,6 +47,7 @@ class RequestRouter {
  private:
   Route RouteToShard(std::optional<ShardId> shard) const;
   Route RouteToMember(const Member* primary) const;
+  Task<> ReleaseWritersWithoutPrimary();
   Task<> ForwardChanges(Notifier& source);
 
   ClientContext& context_;

@@ -63,7 +63,7 @@ Task<Result<TailMessage>> TailReceiver::ReceiveRecords(PeerConnection& connectio
         uncommitted != nullptr ? &uncommitted->records : std::get_if<TailRecords>(&message);
     if (records == nullptr) co_return message;
 
-    while (store.IsOverloaded()) co_await store.progress().Wait();
+    co_await store.throttle().Admit();
     CO_RETURN_IF_ERROR(log_.CheckPrimary());
     CO_RETURN_IF_ERROR(store.AppendImportedRecords(connection.payload(), records->logged_time));
     address_ = records->end;

@@ -5,9 +5,6 @@
 namespace pinkv {
 namespace {
 
-// The end of a checkpoint is not notified.
-constexpr Duration kOverloadPollInterval = 5ms;
-
 // Fails only after kPeerTimeout without a received byte, however large the chunk is.
 Task<Status> ReceiveLogChunk(Runtime& runtime, PeerConnection& connection) {
   while (true) {
@@ -26,7 +23,7 @@ Task<Status> ReceiveLogChunk(Runtime& runtime, PeerConnection& connection) {
 Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& source,
                                    std::string_view batches) {
   Store& store = context.store;
-  while (store.IsOverloaded()) co_await store.progress().WaitFor(kOverloadPollInterval);
+  co_await store.throttle().Admit();
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto missing_import, store.FindMissingImport(batches));
     if (!missing_import) co_return store.AppendBatches(batches);

@@ -25,7 +25,7 @@ class Checkpointer {
   bool is_out_of_space() const { return is_out_of_space_; }
   // The applied log that neither the current nor the running checkpoint covers.
   uint64_t CountUnfrozenBytes() const;
-  // Writes stop at this value of CountUnfrozenBytes, and are paced to reach half of it.
+  // Writes stop at this value of CountUnfrozenBytes.
   uint64_t GetUnfrozenLimit() const { return 4 * log_threshold_bytes_; }
   bool IsFarBehind() const { return CountUnfrozenBytes() > GetUnfrozenLimit(); }
   // The fraction of the running checkpoint's log that is flushed. 1 if none runs.

@@ -1,25 +1,20 @@
 #include "store/resource_monitor.h"
 
 namespace pinkv {
-namespace {
-
-constexpr Duration kOverloadPollInterval = 1ms;
-
-}  // namespace
 
 ResourceMonitor::ResourceMonitor(StoreCore& core, Checkpointer& checkpointer, LogWriter& writer)
     : core_(core),
       checkpointer_(checkpointer),
       writer_(writer),
       disk_(core, checkpointer),
+      throttle_(core, checkpointer, writer, disk_),
       budget_bytes_(core.options.memory_budget_bytes),
-      overload_reported_(core.runtime),
       scope_(core.runtime) {}
 
 void ResourceMonitor::Start() {
   ResizeCaches();
   scope_.Spawn(MonitorUsage());
-  scope_.Spawn(NotifyWhenOverloadEnds());
+  throttle_.Start();
 }
 
 void ResourceMonitor::SetMemoryBudget(uint64_t budget_bytes) {
@@ -29,6 +24,7 @@ void ResourceMonitor::SetMemoryBudget(uint64_t budget_bytes) {
 
 void ResourceMonitor::ResizeCaches() {
   shares_ = ComputeShares();
+  throttle_.set_max_pending_bytes(shares_.pending_bytes);
   core_.log->SetCacheCapacity(shares_.log_cache_bytes);
   core_.context.flush_buffer_bytes = shares_.flush_buffer_bytes;
   if (core_.keys) {
@@ -37,21 +33,6 @@ void ResourceMonitor::ResizeCaches() {
   }
   if (core_.ranges) core_.ranges->SetMemoryBudget(shares_.range_index_bytes);
   core_.progress.NotifyAll();
-}
-
-bool ResourceMonitor::IsOverloaded() const {
-  if (!core_.is_writing) {
-    return core_.log->end().address - core_.log->durable_address() >= shares_.pending_bytes ||
-           (disk_.CountUnflushedBytes() > disk_.GetUnflushedLimit() &&
-            !checkpointer_.is_out_of_space());
-  }
-  if (disk_.IsReclaiming()) return true;
-  // A write that would wait for disk space fails in CheckWrite instead.
-  if (core_.log->is_out_of_space()) return false;
-  if (writer_.GetPendingEnd() - core_.applied.address >= shares_.pending_bytes) return true;
-  if (!IsBackgroundWorkBehind() || disk_.IsFull()) return false;
-  overload_reported_.NotifyAll();
-  return true;
 }
 
 Status ResourceMonitor::CheckWrite(bool adds_data) const {
@@ -76,26 +57,10 @@ Task<> ResourceMonitor::MonitorUsage() {
   }
 }
 
-// Flushes and merges catch up without a notification of their own.
-Task<> ResourceMonitor::NotifyWhenOverloadEnds() {
-  while (true) {
-    while (core_.is_writing && IsBackgroundWorkBehind() && !disk_.IsFull()) {
-      co_await core_.runtime.Sleep(kOverloadPollInterval);
-    }
-    core_.progress.NotifyAll();
-    co_await overload_reported_.Wait();
-  }
-}
-
 MemoryShares ResourceMonitor::ComputeShares() const {
   return DivideMemoryBudget(budget_bytes_, core_.keys ? core_.keys->GetIndexMemoryBytes() : 0,
                             core_.ranges ? core_.ranges->GetIndexMemoryBytes() : 0,
                             core_.options.segment_size_bytes);
-}
-
-bool ResourceMonitor::IsBackgroundWorkBehind() const {
-  return core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind() ||
-         disk_.CountUnflushedBytes() > disk_.GetUnflushedLimit();
 }
 
 }  // namespace pinkv

@@ -6,6 +6,7 @@
 #include "store/disk_monitor.h"
 #include "store/log_writer.h"
 #include "store/memory_budget.h"
+#include "store/write_throttle.h"
 
 namespace pinkv {
 
@@ -19,28 +20,26 @@ class ResourceMonitor {
   void SetIndexMemoryExhausted(bool is_exhausted) { is_index_memory_exhausted_ = is_exhausted; }
   DiskMonitor& disk() { return disk_; }
   const DiskMonitor& disk() const { return disk_; }
+  WriteThrottle& throttle() { return throttle_; }
   // Sizes the caches of the log and the indexes. Call it when one of them is replaced.
   void ResizeCaches();
 
-  // See Store.
-  bool IsOverloaded() const;
+  bool IsOverloaded() const { return throttle_.IsOverloaded(); }
   // The error with which the primary refuses a write now, if any.
   Status CheckWrite(bool adds_data) const;
 
  private:
   Task<> MonitorUsage();
-  Task<> NotifyWhenOverloadEnds();
   MemoryShares ComputeShares() const;
-  bool IsBackgroundWorkBehind() const;
 
   StoreCore& core_;
   Checkpointer& checkpointer_;
   LogWriter& writer_;
   DiskMonitor disk_;
+  WriteThrottle throttle_;
   uint64_t budget_bytes_;
   MemoryShares shares_;
   bool is_index_memory_exhausted_ = false;
-  mutable Notifier overload_reported_;
   TaskScope scope_;
 };
 

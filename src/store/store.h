@@ -39,7 +39,7 @@ class Store : private RetainedLog {
   StoreState state() const { return core_.state; }
   // Set by an I/O error or corruption. The store then writes, deletes and serves nothing.
   const std::optional<Error>& failure() const { return core_.failure; }
-  // Notified when the log's end, the durable or applied address, or backpressure changes.
+  // Notified when the log's end, the durable or applied address, or a memory limit changes.
   Notifier& progress() { return core_.progress; }
   // Notified when state(), failure(), is_writing(), slot access or migration_state() changes.
   Notifier& state_changed() { return core_.state_changed; }
@@ -121,7 +121,8 @@ class Store : private RetainedLog {
   // The end of the log once the open batch is appended, which happens without further calls.
   LogAddress GetPendingEnd() const { return writer_.GetPendingEnd(); }
   CommitGroup& commit_group() { return core_.commit_group; }
-  // True while uncommitted or unflushed data is at its limit. New writes wait for progress().
+  WriteThrottle& throttle() { return resources_.throttle(); }
+  // True while uncommitted or unflushed data is at its limit. New writes wait for throttle().
   bool IsOverloaded() const { return resources_.IsOverloaded(); }
   // Logs the current time if keys can expire and the logged time is stale. Returns the address that
   // a replica must apply to see that time.

@@ -119,7 +119,7 @@ void WriteKeys(SimulatedStore& copy, const std::string& prefix, int count,
   Store& store = copy.store();
   const auto write_keys = [&]() -> Task<Status> {
     for (int index = 0; index < count; ++index) {
-      while (store.IsOverloaded()) co_await store.progress().Wait();
+      co_await store.throttle().Admit();
       CO_RETURN_IF_ERROR(co_await SetString(store, prefix + std::to_string(index), value));
     }
     co_return co_await copy.WaitUntilApplied(store.GetPendingEnd());

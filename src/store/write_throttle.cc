@@ -1,0 +1,132 @@
+#include "store/write_throttle.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "log/write_pressure.h"
+
+namespace pinkv {
+namespace {
+
+// Log bytes per second at a pressure of one half, and at full pressure.
+constexpr double kMidpointRate = 64 * kMiB;
+constexpr double kMinRate = 2 * kMiB;
+// A large value delays the next writer by at most this long.
+constexpr double kMaxDebtSeconds = 0.05;
+constexpr double kMaxCreditSeconds = 0.005;
+// Flushes and merges advance without a notification.
+constexpr Duration kPressurePollInterval = 1ms;
+// The background work gets its highest weight before writers are slowed much.
+constexpr double kMinBackgroundWeight = SchedulingGroup::kDefaultWeight / 2.0;
+constexpr double kMaxBackgroundWeight = 4 * SchedulingGroup::kDefaultWeight;
+constexpr double kMaxWeightPressure = 0.25;
+// Pacing is reported once it has lasted this long, and ends with a gap of this length.
+constexpr Duration kConditionDelay = 5s;
+
+}  // namespace
+
+WriteThrottle::WriteThrottle(StoreCore& core, Checkpointer& checkpointer, LogWriter& writer,
+                             DiskMonitor& disk)
+    : core_(core),
+      checkpointer_(checkpointer),
+      writer_(writer),
+      disk_(disk),
+      condition_(core.options.conditions, "writes_paced", Severity::kWarning),
+      scope_(core.runtime) {}
+
+bool WriteThrottle::IsOverloaded() const {
+  const auto lacks_checkpoint_space = [&] {
+    return checkpointer_.CountUnfrozenBytes() > disk_.GetUnflushedLimit();
+  };
+  if (!core_.is_writing) {
+    return core_.log->end().address - core_.log->durable_address() >= max_pending_bytes_ ||
+           (lacks_checkpoint_space() && !checkpointer_.is_out_of_space());
+  }
+  if (disk_.IsReclaiming()) return true;
+  // A write that would wait for disk space fails in CheckWrite instead.
+  if (core_.log->is_out_of_space()) return false;
+  if (writer_.GetPendingEnd() - core_.applied.address >= max_pending_bytes_) return true;
+  return (core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind() ||
+          lacks_checkpoint_space()) &&
+         !disk_.IsFull();
+}
+
+Waiter WriteThrottle::WaitForAdmission() {
+  if (waiters_.empty()) core_.progress.NotifyAll();
+  return {core_.runtime, &waiters_};
+}
+
+Task<> WriteThrottle::Admit() {
+  if (!IsAdmissionDelayed()) co_return;
+  do {
+    co_await WaitForAdmission();
+  } while (IsOverloaded());
+}
+
+void WriteThrottle::ReleaseWaiters() {
+  while (!waiters_.empty()) core_.runtime.Wake(waiters_.front());
+}
+
+Task<> WriteThrottle::Run() {
+  Runtime& runtime = core_.runtime;
+  while (true) {
+    const double pressure = ComputePressure();
+    core_.context.background_group.set_weight(static_cast<uint32_t>(std::lerp(
+        kMinBackgroundWeight, kMaxBackgroundWeight, std::min(1.0, pressure / kMaxWeightPressure))));
+    // Commits never wait for the memory or the replay time of a replica, only for its disk space.
+    UpdateDebt(core_.is_writing ? pressure : ComputeDiskPressure());
+    UpdateCondition();
+    if (!waiters_.empty() && debt_bytes_ <= 0 && !IsOverloaded()) {
+      runtime.Wake(waiters_.front());
+      // The admitted writer runs first, so that its writes count against the next one.
+      co_await (runtime.IsTimeSliceOver() ? runtime.Yield() : runtime.WaitForEndOfTurn());
+    } else if (!waiters_.empty() || debt_bytes_ > 0) {
+      co_await core_.progress.WaitFor(kPressurePollInterval);
+    } else {
+      co_await core_.progress.Wait(first_debt_time_ ? last_debt_time_ + kConditionDelay
+                                                    : kNoDeadline);
+    }
+  }
+}
+
+double WriteThrottle::ComputeLogPressure(uint64_t budget_bytes) const {
+  if (!core_.IsReadable() || disk_.IsFull()) return 0;
+  return ComputeWritePressure(checkpointer_.CountUnfrozenBytes(), budget_bytes,
+                              checkpointer_.EstimateProgress());
+}
+
+double WriteThrottle::ComputePressure() const {
+  if (!core_.IsReadable()) return 0;
+  return std::max({ComputeDiskPressure(), ComputeLogPressure(checkpointer_.GetUnfrozenLimit() / 2),
+                   core_.ranges->GetWritePressure()});
+}
+
+void WriteThrottle::UpdateDebt(double pressure) {
+  const LogAddress end = core_.is_writing ? writer_.GetPendingEnd() : core_.log->end().address;
+  const uint64_t written_bytes = end - std::min(end, std::exchange(charged_end_, end));
+  const MonotonicTime now = core_.runtime.Now();
+  const double seconds = ToFractionalSeconds(now - std::exchange(charge_time_, now));
+  if (pressure == 0) {
+    debt_bytes_ = 0;
+    return;
+  }
+  const double rate = std::max(kMidpointRate * (1 - pressure) / pressure, kMinRate);
+  debt_bytes_ = std::clamp(debt_bytes_ + static_cast<double>(written_bytes) - rate * seconds,
+                           -rate * kMaxCreditSeconds, rate * kMaxDebtSeconds);
+}
+
+void WriteThrottle::UpdateCondition() {
+  const MonotonicTime now = core_.runtime.Now();
+  if (debt_bytes_ > 0) {
+    last_debt_time_ = now;
+    if (!first_debt_time_) first_debt_time_ = now;
+    if (now - *first_debt_time_ >= kConditionDelay && !condition_.is_raised()) {
+      condition_.Raise("writes arrive faster than checkpoints and merges store them");
+    }
+  } else if (now - last_debt_time_ >= kConditionDelay) {
+    first_debt_time_.reset();
+    condition_.Clear();
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,60 @@
+// Admits writers in arrival order, at a rate that falls smoothly as flushes and merges fall behind,
+// and gives that work more of the loop. See journal/loop-scheduling.md.
+#pragma once
+
+#include "base/condition.h"
+#include "io/task_scope.h"
+#include "store/disk_monitor.h"
+#include "store/log_writer.h"
+
+namespace pinkv {
+
+class WriteThrottle {
+ public:
+  WriteThrottle(StoreCore& core, Checkpointer& checkpointer, LogWriter& writer, DiskMonitor& disk);
+
+  // Requires an open log.
+  void Start() { scope_.Spawn(Run()); }
+  // Bounds the log that is not applied yet on a primary, and not durable yet on a replica.
+  void set_max_pending_bytes(uint64_t byte_count) { max_pending_bytes_ = byte_count; }
+
+  // True while a backlog is at its limit, so that nothing may be written. Pacing keeps flushes and
+  // merges from reaching theirs unless they stop altogether.
+  bool IsOverloaded() const;
+  // True if a writer that has not been admitted has to wait.
+  bool IsAdmissionDelayed() const { return debt_bytes_ > 0 || !waiters_.empty() || IsOverloaded(); }
+  // Resumes after the earlier waiters, when a few more writes may start, or at ReleaseWaiters.
+  [[nodiscard]] Waiter WaitForAdmission();
+  // Waits for admission if it is delayed. IsOverloaded() is false afterwards.
+  Task<> Admit();
+  // Lets the waiters notice that the copy's role has changed.
+  void ReleaseWaiters();
+
+ private:
+  Task<> Run();
+  // For these three, see ComputeWritePressure. A budget is below its limit, so that writes can go on
+  // at the minimum rate.
+  double ComputeLogPressure(uint64_t budget_bytes) const;
+  double ComputeDiskPressure() const { return ComputeLogPressure(disk_.GetUnflushedLimit() / 4 * 3); }
+  double ComputePressure() const;
+  void UpdateDebt(double pressure);
+  void UpdateCondition();
+
+  StoreCore& core_;
+  Checkpointer& checkpointer_;
+  LogWriter& writer_;
+  DiskMonitor& disk_;
+  uint64_t max_pending_bytes_ = 0;
+  // Log that was written beyond the permitted rate. Negative values are credit.
+  double debt_bytes_ = 0;
+  LogAddress charged_end_;
+  MonotonicTime charge_time_;
+  // The first and the last debt of the current period of pacing.
+  std::optional<MonotonicTime> first_debt_time_;
+  MonotonicTime last_debt_time_;
+  Condition condition_;
+  IntrusiveList<Waiter> waiters_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv
