@@ -49,6 +49,11 @@ void SimulatedNode::FlipBit(const std::string& path, uint64_t offset, int bit_in
   corrupted_directories_.insert(path.substr(0, path.rfind('/')));
 }
 
+void SimulatedNode::FailReads(const std::string& path, uint64_t begin, uint64_t end) {
+  disk().FailReads(path, begin, end);
+  corrupted_directories_.insert(path.substr(0, path.rfind('/')));
+}
+
 ServedCopy* SimulatedNode::FindCopy(ShardId shard) const {
   ServedCopy* found = nullptr;
   VisitCopies([&](ServedCopy& copy) {

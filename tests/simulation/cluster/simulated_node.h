@@ -36,6 +36,8 @@ class SimulatedNode {
 
   // SimulatedDisk::FlipBit. The checks then no longer rely on the files of that directory.
   void FlipBit(const std::string& path, uint64_t offset, int bit_index);
+  // SimulatedDisk::FailReads. For the checks it counts as a flipped bit.
+  void FailReads(const std::string& path, uint64_t begin = 0, uint64_t end = UINT64_MAX);
   bool HasFlippedBit() const { return !corrupted_directories_.empty(); }
   bool HasFlippedBit(const std::string& directory) const {
     return corrupted_directories_.contains(directory);

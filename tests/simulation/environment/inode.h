@@ -4,6 +4,7 @@
 // A sync applies changes to the durable state; a power loss applies an arbitrary part of them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -64,6 +65,15 @@ class Inode {
   // `to` removes it.
   void Relink(std::string from, std::string to, std::shared_ptr<Inode> inode);
   void FlipBit(uint64_t offset, int bit_index);
+  // The bytes [begin, end) stay unreadable, even if they are written again. Clone omits this.
+  void AddUnreadableRange(uint64_t begin, uint64_t end) {
+    unreadable_ranges_.emplace_back(begin, end);
+  }
+  bool IsReadable(uint64_t begin, uint64_t end) const {
+    return std::ranges::none_of(unreadable_ranges_, [&](const auto& range) {
+      return begin < range.second && range.first < end;
+    });
+  }
 
   // Makes the first `change_count` changes durable.
   void Sync(uint64_t change_count);
@@ -106,6 +116,7 @@ class Inode {
   State durable_;
   std::vector<Change> unsynced_;
   uint64_t synced_change_count_ = 0;
+  std::vector<std::pair<uint64_t, uint64_t>> unreadable_ranges_;
 };
 
 // Null if `entries` has no such name.

@@ -154,11 +154,20 @@ void SimulatedDisk::FlipBit(std::string_view path, uint64_t offset, int bit_inde
   const std::shared_ptr<Inode> inode = FindInode(path);
   PINKV_CHECK(inode && offset < inode->content().size(), "path={} offset={}", path, offset);
   inode->FlipBit(offset, bit_index);
+  ++damage_count_;
+}
+
+void SimulatedDisk::FailReads(std::string_view path, uint64_t begin, uint64_t end) {
+  const std::shared_ptr<Inode> inode = FindInode(path);
+  PINKV_CHECK(inode, "path={}", path);
+  inode->AddUnreadableRange(begin, end);
+  ++damage_count_;
 }
 
 void SimulatedDisk::RestoreSnapshot(const DiskSnapshot& snapshot) {
   CompletePendingOperations();
   root_ = snapshot->Clone();
+  ++damage_count_;
 }
 
 void SimulatedDisk::CompletePendingOperations() {

@@ -74,6 +74,10 @@ class SimulatedDisk final : public FileSystem {
   void Stall(Duration duration);
   // Syncs the file and durably inverts one bit. The file must contain `offset`.
   void FlipBit(std::string_view path, uint64_t offset, int bit_index = 0);
+  // Every later read that overlaps the bytes [begin, end) of the file fails with kIo.
+  void FailReads(std::string_view path, uint64_t begin = 0, uint64_t end = UINT64_MAX);
+  // The calls of FlipBit, FailReads and RestoreSnapshot so far.
+  uint64_t damage_count() const { return damage_count_; }
   // The state after all completed operations. Blocks are shared, not copied.
   DiskSnapshot TakeSnapshot() const { return root_->Clone(); }
   // For the next four, the caller first destroys the objects that use the disk.
@@ -146,6 +150,7 @@ class SimulatedDisk final : public FileSystem {
   std::shared_ptr<Inode> root_ = std::make_shared<Inode>(/*is_directory=*/true);
   std::map<uint64_t, PendingOperation> pending_;
   uint64_t next_operation_id_ = 0;
+  uint64_t damage_count_ = 0;
   Notifier operation_completed_;
   MonotonicTime busy_until_;
   MonotonicTime stalled_until_;

@@ -46,6 +46,7 @@ Task<Status> SimulatedFile::Sync() {
 Result<Buffer> SimulatedFile::Descriptor::Read(uint64_t offset, size_t size) {
   if (size == 0) return Buffer();
   RETURN_IF_ERROR(InjectError("read", disk.options_.read_error_probability));
+  if (!inode->IsReadable(offset, offset + size)) RETURN_IF_ERROR(InjectError("read", 1));
   const FileContent& content = inode->content();
   if (offset > content.size() || size > content.size() - offset) {
     return MakeError(ErrorCode::kCorruption, "read {}: {} bytes at offset {} exceed the size {}",
