@@ -182,6 +182,7 @@ class Store : private RetainedLog {
 
  private:
   friend class KeyWatch;
+  friend class StoreRepair;
   friend class Transaction;
   friend Key PrepareKey(Store& store, SlotId slot, std::string_view name);
   friend Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor,
