@@ -29,7 +29,8 @@ std::optional<PlanStep> PlanPrimarySpread(const PlanInputs& inputs) {
     std::string_view target = source;
     for (const Member& member : shard->members) {
       if (primary_counts[member.node] < primary_counts[target] &&
-          IsNodeAvailable(view, member.node)) {
+          IsNodeAvailable(view, member.node) &&
+          !view.HasNodeFlag(member.node, &NodeRecord::is_disk_full)) {
         target = member.node;
       }
     }
