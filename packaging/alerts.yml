@@ -12,6 +12,10 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.name }} on {{ $labels.instance }}; pinkv status has details"}
+      - alert: PinkvRepeatedlyUnhealthy
+        expr: changes(pinkv_unhealthy_total[15m]) > 2
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.name }} keeps returning on {{ $labels.instance }}"}
       - alert: PinkvWarning
         expr: pinkv_condition{severity="warning"} == 1
         for: 5m

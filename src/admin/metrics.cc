@@ -36,11 +36,11 @@ class MetricWriter {
     AddSample(family, name + "_count", labels, count);
   }
 
-  // The metric is described even if it has no sample.
-  void AddIndicators(std::string_view name, std::string_view help,
-                     const std::vector<std::string>& label_sets) {
-    std::string& family = GetFamily(name, "gauge", help);
-    for (const std::string& labels : label_sets) AddSample(family, name, labels, 1);
+  // A metric that is described even if it has no sample. `samples` are values by label set.
+  void AddFamily(std::string_view name, std::string_view type, std::string_view help,
+                 const std::map<std::string, uint64_t>& samples) {
+    std::string& family = GetFamily(name, type, help);
+    for (const auto& [labels, value] : samples) AddSample(family, name, labels, value);
   }
 
   std::string ToString() const {
@@ -92,16 +92,21 @@ void AddNodeMetrics(MetricWriter& writer, const NodeReport& report,
                   resources.log_write_limit);
 }
 
-void AddConditionMetrics(MetricWriter& writer, const NodeReport& report) {
-  std::vector<std::string> label_sets;
-  label_sets.reserve(report.conditions.size());
+void AddConditionMetrics(MetricWriter& writer, const NodeReport& report,
+                         const NodeResources& resources) {
+  std::map<std::string, uint64_t> raised;
   for (const ConditionReport& condition : report.conditions) {
-    label_sets.push_back(
-        fmt::format(R"({},severity="{}",shard="{}")", FormatLabel("name", condition.name),
-                    GetSeverityName(condition.severity),
-                    condition.shard ? std::to_string(condition.shard->value) : ""));
+    raised[fmt::format(R"({},severity="{}",shard="{}")", FormatLabel("name", condition.name),
+                       GetSeverityName(condition.severity),
+                       condition.shard ? std::to_string(condition.shard->value) : "")] = 1;
   }
-  writer.AddIndicators("condition", "1 for each raised condition.", label_sets);
+  writer.AddFamily("condition", "gauge", "1 for each raised condition.", raised);
+  std::map<std::string, uint64_t> counts;
+  for (const auto& [name, count] : resources.unhealthy_counts) {
+    counts[FormatLabel("name", name)] = count;
+  }
+  writer.AddFamily("unhealthy_total", "counter", "Times that an unhealthy condition was raised.",
+                   counts);
 }
 
 void AddCopyMetrics(MetricWriter& writer, const CopyReport& copy) {
@@ -152,7 +157,7 @@ std::string FormatMetrics(const NodeReport& report, const ClusterView& view,
                           const NodeResources& resources) {
   MetricWriter writer;
   AddNodeMetrics(writer, report, resources);
-  AddConditionMetrics(writer, report);
+  AddConditionMetrics(writer, report, resources);
   for (const CopyReport& copy : report.copies) AddCopyMetrics(writer, copy);
   for (const auto& [id, operation] : view.operations)
     AddOperationMetrics(writer, report, operation.record);

@@ -1,6 +1,7 @@
 // A node's state in the Prometheus text format. See docs/monitoring.md.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "admin/node_report.h"
@@ -11,6 +12,7 @@ struct NodeResources {
   uint64_t resident_bytes = 0;
   uint64_t memory_limit_bytes = 0;
   double log_write_limit = 0;
+  std::map<std::string, uint64_t> unhealthy_counts;  // By condition name.
 };
 
 std::string FormatMetrics(const NodeReport& report, const ClusterView& view,

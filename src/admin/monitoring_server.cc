@@ -12,6 +12,7 @@ namespace http = boost::beast::http;
 
 constexpr size_t kMaxConnections = 64;
 constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kLoopTimeout = 2s;
 
 struct Response {
   std::string_view status;
@@ -23,12 +24,12 @@ Task<Response> BuildMetrics(NodeLoop& loop) {
   co_return Response{"200 OK",
                      FormatMetrics(report, *loop.cluster.view(),
                                    {loop.node.resident_bytes, loop.node.options.memory_bytes,
-                                    loop.node.scheduler.GetLogWriteLimit().value_or(0)})};
+                                    loop.node.scheduler.GetLogWriteLimit().value_or(0),
+                                    loop.node.conditions.GetUnhealthyCounts()})};
 }
 
-// A learner is expected not to serve, so a node that receives a sync is healthy.
-Task<Response> CheckHealth(NodeLoop& loop) {
-  const NodeReport report = co_await CollectNodeReport(loop);
+// One line for each reason why the node is not ready. A learner is expected not to serve.
+std::string ListReadinessProblems(const NodeLoop& loop, const NodeReport& report) {
   const ClusterView& view = *loop.cluster.view();
   std::string problems;
   if (loop.is_stopping) problems += "the node is stopping\n";
@@ -42,13 +43,32 @@ Task<Response> CheckHealth(NodeLoop& loop) {
       problems += fmt::format("shard {}: {}\n", copy.shard, copy.detail);
     }
   }
-  std::string warnings;
+  return problems;
+}
+
+std::string FormatConditions(const NodeReport& report, Severity severity) {
+  std::string lines;
   for (const ConditionReport& condition : report.conditions) {
-    const bool is_warning = condition.severity == Severity::kWarning;
-    (is_warning ? warnings : problems) +=
-        fmt::format("{}{}{}: {}\n", is_warning ? "warning: " : "",
-                    condition.shard ? fmt::format("shard {}: ", *condition.shard) : "",
-                    condition.name, condition.detail);
+    if (condition.severity != severity) continue;
+    lines += fmt::format("{}{}{}: {}\n", severity == Severity::kWarning ? "warning: " : "",
+                         condition.shard ? fmt::format("shard {}: ", *condition.shard) : "",
+                         condition.name, condition.detail);
+  }
+  return lines;
+}
+
+Task<Response> CheckHealth(NodeLoop& loop, bool includes_conditions) {
+  const auto collect_report = [&]() -> Task<Result<NodeReport>> {
+    co_return co_await CollectNodeReport(loop);
+  };
+  const auto report = co_await WithTimeout(loop.runtime, kLoopTimeout, collect_report());
+  std::string problems =
+      report ? ListReadinessProblems(loop, *report)
+             : fmt::format("an event loop did not answer within {} s\n", kLoopTimeout / 1s);
+  std::string warnings;
+  if (report && includes_conditions) {
+    problems += FormatConditions(*report, Severity::kUnhealthy);
+    warnings = FormatConditions(*report, Severity::kWarning);
   }
   if (problems.empty()) co_return Response{"200 OK", "ok\n" + warnings};
   co_return Response{"503 Service Unavailable", problems + warnings};
@@ -67,9 +87,10 @@ Task<Result<Response>> AnswerRequest(NodeLoop& loop, Socket& socket) {
   const std::string_view path = target.substr(0, target.find('?'));
   if (parser.get().method() == http::verb::get) {
     if (path == "/metrics") co_return co_await BuildMetrics(loop);
-    if (path == "/health") co_return co_await CheckHealth(loop);
+    if (path == "/health") co_return co_await CheckHealth(loop, /*includes_conditions=*/true);
+    if (path == "/ready") co_return co_await CheckHealth(loop, /*includes_conditions=*/false);
   }
-  co_return Response{"404 Not Found", "expected GET /metrics or GET /health\n"};
+  co_return Response{"404 Not Found", "expected GET /metrics, /health or /ready\n"};
 }
 
 Task<Status> ServeRequest(NodeLoop& loop, Socket& socket) {

@@ -40,6 +40,10 @@ class RelayedMetadata final : public MetadataStore {
   }
   Task<Error> Watch(std::string prefix, Revision revision,
                     std::function<void(std::vector<MetadataEntry>)> deliver) override;
+  Task<Result<std::vector<std::string>>> ListAlarms() override {
+    return loop_.metadata->ListAlarms();
+  }
+  bool has_unconfirmed_commit() const override { return loop_.metadata->has_unconfirmed_commit(); }
 
  private:
   NodeLoop& loop_;

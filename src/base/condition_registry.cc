@@ -22,9 +22,16 @@ std::vector<ConditionReport> ConditionRegistry::ListRaised() const {
   return reports;
 }
 
+std::map<std::string, uint64_t> ConditionRegistry::GetUnhealthyCounts() const {
+  const std::scoped_lock lock(mutex_);
+  return unhealthy_counts_;
+}
+
 void ConditionRegistry::Insert(const Condition* owner, ConditionReport report) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(reports_, [&](const auto& entry) { return entry.first == owner; });
+  const bool is_new =
+      std::erase_if(reports_, [&](const auto& entry) { return entry.first == owner; }) == 0;
+  if (is_new && report.severity == Severity::kUnhealthy) ++unhealthy_counts_[report.name];
   reports_.emplace_back(owner, std::move(report));
 }
 

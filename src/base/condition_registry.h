@@ -1,6 +1,8 @@
 // The raised conditions of one node.
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -30,6 +32,8 @@ class ConditionRegistry {
 
   // Ordered by name and shard. Conditions that agree in both are merged into the more severe one.
   std::vector<ConditionReport> ListRaised() const;
+  // How often each name was raised as kUnhealthy since the node started.
+  std::map<std::string, uint64_t> GetUnhealthyCounts() const;
 
  private:
   friend class Condition;
@@ -39,6 +43,7 @@ class ConditionRegistry {
 
   mutable std::mutex mutex_;
   std::vector<std::pair<const Condition*, ConditionReport>> reports_;
+  std::map<std::string, uint64_t> unhealthy_counts_;
 };
 
 }  // namespace pinkv

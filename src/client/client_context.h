@@ -49,6 +49,10 @@ struct ServedCopy {
   Migrator& migrator;
   bool is_stopping = false;  // Replica reads are redirected.
   uint64_t request_count = 0;
+  // Write requests, whatever their outcome. The difference is executing or waiting to.
+  uint64_t started_write_count = 0;
+  uint64_t finished_write_count = 0;
+  Status connection_refusal{};  // The latest one, until MonitorWrites takes it.
   // Write transactions by slot, modulo 2^32.
   std::vector<uint32_t> slot_write_counts = std::vector<uint32_t>(kSlotCount);
 };

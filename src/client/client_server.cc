@@ -44,9 +44,17 @@ Task<Result<std::unique_ptr<Socket>>> AcceptTlsClient(Runtime& runtime,
   co_return MakeError(ErrorCode::kInvalidArgument, "the client does not use TLS");
 }
 
+void RecordRefusal(ClientContext& context, const Error& cause) {
+  if (context.copy == nullptr) return;
+  context.copy->connection_refusal =
+      MakeError(cause.code, "port {} refuses new clients: {}", context.endpoint.port, cause);
+}
+
 Task<> AdmitConnection(ClientPort& port, std::unique_ptr<Socket> socket) {
   if (port.connection_count >= port.context.max_connection_count) {
     ++port.rejected_connection_count;
+    RecordRefusal(port.context, {ErrorCode::kLimitExceeded,
+                                 fmt::format("it has {} connections", port.connection_count)});
     socket->Send("-ERR max number of clients reached\r\n");
     co_await FinishOutput(port.context.runtime, *socket);
     co_return;
@@ -88,6 +96,7 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
       if (context.node.security.client_tls) co_await context.runtime.Yield();
       continue;
     }
+    RecordRefusal(context, socket.error());
     if (!was_failing) {
       LogWarning("cannot accept a client on port {}: {}", listener.port(), socket.error());
     }

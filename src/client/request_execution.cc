@@ -1,5 +1,7 @@
 #include "client/request_execution.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "client/script_commands.h"
@@ -84,6 +86,11 @@ template <typename Function>
 Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& request, bool is_write,
                                     ReplyWriter& reply, Function execute) {
   const SlotId slot = request.slot;
+  ServedCopy* const written_copy = is_write ? session.port.context.copy : nullptr;
+  if (written_copy != nullptr) ++written_copy->started_write_count;
+  const absl::Cleanup count_finished_write = [written_copy] {
+    if (written_copy != nullptr) ++written_copy->finished_write_count;
+  };
   while (true) {
     ServingRole role = ServingRole::kPrimary;
     if (!IsReadyAsPrimary(session, slot, is_write)) {

@@ -73,6 +73,7 @@ Task<Result<MetadataSnapshot>> EtcdClient::List(std::string prefix) {
 }
 
 Task<Result<Revision>> EtcdClient::Commit(MetadataTransaction transaction) {
+  has_unconfirmed_commit_ = true;
   // A transaction that is sent or forwarded to a silent member costs the whole request timeout.
   if (endpoints_.size() > 1 && !transaction.writes.empty() &&
       last_response_time_ != MonotonicTime{} &&
@@ -83,8 +84,21 @@ Task<Result<Revision>> EtcdClient::Commit(MetadataTransaction transaction) {
   CO_ASSIGN_OR_RETURN(const std::optional<Revision> revision,
                       co_await SendRequest("/v3/kv/txn", request, DecodeTransactionResponse,
                                            /*max_attempt_count=*/1));
+  has_unconfirmed_commit_ = false;
   if (!revision) co_return MakeError(ErrorCode::kConflict, "a record in etcd has changed");
   co_return *revision;
+}
+
+// A member answers this from its memory, whereas /v3/maintenance/alarm appends to the Raft log.
+Task<Result<std::vector<std::string>>> EtcdClient::ListAlarms() {
+  // Each denial would cost an authentication.
+  CO_RETURN_IF_ERROR(status_permission_);
+  auto alarms =
+      co_await SendRequest("/v3/maintenance/status", "{}", DecodeStatusAlarms, endpoints_.size());
+  if (!alarms && alarms.error().message.contains("permission denied")) {
+    status_permission_ = std::unexpected(alarms.error());
+  }
+  co_return alarms;
 }
 
 Task<Error> EtcdClient::Watch(std::string prefix, Revision revision,

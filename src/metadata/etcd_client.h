@@ -55,6 +55,8 @@ class EtcdClient final : public MetadataStore {
   Task<Result<Revision>> Commit(MetadataTransaction transaction) override;
   Task<Error> Watch(std::string prefix, Revision revision,
                     std::function<void(std::vector<MetadataEntry>)> deliver) override;
+  Task<Result<std::vector<std::string>>> ListAlarms() override;
+  bool has_unconfirmed_commit() const override { return has_unconfirmed_commit_; }
 
  private:
   // An idle connection, or else a new one to the first endpoint that accepts it.
@@ -90,6 +92,8 @@ class EtcdClient final : public MetadataStore {
   Semaphore authentication_mutex_{runtime_, 1};
   std::vector<std::unique_ptr<HttpConnection>> idle_connections_;
   MonotonicTime last_response_time_;
+  bool has_unconfirmed_commit_ = false;
+  Status status_permission_;  // Some versions of etcd show a member's status only to root.
 };
 
 }  // namespace pinkv

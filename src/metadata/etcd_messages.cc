@@ -101,6 +101,15 @@ Result<std::optional<Revision>> DecodeTransactionResponse(std::string_view body)
   });
 }
 
+Result<std::vector<std::string>> DecodeStatusAlarms(std::string_view body) {
+  return ParseJson<std::vector<std::string>>(body, [](const Json& response) {
+    std::vector<std::string> alarms = response.value("errors", std::vector<std::string>());
+    std::erase_if(alarms, [](const std::string& error) { return !error.contains("alarm:"); });
+    for (std::string& alarm : alarms) absl::StripTrailingAsciiWhitespace(&alarm);
+    return alarms;
+  });
+}
+
 Result<std::vector<MetadataEntry>> DecodeWatchResponse(std::string_view line) {
   using Entries = std::vector<MetadataEntry>;
   return ParseJson<Entries>(line, [&](const Json& response) -> Result<Entries> {

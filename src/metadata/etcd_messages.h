@@ -22,6 +22,8 @@ Result<std::string> DecodeAuthenticationResponse(std::string_view body);
 Result<MetadataSnapshot> DecodeRangeResponse(std::string_view body);
 // Returns nullopt if a condition failed.
 Result<std::optional<Revision>> DecodeTransactionResponse(std::string_view body);
+// The alarms among the errors in a member's status, each like "memberID:7 alarm:NOSPACE".
+Result<std::vector<std::string>> DecodeStatusAlarms(std::string_view body);
 // One line of a watch stream. Fails with kUnavailable if the line ends the watch.
 Result<std::vector<MetadataEntry>> DecodeWatchResponse(std::string_view line);
 

@@ -62,6 +62,11 @@ class MetadataStore {
   // changes of one transaction arrive in one call.
   virtual Task<Error> Watch(std::string prefix, Revision revision,
                             std::function<void(std::vector<MetadataEntry>)> deliver) = 0;
+
+  // etcd's active alarms, such as NOSPACE, under which it refuses writes.
+  virtual Task<Result<std::vector<std::string>>> ListAlarms() = 0;
+  // True from the start of a Commit until one ends with a revision or with kConflict.
+  virtual bool has_unconfirmed_commit() const = 0;
 };
 
 }  // namespace pinkv

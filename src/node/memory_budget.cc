@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "admin/node_loop.h"
+#include "base/debounced_condition.h"
 
 namespace pinkv {
 namespace {
@@ -16,6 +17,24 @@ constexpr uint64_t kTargetResidentPercent = 85;
 constexpr Duration kBalanceInterval = 500ms;
 // Applies once the process uses more than half of its limit.
 constexpr Duration kShortBalanceInterval = 100ms;
+
+constexpr uint64_t kHighClientMemoryPercent = 95;
+constexpr Duration kHighClientMemoryDelay = 2s;
+
+Status CheckIndexMemory(MemoryShare share, uint64_t index_bytes, uint64_t limit_bytes) {
+  if (!share.is_exhausted) return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "the indexes take {} bytes and memory is {}, so no primary on this node accepts "
+                   "more data",
+                   index_bytes, limit_bytes);
+}
+
+Status CheckClientMemory(const MemoryQuota& quota) {
+  if (quota.used_bytes() < quota.limit_bytes() / 100 * kHighClientMemoryPercent) return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "clients use {} of {} bytes, so large requests and replies are refused",
+                   quota.used_bytes(), quota.limit_bytes());
+}
 
 Task<uint64_t> SumIndexMemory(NodeLoop& loop) {
   uint64_t index_bytes = 0;
@@ -58,7 +77,11 @@ uint64_t AdjustMemoryCorrection(uint64_t correction_bytes, uint64_t limit_bytes,
 }
 
 Task<> BalanceMemory(NodeLoop& control_loop) {
-  const NodeState& node = control_loop.node;
+  NodeState& node = control_loop.node;
+  const ConditionScope scope = node.conditions.GetNodeScope();
+  DebouncedCondition memory_full(scope, "memory_full", Severity::kUnhealthy);
+  DebouncedCondition client_memory_full(scope, "client_memory_full", Severity::kWarning,
+                                        kHighClientMemoryDelay);
   const uint64_t limit_bytes = node.options.memory_bytes;
   uint64_t correction_bytes = 0;
   while (true) {
@@ -66,10 +89,13 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
         node.resident_bytes > limit_bytes / 2 ? kShortBalanceInterval : kBalanceInterval);
     correction_bytes = AdjustMemoryCorrection(correction_bytes, limit_bytes, node.resident_bytes);
     const auto index_bytes = co_await control_loop.CallOnAllLoops<uint64_t>(SumIndexMemory);
+    const uint64_t total_index_bytes = std::reduce(index_bytes.begin(), index_bytes.end());
     const MemoryShare share =
-        ComputeMemoryShare(limit_bytes, std::reduce(index_bytes.begin(), index_bytes.end()),
-                           control_loop.closed_copy_details.size(),
+        ComputeMemoryShare(limit_bytes, total_index_bytes, control_loop.closed_copy_details.size(),
                            correction_bytes + node.counters.client_memory.used_bytes());
+    const MonotonicTime now = control_loop.runtime.Now();
+    memory_full.AddSample(now, CheckIndexMemory(share, total_index_bytes, limit_bytes));
+    client_memory_full.AddSample(now, CheckClientMemory(node.counters.client_memory));
     co_await control_loop.CallOnAllLoops<Status>(
         [share](NodeLoop& loop) { return ApplyMemoryShare(loop, share); });
   }

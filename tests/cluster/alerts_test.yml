@@ -10,6 +10,8 @@ tests:
       - {series: 'pinkv_free_disk_bytes{instance="a"}', values: "10x15"}
       - {series: 'pinkv_condition{name="x",severity="unhealthy",shard="1"}', values: "1x15"}
       - {series: 'pinkv_condition{name="y",severity="warning"}', values: "1x15"}
+      - {series: 'pinkv_unhealthy_total{name="x"}', values: "1+1x15"}
+      - {series: 'pinkv_unhealthy_total{name="z"}', values: "9x15"}
     promql_expr_test:
       - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
         eval_time: 12m
@@ -19,3 +21,4 @@ tests:
           - {labels: '{alertname="PinkvDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="PinkvUnhealthy",shard="1"}', value: 1}
           - {labels: '{alertname="PinkvWarning"}', value: 1}
+          - {labels: '{alertname="PinkvRepeatedlyUnhealthy"}', value: 1}

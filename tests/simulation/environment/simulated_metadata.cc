@@ -36,6 +36,12 @@ class SimulatedMetadata::Client final : public MetadataStore {
 
   Task<Result<Revision>> Commit(MetadataTransaction transaction) override {
     ++server_.request_count_;
+    ++server_.transaction_count_;
+    has_unconfirmed_commit_ = true;
+    if (!server_.alarms_.empty() || !server_.is_writable_) {
+      CO_RETURN_IF_ERROR(co_await TransmitMessage());
+      co_return MakeError(ErrorCode::kUnavailable, "simulated etcd refuses writes");
+    }
     if (DrawMessageLoss()) co_return std::unexpected(co_await FailAfter(DrawFailureDelay()));
     const auto outcome = std::make_shared<Outcome>();
     if (server_.DrawBoolean(server_.faults_.late_write_probability)) {
@@ -49,8 +55,17 @@ class SimulatedMetadata::Client final : public MetadataStore {
     server_.scope_.Spawn(server_.CommitAfter(latency, std::move(transaction), outcome));
     while (!*outcome) co_await runtime_.Sleep(latency + 1us);
     CO_RETURN_IF_ERROR(co_await TransmitMessage());
+    has_unconfirmed_commit_ = false;
     co_return **outcome;
   }
+
+  Task<Result<std::vector<std::string>>> ListAlarms() override {
+    ++server_.request_count_;
+    CO_RETURN_IF_ERROR(co_await TransmitMessage());
+    co_return server_.alarms_;
+  }
+
+  bool has_unconfirmed_commit() const override { return has_unconfirmed_commit_; }
 
   Task<Error> Watch(std::string prefix, Revision revision,
                     std::function<void(std::vector<MetadataEntry>)> deliver) override {
@@ -94,6 +109,7 @@ class SimulatedMetadata::Client final : public MetadataStore {
 
   SimulatedMetadata& server_;
   Runtime& runtime_;
+  bool has_unconfirmed_commit_ = false;
 };
 
 std::unique_ptr<MetadataStore> SimulatedMetadata::CreateClient(Runtime& runtime) {

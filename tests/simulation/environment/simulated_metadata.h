@@ -44,6 +44,9 @@ class SimulatedMetadata {
   // While etcd is unavailable, or unreachable from `runtime`, calls time out and watches break.
   void SetAvailable(bool is_available) { is_available_ = is_available; }
   void SetReachable(const Runtime& runtime, bool is_reachable);
+  // While it has an alarm or is not writable, the clients' transactions fail and reads succeed.
+  void SetAlarms(std::vector<std::string> alarms) { alarms_ = std::move(alarms); }
+  void SetWritable(bool is_writable) { is_writable_ = is_writable; }
   // While it is set, Get and List answer from `snapshot`, as a deposed etcd leader can, and watches
   // break. Transactions see the current state.
   void SetStaleSnapshot(std::optional<MetadataSnapshot> snapshot) {
@@ -57,8 +60,9 @@ class SimulatedMetadata {
   // Every write and deletion so far, in order.
   const std::vector<MetadataEntry>& history() const { return history_; }
   size_t watch_count() const { return watchers_.size(); }
-  // Calls of Get, List and Commit by all clients.
+  // Calls by all clients: of everything but Watch, and of Commit.
   uint64_t request_count() const { return request_count_; }
+  uint64_t transaction_count() const { return transaction_count_; }
   bool has_pending_transactions() const { return !scope_.empty(); }
 
  private:
@@ -80,10 +84,13 @@ class SimulatedMetadata {
   std::mt19937_64 random_;
   MetadataFaults faults_;
   bool is_available_ = true;
+  bool is_writable_ = true;
+  std::vector<std::string> alarms_;
   std::set<const Runtime*> disconnected_;
   std::optional<MetadataSnapshot> stale_snapshot_;
   Revision revision_ = 1;
   uint64_t request_count_ = 0;
+  uint64_t transaction_count_ = 0;
   std::map<std::string, MetadataEntry> entries_;
   std::vector<MetadataEntry> history_;
   IntrusiveList<Watcher> watchers_;
