@@ -198,7 +198,8 @@ Result<std::vector<Assignment>> ReadConfigurationFile(SettingFiles& files,
   if (!status) return MakeLoadError("settings", path, status.error().message);
   const toml::parse_result document = toml::parse(*text);
   if (!document) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: invalid TOML: {}", path,
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"({}:{}: invalid TOML: {}; a setting has the form name = "value")", path,
                      document.error().source().begin.line, document.error().description());
   }
   std::vector<Assignment> assignments;
