@@ -3,15 +3,26 @@
 #include <algorithm>
 #include <cmath>
 
+#include "range/run_layout.h"
+
 namespace pinkv::range {
 namespace {
 
 constexpr int64_t kMemoryBytesPerMember = 4;
-constexpr size_t kMaxConcurrentMerges = 4;
 // A run is rewritten once its dead bytes exceed its live bytes divided by this.
 constexpr uint64_t kLiveToDeadRatio = 4;
 // Runs within this size ratio belong to the same level.
 constexpr uint64_t kSimilarSizeRatio = 2;
+// A run may have this many files, and kMaxFilesPerSegment more for each segment size of data.
+constexpr size_t kToleratedFileCount = 64;
+constexpr uint64_t kMaxFilesPerSegment = 4;
+// A step takes a quarter of the disk reserve, which is an eighth of the data. A smaller one would
+// write too many cut sections again, and a larger one would hold too much of the lease cap.
+constexpr uint64_t kStepDivisor = 32;
+constexpr uint64_t kMinStepSegments = 8;
+constexpr uint64_t kMaxStepSegments = 32;
+// A merge is not resumed if the rest of its oldest input exceeds the others by this factor.
+constexpr uint64_t kMaxResumedSizeRatio = 32;
 
 uint64_t SumLiveBytes(std::span<const RunSummary> runs) {
   uint64_t sum = 0;
@@ -73,11 +84,45 @@ std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_
   if (merge_count + 1 >= kMaxConcurrentMerges) return std::nullopt;
   for (size_t index = 0; index < runs.size(); ++index) {
     const RunSummary& run = runs[index];
-    if (run.merge_id == 0 && run.dead_bytes > run.live_bytes / kLiveToDeadRatio) {
+    if (run.merge_id == 0 &&
+        (run.is_fragmented || run.dead_bytes > run.live_bytes / kLiveToDeadRatio)) {
       return MergePlan{index, index + 1};
     }
   }
   return std::nullopt;
+}
+
+bool IsFragmented(const Run& run, uint64_t segment_bytes) {
+  return run.files().size() >
+         kToleratedFileCount + kMaxFilesPerSegment * run.disk_bytes() / segment_bytes;
+}
+
+uint64_t ChooseStepBytes(uint64_t index_bytes, uint64_t segment_bytes) {
+  return std::clamp(index_bytes / kStepDivisor, kMinStepSegments * segment_bytes,
+                    kMaxStepSegments * segment_bytes);
+}
+
+std::vector<MergePlan> FindInterruptedMerges(std::span<const RunRef> runs, uint64_t step_bytes) {
+  std::vector<MergePlan> plans;
+  if (runs.size() <= kTargetRunCount) return plans;
+  // One merge stays available for new runs.
+  for (size_t first = 0; first < runs.size() && plans.size() + 1 < kMaxConcurrentMerges;) {
+    uint64_t merged_bytes = runs[first]->disk_bytes();
+    uint64_t newer_bytes = 0;
+    size_t end = first + 1;
+    for (; end < runs.size(); ++end) {
+      const uint64_t bytes_below = CountBytesBelow(*runs[first], GetFirstPosition(*runs[end]));
+      if (bytes_below < step_bytes / 2) break;
+      merged_bytes = std::min(merged_bytes, bytes_below);
+      newer_bytes += runs[end]->disk_bytes();
+    }
+    const uint64_t remaining_bytes = runs[first]->disk_bytes() - merged_bytes;
+    const bool is_resumed =
+        newer_bytes > 0 && remaining_bytes <= kMaxResumedSizeRatio * newer_bytes;
+    if (is_resumed) plans.push_back({first, end});
+    first = is_resumed ? end : first + 1;
+  }
+  return plans;
 }
 
 ImportPlacement PlaceImportedRun(std::span<const RunSummary> runs, uint64_t size_bytes,

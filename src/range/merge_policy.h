@@ -4,11 +4,15 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
+
+#include "range/run.h"
 
 namespace pinkv::range {
 
 // A cold rank query reads one block for the score and one per run.
 inline constexpr size_t kTargetRunCount = 4;
+inline constexpr size_t kMaxConcurrentMerges = 4;
 
 // Lists of runs go from oldest to newest.
 struct RunSummary {
@@ -17,6 +21,7 @@ struct RunSummary {
   uint64_t merge_id = 0;    // Nonzero while the run is an input of that merge.
   uint64_t memory_bytes = 0;
   int64_t member_count = 0;
+  bool is_fragmented = false;
 };
 
 // The runs [first_index, end_index).
@@ -29,6 +34,14 @@ struct MergePlan {
 
 // `needs_full_merge` asks for a merge of all runs, which removes every cancelled entry.
 std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge);
+
+// Whether `run` has so many small files, from imports for example, that they are rewritten.
+bool IsFragmented(const Run& run, uint64_t segment_bytes);
+// The input size of one merge step in an index of `index_bytes`.
+uint64_t ChooseStepBytes(uint64_t index_bytes, uint64_t segment_bytes);
+// The merges that `runs` were in when they were checkpointed. The newer inputs of such a merge all
+// start well inside the oldest one.
+std::vector<MergePlan> FindInterruptedMerges(std::span<const RunRef> runs, uint64_t step_bytes);
 
 struct ImportPlacement {
   size_t index = 0;

@@ -33,10 +33,11 @@ uint64_t DropUnusedSections(FileSetEntry& entry, std::span<const SlotId> used_sl
 
 }  // namespace
 
-bool SlotRun::AddGroup(const GroupIndex& index) {
-  const BlockGroup& group = *groups.emplace_back(index.group);
+bool SlotRun::AddGroup(std::shared_ptr<const BlockGroup> added,
+                       std::span<const StoredExtent> stored_extents) {
+  const BlockGroup& group = *groups.emplace_back(std::move(added));
   uint16_t first_block = 0;
-  for (const StoredExtent& stored : index.extents) {
+  for (const StoredExtent& stored : stored_extents) {
     int64_t weight_before = 0;
     if (!extents.empty()) {
       const auto order = kGetSortKey(extents.back()) <=> kGetSortKey(stored);
@@ -56,7 +57,7 @@ bool SlotRun::AddGroup(const GroupIndex& index) {
     }
   }
   disk_bytes += group.GetDataSize() + group.index_size;
-  memory_bytes += group.GetMemoryBytes() + index.extents.size() * sizeof(Extent);
+  memory_bytes += group.GetMemoryBytes() + stored_extents.size() * sizeof(Extent);
   return true;
 }
 

@@ -14,8 +14,9 @@ namespace pinkv::range {
 
 // The sections that one run has for one slot.
 struct SlotRun {
-  // Groups are added in key order. Returns false if the extents of `index` are out of order.
-  bool AddGroup(const GroupIndex& index);
+  // Groups are added in key order. Returns false if `stored_extents` are out of order.
+  bool AddGroup(std::shared_ptr<const BlockGroup> added,
+                std::span<const StoredExtent> stored_extents);
 
   SlotId slot;
   std::vector<std::shared_ptr<const BlockGroup>> groups;

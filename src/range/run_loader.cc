@@ -64,7 +64,7 @@ Task<Result<RunRef>> LoadRun(Executor& executor, std::span<const FileSetEntry> f
     if (!part) part = std::make_shared<SlotRun>(SlotRun{.slot = loaded.section.slot});
     part->files.push_back(loaded.file);
     for (const GroupIndex& index : loaded.indexes) {
-      if (!part->AddGroup(index)) {
+      if (!part->AddGroup(index.group, index.extents)) {
         co_return loaded.DescribeError(ErrorCode::kCorruption, "collections are out of order");
       }
     }

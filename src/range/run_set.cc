@@ -1,11 +1,12 @@
 #include "range/run_set.h"
 
-#include "range/run_writer.h"
-
 namespace pinkv::range {
 namespace {
 
 constexpr Duration kDiskSpaceTimeout = 5min;
+constexpr Duration kLeasePollInterval = 1s;
+// With this many runs, a merge no longer waits for a lease, because writes would soon have to.
+constexpr size_t kMaxRunCountUnderLease = 16;
 constexpr Duration kLivenessScanInterval = 5s;
 // With this pause after each step, a liveness scan takes about 1% of the event loop.
 constexpr Duration kLivenessStepPause = 10ms;
@@ -19,6 +20,7 @@ void RunSet::AddNewest(RunRef run) {
 }
 
 void RunSet::Import(std::span<const RunRef> runs) {
+  const bool was_empty = runs_.empty();
   size_t first_index = 0;
   for (; !runs.empty(); runs = runs.subspan(1)) {
     const std::vector<RunSummary> summaries = Summarize();
@@ -31,6 +33,9 @@ void RunSet::Import(std::span<const RunRef> runs) {
       runs_.insert(runs_.begin() + static_cast<ptrdiff_t>(index), {.run = runs.front()});
     }
     first_index = index + 1;
+  }
+  if (was_empty) {
+    for (const MergePlan& plan : FindInterruptedMerges(GetRuns(), GetStepBytes())) StartMerge(plan);
   }
   StartBackgroundWork();
 }
@@ -76,12 +81,29 @@ uint64_t RunSet::GetMemoryBytes() const {
 
 std::vector<RunSummary> RunSet::Summarize() const {
   std::vector<RunSummary> summaries(runs_.size());
-  std::ranges::transform(runs_, summaries.begin(), [](const LiveRun& live) {
-    return RunSummary{live.run->disk_bytes() - live.dead_collection_bytes,
-                      live.run->dropped_bytes() + live.dead_collection_bytes, live.merge_id,
-                      live.run->memory_bytes(), live.run->member_count()};
+  std::ranges::transform(runs_, summaries.begin(), [&](const LiveRun& live) {
+    const Run& run = *live.run;
+    uint64_t dead_bytes = 0;
+    for (const auto& [id, file_bytes] : live.dead_collection_bytes) dead_bytes += file_bytes;
+    dead_bytes = std::min(dead_bytes, run.disk_bytes());
+    return RunSummary{.live_bytes = run.disk_bytes() - dead_bytes,
+                      .dead_bytes = run.dropped_bytes() + dead_bytes,
+                      .merge_id = live.merge_id,
+                      .memory_bytes = run.memory_bytes(),
+                      .member_count = run.member_count(),
+                      .is_fragmented = IsFragmented(run, context_.segment_size_bytes)};
   });
   return summaries;
+}
+
+uint64_t RunSet::GetStepBytes() const {
+  return ChooseStepBytes(GetDiskBytes(), context_.segment_size_bytes);
+}
+
+std::span<RunSet::LiveRun> RunSet::FindInputs(uint64_t merge_id) {
+  const auto is_input = [&](const LiveRun& live) { return live.merge_id == merge_id; };
+  const auto first = std::ranges::find_if(runs_, is_input);
+  return {first, std::find_if_not(first, runs_.end(), is_input)};
 }
 
 uint64_t RunSet::SumInputBytes(uint64_t merge_id) const {
@@ -98,74 +120,95 @@ void RunSet::StartBackgroundWork() {
   if (runs_.size() <= 1) needs_full_merge_ = false;
   while (const std::optional<MergePlan> plan = PlanMerge(Summarize(), needs_full_merge_)) {
     if (*plan == MergePlan{0, runs_.size()}) needs_full_merge_ = false;
-    merges_.emplace(++last_merge_id_, SlotSet());
-    for (size_t index = plan->first_index; index < plan->end_index; ++index) {
-      runs_[index].merge_id = last_merge_id_;
-    }
-    tasks_.Spawn(RunMerge(last_merge_id_));
+    StartMerge(*plan);
   }
   if (!runs_.empty() && !std::exchange(is_scanning_liveness_, true)) tasks_.Spawn(ScanLiveness());
 }
 
+void RunSet::StartMerge(const MergePlan& plan) {
+  merges_.emplace(++last_merge_id_, SlotSet());
+  for (size_t index = plan.first_index; index < plan.end_index; ++index) {
+    runs_[index].merge_id = last_merge_id_;
+  }
+  tasks_.Spawn(RunMerge(last_merge_id_));
+}
+
 Task<> RunSet::RunMerge(uint64_t merge_id) {
-  while (true) {
-    co_await WaitForDiskSpace(merge_id);
-    std::vector<RunRef> inputs;
-    for (const LiveRun& live : runs_) {
-      if (live.merge_id == merge_id) inputs.push_back(live.run);
+  for (RunPosition cursor; cursor != RunPosition::GetEnd();) {
+    while (IsMergeDeferred(merge_id)) co_await context_.runtime.Sleep(kLeasePollInterval);
+    Result<RunPosition> next_cursor = co_await RunMergeStep(merge_id, cursor);
+    if (next_cursor) {
+      cursor = std::move(*next_cursor);
+    } else if (next_cursor.error().code == ErrorCode::kNoSpace) {
+      co_await context_.runtime.Sleep(kOutOfSpaceRetryInterval);
+    } else {
+      co_return context_.report_failure(next_cursor.error());
     }
-    const Result<RunRef> output = co_await WriteMergedRun(merge_id, inputs);
-    if (output) {
-      InstallMergedRun(merge_id, *output);
-      for (const RunRef& input : inputs) co_await EvictBlocks(input, SlotSet::All());
-      co_return;
-    }
-    if (output.error().code != ErrorCode::kNoSpace) {
-      co_return context_.report_failure(output.error());
-    }
-    co_await context_.runtime.Sleep(kOutOfSpaceRetryInterval);
   }
+  for (LiveRun& live : FindInputs(merge_id)) live = {.run = std::move(live.run)};
+  merges_.erase(merge_id);
+  context_.runtime.ReachProbe("range.merged");
+  StartBackgroundWork();
 }
 
-// A merge that fills the disk makes client writes fail. It is still attempted after a timeout,
-// because cancelled entries can make the output much smaller than the inputs.
-Task<> RunSet::WaitForDiskSpace(uint64_t merge_id) {
-  Runtime& runtime = context_.runtime;
-  for (const MonotonicTime deadline = runtime.Now() + kDiskSpaceTimeout;
-       runtime.Now() < deadline;) {
-    const auto free_bytes = co_await runtime.file_system().GetFreeBytes(context_.files.directory());
-    if (!free_bytes || *free_bytes >= SumInputBytes(merge_id)) break;
-    co_await runtime.Sleep(kOutOfSpaceRetryInterval);
+// Replacing a leased file frees nothing, and its size then counts against the lease cap.
+bool RunSet::IsMergeDeferred(uint64_t merge_id) {
+  if (runs_.size() >= kMaxRunCountUnderLease || merges_.size() >= kMaxConcurrentMerges)
+    return false;
+  uint64_t leased_bytes = 0;
+  for (const LiveRun& live : FindInputs(merge_id)) {
+    for (const FileSetEntry& entry : live.run->files()) {
+      const DataFile& file = *entry.file->data_file();
+      if (file.is_leased()) leased_bytes += file.file().size();
+    }
   }
+  return leased_bytes > GetStepBytes();
 }
 
-Task<Result<RunRef>> RunSet::WriteMergedRun(uint64_t merge_id, std::span<const RunRef> inputs) {
-  const SlotSet& dropped_slots = merges_.at(merge_id);
-  RunMerger merger(context_, WorkClass::kCompaction, inputs, [&](CollectionKey collection) {
-    return !dropped_slots.Contains(collection.slot) && is_live_(collection);
-  });
+Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cursor) {
+  SlotSet& dropped_slots = merges_.at(merge_id) = {};
+  std::vector<RunRef> inputs;
+  for (const LiveRun& live : FindInputs(merge_id)) inputs.push_back(live.run);
+  const std::optional<MergeStep> step =
+      co_await MergeStep::Plan(context_, inputs, std::move(cursor),
+                               FindInputs(merge_id).front().dead_collection_bytes, GetStepBytes());
+  if (!step) co_return RunPosition::GetEnd();
+  co_await WaitForDiskSpace(merge_id, step->input_bytes());
+
   uint64_t older_run_bytes = 0;
   for (size_t index = 0; runs_[index].merge_id != merge_id; ++index) {
     older_run_bytes += runs_[index].run->disk_bytes();
   }
-  RunWriter writer(context_, cache_, WorkClass::kCompaction, older_run_bytes,
-                   SumInputBytes(merge_id));
-  const auto add = [&](const KeySpace& space, const Entry& entry) { writer.Add(space, entry); };
-  while (!merger.is_finished()) {
-    CO_RETURN_IF_ERROR(co_await writer.PrepareStep());
-    CO_RETURN_IF_ERROR(co_await merger.RunStep(kStepCost, add));
+  const auto is_needed = [&](CollectionKey collection) {
+    return !dropped_slots.Contains(collection.slot) && is_live_(collection);
+  };
+  CO_ASSIGN_OR_RETURN(const MergeStep::Outcome outcome,
+                      co_await step->Write(cache_, is_needed, older_run_bytes));
+  written_bytes_ += outcome.written_bytes;
+  auto replacement = outcome.runs.begin();
+  for (LiveRun& live : FindInputs(merge_id)) {
+    live.run = DiscardSlots(*replacement++, dropped_slots);
+    DeadBytesByFile remaining;
+    for (const FileSetEntry& entry : live.run->files()) {
+      remaining.insert(live.dead_collection_bytes.extract(entry.file->data_file()->id()));
+    }
+    live.dead_collection_bytes = std::move(remaining);
   }
-  co_return co_await writer.Finish();
+  for (const RunRef& run : outcome.discarded) tasks_.Spawn(EvictBlocks(run, SlotSet::All()));
+  if (step->end() != RunPosition::GetEnd()) context_.runtime.ReachProbe("range.merged_partly");
+  co_return step->end();
 }
 
-void RunSet::InstallMergedRun(uint64_t merge_id, const RunRef& output) {
-  written_bytes_ += output->disk_bytes();
-  const auto is_input = [&](const LiveRun& live) { return live.merge_id == merge_id; };
-  *std::ranges::find_if(runs_, is_input) = {.run = DiscardSlots(output, merges_.at(merge_id))};
-  std::erase_if(runs_, is_input);
-  merges_.erase(merge_id);
-  context_.runtime.ReachProbe("range.merged");
-  StartBackgroundWork();
+// A step that fills the disk makes client writes fail. It is still attempted after a timeout,
+// because cancelled entries can make the output much smaller than the inputs.
+Task<> RunSet::WaitForDiskSpace(uint64_t merge_id, uint64_t step_bytes) {
+  Runtime& runtime = context_.runtime;
+  for (const MonotonicTime deadline = runtime.Now() + kDiskSpaceTimeout;
+       runtime.Now() < deadline;) {
+    const auto free_bytes = co_await runtime.file_system().GetFreeBytes(context_.files.directory());
+    if (!free_bytes || *free_bytes >= std::min(step_bytes, SumInputBytes(merge_id))) break;
+    co_await runtime.Sleep(kOutOfSpaceRetryInterval);
+  }
 }
 
 RunRef RunSet::DiscardSlots(const RunRef& run, const SlotSet& slots) {
@@ -195,17 +238,17 @@ Task<> RunSet::ScanLiveness() {
     co_await context_.runtime.Sleep(kLivenessScanInterval);
     for (size_t index = 0; index < runs_.size(); ++index) {
       const RunRef run = runs_[index].run;
-      const uint64_t dead_bytes = co_await MeasureDeadCollections(*run);
+      DeadBytesByFile dead_bytes = co_await MeasureDeadCollections(*run);
       const auto live = std::ranges::find(runs_, run, &LiveRun::run);
-      if (live != runs_.end()) live->dead_collection_bytes = dead_bytes;
+      if (live != runs_.end()) live->dead_collection_bytes = std::move(dead_bytes);
     }
     StartBackgroundWork();
   }
   is_scanning_liveness_ = false;
 }
 
-Task<uint64_t> RunSet::MeasureDeadCollections(const Run& run) {
-  uint64_t dead_bytes = 0;
+Task<DeadBytesByFile> RunSet::MeasureDeadCollections(const Run& run) {
+  DeadBytesByFile dead_bytes;
   size_t extent_count = 0;
   for (const SlotRunRef& part : run.parts()) {
     for (const Extent& extent : part->extents) {
@@ -213,7 +256,8 @@ Task<uint64_t> RunSet::MeasureDeadCollections(const Run& run) {
         const BlockGroup& group = *extent.group;
         const BlockInfo& last = group.blocks[extent.last_block];
         const uint64_t size = last.offset + last.size - group.blocks[extent.first_block].offset;
-        dead_bytes += size + size * group.index_size / group.GetDataSize();
+        dead_bytes[group.file->data_file()->id()] +=
+            size + size * group.index_size / group.GetDataSize();
       }
       if (++extent_count % kExtentsPerLivenessStep == 0) {
         co_await context_.runtime.Sleep(kLivenessStepPause);

@@ -9,7 +9,7 @@
 
 #include "io/task_scope.h"
 #include "range/merge_policy.h"
-#include "range/run_merger.h"
+#include "range/merge_step.h"
 
 namespace pinkv::range {
 
@@ -41,28 +41,32 @@ class RunSet {
  private:
   struct LiveRun {
     RunRef run;
-    uint64_t dead_collection_bytes = 0;  // As of the last liveness scan.
+    DeadBytesByFile dead_collection_bytes;  // As of the last liveness scan.
     uint64_t merge_id = 0;
   };
 
   std::vector<RunSummary> Summarize() const;
+  uint64_t GetStepBytes() const;
+  std::span<LiveRun> FindInputs(uint64_t merge_id);
   uint64_t SumInputBytes(uint64_t merge_id) const;
   void StartBackgroundWork();
+  void StartMerge(const MergePlan& plan);
   Task<> RunMerge(uint64_t merge_id);
-  Task<Result<RunRef>> WriteMergedRun(uint64_t merge_id, std::span<const RunRef> inputs);
-  void InstallMergedRun(uint64_t merge_id, const RunRef& output);
-  Task<> WaitForDiskSpace(uint64_t merge_id);
+  bool IsMergeDeferred(uint64_t merge_id);
+  // Writes and installs one step. Returns where the next one starts.
+  Task<Result<RunPosition>> RunMergeStep(uint64_t merge_id, RunPosition cursor);
+  Task<> WaitForDiskSpace(uint64_t merge_id, uint64_t step_bytes);
   // Returns `run` without `slots`, and evicts their blocks in the background.
   RunRef DiscardSlots(const RunRef& run, const SlotSet& slots);
   Task<> EvictBlocks(RunRef run, SlotSet slots);
   Task<> ScanLiveness();
-  Task<uint64_t> MeasureDeadCollections(const Run& run);
+  Task<DeadBytesByFile> MeasureDeadCollections(const Run& run);
 
   StorageContext& context_;
   BlockCache& cache_;
   RunMerger::CollectionFilter is_live_;
   std::vector<LiveRun> runs_;
-  std::map<uint64_t, SlotSet> merges_;  // The slots dropped since each running merge started.
+  std::map<uint64_t, SlotSet> merges_;  // The slots dropped during each merge's current step.
   uint64_t last_merge_id_ = 0;
   uint64_t written_bytes_ = 0;
   bool needs_full_merge_ = false;

@@ -27,6 +27,11 @@ RunWriter::RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_
       work_class_(work_class),
       is_small_run_(2 * input_bytes < older_run_bytes) {}
 
+void RunWriter::SetLowerBound(const KeySpace& space, std::string key) {
+  lower_bound_space_ = space;
+  lower_bound_key_ = std::move(key);
+}
+
 Task<Status> RunWriter::PrepareStep() {
   if (file_ && file_->size() >= context_.segment_size_bytes) {
     CO_RETURN_IF_ERROR(co_await FinishFile());
@@ -87,6 +92,8 @@ void RunWriter::FinishBlock() {
   if (previous_block_last_key_) {
     separator = FindSeparator(*previous_block_last_key_, block.GetEntry(0).key);
     PINKV_CHECK(*previous_block_last_key_ < separator);
+  } else if (space_ == lower_bound_space_) {
+    separator = lower_bound_key_;
   }
   group.AddBlock(separator, bytes.size(), weights);
   previous_block_last_key_ = block.GetEntry(block.count() - 1).key;
@@ -114,7 +121,7 @@ void RunWriter::FinishGroup() {
   const std::string bytes = EncodeGroupIndex(index_);
   file_->Append(bytes);
   group.index_size = static_cast<uint32_t>(bytes.size());
-  PINKV_CHECK(parts_.back()->AddGroup(index_));
+  PINKV_CHECK(parts_.back()->AddGroup(index_.group, index_.extents));
   file_groups_.emplace_back(parts_.back().get(), &group);
   index_ = {.previous_index_size = group.index_size};
 }

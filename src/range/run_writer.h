@@ -13,6 +13,9 @@ class RunWriter {
   RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_class,
             uint64_t older_run_bytes, uint64_t input_bytes);
 
+  // Makes `key` the separator of the first block of `space`, so that the output can follow other
+  // blocks of that key space. No added key of `space` is below it.
+  void SetLowerBound(const KeySpace& space, std::string key);
   // Writes buffered output and starts a new file if necessary. Awaited before each bounded series
   // of Add calls.
   Task<Status> PrepareStep();
@@ -32,6 +35,8 @@ class RunWriter {
   BlockCache& cache_;
   WorkClass work_class_;
   bool is_small_run_;
+  std::optional<KeySpace> lower_bound_space_;
+  std::string lower_bound_key_;
 
   std::vector<std::shared_ptr<SlotRun>> parts_;
   std::unique_ptr<SectionFileWriter> file_;

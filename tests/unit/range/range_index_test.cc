@@ -270,6 +270,8 @@ TEST_F(RangeIndexTest, RepeatedlySkippedEntriesAreMergedAway) {
 }
 
 TEST_F(RangeIndexTest, CheckpointsShareUnchangedFiles) {
+  // One initial run. The sizes of several would depend on the timing of their merges.
+  index().SetMemoryBudget(256 * kMiB);
   AddMembers(harness, kLeaderboard, 0, 50'000);
   const FileSet first = TakeIdleCheckpoint();
   const RangeStatistics initial = index().GetStatistics();

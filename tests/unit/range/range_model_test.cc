@@ -60,11 +60,13 @@ MemberList SortMembers(const Members& members, bool by_score) {
 
 class ModelShard {
  public:
-  ModelShard(Simulation& simulation, std::string host, SlotSet slots)
+  ModelShard(Simulation& simulation, std::string host, SlotSet slots, uint64_t segment_bytes)
       : random_(simulation.random()),
         harness_(simulation, std::move(host), 64 * kKiB),
         slots_(std::move(slots)),
-        queries_(harness_.machine) {}
+        queries_(harness_.machine) {
+    harness_.context.segment_size_bytes = segment_bytes;
+  }
 
   void RunRandomOperation(ModelShard& peer) {
     const uint64_t choice = random_.DrawBelow(1000);
@@ -349,18 +351,30 @@ class ModelShard {
 
 class RangeModelTest : public testing::TestWithParam<uint64_t> {};
 
-TEST_P(RangeModelTest, MatchesModel) {
-  Simulation simulation(GetParam());
-  ModelShard first(simulation, "first", SlotSet(SlotId{0}, SlotId{kModelSlotCount / 2 - 1}));
+void RunModel(Simulation& simulation, uint64_t segment_bytes) {
+  ModelShard first(simulation, "first", SlotSet(SlotId{0}, SlotId{kModelSlotCount / 2 - 1}),
+                   segment_bytes);
   ModelShard second(simulation, "second",
-                    SlotSet(SlotId{kModelSlotCount / 2}, SlotId{kModelSlotCount - 1}));
-  for (int step = 0; step < 1000 && !HasFailure(); ++step) {
+                    SlotSet(SlotId{kModelSlotCount / 2}, SlotId{kModelSlotCount - 1}),
+                    segment_bytes);
+  for (int step = 0; step < 1000 && !testing::Test::HasFailure(); ++step) {
     first.RunRandomOperation(second);
     second.RunRandomOperation(first);
   }
   first.VerifyFinalState();
   second.VerifyFinalState();
+}
+
+TEST_P(RangeModelTest, MatchesModel) {
+  Simulation simulation(GetParam());
+  RunModel(simulation, 64 * kKiB);
   EXPECT_GT(simulation.probe_counts().at("range.merged"), 5);
+}
+
+TEST_P(RangeModelTest, MatchesModelWhileMergesTakeSeveralSteps) {
+  Simulation simulation(GetParam());
+  RunModel(simulation, kKiB);
+  EXPECT_GT(simulation.probe_counts().at("range.merged_partly"), 5);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RangeModelTest, testing::Range<uint64_t>(0, 12));
