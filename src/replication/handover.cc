@@ -26,24 +26,6 @@ Task<bool> WaitUntilLogIsApplied(CopyContext& context, Primary& primary, CopyId 
   co_return false;
 }
 
-bool IsDiskFull(const CopyContext& context, const std::string& node) {
-  return context.cluster.view()->HasNodeFlag(node, &NodeRecord::is_disk_full);
-}
-
-// A full disk is a reason to leave, but only for a node with space, so that the role cannot bounce.
-const Member* ChooseSuccessorWithSpace(const CopyContext& context, const ShardMetadata& metadata,
-                                       const MemberHealthMap& health, bool must_leave) {
-  MemberHealthMap health_with_space = health;
-  for (const Member& member : metadata.record().members) {
-    if (IsDiskFull(context, member.node)) health_with_space.erase(member.copy);
-  }
-  const Member* successor =
-      ChooseSuccessor(metadata.record(), metadata.placement(), health_with_space,
-                      must_leave || IsDiskFull(context, context.self.node));
-  if (successor != nullptr) return successor;
-  return ChooseSuccessor(metadata.record(), metadata.placement(), health, must_leave);
-}
-
 }  // namespace
 
 Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Primary& primary,
@@ -56,8 +38,8 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
     co_await runtime.Sleep(kHeartbeatInterval);
     MemberHealthMap health = primary.GetMemberHealth();
     health.erase(std::exchange(skipped_voter, {}));
-    const Member* chosen = ChooseSuccessorWithSpace(context, metadata, health,
-                                                    is_resigning || primary.IsLocalDiskLagging());
+    const Member* chosen = ChooseSuccessor(metadata.record(), metadata.placement(), health,
+                                           is_resigning || primary.IsLocalDiskLagging());
     if (chosen == nullptr) {
       if (runtime.Now() - 2 * kMaxPlannedDelay > due_time) due_time = kNoDeadline;
       continue;
@@ -66,14 +48,15 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
 
     due_time = std::min(due_time, runtime.Now());
     const Duration delay = runtime.Now() - due_time;
-    const bool is_urgent = is_resigning || IsDiskFull(context, context.self.node);
+    const bool is_urgent = is_resigning || context.cluster.view()->HasNodeFlag(
+                                               context.self.node, &NodeRecord::is_disk_full);
     const Duration max_delay = is_urgent ? kMaxResignationDelay : kMaxPlannedDelay;
     if (delay < max_delay && !primary.IsLocalDiskLagging()) {
       const Duration timeout = kMinApplyTimeout + (kMaxApplyTimeout - kMinApplyTimeout) *
                                                       (delay / 1ms) / (max_delay / 1ms);
       if (!co_await WaitUntilLogIsApplied(context, primary, successor.copy, timeout)) {
         runtime.ReachProbe("handover.postponed");
-        if (is_urgent) skipped_voter = successor.copy;
+        if (is_resigning) skipped_voter = successor.copy;
         continue;
       }
     }
