@@ -1,9 +1,13 @@
 #include "admin/admin_client.h"
 
 #include "io/combinators.h"
+#include "resp/numbers.h"
+#include "resp/reply_parser.h"
 
 namespace pinkv {
 namespace {
+
+constexpr int64_t kMaxUnixSeconds = int64_t{1} << 40;
 
 Task<Status> AuthenticateAsNode(Socket& socket, const Endpoint& endpoint, const Secret& secret) {
   using enum PeerChallenge::Role;
@@ -38,6 +42,25 @@ Task<Result<std::unique_ptr<Socket>>> ConnectForAdministration(Runtime& runtime,
     CO_RETURN_IF_ERROR(co_await AuthenticateAsNode(*socket, endpoint, credentials.cluster_secret));
   }
   co_return socket;
+}
+
+Task<Result<UnixMillis>> FetchWallTime(Runtime& runtime, Endpoint endpoint,
+                                       AdminCredentials credentials) {
+  CO_ASSIGN_OR_RETURN(const auto socket,
+                      co_await ConnectForAdministration(runtime, endpoint, std::move(credentials)));
+  std::string request;
+  AppendRequest(request, {"TIME"});
+  socket->Send(request);
+  ReplyParser parser;
+  CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveReply(*socket, parser));
+  std::vector<int64_t> parts;
+  for (const ReplyView element : reply) {
+    const std::optional<int64_t> part = ParseInteger(element.text());
+    if (part && *part >= 0 && *part <= kMaxUnixSeconds) parts.push_back(*part);
+  }
+  if (parts.size() == 2) co_return parts[0] * 1000 + parts[1] / 1000;
+  co_return MakeError(ErrorCode::kMalformed, "{} answered TIME with {}", endpoint.ToString(),
+                      reply.ToString());
 }
 
 Task<Result<std::string>> CallAdminCommand(Runtime& runtime, Endpoint endpoint,

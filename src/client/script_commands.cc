@@ -28,6 +28,7 @@ Task<> ExecuteServerCommandForScript(ClientSession& session, const Command& comm
 
 Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request,
                                   Transaction* transaction, ReplyWriter& reply) {
+  if (transaction != nullptr) transaction->ExpectUndeclaredKeys();
   ScriptEngine& engine = session.port.scripts;
   std::shared_ptr<const Script> script;
   if (request.command->name.starts_with("evalsha")) {

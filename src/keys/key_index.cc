@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/serialization.h"
 #include "keys/compaction_planner.h"
+#include "log/stored_expiry.h"
 
 namespace pinkv {
 namespace {
@@ -271,7 +272,7 @@ void KeyIndex::TrackExpiry(const KeyTable& table, const KeyEntry& entry, UnixMil
   if (table.GetInfo(entry).expiry != kNoExpiry) --expiring_key_count_;
   if (new_expiry == kNoExpiry) return;
   ++expiring_key_count_;
-  expiry_cycle_.LowerBounds(new_expiry);
+  expiry_cycle_.LowerBounds(GetDeadline(new_expiry));
 }
 
 // ---- Whole slots

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "log/stored_expiry.h"
+
 namespace pinkv {
 namespace {
 
@@ -199,7 +201,7 @@ void KeyTable::SetInfo(KeyEntry& entry, const KeyInfo& info) {
   if (info.expiry != kNoExpiry) {
     ++expiring_key_count_;
     UnixMillis& earliest_expiry = GetPartition(entry.digest.words[0]).earliest_expiry;
-    earliest_expiry = std::min(earliest_expiry, info.expiry);
+    earliest_expiry = std::min(earliest_expiry, GetDeadline(info.expiry));
   }
   entry.type = static_cast<uint64_t>(info.type);
   const bool has_collection = info.collection != CollectionId{};
@@ -281,7 +283,7 @@ KeyTable::ExpiryScan KeyTable::ScanExpired(uint32_t cursor, UnixMillis now, Entr
   if (may_have_due_key) {
     partition.earliest_expiry = kMaxUnixMillis;
     for (const KeyEntry& entry : partition.span()) {
-      const UnixMillis expiry = GetInfo(entry).expiry;
+      const UnixMillis expiry = GetDeadline(GetInfo(entry).expiry);
       if (expiry == kNoExpiry) continue;
       partition.earliest_expiry = std::min(partition.earliest_expiry, expiry);
       if (expiry <= now) visit(entry);

@@ -65,6 +65,9 @@ Task<Result<LogAddress>> StagedImport::Download(PeerAddress source, CheckpointLe
                       co_await context_.transfers.DownloadCheckpoint(request, progress));
   const LogAddress cut = files.cut_address;
   CO_RETURN_IF_ERROR(co_await context_.transfers.AddImport(id_, std::move(files)));
+  if (context_.store.FindImport(id_) != nullptr) {
+    CO_RETURN_IF_ERROR(context_.store.CheckImportedTime(id_));
+  }
   context_.runtime.ReachProbe("migration.copied");
   co_await WaitForVoters();
   co_return cut;

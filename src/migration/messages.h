@@ -6,8 +6,10 @@
 
 #include "base/identifiers.h"
 #include "base/slots.h"
+#include "base/trimmed_encoding.h"
 #include "base/units.h"
 #include "rpc/peer_network.h"
+#include "store/expiry_state.h"
 
 namespace pinkv {
 
@@ -133,6 +135,10 @@ struct Decision {
   // At least the logged time of the handoff. The source's replicas serve the slots until then, and
   // may have reported keys as expired after the last TailRecords.
   UnixMillis logged_time = 0;
+  // If the source's time has gone back since, a floor has the earlier one.
+  std::optional<ExpiryState> expiry_state;
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<2>(output, *this); }
 };
 
 using TailMessage = std::variant<TailRecords, CommitTail, Decision, UncommittedRecords>;

@@ -18,6 +18,10 @@ Status CheckRecordsSurvive(const EpochHistory& history, Epoch epoch, LogAddress 
                    epoch);
 }
 
+Decision MakeDecision(const Store& store, std::optional<uint64_t> generation) {
+  return {generation, store.logged_time(), store.expiry_state().ToOptional()};
+}
+
 }  // namespace
 
 Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
@@ -69,8 +73,7 @@ Task<> SlotExporter::ServeTail(TailRequest request, bool accepts_uncommitted,
   if (is_authorized()) authorized_streams_.erase(id);
   if (generation) {
     log_.context().store.leases().ReleaseLease(LeaseId{id.value});
-    co_await connection.Reply<TailMessage>(
-        Decision{*generation, log_.context().store.logged_time()});
+    co_await connection.Reply<TailMessage>(MakeDecision(log_.context().store, *generation));
   } else {
     co_await connection.Reply<TailMessage>(std::unexpected(generation.error()));
   }
@@ -80,13 +83,12 @@ Task<> SlotExporter::ServeTail(TailRequest request, bool accepts_uncommitted,
 // stream that opens later needs a new prepare record from the shard that is asking.
 Task<Result<Decision>> SlotExporter::Decide(ImportId id) {
   authorized_streams_.erase(id);
-  Decision decision;
+  std::optional<uint64_t> generation;
   if (const Handoff* handoff = log_.pending().state.FindHandoff(id)) {
-    decision.generation = handoff->generation;
+    generation = handoff->generation;
   }
   CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
-  decision.logged_time = log_.context().store.logged_time();
-  co_return decision;
+  co_return MakeDecision(log_.context().store, generation);
 }
 
 Task<> SlotExporter::Answer(DecisionRequest request, std::unique_ptr<PeerConnection> connection) {

@@ -166,7 +166,9 @@ void SlotImporter::ReleaseLease(const IncomingSlots& run) {
 
 Task<Status> SlotImporter::Activate(Decision decision) {
   CO_RETURN_IF_ERROR(log_.CheckPrimary());
-  CO_RETURN_IF_ERROR(context_.store.AppendImportedRecords({}, decision.logged_time));
+  CO_RETURN_IF_ERROR(context_.store.AppendSourceTime(
+      log_.pending().state.incoming.value().slots,
+      {decision.logged_time, decision.expiry_state.value_or(ExpiryState{})}));
   CO_RETURN_IF_ERROR(log_.Append(
       [&](Ownership& ownership) { return ownership.ActivateImport(*decision.generation); }));
   context_.runtime.ReachProbe("migration.activating");

@@ -1,6 +1,7 @@
 // What the distributed components of one shard copy share. Everything in it outlives them.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "metadata/cluster_view.h"
@@ -20,6 +21,8 @@ struct CopyContext {
   ShardId shard;
   Member self;            // `is_voter` is unused. The copy id is durable in `directory`.
   std::string directory;  // Holds the copy's state files.
+  // The members, perhaps including this one, whose clocks other machines contradict.
+  std::set<CopyId> wrong_clocks;
 
   // Prefix of the copy's log messages.
   std::string GetName() const { return fmt::format("shard {} on {}", shard, self.node); }

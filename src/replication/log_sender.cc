@@ -193,8 +193,11 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
 // primary is not sealed yet, so the request itself is the confirmation round.
 void LogSender::AcceptReadRequest(uint64_t read_request) {
   if (!primary_.quorum.counted_voters().contains(replica_.copy) || !store_.is_writing()) return;
+  // Without an agreed time, a later acknowledgement repeats the request.
+  const std::optional<LogAddress> read_index = store_.RefreshLoggedTime();
+  if (!read_index) return;
   read_request_ = read_request;
-  read_index_ = store_.RefreshLoggedTime();
+  read_index_ = *read_index;
   primary_.has_output.NotifyAll();
 }
 

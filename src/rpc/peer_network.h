@@ -15,8 +15,15 @@
 namespace pinkv {
 
 // Each connection belongs to one service, which defines its messages. Append only.
-enum class PeerService : uint8_t { kLogStream, kMembership, kTransfer, kMigration, kRepair };
-inline constexpr size_t kPeerServiceCount = 5;
+enum class PeerService : uint8_t {
+  kLogStream,
+  kMembership,
+  kTransfer,
+  kMigration,
+  kRepair,
+  kClock
+};
+inline constexpr size_t kPeerServiceCount = 6;
 
 struct PeerAddress {
   CopyId copy;

@@ -1,4 +1,5 @@
-// Logs the deletion of expired keys that no client touches. Runs on the primary.
+// Logs the deletion of expired keys that no client touches, and removes each ExpiryFloor from the
+// slots that it no longer matters to. Runs on the primary.
 #pragma once
 
 #include "io/task_scope.h"
@@ -14,15 +15,27 @@ class ActiveExpiry {
                const ResourceMonitor& resources);
 
  private:
+  // The position in the slot whose floors are being cleared.
+  struct FloorSweep {
+    LogAddress floor_change_end;  // The sweep restarts when LogWriter's changes.
+    SlotId slot;
+    uint32_t cursor = 0;
+  };
+
   Task<> Run();
   // Returns the delay before the next step.
   Duration RunStep();
+  // Returns true if floors remain that a further step can work on.
+  bool SweepFloors();
+  // Spends `budget`. Returns true once the log has the deletion of each key below a floor.
+  bool SweepSlot(SlotId slot, size_t& budget);
   bool DeleteIfUnused(SlotId slot, const KeyDigest& digest);
 
   StoreCore& core_;
   TransactionTable& transactions_;
   LogWriter& writer_;
   const ResourceMonitor& resources_;
+  FloorSweep sweep_;
   WriteSet writes_;
   TaskScope scope_;
 };

@@ -278,6 +278,9 @@ void Applier::TrackCollection(const DecodedRecord& decoded) {
 void Applier::ApplyRecord(const DecodedRecord& decoded) {
   // The primary marks a watch when the write enters the overlay.
   if (!watches_.empty() && !core_.is_writing) watches_.MarkModified(decoded.GetObjectId());
+  if (transactions_.has_scripts() && !core_.is_writing) {
+    transactions_.RecordWrite(decoded.GetObjectId());
+  }
   std::visit(
       [&]<typename T>(const T& record) {
         if constexpr (std::is_same_v<T, PutRecord>) {
@@ -292,6 +295,11 @@ void Applier::ApplyRecord(const DecodedRecord& decoded) {
 }
 
 void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
+  if (change.expiry) {
+    core_.expiry_state = change.expiry->state;
+    if (change.expiry->resets_time) core_.logged_time = current_->batch.logged_time;
+    if (change.ChangesOnlyExpiryState()) return;
+  }
   if (const SlotSet cleared = change.dropped_slots | change.imported_slots; !cleared.empty()) {
     core_.keys->DropSlots(cleared, address);
     core_.ranges->DropSlots(cleared);

@@ -51,7 +51,8 @@ void Checkpointer::Begin() {
   frozen_ = CheckpointMetadata{{core_.applied, TruncateHistory(core_.log->history(), cut)},
                                core_.logged_time,
                                core_.slots.owned_slots(),
-                               core_.migration_state};
+                               core_.migration_state,
+                               core_.expiry_state.ToOptional()};
   previous_log_bytes_ = CountReleasableLogBytes();
   core_.keys->Freeze(cut);
   core_.ranges->Freeze();

@@ -41,7 +41,10 @@ class ImportTable {
   std::vector<ImportId> ListUnused() const;
 
   // These require Find(id).
-  UnixMillis GetLoggedTime(ImportId id) const { return imports_.at(id).parts.metadata.logged_time; }
+  SourceTime GetSourceTime(ImportId id) const {
+    const CheckpointMetadata& metadata = imports_.at(id).parts.metadata;
+    return {metadata.logged_time, metadata.expiry_state.value_or(ExpiryState{})};
+  }
   bool IsPrepared(ImportId id) const;
   // Loads the indexes of the import's files.
   Task<Status> Prepare(ImportId id);

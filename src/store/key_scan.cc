@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kMaxPageKeyCount = 1024;
 constexpr size_t kReadConcurrency = 8;
+// The end of a transaction is not a notification of the store's progress.
+constexpr Duration kHoldPollInterval = 5ms;
+constexpr Duration kDecisionTimeout = 8s;
 
 struct Candidate {
   SlotId slot;
@@ -46,10 +49,41 @@ CandidatePage FindCandidates(const KeyIndex& keys, const SlotSet& slots, uint64_
   return page;
 }
 
-Task<Status> ReadCandidate(StoreCore& core, Candidate& candidate) {
-  CO_RETURN_IF_ERROR(core.CheckReadable());
-  const std::optional<KeyInfo> info = core.keys->Find(candidate.slot, candidate.digest);
-  if (!info || (info->expiry != kNoExpiry && info->expiry <= core.logged_time)) co_return Status{};
+// Whether the applied log shows that a key with `stored_expiry` is alive, or that it has expired.
+// Otherwise a write may yet extend it, and a primary logs the time that will decide it.
+bool RequestExpiryDecision(StoreCore& core, LogWriter& writer, SlotId slot,
+                           UnixMillis stored_expiry) {
+  if (stored_expiry == kNoExpiry) return true;
+  if (!writer.UpdateTime() || writer.IsTimeResetPending()) return false;
+  const UnixMillis deadline = GetDeadline(stored_expiry);
+  if (deadline > writer.time() || core.expiry_state.IsBelowFloor(slot, stored_expiry)) return true;
+  if (deadline <= core.logged_time) return !core.expiry_state.IsHeld(slot, stored_expiry);
+  writer.RequireLoggedTime(deadline);
+  return false;
+}
+
+Task<Result<std::optional<KeyInfo>>> FindUnexpiredKey(StoreCore& core, LogWriter& writer,
+                                                      SlotId slot, KeyDigest digest) {
+  const MonotonicTime deadline = core.runtime.Now() + kDecisionTimeout;
+  while (core.runtime.Now() < deadline) {
+    CO_RETURN_IF_ERROR(core.CheckReadable());
+    const std::optional<KeyInfo> info = core.keys->Find(slot, digest);
+    if (!info) co_return std::nullopt;
+    if (RequestExpiryDecision(core, writer, slot, info->expiry)) {
+      const bool is_expired = core.expiry_state.IsExpired(slot, info->expiry, core.logged_time);
+      co_return is_expired ? std::nullopt : info;
+    }
+    co_await core.progress.WaitFor(kHoldPollInterval);
+  }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "the expiry of a key in slot {} was not committed within {} s", slot,
+                      kDecisionTimeout / 1s);
+}
+
+Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, Candidate& candidate) {
+  CO_ASSIGN_OR_RETURN(const std::optional<KeyInfo> info,
+                      co_await FindUnexpiredKey(core, writer, candidate.slot, candidate.digest));
+  if (!info) co_return Status{};
   Buffer storage;
   std::optional<PutRecord> record = core.keys->ReadCached(candidate.slot, candidate.digest);
   if (!record) {
@@ -75,7 +109,7 @@ Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, si
                                        std::clamp<size_t>(count, 1, kMaxPageKeyCount));
   CO_RETURN_IF_ERROR(co_await RunConcurrently(
       core.runtime, found.candidates.size(), kReadConcurrency,
-      [&](size_t index) { return ReadCandidate(core, found.candidates[index]); }));
+      [&](size_t index) { return ReadCandidate(core, store.writer_, found.candidates[index]); }));
   ScanPage page{.next_cursor = found.next_cursor};
   for (Candidate& candidate : found.candidates) {
     if (candidate.key) page.keys.push_back(std::move(*candidate.key));

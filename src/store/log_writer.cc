@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <limits>
 
 #include "base/serialization.h"
 
@@ -13,7 +12,6 @@ namespace {
 // A batch of this size is appended without waiting for the end of the commit group.
 constexpr size_t kMaxOpenBatchBytes = 64 * kKiB;
 constexpr size_t kMaxSpareWriteSetCount = 4;
-constexpr UnixMillis kNoTimeLimit = std::numeric_limits<UnixMillis>::max();
 
 Status ValidateImportedRecords(std::string_view records, const SlotTable& slots) {
   if (records.size() > kMaxBatchBytes - kBatchHeaderBytes) {
@@ -55,6 +53,8 @@ void LogWriter::Start() {
   core_.is_writing = true;
   pending_end_ = core_.applied.address;
   time_ = appended_time_ = core_.logged_time;
+  expiry_state_ = core_.expiry_state;
+  floor_change_end_ = pending_end_;
 }
 
 void LogWriter::Stop() {
@@ -65,19 +65,13 @@ void LogWriter::Stop() {
   overlay_.Clear();
   pending_changes_.clear();
   core_.slots.RemoveAllHolds();
-  imported_records_end_ = expiring_records_end_ = {};
+  imported_records_end_ = expiring_records_end_ = time_reset_end_ = {};
   ClearPendingSlots();
 }
 
 std::optional<KeyInfo> LogWriter::FindNewestState(SlotId slot, const KeyDigest& digest) const {
   const Overlay::Entry* entry = overlay_.FindEntry(slot, digest);
   return entry != nullptr ? entry->info : core_.keys->Find(slot, digest);
-}
-
-UnixMillis LogWriter::AdvanceTime() {
-  if (!core_.is_writing) return core_.logged_time;
-  RaiseTime(core_.runtime.GetUnixTime());
-  return time_;
 }
 
 Status LogWriter::CheckWriting() const {
@@ -123,20 +117,20 @@ LogAddress LogWriter::AddWrites(SlotId slot, const WriteSet& writes) {
   return pending_end_;
 }
 
-LogAddress LogWriter::RequireLoggedTime(UnixMillis time) {
-  if (time <= core_.logged_time) return core_.applied.address;
-  if (time > appended_time_) OpenBatch();
+LogAddress LogWriter::AppendShardChange(ShardChange change) {
+  SealBatch();
+  UpdateTime();
+  if (change.import) {
+    PINKV_CHECK(imports_.Find(*change.import) != nullptr, "import {} is absent", *change.import);
+    change.expiry = AdoptSourceTime(change.imported_slots, imports_.GetSourceTime(*change.import));
+    imports_.AddRecord({*change.import, pending_end_});
+  }
+  AppendControlRecord(change);
   return pending_end_;
 }
 
-LogAddress LogWriter::AppendShardChange(const ShardChange& change) {
+void LogWriter::AppendControlRecord(const ShardChange& change) {
   SealBatch();
-  AdvanceTime();
-  if (change.import) {
-    PINKV_CHECK(imports_.Find(*change.import) != nullptr, "import {} is absent", *change.import);
-    RaiseTime(imports_.GetLoggedTime(*change.import));
-    imports_.AddRecord({*change.import, pending_end_});
-  }
   std::string records;
   AppendRecord(records, ControlRecord{Encode(change)});
   AppendToLog(/*has_control_record=*/true, records);
@@ -153,19 +147,18 @@ LogAddress LogWriter::AppendShardChange(const ShardChange& change) {
     activation_end_ = pending_end_;
     core_.slots.SetPendingSlots(std::move(new_slots));
   }
-  return pending_end_;
 }
 
 Result<LogAddress> LogWriter::AppendImportedRecords(std::string_view records,
                                                     UnixMillis logged_time) {
   RETURN_IF_ERROR(CheckWriting());
   RETURN_IF_ERROR(ValidateImportedRecords(records, core_.slots));
+  RETURN_IF_ERROR(CheckImportedTime({.logged_time = logged_time}));
   SealBatch();
-  RaiseTime(logged_time);
-  if (!records.empty() || logged_time > appended_time_) {
+  if (!records.empty()) {
     AppendToLog(/*has_control_record=*/false, records);
+    imported_records_end_ = pending_end_;
   }
-  if (!records.empty()) imported_records_end_ = pending_end_;
   return pending_end_;
 }
 
@@ -220,27 +213,6 @@ void LogWriter::AppendToLog(bool has_control_record, std::string_view records) {
   core_.log->AppendRecords(core_.log->end().epoch, time_, has_control_record, records);
   pending_end_ = core_.log->end().address;
   appended_time_ = time_;
-}
-
-void LogWriter::RaiseTime(UnixMillis time) {
-  if (time <= time_) return;
-  for (TransactionEntry& entry : transactions_.running()) {
-    if (GetTimeLimit(entry) < time) entry.is_aborted = true;
-  }
-  time_ = time;
-}
-
-UnixMillis LogWriter::GetTimeLimit(TransactionEntry& entry) const {
-  if (entry.mode == TransactionMode::kReadOnly || entry.is_aborted) return kNoTimeLimit;
-  if (!entry.time_limit) {
-    UnixMillis limit = kNoTimeLimit;
-    for (const Key& key : entry.keys) {
-      const std::optional<KeyInfo> info = FindNewestState(entry.slot, key.digest);
-      if (info && info->expiry > entry.now) limit = std::min(limit, info->expiry - 1);
-    }
-    entry.time_limit = limit;
-  }
-  return *entry.time_limit;
 }
 
 }  // namespace pinkv

@@ -1,6 +1,6 @@
 #include "store/manifest.h"
 
-#include "base/serialization.h"
+#include "base/trimmed_encoding.h"
 
 namespace pinkv {
 namespace {
@@ -28,6 +28,8 @@ Result<EncodedMetadata> DecodeMetadata(std::string_view bytes) {
 }
 
 }  // namespace
+
+void CheckpointMetadata::EncodeTo(std::string& output) const { EncodeTrimmed<4>(output, *this); }
 
 Checkpoint AssembleCheckpoint(CheckpointParts parts, const KeyHasher& hasher) {
   Checkpoint checkpoint{.cut_address = parts.metadata.cut.position.address,

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "keys/key_index.h"
+#include "store/expiry_state.h"
 #include "store/store_options.h"
 
 namespace pinkv {
@@ -24,6 +25,9 @@ struct CheckpointMetadata {
   UnixMillis logged_time = 0;
   SlotSet owned_slots;
   std::string migration_state;
+  std::optional<ExpiryState> expiry_state;
+
+  void EncodeTo(std::string& output) const;
 };
 
 // A Checkpoint, divided among the components that own its parts.

@@ -1,11 +1,19 @@
 #include "store/shard_change.h"
 
-#include "base/serialization.h"
+#include "base/trimmed_encoding.h"
 #include "log/record.h"
 
 namespace pinkv {
 
+void ShardChange::EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
+
+bool ShardChange::ChangesOnlyExpiryState() const {
+  return expiry && !expiry->resets_time && dropped_slots.empty() && imported_slots.empty() &&
+         !owned_slots && !migration_state;
+}
+
 SlotSet ShardChange::GetInvalidatedSlots() const {
+  if (expiry && expiry->resets_time) return SlotSet::All();
   const SlotSet cleared = dropped_slots | imported_slots;
   return owned_slots ? cleared | ~*owned_slots : cleared;
 }

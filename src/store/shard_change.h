@@ -6,8 +6,14 @@
 
 #include "base/slots.h"
 #include "log/batch.h"
+#include "store/expiry_state.h"
 
 namespace pinkv {
+
+struct ExpiryChange {
+  ExpiryState state;         // Replaces the shard's.
+  bool resets_time = false;  // The logged time goes back to that of this batch.
+};
 
 // Its parts take effect atomically, in this order.
 struct ShardChange {
@@ -17,8 +23,13 @@ struct ShardChange {
   std::optional<SlotSet> owned_slots;          // Replaces owned_slots().
   std::optional<std::string> migration_state;  // Replaces migration_state().
   bool computes_digest = false;                // Every copy computes a digest at this batch's end.
+  std::optional<ExpiryChange> expiry;          // Requires format level 3.
 
-  // The slots whose data it removes, and those that it leaves without ownership.
+  void EncodeTo(std::string& output) const;
+  // True if only `expiry` is set, and the time does not go back. Such changes may be frequent.
+  bool ChangesOnlyExpiryState() const;
+  // The slots whose data it removes, those that it leaves without ownership, and all if the time
+  // goes back.
   SlotSet GetInvalidatedSlots() const;
 };
 

@@ -82,7 +82,8 @@ void Store::AppendEpochRecord(Epoch epoch) {
   if (core_.failure) return;
   PINKV_CHECK(state() != StoreState::kEmpty && !is_writing() && log_mutations_.is_idle());
   PINKV_CHECK(epoch > log().end().epoch, "epoch={} last_epoch={}", epoch, log().end().epoch);
-  core_.log->AppendRecords(epoch, core_.logged_time, /*has_control_record=*/false, {});
+  // The applied time would undo a reset that is still unapplied.
+  core_.log->AppendRecords(epoch, /*logged_time=*/0, /*has_control_record=*/false, {});
 }
 
 void Store::Commit(LogAddress address) {
@@ -107,12 +108,12 @@ void Store::StopWriting() {
   if (is_writing()) StopServing();
 }
 
-LogAddress Store::RefreshLoggedTime() {
+std::optional<LogAddress> Store::RefreshLoggedTime() {
   if (!is_writing()) return applied().address;
   // A suspended write may yet add the first expiring key, and its batch must have a current time.
-  const UnixMillis time = writer_.AdvanceTime();
+  if (!writer_.UpdateTime()) return std::nullopt;
   if (!writer_.MayHaveExpiringKeys()) return applied().address;
-  return writer_.RequireLoggedTime(time - kMaxLoggedTimeLagMillis);
+  return writer_.RequireLoggedTime(writer_.time() - kMaxLoggedTimeLagMillis);
 }
 
 LogAddress Store::AppendShardChange(const ShardChange& change) {

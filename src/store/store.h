@@ -118,6 +118,9 @@ class Store : private RetainedLog {
   void EnablePagedStrings(uint64_t max_unpaged_bytes) {
     core_.max_unpaged_string_bytes = max_unpaged_bytes;
   }
+  // Lets the log hold floors and holds. Requires that every node has format level 3.
+  void EnableExpiryState() { core_.logs_expiry_state = true; }
+  ShardClock& clock() { return core_.clock; }
   // The end of the log once the open batch is appended, which happens without further calls.
   LogAddress GetPendingEnd() const { return writer_.GetPendingEnd(); }
   CommitGroup& commit_group() { return core_.commit_group; }
@@ -125,18 +128,22 @@ class Store : private RetainedLog {
   // True while uncommitted or unflushed data is at its limit. New writes wait for throttle().
   bool IsOverloaded() const { return resources_.IsOverloaded(); }
   // Logs the current time if keys can expire and the logged time is stale. Returns the address that
-  // a replica must apply to see that time.
-  LogAddress RefreshLoggedTime();
+  // a replica must apply to see that time, or nullopt while there is no agreed time.
+  std::optional<LogAddress> RefreshLoggedTime();
 
-  // The next four return the address at which the change is applied.
+  // An address that the following functions return is the one at which the change is applied.
 
   // Aborts the transactions on the slots that `change` invalidates, and holds those slots until it
-  // is applied. An import must be present, and raises the logged time to that of its checkpoint.
+  // is applied. An import must be present. What had expired in its checkpoint stays expired.
   // If the store is not writing, nothing is logged and the returned address is never reached.
   LogAddress AppendShardChange(const ShardChange& change);
   // `records` come from whole batches of another shard, for slots that are imported but not owned
-  // yet. Raises the logged time to at least `logged_time`.
+  // yet. Fails as CheckImportedTime would for their `logged_time`.
   Result<LogAddress> AppendImportedRecords(std::string_view records, UnixMillis logged_time);
+  // Precedes the activation of imported `slots`: what had expired in their source stays expired.
+  Status AppendSourceTime(const SlotSet& slots, const SourceTime& source) {
+    return writer_.AppendSourceTime(slots, source);
+  }
   // Drops the data of all owned slots, after their holds and running transactions have ended.
   Task<Result<LogAddress>> DeleteAllKeys() { return writer_.DeleteAllKeys(); }
   // Makes every copy compute a digest at the returned address. It first waits for the primary's
@@ -149,6 +156,7 @@ class Store : private RetainedLog {
   const SlotSet& owned_slots() const { return core_.slots.owned_slots(); }
   const std::string& migration_state() const { return core_.migration_state; }
   UnixMillis logged_time() const { return core_.logged_time; }
+  const ExpiryState& expiry_state() const { return core_.expiry_state; }
   // Constant time. A primary has access to a new slot as soon as it has appended the change.
   SlotAccess GetSlotAccess(SlotId slot) const {
     return core_.failure ? SlotAccess::kNotOwned : core_.slots.GetAccess(slot);
@@ -175,6 +183,10 @@ class Store : private RetainedLog {
   // stay as long as the log holds that record, so that other copies can fetch them.
   Task<Status> AddImport(ImportId id, Checkpoint files);
   const Checkpoint* FindImport(ImportId id) const { return imports_.Find(id); }
+  // Fails with kConflict if the present import `id` needs a floor that the log cannot hold yet.
+  Status CheckImportedTime(ImportId id) {
+    return writer_.CheckImportedTime(imports_.GetSourceTime(id));
+  }
   // The imports that no record in the log names.
   std::vector<ImportId> ListUnusedImports() const { return imports_.ListUnused(); }
   // Has no effect if a record in the log names the import.

@@ -12,7 +12,9 @@
 #include "range/range_index.h"
 #include "retention/lease_registry.h"
 #include "store/commit_group.h"
+#include "store/expiry_state.h"
 #include "store/key.h"
+#include "store/shard_clock.h"
 #include "store/slot_table.h"
 #include "store/store_options.h"
 
@@ -61,16 +63,19 @@ struct StoreCore {
   Notifier progress{runtime};
   Notifier state_changed{runtime};
   CommitGroup commit_group{runtime, options.group_commit};
+  ShardClock clock{runtime};
 
   StoreState state = StoreState::kEmpty;
   std::optional<Error> failure;
   bool is_writing = false;
   LogAddress commit_address;
   uint64_t max_unpaged_string_bytes = UINT64_MAX;
+  bool logs_expiry_state = false;
 
   // The shard as of `applied`.
   LogPosition applied;
   UnixMillis logged_time = 0;
+  ExpiryState expiry_state;
   SlotTable slots{state_changed};
   std::string migration_state;
   // True while the indexes also hold a part of the batch that follows `applied`.

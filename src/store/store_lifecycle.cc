@@ -181,6 +181,7 @@ Task<Status> Store::ReplaceLog(const LogOrigin& origin) {
   core_.applied = origin.position;
   core_.commit_address = origin.position.address;
   core_.logged_time = 0;
+  core_.expiry_state = {};
   resources_.ResizeCaches();
   co_return Status{};
 }
@@ -217,6 +218,7 @@ void Store::BecomeComplete(const CheckpointMetadata& metadata) {
   core_.applied = metadata.cut.position;
   core_.commit_address = std::max(core_.commit_address, core_.applied.address);
   core_.logged_time = metadata.logged_time;
+  core_.expiry_state = metadata.expiry_state.value_or(ExpiryState{});
   core_.migration_state = metadata.migration_state;
   core_.slots.SetOwnedSlots(metadata.owned_slots);
   resources_.ResizeCaches();

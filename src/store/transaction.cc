@@ -10,12 +10,6 @@ constexpr size_t kSpillBytes = 32 * kKiB;
 // The range index has no notification for the end of an overload.
 constexpr Duration kSpillPollInterval = 1ms;
 
-void LowerTimeLimit(TransactionEntry& entry, UnixMillis expiry) {
-  if (entry.time_limit && expiry > entry.now) {
-    entry.time_limit = std::min(*entry.time_limit, expiry - 1);
-  }
-}
-
 Status CheckMemberChangeCount(uint64_t member_count) {
   if (member_count <= kMaxTransactionMemberCount) return {};
   return MakeError(ErrorCode::kLimitExceeded, "the transaction changes more than {} members",
@@ -34,14 +28,21 @@ Transaction::~Transaction() {
 }
 
 bool Transaction::TryBegin() {
-  if (!store_.transactions_.CanStart(entry_.slot, entry_.keys, entry_.mode)) return false;
+  if (!store_.writer_.UpdateTime() ||
+      !store_.transactions_.CanStart(entry_.slot, entry_.keys, entry_.mode)) {
+    return false;
+  }
   Start();
   return true;
 }
 
 Task<Status> Transaction::Begin() {
   if (TryBegin()) co_return Status{};
-  CO_RETURN_IF_ERROR(co_await store_.transactions_.WaitForAdmission(entry_));
+  LogWriter& writer = store_.writer_;
+  do {
+    CO_RETURN_IF_ERROR(co_await writer.WaitForAgreedTime());
+    CO_RETURN_IF_ERROR(co_await store_.transactions_.WaitForAdmission(entry_));
+  } while (!writer.UpdateTime() || writer.IsTimeResetPending());
   Start();
   co_return Status{};
 }
@@ -58,7 +59,7 @@ Result<TransactionOutcome> Transaction::Commit() {
   TransactionOutcome outcome{
       std::max({required_address_, store_.applied().address, writer.activation_end()})};
   if (writes_) {
-    if (!store_.watches_.empty()) MarkWatches();
+    if (!store_.watches_.empty() || store_.transactions_.has_scripts()) AnnounceWrites();
     outcome = {writer.AddWrites(entry_.slot, *writes_), /*has_writes=*/true};
     writer.RecycleWriteSet(std::move(writes_));
   } else if (required_time_ > store_.logged_time()) {
@@ -71,29 +72,40 @@ Result<TransactionOutcome> Transaction::Commit() {
 Result<Key> Transaction::AddKey(std::string_view name) {
   const Key key = PrepareKey(store_, entry_.slot, name);
   if (entry_.HasKey(key.digest)) return key;
+  store_.writer_.UpdateTime();
   RETURN_IF_ERROR(CheckSize());
-  // An expiry does not abort a read-only transaction. The new key may have been written after
-  // one of its other keys expired.
-  if (entry_.mode == TransactionMode::kReadOnly) {
-    if (!entry_.time_limit) {
-      entry_.time_limit = std::numeric_limits<UnixMillis>::max();
-      for (const Key& other : entry_.keys) {
-        LowerTimeLimit(entry_, FindState(other.digest).value_or(KeyInfo{}).expiry);
-      }
-    }
-    if (store_.writer_.AdvanceTime() > entry_.time_limit) {
-      return MakeError(ErrorCode::kUnavailable, "a key expired while the request was running");
-    }
+  const KeyInfo info = FindState(key.digest).value_or(KeyInfo{});
+  if (ConflictsByExpiry(key, info)) {
+    needs_primary_ = !store_.is_writing();
+    return MakeError(ErrorCode::kUnavailable, "a key expired while the request was running");
   }
-  const UnixMillis expiry = FindState(key.digest).value_or(KeyInfo{}).expiry;
-  // Other transactions may already have seen the key as expired, or a replica a part of a batch.
-  if ((expiry > entry_.now && expiry <= store_.writer_.AdvanceTime()) ||
-      (!store_.is_writing() && store_.core_.has_partial_batch) ||
+  // A replica may have applied a part of a batch.
+  if ((!store_.is_writing() && store_.core_.has_partial_batch) ||
       !store_.transactions_.TryAddKey(entry_, key.digest)) {
     return MakeError(ErrorCode::kUnavailable, "an undeclared key is in use by another request");
   }
-  LowerTimeLimit(entry_, expiry);
+  entry_.LowerTimeLimit(GetDeadline(info.expiry));
   return key;
+}
+
+bool Transaction::ConflictsByExpiry(const Key& key, const KeyInfo& info) {
+  const UnixMillis time = store_.writer_.time();
+  const UnixMillis deadline = GetDeadline(info.expiry);
+  const bool has_expired_meanwhile = deadline > entry_.now && deadline <= time;
+  ScriptState* script = entry_.script.get();
+  const bool has_changed =
+      script == nullptr ||
+      script->changed_objects.contains(ObjectId::ForKey(entry_.slot, key.digest)) ||
+      script->changed_objects.contains(ObjectId::ForCollection(entry_.slot, info.collection));
+  if (entry_.mode == TransactionMode::kReadWrite) {
+    // Another request, or a replica, may have reported the key as expired.
+    return has_expired_meanwhile && (has_changed || deadline <= script->unheld_time);
+  }
+  // Nothing is held for a reader, so it must not combine a key that has expired meanwhile with one
+  // that may have been written after that.
+  if (script != nullptr) script->has_added_changed_key |= has_changed;
+  return (script == nullptr || script->has_added_changed_key) &&
+         (has_expired_meanwhile || store_.writer_.GetTimeLimit(entry_) < time);
 }
 
 bool Transaction::IsModified(const KeyWatch& watch) {
@@ -107,10 +119,27 @@ bool Transaction::IsModified(const KeyWatch& watch) {
 }
 
 std::optional<KeyInfo> Transaction::Find(const Key& key) {
-  const std::optional<KeyInfo> info = FindState(key.digest);
-  if (!info || info->expiry == kNoExpiry || info->expiry > entry_.now) return info;
-  required_time_ = std::max(required_time_, info->expiry);
-  return std::nullopt;
+  std::optional<KeyInfo> info = FindState(key.digest);
+  if (!info || info->expiry == kNoExpiry) return info;
+  if (store_.core_.expiry_state.IsExpired(entry_.slot, info->expiry, entry_.now)) {
+    RecordExpiredKey(key, info->expiry);
+    return std::nullopt;
+  }
+  info->expiry = GetDeadline(info->expiry);
+  return info;
+}
+
+void Transaction::RecordExpiredKey(const Key& key, UnixMillis stored_expiry) {
+  const ExpiryState& state = store_.core_.expiry_state;
+  if (state.IsBelowFloor(entry_.slot, stored_expiry)) return;
+  const UnixMillis deadline = GetDeadline(stored_expiry);
+  required_time_ = std::max(required_time_, deadline);
+  if (store_.is_writing()) {
+    store_.transactions_.RecordExpiredKey(ObjectId::ForKey(entry_.slot, key.digest), deadline);
+  } else if (state.IsHeld(entry_.slot, stored_expiry)) {
+    runtime().ReachProbe("store.held_key_read_on_replica");
+    needs_primary_ = entry_.is_aborted = true;
+  }
 }
 
 Task<Result<std::string_view>> Transaction::ReadValue(const Key& key) {
@@ -145,7 +174,8 @@ void Transaction::Put(const Key& key, const KeyInfo& info, std::string_view valu
   // The transaction cannot commit, so only the key's existence matters.
   if (IsTooLarge()) value = {};
   adds_data_ |= value.size() >= read_size_ || key.digest != read_digest_;
-  PrepareWrite().AddPut({entry_.slot, key.name, info.type, info.expiry, info.collection, value},
+  const UnixMillis expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, info.expiry);
+  PrepareWrite().AddPut({entry_.slot, key.name, info.type, expiry, info.collection, value},
                         key.digest);
 }
 
@@ -153,7 +183,7 @@ void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
   std::optional<KeyInfo> info = FindState(key.digest);
   PINKV_CHECK(info || entry_.is_aborted, "SetExpiry requires an existing key");
   if (!info) return;
-  info->expiry = expiry;
+  info->expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, expiry);
   PrepareWrite().AddExpiry(entry_.slot, key.digest, *info);
 }
 
@@ -240,7 +270,7 @@ Status Transaction::CheckSize() const {
 }
 
 void Transaction::Start() {
-  entry_.now = store_.writer_.AdvanceTime();
+  entry_.now = store_.writer_.time();
   store_.transactions_.Start(entry_);
 }
 
@@ -305,12 +335,16 @@ void Transaction::WriteMember(const MemberRecord& record, bool adds_data) {
   writes.AddMemberRecord(record);
 }
 
-void Transaction::MarkWatches() {
+void Transaction::AnnounceWrites() {
+  const auto announce_write = [this](ObjectId id) {
+    store_.watches_.MarkModified(id);
+    store_.transactions_.RecordWrite(id);
+  };
   for (const KeyWrite& write : writes_->key_writes()) {
-    store_.watches_.MarkModified(ObjectId::ForKey(entry_.slot, write.digest));
+    announce_write(ObjectId::ForKey(entry_.slot, write.digest));
   }
   for (const StagedRun& run : writes_->staged_runs()) {
-    store_.watches_.MarkModified(ObjectId::ForCollection(entry_.slot, run.collection));
+    announce_write(ObjectId::ForCollection(entry_.slot, run.collection));
   }
 }
 

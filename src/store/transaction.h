@@ -4,9 +4,10 @@
 // suspend for disk reads; its keys are locked meanwhile, and other keys proceed. A transaction that
 // never suspends takes no lock and allocates nothing. Destruction before Commit rolls it back.
 //
-// A role change, a store failure or the loss of its slot aborts a suspended transaction, and the
-// expiry of one of its keys aborts a read-write one. It can
-// still be used safely, but its results are meaningless, and ReadValue, CheckSize and Commit fail.
+// It sees the keys that were alive at its start, and may extend them although their deadlines pass
+// meanwhile. A role change, a store failure, the loss of its slot or a reset of the shard's time
+// aborts a suspended transaction. It can still be used safely, but its results are meaningless, and
+// ReadValue, CheckSize and Commit fail.
 // A running transaction can delay a replica's log, so it must never wait for a client.
 #pragma once
 
@@ -54,9 +55,10 @@ class Transaction {
   Transaction& operator=(const Transaction&) = delete;
   ~Transaction();
 
-  // Starts unless the slot is not kOwned or a key is locked.
+  // Starts unless the slot is not kOwned, a key is locked or there is no agreed time.
   bool TryBegin();
-  // Waits for locks and holds, in arrival order. Fails with kUnavailable if the slot is not owned.
+  // Waits for locks and holds, in arrival order. Fails with kUnavailable if the slot is not owned
+  // or there is still no agreed time.
   Task<Status> Begin();
 
   // Adds the writes to the open batch and ends the transaction. After an error nothing was
@@ -65,9 +67,14 @@ class Transaction {
   Result<TransactionOutcome> Commit();
 
   SlotId slot() const { return entry_.slot; }
+  // Announces calls of AddKey, so that the slot's keys are kept alive for them.
+  void ExpectUndeclaredKeys() { store_.transactions_.AddScript(entry_, store_.writer_.time()); }
   // Permits the use of `name`, a key of slot() that outlives the result. Fails with kUnavailable if
-  // it conflicts with another transaction or has expired since now(); the caller starts again.
+  // it conflicts with another transaction, or if one has seen it expire; the caller starts again.
   Result<Key> AddKey(std::string_view name);
+
+  // True if it failed on a replica, and only the primary can tell whether its keys have expired.
+  bool needs_primary() const { return needs_primary_; }
 
   // Fixed at the start: the time that the primary would log, or a replica's logged time.
   UnixMillis now() const { return entry_.now; }
@@ -76,7 +83,7 @@ class Transaction {
   // or the key's slot changed. Only the keys of this transaction stay unmodified until Commit.
   bool IsModified(const KeyWatch& watch);
 
-  // ---- Keys. An expired key is absent.
+  // ---- Keys. An expired key is absent. Every expiry here is a plain deadline.
 
   std::optional<KeyInfo> Find(const Key& key);
   // The string or inline collection of an existing key. Valid until the transaction next suspends
@@ -116,6 +123,8 @@ class Transaction {
   Status CheckSize() const;
 
  private:
+  bool ConflictsByExpiry(const Key& key, const KeyInfo& info);
+  void RecordExpiredKey(const Key& key, UnixMillis stored_expiry);
   void Start();
   void End();
   bool IsTooLarge() const {
@@ -131,12 +140,13 @@ class Transaction {
   WriteSet& PrepareWrite();
   template <typename MemberRecord>
   void WriteMember(const MemberRecord& record, bool adds_data);
-  void MarkWatches();
+  void AnnounceWrites();
 
   Store& store_;
   TransactionEntry entry_;
   std::unique_ptr<WriteSet> writes_;  // Null until the first write.
   bool adds_data_ = false;
+  bool needs_primary_ = false;
   CollectionId anchored_collection_;  // The last one that was spilled.
   LogAddress spill_end_;
   LogAddress required_address_;

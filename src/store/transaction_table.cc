@@ -55,9 +55,42 @@ bool TransactionTable::TryAddKey(TransactionEntry& entry, const KeyDigest& diges
 void TransactionTable::End(TransactionEntry& entry) {
   entry.unlink();
   entry.added_keys.reset();
+  if (std::exchange(entry.script, nullptr)) std::erase(scripts_, &entry);
   entry.lock.reset();
   if (is_draining_ && running_.empty()) FinishDraining();
   changed_.NotifyAll();
+}
+
+void TransactionTable::AddScript(TransactionEntry& entry, UnixMillis time) {
+  if (entry.script) return;
+  entry.script = std::make_unique<ScriptState>();
+  entry.script->unheld_time = time;
+  // The writes of an earlier suspension were not recorded.
+  entry.script->has_added_changed_key = time > entry.now;
+  scripts_.push_back(&entry);
+}
+
+bool TransactionTable::IsAliveForScript(SlotId slot, UnixMillis deadline) const {
+  return std::ranges::any_of(scripts_, [&](const TransactionEntry* entry) {
+    return entry->slot == slot && entry->now < deadline;
+  });
+}
+
+void TransactionTable::RecordWrite(ObjectId id) {
+  for (TransactionEntry* entry : scripts_) {
+    if (entry->slot == id.GetSlot() && entry->mode == TransactionMode::kReadOnly) {
+      entry->script->changed_objects.insert(id);
+    }
+  }
+}
+
+void TransactionTable::RecordExpiredKey(ObjectId id, UnixMillis deadline) {
+  for (TransactionEntry* entry : scripts_) {
+    if (entry->slot == id.GetSlot() && entry->mode == TransactionMode::kReadWrite &&
+        entry->now < deadline) {
+      entry->script->changed_objects.insert(id);
+    }
+  }
 }
 
 void TransactionTable::SetAdmissionPaused(bool is_paused) {

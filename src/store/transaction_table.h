@@ -5,6 +5,7 @@
 // conflict with it. Invariant: every running transaction but the newest has its locks.
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 #include <optional>
@@ -25,12 +26,26 @@ struct AddedKeys {
   std::list<KeyLock> locks;
 };
 
+// What a transaction that may add any key of its slot needs to know of the others.
+struct ScriptState {
+  // A read-write script: keys with a deadline up to this time were not held for it.
+  UnixMillis unheld_time = 0;
+  // A read-write script: the keys reported as expired since it began. A read-only one: the keys and
+  // collections written since then.
+  ObjectSet changed_objects;
+  bool has_added_changed_key = false;
+};
+
 // Linked while the transaction runs.
 struct TransactionEntry : IntrusiveListHook {
   TransactionEntry(SlotId slot, std::span<const Key> keys, TransactionMode mode)
       : slot(slot), mode(mode), keys(keys) {}
 
   bool HasKey(const KeyDigest& digest) const;
+  // Accounts for a key with `deadline` in `time_limit`, if that is known.
+  void LowerTimeLimit(UnixMillis deadline) {
+    if (time_limit && deadline > now) time_limit = std::min(*time_limit, deadline - 1);
+  }
 
   SlotId slot;
   TransactionMode mode;
@@ -41,6 +56,7 @@ struct TransactionEntry : IntrusiveListHook {
   std::optional<UnixMillis> time_limit;
   std::optional<KeyLock> lock;
   std::unique_ptr<AddedKeys> added_keys;
+  std::unique_ptr<ScriptState> script;
 };
 
 class TransactionTable {
@@ -67,6 +83,14 @@ class TransactionTable {
   // it: waiting could deadlock.
   bool TryAddKey(TransactionEntry& entry, const KeyDigest& digest);
   void End(TransactionEntry& entry);
+
+  // Gives the running `entry` a ScriptState.
+  void AddScript(TransactionEntry& entry, UnixMillis time);
+  bool has_scripts() const { return !scripts_.empty(); }
+  // Whether a running script began while a key of `slot` with `deadline` was alive.
+  bool IsAliveForScript(SlotId slot, UnixMillis deadline) const;
+  void RecordWrite(ObjectId id);
+  void RecordExpiredKey(ObjectId id, UnixMillis deadline);
 
   // No transaction starts while admission is paused.
   void SetAdmissionPaused(bool is_paused);
@@ -96,6 +120,7 @@ class TransactionTable {
   StoreCore& core_;
   KeyLockTable locks_;
   IntrusiveList<TransactionEntry> running_;
+  std::vector<TransactionEntry*> scripts_;
   bool is_paused_ = false;
   bool is_draining_ = false;
   Notifier changed_;
