@@ -114,6 +114,7 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
         if (condition) co_return *condition;
         status = std::unexpected(std::move(condition).error());
       }
+      if (transaction.needs_primary()) session.routing.replica_read = ReplicaRead::kForbidden;
     }
     reply.Truncate(0);
     const bool is_retryable = status.error().code == ErrorCode::kUnavailable;
@@ -146,6 +147,9 @@ Task<ReplyCondition> RunScriptTransaction(ClientSession& session, const Request&
 // `transaction` is null if `block` has no data command and nothing is watched.
 Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& block,
                                    Transaction* transaction, ReplyWriter& reply) {
+  for (size_t index = 0; transaction != nullptr && index < block.requests.size(); ++index) {
+    if (IsScriptWithKeys(block.requests.GetRequest(index))) transaction->ExpectUndeclaredKeys();
+  }
   reply.WriteArrayHeader(block.requests.size());
   for (size_t index = 0; index < block.requests.size(); ++index) {
     const Request request = block.requests.GetRequest(index);

@@ -38,8 +38,14 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
     co_await runtime.Sleep(kHeartbeatInterval);
     MemberHealthMap health = primary.GetMemberHealth();
     health.erase(std::exchange(skipped_voter, {}));
-    const Member* chosen = ChooseSuccessor(metadata.record(), metadata.placement(), health,
-                                           is_resigning || primary.IsLocalDiskLagging());
+    // A wrong clock is corrected, so it is no reason to refuse an urgent handover.
+    const bool must_leave = is_resigning || primary.IsLocalDiskLagging();
+    if (!must_leave) {
+      for (const CopyId copy : context.wrong_clocks) health.erase(copy);
+    }
+    const Member* chosen =
+        ChooseSuccessor(metadata.record(), metadata.placement(), health,
+                        must_leave || context.wrong_clocks.contains(context.self.copy));
     if (chosen == nullptr) {
       if (runtime.Now() - 2 * kMaxPlannedDelay > due_time) due_time = kNoDeadline;
       continue;

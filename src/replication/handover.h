@@ -5,8 +5,8 @@
 
 namespace pinkv {
 
-// Asks a voter to take over whenever the placement, `is_resigning` or a lagging disk requires it,
-// once that voter is fast enough to keep the pause short. Never returns.
+// Asks a voter to take over whenever the placement, `is_resigning`, a lagging disk or a wrong clock
+// requires it, once that voter is fast enough to keep the pause short. Never returns.
 Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Primary& primary,
                         const bool& is_resigning);
 
