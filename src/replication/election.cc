@@ -1,6 +1,7 @@
 #include "replication/election.h"
 
 #include "base/logging.h"
+#include "replication/host_rule.h"
 #include "replication/log_copy.h"
 #include "replication/seal_rule.h"
 #include "replication/timeouts.h"
@@ -184,12 +185,21 @@ class Election {
     co_return {};
   }
 
+  ShardRecord PlanActivation(const std::set<CopyId>& holders) const {
+    return MakeActivatedRecord(metadata_.record(), epoch_, self_, GetSealedMembers(), holders);
+  }
+
   // Waits as long as some member responds, since that member may need a full sync first.
   Task<Result<std::set<CopyId>>> WaitForEpochRecordHolders(Primary& primary) {
     MonotonicTime deadline = context_.runtime.Now() + kPeerTimeout;
+    const MonotonicTime remote_deadline = context_.runtime.Now() + kRemoteDemotionLag;
     while (context_.runtime.Now() < deadline && metadata_.record().reserved_epoch == epoch_ &&
            !primary.IsLocalDiskLagging()) {
-      if (auto holders = primary.FindEpochRecordHolders(); !holders.empty()) co_return holders;
+      if (auto holders = primary.FindEpochRecordHolders();
+          !holders.empty() && (context_.runtime.Now() >= remote_deadline ||
+                               FindAwaitedRemoteVoters(PlanActivation(holders), holders).empty())) {
+        co_return holders;
+      }
       if (primary.HasRecentAck(/*from_counted_voter=*/false)) {
         deadline = context_.runtime.Now() + kPeerTimeout;
       }
@@ -210,8 +220,12 @@ class Election {
         co_return MakeError(ErrorCode::kConflict, "epoch {} superseded epoch {}",
                             record.reserved_epoch, epoch_);
       }
-      swapped = co_await metadata_.Swap(
-          MakeActivatedRecord(record, epoch_, self_, GetSealedMembers(), holders), revision);
+      ShardRecord activated = PlanActivation(holders);
+      const std::set<CopyId> demoted_voters = FindAwaitedRemoteVoters(activated, holders);
+      for (Member& member : activated.members) {
+        if (demoted_voters.contains(member.copy)) member.is_voter = false;
+      }
+      swapped = co_await metadata_.Swap(std::move(activated), revision);
       if (!swapped) CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
     }
     participant_.ActivatePrimary(GetReplicaVoters(metadata_.record()));

@@ -1,5 +1,6 @@
 #include "replication/primary.h"
 
+#include "replication/host_rule.h"
 #include "replication/log_copy.h"
 #include "replication/timeouts.h"
 
@@ -92,6 +93,7 @@ bool Primary::HasRecentAck(bool from_counted_voter) const {
 
 MemberHealthMap Primary::GetMemberHealth() const {
   MemberHealthMap health;
+  const bool is_commit_blocked = AreRemoteVotersBlockingCommits();
   for (const auto& [copy, peer] : peers_) {
     const StreamAck* ack = state_.quorum.FindAck(copy);
     const Member* member = metadata_.record().FindMember(copy);
@@ -99,10 +101,12 @@ MemberHealthMap Primary::GetMemberHealth() const {
         ack == nullptr && member != nullptr && !member->is_voter &&
         IsPlaced(metadata_.placement(), member->node) &&
         state_.context.runtime.Now() - peer.sender->last_ack_time() < kDemotionLag;
-    if (peer.lag.lag() >= kDemotionLag && !is_syncing) {
+    if ((peer.lag.lag() >= kDemotionLag && !is_syncing) ||
+        (is_commit_blocked && state_.quorum.remote_voters().contains(copy))) {
       health[copy] = MemberHealth::kFailing;
     } else if (ack != nullptr && peer.lag.has_reached_target() && peer.lag.lag() <= kCaughtUpLag &&
-               ack->durable_address <= ack->applied_address + kMaxCaughtUpUnappliedBytes) {
+               std::min(ack->durable_address, store_.commit_address()) <=
+                   ack->applied_address + kMaxCaughtUpUnappliedBytes) {
       health[copy] = MemberHealth::kCaughtUp;
     } else {
       health[copy] = MemberHealth::kBehind;
@@ -155,8 +159,9 @@ Task<> Primary::RunTicks() {
 void Primary::AdvanceCommit() {
   quorum_changed_.NotifyAll();
   if (!state_.is_activated || store_.failure()) return;
+  UpdateRemoteVoters();
   const LogAddress committed =
-      std::min(store_.log().durable_address(), state_.quorum.GetReplicatedAddress());
+      std::min(store_.log().durable_address(), state_.quorum.GetCommittableAddress());
   if (committed > store_.commit_address()) store_.Commit(committed);
   barriers_.ConfirmRound(state_.quorum.GetConfirmedRound());
 
@@ -167,6 +172,21 @@ void Primary::AdvanceCommit() {
   const bool can_serve =
       store_.is_writing() && !has_stopped_serving_ && state_.quorum.HasConnectedVoter();
   if (std::exchange(is_serving_, can_serve) != can_serve) role_changed_.NotifyAll();
+}
+
+void Primary::UpdateRemoteVoters() {
+  const auto& [record, revision] = metadata_.versioned_record();
+  if (std::exchange(remote_voters_revision_, revision) == revision) return;
+  state_.quorum.SetRemoteVoters(GetRemoteVoters(record, state_.context.self.host));
+}
+
+bool Primary::AreRemoteVotersBlockingCommits() const {
+  const std::set<CopyId>& remote_voters = state_.quorum.remote_voters();
+  const auto is_lagging = [&](CopyId copy) {
+    return peers_.contains(copy) && peers_.at(copy).lag.lag() >= kRemoteDemotionLag;
+  };
+  return !std::ranges::includes(remote_voters, GetReplicaVoters(metadata_.record())) &&
+         std::ranges::all_of(remote_voters, is_lagging);
 }
 
 void Primary::UpdatePeers() {

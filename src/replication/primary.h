@@ -3,6 +3,7 @@
 // Invariants:
 //   - An address commits only when this copy and a counted voter have it on disk, and only at or
 //     after the epoch record.
+//   - If the shard has a voter on another host, such a voter has it on disk too.
 //   - No voter is counted before the epoch is activated.
 #pragma once
 
@@ -61,6 +62,8 @@ class Primary {
   Task<> ReleaseRounds();
   Task<> RunTicks();
   void AdvanceCommit();
+  void UpdateRemoteVoters();
+  bool AreRemoteVotersBlockingCommits() const;
   void UpdatePeers();
   void ProtectDiskReserves();
   void UpdateLogLeases();
@@ -73,6 +76,7 @@ class Primary {
   Notifier quorum_changed_;
   Notifier round_requested_;
   LogAddress epoch_record_end_;
+  Revision remote_voters_revision_ = 0;
   bool is_serving_ = false;
   bool has_stopped_serving_ = false;
   LagMeter local_lag_;

@@ -15,6 +15,10 @@ class Quorum {
   const std::set<CopyId>& counted_voters() const { return counted_voters_; }
   void SetCountedVoters(std::set<CopyId> voters) { counted_voters_ = std::move(voters); }
 
+  // The voters on other hosts than the primary's, counted or not. See host_rule.h.
+  const std::set<CopyId>& remote_voters() const { return remote_voters_; }
+  void SetRemoteVoters(std::set<CopyId> voters) { remote_voters_ = std::move(voters); }
+
   void RecordAck(CopyId copy, const StreamAck& ack) { acks_[copy] = ack; }
   // A disconnected replica may come back with less than it acknowledged.
   void RemoveReplica(CopyId copy) { acks_.erase(copy); }
@@ -26,9 +30,17 @@ class Quorum {
   }
 
   // The highest address that a counted voter has on disk.
-  LogAddress GetReplicatedAddress() const { return GetMaximum(&StreamAck::durable_address); }
-  uint64_t GetConfirmedRound() const { return GetMaximum(&StreamAck::round); }
-  bool HasConnectedVoter() const { return GetMaximum(&StreamAck::is_complete); }
+  LogAddress GetReplicatedAddress() const {
+    return GetMaximum(&StreamAck::durable_address, counted_voters_);
+  }
+  // The same, if a remote voter has it on disk too or there is none.
+  LogAddress GetCommittableAddress() const {
+    if (remote_voters_.empty()) return GetReplicatedAddress();
+    return std::min(GetReplicatedAddress(),
+                    GetMaximum(&StreamAck::durable_address, remote_voters_));
+  }
+  uint64_t GetConfirmedRound() const { return GetMaximum(&StreamAck::round, counted_voters_); }
+  bool HasConnectedVoter() const { return GetMaximum(&StreamAck::is_complete, counted_voters_); }
 
   // The replicas, counted or not, that have the whole shard on disk through `address`.
   std::set<CopyId> FindHolders(LogAddress address) const {
@@ -41,15 +53,16 @@ class Quorum {
 
  private:
   template <typename T>
-  T GetMaximum(T StreamAck::* field) const {
+  T GetMaximum(T StreamAck::* field, const std::set<CopyId>& voters) const {
     T maximum{};
-    for (const CopyId voter : counted_voters_) {
+    for (const CopyId voter : voters) {
       if (const StreamAck* ack = FindAck(voter)) maximum = std::max(maximum, ack->*field);
     }
     return maximum;
   }
 
   std::set<CopyId> counted_voters_;
+  std::set<CopyId> remote_voters_;
   std::map<CopyId, StreamAck> acks_;
 };
 

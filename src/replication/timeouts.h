@@ -20,6 +20,8 @@ inline constexpr Duration kHandoverTransferPause = 200ms;
 inline constexpr Duration kCaughtUpLag = 500ms;
 // A voter that lags this much is demoted, and a primary whose disk lags this much hands over.
 inline constexpr Duration kDemotionLag = 3s;
+// The same for the voters on other hosts, while a voter on the primary's host could commit instead.
+inline constexpr Duration kRemoteDemotionLag = 1s;
 // How long a reply waits for its barrier before its outcome counts as unknown.
 inline constexpr Duration kBarrierTimeout = 30s;
 inline constexpr Duration kReadIndexTimeout = 1s;
