@@ -6,6 +6,7 @@
 
 #include "admin/node_loop.h"
 #include "placement/copy_moves.h"
+#include "placement/host_spread.h"
 #include "placement/initialization.h"
 #include "placement/replacement.h"
 #include "placement/resharding.h"
@@ -224,7 +225,14 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
   std::map<ShardId, SlotSet> slots = GroupSlotsByOwner(view);
   size_t routed_slot_count = 0;
   bool are_shards_healthy = true;
+  const HostSet receiving_hosts = ListReceivingHosts(view);
   for (const auto& [id, shard] : view.shards) {
+    if (const auto shared = FindSharedHost(shard.record, receiving_hosts);
+        shared && shared->is_avoidable) {
+      condition_problems[id].push_back(fmt::format("{} share the host {}, until a copy has moved",
+                                                   fmt::join(shared->nodes, " and "),
+                                                   shared->host));
+    }
     Json& shard_status = status["shards"].emplace_back(
         BuildShardStatus(view, reports, shard.record, condition_problems[id]));
     shard_status["slots"] = slots[id];
@@ -233,6 +241,7 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
   }
   const Status repair_status = CheckRepairAllowed(view);
   status["repair_detail"] = repair_status ? "" : repair_status.error().message;
+  status["placement_detail"] = SummarizeHostSharing(view).description;
   status["healthy"] =
       are_shards_healthy && !has_unhealthy_condition && routed_slot_count == kSlotCount;
   for (const auto& [id, operation] : view.operations) {

@@ -112,9 +112,12 @@ std::string FormatActivity(const Json& status) {
   }
   uint64_t lease_bytes = 0;
   for (const Json& node : status.at("nodes")) lease_bytes += node.at("lease_bytes").get<uint64_t>();
-  const std::string repair_detail = status.value("repair_detail", "");
-  return fmt::format("{}{} operations in progress{}. Leases pin {}.\n",
-                     repair_detail.empty() ? "" : "Warning: " + repair_detail + ".\n", active_count,
+  std::string warnings;
+  for (const char* key : {"repair_detail", "placement_detail"}) {
+    const std::string detail = status.value(key, "");
+    if (!detail.empty()) warnings += fmt::format("Warning: {}.\n", detail);
+  }
+  return fmt::format("{}{} operations in progress{}. Leases pin {}.\n", warnings, active_count,
                      time_left ? ", about " + FormatDuration(*time_left) + " left" : "",
                      FormatSize(lease_bytes));
 }

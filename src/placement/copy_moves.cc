@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <utility>
 
+#include "placement/host_spread.h"
 #include "placement/node_selection.h"
 
 namespace pinkv {
@@ -24,6 +24,22 @@ std::vector<std::string> ListReceivers(const ClusterView& view, const PlacementR
            view.HasNodeFlag(node, &NodeRecord::is_down);
   });
   return nodes;
+}
+
+std::vector<std::string> ListNodesWithoutRoom(const ClusterView& view) {
+  std::vector<std::string> nodes;
+  for (const auto& [name, node] : view.nodes) {
+    if (!AcceptsOptionalCopy(view, name)) nodes.push_back(name);
+  }
+  return nodes;
+}
+
+std::map<std::string, size_t> CountPlacedCopies(const ClusterView& view) {
+  std::map<std::string, size_t> copy_counts;
+  for (const auto& [shard, placement] : view.placements) {
+    for (const std::string& node : placement.record.nodes) ++copy_counts[node];
+  }
+  return copy_counts;
 }
 
 class MoveScheduler {
@@ -54,12 +70,32 @@ class MoveScheduler {
       if (type == OperationType::kDrainNode) ScheduleDrain(record);
       for (CopyMove& move : record.copy_moves) {
         // One move per shard at a time, so that a shard never has two incomplete copies.
-        move.is_started = move.is_started ||
-                          (IsShardSettled(view_, move.shard) && !edited_.contains(move.shard) &&
-                           IsNodeAvailable(view_, move.target_node) &&
-                           TryMove(move.shard, move.source_node, move.target_node));
+        move.is_started =
+            move.is_started || (IsShardSettled(view_, move.shard) &&
+                                !edited_.contains(move.shard) && CanStartCopyMove(view_, move) &&
+                                TryMove(move.shard, move.source_node, move.target_node));
       }
       if (record != operation.record) AddSwap(transaction_, record, operation.revision);
+    }
+  }
+
+  // Moves one copy of each shard that has several on one host, if another host has none.
+  void ScheduleHostSeparations() {
+    const HostSet receiving_hosts = ListReceivingHosts(view_);
+    std::optional<NodeSelector> selector;
+    std::map<std::string, size_t> copy_counts;
+    for (const auto& [id, shard] : view_.shards) {
+      const std::optional<SharedHost> shared = FindSharedHost(shard.record, receiving_hosts);
+      if (!shared || !shared->is_avoidable || !IsReadyForSeparation(id)) continue;
+      if (!selector) {
+        selector.emplace(view_, ListNodesWithoutRoom(view_));
+        copy_counts = CountPlacedCopies(view_);
+      }
+      const Member* primary = shard.record.FindMember(shard.record.primary);
+      const std::string source = std::ranges::max(shared->nodes, {}, [&](const std::string& node) {
+        return std::pair(copy_counts[node], primary == nullptr || primary->node != node);
+      });
+      if (TryEvacuate(*selector, id, source)) --copy_counts[source];
     }
   }
 
@@ -77,6 +113,25 @@ class MoveScheduler {
     return edited_.contains(shard) ? edited_.at(shard) : view_.placements.at(shard).record;
   }
 
+  // A rebalance would fail if the placement changed before its move of that shard.
+  bool IsReadyForSeparation(ShardId id) const {
+    if (!IsShardSettled(view_, id) || edited_.contains(id)) return false;
+    const auto has_pending_move = [&](const auto& entry) {
+      const OperationRecord& operation = entry.second.record;
+      return !operation.IsFinished() &&
+             std::ranges::any_of(operation.copy_moves, [&](const CopyMove& move) {
+               return move.shard == id && !move.is_started;
+             });
+    };
+    // A node that has changed its address updates its member later than its own record.
+    const auto is_current = [&](const Member& member) {
+      return view_.nodes.contains(member.node) && !view_.nodes.at(member.node).record.is_down &&
+             view_.nodes.at(member.node).record.seed_endpoint.host == member.host;
+    };
+    return std::ranges::none_of(view_.operations, has_pending_move) &&
+           std::ranges::all_of(view_.shards.at(id).record.members, is_current);
+  }
+
   void ScheduleDrain(OperationRecord& drain) {
     NodeSelector selector(view_, drain.excluded_nodes);
     for (const auto& [shard, placement] : view_.placements) {
@@ -87,7 +142,7 @@ class MoveScheduler {
     }
   }
 
-  // If the best node is at its limit, the move waits for it, so that zones stay distinct.
+  // If the best node is at its limit, the move waits for it, so that hosts and zones stay distinct.
   bool TryEvacuate(NodeSelector& selector, ShardId shard, const std::string& source) {
     std::vector<std::string> peers = GetPlacement(shard).nodes;
     std::erase(peers, source);
@@ -116,16 +171,6 @@ class MoveScheduler {
   MetadataTransaction transaction_;
 };
 
-// The number of nodes in `placement`, other than `ignored`, that share the zone of `node`.
-size_t CountZonePeers(const ClusterView& view, const PlacementRecord& placement,
-                      const std::string& node, const std::string& ignored) {
-  const std::string& zone = view.nodes.at(node).record.zone;
-  return std::ranges::count_if(placement.nodes, [&](const std::string& peer) {
-    return !zone.empty() && peer != ignored && view.nodes.contains(peer) &&
-           view.nodes.at(peer).record.zone == zone;
-  });
-}
-
 struct NodeCopies {
   std::string name;
   size_t copy_count = 0;
@@ -142,8 +187,7 @@ std::optional<CopyMove> MoveOneCopy(const ClusterView& view, std::vector<NodeCop
       const auto copy =
           std::ranges::find_if(source.movable_copies, [&](const PlacementRecord* placement) {
             return !placement->HasNode(target->name) &&
-                   CountZonePeers(view, *placement, target->name, source.name) <=
-                       CountZonePeers(view, *placement, source.name, source.name);
+                   DoesMoveKeepSpread(view, *placement, source.name, target->name);
           });
       if (copy == source.movable_copies.end()) continue;
       PlacementRecord& placement = **copy;
@@ -160,12 +204,9 @@ std::optional<CopyMove> MoveOneCopy(const ClusterView& view, std::vector<NodeCop
 }  // namespace
 
 Status CheckRepairAllowed(const ClusterView& view) {
-  std::set<std::string> nodes;
-  for (const auto& [shard, placement] : view.placements) {
-    nodes.insert(placement.record.nodes.begin(), placement.record.nodes.end());
-  }
+  const std::map<std::string, size_t> nodes = CountPlacedCopies(view);
   const size_t down_count = std::ranges::count_if(
-      nodes, [&](const std::string& node) { return view.HasNodeFlag(node, &NodeRecord::is_down); });
+      nodes, [&](const auto& node) { return view.HasNodeFlag(node.first, &NodeRecord::is_down); });
   const size_t limit = std::max(kMinDownNodeLimit, nodes.size() * kDownNodeLimitPercent / 100);
   if (down_count <= limit) return {};
   return MakeError(
@@ -186,11 +227,22 @@ bool IsRepairActive(const ClusterView& view) {
          });
 }
 
+bool CanStartCopyMove(const ClusterView& view, const CopyMove& move) {
+  if (!view.placements.contains(move.shard) || !view.nodes.contains(move.source_node)) return false;
+  const PlacementRecord& placement = view.placements.at(move.shard).record;
+  return placement.HasNode(move.source_node) && !placement.HasNode(move.target_node) &&
+         IsNodeAvailable(view, move.target_node) &&
+         DoesMoveKeepSpread(view, placement, move.source_node, move.target_node);
+}
+
 std::optional<PlanStep> PlanCopyMoves(const ClusterView& view) {
   MoveScheduler scheduler(view);
   scheduler.ScheduleRepairs();
   scheduler.ScheduleOperations(OperationType::kDrainNode);
-  if (!IsRepairActive(view)) scheduler.ScheduleOperations(OperationType::kRebalance);
+  if (!IsRepairActive(view)) {
+    scheduler.ScheduleHostSeparations();
+    scheduler.ScheduleOperations(OperationType::kRebalance);
+  }
   return std::move(scheduler).BuildStep();
 }
 

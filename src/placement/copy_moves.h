@@ -1,4 +1,5 @@
-// Starts the copy moves of repairs, drains and rebalances, in that order of priority.
+// Starts the copy moves of repairs, drains, host separations and rebalances, in that order of
+// priority.
 #pragma once
 
 #include <optional>
@@ -18,6 +19,9 @@ Status CheckRepairAllowed(const ClusterView& view);
 // True while a repair can start, or a shard with fewer than three voters is receiving a copy.
 bool IsRepairActive(const ClusterView& view);
 
+// False if the placement or the nodes have changed so that a planned move is impossible or harmful.
+bool CanStartCopyMove(const ClusterView& view, const CopyMove& move);
+
 // One step that edits as many placements as the limit per node allows.
 std::optional<PlanStep> PlanCopyMoves(const ClusterView& view);
 
@@ -27,8 +31,8 @@ Status CheckDrain(const ClusterView& view, const OperationRecord& drain);
 // Retires the node, and ends the operation once PlanCopyMoves and the shards have emptied it.
 std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationRecord> operation);
 
-// Moves that bring the available nodes' copy counts within one of each other, as far as zones
-// and free disk space allow.
+// Moves that bring the available nodes' copy counts within one of each other, as far as hosts,
+// zones and free disk space allow.
 std::vector<CopyMove> BalanceCopies(const ClusterView& view,
                                     const std::vector<std::string>& excluded_nodes);
 

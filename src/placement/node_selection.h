@@ -1,4 +1,5 @@
-// Chooses the nodes for shard copies: distinct zones, then free disk space, then the fewest copies.
+// Chooses the nodes for shard copies: distinct hosts, then distinct zones, then free disk space,
+// then the fewest copies.
 #pragma once
 
 #include <map>
@@ -25,11 +26,14 @@ class NodeSelector {
   }
 
   // The node for one more copy of a shard that has copies on `peers`; nullopt if there is none.
-  std::optional<std::string> SelectNode(std::span<const std::string> peers);
+  // It is `preferred_node`, available or not, unless another node shares its host with fewer peers.
+  std::optional<std::string> SelectNode(std::span<const std::string> peers,
+                                        std::string_view preferred_node = {});
 
  private:
   struct NodeLoad {
     const NodeRecord* record;
+    size_t host_index = 0;
     size_t zone_index = 0;  // A node without a zone has an index of its own.
     size_t copy_count = 0;
     // One entry per shared shard. Sharing few with any one node gives a rebuild many sources.

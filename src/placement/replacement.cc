@@ -30,8 +30,7 @@ Result<std::vector<Versioned<PlacementRecord>>> EditPlacements(const ClusterView
   for (auto& [placement, revision] : edited) {
     std::vector<std::string> peers = placement.nodes;
     std::erase(peers, operation.source_node);
-    const auto successor = placement.HasNode(operation.target_node) ? selector.SelectNode(peers)
-                                                                    : operation.target_node;
+    const auto successor = selector.SelectNode(peers, operation.target_node);
     if (!successor) {
       return MakeError(ErrorCode::kConflict,
                        "shard {} already has a copy on {}, and no other node can take the copy on "

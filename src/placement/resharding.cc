@@ -38,11 +38,7 @@ Status CheckMoves(const ClusterView& view, const OperationRecord& operation) {
     }
   }
   for (const CopyMove& move : operation.copy_moves) {
-    const auto placement = view.placements.find(move.shard);
-    if (!move.is_started && (placement == view.placements.end() ||
-                             !placement->second.record.HasNode(move.source_node) ||
-                             placement->second.record.HasNode(move.target_node) ||
-                             !IsNodeAvailable(view, move.target_node))) {
+    if (!move.is_started && !CanStartCopyMove(view, move)) {
       return MakeError(ErrorCode::kConflict,
                        "shard {} can no longer move from {} to {}; repeat the command", move.shard,
                        move.source_node, move.target_node);
