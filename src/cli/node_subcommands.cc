@@ -26,17 +26,30 @@ void DefineNodeCommand(CommandRegistry& registry, NodeArguments& arguments) {
   command.add_flag("--check", arguments.checks_only, "Validate and print the settings, then exit");
 }
 
+void PrintInitialization(const Initialization& initialization, uint32_t requested_node_count) {
+  const ClusterRecord& cluster = initialization.cluster;
+  if (!initialization.is_new) {
+    const bool is_count_ignored =
+        requested_node_count != 0 && requested_node_count != cluster.initial_node_count;
+    PrintText(
+        stdout,
+        "This etcd already holds a cluster, and its settings are unchanged{}. Another cluster "
+        "needs another etcd.\n",
+        is_count_ignored ? fmt::format(": --nodes {} is ignored", requested_node_count) : "");
+  }
+  PrintText(stdout,
+            "The cluster has {} shards. They are placed once at least {} nodes are running.\n",
+            cluster.initial_shard_count, GetRequiredNodeCount(cluster));
+}
+
 void DefineInitCommand(CommandRegistry& registry, NodeArguments& arguments) {
   CLI::App& command = registry.AddEtcdCommand(
       "init", "Create a cluster in etcd",
       [&](Runtime& runtime, MetadataStore& etcd) -> Task<Status> {
-        CO_RETURN_IF_ERROR(co_await InitializeCluster(runtime, etcd, *arguments.shard_count,
-                                                      *arguments.node_count));
-        PrintText(
-            stdout,
-            "The cluster has {} shards. They are placed once at least {} nodes are running.\n",
-            *arguments.shard_count,
-            GetRequiredNodeCount({.initial_node_count = *arguments.node_count}));
+        CO_ASSIGN_OR_RETURN(const Initialization initialization,
+                            co_await InitializeCluster(runtime, etcd, *arguments.shard_count,
+                                                       *arguments.node_count));
+        PrintInitialization(initialization, *arguments.node_count);
         co_return {};
       });
   AddCountOption(command, "--shards", arguments.shard_count, 1, kMaxShardCount, "Number of shards")

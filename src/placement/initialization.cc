@@ -59,8 +59,8 @@ std::optional<PlanStep> PlanFirstPlacements(const PlanInputs& inputs) {
 
 }  // namespace
 
-Task<Status> InitializeCluster(Runtime& runtime, MetadataStore& metadata, uint32_t shard_count,
-                               uint32_t node_count) {
+Task<Result<Initialization>> InitializeCluster(Runtime& runtime, MetadataStore& metadata,
+                                               uint32_t shard_count, uint32_t node_count) {
   if (shard_count == 0 || shard_count > kMaxShardCount) {
     co_return MakeError(ErrorCode::kInvalidArgument, "the shard count is {}, expected 1 to {}",
                         shard_count, kMaxShardCount);
@@ -78,7 +78,9 @@ Task<Status> InitializeCluster(Runtime& runtime, MetadataStore& metadata, uint32
                           "the cluster is already initialized with {} shards, not {}",
                           cluster.record.initial_shard_count, shard_count);
     }
-    if (cluster.record.created_shard_count == shard_count) co_return {};
+    if (cluster.record.created_shard_count == shard_count) {
+      co_return Initialization{cluster.record, cluster.record.cluster_id == new_cluster.cluster_id};
+    }
     const auto revision =
         co_await metadata.Commit(PlanShardCreation(cluster.record, cluster.revision).transaction);
     if (!revision && revision.error().code != ErrorCode::kConflict) {

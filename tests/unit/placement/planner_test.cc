@@ -42,7 +42,7 @@ class PlannerTest : public testing::Test {
     }
   }
 
-  Status Initialize(uint32_t shard_count, uint32_t node_count = 0) {
+  Result<Initialization> Initialize(uint32_t shard_count, uint32_t node_count = 0) {
     return simulation_.RunTask(machine_,
                                InitializeCluster(machine_, *metadata_, shard_count, node_count));
   }
@@ -120,7 +120,7 @@ TEST_F(PlannerTest, InitializationRoutesEverySlotAndIsIdempotent) {
 
 TEST_F(PlannerTest, CompletesAnInterruptedInitializationAndThenWritesNothing) {
   {
-    const SpawnedTask<Status> task(machine_, InitializeCluster(machine_, *metadata_, 240));
+    const SpawnedTask task(machine_, InitializeCluster(machine_, *metadata_, 240));
     ASSERT_TRUE(simulation_.RunUntil([&] { return !etcd_.List("/").entries.empty(); }, 1s));
   }
   ASSERT_LT(RunAndGetView().shards.size(), 240);
