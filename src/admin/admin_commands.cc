@@ -8,6 +8,7 @@
 #include <span>
 
 #include "admin/cluster_status.h"
+#include "admin/node_probe.h"
 #include "admin/operation_requests.h"
 #include "admin/placement_requests.h"
 #include "admin/verification.h"
@@ -51,6 +52,11 @@ Reply HandleStatus(AdminContext& context, Parameters /*parameters*/) {
 
 Reply HandleNodeStatus(AdminContext& context, Parameters /*parameters*/) {
   co_return FormatJson(co_await CollectNodeReport(context.loop));
+}
+
+Reply HandleProbe(AdminContext& context, Parameters parameters) {
+  CO_RETURN_IF_ERROR(co_await AnswerProbe(context.loop, {parameters.begin(), parameters.end()}));
+  co_return FormatJson(true);
 }
 
 Reply HandleTopology(AdminContext& context, Parameters /*parameters*/) {
@@ -187,6 +193,7 @@ struct Subcommand {
 constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"status", "STATUS", 0, 0, HandleStatus},
     {"node-status", "NODE-STATUS", 0, 0, HandleNodeStatus},
+    {"probe", "PROBE NODE [NODE [NODE]]", 1, kMaxProbePathLength, HandleProbe},
     {"topology", "TOPOLOGY", 0, 0, HandleTopology},
     {"layout", "LAYOUT", 0, 0, HandleLayout},
     {"changes", "CHANGES CLUSTER_ID REVISION", 2, 2, HandleChanges},

@@ -5,6 +5,7 @@
 
 #include "admin/node_loop.h"
 #include "admin/node_report.h"
+#include "admin/secret_proof.h"
 #include "base/logging.h"
 #include "placement/copy_moves.h"
 
@@ -74,6 +75,8 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stoppi
   // Another process has taken over the name.
   if (record.seed_endpoint != node.info.seed_endpoint) co_return kPollInterval;
   record.is_stopping = is_stopping;
+  // The secret may have been rotated, and an older build drops the field when it sets a flag.
+  record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
   if (free_bytes) UpdateDiskFlags(record, *free_bytes, demand);
   if (record != stored.record && co_await SwapRecord(*loop.metadata, record, stored.revision) &&
       record.is_disk_full) {

@@ -50,7 +50,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, cluster_id, hash_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint, zone, is_retired,
                                                 is_down, is_lost, format_level, is_stopping,
-                                                is_disk_low, is_disk_full)
+                                                is_disk_low, is_disk_full, secret_proof)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardRecord, id, initial_slots, epoch, primary, members,
                                    reserved_epoch, reserved_by)

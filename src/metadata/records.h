@@ -46,6 +46,7 @@ struct NodeRecord {
   bool is_stopping = false;   // Clients are not told about its replicas.
   bool is_disk_low = false;   // New copies go to other nodes where zones allow.
   bool is_disk_full = false;  // Only the space that its copies reserve is free.
+  std::string secret_proof;   // See admin/secret_proof.h. Empty below format level 3.
 
   bool operator==(const NodeRecord&) const = default;
 };

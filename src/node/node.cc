@@ -4,9 +4,10 @@
 #include <utility>
 
 #include "admin/admin_commands.h"
+#include "admin/host_sharing_monitor.h"
 #include "admin/monitoring_server.h"
 #include "admin/node_conditions.h"
-#include "admin/node_report.h"
+#include "admin/node_probe.h"
 #include "admin/watch_relay.h"
 #include "base/logging.h"
 #include "client/client_server.h"
@@ -38,9 +39,8 @@ Task<Status> DrainReplicaReaders(NodeLoop& loop) {
   return DrainClients(loop.runtime, loop.client_ports);
 }
 
-Task<bool> ProbeNode(NodeLoop& loop, NodeRecord node) {
-  co_return (co_await FetchNodeReport(loop.runtime, std::move(node), loop.GetNodeCredentials()))
-      .has_value();
+Task<bool> ProbePath(NodeLoop& loop, std::vector<std::string> path) {
+  co_return (co_await SendProbe(loop, std::move(path))).has_value();
 }
 
 }  // namespace
@@ -62,7 +62,8 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
   state_.counters.client_memory.set_limit_bytes(
       std::max(kMinClientMemoryBytes, options.memory_bytes / 8));
   for (Runtime* runtime : runtimes) {
-    loops_.push_back(std::make_shared<NodeLoop>(state_, *runtime, create_metadata_store(*runtime)));
+    loops_.push_back(std::make_shared<NodeLoop>(
+        state_, *runtime, CreateFencedMetadata(create_metadata_store(*runtime), fence_)));
     state_.loops.push_back({runtime, loops_.back()});
   }
 }
@@ -98,10 +99,12 @@ void Node::RequestShutdown() {
 void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
   Status status = CheckClusterId(directory_.cluster_id(), view->cluster);
   if (status) status = saved_metadata_.CheckNoRollback(*view);
+  fence_.is_closed = !status;
   if (!status) {
     LogError("ignoring revision {} of etcd: {}", view->revision, status.error());
     return;
   }
+  if (view->cluster) fence_.cluster_id = view->cluster->cluster_id;
   for (const NodeState::LoopHandle& handle : state_.loops) {
     handle.runtime->Post([target = handle.loop, view] {
       if (const auto loop = target.lock()) loop->cluster.Update(view);
@@ -120,9 +123,16 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   const NodeOptions& options = state_.options;
   scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, options.name,
                          options.primary_spread_delay));
-  scope.Spawn(MonitorSuccessors(loop.runtime, *loop.metadata, loop.cluster, options.name,
-                                options.repair_delay, std::bind_front(ProbeNode, std::ref(loop))));
-  scope.Spawn(ClearOwnDownFlags(loop.runtime, *loop.metadata, loop.cluster, options.name));
+  const LivenessContext liveness{.runtime = loop.runtime,
+                                 .metadata = *loop.metadata,
+                                 .cluster = loop.cluster,
+                                 .node_name = options.name,
+                                 .repair_delay = options.repair_delay,
+                                 .probe_path = std::bind_front(ProbePath, std::ref(loop)),
+                                 .conditions = state_.conditions.GetNodeScope()};
+  scope.Spawn(MonitorSuccessors(liveness));
+  scope.Spawn(ClearOwnDownFlags(liveness));
+  scope.Spawn(MonitorHostSharing(loop));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(BalanceMemory(loop));
   scope.Spawn(PublishNodeConditions(loop, has_left_topology_));

@@ -10,6 +10,7 @@
 
 #include "admin/node_loop.h"
 #include "node/data_directory.h"
+#include "node/fenced_metadata.h"
 #include "node/saved_metadata.h"
 
 namespace pinkv {
@@ -53,6 +54,7 @@ class Node {
   NodeState state_;
   DataDirectory directory_;
   SavedMetadata saved_metadata_;
+  MetadataFence fence_;
   bool has_left_topology_ = false;
   std::vector<std::shared_ptr<NodeLoop>> loops_;
 };

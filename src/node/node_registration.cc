@@ -1,6 +1,7 @@
 #include "node/node_registration.h"
 
 #include "admin/node_report.h"
+#include "admin/secret_proof.h"
 #include "base/logging.h"
 
 namespace pinkv {
@@ -8,6 +9,39 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kConnectTimeout = 750ms;
+
+// Before the shards are placed, the registered node may be the one that has the wrong secret.
+Task<Status> CheckClusterSecret(NodeLoop& loop) {
+  CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
+                      co_await loop.metadata->List(std::string(kMetadataPrefix)));
+  ClusterView view;
+  view.ApplyChanges(snapshot.entries);
+  if (view.placements.empty()) co_return {};
+  co_return CheckSecretProofs(view, loop.GetNodeCredentials().cluster_secret);
+}
+
+// A node that has the name's data may ignore a server at its old address that refuses it.
+Task<Status> CheckNameIsUnused(NodeLoop& loop, NodeRecord stored, bool has_data) {
+  const NodeInfo& info = loop.node.info;
+  const std::string address = stored.seed_endpoint.ToString();
+  const auto report = co_await FetchNodeReport(loop.runtime, stored, loop.GetNodeCredentials());
+  if (report) {
+    // The old endpoint may be another name for this process's own port.
+    if (report->pid == info.process_id && report->started_at == info.started_at) co_return {};
+    co_return MakeError(ErrorCode::kAlreadyExists, "a node named {:?} is already running at {}",
+                        info.name, address);
+  }
+  const ErrorCode code = report.error().code;
+  if (has_data || code == ErrorCode::kTimeout || code == ErrorCode::kNotFound) co_return {};
+  const auto socket = co_await WithTimeout(loop.runtime, kConnectTimeout,
+                                           loop.runtime.network().Connect(stored.seed_endpoint));
+  if (!socket) co_return {};
+  co_return MakeError(ErrorCode::kAlreadyExists,
+                      "the name {:?} is registered at {}, where a server is running that does not "
+                      "accept this node's credentials: {}",
+                      info.name, address, report.error());
+}
 
 Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluster_id) {
   CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(*loop.metadata, ClusterRecord{}));
@@ -15,21 +49,21 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluste
   CO_RETURN_IF_ERROR(CheckClusterId(bound_cluster_id,
                                     is_initialized ? std::optional(cluster.record) : std::nullopt));
   if (!is_initialized) LogInfo("the cluster is not initialized yet; waiting for `pinkv init`");
+  const bool has_data = bound_cluster_id != 0;
+  if (!has_data) CO_RETURN_IF_ERROR(co_await CheckClusterSecret(loop));
 
   const NodeInfo& info = loop.node.info;
   NodeRecord record{.name = info.name, .seed_endpoint = info.seed_endpoint, .zone = info.zone};
   CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchRecordOr(*loop.metadata, record));
   record.format_level = kFormatLevel;
+  record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
   record.is_retired = stored.record.is_retired;
+  // A restart does not prove that the other nodes can reach this one.
+  record.is_down = stored.record.is_down;
+  record.is_lost = stored.record.is_lost;
   if (stored.revision != 0 && stored.record == record) co_return stored.revision;
   if (stored.record.seed_endpoint != record.seed_endpoint) {
-    // The old endpoint may be another name for this process's own port.
-    const auto report =
-        co_await FetchNodeReport(loop.runtime, stored.record, loop.GetNodeCredentials());
-    if (report && (report->pid != info.process_id || report->started_at != info.started_at)) {
-      co_return MakeError(ErrorCode::kAlreadyExists, "a node named {:?} is already running at {}",
-                          info.name, stored.record.seed_endpoint.ToString());
-    }
+    CO_RETURN_IF_ERROR(co_await CheckNameIsUnused(loop, stored.record, has_data));
   }
   co_return co_await SwapRecord(*loop.metadata, record, stored.revision);
 }

@@ -12,7 +12,8 @@ namespace pinkv {
 Status CheckClusterId(uint64_t bound_cluster_id, const std::optional<ClusterRecord>& cluster);
 
 // Writes the NodeRecord, retrying while etcd is unreachable, and returns its revision. Fails if
-// CheckClusterId does, or if a node with this name is running at another address.
+// CheckClusterId does, if a node with this name is running at another address, or if the data
+// directory is new and the node lacks the cluster's secret.
 Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id);
 
 // Fails once another process has registered this node's name after `revision`. Never succeeds.

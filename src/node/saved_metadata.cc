@@ -52,28 +52,44 @@ Task<Result<std::vector<MetadataEntry>>> SavedMetadata::Load() {
   CO_RETURN_IF_ERROR(entries);
   ClusterView view;
   view.ApplyChanges(*entries);
-  recovery_count_ = view.cluster ? view.cluster->recovery_count : 0;
-  revision_ = view.revision;
+  RememberRevisions(view);
   co_return entries;
 }
 
 Status SavedMetadata::CheckNoRollback(const ClusterView& view) {
   if (!rollback_status_ || !view.cluster) return rollback_status_;
   const uint32_t recovery_count = view.cluster->recovery_count;
+  const auto stale_shard = std::ranges::find_if(view.shards, [&](const auto& entry) {
+    const auto seen = shard_revisions_.find(entry.first);
+    return seen != shard_revisions_.end() && entry.second.revision < seen->second;
+  });
   if (std::pair(recovery_count, view.revision) < std::pair(recovery_count_, revision_)) {
     rollback_status_ = MakeError(ErrorCode::kInternal,
                                  "etcd has lost writes: it is at revision {} of recovery {}, but "
                                  "this node has seen revision {} "
                                  "of recovery {}; stop all nodes and use `pinkv recover-etcd`",
                                  view.revision, recovery_count, revision_, recovery_count_);
+  } else if (recovery_count == recovery_count_ && stale_shard != view.shards.end()) {
+    const auto& [id, shard] = *stale_shard;
+    rollback_status_ =
+        MakeError(ErrorCode::kCorruption,
+                  "etcd has lost writes: its record of shard {} has revision {}, but "
+                  "this node has seen revision {}; stop all nodes and use `pinkv "
+                  "recover-etcd`",
+                  id, shard.revision, shard_revisions_.at(id));
   } else if (has_accepted_view_ && recovery_count != recovery_count_) {
     rollback_status_ =
         MakeError(ErrorCode::kConflict, "`pinkv recover-etcd` has run; restart this node");
   }
   has_accepted_view_ = true;
-  recovery_count_ = recovery_count;
-  revision_ = view.revision;
+  RememberRevisions(view);
   return rollback_status_;
+}
+
+void SavedMetadata::RememberRevisions(const ClusterView& view) {
+  recovery_count_ = view.cluster ? view.cluster->recovery_count : 0;
+  revision_ = view.revision;
+  for (const auto& [id, shard] : view.shards) shard_revisions_[id] = shard.revision;
 }
 
 Task<> SavedMetadata::SaveChanges(ClusterViewCache& cluster) {

@@ -1,64 +1,194 @@
 #include "placement/liveness.h"
 
+#include <algorithm>
 #include <map>
+#include <set>
+#include <span>
 #include <utility>
 
 #include "base/logging.h"
+#include "io/combinators.h"
 
 namespace pinkv {
 namespace {
 
 constexpr int kProbesPerRepairDelay = 20;
-constexpr Duration kRetryDelay = 200ms;
+constexpr size_t kMaxConcurrentProbes = 256;
+constexpr size_t kMaxWitnessCount = 3;
+// A node in a minority waits this long, plus a quarter of the repair delay, before it marks
+// anybody. If the majority is running, it marks that node first.
+constexpr Duration kMinorityDelay = 10s;
+constexpr Duration kMinRetryDelay = 200ms;
+constexpr Duration kMaxRetryDelay = 5s;
 
-Task<> EscalateNodeState(MetadataStore& metadata, Versioned<NodeRecord> node) {
-  node.record.is_lost = std::exchange(node.record.is_down, true);
-  if (co_await SwapRecord(metadata, node.record, node.revision)) {
-    LogWarning("node {} is {}", node.record.name, node.record.is_lost ? "lost" : "down");
+using NodeNames = std::set<std::string>;
+
+// The other nodes, in cyclic name order.
+std::vector<const Versioned<NodeRecord>*> ListSuccessors(const ClusterView& view,
+                                                         const std::string& name) {
+  std::vector<const Versioned<NodeRecord>*> nodes;
+  for (const auto& [other, node] : view.nodes) {
+    if (other != name) nodes.push_back(&node);
   }
+  std::ranges::rotate(nodes, std::ranges::upper_bound(nodes, name, {}, [](const auto* node) {
+                        return node->record.name;
+                      }));
+  return nodes;
 }
+
+// The first nodes of the paths whose probes succeed.
+Task<NodeNames> ProbePaths(const LivenessContext& context,
+                           std::vector<std::vector<std::string>> paths) {
+  NodeNames names;
+  const auto probe_path = [&](size_t index) -> Task<Status> {
+    if (co_await context.probe_path(paths[index])) names.insert(paths[index].front());
+    co_return {};
+  };
+  (void)co_await RunConcurrently(context.runtime, paths.size(), kMaxConcurrentProbes, probe_path);
+  co_return names;
+}
+
+// The other nodes that this one reaches, and that reach it.
+Task<NodeNames> FindPeers(const LivenessContext& context, const ClusterView& view) {
+  std::vector<std::vector<std::string>> paths;
+  for (const auto& [name, node] : view.nodes) {
+    if (name != context.node_name && !(node.record.is_retired && node.record.is_down)) {
+      paths.push_back({name, context.node_name});
+    }
+  }
+  return ProbePaths(context, std::move(paths));
+}
+
+// Either count suffices: dead nodes stay registered, and a majority may be marked as down.
+bool IsInMajority(const ClusterView& view, const std::string& own_name, const NodeNames& peers) {
+  const auto has_majority_without = [&](bool NodeRecord::* flag) {
+    int64_t balance = 0;
+    for (const auto& [name, node] : view.nodes) {
+      if (!(node.record.*flag)) balance += name == own_name || peers.contains(name) ? 1 : -1;
+    }
+    return balance > 0;
+  };
+  return has_majority_without(&NodeRecord::is_down) ||
+         has_majority_without(&NodeRecord::is_retired);
+}
+
+// One round of MonitorSuccessors in which a timer has expired.
+class Escalation {
+ public:
+  Escalation(const LivenessContext& context, const ClusterView& view, NodeNames peers)
+      : context_(context),
+        view_(view),
+        self_(view.nodes.at(context.node_name)),
+        peers_(std::move(peers)),
+        is_in_majority_(IsInMajority(view, context.node_name, peers_)) {}
+
+  Task<> EscalateNode(const Versioned<NodeRecord>& node, Duration failure_duration) {
+    if (peers_.empty()) co_return;
+    if (!node.record.is_down) {
+      if (peers_.contains(node.record.name)) co_return;
+      if (co_await DoWitnessesReach(node.record.name)) {
+        if (!is_in_majority_) co_await SetNextFlag(self_);
+        co_return;
+      }
+    }
+    if (is_in_majority_ || failure_duration >= context_.repair_delay * 3 / 4 + kMinorityDelay) {
+      co_await SetNextFlag(node);
+    }
+  }
+
+ private:
+  Task<bool> DoWitnessesReach(std::string name) {
+    std::vector<std::vector<std::string>> paths;
+    for (const auto* node : ListSuccessors(view_, context_.node_name)) {
+      const NodeRecord& witness = node->record;
+      if (paths.size() < kMaxWitnessCount && peers_.contains(witness.name) && !witness.is_down &&
+          witness.format_level >= kVersion03FormatLevel) {
+        paths.push_back({witness.name, name, witness.name});
+      }
+    }
+    const NodeNames successful_witnesses = co_await ProbePaths(context_, paths);
+    co_return !paths.empty() && 2 * successful_witnesses.size() >= paths.size();
+  }
+
+  Task<> SetNextFlag(Versioned<NodeRecord> node) {
+    node.record.is_lost = std::exchange(node.record.is_down, true);
+    MetadataTransaction transaction;
+    AddSwap(transaction, node.record, node.revision);
+    // Of two nodes that mark each other, only the first succeeds.
+    if (node.record.name != context_.node_name) RequireUnchanged(transaction, self_);
+    if (co_await context_.metadata.Commit(std::move(transaction))) {
+      LogWarning("node {} is {}", node.record.name, node.record.is_lost ? "lost" : "down");
+    }
+  }
+
+  const LivenessContext& context_;
+  const ClusterView& view_;
+  const Versioned<NodeRecord>& self_;
+  const NodeNames peers_;
+  const bool is_in_majority_;
+};
 
 }  // namespace
 
-Task<> MonitorSuccessors(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& cluster,
-                         std::string node_name, Duration repair_delay, NodeProbe probe_node) {
+Task<> MonitorSuccessors(LivenessContext context) {
+  Runtime& runtime = context.runtime;
+  const std::string& own_name = context.node_name;
   // Keyed by revision too, so any change of a NodeRecord restarts its timer.
   std::map<std::pair<std::string, Revision>, MonotonicTime> first_failure_times;
   while (true) {
-    co_await runtime.Sleep(repair_delay / kProbesPerRepairDelay);
+    co_await runtime.Sleep(context.repair_delay / kProbesPerRepairDelay);
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
-    const auto view = cluster.view();
+    const auto view = context.cluster.view();
     auto previous_times = std::exchange(first_failure_times, {});
-    auto next = view->nodes.upper_bound(node_name);
-    for (size_t count = 1; count < view->nodes.size(); ++count, ++next) {
-      if (next == view->nodes.end()) next = view->nodes.begin();
-      const Versioned<NodeRecord>& node = next->second;
-      if (node.record.is_lost) continue;
-      if (co_await probe_node(node.record)) break;
-      const std::pair key(node.record.name, node.revision);
-      const MonotonicTime first_failure_time =
-          previous_times.emplace(key, runtime.Now()).first->second;
-      first_failure_times[key] = first_failure_time;
-      if (runtime.Now() - first_failure_time >= repair_delay / 2)
-        co_await EscalateNodeState(metadata, node);
+    if (!view->nodes.contains(own_name) || view->nodes.at(own_name).record.is_down) continue;
+    std::vector<std::pair<const Versioned<NodeRecord>*, Duration>> due_nodes;
+    for (const auto* node : ListSuccessors(*view, own_name)) {
+      const NodeRecord& record = node->record;
+      if (record.is_lost) continue;
+      if (!record.is_down && co_await context.probe_path({record.name, own_name})) break;
+      const std::pair key(record.name, node->revision);
+      first_failure_times[key] = previous_times.emplace(key, runtime.Now()).first->second;
+      const Duration duration = runtime.Now() - first_failure_times[key];
+      if (duration >= context.repair_delay / 2) due_nodes.emplace_back(node, duration);
     }
+    if (due_nodes.empty()) continue;
+    Escalation escalation(context, *view, co_await FindPeers(context, *view));
+    const auto escalate_node = [&](size_t index) -> Task<Status> {
+      co_await escalation.EscalateNode(*due_nodes[index].first, due_nodes[index].second);
+      co_return {};
+    };
+    (void)co_await RunConcurrently(runtime, due_nodes.size(), kMaxConcurrentProbes, escalate_node);
   }
 }
 
-Task<> ClearOwnDownFlags(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& cluster,
-                         std::string node_name) {
+Task<> ClearOwnDownFlags(LivenessContext context) {
+  Condition isolated(context.conditions, "node_isolated", Severity::kUnhealthy);
+  Duration delay = kMinRetryDelay;
   while (true) {
-    const auto& nodes = cluster.view()->nodes;
-    if (!nodes.contains(node_name) || !nodes.at(node_name).record.is_down) {
-      co_await cluster.changed().Wait();
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
+    const auto view = context.cluster.view();
+    if (!view->HasNodeFlag(context.node_name, &NodeRecord::is_down)) {
+      isolated.Clear();
+      delay = kMinRetryDelay;
+      co_await context.cluster.changed().Wait();
       continue;
     }
-    Versioned<NodeRecord> self = nodes.at(node_name);
-    self.record.is_down = self.record.is_lost = false;
-    // An older build drops this field when it sets the flags.
-    self.record.format_level = kFormatLevel;
-    (void)co_await SwapRecord(metadata, self.record, self.revision);
-    co_await runtime.Sleep(kRetryDelay);
+    const NodeNames peers = co_await FindPeers(context, *view);
+    if (IsInMajority(*view, context.node_name, peers)) {
+      Versioned<NodeRecord> self = view->nodes.at(context.node_name);
+      self.record.is_down = self.record.is_lost = false;
+      // An older build drops this field when it sets the flags.
+      self.record.format_level = kFormatLevel;
+      (void)co_await SwapRecord(context.metadata, self.record, self.revision);
+      delay = kMinRetryDelay;
+    } else if (delay > kMinRetryDelay) {
+      // The first attempt may have run before the other nodes knew this node's address.
+      isolated.Raise(fmt::format(
+          "the node is marked as down: it reaches etcd, but has connections in both directions "
+          "with only {} of the {} other nodes",
+          peers.size(), view->nodes.size() - 1));
+    }
+    co_await context.runtime.Sleep(std::exchange(delay, std::min(2 * delay, kMaxRetryDelay)));
   }
 }
 

@@ -1,0 +1,67 @@
+#include "node/fenced_metadata.h"
+
+#include <utility>
+
+#include "metadata/record_access.h"
+
+namespace pinkv {
+namespace {
+
+class FencedMetadata final : public MetadataStore {
+ public:
+  FencedMetadata(std::unique_ptr<MetadataStore> metadata, const MetadataFence& fence)
+      : metadata_(std::move(metadata)), fence_(fence) {}
+
+  Task<Result<MetadataEntry>> Get(std::string key) override {
+    CO_ASSIGN_OR_RETURN(MetadataEntry entry, co_await metadata_->Get(key));
+    if (key == kKeyPrefix<ClusterRecord>) co_return entry;
+    // The watch that closes the fence may be late. A copy acts on these two kinds of record.
+    if (key.starts_with(kKeyPrefix<ShardRecord>) || key.starts_with(kKeyPrefix<PlacementRecord>)) {
+      CO_RETURN_IF_ERROR(co_await ConfirmClusterId());
+    }
+    CO_RETURN_IF_ERROR(CheckFence());
+    co_return entry;
+  }
+
+  Task<Result<MetadataSnapshot>> List(std::string prefix) override {
+    return metadata_->List(std::move(prefix));
+  }
+
+  Task<Result<Revision>> Commit(MetadataTransaction transaction) override {
+    CO_RETURN_IF_ERROR(CheckFence());
+    co_return co_await metadata_->Commit(std::move(transaction));
+  }
+
+  Task<Error> Watch(std::string prefix, Revision revision,
+                    std::function<void(std::vector<MetadataEntry>)> deliver) override {
+    return metadata_->Watch(std::move(prefix), revision, std::move(deliver));
+  }
+
+ private:
+  Status CheckFence() const {
+    if (!fence_.is_closed) return {};
+    return MakeError(ErrorCode::kUnavailable,
+                     "etcd does not hold the current records of cluster {}",
+                     fence_.cluster_id.load());
+  }
+
+  Task<Status> ConfirmClusterId() {
+    const uint64_t expected_id = fence_.cluster_id;
+    if (expected_id == 0) co_return {};
+    CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(*metadata_, ClusterRecord{}));
+    if (cluster.record.cluster_id == expected_id) co_return {};
+    co_return MakeError(ErrorCode::kUnavailable, "etcd no longer holds cluster {}", expected_id);
+  }
+
+  const std::unique_ptr<MetadataStore> metadata_;
+  const MetadataFence& fence_;
+};
+
+}  // namespace
+
+std::unique_ptr<MetadataStore> CreateFencedMetadata(std::unique_ptr<MetadataStore> metadata,
+                                                    const MetadataFence& fence) {
+  return std::make_unique<FencedMetadata>(std::move(metadata), fence);
+}
+
+}  // namespace pinkv
