@@ -20,7 +20,49 @@ bool DurabilityMonitor::IsOnTwoDisks(Word token) {
   return has_two_holders();
 }
 
+bool DurabilityMonitor::IsOnEnoughHosts(Word token) {
+  const Holders holders = holders_.at(token);
+  if (holders.has_second_host || !HaveVotersSpannedHosts(holders.shard, holders.primary_revision)) {
+    return true;
+  }
+  ScanDurableFiles();
+  return holders_.at(token).has_second_host;
+}
+
+DurabilityMonitor::Holders DurabilityMonitor::MakeHolders(const SimulatedNode& node,
+                                                          const std::string& path) {
+  constexpr std::string_view kPrefix = "/shard-";
+  Holders holders{.first_node = &node,
+                  .shard = {static_cast<uint32_t>(
+                      std::stoul(path.substr(path.find(kPrefix) + kPrefix.size())))}};
+  const auto& shards = cluster_.GetView().shards;
+  if (is_rescanning_ || !shards.contains(holders.shard)) return holders;
+  const ShardRecord& shard = shards.at(holders.shard).record;
+  if (const Member* primary = shard.FindMember(shard.primary)) {
+    holders.primary_revision = cluster_.GetNode(primary->node).GetViewRevision();
+  }
+  return holders;
+}
+
+bool DurabilityMonitor::HaveVotersSpannedHosts(ShardId shard, Revision first_revision) {
+  const std::string key = MakeRecordKey<ShardRecord>(shard);
+  const auto& history = cluster_.metadata().history();
+  for (size_t index = history.size(); index-- > 0;) {
+    const MetadataEntry& entry = history[index];
+    if (entry.key != key || !entry.value) continue;
+    const ShardRecord record = DecodeRecord<ShardRecord>(key, *entry.value).value();
+    std::set<std::string_view> hosts;
+    for (const Member& member : record.members) {
+      if (member.is_voter) hosts.insert(cluster_.GetNode(member.node).options().advertised_host);
+    }
+    if (hosts.size() < 2) return false;
+    if (entry.revision <= first_revision) return true;
+  }
+  return false;
+}
+
 void DurabilityMonitor::ScanDurableFiles() {
+  is_rescanning_ = true;
   auto saved_bytes = std::exchange(unscanned_bytes_, {});
   for (const SimulatedNode& node : cluster_.nodes()) {
     for (const auto& [path, size] : node.disk().ListFiles()) {
@@ -31,6 +73,7 @@ void DurabilityMonitor::ScanDurableFiles() {
     }
   }
   unscanned_bytes_ = std::move(saved_bytes);
+  is_rescanning_ = false;
 }
 
 void DurabilityMonitor::ScanWrite(const SimulatedNode& node, const std::string& path,
@@ -45,8 +88,11 @@ void DurabilityMonitor::ScanWrite(const SimulatedNode& node, const std::string& 
   for (size_t start = log.find(kTokenMarker); start != std::string::npos;
        start = log.find(kTokenMarker, start + 1)) {
     if (const auto token = ParseTokenHeader(std::string_view(log).substr(start))) {
-      Holders& holders = holders_.try_emplace(*token, &node).first->second;
+      if (!holders_.contains(*token)) holders_.emplace(*token, MakeHolders(node, path));
+      Holders& holders = holders_.at(*token);
       holders.has_second_node |= holders.first_node != &node;
+      holders.has_second_host |=
+          holders.first_node->options().advertised_host != node.options().advertised_host;
     }
   }
   log.erase(0, log.size() - std::min(log.size(), kTokenHeaderBytes - 1));

@@ -13,19 +13,28 @@ class DurabilityMonitor {
   explicit DurabilityMonitor(SimulatedCluster& cluster);
 
   bool IsOnTwoDisks(Word token);
+  // False if the token is on one host, although the voters of its shard have spanned two in every
+  // configuration that its primary can have used. Requires IsOnTwoDisks.
+  bool IsOnEnoughHosts(Word token);
 
  private:
   struct Holders {
     const SimulatedNode* first_node;
+    ShardId shard;
+    Revision primary_revision = 0;  // What the primary's node knew before the token could commit.
     bool has_second_node = false;
+    bool has_second_host = false;
   };
 
+  Holders MakeHolders(const SimulatedNode& node, const std::string& path);
+  bool HaveVotersSpannedHosts(ShardId shard, Revision first_revision);
   // Finds the writes that became durable later, by a sync or by surviving a power loss.
   void ScanDurableFiles();
   void ScanWrite(const SimulatedNode& node, const std::string& path, uint64_t offset,
                  std::string_view bytes);
 
   SimulatedCluster& cluster_;
+  bool is_rescanning_ = false;
   // By copy directory: the last log bytes, in which a token's header may have begun.
   absl::flat_hash_map<std::string, std::string> unscanned_bytes_;
   absl::flat_hash_map<Word, Holders> holders_;

@@ -6,9 +6,10 @@ namespace pinkv {
 
 std::string_view GetName(FaultKind kind) {
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"crash", "power loss", "cluster power loss", "shutdown", "pause", "clock jump", "isolation",
-       "partition", "connection reset", "link delay", "empty disk", "rolled-back disk",
-       "flipped bit", "full disk", "disk errors", "disk stall", "etcd outage", "etcd unreachable",
+      {"crash",          "power loss",  "host power loss", "cluster power loss", "shutdown",
+       "pause",          "clock jump",  "isolation",       "partition",          "connection reset",
+       "link delay",     "empty disk",  "host loss",       "rolled-back disk",   "flipped bit",
+       "full disk",      "disk errors", "disk stall",      "etcd outage",        "etcd unreachable",
        "etcd unreliable"});
   static_assert(kNames.size() == kFaultKindCount);
   return kNames.at(std::to_underlying(kind));
@@ -72,6 +73,9 @@ FaultInjector::Repair FaultInjector::StartFault(FaultKind kind, SimulatedNode& n
     case FaultKind::kPowerLoss:
       node.LosePower();
       return [&node] { node.Start(); };
+    case FaultKind::kHostPowerLoss:
+    case FaultKind::kHostLoss:
+      return FailHost(kind, node);
     case FaultKind::kClusterPowerLoss:
       for (SimulatedNode& other : cluster_.nodes()) {
         Inject(FaultKind::kPowerLoss, other, random_.DrawDuration(0s, duration));
@@ -163,7 +167,7 @@ FaultInjector::Repair FaultInjector::DegradeLinks(FaultKind kind, SimulatedNode&
 }
 
 FaultInjector::Repair FaultInjector::DamageDisk(FaultKind kind, SimulatedNode& node) {
-  if (HasCorruptFile() || (has_damaged_disk_ && !cluster_.IsHealthy())) return nullptr;
+  if (!CanDamageDisk()) return nullptr;
   if (kind == FaultKind::kRolledBackDisk && !snapshots_.contains(node.name())) return nullptr;
   if (kind == FaultKind::kFlippedBit && !FlipRandomBit(node)) return nullptr;
   has_damaged_disk_ = true;
@@ -200,6 +204,33 @@ FaultInjector::Repair FaultInjector::DegradeDisk(FaultKind kind, SimulatedNode& 
     }
   }
   return [this, &options] { options = cluster_.options().disk; };
+}
+
+// A shard with two copies on a lost host needs `recover-shard`, so only scenarios test that case.
+FaultInjector::Repair FaultInjector::FailHost(FaultKind kind, const SimulatedNode& node) {
+  const std::string& host = node.options().advertised_host;
+  if (kind == FaultKind::kHostLoss) {
+    const auto has_two_copies_on_host = [&](const auto& entry) {
+      return std::ranges::count(entry.second.record.members, host, &Member::host) > 1;
+    };
+    if (!CanDamageDisk() ||
+        std::ranges::any_of(cluster_.GetView().shards, has_two_copies_on_host)) {
+      return nullptr;
+    }
+    has_damaged_disk_ = true;
+  }
+  std::vector<SimulatedNode*> failed_nodes;
+  for (SimulatedNode& other : cluster_.nodes()) {
+    if (other.options().advertised_host != host) continue;
+    other.LosePower();
+    if (kind == FaultKind::kHostLoss) other.disk().Wipe();
+    failed_nodes.push_back(&other);
+  }
+  return [failed_nodes] { std::ranges::for_each(failed_nodes, &SimulatedNode::Start); };
+}
+
+bool FaultInjector::CanDamageDisk() const {
+  return !HasCorruptFile() && (!has_damaged_disk_ || cluster_.IsHealthy());
 }
 
 FaultInjector::Repair FaultInjector::DegradeEtcd() {

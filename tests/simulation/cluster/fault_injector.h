@@ -15,6 +15,7 @@ namespace pinkv {
 enum class FaultKind {
   kCrash,
   kPowerLoss,
+  kHostPowerLoss,  // Of every node on the node's host.
   kClusterPowerLoss,
   kShutdown,
   kPause,
@@ -24,6 +25,7 @@ enum class FaultKind {
   kConnectionReset,
   kLinkDelay,
   kEmptyDisk,
+  kHostLoss,  // Every node on the node's host returns with an empty disk.
   kRolledBackDisk,
   kFlippedBit,
   kFullDisk,
@@ -78,6 +80,8 @@ class FaultInjector {
   Repair DamageDisk(FaultKind kind, SimulatedNode& node);
   Repair DegradeDisk(FaultKind kind, SimulatedNode& node);
   Repair DegradeEtcd();
+  Repair FailHost(FaultKind kind, const SimulatedNode& node);
+  bool CanDamageDisk() const;
   bool FlipRandomBit(SimulatedNode& node);
   void RecordDelayedEffect(Duration delay);
   void HandleProbe(SimulatedNode& node, std::string_view probe);

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kMinPollInterval = 5ms;
 constexpr Duration kAdminTimeout = 30s;
+constexpr uint16_t kPortsPerNode = 100;
 
 std::string DescribeCopy(const ServedCopy& copy) {
   const ReplicationStatus status = copy.replicator.GetStatus();
@@ -44,7 +45,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
   });
 
   const auto client = metadata_.CreateClient(client_machine_);
-  const Status status = simulation_.RunTask(
+  const auto status = simulation_.RunTask(
       client_machine_,
       InitializeCluster(client_machine_, *client, options_.shard_count, options_.node_count));
   PINKV_CHECK(status, "{}", status.error());
@@ -54,8 +55,14 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     node_options.data_directory = "/" + node_options.name;
     if (options_.zone_count > 0)
       node_options.zone = fmt::format("z{}", index % options_.zone_count);
+    if (options_.host_count > 0) {
+      node_options.advertised_host =
+          fmt::format("h{}", index * options_.host_count / options_.node_count);
+      node_options.port += index * kPortsPerNode;
+    }
     SimulatedNode& node =
         nodes_.emplace_back(simulation_, metadata_, node_options, options_.loops_per_node);
+    simulation_.network().AddAddress(node_options.advertised_host, node_options.port, node.name());
     node.disk().options() = options_.disk;
     node.Start();
   }
@@ -69,6 +76,11 @@ SimulatedNode& SimulatedCluster::GetNode(std::string_view name) {
   const auto node = std::ranges::find(nodes_, name, &SimulatedNode::name);
   PINKV_CHECK(node != nodes_.end(), "unknown node {}", name);
   return *node;
+}
+
+SimulatedNode& SimulatedCluster::GetNodeAt(const Endpoint& endpoint) {
+  if (options_.host_count == 0) return GetNode(endpoint.host);
+  return nodes_.at((endpoint.port - options_.node.port) / kPortsPerNode);
 }
 
 const ClusterView& SimulatedCluster::GetView() {
@@ -103,12 +115,24 @@ bool SimulatedCluster::IsHealthy() {
   });
 }
 
+bool SimulatedCluster::UsesEnoughHosts(const ShardRecord& shard) {
+  std::set<std::string_view> used_hosts;
+  std::set<std::string_view> usable_hosts;
+  for (const SimulatedNode& node : nodes_) {
+    const std::string& host = node.options().advertised_host;
+    if (shard.HasVoterOn(node.name())) used_hosts.insert(host);
+    if (!view_.HasNodeFlag(node.name(), &NodeRecord::is_retired)) usable_hosts.insert(host);
+  }
+  return used_hosts.size() >= std::min(usable_hosts.size(), kCopiesPerShard);
+}
+
 bool SimulatedCluster::IsSettled() {
   const auto is_finished = [](const auto& entry) { return entry.second.record.IsFinished(); };
   const auto matches_placement = [&](const auto& entry) {
-    return std::ranges::all_of(GetShard(entry.first).members, [&](const Member& member) {
-      return entry.second.record.HasNode(member.node);
-    });
+    const ShardRecord& shard = GetShard(entry.first);
+    return UsesEnoughHosts(shard) && std::ranges::all_of(shard.members, [&](const Member& member) {
+             return entry.second.record.HasNode(member.node);
+           });
   };
   const auto has_current_view = [&](const SimulatedNode& node) {
     return node.GetViewRevision() >= metadata_.history().back().revision;
@@ -132,7 +156,7 @@ std::string SimulatedCluster::DescribeState() {
     for (const Member& member : shard.members) {
       const ServedCopy* copy = FindCopy(id, member);
       const char* role = member.is_voter ? "replica" : "learner";
-      text += fmt::format("\n  {} {:016x} {}: {}", member.node, member.copy,
+      text += fmt::format("\n  {} at {} {:016x} {}: {}", member.node, member.host, member.copy,
                           member.copy == shard.primary ? "primary" : role,
                           copy != nullptr ? DescribeCopy(*copy) : "not open");
     }

@@ -17,6 +17,8 @@ struct ClusterOptions {
   uint32_t node_count = 4;
   uint32_t shard_count = 2;
   uint32_t zone_count = 0;  // If nonzero, node i is in zone i modulo this.
+  // If nonzero, consecutive nodes share the hosts "h0", "h1" and so on, with ports of their own.
+  uint32_t host_count = 0;
   size_t loops_per_node = 1;
   // Each node gets its own name, host and data directory.
   NodeOptions node{
@@ -41,6 +43,8 @@ class SimulatedCluster {
   SimulatedMachine& client_machine() { return client_machine_; }
   std::deque<SimulatedNode>& nodes() { return nodes_; }
   SimulatedNode& GetNode(std::string_view name);
+  // The node that owns a seed, client or peer address.
+  SimulatedNode& GetNodeAt(const Endpoint& endpoint);
   Duration GetElapsedTime() { return simulation_.clock().now() - start_time_; }
 
   // The restrictions of Simulation::ProbeObserver apply.
@@ -56,7 +60,7 @@ class SimulatedCluster {
   // True if every shard has at least three members, and each serves in the newest reserved epoch.
   bool IsHealthy();
   // True if it is healthy, every shard matches its placement, every operation has finished, no
-  // node is marked as down, and every node knows that.
+  // node is marked as down, every node knows that, and the shards use as many hosts as they can.
   bool IsSettled();
   // Shards, copies and unfinished operations, for failure messages.
   std::string DescribeState();
@@ -76,6 +80,7 @@ class SimulatedCluster {
 
  private:
   ServedCopy* FindCopy(ShardId shard, const Member& member);
+  bool UsesEnoughHosts(const ShardRecord& shard);
 
   ClusterOptions options_;
   Simulation simulation_;

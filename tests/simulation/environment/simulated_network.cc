@@ -7,6 +7,15 @@
 
 namespace pinkv {
 
+void SimulatedNetwork::AddAddress(const std::string& address, uint16_t first_port,
+                                  std::string_view machine) {
+  shared_addresses_[{address, first_port}] = &GetHost(machine);
+}
+
+void SimulatedNetwork::RejectConnections(std::string_view from, std::string_view to) {
+  GetMutableLink(from, to).rejects_connections = true;
+}
+
 void SimulatedNetwork::BlockLink(std::string_view from, std::string_view to) {
   GetMutableLink(from, to).is_blocked = true;
 }
@@ -58,6 +67,13 @@ void SimulatedNetwork::RetransmitHeldPackets() {
   for (Packet& packet : std::exchange(held_packets_, {})) {
     Transmit(*packet.from, *packet.to, 0, std::move(packet.deliver));
   }
+}
+
+TcpStack* SimulatedNetwork::FindServer(const std::string& host, uint16_t port) const {
+  if (const auto entry = hosts_.find(host); entry != hosts_.end()) return entry->second;
+  auto entry = shared_addresses_.upper_bound({host, port});
+  return entry != shared_addresses_.begin() && (--entry)->first.first == host ? entry->second
+                                                                              : nullptr;
 }
 
 TcpStack& SimulatedNetwork::GetHost(std::string_view name) const {

@@ -38,6 +38,13 @@ class SimulatedNetwork {
   // May be changed at any time.
   NetworkOptions& options() { return options_; }
 
+  // Lets several machines stand for the processes of one host: connections to `address` reach
+  // `machine` on the ports from `first_port` up to those of the next machine.
+  void AddAddress(const std::string& address, uint16_t first_port, std::string_view machine);
+  // Makes connection attempts from `from` to `to` fail, as a stateful firewall does. Connections in
+  // the other direction work.
+  void RejectConnections(std::string_view from, std::string_view to);
+
   // Holds back what `from` sends to `to`. The other direction is not affected.
   void BlockLink(std::string_view from, std::string_view to);
   void UnblockLink(std::string_view from, std::string_view to);
@@ -45,7 +52,7 @@ class SimulatedNetwork {
   void IsolateHost(std::string_view host);
   // Adds `delay` to the latency of one direction.
   void SetLinkDelay(std::string_view from, std::string_view to, Duration delay);
-  // Removes every block and delay.
+  // Removes every block, rejection and delay.
   void HealLinks();
   // Both ends of every connection between the two hosts fail at once.
   void ResetConnections(std::string_view first, std::string_view second);
@@ -56,6 +63,7 @@ class SimulatedNetwork {
 
   struct Link {
     bool is_blocked = false;
+    bool rejects_connections = false;
     Duration delay = 0s;
   };
   struct Packet {
@@ -67,6 +75,8 @@ class SimulatedNetwork {
   // Calls `deliver` when a packet of `byte_count` bytes arrives. Packets may overtake each other.
   void Transmit(TcpStack& from, TcpStack& to, size_t byte_count, SimulatedClock::Callback deliver);
   void RetransmitHeldPackets();
+  // Null if `host` is unknown.
+  TcpStack* FindServer(const std::string& host, uint16_t port) const;
   TcpStack& GetHost(std::string_view name) const;
   Link GetLink(const TcpStack& from, const TcpStack& to) const;
   Link& GetMutableLink(std::string_view from, std::string_view to);
@@ -75,6 +85,7 @@ class SimulatedNetwork {
   SeededRandom& random_;
   NetworkOptions options_;
   std::map<std::string, TcpStack*, std::less<>> hosts_;
+  std::map<std::pair<std::string, uint16_t>, TcpStack*> shared_addresses_;
   // Only links with a fault. Never iterated, because the order depends on addresses.
   std::map<std::pair<const TcpStack*, const TcpStack*>, Link> links_;
   std::vector<Packet> held_packets_;

@@ -66,8 +66,8 @@ Result<std::unique_ptr<Listener>> TcpStack::Listen(const Endpoint& endpoint) {
 Task<Result<std::unique_ptr<Socket>>> TcpStack::Connect(Endpoint endpoint) {
   RestorePower();
   TcpStack* server = this;
-  if (const auto host = network_.hosts_.find(endpoint.host); host != network_.hosts_.end()) {
-    server = host->second;
+  if (TcpStack* found = network_.FindServer(endpoint.host, endpoint.port)) {
+    server = found;
   } else if (endpoint.host != "localhost" && endpoint.host != "127.0.0.1") {
     co_await executor_.Sleep(network_.options_.max_latency);
     co_return MakeError(ErrorCode::kUnavailable, "resolve {}: unknown host", endpoint.ToString());
@@ -91,7 +91,9 @@ Task<Result<std::unique_ptr<Socket>>> TcpStack::Connect(Endpoint endpoint) {
 
 std::unique_ptr<Socket> TcpStack::AcceptHandshake(TcpStack& client, uint16_t port) {
   const auto listener = listeners_.find(port);
-  if (listener == listeners_.end()) return nullptr;
+  if (listener == listeners_.end() || network_.GetLink(client, *this).rejects_connections) {
+    return nullptr;
+  }
   const auto client_end = std::make_shared<TcpConnection>(client, *this, port);
   const auto server_end = std::make_shared<TcpConnection>(*this, client, client.AllocatePort());
   TcpConnection::Pair(*client_end, *server_end);

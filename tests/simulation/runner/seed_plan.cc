@@ -30,6 +30,7 @@ ClusterOptions DrawClusterOptions(SeededRandom& random) {
       .max_unpaged_string_bytes = 32,
       .max_transfer_bytes_per_second = random.DrawOneOf<uint64_t>({0, 0, 100 * kKiB, kMiB})};
   if (options.seed % 4 == 0) options.node.max_node_count_without_relays = 0;
+  if (options.seed % 7 < 2) options.host_count = 2 + options.seed % 7;
   options.disk.max_latency = random.DrawOneOf<Duration>({100us, 400us, 2ms, 8ms});
   options.network = {.max_latency = random.DrawOneOf<Duration>({60us, 250us, 1ms, 5ms}),
                      .socket_buffer_bytes = random.DrawOneOf({16 * kKiB, 512 * kKiB}),
@@ -85,11 +86,12 @@ std::string SeedPlan::ToString() const {
   std::ranges::transform(fault_kinds, fault_names.begin(),
                          [](FaultKind kind) { return GetName(kind); });
   return fmt::format(
-      "{} ms, {} nodes, {} shards, memory {}, segment size {}, lease cap {}, checkpoint interval "
+      "{} ms, {} nodes, {} shared hosts, {} shards, memory {}, segment size {}, lease cap {}, "
+      "checkpoint interval "
       "{} ms, transfer rate {}, latency of disk {} us, network {} us and etcd {} us, {} bulk "
       "slots, backups {}, FLUSHALL {}, faults [{}]",
-      duration / 1ms, cluster.node_count, cluster.shard_count, cluster.node.memory_bytes,
-      cluster.node.segment_size_bytes, cluster.node.lease_cap_bytes,
+      duration / 1ms, cluster.node_count, cluster.host_count, cluster.shard_count,
+      cluster.node.memory_bytes, cluster.node.segment_size_bytes, cluster.node.lease_cap_bytes,
       cluster.node.checkpoint_interval / 1ms, cluster.node.max_transfer_bytes_per_second,
       cluster.disk.max_latency / 1us, cluster.network.max_latency / 1us,
       cluster.metadata.max_latency / 1us, options.keys.bulk_hash_tag_count, options.runs_backups,

@@ -32,7 +32,7 @@ std::set<KeyModel> AddExpiredState(std::set<KeyModel> models, UnixMillis now) {
 // Nullopt unless a member's copy is open on that port.
 std::optional<ShardId> FindShardAt(SimulatedCluster& cluster, const Endpoint& endpoint) {
   for (const auto& [id, shard] : cluster.GetView().shards) {
-    const ServedCopy* copy = cluster.GetNode(endpoint.host).FindCopy(id);
+    const ServedCopy* copy = cluster.GetNodeAt(endpoint).FindCopy(id);
     const Member* member = copy != nullptr ? shard.record.FindMember(copy->id) : nullptr;
     if (member != nullptr && member->GetClientEndpoint() == endpoint) return id;
   }
@@ -313,6 +313,10 @@ void KeyWorkload::CheckDurability(const WorkloadKey& key, const KeyCommand& comm
   PINKV_CHECK(!logs_new_token || durability_.IsOnTwoDisks(command.arguments.back()),
               "P1: key {}: {} was acknowledged before it was durable on two disks", key.name,
               command.ToString());
+  PINKV_CHECK(
+      !logs_new_token || durability_.IsOnEnoughHosts(command.arguments.back()),
+      "P1: key {}: {} was acknowledged while it was durable on only one of its shard's hosts",
+      key.name, command.ToString());
 }
 
 }  // namespace pinkv
