@@ -1,6 +1,7 @@
 #include "client/client_connection.h"
 
 #include "base/logging.h"
+#include "client/connection_guards.h"
 #include "client/multi_commands.h"
 #include "client/request_execution.h"
 #include "io/combinators.h"
@@ -36,7 +37,7 @@ class RequestPipeline {
       const size_t size = batch_.Parse(socket.input(), port_.commands, port_.FindStore());
       if (size > 0 || batch_.rejection()) {
         socket.Consume(size);
-        co_await ExecuteBatch();
+        co_await (batch_.has_large_request() ? ExecuteLargeBatch(size) : ExecuteBatch());
         batch_.SwapStorage(port_.request_storage);
         if (is_restricted && !session_.access.is_authenticated() &&
             !session_.access.CountUnauthenticatedRequest())
@@ -60,6 +61,15 @@ class RequestPipeline {
   Task<Status> ReceiveBeforeLoginDeadline() {
     const Duration timeout = session_.access.login_deadline() - runtime_.Now();
     return WithTimeout(runtime_, std::max(timeout, Duration{}), session_.socket.Receive());
+  }
+
+  // `input_bytes` are consumed, but stay valid until the next Receive.
+  Task<> ExecuteLargeBatch(size_t input_bytes) {
+    input_reservation_.Resize(input_bytes + session_.socket.input().size());
+    MemoryReservation reservation(port_.context.counters.client_memory);
+    co_await batch_.AddLargeRequest(runtime_, port_.commands, port_.FindStore(), reservation);
+    co_await ExecuteBatch();
+    batch_.Clear();
   }
 
   Task<> ExecuteBatch() {
@@ -96,6 +106,7 @@ class RequestPipeline {
       if (duration >= kSlowLogThreshold) LogSlowRequest(request, duration);
     }
     if (const auto& rejection = batch_.rejection()) {
+      if (rejection->is_http) co_return DropHttpConnection(session_);
       if (IsOutputFull()) co_await WaitForOutputCapacity();
       if (replies.is_closed()) co_return;
       replies.CreateWriter(session_.protocol).WriteError(rejection->reply);
@@ -164,6 +175,7 @@ Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id) {
     RequestPipeline pipeline(session);
     TaskScope scope(runtime, &port.request_group);
     scope.Spawn(pipeline.Run());
+    scope.Spawn(CancelAbandonedReads(session));
     co_await session.replies.SendUntilClosed();
   }
   co_await FinishOutput(runtime, socket);

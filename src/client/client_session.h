@@ -1,9 +1,9 @@
 // The state of a client port and of each of its connections.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
+#include <memory_resource>
 #include <optional>
 #include <string>
 
@@ -36,6 +36,8 @@ struct ClientPort {
   size_t connection_count = 0;
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
+  uint64_t http_connection_count = 0;
+  MonotonicTime next_http_log_time = MonotonicTime::min();
   uint64_t seed_request_count = 0;
   uint64_t& request_count =
       context.copy != nullptr ? context.copy->request_count : seed_request_count;
@@ -50,7 +52,7 @@ struct MultiBlock {
 
   MemoryReservation reservation;
   RequestList requests;
-  std::deque<std::string> argument_storage;
+  std::pmr::monotonic_buffer_resource argument_storage;
   size_t size_bytes = 0;
   std::optional<SlotId> slot;
   bool has_write_command = false;
@@ -74,11 +76,6 @@ struct ClientSession {
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() { port.sessions.erase(id); }
 
-  void ClearWatch() {
-    watch.reset();
-    watched_key_count = 0;
-  }
-
   ClientPort& port;
   Socket& socket;
   ReplyQueue replies;
@@ -90,17 +87,21 @@ struct ClientSession {
   RoutingState routing;
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
   const Command* last_command = nullptr;
+  bool has_writes_in_exec = false;  // Of the last EXEC.
   LogAddress last_write_address;
   MonotonicTime last_input_time = port.context.runtime.Now();
 
   std::unique_ptr<KeyWatch> watch;
-  size_t watched_key_count = 0;
   SlotId watched_slot;  // Of the last WATCH.
   uint64_t id;
   MonotonicTime connect_time = last_input_time;
   std::string name;
   std::string library_name;
   std::string library_version;
+  // Set by CLIENT NO-EVICT, NO-TOUCH and CAPA, and only reported.
+  bool is_exempt_from_eviction = false;
+  bool skips_touch = false;
+  bool accepts_redirects = false;
 };
 
 }  // namespace pinkv

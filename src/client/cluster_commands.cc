@@ -7,6 +7,8 @@
 namespace pinkv {
 namespace {
 
+constexpr size_t kMaxUnpacedRangeCount = 512;
+
 const Topology& GetTopology(const ServerRequest& request) {
   return request.session.port.router.GetTopology();
 }
@@ -24,8 +26,13 @@ const TopologyShard* FindOwnShard(const ServerRequest& request) {
 }
 
 Task<Status> HandleSlots(ServerRequest& request) {
+  // A copy, because the router's topology may change at a yield.
+  std::optional<Topology> snapshot;
+  size_t range_count = 0;
+  for (const TopologyShard& shard : GetTopology(request)) range_count += shard.slots.size();
+  if (range_count > kMaxUnpacedRangeCount) snapshot = GetTopology(request);
   std::vector<std::pair<SlotRange, const TopologyShard*>> ranges;
-  for (const TopologyShard& shard : GetTopology(request)) {
+  for (const TopologyShard& shard : snapshot ? *snapshot : GetTopology(request)) {
     for (const SlotRange& range : shard.slots) ranges.emplace_back(range, &shard);
   }
   std::ranges::sort(ranges, {}, [](const auto& entry) { return entry.first.first; });
@@ -42,6 +49,7 @@ Task<Status> HandleSlots(ServerRequest& request) {
       reply.WriteBulkString(FormatNodeId(shard->id, member.copy));
       reply.WriteMapHeader(0);
     }
+    if (snapshot) CO_RETURN_IF_ERROR(co_await PaceLoop(request));
   }
   co_return {};
 }
@@ -176,6 +184,7 @@ Task<Status> HandleMyShardId(ServerRequest& request) {
 }
 
 Task<Status> HandleKeySlot(ServerRequest& request) {
+  CO_RETURN_IF_ERROR(CheckKeySize(request.arguments[2]));
   request.reply.WriteInteger(ComputeSlot(request.arguments[2]).value);
   co_return {};
 }

@@ -1,22 +1,18 @@
 // The handshake, and commands that set the mode of a connection.
 #include "client/client_session.h"
-#include "commands/arguments.h"
+#include "commands/handler_support.h"
 
 namespace pinkv {
 namespace {
 
-Task<Status> HandlePing(ServerRequest& request) {
-  if (request.arguments.size() > 2) co_return MakeArityError("ping");
-  if (request.arguments.size() == 2) {
-    request.reply.WriteBulkString(request.arguments[1]);
-  } else {
-    request.reply.WriteSimpleString("PONG");
-  }
-  co_return {};
+Task<Status> HandleEcho(ServerRequest& request) {
+  return WriteBulkStringInSteps(request, request.arguments[1]);
 }
 
-Task<Status> HandleEcho(ServerRequest& request) {
-  request.reply.WriteBulkString(request.arguments[1]);
+Task<Status> HandlePing(ServerRequest& request) {
+  if (request.arguments.size() > 2) co_return MakeArityError("ping");
+  if (request.arguments.size() == 2) co_return co_await HandleEcho(request);
+  request.reply.WriteSimpleString("PONG");
   co_return {};
 }
 
@@ -112,7 +108,8 @@ Task<Status> HandleQuit(ServerRequest& request) {
 Task<Status> HandleReset(ServerRequest& request) {
   ClientSession& session = request.session;
   session.multi.reset();
-  session.ClearWatch();
+  session.watch.reset();
+  session.is_exempt_from_eviction = session.skips_touch = false;
   session.protocol = Protocol::kResp2;
   session.allows_replica_reads = false;
   session.name.clear();

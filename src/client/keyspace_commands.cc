@@ -1,4 +1,6 @@
 // Commands on all keys of a shard or of a slot. The seed port answers as a node without slots.
+#include <absl/functional/function_ref.h>
+
 #include <limits>
 
 #include "client/client_session.h"
@@ -9,7 +11,11 @@
 namespace pinkv {
 namespace {
 
-constexpr uint64_t kPageKeyCount = 256;
+// Their names, of up to 64 KiB each, are read in one step and are not charged.
+constexpr uint64_t kKeysPerStep = 32;
+// Whatever COUNT is.
+constexpr uint64_t kMaxScanKeyCount = 1024;
+constexpr uint64_t kAllKeyCount = std::numeric_limits<uint64_t>::max();
 
 std::unexpected<Error> MakeStoreError(const Error& error) {
   const bool is_retryable = error.code == ErrorCode::kUnavailable;
@@ -44,51 +50,56 @@ Task<Status> WaitForCurrentData(ServerRequest& request) {
 }
 
 Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, uint64_t cursor,
-                                const ScanOptions& options) {
+                                uint64_t count) {
   if (request.context.copy == nullptr) co_return ScanPage{};
-  Result<ScanPage> page =
-      co_await ScanKeys(request.context.copy->store, slots, cursor, options.count);
+  Result<ScanPage> page = co_await ScanKeys(request.context.copy->store, slots, cursor, count);
   if (!page) co_return MakeStoreError(page.error());
-  std::erase_if(page->keys, [&](const ScannedKey& key) {
-    return (options.key_type && key.type != options.key_type) ||
-           !MatchesGlob(options.pattern, key.name);
-  });
   co_return page;
 }
 
-Task<Result<std::vector<ScannedKey>>> CollectKeys(ServerRequest& request, SlotSet slots,
-                                                  std::string_view pattern, uint64_t max_count) {
-  std::vector<ScannedKey> keys;
-  uint64_t size_bytes = 0;
-  uint64_t cursor = 0;
-  while (keys.size() < max_count) {
-    const ScanOptions options{.pattern = pattern, .count = std::min(max_count, kPageKeyCount)};
-    CO_ASSIGN_OR_RETURN(ScanPage page, co_await ReadPage(request, slots, cursor, options));
-    for (ScannedKey& key : page.keys) {
-      size_bytes += sizeof(key) + key.name.size();
-      if (keys.size() < max_count) keys.push_back(std::move(key));
+// Calls `visit` with the matching names among about options.count keys from `cursor`, until it
+// returns false. Returns the next cursor, or 0 at the end.
+Task<Result<uint64_t>> VisitKeys(ServerRequest& request, SlotSet slots, uint64_t cursor,
+                                 ScanOptions options,
+                                 absl::FunctionRef<bool(std::string_view)> visit) {
+  do {
+    const uint64_t count = std::min(options.count, kKeysPerStep);
+    options.count -= count;
+    CO_ASSIGN_OR_RETURN(const ScanPage page, co_await ReadPage(request, slots, cursor, count));
+    for (const ScannedKey& key : page.keys) {
+      if (options.type_name && options.type_name != GetTypeName(key.type)) continue;
+      CO_ASSIGN_OR_RETURN(const bool is_match,
+                          co_await MatchGlob(request, options.pattern, key.name));
+      if (is_match && !visit(key.name)) co_return 0;
     }
-    if (size_bytes > kMaxReplyBytes) {
-      co_return MakeUserError(
-          fmt::format("ERR the matching keys exceed {} bytes; use SCAN", kMaxReplyBytes));
-    }
+    // Expired keys and keys of another type cost time too.
+    CO_RETURN_IF_ERROR(co_await PaceLoop(request, count / 4));
     cursor = page.next_cursor;
-    if (cursor == 0) break;
-    co_await request.context.runtime.Yield();
-  }
-  co_return keys;
+  } while (cursor != 0 && options.count > 0);
+  co_return cursor;
 }
 
-void WriteKeyNames(ReplyWriter& reply, std::span<const ScannedKey> keys) {
-  reply.WriteArrayHeader(keys.size());
-  for (const ScannedKey& key : keys) reply.WriteBulkString(key.name);
-}
-
-Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, std::string_view pattern,
-                               uint64_t max_count) {
+// Writes an array of up to `max_count` keys. With a `cursor`, it is the reply of SCAN.
+Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOptions options,
+                               std::optional<uint64_t> cursor, uint64_t max_count = kAllKeyCount) {
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
-  CO_ASSIGN_OR_RETURN(const auto keys, co_await CollectKeys(request, slots, pattern, max_count));
-  WriteKeyNames(request.reply, keys);
+  ReplyWriter& reply = request.reply;
+  const size_t offset = reply.size();
+  uint64_t key_count = 0;
+  const auto write_name = [&](std::string_view name) {
+    if (key_count == max_count) return false;
+    reply.WriteBulkString(name);
+    return ++key_count < max_count;
+  };
+  CO_ASSIGN_OR_RETURN(const uint64_t next_cursor,
+                      co_await VisitKeys(request, slots, cursor.value_or(0), options, write_name));
+  const size_t header_offset = reply.size();
+  if (cursor) {
+    reply.WriteArrayHeader(2);
+    reply.WriteBulkString(fmt::to_string(next_cursor));
+  }
+  reply.WriteArrayHeader(key_count);
+  co_await reply.MoveHeader(request.context.runtime, header_offset, offset);
   co_return {};
 }
 
@@ -96,7 +107,7 @@ Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, std::strin
 // scan of no slots returns at a batch boundary, or fails if the store has stopped.
 Task<Status> WaitForCurrentKeyCounts(ServerRequest& request) {
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
-  CO_RETURN_IF_ERROR(co_await ReadPage(request, SlotSet{}, /*cursor=*/0, ScanOptions{}));
+  CO_RETURN_IF_ERROR(co_await ReadPage(request, SlotSet{}, /*cursor=*/0, /*count=*/1));
   co_return {};
 }
 
@@ -109,19 +120,15 @@ Task<Status> HandleDatabaseSize(ServerRequest& request) {
 
 Task<Status> HandleScan(ServerRequest& request) {
   CO_ASSIGN_OR_RETURN(const uint64_t cursor, ParseScanCursor(request.arguments[1]));
-  CO_ASSIGN_OR_RETURN(const ScanOptions options,
+  CO_ASSIGN_OR_RETURN(ScanOptions options,
                       ParseScanOptions(request.arguments.subspan(2), std::nullopt));
-  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
-  CO_ASSIGN_OR_RETURN(const auto page, co_await ReadPage(request, SlotSet::All(), cursor, options));
-  request.reply.WriteArrayHeader(2);
-  request.reply.WriteBulkString(fmt::to_string(page.next_cursor));
-  WriteKeyNames(request.reply, page.keys);
-  co_return {};
+  options.count = std::min(options.count, kMaxScanKeyCount);
+  co_return co_await WriteMatchingKeys(request, SlotSet::All(), options, cursor);
 }
 
 Task<Status> HandleKeys(ServerRequest& request) {
-  return WriteMatchingKeys(request, SlotSet::All(), request.arguments[1],
-                           std::numeric_limits<uint64_t>::max());
+  return WriteMatchingKeys(request, SlotSet::All(),
+                           {.pattern = request.arguments[1], .count = kAllKeyCount}, std::nullopt);
 }
 
 // Selects a slot with a probability proportional to its key count.
@@ -142,9 +149,14 @@ Task<Status> HandleRandomKey(ServerRequest& request) {
   const SlotId slot = store != nullptr ? SelectRandomSlot(*store, runtime.GetRandom()) : SlotId{};
   // All keys of the selected slot may have expired.
   for (const SlotSet& slots : {SlotSet(slot), SlotSet::All()}) {
-    CO_ASSIGN_OR_RETURN(const auto keys, co_await CollectKeys(request, slots, "*", kSampleSize));
-    if (keys.empty()) continue;
-    request.reply.WriteBulkString(keys[runtime.GetRandom() % keys.size()].name);
+    std::vector<std::string> names;
+    const auto add_name = [&](std::string_view name) {
+      names.emplace_back(name);
+      return names.size() < kSampleSize;
+    };
+    CO_RETURN_IF_ERROR(co_await VisitKeys(request, slots, 0, {.count = kAllKeyCount}, add_name));
+    if (names.empty()) continue;
+    request.reply.WriteBulkString(names[runtime.GetRandom() % names.size()]);
     co_return {};
   }
   request.reply.WriteNull();
@@ -206,7 +218,8 @@ Task<Status> HandleGetKeysInSlot(ServerRequest& request) {
   constexpr std::string_view kRangeError = "ERR Invalid slot or number of keys";
   CO_ASSIGN_OR_RETURN(const SlotId slot, ParseSlot(request.arguments[2], kRangeError));
   CO_ASSIGN_OR_RETURN(const auto count, ParseCountArgument(request.arguments[3], 0, kRangeError));
-  co_return co_await WriteMatchingKeys(request, SlotSet(slot), "*", count);
+  co_return co_await WriteMatchingKeys(request, SlotSet(slot), {.count = kAllKeyCount},
+                                       std::nullopt, count);
 }
 
 constexpr uint32_t kReadFlags = CommandFlag::kReadOnly | CommandFlag::kNoMulti;

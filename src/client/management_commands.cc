@@ -1,46 +1,15 @@
-// COMMAND, CONFIG, SLOWLOG, TIME and PINKV.
-#include <algorithm>
-
+// CONFIG, SLOWLOG, TIME and PINKV.
 #include "client/client_session.h"
 #include "commands/arguments.h"
 #include "commands/glob.h"
-#include "commands/introspection.h"
 
 namespace pinkv {
 namespace {
 
-template <void (*WriteReply)(const CommandTable&, Arguments, ReplyWriter&)>
-Task<Status> HandleIntrospection(ServerRequest& request) {
-  WriteReply(request.session.port.commands, request.arguments, request.reply);
-  co_return {};
-}
-
-Task<Status> HandleCommandCount(ServerRequest& request) {
-  request.reply.WriteInteger(request.session.port.commands.entries().size());
-  co_return {};
-}
-
-// The table holds no documentation, and every field of a command's map is optional.
-Task<Status> HandleCommandDocs(ServerRequest& request) {
-  const CommandTable& table = request.session.port.commands;
-  std::vector<std::string_view> names;
-  for (const std::string_view name : request.arguments.subspan(2)) {
-    if (const CommandTable::Entry* entry = table.Find(name)) names.push_back(entry->command.name);
-  }
-  if (request.arguments.size() == 2) {
-    for (const CommandTable::Entry& entry : table.entries()) names.push_back(entry.command.name);
-  }
-  request.reply.WriteMapHeader(names.size());
-  for (const std::string_view name : names) {
-    request.reply.WriteBulkString(name);
-    request.reply.WriteMapHeader(0);
-  }
-  co_return {};
-}
-
 Task<Status> HandleConfigGet(ServerRequest& request) {
   const ClientContext& context = request.context;
-  std::vector<std::pair<std::string_view, std::string>> parameters = {
+  using Parameters = std::vector<std::pair<std::string_view, std::string>>;
+  Parameters parameters = {
       {"appendfsync", "always"},
       {"appendonly", "yes"},
       {"cluster-enabled", "yes"},
@@ -57,13 +26,19 @@ Task<Status> HandleConfigGet(ServerRequest& request) {
       {"slowlog-max-len", fmt::to_string(kMaxSlowLogEntryCount)},
       {"timeout", "0"},
   };
-  std::erase_if(parameters, [&](const auto& parameter) {
-    return std::ranges::none_of(request.arguments.subspan(2), [&](std::string_view pattern) {
-      return MatchesGlob(absl::AsciiStrToLower(std::string(pattern)), parameter.first);
-    });
-  });
-  request.reply.WriteMapHeader(parameters.size());
-  for (const auto& [name, value] : parameters) WriteMapEntry(request.reply, name, value);
+  Parameters matches;
+  for (const std::string_view argument : request.arguments.subspan(2)) {
+    const std::string pattern = absl::AsciiStrToLower(std::string(argument));
+    for (auto entry = parameters.begin(); entry != parameters.end();) {
+      CO_ASSIGN_OR_RETURN(const bool is_match, co_await MatchGlob(request, pattern, entry->first));
+      // An exact name is returned in the client's spelling.
+      if (is_match)
+        matches.emplace_back(pattern == entry->first ? argument : entry->first, entry->second);
+      entry = is_match ? parameters.erase(entry) : entry + 1;
+    }
+  }
+  request.reply.WriteMapHeader(matches.size());
+  for (const auto& [name, value] : matches) WriteMapEntry(request.reply, name, value);
   co_return {};
 }
 
@@ -120,15 +95,8 @@ Task<Status> HandleAdministration(ServerRequest& request) {
 }
 
 constexpr uint32_t kAdminFlags = kAnyRoleFlags | CommandFlag::kAdmin;
-constexpr uint32_t kConnection = AclCategory::kConnection;
 
 constexpr ServerCommand kCommands[] = {
-    {"command", -1, kAnyRoleFlags, kConnection, HandleIntrospection<WriteCommandInfo>},
-    {"command|info", -2, kAnyRoleFlags, kConnection, HandleIntrospection<WriteCommandInfo>},
-    {"command|list", -2, kAnyRoleFlags, kConnection, HandleIntrospection<WriteCommandList>},
-    {"command|getkeys", -3, kAnyRoleFlags, kConnection, HandleIntrospection<WriteCommandKeys>},
-    {"command|count", 2, kAnyRoleFlags, kConnection, HandleCommandCount},
-    {"command|docs", -2, kAnyRoleFlags, kConnection, HandleCommandDocs},
     {"config|get", -3, kAdminFlags | CommandFlag::kNoScript, 0, HandleConfigGet},
     {"slowlog|get", -2, kAdminFlags, 0, HandleSlowLogGet},
     {"slowlog|len", 2, kAdminFlags, 0, HandleSlowLogLength},

@@ -8,9 +8,48 @@
 namespace pinkv {
 namespace {
 
-constexpr size_t kMaxWatchedKeyCount = 1 << 20;
 constexpr size_t kArgumentOverheadBytes = 96;
 constexpr std::string_view kUnqueuedCommands[] = {"exec", "discard", "quit", "reset"};
+
+// Copies the arguments into the block, and adds the request.
+Task<Status> StoreRequest(ClientSession& session, const Request& request) {
+  MultiBlock& block = *session.multi;
+  Runtime& runtime = session.port.context.runtime;
+  std::vector<std::string_view>& arguments = block.requests.arguments();
+  if (request.arguments.size() > arguments.size()) {
+    arguments.reserve(arguments.size() + request.arguments.size());
+  }
+  const size_t initial_bytes = block.size_bytes;
+  size_t step_bytes = 0;
+  for (const std::string_view argument : request.arguments) {
+    block.size_bytes += argument.size() + kArgumentOverheadBytes;
+    if (block.size_bytes > kMaxMultiBlockBytes) {
+      co_return MakeUserError(
+          fmt::format("ERR the queued commands exceed {} bytes", kMaxMultiBlockBytes));
+    }
+    if (!block.reservation.TryResize(block.size_bytes)) {
+      co_return block.reservation.MakeRefusal("ERR transaction");
+    }
+    auto* copy = static_cast<char*>(block.argument_storage.allocate(argument.size(), 1));
+    arguments.emplace_back(copy, argument.size());
+    size_t offset = 0;
+    do {
+      const size_t byte_count = argument.copy(copy + offset, kBytesPerStep, offset);
+      offset += byte_count;
+      step_bytes += byte_count + kArgumentOverheadBytes;
+      if (step_bytes < kBytesPerStep) continue;
+      step_bytes = 0;
+      co_await runtime.Yield();
+    } while (offset < argument.size());
+  }
+  ClientPort& port = session.port;
+  if (block.size_bytes - initial_bytes <= kMaxSmallRequestBytes) {
+    co_return block.requests.AddRequest(port.commands, port.FindStore());
+  }
+  // kArgumentOverheadBytes covers the keys.
+  co_return co_await block.requests.AddLargeRequest(runtime, port.commands, port.FindStore(),
+                                                    /*reservation=*/nullptr);
+}
 
 Task<Status> QueueRequest(ClientSession& session, const Request& request) {
   MultiBlock& block = *session.multi;
@@ -26,18 +65,7 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
     block.slot = request.slot;
   }
   if (block.has_rejected_command) co_return {};
-  for (const std::string_view argument : request.arguments) {
-    block.size_bytes += argument.size() + kArgumentOverheadBytes;
-    if (block.size_bytes > kMaxMultiBlockBytes) {
-      co_return MakeUserError(
-          fmt::format("ERR the queued commands exceed {} bytes", kMaxMultiBlockBytes));
-    }
-    if (!block.reservation.TryResize(block.size_bytes)) {
-      co_return block.reservation.MakeRefusal("ERR transaction");
-    }
-    block.requests.arguments().push_back(block.argument_storage.emplace_back(argument));
-  }
-  co_return block.requests.AddRequest(session.port.commands, session.port.FindStore());
+  co_return co_await StoreRequest(session, request);
 }
 
 Task<Status> HandleMulti(ServerRequest& request) {
@@ -50,7 +78,7 @@ Task<Status> HandleExec(ServerRequest& request) {
   if (!session.multi) co_return MakeUserError("ERR EXEC without MULTI");
   const std::unique_ptr<MultiBlock> block = std::move(session.multi);
   const std::unique_ptr<KeyWatch> watch = std::move(session.watch);
-  session.ClearWatch();
+  session.has_writes_in_exec = block->has_write_command;
   if (block->has_rejected_command) {
     co_return MakeError(ErrorCode::kAborted,
                         "EXECABORT Transaction discarded because of previous errors.");
@@ -63,28 +91,32 @@ Task<Status> HandleExec(ServerRequest& request) {
 Task<Status> HandleDiscard(ServerRequest& request) {
   if (!request.session.multi) co_return MakeUserError("ERR DISCARD without MULTI");
   request.session.multi.reset();
-  request.session.ClearWatch();
+  request.session.watch.reset();
   request.reply.WriteOk();
   co_return {};
 }
 
 Task<Status> HandleWatch(ServerRequest& request) {
   ClientSession& session = request.session;
-  if (session.watched_key_count + request.keys.size() > kMaxWatchedKeyCount) {
-    co_return MakeUserError(
-        fmt::format("ERR a connection can watch at most {} keys", kMaxWatchedKeyCount));
-  }
   CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, /*is_write=*/false));
-  if (!session.watch) session.watch = std::make_unique<KeyWatch>(request.context.copy->store);
-  for (const Key& key : request.keys) session.watch->Add(request.slot, key);
-  session.watched_key_count += request.keys.size();
+  if (!session.watch) {
+    session.watch = std::make_unique<KeyWatch>(request.context.copy->store,
+                                               &request.context.counters.client_memory);
+  }
   session.watched_slot = request.slot;
+  // The keys before a failure stay watched.
+  for (const Key& key : request.keys) {
+    if (const Status status = session.watch->Add(request.slot, key); !status) {
+      co_return MakeUserError("ERR " + status.error().message);
+    }
+    CO_RETURN_IF_ERROR(co_await PaceLoop(request));
+  }
   request.reply.WriteOk();
   co_return {};
 }
 
 Task<Status> HandleUnwatch(ServerRequest& request) {
-  request.session.ClearWatch();
+  request.session.watch.reset();
   return HandleNoOperation(request);
 }
 

@@ -32,6 +32,7 @@ void ReplyQueue::FinishReply(const ReplyCondition& condition) {
   replies_.push_back({condition, bytes_.size() - finished_size_});
   finished_size_ = bytes_.size();
   has_writer_ = false;
+  ++finished_reply_count_;
   writer_reservation_.Resize(0);
   ChargeOutput();
   if (sent_reply_count_ > 0) DiscardSentReplies();

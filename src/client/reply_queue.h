@@ -5,6 +5,7 @@
 //   - Nothing is sent for a write whose barrier failed, or for any later request.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,10 @@ class ReplyQueue {
   // Returns once every finished reply is sent, and therefore every earlier write is committed.
   Task<> WaitUntilEmpty();
   size_t reply_count() const { return replies_.size() - sent_reply_count_; }
+  // The number of the request that is executing, counted from 0; nullopt between requests.
+  std::optional<uint64_t> GetRunningRequestNumber() const {
+    return has_writer_ ? std::optional(finished_reply_count_) : std::nullopt;
+  }
   // True if no request is executing and the kernel has every reply.
   bool IsIdle() const {
     return !has_writer_ && reply_count() == 0 && socket_.queued_output_bytes() == 0;
@@ -94,6 +99,7 @@ class ReplyQueue {
   size_t finished_size_ = 0;
   std::vector<HeldReply> replies_;
   size_t sent_reply_count_ = 0;
+  uint64_t finished_reply_count_ = 0;
   // For the reply being written, and for the finished ones until the client has read them.
   MemoryReservation writer_reservation_{context_.counters.client_memory};
   MemoryReservation output_reservation_{context_.counters.client_memory};

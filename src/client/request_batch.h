@@ -7,12 +7,17 @@
 #include <vector>
 
 #include "commands/command_table.h"
+#include "io/executor.h"
 #include "resp/request_parser.h"
 
 namespace pinkv {
 
 inline constexpr std::string_view kCrossSlotError =
     "CROSSSLOT Keys in request don't hash to the same slot";
+
+// A request that exceeds either is prepared in steps, and its lists are charged.
+inline constexpr size_t kMaxSmallRequestArgumentCount = 1024;
+inline constexpr size_t kMaxSmallRequestBytes = 256 * kKiB;
 
 // A request with a known command, a valid argument count, and keys in at most one slot.
 struct Request {
@@ -30,6 +35,10 @@ class RequestList {
   // Makes a request of the arguments appended since the last call, if any. `store` is null on the
   // seed port. The message of an error is the reply; nothing may be added after one.
   Status AddRequest(const CommandTable& table, Store* store);
+  // The same in steps, for a request of any size. It also enforces the limits that only a large
+  // request can exceed, and charges the arguments and keys to `reservation`, unless that is null.
+  Task<Status> AddLargeRequest(Executor& executor, const CommandTable& table, Store* store,
+                               MemoryReservation* reservation);
   void Clear();
 
   size_t size() const { return entries_.size(); }
@@ -58,12 +67,21 @@ class RequestList {
     SlotId slot;
   };
 
+  Arguments GetNewArguments() const {
+    return Arguments(arguments_).subspan(assigned_argument_count_);
+  }
+  // The request of the new arguments, without keys.
+  Entry CreateEntry(const Command& command) const {
+    return {&command, assigned_argument_count_, GetNewArguments().size(), keys_.size(), 0, {}};
+  }
+  Status AddKey(Entry& entry, std::string_view name, Store* store);
+  void AddEntry(const Entry& entry);
+
   std::vector<Entry> entries_;
   std::vector<std::string_view> arguments_;
   size_t assigned_argument_count_ = 0;
   std::vector<Key> keys_;
   std::vector<KeyLookup> lookups_;
-  std::vector<std::string_view> key_names_;
 };
 
 class RequestBatch {
@@ -72,10 +90,19 @@ class RequestBatch {
   struct Rejection {
     std::string reply;
     bool is_protocol_error = false;
+    bool is_http = false;
   };
 
   // Replaces the batch with the first requests of `input`, and returns their encoded size.
   size_t Parse(std::string_view input, const CommandTable& table, Store* store);
+
+  // True if Parse has stopped at a large request, which its result includes. The caller then
+  // awaits AddLargeRequest, while the input stays valid, and calls Clear after the execution.
+  bool has_large_request() const { return has_large_request_; }
+  // Adds it to requests() in steps, or rejects it. `reservation` is charged for its lists.
+  Task<> AddLargeRequest(Executor& executor, const CommandTable& table, Store* store,
+                         MemoryReservation& reservation);
+  void Clear() { requests_.Clear(); }
 
   // While `is_restricted`, requests must be small, and a batch holds one: it may be the AUTH that
   // lifts the restriction for the next.
@@ -90,6 +117,7 @@ class RequestBatch {
 
  private:
   bool is_restricted_ = false;
+  bool has_large_request_ = false;
   RequestParser parser_;
   RequestList requests_;
   std::optional<Rejection> rejection_;

@@ -22,12 +22,26 @@ Task<Status> HandleHelp(ServerRequest& request) {
   co_return {};
 }
 
+Task<Status> YieldToEventLoop(Runtime& runtime) {
+  co_await runtime.Yield();
+  co_return {};
+}
+
 }  // namespace
 
+ReadyOrTask<Status> PaceLoop(ServerRequest& request, uint64_t iteration_count) {
+  if (const Status status = request.reply.CheckSize(); !status) {
+    return Status(MakeError(status.error().code, "ERR {}", status.error().message));
+  }
+  if (!request.pacer.AddIterations(iteration_count)) return Status();
+  return YieldToEventLoop(request.context.runtime);
+}
+
 ServerCommandTable::ServerCommandTable() {
-  for (const auto family : {GetConnectionCommands(), GetClientCommands(), GetMultiCommands(),
-                            GetKeyspaceCommands(), GetClusterCommands(), GetReplicationCommands(),
-                            GetInfoCommands(), GetManagementCommands(), GetScriptCommands()}) {
+  for (const auto family :
+       {GetConnectionCommands(), GetClientCommands(), GetMultiCommands(), GetKeyspaceCommands(),
+        GetClusterCommands(), GetReplicationCommands(), GetInfoCommands(),
+        GetIntrospectionCommands(), GetManagementCommands(), GetScriptCommands()}) {
     for (const ServerCommand& command : family) AddServerCommand(command);
   }
   for (const std::string_view name :
@@ -35,6 +49,14 @@ ServerCommandTable::ServerCommandTable() {
         "object|help", "script|help", "slowlog|help"}) {
     AddServerCommand({name, 2, kAnyRoleFlags, 0, HandleHelp});
   }
+}
+
+Task<Status> ServerCommandTable::Execute(ServerRequest& request) {
+  const size_t offset = request.reply.size();
+  const auto& handlers = request.session.port.commands.handlers_;
+  Status status = co_await handlers[request.command->server_handler_index](request);
+  if (!status) request.reply.Truncate(offset);
+  co_return status;
 }
 
 void ServerCommandTable::AddServerCommand(const ServerCommand& command) {

@@ -8,6 +8,7 @@
 #include "client/reply_queue.h"
 #include "client/request_batch.h"
 #include "commands/command_table.h"
+#include "commands/ready_or_task.h"
 
 namespace pinkv {
 
@@ -23,9 +24,14 @@ struct ServerRequest : Request {
   ClientContext& context;
   ReplyWriter& reply;
   ReplyCondition condition;  // Set by a handler whose reply depends on uncommitted state.
+  LoopPacer pacer{reply};
 };
 
-// Writes one reply, or fails before writing any. The message of the error is then the reply.
+// Every loop whose length depends on a request or on data awaits this in each iteration. It
+// enforces the reply limits, and periodically yields to the event loop.
+ReadyOrTask<Status> PaceLoop(ServerRequest& request, uint64_t iteration_count = 1);
+
+// Writes one reply. If it fails, the message of the error replaces what it has written.
 // A handler that waits has CommandFlag::kNoMulti, because EXEC runs handlers in a transaction.
 using ServerHandler = Task<Status> (*)(ServerRequest&);
 
@@ -43,12 +49,11 @@ class ServerCommandTable : public CommandTable {
  public:
   ServerCommandTable();
 
-  // Requires that `command` is a server command.
-  ServerHandler GetHandler(const Command& command) const {
-    return handlers_[command.server_handler_index];
-  }
+  // Requires that `command` is a server command. A failed call leaves no part of a reply.
+  static ServerHandler GetHandler(const Command& /*command*/) { return Execute; }
 
  private:
+  static Task<Status> Execute(ServerRequest& request);
   void AddServerCommand(const ServerCommand& command);
 
   std::vector<ServerHandler> handlers_;
@@ -76,6 +81,7 @@ std::span<const ServerCommand> GetKeyspaceCommands();
 std::span<const ServerCommand> GetClusterCommands();
 std::span<const ServerCommand> GetReplicationCommands();
 std::span<const ServerCommand> GetInfoCommands();
+std::span<const ServerCommand> GetIntrospectionCommands();
 std::span<const ServerCommand> GetManagementCommands();
 
 }  // namespace pinkv

@@ -44,6 +44,13 @@ Result<SampleOptions> ParseSampleOptions(Arguments arguments, ValueType type) {
   return options;
 }
 
+ReadyOrTask<Status> WriteFieldValue(CommandContext& context, std::string_view value) {
+  if (value.size() > kBytesPerStep) [[unlikely]]
+    return WriteBulkStringInSteps(context, value);
+  context.reply.WriteBulkString(value);
+  return Status();
+}
+
 uint64_t GetRandomBelow(CommandContext& context, uint64_t bound) {
   return context.transaction.runtime().GetRandom() % bound;
 }
@@ -82,7 +89,7 @@ Task<Status> HandleMemberLookup(CommandContext& context, ValueType type) {
     } else if (!member) {
       context.reply.WriteNull();
     } else if (type == ValueType::kHash) {
-      context.reply.WriteBulkString(member->value);
+      CO_RETURN_IF_ERROR(co_await WriteFieldValue(context, member->value));
     } else {
       context.reply.WriteDouble(member->score);
     }
@@ -134,25 +141,35 @@ Task<Status> HandleMemberScan(CommandContext& context, ValueType type) {
   // Valkey ignores the options for an absent key.
   const Arguments arguments = collection.exists() ? context.arguments.subspan(3) : Arguments();
   CO_ASSIGN_OR_RETURN(const ScanOptions options, ParseScanOptions(arguments, type));
-  MemberList page;
-  const auto add_if_matching = [&](const CollectionMember& member) {
-    return !MatchesGlob(options.pattern, member.name) || page.Add(member);
-  };
-  CO_ASSIGN_OR_RETURN(cursor,
-                      co_await collection.ScanFromCursor(cursor, options.count, add_if_matching));
+  MemberList page(context.reply.quota());
+  const auto add = [&](const CollectionMember& member) { return page.Add(member); };
+  CO_ASSIGN_OR_RETURN(cursor, co_await collection.ScanFromCursor(cursor, options.count, add));
   CO_RETURN_IF_ERROR(page.CheckSize());
+  std::deque<CollectionMember>& members = page.members();
+  if (options.pattern != "*") {
+    size_t match_count = 0;
+    for (const CollectionMember& member : members) {
+      CO_ASSIGN_OR_RETURN(const bool is_match,
+                          co_await MatchGlob(context, options.pattern, member.name));
+      if (is_match) members[match_count++] = member;
+    }
+    members.resize(match_count);
+  }
 
   ReplyWriter& reply = context.reply;
   const bool has_values = type != ValueType::kSet && !options.omits_values;
   reply.WriteArrayHeader(2);
   reply.WriteBulkString(fmt::to_string(cursor));
-  reply.WriteArrayHeader(page.members().size() * (has_values ? 2 : 1));
-  for (const CollectionMember& member : page.members()) {
+  reply.WriteArrayHeader(members.size() * (has_values ? 2 : 1));
+  for (const CollectionMember& member : members) {
     reply.WriteBulkString(member.name);
     if (!has_values) continue;
-    DoubleBuffer buffer;
-    reply.WriteBulkString(type == ValueType::kHash ? member.value
-                                                   : FormatDouble(member.score, buffer));
+    if (type == ValueType::kHash) {
+      CO_RETURN_IF_ERROR(co_await WriteFieldValue(context, member.value));
+    } else {
+      DoubleBuffer buffer;
+      reply.WriteBulkString(FormatDouble(member.score, buffer));
+    }
   }
   co_return {};
 }

@@ -22,28 +22,41 @@ Result<int64_t> ParseKeyCount(const Command& command, Arguments arguments) {
 
 }  // namespace
 
-Status AppendKeyNames(const Command& command, Arguments arguments,
-                      std::vector<std::string_view>& names) {
+Result<KeyNames> KeyNames::Find(const Command& command, Arguments arguments) {
   const KeyPositions& keys = command.keys;
-  int64_t counted_key_count = 0;
+  KeyNames names;
+  names.positions_ = &keys;
+  names.arguments_ = arguments;
   if (keys.count_index != 0) {
-    ASSIGN_OR_RETURN(counted_key_count, ParseKeyCount(command, arguments));
+    ASSIGN_OR_RETURN(names.counted_count_, ParseKeyCount(command, arguments));
   }
-  const size_t initial_count = names.size();
   if (keys.first != 0) {
     const int64_t last = keys.last < 0 ? std::ssize(arguments) + keys.last : keys.last;
-    for (int64_t index = keys.first; index <= last; index += keys.step) {
-      names.push_back(arguments[index]);
-    }
+    names.range_count_ =
+        keys.step == 1 ? last - keys.first + 1 : (last - keys.first) / keys.step + 1;
   }
-  for (int64_t index = 0; index < counted_key_count; ++index) {
-    names.push_back(arguments[keys.count_index + 1 + index * keys.step]);
-  }
-  for (const std::string_view name : std::span(names).subspan(initial_count)) {
-    if (name.size() <= kMaxKeyBytes) continue;
-    names.resize(initial_count);
-    return MakeUserError(fmt::format("ERR key of {} bytes exceeds the limit of {} bytes",
-                                     name.size(), kMaxKeyBytes));
+  return names;
+}
+
+Status CheckKeySize(std::string_view name) {
+  if (name.size() <= kMaxKeyBytes) [[likely]]
+    return {};
+  return MakeUserError(
+      fmt::format("ERR key of {} bytes exceeds the limit of {} bytes", name.size(), kMaxKeyBytes));
+}
+
+Status CheckOptionCount(size_t argument_count) {
+  constexpr size_t kMaxOptionCount = 16384;
+  if (argument_count <= kMaxOptionCount) return {};
+  return MakeUserError(fmt::format("ERR the options of a command exceed the limit of {} arguments",
+                                   kMaxOptionCount));
+}
+
+Status AppendKeyNames(const Command& command, Arguments arguments,
+                      std::vector<std::string_view>& names) {
+  ASSIGN_OR_RETURN(const KeyNames found, KeyNames::Find(command, arguments));
+  for (size_t index = 0; index < found.size(); ++index) {
+    RETURN_IF_ERROR(CheckKeySize(names.emplace_back(found[index])));
   }
   return {};
 }

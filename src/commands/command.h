@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "commands/loop_pacer.h"
 #include "io/task.h"
 #include "resp/reply_writer.h"
 #include "store/transaction.h"
@@ -93,7 +94,7 @@ struct CommandContext {
   Arguments arguments;
   std::span<const Key> keys;  // One per name from AppendKeyNames, in order, duplicates included.
   ReplyWriter& reply;
-  uint64_t iterations_since_yield = 0;  // Maintained by PaceLoop.
+  LoopPacer pacer{reply};  // For PaceLoop.
 };
 
 // Call it through ExecuteCommand.
@@ -112,8 +113,34 @@ struct Command {
   bool reads_values = false;          // A prefetching hint, set by CommandTable::Add.
 };
 
-// Appends the keys of a request whose arity is valid. Fails, appending nothing, if `numkeys` is
-// invalid or a key exceeds kMaxKeyBytes; the message is the error reply.
+// The keys among the arguments of one request.
+class KeyNames {
+ public:
+  // `arguments` have a valid arity. Fails if `numkeys` is invalid; the message is the error reply.
+  static Result<KeyNames> Find(const Command& command, Arguments arguments);
+
+  size_t size() const { return range_count_ + counted_count_; }
+  std::string_view operator[](size_t index) const {
+    return arguments_[index < range_count_ ? positions_->first + index * positions_->step
+                                           : positions_->count_index + 1 +
+                                                 (index - range_count_) * positions_->step];
+  }
+
+ private:
+  const KeyPositions* positions_ = nullptr;
+  Arguments arguments_;
+  size_t range_count_ = 0;
+  size_t counted_count_ = 0;
+};
+
+// Fails if `name` exceeds kMaxKeyBytes; the message is the error reply.
+Status CheckKeySize(std::string_view name);
+
+// Options are parsed without yielding, and each may be repeated. Fails with a user error if more
+// than 16,384 arguments of a request are not keys, members, values or weights.
+Status CheckOptionCount(size_t argument_count);
+
+// Appends the result of KeyNames::Find, checked by CheckKeySize.
 Status AppendKeyNames(const Command& command, Arguments arguments,
                       std::vector<std::string_view>& names);
 

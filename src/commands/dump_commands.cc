@@ -1,27 +1,21 @@
-// DUMP and RESTORE. The payload format is in docs/formats/inline-values.md.
+// DUMP and RESTORE. The payload format is in docs/formats/dump-payload.md.
 #include <cmath>
 #include <string>
 #include <utility>
 
-#include "base/checksum.h"
 #include "commands/collection.h"
 #include "commands/expiry.h"
 #include "commands/families.h"
 #include "commands/handler_support.h"
+#include "commands/rdb_payload.h"
 #include "resp/request_parser.h"
 
 namespace pinkv {
 namespace {
 
-constexpr uint8_t kPayloadVersion = 1;
-constexpr size_t kHeaderBytes = 2;
-constexpr size_t kChecksumBytes = sizeof(uint64_t);
-constexpr std::string_view kBadDataError = "ERR Bad data format";
-
-struct Payload {
-  ValueType type = ValueType::kString;
-  std::string_view body;
-};
+// The checksum is computed bytewise, so this takes as long as an iteration.
+constexpr size_t kChecksumBytesPerIteration = 512;
+constexpr size_t kChecksumBytesPerStep = kIterationsPerYield * kChecksumBytesPerIteration;
 
 struct RestoreOptions {
   bool replaces = false;
@@ -29,44 +23,70 @@ struct RestoreOptions {
 };
 
 // A larger payload could not be sent back.
-bool IsRestorable(std::string_view payload) {
-  return payload.size() + kChecksumBytes <= kMaxBulkBytes;
+Status CheckPayloadSize(size_t size) {
+  if (size + kRdbChecksumBytes <= kMaxBulkBytes) return {};
+  return MakeUserError(
+      fmt::format("ERR DUMP payload exceeds the limit of {} bytes", kMaxBulkBytes));
 }
 
-Task<Status> AppendMembers(CommandContext& context, ValueType type, std::string& payload) {
+// `bytes` stay valid across a suspension.
+Task<Result<uint64_t>> ComputeRdbChecksum(CommandContext& context, std::string_view bytes) {
+  RdbChecksum checksum;
+  for (size_t offset = 0; offset < bytes.size(); offset += kChecksumBytesPerStep) {
+    const std::string_view part = bytes.substr(offset, kChecksumBytesPerStep);
+    checksum.process_bytes(part.data(), part.size());
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context, part.size() / kChecksumBytesPerIteration));
+  }
+  co_return checksum.checksum();
+}
+
+Task<Status> WriteStringPayload(CommandContext& context) {
+  const Key& key = context.keys[0];
+  CO_ASSIGN_OR_RETURN(const auto value, co_await ReadValue(context.transaction, key));
+  WriteRdbHeader(context.reply, ValueType::kString, value.size());
+  co_return co_await AppendValueInSteps(context, key, value, 0, value.size());
+}
+
+// Stops early if the payload or the reply is too large.
+Task<Status> WriteCollectionPayload(CommandContext& context, ValueType type) {
+  ReplyWriter& reply = context.reply;
+  const size_t offset = reply.size();
   Collection collection(context.transaction, context.keys[0], type);
   CO_RETURN_IF_ERROR(co_await collection.Open());
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await collection.CountMembers());
-  const auto append = [&](const CollectionMember& member) {
-    const size_t offset = payload.size();
-    payload.resize(offset + GetEncodedSize(type, member));
-    EncodeMember(type, member, payload.data() + offset);
-    return IsRestorable(payload);
+  WriteRdbHeader(reply, type, member_count);
+  const auto write_member = [&](const CollectionMember& member) {
+    WriteRdbMember(reply, type, member);
+    return CheckPayloadSize(reply.size() - offset) && reply.CheckSize();
   };
-  co_return co_await collection.ScanRanks({0, member_count}, Direction::kAscending, append);
+  co_return co_await collection.ScanRanks({0, member_count}, Direction::kAscending, write_member);
 }
 
+// The payload is built in the reply, where it is charged to the client memory.
 Task<Status> HandleDump(CommandContext& context) {
+  ReplyWriter& reply = context.reply;
   const std::optional<KeyInfo> info = context.transaction.Find(context.keys[0]);
   if (!info) {
-    context.reply.WriteNull();
+    reply.WriteNull();
     co_return {};
   }
-  std::string payload;
-  AppendFixed(payload, kPayloadVersion);
-  AppendFixed(payload, info->type);
-  if (info->type == ValueType::kString) {
-    CO_ASSIGN_OR_RETURN(const auto value, co_await ReadValue(context.transaction, context.keys[0]));
-    payload.append(value);
-  } else {
-    CO_RETURN_IF_ERROR(co_await AppendMembers(context, info->type, payload));
-  }
-  if (!IsRestorable(payload)) {
-    co_return MakeUserError(
-        fmt::format("ERR DUMP payload exceeds the limit of {} bytes", kMaxBulkBytes));
-  }
-  AppendFixed(payload, ComputeChecksum(payload));
-  context.reply.WriteBulkString(payload);
+  const size_t offset = reply.size();
+  CO_RETURN_IF_ERROR(co_await (info->type == ValueType::kString
+                                   ? WriteStringPayload(context)
+                                   : WriteCollectionPayload(context, info->type)));
+  WriteRdbVersion(reply);
+  CO_RETURN_IF_ERROR(CheckPayloadSize(reply.size() - offset));
+  // A later call at the same size does not move the reply.
+  CO_RETURN_IF_ERROR(reply.CheckSize());
+  CO_ASSIGN_OR_RETURN(const uint64_t checksum,
+                      co_await ComputeRdbChecksum(context, reply.GetBytesFrom(offset)));
+  std::string encoded_checksum;
+  AppendFixed(encoded_checksum, checksum);
+  reply.WriteEncoded(encoded_checksum);
+  const size_t payload_end = reply.size();
+  reply.WriteBulkHeader(payload_end - offset);
+  co_await reply.MoveHeader(context.transaction.runtime(), payload_end, offset);
+  reply.WriteStringEnd();
   co_return {};
 }
 
@@ -97,38 +117,48 @@ Result<RestoreOptions> ParseRestoreOptions(Arguments arguments) {
   return options;
 }
 
+Task<Result<DumpPayload>> ParsePayload(CommandContext& context, std::string_view bytes) {
+  if (std::optional<Result<DumpPayload>> legacy = ParseLegacyPayload(bytes)) co_return *legacy;
+  if (bytes.size() < kRdbChecksumBytes) co_return MakeUserError(kPayloadChecksumError);
+  bytes.remove_suffix(kRdbChecksumBytes);
+  CO_ASSIGN_OR_RETURN(const uint64_t checksum, co_await ComputeRdbChecksum(context, bytes));
+  if (checksum != LoadFixed<uint64_t>(bytes.end())) co_return MakeUserError(kPayloadChecksumError);
+  co_return ParseRdbPayload(bytes);
+}
+
 // A client can compute the checksum, so every member is validated before the first write.
-Task<Result<Payload>> ValidatePayload(CommandContext& context, std::string_view bytes) {
-  const std::string_view content = bytes.substr(0, bytes.size() - kChecksumBytes);
-  if (bytes.size() < kHeaderBytes + kChecksumBytes || content[0] != kPayloadVersion ||
-      LoadFixed<uint64_t>(content.end()) != ComputeChecksum(content)) {
-    co_return MakeUserError("ERR DUMP payload version or checksum are wrong");
-  }
-  const Payload payload{LoadFixed<ValueType>(&content[1]), content.substr(kHeaderBytes)};
-  if (payload.type == ValueType::kString) co_return payload;
-  if (payload.type > ValueType::kSortedSet || payload.body.empty()) {
-    co_return MakeUserError(kBadDataError);
-  }
-  for (ByteReader reader(payload.body); !reader.empty();) {
-    const CollectionMember member = ReadMember(payload.type, reader);
-    if (!reader.ok() || std::isnan(member.score) || member.name.size() > kMaxMemberNameBytes) {
-      co_return MakeUserError(kBadDataError);
+Task<Status> ValidateMembers(CommandContext& context, DumpPayload payload) {
+  const std::unique_ptr<PayloadReader> reader = payload.CreateReader();
+  for (bool is_empty = true;; is_empty = false) {
+    CO_ASSIGN_OR_RETURN(const auto member, reader->ReadNextMember());
+    if (!member && !is_empty) co_return {};
+    if (!member || std::isnan(member->score) || member->name.size() > kMaxMemberNameBytes) {
+      co_return MakeUserError(kBadPayloadError);
     }
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
-  co_return payload;
 }
 
-Task<Status> RestoreMembers(CommandContext& context, Payload payload) {
-  Collection collection(context.transaction, context.keys[0], payload.type);
-  for (ByteReader reader(payload.body); !reader.empty();) {
-    const CollectionMember member = ReadMember(payload.type, reader);
-    CO_ASSIGN_OR_RETURN(const auto duplicate, co_await collection.Find(member.name));
-    CO_RETURN_IF_ERROR(collection.Write(duplicate, member));
-    CO_RETURN_IF_ERROR(co_await collection.SpillMembers());
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+Task<Status> RestoreValue(CommandContext& context, DumpPayload payload) {
+  const std::unique_ptr<PayloadReader> reader = payload.CreateReader();
+  if (payload.type == ValueType::kString) {
+    CO_ASSIGN_OR_RETURN(const auto string, reader->ReadNextMember());
+    context.transaction.Put(context.keys[0], {}, string.value_or(CollectionMember{}).value);
+    co_return {};
   }
-  co_return co_await collection.Save();
+  Collection collection(context.transaction, context.keys[0], payload.type);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto member, reader->ReadNextMember());
+    if (!member) co_return co_await collection.Save();
+    CO_ASSIGN_OR_RETURN(const auto duplicate, co_await collection.Find(member->name));
+    if (duplicate && !payload.allows_duplicates) {
+      // Not a user error, because the earlier members must be rolled back.
+      co_return MakeError(ErrorCode::kMalformed, "Bad data format");
+    }
+    CO_RETURN_IF_ERROR(collection.Write(duplicate, *member));
+    CO_RETURN_IF_ERROR(co_await collection.SpillMembers());
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context, CountIterations(member->value)));
+  }
 }
 
 Task<Status> HandleRestore(CommandContext& context) {
@@ -139,12 +169,9 @@ Task<Status> HandleRestore(CommandContext& context) {
   if (ttl < 0) co_return MakeUserError("ERR Invalid TTL value, must be >= 0");
   CO_ASSIGN_OR_RETURN(const UnixMillis expiry,
                       ParseExpiry(context, context.arguments[2], options.expiry_format, 0));
-  CO_ASSIGN_OR_RETURN(const auto payload, co_await ValidatePayload(context, context.arguments[3]));
-  if (payload.type == ValueType::kString) {
-    context.transaction.Put(key, {}, payload.body);
-  } else {
-    CO_RETURN_IF_ERROR(co_await RestoreMembers(context, payload));
-  }
+  CO_ASSIGN_OR_RETURN(const auto payload, co_await ParsePayload(context, context.arguments[3]));
+  CO_RETURN_IF_ERROR(co_await ValidateMembers(context, payload));
+  CO_RETURN_IF_ERROR(co_await RestoreValue(context, payload));
   if (ttl != 0) ExpireKeyAt(context.transaction, key, expiry);
   context.reply.WriteOk();
   co_return {};

@@ -1,7 +1,6 @@
 #include "commands/glob.h"
 
 #include <algorithm>
-#include <optional>
 
 namespace pinkv {
 namespace {
@@ -44,27 +43,43 @@ bool ConsumeElement(std::string_view& pattern, char byte) {
 
 }  // namespace
 
-bool MatchesGlob(std::string_view pattern, std::string_view text) {
-  // After a mismatch only the latest '*' needs to take another byte.
-  std::optional<std::string_view> pattern_after_star;
-  std::string_view text_after_star;
-  while (!text.empty()) {
-    if (pattern.starts_with('*')) {
-      pattern.remove_prefix(1);
-      if (pattern.empty()) return true;
-      pattern_after_star = pattern;
-      text_after_star = text;
-    } else if (!pattern.empty() && ConsumeElement(pattern, text.front())) {
-      text.remove_prefix(1);
-    } else if (pattern_after_star) {
-      text_after_star.remove_prefix(1);
-      pattern = *pattern_after_star;
-      text = text_after_star;
-    } else {
-      return false;
-    }
+GlobMatcher::GlobMatcher(std::string_view pattern, std::string_view text)
+    : pattern_(pattern), text_(text) {
+  // As in Valkey, "**" does not match the empty string.
+  if (pattern == "*" || text.empty()) result_ = pattern == "*" || pattern.empty();
+}
+
+size_t GlobMatcher::Advance() {
+  size_t byte_count = 0;
+  while (!result_ && byte_count < kPatternBytesPerIteration) byte_count += MatchElement();
+  return byte_count;
+}
+
+size_t GlobMatcher::MatchElement() {
+  if (pattern_.starts_with('*')) {
+    pattern_.remove_prefix(1);
+    if (pattern_.empty()) result_ = true;
+    pattern_after_star_ = pattern_;
+    text_after_star_ = text_;
+    return 1;
   }
-  return pattern.find_first_not_of('*') == std::string_view::npos;
+  if (text_.empty()) {
+    result_ = pattern_.empty();
+    return 1;
+  }
+  const size_t initial_size = pattern_.size();
+  const bool is_match = !pattern_.empty() && ConsumeElement(pattern_, text_.front());
+  const size_t byte_count = std::max<size_t>(initial_size - pattern_.size(), 1);
+  if (is_match) {
+    text_.remove_prefix(1);
+  } else if (pattern_after_star_) {
+    text_after_star_.remove_prefix(1);
+    pattern_ = *pattern_after_star_;
+    text_ = text_after_star_;
+  } else {
+    result_ = false;
+  }
+  return byte_count;
 }
 
 }  // namespace pinkv

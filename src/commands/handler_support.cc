@@ -7,9 +7,6 @@
 namespace pinkv {
 namespace {
 
-// The slowest kind of iteration, an update in the range index, takes a few microseconds.
-constexpr uint64_t kIterationsPerYield = 64;
-
 Task<Status> YieldToEventLoop(Transaction& transaction) {
   co_await transaction.runtime().Yield();
   co_return transaction.CheckSize();
@@ -21,16 +18,47 @@ Task<Result<StoredString>> ReadUncachedString(Transaction& transaction, const Ke
   co_return StoredString{value, expiry};
 }
 
+Task<Status> WriteLongValue(CommandContext& context, const Key& key, std::string_view value) {
+  context.reply.WriteBulkHeader(value.size());
+  CO_RETURN_IF_ERROR(co_await AppendValueInSteps(context, key, value, 0, value.size()));
+  context.reply.WriteStringEnd();
+  co_return {};
+}
+
 }  // namespace
 
 ReadyOrTask<Status> PaceLoop(CommandContext& context, uint64_t iteration_count) {
   RETURN_IF_ERROR(context.reply.CheckSize());
-  context.iterations_since_yield += iteration_count;
-  if (context.iterations_since_yield >= kIterationsPerYield) {
-    context.iterations_since_yield = 0;
-    return YieldToEventLoop(context.transaction);
-  }
+  if (context.pacer.AddIterations(iteration_count)) return YieldToEventLoop(context.transaction);
   return context.transaction.CheckSize();
+}
+
+Task<Status> AppendValueInSteps(CommandContext& context, const Key& key, std::string_view value,
+                                size_t begin, size_t byte_count) {
+  const size_t size = value.size();
+  for (size_t offset = 0; offset < byte_count; offset += kBytesPerStep) {
+    context.reply.WriteEncoded(value.substr(begin, byte_count).substr(offset, kBytesPerStep));
+    if (byte_count - offset <= kBytesPerStep) break;
+    // A value that was read from disk belongs to the transaction. A cached one may move.
+    const bool is_cached =
+        context.transaction.ReadCachedValue(key).value_or("").data() == value.data();
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context, 0));
+    if (!is_cached) continue;
+    CO_ASSIGN_OR_RETURN(value, co_await ReadValue(context.transaction, key));
+    if (value.size() != size) {
+      co_return MakeError(ErrorCode::kInternal, "a locked value changed from {} to {} bytes", size,
+                          value.size());
+    }
+  }
+  co_return {};
+}
+
+ReadyOrTask<Status> WriteValue(CommandContext& context, const Key& key,
+                               std::optional<std::string_view> value) {
+  if (value && value->size() > kBytesPerStep) [[unlikely]]
+    return WriteLongValue(context, key, *value);
+  context.reply.WriteBulkStringOrNull(value);
+  return Status();
 }
 
 Result<std::optional<KeyInfo>> FindKey(Transaction& transaction, const Key& key, ValueType type) {

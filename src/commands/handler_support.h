@@ -29,6 +29,25 @@ Task<Status> Bind(CommandContext& context) {
 // enforces the reply and transaction limits, and periodically yields to the event loop.
 ReadyOrTask<Status> PaceLoop(CommandContext& context, uint64_t iteration_count = 1);
 
+// Writes a bulk string in steps. `bytes` stay valid across a suspension. `context` is a
+// CommandContext or another type for which PaceLoop is overloaded.
+Task<Status> WriteBulkStringInSteps(auto& context, std::string_view bytes) {
+  context.reply.WriteBulkHeader(bytes.size());
+  for (size_t offset = 0; offset < bytes.size(); offset += kBytesPerStep) {
+    context.reply.WriteEncoded(bytes.substr(offset, kBytesPerStep));
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context, 0));
+  }
+  context.reply.WriteStringEnd();
+  co_return {};
+}
+
+// In both, `value` is the transaction's last read of `key`, and is invalid afterwards. The first
+// appends a part of it to the reply, and the second writes it as a bulk string or null.
+Task<Status> AppendValueInSteps(CommandContext& context, const Key& key, std::string_view value,
+                                size_t begin, size_t byte_count);
+ReadyOrTask<Status> WriteValue(CommandContext& context, const Key& key,
+                               std::optional<std::string_view> value);
+
 // Fails with WRONGTYPE if the key exists with another type.
 Result<std::optional<KeyInfo>> FindKey(Transaction& transaction, const Key& key, ValueType type);
 

@@ -22,7 +22,7 @@ Task<Status> HandleSetFields(CommandContext& context, bool replies_with_count) {
     CO_ASSIGN_OR_RETURN(const auto field, co_await hash.Find(arguments[index]));
     CO_RETURN_IF_ERROR(hash.Write(field, {arguments[index], arguments[index + 1]}));
     added_count += !field;
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context, CountIterations(arguments[index + 1])));
   }
   replies_with_count ? context.reply.WriteInteger(added_count) : context.reply.WriteOk();
   co_return co_await hash.Save();

@@ -4,7 +4,6 @@
 #include <initializer_list>
 
 #include "commands/arguments.h"
-#include "commands/glob.h"
 
 namespace pinkv {
 namespace {
@@ -51,8 +50,10 @@ void WriteKeySpecification(ReplyWriter& reply, const Command& command, int begin
   WriteSearchStep(reply, type, parameters);
 }
 
+}  // namespace
+
 void WriteDescription(ReplyWriter& reply, const Command& command,
-                      std::span<const Command> subcommands = {}) {
+                      std::span<const Command> subcommands) {
   const KeyPositions& keys = command.keys;
   const bool has_range = keys.first != 0;
   const bool has_count = keys.count_index != 0;
@@ -90,65 +91,11 @@ void WriteDescriptionByName(ReplyWriter& reply, const CommandTable& table, std::
   subcommand == nullptr ? reply.WriteNull() : WriteDescription(reply, *subcommand);
 }
 
-bool MatchesFilter(const Command& command, std::string_view filter, std::string_view value) {
-  if (IsKeyword(filter, "pattern")) {
-    return MatchesGlob(absl::AsciiStrToLower(std::string(value)), command.name);
-  }
-  if (!IsKeyword(filter, "aclcat")) return false;
+bool HasAclCategory(const Command& command, std::string_view name) {
   for (uint32_t bits = command.categories; bits != 0; bits &= bits - 1) {
-    if (IsKeyword(value, kCategoryNames[std::countr_zero(bits)].substr(1))) return true;
+    if (IsKeyword(name, kCategoryNames[std::countr_zero(bits)].substr(1))) return true;
   }
   return false;
-}
-
-}  // namespace
-
-void WriteCommandInfo(const CommandTable& table, Arguments arguments, ReplyWriter& reply) {
-  if (arguments.size() <= 2) {
-    reply.WriteArrayHeader(table.entries().size());
-    for (const auto& entry : table.entries()) {
-      WriteDescription(reply, entry.command, entry.subcommands);
-    }
-    return;
-  }
-  reply.WriteArrayHeader(arguments.size() - 2);
-  for (const auto name : arguments.subspan(2)) WriteDescriptionByName(reply, table, name);
-}
-
-void WriteCommandList(const CommandTable& table, Arguments arguments, ReplyWriter& reply) {
-  const bool has_filter = arguments.size() == 5 && IsKeyword(arguments[2], "filterby") &&
-                          (IsKeyword(arguments[3], "module") || IsKeyword(arguments[3], "aclcat") ||
-                           IsKeyword(arguments[3], "pattern"));
-  if (!has_filter && arguments.size() != 2) return reply.WriteError(kSyntaxError);
-  const size_t offset = reply.size();
-  uint64_t count = 0;
-  const auto write_name = [&](const Command& command) {
-    if (has_filter && !MatchesFilter(command, arguments[3], arguments[4])) return;
-    reply.WriteBulkString(command.name);
-    ++count;
-  };
-  for (const auto& entry : table.entries()) {
-    write_name(entry.command);
-    std::ranges::for_each(entry.subcommands, write_name);
-  }
-  reply.InsertArrayHeader(offset, count);
-}
-
-void WriteCommandKeys(const CommandTable& table, Arguments arguments, ReplyWriter& reply) {
-  const Arguments request = arguments.subspan(2);
-  const Result<const Command*> command = table.Resolve(request);
-  if (!command) {
-    return reply.WriteError(command.error().code == ErrorCode::kNotFound
-                                ? "ERR Invalid command specified"
-                                : "ERR Invalid number of arguments specified for command");
-  }
-  std::vector<std::string_view> names;
-  if (!AppendKeyNames(**command, request, names)) {
-    return reply.WriteError("ERR Invalid arguments specified for command");
-  }
-  if (names.empty()) return reply.WriteError("ERR The command has no key arguments");
-  reply.WriteArrayHeader(names.size());
-  for (const std::string_view name : names) reply.WriteBulkString(name);
 }
 
 }  // namespace pinkv

@@ -1,15 +1,17 @@
-// The replies of COMMAND and its subcommands. `arguments` is the whole request, with valid arity.
+// The descriptions that COMMAND and its subcommands return.
 #pragma once
 
 #include "commands/command_table.h"
 
 namespace pinkv {
 
-// COMMAND, and COMMAND INFO [name ...].
-void WriteCommandInfo(const CommandTable& table, Arguments arguments, ReplyWriter& reply);
-// COMMAND LIST [FILTERBY MODULE name | ACLCAT category | PATTERN pattern].
-void WriteCommandList(const CommandTable& table, Arguments arguments, ReplyWriter& reply);
-// COMMAND GETKEYS command [argument ...].
-void WriteCommandKeys(const CommandTable& table, Arguments arguments, ReplyWriter& reply);
+// Writes an element of the reply of COMMAND INFO.
+void WriteDescription(ReplyWriter& reply, const Command& command,
+                      std::span<const Command> subcommands = {});
+// The same for a name such as "get" or "client|id". Writes null if the name is unknown.
+void WriteDescriptionByName(ReplyWriter& reply, const CommandTable& table, std::string_view name);
+
+// `name` lacks the '@', and may have any case.
+bool HasAclCategory(const Command& command, std::string_view name);
 
 }  // namespace pinkv

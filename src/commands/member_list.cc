@@ -5,6 +5,8 @@
 namespace pinkv {
 namespace {
 
+// Of the tree in which the caller deduplicates or sorts the members.
+constexpr uint64_t kTreeEntryBytes = 56;
 constexpr uint64_t kBatchBytes = 48 * kKiB;
 // Leaves room for the other commands of a transaction.
 constexpr uint64_t kMaxInPlaceRemovalCount = kMaxTransactionMemberCount / 8 * 7;
@@ -13,13 +15,13 @@ constexpr uint64_t kMaxInPlaceRemovalCount = kMaxTransactionMemberCount / 8 * 7;
 Task<Status> AppendRanks(CommandContext& context, Collection& source, RankRange range,
                          Collection& destination) {
   while (range.size() > 0) {
-    MemberList batch;
+    MemberList batch(context.reply.quota());
     CO_RETURN_IF_ERROR(co_await ReadBatch(source, range, batch));
     for (size_t index = 0; const CollectionMember& member : batch.members()) {
       destination.PrefetchWrites(batch.members(), index++);
       CO_RETURN_IF_ERROR(destination.Write(std::nullopt, member));
       CO_RETURN_IF_ERROR(co_await destination.SpillMembers());
-      CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+      CO_RETURN_IF_ERROR(co_await PaceLoop(context, CountIterations(member.value)));
     }
   }
   co_return {};
@@ -48,8 +50,8 @@ bool MemberList::Add(const CollectionMember& member) {
     size_status_ =
         MakeError(ErrorCode::kLimitExceeded, "intermediate result exceeds the limit of {} bytes",
                   kMaxIntermediateBytes);
-  } else if (reservation_ && !reservation_->TryResize(2 * size_bytes_)) {
-    // The factor covers the tree in which the caller deduplicates or sorts the members.
+  } else if (reservation_ &&
+             !reservation_->TryResize(size_bytes_ + members_.size() * kTreeEntryBytes)) {
     size_status_ = reservation_->MakeRefusal("intermediate result");
   }
   return size_status_.has_value();
@@ -60,6 +62,7 @@ Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& bat
     return batch.Add(member) && batch.size_bytes() < kBatchBytes;
   };
   CO_RETURN_IF_ERROR(co_await collection.ScanRanks(range, Direction::kAscending, add));
+  CO_RETURN_IF_ERROR(batch.CheckSize());
   if (batch.members().empty()) {
     co_return MakeError(ErrorCode::kInternal, "collection has no member at rank {}", range.begin);
   }
@@ -86,7 +89,7 @@ Task<Status> RemoveRanks(CommandContext& context, Collection& collection, RankRa
     co_return co_await CopyAllExcept(context, collection, range, member_count);
   }
   while (range.size() > 0) {
-    MemberList batch;
+    MemberList batch(context.reply.quota());
     RankRange unread = range;
     CO_RETURN_IF_ERROR(co_await ReadBatch(collection, unread, batch));
     CO_RETURN_IF_ERROR(co_await RemoveMembers(context, collection, batch));

@@ -8,12 +8,14 @@
 namespace pinkv {
 namespace {
 
-// Indexed by ValueType.
-constexpr std::string_view kTypeNames[] = {"string", "hash", "set", "zset"};
+// Leading zeros are accepted.
+constexpr size_t kMaxCursorBytes = 1024;
+// Starts with the names of the ValueTypes. No key has one of the others.
+constexpr std::string_view kTypeNames[] = {"string", "hash", "set", "zset", "list", "stream"};
 
-Result<ValueType> ParseTypeName(std::string_view argument) {
-  for (size_t index = 0; index < std::size(kTypeNames); ++index) {
-    if (IsKeyword(argument, kTypeNames[index])) return static_cast<ValueType>(index);
+Result<std::string_view> ParseTypeName(std::string_view argument) {
+  for (const std::string_view name : kTypeNames) {
+    if (IsKeyword(argument, name)) return name;
   }
   return MakeUserError(fmt::format("ERR unknown type name '{}'", argument.substr(0, 128)));
 }
@@ -24,6 +26,7 @@ std::string_view GetTypeName(ValueType type) { return kTypeNames[std::to_underly
 
 Result<uint64_t> ParseScanCursor(std::string_view argument) {
   if (argument.starts_with('+')) argument.remove_prefix(1);
+  if (argument.size() > kMaxCursorBytes) return MakeUserError("ERR invalid cursor");
   uint64_t cursor = 0;
   const auto [end, error] = std::from_chars(argument.begin(), argument.end(), cursor);
   if (error != std::errc() || end != argument.end()) return MakeUserError("ERR invalid cursor");
@@ -47,7 +50,7 @@ Result<ScanOptions> ParseScanOptions(Arguments arguments,
       if (count < 1) return MakeUserError(kSyntaxError);
       options.count = count;
     } else if (IsKeyword(option, "type") && has_operand && !collection_type) {
-      ASSIGN_OR_RETURN(options.key_type, ParseTypeName(arguments[++index]));
+      ASSIGN_OR_RETURN(options.type_name, ParseTypeName(arguments[++index]));
     } else if (IsKeyword(option, "novalues")) {
       if (collection_type != ValueType::kHash) {
         return MakeUserError("ERR NOVALUES option can only be used in HSCAN");

@@ -8,14 +8,14 @@
 
 namespace pinkv {
 
-// Bounds the time to match one page, during which the event loop does nothing else.
+// Bounds the time to match one page, during which the key of a collection is locked.
 inline constexpr size_t kMaxPatternBytes = 1024;
 
 struct ScanOptions {
   std::string_view pattern = "*";
   uint64_t count = 10;
-  std::optional<ValueType> key_type;  // TYPE.
-  bool omits_values = false;          // NOVALUES or NOSCORES.
+  std::optional<std::string_view> type_name;  // TYPE, in lower case.
+  bool omits_values = false;                  // NOVALUES or NOSCORES.
 };
 
 // As TYPE prints it.

@@ -38,6 +38,7 @@ Result<AddOptions> ParseAddOptions(Arguments arguments, bool increments) {
   AddOptions options{.increments = increments, .pairs = arguments.subspan(2)};
   while (!options.pairs.empty() && ParseAddOption(options.pairs.front(), options)) {
     options.pairs = options.pairs.subspan(1);
+    RETURN_IF_ERROR(CheckOptionCount(arguments.size() - options.pairs.size()));
   }
   if (options.pairs.empty() || options.pairs.size() % 2 != 0) return MakeUserError(kSyntaxError);
   if (options.if_absent && options.if_present) {

@@ -90,8 +90,7 @@ void PutString(Transaction& transaction, const Key& key, std::string_view value,
 
 Task<Status> HandleGet(CommandContext& context) {
   CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadString(context.transaction, context.keys[0]));
-  context.reply.WriteBulkStringOrNull(stored.value);
-  co_return {};
+  co_return co_await WriteValue(context, context.keys[0], stored.value);
 }
 
 Task<Status> HandleGetDelete(CommandContext& context) {
@@ -110,7 +109,7 @@ Task<Status> HandleGetWithExpiry(CommandContext& context) {
   const Key& key = context.keys[0];
   CO_ASSIGN_OR_RETURN(const auto options, ParseStringOptions(context, 2, OptionSyntax::kGet));
   CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadString(context.transaction, key));
-  context.reply.WriteBulkStringOrNull(stored.value);
+  CO_RETURN_IF_ERROR(co_await WriteValue(context, key, stored.value));
   if (options.expiry_action == ExpiryAction::kSet && stored.value) {
     ExpireKeyAt(context.transaction, key, options.expiry);
   } else if (options.expiry_action == ExpiryAction::kRemove && stored.expiry != kNoExpiry) {
@@ -127,7 +126,7 @@ Task<Status> HandleMultiGet(CommandContext& context) {
     if (info && info->type == ValueType::kString) {
       CO_ASSIGN_OR_RETURN(value, co_await ReadValue(context.transaction, key));
     }
-    context.reply.WriteBulkStringOrNull(value);
+    CO_RETURN_IF_ERROR(co_await WriteValue(context, key, value));
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
   co_return {};
@@ -141,7 +140,9 @@ Task<Status> HandleSet(CommandContext& context) {
   if (options.returns_old_value || compares_value) {
     CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadString(context.transaction, key));
     if (compares_value) is_allowed = stored.value == options.expected_value;
-    if (options.returns_old_value) context.reply.WriteBulkStringOrNull(stored.value);
+    if (options.returns_old_value) {
+      CO_RETURN_IF_ERROR(co_await WriteValue(context, key, stored.value));
+    }
   }
   if (is_allowed) PutString(context.transaction, key, context.arguments[2], options);
   if (!options.returns_old_value) is_allowed ? context.reply.WriteOk() : context.reply.WriteNull();
@@ -166,7 +167,7 @@ Task<Result<bool>> SetAllKeys(CommandContext& context, size_t first_index, Strin
   for (size_t index = 0; index < context.keys.size(); ++index) {
     const std::string_view value = context.arguments[first_index + 2 * index + 1];
     PutString(context.transaction, context.keys[index], value, options);
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context, CountIterations(value)));
   }
   co_return true;
 }

@@ -137,10 +137,12 @@ Task<Status> HandleGetRange(CommandContext& context) {
   const auto [offset, length] = ResolveRange(static_cast<int64_t>(string.size()), first, last);
   if (string.pages) {
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await string.pages->Read(offset, length));
-    context.reply.WriteBulkString(bytes.view());
-  } else {
-    context.reply.WriteBulkString(string.whole.value.value_or("").substr(offset, length));
+    co_return co_await WriteBulkStringInSteps(context, bytes.view());
   }
+  const std::string_view whole = string.whole.value.value_or("");
+  context.reply.WriteBulkHeader(length);
+  CO_RETURN_IF_ERROR(co_await AppendValueInSteps(context, context.keys[0], whole, offset, length));
+  context.reply.WriteStringEnd();
   co_return {};
 }
 

@@ -47,22 +47,32 @@ Result<SubsequenceOptions> ParseSubsequenceOptions(Arguments arguments) {
   return options;
 }
 
+Status CheckCellCount(uint64_t cell_count) {
+  if (cell_count <= kMaxCellCount) return {};
+  return MakeUserError(
+      fmt::format("ERR LCS needs {} table cells, and the limit is {}", cell_count, kMaxCellCount));
+}
+
 // Returns the matches from last to first.
 Task<Result<std::vector<Match>>> FindMatches(CommandContext& context, std::string_view left,
                                              std::string_view right) {
   const size_t column_count = right.size() + 1;
   const uint64_t cell_count = (left.size() + 1) * column_count;
-  if (cell_count > kMaxCellCount) {
-    co_return MakeUserError(fmt::format("ERR LCS needs {} table cells, and the limit is {}",
-                                        cell_count, kMaxCellCount));
+  CO_RETURN_IF_ERROR(CheckCellCount(cell_count));
+  // The cell (row, column) is the subsequence length for the prefixes of those sizes. The shorter
+  // string, and so each length, is below the square root of kMaxCellCount.
+  std::vector<uint16_t> lengths;
+  std::optional<MemoryReservation> reservation;
+  if (MemoryQuota* quota = context.reply.quota();
+      quota != nullptr && !reservation.emplace(*quota).TryResize(left.size() + right.size() +
+                                                                 cell_count * sizeof(uint16_t))) {
+    co_return reservation->MakeRefusal("LCS table");
   }
-  // The cell (row, column) is the subsequence length for the prefixes of those sizes.
-  std::vector<uint32_t> lengths;
   lengths.reserve(cell_count);
   const auto get_length = [&](size_t row, size_t column) {
     return lengths[row * column_count + column];
   };
-  const auto compute_length = [&](size_t row, size_t column) -> uint32_t {
+  const auto compute_length = [&](size_t row, size_t column) -> uint16_t {
     if (row == 0 || column == 0) return 0;
     if (left[row - 1] == right[column - 1]) return get_length(row - 1, column - 1) + 1;
     return std::max(get_length(row - 1, column), get_length(row, column - 1));
@@ -106,6 +116,7 @@ Task<Result<std::string>> CopyString(Transaction& transaction, const Key& key) {
     co_return MakeUserError("ERR The specified keys must contain string values");
   }
   CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadString(transaction, key));
+  CO_RETURN_IF_ERROR(CheckCellCount(stored.value.value_or("").size() + 1));
   co_return std::string(stored.value.value_or(""));
 }
 

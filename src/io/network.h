@@ -38,6 +38,9 @@ class Socket {
   // Receive.
   virtual std::string_view input() const = 0;
   virtual void Consume(size_t size) = 0;
+  // Returns once the peer has closed at least its sending side, or the connection is broken. It may
+  // run beside Receive. A close behind more input than the socket buffers is not noticed.
+  virtual Task<> WaitForPeerClose() = 0;
   // Advises the peer to keep at most `byte_count` bytes in the network. The kernel may raise the
   // limit again, so the caller repeats the call as it receives.
   virtual void LimitReceiveWindow(size_t /*byte_count*/) {}

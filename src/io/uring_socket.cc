@@ -26,6 +26,7 @@ class UringConnection {
         descriptor_(std::move(descriptor)),
         input_changed_(group.executor_),
         output_changed_(group.executor_),
+        peer_closed_(group.executor_),
         peer_(std::move(peer)) {}
 
   void PrepareOperations(bool is_burst) {
@@ -101,6 +102,7 @@ class UringConnection {
       is_input_finished_ = true;
       if (error_number_ == 0) error_number_ = -completion.res;
       input_changed_.NotifyAll();
+      peer_closed_.NotifyAll();
     }
     if (!is_receiving_) return MarkChanged();
     // Repeated for each completion, because a cancellation can miss a receive that is executing.
@@ -118,6 +120,7 @@ class UringConnection {
     } else if (!IsTransientFailure(completion)) {
       if (error_number_ == 0) error_number_ = -completion.res;
       output_.Clear();
+      peer_closed_.NotifyAll();
       // Ends the receive, after it has delivered the bytes that arrived before the error.
       shutdown(descriptor_.get(), SHUT_RDWR);
     }
@@ -153,6 +156,7 @@ class UringConnection {
   Notifier input_changed_;
   OutputQueue output_;
   Notifier output_changed_;
+  Notifier peer_closed_;
   msghdr message_{};
   Endpoint peer_;
 };
@@ -177,6 +181,12 @@ class UringSocket final : public Socket {
 
   std::string_view input() const override { return connection_.input_.view(); }
   void Consume(size_t size) override { connection_.input_.Consume(size); }
+
+  Task<> WaitForPeerClose() override {
+    while (!connection_.is_input_finished_ && connection_.error_number_ == 0) {
+      co_await connection_.peer_closed_.Wait();
+    }
+  }
 
   void LimitReceiveWindow(size_t byte_count) override { SetTcpLimit(TCP_WINDOW_CLAMP, byte_count); }
   void LimitUnsentBytes(size_t byte_count) override { SetTcpLimit(TCP_NOTSENT_LOWAT, byte_count); }

@@ -15,6 +15,10 @@ namespace {
 
 // Exceeds the length of the largest long double in fixed notation.
 constexpr size_t kMaxLongDoubleBytes = 5120;
+// A sign and 19 digits.
+constexpr size_t kMaxIntegerBytes = 20;
+// Far more than the 1,100 bytes of the longest exact double. It bounds the time to parse one.
+constexpr size_t kMaxDoubleBytes = 16384;
 
 char* WriteScientific(char* output, std::string_view digits, int exponent) {
   *output++ = digits.front();
@@ -43,6 +47,7 @@ char* WriteDecimal(char* output, std::string_view digits, int scale) {
 }  // namespace
 
 std::optional<int64_t> ParseInteger(std::string_view text) {
+  if (text.size() > kMaxIntegerBytes) return std::nullopt;
   int64_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error != std::errc() || end != text.end()) return std::nullopt;
@@ -51,6 +56,7 @@ std::optional<int64_t> ParseInteger(std::string_view text) {
 }
 
 std::optional<double> ParseSaturatingDouble(std::string_view text) {
+  if (text.size() > kMaxDoubleBytes) return std::nullopt;
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   double value = 0;
   const auto [end, error] = fast_float::from_chars(text.begin(), text.end(), value);

@@ -1,7 +1,8 @@
 #include "resp/reply_writer.h"
 
-#include <array>
+#include <algorithm>
 #include <charconv>
+#include <cstring>
 
 #include "resp/numbers.h"
 
@@ -11,11 +12,17 @@ namespace {
 // A type byte, a 64-bit integer and CRLF.
 constexpr size_t kMaxNumberLineBytes = 23;
 constexpr size_t kLargeReplyBytes = 4 * kMiB;
+constexpr size_t kMovedBytesPerStep = kMiB;
 
 char* EncodeLineEnd(char* output) {
   output[0] = '\r';
   output[1] = '\n';
   return output + 2;
+}
+
+char* EncodeLine(char* output, std::string_view text) {
+  for (const char byte : text) *output++ = byte == '\r' || byte == '\n' ? ' ' : byte;
+  return EncodeLineEnd(output);
 }
 
 inline char* EncodeNumberLine(char* output, char type, int64_t value) {
@@ -50,16 +57,36 @@ void ReplyWriter::WriteBulkString(std::string_view bytes) {
   });
 }
 
-void ReplyWriter::WriteVerbatimString(std::string_view text) {
-  const std::string_view format = is_resp3() ? "txt:" : "";
-  WriteNumber(is_resp3() ? '=' : '$', std::ssize(format) + std::ssize(text));
-  output_.append(format).append(text).append("\r\n");
+void ReplyWriter::WriteVerbatimString(std::string_view text, std::string_view format) {
+  WriteVerbatimHeader(text.size(), format);
+  WriteEncoded(text);
+  WriteStringEnd();
 }
 
-void ReplyWriter::InsertArrayHeader(size_t offset, uint64_t count) {
-  std::array<char, kMaxNumberLineBytes> header;
-  const char* end = EncodeNumberLine(header.data(), '*', static_cast<int64_t>(count));
-  output_.insert(start_ + offset, header.data(), end - header.data());
+void ReplyWriter::WriteVerbatimHeader(uint64_t size, std::string_view format) {
+  if (!is_resp3()) return WriteBulkHeader(size);
+  std::string prefix = "   :";
+  format.copy(prefix.data(), prefix.size() - 1);
+  WriteNumber('=', static_cast<int64_t>(prefix.size() + size));
+  WriteEncoded(prefix);
+}
+
+void ReplyWriter::WriteBigNumber(std::string_view digits) {
+  is_resp3() ? WriteEncoded("(") : WriteBulkHeader(digits.size());
+  AppendEncoded(output_, digits.size() + 2,
+                [&](char* output) { return EncodeLine(output, digits); });
+}
+
+Task<> ReplyWriter::MoveHeader(Executor& executor, size_t header_offset, size_t offset) {
+  const std::string header(GetBytesFrom(header_offset));
+  for (size_t end = header_offset; end > offset;) {
+    const size_t byte_count = std::min(end - offset, kMovedBytesPerStep);
+    end -= byte_count;
+    char* source = output_.data() + start_ + end;
+    std::memmove(source + header.size(), source, byte_count);
+    if (end > offset) co_await executor.Yield();
+  }
+  header.copy(output_.data() + start_ + offset, header.size());
 }
 
 Status ReplyWriter::CheckLargeSize() {
@@ -68,7 +95,7 @@ Status ReplyWriter::CheckLargeSize() {
         MakeError(ErrorCode::kLimitExceeded, "reply exceeds the limit of {} bytes", kMaxReplyBytes);
   } else if (reservation_ != nullptr && !reservation_->TryResize(size())) {
     size_status_ = reservation_->MakeRefusal("reply");
-  } else if (size() >= kLargeReplyBytes && size() < 2 * kLargeReplyBytes) {
+  } else if (size() >= kLargeReplyBytes && output_.capacity() < kMaxReplyBytes) {
     // Each later doubling would copy everything in one step. Untouched pages are not resident.
     output_.reserve(start_ + kMaxReplyBytes + kLargeReplyBytes);
   }
@@ -82,9 +109,8 @@ void ReplyWriter::WriteNumber(char type, int64_t value) {
 
 void ReplyWriter::WriteLine(char type, std::string_view text) {
   AppendEncoded(output_, text.size() + 3, [&](char* output) {
-    *output++ = type;
-    for (const char byte : text) *output++ = byte == '\r' || byte == '\n' ? ' ' : byte;
-    return EncodeLineEnd(output);
+    *output = type;
+    return EncodeLine(output + 1, text);
   });
 }
 

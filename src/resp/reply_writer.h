@@ -8,6 +8,8 @@
 #include <string_view>
 
 #include "base/memory_quota.h"
+#include "io/executor.h"
+#include "io/task.h"
 
 namespace pinkv {
 
@@ -28,6 +30,10 @@ class ReplyWriter {
   bool is_resp3() const { return protocol_ == Protocol::kResp3; }
   // The number of bytes that this writer has appended.
   size_t size() const { return output_.size() - start_; }
+  // What was written since size() returned `offset`. Valid until the next write.
+  std::string_view GetBytesFrom(size_t offset) const {
+    return std::string_view(output_).substr(start_ + offset);
+  }
   // Discards what was written since size() returned `offset`.
   void Truncate(size_t offset) { output_.resize(start_ + offset); }
   // Fails with kLimitExceeded past kMaxReplyBytes or the quota, and keeps failing from then on.
@@ -48,8 +54,14 @@ class ReplyWriter {
   void WriteBulkStringOrNull(std::optional<std::string_view> bytes) {
     bytes ? WriteBulkString(*bytes) : WriteNull();
   }
-  // Plain text for display, such as the output of INFO.
-  void WriteVerbatimString(std::string_view text);
+  // Text for display, such as the output of INFO. `format` is cut or padded to three bytes.
+  void WriteVerbatimString(std::string_view text, std::string_view format = "txt");
+  // CR and LF become spaces.
+  void WriteBigNumber(std::string_view digits);
+  // For a string that is written in parts: a header, `size` bytes, and WriteStringEnd.
+  void WriteBulkHeader(uint64_t size) { WriteNumber('$', static_cast<int64_t>(size)); }
+  void WriteVerbatimHeader(uint64_t size, std::string_view format = "txt");
+  void WriteStringEnd() { WriteEncoded("\r\n"); }
   void WriteNull() { WriteEncoded(is_resp3() ? "_\r\n" : "$-1\r\n"); }
   void WriteNullArray() { WriteEncoded(is_resp3() ? "_\r\n" : "*-1\r\n"); }
 
@@ -61,8 +73,9 @@ class ReplyWriter {
     is_resp3() ? WriteNumber('%', static_cast<int64_t>(pair_count))
                : WriteArrayHeader(2 * pair_count);
   }
-  // Makes an array of the `count` elements written since size() returned `offset`.
-  void InsertArrayHeader(size_t offset, uint64_t count);
+  // For a header that depends on what follows it. Moves the bytes from `header_offset` on to
+  // `offset`; both are results of size(). It yields while it moves a long reply.
+  Task<> MoveHeader(Executor& executor, size_t header_offset, size_t offset);
 
   // Appends bytes that are already in this writer's protocol.
   void WriteEncoded(std::string_view bytes) { output_.append(bytes); }

@@ -1,7 +1,10 @@
 #include "resp/request_parser.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <charconv>
 #include <optional>
 #include <utility>
@@ -87,6 +90,20 @@ bool ConsumeInlineArgument(std::string_view& line, std::string& output) {
   return !quote;
 }
 
+// A request line with any method, or a Host header. "SET key HTTP/1.1" is a command, because its
+// key has none of the forms of a request target.
+bool IsHttpLine(std::string_view line) {
+  const std::vector<absl::string_view> words = absl::StrSplit(
+      absl::string_view(line.data(), line.size()), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+  if (words.empty()) return false;
+  if (absl::EqualsIgnoreCase(words[0], "post") || absl::StartsWithIgnoreCase(words[0], "host:")) {
+    return true;
+  }
+  return words.size() == 3 && absl::StartsWithIgnoreCase(words[2], "HTTP/") &&
+         (absl::StartsWith(words[1], "/") || words[1] == "*" ||
+          absl::StrContains(words[1], "://") || absl::EqualsIgnoreCase(words[0], "connect"));
+}
+
 }  // namespace
 
 Result<size_t> RequestParser::Parse(std::string_view input,
@@ -105,9 +122,23 @@ Result<size_t> RequestParser::Parse(std::string_view input,
   if (is_resumed) [[unlikely]] {
     // The earlier calls kept no arguments, because the input may have moved since.
     arguments.resize(initial_count);
-    size = Parse(input, arguments);
+    const Header header = arguments_are_copied_ ? Header{} : ParseHeader(input);
+    if (std::cmp_less_equal(header.length, limits_.max_immediate_argument_count)) {
+      return Parse(input, arguments);
+    }
+    deferred_input_ = input.substr(header.size);
+    deferred_argument_count_ = header.length;
   }
   return size;
+}
+
+void RequestParser::AppendDeferredArguments(size_t max_count,
+                                            std::vector<std::string_view>& arguments) {
+  for (; max_count > 0 && deferred_argument_count_ > 0; --max_count, --deferred_argument_count_) {
+    const Header header = ParseHeader(deferred_input_);
+    arguments.push_back(deferred_input_.substr(header.size, header.length));
+    deferred_input_.remove_prefix(header.size + header.length + 2);
+  }
 }
 
 Result<size_t> RequestParser::ParseMultibulk(std::string_view input,
@@ -158,6 +189,8 @@ Result<size_t> RequestParser::ParseInline(std::string_view input,
     return 0;
   }
   std::string_view line = input.substr(0, newline);
+  is_http_ = IsHttpLine(line);
+  if (is_http_) return MakeProtocolError("HTTP request");
   unescaped_arguments_.clear();
   // Unescaping never lengthens the line, so the views below survive later appends.
   unescaped_arguments_.reserve(line.size());

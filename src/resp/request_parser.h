@@ -19,6 +19,8 @@ struct RequestLimits {
   uint64_t max_argument_count = 1 << 20;
   uint64_t max_bulk_bytes = kMaxBulkBytes;
   uint64_t max_request_bytes = 128 * kMiB;
+  // The arguments of a longer request that arrives in parts are deferred.
+  uint64_t max_immediate_argument_count = UINT64_MAX;
 };
 
 // An incremental parser for one connection. It keeps constant state for an incomplete request, and
@@ -36,6 +38,14 @@ class RequestParser {
   // followed by more. The message of an error is the reply to send before closing the connection.
   Result<size_t> Parse(std::string_view input, std::vector<std::string_view>& arguments);
 
+  // True if Parse failed because the input is HTTP. A web page can send such a request to any port,
+  // and the lines of its body would be inline commands.
+  bool is_http() const { return is_http_; }
+
+  // The arguments of the last request that are not appended yet. Its input must stay valid.
+  size_t deferred_argument_count() const { return deferred_argument_count_; }
+  void AppendDeferredArguments(size_t max_count, std::vector<std::string_view>& arguments);
+
   // True if the last request was inline. Its arguments are valid until the next Parse.
   bool arguments_are_copied() const { return arguments_are_copied_; }
 
@@ -49,6 +59,9 @@ class RequestParser {
   int64_t remaining_argument_count_ = 0;
   std::string unescaped_arguments_;
   bool arguments_are_copied_ = false;
+  bool is_http_ = false;
+  std::string_view deferred_input_;
+  size_t deferred_argument_count_ = 0;
 };
 
 }  // namespace pinkv

@@ -6,34 +6,46 @@
 
 namespace pinkv {
 
-KeyWatch::~KeyWatch() {
-  for (const auto& [id, version] : versions_) store_.watches_.RemoveWatcher(id);
+// In the two trees that hold an object.
+constexpr size_t kBytesPerObject = 72;
+
+KeyWatch::KeyWatch(Store& store, MemoryQuota* quota)
+    : store_(store), watcher_(store.watches_.CreateWatcher()) {
+  if (quota != nullptr) watcher_->reservation.emplace(*quota);
 }
 
-void KeyWatch::Add(SlotId slot, const Key& key) {
-  if (!AddObject(ObjectId::ForKey(slot, key.digest)) || !store_.core_.IsReadable()) return;
+KeyWatch::~KeyWatch() { store_.watches_.ReleaseWatcher(store_.core_.runtime, std::move(watcher_)); }
+
+Status KeyWatch::Add(SlotId slot, const Key& key) {
+  const ObjectId id = ObjectId::ForKey(slot, key.digest);
+  if (watcher_->objects.contains({id.low, id.high})) return {};
+  if (key_count_ == kMaxWatchedKeyCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "a connection can watch at most {} keys",
+                     kMaxWatchedKeyCount);
+  }
+  if (std::optional<MemoryReservation>& reservation = watcher_->reservation;
+      reservation && !reservation->TryResize(watcher_->objects.size() * kBytesPerObject)) {
+    return reservation->MakeRefusal("the set of watched keys");
+  }
+  ++key_count_;
+  store_.watches_.AddObject(*watcher_, id);
+  bool& has_existing_key = watcher_->has_existing_key[slot];
+  if (!store_.core_.IsReadable()) {
+    has_existing_key = true;
+    return {};
+  }
   const std::optional<KeyInfo> info = store_.writer_.FindNewestState(slot, key.digest);
-  if (!info) return;
+  if (!info) return {};
   // A write to a member logs no record for its key.
   if (info->collection != CollectionId{}) {
-    AddObject(ObjectId::ForCollection(slot, info->collection));
+    store_.watches_.AddObject(*watcher_, ObjectId::ForCollection(slot, info->collection));
   }
   if (info->expiry > store_.writer_.AdvanceTime()) {
     first_expiry_ = std::min(first_expiry_, info->expiry);
+    has_existing_key = true;
   }
-}
-
-bool KeyWatch::AddObject(ObjectId id) {
-  if (versions_.contains(id)) return false;
-  store_.watches_.AddWatcher(id);
-  versions_[id] = store_.watches_.GetVersion(id);
-  return true;
-}
-
-bool KeyWatch::IsModified(UnixMillis now) const {
-  return now >= first_expiry_ || std::ranges::any_of(versions_, [&](const auto& entry) {
-           return store_.watches_.GetVersion(entry.first) != entry.second;
-         });
+  has_existing_key |= info->expiry == kNoExpiry;
+  return {};
 }
 
 }  // namespace pinkv

@@ -2,33 +2,41 @@
 #pragma once
 
 #include <limits>
+#include <memory>
 
 #include "base/units.h"
-#include "store/key.h"
+#include "store/watch_table.h"
 
 namespace pinkv {
 
 class Store;
 
+inline constexpr size_t kMaxWatchedKeyCount = 1 << 20;
+
 // Destroy it before the store. Transaction::IsModified evaluates it.
 class KeyWatch {
  public:
-  explicit KeyWatch(Store& store) : store_(store) {}
+  // Its memory is charged to `quota`, which outlives the store, unless that is null.
+  explicit KeyWatch(Store& store, MemoryQuota* quota = nullptr);
   KeyWatch(const KeyWatch&) = delete;
   KeyWatch& operator=(const KeyWatch&) = delete;
   ~KeyWatch();
 
-  // Has no effect if the key is already watched.
-  void Add(SlotId slot, const Key& key);
+  // Has no effect if the key is already watched. Fails with kLimitExceeded past
+  // kMaxWatchedKeyCount or the quota.
+  Status Add(SlotId slot, const Key& key);
+  // Transaction::IsModified also considers expiry.
+  bool is_written() const { return watcher_->is_modified; }
+  size_t key_count() const { return key_count_; }
 
  private:
   friend class Transaction;
 
-  bool AddObject(ObjectId id);
-  bool IsModified(UnixMillis now) const;
+  bool IsModified(UnixMillis now) const { return now >= first_expiry_ || watcher_->is_modified; }
 
   Store& store_;
-  ObjectMap<uint64_t> versions_;
+  std::unique_ptr<Watcher> watcher_;
+  size_t key_count_ = 0;
   UnixMillis first_expiry_ = std::numeric_limits<UnixMillis>::max();
 };
 

@@ -2,6 +2,7 @@
 //
 // Inputs share one cluster, and each starts from the same keys.
 #include "commands/command_table.h"
+#include "commands/rdb_payload.h"
 #include "fuzz/fuzz_cluster.h"
 #include "fuzz/mutation.h"
 
@@ -25,11 +26,16 @@ constexpr const char* kOperands[] = {
     "inf", "-inf", "nan", "1e308", "3300", "16384", "9223372036854775807", "-9223372036854775808"};
 // clang-format on
 
-// A RESTORE payload with a valid version and checksum.
+// A RESTORE payload of either format, with a valid version and checksum.
 std::string ConsumeDumpPayload(FuzzedDataProvider& input) {
-  std::string payload = {1, input.ConsumeIntegralInRange<char>(0, 4)};
+  const bool is_legacy = input.ConsumeBool();
+  std::string payload = is_legacy ? "\x01" : "";
+  payload += input.ConsumeIntegralInRange<char>(0, 5);
   payload += input.ConsumeBytesAsString(input.ConsumeIntegralInRange<size_t>(0, 40));
-  AppendFixed(payload, ComputeChecksum(payload));
+  if (!is_legacy) AppendFixed(payload, uint16_t{9});
+  RdbChecksum rdb_checksum;
+  rdb_checksum.process_bytes(payload.data(), payload.size());
+  AppendFixed(payload, is_legacy ? ComputeChecksum(payload) : rdb_checksum.checksum());
   return payload;
 }
 

@@ -52,6 +52,12 @@ class SimulatedSocket final : public Socket {
     consumed_size_ += size;
   }
 
+  Task<> WaitForPeerClose() override {
+    while (connection_->status_ && !connection_->is_peer_closed_) {
+      co_await connection_->input_changed_.Wait();
+    }
+  }
+
   void Send(std::string_view bytes) override {
     if (!connection_->status_) return;
     if (const auto& edit = connection_->GetOptions().edit_sent_bytes) {

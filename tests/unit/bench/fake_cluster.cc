@@ -175,8 +175,7 @@ std::string FakeCluster::FormatSlots() const {
       }
     }
   }
-  writer.InsertArrayHeader(0, range_count);
-  return reply;
+  return fmt::format("*{}\r\n{}", range_count, reply);
 }
 
 }  // namespace pinkv::bench

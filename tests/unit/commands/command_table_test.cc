@@ -23,11 +23,10 @@ class CommandTableTest : public testing::Test {
     return command ? std::string((*command)->name) : command.error().message;
   }
 
-  std::string Introspect(decltype(WriteCommandInfo) write, std::string_view line) const {
-    const Request request = ParseRequest(line);
+  std::string Describe(std::string_view name) const {
     std::string output;
     ReplyWriter reply(output, Protocol::kResp2);
-    write(table, std::vector<std::string_view>(request.begin(), request.end()), reply);
+    WriteDescriptionByName(reply, table, name);
     return RenderEncodedReply(output);
   }
 
@@ -56,27 +55,21 @@ TEST_F(CommandTableTest, ResolvesSubcommandsAndChecksArity) {
 }
 
 TEST_F(CommandTableTest, DescribesCommands) {
-  EXPECT_EQ(Introspect(WriteCommandInfo, "command info GET absent"),
-            "[[get :2 [+readonly +fast] :1 :1 :1 [+@read +@string +@fast] [] "
+  EXPECT_EQ(Describe("GET"),
+            "[get :2 [+readonly +fast] :1 :1 :1 [+@read +@string +@fast] [] "
             "[[flags [+RO +access] begin_search [type index spec [index :1]] "
-            "find_keys [type range spec [lastkey :0 keystep :1 limit :0]]]] []] nil]");
-  EXPECT_THAT(Introspect(WriteCommandInfo, "command"),
-              testing::HasSubstr("[zunionstore :-4 [+write +denyoom +movablekeys] :1 :1 :1 "));
-  EXPECT_EQ(Introspect(WriteCommandList, "command list filterby pattern COMM*"),
-            "[command command|count]");
-  EXPECT_EQ(Introspect(WriteCommandList, "command list filterby aclcat dangerous"), "[restore]");
+            "find_keys [type range spec [lastkey :0 keystep :1 limit :0]]]] []]");
+  EXPECT_EQ(Describe("absent"), "nil");
+  EXPECT_THAT(Describe("zunionstore"),
+              testing::StartsWith("[zunionstore :-4 [+write +denyoom +movablekeys] :1 :1 :1 "));
 }
 
-TEST_F(CommandTableTest, ExtractsKeys) {
-  const auto get_keys = [this](const std::string& line) {
-    return Introspect(WriteCommandKeys, "command getkeys " + line);
-  };
-  EXPECT_EQ(get_keys("mset a 1 b 2"), "[a b]");
-  EXPECT_EQ(get_keys("msetex 2 a 1 b 2 ex 5"), "[a b]");
-  EXPECT_EQ(get_keys("zunionstore d 2 a b weights 1 2"), "[d a b]");
-  EXPECT_EQ(get_keys("object encoding a"), "[a]");
-  EXPECT_EQ(get_keys("zunion 2 a"), "-ERR Invalid arguments specified for command");
-  EXPECT_EQ(get_keys("command count"), "-ERR The command has no key arguments");
+bool MatchesGlob(std::string_view pattern, std::string_view text) {
+  GlobMatcher matcher(pattern, text);
+  while (!matcher.result()) {
+    EXPECT_LE(matcher.Advance(), GlobMatcher::kPatternBytesPerIteration + pattern.size());
+  }
+  return matcher.result() == true;
 }
 
 TEST(GlobTest, MatchesPatterns) {
@@ -86,6 +79,8 @@ TEST(GlobTest, MatchesPatterns) {
   for (const char* pattern : {"", "cart", "*4", "[^c]*", "cart:42?", "\\*", "[", "*\\"}) {
     EXPECT_FALSE(MatchesGlob(pattern, "cart:42")) << pattern;
   }
+  EXPECT_TRUE(MatchesGlob("*", ""));
+  EXPECT_FALSE(MatchesGlob("**", ""));
   // A recursive matcher would not terminate.
   EXPECT_FALSE(MatchesGlob("*a*a*a*a*a*a*a*a*a*a*a*a*a*a*b", std::string(1000, 'a')));
 }

@@ -89,7 +89,7 @@ TEST_F(CommandTest, LongCommandsLetOtherKeysProceed) {
   }
 }
 
-TEST_F(CommandTest, RestoreValidatesBeforeWriting) {
+TEST_F(CommandTest, RestoreValidatesALegacyPayloadBeforeWriting) {
   EXPECT_EQ(Execute("set a old"), "+OK");
   const auto restore = [this](const std::string& payload) {
     return ExecuteRequest({"restore", "a", "9000000000000", payload, "replace", "absttl"});
@@ -106,7 +106,7 @@ TEST_F(CommandTest, RestoreValidatesBeforeWriting) {
   EXPECT_THAT(ExecuteRequest({"restore", "a", "0", valid_payload}), HasSubstr("BUSYKEY"));
   EXPECT_EQ(Execute("get a"), "old");
   EXPECT_EQ(restore(valid_payload), "+OK");
-  EXPECT_EQ(Execute("dump a"), valid_payload);
+  EXPECT_EQ(Execute("get a"), "new");
   EXPECT_EQ(Execute("expiretime a"), ":9000000000");
 }
 

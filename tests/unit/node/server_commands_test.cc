@@ -131,5 +131,25 @@ TEST_F(ServerCommandsTest, ReportsOneTopologyFromEveryPort) {
   }
 }
 
+TEST_F(ClientTest, CommandListsNamesAndExtractsKeys) {
+  TestClient client = Connect(GetPrimary());
+  EXPECT_THAT(client.Call("COMMAND"), testing::HasSubstr("[zunionstore -4 [write denyoom movable"));
+  for (const auto& [request, expected] : std::map<std::string, std::string>{
+           {"INFO absent", "[nil]"},
+           {"LIST FILTERBY PATTERN COMM*[DT]", "[command command|list command|count]"},
+           {"LIST FILTERBY ACLCAT transaction", "[multi exec discard watch unwatch]"},
+           {"LIST FILTERBY MODULE any", "[]"},
+           {"LIST FILTERBY other any", "ERR syntax error"},
+           {"GETKEYS mset a 1 b 2", "[a b]"},
+           {"GETKEYS msetex 2 a 1 b 2 ex 5", "[a b]"},
+           {"GETKEYS zunionstore d 2 a b weights 1 2", "[d a b]"},
+           {"GETKEYS object encoding a", "[a]"},
+           {"GETKEYS eval source 0", "[]"},
+           {"GETKEYS zunion 2 a", "ERR Invalid arguments specified for command"},
+           {"GETKEYS command count", "ERR The command has no key arguments"}}) {
+    EXPECT_EQ(client.Call("COMMAND " + request), expected);
+  }
+}
+
 }  // namespace
 }  // namespace pinkv

@@ -42,8 +42,8 @@ TEST(ReplyWriterTest, OffsetsExcludeEarlierOutput) {
   const size_t offset = reply.size();
   reply.WriteOk();
   reply.Truncate(offset);
-  reply.InsertArrayHeader(0, 1);
-  EXPECT_EQ(output, "+earlier\r\n*1\r\n:7\r\n");
+  EXPECT_EQ(reply.GetBytesFrom(0), ":7\r\n");
+  EXPECT_EQ(output, "+earlier\r\n:7\r\n");
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ class TransactionTest : public testing::Test, public StorePair {
   }
 
   static void AddKey(KeyWatch& watch, Store& store, std::string_view name) {
-    watch.Add(ComputeSlot(name), PrepareKey(store, ComputeSlot(name), name));
+    EXPECT_TRUE(watch.Add(ComputeSlot(name), PrepareKey(store, ComputeSlot(name), name)));
   }
   static bool IsModified(Store& store, const KeyWatch& watch) {
     KeyTransaction reader(store, "any key");

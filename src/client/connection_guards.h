@@ -1,0 +1,17 @@
+// Ends the connections whose requests must not run, or go on running.
+#pragma once
+
+#include "client/client_session.h"
+
+namespace pinkv {
+
+// Closes the connection, which cancels its running request, if that only reads and the client has
+// left. A client that has merely shut down its sending side looks the same until a reply fails, so
+// each request has kAbandonedRequestTimeout to finish. Writes always finish.
+Task<> CancelAbandonedReads(ClientSession& session);
+inline constexpr Duration kAbandonedRequestTimeout = 1s;
+
+// Closes the connection without a reply. Logs at most one line per minute and port.
+void DropHttpConnection(ClientSession& session);
+
+}  // namespace pinkv

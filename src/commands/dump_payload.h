@@ -1,0 +1,40 @@
+// Reads the payloads of RESTORE. See docs/formats/dump-payload.md.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "base/result.h"
+#include "commands/member.h"
+
+namespace pinkv {
+
+inline constexpr std::string_view kBadPayloadError = "ERR Bad data format";
+inline constexpr std::string_view kPayloadChecksumError =
+    "ERR DUMP payload version or checksum are wrong";
+
+// Decodes one encoding of a value. A string is one member, whose value is the string.
+class PayloadReader {
+ public:
+  virtual ~PayloadReader() = default;
+
+  // Returns nullopt after the last member. The member is valid until the next call. A failure is a
+  // user error.
+  virtual Result<std::optional<CollectionMember>> ReadNextMember() = 0;
+};
+
+// A payload with a valid checksum and a supported encoding. Its members are not validated.
+struct DumpPayload {
+  std::unique_ptr<PayloadReader> CreateReader() const { return create_reader(type, body); }
+
+  ValueType type = ValueType::kString;
+  std::string_view body;
+  std::unique_ptr<PayloadReader> (*create_reader)(ValueType type, std::string_view body) = nullptr;
+  bool allows_duplicates = false;
+};
+
+// Returns nullopt unless `bytes` have the version and the checksum of releases 0.1.0 and 0.2.0.
+std::optional<Result<DumpPayload>> ParseLegacyPayload(std::string_view bytes);
+
+}  // namespace pinkv

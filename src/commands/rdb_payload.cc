@@ -1,0 +1,190 @@
+#include "commands/rdb_payload.h"
+
+#include <algorithm>
+#include <bit>
+#include <string>
+
+#include "commands/errors.h"
+
+namespace pinkv {
+namespace {
+
+// Redis 5 and every later Redis and Valkey accept it.
+constexpr uint16_t kWrittenVersion = 9;
+// Later versions only add types. Valkey 9 continues the numbering at 80.
+constexpr uint16_t kMaxRedisVersion = 13;
+constexpr uint16_t kValkeyVersion = 80;
+
+// The first byte of a length. Below kTwoByteLength it is the length.
+constexpr uint8_t kTwoByteLength = 0x40;
+constexpr uint8_t kFourByteLength = 0x80;
+constexpr uint8_t kEightByteLength = 0x81;
+// These replace the length of a string.
+constexpr uint8_t kInt8String = 0xc0;
+constexpr uint8_t kInt16String = 0xc1;
+constexpr uint8_t kInt32String = 0xc2;
+constexpr uint8_t kCompressedString = 0xc3;
+
+std::unexpected<Error> MakeUnsupportedError(std::string_view encoding_name) {
+  return MakeUserError(
+      fmt::format("ERR DUMP payload has the unsupported encoding '{}'", encoding_name));
+}
+
+void WriteFixed(ReplyWriter& reply, auto value) {
+  reply.WriteEncoded({reinterpret_cast<const char*>(&value), sizeof(value)});
+}
+
+void WriteLength(ReplyWriter& reply, uint64_t length) {
+  if (length < kTwoByteLength) return WriteFixed(reply, static_cast<uint8_t>(length));
+  if (length < kTwoByteLength << 8) {
+    return WriteFixed(reply, std::byteswap(static_cast<uint16_t>(kTwoByteLength << 8 | length)));
+  }
+  // A payload with 2^32 members exceeds the size limit long before its end.
+  WriteFixed(reply, kFourByteLength);
+  WriteFixed(reply, std::byteswap(static_cast<uint32_t>(length)));
+}
+
+void WriteString(ReplyWriter& reply, std::string_view bytes) {
+  WriteLength(reply, bytes.size());
+  reply.WriteEncoded(bytes);
+}
+
+// Invalid input clears reader.ok().
+uint64_t ReadLength(ByteReader& reader) {
+  const auto first = reader.ReadFixed<uint8_t>();
+  if (first < kTwoByteLength) return first;
+  if (first < kFourByteLength) return (first - kTwoByteLength) << 8 | reader.ReadFixed<uint8_t>();
+  if (first == kFourByteLength) return std::byteswap(reader.ReadFixed<uint32_t>());
+  if (first == kEightByteLength) return std::byteswap(reader.ReadFixed<uint64_t>());
+  reader.MarkInvalid();
+  return 0;
+}
+
+// The result points into the input, or into `storage` if it had to be decoded.
+Result<std::string_view> ReadString(ByteReader& reader, std::string& storage) {
+  const auto read_integer = [&]<typename Integer>(Integer) -> std::string_view {
+    reader.ReadBytes(1);
+    return storage = fmt::to_string(int64_t{reader.ReadFixed<Integer>()});
+  };
+  switch (ByteReader(reader).ReadFixed<uint8_t>()) {
+    case kInt8String:
+      return read_integer(int8_t{});
+    case kInt16String:
+      return read_integer(int16_t{});
+    case kInt32String:
+      return read_integer(int32_t{});
+    case kCompressedString:
+      return MakeUnsupportedError("LZF string");
+    default:
+      return reader.ReadBytes(ReadLength(reader));
+  }
+}
+
+// A string, or a member count followed by each member's strings and binary score.
+class PlainReader final : public PayloadReader {
+ public:
+  PlainReader(ValueType type, std::string_view body)
+      : type_(type),
+        reader_(body),
+        remaining_count_(type == ValueType::kString ? 1 : ReadLength(reader_)) {}
+
+  Result<std::optional<CollectionMember>> ReadNextMember() override {
+    if (remaining_count_ == 0) {
+      if (!reader_.ok() || !reader_.empty()) return MakeUserError(kBadPayloadError);
+      return std::nullopt;
+    }
+    --remaining_count_;
+    CollectionMember member;
+    if (type_ != ValueType::kString) {
+      ASSIGN_OR_RETURN(member.name, ReadString(reader_, decoded_name_));
+    }
+    if (type_ == ValueType::kString || type_ == ValueType::kHash) {
+      ASSIGN_OR_RETURN(member.value, ReadString(reader_, decoded_value_));
+    }
+    if (type_ == ValueType::kSortedSet) member.score = reader_.ReadFixed<double>();
+    if (!reader_.ok()) return MakeUserError(kBadPayloadError);
+    return member;
+  }
+
+ private:
+  ValueType type_;
+  ByteReader reader_;
+  uint64_t remaining_count_;
+  std::string decoded_name_;
+  std::string decoded_value_;
+};
+
+std::unique_ptr<PayloadReader> CreatePlainReader(ValueType type, std::string_view body) {
+  return std::make_unique<PlainReader>(type, body);
+}
+
+// To support an encoding, derive a PayloadReader and complete its row.
+struct RdbEncoding {
+  uint8_t id;
+  std::string_view name;
+  ValueType type = ValueType::kString;
+  decltype(DumpPayload::create_reader) create_reader = nullptr;
+};
+
+constexpr RdbEncoding kEncodings[] = {
+    {0, "string", ValueType::kString, CreatePlainReader},
+    {1, "list"},
+    {2, "set", ValueType::kSet, CreatePlainReader},
+    {3, "zset with text scores"},
+    {4, "hash", ValueType::kHash, CreatePlainReader},
+    {5, "zset", ValueType::kSortedSet, CreatePlainReader},
+    {6, "module"},
+    {7, "module"},
+    {9, "hash zipmap"},
+    {10, "list ziplist"},
+    {11, "set intset"},
+    {12, "zset ziplist"},
+    {13, "hash ziplist"},
+    {14, "list quicklist"},
+    {15, "stream"},
+    {16, "hash listpack"},
+    {17, "zset listpack"},
+    {18, "list quicklist"},
+    {19, "stream"},
+    {20, "set listpack"},
+    {21, "stream"},
+    {22, "hash with field TTLs"},
+    {23, "hash listpack with field TTLs"},
+    {24, "hash with field TTLs"},
+    {25, "hash listpack with field TTLs"},
+};
+
+}  // namespace
+
+void WriteRdbHeader(ReplyWriter& reply, ValueType type, uint64_t length) {
+  const RdbEncoding* encoding = std::ranges::find_if(kEncodings, [&](const RdbEncoding& other) {
+    return other.type == type && other.create_reader == CreatePlainReader;
+  });
+  WriteFixed(reply, encoding->id);
+  WriteLength(reply, length);
+}
+
+void WriteRdbMember(ReplyWriter& reply, ValueType type, const CollectionMember& member) {
+  WriteString(reply, member.name);
+  if (type == ValueType::kHash) WriteString(reply, member.value);
+  if (type == ValueType::kSortedSet) WriteFixed(reply, member.score);
+}
+
+void WriteRdbVersion(ReplyWriter& reply) { WriteFixed(reply, kWrittenVersion); }
+
+Result<DumpPayload> ParseRdbPayload(std::string_view content) {
+  if (content.size() < sizeof(kWrittenVersion)) return MakeUserError(kPayloadChecksumError);
+  content.remove_suffix(sizeof(kWrittenVersion));
+  const auto version = LoadFixed<uint16_t>(content.end());
+  if (version > kMaxRedisVersion && version != kValkeyVersion) {
+    return MakeUserError(kPayloadChecksumError);
+  }
+  if (content.empty()) return MakeUserError(kBadPayloadError);
+  const auto id = static_cast<uint8_t>(content.front());
+  const RdbEncoding* encoding = std::ranges::find(kEncodings, id, &RdbEncoding::id);
+  if (encoding == std::end(kEncodings)) return MakeUnsupportedError(fmt::format("RDB type {}", id));
+  if (encoding->create_reader == nullptr) return MakeUnsupportedError(encoding->name);
+  return DumpPayload{encoding->type, content.substr(1), encoding->create_reader};
+}
+
+}  // namespace pinkv
