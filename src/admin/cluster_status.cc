@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "admin/etcd_health.h"
 #include "admin/node_loop.h"
 #include "placement/copy_moves.h"
 #include "placement/host_spread.h"
@@ -264,20 +265,26 @@ Task<Json> CollectOperationStatus(NodeLoop& loop, OperationRecord operation) {
 Task<Json> CollectClusterStatus(NodeLoop& loop) {
   const auto view = loop.cluster.view();
   NodeReports reports;
-  bool is_etcd_reachable = false;
-  (void)co_await RunConcurrently(loop.runtime, 2, 2, [&](size_t index) -> Task<Status> {
+  Status read_status;
+  Status write_status;
+  (void)co_await RunConcurrently(loop.runtime, 3, 3, [&](size_t index) -> Task<Status> {
     if (index == 0) {
       reports = co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
     } else {
-      const auto entry = co_await WithTimeout(loop.runtime, kEtcdProbeTimeout,
-                                              loop.metadata->Get(GetRecordKey(ClusterRecord{})));
-      is_etcd_reachable = entry.has_value();
+      const auto probe_etcd = index == 1 ? ProbeEtcdRead : ProbeEtcdWrite;
+      (index == 1 ? read_status : write_status) =
+          co_await WithTimeout(loop.runtime, kEtcdProbeTimeout, probe_etcd(*loop.metadata));
     }
     co_return {};
   });
+  // MonitorEtcdHealth repeats a slow transaction with a longer timeout.
+  const bool is_write_slow = !write_status && write_status.error().code == ErrorCode::kTimeout;
+  const Status& etcd_status = !read_status || is_write_slow ? read_status : write_status;
   Json status = BuildClusterStatus(*loop.cluster.view(), reports);
   status["time"] = loop.runtime.GetUnixTime();
-  status["etcd_reachable"] = is_etcd_reachable;
+  status["etcd_reachable"] = read_status.has_value();
+  status["etcd_detail"] = etcd_status ? "" : etcd_status.error().message;
+  if (!etcd_status) status["healthy"] = false;
   co_return status;
 }
 

@@ -67,6 +67,14 @@ size_t CountTrue(const Json& objects, const char* key) {
                        [&](const Json& object) { return object.at(key) == true; });
 }
 
+std::string FormatEtcdProblem(const Json& status) {
+  if (!status.at("etcd_reachable")) {
+    return "etcd is unreachable: the configuration may be stale, and failovers wait.\n";
+  }
+  const std::string detail = status.value("etcd_detail", "");
+  return detail.empty() ? "" : fmt::format("etcd refuses writes, so failovers wait: {}\n", detail);
+}
+
 std::string FormatSummary(const Json& status) {
   const Json& nodes = status.at("nodes");
   const Json& shards = status.at("shards");
@@ -81,9 +89,7 @@ std::string FormatSummary(const Json& status) {
   return fmt::format(
       "Cluster {}: {} of {} nodes up; {} of {} shards serving, {} with three current copies.\n{}",
       state, CountTrue(nodes, "up"), nodes.size(), serving_count, shards.size(), replicated_count,
-      status.at("etcd_reachable")
-          ? ""
-          : "etcd is unreachable: the configuration may be stale, and failovers wait.\n");
+      FormatEtcdProblem(status));
 }
 
 bool IsActive(const Json& operation) {

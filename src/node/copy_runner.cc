@@ -7,6 +7,7 @@
 #include "admin/admin_commands.h"
 #include "base/logging.h"
 #include "client/client_server.h"
+#include "node/copy_health.h"
 #include "node/scrubber.h"
 
 namespace pinkv {
@@ -85,6 +86,8 @@ Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
   scope.Spawn(ResignAtShutdown(loop, copy));
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
   scope.Spawn(ScrubCopy(context, *replicator, node.options.scrub_interval));
+  scope.Spawn(MonitorWrites(runtime, copy));
+  scope.Spawn(MonitorOtherReplicas(context, *replicator));
   scope.Spawn(ServeClients(client_context, *client_listener));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
           identity.client_port, (runtime.Now() - start_time) / 1ms);

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "admin/admin_commands.h"
+#include "admin/etcd_health.h"
+#include "admin/full_disk_handover.h"
 #include "admin/host_sharing_monitor.h"
 #include "admin/monitoring_server.h"
 #include "admin/node_conditions.h"
@@ -85,6 +87,7 @@ Task<Status> Node::Run() {
   TaskScope scope(loop.runtime);
   scope.Spawn(ServeClients(client_context, *listener));
   scope.Spawn(ServeMonitoring(loop, *monitoring_listener));
+  scope.Spawn(MonitorEtcdHealth(loop));
   co_return co_await Race(loop.runtime, RegisterAndRunCopies(contents), WaitForShutdown());
 }
 
@@ -102,8 +105,10 @@ void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
   fence_.is_closed = !status;
   if (!status) {
     LogError("ignoring revision {} of etcd: {}", view->revision, status.error());
+    etcd_mismatch_.Raise(status.error().message);
     return;
   }
+  etcd_mismatch_.Clear();
   if (view->cluster) fence_.cluster_id = view->cluster->cluster_id;
   for (const NodeState::LoopHandle& handle : state_.loops) {
     handle.runtime->Post([target = handle.loop, view] {
@@ -136,6 +141,7 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(BalanceMemory(loop));
   scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
+  scope.Spawn(HandOverFromFullDisk(loop));
 
   const auto run_copies = [&]() -> Task<Status> {
     while (!loop.cluster.view()->cluster) co_await loop.cluster.changed().Wait();

@@ -55,6 +55,7 @@ class Node {
   DataDirectory directory_;
   SavedMetadata saved_metadata_;
   MetadataFence fence_;
+  Condition etcd_mismatch_{state_.conditions.GetNodeScope(), "etcd_mismatch", Severity::kUnhealthy};
   bool has_left_topology_ = false;
   std::vector<std::shared_ptr<NodeLoop>> loops_;
 };

@@ -72,6 +72,7 @@ class SimulatedDisk final : public FileSystem {
   DiskOptions& options() { return options_; }
   // Operations that are submitted during the next `duration` start only after it.
   void Stall(Duration duration);
+  bool IsStalled() const { return clock_.now() < stalled_until_; }
   // Syncs the file and durably inverts one bit. The file must contain `offset`.
   void FlipBit(std::string_view path, uint64_t offset, int bit_index = 0);
   // Every later read that overlaps the bytes [begin, end) of the file fails with kIo.

@@ -9,6 +9,8 @@ namespace pinkv {
 
 // An abandoned checkpoint lease expires after a minute.
 constexpr Duration kCollectionTimeout = 90s;
+// A probe that a fault has hit takes 2 s to fail, and the next ones must succeed for a second.
+constexpr Duration kConditionTimeout = 4s;
 
 CheckedCluster::CheckedCluster(const CheckedClusterOptions& options)
     : SimulatedCluster(options.cluster),
@@ -75,6 +77,13 @@ void CheckedCluster::VerifyShards() {
 
 void CheckedCluster::CheckStatus() {
   WaitUntilSettled();
+  const auto has_no_unhealthy_condition = [&] {
+    const Json conditions = Json::parse(RunAdminCommand({"status"})).at("conditions");
+    return std::none_of(conditions.begin(), conditions.end(), [](const Json& condition) {
+      return condition.at("severity") == "unhealthy";
+    });
+  };
+  WaitUntil("the conditions are cleared", has_no_unhealthy_condition, kConditionTimeout);
   // A primary samples its replicas' lag at each heartbeat.
   WaitUntil(
       "status reports a healthy cluster",
