@@ -31,6 +31,8 @@ struct StorageContext {
   bool is_seeding = false;
   // Set while writes will soon have to wait for a checkpoint or a merge.
   bool is_background_work_urgent = false;
+  // Set once every node can compare pruned histories.
+  bool may_prune_epoch_history = false;
   // Flushes, merges and compactions. Its weight follows their backlog.
   SchedulingGroup background_group{};
   // Restores damaged data from other copies. If null, damage stops the copy.

@@ -36,6 +36,11 @@ Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& sour
 Task<Status> FetchLog(CopyContext& context, Epoch epoch, PeerAddress source, SealReply reported) {
   Store& store = context.store;
   const LogAddress common = FindCommonPrefix(store.log().history(), reported.history);
+  if (reported.history.GetFirstAddress() > common) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the log to fetch has no history before address {}",
+                        reported.history.GetFirstAddress());
+  }
   if (common < store.log().end().address) CO_RETURN_IF_ERROR(co_await store.TruncateTail(common));
   context.runtime.ReachProbe("failover.fetching_log");
 

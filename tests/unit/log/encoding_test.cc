@@ -74,6 +74,28 @@ TEST(BatchTest, VerifiesEveryByteAndThePredecessor) {
   }
 }
 
+TEST(EpochHistoryTest, PruningChangesNoCommonPrefixWithinBothLogs) {
+  EpochHistory whole{.end = {1000}};
+  for (uint64_t epoch = 1; epoch <= 100; ++epoch)
+    whole.starts.push_back({{epoch}, {10 * (epoch - 1)}});
+  EpochHistory pruned = whole;
+  PruneHistory(pruned, {800});
+  EXPECT_EQ(pruned.starts.size(), 32U + 20U);
+  for (LogAddress common; common <= whole.end; common = common + 5) {
+    EpochHistory other = TruncateHistory(whole, common);
+    for (int divergent_count = 0; divergent_count < 3; ++divergent_count) {
+      EpochHistory other_pruned = other;
+      PruneHistory(other_pruned, common);
+      const LogAddress expected = common > pruned.GetFirstAddress() ? common : LogAddress{};
+      ASSERT_EQ(FindCommonPrefix(other_pruned, whole), common);
+      ASSERT_EQ(FindCommonPrefix(pruned, other), expected);
+      ASSERT_EQ(FindCommonPrefix(other_pruned, pruned), expected);
+      other.starts.push_back({{200 + other.starts.size()}, other.end});
+      other.end = other.end + 100;
+    }
+  }
+}
+
 TEST(EpochHistoryTest, FindsCommonPrefix) {
   const EpochHistory history{{{{1}, {0}}, {{3}, {100}}}, {200}};
   const std::vector<std::pair<EpochHistory, uint64_t>> cases = {
