@@ -37,6 +37,9 @@ class FencedMetadata final : public MetadataStore {
     return metadata_->Watch(std::move(prefix), revision, std::move(deliver));
   }
 
+  Task<Result<std::vector<std::string>>> ListAlarms() override { return metadata_->ListAlarms(); }
+  bool has_unconfirmed_commit() const override { return metadata_->has_unconfirmed_commit(); }
+
  private:
   Status CheckFence() const {
     if (!fence_.is_closed) return {};
