@@ -26,7 +26,7 @@ target_link_libraries(pinkv_dependencies INTERFACE
 
 # Each module links only the modules before it.
 set(PINKV_MODULES base io retention log keys range store rpc metadata transfer replication migration
-    backup placement resp commands scripting client admin node cli)
+    backup salvage placement resp commands scripting client admin node cli)
 set(previous_library pinkv_dependencies)
 foreach(module IN LISTS PINKV_MODULES)
   file(GLOB sources CONFIGURE_DEPENDS src/${module}/*.cc)

@@ -17,6 +17,7 @@
 
 namespace pinkv {
 
+class CopyVerifier;
 class NodeLoop;
 
 // The loop that watches etcd, serves the seed port and supervises the copies.
@@ -35,6 +36,7 @@ struct NodeState {
   ConditionRegistry conditions;
   std::atomic<uint64_t> resident_bytes = 0;
   std::atomic<uint64_t> free_disk_bytes = 0;
+  std::atomic<bool> is_disk_failed = false;
   BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,
                                 options.min_transfer_bytes_per_second};
   LeaseBudget lease_budget{options.lease_cap_bytes};
@@ -99,6 +101,7 @@ class NodeLoop {
   ChangeHistory relayed_changes{runtime};  // On the control loop of a watch relay.
   // A copy may close at any suspension point.
   std::map<ShardId, ServedCopy*> open_copies;
+  std::map<ShardId, CopyVerifier*> verifiers;  // Of the open copies.
   std::vector<const ClientPort*> client_ports;
   // On the control loop: for each copy of the node, what to report while it is not open.
   std::map<ShardId, std::string> closed_copy_details;

@@ -50,10 +50,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, cluster_id, hash_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint, zone, is_retired,
                                                 is_down, is_lost, format_level, is_stopping,
-                                                is_disk_low, is_disk_full, secret_proof)
+                                                is_disk_low, is_disk_full, secret_proof,
+                                                is_disk_failed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardRecord, id, initial_slots, epoch, primary, members,
-                                   reserved_epoch, reserved_by)
+
+// Only `recovery_epoch` may be absent, as it is in the records of version 0.2.
+#define PINKV_REQUIRED_SHARD_FIELDS \
+  id, initial_slots, epoch, primary, members, reserved_epoch, reserved_by
+void to_json(Json& nlohmann_json_j, const ShardRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_REQUIRED_SHARD_FIELDS, recovery_epoch)
+}
+void from_json(const Json& nlohmann_json_j, ShardRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, PINKV_REQUIRED_SHARD_FIELDS)
+  nlohmann_json_t.recovery_epoch = nlohmann_json_j.value("recovery_epoch", Epoch{});
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacementRecord, id, nodes, primary_request)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotClaim, slots, generation)

@@ -42,11 +42,12 @@ struct NodeRecord {
   bool is_down = false;
   bool is_lost = false;
   uint32_t format_level = 1;  // The kFormatLevel of the node's build.
-  // The node itself writes these three. See admin/node_conditions.h.
-  bool is_stopping = false;   // Clients are not told about its replicas.
-  bool is_disk_low = false;   // New copies go to other nodes where zones allow.
-  bool is_disk_full = false;  // Only the space that its copies reserve is free.
-  std::string secret_proof;   // See admin/secret_proof.h. Empty below format level 3.
+  // The node itself writes these. See admin/node_conditions.h.
+  bool is_stopping = false;     // Clients are not told about its replicas.
+  bool is_disk_low = false;     // New copies go to other nodes where zones allow.
+  bool is_disk_full = false;    // Only the space that its copies reserve is free.
+  std::string secret_proof;     // See admin/secret_proof.h. Empty below format level 3.
+  bool is_disk_failed = false;  // Its copies move away. See node/disk_monitor.h.
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -74,6 +75,7 @@ struct ShardRecord {
   std::vector<Member> members;
   Epoch reserved_epoch;
   CopyId reserved_by;
+  Epoch recovery_epoch;  // Of the last `pinkv recover-shard`. Older copies may hold lost writes.
 
   bool operator==(const ShardRecord&) const = default;
   const Member* FindMember(CopyId copy) const {

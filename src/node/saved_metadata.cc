@@ -45,7 +45,7 @@ Task<Result<std::vector<MetadataEntry>>> SavedMetadata::Load() {
   const auto bytes = co_await file_.Read();
   if (bytes && !*bytes) co_return Entries();
   Result<Entries> entries = bytes ? Decode<Entries>(**bytes) : std::unexpected(bytes.error());
-  if (!entries && entries.error().code == ErrorCode::kCorruption) {
+  if (!entries && IsStorageFailure(entries.error().code)) {
     LogWarning("ignoring the saved copy of etcd's records: {}", entries.error());
     co_return Entries();
   }
@@ -72,7 +72,7 @@ Status SavedMetadata::CheckNoRollback(const ClusterView& view) {
   } else if (recovery_count == recovery_count_ && stale_shard != view.shards.end()) {
     const auto& [id, shard] = *stale_shard;
     rollback_status_ =
-        MakeError(ErrorCode::kCorruption,
+        MakeError(ErrorCode::kInternal,
                   "etcd has lost writes: its record of shard {} has revision {}, but "
                   "this node has seen revision {}; stop all nodes and use `pinkv "
                   "recover-etcd`",

@@ -21,10 +21,12 @@ std::vector<std::string> ListReceivers(const ClusterView& view, const PlacementR
   std::vector<std::string> nodes = placement.nodes;
   std::erase_if(nodes, [&](const std::string& node) {
     return shard == view.shards.end() || shard->second.record.HasVoterOn(node) ||
-           view.HasNodeFlag(node, &NodeRecord::is_down);
+           IsNodeFailing(view, node);
   });
   return nodes;
 }
+
+bool NeedsRepair(const NodeRecord& node) { return node.is_lost || node.is_disk_failed; }
 
 std::vector<std::string> ListNodesWithoutRoom(const ClusterView& view) {
   std::vector<std::string> nodes;
@@ -52,12 +54,14 @@ class MoveScheduler {
   }
 
   void ScheduleRepairs() {
-    const auto is_lost = [](const auto& node) { return node.second.record.is_lost; };
-    if (std::ranges::none_of(view_.nodes, is_lost) || !CheckRepairAllowed(view_)) return;
+    const auto needs_repair = [](const auto& node) { return NeedsRepair(node.second.record); };
+    if (std::ranges::none_of(view_.nodes, needs_repair) || !CheckRepairAllowed(view_)) return;
     NodeSelector selector(view_);
     for (const auto& [shard, placement] : view_.placements) {
       for (const std::string& node : placement.record.nodes) {
-        if (view_.HasNodeFlag(node, &NodeRecord::is_lost)) TryEvacuate(selector, shard, node);
+        if (view_.nodes.contains(node) && NeedsRepair(view_.nodes.at(node).record)) {
+          TryEvacuate(selector, shard, node);
+        }
       }
     }
   }
@@ -206,7 +210,7 @@ std::optional<CopyMove> MoveOneCopy(const ClusterView& view, std::vector<NodeCop
 Status CheckRepairAllowed(const ClusterView& view) {
   const std::map<std::string, size_t> nodes = CountPlacedCopies(view);
   const size_t down_count = std::ranges::count_if(
-      nodes, [&](const auto& node) { return view.HasNodeFlag(node.first, &NodeRecord::is_down); });
+      nodes, [&](const auto& node) { return IsNodeFailing(view, node.first); });
   const size_t limit = std::max(kMinDownNodeLimit, nodes.size() * kDownNodeLimitPercent / 100);
   if (down_count <= limit) return {};
   return MakeError(

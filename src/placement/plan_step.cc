@@ -46,10 +46,14 @@ bool IsShardSettled(const ClusterView& view, ShardId id) {
                              [&](const std::string& node) { return shard.HasVoterOn(node); });
 }
 
+bool IsNodeFailing(const ClusterView& view, const std::string& name) {
+  return view.HasNodeFlag(name, &NodeRecord::is_down) ||
+         view.HasNodeFlag(name, &NodeRecord::is_disk_failed);
+}
+
 bool IsNodeAvailable(const ClusterView& view, const std::string& name) {
   const auto node = view.nodes.find(name);
-  return node != view.nodes.end() && !node->second.record.is_retired &&
-         !node->second.record.is_down;
+  return node != view.nodes.end() && !node->second.record.is_retired && !IsNodeFailing(view, name);
 }
 
 }  // namespace pinkv

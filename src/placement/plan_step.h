@@ -38,7 +38,10 @@ void SetRetired(MetadataTransaction& transaction, const ClusterView& view, const
 // True if the shard's members are exactly one voter on each node of its placement.
 bool IsShardSettled(const ClusterView& view, ShardId id);
 
-// True if the node is registered, and neither retired nor down.
+// True if the node is down or its disk has failed.
+bool IsNodeFailing(const ClusterView& view, const std::string& name);
+
+// True if the node is registered, and neither retired nor failing.
 bool IsNodeAvailable(const ClusterView& view, const std::string& name);
 
 }  // namespace pinkv
