@@ -1,8 +1,10 @@
 #include "admin/verification.h"
 
 #include <algorithm>
+#include <set>
 
 #include "admin/admin_client.h"
+#include "log/repair_source.h"
 
 namespace pinkv {
 namespace {
@@ -14,6 +16,8 @@ constexpr Duration kCallTimeout = kPollDuration + 3s;
 constexpr Duration kOrderTimeout = 2min;
 constexpr Duration kPrimaryTimeout = 10s;
 constexpr Duration kRetryDelay = 100ms;
+// A disk that damages every new file must not keep a verification running.
+constexpr int kMaxRepairRounds = 5;
 
 Task<Result<LogAddress>> CallOrderDigest(NodeLoop& loop, ShardRecord shard) {
   const Member* primary = shard.FindMember(shard.primary);
@@ -70,11 +74,20 @@ Task<ShardVerification> CollectDigests(NodeLoop& loop, const ClusterView& view, 
   co_return verification;
 }
 
+Task<Status> WaitForRepair(Store& store) {
+  const RepairSource& repair = *store.context().repair;
+  while (repair.is_scrub_requested()) co_await store.context().runtime.Sleep(kRetryDelay);
+  co_return co_await repair.WaitUntilIntact(store.leases().current_checkpoint().files);
+}
+
 // A lagging voter can begin a full sync at any time. It then skips the digest, or computes it
 // later.
 Task<Result<ContentDigest>> WaitForSyncAndDigest(Store& store, LogAddress address) {
   while (true) {
     Result<ContentDigest> digest = co_await store.GetDigest(address);
+    if (!digest && IsMediaError(digest.error()) && !store.failure()) {
+      CO_RETURN_IF_ERROR(co_await WaitForRepair(store));
+    }
     if (digest || store.failure() || store.state() == StoreState::kComplete) co_return digest;
     co_await store.state_changed().Wait();
   }
@@ -110,7 +123,11 @@ Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress
   if (digest)
     co_return CopyDigest{.node = node,
                          .key_count = digest->key_count,
-                         .digest = fmt::format("{:016x}", digest->digest)};
+                         .digest = fmt::format("{:016x}", digest->digest),
+                         .lost_count = digest->lost_count};
+  if (IsMediaError(digest.error()) && !store.failure()) {
+    co_return CopyDigest{.node = node, .error = digest.error().message, .was_repaired = true};
+  }
   if (digest.error().code == ErrorCode::kNotFound) {
     co_return CopyDigest{.node = node, .error = digest.error().message};
   }
@@ -126,7 +143,9 @@ Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress
 }
 
 Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard) {
-  const MonotonicTime deadline = loop.runtime.Now() + kPrimaryTimeout;
+  MonotonicTime deadline = loop.runtime.Now() + kPrimaryTimeout;
+  std::set<std::string> repaired_nodes;
+  int repair_round_count = 0;
   while (loop.cluster.view()->shards.contains(shard)) {
     const auto view = loop.cluster.view();
     const ShardRecord& record = view->shards.at(shard).record;
@@ -135,7 +154,16 @@ Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard) {
     if (address) {
       bool is_skipped = false;
       auto verification = co_await CollectDigests(loop, *view, shard, *address, is_skipped);
-      if (!is_skipped || loop.runtime.Now() >= deadline) co_return verification;
+      if (std::ranges::any_of(verification.copies, &CopyDigest::was_repaired) &&
+          ++repair_round_count <= kMaxRepairRounds) {
+        deadline = loop.runtime.Now() + kPrimaryTimeout;
+      }
+      for (CopyDigest& copy : verification.copies) {
+        if (copy.was_repaired) repaired_nodes.insert(copy.node);
+        copy.was_repaired = repaired_nodes.contains(copy.node);
+      }
+      if (repair_round_count > kMaxRepairRounds || !is_skipped || loop.runtime.Now() >= deadline)
+        co_return verification;
     } else if (loop.runtime.Now() >= deadline) {
       co_return std::unexpected(address.error());
     }

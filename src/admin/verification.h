@@ -14,6 +14,8 @@ struct CopyDigest {
   uint64_t key_count = 0;
   std::string digest;  // Hexadecimal. Empty while it is being computed, and after an error.
   std::string error;
+  uint64_t lost_count = 0;    // Keys whose value, or some of whose members, no copy could read.
+  bool was_repaired = false;  // It found damage during this verification, and has repaired it.
 };
 
 struct ShardVerification {
@@ -24,18 +26,21 @@ struct ShardVerification {
   bool IsConsistent() const;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyDigest, node, key_count, digest, error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyDigest, node, key_count, digest, error,
+                                                lost_count, was_repaired)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardVerification, address, copies)
 
 // On a primary: commits the record that makes every copy compute a digest, and returns its address.
 Task<Result<LogAddress>> OrderDigest(ServedCopy& copy);
 // On any copy: waits a few seconds for that digest. Fails if the copy is in a full sync by then,
-// or has not applied the record and has made no progress towards it.
+// or has not applied the record and has made no progress towards it. If the digest finds damage,
+// this waits for the repair instead.
 Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress address);
 
 // Calls the two above on the shard's client ports. A placed copy that is not a member, or that
 // stops answering, has an error. Fails if the shard has no primary for several seconds.
 // Within that time it starts again if a copy has skipped the digest, for example on a full disk.
+// It also starts again after a repair.
 Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard);
 
 }  // namespace pinkv

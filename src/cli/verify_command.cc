@@ -28,6 +28,22 @@ Task<Result<ShardVerification>> CallVerify(ClusterClient& client, ShardId shard)
   co_return ParseJson<ShardVerification>(reply);
 }
 
+bool HasLostKeys(const ShardVerification& verification) {
+  return std::ranges::any_of(verification.copies,
+                             [](const CopyDigest& copy) { return copy.lost_count > 0; });
+}
+
+std::string FormatDamage(const ShardVerification& verification) {
+  std::string text;
+  for (const CopyDigest& copy : verification.copies) {
+    if (copy.was_repaired) text += fmt::format("\n  {}: rewrote damaged files", copy.node);
+    if (copy.lost_count > 0) {
+      text += fmt::format("\n  {}: DATA LOSS: unreadable keys: {}", copy.node, copy.lost_count);
+    }
+  }
+  return text;
+}
+
 std::string FormatVerification(const ShardVerification& verification) {
   if (verification.IsConsistent()) {
     const CopyDigest& copy = verification.copies.front();
@@ -56,9 +72,11 @@ Task<Status> VerifyShards(ClusterClient& client, std::vector<ShardId> shards) {
   size_t failure_count = 0;
   const auto verify_shard = [&](size_t index) -> Task<Status> {
     const auto verification = co_await CallVerify(client, shards[index]);
-    if (!verification || !verification->IsConsistent()) ++failure_count;
+    if (!verification || !verification->IsConsistent() || HasLostKeys(*verification)) {
+      ++failure_count;
+    }
     PrintText(stdout, "shard {}: {}\n", shards[index],
-              verification ? FormatVerification(*verification)
+              verification ? FormatVerification(*verification) + FormatDamage(*verification)
                            : "NOT CHECKED: " + verification.error().message);
     co_return {};
   };

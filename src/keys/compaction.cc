@@ -5,6 +5,8 @@
 #include "base/check.h"
 #include "io/combinators.h"
 #include "keys/key_loader.h"
+#include "keys/segment_repair.h"
+#include "log/repair_source.h"
 
 namespace pinkv {
 
@@ -29,8 +31,7 @@ Task<Status> Compaction::Run(size_t worker_count) {
   Status status;
   const auto run_worker = [&](size_t index) -> Task<Status> {
     Status result = co_await CopySlots(retaining_inputs, ranges[index]);
-    if (!result && (status || status.error().code == ErrorCode::kNoSpace))
-      status = std::move(result);
+    if (!result && (status || !IsStorageFailure(status.error().code))) status = std::move(result);
     co_return Status{};
   };
   CO_RETURN_IF_ERROR(co_await RunConcurrently(runtime, ranges.size(), worker_count, run_worker));
@@ -79,7 +80,10 @@ Compaction::Input* Compaction::Worker::FindNextInput() {
 
 Task<Status> Compaction::CopySection(Worker& worker, Input& input, const Section& section) {
   const SlotId slot = section.slot;
-  CO_RETURN_IF_ERROR(co_await input.reader.ReadIndex(section, worker.entries));
+  CO_ASSIGN_OR_RETURN(const bool has_stored_index, co_await LoadIndex(worker, input, section));
+  const StorageContext& context = space_.context();
+  const bool is_damaged =
+      context.repair != nullptr && context.repair->IsDamaged(*input.reader.file().data_file());
   worker.oldest_garbage_sequence.reset();
   for (size_t index = 0; index < worker.entries.size(); ++index) {
     if (++worker.entry_count % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
@@ -99,12 +103,22 @@ Task<Status> Compaction::CopySection(Worker& worker, Input& input, const Section
       CO_ASSIGN_OR_RETURN(worker.output,
                           co_await SegmentBuilder::Create(space_, WorkClass::kCompaction));
     }
-    if (is_put) {
-      CO_ASSIGN_OR_RETURN(const auto bytes, co_await input.reader.ReadStoredRecord(entry));
-      CO_RETURN_IF_ERROR(DecodeStoredRecord(bytes, input.reader.file(), entry.file_offset));
-      worker.output->AddPut(slot, entry, bytes, {input.segment, entry.file_offset});
-    } else {
+    if (!is_put) {
       worker.output->AddMarker(slot, entry);
+    } else if (!has_stored_index) {
+      CO_RETURN_IF_ERROR(co_await RecoverPut(worker, input, slot, entry));
+    } else {
+      const Result<std::string_view> bytes = co_await input.reader.ReadStoredRecord(entry);
+      const Result<PutRecord> record =
+          bytes ? DecodeStoredRecord(*bytes, input.reader.file(), entry.file_offset)
+                : std::unexpected(bytes.error());
+      if (record && (!is_damaged || context.hasher.ComputeDigest(record->key) == entry.digest)) {
+        worker.output->AddPut(slot, entry, *bytes, {input.segment, entry.file_offset});
+      } else if (context.repair == nullptr) {
+        co_return std::unexpected(record.error());
+      } else {
+        CO_RETURN_IF_ERROR(co_await RecoverPut(worker, input, slot, entry));
+      }
     }
     if (worker.output->IsFull()) {
       CO_RETURN_IF_ERROR(co_await FinishOutput(worker));
@@ -113,6 +127,26 @@ Task<Status> Compaction::CopySection(Worker& worker, Input& input, const Section
     }
   }
   co_return Status{};
+}
+
+Task<Result<bool>> Compaction::LoadIndex(Worker& worker, Input& input, const Section& section) {
+  const Status status = co_await input.reader.ReadIndex(section, worker.entries);
+  if (status) co_return true;
+  if (!ReportRepairableDamage(space_.context(), input.reader.file().data_file(), status.error())) {
+    co_return std::unexpected(status.error());
+  }
+  CO_ASSIGN_OR_RETURN(worker.entries,
+                      co_await RebuildIndex(space_, input.segment, section.slot, inputs_));
+  co_return false;
+}
+
+Task<Status> Compaction::RecoverPut(Worker& worker, Input& input, SlotId slot, IndexEntry& entry) {
+  CO_ASSIGN_OR_RETURN(const std::string stored,
+                      co_await RecoverRecord(space_, input.segment, slot, entry));
+  if (!stored.empty()) {
+    worker.output->AddPut(slot, entry, stored, {input.segment, entry.file_offset});
+  }
+  co_return {};
 }
 
 bool Compaction::IsMarkerNeeded(Worker& worker, SegmentHandle input, SlotId slot,

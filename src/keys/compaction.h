@@ -49,6 +49,10 @@ class Compaction {
   // `segments` are the inputs that have something to retain.
   Task<Status> CopySlots(std::span<const SegmentHandle> segments, SlotRange slots);
   Task<Status> CopySection(Worker& worker, Input& input, const Section& section);
+  // Fills worker.entries. Returns false if the index was rebuilt, so that record sizes are inexact.
+  Task<Result<bool>> LoadIndex(Worker& worker, Input& input, const Section& section);
+  // Adds the record of `entry` to the output, after reading it has failed or was not tried.
+  Task<Status> RecoverPut(Worker& worker, Input& input, SlotId slot, IndexEntry& entry);
   bool IsMarkerNeeded(Worker& worker, SegmentHandle input, SlotId slot,
                       const IndexEntry& marker) const;
   // The lowest sequence number of a surviving segment that may hold a dead record of `slot`.

@@ -6,12 +6,13 @@
 #include "base/check.h"
 #include "base/serialization.h"
 #include "keys/compaction_planner.h"
+#include "keys/segment_repair.h"
+#include "log/repair_source.h"
 #include "log/stored_expiry.h"
 
 namespace pinkv {
 namespace {
 
-constexpr uint64_t kValueSegmentFormatVersion = 1;
 constexpr uint64_t kMemoryBytesPerSection = 5;
 constexpr size_t kMaxKeysToRefresh = 1024;
 // In units of one examined cell.
@@ -145,7 +146,8 @@ Task<> KeyIndex::RefreshCachedValues() {
   co_return;
 }
 
-Task<Result<PutRecord>> KeyIndex::Read(SlotId slot, KeyDigest digest, Buffer& storage) {
+Task<Result<PutRecord>> KeyIndex::Read(SlotId slot, KeyDigest digest, Buffer& storage,
+                                       ReadScope scope) {
   KeyEntry* entry = space_.tables().FindEntry(slot, digest);
   Semaphore::Permit large_read_permit;
   if (entry && DecodeSizeClass(entry->size_class) > kMiB) {
@@ -158,12 +160,20 @@ Task<Result<PutRecord>> KeyIndex::Read(SlotId slot, KeyDigest digest, Buffer& st
 
   Result<PutRecord> record = co_await ReadFromDisk(file, *entry, storage);
   if (record && context_.hasher.ComputeDigest(record->key) != digest) {
-    record = MakeError(ErrorCode::kCorruption, "a record of slot {} in {} belongs to another key",
-                       slot, file ? file->data_file()->path() : "the log");
+    record =
+        std::unexpected(MakeForeignRecordError(slot, file ? file->data_file()->path() : "the log"));
   }
-  if (!record) {
-    context_.report_failure(record.error());
-    co_return record;
+  if (!record) [[unlikely]] {
+    const bool is_marked_lost = record.error().code == ErrorCode::kDataLoss;
+    if (context_.repair == nullptr || !(is_marked_lost || IsMediaError(record.error()))) {
+      if (!is_marked_lost) context_.report_failure(record.error());
+      co_return record;
+    }
+    if (file) ReportRepairableDamage(context_, file->data_file(), record.error());
+    if (scope == ReadScope::kThisCopy) co_return record;
+    // The other copy may need its own permit to answer, while it waits for this one.
+    large_read_permit.reset();
+    CO_ASSIGN_OR_RETURN(record, co_await ReadFromOtherCopy(slot, digest, storage));
   }
   // The key may have changed meanwhile, and the segment's handle may have been reused.
   entry = space_.tables().FindEntryAt(slot, digest, location);
@@ -172,6 +182,48 @@ Task<Result<PutRecord>> KeyIndex::Read(SlotId slot, KeyDigest digest, Buffer& st
   }
   co_return record;
 }
+
+Task<Result<PutRecord>> KeyIndex::ReadFromOtherCopy(SlotId slot, KeyDigest digest,
+                                                    Buffer& storage) {
+  const Result<std::string> encoded = co_await context_.repair->FetchRecord(slot, digest);
+  if (encoded) {
+    context_.runtime.ReachProbe("repair.value_fetched");
+    storage = Buffer::CopyPadded(*encoded);
+    ByteReader reader(storage.view());
+    co_return std::get<PutRecord>(ReadRecord(reader));
+  }
+  if (!Find(slot, digest)) {
+    co_return MakeError(ErrorCode::kNotFound, "the key does not exist in slot {}", slot);
+  }
+  if (encoded.error().code == ErrorCode::kDataLoss) {
+    co_return MakeError(ErrorCode::kDataLoss,
+                        "data loss: no copy can read the value of a key in slot {}; delete or "
+                        "replace the key",
+                        slot);
+  }
+  co_return MakeError(
+      ErrorCode::kUnavailable, "this copy cannot read a value of slot {}, and {}", slot,
+      encoded.error().code == ErrorCode::kIo ? "no other copy can" : encoded.error().message);
+}
+
+std::optional<LogAddress> KeyIndex::FindCurrentSince(SlotId slot, const KeyDigest& digest) const {
+  const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  if (!entry) return std::nullopt;
+  if (!entry->location().is_in_log()) return std::max(flusher_.frozen_cut(), last_import_end_);
+  return entry->location().GetAddress(flusher_.flushed_address()) + 1;
+}
+
+bool KeyIndex::StartRepairs() {
+  bool has_damage = false;
+  for (const SegmentHandle handle : space_.segments().listed()) {
+    const DataFile& file = *space_.segments()[handle].content.file->data_file();
+    has_damage |= context_.repair->IsDamaged(file);
+    if (context_.repair->IsRepairDue(file)) segments_changed_.NotifyAll();
+  }
+  return has_damage;
+}
+
+Task<uint64_t> KeyIndex::AuditLostRecords() { return pinkv::AuditLostRecords(space_); }
 
 SectionFileRef KeyIndex::GetFile(ValueLocation location) const {
   return location.is_in_log() ? nullptr : space_.segments()[location.segment()].content.file;
@@ -306,6 +358,7 @@ void KeyIndex::ImportSlots(ImportId id, const SlotSet& slots, LogAddress address
   const auto import = imports_.extract(id);
   PINKV_CHECK(import, "import {} is not prepared", id);
   DropSlots(slots, address);
+  last_import_end_ = address + 1;
   import.mapped()->Install(slots);
   for (const SlotId slot : slots.ToVector()) RecountKeys(slot);
   expiring_key_count_ += CountExpiringKeysIn(slots);
@@ -336,13 +389,15 @@ Task<> KeyIndex::RunCompactions() {
   while (true) {
     co_await context_.runtime.Yield();
     auto [inputs, worker_count] = co_await planner.ChooseInputs(max_section_count_);
+    inputs = SelectInputsAroundDamage(space_, std::move(inputs));
     if (inputs.empty()) {
       co_await segments_changed_.Wait();
       continue;
     }
     const Status status = co_await compaction_.emplace(space_, inputs).Run(worker_count);
     compaction_.reset();
-    if (status) continue;
+    // After kUnavailable the repair of an input is deferred, so the next plan omits it.
+    if (status || status.error().code == ErrorCode::kUnavailable) continue;
     if (status.error().code != ErrorCode::kNoSpace) {
       co_return context_.report_failure(status.error());
     }
@@ -352,7 +407,8 @@ Task<> KeyIndex::RunCompactions() {
 
 Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& snapshot,
                                const std::function<void(const PutRecord&)>& visit,
-                               const std::function<Task<Status>()>& after_visit) {
+                               const std::function<Task<Status>()>& after_visit,
+                               const LostKeyVisitor& visit_lost) {
   CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
   const SlotPartition partition =
       co_await PartitionSlots(context.runtime, snapshot.files, kVisitedIndexBytes, kSlotCount);
@@ -364,7 +420,7 @@ Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& 
     for (FileSetEntry& file : files) file.dropped_slots = file.dropped_slots | other_slots;
     KeyLoader loader(space, WorkClass::kMaintenance);
     CO_RETURN_IF_ERROR(co_await loader.Load(std::move(files)));
-    CO_RETURN_IF_ERROR(co_await loader.VisitRecords(visit, after_visit));
+    CO_RETURN_IF_ERROR(co_await loader.VisitRecords(visit, after_visit, visit_lost));
   }
   co_return Status{};
 }

@@ -22,11 +22,15 @@
 
 namespace pinkv {
 
+inline constexpr uint64_t kValueSegmentFormatVersion = 1;
+
 // The key index's part of a checkpoint.
 struct KeyIndexSnapshot {
   FileSet files;         // Of kind kValueSegment, oldest first.
   std::string metadata;  // The format version of the files. May be empty if there are none.
 };
+
+enum class ReadScope { kThisCopy, kAnyCopy };
 
 class KeyIndex {
  public:
@@ -50,7 +54,16 @@ class KeyIndex {
   // The approximate bytes that Read would fetch, or 0 if the key is absent or its value is cached.
   uint64_t GetUncachedSize(SlotId slot, const KeyDigest& digest) const;
   // The record that is current when the task starts, in one disk read. It points into `storage`.
-  Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage);
+  // With kAnyCopy a damaged record comes from another copy. That fails with kDataLoss if none can
+  // read it, and `storage` then holds what is left of it.
+  Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage,
+                               ReadScope scope = ReadScope::kAnyCopy);
+  // An applied address since which the key has had its present record; nullopt if it is absent.
+  std::optional<LogAddress> FindCurrentSince(SlotId slot, const KeyDigest& digest) const;
+
+  // Both require StorageContext::repair. StartRepairs returns false if no segment is damaged.
+  bool StartRepairs();
+  Task<uint64_t> AuditLostRecords();
 
   // Held while a value of more than 1 MiB is read.
   Semaphore& large_read_mutex() { return large_read_mutex_; }
@@ -120,6 +133,8 @@ class KeyIndex {
   void TrackExpiry(const KeyTable& table, const KeyEntry& entry, UnixMillis new_expiry);
   // Reads from `file`, or from the log if that is null.
   Task<Result<PutRecord>> ReadFromDisk(SectionFileRef file, KeyEntry entry, Buffer& storage);
+  // Replaces `storage` only on success.
+  Task<Result<PutRecord>> ReadFromOtherCopy(SlotId slot, KeyDigest digest, Buffer& storage);
   SectionFileRef GetFile(ValueLocation location) const;
   Task<> RefreshCachedValues();
   Task<> RunCompactions();
@@ -136,6 +151,7 @@ class KeyIndex {
   std::vector<uint64_t> key_counts_ = std::vector<uint64_t>(kSlotCount);
 
   std::map<ImportId, std::unique_ptr<KeyLoader>> imports_;
+  LogAddress last_import_end_;  // Above the address of every applied import.
   Semaphore import_mutex_;
   Semaphore large_read_mutex_;  // Bounds the memory of concurrent reads.
 
@@ -150,9 +166,10 @@ class KeyIndex {
 };
 
 // Reads every key of `snapshot` from disk, with its final expiry, in no particular order.
-// `after_visit`, if given, is awaited after each key.
+// `after_visit`, if given, is awaited after each key. Without `visit_lost`, a loss marker fails it.
 Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& snapshot,
                                const std::function<void(const PutRecord&)>& visit,
-                               const std::function<Task<Status>()>& after_visit = {});
+                               const std::function<Task<Status>()>& after_visit = {},
+                               const LostKeyVisitor& visit_lost = {});
 
 }  // namespace pinkv

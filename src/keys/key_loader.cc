@@ -208,7 +208,8 @@ void KeyLoader::Install(const SlotSet& slots) {
 }
 
 Task<Status> KeyLoader::VisitRecords(const std::function<void(const PutRecord&)>& visit,
-                                     const std::function<Task<Status>()>& after_visit) {
+                                     const std::function<Task<Status>()>& after_visit,
+                                     const LostKeyVisitor& visit_lost) {
   std::vector<IndexEntry> entries;
   size_t entry_count = 0;
   for (const SegmentHandle segment : segments_) {
@@ -225,6 +226,13 @@ Task<Status> KeyLoader::VisitRecords(const std::function<void(const PutRecord&)>
             tables_.FindInfoAt(section.slot, entry.digest, {segment, entry.file_offset});
         if (!info) continue;
         CO_ASSIGN_OR_RETURN(const std::string_view bytes, co_await reader.ReadStoredRecord(entry));
+        if (entry.is_lost && visit_lost) {
+          const auto name = FindKeyName(bytes, space_.context().hasher, entry.digest);
+          visit_lost(
+              {section.slot, name.value_or(""), info->type, info->expiry, info->collection, {}},
+              entry.digest, name.has_value());
+          continue;
+        }
         CO_ASSIGN_OR_RETURN(PutRecord record,
                             DecodeStoredRecord(bytes, *content.file, entry.file_offset));
         record.expiry = info->expiry;

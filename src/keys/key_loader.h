@@ -11,6 +11,9 @@
 
 namespace pinkv {
 
+// Receives a loss marker with its final KeyInfo. `has_name` is false if its key name is lost too.
+using LostKeyVisitor = std::function<void(const PutRecord&, const KeyDigest&, bool has_name)>;
+
 // The tables stay apart from the live ones until Install. Destruction discards what is left.
 class KeyLoader {
  public:
@@ -27,7 +30,8 @@ class KeyLoader {
   void Install(const SlotSet& slots);
   // Reads the record of every loaded key, and visits it with its final expiry.
   Task<Status> VisitRecords(const std::function<void(const PutRecord&)>& visit,
-                            const std::function<Task<Status>()>& after_visit);
+                            const std::function<Task<Status>()>& after_visit,
+                            const LostKeyVisitor& visit_lost);
 
  private:
   // The sections that one file has in a batch, and the concatenated indexes of the live ones.

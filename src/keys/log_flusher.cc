@@ -1,6 +1,8 @@
 #include "keys/log_flusher.h"
 
 #include "base/check.h"
+#include "base/logging.h"
+#include "log/repair_source.h"
 
 namespace pinkv {
 
@@ -40,7 +42,7 @@ Task<Result<FileSet>> LogFlusher::Flush() {
       co_await context.runtime.Yield();
     } else {
       co_await context.scheduler.Acquire(context.runtime, WorkClass::kFlush, max_bytes);
-      CO_ASSIGN_OR_RETURN(batches, co_await log_.ReadBatches(address, max_bytes));
+      CO_ASSIGN_OR_RETURN(batches, co_await ReadBatches(address, max_bytes));
     }
     CO_RETURN_IF_ERROR(co_await FlushBatches(batches->view(), buffer));
     address = address + batches->size();
@@ -51,6 +53,17 @@ Task<Result<FileSet>> LogFlusher::Flush() {
   needed_records_.ReleaseBefore(frozen_cut_);
   drop_addresses_ = std::vector<LogAddress>();
   co_return std::exchange(frozen_files_, {});
+}
+
+Task<Result<Buffer>> LogFlusher::ReadBatches(LogAddress address, uint64_t max_bytes) {
+  StorageContext& context = space_.context();
+  Result<Buffer> batches = co_await log_.ReadBatches(address, max_bytes);
+  if (batches || context.repair == nullptr || !IsMediaError(batches.error())) co_return batches;
+  Result<Buffer> fetched = co_await context.repair->FetchBatches(address, max_bytes);
+  if (!fetched) co_return batches;
+  LogWarning("flushing log address {} from another copy: {}", address, batches.error());
+  context.runtime.ReachProbe("repair.batches_fetched");
+  co_return fetched;
 }
 
 Task<Status> LogFlusher::FlushBatches(std::string_view batches, FlushBuffer& buffer) {

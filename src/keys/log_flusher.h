@@ -23,6 +23,8 @@ class LogFlusher {
   LogFlusher(KeySpace& space, RecordLog& log, LogAddress cut);
 
   LogAddress flushed_address() const { return flushed_address_; }
+  // No value segment has a record from this address on, unless it was imported.
+  LogAddress frozen_cut() const { return frozen_cut_; }
   uint64_t GetMemoryBytes() const { return needed_records_.GetMemoryBytes(); }
 
   // The applied record at `address` must be flushed.
@@ -56,6 +58,8 @@ class LogFlusher {
   bool IsDroppedAtCut(SlotId slot, LogAddress address) const {
     return !drop_addresses_.empty() && address < drop_addresses_[slot.value];
   }
+  // Takes damaged batches from another copy.
+  Task<Result<Buffer>> ReadBatches(LogAddress address, uint64_t max_bytes);
   Task<Status> FlushBatches(std::string_view batches, FlushBuffer& buffer);
   // Consumes records that end at `end`, until `buffer` is full or one step is done.
   Status BufferRecords(ByteReader& records, LogAddress end, FlushBuffer& buffer) const;

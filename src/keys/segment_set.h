@@ -34,6 +34,7 @@ struct SegmentUsage {
   uint64_t live_bytes = 0;  // Of the records that a KeyEntry refers to.
   uint64_t put_bytes = 0;   // Of all records, and of the sections that were never loaded.
   uint64_t marker_bytes = 0;
+  bool has_loss_markers = false;
   uint64_t entry_count = 0;
 
   uint64_t total_bytes() const { return put_bytes + marker_bytes; }
@@ -42,6 +43,7 @@ struct SegmentUsage {
   uint64_t retained_bytes() const { return live_bytes + marker_bytes; }
 
   void CountEntry(const IndexEntry& entry) {
+    has_loss_markers |= entry.is_lost;
     ++entry_count;
     if (entry.kind == IndexEntryKind::kPut) {
       put_bytes += EstimatePutBytes(EncodeSizeClass(entry.record_size));

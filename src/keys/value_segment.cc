@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "log/repair_source.h"
 
 namespace pinkv {
 namespace {
@@ -18,6 +19,7 @@ constexpr unsigned kTypeShift = 2;
 constexpr unsigned kTypeMask = 3;
 constexpr unsigned kHasExpiry = 16;
 constexpr unsigned kHasCollection = 32;
+constexpr unsigned kIsLost = 64;
 
 uint32_t ComputeShortChecksum(std::string_view bytes) {
   return static_cast<uint32_t>(ComputeChecksum(bytes));
@@ -29,7 +31,8 @@ void AppendIndexEntry(std::string& output, const IndexEntry& entry) {
   const bool has_collection = info.collection != CollectionId{};
   output.push_back(static_cast<char>(
       static_cast<unsigned>(entry.kind) | static_cast<unsigned>(info.type) << kTypeShift |
-      (has_expiry ? kHasExpiry : 0) | (has_collection ? kHasCollection : 0)));
+      (has_expiry ? kHasExpiry : 0) | (has_collection ? kHasCollection : 0) |
+      (entry.is_lost ? kIsLost : 0)));
   AppendFixed(output, entry.digest);
   if (entry.kind == IndexEntryKind::kPut) AppendVarint(output, entry.record_size);
   if (has_expiry) AppendFixed(output, info.expiry);
@@ -40,6 +43,7 @@ IndexEntry ReadIndexEntry(ByteReader& reader) {
   const unsigned flags = reader.ReadFixed<uint8_t>();
   IndexEntry entry{.digest = reader.ReadFixed<KeyDigest>(),
                    .kind = static_cast<IndexEntryKind>(flags & kKindMask),
+                   .is_lost = (flags & kIsLost) != 0,
                    .info = {.type = static_cast<ValueType>(flags >> kTypeShift & kTypeMask)}};
   if (entry.kind == IndexEntryKind::kPut) {
     entry.record_size = reader.ReadVarint();
@@ -77,6 +81,11 @@ void EncodeStoredRecord(std::string_view record, char* output) {
   record.copy(output + kRecordChecksumBytes, record.size());
 }
 
+void EncodeLossMarker(std::string_view record, char* output) {
+  EncodeStoredRecord(record, output);
+  StoreFixed(output, ~LoadFixed<uint32_t>(output));
+}
+
 Result<PutRecord> DecodeStoredRecord(std::string_view bytes, const SectionFile& file,
                                      uint64_t offset) {
   ByteReader reader(bytes);
@@ -85,11 +94,37 @@ Result<PutRecord> DecodeStoredRecord(std::string_view bytes, const SectionFile& 
   const Record record = ReadRecord(reader);
   encoded.remove_suffix(reader.remaining().size());
   if (!reader.ok() || !std::holds_alternative<PutRecord>(record) ||
-      checksum != ComputeShortChecksum(encoded)) {
+      checksum != ComputeShortChecksum(encoded)) [[unlikely]] {
+    if (reader.ok() && checksum == ~ComputeShortChecksum(encoded)) {
+      return MakeError(ErrorCode::kDataLoss, "the record at offset {} of {} is marked as lost",
+                       offset, file.data_file()->path());
+    }
     return MakeError(ErrorCode::kCorruption, "the record at offset {} of {} is damaged", offset,
                      file.data_file()->path());
   }
   return std::get<PutRecord>(record);
+}
+
+Task<Result<PutRecord>> ReadStoredRecordAt(const SectionFile& file, uint64_t offset,
+                                           uint64_t max_size, Buffer& storage) {
+  const uint64_t size =
+      std::min(kRecordChecksumBytes + max_size, file.sections().data_end() - offset);
+  CO_ASSIGN_OR_RETURN(storage, co_await file.data_file()->file().Read(offset, size));
+  co_return DecodeStoredRecord(storage.view(), file, offset);
+}
+
+std::optional<std::string_view> FindKeyName(std::string_view bytes, const KeyHasher& hasher,
+                                            const KeyDigest& digest) {
+  ByteReader reader(bytes.substr(std::min(kRecordChecksumBytes, bytes.size())));
+  const Record record = ReadRecord(reader);
+  const auto* put = std::get_if<PutRecord>(&record);
+  if (put == nullptr || hasher.ComputeDigest(put->key) != digest) return std::nullopt;
+  return put->key;
+}
+
+Error MakeForeignRecordError(SlotId slot, std::string_view path) {
+  return {ErrorCode::kCorruption,
+          fmt::format("a record of slot {} in {} belongs to another key", slot, path)};
 }
 
 Status IndexDecoder::DecodeBlock(std::vector<IndexEntry>& entries) {
@@ -170,11 +205,15 @@ Task<Status> ValueSegmentReader::AppendIndexes(SectionRange sections, std::strin
     uint64_t offset = *copy_offset + sections.first.index_offset();
     for (const uint64_t end = offset + sections.CountIndexBytes(); offset < end;
          offset += kBackgroundStepBytes) {
-      CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                          co_await ReadPaced(offset, std::min(kBackgroundStepBytes, end - offset)));
-      indexes.append(bytes.view());
+      const Result<Buffer> bytes =
+          co_await ReadPaced(offset, std::min(kBackgroundStepBytes, end - offset));
+      if (!bytes) break;
+      indexes.append(bytes->view());
     }
-    if (VerifyIndexBlocks(std::string_view(indexes).substr(initial_size))) co_return Status{};
+    const std::string_view copy = std::string_view(indexes).substr(initial_size);
+    if (copy.size() == sections.CountIndexBytes() && VerifyIndexBlocks(copy)) co_return Status{};
+    ReportRepairableDamage(context_, file_->data_file(),
+                           {ErrorCode::kCorruption, "its index copy is damaged"});
     LogWarning("the index copy of {} is damaged; reading its sections instead",
                file_->data_file()->path());
     indexes.resize(initial_size);
@@ -190,7 +229,8 @@ Task<Status> ValueSegmentReader::AppendSectionIndex(const Section& section, std:
   const uint64_t end = section.offset + section.size;
   section_ = section;
   if (access_ == Access::kIndexAndRecords && section.size <= kBackgroundStepBytes) {
-    CO_RETURN_IF_ERROR(co_await ReadRange(section.offset, end));
+    // This only reads ahead: the index may be readable although a record is not.
+    std::ignore = co_await ReadRange(section.offset, end);
   }
   for (uint64_t offset = section.offset + section.tag; offset < end;
        offset += kBackgroundStepBytes) {
@@ -212,8 +252,13 @@ Task<Result<std::string_view>> ValueSegmentReader::ReadStoredRecord(const IndexE
 
 Task<Result<std::string_view>> ValueSegmentReader::ReadRange(uint64_t begin, uint64_t end) {
   if (begin < buffer_offset_ || end > buffer_offset_ + buffer_.size()) {
-    const uint64_t size = std::max(end, FindReadAheadEnd(begin)) - begin;
-    CO_ASSIGN_OR_RETURN(buffer_, co_await ReadPaced(begin, size));
+    const uint64_t read_end = begin < failed_end_ ? end : std::max(end, FindReadAheadEnd(begin));
+    Result<Buffer> bytes = co_await ReadPaced(begin, read_end - begin);
+    if (!bytes && read_end > end) {
+      failed_end_ = read_end;
+      bytes = co_await ReadPaced(begin, end - begin);
+    }
+    CO_ASSIGN_OR_RETURN(buffer_, std::move(bytes));
     buffer_offset_ = begin;
   }
   co_return buffer_.view().substr(begin - buffer_offset_, end - begin);

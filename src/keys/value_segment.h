@@ -25,6 +25,7 @@ enum class IndexEntryKind : uint8_t { kPut, kTombstone, kExpiry };
 struct IndexEntry {
   KeyDigest digest;
   IndexEntryKind kind = IndexEntryKind::kPut;
+  bool is_lost = false;      // The stored record is a loss marker.
   uint32_t record_size = 0;  // Without the checksum. Zero in a marker.
   uint32_t file_offset = 0;  // Of the stored record. Set by the reader.
   KeyInfo info;              // Its expiry overrides the record's.
@@ -32,10 +33,21 @@ struct IndexEntry {
 
 // Writes kRecordChecksumBytes + record.size() bytes.
 void EncodeStoredRecord(std::string_view record, char* output);
+// The same for a record that stands in for one that no copy could read. It has no value.
+void EncodeLossMarker(std::string_view record, char* output);
 // Verifies and decodes the stored record at the start of `bytes`, which are from `offset` of
-// `file`.
+// `file`. Fails with kDataLoss for a loss marker.
 Result<PutRecord> DecodeStoredRecord(std::string_view bytes, const SectionFile& file,
                                      uint64_t offset);
+
+// Reads a record of at most `max_size` bytes into `storage`, and decodes it.
+Task<Result<PutRecord>> ReadStoredRecordAt(const SectionFile& file, uint64_t offset,
+                                           uint64_t max_size, Buffer& storage);
+// The key in a damaged stored record or a loss marker, if it has `digest`.
+std::optional<std::string_view> FindKeyName(std::string_view bytes, const KeyHasher& hasher,
+                                            const KeyDigest& digest);
+// For an intact record that was written to, or read from, the wrong location.
+Error MakeForeignRecordError(SlotId slot, std::string_view path);
 
 // Verifies and decodes the index of one section, a block at a time.
 class IndexDecoder {
@@ -110,6 +122,7 @@ class ValueSegmentReader {
   Section section_;
   Buffer buffer_;
   uint64_t buffer_offset_ = 0;
+  uint64_t failed_end_ = 0;  // A read up to this offset has failed, so none reads ahead before it.
 };
 
 }  // namespace pinkv

@@ -75,6 +75,15 @@ void ActiveMemtable::DropSlots(const SlotSet& slots) {
   if (memtable_) memtable_->DropSlots(slots);
 }
 
+void ActiveMemtable::VisitCommitted(CollectionKey collection, absl::FunctionRef<void()> visit) {
+  const auto queue = queues_.find(collection);
+  const std::string staged(queue == queues_.end() ? "" : queue->second.elements());
+  while (HasStagedRecords(collection)) Unstage(collection, 1);
+  if (memtable_) memtable_->CompleteWrites();
+  visit();
+  RestageElements(staged, *this);
+}
+
 std::unique_ptr<Memtable> ActiveMemtable::Rotate() {
   if (committed_count_ == 0) {
     if (queues_.empty()) memtable_.reset();

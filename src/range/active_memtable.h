@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <string>
@@ -31,6 +32,9 @@ class ActiveMemtable {
     GetOrCreateMemtable().Write(record);
     return true;
   }
+
+  // Calls `visit` while the memtable holds only the committed records of `collection`.
+  void VisitCommitted(CollectionKey collection, absl::FunctionRef<void()> visit);
 
   // Returns the committed records, or null if there are none. Staged ones move to a new memtable.
   std::unique_ptr<Memtable> Rotate();

@@ -1,6 +1,7 @@
 #include "range/block_loader.h"
 
 #include "io/combinators.h"
+#include "log/repair_source.h"
 
 namespace pinkv::range {
 
@@ -32,7 +33,11 @@ Task<Status> BlockLoader::LoadMissingBlocks(uint64_t read_ahead_bytes, Direction
       missing.size() == 1 ? load(0)
                           : RunConcurrently(context_.runtime, missing.size(), missing.size(), load);
   Status status = co_await load_all;
-  if (!status) context_.report_failure(status.error());
+  if (status) co_return status;
+  if (context_.repair != nullptr && IsMediaError(status.error())) {
+    co_return MakeError(ErrorCode::kUnavailable, "the key is being repaired: {}", status.error());
+  }
+  context_.report_failure(status.error());
   co_return status;
 }
 
@@ -63,18 +68,25 @@ Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t rea
     }
   }
   const uint32_t offset = group.blocks[first].offset;
-  CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await group.file->data_file()->file().Read(
-                                               group.file_offset + offset, get_size(first, last)));
-  for (size_t index = first; index <= last; ++index) {
+  const FileRef& file = group.file->data_file();
+  const Result<Buffer> buffer =
+      co_await file->file().Read(group.file_offset + offset, get_size(first, last));
+  Status status = buffer ? Status() : std::unexpected(buffer.error());
+  for (size_t index = first; status && index <= last; ++index) {
     const BlockInfo& info = group.blocks[index];
-    const std::string_view bytes = buffer.view().substr(info.offset - offset, info.size);
-    CO_RETURN_IF_ERROR(VerifyBlock({&position.extent, index}, bytes));
+    const std::string_view bytes = buffer->view().substr(info.offset - offset, info.size);
+    status = VerifyBlock({&position.extent, index}, bytes);
+    if (!status) break;
     info.AddToCache(cache_, bytes);
     if (index != position.block_index) continue;
     info.cached.Pin();
     pinned_.push_back(position);
   }
-  co_return {};
+  if (!status && ReportRepairableDamage(context_, file, status.error()) && first < last) {
+    // The query may not need the damaged block.
+    co_return co_await LoadBlocks(position, /*read_ahead_bytes=*/0, direction);
+  }
+  co_return status;
 }
 
 }  // namespace pinkv::range

@@ -26,7 +26,8 @@ class BlockLoader final : public BlockSource {
 
   bool has_missing_blocks() const { return !missing_.empty(); }
   // Reads the missing blocks in parallel, each with up to `read_ahead_bytes` of the blocks that
-  // follow it in `direction`. An error also stops the copy.
+  // follow it in `direction`. Damage fails it with kUnavailable until the file is repaired, or
+  // stops a copy that cannot repair.
   Task<Status> LoadMissingBlocks(uint64_t read_ahead_bytes = 0,
                                  Direction direction = Direction::kAscending);
   // Invalidates views of all cached blocks.

@@ -58,9 +58,18 @@ class RangeDigestBuilder {
 }  // namespace
 
 Task<Result<uint64_t>> ComputeRangeDigest(StorageContext& context, FileSet files,
-                                          RangeIndex::LivenessCheck is_live) {
+                                          RangeIndex::LivenessCheck is_live,
+                                          std::function<void(CollectionKey)> visit_lost) {
   CO_ASSIGN_OR_RETURN(const auto runs, co_await range::LoadRuns(context.runtime, std::move(files)));
-  range::RunMerger merger(context, WorkClass::kMaintenance, runs, std::move(is_live));
+  CO_ASSIGN_OR_RETURN(const auto lost, co_await range::LostRanges::Load(context, runs));
+  std::optional<CollectionKey> last_lost;
+  const auto is_included = [&](CollectionKey collection) {
+    if (!is_live(collection)) return false;
+    if (!lost.HasCollection(collection)) return true;
+    if (std::exchange(last_lost, collection) != collection && visit_lost) visit_lost(collection);
+    return false;
+  };
+  range::RunMerger merger(context, WorkClass::kMaintenance, runs, is_included);
   RangeDigestBuilder digest;
   const auto add = [&](const auto& space, const auto& entry) { digest.Add(space, entry); };
   while (!merger.is_finished()) CO_RETURN_IF_ERROR(co_await merger.RunStep(range::kStepCost, add));

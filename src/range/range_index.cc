@@ -20,14 +20,16 @@ constexpr size_t kMaxRunCount = 24;
 
 Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files) {
   CO_ASSIGN_OR_RETURN(auto runs, co_await range::LoadRuns(context.runtime, std::move(files)));
-  co_return RangeImport{std::move(runs)};
+  CO_ASSIGN_OR_RETURN(auto lost, co_await range::LostRanges::Load(context, runs));
+  co_return RangeImport{std::move(runs), std::move(lost)};
 }
 
 RangeIndex::RangeIndex(StorageContext& context, LivenessCheck is_live)
     : context_(context),
       scores_(context.hasher),
-      runs_(context, cache_, std::move(is_live)),
+      runs_(context, cache_, is_live),
       flush_queue_(context, cache_, runs_),
+      repair_(context, cache_, runs_, lost_, CreateRepairHooks(std::move(is_live))),
       shrink_task_(context.runtime) {
   SetMemoryBudget(kDefaultBudgetBytes);
 }
@@ -35,10 +37,27 @@ RangeIndex::RangeIndex(StorageContext& context, LivenessCheck is_live)
 Task<Result<std::unique_ptr<RangeIndex>>> RangeIndex::Open(StorageContext& context, FileSet files,
                                                            LivenessCheck is_live) {
   CO_ASSIGN_OR_RETURN(const auto runs, co_await range::LoadRuns(context.runtime, files));
-  std::unique_ptr<RangeIndex> index(new RangeIndex(context, std::move(is_live)));
+  CO_ASSIGN_OR_RETURN(auto lost, co_await range::LostRanges::Load(context, runs));
+  const auto is_needed = [is_live = std::move(is_live)](CollectionKey collection) {
+    return collection.id == range::kLostRangeCollection || is_live(collection);
+  };
+  std::unique_ptr<RangeIndex> index(new RangeIndex(context, is_needed));
+  index->lost_ = std::move(lost);
   index->checkpoint_files_ = std::move(files);
   index->runs_.Import(runs);
   co_return index;
+}
+
+range::RunRepair::Hooks RangeIndex::CreateRepairHooks(LivenessCheck is_live) {
+  const auto visit_memtables = [this](const range::KeySpace& space,
+                                      absl::FunctionRef<void(range::Slices&)> visit) {
+    active_.VisitCommitted(space.collection, [&] {
+      range::Slices slices = ListSlices(space);
+      slices.runs.clear();
+      visit(slices);
+    });
+  };
+  return {std::move(is_live), visit_memtables, [this] { edges_.Clear(); }};
 }
 
 void RangeIndex::Stage(const FieldRecord& record) {
@@ -92,10 +111,12 @@ void RangeIndex::DropSlots(const SlotSet& slots) {
   active_.DropSlots(slots);
   flush_queue_.DropSlots(slots);
   runs_.DropSlots(slots);
+  lost_.ReplaceSlots(slots, {});
 }
 
 void RangeIndex::ImportSlots(const SlotSet& slots, const RangeImport& import) {
   DropSlots(slots);
+  lost_.ReplaceSlots(slots, import.lost);
   std::vector<range::RunRef> runs;
   for (const range::RunRef& run : import.runs) {
     range::RunRef selected = range::RemoveSlots(run, ~slots);

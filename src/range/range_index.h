@@ -2,7 +2,8 @@
 //
 // Queries see committed and staged records. The caller keeps a collection's content unchanged while
 // a query on it is suspended; commits of staged records, flushes and merges may happen meanwhile.
-// Files contain committed records only.
+// Files contain committed records only. A query that needs members which no copy could read fails
+// with kDataLoss.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -19,6 +20,7 @@
 #include "range/edge_cache.h"
 #include "range/flush_queue.h"
 #include "range/key_encoding.h"
+#include "range/run_repair.h"
 #include "range/score_cache.h"
 #include "retention/checkpoint.h"
 
@@ -31,6 +33,7 @@ class BlockLoader;
 // Another shard's files with their block indexes and filters in memory. Cheap to copy.
 struct RangeImport {
   std::vector<range::RunRef> runs;
+  range::LostRanges lost;
 };
 
 // `files` are the kRangeRun files of an export.
@@ -130,6 +133,9 @@ class RangeIndex {
   uint64_t GetIndexMemoryBytes() const;
   RangeStatistics GetStatistics() const;
 
+  // Requires StorageContext::repair.
+  range::RunRepair& repair() { return repair_; }
+
  private:
   RangeIndex(StorageContext& context, LivenessCheck is_live);
 
@@ -143,6 +149,12 @@ class RangeIndex {
   template <typename Visitor>
   Task<Status> Scan(range::KeySpace space, uint64_t rank, Direction direction, ScanHints hints,
                     Visitor visit);
+  Result<uint64_t> CountReadableKeysBelow(const range::KeySpace& space, range::BlockLoader& blocks,
+                                          std::string_view key);
+  // Scan for a key space with lost intervals. Fails with kDataLoss when it reaches one.
+  Task<Status> ScanAroundLosses(range::KeySpace space, uint64_t rank, Direction direction,
+                                std::function<bool(const range::Entry&)> visit);
+  range::RunRepair::Hooks CreateRepairHooks(LivenessCheck is_live);
   // Returns false, after stopping the copy, if `memtable` has contradictory records.
   bool CheckConsistency(const range::Memtable* memtable);
   void RotateMemtable();
@@ -167,12 +179,16 @@ class RangeIndex {
   range::ActiveMemtable active_;
   range::RunSet runs_;
   range::FlushQueue flush_queue_;
+  range::LostRanges lost_;
+  range::RunRepair repair_;
   TaskScope shrink_task_;
 };
 
 // Reads `files` from disk and returns a digest of their live collections that does not depend on
-// the layout of runs. Fails with kInternal if a sorted set's two orderings disagree.
+// the layout of runs. Fails with kInternal if a sorted set's two orderings disagree. Collections
+// with lost members go to `visit_lost` instead.
 Task<Result<uint64_t>> ComputeRangeDigest(StorageContext& context, FileSet files,
-                                          RangeIndex::LivenessCheck is_live);
+                                          RangeIndex::LivenessCheck is_live,
+                                          std::function<void(CollectionKey)> visit_lost = {});
 
 }  // namespace pinkv

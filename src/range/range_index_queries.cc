@@ -88,6 +88,7 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
                               Visitor visit) {
   const int64_t key_count = GetSlices(space).GetTotalWeight();
   if (std::cmp_greater_equal(rank, key_count)) co_return {};
+  const uint64_t loss_version = lost_.version();
   const auto visit_entry = [&](const Entry& entry) {
     const uint64_t stage_count = stage_count_;
     if (!visit(entry)) return Scanner::VisitResult::kStop;
@@ -96,13 +97,14 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
   };
   Scanner scanner(key_count, static_cast<int64_t>(rank), direction);
   const bool is_by_score = space.ordering == Ordering::kByScore;
+  const bool has_losses = !lost_.Find(space).empty();
   const auto find_edge = [&] {
-    return is_by_score ? edges_.Find(space.collection, direction) : nullptr;
+    return is_by_score && !has_losses ? edges_.Find(space.collection, direction) : nullptr;
   };
   if (const auto* edge = find_edge(); edge && scanner.VisitEdge(*edge, visit_entry)) co_return {};
 
   for (const range::RankedKey& hint : hints) scanner.ApplyHint(hint);
-  if (!is_by_score && direction == Direction::kAscending && scanner.NeedsSeek()) {
+  if (!is_by_score && !has_losses && direction == Direction::kAscending && scanner.NeedsSeek()) {
     BlockLoader cached_blocks(context_, cache_);
     const auto hint =
         InterpolateFieldKey(GetSlices(space), cached_blocks, static_cast<int64_t>(rank));
@@ -112,6 +114,9 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
   BlockLoader blocks(context_, cache_);
   uint64_t read_ahead_bytes = 0;
   while (true) {
+    if (lost_.version() != loss_version) [[unlikely]] {
+      co_return MakeError(ErrorCode::kUnavailable, "a repair has interrupted the scan");
+    }
     const uint64_t entry_count = scanner.entry_count();
     const Scanner::Outcome outcome =
         scanner.RunAttempt(GetSlices(space), blocks, find_edge(), visit_entry);
@@ -135,6 +140,32 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
   co_return {};
 }
 
+Result<uint64_t> RangeIndex::CountReadableKeysBelow(const KeySpace& space, BlockLoader& blocks,
+                                                    std::string_view key) {
+  RETURN_IF_ERROR(lost_.CheckKey(space, key));
+  return CountKeysBelow(GetSlices(space), blocks, key);
+}
+
+// A removal inside a lost interval has no insertion to cancel, so counting entries across the
+// interval would be wrong. The scan therefore starts at the key that an offset query finds.
+Task<Status> RangeIndex::ScanAroundLosses(KeySpace space, uint64_t rank, Direction direction,
+                                          std::function<bool(const Entry&)> visit) {
+  if (std::cmp_greater_equal(rank, GetSlices(space).GetTotalWeight())) co_return {};
+  const auto find_start = [&](BlockLoader& blocks) -> Result<range::RankedKey> {
+    const auto key = FindKeyAtRank(GetSlices(space), blocks, static_cast<int64_t>(rank));
+    if (!key) return MakeError(ErrorCode::kAborted, "the collection has no rank {}", rank);
+    if (direction == Direction::kAscending) return range::RankedKey{std::string(*key), rank};
+    return range::RankedKey{std::string(*key) + '\0', rank + 1};
+  };
+  CO_ASSIGN_OR_RETURN(const auto start, co_await RunQuery<range::RankedKey>(find_start));
+  Status status;
+  CO_RETURN_IF_ERROR(co_await Scan(space, rank, direction, {&start, 1}, [&](const Entry& entry) {
+    status = lost_.CheckKey(space, entry.key);
+    return status && visit(entry);
+  }));
+  co_return status;
+}
+
 Task<Result<uint64_t>> RangeIndex::CountMembers(CollectionKey collection) {
   co_return ListSlices({collection, Ordering::kByField}).GetTotalWeight();
 }
@@ -142,8 +173,9 @@ Task<Result<uint64_t>> RangeIndex::CountMembers(CollectionKey collection) {
 Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey collection,
                                                               std::string_view field) {
   return RunQuery<std::optional<std::string>>(
-      [=, this](BlockLoader& blocks) -> std::optional<std::string> {
+      [=, this](BlockLoader& blocks) -> Result<std::optional<std::string>> {
         const FieldKey key(field);
+        RETURN_IF_ERROR(lost_.CheckKey({collection, Ordering::kByField}, key.view()));
         const Slices slices = ListSlices({collection, Ordering::kByField});
         std::optional<Entry> entry = FindInMemtables(slices, key.view());
         if (!entry) entry = FindInRuns(slices, blocks, collection.id, key.view());
@@ -154,17 +186,18 @@ Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey coll
 
 Task<Result<uint64_t>> RangeIndex::CountFieldsBelow(CollectionKey collection, uint32_t hash) {
   return RunQuery<uint64_t>([=, this](BlockLoader& blocks) {
-    return CountKeysBelow(GetSlices({collection, Ordering::kByField}), blocks,
-                          FieldKey(hash).view());
+    return CountReadableKeysBelow({collection, Ordering::kByField}, blocks, FieldKey(hash).view());
   });
 }
 
 Task<Status> RangeIndex::ScanFields(CollectionKey collection, uint64_t rank, Direction direction,
                                     FieldVisitor visit, ScanHints hints) {
-  return Scan({collection, Ordering::kByField}, rank, direction, hints,
-              [visit](const Entry& entry) {
-                return visit(FieldKey::DecodeMember(entry.key), entry.value);
-              });
+  const KeySpace space{collection, Ordering::kByField};
+  const auto visit_entry = [visit](const Entry& entry) {
+    return visit(FieldKey::DecodeMember(entry.key), entry.value);
+  };
+  return lost_.Find(space).empty() ? Scan(space, rank, direction, hints, visit_entry)
+                                   : ScanAroundLosses(space, rank, direction, visit_entry);
 }
 
 Task<Result<std::optional<double>>> RangeIndex::GetScore(CollectionKey collection,
@@ -172,6 +205,7 @@ Task<Result<std::optional<double>>> RangeIndex::GetScore(CollectionKey collectio
   return RunQuery<std::optional<double>>(
       [=, this](BlockLoader& blocks) -> Result<std::optional<double>> {
         const FieldKey key(member);
+        RETURN_IF_ERROR(lost_.CheckKey({collection, Ordering::kByField}, key.view()));
         const Slices slices = ListSlices({collection, Ordering::kByField});
         if (const auto entry = FindInMemtables(slices, key.view())) {
           return DecodeScore(collection, entry);
@@ -188,17 +222,19 @@ Task<Result<std::optional<double>>> RangeIndex::GetScore(CollectionKey collectio
 Task<Result<uint64_t>> RangeIndex::CountScoresBelow(CollectionKey collection, double score,
                                                     std::string_view member) {
   return RunQuery<uint64_t>([=, this](BlockLoader& blocks) {
-    return CountKeysBelow(GetSlices({collection, Ordering::kByScore}), blocks,
-                          ScoreKey(score, member).view());
+    return CountReadableKeysBelow({collection, Ordering::kByScore}, blocks,
+                                  ScoreKey(score, member).view());
   });
 }
 
 Task<Status> RangeIndex::ScanScores(CollectionKey collection, uint64_t rank, Direction direction,
                                     ScoreVisitor visit, ScanHints hints) {
-  return Scan({collection, Ordering::kByScore}, rank, direction, hints,
-              [visit](const Entry& entry) {
-                return visit(ScoreKey::DecodeMember(entry.key), ScoreKey::DecodeScore(entry.key));
-              });
+  const KeySpace space{collection, Ordering::kByScore};
+  const auto visit_entry = [visit](const Entry& entry) {
+    return visit(ScoreKey::DecodeMember(entry.key), ScoreKey::DecodeScore(entry.key));
+  };
+  return lost_.Find(space).empty() ? Scan(space, rank, direction, hints, visit_entry)
+                                   : ScanAroundLosses(space, rank, direction, visit_entry);
 }
 
 }  // namespace pinkv

@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "log/repair_source.h"
+
 namespace pinkv::range {
 
 std::optional<KeySpace> RunMerger::Input::PeekKeySpace() const {
@@ -55,9 +57,12 @@ std::optional<Block> RunMerger::Fetch(const RunSlice& slice, BlockPosition posit
     return std::nullopt;
   }
   const std::string_view bytes = input.buffer.view().substr(offset - input.buffer_offset, size);
-  if (verification_status_) verification_status_ = VerifyBlock(position, bytes);
   if (!verification_status_) return std::nullopt;
-  return Block(bytes);
+  verification_status_ = VerifyBlock(position, bytes);
+  if (verification_status_) return Block(bytes);
+  ReportRepairableDamage(context_, position.group().file->data_file(),
+                         verification_status_.error());
+  return std::nullopt;
 }
 
 Task<Status> RunMerger::ReadMissingBlocks() {
@@ -70,7 +75,9 @@ Task<Status> RunMerger::ReadMissingBlocks() {
     const uint64_t size = std::max<uint64_t>(position.info().size,
                                              std::min(kBackgroundStepBytes, end_offset - offset));
     co_await context_.scheduler.Acquire(context_.runtime, work_class_, size);
-    CO_ASSIGN_OR_RETURN(input.buffer, co_await file.data_file()->file().Read(offset, size));
+    Result<Buffer> bytes = co_await file.data_file()->file().Read(offset, size);
+    if (!bytes) ReportRepairableDamage(context_, file.data_file(), bytes.error());
+    CO_ASSIGN_OR_RETURN(input.buffer, std::move(bytes));
     input.buffer_file = &file;
     input.buffer_offset = offset;
   }

@@ -1,8 +1,13 @@
 #include "range/run_set.h"
 
+#include "io/combinators.h"
+#include "log/repair_source.h"
+
 namespace pinkv::range {
 namespace {
 
+// The merge_id of a run that is idle, but must not be merged before it is repaired.
+constexpr uint64_t kAwaitingRepair = UINT64_MAX;
 constexpr Duration kDiskSpaceTimeout = 5min;
 constexpr Duration kLeasePollInterval = 1s;
 // With this many runs, a merge no longer waits for a lease, because writes would soon have to.
@@ -51,6 +56,50 @@ void RunSet::DropSlots(const SlotSet& slots) {
 
 void RunSet::RequestFullMerge() {
   needs_full_merge_ = true;
+  StartBackgroundWork();
+}
+
+Task<uint64_t> RunSet::ReserveRuns(std::function<bool(const Run&)> is_selected) {
+  pending_reservation_ = is_selected;
+  reservation_changed_.NotifyAll();
+  while (std::ranges::any_of(runs_, [&](const LiveRun& live) {
+    return merges_.contains(live.merge_id) && is_selected(*live.run);
+  })) {
+    co_await reservation_changed_.Wait();
+  }
+  pending_reservation_ = nullptr;
+  merges_.emplace(++last_merge_id_, SlotSet());
+  for (LiveRun& live : runs_) {
+    if (is_selected(*live.run)) live.merge_id = last_merge_id_;
+  }
+  co_return last_merge_id_;
+}
+
+std::vector<RunRef> RunSet::GetReservedRuns(uint64_t reservation) {
+  std::vector<RunRef> runs;
+  for (const LiveRun& live : FindInputs(reservation)) runs.push_back(live.run);
+  return runs;
+}
+
+MergePlan RunSet::FindReservedIndexes(uint64_t reservation) {
+  const std::span<LiveRun> inputs = FindInputs(reservation);
+  const size_t first_index = inputs.data() - runs_.data();
+  return {first_index, first_index + inputs.size()};
+}
+
+void RunSet::ReplaceReservedRuns(uint64_t reservation, std::vector<RunRef> runs) {
+  const auto [first_index, end_index] = FindReservedIndexes(reservation);
+  runs_.insert(runs_.begin() + static_cast<ptrdiff_t>(end_index),
+               runs.size() - (end_index - first_index), {});
+  for (size_t index = first_index; const RunRef& run : runs) {
+    runs_[index++] = {.run = DiscardSlots(run, merges_.at(reservation)), .merge_id = reservation};
+  }
+}
+
+void RunSet::EndReservation(uint64_t reservation) {
+  for (LiveRun& live : FindInputs(reservation)) live = {.run = std::move(live.run)};
+  merges_.erase(reservation);
+  reservation_changed_.NotifyAll();
   StartBackgroundWork();
 }
 
@@ -115,6 +164,10 @@ uint64_t RunSet::SumInputBytes(uint64_t merge_id) const {
 }
 
 void RunSet::StartBackgroundWork() {
+  for (LiveRun& live : runs_) {
+    if (!merges_.contains(live.merge_id))
+      live.merge_id = AwaitsRepair(*live.run) ? kAwaitingRepair : 0;
+  }
   std::erase_if(
       runs_, [](const LiveRun& live) { return live.merge_id == 0 && live.run->parts().empty(); });
   if (runs_.size() <= 1) needs_full_merge_ = false;
@@ -134,6 +187,29 @@ void RunSet::StartMerge(const MergePlan& plan) {
 }
 
 Task<> RunSet::RunMerge(uint64_t merge_id) {
+  const Status status =
+      co_await Race(context_.runtime, RunMergeSteps(merge_id), WaitForRepairRequest(merge_id));
+  if (!status && !HasInputAwaitingRepair(merge_id))
+    co_return context_.report_failure(status.error());
+  EndReservation(merge_id);
+}
+
+bool RunSet::AwaitsRepair(const Run& run) const {
+  return context_.repair != nullptr && (context_.repair->HasDamagedFile(run.files()) ||
+                                        (pending_reservation_ && pending_reservation_(run)));
+}
+
+bool RunSet::HasInputAwaitingRepair(uint64_t merge_id) {
+  return std::ranges::any_of(FindInputs(merge_id),
+                             [&](const LiveRun& live) { return AwaitsRepair(*live.run); });
+}
+
+Task<Status> RunSet::WaitForRepairRequest(uint64_t merge_id) {
+  while (!HasInputAwaitingRepair(merge_id)) co_await reservation_changed_.Wait();
+  co_return {};
+}
+
+Task<Status> RunSet::RunMergeSteps(uint64_t merge_id) {
   for (RunPosition cursor; cursor != RunPosition::GetEnd();) {
     while (IsMergeDeferred(merge_id)) co_await context_.runtime.Sleep(kLeasePollInterval);
     Result<RunPosition> next_cursor = co_await RunMergeStep(merge_id, cursor);
@@ -142,13 +218,11 @@ Task<> RunSet::RunMerge(uint64_t merge_id) {
     } else if (next_cursor.error().code == ErrorCode::kNoSpace) {
       co_await context_.runtime.Sleep(kOutOfSpaceRetryInterval);
     } else {
-      co_return context_.report_failure(next_cursor.error());
+      co_return std::unexpected(next_cursor.error());
     }
   }
-  for (LiveRun& live : FindInputs(merge_id)) live = {.run = std::move(live.run)};
-  merges_.erase(merge_id);
   context_.runtime.ReachProbe("range.merged");
-  StartBackgroundWork();
+  co_return {};
 }
 
 // Replacing a leased file frees nothing, and its size then counts against the lease cap.
@@ -167,8 +241,7 @@ bool RunSet::IsMergeDeferred(uint64_t merge_id) {
 
 Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cursor) {
   SlotSet& dropped_slots = merges_.at(merge_id) = {};
-  std::vector<RunRef> inputs;
-  for (const LiveRun& live : FindInputs(merge_id)) inputs.push_back(live.run);
+  const std::vector<RunRef> inputs = GetReservedRuns(merge_id);
   const std::optional<MergeStep> step =
       co_await MergeStep::Plan(context_, inputs, std::move(cursor),
                                FindInputs(merge_id).front().dead_collection_bytes, GetStepBytes());

@@ -28,6 +28,16 @@ class RunSet {
   // Merges all runs into one as soon as no other merge is running.
   void RequestFullMerge();
 
+  // A reservation gives a repair the rights of a merge over some runs. One exists at a time.
+  // Ends the merges of the selected runs, which are adjacent, and returns the reservation.
+  Task<uint64_t> ReserveRuns(std::function<bool(const Run&)> is_selected);
+  std::vector<RunRef> GetReservedRuns(uint64_t reservation);
+  MergePlan FindReservedIndexes(uint64_t reservation);
+  const SlotSet& GetDroppedSlots(uint64_t reservation) const { return merges_.at(reservation); }
+  // `runs` may be more than were reserved. The slots dropped meanwhile are removed from them.
+  void ReplaceReservedRuns(uint64_t reservation, std::vector<RunRef> runs);
+  void EndReservation(uint64_t reservation);
+
   void AppendSlices(const KeySpace& space, Slices& slices) const;
   // From oldest to newest.
   std::vector<RunRef> GetRuns() const;
@@ -52,6 +62,11 @@ class RunSet {
   void StartBackgroundWork();
   void StartMerge(const MergePlan& plan);
   Task<> RunMerge(uint64_t merge_id);
+  Task<Status> RunMergeSteps(uint64_t merge_id);
+  // True if `run` has a damaged file, or a reservation waits for it.
+  bool AwaitsRepair(const Run& run) const;
+  bool HasInputAwaitingRepair(uint64_t merge_id);
+  Task<Status> WaitForRepairRequest(uint64_t merge_id);
   bool IsMergeDeferred(uint64_t merge_id);
   // Writes and installs one step. Returns where the next one starts.
   Task<Result<RunPosition>> RunMergeStep(uint64_t merge_id, RunPosition cursor);
@@ -71,6 +86,8 @@ class RunSet {
   uint64_t written_bytes_ = 0;
   bool needs_full_merge_ = false;
   bool is_scanning_liveness_ = false;
+  std::function<bool(const Run&)> pending_reservation_;
+  Notifier reservation_changed_{context_.runtime};
   TaskScope tasks_;
 };
 

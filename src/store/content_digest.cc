@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/combinators.h"
+#include "log/repair_source.h"
 #include "store/key.h"
 #include "store/manifest.h"
 
@@ -28,19 +29,26 @@ Task<Result<ContentDigest>> ComputeDigest(StorageContext& context, Checkpoint ch
   parts.keys.files = SelectSlots(parts.keys.files, slots);
   ContentDigest content;
   ObjectSet collections;
-  CO_RETURN_IF_ERROR(co_await VisitSnapshotKeys(context, parts.keys, [&](const PutRecord& record) {
+  const auto add_key = [&](const PutRecord& record) {
     ++content.key_count;
     content.digest += HashKeyRecord(record);
     if (record.collection != CollectionId{}) {
       collections.insert(ObjectId::ForCollection(record.slot, record.collection));
     }
-  }));
+  };
+  const auto add_lost_key = [&](PutRecord record, const KeyDigest& digest, bool /*has_name*/) {
+    ++content.lost_count;
+    record.key = {reinterpret_cast<const char*>(&digest), sizeof(digest)};
+    add_key(record);
+  };
+  CO_RETURN_IF_ERROR(co_await VisitSnapshotKeys(context, parts.keys, add_key, {}, add_lost_key));
   const auto is_live = [&](CollectionKey key) {
     return collections.contains(ObjectId::ForCollection(key.slot, key.id));
   };
   CO_ASSIGN_OR_RETURN(
       const uint64_t range_digest,
-      co_await ComputeRangeDigest(context, SelectSlots(parts.range_files, slots), is_live));
+      co_await ComputeRangeDigest(context, SelectSlots(parts.range_files, slots), is_live,
+                                  [&](CollectionKey) { ++content.lost_count; }));
   content.digest += range_digest;
   co_return content;
 }
@@ -88,7 +96,11 @@ Task<Result<ContentDigest>> DigestTable::ComputeOnceAwaited(const Request& reque
   CO_RETURN_IF_ERROR(core_.CheckReadable());
   core_.runtime.ReachProbe("store.digest_begun");
   Result<ContentDigest> result = co_await ComputeDigest(core_.context, *request.checkpoint);
-  if (!result) core_.ReportIfFatal(result.error());
+  if (!result && core_.context.repair != nullptr && IsMediaError(result.error())) {
+    core_.context.repair->RequestScrub();
+  } else if (!result) {
+    core_.ReportIfFatal(result.error());
+  }
   co_return result;
 }
 

@@ -13,6 +13,7 @@ namespace pinkv {
 struct ContentDigest {
   uint64_t key_count = 0;
   uint64_t digest = 0;
+  uint64_t lost_count = 0;  // Keys whose value, or some of whose members, no copy could read.
 
   bool operator==(const ContentDigest&) const = default;
 };
@@ -30,6 +31,7 @@ class DigestTable {
   // Keeps the newly published `checkpoint` if it was requested.
   void HandleCheckpoint(const Checkpoint& checkpoint);
   // Fails with kNotFound if `address` is applied and its request is abandoned or not remembered.
+  // Fails with a media error, after requesting a scrub, if the checkpoint is damaged.
   Task<Result<ContentDigest>> WaitForDigest(LogAddress address);
   void Clear() { requests_.clear(); }
 

@@ -90,8 +90,11 @@ Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, Candidate& candid
     const auto stored = co_await core.keys->Read(candidate.slot, candidate.digest, storage);
     // A scan locks no key, so one may be deleted while its read waits.
     if (!stored && stored.error().code == ErrorCode::kNotFound) co_return core.CheckReadable();
-    CO_RETURN_IF_ERROR(stored);
-    record = *stored;
+    const auto name = !stored && stored.error().code == ErrorCode::kDataLoss
+                          ? FindKeyName(storage.view(), core.hasher, candidate.digest)
+                          : std::nullopt;
+    if (!name) CO_RETURN_IF_ERROR(stored);
+    record = name ? PutRecord{.key = *name} : *stored;
   }
   candidate.key = ScannedKey{std::string(record->key), info->type};
   co_return Status{};

@@ -33,7 +33,9 @@ struct StoreCore {
                 *files,
                 hasher,
                 options.segment_size_bytes,
-                std::move(report_failure)} {}
+                std::move(report_failure)} {
+    context.repair = options.repair;
+  }
 
   // True if `keys` and `ranges` exist and may be used.
   bool IsReadable() const { return state == StoreState::kComplete && !failure; }

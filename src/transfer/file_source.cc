@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/repair_source.h"
+
 namespace pinkv::transfer {
 namespace {
 
@@ -12,8 +14,11 @@ constexpr Duration kAddImportTimeout = 2s;
 
 class LeasedSource final : public FileSource {
  public:
-  LeasedSource(CheckpointLease lease, bool pins_log)
-      : lease_(std::move(lease)), pins_log_(pins_log) {}
+  LeasedSource(StorageContext& context, CheckpointLease lease, bool pins_log)
+      : context_(context), lease_(std::move(lease)), pins_log_(pins_log) {}
+  ~LeasedSource() override {
+    if (has_damaged_file_) lease_.Release();
+  }
 
   Offer BuildOffer() const override {
     const Checkpoint& checkpoint = lease_.checkpoint();
@@ -43,11 +48,20 @@ class LeasedSource final : public FileSource {
     return {lease_.published_checkpoint_count()};
   }
 
+  // The next attempt leases a repaired checkpoint, and the receiver reuses the other files.
+  Error HandleReadError(const FileRef& file, Error error) override {
+    if (!ReportRepairableDamage(context_, file, error)) return error;
+    has_damaged_file_ = true;
+    return {ErrorCode::kUnavailable, fmt::format("the source is repairing: {}", error)};
+  }
+
   Task<Status> WaitUntilInvalid() override { return lease_.WaitUntilInvalid(); }
 
  private:
+  StorageContext& context_;
   CheckpointLease lease_;
   bool pins_log_;
+  bool has_damaged_file_ = false;
 };
 
 // Needs no lease: the store or the staging table retains the files.
@@ -83,6 +97,8 @@ class ImportSource final : public FileSource {
 
   Status ReleaseFile(size_t /*file_index*/) override { return RecordProgress(); }
   FinishReply Finish(bool /*is_abandoned*/) override { return {}; }
+  // Every copy needs exactly these files, so they cannot be rewritten.
+  Error HandleReadError(const FileRef& /*file*/, Error error) override { return error; }
 
   Task<Status> WaitUntilInvalid() override {
     while (runtime_.Now() < deadline_) co_await runtime_.SleepUntil(deadline_);
@@ -115,6 +131,13 @@ Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
     std::function<void(const Error&)> on_queued) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await store.WaitForCheckpoint(request.minimum_cut));
+    const FileSet& files = store.leases().current_checkpoint().files;
+    if (const RepairSource* repair = store.context().repair;
+        repair != nullptr && repair->HasDamagedFile(files)) {
+      on_queued({ErrorCode::kUnavailable, "the source is repairing a damaged file"});
+      CO_RETURN_IF_ERROR(co_await repair->WaitUntilIntact(files));
+      continue;
+    }
     Result<CheckpointLease> lease = co_await store.leases().AcquireCheckpointLease(request);
     if (lease) {
       // The acquisition may have waited for the empty checkpoint of a copy that began seeding.
@@ -122,7 +145,8 @@ Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
       if (!is_complete) lease->Release();
       CO_RETURN_IF_ERROR(is_complete);
       CO_RETURN_IF_ERROR(lease->CheckValid());
-      co_return std::make_unique<LeasedSource>(std::move(*lease), request.pins_log);
+      co_return std::make_unique<LeasedSource>(store.context(), std::move(*lease),
+                                               request.pins_log);
     }
     if (lease.error().code != ErrorCode::kLimitExceeded) co_return std::unexpected(lease.error());
     on_queued(lease.error());

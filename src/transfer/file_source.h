@@ -19,6 +19,8 @@ class FileSource {
   virtual Status RecordProgress() = 0;
   virtual Status ReleaseFile(size_t file_index) = 0;
   virtual FinishReply Finish(bool is_abandoned) = 0;
+  // Returns the error with which the upload ends after a read of `file` has failed with `error`.
+  virtual Error HandleReadError(const FileRef& file, Error error) = 0;
   // Returns the reason why the upload must stop.
   virtual Task<Status> WaitUntilInvalid() = 0;
 };

@@ -149,8 +149,9 @@ class Upload {
   Task<Status> StartReads(FileRequest request, TaskScope& reads) {
     CO_ASSIGN_OR_RETURN(const FileSetEntry entry, co_await source_->GetFile(request.file_index));
     const FileRef& file = entry.file->data_file();
-    CO_ASSIGN_OR_RETURN(SectionDirectory directory, co_await entry.file->ReadDirectory());
-    directory = directory.DropSlots(entry.dropped_slots);
+    const Result<SectionDirectory> stored = co_await entry.file->ReadDirectory();
+    if (!stored) co_return std::unexpected(source_->HandleReadError(file, stored.error()));
+    const SectionDirectory directory = stored->DropSlots(entry.dropped_slots);
     const std::vector<Chunk> chunks = ListChunks(directory);
     if (request.first_chunk > chunks.size()) {
       co_return MakeError(ErrorCode::kInvalidArgument, "first_chunk {} exceeds the chunk count {}",
@@ -203,7 +204,8 @@ class Upload {
   }
 
   Task<> ReadChunks(FileRef file, std::vector<Chunk> chunks, std::vector<DataFrame> frames) {
-    const Result<Buffer> bytes = co_await ReadVerifiedChunks(*file, chunks);
+    Result<Buffer> bytes = co_await ReadVerifiedChunks(*file, chunks);
+    if (!bytes) bytes = std::unexpected(source_->HandleReadError(file, bytes.error()));
     for (uint64_t offset = 0; const auto& [frame, size] : frames) {
       frame->payload = bytes ? Result<Buffer>(bytes->Slice(offset, size)) : bytes;
       offset += size;

@@ -1,0 +1,79 @@
+#include "log/repair_source.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 10s;
+constexpr Duration kObstacleTimeout = 10s;
+// A read error may be transient on every copy at once, for example on network storage.
+constexpr Duration kReadErrorLossDelay = 5min;
+
+}  // namespace
+
+void RepairSource::ReportDamage(const FileRef& file, const Error& error) {
+  if (!damaged_files_.try_emplace(file->id(), DamagedFile{.file = file, .error = error}).second)
+    return;
+  LogWarning("rewriting {}: {}", file->path(), error);
+  runtime_.ReachProbe("repair.damage_reported");
+  damage_reported_.NotifyAll();
+}
+
+void RepairSource::DeferRepair(const DataFile& file, const Error& error) {
+  DamagedFile& damaged = damaged_files_.at(file.id());
+  const MonotonicTime now = runtime_.Now();
+  if (!std::exchange(damaged.obstacle, error)) damaged.obstacle_time = now;
+  damaged.next_attempt_time =
+      now + std::clamp<Duration>((now - damaged.obstacle_time) / 2, kMinRetryDelay, kMaxRetryDelay);
+  runtime_.ReachProbe("repair.deferred");
+}
+
+bool RepairSource::ConfirmLoss(const DataFile& file, const Error& error) {
+  if (!IsUnreadableEverywhere(error) || !CanMarkLoss()) return false;
+  if (error.code == ErrorCode::kDataLoss) return true;
+  std::optional<MonotonicTime>& first_time = damaged_files_.at(file.id()).read_error_time;
+  if (!first_time) first_time = runtime_.Now();
+  return runtime_.Now() >= *first_time + kReadErrorLossDelay;
+}
+
+void RepairSource::RequestScrub() {
+  is_scrub_requested_ = true;
+  damage_reported_.NotifyAll();
+}
+
+bool RepairSource::IsRepairDue(const DataFile& file) const {
+  const auto entry = damaged_files_.find(file.id());
+  return entry != damaged_files_.end() && runtime_.Now() >= entry->second.next_attempt_time;
+}
+
+bool RepairSource::HasDamagedFile(const FileSet& files) const {
+  return has_damage() && std::ranges::any_of(files, [&](const FileSetEntry& entry) {
+           return IsDamaged(*entry.file->data_file());
+         });
+}
+
+Task<Status> RepairSource::WaitUntilIntact(const FileSet& files) const {
+  while (HasDamagedFile(files)) {
+    for (const auto& [id, damaged] : damaged_files_) {
+      if (damaged.obstacle && damaged.next_attempt_time > runtime_.Now() &&
+          runtime_.Now() >= damaged.obstacle_time + kObstacleTimeout) {
+        co_return MakeError(ErrorCode::kUnavailable, "{}, and its repair waits: {}", damaged.error,
+                            *damaged.obstacle);
+      }
+    }
+    co_await runtime_.Sleep(kMinRetryDelay);
+  }
+  co_return {};
+}
+
+bool ReportRepairableDamage(StorageContext& context, const FileRef& file, const Error& error) {
+  if (context.repair == nullptr || !IsMediaError(error)) return false;
+  context.repair->ReportDamage(file, error);
+  return true;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,111 @@
+// The damaged files of one shard copy, and the other copies' content from which they are rewritten.
+// See journal/record-repair.md.
+//
+// Copies have different files, so nothing is requested by file offset. The Fetch methods fail with:
+//   kDataLoss  Every other voter has failed a checksum for the data.
+//   kIo        No other voter can read it, but at least one error may be transient.
+//   otherwise  A later call may succeed.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "log/storage_context.h"
+#include "retention/checkpoint.h"
+
+namespace pinkv {
+
+// True for the errors with which reading a damaged file fails.
+inline bool IsMediaError(const Error& error) {
+  return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kIo;
+}
+
+// True if a Fetch method has failed because no copy can read the data now.
+inline bool IsUnreadableEverywhere(const Error& error) {
+  return error.code == ErrorCode::kDataLoss || error.code == ErrorCode::kIo;
+}
+
+inline Error MakeRecoverableLossError(SlotId slot) {
+  return {ErrorCode::kDataLoss,
+          fmt::format("another copy can read data of slot {} that is marked as lost", slot)};
+}
+
+// The keys [begin, end) of one ordering of a collection in the range index.
+struct MemberInterval {
+  SlotId slot;
+  CollectionId collection;
+  bool is_by_score = false;
+  std::string begin;
+  std::optional<std::string> end;  // Absent if there is no upper bound.
+
+  bool Contains(std::string_view key) const { return key >= begin && (!end || key < *end); }
+};
+
+// The content of a prefix of a requested interval.
+struct MemberPage {
+  MemberInterval interval;
+  std::map<std::string, std::string> members;
+  // If set, `members` is empty and this says why `interval` cannot be read.
+  std::optional<Error> damage;
+};
+
+class RepairSource {
+ public:
+  explicit RepairSource(Runtime& runtime) : runtime_(runtime), damage_reported_(runtime) {}
+  virtual ~RepairSource() = default;
+
+  // The encoded PutRecord, without an expiry, that the key has when the task starts.
+  virtual Task<Result<std::string>> FetchRecord(SlotId slot, KeyDigest digest) = 0;
+  // The members as of the address that is applied when the task ends. If no other voter can read
+  // the start of `interval`, the page has one of the first two errors above as its `damage`.
+  virtual Task<Result<MemberPage>> FetchMembers(MemberInterval interval) = 0;
+  // RecordLog::ReadBatches of applied batches.
+  virtual Task<Result<Buffer>> FetchBatches(LogAddress address, uint64_t max_bytes) = 0;
+
+  // Makes the index that uses `file` rewrite it. The damage ends with the file's last reference.
+  void ReportDamage(const FileRef& file, const Error& error);
+  // Makes the next attempt to rewrite `file` wait, for longer the older its damage is.
+  void DeferRepair(const DataFile& file, const Error& error);
+  // Whether the rewrite of `file` may mark data as lost, after a fetch has failed with `error`.
+  bool ConfirmLoss(const DataFile& file, const Error& error);
+  // Requests that every file of the current checkpoint is verified at once.
+  void RequestScrub();
+
+  bool IsDamaged(const DataFile& file) const { return damaged_files_.contains(file.id()); }
+  bool HasDamagedFile(const FileSet& files) const;
+  bool IsRepairDue(const DataFile& file) const;
+  // Waits until `files`, which may change meanwhile, has no damaged file. Fails with kUnavailable
+  // if the rewrite of one has been failing for several seconds.
+  Task<Status> WaitUntilIntact(const FileSet& files) const;
+  bool has_damage() const { return !damaged_files_.empty(); }
+  bool is_scrub_requested() const { return is_scrub_requested_; }
+  // The records and member intervals that this copy holds only as loss markers, as of the last
+  // audit.
+  uint64_t lost_count() const { return lost_count_; }
+
+ protected:
+  struct DamagedFile {
+    std::weak_ptr<DataFile> file;
+    Error error;
+    MonotonicTime next_attempt_time;
+    // Of the last failed rewrite, and the time of the first one.
+    std::optional<Error> obstacle;
+    MonotonicTime obstacle_time;
+    std::optional<MonotonicTime> read_error_time;  // Since when no copy has read some of its data.
+  };
+
+  // True once every node can read loss markers.
+  virtual bool CanMarkLoss() const = 0;
+
+  Runtime& runtime_;
+  std::map<FileId, DamagedFile> damaged_files_;
+  bool is_scrub_requested_ = false;
+  uint64_t lost_count_ = 0;
+  Notifier damage_reported_;
+};
+
+// Returns false, without an effect, unless `error` is media damage that `context` can repair.
+bool ReportRepairableDamage(StorageContext& context, const FileRef& file, const Error& error);
+
+}  // namespace pinkv

@@ -1,0 +1,113 @@
+#include "range/page_reader.h"
+
+namespace pinkv::range {
+namespace {
+
+constexpr uint64_t kMaxBytesPerLayer = 128 * kKiB;
+constexpr size_t kMaxBufferCount = 16;
+
+// Layers are added from newest to oldest.
+void AddEntry(LayerPage& page, const Entry& entry) {
+  const auto [sum, is_new] = page.entries.try_emplace(std::string(entry.key));
+  if (is_new) sum->second = {.value = std::string(entry.value), .is_removal = entry.weight < 0};
+  sum->second.weight += entry.weight;
+}
+
+void AddMemtableEntries(LayerPage& page, const MemtableSlice& slice) {
+  uint64_t byte_count = 0;
+  for (auto cursor = slice.tree->Seek(slice.space, page.interval.begin, Direction::kAscending);
+       cursor.IsValid(); cursor.Advance(Direction::kAscending)) {
+    const Entry entry = cursor.GetEntry();
+    if (byte_count >= kMaxBytesPerLayer) LimitInterval(page.interval, entry.key);
+    if (!page.interval.Contains(entry.key)) return;
+    AddEntry(page, entry);
+    byte_count += entry.key.size() + entry.value.size();
+  }
+}
+
+}  // namespace
+
+void LimitInterval(MemberInterval& interval, std::optional<std::string_view> end) {
+  if (end && (!interval.end || *end < *interval.end)) interval.end = *end;
+}
+
+Task<LayerPage> PageReader::Read(const Slices& slices, MemberInterval interval) {
+  LayerPage page{.interval = std::move(interval)};
+  for (const MemtableSlice& slice : slices.memtables) AddMemtableEntries(page, slice);
+  std::vector<PageBlock> blocks;
+  for (const RunSlice& slice : slices.runs) {
+    BlockPosition position = slice.FindBlock(page.interval.begin);
+    for (uint64_t byte_count = 0;;) {
+      PageBlock& block = blocks.emplace_back(position.group().shared_from_this(), *position.extent,
+                                             position.block_index, std::nullopt, byte_count == 0);
+      byte_count += position.info().size;
+      if (!slice.Advance(position, Direction::kAscending)) break;
+      block.end = position.group().GetSeparator(position.block_index);
+      if (byte_count >= kMaxBytesPerLayer) LimitInterval(page.interval, block.end);
+      if (!page.interval.Contains(*block.end)) break;
+    }
+  }
+  return ReadBlocks(std::move(page), std::move(blocks));
+}
+
+Task<LayerPage> PageReader::ReadBlocks(LayerPage page, std::vector<PageBlock> blocks) {
+  MemberInterval& interval = page.interval;
+  for (const PageBlock& block : blocks) {
+    const BlockPosition position{&block.extent, block.block_index};
+    const std::string_view separator = block.group->GetSeparator(block.block_index);
+    if (interval.end && separator >= *interval.end) continue;
+    const Result<std::string> bytes = co_await ReadBlock(block);
+    if (!bytes) {
+      context_.repair->ReportDamage(block.group->file->data_file(), bytes.error());
+      if (separator > interval.begin) {
+        LimitInterval(interval, separator);
+        continue;
+      }
+      LimitInterval(interval, block.end);
+      co_return LayerPage{.interval = std::move(interval), .damage = bytes.error()};
+    }
+    const Block view(*bytes);
+    size_t index = view.FindLowerBound(interval.begin);
+    if (block.is_first) {
+      page.weight_before += position.GetWeightBefore() + view.SumWeightsBefore(index);
+    }
+    for (; index < view.count(); ++index) AddEntry(page, view.GetEntry(index));
+  }
+  if (interval.end) page.entries.erase(page.entries.lower_bound(*interval.end), page.entries.end());
+  co_return page;
+}
+
+Task<Result<std::string>> PageReader::ReadBlock(const PageBlock& block) {
+  co_await context_.runtime.Yield();
+  const BlockPosition position{&block.extent, block.block_index};
+  const BlockInfo& info = position.info();
+  if (info.cached.is_cached()) co_return std::string(info.cached.GetBytes(), info.size);
+
+  const SectionFile& file = *block.group->file;
+  if (buffers_.size() > kMaxBufferCount) buffers_.clear();
+  ReadAhead& buffer = buffers_[file.data_file()->id()];
+  const uint64_t offset = block.group->file_offset + info.offset;
+  while (offset < buffer.offset || offset + info.size > buffer.offset + buffer.bytes.size()) {
+    const uint64_t remaining_bytes = file.sections().data_end() - offset;
+    const uint64_t size =
+        offset < buffer.failed_end
+            ? info.size
+            : std::max<uint64_t>(info.size, std::min(kMaxBytesPerLayer, remaining_bytes));
+    // Requests wait for the repair, so it has the highest priority.
+    co_await context_.scheduler.Acquire(context_.runtime, WorkClass::kFlush, size);
+    Result<Buffer> bytes = co_await file.data_file()->file().Read(offset, size);
+    if (bytes) {
+      buffer.offset = offset;
+      buffer.bytes = std::move(*bytes);
+    } else if (size == info.size) {
+      co_return std::unexpected(bytes.error());
+    } else {
+      buffer.failed_end = offset + size;
+    }
+  }
+  const std::string_view bytes = buffer.bytes.view().substr(offset - buffer.offset, info.size);
+  CO_RETURN_IF_ERROR(VerifyBlock(position, bytes));
+  co_return std::string(bytes);
+}
+
+}  // namespace pinkv::range

@@ -1,0 +1,71 @@
+// Reads a bounded prefix of a key interval from given layers, and stops exactly where a damaged
+// block begins. Repairs use it instead of a MergingCursor, which fetches blocks ahead of its keys.
+#pragma once
+
+#include <map>
+
+#include "log/repair_source.h"
+#include "range/merging_cursor.h"
+
+namespace pinkv::range {
+
+inline KeySpace GetKeySpace(const MemberInterval& interval) {
+  return {{interval.slot, interval.collection},
+          interval.is_by_score ? Ordering::kByScore : Ordering::kByField};
+}
+
+inline MemberInterval MakeWholeInterval(const KeySpace& space) {
+  return {.slot = space.collection.slot,
+          .collection = space.collection.id,
+          .is_by_score = space.ordering == Ordering::kByScore};
+}
+
+// Lowers the end of `interval` to at most `end`.
+void LimitInterval(MemberInterval& interval, std::optional<std::string_view> end);
+
+// The entries of several layers for one key.
+struct LayerSum {
+  std::string value;  // Of the newest entry.
+  int weight = 0;
+  bool is_removal = false;  // The newest entry has weight -1.
+};
+
+struct LayerPage {
+  MemberInterval interval;
+  std::map<std::string, LayerSum> entries;
+  int64_t weight_before = 0;  // Of the runs' keys below the interval.
+  // If set, the other results are empty and a block that covers `interval` cannot be read.
+  std::optional<Error> damage;
+};
+
+class PageReader {
+ public:
+  // Reports the damage that it finds. Requires StorageContext::repair.
+  explicit PageReader(StorageContext& context) : context_(context) {}
+
+  // Uses `slices` only during the call, so the page shows their state at that moment.
+  Task<LayerPage> Read(const Slices& slices, MemberInterval interval);
+
+ private:
+  struct PageBlock {
+    std::shared_ptr<const BlockGroup> group;
+    Extent extent;
+    size_t block_index = 0;
+    std::optional<std::string> end;  // The separator of the next block.
+    bool is_first = false;           // Of its run within the page.
+  };
+  struct ReadAhead {
+    uint64_t offset = 0;
+    Buffer bytes;
+    uint64_t failed_end = 0;  // A larger read up to this offset has failed.
+  };
+
+  // `blocks` are ordered from the newest run to the oldest. `page` has the memtables' entries.
+  Task<LayerPage> ReadBlocks(LayerPage page, std::vector<PageBlock> blocks);
+  Task<Result<std::string>> ReadBlock(const PageBlock& block);
+
+  StorageContext& context_;
+  std::map<FileId, ReadAhead> buffers_;
+};
+
+}  // namespace pinkv::range

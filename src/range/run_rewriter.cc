@@ -1,0 +1,208 @@
+#include "range/run_rewriter.h"
+
+#include <set>
+
+#include "base/logging.h"
+#include "base/serialization.h"
+#include "range/key_encoding.h"
+
+namespace pinkv::range {
+namespace {
+
+// A sorted set's field entry has a score as its value. This one stands in where no query sees it.
+constexpr std::string_view kHiddenValue("\0\0\0\0\0\0\0\0", sizeof(double));
+// These zeros keep a filler key below the end of its interval, and distinct from any member.
+constexpr size_t kFillerPaddingBytes = 24;
+constexpr int64_t kFillersPerStep = 1024;
+
+const LayerSum& FindSum(const LayerPage& page, const std::string& key) {
+  static const LayerSum kAbsent;
+  const auto entry = page.entries.find(key);
+  return entry == page.entries.end() ? kAbsent : entry->second;
+}
+
+std::string MakeFillerKey(const MemberInterval& interval, int64_t index) {
+  std::string key = interval.begin + std::string(kFillerPaddingBytes, '\0');
+  AppendFixed(key, std::byteswap(index));
+  return key;
+}
+
+}  // namespace
+
+RunRewriter::RunRewriter(StorageContext& context, BlockCache& cache, Options options)
+    : context_(context),
+      cache_(cache),
+      options_(std::move(options)),
+      reader_(context),
+      writer_(context, cache, WorkClass::kFlush, options_.older_run_bytes,
+              options_.inputs.front()->disk_bytes()) {}
+
+Task<Status> RunRewriter::Rewrite(RunPosition begin, RunPosition end) {
+  const SlotId slot = begin.space.collection.slot;
+  std::set<KeySpace> spaces;
+  for (const RunRef& run : options_.inputs) {
+    const auto part = std::ranges::lower_bound(run->parts(), slot, {}, &SlotRun::slot);
+    if (part == run->parts().end() || (*part)->slot != slot) continue;
+    for (size_t index = 0; const Extent& extent : (*part)->extents) {
+      if (++index % kFillersPerStep == 0) co_await context_.runtime.Yield();
+      const KeySpace space{{slot, extent.collection}, extent.ordering};
+      if (space >= begin.space && end.IsAbove(space, "")) spaces.insert(space);
+    }
+  }
+  if (!begin.key.empty()) writer_.SetLowerBound(begin.space, begin.key);
+  for (const KeySpace& space : spaces) {
+    // Finish writes the new list.
+    if (options_.has_all_runs && space.collection.id == kLostRangeCollection) continue;
+    MemberInterval interval = MakeWholeInterval(space);
+    if (space == begin.space) interval.begin = begin.key;
+    if (space == end.space) interval.end = end.key;
+    CO_RETURN_IF_ERROR(co_await RewriteInterval(std::move(interval)));
+  }
+  co_return {};
+}
+
+Task<Status> RunRewriter::RewriteInterval(MemberInterval remaining) {
+  const KeySpace space = GetKeySpace(remaining);
+  Slices slices;
+  for (size_t index = options_.inputs.size(); index-- > 0;) {
+    const std::span<const Extent> extents = options_.inputs[index]->FindExtents(space);
+    if (!extents.empty()) slices.runs.push_back({extents, index});
+  }
+  written_weight_ = 0;
+  open_loss_.reset();
+  while (options_.is_needed(space.collection)) {
+    CO_RETURN_IF_ERROR(co_await writer_.PrepareStep());
+    LayerPage page{.interval = remaining};
+    const Status is_readable =
+        options_.has_all_runs ? options_.lost.LimitToReadablePrefix(page.interval) : Status();
+    if (is_readable) {
+      page = co_await reader_.Read(slices, page.interval);
+    } else {
+      page.damage = is_readable.error();
+    }
+    if (page.damage) {
+      CO_ASSIGN_OR_RETURN(page.interval.end, co_await PatchPrefix(page.interval, *page.damage));
+    } else {
+      CloseLoss(page.weight_before);
+    }
+    for (const auto& [key, sum] : page.entries) {
+      if (sum.weight != 0 || (!remaining.is_by_score && !sum.is_removal)) {
+        Write(space, {key, sum.value, sum.weight});
+      }
+    }
+    if (page.interval.end == remaining.end) {
+      CloseLoss(slices.GetTotalWeight());
+      break;
+    }
+    remaining.begin = std::move(*page.interval.end);
+  }
+  co_return {};
+}
+
+Task<Result<std::optional<std::string>>> RunRewriter::PatchPrefix(MemberInterval interval,
+                                                                  Error damage) {
+  const CollectionKey collection{interval.slot, interval.collection};
+  const auto conflict = MakeError(ErrorCode::kConflict, "slot {} needs all runs", interval.slot);
+  if (!options_.has_all_runs && options_.lost.HasSlot(interval.slot)) co_return conflict;
+  // Merges change the older layers' files, but not their content.
+  const LayerPage older = co_await options_.read_other_layers(Age::kOlder, reader_, interval);
+  if (older.damage) co_return conflict;
+
+  Result<MemberPage> content = co_await context_.repair->FetchMembers(older.interval);
+  // A copy may have merged away parts of a collection that is dead by now.
+  if (!options_.is_needed(collection)) co_return interval.end;
+  if (!content) co_return MakeError(ErrorCode::kUnavailable, "{}", content.error());
+  if (content->damage) {
+    if (!options_.has_all_runs) co_return conflict;
+    const Error& obstacle = damage.code == ErrorCode::kIo ? damage : *content->damage;
+    if (damage.code != ErrorCode::kDataLoss &&
+        !context_.repair->ConfirmLoss(options_.damaged_file, obstacle)) {
+      co_return MakeError(ErrorCode::kUnavailable, "no copy can read its data: {}", obstacle);
+    }
+    if (!open_loss_) open_loss_ = content->interval;
+    open_loss_->end = content->interval.end;
+    co_return content->interval.end;
+  }
+
+  // No suspension separates this from the fetch, so both show the same applied address.
+  const LayerPage newer =
+      co_await options_.read_other_layers(Age::kNewer, reader_, content->interval);
+  if (newer.damage) co_return conflict;
+  if (!options_.is_needed(collection)) co_return interval.end;
+  CO_RETURN_IF_ERROR(WriteDifference(*content, older, newer));
+  context_.runtime.ReachProbe("repair.range_restored");
+  co_return newer.interval.end;
+}
+
+// `newer` has the shortest interval.
+Status RunRewriter::WriteDifference(const MemberPage& content, const LayerPage& older,
+                                    const LayerPage& newer) {
+  const MemberInterval& interval = newer.interval;
+  std::set<std::string> keys;
+  for (const auto& [key, value] : content.members) keys.insert(key);
+  for (const LayerPage* page : {&older, &newer}) {
+    for (const auto& [key, sum] : page->entries) keys.insert(key);
+  }
+  for (const std::string& key : keys) {
+    if (!interval.Contains(key)) break;
+    const auto member = content.members.find(key);
+    const bool is_member = member != content.members.end();
+    const LayerSum& older_sum = FindSum(older, key);
+    const int existence = int{is_member} - FindSum(newer, key).weight;
+    const int weight = existence - older_sum.weight;
+    if (existence < 0 || existence > 1 || std::abs(weight) > 1) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "another copy contradicts the intact runs of collection {} in slot {}",
+                       interval.collection, interval.slot);
+    }
+    std::string_view value;
+    if (existence == 1 && !interval.is_by_score) value = is_member ? member->second : kHiddenValue;
+    const bool replaces_value =
+        existence == 1 && !newer.entries.contains(key) && value != older_sum.value;
+    if (weight != 0 || replaces_value) Write(GetKeySpace(interval), {key, value, weight});
+  }
+  return {};
+}
+
+void RunRewriter::Write(const KeySpace& space, const Entry& entry) {
+  writer_.Add(space, entry);
+  written_weight_ += entry.weight;
+}
+
+void RunRewriter::CloseLoss(int64_t weight_before) {
+  std::optional<MemberInterval> interval = std::exchange(open_loss_, std::nullopt);
+  if (!interval) return;
+  const int64_t member_count = weight_before - std::exchange(written_weight_, weight_before);
+  if (member_count > 0) losses_.push_back({std::move(*interval), member_count});
+}
+
+Task<Result<RunRewriter::Output>> RunRewriter::Finish() {
+  Output output;
+  CO_ASSIGN_OR_RETURN(output.run, co_await writer_.Finish());
+  CO_ASSIGN_OR_RETURN(output.lost_run, co_await WriteLosses(output.lost));
+  co_return output;
+}
+
+Task<Result<RunRef>> RunRewriter::WriteLosses(LostRanges& lost) {
+  RunWriter writer(context_, cache_, WorkClass::kFlush, /*older_run_bytes=*/0, /*input_bytes=*/0);
+  std::set<std::string> fields;
+  for (auto& [interval, member_count] : losses_) {
+    LogError("no copy can read {} members of collection {} in slot {}", member_count,
+             interval.collection, interval.slot);
+    context_.runtime.ReachProbe("repair.range_lost");
+    for (int64_t index = 0; index < member_count; ++index) {
+      if (index % kFillersPerStep == 0) CO_RETURN_IF_ERROR(co_await writer.PrepareStep());
+      writer.Add(GetKeySpace(interval),
+                 {MakeFillerKey(interval, index), interval.is_by_score ? "" : kHiddenValue, 1});
+    }
+    if (interval.end) interval.end = std::max(*interval.end, MakeFillerKey(interval, member_count));
+    fields.insert(Encode(interval));
+    lost.Add(interval);
+  }
+  for (const std::string& field : fields) {
+    writer.Add({{losses_.front().interval.slot, kLostRangeCollection}}, {field, "", 1});
+  }
+  co_return co_await writer.Finish();
+}
+
+}  // namespace pinkv::range

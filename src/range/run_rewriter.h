@@ -1,0 +1,74 @@
+// Writes the entries of some runs again, and derives those that cannot be read from another copy.
+//
+// Summed over all layers, a key's weight is 1 if it is a member and 0 otherwise. The weight that
+// the inputs have for a key is therefore its membership on another copy minus its weight in the
+// other layers, both at one log address. It does not depend on which address that is.
+#pragma once
+
+#include <functional>
+
+#include "range/lost_ranges.h"
+#include "range/page_reader.h"
+#include "range/run_layout.h"
+#include "range/run_merger.h"
+#include "range/run_writer.h"
+
+namespace pinkv::range {
+
+enum class Age { kOlder, kNewer };
+
+class RunRewriter {
+ public:
+  struct Options {
+    // Adjacent in age, from oldest to newest. They outlive the rewriter.
+    std::span<const RunRef> inputs;
+    // If true, no layer is older, and what no copy can read is marked as lost. Otherwise that, or
+    // damage in another layer, makes Rewrite fail with kConflict.
+    bool has_all_runs = false;
+    const DataFile& damaged_file;
+    const LostRanges& lost;
+    RunMerger::CollectionFilter is_needed;
+    // PageReader::Read of the committed entries of the layers on one side of the inputs.
+    std::function<Task<LayerPage>(Age, PageReader&, MemberInterval)> read_other_layers;
+    uint64_t older_run_bytes = 0;
+  };
+
+  RunRewriter(StorageContext& context, BlockCache& cache, Options options);
+
+  // Writes the entries in [begin, end), which is within one slot and above the earlier ranges.
+  // Fails with kUnavailable if the other copies cannot supply an interval now.
+  Task<Status> Rewrite(RunPosition begin, RunPosition end);
+
+  struct Output {
+    RunRef run;
+    LostRanges lost;
+    RunRef lost_run;  // The filler entries and the list of `lost`.
+  };
+  Task<Result<Output>> Finish();
+
+ private:
+  struct Loss {
+    MemberInterval interval;
+    int64_t member_count = 0;
+  };
+
+  Task<Status> RewriteInterval(MemberInterval remaining);
+  // Writes a prefix of `interval`, or adds it to the open loss, and returns the prefix's end.
+  Task<Result<std::optional<std::string>>> PatchPrefix(MemberInterval interval, Error damage);
+  Status WriteDifference(const MemberPage& content, const LayerPage& older, const LayerPage& newer);
+  void Write(const KeySpace& space, const Entry& entry);
+  // `weight_before` is the inputs' total weight below a readable key that follows the open loss.
+  void CloseLoss(int64_t weight_before);
+  Task<Result<RunRef>> WriteLosses(LostRanges& lost);
+
+  StorageContext& context_;
+  BlockCache& cache_;
+  Options options_;
+  PageReader reader_;
+  RunWriter writer_;
+  int64_t written_weight_ = 0;  // In the current key space, including closed losses.
+  std::optional<MemberInterval> open_loss_;
+  std::vector<Loss> losses_;
+};
+
+}  // namespace pinkv::range

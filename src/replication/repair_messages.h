@@ -1,0 +1,36 @@
+// The messages of PeerService::kRepair. See docs/formats/peer-protocol.md.
+//
+// A connection carries any number of requests, one at a time. An error ends only its request.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "store/store_repair.h"
+
+namespace pinkv {
+
+struct MemberRequest {
+  MemberInterval interval;
+};
+
+struct BatchRequest {
+  LogAddress address;
+  uint64_t max_bytes = 0;
+};
+
+struct RepairRequest {
+  // Of the requester's applied log. A copy whose applied log contradicts it refuses.
+  EpochHistory history;
+  std::variant<RecordAddress, MemberRequest, BatchRequest> subject;
+};
+
+struct RepairReply {
+  // Set if the copy has the data but cannot read it. For members, up to the end of their interval.
+  std::optional<Error> damage;
+  std::string bytes;  // The record or the batches.
+  VersionedPage members;
+};
+
+}  // namespace pinkv

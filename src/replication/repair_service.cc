@@ -1,0 +1,277 @@
+#include "replication/repair_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "range/page_reader.h"
+
+namespace pinkv {
+namespace {
+
+// For a reply to begin, which includes reading the largest value, and between its bytes.
+constexpr Duration kReplyTimeout = 5s;
+constexpr Duration kConnectTimeout = 1s;
+// For the requester to apply the log up to the address of a page.
+constexpr Duration kApplyTimeout = 5s;
+// The server closes an idle connection after twice this time.
+constexpr Duration kConnectionReuseTime = 5s;
+constexpr Duration kRepairPollInterval = 20ms;
+constexpr Duration kMinAuditInterval = 10s;
+// Audits take at most the inverse of this as their share of the time.
+constexpr int kAuditPauseFactor = 20;
+
+Status CheckRecord(std::string_view encoded, const RecordAddress& address,
+                   const KeyHasher& hasher) {
+  ByteReader reader(encoded);
+  const Record record = ReadRecord(reader);
+  const auto* put = std::get_if<PutRecord>(&record);
+  if (reader.ok() && put != nullptr && hasher.ComputeDigest(put->key) == address.digest) return {};
+  return MakeError(ErrorCode::kUnavailable, "another copy sent a record of a different key");
+}
+
+Status CheckPrefix(const MemberInterval& prefix, const MemberInterval& requested) {
+  MemberInterval expected = requested;
+  range::LimitInterval(expected, prefix.end);
+  if (Encode(expected) == Encode(prefix) && prefix.Contains(prefix.begin)) return {};
+  return MakeError(ErrorCode::kUnavailable, "another copy sent members of a different interval");
+}
+
+Task<Result<RepairReply>> ReceiveReply(Runtime& runtime, PeerConnection& connection) {
+  while (true) {
+    const uint64_t received_bytes = connection.received_bytes();
+    auto reply = co_await WithTimeout(runtime, kReplyTimeout, connection.Receive<RepairReply>());
+    if (reply || reply.error().code != ErrorCode::kTimeout ||
+        connection.received_bytes() == received_bytes) {
+      co_return reply;
+    }
+  }
+}
+
+// Keeps the shortest interval, and an error that may be transient.
+void CombineDamage(std::optional<RepairReply>& combined, RepairReply reply) {
+  if (reply.damage->code != ErrorCode::kIo) reply.damage->code = ErrorCode::kDataLoss;
+  if (!combined) combined = reply;
+  if (reply.damage->code == ErrorCode::kIo) combined->damage = reply.damage;
+  range::LimitInterval(combined->members.page.interval, reply.members.page.interval.end);
+}
+
+}  // namespace
+
+Task<> RepairService::Run(CopyContext& context) {
+  context_ = &context;
+  store_.emplace(context.store);
+  const absl::Cleanup detach = [this] { context_ = nullptr; };
+  TaskScope scope(runtime_);
+  scope.Spawn(DriveRepairs());
+  scope.Spawn(AuditLosses());
+  co_await context.peers.Serve(PeerService::kRepair,
+                               std::bind_front(&RepairService::ServeConnection, this));
+}
+
+Task<> RepairService::WaitForScrubRequest(MonotonicTime deadline) {
+  while (!is_scrub_requested_ && runtime_.Now() < deadline) {
+    co_await damage_reported_.Wait(deadline);
+  }
+}
+
+// ---- Requests
+
+Task<Result<std::string>> RepairService::FetchRecord(SlotId slot, KeyDigest digest) {
+  CO_RETURN_IF_ERROR(CheckRunning());
+  CO_ASSIGN_OR_RETURN(const RecordAddress address, store_->LocateRecord(slot, digest));
+  if (auto cached = store_->ReadCachedRecord(slot, digest)) co_return std::move(*cached);
+  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(address));
+  if (reply.damage) co_return std::unexpected(std::move(*reply.damage));
+  CO_RETURN_IF_ERROR(CheckRecord(reply.bytes, address, context_->store.context().hasher));
+  co_return std::move(reply.bytes);
+}
+
+Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
+  CO_RETURN_IF_ERROR(CheckRunning());
+  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(MemberRequest{interval}));
+  CO_RETURN_IF_ERROR(CheckPrefix(reply.members.page.interval, interval));
+  reply.members.page.damage = std::move(reply.damage);
+  if (reply.members.page.damage) co_return std::move(reply.members.page);
+  // The timeout covers only the wait, because its result arrives a turn later.
+  const auto wait_for_page = [&]() -> Task<Status> {
+    Store& store = context_->store;
+    while (store.applied().address < reply.members.address) co_await store.progress().Wait();
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await WithTimeout(runtime_, kApplyTimeout, wait_for_page()));
+  co_return co_await store_->AdvancePage(std::move(reply.members));
+}
+
+Task<Result<Buffer>> RepairService::FetchBatches(LogAddress address, uint64_t max_bytes) {
+  CO_RETURN_IF_ERROR(CheckRunning());
+  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(BatchRequest{address, max_bytes}));
+  if (reply.damage) co_return std::unexpected(std::move(*reply.damage));
+  std::string_view bytes = reply.bytes;
+  if (const Result<Batch> first = ReadBatch(bytes); !first || first->address != address) {
+    co_return MakeError(ErrorCode::kUnavailable, "another copy sent no batch at {}", address);
+  }
+  co_return Buffer::CopyPadded(reply.bytes).Slice(0, reply.bytes.size());
+}
+
+bool RepairService::CanMarkLoss() const {
+  return context_ != nullptr &&
+         context_->cluster.view()->SupportsFormatLevel(kVersion03FormatLevel);
+}
+
+Status RepairService::CheckRunning() const {
+  if (context_ != nullptr && !context_->store.failure()) return {};
+  return MakeError(ErrorCode::kUnavailable, "the copy is not connected to its shard");
+}
+
+std::vector<Member> RepairService::ListPeers() const {
+  const auto view = context_->cluster.view();
+  const auto shard = view->shards.find(context_->shard);
+  if (shard == view->shards.end()) return {};
+  const ShardRecord& record = shard->second.record;
+  std::vector<Member> peers = record.members;
+  std::erase_if(peers, [&](const Member& member) { return member.copy == context_->self.copy; });
+  std::ranges::sort(peers, {}, [&](const Member& member) {
+    return std::tuple(!member.is_voter, member.copy != last_source_, member.copy == record.primary,
+                      member.copy);
+  });
+  return peers;
+}
+
+Task<Result<RepairReply>> RepairService::AskPeers(Subject subject) {
+  const Store& store = context_->store;
+  const RepairRequest request{TruncateHistory(store.log().history(), store.applied().address),
+                              std::move(subject)};
+  std::optional<RepairReply> damage;
+  std::optional<Error> voter_error;
+  for (const Member& peer : ListPeers()) {
+    Result<RepairReply> reply = co_await AskPeer(peer, request);
+    if (reply && !reply->damage) co_return reply;
+    if (reply) {
+      CombineDamage(damage, std::move(*reply));
+    } else if (peer.is_voter) {
+      const bool is_miss = reply.error().code == ErrorCode::kNotFound;
+      voter_error = Error{is_miss ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                          fmt::format("{} cannot supply the data: {}", peer.node, reply.error())};
+    }
+  }
+  if (voter_error) co_return std::unexpected(std::move(*voter_error));
+  if (!damage) co_return MakeError(ErrorCode::kUnavailable, "the shard has no other voter");
+  co_return std::move(*damage);
+}
+
+Task<Result<RepairReply>> RepairService::AskPeer(Member peer, const RepairRequest& request) {
+  const auto view = context_->cluster.view();
+  if (const auto node = view->nodes.find(peer.node);
+      node != view->nodes.end() && node->second.record.format_level < kVersion03FormatLevel) {
+    co_return MakeError(ErrorCode::kUnavailable, "it has not been upgraded");
+  }
+  std::unique_ptr<PeerConnection> connection;
+  if (peer.copy == last_source_ && runtime_.Now() < idle_deadline_) {
+    connection = std::move(idle_connection_);
+  }
+  if (!connection) {
+    CO_ASSIGN_OR_RETURN(
+        connection,
+        co_await WithTimeout(runtime_, kConnectTimeout,
+                             context_->peers.Connect(peer.GetPeerAddress(), PeerService::kRepair)));
+  }
+  connection->Send(request);
+  Result<RepairReply> reply = co_await ReceiveReply(runtime_, *connection);
+  if (reply && !reply->damage) {
+    last_source_ = peer.copy;
+    idle_connection_ = std::move(connection);
+    idle_deadline_ = runtime_.Now() + kConnectionReuseTime;
+  }
+  co_return reply;
+}
+
+// ---- Replies
+
+Task<> RepairService::ServeConnection(std::unique_ptr<PeerConnection> connection) {
+  while (auto request = co_await WithTimeout(runtime_, 2 * kConnectionReuseTime,
+                                             connection->Receive<RepairRequest>())) {
+    co_await connection->Reply(
+        co_await WithTimeout(runtime_, kReplyTimeout, Answer(std::move(*request))));
+  }
+}
+
+Task<Result<RepairReply>> RepairService::Answer(RepairRequest request) {
+  const Store& store = context_->store;
+  if (store.state() != StoreState::kComplete || store.failure()) {
+    co_return MakeError(ErrorCode::kUnavailable, "its copy is incomplete or has stopped");
+  }
+  const auto* record = std::get_if<RecordAddress>(&request.subject);
+  const auto* members = std::get_if<MemberRequest>(&request.subject);
+  if ((record != nullptr && record->slot.value >= kSlotCount) ||
+      (members != nullptr && members->interval.slot.value >= kSlotCount)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the slot is not below {}", kSlotCount);
+  }
+  RepairReply reply;
+  if (record != nullptr) {
+    Result<std::string> bytes = co_await store_->ReadRecord(*record);
+    if (bytes) {
+      reply.bytes = std::move(*bytes);
+    } else if (IsMediaError(bytes.error()) || bytes.error().code == ErrorCode::kDataLoss) {
+      reply.damage = bytes.error();
+    } else {
+      co_return std::unexpected(bytes.error());
+    }
+  } else if (members != nullptr) {
+    CO_ASSIGN_OR_RETURN(reply.members,
+                        co_await store_->ReadMembers(members->interval, request.history.end));
+    reply.damage = std::exchange(reply.members.page.damage, std::nullopt);
+  } else {
+    const auto [address, max_bytes] = std::get<BatchRequest>(request.subject);
+    CO_ASSIGN_OR_RETURN(const Buffer batches, co_await store_->ReadBatches(address, max_bytes));
+    reply.bytes = batches.view();
+  }
+  // Only `recover-shard --accept-data-loss` lets two applied logs diverge.
+  if (store.failure() || FindCommonPrefix(request.history, store.log().history()) <
+                             std::min(request.history.end, store.applied().address)) {
+    co_return MakeError(ErrorCode::kConflict, "its copy has stopped or applied a different log");
+  }
+  co_return reply;
+}
+
+// ---- Background work
+
+Task<> RepairService::DriveRepairs() {
+  while (true) {
+    if (std::erase_if(damaged_files_, [](auto& entry) { return entry.second.file.expired(); }) >
+        0) {
+      runtime_.ReachProbe("repair.file_released");
+      repairs_ended_.NotifyAll();
+    }
+    if (damaged_files_.empty()) {
+      damage_condition_.Clear();
+      co_await damage_reported_.Wait();
+      continue;
+    }
+    const DamagedFile& first = damaged_files_.begin()->second;
+    damage_condition_.Raise(fmt::format(
+        "damaged files: {}; {}; {}", damaged_files_.size(), first.error,
+        first.obstacle ? "the repair waits: " + first.obstacle->message : "the repair is running"));
+    store_->StartRepairs();
+    co_await runtime_.Sleep(kRepairPollInterval);
+  }
+}
+
+Task<> RepairService::AuditLosses() {
+  while (true) {
+    const MonotonicTime start_time = runtime_.Now();
+    lost_count_ = co_await store_->AuditLosses();
+    if (lost_count_ == 0) {
+      loss_condition_.Clear();
+    } else {
+      loss_condition_.Raise(fmt::format(
+          "unreadable values or member ranges: {}; requests for them fail until their keys are "
+          "replaced or deleted",
+          lost_count_));
+    }
+    co_await repairs_ended_.WaitFor(
+        std::max(kMinAuditInterval, (runtime_.Now() - start_time) * kAuditPauseFactor));
+  }
+}
+
+}  // namespace pinkv

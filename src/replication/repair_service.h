@@ -1,0 +1,58 @@
+// Exchanges logical content with the shard's other copies, and drives this copy's repairs.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/condition.h"
+#include "replication/copy_context.h"
+#include "replication/repair_messages.h"
+
+namespace pinkv {
+
+// It outlives the store, which may find damage while it opens.
+class RepairService final : public RepairSource {
+ public:
+  RepairService(Runtime& runtime, ConditionScope conditions)
+      : RepairSource(runtime),
+        damage_condition_(conditions, "damaged_file", Severity::kWarning),
+        loss_condition_(conditions, "data_loss", Severity::kWarning),
+        repairs_ended_(runtime) {}
+
+  // Never returns. Unless it runs, every fetch fails with kUnavailable.
+  Task<> Run(CopyContext& context);
+  // The scrubber waits for a request until `deadline`, and reports its end.
+  Task<> WaitForScrubRequest(MonotonicTime deadline);
+  void FinishScrub() { is_scrub_requested_ = false; }
+
+  Task<Result<std::string>> FetchRecord(SlotId slot, KeyDigest digest) override;
+  Task<Result<MemberPage>> FetchMembers(MemberInterval interval) override;
+  Task<Result<Buffer>> FetchBatches(LogAddress address, uint64_t max_bytes) override;
+
+ private:
+  using Subject = decltype(RepairRequest::subject);
+
+  bool CanMarkLoss() const override;
+  Status CheckRunning() const;
+  // The other members that have this service, in the order in which to ask them.
+  std::vector<Member> ListPeers() const;
+  // Returns the first reply with data, or else the damage that all voters have reported.
+  Task<Result<RepairReply>> AskPeers(Subject subject);
+  Task<Result<RepairReply>> AskPeer(Member peer, const RepairRequest& request);
+  Task<> ServeConnection(std::unique_ptr<PeerConnection> connection);
+  Task<Result<RepairReply>> Answer(RepairRequest request);
+  Task<> DriveRepairs();
+  Task<> AuditLosses();
+
+  CopyContext* context_ = nullptr;
+  std::optional<StoreRepair> store_;
+  CopyId last_source_;
+  // A repair may need thousands of records, so one connection stays open for the next request.
+  std::unique_ptr<PeerConnection> idle_connection_;
+  MonotonicTime idle_deadline_;
+  Condition damage_condition_;
+  Condition loss_condition_;
+  Notifier repairs_ended_;
+};
+
+}  // namespace pinkv

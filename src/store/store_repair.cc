@@ -1,0 +1,149 @@
+#include "store/store_repair.h"
+
+#include <algorithm>
+
+namespace pinkv {
+namespace {
+
+std::string EncodeWithoutExpiry(PutRecord record) {
+  record.expiry = kNoExpiry;
+  std::string encoded;
+  AppendRecord(encoded, record);
+  return encoded;
+}
+
+void SetMember(MemberPage& page, std::string_view key, std::optional<std::string_view> value) {
+  if (!page.interval.Contains(key)) return;
+  if (value) {
+    page.members[std::string(key)] = *value;
+  } else {
+    page.members.erase(std::string(key));
+  }
+}
+
+void ApplyRecord(MemberPage& page, const Record& record) {
+  const auto is_in_collection = [&](const auto* change) {
+    return change != nullptr && change->slot == page.interval.slot &&
+           change->collection == page.interval.collection;
+  };
+  if (const auto* field = std::get_if<FieldRecord>(&record); is_in_collection(field)) {
+    SetMember(page, range::FieldKey(field->field).view(), field->value);
+  }
+  const auto* score = std::get_if<ScoreRecord>(&record);
+  if (!is_in_collection(score)) return;
+  const auto& [slot, collection, member, old_score, new_score] = *score;
+  if (!page.interval.is_by_score) {
+    return SetMember(page, range::FieldKey(member).view(),
+                     new_score ? std::optional(range::ViewScoreBytes(*new_score)) : std::nullopt);
+  }
+  if (old_score) SetMember(page, range::ScoreKey(*old_score, member).view(), std::nullopt);
+  if (new_score) SetMember(page, range::ScoreKey(*new_score, member).view(), "");
+}
+
+// A record that drops or imports the page's slot also ends the repair of that slot.
+Status ApplyBatches(MemberPage& page, std::string_view batches) {
+  while (!batches.empty()) {
+    ASSIGN_OR_RETURN(const Batch batch, ReadBatch(batches));
+    for (ByteReader records(batch.records); !records.empty();) {
+      ApplyRecord(page, ReadRecord(records));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<RecordAddress> StoreRepair::LocateRecord(SlotId slot, const KeyDigest& digest) const {
+  RETURN_IF_ERROR(core_.CheckReadable());
+  const std::optional<LogAddress> first = core_.keys->FindCurrentSince(slot, digest);
+  if (!first) return MakeError(ErrorCode::kNotFound, "the key does not exist in slot {}", slot);
+  // The record of a partial batch is beyond the applied address.
+  return RecordAddress{slot, digest, *first, std::max(*first, core_.applied.address)};
+}
+
+std::optional<std::string> StoreRepair::ReadCachedRecord(SlotId slot, const KeyDigest& digest) {
+  const std::optional<PutRecord> record = core_.keys->ReadCached(slot, digest);
+  return record ? std::optional(EncodeWithoutExpiry(*record)) : std::nullopt;
+}
+
+Task<Result<std::string>> StoreRepair::ReadRecord(RecordAddress address) {
+  if (core_.applied.address < address.first) {
+    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(address.first));
+  }
+  const auto check_version = [&]() -> Status {
+    ASSIGN_OR_RETURN(const RecordAddress local, LocateRecord(address.slot, address.digest));
+    if (local.first <= address.last) return {};
+    return MakeError(ErrorCode::kNotFound, "the other copy's record may be newer than address {}",
+                     address.last);
+  };
+  CO_RETURN_IF_ERROR(check_version());
+  if (std::optional<std::string> cached = ReadCachedRecord(address.slot, address.digest)) {
+    co_return std::move(*cached);
+  }
+  const ActivityCount::Guard guard = store_.readers_.AddOperation();
+  Buffer storage;
+  const Result<PutRecord> record =
+      co_await core_.keys->Read(address.slot, address.digest, storage, ReadScope::kThisCopy);
+  // A large read waits for its turn before it locates the record.
+  CO_RETURN_IF_ERROR(check_version());
+  CO_RETURN_IF_ERROR(record);
+  co_return EncodeWithoutExpiry(*record);
+}
+
+Task<Result<VersionedPage>> StoreRepair::ReadMembers(MemberInterval interval,
+                                                     LogAddress minimum_address) {
+  CO_RETURN_IF_ERROR(co_await WaitUntilApplied(minimum_address));
+  const ActivityCount::Guard guard = store_.readers_.AddOperation();
+  const LogAddress address = core_.applied.address;
+  co_return VersionedPage{co_await core_.ranges->repair().ReadMembers(std::move(interval)),
+                          address};
+}
+
+Task<Result<MemberPage>> StoreRepair::AdvancePage(VersionedPage versioned) {
+  auto& [page, address] = versioned;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(address));
+    if (address == core_.applied.address) co_return std::move(page);
+    const uint64_t max_bytes = std::min(core_.applied.address - address, kMiB);
+    std::optional<Buffer> batches = core_.log->ReadCachedBatches(address, max_bytes);
+    if (!batches) {
+      CO_ASSIGN_OR_RETURN(batches, co_await core_.log->ReadBatches(address, max_bytes));
+    }
+    CO_RETURN_IF_ERROR(ApplyBatches(page, batches->view()));
+    address = address + batches->size();
+  }
+}
+
+Task<Result<Buffer>> StoreRepair::ReadBatches(LogAddress address, uint64_t max_bytes) {
+  CO_RETURN_IF_ERROR(co_await WaitUntilApplied(address + 1));
+  const ActivityCount::Guard guard = store_.readers_.AddOperation();
+  co_return co_await core_.log->ReadBatches(
+      address, std::min({max_bytes, core_.applied.address - address, kBackgroundStepBytes}));
+}
+
+void StoreRepair::StartRepairs() {
+  if (!core_.IsReadable()) return;
+  const bool has_damaged_segment = core_.keys->StartRepairs();
+  const bool has_damaged_run = core_.ranges->repair().StartRepairs();
+  if (!has_damaged_segment && !has_damaged_run &&
+      core_.context.repair->HasDamagedFile(core_.leases->current_checkpoint().files)) {
+    store_.checkpointer_.RequestToFreeSpace();
+  }
+}
+
+Task<uint64_t> StoreRepair::AuditLosses() {
+  if (!core_.IsReadable()) co_return 0;
+  const ActivityCount::Guard guard = store_.readers_.AddOperation();
+  const uint64_t record_count = co_await core_.keys->AuditLostRecords();
+  co_return record_count + co_await core_.ranges->repair().AuditLostRanges();
+}
+
+Task<Status> StoreRepair::WaitUntilApplied(LogAddress address) {
+  while (core_.IsReadable() && (core_.applied.address < address || core_.has_partial_batch)) {
+    co_await core_.progress.Wait();
+  }
+  if (core_.IsReadable()) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable, "the shard copy is incomplete or has stopped");
+}
+
+}  // namespace pinkv

@@ -1,0 +1,62 @@
+// A store's logical content by log address, for restoring damaged data on this or another copy.
+//
+// All copies apply the same committed log. Two records of a key are therefore equal if the address
+// intervals in which they are current overlap, whatever files hold them.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "log/repair_source.h"
+#include "store/store.h"
+
+namespace pinkv {
+
+// Names the record that a key has at every applied address in [first, last].
+struct RecordAddress {
+  SlotId slot;
+  KeyDigest digest;
+  LogAddress first;
+  LogAddress last;
+};
+
+struct VersionedPage {
+  MemberPage page;
+  LogAddress address;  // The page shows the state at this applied address.
+};
+
+// Requires StorageContext::repair. Methods fail with kUnavailable unless the store is complete.
+class StoreRepair {
+ public:
+  explicit StoreRepair(Store& store) : store_(store), core_(store.core_) {}
+
+  // Fails with kNotFound if the key does not exist.
+  Result<RecordAddress> LocateRecord(SlotId slot, const KeyDigest& digest) const;
+  // Both return an encoded PutRecord without an expiry.
+  std::optional<std::string> ReadCachedRecord(SlotId slot, const KeyDigest& digest);
+  // Waits until address.first is applied. Fails with kNotFound unless this copy can tell that it
+  // has exactly that record, and with a media error or kDataLoss if it cannot read it.
+  Task<Result<std::string>> ReadRecord(RecordAddress address);
+
+  // Waits until `minimum_address` is applied.
+  Task<Result<VersionedPage>> ReadMembers(MemberInterval interval, LogAddress minimum_address);
+  // Brings another copy's page to the address that is applied when the task ends.
+  Task<Result<MemberPage>> AdvancePage(VersionedPage versioned);
+  // Applied batches only. Unlike Store::ReadBatches, an error does not stop the copy.
+  Task<Result<Buffer>> ReadBatches(LogAddress address, uint64_t max_bytes);
+
+  // Called repeatedly while a file is damaged. Starts the rewrites that are due, and then the
+  // checkpoint that releases the file.
+  void StartRepairs();
+  // Returns the number of lost records and member intervals, and restores what it can.
+  Task<uint64_t> AuditLosses();
+
+ private:
+  // Also waits for the end of a partial batch.
+  Task<Status> WaitUntilApplied(LogAddress address);
+
+  Store& store_;
+  StoreCore& core_;
+};
+
+}  // namespace pinkv
