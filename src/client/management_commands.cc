@@ -79,7 +79,10 @@ Task<Status> HandleSlowLogReset(ServerRequest& request) {
 }
 
 Task<Status> HandleTime(ServerRequest& request) {
-  const UnixMillis now = request.context.runtime.GetUnixTime();
+  // The seed port reports the machine's own clock, which other nodes compare theirs with.
+  const ServedCopy* copy = request.context.copy;
+  const UnixMillis now =
+      copy != nullptr ? copy->store.clock().EstimateTime() : request.context.runtime.GetUnixTime();
   request.reply.WriteArrayHeader(2);
   request.reply.WriteBulkString(fmt::to_string(now / 1000));
   request.reply.WriteBulkString(fmt::to_string(now % 1000 * 1000));

@@ -101,6 +101,23 @@ Task<Result<std::vector<std::string>>> EtcdClient::ListAlarms() {
   co_return alarms;
 }
 
+Task<Result<UnixMillis>> EtcdClient::FetchServerTime(std::set<std::string> excluded_hosts) {
+  Result<UnixMillis> time = MakeError(ErrorCode::kNotFound, "etcd has no member on another host");
+  const auto fetch_time = [this](Endpoint endpoint) -> Task<Result<UnixMillis>> {
+    CO_ASSIGN_OR_RETURN(auto socket, co_await ConnectSocket(runtime_, endpoint, credentials_.tls));
+    HttpConnection connection(runtime_, std::move(endpoint), std::move(socket));
+    connection.SendPost("/version", /*body=*/"", /*token=*/"");
+    co_return co_await connection.ReceiveDate();
+  };
+  for (const Endpoint& endpoint : std::vector(endpoints_)) {
+    if (excluded_hosts.contains(endpoint.host)) continue;
+    time = co_await WithTimeout(runtime_, timeouts_.probe, fetch_time(endpoint));
+    if (time) break;
+    time = std::unexpected(RecordFailure(endpoint, time.error()));
+  }
+  co_return time;
+}
+
 Task<Error> EtcdClient::Watch(std::string prefix, Revision revision,
                               std::function<void(std::vector<MetadataEntry>)> deliver) {
   while (true) {

@@ -56,6 +56,7 @@ class EtcdClient final : public MetadataStore {
   Task<Error> Watch(std::string prefix, Revision revision,
                     std::function<void(std::vector<MetadataEntry>)> deliver) override;
   Task<Result<std::vector<std::string>>> ListAlarms() override;
+  Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> excluded_hosts) override;
   bool has_unconfirmed_commit() const override { return has_unconfirmed_commit_; }
 
  private:

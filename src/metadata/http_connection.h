@@ -26,6 +26,8 @@ class HttpConnection {
   void SendPost(std::string_view path, std::string_view body, std::string_view token);
   // Waits for the whole response. A status other than 200 is an error.
   Task<Result<std::string>> ReceiveBody();
+  // The Date header of the response, whatever its status.
+  Task<Result<UnixMillis>> ReceiveDate();
   // The next line of a streamed response. Cancelling it loses no bytes.
   Task<Result<std::string>> ReceiveLine();
 

@@ -4,10 +4,12 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "io/task.h"
 
 namespace pinkv {
@@ -65,6 +67,9 @@ class MetadataStore {
 
   // etcd's active alarms, such as NOSPACE, under which it refuses writes.
   virtual Task<Result<std::vector<std::string>>> ListAlarms() = 0;
+  // The wall clock of an etcd member, rounded down to a second. Fails with kNotFound if every
+  // member is on one of `excluded_hosts`.
+  virtual Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> excluded_hosts) = 0;
   // True from the start of a Commit until one ends with a revision or with kConflict.
   virtual bool has_unconfirmed_commit() const = 0;
 };

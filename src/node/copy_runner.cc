@@ -9,6 +9,7 @@
 #include "client/client_server.h"
 #include "node/copy_health.h"
 #include "node/scrubber.h"
+#include "node/time_keeping.h"
 
 namespace pinkv {
 namespace {
@@ -83,6 +84,7 @@ Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
   const absl::Cleanup unregister = [&] { loop.open_copies.erase(identity.shard); };
   ClientContext client_context = MakeClientContext(loop, identity.client_port, &copy);
   TaskScope scope(runtime);
+  scope.Spawn(KeepShardTime(loop, context));
   scope.Spawn(ResignAtShutdown(loop, copy));
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
   scope.Spawn(ScrubCopy(context, *replicator, node.options.scrub_interval));

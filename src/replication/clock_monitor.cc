@@ -17,10 +17,14 @@ constexpr Duration kReplicaPollInterval = 1s;
 // Each request to a witness opens a connection.
 constexpr int kWitnessIntervalFactor = 5;
 constexpr size_t kWitnessCount = 2;
+// etcd reports whole seconds, so it is asked until the answers have located the start of one.
+constexpr Duration kEtcdPollInterval = 100ms;
+constexpr int kMaxEtcdPollCount = 30;
+constexpr Duration kEtcdDelay = 3 * ShardClock::kCheckInterval;
 constexpr Duration kIdleConnectionTimeout = 10s;
 // Clocks that all jump do so at slightly different times, which is no reason for a handover.
 constexpr Duration kWrongClockDelay = 400ms;
-constexpr Duration kUnconfirmedClockDelay = 1s;
+constexpr Duration kUnconfirmedClockDelay = 3s;
 // Less than kMaxClockErrorMillis, so that a successor does not hand over in turn.
 constexpr int64_t kMaxSuccessorErrorMillis = 400;
 // Keeps the arithmetic on a peer's numbers from overflowing.
@@ -44,6 +48,7 @@ ClockMonitor::ClockMonitor(CopyContext& context, WitnessQuery query_witness)
       scope_(runtime_) {
   clock_.RequireAgreement();
   scope_.Spawn(Run());
+  scope_.Spawn(ConsultEtcd());
   scope_.Spawn(context.peers.Serve(PeerService::kClock,
                                    std::bind_front(&ClockMonitor::AnswerRequests, this)));
 }
@@ -173,6 +178,45 @@ void ClockMonitor::RecordReading(Source& source, const ClockReading& reading,
   source.sample = sample;
 }
 
+Task<> ClockMonitor::ConsultEtcd() {
+  while (true) {
+    while (clock_.is_confirmed()) co_await clock_.changed().Wait();
+    co_await runtime_.Sleep(kEtcdDelay);
+    if (clock_.is_confirmed() || !HasSample()) continue;
+    const uint64_t round = UpdateRound();
+    const Result<int64_t> offset_ms = co_await MeasureEtcdOffset();
+    is_etcd_on_own_hosts_ = !offset_ms && offset_ms.error().code == ErrorCode::kNotFound;
+    if (!offset_ms || UpdateRound() != round || clock_.is_confirmed()) continue;
+    runtime_.ReachProbe("clock.etcd_answered");
+    DecideCorrection(*offset_ms);
+  }
+}
+
+Task<Result<int64_t>> ClockMonitor::MeasureEtcdOffset() {
+  std::set<std::string> used_hosts;
+  if (!has_single_host_) {
+    used_hosts = {context_.self.host, "localhost", "127.0.0.1", "::1"};
+    for (const auto& [key, source] : sources_) {
+      if (source.sample) used_hosts.insert(source.address.endpoint.host);
+    }
+  }
+  int64_t min_offset_ms = -kMaxReadingMillis;
+  int64_t max_offset_ms = kMaxReadingMillis;
+  for (int count = 0; count < kMaxEtcdPollCount; ++count) {
+    const UnixMillis request_time = runtime_.GetUnixTime();
+    CO_ASSIGN_OR_RETURN(const UnixMillis time,
+                        co_await context_.metadata.FetchServerTime(used_hosts));
+    min_offset_ms = std::max(min_offset_ms, time - runtime_.GetUnixTime());
+    max_offset_ms = std::min(max_offset_ms, time + 1000 - request_time);
+    if (min_offset_ms > max_offset_ms) break;
+    if (max_offset_ms - min_offset_ms <= kMaxRoundTripMillis) {
+      co_return std::clamp<int64_t>(0, min_offset_ms, max_offset_ms);
+    }
+    co_await runtime_.Sleep(kEtcdPollInterval);
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "etcd's answers are too slow or inconsistent");
+}
+
 Duration ClockMonitor::GetPollInterval(const Source& source) const {
   const bool is_urgent = context_.store.is_writing() || clock_.correction_ms() != 0;
   const Duration interval = !clock_.is_confirmed() ? kUnconfirmedPollInterval
@@ -212,6 +256,11 @@ std::vector<int64_t> ClockMonitor::CollectOffsets(bool includes_witnesses) const
   return offsets_ms;
 }
 
+bool ClockMonitor::HasSample() const {
+  return std::ranges::any_of(sources_,
+                             [](const auto& entry) { return entry.second.sample.has_value(); });
+}
+
 // A monotonic clock may have stopped for a while, so the latest extrapolation is the best.
 std::optional<int64_t> ClockMonitor::ExtrapolateAgreedOffset() const {
   std::optional<int64_t> offset_ms = clock_.correction_ms();
@@ -221,33 +270,30 @@ std::optional<int64_t> ClockMonitor::ExtrapolateAgreedOffset() const {
   return offset_ms;
 }
 
-void ClockMonitor::DecideCorrection() {
+void ClockMonitor::DecideCorrection(std::optional<int64_t> etcd_offset_ms) {
   const MonotonicTime now = runtime_.Now();
-  const std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
-  const bool has_sample = std::ranges::any_of(
-      sources_, [](const auto& entry) { return entry.second.sample.has_value(); });
+  std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
+  if (etcd_offset_ms) offsets_ms.push_back(*etcd_offset_ms);
   std::optional<int64_t> correction_ms = FindMajorityCorrection(offsets_ms);
   if (correction_ms) {
     const bool is_outvoted = std::abs(*correction_ms) > kMaxClockErrorMillis;
     outvoted_since_ = is_outvoted ? std::min(outvoted_since_, now) : kNoDeadline;
   } else if (!offsets_ms.empty()) {
     correction_ms = BreakClockTie(offsets_ms.front(), ExtrapolateAgreedOffset());
-  } else if (has_sample && !clock_.is_confirmed()) {
+  } else if (HasSample() && !clock_.is_confirmed()) {
     // Only copies on this host answer, and they have the same clock.
     const std::optional<int64_t> extrapolated_ms = ExtrapolateAgreedOffset();
     if (extrapolated_ms && std::abs(*extrapolated_ms) <= kClockToleranceMillis) {
       correction_ms = 0;
-    } else if (now - confirmation_time_ >= kUnconfirmedClockDelay) {
+    } else if (is_etcd_on_own_hosts_) {
       correction_ms = extrapolated_ms.value_or(0);
     }
   }
   if (correction_ms) clock_.Confirm(*correction_ms);
   if (clock_.is_confirmed()) confirmation_time_ = now;
-  if (now - confirmation_time_ >= kUnconfirmedClockDelay && !offsets_ms.empty()) {
-    unconfirmed_clock_.Raise(fmt::format(
-        "the clock differs by {} ms from the only other one that answers; requests wait for a "
-        "third node or for the clocks to agree",
-        -offsets_ms.front()));
+  if (now - confirmation_time_ >= kUnconfirmedClockDelay && HasSample()) {
+    unconfirmed_clock_.Raise(
+        "no other machine that answers agrees with this clock, and no third one can decide");
   } else {
     unconfirmed_clock_.Clear();
   }

@@ -1,6 +1,6 @@
 // Compares a copy's wall clock with those of the shard's other members, and confirms the store's
-// ShardClock. It asks witnesses, which are any other nodes, while the members have no majority.
-// See journal/clock-jumps.md.
+// ShardClock. It asks witnesses, which are any other nodes, while the members have no majority,
+// and etcd if requests would otherwise have to wait. See journal/clock-jumps.md.
 //
 // Invariant: the samples that vote together were all requested after the last jump that any of
 // their clocks has shown, so two jumps in succession are not taken for two wrong clocks.
@@ -64,6 +64,8 @@ class ClockMonitor {
   Task<> PollSource(Source& source);
   Task<Result<ClockReading>> QuerySource(Source& source);
   void RecordReading(Source& source, const ClockReading& reading, UnixMillis request_time);
+  Task<> ConsultEtcd();
+  Task<Result<int64_t>> MeasureEtcdOffset();
   Duration GetPollInterval(const Source& source) const;
   // Starts a round if the own clock has had a discontinuity. Returns the current one.
   uint64_t UpdateRound();
@@ -73,8 +75,9 @@ class ClockMonitor {
   const std::string& GetMachine(const std::string& node, const std::string& host) const;
   // One for each other machine that has a sample.
   std::vector<int64_t> CollectOffsets(bool includes_witnesses) const;
+  bool HasSample() const;
   std::optional<int64_t> ExtrapolateAgreedOffset() const;
-  void DecideCorrection();
+  void DecideCorrection(std::optional<int64_t> etcd_offset_ms = {});
   void ReportWrongClocks();
 
   CopyContext& context_;
@@ -84,6 +87,7 @@ class ClockMonitor {
   Condition wrong_clock_;
   Condition unconfirmed_clock_;
   bool has_single_host_ = false;
+  bool is_etcd_on_own_hosts_ = false;
   uint64_t round_ = 0;
   uint64_t discontinuity_count_ = 0;
   Notifier round_started_;

@@ -40,8 +40,10 @@ Status KeyWatch::Add(SlotId slot, const Key& key) {
   if (info->collection != CollectionId{}) {
     store_.watches_.AddObject(*watcher_, ObjectId::ForCollection(slot, info->collection));
   }
-  if (info->expiry > store_.writer_.AdvanceTime()) {
-    first_expiry_ = std::min(first_expiry_, info->expiry);
+  store_.writer_.UpdateTime();
+  if (info->expiry != kNoExpiry &&
+      !store_.core_.expiry_state.IsExpired(slot, info->expiry, store_.writer_.time())) {
+    first_expiry_ = std::min(first_expiry_, GetDeadline(info->expiry));
     has_existing_key = true;
   }
   has_existing_key |= info->expiry == kNoExpiry;

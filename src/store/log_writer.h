@@ -41,10 +41,6 @@ class LogWriter {
     if (time && *time != time_) MoveTime(*time);
     return time.has_value();
   }
-  UnixMillis AdvanceTime() {
-    UpdateTime();
-    return time();
-  }
   // Waits briefly until UpdateTime succeeds, or fails with kUnavailable.
   Task<Status> WaitForAgreedTime();
   // The last time at which no key of `entry` that was alive at its start has expired.

@@ -44,19 +44,18 @@ size_t KeyHistory::Begin(KeyCommand command, uint64_t pipeline_id, UnixMillis st
   return entries_.size() - 1;
 }
 
-Status KeyHistory::Finish(size_t index, CommandOutcome outcome, Words reply, ClockBounds bounds) {
+Status KeyHistory::Finish(size_t index, CommandOutcome outcome, Words reply,
+                          const ClockBounds& bounds) {
   Entry& entry = entries_.at(index);
   entry.outcome = outcome;
   entry.reply = std::move(reply);
-  entry.min_time += bounds.min_offset;
-  entry.max_time = bounds.max_time;
+  entry.max_time = bounds.now;
   if (--in_flight_count_ > 0) return {};
-  std::set<State> states =
-      FindStates(GetExecutedMask(), /*stops_at_required=*/true, bounds.max_time);
+  std::set<State> states = FindStates(GetExecutedMask(), /*stops_at_required=*/true, bounds);
   if (states.empty()) {
     return MakeError(ErrorCode::kConflict, "no order explains the replies{}", DescribeSegment());
   }
-  if (recorded_models_) RecordStates(bounds.max_time);
+  if (recorded_models_) RecordStates(bounds);
   StartSegment(std::move(states));
   return {};
 }
@@ -66,7 +65,7 @@ void KeyHistory::BeginRecording() {
   executed_before_recording_ = GetExecutedMask();
 }
 
-std::set<KeyModel> KeyHistory::EndRecording(UnixMillis max_time) {
+std::set<KeyModel> KeyHistory::EndRecording(const ClockBounds& bounds) {
   KeyHistory history = *this;
   recorded_models_.reset();
   for (Entry& entry : history.entries_) {
@@ -74,13 +73,13 @@ std::set<KeyModel> KeyHistory::EndRecording(UnixMillis max_time) {
     entry.outcome = CommandOutcome::kUnknown;
     entry.min_time = 0;
   }
-  history.RecordStates(max_time);
+  history.RecordStates(bounds);
   return std::move(*history.recorded_models_);
 }
 
-void KeyHistory::RecordStates(UnixMillis max_time) {
+void KeyHistory::RecordStates(const ClockBounds& bounds) {
   const EntryMask required = std::exchange(executed_before_recording_, 0);
-  for (const State& state : FindStates(required, /*stops_at_required=*/false, max_time)) {
+  for (const State& state : FindStates(required, /*stops_at_required=*/false, bounds)) {
     recorded_models_->insert(state.model);
   }
 }
@@ -94,7 +93,7 @@ KeyHistory::EntryMask KeyHistory::GetExecutedMask() const {
 }
 
 std::set<KeyHistory::State> KeyHistory::FindStates(EntryMask required, bool stops_at_required,
-                                                   UnixMillis max_time) const {
+                                                   const ClockBounds& bounds) const {
   const EntryMask executed = GetExecutedMask();
   const auto lacks_required = [&](const State& state) { return (required & ~state.applied) != 0; };
   std::set<State> visited;
@@ -122,8 +121,9 @@ std::set<KeyHistory::State> KeyHistory::FindStates(EntryMask required, bool stop
         continue;
       }
       const UnixMillis expiry = state.model.expiry;
-      if (expiry == 0 || expiry > entry.min_time) apply_entry(state, index);
-      if (expiry != 0 && expiry <= (entry.IsUnknownWrite() ? max_time : entry.max_time)) {
+      if (expiry == 0 || expiry > bounds.get_min_time(entry.min_time)) apply_entry(state, index);
+      if (expiry != 0 &&
+          bounds.may_have_expired(expiry, entry.IsUnknownWrite() ? bounds.now : entry.max_time)) {
         apply_entry({.applied = state.applied}, index);
       }
     }

@@ -3,9 +3,10 @@
 // Whenever no command is in flight, it searches all orders of the commands since the last such
 // moment, and keeps the set of states in which the key can be. An order respects real time and each
 // pipeline. A write with an unknown outcome may take effect at any later time, or never. A rejected
-// command never takes effect. A key expires once, between the clock bounds of its commands.
+// command never takes effect. A key expires once, within the clock bounds of its commands.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "simulation/checks/key_model.h"
@@ -14,10 +15,12 @@ namespace pinkv {
 
 enum class CommandOutcome { kInFlight, kExecuted, kRejected, kUnknown };
 
-// Bounds on the time with which the server compared a key's expiry during a command.
+// When a key may count as expired, and when as alive. Every time is that of the clients' clock.
 struct ClockBounds {
-  int64_t min_offset = 0;  // In milliseconds, relative to the command's start_time.
-  UnixMillis max_time = 0;
+  UnixMillis now = 0;
+  // The earliest time by which a command that began at `start_time` may judge a key.
+  std::function<UnixMillis(UnixMillis start_time)> get_min_time;
+  std::function<bool(UnixMillis deadline, UnixMillis time)> may_have_expired;
 };
 
 class KeyHistory {
@@ -32,12 +35,12 @@ class KeyHistory {
   // Finish.
   size_t Begin(KeyCommand command, uint64_t pipeline_id, UnixMillis start_time);
   // Fails if no order explains the replies.
-  Status Finish(size_t index, CommandOutcome outcome, Words reply, ClockBounds bounds);
+  Status Finish(size_t index, CommandOutcome outcome, Words reply, const ClockBounds& bounds);
 
   // EndRecording returns the states in which the key may have been between the two calls. Expiry
   // is applied only where a command followed it.
   void BeginRecording();
-  std::set<KeyModel> EndRecording(UnixMillis max_time);
+  std::set<KeyModel> EndRecording(const ClockBounds& bounds);
 
  private:
   // Bit i stands for entries_[i].
@@ -66,8 +69,9 @@ class KeyHistory {
   EntryMask GetExecutedMask() const;
   // Applies entries to `states_` in every valid order. Returns the states that this reaches and
   // that include `required`. With `stops_at_required`, it applies nothing further to those.
-  std::set<State> FindStates(EntryMask required, bool stops_at_required, UnixMillis max_time) const;
-  void RecordStates(UnixMillis max_time);
+  std::set<State> FindStates(EntryMask required, bool stops_at_required,
+                             const ClockBounds& bounds) const;
+  void RecordStates(const ClockBounds& bounds);
   // Drops every entry but the unknown writes that some state has not applied.
   void StartSegment(std::set<State> states);
   std::string DescribeSegment() const;

@@ -5,12 +5,28 @@
 namespace pinkv {
 
 std::string_view GetName(FaultKind kind) {
-  static constexpr auto kNames = std::to_array<std::string_view>(
-      {"crash",          "power loss",  "host power loss", "cluster power loss", "shutdown",
-       "pause",          "clock jump",  "isolation",       "partition",          "connection reset",
-       "link delay",     "empty disk",  "host loss",       "rolled-back disk",   "flipped bit",
-       "full disk",      "disk errors", "disk stall",      "etcd outage",        "etcd unreachable",
-       "etcd unreliable"});
+  static constexpr auto kNames = std::to_array<std::string_view>({"crash",
+                                                                  "power loss",
+                                                                  "host power loss",
+                                                                  "cluster power loss",
+                                                                  "shutdown",
+                                                                  "pause",
+                                                                  "clock jump",
+                                                                  "cluster clock jump",
+                                                                  "isolation",
+                                                                  "partition",
+                                                                  "connection reset",
+                                                                  "link delay",
+                                                                  "empty disk",
+                                                                  "host loss",
+                                                                  "rolled-back disk",
+                                                                  "flipped bit",
+                                                                  "full disk",
+                                                                  "disk errors",
+                                                                  "disk stall",
+                                                                  "etcd outage",
+                                                                  "etcd unreachable",
+                                                                  "etcd unreliable"});
   static_assert(kNames.size() == kFaultKindCount);
   return kNames.at(std::to_underlying(kind));
 }
@@ -88,7 +104,9 @@ FaultInjector::Repair FaultInjector::StartFault(FaultKind kind, SimulatedNode& n
       node.machine().Pause(/*stop_clock=*/random_.DrawBool(0.7));
       return [&node] { node.machine().Resume(); };
     case FaultKind::kClockJump:
-      return JumpClock(node);
+      return clocks_.JumpHostClock(node, clocks_.DrawChange());
+    case FaultKind::kClusterClockJump:
+      return clocks_.JumpAllClocks(clocks_.DrawChange());
     case FaultKind::kIsolation:
     case FaultKind::kPartition:
     case FaultKind::kLinkDelay:
@@ -119,20 +137,6 @@ FaultInjector::Repair FaultInjector::StartFault(FaultKind kind, SimulatedNode& n
       return DegradeEtcd();
   }
   std::unreachable();
-}
-
-FaultInjector::Repair FaultInjector::JumpClock(SimulatedNode& node) {
-  const auto jump = [this, &node](Duration change) {
-    node.machine().JumpWallClock(change);
-    const Duration offset =
-        1ms * (node.machine().GetUnixTime() - cluster_.client_machine().GetUnixTime());
-    min_clock_offset_ = std::min(min_clock_offset_, offset);
-    max_clock_offset_ = std::max(max_clock_offset_, offset);
-  };
-  const Duration change =
-      random_.DrawOneOf<Duration>({20ms, 300ms, 2s, 1h}) * random_.DrawOneOf({-1, 1});
-  jump(change);
-  return std::bind_front(jump, -change);
 }
 
 FaultInjector::Repair FaultInjector::DegradeLinks(FaultKind kind, SimulatedNode& node) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "simulation/cluster/clock_faults.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace pinkv {
@@ -19,7 +20,8 @@ enum class FaultKind {
   kClusterPowerLoss,
   kShutdown,
   kPause,
-  kClockJump,
+  kClockJump,  // Of the node's host.
+  kClusterClockJump,
   kIsolation,  // From every other node; clients still reach it.
   kPartition,  // A random subset of the node's links, each in one direction.
   kConnectionReset,
@@ -62,9 +64,7 @@ class FaultInjector {
 
   // True while a file with a flipped bit is on a disk.
   bool HasCorruptFile() const;
-  // The extremes so far of any node's wall clock relative to the clients' clock.
-  Duration min_clock_offset() const { return min_clock_offset_; }
-  Duration max_clock_offset() const { return max_clock_offset_; }
+  const ClockFaults& clocks() const { return clocks_; }
 
  private:
   using Repair = std::function<void()>;
@@ -75,7 +75,6 @@ class FaultInjector {
 
   // Each returns what ends the fault, or null if it injected nothing.
   Repair StartFault(FaultKind kind, SimulatedNode& node, Duration duration);
-  Repair JumpClock(SimulatedNode& node);
   Repair DegradeLinks(FaultKind kind, SimulatedNode& node);
   Repair DamageDisk(FaultKind kind, SimulatedNode& node);
   Repair DegradeDisk(FaultKind kind, SimulatedNode& node);
@@ -96,8 +95,7 @@ class FaultInjector {
   bool has_damaged_disk_ = false;
   std::weak_ptr<Inode> corrupt_file_;
   MonotonicTime delayed_effect_end_;
-  Duration min_clock_offset_ = 0s;
-  Duration max_clock_offset_ = 0s;
+  ClockFaults clocks_{cluster_};
 };
 
 }  // namespace pinkv

@@ -21,7 +21,7 @@ CheckedCluster::CheckedCluster(const CheckedClusterOptions& options)
       traffic_(*this, options.traffic),
       key_workload_(traffic_, faults_, state_monitor_, options.keys),
       prefix_workload_(traffic_),
-      backup_workload_(traffic_, faults_, key_workload_),
+      backup_workload_(traffic_, key_workload_),
       clients_(client_machine()) {
   EnforceRetention(*this);
 }

@@ -11,11 +11,15 @@ namespace {
 
 using enum CommandOutcome;
 
+ClockBounds MakeBounds(UnixMillis now) {
+  return {now, [](UnixMillis start_time) { return start_time - 10; }, std::less_equal<>()};
+}
+
 class KeyHistoryTest : public testing::Test {
  protected:
   bool Record(KeyCommand command, CommandOutcome outcome, Words reply = {}, UnixMillis time = 1) {
     const size_t index = history.Begin(std::move(command), ++pipeline_count, time);
-    return history.Finish(index, outcome, std::move(reply), {-10, time}).has_value();
+    return history.Finish(index, outcome, std::move(reply), MakeBounds(time)).has_value();
   }
   bool RecordGet(Word value, UnixMillis time = 1) { return Record({}, kExecuted, {value}, time); }
 
@@ -44,7 +48,7 @@ TEST_F(KeyHistoryTest, RejectsReadsThatGoBackwardDuringAWrite) {
   const size_t write = history.Begin({Opcode::kSet, {1}}, 0, 1);
   EXPECT_TRUE(RecordGet(1));
   EXPECT_TRUE(RecordGet(kNullWord));
-  EXPECT_FALSE(history.Finish(write, kExecuted, {kOkWord}, {0, 1}));
+  EXPECT_FALSE(history.Finish(write, kExecuted, {kOkWord}, MakeBounds(1)));
 }
 
 TEST_F(KeyHistoryTest, KeyExpiresOnceAndWithinTheClockBounds) {
@@ -67,12 +71,26 @@ TEST_F(KeyHistoryTest, RecordsTheStatesThatABackupMayHold) {
   EXPECT_TRUE(Record({Opcode::kSet, {1}}, kExecuted, {kOkWord}));
   EXPECT_TRUE(Record({Opcode::kSet, {2}}, kExecuted, {kOkWord}));
   history.BeginRecording();
-  EXPECT_TRUE(history.Finish(read, kExecuted, {kNullWord}, {0, 1}));
+  EXPECT_TRUE(history.Finish(read, kExecuted, {kNullWord}, MakeBounds(1)));
   EXPECT_TRUE(Record({Opcode::kSet, {3}}, kRejected));
   EXPECT_TRUE(Record({Opcode::kSet, {4}}, kUnknown));
   history.Begin({Opcode::kSet, {5}}, 0, 1);
-  EXPECT_EQ(history.EndRecording(1),
+  EXPECT_EQ(history.EndRecording(MakeBounds(1)),
             (std::set<KeyModel>{{.value = 2}, {.value = 4}, {.value = 5}}));
+}
+
+TEST(ClockFaultsTest, OnlyAJumpOfAllClocksExcusesMoreThanASecond) {
+  SimulatedCluster cluster({});
+  ClockFaults clocks(cluster);
+  const UnixMillis now = cluster.client_machine().GetUnixTime();
+  EXPECT_FALSE(clocks.MayHaveExpired(now + 1, now, now));
+  clocks.JumpHostClock(cluster.nodes().front(), 1h)();
+  EXPECT_FALSE(clocks.MayHaveExpired(now + 1001, now, now));
+  EXPECT_GE(clocks.GetMinTime(now), now - 1010);
+
+  clocks.JumpAllClocks(1h)();
+  EXPECT_TRUE(clocks.MayHaveExpired(now + 60'000, /*issue_time=*/now, now + 1));
+  EXPECT_FALSE(clocks.MayHaveExpired(now + 60'000, /*issue_time=*/now + 1, now + 1));
 }
 
 TEST(PrefixCheckerTest, GapIsAViolationOnlyIfTheMissingWriteIsAcknowledged) {

@@ -63,9 +63,8 @@ void BackupWorkload::RestoreAndCheck() {
   SimulatedCluster cluster(
       {.seed = random.DrawBits(), .node_count = 3, .shard_count = random.DrawOneOf({1U, 2U})});
   SimulatedMachine& machine = cluster.client_machine();
-  // Whatever has expired in the first cluster has expired here.
-  const Duration clock_change =
-      1ms * (backup_machine.GetUnixTime() - machine.GetUnixTime()) + faults_.max_clock_offset();
+  // Its clocks show the true time, whatever time the backup holds.
+  const Duration clock_change = 1ms * (backup_machine.GetUnixTime() - machine.GetUnixTime());
   machine.JumpWallClock(clock_change);
   for (const SimulatedNode& node : cluster.nodes()) node.machine().JumpWallClock(clock_change);
   machine.disk().RestoreSnapshot(backup_machine.disk().TakeSnapshot());

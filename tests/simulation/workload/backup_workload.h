@@ -11,8 +11,7 @@ ClusterAccess MakeClusterAccess(SimulatedCluster& cluster);
 
 class BackupWorkload {
  public:
-  BackupWorkload(Traffic& traffic, const FaultInjector& faults, KeyWorkload& keys)
-      : traffic_(traffic), faults_(faults), keys_(keys) {}
+  BackupWorkload(Traffic& traffic, KeyWorkload& keys) : traffic_(traffic), keys_(keys) {}
 
   // Ends after the traffic stops. Aborts the process if a backup fails in a run without faults.
   Task<> Run();
@@ -22,7 +21,6 @@ class BackupWorkload {
 
  private:
   Traffic& traffic_;
-  const FaultInjector& faults_;
   KeyWorkload& keys_;
   std::optional<KeyWorkload::PossibleStates> expected_states_;  // Set once a backup has succeeded.
 };

@@ -5,8 +5,6 @@
 namespace pinkv {
 namespace {
 
-// How far a replica's view of expiry may lag its primary's clock.
-constexpr UnixMillis kMaxExpiryLagMillis = 10;
 // Each unknown write doubles the cost of checking a key, so such a key is replaced.
 constexpr size_t kMaxUnknownWriteCount = 2;
 constexpr Duration kRetryDelay = 50ms;
@@ -21,9 +19,9 @@ Task<> RepeatRead(SimulatedClient& client, Runtime& runtime, const HashTag& tag,
   }
 }
 
-std::set<KeyModel> AddExpiredState(std::set<KeyModel> models, UnixMillis now) {
+std::set<KeyModel> AddExpiredState(std::set<KeyModel> models, const ClockBounds& bounds) {
   const auto has_expired = [&](const KeyModel& model) {
-    return model.expiry != 0 && model.expiry <= now;
+    return model.expiry != 0 && bounds.may_have_expired(model.expiry, bounds.now);
   };
   if (std::ranges::any_of(models, has_expired)) models.emplace();
   return models;
@@ -96,8 +94,7 @@ void KeyWorkload::BeginRecordingStates() {
 KeyWorkload::PossibleStates KeyWorkload::EndRecordingStates() {
   is_recording_ = false;
   PossibleStates states;
-  for (WorkloadKey& key : keys_)
-    states.push_back(key.history.EndRecording(GetClockBounds().max_time));
+  for (WorkloadKey& key : keys_) states.push_back(key.history.EndRecording(GetClockBounds()));
   return states;
 }
 
@@ -113,7 +110,9 @@ Task<> KeyWorkload::CheckStates(Traffic& traffic, const PossibleStates& states) 
       request.commands.push_back(read.FormatArguments(key.name));
       request.completions.emplace_back([&, read](auto /*outcome*/, std::optional<ReplyView> reply) {
         if (!reply) return;
-        if (models.empty()) models = AddExpiredState(states[index], machine.GetUnixTime());
+        ClockBounds bounds = GetClockBounds();
+        bounds.now = machine.GetUnixTime();
+        if (models.empty()) models = AddExpiredState(states[index], bounds);
         const Result<Words> words = read.ParseReply(*reply);
         std::erase_if(models,
                       [&](KeyModel model) { return !words || model.Execute(read) != *words; });
@@ -282,8 +281,12 @@ KeyWorkload::WorkloadKey* KeyWorkload::CreateKey(const HashTag& tag, uint16_t ma
 void KeyWorkload::AddCommand(ClientRequest& request, WorkloadKey& key, KeyCommand command,
                              uint64_t pipeline_id, std::optional<Words>* reply_output) {
   request.commands.push_back(command.FormatArguments(key.name));
-  const size_t index =
-      key.history.Begin(command, pipeline_id, traffic_.cluster().client_machine().GetUnixTime());
+  const UnixMillis now = traffic_.cluster().client_machine().GetUnixTime();
+  if (command.opcode == Opcode::kPExpireAt ||
+      (command.opcode == Opcode::kSet && command.arguments.size() == 2)) {
+    issue_times_.emplace(command.arguments.back(), now);
+  }
+  const size_t index = key.history.Begin(command, pipeline_id, now);
   request.completions.emplace_back([this, &key, index, reply_output, command = std::move(command)](
                                        CommandOutcome outcome, std::optional<ReplyView> reply) {
     Result<Words> words = reply ? command.ParseReply(*reply) : Words();
@@ -301,9 +304,11 @@ void KeyWorkload::FinishCommand(WorkloadKey& key, size_t index, CommandOutcome o
 }
 
 ClockBounds KeyWorkload::GetClockBounds() const {
-  return {.min_offset = faults_.min_clock_offset() / 1ms - kMaxExpiryLagMillis,
-          .max_time =
-              traffic_.cluster().client_machine().GetUnixTime() + faults_.max_clock_offset() / 1ms};
+  return {.now = traffic_.cluster().client_machine().GetUnixTime(),
+          .get_min_time = std::bind_front(&ClockFaults::GetMinTime, &faults_.clocks()),
+          .may_have_expired = [this](UnixMillis deadline, UnixMillis time) {
+            return faults_.clocks().MayHaveExpired(deadline, issue_times_.at(deadline), time);
+          }};
 }
 
 void KeyWorkload::CheckDurability(const WorkloadKey& key, const KeyCommand& command) {

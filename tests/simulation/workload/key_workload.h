@@ -86,6 +86,7 @@ class KeyWorkload {
   std::deque<WorkloadKey> keys_;
   // Except in bulk tags, only the first keys_per_hash_tag keys are still written.
   std::map<std::string, std::vector<WorkloadKey*>> keys_by_tag_;
+  std::map<UnixMillis, UnixMillis> issue_times_;  // When each deadline was first sent.
   uint64_t pipeline_count_ = 0;
   bool has_unanswered_flush_ = false;
   bool is_recording_ = false;

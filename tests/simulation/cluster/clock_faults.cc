@@ -1,0 +1,66 @@
+#include "simulation/cluster/clock_faults.h"
+
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+constexpr int64_t kMaxToleranceMillis = 1000;
+// How far a replica's view of expiry may lag its primary's clock.
+constexpr UnixMillis kMaxExpiryLagMillis = 10;
+
+}  // namespace
+
+std::function<void()> ClockFaults::JumpHostClock(const SimulatedNode& node, Duration change) {
+  if (is_jump_active_) return nullptr;
+  const std::string& host = node.options().advertised_host;
+  MoveClocks(host, change);
+  return [this, host, change] { MoveClocks(host, -change); };
+}
+
+std::function<void()> ClockFaults::JumpAllClocks(Duration change) {
+  if (is_jump_active_) return nullptr;
+  MoveClocks("", change);
+  cluster_jumps_.push_back({change / 1ms, kMaxUnixMillis});
+  return [this, change] {
+    MoveClocks("", -change);
+    cluster_jumps_.back().end_time = cluster_.client_machine().GetUnixTime();
+  };
+}
+
+Duration ClockFaults::DrawChange() {
+  SeededRandom& random = cluster_.random();
+  const auto size = random.DrawOneOf<Duration>({20ms, 80ms});
+  return size * random.DrawOneOf({-1, 1});
+}
+
+void ClockFaults::MoveClocks(const std::string& host, Duration change) {
+  LogInfo("simulator: the clock of {} jumps by {} ms", host.empty() ? "every host" : host,
+          change / 1ms);
+  is_jump_active_ = !is_jump_active_;
+  tolerance_ms_ = std::clamp<int64_t>(std::abs(change / 1ms), tolerance_ms_, kMaxToleranceMillis);
+  for (SimulatedNode& node : cluster_.nodes()) {
+    if (host.empty() || node.options().advertised_host == host) {
+      node.machine().JumpWallClock(change);
+    }
+  }
+}
+
+UnixMillis ClockFaults::GetMinTime(UnixMillis start_time) const {
+  int64_t offset_ms = 0;
+  for (const ClusterJump& jump : cluster_jumps_) {
+    if (start_time <= jump.end_time) offset_ms = std::min(offset_ms, jump.change_ms);
+  }
+  return start_time + offset_ms - tolerance_ms_ - kMaxExpiryLagMillis;
+}
+
+bool ClockFaults::MayHaveExpired(UnixMillis deadline, UnixMillis issue_time,
+                                 UnixMillis time) const {
+  return deadline <= time + tolerance_ms_ ||
+         std::ranges::any_of(cluster_jumps_, [&](const ClusterJump& jump) {
+           return issue_time <= jump.end_time &&
+                  deadline <= std::min(time, jump.end_time) + jump.change_ms + tolerance_ms_;
+         });
+}
+
+}  // namespace pinkv
