@@ -74,9 +74,6 @@ void Checkpointer::BeginIfDue() {
 }
 
 void Checkpointer::HandleAppliedBatch() {
-  core_.context.is_background_work_urgent =
-      core_.applied.address - cut_ > log_threshold_bytes_ / 2 * 3 ||
-      core_.ranges->IsNearlyOverloaded();
   if (frozen_) return;
   // Each commit is padded to a block, so small batches fill segments faster than addresses.
   is_requested_ |= core_.applied.address - cut_ >= log_threshold_bytes_ ||
@@ -116,7 +113,8 @@ Task<> Checkpointer::Run() {
     if (!frozen_) {
       const uint64_t obsolete_bytes = GetObsoleteBytes();
       const bool has_changes = core_.applied.address > cut_ || obsolete_bytes > 0;
-      is_requested_ |= obsolete_bytes >= obsolete_threshold_bytes_ ||
+      is_requested_ |= CountUnfrozenBytes() >= log_threshold_bytes_ ||
+                       obsolete_bytes >= obsolete_threshold_bytes_ ||
                        (has_changes && core_.runtime.Now() >= interval_end_);
       BeginIfDue();
       if (!frozen_) co_await changed_.WaitFor(poll_interval);

@@ -28,6 +28,8 @@ class Checkpointer {
   // Writes stop at this value of CountUnfrozenBytes.
   uint64_t GetUnfrozenLimit() const { return 4 * log_threshold_bytes_; }
   bool IsFarBehind() const { return CountUnfrozenBytes() > GetUnfrozenLimit(); }
+  // True if the running checkpoint has taken half of the time until the next one.
+  bool IsLate() const { return core_.applied.address - cut_ > log_threshold_bytes_ / 2 * 3; }
   // The fraction of the running checkpoint's log that is flushed. 1 if none runs.
   double EstimateProgress() const;
   // The size of the log segments that a checkpoint releases. Requires a complete store.

@@ -8,9 +8,13 @@
 namespace pinkv {
 namespace {
 
-// Log bytes per second at a pressure of one half, and at full pressure.
-constexpr double kMidpointRate = 64 * kMiB;
-constexpr double kMinRate = 2 * kMiB;
+// The permitted rate is a multiple of the recent peak: 1 at a pressure of one half, and this at
+// full pressure. So waits grow gradually, whatever the speed of the disk and the size of the
+// budgets.
+constexpr double kMinRateRatio = 0.2;
+constexpr double kRecentRateWindowSeconds = 1;
+constexpr double kPeakRateWindowSeconds = 5;
+constexpr double kMinPeakRate = kMiB;  // Log bytes per second.
 // A large value delays the next writer by at most this long.
 constexpr double kMaxDebtSeconds = 0.05;
 constexpr double kMaxCreditSeconds = 0.005;
@@ -73,8 +77,13 @@ Task<> WriteThrottle::Run() {
     const double pressure = ComputePressure();
     core_.context.background_group.set_weight(static_cast<uint32_t>(std::lerp(
         kMinBackgroundWeight, kMaxBackgroundWeight, std::min(1.0, pressure / kMaxWeightPressure))));
+    core_.context.is_background_work_urgent =
+        core_.IsReadable() && (pressure >= kMaxWeightPressure || checkpointer_.IsLate() ||
+                               core_.ranges->IsNearlyOverloaded());
+    const double disk_pressure = ComputeDiskPressure();
+    if (disk_pressure > 0) checkpointer_.RequestToFreeSpace();
     // Commits never wait for the memory or the replay time of a replica, only for its disk space.
-    UpdateDebt(core_.is_writing ? pressure : ComputeDiskPressure());
+    UpdateDebt(core_.is_writing ? pressure : disk_pressure);
     UpdateCondition();
     if (!waiters_.empty() && debt_bytes_ <= 0 && !IsOverloaded()) {
       runtime.Wake(waiters_.front());
@@ -103,14 +112,20 @@ double WriteThrottle::ComputePressure() const {
 
 void WriteThrottle::UpdateDebt(double pressure) {
   const LogAddress end = core_.is_writing ? writer_.GetPendingEnd() : core_.log->end().address;
-  const uint64_t written_bytes = end - std::min(end, std::exchange(charged_end_, end));
+  // The end also jumps when the log is opened or replaced.
+  const uint64_t written_bytes =
+      std::min(end - std::min(end, std::exchange(charged_end_, end)), max_pending_bytes_);
   const MonotonicTime now = core_.runtime.Now();
   const double seconds = ToFractionalSeconds(now - std::exchange(charge_time_, now));
+  recent_rate_ = recent_rate_ * std::max(0.0, 1 - seconds / kRecentRateWindowSeconds) +
+                 static_cast<double>(written_bytes) / kRecentRateWindowSeconds;
+  peak_rate_ =
+      std::max({recent_rate_, kMinPeakRate, peak_rate_ * (1 - seconds / kPeakRateWindowSeconds)});
   if (pressure == 0) {
     debt_bytes_ = 0;
     return;
   }
-  const double rate = std::max(kMidpointRate * (1 - pressure) / pressure, kMinRate);
+  const double rate = peak_rate_ * std::max((1 - pressure) / pressure, kMinRateRatio);
   debt_bytes_ = std::clamp(debt_bytes_ + static_cast<double>(written_bytes) - rate * seconds,
                            -rate * kMaxCreditSeconds, rate * kMaxDebtSeconds);
 }
@@ -118,6 +133,7 @@ void WriteThrottle::UpdateDebt(double pressure) {
 void WriteThrottle::UpdateCondition() {
   const MonotonicTime now = core_.runtime.Now();
   if (debt_bytes_ > 0) {
+    core_.runtime.ReachProbe("store.writes_paced");
     last_debt_time_ = now;
     if (!first_debt_time_) first_debt_time_ = now;
     if (now - *first_debt_time_ >= kConditionDelay && !condition_.is_raised()) {

@@ -32,10 +32,12 @@ class WriteThrottle {
 
  private:
   Task<> Run();
-  // For these three, see ComputeWritePressure. A budget is below its limit, so that writes can go on
-  // at the minimum rate.
+  // For these three, see ComputeWritePressure. A budget is below its limit, so that writes can go
+  // on at the minimum rate.
   double ComputeLogPressure(uint64_t budget_bytes) const;
-  double ComputeDiskPressure() const { return ComputeLogPressure(disk_.GetUnflushedLimit() / 4 * 3); }
+  double ComputeDiskPressure() const {
+    return ComputeLogPressure(disk_.GetUnflushedLimit() / 4 * 3);
+  }
   double ComputePressure() const;
   void UpdateDebt(double pressure);
   void UpdateCondition();
@@ -47,6 +49,9 @@ class WriteThrottle {
   uint64_t max_pending_bytes_ = 0;
   // Log that was written beyond the permitted rate. Negative values are credit.
   double debt_bytes_ = 0;
+  // A moving average of the log bytes per second, and its slowly decaying maximum.
+  double recent_rate_ = 0;
+  double peak_rate_ = 0;
   LogAddress charged_end_;
   MonotonicTime charge_time_;
   // The first and the last debt of the current period of pacing.
