@@ -20,8 +20,9 @@ Task<CompactionPlanner::Choice> CompactionPlanner::ChooseInputs(uint64_t max_sec
       SegmentUsage usage = segments[handle].usage;
       // Markers of dropped slots are garbage too.
       if (usage.live_bytes == 0 && !HasLiveSection(content)) usage.marker_bytes = 0;
-      candidates.push_back(
-          {usage, content.file->data_file()->is_leased(), content.file->sections().size()});
+      candidates.push_back({usage, content.file->data_file()->is_leased(),
+                            content.file->sections().size(),
+                            content.dropped_slots.ranges().size()});
     }
     const CompactionPlan plan = PlanCompaction(
         candidates, {.target_segment_bytes = segments.GetTargetBytes(context),

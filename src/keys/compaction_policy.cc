@@ -15,8 +15,9 @@ constexpr uint64_t kMaxLeasedOverheadPercent = 100;
 constexpr uint64_t kMaxMarkerPercent = 25;
 static_assert(kMaxMarkerPercent < kMaxOverheadPercent);
 
-// Each input needs a read buffer.
-constexpr size_t kMaxInputCount = 32;
+// Each input needs a read buffer, which is smaller if the file is.
+constexpr size_t kMaxLargeInputCount = 32;
+constexpr size_t kMaxInputCount = 512;
 constexpr uint64_t kMaxOutputCount = 4;
 constexpr size_t kSmallSegmentFanIn = 16;
 // Tolerated small segments: this many, and one more for each kSegmentsPerSmallSegment full ones.
@@ -25,6 +26,8 @@ constexpr size_t kToleratedSmallSegmentCount = 32;
 constexpr uint64_t kSegmentsPerSmallSegment = 8;
 // Up to this, twice the tolerated small segments are merged before any garbage is removed.
 constexpr uint64_t kMaxDeferredOverheadPercent = 75;
+// Each range of dropped slots takes four bytes in every manifest that names the file.
+constexpr size_t kMaxDroppedRangeCount = 32;
 // The outputs of one compaction have about kSlotCount sections at most.
 constexpr uint64_t kMinMergedSectionCount = 2 * kSlotCount;
 // A merge of small sections writes up to this fraction of the live bytes, within the disk reserve.
@@ -141,7 +144,10 @@ std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments
     });
     return candidates;
   }
-  return std::move(small.candidates);
+  if (!small.candidates.empty()) return std::move(small.candidates);
+  return FindSegments(segments, [](const CompactionCandidate& segment) {
+    return segment.dropped_range_count > kMaxDroppedRangeCount && !segment.is_leased;
+  });
 }
 
 // The longest prefix of `candidates` that one compaction can take.
@@ -149,9 +155,13 @@ std::vector<size_t> LimitInputs(std::span<const CompactionCandidate> segments,
                                 std::span<const size_t> candidates, uint64_t max_output_bytes) {
   std::vector<size_t> inputs;
   uint64_t output_bytes = 0;
+  uint64_t buffer_bytes = 0;
   for (const size_t index : candidates) {
+    buffer_bytes += std::min(segments[index].total_bytes(), kBackgroundStepBytes);
     output_bytes += segments[index].retained_bytes();
-    if (inputs.size() == kMaxInputCount || (!inputs.empty() && output_bytes > max_output_bytes)) {
+    if (inputs.size() == kMaxInputCount ||
+        buffer_bytes > kMaxLargeInputCount * kBackgroundStepBytes ||
+        (!inputs.empty() && output_bytes > max_output_bytes)) {
       break;
     }
     inputs.push_back(index);
@@ -169,7 +179,8 @@ std::vector<size_t> SelectFragmentedSegments(std::span<const CompactionCandidate
   if (section_count <= max_section_count) return {};
 
   std::vector<size_t> inputs = FindSegments(segments, [](const CompactionCandidate& segment) {
-    return !segment.is_leased && segment.section_count >= kMinMergedSectionCount / kMaxInputCount;
+    return !segment.is_leased &&
+           segment.section_count >= kMinMergedSectionCount / kMaxLargeInputCount;
   });
   std::ranges::sort(inputs, {}, [&](size_t index) {
     return std::pair(segments[index].retained_bytes() / segments[index].section_count, index);

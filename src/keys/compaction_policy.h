@@ -11,6 +11,7 @@ namespace pinkv {
 struct CompactionCandidate : SegmentUsage {
   bool is_leased = false;  // Rewriting it frees no disk space until the lease ends.
   uint64_t section_count = 0;
+  size_t dropped_range_count = 0;
 };
 
 struct CompactionPlan {

@@ -95,6 +95,8 @@ Status SimulatedFile::Descriptor::Sync(uint64_t change_count) {
 }
 
 Status SimulatedFile::Descriptor::CheckCapacity(uint64_t size) const {
+  // Computing the free bytes visits every file.
+  if (disk.options().capacity_bytes == UINT64_MAX) return {};
   const uint64_t old_size = inode->content().size();
   if (size <= old_size || size - old_size <= disk.ComputeFreeBytes()) return {};
   return MakeError(ErrorCode::kNoSpace, "extend {}: No space left on device", path);

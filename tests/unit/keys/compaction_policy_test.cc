@@ -61,7 +61,7 @@ constexpr SegmentUsage kSmallUsage{.live_bytes = 100, .put_bytes = 100, .entry_c
 TEST(CompactionPolicyTest, ToleratesOneSmallSegmentPerEightFullOnes) {
   EXPECT_EQ(SelectInputs(MakeShard(2400, kSegmentBytes, 330, {kSmallUsage})), Indexes{});
   const Indexes inputs = SelectInputs(MakeShard(2400, kSegmentBytes, 340, {kSmallUsage}));
-  ASSERT_EQ(inputs.size(), 32U);
+  ASSERT_EQ(inputs.size(), 40U);
   EXPECT_EQ(inputs.front(), 2400U);
 }
 
@@ -87,6 +87,13 @@ TEST(CompactionPolicyTest, MergesLeasedSmallSegmentsOnlyAtTwiceTheTolerance) {
   EXPECT_EQ(count_inputs(64, true), 0U);
   EXPECT_EQ(count_inputs(65, false), 0U);
   EXPECT_EQ(count_inputs(65, true), 10U);
+}
+
+TEST(CompactionPolicyTest, RewritesAFileFromWhichManyScatteredSlotsHaveMigrated) {
+  std::vector segments(3, MakeSegment(990));
+  segments[0].dropped_range_count = 32;
+  segments[1].dropped_range_count = 33;
+  EXPECT_EQ(SelectInputs(segments), Indexes{1});
 }
 
 TEST(CompactionPolicyTest, UsesSeveralWorkersOnlyWhileBehind) {
