@@ -26,8 +26,13 @@ class Options(argparse.Namespace):
     rate: int
     workload: str
     build_dir: Path
+    generator_dir: Path | None
     data_dir: Path | None
     json: Path | None
+
+    @property
+    def build(self) -> Build:
+        return Build(self.build_dir, self.generator_dir)
 
 
 def parse_size(text: str) -> int:
@@ -63,6 +68,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add_flag("--members", type=parse_count, default=10_000_000, help="leaderboard members")
     add_flag("--transfer-rate", type=parse_size, default="150MB", help="bytes/s of a move")
     add_flag("--workload", default="mixed", help="the --workload of pinkv-bench")
+    add_flag("--generator-dir", type=Path, help="location of pinkv-bench, if not --build-dir")
     add_path_flags(parser)
     return parser
 
@@ -96,10 +102,10 @@ def create_cluster(
         f"--segment-size={max(1, round(options.shard_size / _SEGMENTS_PER_SHARD / MIB))}MiB",
     )
     return LocalCluster(
-        Build(options.build_dir),
+        options.build,
         shard_count=shard_count,
         node_flags=merge_flags(*node_flags, *extra_flags),
-        spare_node_count=1,
+        spare_node_count=4,
         parent_directory=options.data_dir,
     )
 

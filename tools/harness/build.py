@@ -18,6 +18,8 @@ class CommandError(Exception):
 @dataclass(frozen=True)
 class Build:
     directory: Path = REPOSITORY_ROOT / "build/release"
+    # Another build's directory, so that one generator drives two versions of the server.
+    generator_directory: Path | None = None
 
     @property
     def pinkv(self) -> Path:
@@ -25,7 +27,7 @@ class Build:
 
     @property
     def pinkv_bench(self) -> Path:
-        return self.directory.resolve() / "pinkv-bench"
+        return (self.generator_directory or self.directory).resolve() / "pinkv-bench"
 
     def run_pinkv(
         self, *arguments: object, check: bool = True, timeout: float = 300

@@ -5,7 +5,7 @@ import time
 from dataclasses import replace
 
 from benchmarks import results
-from benchmarks.moving_shard.trials import MIN_RATE, SHARD_COUNT, Trials, preload_data
+from benchmarks.moving_shard.trials import MIN_RATE, SHARD_COUNT, SYNC_ROLES, Trials, preload_data
 from benchmarks.options import Options, list_load_flags
 from benchmarks.peers import (
     COPY_COUNT,
@@ -16,7 +16,7 @@ from benchmarks.peers import (
     start_local_peer_cluster,
 )
 from benchmarks.results import Gate, Results, print_lines
-from harness import Build, LoadGenerator
+from harness import LoadGenerator
 
 # Each trial uses a new server. This many trials reach 320,000 requests/s.
 MAX_TRIAL_COUNT = 10
@@ -24,6 +24,8 @@ MAX_TRIAL_COUNT = 10
 
 class PeerShard:
     """Each sync adds a fourth copy, which is killed afterwards."""
+
+    move_name = "sync"
 
     def __init__(self, options: Options, cluster: LocalPeerCluster) -> None:
         self._options = options
@@ -41,20 +43,23 @@ class PeerShard:
             f"--model-file={cluster.directory / 'load-model'}",
             cluster.peer.durability_flag,
         )
-        build = Build(self._options.build_dir)
-        return LoadGenerator(build, (*common_flags, *flags), cluster.directory)
+        return LoadGenerator(self._options.build, (*common_flags, *flags), cluster.directory)
 
-    def get_pids(self) -> list[int]:
+    def begin_trial(self) -> dict[str, int]:
         indexes = [*range(COPY_COUNT), self._receiver_index]
-        return [self._cluster.processes[index].pid for index in indexes]
+        pids = (self._cluster.processes[index].pid for index in indexes)
+        return dict(zip(SYNC_ROLES, pids, strict=True))
 
-    def start_sync(self) -> None:
+    def evaluate_compaction_gates(self) -> list[Gate]:
+        return []
+
+    def start_move(self) -> None:
         self._sync_start_time, self._sync_seconds = time.monotonic(), 0
         primary = read_info(self._cluster.addresses[0], "INFO", "replication")
         self._start_offset = int(primary["master_repl_offset"])
         self._cluster.add_replica()
 
-    def poll_sync(self) -> bool:
+    def poll_move(self) -> bool:
         address = self._cluster.addresses[self._receiver_index]
         # Kvrocks reports its link as up while it still replays the primary's log.
         offset = int(read_info(address, "INFO", "replication").get("slave_repl_offset", 0))
@@ -62,7 +67,7 @@ class PeerShard:
             self._sync_seconds = time.monotonic() - self._sync_start_time
         return self._sync_seconds > 0
 
-    def finish_sync(self) -> tuple[float, list[Gate]]:
+    def finish_move(self) -> tuple[float, list[Gate]]:
         cluster, index = self._cluster, self._receiver_index
         data_directory = cluster.get_data_directory(index)
         statistics = read_info(cluster.addresses[index], "INFO", "stats")
@@ -76,7 +81,7 @@ class PeerShard:
         return byte_count / self._sync_seconds, []
 
 
-def measure_peer(options: Options, peer: Peer) -> Results:
+def measure_peer(options: Options, peer: Peer, has_moves: bool) -> Results:
     if peer.name == "kvrocks":
         # While the whole log exists, a new replica replays it, which is slower than copying files.
         peer = replace(peer, settings={"rocksdb.wal_ttl_seconds": 10, **peer.settings})
@@ -87,7 +92,7 @@ def measure_peer(options: Options, peer: Peer) -> Results:
         trials = Trials(options, shard)
         figures = trials.measure_closed_loop()
         try:
-            best = trials.find_best_trial((), MIN_RATE)
+            best = trials.find_best_trial((), MIN_RATE) if has_moves else Results()
         except TimeoutError as error:
             # Kvrocks computes a rank by scanning, which can block all of its workers.
             best = Results([Gate("the servers answer during the sync", False, str(error))])

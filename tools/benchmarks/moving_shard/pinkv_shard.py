@@ -3,11 +3,18 @@
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 from benchmarks import results
 from benchmarks.moves import POLL_INTERVAL_SECONDS, Move
-from benchmarks.moving_shard.trials import SHARD_COUNT, STEP_TIMEOUT_SECONDS, Trials, preload_data
+from benchmarks.moving_shard.trials import (
+    SHARD_COUNT,
+    STEP_TIMEOUT_SECONDS,
+    SYNC_ROLES,
+    Trials,
+    preload_data,
+)
 from benchmarks.options import (
     Options,
     compute_memory_limit,
@@ -20,6 +27,9 @@ from harness import LoadGenerator, LocalCluster
 # The measured rate includes installation and catch-up, so the ceiling must be above it.
 TRANSFER_CEILING_RATIO = 1.35
 INITIAL_RATE = 20_000
+MOVE_NAMES = ("sync", "migration")
+# Half of the slots. The leaderboard is in the first.
+MIGRATED_SLOTS = "0-8191"
 # Blind writes produce garbage fastest. The second term keeps the dataset the same.
 OVERWRITE_WORKLOADS = {"mixed": "session-set=100,mixed"}
 # The overwriting ends when compaction has replaced this fraction of --shard-size.
@@ -28,7 +38,10 @@ OVERWRITE_TIMEOUT_SECONDS_PER_BYTE = 100e-9
 
 
 class CompactionMeter:
-    """Only compaction deletes a value segment of a shard that keeps its slots."""
+    """Counts the value segments that have left a node's directory.
+
+    Only compaction deletes one, also after a migration has made a part of it garbage.
+    """
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._sizes: dict[Path, int] = {}
@@ -42,13 +55,14 @@ class CompactionMeter:
 
 
 class PinkvShard:
-    """Each sync moves a replica to the node that has no copy."""
+    """Shard 0, which holds all of the data."""
+
+    _move: Move
 
     def __init__(self, options: Options, cluster: LocalCluster) -> None:
         self._options = options
         self._cluster = cluster
-        self._spare_node = cluster.add_node()
-        self.compacted_bytes = 0
+        self._compaction: CompactionMeter | None = None
 
     def start_load(self, *flags: str, workload: str | None = None) -> LoadGenerator:
         model_flag = f"--model-file={self._cluster.directory / 'load-model'}"
@@ -70,55 +84,126 @@ class PinkvShard:
             time.sleep(POLL_INTERVAL_SECONDS)
         load.stop_load()
 
-    def get_pids(self) -> list[int]:
-        self._cluster.wait_until_healthy()
-        copies = [self._cluster.get_primary(0), *self._cluster.get_copies(0, "replica")]
-        nodes = [*(copy["node"] for copy in copies), self._spare_node]
-        return [self._cluster.get_pid(node) for node in nodes]
-
-    def start_sync(self) -> None:
-        self._compaction = CompactionMeter(self._cluster)
-        old_node = self._cluster.get_copies(0, "replica")[0]["node"]
-        self._move = Move(self._cluster, "replace-node", "replace-node", old_node, self._spare_node)
-        self._spare_node = old_node
-
-    def poll_sync(self) -> bool:
+    def poll_move(self) -> bool:
         return self._move.poll_status()
 
-    def finish_sync(self) -> tuple[float, list[Gate]]:
-        byte_count = self._compaction.count_replaced_bytes()
-        print_lines([f"  compaction replaced {byte_count / 1e6:.0f} MB"])
-        self.compacted_bytes += byte_count
+    def evaluate_compaction_gates(self) -> list[Gate]:
+        byte_count = self._compaction.count_replaced_bytes() if self._compaction else 0
+        return [
+            Gate("compaction runs during the trial", byte_count > 0, f"{byte_count / 1e6:.0f} MB")
+        ]
+
+    def _begin_trial(self) -> None:
+        self._cluster.wait_until_healthy()
+        self._compaction = None
+
+    def _start_move(self, operation_type: str, *arguments: object) -> None:
+        self._compaction = self._compaction or CompactionMeter(self._cluster)
+        self._move = Move(self._cluster, operation_type, *arguments)
+
+    def _list_pids(self, shard_id: int) -> list[int]:
+        """The primary's is the first."""
+        copies = [
+            self._cluster.get_primary(shard_id),
+            *self._cluster.get_copies(shard_id, "replica"),
+        ]
+        return [self._cluster.get_pid(copy["node"]) for copy in copies]
+
+
+class SyncingShard(PinkvShard):
+    """Each sync moves a replica to the node that has no copy."""
+
+    move_name = "sync"
+
+    def __init__(self, options: Options, cluster: LocalCluster) -> None:
+        super().__init__(options, cluster)
+        self._spare_node = cluster.add_node()
+
+    def begin_trial(self) -> dict[str, int]:
+        self._begin_trial()
+        pids = [*self._list_pids(0), self._cluster.get_pid(self._spare_node)]
+        return dict(zip(SYNC_ROLES, pids, strict=True))
+
+    def start_move(self) -> None:
+        old_node = self._cluster.get_copies(0, "replica")[0]["node"]
+        self._start_move("replace-node", "replace-node", old_node, self._spare_node)
+        self._spare_node = old_node
+
+    def finish_move(self) -> tuple[float, list[Gate]]:
         return self._move.bytes_per_second, self._move.evaluate_sync_gates()
 
 
-def measure_pinkv(options: Options, rates: Sequence[int], node_flags: Sequence[str]) -> Results:
+class MigratingShard(PinkvShard):
+    """Half of the slots migrate to an empty shard on other nodes, and return between trials."""
+
+    move_name = "migration"
+
+    def __init__(self, options: Options, cluster: LocalCluster) -> None:
+        super().__init__(options, cluster)
+        # A replaced node gets no new copy.
+        for _ in range(3):
+            cluster.add_node()
+        cluster.run_admin_command("add-shard", "--wait")
+
+    def begin_trial(self) -> dict[str, int]:
+        if self._cluster.find_shard(0) != 0:
+            self._cluster.migrate_slots(MIGRATED_SLOTS, 0)
+        self._begin_trial()
+        roles = [f"{side}_{role}" for side in ("source", "target") for role in SYNC_ROLES[:3]]
+        pids = [*self._list_pids(0), *self._list_pids(1)]
+        if len(set(pids)) != len(pids):
+            raise RuntimeError("the source and the target share a node")
+        return dict(zip(roles, pids, strict=True))
+
+    def start_move(self) -> None:
+        target = 1 - self._cluster.find_shard(0)
+        self._start_move("migration", "migrate", "--slots", MIGRATED_SLOTS, "--to-shard", target)
+
+    def finish_move(self) -> tuple[float, list[Gate]]:
+        return self._move.bytes_per_second, []
+
+
+def measure_pinkv(
+    options: Options, move_names: Sequence[str], rates: Sequence[int], node_flags: Sequence[str]
+) -> Results:
+    """The names of the migration's figures start with "migration_"."""
     transfer_rate = round(TRANSFER_CEILING_RATIO * options.transfer_rate)
     with create_cluster(options, SHARD_COUNT, transfer_rate, node_flags) as cluster:
-        shard = PinkvShard(options, cluster)
+        shard = SyncingShard(options, cluster)
         preload_data(shard)
         shard.overwrite_data()
         trials = Trials(options, shard)
-        figures = trials.measure_closed_loop()
-        best = trials.find_best_trial(rates, INITIAL_RATE)
+        total = Results(figures=[results.compute_memory_ratio(options, SHARD_COUNT)])
+        total.figures += trials.measure_closed_loop()
+        if "sync" in move_names:
+            best = trials.find_best_trial(rates, INITIAL_RATE)
+            total.gates += best.gates
+            total.figures += best.figures
+        total.load_reports += trials.load_reports
+        if "migration" in move_names:
+            trials = Trials(options, MigratingShard(options, cluster))
+            best = trials.find_best_trial(rates, INITIAL_RATE)
+            total.gates += (
+                replace(gate, condition=f"migration: {gate.condition}") for gate in best.gates
+            )
+            total.figures += (
+                replace(figure, name="migration_" + figure.name.removeprefix("migration_"))
+                for figure in best.figures
+            )
+            total.load_reports += trials.load_reports
 
         print_lines(["==> Reading all data back and comparing the copies"])
         report = shard.start_load("--duration=0").wait_for_report(False, STEP_TIMEOUT_SECONDS)
-        load_reports = [*trials.load_reports, report]
-        gates = [
-            *best.gates,
-            # One compaction can reclaim more garbage than one trial produces.
+        total.load_reports.append(report)
+        total.gates += [
             Gate(
-                "compaction runs during the syncs",
-                shard.compacted_bytes > 0,
-                f"{shard.compacted_bytes / 1e6:.0f} MB",
+                "the nodes have default settings", not node_flags, " ".join(node_flags) or "no flag"
             ),
-            results.evaluate_answer_gate(load_reports),
+            results.evaluate_answer_gate(total.load_reports),
             results.evaluate_read_back_gate(report),
             results.evaluate_verify_gate(cluster),
             results.evaluate_memory_gate(
                 results.measure_peak_memory(cluster), compute_memory_limit(options, SHARD_COUNT)
             ),
         ]
-    memory_ratio = results.compute_memory_ratio(options, SHARD_COUNT)
-    return Results(gates, [memory_ratio, *figures, *best.figures], load_reports)
+    return total

@@ -1,8 +1,8 @@
-"""Runs full syncs under load on any product, and finds its best rate within the gates."""
+"""Runs moves under load on any product, and finds its best rate within the gates."""
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from benchmarks import results
@@ -14,14 +14,16 @@ from harness.process import read_cpu_seconds
 
 # With one shard, all CPU time of the servers belongs to the moving shard.
 SHARD_COUNT = 1
-ROLES = ("primary", "first_replica", "second_replica", "receiver")
+SYNC_ROLES = ("primary", "first_replica", "second_replica", "receiver")
 STEP_TIMEOUT_SECONDS = 3600
 MIN_RATE = 2_500
 LATENCY_LIMITS = (("p99", "p99_ms", 10), ("p99.9", "p999_ms", 50))
-# A sync that takes this multiple of the time for --shard-size has failed its gate, and may never
+# A move that takes this multiple of the time for --shard-size has failed its gate, and may never
 # catch up. Its files are less than twice --shard-size, unless the leaderboard dominates.
 OVERLOAD_DURATION_RATIO = 4
 BISECTION_STEP_COUNT = 2
+# A trial repeats its move until compaction has run during one, but at most this often.
+MAX_MOVES_PER_TRIAL = 6
 # On loopback, a server's send would otherwise pay for waking the generator's thread each time.
 OPEN_LOOP_FLAGS = ("--warmup=3s", "--wakeup-interval=0.4ms")
 # The closed loop also fills the caches, so its duration follows the size of the data.
@@ -29,30 +31,36 @@ CLOSED_LOOP_SECONDS_PER_BYTE = 10e-9
 
 
 class Shard(Protocol):
-    """One shard with three copies, and a spare server."""
+    """One shard with three copies, and the servers to which it moves."""
+
+    move_name: str
 
     def start_load(self, *flags: str) -> LoadGenerator: ...
 
-    def get_pids(self) -> list[int]:
-        """Returns the process of each of ROLES."""
+    def begin_trial(self) -> dict[str, int]:
+        """Returns every server's process, by its role in the trial's first move."""
 
-    def start_sync(self) -> None: ...
+    def start_move(self) -> None: ...
 
-    def poll_sync(self) -> bool:
-        """Returns whether the sync has ended."""
+    def poll_move(self) -> bool:
+        """Returns whether the move has ended."""
 
-    def finish_sync(self) -> tuple[float, list[Gate]]:
-        """Returns the bytes per second of the ended sync, and the product's own gates."""
+    def finish_move(self) -> tuple[float, list[Gate]]:
+        """Returns the bytes per second of the ended move, and the product's own gates."""
+
+    def evaluate_compaction_gates(self) -> list[Gate]:
+        """Covers the moves since begin_trial."""
 
 
 class CpuMeter:
-    def __init__(self, pids: Sequence[int]) -> None:
-        self._start_seconds = {pid: read_cpu_seconds(pid) for pid in pids}
+    def __init__(self, pids: Mapping[str, int]) -> None:
+        self._pids = pids
+        self._start_seconds = {role: read_cpu_seconds(pid) for role, pid in pids.items()}
 
     def read_seconds(self) -> dict[str, float]:
         """Returns the CPU time of each role since the construction."""
-        seconds = (read_cpu_seconds(pid) - start for pid, start in self._start_seconds.items())
-        return dict(zip(ROLES, seconds, strict=True))
+        starts = self._start_seconds
+        return {role: read_cpu_seconds(pid) - starts[role] for role, pid in self._pids.items()}
 
 
 class Trials:
@@ -66,7 +74,7 @@ class Trials:
         """Measures the best rate without a move and without latency gates."""
         print_lines(["==> Running a closed loop without a move"])
         seconds = max(1, self._options.shard_size * CLOSED_LOOP_SECONDS_PER_BYTE / 2)
-        pids = self._shard.get_pids()
+        pids = self._shard.begin_trial()
         load = self._start_measurement(f"--warmup={seconds}s", f"--duration={seconds}s")
         meter = CpuMeter(pids)
         load.wait_for_output("measurement ended", STEP_TIMEOUT_SECONDS)
@@ -114,50 +122,70 @@ class Trials:
             try_rate(round(math.isqrt(passing_rate * failing_rate), -2))
 
     def _run_trial(self, rate: int) -> bool:
-        """Syncs a new copy under `rate` requests/s. Returns whether the gates hold."""
-        print_lines([f"==> Syncing under {rate} requests/s"])
+        """Moves the shard under `rate` requests/s. Returns whether the gates hold."""
         shard, transfer_rate = self._shard, self._options.transfer_rate
-        pids = shard.get_pids()
+        name = shard.move_name
+        print_lines([f"==> Running a {name} under {rate} requests/s"])
+        pids = shard.begin_trial()
         load = self._start_measurement(f"--rate={rate}", *OPEN_LOOP_FLAGS)
 
         meter = CpuMeter(pids)
-        shard.start_sync()
-        nominal_seconds = self._options.shard_size / transfer_rate
-        deadline = time.monotonic() + OVERLOAD_DURATION_RATIO * nominal_seconds
-        while not (has_ended := shard.poll_sync()) and time.monotonic() < deadline:
-            time.sleep(POLL_INTERVAL_SECONDS)
+        moves = []
+        while has_ended := self._run_move():
+            moves.append(shard.finish_move())
+            has_compacted = all(gate.holds for gate in shard.evaluate_compaction_gates())
+            if has_compacted or len(moves) == MAX_MOVES_PER_TRIAL:
+                break
         load.end_measurement()
         cpu_seconds = meter.read_seconds()
         self.load_reports.append(load.wait_for_report())
-        wait_until(shard.poll_sync, "the sync ends", STEP_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS)
-        bytes_per_second, sync_gates = shard.finish_sync()
+        if not has_ended:
+            wait_until(
+                shard.poll_move, f"the {name} ends", STEP_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS
+            )
+            moves.append(shard.finish_move())
 
         window = self.load_reports[-1]["total"]
+        bytes_per_second = min(move_rate for move_rate, _ in moves)
         gates = [
             *evaluate_latency_gates(window),
             Gate(
-                f"the sync runs at {transfer_rate / 1e6:g} MB/s under load",
+                f"each {name} runs at {transfer_rate / 1e6:g} MB/s under load",
                 has_ended and bytes_per_second >= transfer_rate,
                 f"{bytes_per_second / 1e6:.0f} MB/s{'' if has_ended else ', timed out'}",
             ),
-            *sync_gates,
+            *(gate for _, move_gates in moves for gate in move_gates),
+            *shard.evaluate_compaction_gates(),
             results.evaluate_error_gate([window]),
         ]
         total_seconds = sum(cpu_seconds.values())
         figures = [
             Figure("offered_rate", rate, "requests/s"),
-            Figure("sync_duration", window["seconds"], "s"),
-            Figure("sync_rate", bytes_per_second / 1e6, "MB/s"),
-            *results.list_window_figures("sync", window),
+            Figure(f"{name}_count", len(moves), "moves"),
+            Figure(f"{name}_duration", window["seconds"] / len(moves), "s"),
+            Figure(f"{name}_rate", bytes_per_second / 1e6, "MB/s"),
+            *results.list_window_figures(name, window),
             *(
                 Figure(f"{role}_cpu", seconds / window["seconds"], "cores")
                 for role, seconds in {**cpu_seconds, "server": total_seconds}.items()
             ),
             Figure("writes_per_core", window["writes"]["count"] / total_seconds, "writes/s"),
         ]
-        print_lines([*gates, f"  {figures[-1].value:.0f} writes/s per core"])
+        cores = ", ".join(
+            f"{role} {seconds / window['seconds']:.2f}" for role, seconds in cpu_seconds.items()
+        )
+        print_lines([*gates, f"  {figures[-1].value:.0f} writes/s per core ({cores})"])
         self._trials[rate] = Results(gates, figures)
         return self._trials[rate].has_passed
+
+    def _run_move(self) -> bool:
+        """Returns whether the move has ended in time."""
+        self._shard.start_move()
+        nominal_seconds = self._options.shard_size / self._options.transfer_rate
+        deadline = time.monotonic() + OVERLOAD_DURATION_RATIO * nominal_seconds
+        while not (has_ended := self._shard.poll_move()) and time.monotonic() < deadline:
+            time.sleep(POLL_INTERVAL_SECONDS)
+        return has_ended
 
     def _start_measurement(self, *flags: str) -> LoadGenerator:
         load = self._shard.start_load("--skip-read-back", *flags)
