@@ -99,10 +99,21 @@ struct RestoreProgress {
   bool is_committed = false;
 };
 
+// ---- From the source's primary to the target's, about a handoff that stays unconfirmed.
+
+struct ImportStateRequest {
+  ImportId id;
+  SlotSet slots;
+};
+
+struct ImportState {
+  bool is_known = false;  // The target is importing `id`, or has some of the slots.
+};
+
 using MigrationRequest =
     std::variant<PlanExportRequest, StageRequest, TailRequest, DecisionRequest, BackupCutRequest,
                  RestoreRequest, RelayedStageRequest, OverlappedTailRequest, CheckExporterRequest,
-                 CatchUpRequest, UpdateLeaseRequest>;
+                 CatchUpRequest, UpdateLeaseRequest, ImportStateRequest>;
 
 // ---- The tail stream
 

@@ -1,6 +1,7 @@
 #include "migration/migration_runner.h"
 
 #include "base/logging.h"
+#include "migration/ownership_repair.h"
 #include "migration/shard_removal.h"
 
 namespace pinkv {
@@ -22,6 +23,8 @@ Task<> MigrationRunner::Run() {
     co_await SettleImport();
     std::optional<OperationRecord> next;
     while (true) {
+      // The view that shows an orphaned claim may be late. A failure is retried at the next change.
+      (void)co_await AdoptOrphanedSlots(log_);
       co_await RunShardRemoval(log_);
       next = FindNextOperation();
       if (next) break;
@@ -55,7 +58,8 @@ std::optional<OperationRecord> MigrationRunner::FindNextOperation() const {
 
 Task<> MigrationRunner::SettleImport() {
   while (true) {
-    const Status status = co_await importer_.ResolvePendingImport();
+    Status status = co_await AdoptOrphanedSlots(log_);
+    if (status) status = co_await importer_.ResolvePendingImport();
     if (status) co_return;
     operation_.detail = fmt::format("waiting for the source's decision: {}", status.error());
     co_await context_.runtime.Sleep(kMinRetryDelay);

@@ -6,6 +6,24 @@
 #include "base/serialization.h"
 
 namespace pinkv {
+namespace {
+
+void AddGeneration(MigrationState& state, const SlotClaim& added) {
+  if (added.generation == 0) return;
+  const auto claim = std::ranges::find(state.generations, added.generation, &SlotClaim::generation);
+  if (claim == state.generations.end()) {
+    state.generations.push_back(added);
+  } else {
+    claim->slots = claim->slots | added.slots;
+  }
+}
+
+void RemoveGenerations(MigrationState& state, const SlotSet& slots) {
+  for (SlotClaim& claim : state.generations) claim.slots = claim.slots - slots;
+  std::erase_if(state.generations, [](const SlotClaim& claim) { return claim.slots.empty(); });
+}
+
+}  // namespace
 
 const Handoff* MigrationState::FindHandoff(ImportId id) const {
   const auto handoff = std::ranges::find(handoffs, id, &Handoff::id);
@@ -56,12 +74,7 @@ ShardChange Ownership::ActivateImport(uint64_t generation) {
   const IncomingSlots incoming = std::exchange(state.incoming, {}).value();
   PINKV_CHECK(incoming.is_prepared);
   owned_slots = owned_slots | incoming.slots;
-  const auto claim = std::ranges::find(state.generations, generation, &SlotClaim::generation);
-  if (claim == state.generations.end()) {
-    state.generations.push_back({incoming.slots, generation});
-  } else {
-    claim->slots = claim->slots | incoming.slots;
-  }
+  AddGeneration(state, {incoming.slots, generation});
   return {.owned_slots = owned_slots, .migration_state = Encode(state)};
 }
 
@@ -81,8 +94,7 @@ ShardChange Ownership::FinishHandoff(ImportId id) {
   PINKV_CHECK(state.FindHandoff(id) != nullptr);
   SlotSet slots = state.FindHandoff(id)->slots;
   std::erase_if(state.handoffs, [&](const Handoff& handoff) { return handoff.id == id; });
-  for (SlotClaim& claim : state.generations) claim.slots = claim.slots - slots;
-  std::erase_if(state.generations, [](const SlotClaim& claim) { return claim.slots.empty(); });
+  RemoveGenerations(state, slots);
   return {.dropped_slots = std::move(slots), .migration_state = Encode(state)};
 }
 
@@ -90,6 +102,29 @@ ShardChange Ownership::RestoreSlots(ImportId id, const SlotSet& slots) {
   PINKV_CHECK((slots - owned_slots).empty());
   ++restore_count;
   return {.import = id, .imported_slots = slots};
+}
+
+ShardChange Ownership::DropSlots(const SlotSet& slots) {
+  owned_slots = owned_slots - slots;
+  RemoveGenerations(state, slots);
+  return {.dropped_slots = slots, .owned_slots = owned_slots, .migration_state = Encode(state)};
+}
+
+ShardChange Ownership::AdoptSlots(const SlotClaim& claim) {
+  if (state.incoming) {
+    state.incoming->slots = state.incoming->slots - claim.slots;
+    if (state.incoming->slots.empty()) state.incoming.reset();
+  }
+  owned_slots = owned_slots | claim.slots;
+  AddGeneration(state, claim);
+  return {.owned_slots = owned_slots, .migration_state = Encode(state)};
+}
+
+ShardChange Ownership::RevertHandoff(ImportId id) {
+  PINKV_CHECK(state.FindHandoff(id) != nullptr);
+  owned_slots = owned_slots | state.FindHandoff(id)->slots;
+  std::erase_if(state.handoffs, [&](const Handoff& handoff) { return handoff.id == id; });
+  return {.owned_slots = owned_slots, .migration_state = Encode(state)};
 }
 
 }  // namespace pinkv

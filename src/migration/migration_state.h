@@ -55,6 +55,11 @@ struct Ownership {
   ShardChange HandOff(ImportId id, ShardId target, const SlotSet& slots);
   ShardChange FinishHandoff(ImportId id);
   ShardChange RestoreSlots(ImportId id, const SlotSet& slots);
+
+  // See ownership_repair.h.
+  ShardChange DropSlots(const SlotSet& slots);
+  ShardChange AdoptSlots(const SlotClaim& claim);
+  ShardChange RevertHandoff(ImportId id);
 };
 
 }  // namespace pinkv

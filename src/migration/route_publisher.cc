@@ -1,26 +1,46 @@
 #include "migration/route_publisher.h"
 
+#include "migration/ownership_repair.h"
+
 namespace pinkv {
 namespace {
 
 constexpr Duration kRetryDelay = 200ms;
-
-// A shard publishes only committed state, and a slot's generation rises only by a handoff. A claim
-// of the handoff's generation or a later one therefore proves that the target has activated it.
-bool IsConfirmed(const ClusterView& view, const Handoff& handoff) {
-  return std::ranges::any_of(view.routes, [&](const auto& route) {
-    return std::ranges::any_of(route.second.record.claims, [&](const SlotClaim& claim) {
-      return claim.generation >= handoff.generation && !(claim.slots & handoff.slots).empty();
-    });
-  });
-}
+constexpr Duration kUnconfirmedHandoffDelay = 2s;
 
 }  // namespace
 
 RoutePublisher::RoutePublisher(OwnershipLog& log)
     : log_(log), context_(log.context()), scope_(context_.runtime) {
+  DropSupersededSlots(log_);  // Before the first request is served.
   scope_.Spawn(PublishRoutes());
   scope_.Spawn(FinishHandoffs());
+  scope_.Spawn(RevertAbandonedHandoffs());
+}
+
+std::optional<MetadataTransaction> RoutePublisher::PlanPublication(
+    const ClusterView& view, const Versioned<RoutingRecord>& published,
+    std::vector<SlotClaim> claims) const {
+  if (claims == published.record.claims ||
+      !FindOrphanedClaims(view, context_.shard, claims).empty()) {
+    return std::nullopt;
+  }
+  const LogPosition applied = context_.store.applied();
+  MetadataTransaction transaction;
+  if (applied.address <= published.record.address) {
+    // Either this primary is deposed, or `recover-shard` has shortened the log.
+    const auto shard = view.shards.find(context_.shard);
+    if (!log_.is_current() || shard == view.shards.end() ||
+        shard->second.record.epoch != applied.epoch) {
+      return std::nullopt;
+    }
+    RequireUnchanged(transaction, shard->second);
+  }
+  AddSwap(transaction,
+          RoutingRecord{context_.shard, std::move(claims),
+                        std::max(applied.address, published.record.address)},
+          published.revision);
+  return transaction;
 }
 
 Task<> RoutePublisher::PublishRoutes() {
@@ -30,13 +50,11 @@ Task<> RoutePublisher::PublishRoutes() {
     const auto published = view->routes.find(context_.shard);
     const Result<MigrationState> state = DecodeMigrationState(store.migration_state());
     if (state && published != view->routes.end()) {
-      const auto& [current, revision] = published->second;
-      const RoutingRecord next{context_.shard, state->GetClaims(store.owned_slots()),
-                               store.applied().address};
-      if (next.claims != current.claims && next.address > current.address) {
+      if (auto transaction =
+              PlanPublication(*view, published->second, state->GetClaims(store.owned_slots()))) {
         context_.runtime.ReachProbe("migration.publishing_route");
         // The next pass compares with the view again, whatever the outcome is.
-        (void)co_await SwapRecord(context_.metadata, next, revision);
+        (void)co_await context_.metadata.Commit(std::move(*transaction));
       }
     }
     co_await store.state_changed().WaitFor(kRetryDelay);
@@ -45,13 +63,28 @@ Task<> RoutePublisher::PublishRoutes() {
 
 Task<> RoutePublisher::FinishHandoffs() {
   while (true) {
+    DropSupersededSlots(log_);
     for (const Handoff& handoff : std::vector(log_.pending().state.handoffs)) {
-      if (IsConfirmed(*context_.cluster.view(), handoff) &&
+      if (IsHandoffConfirmed(*context_.cluster.view(), handoff) &&
           log_.Append([&](Ownership& ownership) { return ownership.FinishHandoff(handoff.id); })) {
         context_.runtime.ReachProbe("migration.dropping");
       }
     }
     co_await context_.cluster.changed().WaitFor(kRetryDelay);
+  }
+}
+
+Task<> RoutePublisher::RevertAbandonedHandoffs() {
+  while (true) {
+    const std::vector<Handoff> handoffs = log_.pending().state.handoffs;
+    co_await context_.runtime.Sleep(kUnconfirmedHandoffDelay);
+    for (const Handoff& handoff : handoffs) {
+      if (log_.pending().state.FindHandoff(handoff.id) != nullptr &&
+          context_.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
+        // A failure, as while the target has no primary, is retried in the next pass.
+        (void)co_await RevertAbandonedHandoff(log_, handoff);
+      }
+    }
   }
 }
 

@@ -96,4 +96,17 @@ Task<> SlotExporter::Answer(DecisionRequest request, std::unique_ptr<PeerConnect
   co_await connection->Reply(co_await Decide(request.id));
 }
 
+Task<> SlotExporter::Answer(ImportStateRequest request,
+                            std::unique_ptr<PeerConnection> connection) {
+  const Ownership& ownership = log_.pending();
+  const SlotSet slots = ownership.owned_slots | ownership.state.GetHandedOffSlots();
+  const auto& incoming = ownership.state.incoming;
+  Result<ImportState> state =
+      ImportState{(incoming && incoming->id == request.id) || !(slots & request.slots).empty()};
+  if (const Status status = co_await log_.WaitForCommit(); !status) {
+    state = std::unexpected(status.error());
+  }
+  co_await connection->Reply(state);
+}
+
 }  // namespace pinkv

@@ -1,4 +1,4 @@
-// Answers the requests of target shards, while this copy is its shard's primary.
+// Answers the requests of other shards, while this copy is its shard's primary.
 #pragma once
 
 #include <map>
@@ -23,6 +23,7 @@ class SlotExporter {
   Task<> Answer(OverlappedTailRequest request, std::unique_ptr<PeerConnection> connection);
   Task<> ServeTail(TailRequest request, bool accepts_uncommitted, PeerConnection& connection);
   Task<> Answer(DecisionRequest request, std::unique_ptr<PeerConnection> connection);
+  Task<> Answer(ImportStateRequest request, std::unique_ptr<PeerConnection> connection);
   Result<ExportPlan> PlanExport(const SlotSet& slots) const;
   Task<Result<Decision>> Decide(ImportId id);
 

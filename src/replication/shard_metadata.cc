@@ -12,6 +12,11 @@ void KeepNewer(Versioned<Record>& known, const Versioned<Record>& observed) {
 
 }  // namespace
 
+// etcd treats a transaction without a write as a read.
+MetadataTransaction MakeReadBarrier() {
+  return {.writes = {{std::string(kAbsentKey), std::nullopt}}};
+}
+
 void ShardMetadata::MergeClusterView() {
   const ClusterView& view = *context_.cluster.view();
   if (const auto entry = view.shards.find(context_.shard); entry != view.shards.end()) {
@@ -34,8 +39,7 @@ Task<Status> ShardMetadata::Refresh() {
 }
 
 Task<Status> ShardMetadata::ConfirmRecords() {
-  // etcd treats a transaction without a write as a read. This deletion creates no revision.
-  MetadataTransaction transaction{.writes = {{std::string(kAbsentKey), std::nullopt}}};
+  MetadataTransaction transaction = MakeReadBarrier();
   RequireUnchanged(transaction, record_);
   RequireUnchanged(transaction, placement_);
   CO_RETURN_IF_ERROR(co_await context_.metadata.Commit(std::move(transaction)));

@@ -5,6 +5,9 @@
 
 namespace pinkv {
 
+// A transaction that passes through etcd's log without creating a revision.
+MetadataTransaction MakeReadBarrier();
+
 class ShardMetadata {
  public:
   explicit ShardMetadata(CopyContext& context) : context_(context) {}

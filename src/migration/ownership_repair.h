@@ -1,0 +1,30 @@
+// `pinkv recover-shard` may cut a slot handoff from the log of its source or its target. These
+// steps give each slot exactly one owner again. They have no effect on a log that has lost nothing.
+#pragma once
+
+#include <vector>
+
+#include "migration/ownership_log.h"
+
+namespace pinkv {
+
+// A shard publishes only committed state, and a slot's generation rises only by a handoff. A claim
+// of the handoff's generation or a later one therefore proves that the target has activated it.
+bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff);
+
+// The parts of the published claims of `shard` that route slots to it, but that `claims` lacks.
+std::vector<SlotClaim> FindOrphanedClaims(const ClusterView& view, ShardId shard,
+                                          const std::vector<SlotClaim>& claims);
+
+// The source has lost a handoff: drops the slots that another shard claims in a later generation.
+void DropSupersededSlots(OwnershipLog& log);
+
+// The target has lost an activation that it had published: takes the slots, with whatever data its
+// log has imported. No import may run meanwhile.
+Task<Status> AdoptOrphanedSlots(OwnershipLog& log);
+
+// The target has lost an import before publishing it: the source takes back the slots, whose data
+// it still has. Has no effect if the target knows the import.
+Task<Status> RevertAbandonedHandoff(OwnershipLog& log, Handoff handoff);
+
+}  // namespace pinkv
