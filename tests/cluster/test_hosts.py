@@ -1,0 +1,90 @@
+"""Nodes on several hosts, which are loopback addresses here, and a second cluster on one etcd."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from harness import reserve_ports, wait_until
+from harness.credentials import Credentials
+from harness.process import run_process
+
+PORTS_PER_NODE = 20
+
+
+def get_etcd_url(cluster):
+    return f"http://127.0.0.1:{cluster.ports[1]}"
+
+
+def list_hosts(cluster):
+    """For each shard, the sorted hosts of its members."""
+    return [
+        sorted(copy["address"].partition(":")[0] for copy in shard["copies"])
+        for shard in cluster.get_status()["shards"]
+    ]
+
+
+@pytest.fixture
+def start_node(build, tmp_path):
+    """Starts a node outside `pinkv local`, and returns its process and the path of its log."""
+    with ExitStack() as resources:
+
+        def start(cluster, name, *flags):
+            port = resources.enter_context(reserve_ports(PORTS_PER_NODE))[0]
+            command = [build.pinkv, "node", f"--name={name}", f"--port={port}", "--threads=1"]
+            command += [f"--data-dir={tmp_path / str(port)}", f"--etcd={get_etcd_url(cluster)}"]
+            log_path = tmp_path / f"{port}.log"
+            return resources.enter_context(run_process([*command, *flags], log_path)), log_path
+
+        yield start
+
+
+def test_copies_spread_to_new_hosts_under_load(start_node, start_loaded_cluster):
+    cluster = start_loaded_cluster()
+    status_text = cluster.run_admin_command("status").stdout
+    assert "2 of 2 shards have several copies on one host" in status_text
+    assert "add a node on another host" in status_text
+
+    start_node(cluster, "second", "--bind=127.0.0.2")
+    expected_hosts = [["127.0.0.1", "127.0.0.1", "127.0.0.2"]] * 2
+    wait_until(lambda: list_hosts(cluster) == expected_hosts, "the shards are on two hosts")
+    wait_until(
+        lambda: "copies_share_host" in cluster.run_admin_command("status").stdout,
+        "the condition is raised",
+    )
+
+    start_node(cluster, "third", "--bind=127.0.0.3")
+    expected_hosts = [["127.0.0.1", "127.0.0.2", "127.0.0.3"]] * 2
+    wait_until(lambda: list_hosts(cluster) == expected_hosts, "the shards are on three hosts")
+    assert cluster.get_status()["placement_detail"] == ""
+
+
+def test_second_cluster_on_one_etcd_is_refused(build, start_node, start_cluster, tmp_path):
+    def create_credentials(name):
+        (tmp_path / name).mkdir()
+        return Credentials(tmp_path / name).directory / "cluster-secret"
+
+    def check_refusal(name, *flags):
+        process, log_path = start_node(cluster, name, *flags)
+        assert process.wait(timeout=60) == 1
+        assert "to create another cluster, use another etcd" in log_path.read_text()
+
+    cluster = start_cluster(cluster_secret_file=create_credentials("first"))
+    assert cluster.create_client().execute_command("INCR", "counter") == 1
+    addresses = [node["address"] for node in cluster.get_status()["nodes"]]
+
+    output = build.run_pinkv("init", "--etcd", get_etcd_url(cluster), "--shards=2", "--nodes=5")
+    assert "--nodes 5 is ignored" in output.stdout
+    assert "at least 3 nodes" in output.stdout
+
+    other_secret = f"--cluster-secret-file={create_credentials('second')}"
+    check_refusal("n1", other_secret)
+    check_refusal("unused-name", other_secret)
+    check_refusal("n2")
+    # An original node that cannot answer keeps its name too.
+    cluster.pause_node("n3")
+    check_refusal("n3", other_secret)
+    cluster.resume_node("n3")
+
+    cluster.wait_until_healthy()
+    assert [node["address"] for node in cluster.get_status()["nodes"]] == addresses
+    assert cluster.create_client().execute_command("INCR", "counter") == 2
