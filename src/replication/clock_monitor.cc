@@ -17,6 +17,7 @@ constexpr Duration kReplicaPollInterval = 1s;
 // Each request to a witness opens a connection.
 constexpr int kWitnessIntervalFactor = 5;
 constexpr size_t kWitnessCount = 2;
+constexpr Duration kWitnessReplacementInterval = 5s;
 // etcd reports whole seconds, so it is asked until the answers have located the start of one.
 constexpr Duration kEtcdPollInterval = 100ms;
 constexpr int kMaxEtcdPollCount = 30;
@@ -87,6 +88,7 @@ void ClockMonitor::UpdateMembers() {
   has_single_host_ = std::ranges::all_of(view.nodes, [&](const auto& node) {
     return node.second.record.seed_endpoint.host == context_.self.host;
   });
+  has_older_nodes_ = has_older_nodes_ && !view.SupportsFormatLevel(kVersion03FormatLevel);
   const auto shard = view.shards.find(context_.shard);
   if (shard == view.shards.end()) return;
   const ShardRecord& record = shard->second.record;
@@ -103,8 +105,11 @@ void ClockMonitor::UpdateMembers() {
 void ClockMonitor::UpdateWitnesses() {
   const bool is_decided =
       FindMajorityCorrection(CollectOffsets(/*includes_witnesses=*/false)).has_value();
+  const bool replaces_failed =
+      !clock_.is_confirmed() || runtime_.Now() >= witness_replacement_time_;
+  if (replaces_failed) witness_replacement_time_ = runtime_.Now() + kWitnessReplacementInterval;
   std::erase_if(sources_, [&](const auto& entry) {
-    return entry.second.IsWitness() && (is_decided || entry.second.has_failed);
+    return entry.second.IsWitness() && (is_decided || (replaces_failed && entry.second.has_failed));
   });
   if (is_decided) return;
   std::set<std::string> used_machines = {GetMachine(context_.self.node, context_.self.host)};
@@ -182,7 +187,7 @@ Task<> ClockMonitor::ConsultEtcd() {
   while (true) {
     while (clock_.is_confirmed()) co_await clock_.changed().Wait();
     co_await runtime_.Sleep(kEtcdDelay);
-    if (clock_.is_confirmed() || !HasSample()) continue;
+    if (clock_.is_confirmed() || !MayHaveQuorum()) continue;
     const uint64_t round = UpdateRound();
     const Result<int64_t> offset_ms = co_await MeasureEtcdOffset();
     is_etcd_on_own_hosts_ = !offset_ms && offset_ms.error().code == ErrorCode::kNotFound;
@@ -256,6 +261,13 @@ std::vector<int64_t> ClockMonitor::CollectOffsets(bool includes_witnesses) const
   return offsets_ms;
 }
 
+bool ClockMonitor::MayHaveQuorum() const {
+  const auto may_answer = [](const auto& entry) {
+    return !entry.second.IsWitness() && !entry.second.has_failed;
+  };
+  return HasSample() || (has_older_nodes_ && std::ranges::none_of(sources_, may_answer));
+}
+
 bool ClockMonitor::HasSample() const {
   return std::ranges::any_of(sources_,
                              [](const auto& entry) { return entry.second.sample.has_value(); });
@@ -270,6 +282,15 @@ std::optional<int64_t> ClockMonitor::ExtrapolateAgreedOffset() const {
   return offset_ms;
 }
 
+// The members that answer have this host's clock, or are too old to report theirs.
+std::optional<int64_t> ClockMonitor::DecideWithoutOtherMachines() const {
+  const std::optional<int64_t> extrapolated_ms = ExtrapolateAgreedOffset();
+  const bool is_plausible =
+      extrapolated_ms ? std::abs(*extrapolated_ms) <= kClockToleranceMillis : !HasSample();
+  if (is_plausible) return 0;
+  return is_etcd_on_own_hosts_ ? std::optional(extrapolated_ms.value_or(0)) : std::nullopt;
+}
+
 void ClockMonitor::DecideCorrection(std::optional<int64_t> etcd_offset_ms) {
   const MonotonicTime now = runtime_.Now();
   std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
@@ -280,18 +301,12 @@ void ClockMonitor::DecideCorrection(std::optional<int64_t> etcd_offset_ms) {
     outvoted_since_ = is_outvoted ? std::min(outvoted_since_, now) : kNoDeadline;
   } else if (!offsets_ms.empty()) {
     correction_ms = BreakClockTie(offsets_ms.front(), ExtrapolateAgreedOffset());
-  } else if (HasSample() && !clock_.is_confirmed()) {
-    // Only copies on this host answer, and they have the same clock.
-    const std::optional<int64_t> extrapolated_ms = ExtrapolateAgreedOffset();
-    if (extrapolated_ms && std::abs(*extrapolated_ms) <= kClockToleranceMillis) {
-      correction_ms = 0;
-    } else if (is_etcd_on_own_hosts_) {
-      correction_ms = extrapolated_ms.value_or(0);
-    }
+  } else if (!clock_.is_confirmed() && MayHaveQuorum()) {
+    correction_ms = DecideWithoutOtherMachines();
   }
   if (correction_ms) clock_.Confirm(*correction_ms);
   if (clock_.is_confirmed()) confirmation_time_ = now;
-  if (now - confirmation_time_ >= kUnconfirmedClockDelay && HasSample()) {
+  if (now - confirmation_time_ >= kUnconfirmedClockDelay && MayHaveQuorum()) {
     unconfirmed_clock_.Raise(
         "no other machine that answers agrees with this clock, and no third one can decide");
   } else {

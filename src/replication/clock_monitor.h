@@ -75,8 +75,11 @@ class ClockMonitor {
   const std::string& GetMachine(const std::string& node, const std::string& host) const;
   // One for each other machine that has a sample.
   std::vector<int64_t> CollectOffsets(bool includes_witnesses) const;
+  // Whether the members may commit, although they may be unable to settle the time.
+  bool MayHaveQuorum() const;
   bool HasSample() const;
   std::optional<int64_t> ExtrapolateAgreedOffset() const;
+  std::optional<int64_t> DecideWithoutOtherMachines() const;
   void DecideCorrection(std::optional<int64_t> etcd_offset_ms = {});
   void ReportWrongClocks();
 
@@ -87,11 +90,13 @@ class ClockMonitor {
   Condition wrong_clock_;
   Condition unconfirmed_clock_;
   bool has_single_host_ = false;
+  bool has_older_nodes_ = true;  // Version 0.2 has no clock service.
   bool is_etcd_on_own_hosts_ = false;
   uint64_t round_ = 0;
   uint64_t discontinuity_count_ = 0;
   Notifier round_started_;
   MonotonicTime confirmation_time_;  // When the clock was last seen to be confirmed.
+  MonotonicTime witness_replacement_time_;
   MonotonicTime outvoted_since_ = kNoDeadline;
   std::map<SourceKey, Source> sources_;
   TaskScope scope_;

@@ -30,7 +30,7 @@ std::function<void()> ClockFaults::JumpAllClocks(Duration change) {
 
 Duration ClockFaults::DrawChange() {
   SeededRandom& random = cluster_.random();
-  const auto size = random.DrawOneOf<Duration>({20ms, 80ms});
+  const auto size = random.DrawOneOf<Duration>({20ms, 80ms, 300ms, 2s, 1h, 90 * 24h});
   return size * random.DrawOneOf({-1, 1});
 }
 

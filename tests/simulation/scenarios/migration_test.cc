@@ -262,13 +262,19 @@ TEST(MigrationExpiryScenario, KeyThatExpiresDuringTheHoldStaysExpired) {
   scenario.RequestMigration();
   SimulatedNode& source = scenario.GetPrimaryNode(scenario.source_shard());
   scenario.RunUntilProbe("migration.preparing", [&](auto&) {
-    source.machine().JumpWallClock(1h);
+    // As if the source's machines alone had agreed on a later time.
+    Store& store = source.FindCopy(scenario.source_shard())->store;
+    store.clock().Confirm(/*correction_ms=*/1h / 1ms);
     // As for a read on a replica, which then reports the key as expired.
-    source.FindCopy(scenario.source_shard())->store.RefreshLoggedTime();
+    store.RefreshLoggedTime();
   });
   scenario.RunFor(2s);
   ASSERT_EQ(scenario.GetOwner(), scenario.target_shard());
   EXPECT_EQ(scenario.CallPrimary({"EXISTS", key}), "0");
+  EXPECT_EQ(scenario.GetProbeCount("store.future_time_imported"), 1);
+  scenario.CallPrimary({"SET", key, "value", "EX", "1800"});
+  EXPECT_LT(std::stoll(scenario.CallPrimary({"PEXPIRETIME", key})),
+            scenario.client_machine().GetUnixTime() + 1'801'000);
 }
 
 }  // namespace

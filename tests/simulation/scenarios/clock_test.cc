@@ -1,0 +1,289 @@
+// Wrong clocks. Every expectation is in the clients' time, which is the true one.
+#include <gmock/gmock.h>
+
+#include "backup/backup.h"
+#include "backup/restore.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration kJump = 90 * 24h;
+constexpr int64_t kCartMillis = 30 * 24h / 1ms;
+
+class ClockScenario : public Scenario {
+ public:
+  explicit ClockScenario(std::string_view name, ClusterOptions options = {})
+      : Scenario(name, std::move(options)) {
+    RunFor(1s);
+    CallPrimary({"SET", cart_, "items", "PX", std::to_string(kCartMillis)});
+  }
+
+  UnixMillis GetTime() { return client_machine().GetUnixTime(); }
+  SimulatedNode& GetPrimary() { return GetPrimaryNode(GetOwner()); }
+  bool HasCart() { return Call({"EXISTS", cart_}) == "1"; }
+  std::vector<SimulatedNode*> FindReplicaNodes() {
+    std::vector<SimulatedNode*> replicas;
+    const ShardRecord& shard = GetShard(GetOwner());
+    for (const Member& member : shard.members) {
+      if (member.copy != shard.primary) replicas.push_back(&GetNode(member.node));
+    }
+    return replicas;
+  }
+  void JumpAllClocks(Duration change) {
+    for (SimulatedNode& node : nodes()) node.machine().JumpWallClock(change);
+  }
+  // Follows the redirects of a handover.
+  std::string Call(const std::vector<std::string>& command) {
+    std::string reply;
+    for (int attempt = 0; attempt < 100; ++attempt, RunFor(10ms)) {
+      reply = CallPrimary(command);
+      if (!reply.contains("MOVED")) break;
+    }
+    return reply;
+  }
+  void WaitUntilServing() {
+    WaitUntil("the shard has a primary", [&] {
+      const ServedCopy* copy = GetPrimary().FindCopy(GetOwner());
+      return copy != nullptr && copy->replicator.role() == ServingRole::kPrimary;
+    });
+  }
+  void RestartNodes(const std::vector<SimulatedNode*>& restarted) {
+    for (SimulatedNode* node : restarted) node->Crash();
+    for (SimulatedNode* node : restarted) node->Start();
+    WaitUntilServing();
+  }
+
+  // An absolute and a relative deadline, each of which must be kept and must end.
+  void ExpectWorkingDeadlines() {
+    const std::string absolute = MakeKey("absolute");
+    const std::string lock = MakeKey("lock");
+    const UnixMillis start_time = GetTime();
+    Call({"SET", lock, "1", "PX", "1500"});
+    EXPECT_THAT(
+        std::stoll(Call({"PEXPIRETIME", lock})),
+        testing::AllOf(testing::Ge(start_time + 1500 - 400), testing::Le(GetTime() + 1900)));
+    Call({"SET", absolute, "1", "PXAT", std::to_string(GetTime() + 1500)});
+    EXPECT_EQ(Call({"EXISTS", absolute, lock}), "2");
+    RunFor(2s);
+    EXPECT_EQ(Call({"EXISTS", absolute, lock}), "0");
+  }
+  void ExpectCartAndWorkingDeadlines() {
+    EXPECT_TRUE(HasCart());
+    ExpectWorkingDeadlines();
+    EXPECT_TRUE(HasCart());
+  }
+  // Leaves the shards with a future time, by which the cart has been reported as expired.
+  void ExpireCartByJump() {
+    // Without the hold the primary would delete the cart, and nothing would be left to revive.
+    GetPrimary().FindCopy(GetOwner())->store.HoldSlots(SlotSet(slot()));
+    JumpAllClocks(kJump);
+    RunFor(50ms);
+    ASSERT_EQ(CallCopy(*FindReplicaNodes().front(), GetOwner(), {"EXISTS", cart_}), "0");
+  }
+
+ private:
+  const std::string cart_ = MakeKey("cart");
+};
+
+TEST(ClockScenario, PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver) {
+  for (const Duration change : {kJump, -kJump, Duration(2s), Duration(-2s)}) {
+    ClockScenario scenario(fmt::format("the primary's clock jumps by {} s", change / 1s));
+    SimulatedNode& primary = scenario.GetPrimary();
+    primary.machine().JumpWallClock(change);
+    scenario.ExpectCartAndWorkingDeadlines();
+    EXPECT_NE(&scenario.GetPrimary(), &primary);
+    EXPECT_THAT(scenario.RunAdminCommand({"status"}), HasSubstr("wrong_clock"));
+
+    primary.machine().JumpWallClock(-change);
+    scenario.ExpectCartAndWorkingDeadlines();
+    EXPECT_THAT(scenario.RunAdminCommand({"status"}), testing::Not(HasSubstr("wrong_clock")));
+    EXPECT_EQ(scenario.GetProbeCount("store.time_reset"), 0);
+  }
+}
+
+TEST(ClockScenario, SmallJumpIsCorrectedWithoutAHandover) {
+  ClockScenario scenario("a small jump");
+  SimulatedNode& primary = scenario.GetPrimary();
+  primary.machine().JumpWallClock(450ms);
+  scenario.ExpectCartAndWorkingDeadlines();
+  EXPECT_EQ(&scenario.GetPrimary(), &primary);
+}
+
+TEST(ClockScenario, ReplicaWithAWrongClockChangesNothingAndCanStillTakeOver) {
+  ClockScenario scenario("a replica's clock jumps");
+  SimulatedNode& primary = scenario.GetPrimary();
+  const std::vector<SimulatedNode*> replicas = scenario.FindReplicaNodes();
+  replicas[0]->machine().JumpWallClock(kJump);
+  scenario.ExpectCartAndWorkingDeadlines();
+  EXPECT_EQ(&scenario.GetPrimary(), &primary);
+
+  primary.Crash();
+  scenario.RunFor(1s);
+  scenario.WaitUntilServing();
+  scenario.ExpectCartAndWorkingDeadlines();
+  EXPECT_EQ(&scenario.GetPrimary(), replicas[1]);
+}
+
+TEST(ClockScenario, SuccessiveJumpsOfTwoReplicasAreNoMajority) {
+  ClockScenario scenario("successive jumps");
+  const std::vector<SimulatedNode*> replicas = scenario.FindReplicaNodes();
+  for (int count = 0; count < 20; ++count) {
+    // Slow links keep the two replicas' answers apart.
+    SimulatedNode& replica = *replicas[count % 2];
+    scenario.simulation().network().SetLinkDelay(replicas[0]->name(), scenario.GetPrimary().name(),
+                                                 10ms * count);
+    replica.machine().JumpWallClock(kJump);
+    scenario.RunFor(470ms);
+    replica.machine().JumpWallClock(-kJump);
+  }
+  EXPECT_TRUE(scenario.HasCart());
+}
+
+TEST(ClockScenario, TwoCopiesOnOneHostHaveOneVote) {
+  ClockScenario scenario("two copies share a clock",
+                         {.node_count = 3, .shard_count = 1, .host_count = 2});
+  for (const Duration change : {kJump, -kJump}) {
+    for (SimulatedNode& node : scenario.nodes()) {
+      if (node.options().advertised_host == "h0") node.machine().JumpWallClock(change);
+    }
+    scenario.ExpectCartAndWorkingDeadlines();
+  }
+}
+
+TEST(ClockScenario, TwoVotersWithoutAThirdMachineFollowTheContinuousClock) {
+  for (const bool is_primary_wrong : {true, false}) {
+    ClockScenario scenario(fmt::format("two machines, {}", is_primary_wrong), {.node_count = 3});
+    const std::vector<SimulatedNode*> replicas = scenario.FindReplicaNodes();
+    replicas[0]->Crash();
+    scenario.RunFor(5s);
+    scenario.metadata().SetAvailable(false);
+    SimulatedNode& wrong_node = is_primary_wrong ? scenario.GetPrimary() : *replicas[1];
+    for (const Duration change : {kJump, -2 * kJump, kJump}) {
+      wrong_node.machine().JumpWallClock(change);
+      scenario.ExpectCartAndWorkingDeadlines();
+    }
+  }
+}
+
+TEST(ClockScenario, NodeStartsWithAWrongClock) {
+  for (const Duration change : {kJump, -kJump}) {
+    ClockScenario scenario(fmt::format("a restart at {} s", change / 1s), {.node_count = 3});
+    std::vector<SimulatedNode*> members = scenario.FindReplicaNodes();
+    members.push_back(&scenario.GetPrimary());
+    for (SimulatedNode* wrong_node : members) {
+      wrong_node->machine().JumpWallClock(change);
+      scenario.RestartNodes(members);
+      scenario.ExpectCartAndWorkingDeadlines();
+      wrong_node->machine().JumpWallClock(-change);
+    }
+  }
+}
+
+TEST(ClockScenario, TwoRestartedVotersAskAThirdMachine) {
+  for (const uint32_t node_count : {4U, 3U}) {
+    for (const size_t wrong_index : {0, 1}) {
+      ClockScenario scenario(fmt::format("{} nodes, voter {} is wrong", node_count, wrong_index),
+                             {.node_count = node_count, .shard_count = 1});
+      const std::vector<SimulatedNode*> replicas = scenario.FindReplicaNodes();
+      const std::vector<SimulatedNode*> voters = {&scenario.GetPrimary(), replicas[0]};
+      replicas[1]->Crash();
+      scenario.RunFor(5s);
+      voters[wrong_index]->machine().JumpWallClock(kJump);
+      scenario.RestartNodes(voters);
+      scenario.ExpectCartAndWorkingDeadlines();
+      EXPECT_EQ(scenario.GetProbeCount("clock.etcd_answered") > 0, node_count == 3);
+    }
+  }
+}
+
+TEST(ClockScenario, RequestsFailWhileNothingCanTellWhichClockIsWrong) {
+  ClockScenario scenario("no evidence", {.node_count = 3, .shard_count = 1});
+  const std::vector<SimulatedNode*> replicas = scenario.FindReplicaNodes();
+  replicas[0]->Crash();
+  scenario.RunFor(5s);
+  scenario.metadata().SetAvailable(false);
+  // Neither monotonic clock counts the pause, so neither wall clock continues the agreed time.
+  for (SimulatedNode* node : {&scenario.GetPrimary(), replicas[1]}) node->machine().Pause();
+  scenario.RunFor(3s);
+  replicas[1]->machine().JumpWallClock(kJump);
+  for (SimulatedNode* node : {&scenario.GetPrimary(), replicas[1]}) node->machine().Resume();
+  EXPECT_THAT(scenario.Call({"GET", scenario.MakeKey("cart")}), HasSubstr("TRYAGAIN no other"));
+  EXPECT_THAT(scenario.RunAdminCommand({"status"}), HasSubstr("unconfirmed_clock"));
+  replicas[0]->Start();
+  scenario.metadata().SetAvailable(true);
+  scenario.ExpectCartAndWorkingDeadlines();
+}
+
+TEST(ClockScenario, AllClocksJumpAndReturnOneAfterAnother) {
+  ClockScenario scenario("all clocks jump");
+  scenario.ExpireCartByJump();
+  for (SimulatedNode& node : scenario.nodes()) {
+    node.machine().JumpWallClock(-kJump);
+    scenario.RunFor(130ms);
+  }
+  scenario.RunFor(1s);
+  scenario.RestartNodes({&scenario.GetPrimary()});
+  EXPECT_FALSE(scenario.HasCart());
+  scenario.ExpectWorkingDeadlines();
+  EXPECT_FALSE(scenario.HasCart());
+}
+
+TEST(ClockScenario, AllClocksJumpBackAndReturn) {
+  ClockScenario scenario("all clocks jump back");
+  const std::string expired = scenario.MakeKey("expired");
+  scenario.Call({"SET", expired, "1", "PX", "1"});
+  scenario.RunFor(2ms);
+  ASSERT_EQ(scenario.Call({"EXISTS", expired}), "0");
+  scenario.JumpAllClocks(-kJump);
+  EXPECT_EQ(scenario.Call({"EXISTS", expired}), "0");
+  scenario.Call({"SET", expired, "1", "PX", "500"});
+  EXPECT_EQ(scenario.Call({"EXISTS", expired}), "1");
+  scenario.RunFor(600ms);
+  EXPECT_EQ(scenario.Call({"EXISTS", expired}), "0");
+  scenario.JumpAllClocks(kJump);
+  scenario.ExpectCartAndWorkingDeadlines();
+}
+
+TEST(ClockScenario, FloorTravelsWithAMigration) {
+  ClockScenario scenario("a floor migrates");
+  scenario.ExpireCartByJump();
+  scenario.JumpAllClocks(-kJump);
+  scenario.RunFor(1s);
+  scenario.RequestMigration();
+  scenario.WaitUntil("the slot has moved",
+                     [&] { return scenario.GetOwner() == scenario.target_shard(); });
+  EXPECT_FALSE(scenario.HasCart());
+  scenario.ExpectWorkingDeadlines();
+}
+
+TEST(ClockScenario, BackupWithAFutureTimeRevivesNoKeyAndSparesTheOtherSlots) {
+  ClockScenario scenario("a backup from the future", {.shard_count = 1});
+  const ClusterAccess access = MakeClusterAccess(scenario);
+  BackupProgress progress;
+  scenario.ExpireCartByJump();
+  ASSERT_TRUE(scenario.simulation().RunTask(scenario.client_machine(),
+                                            CreateBackup(access, "/backup", progress)));
+  scenario.JumpAllClocks(-kJump);
+  scenario.RestartNodes({&scenario.GetPrimary()});
+  scenario.WaitUntilSettled();
+  scenario.RunFor(1s);
+  const std::string other_cart = "cart in another slot";
+  scenario.Call({"SET", other_cart, "items", "PX", std::to_string(kCartMillis)});
+
+  SlotSet restored_slots;
+  const RestoreOptions options{.directory = "/backup",
+                               .scratch_directory = "/scratch",
+                               .slots = SlotSet(scenario.slot()),
+                               .replaces_keys = true};
+  ASSERT_TRUE(scenario.simulation().RunTask(
+      scenario.client_machine(), RestoreBackup(access, options, progress, restored_slots)));
+  EXPECT_FALSE(scenario.HasCart());
+  scenario.ExpectWorkingDeadlines();
+  EXPECT_EQ(scenario.Call({"EXISTS", other_cart}), "1");
+}
+
+}  // namespace
+}  // namespace pinkv
