@@ -95,6 +95,17 @@ Result<Batch> ReadVerifiedBatch(std::string_view& input, const LogPosition& prev
   return batch;
 }
 
+std::optional<Batch> ReadIntactBatch(std::string_view input) {
+  const size_t size = PeekBatchSize(input);
+  if (size > std::min(input.size(), kMaxBatchBytes)) return std::nullopt;
+  const auto header = LoadFixed<BatchHeader>(input.begin());
+  if (header.format_version != kBatchFormatVersion ||
+      header.checksum != ComputeBatchChecksum(input.substr(0, size))) {
+    return std::nullopt;
+  }
+  return ReadBatch(input).value();
+}
+
 size_t PeekBatchSize(std::string_view input) {
   return kBatchHeaderBytes + ByteReader(input).ReadFixed<BatchHeader>().records_size;
 }

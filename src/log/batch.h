@@ -2,6 +2,7 @@
 // addresses as it has bytes, and is identical on disk, on the wire and on every copy.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -44,6 +45,8 @@ LogPosition EncodeBatch(char* output, const LogPosition& previous, Epoch epoch,
 Result<Batch> ReadBatch(std::string_view& input);
 // The same, but fails with kCorruption unless the batch is intact and follows `previous`.
 Result<Batch> ReadVerifiedBatch(std::string_view& input, const LogPosition& previous);
+// The first batch of `input` if its checksum matches, wherever in a log it belongs.
+std::optional<Batch> ReadIntactBatch(std::string_view input);
 
 // The size that the first batch of `input` declares; kBatchHeaderBytes if its header is incomplete.
 size_t PeekBatchSize(std::string_view input);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string>
 
+#include "base/logging.h"
+
 namespace pinkv {
 namespace {
 
@@ -40,7 +42,8 @@ Task<Status> CheckChainEnds(const std::deque<LogSegmentRef>& chain, LogAddress c
   co_return Status{};
 }
 
-// Replaces the file of `segment` by a durable copy of its readable content.
+// Replaces the file of `segment` by a durable copy of its readable content. Both files are read
+// again and compared first, so that a wrong read or write cannot replace intact bytes.
 Task<Status> ReplaceByCopy(Runtime& runtime, const DataFile& segment, std::string copy_path) {
   static constexpr Duration kRetryDelay = 100ms;
   static constexpr Duration kRetryTimeout = 10s;
@@ -55,30 +58,49 @@ Task<Status> ReplaceByCopy(Runtime& runtime, const DataFile& segment, std::strin
   FileSystem& file_system = runtime.file_system();
   std::unique_ptr<File> copy;
   const auto create_copy = [&]() -> Task<Status> {
-    (void)co_await file_system.Remove(copy_path);
-    CO_ASSIGN_OR_RETURN(copy, co_await file_system.OpenFile(copy_path, OpenMode::kCreateNew));
-    co_return {};
+    auto file = co_await file_system.OpenFile(copy_path, OpenMode::kCreateNew);
+    if (!file) file = co_await file_system.OpenFile(copy_path, OpenMode::kExisting);
+    CO_ASSIGN_OR_RETURN(copy, std::move(file));
+    co_return co_await copy->Truncate(0);
   };
-  const auto extend_copy = [&]() -> Task<Status> {
-    const uint64_t offset = copy->size();
+  const auto copy_extent = [&](uint64_t offset) -> Task<Status> {
     const uint64_t size = std::min(kMiB, segment.file().size() - offset);
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await segment.file().Read(offset, size));
-    co_return co_await copy->Write(offset, Buffer::CopyPadded(bytes.view()), WriteMode::kDurable);
+    CO_RETURN_IF_ERROR(
+        co_await copy->Write(offset, Buffer::CopyPadded(bytes.view()), WriteMode::kDurable));
+    CO_ASSIGN_OR_RETURN(const Buffer original, co_await segment.file().Read(offset, size));
+    CO_ASSIGN_OR_RETURN(const Buffer copied, co_await copy->Read(offset, size));
+    if (original.view() == copied.view()) co_return {};
+    co_return MakeError(ErrorCode::kIo, "{} differs from {} in the {} bytes at offset {}",
+                        copy_path, segment.path(), size, offset);
   };
   CO_RETURN_IF_ERROR(co_await retry_step(create_copy));
-  while (copy->size() < segment.file().size()) CO_RETURN_IF_ERROR(co_await retry_step(extend_copy));
+  for (uint64_t offset = 0; offset < segment.file().size(); offset += kMiB) {
+    CO_RETURN_IF_ERROR(co_await retry_step([&] { return copy_extent(offset); }));
+  }
   co_return co_await retry_step([&] { return file_system.Rename(copy_path, segment.path()); });
 }
 
 // A write that failed, or was in flight when the process ended, may be readable without being
 // durable. After a failed sync the next recovery's sync would succeed without storing it. The last
 // write may also be an acknowledged one, which a repetition in place could tear.
+// An unfinished copy therefore stays, and tells the next recovery that the sync proves nothing.
 Task<Status> SyncLastWrite(FileRegistry& files, const DataFile& segment) {
   const std::string copy_path = files.directory() + "/log.tmp";
-  const Status synced = co_await segment.file().Sync();
+  const auto unfinished =
+      co_await files.runtime().file_system().OpenFile(copy_path, OpenMode::kReadOnly);
+  if (!unfinished && unfinished.error().code != ErrorCode::kNotFound) {
+    co_return std::unexpected(unfinished.error());
+  }
+  const Status synced =
+      unfinished ? MakeError(ErrorCode::kIo, "an earlier sync of {} failed", segment.path())
+                 : co_await segment.file().Sync();
+  if (synced) co_return {};
   // The next FileRegistry::Open makes the rename durable.
-  if (!synced) (void)co_await ReplaceByCopy(files.runtime(), segment, copy_path);
-  (void)co_await files.runtime().file_system().Remove(copy_path);
+  if (const Status replaced = co_await ReplaceByCopy(files.runtime(), segment, copy_path);
+      !replaced) {
+    LogError("cannot replace {} by a durable copy: {}", segment.path(), replaced.error());
+  }
   co_return synced;
 }
 

@@ -11,6 +11,7 @@ namespace pinkv {
 namespace {
 
 constexpr uint64_t kLogFormatVersion = 1;
+constexpr std::string_view kSealPayload = "sealed";
 constexpr uint64_t kScanStepBlocks = kMiB / kBlockSize;
 
 struct [[gnu::packed]] BlockHeader {
@@ -132,7 +133,7 @@ Task<Status> LogSegment::Append(std::span<const std::string_view> pieces, Buffer
 
 Task<Status> LogSegment::Seal() {
   const Buffer block = Buffer::Allocate(kBlockSize);
-  EncodeSingleBlock(block.data(), seed_, GetSealIndex(), "sealed");
+  EncodeSingleBlock(block.data(), seed_, GetSealIndex(), kSealPayload);
   co_return co_await file_->file().Write(GetSealIndex() * kBlockSize, block, WriteMode::kDurable);
 }
 
@@ -185,6 +186,21 @@ Task<Status> LogSegment::Read(LogAddress address, size_t size, char* output) {
     offset += count;
   }
   co_return Status{};
+}
+
+Status LogSegment::AppendIntactPayloads(std::string_view content, std::string& output) const {
+  Status status;
+  std::optional<uint64_t> invalid_index;
+  for (uint64_t index = 0; index < content.size() / kBlockSize; ++index) {
+    const auto block = ParseBlock(content.data() + index * kBlockSize, seed_, index);
+    if (!block) {
+      invalid_index = invalid_index.value_or(index);
+    } else if (index > 0 && (index < GetSealIndex() || block->payload != kSealPayload)) {
+      output.append(block->payload);
+      if (invalid_index) status = MakeDamageError(*invalid_index);
+    }
+  }
+  return status;
 }
 
 Task<Status> LogSegment::CheckTornWrite(uint64_t invalid_index, uint64_t end_index) const {

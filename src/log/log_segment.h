@@ -64,6 +64,9 @@ class LogSegment {
   Task<Status> Scan(PayloadVisitor visit);
   // Copies verified content to `output`. After Append or Scan this takes one disk read.
   Task<Status> Read(LogAddress address, size_t size, char* output);
+  // For a salvage: appends the payload of each intact data block in `content`, which is the whole
+  // file. Fails, after doing so, if a block before an intact one is damaged.
+  Status AppendIntactPayloads(std::string_view content, std::string& output) const;
 
  private:
   static constexpr LogAddress kUnknownEnd{UINT64_MAX};

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
+
 namespace pinkv {
 namespace {
 
@@ -66,7 +68,12 @@ Task<Result<std::unique_ptr<LeaseRegistry>>> LeaseRegistry::Open(FileRegistry& f
   std::unique_ptr<LeaseRegistry> registry(
       new LeaseRegistry(files, budget, log, std::move(current)));
   CO_RETURN_IF_ERROR(co_await registry->staging_.Load());
-  CO_ASSIGN_OR_RETURN(auto stored, co_await registry->table_.Read<StoredLeases>());
+  Result<StoredLeases> table = co_await registry->table_.Read<StoredLeases>();
+  if (!table && table.error().code == ErrorCode::kCorruption) {
+    LogWarning("revoking all leases: {}", table.error());
+    CO_RETURN_IF_ERROR(co_await registry->table_.Replace(Encode(table.emplace())));
+  }
+  CO_ASSIGN_OR_RETURN(StoredLeases stored, std::move(table));
   for (StoredCheckpointLease& lease : stored.checkpoint_leases) {
     CO_RETURN_IF_ERROR(co_await registry->RestoreLease(std::move(lease)));
   }

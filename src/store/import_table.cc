@@ -7,11 +7,6 @@
 #include "store/stored_imports.h"
 
 namespace pinkv {
-namespace {
-
-constexpr uint32_t kImportTableFormatVersion = 1;
-
-}  // namespace
 
 Result<std::vector<ImportRecord>> FindImportRecords(std::string_view batches) {
   std::vector<ImportRecord> records;
@@ -179,7 +174,7 @@ Task<Status> ImportTable::FindRecordsInLog(LogAddress address) {
     CO_ASSIGN_OR_RETURN(const Buffer batches, co_await core_.log->ReadBatches(address, kMiB));
     CO_ASSIGN_OR_RETURN(const auto records, FindImportRecords(batches.view()));
     if (const std::optional<ImportId> id = FindMissing(records)) {
-      co_return MakeError(ErrorCode::kInternal, "the import table omits logged import {}", *id);
+      co_return MakeError(ErrorCode::kCorruption, "the import table omits logged import {}", *id);
     }
     for (const ImportRecord& record : records) AddRecord(record);
     address = address + batches.size();

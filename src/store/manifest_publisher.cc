@@ -1,13 +1,16 @@
 #include "store/manifest_publisher.h"
 
 #include "base/serialization.h"
+#include "store/copy_directory.h"
 
 namespace pinkv {
 
 ManifestPublisher::ManifestPublisher(StoreCore& core, ImportTable& imports)
     : core_(core),
       imports_(imports),
-      file_(core.runtime, core.options.directory, "manifest", kManifestFormatVersion) {}
+      file_(core.runtime, core.options.directory, kManifestName, kManifestFormatVersion),
+      duplicate_(core.runtime, core.options.directory, kDuplicateManifestName,
+                 kManifestFormatVersion) {}
 
 Task<Result<Manifest>> ManifestPublisher::Load() {
   CO_ASSIGN_OR_RETURN(std::optional<std::string> content, co_await file_.Read());
@@ -25,7 +28,7 @@ Task<Result<Manifest>> ManifestPublisher::Load() {
   Result<Manifest> manifest = Decode<Manifest>(*content);
   if (!manifest || manifest->state < StoreState::kEmpty ||
       manifest->state > StoreState::kComplete) {
-    co_return MakeError(ErrorCode::kCorruption, "the manifest in {} is malformed",
+    co_return MakeError(ErrorCode::kMalformed, "the manifest in {} is malformed",
                         core_.options.directory);
   }
   log_id_ = manifest->log_id;
@@ -55,7 +58,13 @@ Task<Status> ManifestPublisher::Publish(const Manifest& manifest, Checkpoint che
   const auto write_manifest = [&]() -> Task<Status> {
     CO_RETURN_IF_ERROR(core_.CheckHealthy());
     core_.runtime.ReachProbe("store.writing_manifest");
-    Status status = co_await file_.Write(Encode(manifest));
+    std::string content = Encode(manifest);
+    Status status = co_await file_.Write(content);
+    if (status) {
+      // The manifest is published, so a full disk only leaves the duplicate outdated.
+      status = co_await duplicate_.Write(std::move(content));
+      if (!status && status.error().code == ErrorCode::kNoSpace) status = {};
+    }
     // Either manifest may be on disk now. The collector must stop before the files of the new one
     // lose their references.
     if (!status && status.error().code != ErrorCode::kNoSpace) {

@@ -27,6 +27,7 @@ class ManifestPublisher {
   StoreCore& core_;
   ImportTable& imports_;
   StateFile file_;
+  StateFile duplicate_;
   uint64_t log_id_ = 0;
 };
 

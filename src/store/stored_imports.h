@@ -7,6 +7,8 @@
 
 namespace pinkv {
 
+inline constexpr uint32_t kImportTableFormatVersion = 1;
+
 struct StoredImport {
   ImportId id;
   StoredCheckpoint files;

@@ -340,6 +340,32 @@ TEST(RecordLogRecoveryTest, FailedWriteThatIsRecoveredAfterAFailedSyncIsDurable)
   }
 }
 
+TEST(RecordLogRecoveryTest, WrongReadWhileASegmentIsReplacedDoesNotDamageIt) {
+  for (uint64_t read_index = 0; read_index < 8; ++read_index) {
+    LogModel model(read_index);
+    model.AppendDurableBatches(2);
+    const LogAddress durable_address = model.log->durable_address();
+    SimulatedDisk& disk = model.machine.disk();
+    disk.options().sync_error_probability = 1;
+    disk.options().corrupt_read_index = disk.counters().read_count + read_index;
+    ASSERT_FALSE(model.RunTask(RecoverLog(*model.files, LogModel::kLogId, model.boundaries[0])));
+    disk.options() = {};
+    Unwrap(model.Restart());
+    ASSERT_EQ(model.log->durable_address(), durable_address) << read_index;
+  }
+}
+
+TEST(RecordLogRecoveryTest, UnfinishedReplacementIsRepeatedBeforeTheLogOpens) {
+  LogModel model(1);
+  model.AppendDurableBatches(2);
+  DiskOptions& disk = model.machine.disk().options();
+  disk.write_error_probability = disk.sync_error_probability = 1;
+  ASSERT_FALSE(model.RunTask(RecoverLog(*model.files, LogModel::kLogId, model.boundaries[0])));
+  disk = {};
+  EXPECT_EQ(GetErrorCode(model.Restart()), ErrorCode::kIo);
+  Unwrap(model.Restart());
+}
+
 TEST(RecordLogRecoveryTest, PowerLossAfterAFailedSyncKeepsTheLastDurableWrite) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     LogModel model(seed);
@@ -354,7 +380,8 @@ TEST(RecordLogRecoveryTest, PowerLossAfterAFailedSyncKeepsTheLastDurableWrite) {
       model.simulation.RunFor(seed * 5ms);
     }
     disk.write_error_probability = disk.sync_error_probability = 0;
-    Unwrap(model.Restart(/*loses_power=*/true));
+    // The first recovery fails if it has to finish the replacement.
+    if (!model.Restart(/*loses_power=*/true)) Unwrap(model.Restart());
     ASSERT_EQ(model.log->durable_address(), durable_address) << seed;
     EXPECT_FALSE(model.machine.disk().Exists(model.files->directory() + "/log.tmp"));
   }

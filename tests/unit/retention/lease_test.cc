@@ -197,12 +197,13 @@ TEST_F(LeaseTest, FailedTableWriteStopsDeletion) {
   EXPECT_EQ(GetErrorCode(RunTask(copy().Publish(copy().checkpoint()))), ErrorCode::kIo);
 }
 
-TEST_F(LeaseTest, DamagedTableFailsRecovery) {
+TEST_F(LeaseTest, DamagedTableRevokesTheLeasesAndKeepsTheCopy) {
   Unwrap(Acquire(MakeRequest(1)));
   copies_ = {};
   disk_.FlipBit("/copy0/leases", 30);
-  EXPECT_EQ(GetErrorCode(RunTask(TestCopy::Open(machine_, scheduler_, budget_, "/copy0"))),
-            ErrorCode::kCorruption);
+  const auto reopened = Unwrap(RunTask(TestCopy::Open(machine_, scheduler_, budget_, "/copy0")));
+  EXPECT_TRUE(reopened->leases().GetStatus().empty());
+  EXPECT_FALSE(reopened->checkpoint().files.empty());
 }
 
 }  // namespace

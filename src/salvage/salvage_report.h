@@ -1,0 +1,23 @@
+// What a salvage could and could not read.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/slots.h"
+#include "log/batch.h"
+
+namespace pinkv {
+
+struct SalvageReport {
+  LogPosition end;  // The result is the shard's state at this position.
+  SlotSet owned_slots;
+  uint64_t key_count = 0;
+  // The damage that was met. Another copy may have made up for it.
+  std::set<std::string> read_errors;
+  // One sentence for each difference between the result and the shard's state.
+  std::vector<std::string> losses;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,171 @@
+#include "salvage/slot_keys.h"
+
+#include <algorithm>
+
+namespace pinkv::salvage {
+namespace {
+
+constexpr size_t kScanStepCount = 64 * 1024;
+
+// Does not verify the checksum. Returns the record and its size.
+std::optional<std::pair<PutRecord, uint32_t>> ParseStoredRecord(std::string_view bytes) {
+  ByteReader reader(bytes);
+  reader.ReadBytes(kRecordChecksumBytes);
+  const Record record = ReadRecord(reader);
+  if (!reader.ok() || !std::holds_alternative<PutRecord>(record)) return std::nullopt;
+  return std::pair(std::get<PutRecord>(record),
+                   bytes.size() - reader.remaining().size() - kRecordChecksumBytes);
+}
+
+IndexEntry DescribePut(const KeyHasher& hasher, const PutRecord& record) {
+  return {.digest = hasher.ComputeDigest(record.key),
+          .info = {record.type, record.expiry, record.collection}};
+}
+
+}  // namespace
+
+Task<> KeyReader::LoadSlot(const SlotHistory& history) {
+  versions_.clear();
+  last_sequence_ = final_sequence_ = 0;
+  for (const SourceFile* file : history.files) {
+    if (file->may_hold_keys) co_await LoadFile(*file, history.slot);
+  }
+  for (size_t index = 0; index <= history.records.size(); ++index) {
+    if (index == history.gap_index) MarkEarlierVersionsUncertain();
+    if (index < history.records.size()) ApplyRecord(history.records[index].record);
+  }
+}
+
+const KeyVersion* KeyReader::Find(const KeyDigest& digest) const {
+  const auto version = versions_.find(digest);
+  return version == versions_.end() ? nullptr : &version->second;
+}
+
+std::vector<KeyDigest> KeyReader::ListKeys() const {
+  std::vector<std::pair<uint64_t, KeyDigest>> ordered;
+  ordered.reserve(versions_.size());
+  for (const auto& [digest, version] : versions_) ordered.emplace_back(version.sequence, digest);
+  std::ranges::sort(ordered, {}, [](const auto& entry) { return entry.first; });
+  std::vector<KeyDigest> digests;
+  digests.reserve(ordered.size());
+  for (const auto& [sequence, digest] : ordered) digests.push_back(digest);
+  return digests;
+}
+
+Task<std::optional<PutRecord>> KeyReader::ReadPut(const KeyVersion& version,
+                                                  std::optional<std::string>& key) {
+  const IndexEntry& entry = version.entry;
+  Result<PutRecord> record = version.logged != nullptr ? *version.logged : PutRecord{};
+  if (version.file != nullptr) {
+    const DataFile& file = *version.file->data_file();
+    const auto bytes = co_await buffer_.Read(
+        file, entry.file_offset, kRecordChecksumBytes + entry.record_size, file.file().size());
+    record = bytes ? DecodeStoredRecord(*bytes, *version.file, entry.file_offset)
+                   : std::unexpected(bytes.error());
+    if (!record) {
+      report_.read_errors.insert(record.error().message);
+      const auto parsed = ParseStoredRecord(bytes.value_or(""));
+      if (parsed && context_.hasher.ComputeDigest(parsed->first.key) == entry.digest) {
+        key = parsed->first.key;
+      }
+      co_return std::nullopt;
+    }
+  }
+  record->expiry = entry.info.expiry;
+  co_return *record;
+}
+
+// Without its index a section still yields its records, but not its deletions and expiries.
+Task<> KeyReader::LoadFile(const SourceFile& file, SlotId slot) {
+  const SectionFile* content = file.entry.file.get();
+  std::vector<IndexEntry> entries;
+  bool has_index = false;
+  if (file.has_directory) {
+    auto index = co_await ReadIndex(file.entry.file, slot);
+    has_index = index.has_value();
+    if (has_index) {
+      entries = std::move(*index);
+    } else {
+      report_.read_errors.insert(index.error().message);
+      const Section section = content->sections().FindSection(slot).value();
+      entries = std::move((co_await ScanRecords(*content, section.offset, section.tag))[slot]);
+    }
+  } else if (content != nullptr) {
+    if (!scanned_files_.contains(&file)) {
+      scanned_files_[&file] =
+          co_await ScanRecords(*content, 0, content->data_file()->file().size());
+    }
+    if (auto node = scanned_files_[&file].extract(slot)) entries = std::move(node.mapped());
+  }
+  for (const IndexEntry& entry : entries) ApplyVersion({.entry = entry, .file = content});
+  if (!has_index) MarkEarlierVersionsUncertain();
+}
+
+Task<Result<std::vector<IndexEntry>>> KeyReader::ReadIndex(const SectionFileRef& file,
+                                                           SlotId slot) {
+  const SectionRange sections = file->sections().SelectSlots({slot, slot});
+  const Section section = *sections.first;
+  const auto decode = [&](std::string_view index) -> Result<std::vector<IndexEntry>> {
+    IndexDecoder decoder(*file, section, index);
+    std::vector<IndexEntry> entries;
+    for (std::vector<IndexEntry> block; !decoder.is_finished();) {
+      RETURN_IF_ERROR(decoder.DecodeBlock(block));
+      entries.insert(entries.end(), block.begin(), block.end());
+    }
+    return entries;
+  };
+  const auto read_at = [&](uint64_t offset) -> Task<Result<std::vector<IndexEntry>>> {
+    CO_ASSIGN_OR_RETURN(const Buffer index,
+                        co_await file->data_file()->file().Read(offset, section.GetIndexSize()));
+    co_return decode(index.view());
+  };
+  auto entries = co_await read_at(section.offset + section.tag);
+  const std::optional<uint64_t> copy_offset = file->index_copy_offset();
+  if (entries || !copy_offset) co_return entries;
+  report_.read_errors.insert(entries.error().message);
+  co_return co_await read_at(*copy_offset + sections.first.index_offset());
+}
+
+Task<KeyReader::EntriesBySlot> KeyReader::ScanRecords(const SectionFile& file, uint64_t offset,
+                                                      uint64_t size) {
+  const std::string bytes = co_await ReadAvailableBytes(*file.data_file(), offset, size, report_);
+  EntriesBySlot entries;
+  for (size_t position = 0, step_count = 1; position < bytes.size(); ++step_count) {
+    if (step_count % kScanStepCount == 0) co_await context_.runtime.Yield();
+    const std::string_view input = std::string_view(bytes).substr(position);
+    const auto parsed = ParseStoredRecord(input);
+    if (!parsed || !DecodeStoredRecord(input, file, offset + position)) {
+      ++position;
+      continue;
+    }
+    IndexEntry entry = DescribePut(context_.hasher, parsed->first);
+    entry.record_size = parsed->second;
+    entry.file_offset = offset + position;
+    entries[parsed->first.slot].push_back(entry);
+    position += kRecordChecksumBytes + entry.record_size;
+  }
+  co_return entries;
+}
+
+void KeyReader::ApplyRecord(const Record& record) {
+  if (const auto* put = std::get_if<PutRecord>(&record)) {
+    ApplyVersion({.entry = DescribePut(context_.hasher, *put), .logged = put});
+  } else if (const auto* deletion = std::get_if<DeleteRecord>(&record)) {
+    ApplyVersion({.entry = {.digest = deletion->digest, .kind = IndexEntryKind::kTombstone}});
+  } else if (const auto* expiry = std::get_if<ExpiryRecord>(&record)) {
+    ApplyVersion({.entry = {.digest = expiry->digest,
+                            .kind = IndexEntryKind::kExpiry,
+                            .info = {.expiry = expiry->expiry}}});
+  }
+}
+
+void KeyReader::ApplyVersion(KeyVersion version) {
+  if (version.entry.kind != IndexEntryKind::kExpiry) {
+    version.sequence = ++last_sequence_;
+    versions_[version.entry.digest] = version;
+  } else if (const auto known = versions_.find(version.entry.digest); known != versions_.end()) {
+    known->second.entry.info.expiry = version.entry.info.expiry;
+  }
+}
+
+}  // namespace pinkv::salvage

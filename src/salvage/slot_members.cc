@@ -1,0 +1,159 @@
+#include "salvage/slot_members.h"
+
+#include <algorithm>
+
+#include "base/serialization.h"
+#include "range/key_encoding.h"
+#include "range/lost_ranges.h"
+#include "range/run_loader.h"
+
+namespace pinkv::salvage {
+namespace {
+
+// The field and its new value.
+std::pair<std::string_view, std::optional<std::string>> DescribeChange(const Record& record) {
+  if (const auto* field = std::get_if<FieldRecord>(&record)) {
+    return {field->field, std::optional<std::string>(field->value)};
+  }
+  const auto& score = std::get<ScoreRecord>(record);
+  if (!score.new_score) return {score.member, std::nullopt};
+  return {score.member, std::string(range::ViewScoreBytes(*score.new_score))};
+}
+
+void AddGap(MemberVersions& members, FieldInterval interval, size_t layer) {
+  if (!members.gaps.empty() && members.gaps.back().layer == layer &&
+      members.gaps.back().interval.end == interval.begin) {
+    members.gaps.back().interval.end = std::move(interval.end);
+  } else {
+    members.gaps.push_back({std::move(interval), layer});
+  }
+}
+
+}  // namespace
+
+bool MemberVersions::IsFinal(std::string_view key, size_t layer) const {
+  return std::ranges::none_of(
+      gaps, [&](const Gap& gap) { return gap.layer > layer && gap.interval.Contains(key); });
+}
+
+Task<> MemberReader::LoadSlot(const SlotHistory& history) {
+  history_ = history;
+  runs_.clear();
+  for (const SourceFile* file : history.files) {
+    if (!file->may_hold_ranges) continue;
+    runs_.emplace_back();
+    if (!file->has_directory) continue;
+    const auto runs = co_await range::LoadRuns(
+        runtime_, SelectSlots({file->entry}, SlotSet(history.slot, history.slot)));
+    if (runs) {
+      runs_.back() = runs->at(0);
+    } else {
+      report_.read_errors.insert(runs.error().message);
+    }
+  }
+  record_indexes_.clear();
+  for (size_t index = 0; index < history.records.size(); ++index) {
+    const Record& record = history.records[index].record;
+    if (const auto* field = std::get_if<FieldRecord>(&record)) {
+      record_indexes_[field->collection].push_back(index);
+    } else if (const auto* score = std::get_if<ScoreRecord>(&record)) {
+      record_indexes_[score->collection].push_back(index);
+    }
+  }
+  lost_intervals_.clear();
+  const MemberVersions markers = co_await ReadMembers(range::kLostRangeCollection, {});
+  for (const auto& [key, version] : markers.versions) {
+    const auto lost = Decode<MemberInterval>(range::FieldKey::DecodeMember(key));
+    if (version.value && lost && !lost->is_by_score) lost_intervals_.push_back(*lost);
+  }
+}
+
+uint64_t MemberReader::EstimateBytes(CollectionId collection) const {
+  uint64_t block_count = 0;
+  for (const range::RunRef& run : runs_) {
+    if (!run) continue;
+    for (const range::Extent& extent : FindSlice(*run, collection).extents) {
+      block_count += extent.last_block - extent.first_block + 1;
+    }
+  }
+  return block_count * range::kTargetBlockBytes;
+}
+
+Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
+                                               const FieldInterval& interval) {
+  MemberVersions members;
+  size_t layer = 0;
+  for (const range::RunRef& run : runs_) {
+    ++layer;
+    if (!run) {
+      AddGap(members, interval, layer);
+    } else if (const range::RunSlice slice = FindSlice(*run, collection); !slice.extents.empty()) {
+      co_await ReadBlocks(slice, interval, layer, members);
+    }
+  }
+  // The runs hold only filler in an interval that the shard had already lost.
+  ++layer;
+  for (const MemberInterval& lost : lost_intervals_) {
+    const FieldInterval gap{std::max(lost.begin, interval.begin), lost.end};
+    if (lost.collection != collection || !lost.Contains(gap.begin) ||
+        !interval.Contains(gap.begin)) {
+      continue;
+    }
+    std::erase_if(members.versions, [&](const auto& entry) { return gap.Contains(entry.first); });
+    AddGap(members, gap, layer);
+  }
+  const size_t gap_layer = layer + 1;
+  if (history_.gap_index) AddGap(members, interval, gap_layer);
+  for (const size_t index : record_indexes_[collection]) {
+    auto [field, value] = DescribeChange(history_.records[index].record);
+    const range::FieldKey key(field);
+    if (!interval.Contains(key.view())) continue;
+    members.versions[std::string(key.view())] = {
+        std::move(value), index < history_.gap_index.value_or(0) ? layer : gap_layer};
+  }
+  co_return members;
+}
+
+range::RunSlice MemberReader::FindSlice(const range::Run& run, CollectionId collection) const {
+  return {run.FindExtents({{history_.slot, collection}, range::Ordering::kByField})};
+}
+
+Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
+                                MemberVersions& members) {
+  const auto get_separator = [](range::BlockPosition position) {
+    return std::string(position.group().GetSeparator(position.block_index));
+  };
+  range::BlockPosition next = slice.FindBlock(interval.begin);
+  for (bool has_next = true; has_next;) {
+    const range::BlockPosition position = next;
+    FieldInterval covered{std::max(interval.begin, get_separator(position)), interval.end};
+    if (!interval.Contains(covered.begin)) break;
+    has_next = slice.Advance(next, Direction::kAscending) && interval.Contains(get_separator(next));
+    if (has_next) covered.end = get_separator(next);
+
+    const Result<range::Block> block = co_await ReadBlock(position);
+    if (!block) {
+      report_.read_errors.insert(block.error().message);
+      AddGap(members, std::move(covered), layer);
+      continue;
+    }
+    for (size_t index = 0; index < block->count(); ++index) {
+      const range::Entry entry = block->GetEntry(index);
+      if (!interval.Contains(entry.key)) continue;
+      members.versions[std::string(entry.key)] = {
+          entry.weight < 0 ? std::nullopt : std::optional<std::string>(entry.value), layer};
+    }
+  }
+}
+
+Task<Result<range::Block>> MemberReader::ReadBlock(range::BlockPosition position) {
+  const range::BlockGroup& group = position.group();
+  CO_ASSIGN_OR_RETURN(
+      const std::string_view bytes,
+      co_await buffer_.Read(*group.file->data_file(), group.file_offset + position.info().offset,
+                            position.info().size, group.file_offset + group.GetDataSize()));
+  CO_RETURN_IF_ERROR(range::VerifyBlock(position, bytes));
+  co_return range::Block(bytes);
+}
+
+}  // namespace pinkv::salvage

@@ -1,0 +1,67 @@
+// What one copy tells about the members of the collections in one slot.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/repair_source.h"
+#include "range/run.h"
+#include "salvage/merged_log.h"
+
+namespace pinkv::salvage {
+
+// The field keys [begin, end). An absent end is above every key.
+struct FieldInterval {
+  std::string begin;
+  std::optional<std::string> end;
+
+  bool Contains(std::string_view key) const { return key >= begin && (!end || key < *end); }
+};
+
+// One interval of one collection. Layers are the files and then the log, numbered from 1.
+struct MemberVersions {
+  struct Version {
+    std::optional<std::string> value;  // Absent after a removal. A score has 8 bytes.
+    size_t layer = 0;
+  };
+  struct Gap {
+    FieldInterval interval;
+    size_t layer = 0;
+  };
+
+  // False if something unreadable in a layer above `layer` may have changed `key`.
+  bool IsFinal(std::string_view key, size_t layer) const;
+
+  std::map<std::string, Version, std::less<>> versions;  // By range::FieldKey.
+  std::vector<Gap> gaps;
+};
+
+// Reads the range runs of one copy.
+class MemberReader {
+ public:
+  MemberReader(Runtime& runtime, SalvageReport& report) : runtime_(runtime), report_(report) {}
+
+  // Replaces the loaded slot.
+  Task<> LoadSlot(const SlotHistory& history);
+  // The size of the collection's blocks in field order, roughly.
+  uint64_t EstimateBytes(CollectionId collection) const;
+  Task<MemberVersions> ReadMembers(CollectionId collection, const FieldInterval& interval);
+
+ private:
+  range::RunSlice FindSlice(const range::Run& run, CollectionId collection) const;
+  Task<> ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
+                    MemberVersions& members);
+  Task<Result<range::Block>> ReadBlock(range::BlockPosition position);
+
+  Runtime& runtime_;
+  SalvageReport& report_;
+  SlotHistory history_;
+  std::vector<range::RunRef> runs_;  // One per file; null if its indexes are unreadable.
+  std::map<CollectionId, std::vector<size_t>> record_indexes_;  // In history_.records.
+  std::vector<MemberInterval> lost_intervals_;
+  ReadAheadBuffer buffer_;
+};
+
+}  // namespace pinkv::salvage

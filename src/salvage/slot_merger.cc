@@ -1,0 +1,202 @@
+#include "salvage/slot_merger.h"
+
+#include <algorithm>
+
+#include "keys/segment_set.h"
+
+namespace pinkv::salvage {
+namespace {
+
+// A collection is merged in intervals of about this size.
+constexpr uint64_t kIntervalBytes = 4 * kMiB;
+constexpr size_t kKeysPerStep = 1024;
+constexpr Duration kOverloadPollInterval = 5ms;
+
+FieldInterval MakeInterval(uint64_t index, uint64_t count) {
+  const auto make_bound = [&](uint64_t bound_index) {
+    return std::string(range::FieldKey(static_cast<uint32_t>((bound_index << 32) / count)).view());
+  };
+  FieldInterval interval{.begin = make_bound(index)};
+  if (index + 1 < count) interval.end = make_bound(index + 1);
+  return interval;
+}
+
+// Whether every key is outside the gaps of some source. An intersection of gaps begins with one.
+bool AreGapsCovered(std::span<const MemberVersions> sources) {
+  return std::ranges::all_of(sources, [&](const MemberVersions& source) {
+    return std::ranges::all_of(source.gaps, [&](const MemberVersions::Gap& gap) {
+      return std::ranges::any_of(sources, [&](const MemberVersions& other) {
+        return other.IsFinal(gap.interval.begin, 0);
+      });
+    });
+  });
+}
+
+// Null if the member does not exist.
+const std::string* SelectValue(std::span<const MemberVersions> sources, std::string_view key) {
+  const MemberVersions::Version* selected = nullptr;
+  for (const MemberVersions& source : sources) {
+    const auto entry = source.versions.find(key);
+    const auto* version = entry == source.versions.end() ? nullptr : &entry->second;
+    const bool is_final = source.IsFinal(key, version != nullptr ? version->layer : 0);
+    if (is_final || selected == nullptr) selected = version;
+    if (is_final) break;
+  }
+  return selected != nullptr && selected->value ? &*selected->value : nullptr;
+}
+
+std::string DescribeKey(std::string_view key) { return fmt::format("key {:?}", key); }
+
+}  // namespace
+
+SlotMerger::SlotMerger(std::span<const SourceCopy> sources, const MergedLog& log,
+                       StorageContext& output, RangeIndex& ranges, SalvageReport& report)
+    : log_(log), output_(output), ranges_(ranges), report_(report), sorter_(output) {
+  for (const SourceCopy& copy : sources) {
+    sources_.push_back({.copy = copy,
+                        .keys = KeyReader(output, report),
+                        .members = MemberReader(output.runtime, report)});
+  }
+}
+
+Task<Status> SlotMerger::MergeSlot(SlotId slot) {
+  slot_ = slot;
+  size_t key_count = 0;
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    const KeyReader& keys = *co_await LoadKeys(index);
+    for (const KeyDigest& digest : keys.ListKeys()) {
+      const bool is_merged =
+          std::any_of(sources_.begin(), sources_.begin() + static_cast<ptrdiff_t>(index),
+                      [&](const Source& source) { return source.keys.Find(digest) != nullptr; });
+      if (!is_merged) CO_RETURN_IF_ERROR(co_await MergeKey(digest));
+      if (++key_count % kKeysPerStep == 0) co_await output_.runtime.Yield();
+    }
+    if (keys.IsFinal(nullptr)) co_return {};
+  }
+  uncertain_slots_ = uncertain_slots_ | SlotSet(slot, slot);
+  co_return {};
+}
+
+Task<Result<FileSet>> SlotMerger::Finish() {
+  if (const SlotSet slots = uncertain_slots_ & log_.metadata().owned_slots; !slots.empty()) {
+    report_.losses.push_back(
+        fmt::format("no copy has the whole index of slots {}: their keys may be missing, outdated "
+                    "or already deleted",
+                    slots.ToString()));
+  }
+  CO_RETURN_IF_ERROR(co_await sorter_.WriteSegment(1));
+  co_return sorter_.TakeFiles();
+}
+
+Task<KeyReader*> SlotMerger::LoadKeys(size_t source_index) {
+  Source& source = sources_[source_index];
+  if (std::exchange(source.key_slot, slot_) != slot_) {
+    co_await source.keys.LoadSlot(log_.GetHistory(source.copy, slot_));
+  }
+  co_return &source.keys;
+}
+
+Task<MemberReader*> SlotMerger::LoadMembers(size_t source_index) {
+  Source& source = sources_[source_index];
+  if (std::exchange(source.member_slot, slot_) != slot_) {
+    co_await source.members.LoadSlot(log_.GetHistory(source.copy, slot_));
+  }
+  co_return &source.members;
+}
+
+Task<Status> SlotMerger::MergeKey(KeyDigest digest) {
+  std::optional<std::string> name;
+  bool is_final_record_damaged = false;
+  bool has_damaged_record = false;
+  for (const bool requires_final : {true, false}) {
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      KeyReader& keys = *co_await LoadKeys(index);
+      const KeyVersion* version = keys.Find(digest);
+      if (keys.IsFinal(version) != requires_final) continue;
+      if (version == nullptr || version->entry.kind == IndexEntryKind::kTombstone) {
+        if (requires_final || (version != nullptr && !has_damaged_record)) co_return {};
+        continue;
+      }
+      const std::optional<PutRecord> record = co_await keys.ReadPut(*version, name);
+      if (!record) {
+        has_damaged_record = true;
+        is_final_record_damaged |= requires_final;
+        continue;
+      }
+      if (is_final_record_damaged && !requires_final) {
+        ReportLoss(DescribeKey(record->key), "may have an earlier value");
+      }
+      co_return co_await WriteKey(*record, requires_final ? 0 : index);
+    }
+  }
+  if (has_damaged_record) ReportLoss(name ? DescribeKey(*name) : "an unknown key", "is lost");
+  co_return {};
+}
+
+Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
+  const KeyInfo info{record.type, record.expiry, record.collection};
+  if (info.IsAnchor()) co_return {};
+  if (record.collection != CollectionId{}) {
+    const MemberReader& members = *co_await LoadMembers(first_source_index);
+    const uint64_t interval_count = members.EstimateBytes(record.collection) / kIntervalBytes + 1;
+    uint64_t member_count = 0;
+    bool is_complete = true;
+    for (uint64_t index = 0; index < interval_count; ++index) {
+      is_complete &= co_await MergeMembers(record, first_source_index,
+                                           MakeInterval(index, interval_count), member_count);
+    }
+    if (member_count == 0 || (info.IsPagedString() && !is_complete)) {
+      ReportLoss(DescribeKey(record.key), "is lost");
+      co_return {};
+    }
+    if (!is_complete) {
+      ReportLoss(DescribeKey(record.key),
+                 fmt::format("has {} members; some may be missing or outdated", member_count));
+    }
+  }
+  sorter_.Add(record);
+  report_.key_count += log_.metadata().owned_slots.Contains(slot_);
+  co_return co_await sorter_.WriteSegment(GetTargetSegmentBytes(output_));
+}
+
+Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source_index,
+                                    const FieldInterval& interval, uint64_t& member_count) {
+  std::vector<MemberVersions> sources;
+  bool is_complete = false;
+  for (size_t index = first_source_index; index < sources_.size() && !is_complete; ++index) {
+    MemberReader& members = *co_await LoadMembers(index);
+    sources.push_back(co_await members.ReadMembers(record.collection, interval));
+    is_complete = AreGapsCovered(sources);
+  }
+  for (auto source = sources.begin(); source != sources.end(); ++source) {
+    for (const auto& [key, version] : source->versions) {
+      const bool is_merged = std::any_of(sources.begin(), source, [&](const MemberVersions& other) {
+        return other.versions.contains(key);
+      });
+      const std::string* value = is_merged ? nullptr : SelectValue(sources, key);
+      if (value == nullptr) continue;
+      WriteMember(record, key, *value);
+      if (++member_count % kKeysPerStep == 0) co_await output_.runtime.Yield();
+    }
+  }
+  while (ranges_.IsOverloaded()) co_await output_.runtime.Sleep(kOverloadPollInterval);
+  co_return is_complete;
+}
+
+void SlotMerger::WriteMember(const PutRecord& record, std::string_view key,
+                             std::string_view value) {
+  const std::string_view member = range::FieldKey::DecodeMember(key);
+  if (record.type == ValueType::kSortedSet) {
+    const auto score = ByteReader(value).ReadFixed<double>();
+    ranges_.Apply(ScoreRecord{slot_, record.collection, member, std::nullopt, score});
+  } else {
+    ranges_.Apply(FieldRecord{slot_, record.collection, member, /*existed=*/false, value});
+  }
+}
+
+void SlotMerger::ReportLoss(std::string_view key_description, std::string_view loss) {
+  if (!log_.metadata().owned_slots.Contains(slot_)) return;
+  report_.losses.push_back(fmt::format("{} in slot {} {}", key_description, slot_, loss));
+}
+
+}  // namespace pinkv::salvage
