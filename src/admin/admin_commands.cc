@@ -8,9 +8,11 @@
 #include <span>
 
 #include "admin/cluster_status.h"
+#include "admin/copy_verifier.h"
 #include "admin/node_probe.h"
 #include "admin/operation_requests.h"
 #include "admin/placement_requests.h"
+#include "admin/shard_recovery.h"
 #include "admin/verification.h"
 #include "admin/watch_relay.h"
 #include "backup/cluster_access.h"
@@ -151,10 +153,36 @@ Reply HandleCancel(AdminContext& context, Parameters parameters) {
 Reply HandleRecoverShard(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const ShardId shard,
                       ParseShardId(*context.loop.cluster.view(), parameters[0]));
-  const bool accepts_data_loss = absl::AsciiStrToLower(parameters.back()) == "accept-data-loss";
+  ShardRecoveryRequest request{.shard = shard};
+  for (size_t index = 1; index < parameters.size(); ++index) {
+    const std::string option = absl::AsciiStrToLower(parameters[index]);
+    if (option == "accept-data-loss") {
+      request.accepts_data_loss = true;
+    } else if (option == "from-node" && index + 1 < parameters.size()) {
+      request.source_node = parameters[++index];
+    } else {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "unknown option {:?}, expected FROM-NODE NAME or ACCEPT-DATA-LOSS",
+                          parameters[index]);
+    }
+  }
   CO_ASSIGN_OR_RETURN(const std::string description,
-                      co_await RecoverShard(context.loop, shard, accepts_data_loss));
+                      co_await RecoverShard(context.loop, std::move(request)));
   co_return FormatJson(description);
+}
+
+Reply HandleRetainedCopies(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const ShardId shard,
+                      ParseShardId(*context.loop.cluster.view(), parameters[0]));
+  co_return co_await DescribeRetainedCopies(context.loop, shard);
+}
+
+Reply HandlePollVerification(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const auto* copy, FindCopy(context, parameters[0]));
+  CO_ASSIGN_OR_RETURN(const uint64_t request_id, ParseNumber("REQUEST_ID", parameters[1]));
+  CO_ASSIGN_OR_RETURN(const bool is_verified,
+                      context.loop.verifiers.at(copy->shard)->PollVerification(request_id));
+  co_return FormatJson(is_verified);
 }
 
 Reply HandleSlotLoad(AdminContext& context, Parameters parameters) {
@@ -207,7 +235,10 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"rebalance", "REBALANCE", 0, 0, HandleResharding},
     {"plan-rebalance", "PLAN-REBALANCE", 0, 0, HandlePlanRebalance},
     {"cancel", "CANCEL OPERATION_ID", 1, 1, HandleCancel},
-    {"recover-shard", "RECOVER-SHARD SHARD [ACCEPT-DATA-LOSS]", 1, 2, HandleRecoverShard},
+    {"recover-shard", "RECOVER-SHARD SHARD [FROM-NODE NAME] [ACCEPT-DATA-LOSS]", 1, 4,
+     HandleRecoverShard},
+    {"retained-copies", "RETAINED-COPIES SHARD", 1, 1, HandleRetainedCopies},
+    {"poll-verification", "POLL-VERIFICATION COPY_ID REQUEST_ID", 2, 2, HandlePollVerification},
     {"slot-load", "SLOT-LOAD COPY_ID", 1, 1, HandleSlotLoad},
     {"verify", "VERIFY SHARD", 1, 1, HandleVerify},
     {"order-digest", "ORDER-DIGEST COPY_ID", 1, 1, HandleOrderDigest},

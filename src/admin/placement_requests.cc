@@ -6,12 +6,9 @@
 
 #include "admin/admin_client.h"
 #include "admin/operation_requests.h"
-#include "base/logging.h"
 #include "base/serialization.h"
 #include "placement/copy_moves.h"
-#include "placement/recovery.h"
 #include "placement/slot_balance.h"
-#include "replication/seal_rule.h"
 
 namespace pinkv {
 namespace {
@@ -90,38 +87,6 @@ Status CheckNoSlotMoves(const ClusterView& view) {
   return {};
 }
 
-// Null unless the member's copy is open.
-const CopyReport* FindMemberReport(const NodeReports& reports, const Member& member) {
-  const auto report = reports.find(member.node);
-  if (report == reports.end() || !report->second) return nullptr;
-  const auto copy = std::ranges::find(report->second->copies, member.copy, &CopyReport::id);
-  return copy == report->second->copies.end() ? nullptr : &*copy;
-}
-
-// The complete copy with the highest log. Fails if the shard can recover without losing data.
-Result<CopyReport> SelectSurvivor(const ShardRecord& shard, const NodeReports& reports) {
-  SealedMembers reachable_voters;
-  std::vector<CopyReport> complete_copies;
-  for (const Member& member : shard.members) {
-    const CopyReport* copy = FindMemberReport(reports, member);
-    if (copy == nullptr) continue;
-    if (member.is_voter) reachable_voters[member.copy] = copy->is_trusted;
-    if (copy->store.is_complete) complete_copies.push_back(*copy);
-  }
-  if (!reachable_voters.empty() && CheckSealRule(shard, reachable_voters)) {
-    return MakeError(ErrorCode::kConflict,
-                     "shard {} can seal, so it needs no recovery; to replace its unreachable "
-                     "copies, use drain-node",
-                     shard.id);
-  }
-  if (complete_copies.empty())
-    return MakeError(ErrorCode::kUnavailable, "no complete copy of shard {} is reachable",
-                     shard.id);
-  return std::ranges::max(complete_copies, {}, [](const CopyReport& copy) {
-    return std::pair(copy.store.end_epoch, copy.store.end_address);
-  });
-}
-
 }  // namespace
 
 Task<std::string> MeasureSlotLoads(Runtime& runtime, const ServedCopy& copy) {
@@ -172,36 +137,6 @@ Task<Result<OperationRecord>> PrepareResharding(NodeLoop& loop,
   for (const SlotMove& move : operation.slot_moves) operation.bytes_total += move.bytes;
   CO_RETURN_IF_ERROR(CheckNoSlotMoves(*loop.cluster.view()));
   co_return operation;
-}
-
-Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardId id, bool accepts_data_loss) {
-  const auto view = loop.cluster.view();
-  if (!view->placements.contains(id))
-    co_return MakeError(ErrorCode::kNotFound, "shard {} has no placement", id);
-  const ShardRecord& shard = view->shards.at(id).record;
-  const NodeReports reports =
-      co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
-  CO_ASSIGN_OR_RETURN(const CopyReport survivor, SelectSurvivor(shard, reports));
-  CO_ASSIGN_OR_RETURN(PlanStep step,
-                      PlanShardRecovery(*view, id, survivor.id, ListUnreachableNodes(reports)));
-  std::vector<std::string> abandoned_nodes;
-  for (const Member& member : shard.members) {
-    if (FindMemberReport(reports, member) == nullptr) abandoned_nodes.push_back(member.node);
-  }
-  const std::string description = fmt::format(
-      "shard {} restarts from its copy on {}, whose log ends at address {} of epoch {}. "
-      "Acknowledged writes "
-      "after that address, which only the copies on {} can hold, are lost, even if those copies "
-      "return",
-      id, shard.FindMember(survivor.id)->node, survivor.store.end_address, survivor.store.end_epoch,
-      fmt::join(abandoned_nodes, ", "));
-  if (!accepts_data_loss) {
-    co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}",
-                        description);
-  }
-  CO_RETURN_IF_ERROR(co_await loop.metadata->Commit(std::move(step.transaction)));
-  LogWarning("{}; {}", description, step.description);
-  co_return description;
 }
 
 }  // namespace pinkv

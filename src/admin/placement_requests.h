@@ -15,8 +15,4 @@ Task<std::string> MeasureSlotLoads(Runtime& runtime, const ServedCopy& copy);
 Task<Result<OperationRecord>> PrepareResharding(NodeLoop& loop,
                                                 std::optional<ShardId> removed_shard);
 
-// Restarts a shard that cannot seal from its best reachable copy, and returns a description. Unless
-// `accepts_data_loss` is set, it changes nothing and fails with a message that names the loss.
-Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardId id, bool accepts_data_loss);
-
 }  // namespace pinkv

@@ -165,8 +165,9 @@ Task<Status> RunCancellation(ClusterClient& client, std::string operation_id) {
 }
 
 Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts_data_loss,
-                              bool waits) {
+                              std::string source_node, bool waits) {
   std::vector<std::string> command = {"recover-shard", std::to_string(shard.value)};
+  if (!source_node.empty()) command.insert(command.end(), {"from-node", std::move(source_node)});
   if (accepts_data_loss) command.emplace_back("accept-data-loss");
   CO_ASSIGN_OR_RETURN(std::string reply, co_await client.Call(std::move(command), kCommandTimeout));
   CO_ASSIGN_OR_RETURN(const std::string description, ParseJson<std::string>(reply));

@@ -18,8 +18,8 @@ Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> comman
 
 Task<Status> PrintRebalancePlan(ClusterClient& client);
 Task<Status> RunCancellation(ClusterClient& client, std::string operation_id);
-// With `waits`, returns when the shard serves again.
+// An empty `source_node` means any. With `waits`, returns when the shard serves again.
 Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts_data_loss,
-                              bool waits);
+                              std::string source_node, bool waits);
 
 }  // namespace pinkv

@@ -1,5 +1,6 @@
 #include "cli/administration.h"
 #include "cli/etcd_recovery.h"
+#include "cli/salvage_command.h"
 #include "cli/subcommands.h"
 
 namespace pinkv {
@@ -20,12 +21,33 @@ void DefineShardRecoveryCommand(CommandRegistry& registry, RecoveryArguments& ar
       "recover-shard", "Restart a shard that cannot seal from its best reachable copy",
       [&](ClusterClient& client) {
         return RunShardRecovery(client, {*arguments.shard}, arguments.accepts_data_loss,
-                                arguments.waits);
+                                arguments.node_name, arguments.waits);
       });
   AddShardOption(shard, "ID", arguments.shard, "Shard to recover")->required();
   shard.add_flag("--accept-data-loss", arguments.accepts_data_loss,
                  "Without it, the command only names the possible loss");
+  shard.add_option("--from-node", arguments.node_name, "Use a copy on this node")
+      ->type_name("NAME");
   AddWaitFlag(shard, arguments.waits);
+}
+
+void DefineSalvageCommand(CommandRegistry& registry) {
+  auto& arguments = registry.CreateArguments<SalvageArguments>();
+  CLI::App& salvage = registry.AddCommand(
+      registry.application(), "salvage", "Write a backup from the readable data of closed copies",
+      [&] {
+        return RunOnEventLoop([&](Runtime& runtime) { return RunSalvage(runtime, arguments); });
+      });
+  salvage.add_option("COPY_DIR", arguments.copy_paths, "Directories of copies of one shard")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  salvage.add_option("--output-dir", arguments.output_directory, "New directory for the backup")
+      ->type_name("DIR")
+      ->required();
+  salvage
+      .add_option("--data-dir", arguments.data_directory,
+                  "Data directory of any node, for the hash seed (default: that of a copy)")
+      ->check(CLI::ExistingDirectory);
 }
 
 void DefineEtcdRecoveryCommands(CommandRegistry& registry, RecoveryArguments& arguments) {
@@ -64,6 +86,7 @@ void DefineEtcdRecoveryCommands(CommandRegistry& registry, RecoveryArguments& ar
 void DefineRecoverySubcommands(CommandRegistry& registry) {
   auto& arguments = registry.CreateArguments<RecoveryArguments>();
   DefineShardRecoveryCommand(registry, arguments);
+  DefineSalvageCommand(registry);
   DefineEtcdRecoveryCommands(registry, arguments);
 }
 

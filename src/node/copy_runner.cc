@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "admin/admin_commands.h"
+#include "admin/copy_verifier.h"
 #include "base/logging.h"
 #include "client/client_server.h"
 #include "node/copy_health.h"
@@ -17,17 +18,18 @@ namespace {
 // A removed copy keeps redirecting for this long, so that clients refresh their slot maps.
 constexpr Duration kRemovalGracePeriod = 2s;
 
-Task<Status> WaitForFailure(Store& store) {
+Task<Result<CopyExit>> WaitForFailure(Store& store) {
   while (!store.failure()) co_await store.state_changed().Wait();
   co_return std::unexpected(*store.failure());
 }
 
-Task<Status> WaitForRemoval(CopyContext& context, Replicator& replicator) {
+Task<Result<CopyExit>> WaitForRemoval(CopyContext& context, Replicator& replicator) {
   while (!replicator.is_removed() && !context.cluster.view()->IsShardRemoved(context.shard)) {
+    if (replicator.is_outdated()) co_return CopyExit::kOutdated;
     co_await replicator.role_changed().WaitFor(kRemovalGracePeriod);
   }
   co_await context.runtime.Sleep(kRemovalGracePeriod);
-  co_return {};
+  co_return CopyExit::kRemoved;
 }
 
 Task<> ResignAtShutdown(NodeLoop& loop, ServedCopy& copy) {
@@ -50,7 +52,7 @@ Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
 }
 
 // The ports open after recovery, so that a caller is refused instead of waiting in the backlog.
-Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
+Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
   Runtime& runtime = loop.runtime;
   NodeState& node = loop.node;
   const CopyIdentity& identity = options.identity;
@@ -81,7 +83,12 @@ Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
 
   ServedCopy copy{identity.shard, identity.id, *store, *replicator, migrator};
   loop.open_copies[identity.shard] = &copy;
-  const absl::Cleanup unregister = [&] { loop.open_copies.erase(identity.shard); };
+  CopyVerifier verifier(runtime, *store, *replicator);
+  loop.verifiers[identity.shard] = &verifier;
+  const absl::Cleanup unregister = [&] {
+    loop.open_copies.erase(identity.shard);
+    loop.verifiers.erase(identity.shard);
+  };
   ClientContext client_context = MakeClientContext(loop, identity.client_port, &copy);
   TaskScope scope(runtime);
   scope.Spawn(KeepShardTime(loop, context));
@@ -98,10 +105,10 @@ Task<Status> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
 
 }  // namespace
 
-Task<Status> RunCopy(NodeLoop& loop, CopyOptions options) {
-  Status status = co_await OpenAndServeCopy(loop, options);
+Task<Result<CopyExit>> RunCopy(NodeLoop& loop, CopyOptions options) {
+  Result<CopyExit> exit = co_await OpenAndServeCopy(loop, options);
   co_await loop.runtime.file_system().WaitForCancelledOperations();
-  co_return status;
+  co_return exit;
 }
 
 }  // namespace pinkv

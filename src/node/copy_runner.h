@@ -13,8 +13,10 @@ struct CopyOptions {
   StoreOptions store;
 };
 
-// Succeeds once the shard has removed the copy, and otherwise returns why the copy stopped. On
-// return its ports are free and it has no disk operation in flight.
-Task<Status> RunCopy(NodeLoop& loop, CopyOptions options);
+// See Replicator::is_removed and Replicator::is_outdated.
+enum class CopyExit { kRemoved, kOutdated };
+
+// On return the copy's ports are free and it has no disk operation in flight.
+Task<Result<CopyExit>> RunCopy(NodeLoop& loop, CopyOptions options);
 
 }  // namespace pinkv

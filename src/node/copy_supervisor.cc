@@ -6,11 +6,10 @@
 #include <vector>
 
 #include "base/logging.h"
-#include "node/copy_runner.h"
 #include "node/listen_retry.h"
 #include "node/memory_budget.h"
 #include "replication/seal_rule.h"
-#include "retention/file_removal.h"
+#include "salvage/salvage.h"
 
 namespace pinkv {
 namespace {
@@ -19,37 +18,65 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 10s;
 // A new copy follows a closed one of its shard within this time.
 constexpr Duration kPlacementCheckInterval = 250ms;
+// With the delays above, these many failures take at least 22 s and 82 s.
+constexpr int kMaxIoFailuresOfLearner = 9;
+constexpr int kMaxIoFailuresOfVoter = 15;
+// A copy that has run for this long starts counting again.
+constexpr Duration kIoFailureMemory = 1h;
 
 }  // namespace
 
 CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, ClusterRecord cluster,
                                const DataDirectoryContents& contents)
-    : loop_(loop), directory_(directory), cluster_(std::move(cluster)), scope_(loop.runtime) {
-  for (const auto& [shard, identity] : contents.copies) StartCopy(identity, /*is_saved=*/true);
-  for (const CopyIdentity& copy : contents.damaged_copies) scope_.Spawn(DeleteDamagedCopy(copy));
-  for (const std::string& path : contents.removed_paths) scope_.Spawn(DeleteDirectory(path));
+    : loop_(loop),
+      directory_(directory),
+      cluster_(std::move(cluster)),
+      retained_(loop, cluster_.hash_seed),
+      disk_(loop),
+      scope_(loop.runtime) {
+  for (const auto& [shard, identity] : contents.copies) {
+    loop_.node.lease_budget.ExpectCopy(directory_.GetCopyPath(identity));
+    StartCopy(identity, /*is_saved=*/identity.client_port != 0);
+  }
+  for (const CopyDirectory& copy : contents.retained_copies) retained_.Add(copy);
+  for (const std::string& path : contents.removed_paths) retained_.FinishDeletion(path);
 }
 
 Task<Error> CopySupervisor::Run() {
   while (!fatal_error_) {
     const ClusterView& view = *loop_.cluster.view();
-    const std::string& node = loop_.node.options.name;
     for (const auto& [shard, placement] : view.placements) {
       if (copies_.contains(shard) || !view.shards.contains(shard)) continue;
-      if (placement.record.HasNode(node) || IsCurrentVoterOn(view.shards.at(shard).record, node)) {
-        StartCopy({.shard = shard, .id = {loop_.runtime.GetRandom() | 1}}, /*is_saved=*/false);
-      }
+      StartMissingCopy(view.shards.at(shard).record, placement.record);
     }
     co_await loop_.cluster.changed().WaitFor(kPlacementCheckInterval);
   }
   co_return *fatal_error_;
 }
 
-void CopySupervisor::StartCopy(CopyIdentity identity, bool is_saved) {
-  const HostedCopy copy{identity, SelectLoop(), is_saved};
+void CopySupervisor::StartMissingCopy(const ShardRecord& shard, const PlacementRecord& placement) {
+  const std::string& node = loop_.node.options.name;
+  if (!placement.HasNode(node) && !IsCurrentVoterOn(shard, node)) return;
+  const Member* unopened = FindUnopenedMember(shard, node);
+  const CopyId id =
+      unopened != nullptr
+          ? unopened->copy
+          : retained_.FindReusable(shard.id).value_or(CopyId{loop_.runtime.GetRandom() | 1});
+  const CopyDirectory* retained = retained_.Find(id);
+  // Opening it has revealed damage, whose loss the operator has not accepted yet.
+  if (retained != nullptr && retained->kind == CopyDirectoryKind::kDamaged) return;
+  HostedCopy& copy = StartCopy({shard.id, id}, /*is_saved=*/false);
+  copy.needs_salvage = unopened != nullptr && retained == nullptr;
+  if (retained != nullptr) copy.source_path = retained_.Take(id).GetPath();
+}
+
+CopySupervisor::HostedCopy& CopySupervisor::StartCopy(CopyIdentity identity, bool is_saved) {
+  const size_t loop_index = SelectLoop();
+  HostedCopy& copy = copies_[identity.shard] = {
+      .identity = identity, .loop_index = loop_index, .is_saved = is_saved};
   loop_.closed_copy_details[identity.shard] = "recovering its data from disk";
-  if (is_saved) loop_.node.lease_budget.ExpectCopy(directory_.GetCopyPath(identity));
-  scope_.Spawn(SuperviseCopy(copies_[identity.shard] = copy));
+  scope_.Spawn(SuperviseCopy(copy));
+  return copy;
 }
 
 // Among equally loaded loops, the control loop is selected last.
@@ -81,34 +108,125 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
   Duration delay = kMinRetryDelay;
   while (true) {
     const MonotonicTime start_time = loop_.runtime.Now();
-    const Status status = co_await RunCopyOnce(copy);
-    if (status) {
-      LogInfo("shard {}: deleting the removed copy {}", shard, path);
-      detail = "removed from the shard";
-      loop_.runtime.ReachProbe("node.copy_removed");
-      co_await DeleteDirectory(path);
+    const Result<CopyExit> exit = co_await RunCopyOnce(copy);
+    if (exit) {
+      const bool is_outdated = *exit == CopyExit::kOutdated;
+      detail = is_outdated ? "needs a full sync" : "removed from the shard";
+      loop_.runtime.ReachProbe(is_outdated ? "node.copy_outdated" : "node.copy_removed");
+      co_await RetainCopy(copy, CopyDirectoryKind::kRetained, is_outdated);
       break;
     }
-    LogError("shard {}: copy {} stopped: {}", shard, path, status.error());
-    detail = fmt::format("reopening after an error: {}", status.error());
-    if (status.error().code == ErrorCode::kUnsupportedVersion) {
-      fatal_error_ = status.error();
+    LogError("shard {}: copy {} stopped: {}", shard, path, exit.error());
+    detail = fmt::format("reopening after an error: {}", exit.error());
+    if (exit.error().code == ErrorCode::kUnsupportedVersion) {
+      fatal_error_ = exit.error();
       co_return;
     }
-    if (status.error().code == ErrorCode::kCorruption) {
-      loop_.runtime.ReachProbe("node.copy_damaged");
-      co_await RetryUntilSuccess("rename " + path,
-                                 [&] { return directory_.MarkDamaged(copy.identity); });
-      scope_.Spawn(DeleteDamagedCopy(copy.identity));
+    const Duration run_time = loop_.runtime.Now() - start_time;
+    if (run_time > kMaxRetryDelay) delay = kMinRetryDelay;
+    if (run_time > kIoFailureMemory) copy.io_failure_count = 0;
+    if (const auto kind = co_await HandleFailure(copy, exit.error())) {
+      co_await RetainCopy(copy, *kind, /*is_outdated=*/false);
       break;
     }
-    if (loop_.runtime.Now() - start_time > kMaxRetryDelay) delay = kMinRetryDelay;
     co_await loop_.runtime.Sleep(std::exchange(delay, std::min(2 * delay, kMaxRetryDelay)));
     loop_.runtime.ReachProbe("node.copy_reopened");
   }
   loop_.node.lease_budget.ForgetCopy(path);
   loop_.closed_copy_details.erase(shard);
   copies_.erase(shard);
+}
+
+Task<std::optional<CopyDirectoryKind>> CopySupervisor::HandleFailure(HostedCopy& copy,
+                                                                     Error error) {
+  const bool is_installed = !copy.source_path && !copy.needs_salvage;
+  if (is_installed && error.code == ErrorCode::kCorruption) {
+    loop_.runtime.ReachProbe("node.copy_damaged");
+    co_return CopyDirectoryKind::kDamaged;
+  }
+  // The files of a disk that fails as a whole are probably intact when it returns.
+  if (error.code == ErrorCode::kIo) {
+    copy.io_failure_count = co_await disk_.TestDisk() ? copy.io_failure_count + 1 : 0;
+  }
+  const ClusterView& view = *loop_.cluster.view();
+  const ShardId id = copy.identity.shard;
+  if (view.IsShardRemoved(id) || (copy.source_path && error.code == ErrorCode::kNotFound)) {
+    co_return CopyDirectoryKind::kRetained;
+  }
+  if (!view.shards.contains(id) || !view.placements.contains(id)) co_return std::nullopt;
+  const ShardRecord& shard = view.shards.at(id).record;
+  const std::string& node = loop_.node.options.name;
+  const bool is_needed = shard.FindMember(copy.identity.id) != nullptr ||
+                         (!copy.needs_salvage && (view.placements.at(id).record.HasNode(node) ||
+                                                  IsCurrentVoterOn(shard, node)));
+  const Member* unopened = FindUnopenedMember(shard, node);
+  if (!is_needed || (unopened != nullptr && unopened->copy != copy.identity.id)) {
+    co_return CopyDirectoryKind::kRetained;
+  }
+  if (!is_installed || !ShouldRebuildUnreadableCopy(copy, shard, error)) co_return std::nullopt;
+  disk_.RecordRebuild(id);
+  loop_.runtime.ReachProbe("node.copy_unreadable");
+  co_return CopyDirectoryKind::kDamaged;
+}
+
+bool CopySupervisor::ShouldRebuildUnreadableCopy(const HostedCopy& copy, const ShardRecord& shard,
+                                                 const Error& error) {
+  if (error.code != ErrorCode::kIo || copy.io_failure_count < kMaxIoFailuresOfLearner) return false;
+  const Member* self = shard.FindMember(copy.identity.id);
+  if (self != nullptr && self->is_voter) {
+    // An election may be waiting for this voter. The seal rule can do without one lost disk.
+    return copy.io_failure_count >= kMaxIoFailuresOfVoter &&
+           std::ranges::none_of(shard.members, [&](const Member& member) {
+             return member.is_voter && IsSuperseded(shard, member);
+           });
+  }
+  if (!disk_.WasRebuiltRecently(shard.id)) return true;
+  disk_.QuarantineDisk(error);
+  return false;
+}
+
+Task<> CopySupervisor::RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind,
+                                  bool is_outdated) {
+  const CopyDirectory retained = directory_.GetCopyDirectory(copy.identity, kind);
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Status status = co_await directory_.RetainCopy(copy.identity, kind);
+    if (status) break;
+    LogError("cannot create {}: {}", retained.GetPath(), status.error());
+    co_await disk_.TestDisk();
+    co_await loop_.runtime.Sleep(delay);
+  }
+  LogInfo("shard {}: keeping {} until other voters have verified their files", retained.shard,
+          retained.GetPath());
+  retained_.Add(retained, is_outdated);
+}
+
+Task<Status> CopySupervisor::SalvageRetainedCopies(HostedCopy& copy) {
+  Runtime& runtime = loop_.runtime;
+  const ShardId shard = copy.identity.shard;
+  const auto view = loop_.cluster.view();
+  if (!view->shards.contains(shard)) {
+    co_return MakeError(ErrorCode::kNotFound, "etcd has no record of shard {}", shard);
+  }
+  loop_.closed_copy_details[shard] = "salvaging its damaged copies";
+  CO_ASSIGN_OR_RETURN(const auto sources, co_await ListRetainedCopies(
+                                              runtime, loop_.node.options.data_directory, shard));
+  SalvageInput input{runtime, loop_.node.scheduler, cluster_, shard, {}};
+  std::ranges::transform(sources, std::back_inserter(input.copy_paths), &CopyDirectory::GetPath);
+  // Under this name, the next start deletes an unfinished result.
+  const std::string path =
+      fmt::format("{}.{:x}.removed", directory_.GetCopyPath(copy.identity), runtime.GetRandom());
+  const Result<SalvageReport> report =
+      co_await SalvageIntoCopy(std::move(input), path, view->shards.at(shard).record.epoch);
+  if (!report) {
+    retained_.FinishDeletion(path);
+    co_return MakeError(ErrorCode::kAborted, "cannot salvage: {}", report.error());
+  }
+  for (const std::string& loss : report->losses) LogWarning("shard {}: {}", shard, loss);
+  LogWarning("shard {}: salvaged {} keys up to log address {}, with {} losses", shard,
+             report->key_count, report->end.address, report->losses.size());
+  copy.source_path = path;
+  copy.needs_salvage = false;
+  co_return {};
 }
 
 Task<Status> CopySupervisor::AssignPorts(HostedCopy& copy) {
@@ -123,13 +241,19 @@ Task<Status> CopySupervisor::AssignPorts(HostedCopy& copy) {
   if (copy.is_saved) co_return {};
   copy.identity.client_port = 0;
   CO_ASSIGN_OR_RETURN(copy.identity.client_port, SelectClientPort());
+  if (copy.source_path) {
+    CO_RETURN_IF_ERROR(co_await directory_.InstallCopy(*copy.source_path, copy.identity));
+    copy.source_path.reset();
+    loop_.runtime.ReachProbe("node.copy_reinstalled");
+  }
   CO_RETURN_IF_ERROR(co_await directory_.SaveCopy(copy.identity));
   copy.is_saved = true;
   loop_.runtime.ReachProbe("node.copy_saved");
   co_return {};
 }
 
-Task<Status> CopySupervisor::RunCopyOnce(HostedCopy& copy) {
+Task<Result<CopyExit>> CopySupervisor::RunCopyOnce(HostedCopy& copy) {
+  if (copy.needs_salvage) CO_RETURN_IF_ERROR(co_await SalvageRetainedCopies(copy));
   CO_RETURN_IF_ERROR(co_await AssignPorts(copy));
   const NodeOptions& node = loop_.node.options;
   const CopyOptions options{
@@ -143,42 +267,8 @@ Task<Status> CopySupervisor::RunCopyOnce(HostedCopy& copy) {
                     ComputeMemoryShare(node.memory_bytes, 0, copies_.size()).share_bytes,
                 .group_commit = node.group_commit,
                 .conditions = loop_.node.conditions.GetCopyScope(copy.identity.shard)}};
-  co_return co_await loop_.CallOnLoop<Status>(
+  co_return co_await loop_.CallOnLoop<Result<CopyExit>>(
       copy.loop_index, [options](NodeLoop& loop) { return RunCopy(loop, options); });
-}
-
-// While the configuration names the copy, its files may be the last ones that hold some write.
-Task<> CopySupervisor::DeleteDamagedCopy(CopyIdentity copy) {
-  const auto is_obsolete = [&](const Versioned<ShardRecord>& shard) {
-    return shard.record.FindMember(copy.id) == nullptr;
-  };
-  while (true) {
-    const auto view = loop_.cluster.view();
-    if (view->IsShardRemoved(copy.shard)) break;
-    if (view->shards.contains(copy.shard) && is_obsolete(view->shards.at(copy.shard))) {
-      const auto current = co_await FetchRecord<ShardRecord>(*loop_.metadata, copy.shard);
-      if (current && is_obsolete(*current)) break;
-    }
-    if (view == loop_.cluster.view()) co_await loop_.cluster.changed().WaitFor(kMaxRetryDelay);
-  }
-  LogInfo("shard {}: deleting {}", copy.shard, directory_.GetDamagedCopyPath(copy));
-  co_await DeleteDirectory(directory_.GetDamagedCopyPath(copy));
-}
-
-Task<> CopySupervisor::DeleteDirectory(std::string path) {
-  co_await RetryUntilSuccess("delete " + path, [&] {
-    return RemoveCopyDirectory(loop_.runtime, loop_.node.scheduler, path);
-  });
-}
-
-Task<> CopySupervisor::RetryUntilSuccess(std::string description,
-                                         std::function<Task<Status>()> attempt) {
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    const Status status = co_await attempt();
-    if (status) co_return;
-    LogError("cannot {}: {}", description, status.error());
-    co_await loop_.runtime.Sleep(delay);
-  }
 }
 
 }  // namespace pinkv

@@ -1,8 +1,9 @@
-// Creates, reopens and deletes the shard copies of one node. Runs on the control loop.
+// Creates, reopens and closes the shard copies of one node. Runs on the control loop. It deletes
+// nothing: a closed copy goes to RetainedCopies.
 //
 // Invariants:
 //   - A copy's id and ports are durable before it opens, and a damaged copy's id is never reused.
-//   - A directory is deleted only after etcd confirms that its shard does not name the copy.
+//   - Only media damage and persistent I/O errors make the node rebuild a copy.
 #pragma once
 
 #include <map>
@@ -10,7 +11,10 @@
 #include <string>
 
 #include "admin/node_loop.h"
+#include "node/copy_runner.h"
 #include "node/data_directory.h"
+#include "node/disk_tester.h"
+#include "node/retained_copies.h"
 
 namespace pinkv {
 
@@ -29,22 +33,32 @@ class CopySupervisor {
     CopyIdentity identity;
     size_t loop_index = 0;
     bool is_saved = false;
+    // Where its files are until they are installed in its directory.
+    std::optional<std::string> source_path;
+    bool needs_salvage = false;
+    int io_failure_count = 0;  // Recent ones, on a disk that works otherwise.
   };
 
-  void StartCopy(CopyIdentity identity, bool is_saved);
+  void StartMissingCopy(const ShardRecord& shard, const PlacementRecord& placement);
+  HostedCopy& StartCopy(CopyIdentity identity, bool is_saved);
   size_t SelectLoop() const;
   Result<uint16_t> SelectClientPort();
 
   Task<> SuperviseCopy(HostedCopy& copy);
+  Task<Result<CopyExit>> RunCopyOnce(HostedCopy& copy);
+  Task<Status> SalvageRetainedCopies(HostedCopy& copy);
   Task<Status> AssignPorts(HostedCopy& copy);
-  Task<Status> RunCopyOnce(HostedCopy& copy);
-  Task<> DeleteDamagedCopy(CopyIdentity copy);
-  Task<> DeleteDirectory(std::string path);
-  Task<> RetryUntilSuccess(std::string description, std::function<Task<Status>()> attempt);
+  // Nullopt if the copy should be opened again.
+  Task<std::optional<CopyDirectoryKind>> HandleFailure(HostedCopy& copy, Error error);
+  bool ShouldRebuildUnreadableCopy(const HostedCopy& copy, const ShardRecord& shard,
+                                   const Error& error);
+  Task<> RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind, bool is_outdated);
 
   NodeLoop& loop_;
   DataDirectory& directory_;
   ClusterRecord cluster_;
+  RetainedCopies retained_;
+  DiskTester disk_;
   std::map<ShardId, HostedCopy> copies_;
   std::optional<Error> fatal_error_;
   TaskScope scope_;

@@ -1,8 +1,5 @@
 #include "node/data_directory.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include <optional>
 
 #include "base/logging.h"
@@ -15,33 +12,18 @@ namespace {
 constexpr uint32_t kIdentityFormatVersion = 1;
 constexpr const char* kIdentityFileName = "identity";
 
-// Returns nullopt if the file is missing or damaged.
+// Fails with kNotFound if the file is missing.
 template <typename Content>
-Task<Result<std::optional<Content>>> ReadIdentityFile(Runtime& runtime, std::string directory) {
+Task<Result<Content>> ReadIdentityFile(Runtime& runtime, std::string directory) {
   StateFile file(runtime, directory, kIdentityFileName, kIdentityFormatVersion);
-  const auto bytes = co_await file.Read();
-  if (bytes && !*bytes) co_return std::nullopt;
-  Result<Content> content = bytes ? Decode<Content>(**bytes) : std::unexpected(bytes.error());
-  if (content) co_return std::move(*content);
-  if (content.error().code != ErrorCode::kCorruption) co_return std::unexpected(content.error());
-  LogError("the identity file in {} is damaged: {}", directory, content.error());
-  co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const auto bytes, co_await file.Read());
+  if (!bytes) co_return MakeError(ErrorCode::kNotFound, "{} has no identity file", directory);
+  co_return Decode<Content>(*bytes);
 }
 
 Task<Status> WriteIdentityFile(Runtime& runtime, std::string directory, std::string content) {
   StateFile file(runtime, std::move(directory), kIdentityFileName, kIdentityFormatVersion);
   co_return co_await file.Write(std::move(content));
-}
-
-// Parses "shard-SHARD-COPY", with any suffix after a dot.
-std::optional<CopyIdentity> ParseCopyName(const std::string& name) {
-  const std::vector<std::string> parts = absl::StrSplit(name, absl::ByAnyChar("-."));
-  CopyIdentity copy;
-  if (parts.size() < 3 || parts[0] != "shard" || !absl::SimpleAtoi(parts[1], &copy.shard.value) ||
-      !absl::SimpleHexAtoi(parts[2], &copy.id.value)) {
-    return std::nullopt;
-  }
-  return copy;
 }
 
 }  // namespace
@@ -51,14 +33,26 @@ Task<Result<DataDirectoryContents>> DataDirectory::Open() {
   FileSystem& file_system = runtime_.file_system();
   CO_RETURN_IF_ERROR(co_await file_system.CreateDirectories(path_));
   CO_RETURN_IF_ERROR(co_await file_system.SyncDirectory(path_));
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadIdentityFile<Owner>(runtime_, path_));
-  if (stored) CO_RETURN_IF_ERROR(AdoptOwner(*stored, path_));
+  const Result<Owner> stored = co_await ReadIdentityFile<Owner>(runtime_, path_);
+  if (stored) {
+    CO_RETURN_IF_ERROR(AdoptOwner(*stored, path_));
+  } else if (stored.error().code == ErrorCode::kUnsupportedVersion) {
+    co_return std::unexpected(stored.error());
+  }
   DataDirectoryContents contents;
   CO_ASSIGN_OR_RETURN(const auto entries, co_await file_system.ListDirectory(path_));
   for (const DirectoryEntry& entry : entries) {
     if (entry.is_directory) CO_RETURN_IF_ERROR(co_await LoadEntry(entry.name, contents));
   }
-  if (!stored) CO_RETURN_IF_ERROR(co_await BindToCluster(owner_.cluster_id));
+  if (stored) co_return contents;
+  // The error may be transient, and the file may be the only record of the cluster.
+  if (stored.error().code == ErrorCode::kIo && owner_.cluster_id == 0) {
+    co_return std::unexpected(stored.error());
+  }
+  if (stored.error().code != ErrorCode::kNotFound) {
+    LogError("rewriting the node's identity file: {}", stored.error());
+  }
+  CO_RETURN_IF_ERROR(co_await BindToCluster(owner_.cluster_id));
   co_return contents;
 }
 
@@ -69,23 +63,29 @@ Task<Status> DataDirectory::BindToCluster(uint64_t cluster_id) {
   co_return {};
 }
 
-std::string DataDirectory::GetCopyPath(const CopyIdentity& copy) const {
-  return fmt::format("{}/shard-{}-{:016x}", path_, copy.shard, copy.id);
-}
-
-std::string DataDirectory::GetDamagedCopyPath(const CopyIdentity& copy) const {
-  return GetCopyPath(copy) + ".damaged";
-}
-
 Task<Status> DataDirectory::SaveCopy(CopyIdentity copy) {
   CO_RETURN_IF_ERROR(co_await runtime_.file_system().CreateDirectories(GetCopyPath(copy)));
   co_return co_await WriteIdentityFile(runtime_, GetCopyPath(copy), Encode(CopyFile{owner_, copy}));
 }
 
-Task<Status> DataDirectory::MarkDamaged(CopyIdentity copy) {
+Task<Status> DataDirectory::RetainCopy(CopyIdentity copy, CopyDirectoryKind kind) {
   FileSystem& file_system = runtime_.file_system();
-  Status status = co_await file_system.Rename(GetCopyPath(copy), GetDamagedCopyPath(copy));
+  Status status =
+      co_await file_system.Rename(GetCopyPath(copy), GetCopyDirectory(copy, kind).GetPath());
   if (!status && status.error().code != ErrorCode::kNotFound) co_return status;
+  co_return co_await file_system.SyncDirectory(path_);
+}
+
+Task<Status> DataDirectory::InstallCopy(std::string source_path, CopyIdentity copy) {
+  FileSystem& file_system = runtime_.file_system();
+  if (!co_await file_system.ListDirectory(GetCopyPath(copy))) {
+    // Its leases are void, and no cap counts them any more.
+    const Status removed = co_await file_system.Remove(source_path + "/leases");
+    if (!removed && removed.error().code != ErrorCode::kNotFound) co_return removed;
+    CO_RETURN_IF_ERROR(
+        co_await WriteIdentityFile(runtime_, source_path, Encode(CopyFile{owner_, copy})));
+    CO_RETURN_IF_ERROR(co_await file_system.Rename(source_path, GetCopyPath(copy)));
+  }
   co_return co_await file_system.SyncDirectory(path_);
 }
 
@@ -103,21 +103,32 @@ Status DataDirectory::AdoptOwner(const Owner& stored, const std::string& path) {
 }
 
 Task<Status> DataDirectory::LoadEntry(std::string name, DataDirectoryContents& contents) {
-  const std::optional<CopyIdentity> named = ParseCopyName(name);
-  if (!named) co_return {};
   const std::string path = fmt::format("{}/{}", path_, name);
-  if (name.ends_with(".removed")) contents.removed_paths.push_back(path);
-  if (path == GetDamagedCopyPath(*named)) contents.damaged_copies.push_back(*named);
-  if (path != GetCopyPath(*named)) co_return {};
-
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadIdentityFile<CopyFile>(runtime_, path));
-  if (!stored || GetCopyPath(stored->copy) != path) {
-    LogError("{} has no valid identity file and is marked as damaged", path);
-    contents.damaged_copies.push_back(*named);
-    co_return co_await MarkDamaged(*named);
+  if (name.starts_with("shard-") && name.ends_with(".removed")) {
+    contents.removed_paths.push_back(path);
   }
-  CO_RETURN_IF_ERROR(AdoptOwner(stored->owner, path));
-  if (const auto [other, is_new] = contents.copies.emplace(named->shard, stored->copy); !is_new) {
+  const std::optional<CopyDirectory> named = ParseCopyDirectory(path_, name);
+  if (!named) co_return {};
+  if (named->kind != CopyDirectoryKind::kLive) {
+    contents.retained_copies.push_back(*named);
+    co_return {};
+  }
+
+  CopyIdentity copy{named->shard, named->id};
+  const Result<CopyFile> stored = co_await ReadIdentityFile<CopyFile>(runtime_, path);
+  if (stored && GetCopyPath(stored->copy) == path) {
+    CO_RETURN_IF_ERROR(AdoptOwner(stored->owner, path));
+    copy = stored->copy;
+  } else if (stored || stored.error().code == ErrorCode::kNotFound) {
+    LogError("{} has no identity file of its own and is marked as damaged", path);
+    contents.retained_copies.push_back(GetCopyDirectory(copy, CopyDirectoryKind::kDamaged));
+    co_return co_await RetainCopy(copy, CopyDirectoryKind::kDamaged);
+  } else if (IsStorageFailure(stored.error().code)) {
+    LogError("the identity of {} is taken from its name: {}", path, stored.error());
+  } else {
+    co_return std::unexpected(stored.error());
+  }
+  if (const auto [other, is_new] = contents.copies.emplace(copy.shard, copy); !is_new) {
     co_return MakeError(ErrorCode::kConflict,
                         "{} and {} are copies of one shard; move the obsolete one out of {}",
                         GetCopyPath(other->second), path, path_);

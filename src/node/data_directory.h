@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - The directory is bound to a cluster before it holds a copy.
-//   - At most one directory per shard is neither damaged nor removed.
+//   - At most one directory per shard is live.
 #pragma once
 
 #include <cstdint>
@@ -12,13 +12,14 @@
 
 #include "base/identifiers.h"
 #include "io/runtime.h"
+#include "store/copy_directory.h"
 
 namespace pinkv {
 
 struct CopyIdentity {
   ShardId shard;
   CopyId id;
-  uint16_t client_port = 0;
+  uint16_t client_port = 0;  // 0 until ports are assigned, and if the identity file is unreadable.
 
   bool operator==(const CopyIdentity&) const = default;
   uint16_t peer_port() const { return client_port + 1; }
@@ -26,8 +27,8 @@ struct CopyIdentity {
 
 struct DataDirectoryContents {
   std::map<ShardId, CopyIdentity> copies;
-  std::vector<CopyIdentity> damaged_copies;  // Without ports.
-  std::vector<std::string> removed_paths;    // Their deletion was interrupted.
+  std::vector<CopyDirectory> retained_copies;  // Including the damaged ones.
+  std::vector<std::string> removed_paths;      // Their deletion was interrupted.
 };
 
 class DataDirectory {
@@ -35,21 +36,29 @@ class DataDirectory {
   DataDirectory(Runtime& runtime, std::string path, std::string node_name)
       : runtime_(runtime), path_(std::move(path)), owner_{.node_name = std::move(node_name)} {}
 
-  // Creates the directory if necessary. A copy without an intact identity file is marked as
-  // damaged. Fails with kConflict if the directory belongs to another node.
+  // Creates the directory if necessary. A copy without an identity file is marked as damaged. Fails
+  // with kConflict if the directory belongs to another node.
   Task<Result<DataDirectoryContents>> Open();
 
   // 0 until the directory is bound.
   uint64_t cluster_id() const { return owner_.cluster_id; }
   Task<Status> BindToCluster(uint64_t cluster_id);
 
-  std::string GetCopyPath(const CopyIdentity& copy) const;
-  std::string GetDamagedCopyPath(const CopyIdentity& copy) const;
+  CopyDirectory GetCopyDirectory(const CopyIdentity& copy, CopyDirectoryKind kind) const {
+    return {path_, copy.shard, copy.id, kind};
+  }
+  std::string GetCopyPath(const CopyIdentity& copy) const {
+    return GetCopyDirectory(copy, CopyDirectoryKind::kLive).GetPath();
+  }
+
+  // The next three may be repeated after an error.
 
   // Durably creates the copy's directory, or updates its port.
   Task<Status> SaveCopy(CopyIdentity copy);
-  // Durably moves a closed copy to GetDamagedCopyPath. It may be repeated after an error.
-  Task<Status> MarkDamaged(CopyIdentity copy);
+  // Durably renames the directory of a closed copy.
+  Task<Status> RetainCopy(CopyIdentity copy, CopyDirectoryKind kind);
+  // Durably makes the closed copy in `source_path` the live directory of `copy`.
+  Task<Status> InstallCopy(std::string source_path, CopyIdentity copy);
 
  private:
   struct Owner {

@@ -67,7 +67,8 @@ Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
 
 }  // namespace
 
-Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id, CopyId survivor,
+Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
+                                   const RecoverySurvivor& survivor,
                                    std::span<const std::string> unreachable_nodes) {
   const auto is_unreachable = [&](const std::string& node) {
     return std::ranges::count(unreachable_nodes, node) > 0;
@@ -85,15 +86,28 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id, CopyId s
                      id);
   }
   Versioned<ShardRecord> shard = view.shards.at(id);
-  std::erase_if(shard.record.members,
-                [&](const Member& member) { return is_unreachable(member.node); });
-  for (Member& member : shard.record.members) member.is_voter = member.copy == survivor;
-  shard.record.primary = shard.record.reserved_by = survivor;
+  std::vector<Member>& members = shard.record.members;
+  std::erase_if(members, [&](const Member& member) {
+    return is_unreachable(member.node) || member.client_port == 0 ||
+           (!survivor.is_open && member.node == survivor.node);
+  });
+  if (shard.record.FindMember(survivor.copy) == nullptr) {
+    members.push_back(
+        {survivor.copy, survivor.node, view.nodes.at(survivor.node).record.seed_endpoint.host});
+  }
+  for (Member& member : members) member.is_voter = member.copy == survivor.copy;
+  shard.record.primary = shard.record.reserved_by = survivor.copy;
   // The new epoch deposes the old primary and fences an election in progress.
-  shard.record.epoch = {++shard.record.reserved_epoch.value};
+  shard.record.epoch = shard.record.recovery_epoch = {++shard.record.reserved_epoch.value};
   PlanStep step{.description = fmt::format("shard {} is placed on {}", id, fmt::join(nodes, ", "))};
   AddSwap(step.transaction, shard.record, shard.revision);
   AddSwap(step.transaction, placement.record, placement.revision);
+  // The log may get shorter, and a primary publishes only claims above the stored address.
+  if (const auto route = view.routes.find(id); route != view.routes.end()) {
+    RoutingRecord record = route->second.record;
+    record.address = {};
+    AddSwap(step.transaction, record, route->second.revision);
+  }
   return step;
 }
 

@@ -9,9 +9,16 @@
 
 namespace pinkv {
 
+struct RecoverySurvivor {
+  CopyId copy;
+  std::string node;
+  bool is_open = true;  // Otherwise it becomes a member without ports. See FindUnopenedMember.
+};
+
 // Makes `survivor` the only voter, so that it can seal alone, and replaces the members on
 // `unreachable_nodes`. Acknowledged writes that its log lacks are lost.
-Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id, CopyId survivor,
+Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
+                                   const RecoverySurvivor& survivor,
                                    std::span<const std::string> unreachable_nodes);
 
 // What the data directory of a stopped node holds.

@@ -43,23 +43,17 @@ ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& plac
       return record;
     }
   }
-  const bool has_syncing_member = std::ranges::any_of(record.members, [&](const Member& member) {
-    return !member.is_voter && IsPlaced(placement, member.node) &&
-           GetHealth(health, member.copy) == MemberHealth::kBehind;
-  });
   for (auto member = record.members.begin(); member != record.members.end(); ++member) {
     if (member->copy == record.primary) continue;
     const MemberHealth member_health = GetHealth(health, member->copy);
     const bool is_superseded = IsSuperseded(record, *member);
-    const bool is_failing = member_health == MemberHealth::kFailing || is_superseded;
-    const bool is_placed = IsPlaced(placement, member->node) && !is_superseded;
+    const bool is_failing = member_health == MemberHealth::kFailing;
+    const bool is_placed = IsPlaced(placement, member->node);
     const size_t remaining_count =
         healthy_voter_count - (member->is_voter && member_health == MemberHealth::kCaughtUp);
     if (member->is_voter && remaining_count < 2) continue;
-    // A replaced copy is the preferred source of its successor, and may only be restarting.
-    const bool may_be_source = has_syncing_member && !is_superseded;
-    if (!is_placed &&
-        ((is_failing && !may_be_source) || remaining_count >= placement.nodes.size())) {
+    // Until the shard is whole without it, a replaced copy may return as a voter or as a source.
+    if (is_superseded || (!is_placed && remaining_count >= placement.nodes.size())) {
       record.members.erase(member);
       return record;
     }

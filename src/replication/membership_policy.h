@@ -20,7 +20,7 @@ bool IsPlaced(const PlacementRecord& placement, const std::string& node);
 std::set<CopyId> GetReplicaVoters(const ShardRecord& record);
 
 // Returns `record` with at most one member promoted, demoted or removed. A voter leaves only while
-// another replica voter is caught up, and a healthy one only once it is surplus.
+// another replica voter is caught up. A member is removed only once it is surplus or superseded.
 ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& placement,
                                  const MemberHealthMap& health);
 

@@ -52,7 +52,8 @@ Task<Result<SealReply>> Participant::Seal(Epoch epoch) {
   context_.runtime.ReachProbe("failover.promised");
   co_await context_.store.WaitForLogMutations();
   CO_RETURN_IF_ERROR(CheckEpoch(epoch));
-  co_return SealReply{is_trusted_, context_.store.log().end(), context_.store.log().history()};
+  co_return SealReply{standing_.is_trusted, context_.store.log().end(),
+                      context_.store.log().history()};
 }
 
 Status Participant::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection) {
@@ -63,8 +64,8 @@ Status Participant::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& con
   }
   RaisePromise(open.epoch);
   candidate_deadline_ = {};
-  ReplaceReplica(std::make_unique<Replica>(context_, is_trusted_, role_changed_, std::move(open),
-                                           std::move(connection)));
+  ReplaceReplica(std::make_unique<Replica>(context_, metadata_, standing_, role_changed_,
+                                           std::move(open), std::move(connection)));
   return {};
 }
 
@@ -111,11 +112,11 @@ PollReply Participant::AnswerPoll() {
   if (context_.store.failure()) return {Vote::kDeny, false};
   if (primary_) {
     const bool is_healthy = primary_->HasRecentAck(primary_->is_activated());
-    return {is_healthy ? Vote::kVeto : Vote::kGrant, is_trusted_};
+    return {is_healthy ? Vote::kVeto : Vote::kGrant, standing_.is_trusted};
   }
   if (is_electing() && reserved_epoch_ == promised_epoch_ &&
       reserved_epoch_ > metadata_.record().epoch) {
-    return {Vote::kVeto, is_trusted_};
+    return {Vote::kVeto, standing_.is_trusted};
   }
   // The threshold is lower than the poller's, because the last heartbeats arrived at other times.
   const bool has_recent_heartbeat =
@@ -123,7 +124,8 @@ PollReply Participant::AnswerPoll() {
       replica_->MeasureSilence() < kSuspicionTimeout - 2 * kHeartbeatInterval;
   // Sealing a primary closes its log streams, which must not start a rival election.
   const bool awaits_candidate = context_.runtime.Now() < candidate_deadline_;
-  return {has_recent_heartbeat || awaits_candidate ? Vote::kDeny : Vote::kGrant, is_trusted_};
+  return {has_recent_heartbeat || awaits_candidate ? Vote::kDeny : Vote::kGrant,
+          standing_.is_trusted};
 }
 
 void Participant::StartElection(Task<> election) {
@@ -134,7 +136,7 @@ void Participant::StartElection(Task<> election) {
 // The candidate holds the highest log of a complete seal, and with it every committed record.
 Primary& Participant::BeginLeading() {
   PINKV_CHECK(reserved_epoch_ == promised_epoch_ && !primary_ && !replica_);
-  is_trusted_ = true;
+  standing_.is_trusted = true;
   primary_ =
       std::make_unique<Primary>(context_, metadata_, barriers_, role_changed_, promised_epoch_);
   return *primary_;

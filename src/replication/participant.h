@@ -27,7 +27,8 @@ class Participant {
   Notifier& role_changed() { return role_changed_; }
   const Epoch& promised_epoch() const { return promised_epoch_; }
   // False from a restart until the copy holds everything that it may have acknowledged before.
-  bool is_trusted() const { return is_trusted_; }
+  bool is_trusted() const { return standing_.is_trusted; }
+  bool is_outdated() const { return standing_.is_outdated; }
   // Any suspension may destroy these.
   Primary* primary() const { return primary_.get(); }
   Replica* replica() const { return replica_.get(); }
@@ -75,7 +76,7 @@ class Participant {
   Epoch reserved_epoch_;              // This copy's newest reservation.
   MonotonicTime candidate_deadline_;  // Until then, the copy expects its sealer's log stream.
   MonotonicTime successor_deadline_;
-  bool is_trusted_ = false;
+  LogStanding standing_;
   bool is_resigning_ = false;
   uint64_t replica_generation_ = 0;
   std::unique_ptr<Replica> replica_;

@@ -1,5 +1,7 @@
 #include "replication/registration.h"
 
+#include <utility>
+
 #include "replication/membership_policy.h"
 #include "replication/seal_rule.h"
 
@@ -32,8 +34,13 @@ Task<Result<Registration>> RegisterCopy(CopyContext& context, ShardMetadata& met
   const Member self = DescribeSelf(context, record);
   const size_t listed_count =
       std::erase_if(record.members, [&](const Member& member) { return member.copy == self.copy; });
-  if (listed_count == 0 && !IsPlaced(metadata.placement(), self.node) &&
-      !IsCurrentVoterOn(record, self.node)) {
+  const bool may_restore_redundancy =
+      context.store.state() == StoreState::kComplete &&
+      std::cmp_less(std::ranges::count_if(record.members, &Member::is_voter),
+                    metadata.placement().nodes.size());
+  const bool is_needed = listed_count > 0 || IsPlaced(metadata.placement(), self.node) ||
+                         IsCurrentVoterOn(record, self.node) || may_restore_redundancy;
+  if (!is_needed || FindUnopenedMember(record, self.node) != nullptr) {
     co_return Registration::kRemoved;
   }
   record.members.push_back(self);

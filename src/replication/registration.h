@@ -10,8 +10,9 @@ bool IsRegistered(const CopyContext& context, const ShardRecord& record);
 
 enum class Registration { kMember, kRemoved };
 
-// Reads the records linearizably and lists the copy if the placement names its node: as a learner,
-// so the change needs no primary and affects no quorum. Gives a copy of a new shard its slots.
+// Reads the records linearizably and lists the copy if the placement names its node, or if it is
+// complete and the shard lacks voters. It becomes a learner, so the change needs no primary and
+// affects no quorum. Gives a copy of a new shard its slots.
 Task<Result<Registration>> RegisterCopy(CopyContext& context, ShardMetadata& metadata);
 
 }  // namespace pinkv

@@ -6,11 +6,13 @@
 
 namespace pinkv {
 
-Replica::Replica(CopyContext& context, bool& is_trusted, Notifier& role_changed, StreamOpen open,
+Replica::Replica(CopyContext& context, const ShardMetadata& metadata, LogStanding& standing,
+                 Notifier& role_changed, StreamOpen open,
                  std::unique_ptr<PeerConnection> connection)
     : context_(context),
       store_(context.store),
-      is_trusted_(is_trusted),
+      metadata_(metadata),
+      standing_(standing),
       role_changed_(role_changed),
       open_(std::move(open)),
       connection_(std::move(connection)),
@@ -66,7 +68,20 @@ Task<Status> Replica::ReceiveLog() {
   }
 }
 
+bool Replica::WouldDiscardData(const StreamStart& start) const {
+  const LogPosition& end = store_.log().end();
+  if (store_.state() != StoreState::kComplete || end.address == LogAddress{}) return false;
+  const auto* common = std::get_if<LogAddress>(&start.from);
+  return common == nullptr ||
+         (*common < end.address && end.epoch < metadata_.record().recovery_epoch);
+}
+
 Task<Status> Replica::MatchLog(StreamStart start) {
+  if (WouldDiscardData(start)) {
+    standing_.is_outdated = true;
+    co_return MakeError(ErrorCode::kAborted, "it does not continue the local log at address {}",
+                        store_.log().end().address);
+  }
   if (auto* origin = std::get_if<LogOrigin>(&start.from)) {
     LogInfo("{}: needs a full sync; its log starts at address {}", context_.GetName(),
             origin->position.address);
@@ -103,8 +118,8 @@ void Replica::HandleAppend(StreamAppend& message) {
 
 StreamAck Replica::PrepareAck() {
   if (!trust_address_ || store_.failure()) return {};
-  if (!is_trusted_ && store_.log().durable_address() >= *trust_address_) {
-    is_trusted_ = true;
+  if (!standing_.is_trusted && store_.log().durable_address() >= *trust_address_) {
+    standing_.is_trusted = true;
     role_changed_.NotifyAll();
   }
   // One read request is outstanding at a time, so later ones cannot postpone its answer.

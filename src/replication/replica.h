@@ -2,6 +2,7 @@
 //
 // Invariants:
 //   - It acknowledges only durable addresses of a log that matches its primary's.
+//   - It never discards a checkpoint, nor writes that recover-shard has abandoned.
 //   - It exists only while its epoch is the copy's promise, so each message confirms that epoch.
 #pragma once
 
@@ -10,15 +11,21 @@
 #include "replication/copy_context.h"
 #include "replication/messages.h"
 #include "replication/round_trip_meter.h"
+#include "replication/shard_metadata.h"
 
 namespace pinkv {
 
+// What a copy has learned about its log from its primaries.
+struct LogStanding {
+  bool is_trusted = false;   // It is durable through a primary's append end.
+  bool is_outdated = false;  // The shard's log does not continue it. The copy must be replaced.
+};
+
 class Replica {
  public:
-  // Sets `is_trusted` once the log is durable through the primary's append end. Notifies
-  // `role_changed` when that, is_connected() or is_primary_activated() changes.
-  Replica(CopyContext& context, bool& is_trusted, Notifier& role_changed, StreamOpen open,
-          std::unique_ptr<PeerConnection> connection);
+  // Notifies `role_changed` when `standing`, is_connected() or is_primary_activated() changes.
+  Replica(CopyContext& context, const ShardMetadata& metadata, LogStanding& standing,
+          Notifier& role_changed, StreamOpen open, std::unique_ptr<PeerConnection> connection);
 
   Epoch epoch() const { return open_.epoch; }
   const Member& primary() const { return open_.primary; }
@@ -36,6 +43,7 @@ class Replica {
  private:
   Task<> Run();
   Task<Status> ReceiveLog();
+  bool WouldDiscardData(const StreamStart& start) const;
   Task<Status> MatchLog(StreamStart start);
   void HandleAppend(StreamAppend& message);
   Task<Status> SendAcks();
@@ -44,7 +52,8 @@ class Replica {
 
   CopyContext& context_;
   Store& store_;
-  bool& is_trusted_;
+  const ShardMetadata& metadata_;
+  LogStanding& standing_;
   Notifier& role_changed_;
   StreamOpen open_;
   std::unique_ptr<PeerConnection> connection_;

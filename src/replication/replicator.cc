@@ -102,6 +102,8 @@ Task<Status> Replicator::Resign() {
 
 bool Replicator::is_removed() const { return is_removed_; }
 
+bool Replicator::is_outdated() const { return participant_->is_outdated(); }
+
 ReplicationStatus Replicator::GetStatus() const {
   ReplicationStatus status{.role = role(),
                            .epoch = epoch(),

@@ -48,7 +48,7 @@ class Replicator {
   Epoch epoch() const;
   // Another copy that is known to serve as primary now; null during a failover or a handover.
   const Member* FindPrimary() const;
-  // Notified when role(), epoch(), FindPrimary() or is_removed() changes.
+  // Notified when role(), epoch(), FindPrimary(), is_removed() or is_outdated() changes.
   Notifier& role_changed();
 
   // Requires Store::is_writing(). Call it right after Transaction::Commit, with its outcome.
@@ -67,8 +67,9 @@ class Replicator {
   Task<Status> Resign();
 
   // True once etcd has confirmed that neither the placement nor the configuration names this copy.
-  // The node then deletes it.
   bool is_removed() const;
+  // True once a primary has asked it to discard data. A new copy must take its place.
+  bool is_outdated() const;
   ReplicationStatus GetStatus() const;
 
  private:

@@ -16,6 +16,13 @@ bool IsCurrentVoterOn(const ShardRecord& record, std::string_view node) {
   });
 }
 
+const Member* FindUnopenedMember(const ShardRecord& record, std::string_view node) {
+  const auto member = std::ranges::find_if(record.members, [&](const Member& candidate) {
+    return candidate.node == node && candidate.client_port == 0;
+  });
+  return member == record.members.end() ? nullptr : &*member;
+}
+
 Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed) {
   if (record.epoch == Epoch{}) return {};
   const Member* primary = record.FindMember(record.primary);

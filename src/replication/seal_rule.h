@@ -18,6 +18,10 @@ bool IsSuperseded(const ShardRecord& record, const Member& member);
 // register a new one even outside the placement: the seal rule may be waiting for the old one.
 bool IsCurrentVoterOn(const ShardRecord& record, std::string_view node);
 
+// The member on `node` that recover-shard has named and that has not registered yet, or null. Its
+// node takes the copy from its retained ones, or salvages it from them.
+const Member* FindUnopenedMember(const ShardRecord& record, std::string_view node);
+
 // Succeeds if `sealed` prevents further commits in the active epoch and includes a log with every
 // committed record: for each pair of the primary and another voter, a trusted member or both have
 // replied. A superseded member counts as an untrusted, empty reply beside a real one. The error

@@ -1,6 +1,8 @@
 #include "simulation/checks/retention_checks.h"
 
 #include "simulation/checks/copy_files.h"
+#include "simulation/checks/deletion_monitor.h"
+#include "store/copy_directory.h"
 
 namespace pinkv {
 namespace {
@@ -99,6 +101,13 @@ Status CheckNoLeakedFiles(SimulatedCluster& cluster) {
     for (const auto& [name, inode] : node.disk().FindInode(root)->entries()) {
       if (!inode->is_directory()) continue;
       const std::string path = fmt::format("{}/{}", root, name);
+      // Only the operator deletes a copy that may hold writes which recover-shard abandoned.
+      const auto copy = ParseCopyDirectory(root, name);
+      if (copy && copy->kind != CopyDirectoryKind::kLive &&
+          !cluster.GetView().IsShardRemoved(copy->shard) &&
+          cluster.GetShard(copy->shard).recovery_epoch != Epoch{}) {
+        continue;
+      }
       if (!member_names.contains(name)) {
         return MakeError(ErrorCode::kConflict, "{} belongs to no member", path);
       }
@@ -109,8 +118,11 @@ Status CheckNoLeakedFiles(SimulatedCluster& cluster) {
 }
 
 void EnforceRetention(SimulatedCluster& cluster) {
+  const auto deletions = std::make_shared<DeletionMonitor>(cluster);
   for (SimulatedNode& node : cluster.nodes()) {
-    node.disk().SetUnlinkObserver([&](const std::string& path, const std::string& new_path) {
+    node.disk().SetUnlinkObserver([&, deletions](const std::string& path,
+                                                 const std::string& new_path) {
+      deletions->CheckRename(node, path, new_path);
       // A segment is recycled by renaming it.
       const Status status = CheckDeletion(node, path);
       PINKV_CHECK(status, "P4: a file is deleted although {}", status.error());

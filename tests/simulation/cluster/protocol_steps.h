@@ -79,9 +79,12 @@ inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
     "log.truncating",
     "migration.tail_truncated",
     "node.copy_damaged",
+    "node.copy_outdated",
+    "node.copy_reinstalled",
     "node.copy_removed",
     "node.copy_reopened",
     "node.copy_saved",
+    "node.deleting_copy",
     "range.flushed",
     "range.merged",
     "retention.table_removed",
@@ -95,6 +98,7 @@ inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
     "store.writing_manifest",
     "transfer.file_resumed",
     "transfer.file_reused",
+    "verifier.pass_finished",
 });
 
 inline bool IsProtocolStep(std::string_view probe) {

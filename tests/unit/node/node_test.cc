@@ -239,12 +239,16 @@ TEST_F(NodeTest, RepairsOnlyAfterTheRepairDelayAndWritesNothingWhileIdle) {
   ExpectIntactData();
 }
 
-TEST_F(NodeTest, KeepsADamagedCopyUntilTheShardNoLongerNamesIt) {
-  for (const std::string damaged_file : {"/manifest", "/identity"}) {
+TEST_F(NodeTest, KeepsADamagedCopyUntilTheShardIsWholeWithoutIt) {
+  for (const bool lacks_identity : {false, true}) {
     const std::string path = GetCopyPath("n2");
     SimulatedDisk& disk = machines_["n2"]->disk();
     for (const char* host : {"n1", "n2", "n3"}) KillNode(host);
-    disk.FlipBit(path + damaged_file, 30);
+    if (lacks_identity) {
+      ASSERT_TRUE(simulation_.RunTask(*machines_["n2"], disk.Remove(path + "/identity")));
+    } else {
+      disk.FlipBit(path + "/manifest", 30);
+    }
     const uint64_t used_bytes = disk.GetUsedBytes(path);
     StartNode("n2");
     simulation_.RunFor(30s);
@@ -255,6 +259,17 @@ TEST_F(NodeTest, KeepsADamagedCopyUntilTheShardNoLongerNamesIt) {
     ExpectIntactData();
     EXPECT_NE(GetCopyPath("n2"), path);
     EXPECT_TRUE(WaitUntil([&] { return !disk.Exists(path + ".damaged"); }));
+  }
+}
+
+TEST_F(NodeTest, KeepsACopyWhoseIdentityOrLeaseTableIsDamaged) {
+  const std::string path = GetCopyPath("n2");
+  for (const char* name : {"/identity", "/leases"}) {
+    KillNode("n2");
+    machines_["n2"]->disk().FlipBit(path + name, 30);
+    StartNode("n2");
+    ExpectIntactData();
+    EXPECT_EQ(GetCopyPath("n2"), path);
   }
 }
 

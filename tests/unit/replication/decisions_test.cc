@@ -101,6 +101,18 @@ TEST(MembershipPolicyTest, KeepsFailingReplacedCopyWhileItsReplacementSyncs) {
   EXPECT_EQ(record.FindMember(kThird), nullptr);
 }
 
+TEST(MembershipPolicyTest, KeepsReplacedCopyWhileItAndItsReplacementAreUnreachable) {
+  ShardRecord record = MakeRecord();
+  record.members.push_back({.copy = kFourth, .node = "n4"});
+  const PlacementRecord placement = MakePlacement({"n1", "n2", "n4"});
+  MemberHealthMap health = {{kSecond, kCaughtUp}, {kThird, kFailing}, {kFourth, kFailing}};
+  record = PlanMembershipChange(record, placement, health);
+  EXPECT_EQ(PlanMembershipChange(record, placement, health), record);
+  health[kThird] = kCaughtUp;
+  EXPECT_EQ(GetReplicaVoters(PlanMembershipChange(record, placement, health)),
+            (std::set{kSecond, kThird}));
+}
+
 TEST(MembershipPolicyTest, PrimaryRequestAppliesOnlyInItsEpoch) {
   PlacementRecord placement = MakePlacement();
   const MemberHealthMap health = {{kSecond, kCaughtUp}, {kThird, kCaughtUp}};

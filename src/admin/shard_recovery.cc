@@ -1,0 +1,179 @@
+#include "admin/shard_recovery.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "admin/operation_requests.h"
+#include "base/logging.h"
+#include "placement/recovery.h"
+#include "replication/seal_rule.h"
+#include "salvage/salvage.h"
+#include "store/copy_directory.h"
+
+namespace pinkv {
+namespace {
+
+// It is shorter than the timeout of the command line.
+constexpr Duration kListingTimeout = 10s;
+
+// A copy with a checkpoint.
+struct Candidate {
+  std::string node;
+  CopyId id;
+  Epoch end_epoch;
+  LogAddress end_address;
+  bool is_damaged = false;
+  std::string path;  // Empty if the copy is open.
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Candidate, node, id, end_epoch, end_address, is_damaged, path)
+
+// Null unless the member's copy is open.
+const CopyReport* FindMemberReport(const NodeReports& reports, const Member& member) {
+  const auto report = reports.find(member.node);
+  if (report == reports.end() || !report->second) return nullptr;
+  const auto copy = std::ranges::find(report->second->copies, member.copy, &CopyReport::id);
+  return copy == report->second->copies.end() ? nullptr : &*copy;
+}
+
+// Fails if the shard can recover without losing data.
+Result<std::vector<Candidate>> ListOpenCandidates(const ShardRecord& shard,
+                                                  const NodeReports& reports) {
+  SealedMembers reachable_voters;
+  bool has_complete_voter = false;
+  std::vector<Candidate> candidates;
+  for (const Member& member : shard.members) {
+    const CopyReport* copy = FindMemberReport(reports, member);
+    if (copy == nullptr) continue;
+    if (member.is_voter) reachable_voters[member.copy] = copy->is_trusted;
+    if (!copy->store.is_complete) continue;
+    has_complete_voter |= member.is_voter;
+    candidates.push_back(
+        {member.node, copy->id, copy->store.end_epoch, copy->store.end_address, false, ""});
+  }
+  if (has_complete_voter && CheckSealRule(shard, reachable_voters)) {
+    return MakeError(ErrorCode::kConflict,
+                     "shard {} can seal, so it needs no recovery; to replace its unreachable "
+                     "copies, use drain-node",
+                     shard.id);
+  }
+  return candidates;
+}
+
+// Skipping a node that does not answer could abandon the best copy.
+Task<Status> AddRetainedCandidates(NodeLoop& loop, const ClusterView& view, ShardId shard,
+                                   const NodeReports& reports, std::vector<Candidate>& candidates) {
+  std::vector<const NodeRecord*> nodes;
+  for (const auto& [name, node] : view.nodes) {
+    if (reports.at(name) && node.record.format_level >= kVersion03FormatLevel) {
+      nodes.push_back(&node.record);
+    }
+  }
+  const auto fetch_copies = [&](size_t index) -> Task<Status> {
+    const auto reply = co_await CallAdminCommand(loop.runtime, nodes[index]->seed_endpoint,
+                                                 {"retained-copies", std::to_string(shard.value)},
+                                                 kListingTimeout, loop.GetNodeCredentials());
+    if (!reply) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "cannot list the retained copies on {}; try again or stop that node: {}",
+                          nodes[index]->name, reply.error());
+    }
+    CO_ASSIGN_OR_RETURN(const auto copies, ParseJson<std::vector<Candidate>>(*reply));
+    candidates.insert(candidates.end(), copies.begin(), copies.end());
+    co_return {};
+  };
+  co_return co_await RunConcurrently(loop.runtime, nodes.size(), nodes.size(), fetch_copies);
+}
+
+std::string DescribeCandidate(const Candidate& copy) {
+  const std::string_view state = copy.is_damaged ? "damaged " : "retained ";
+  return fmt::format("{}copy on {}{}{}, whose log ends at address {} of epoch {}",
+                     copy.path.empty() ? "" : state, copy.node, copy.path.empty() ? "" : " in ",
+                     copy.path, copy.end_address, copy.end_epoch);
+}
+
+// The first of `candidates` is the survivor.
+std::string DescribeLoss(const ShardRecord& shard, const NodeReports& reports,
+                         std::span<const Candidate> candidates) {
+  std::set<std::string> abandoned_nodes;
+  for (const Member& member : shard.members) {
+    if (FindMemberReport(reports, member) == nullptr) abandoned_nodes.insert(member.node);
+  }
+  std::string text = fmt::format(
+      "shard {} restarts from its {}. Acknowledged writes after that address, which only the "
+      "copies on {} can hold, are lost, even if those copies return",
+      shard.id, DescribeCandidate(candidates.front()), fmt::join(abandoned_nodes, ", "));
+  if (candidates.front().is_damaged) {
+    text += fmt::format(". So is everything that is unreadable on {}, whose log will list it",
+                        candidates.front().node);
+  }
+  for (const Candidate& other : candidates.subspan(1)) {
+    if (!other.path.empty()) text += ". There is also a " + DescribeCandidate(other);
+  }
+  return text;
+}
+
+}  // namespace
+
+Task<Result<std::string>> DescribeRetainedCopies(NodeLoop& loop, ShardId shard) {
+  const auto view = loop.cluster.view();
+  if (!view->cluster) co_return MakeError(ErrorCode::kUnavailable, "etcd has not answered yet");
+  const NodeOptions& node = loop.node.options;
+  CO_ASSIGN_OR_RETURN(const auto directories,
+                      co_await ListRetainedCopies(loop.runtime, node.data_directory, shard));
+  std::vector<Candidate> copies;
+  for (const CopyDirectory& directory : directories) {
+    const std::string path = directory.GetPath();
+    const auto end =
+        co_await FindReadableEnd(loop.runtime, loop.node.scheduler, path, view->cluster->hash_seed);
+    if (!end) {
+      LogWarning("shard {}: recover-shard cannot use {}: {}", shard, path, end.error());
+      continue;
+    }
+    copies.push_back({node.name, directory.id, end->epoch, end->address,
+                      directory.kind == CopyDirectoryKind::kDamaged, path});
+  }
+  co_return FormatJson(copies);
+}
+
+Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardRecoveryRequest request) {
+  const auto view = loop.cluster.view();
+  if (!view->placements.contains(request.shard)) {
+    co_return MakeError(ErrorCode::kNotFound, "shard {} has no placement", request.shard);
+  }
+  const ShardRecord& shard = view->shards.at(request.shard).record;
+  const NodeReports reports =
+      co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
+  CO_ASSIGN_OR_RETURN(std::vector<Candidate> candidates, ListOpenCandidates(shard, reports));
+  CO_RETURN_IF_ERROR(co_await AddRetainedCandidates(loop, *view, shard.id, reports, candidates));
+  const auto is_eligible = [&](const Candidate& copy) {
+    return copy.node == request.source_node.value_or(copy.node);
+  };
+  // An intact copy has a state that the shard once had, so it goes before a later, damaged one.
+  std::ranges::sort(candidates, std::greater{}, [&](const Candidate& copy) {
+    return std::tuple(is_eligible(copy), !copy.is_damaged, copy.end_epoch, copy.end_address,
+                      copy.path.empty(), copy.node);
+  });
+  if (candidates.empty() || !is_eligible(candidates.front())) {
+    co_return MakeError(ErrorCode::kUnavailable, "no complete copy of shard {} is reachable{}",
+                        shard.id, request.source_node ? " on " + *request.source_node : "");
+  }
+  const Candidate& survivor = candidates.front();
+  const CopyId id = survivor.is_damaged ? CopyId{loop.runtime.GetRandom() | 1} : survivor.id;
+  CO_ASSIGN_OR_RETURN(PlanStep step,
+                      PlanShardRecovery(*view, shard.id, {id, survivor.node, survivor.path.empty()},
+                                        ListUnreachableNodes(reports)));
+  const std::string description = DescribeLoss(shard, reports, candidates);
+  if (!request.accepts_data_loss) {
+    co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}",
+                        description);
+  }
+  CO_RETURN_IF_ERROR(co_await loop.metadata->Commit(std::move(step.transaction)));
+  LogWarning("{}; {}", description, step.description);
+  co_return description;
+}
+
+}  // namespace pinkv

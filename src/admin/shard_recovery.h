@@ -1,0 +1,25 @@
+// `pinkv recover-shard`: finds the best copy that is left of a shard, open or not.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "admin/node_loop.h"
+
+namespace pinkv {
+
+// The reply to `PINKV RETAINED-COPIES`: this node's retained and damaged copies of `shard` that
+// have a checkpoint, in JSON.
+Task<Result<std::string>> DescribeRetainedCopies(NodeLoop& loop, ShardId shard);
+
+struct ShardRecoveryRequest {
+  ShardId shard;
+  bool accepts_data_loss = false;
+  std::optional<std::string> source_node;  // Only its copies are considered.
+};
+
+// Restarts a shard that cannot seal from its best reachable copy, and returns a description. Unless
+// `accepts_data_loss` is set, it changes nothing and fails with a message that names the loss.
+Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardRecoveryRequest request);
+
+}  // namespace pinkv

@@ -1,0 +1,41 @@
+// Tells a failed disk from a failed file, and sets NodeState::is_disk_failed, which makes the
+// planner move the node's copies. Runs on the control loop, and uses the disk only after an error.
+#pragma once
+
+#include <map>
+
+#include "admin/node_loop.h"
+#include "io/state_file.h"
+
+namespace pinkv {
+
+class DiskTester {
+ public:
+  explicit DiskTester(NodeLoop& loop);
+
+  // Writes and reads a small file. After a failure that is repeated until it succeeds, and the disk
+  // counts as failed from the repair delay on.
+  Task<bool> TestDisk();
+
+  // The copy of `shard` is rebuilt because of I/O errors.
+  void RecordRebuild(ShardId shard) { rebuild_times_[shard] = loop_.runtime.Now(); }
+  bool WasRebuiltRecently(ShardId shard) const;
+  // The disk counts as failed for a day, although it passes the test.
+  void QuarantineDisk(const Error& cause);
+
+ private:
+  Task<Status> WriteAndReadFile();
+  Task<> RepeatTest();
+  Task<> EndQuarantine();
+  void PublishState();
+
+  NodeLoop& loop_;
+  StateFile file_;
+  std::map<ShardId, MonotonicTime> rebuild_times_;
+  Condition failed_test_;
+  Condition quarantine_;
+  TaskScope test_scope_;
+  TaskScope quarantine_scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,76 @@
+#include "simulation/scenarios/damage_scenario.h"
+
+#include <gmock/gmock.h>
+
+namespace pinkv {
+namespace {
+
+ClusterOptions UseOneShard(ClusterOptions options) {
+  options.shard_count = 1;
+  return options;
+}
+
+}  // namespace
+
+DamageScenario::DamageScenario(std::string_view name, ClusterOptions options)
+    : Scenario(name, UseOneShard(std::move(options))) {
+  for (int index = 0; index < kKeyCount; ++index) {
+    CallPrimary({"SET", MakeKeyName(index), MakeValue(index)});
+  }
+  CreateSortedSet("scores", kMemberCount);
+  RunAdminCommand({"verify", "0"});
+}
+
+std::string DamageScenario::MakeValue(int index) { return fmt::format("value{:.>100}", index); }
+
+std::vector<SimulatedNode*> DamageScenario::ListVoterNodes() {
+  std::vector<SimulatedNode*> voters;
+  for (const Member& member : GetShard(kShard).members) {
+    if (member.is_voter) voters.push_back(&GetNode(member.node));
+  }
+  return voters;
+}
+
+void DamageScenario::DamageValue(SimulatedNode& node, int index) {
+  DamageText(node, ".values", MakeValue(index));
+}
+
+void DamageScenario::ExpectData(int lost_index) {
+  for (int index = 0; index < kKeyCount; ++index) {
+    if (index == lost_index) continue;
+    ASSERT_THAT(CallPrimary({"GET", MakeKeyName(index)}), testing::HasSubstr(MakeValue(index)));
+  }
+  EXPECT_EQ(CallPrimary({"ZCOUNT", "scores", "0", "inf"}), std::to_string(kMemberCount));
+  EXPECT_EQ(CallPrimary({"ZRANK", "scores", "1234"}), "1234");
+}
+
+void DamageScenario::HealAndCheckData() {
+  HealAndCheckConvergence();
+  ExpectData();
+}
+
+std::vector<std::string> ListFiles(const SimulatedNode& node, std::string_view suffix) {
+  std::vector<std::string> paths;
+  for (const auto& [path, size] : node.disk().ListFiles()) {
+    if (path.contains("/shard-") && path.ends_with(suffix)) paths.push_back(path);
+  }
+  return paths;
+}
+
+size_t CountDirectories(const SimulatedNode& node, std::string_view suffix) {
+  return ListFiles(node, fmt::format("{}/identity", suffix)).size();
+}
+
+void DamageText(SimulatedNode& node, std::string_view suffix, std::string_view text) {
+  size_t count = 0;
+  for (const std::string& path : ListFiles(node, suffix)) {
+    const std::string content = node.disk().ReadFile(path).value();
+    for (size_t offset = content.find(text); offset != std::string::npos;
+         offset = content.find(text, offset + 1), ++count) {
+      node.FlipBit(path, offset, 0);
+    }
+  }
+  PINKV_CHECK(count > 0, "no {} file on {} contains {:?}", suffix, node.name(), text);
+}
+
+}  // namespace pinkv
