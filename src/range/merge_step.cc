@@ -116,16 +116,14 @@ Task<Result<MergeStep::Outcome>> MergeStep::Write(BlockCache& cache,
   Runtime& runtime = context_->runtime;
   Output output{cache, std::move(is_needed), older_run_bytes};
   Outcome outcome;
-  std::vector<RunRef> suffixes;
   for (const auto& [layout, first_section, end_section] : inputs_) {
     output.run_bytes += layout.run->disk_bytes();
-    suffixes.push_back(
-        co_await AssembleRun(runtime, layout.GetGroups(first_section, layout.sections.size())));
     const auto groups = layout.GetGroups(first_section, end_section);
     outcome.discarded.push_back(
         groups.size() == layout.groups.size() ? layout.run : co_await AssembleRun(runtime, groups));
   }
-  CO_ASSIGN_OR_RETURN(const RunLayout merged, co_await WriteRange(output, suffixes, begin_, end_));
+  CO_ASSIGN_OR_RETURN(const RunLayout merged,
+                      co_await WriteRange(output, outcome.discarded, begin_, end_));
   outcome.written_bytes = merged.run->disk_bytes();
 
   for (const Input& input : inputs_) {
@@ -163,17 +161,16 @@ Task<Result<RunLayout>> MergeStep::WriteRange(const Output& output, std::span<co
                                               const RunPosition& begin,
                                               const RunPosition& end) const {
   RunMerger merger(*context_, WorkClass::kCompaction, runs, output.is_needed);
+  merger.SetEnd(end);
   RunWriter writer(*context_, output.cache, WorkClass::kCompaction, output.older_run_bytes,
                    output.run_bytes);
   writer.SetLowerBound(begin.space, begin.key);
   bool has_begun = false;
-  bool has_ended = false;
   const auto add = [&](const KeySpace& space, const Entry& entry) {
     has_begun = has_begun || !begin.IsAbove(space, entry.key);
-    has_ended = !end.IsAbove(space, entry.key);
-    if (has_begun && !has_ended) writer.Add(space, entry);
+    if (has_begun) writer.Add(space, entry);
   };
-  while (!merger.is_finished() && !has_ended) {
+  while (!merger.is_finished()) {
     CO_RETURN_IF_ERROR(co_await writer.PrepareStep());
     CO_RETURN_IF_ERROR(co_await merger.RunStep(kStepCost, add));
   }

@@ -91,9 +91,10 @@ void RunMerger::OpenNextKeySpace() {
     const std::optional<KeySpace> space = input.PeekKeySpace();
     if (space && (!lowest || *space < *lowest)) lowest = space;
   }
-  is_finished_ = !lowest;
+  is_finished_ = !lowest || *lowest > end_.space;
   if (is_finished_) return;
   space_ = *lowest;
+  has_end_in_space_ = space_ == end_.space;
   slices_.runs.clear();
   for (size_t index = 0; index < inputs_.size(); ++index) {
     Input& input = inputs_[index];
@@ -113,6 +114,8 @@ Status RunMerger::MergeEntries(int64_t cost, EntrySink emit) {
       continue;
     }
     const MergedEntry entry = cursor_->TakeNext();
+    is_finished_ = has_end_in_space_ && entry.key >= end_.key;
+    if (is_finished_) break;
     cost -= ComputeEntryCost(entry);
     if (std::abs(entry.weight) > 1) {
       return MakeError(ErrorCode::kInternal, "collection {} in slot {} has a key of weight {}",

@@ -7,7 +7,7 @@
 
 #include "log/storage_context.h"
 #include "range/merging_cursor.h"
-#include "range/run.h"
+#include "range/run_layout.h"
 
 namespace pinkv::range {
 
@@ -29,6 +29,8 @@ class RunMerger : private BlockSource {
   RunMerger(StorageContext& context, WorkClass work_class, std::span<const RunRef> runs,
             CollectionFilter is_needed);
 
+  // Finishes before the first entry at or above `end`, where the runs may be incomplete.
+  void SetEnd(RunPosition end) { end_ = std::move(end); }
   bool is_finished() const { return is_finished_; }
   // Yields, then passes entries of about `cost` to `emit` in order. Omits those that cancel out.
   Task<Status> RunStep(int64_t cost, EntrySink emit);
@@ -61,7 +63,9 @@ class RunMerger : private BlockSource {
   WorkClass work_class_;
   CollectionFilter is_needed_;
   std::vector<Input> inputs_;  // From newest to oldest.
+  RunPosition end_ = RunPosition::GetEnd();
   KeySpace space_;
+  bool has_end_in_space_ = false;
   Slices slices_;
   std::optional<MergingCursor> cursor_;
   Status verification_status_;

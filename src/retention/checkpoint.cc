@@ -9,6 +9,12 @@ namespace {
 
 constexpr size_t kOpenConcurrency = 16;
 
+void DescribeFile(const FileSetEntry& entry, StoredCheckpoint& stored) {
+  if (!HasLiveSection(entry)) return;
+  stored.files.push_back(
+      {entry.file->data_file()->id(), entry.file->checksum(), entry.dropped_slots, entry.tag});
+}
+
 }  // namespace
 
 bool HasLiveSection(const FileSetEntry& entry) {
@@ -28,6 +34,21 @@ uint64_t CountLiveBytes(const FileSetEntry& entry) {
   return live_bytes;
 }
 
+Task<> VisitFileSet(Executor& executor, const FileSet& files,
+                    std::function<void(const FileSetEntry&)> visit) {
+  for (size_t index = 0; index < files.size(); ++index) {
+    if ((index + 1) % kFilesPerStep == 0) co_await executor.Yield();
+    visit(files[index]);
+  }
+}
+
+Task<> ReleaseFileSet(Executor& executor, FileSet files) {
+  while (files.size() > kFilesPerStep) {
+    files.resize(files.size() - kFilesPerStep);
+    co_await executor.Yield();
+  }
+}
+
 FileSet SelectSlots(const FileSet& files, const SlotSet& slots) {
   const SlotSet excluded_slots = ~slots;
   FileSet selected;
@@ -40,12 +61,16 @@ FileSet SelectSlots(const FileSet& files, const SlotSet& slots) {
 
 StoredCheckpoint DescribeCheckpoint(const Checkpoint& checkpoint) {
   StoredCheckpoint stored{.cut_address = checkpoint.cut_address, .metadata = checkpoint.metadata};
-  for (const FileSetEntry& entry : checkpoint.files) {
-    if (!HasLiveSection(entry)) continue;
-    stored.files.push_back(
-        {entry.file->data_file()->id(), entry.file->checksum(), entry.dropped_slots, entry.tag});
-  }
+  for (const FileSetEntry& entry : checkpoint.files) DescribeFile(entry, stored);
   return stored;
+}
+
+Task<StoredCheckpoint> DescribeCheckpointInSteps(Executor& executor, const Checkpoint& checkpoint) {
+  StoredCheckpoint stored{.cut_address = checkpoint.cut_address, .metadata = checkpoint.metadata};
+  stored.files.reserve(checkpoint.files.size());
+  co_await VisitFileSet(executor, checkpoint.files,
+                        [&](const FileSetEntry& entry) { DescribeFile(entry, stored); });
+  co_return stored;
 }
 
 Task<Result<Checkpoint>> OpenCheckpoint(FileRegistry& files, const StoredCheckpoint& stored) {

@@ -1,6 +1,7 @@
 // A set of immutable files that holds a shard's exact state at one address.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,11 @@ bool HasLiveSection(const FileSetEntry& entry);
 // The total size of the live sections.
 uint64_t CountLiveBytes(const FileSetEntry& entry);
 
+// These yield after each kFilesPerStep files. `files` stay unchanged meanwhile.
+Task<> VisitFileSet(Executor& executor, const FileSet& files,
+                    std::function<void(const FileSetEntry&)> visit);
+Task<> ReleaseFileSet(Executor& executor, FileSet files);
+
 // Returns `files` with every slot outside `slots` dropped, and without the files that this empties.
 FileSet SelectSlots(const FileSet& files, const SlotSet& slots);
 
@@ -49,6 +55,7 @@ struct StoredCheckpoint {
 };
 
 StoredCheckpoint DescribeCheckpoint(const Checkpoint& checkpoint);
+Task<StoredCheckpoint> DescribeCheckpointInSteps(Executor& executor, const Checkpoint& checkpoint);
 // Fails with kCorruption if a file is missing or has other content.
 Task<Result<Checkpoint>> OpenCheckpoint(FileRegistry& files, const StoredCheckpoint& stored);
 

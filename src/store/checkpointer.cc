@@ -20,6 +20,10 @@ constexpr uint64_t kBatchesPerDiskCheck = 64;
 constexpr size_t kMaxMovedRecordCount = 8192;
 constexpr Duration kMaxFreezeDelay = 2s;
 
+uint64_t GetUsedBytes(const FileSetEntry& entry) {
+  return HasLiveSection(entry) ? entry.file->data_file()->file().size() : 0;
+}
+
 }  // namespace
 
 Checkpointer::Checkpointer(StoreCore& core, ManifestPublisher& publisher, DigestTable& digests)
@@ -30,7 +34,10 @@ Checkpointer::Checkpointer(StoreCore& core, ManifestPublisher& publisher, Digest
       scope_(core.runtime, &core.context.background_group) {}
 
 void Checkpointer::Start() {
-  UpdateSchedule();
+  uint64_t data_bytes = 0;
+  for (const FileSetEntry& entry : core_.leases->current_checkpoint().files)
+    data_bytes += GetUsedBytes(entry);
+  UpdateSchedule(data_bytes);
   scope_.Spawn(Run());
 }
 
@@ -38,7 +45,7 @@ Task<> Checkpointer::Stop() {
   while (is_publishing_) co_await changed_.Wait();
   scope_.CancelAll();
   frozen_.reset();
-  flushed_keys_.reset();
+  flushed_.reset();
   flushed_ranges_.reset();
   is_requested_ = is_out_of_space_ = false;
   requested_cut_ = deferred_until_ = {};
@@ -138,33 +145,32 @@ Task<Status> Checkpointer::FlushAndPublish() {
   if (!flushed_ranges_) {
     CO_ASSIGN_OR_RETURN(flushed_ranges_, co_await core_.ranges->Flush());
   }
-  if (!flushed_keys_) {
-    CO_ASSIGN_OR_RETURN(flushed_keys_, co_await core_.keys->Flush());
+  if (!flushed_) {
+    CO_ASSIGN_OR_RETURN(KeyIndexSnapshot keys, co_await core_.keys->Flush());
+    flushed_ =
+        AssembleCheckpoint({*frozen_, std::move(keys), std::move(*flushed_ranges_)}, core_.hasher);
   }
   core_.runtime.ReachProbe("store.checkpoint_flushed");
-  const Checkpoint checkpoint =
-      AssembleCheckpoint({*frozen_, *flushed_keys_, *flushed_ranges_}, core_.hasher);
+  uint64_t data_bytes = 0;
+  co_await VisitFileSet(core_.runtime, flushed_->files,
+                        [&](const FileSetEntry& entry) { data_bytes += GetUsedBytes(entry); });
   is_publishing_ = true;
-  const Status status = co_await publisher_.PublishCheckpoint(checkpoint);
+  const Status status = co_await publisher_.PublishCheckpoint(*flushed_);
   is_publishing_ = false;
   CO_RETURN_IF_ERROR(status);
+  Checkpoint checkpoint = *std::exchange(flushed_, std::nullopt);
   frozen_.reset();
-  flushed_keys_.reset();
   flushed_ranges_.reset();
   ++published_count_;
-  UpdateSchedule();
+  UpdateSchedule(data_bytes);
   digests_.HandleCheckpoint(checkpoint);
+  scope_.Spawn(ReleaseFileSet(core_.runtime, std::move(checkpoint.files)));
   co_return Status{};
 }
 
-void Checkpointer::UpdateSchedule() {
-  const Checkpoint& checkpoint = core_.leases->current_checkpoint();
-  uint64_t data_bytes = 0;
-  for (const FileSetEntry& entry : checkpoint.files) {
-    data_bytes += entry.file->data_file()->file().size();
-  }
+void Checkpointer::UpdateSchedule(uint64_t data_bytes) {
   const uint64_t segment_bytes = core_.options.segment_size_bytes;
-  cut_ = checkpoint.cut_address;
+  cut_ = core_.leases->current_checkpoint().cut_address;
   log_threshold_bytes_ =
       std::clamp(data_bytes / kThresholdDivisor, kMinLogThresholdSegments * segment_bytes,
                  kMaxLogThresholdSegments * segment_bytes);

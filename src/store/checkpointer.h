@@ -51,7 +51,7 @@ class Checkpointer {
   void BeginIfDue();
   Task<> Run();
   Task<Status> FlushAndPublish();
-  void UpdateSchedule();
+  void UpdateSchedule(uint64_t data_bytes);
   uint64_t CountReleasableLogBytes() const;
   uint64_t GetObsoleteBytes() const;
 
@@ -75,8 +75,8 @@ class Checkpointer {
 
   // The running checkpoint. A part that is flushed stays while another waits for disk space.
   std::optional<CheckpointMetadata> frozen_;
-  std::optional<KeyIndexSnapshot> flushed_keys_;
   std::optional<FileSet> flushed_ranges_;
+  std::optional<Checkpoint> flushed_;
   bool is_publishing_ = false;
   bool is_out_of_space_ = false;
 
