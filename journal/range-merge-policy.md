@@ -74,5 +74,5 @@ The price is a level ratio of (total / newest)^(1/3) for such an index, so merge
 
 - Four runs is the count after merges finish. Inputs serve queries until then, so a cold rank under heavy writes needs
   more than five reads. The per-run reads are parallel. At 24 runs, writes wait.
-- A full merge needs free space for a second copy of the index, and starts over after a restart. Key-range merges would
-  fix both.
+- A full merge needed free space for a second copy of the index, and started over after a restart. It now runs
+  [in steps](range-merge-steps.md).

@@ -35,7 +35,7 @@ Two more triggers:
   trigger compacts oldest first, which drops all markers of its inputs.
 - **Too many small files.** Sixteen files of similar size are merged. Merging the smallest files
   regardless of size was rejected (reasoned): it rewrites a medium file with each group of tiny ones,
-  so the amplification grows linearly.
+  so the amplification grows linearly. The first tolerance was [far too high](aging.md).
 
 ## A trap
 
