@@ -85,6 +85,12 @@ each other. `PageReader` picks its blocks from the indexes first.
 A block of a small, new run can span most of a large collection, and its repair then reads that span
 from the peer. Comparing page hashes first would save the network traffic but not the reads.
 
+Two copies whose damaged blocks are in different runs can overlap in keys although each member is stored
+somewhere, and membership is then unknown on both. For a flipped bit there is a way out: a block
+has a 64-bit checksum, so trying each of its 32,768 bits finds a single flip with certainty, and without any
+peer. Records and value indexes have 32-bit checksums, with which one such search in 100,000 would accept
+wrong bytes, so they are not corrected.
+
 ## Data that no copy can read
 
 The file must still be replaced, or no sync could read it. A record becomes a marker that keeps the key's
@@ -108,5 +114,5 @@ returning copy ends the loss.
 
 - Damage that prevents a copy from opening, and a damaged file of a retained import that another copy
   requests. These still replace the whole copy, whose files are kept.
-- Two copies whose damaged blocks overlap in keys, with no third copy. The overlap counts as lost. For a
+- Two copies whose blocks have more than one wrong bit and overlap in keys, with no third copy. The overlap counts as lost. For a
   sorted set the other ordering still holds those members, and stays readable.

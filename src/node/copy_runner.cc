@@ -57,8 +57,11 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   NodeState& node = loop.node;
   const CopyIdentity& identity = options.identity;
   const MonotonicTime start_time = runtime.Now();
+  RepairService repair(runtime, options.store.conditions);
+  StoreOptions store_options = options.store;
+  store_options.repair = &repair;
   CO_ASSIGN_OR_RETURN(const auto store, co_await Store::Open(runtime, node.scheduler,
-                                                             node.lease_budget, options.store));
+                                                             node.lease_budget, store_options));
   if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
   CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));
   CO_ASSIGN_OR_RETURN(auto peer_listener, loop.ListenOnPort(identity.peer_port()));
@@ -94,9 +97,10 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(KeepShardTime(loop, context));
   scope.Spawn(ResignAtShutdown(loop, copy));
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
-  scope.Spawn(ScrubCopy(context, *replicator, node.options.scrub_interval));
   scope.Spawn(MonitorWrites(runtime, copy));
   scope.Spawn(MonitorOtherReplicas(context, *replicator));
+  scope.Spawn(repair.Run(context));
+  scope.Spawn(ScrubCopy(*store, repair, node.options.scrub_interval));
   scope.Spawn(ServeClients(client_context, *client_listener));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
           identity.client_port, (runtime.Now() - start_time) / 1ms);

@@ -1,90 +1,61 @@
 #include "node/scrubber.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/logging.h"
-#include "metadata/record_access.h"
 #include "transfer/file_verification.h"
 
 namespace pinkv {
 namespace {
 
-// A read error may be transient, and a good copy must not be discarded for it.
-constexpr int kMaxReadAttempts = 5;
-constexpr Duration kReadRetryDelay = 1min;
+Task<> ScrubFile(Store& store, RepairService& repair, FileSetEntry entry) {
+  const FileRef file = entry.file->data_file();
+  if (repair.IsDamaged(*file)) co_return;
+  const Status status = co_await VerifyFile(store.context().files, std::move(entry));
+  if (status) co_return;
+  LogError("the scrubber found damage: {}", status.error());
+  store.context().runtime.ReachProbe("scrubber.found_damage");
+  repair.ReportDamage(file, status.error());
+}
 
-struct Damage {
-  Error error;
-  std::weak_ptr<const SectionFile> file;
-};
-
-Task<Status> VerifyWithRetries(FileRegistry& files, FileSetEntry entry) {
-  for (int attempt = 1;; ++attempt) {
-    Status status = co_await VerifyFile(files, entry);
-    if (status || status.error().code == ErrorCode::kCorruption || attempt == kMaxReadAttempts) {
-      co_return status;
-    }
-    // A file that becomes obsolete meanwhile is not kept on disk.
-    const std::weak_ptr<const SectionFile> file = std::exchange(entry.file, nullptr);
-    co_await files.runtime().Sleep(kReadRetryDelay);
-    entry.file = file.lock();
-    if (!entry.file) co_return {};
+// Holds one file at a time, so that the others can become obsolete. Their successors were verified
+// while they were written.
+Task<> ScrubAllFiles(Store& store, RepairService& repair) {
+  const FileSet& files = store.leases().current_checkpoint().files;
+  const auto get_id = [](const FileSetEntry& entry) { return entry.file->data_file()->id(); };
+  std::set<FileId> ids;
+  std::ranges::transform(files, std::inserter(ids, ids.end()), get_id);
+  for (const FileId id : ids) {
+    const auto entry = std::ranges::find(files, id, get_id);
+    if (entry != files.end()) co_await ScrubFile(store, repair, *entry);
   }
 }
 
+}  // namespace
+
 // Files are visited in the cyclic order of their checksums. That order is stable while files come
 // and go, and its random start lets a node that restarts often still cover every file.
-Task<Damage> FindDamage(Runtime& runtime, Store& store, Duration interval) {
+Task<> ScrubCopy(Store& store, RepairService& repair, Duration interval) {
+  Runtime& runtime = store.context().runtime;
   uint64_t cursor = runtime.GetRandom();
   while (true) {
+    if (repair.is_scrub_requested()) {
+      co_await ScrubAllFiles(store, repair);
+      repair.FinishScrub();
+    }
     const FileSet& files = store.leases().current_checkpoint().files;
     const auto file_count = static_cast<int64_t>(files.size());
     // The cap keeps an empty or small copy from sleeping through its growth.
     const MonotonicTime next_start =
         runtime.Now() + std::min<Duration>(interval / (file_count + 1), 10min);
     if (!files.empty()) {
-      FileSetEntry next = *std::ranges::min_element(
+      const FileSetEntry& next = *std::ranges::min_element(
           files, {}, [&](const FileSetEntry& entry) { return entry.file->checksum() - cursor; });
       cursor = next.file->checksum() + 1;
-      const std::weak_ptr<const SectionFile> file = next.file;
-      const Status status = co_await VerifyWithRetries(store.context().files, std::move(next));
-      if (!status) co_return Damage{status.error(), file};
+      co_await ScrubFile(store, repair, next);
     }
-    co_await runtime.SleepUntil(next_start);
-  }
-}
-
-// The cached view does not suffice: without etcd it can name voters that have stopped, and the
-// shard could not replace this copy.
-Task<> WaitForTwoOtherVoters(CopyContext& context) {
-  const auto is_other_voter = [&](const Member& member) {
-    return member.is_voter && member.copy != context.self.copy;
-  };
-  while (true) {
-    const auto shard = co_await FetchRecord<ShardRecord>(context.metadata, context.shard);
-    if (shard && std::ranges::count_if(shard->record.members, is_other_voter) >= 2) co_return;
-    co_await context.runtime.Sleep(1s);
-  }
-}
-
-}  // namespace
-
-Task<> ScrubCopy(CopyContext& context, Replicator& replicator, Duration interval) {
-  while (true) {
-    const Damage damage = co_await FindDamage(context.runtime, context.store, interval);
-    LogError("{}: the scrubber found damage: {}", context.GetName(), damage.error);
-    context.runtime.ReachProbe("scrubber.found_damage");
-    co_await WaitForTwoOtherVoters(context);
-    // Compaction verifies what it copies, so the copy is intact again once the file is gone.
-    if (damage.file.expired()) continue;
-    // If the handover fails, stopping the copy causes a failover instead.
-    (void)co_await replicator.Resign();
-    co_await WaitForTwoOtherVoters(context);
-    context.store.context().report_failure(
-        damage.file.expired() ? Error{ErrorCode::kAborted,
-                                      "it has resigned because of a damaged file that is now gone"}
-                              : Error{ErrorCode::kCorruption, damage.error.message});
-    co_return;
+    co_await repair.WaitForScrubRequest(next_start);
   }
 }
 

@@ -5,6 +5,9 @@ namespace {
 
 constexpr uint64_t kMaxBytesPerLayer = 128 * kKiB;
 constexpr size_t kMaxBufferCount = 16;
+// The search for a flipped bit takes time quadratic in the size.
+constexpr size_t kMaxCorrectedBytes = 2 * kTargetBlockBytes;
+constexpr size_t kCorrectedBytesPerStep = 32;
 
 // Layers are added from newest to oldest.
 void AddEntry(LayerPage& page, const Entry& entry) {
@@ -23,6 +26,22 @@ void AddMemtableEntries(LayerPage& page, const MemtableSlice& slice) {
     AddEntry(page, entry);
     byte_count += entry.key.size() + entry.value.size();
   }
+}
+
+// Returns true if inverting one bit of `bytes` yields the block, as its 64-bit checksum confirms.
+Task<bool> CorrectFlippedBit(Executor& executor, BlockPosition position, std::string& bytes) {
+  const uint64_t seed = ComputeBlockSeed(
+      position.extent->collection, position.group().offset_in_section + position.info().offset);
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    if (index % kCorrectedBytesPerStep == 0) co_await executor.Yield();
+    const char stored = bytes[index];
+    for (int bit = 0; bit < 8; ++bit) {
+      bytes[index] = static_cast<char>(stored ^ (1 << bit));
+      if (Block::Verify(bytes, seed, position.extent->ordering)) co_return true;
+    }
+    bytes[index] = stored;
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -105,9 +124,19 @@ Task<Result<std::string>> PageReader::ReadBlock(const PageBlock& block) {
       buffer.failed_end = offset + size;
     }
   }
-  const std::string_view bytes = buffer.bytes.view().substr(offset - buffer.offset, info.size);
-  CO_RETURN_IF_ERROR(VerifyBlock(position, bytes));
-  co_return std::string(bytes);
+  std::string bytes(buffer.bytes.view().substr(offset - buffer.offset, info.size));
+  const Status status = VerifyBlock(position, bytes);
+  if (status) co_return bytes;
+  // After one failure the following blocks are probably destroyed too.
+  if (offset >= buffer.failed_end && bytes.size() <= kMaxCorrectedBytes) {
+    if (co_await CorrectFlippedBit(context_.runtime, position, bytes)) {
+      context_.repair->ReportDamage(file.data_file(), status.error());
+      context_.runtime.ReachProbe("repair.bit_corrected");
+      co_return bytes;
+    }
+    buffer.failed_end = offset + kMaxBytesPerLayer;
+  }
+  co_return std::unexpected(status.error());
 }
 
 }  // namespace pinkv::range

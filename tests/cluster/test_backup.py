@@ -52,6 +52,7 @@ def damage_file(directory, pattern):
     with path.open("r+b") as file:
         file.seek(100)
         file.write(b"damaged!")
+    return path
 
 
 def test_restores_into_cluster_with_other_shards(start_cluster, start_loaded_cluster, tmp_path):
@@ -164,12 +165,11 @@ def test_scrubber_repairs_damaged_primary(start_loaded_cluster):
     cluster.run_admin_command("verify")  # Takes a checkpoint on every copy.
     name = cluster.get_primary(0)["node"]
     (node,) = (node for node in cluster.get_status()["nodes"] if node["name"] == name)
-    damage_file(node["data_dir"], "*.values")
+    path = damage_file(node["data_dir"], "*.values")
 
-    wait_until(lambda: "installed the checkpoint" in cluster.read_log(name), "a full sync")
-    assert "the scrubber found damage" in cluster.read_log(name)
-    cluster.wait_until_healthy()
+    wait_until(lambda: not path.exists(), "the damaged file is replaced")
     assert_data(cluster)
+    assert "installed the checkpoint" not in cluster.read_log(name)
 
 
 def test_scrubber_stops_no_copy_while_etcd_is_unreachable(start_cluster):
@@ -179,12 +179,13 @@ def test_scrubber_stops_no_copy_while_etcd_is_unreachable(start_cluster):
     primary = cluster.get_primary(0)
     name = primary["node"]
     cluster.pause_node("etcd")
-    damage_file(cluster.directory / name, "*.values")
+    path = damage_file(cluster.directory / name, "*.values")
     wait_until(lambda: "the scrubber found damage" in cluster.read_log(name), "damage is found")
 
     with Connection(primary["address"]) as connection:
         for count in range(1, 50):
             assert connection.execute_command("INCR", "counter") == count
             time.sleep(0.1)
+    wait_until(lambda: not path.exists(), "the damaged file is replaced")
     cluster.resume_node("etcd")
-    wait_until(lambda: "installed the checkpoint" in cluster.read_log(name), "a full sync")
+    assert_data(cluster)

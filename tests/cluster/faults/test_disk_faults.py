@@ -107,10 +107,13 @@ def test_corruption_under_a_running_primary_is_never_served(start_cluster, kind)
         cluster.wait_until_healthy()
         [directory] = list_copy_directories(cluster.directory / name)
         cluster.pause_node(name)
-        for path in directory.glob(f"*{kind}"):
+        paths = list(directory.glob(f"*{kind}"))
+        for path in paths:
             flip_bit_in_each_block(path)
         cluster.resume_node(name)
         cluster.run_admin_command(
             "failover", "--shard", 0, "--to-node", name, "--no-wait", check=False
         )
-        wait_until(lambda: not directory.exists(), "the corrupt copy is discarded")
+        cluster.run_admin_command("verify")
+        wait_until(lambda: not any(path.exists() for path in paths), "the files are replaced")
+        assert directory.exists()

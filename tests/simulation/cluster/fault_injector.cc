@@ -21,6 +21,7 @@ std::string_view GetName(FaultKind kind) {
                                                                   "host loss",
                                                                   "rolled-back disk",
                                                                   "flipped bit",
+                                                                  "latent damage",
                                                                   "full disk",
                                                                   "disk errors",
                                                                   "disk stall",
@@ -53,7 +54,8 @@ bool FaultInjector::Inject(FaultKind kind, SimulatedNode& node, Duration duratio
 }
 
 void FaultInjector::SaveSnapshot(SimulatedNode& node) {
-  if (!HasCorruptFile()) snapshots_[node.name()] = node.disk().TakeSnapshot();
+  if (HasCorruptFile() || latent_damage_.HasDamagedFile()) return;
+  snapshots_[node.name()] = node.disk().TakeSnapshot();
 }
 
 void FaultInjector::RunAtProbe(std::string_view probe, ProbeAction action, uint64_t skip_count) {
@@ -120,6 +122,8 @@ FaultInjector::Repair FaultInjector::StartFault(FaultKind kind, SimulatedNode& n
     case FaultKind::kRolledBackDisk:
     case FaultKind::kFlippedBit:
       return DamageDisk(kind, node);
+    case FaultKind::kLatentDamage:
+      return AreEarlierFaultsRepaired() && latent_damage_.Inject() ? Repair([] {}) : nullptr;
     case FaultKind::kFullDisk:
     case FaultKind::kDiskErrors:
       return DegradeDisk(kind, node);
@@ -234,6 +238,10 @@ FaultInjector::Repair FaultInjector::FailHost(FaultKind kind, const SimulatedNod
 }
 
 bool FaultInjector::CanDamageDisk() const {
+  return AreEarlierFaultsRepaired() && !latent_damage_.HasDamagedFile();
+}
+
+bool FaultInjector::AreEarlierFaultsRepaired() const {
   return !HasCorruptFile() && (!has_damaged_disk_ || cluster_.IsHealthy());
 }
 

@@ -1,7 +1,8 @@
 // Injects faults into a cluster and ends them. Faults may overlap.
 //
 // Invariant: at most one disk is lost, corrupt or rolled back at a time. It counts as such until
-// its corrupt file is gone and every shard is healthy again.
+// its corrupt file is gone and every shard is healthy again. Latent damage, on any number of disks,
+// counts as that one.
 #pragma once
 
 #include <map>
@@ -9,6 +10,7 @@
 #include <string>
 
 #include "simulation/cluster/clock_faults.h"
+#include "simulation/cluster/latent_damage.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace pinkv {
@@ -30,6 +32,7 @@ enum class FaultKind {
   kHostLoss,  // Every node on the node's host returns with an empty disk.
   kRolledBackDisk,
   kFlippedBit,
+  kLatentDamage,  // On several nodes at once. See latent_damage.h.
   kFullDisk,
   kDiskErrors,
   kDiskStall,
@@ -81,6 +84,7 @@ class FaultInjector {
   Repair DegradeEtcd();
   Repair FailHost(FaultKind kind, const SimulatedNode& node);
   bool CanDamageDisk() const;
+  bool AreEarlierFaultsRepaired() const;
   bool FlipRandomBit(SimulatedNode& node);
   void RecordDelayedEffect(Duration delay);
   void HandleProbe(SimulatedNode& node, std::string_view probe);
@@ -94,6 +98,7 @@ class FaultInjector {
   std::map<std::string, DiskSnapshot> snapshots_;
   bool has_damaged_disk_ = false;
   std::weak_ptr<Inode> corrupt_file_;
+  LatentDamage latent_damage_{cluster_};
   MonotonicTime delayed_effect_end_;
   ClockFaults clocks_{cluster_};
 };

@@ -85,23 +85,7 @@ void CorruptValue(SimulatedNode& node, const std::string& value) {
   }
 }
 
-TEST(ScrubberScenario, KeepsACopyWhoseDamagedFileHasBecomeObsolete) {
-  ClusterOptions options{.shard_count = 1};
-  options.node.scrub_interval = 2s;
-  Scenario scenario("damage that is overwritten during an etcd outage", options);
-  const std::string value(20'000, 'x');
-  scenario.CallPrimary({"SET", "key", value});
-  scenario.RunFor(3s);
-  CorruptValue(scenario.FindReplicaNode(), value);
-  scenario.InjectFault(FaultKind::kEtcdOutage, scenario.FindReplicaNode(), 10s);
-  scenario.RunUntilProbe("scrubber.found_damage", [](auto&) {});
-  scenario.CallPrimary({"SET", "key", "new"});
-  scenario.RunFor(15s);
-  scenario.HealAndCheckConvergence();
-  EXPECT_EQ(scenario.GetProbeCount("node.copy_damaged"), 0);
-}
-
-TEST(ScrubberScenario, ReplacesACopyWhoseDamageNoClientReads) {
+TEST(ScrubberScenario, RepairsDamageThatNoClientReadsWithoutEtcd) {
   for (const bool is_primary : {true, false}) {
     ClusterOptions options{.shard_count = 1};
     options.node.scrub_interval = 2s;
@@ -112,10 +96,13 @@ TEST(ScrubberScenario, ReplacesACopyWhoseDamageNoClientReads) {
     SimulatedNode& node = is_primary ? scenario.GetPrimaryNode(kShard) : scenario.FindReplicaNode();
     const CopyId damaged_copy = node.FindCopy(kShard)->id;
     CorruptValue(node, value);
+    scenario.InjectFault(FaultKind::kEtcdOutage, node, 1h);
     scenario.WaitUntil(
-        "the damaged copy has left the shard",
-        [&] { return scenario.GetShard(kShard).FindMember(damaged_copy) == nullptr; }, 10s);
+        "the damaged file is gone",
+        [&] { return scenario.GetProbeCount("repair.file_released") > 0; }, 10s);
     scenario.HealAndCheckConvergence();
+    EXPECT_EQ(scenario.GetProbeCount("repair.damage_reported"), 1);
+    EXPECT_EQ(node.FindCopy(kShard)->id, damaged_copy);
     EXPECT_EQ(scenario.CallCopy(node, kShard, {"STRLEN", "key"}), "20000");
   }
 }

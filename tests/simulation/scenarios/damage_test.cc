@@ -1,0 +1,494 @@
+// Latent damage in the data files of running copies: repair from other copies, and data loss.
+#include <gmock/gmock.h>
+
+#include "admin/admin_client.h"
+#include "simulation/scenarios/scenario.h"
+#include "simulation/workload/simulated_operator.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t kItemCount = 20'000;
+constexpr size_t kItemsPerCommand = 500;
+constexpr size_t kItemBytes = 24;
+
+enum class DataKind { kStrings, kSortedSet, kHash, kPagedString };
+enum class Damage { kFlippedBit, kOverwritten, kUnreadable };
+
+constexpr auto kDataKinds = std::to_array(
+    {DataKind::kStrings, DataKind::kSortedSet, DataKind::kHash, DataKind::kPagedString});
+
+std::string MakeItem(size_t index) { return fmt::format("<item {:017}>", index); }
+std::string Quote(std::string_view text) { return fmt::format("{:?}", text); }
+
+// A shard with kItemCount items on disk and in no cache. Only a test starts the scrubber.
+class DamageScenario : public Scenario {
+ public:
+  DamageScenario(std::string_view name, DataKind kind, ClusterOptions options = {})
+      : Scenario(fmt::format("{}, data kind {}", name, std::to_underlying(kind)),
+                 Configure(std::move(options))),
+        kind_(kind) {
+    for (size_t index = 0; index < kItemCount; index += kItemsPerCommand) WriteItems(index);
+    digest_ = Verify().copies.front().digest;
+    Restart();
+  }
+
+  void Restart() {
+    RunFor(3s);
+    for (SimulatedNode& node : nodes()) node.Crash();
+    for (SimulatedNode& node : nodes()) node.Start();
+    RunFor(1s);
+    WaitUntilSettled();
+  }
+
+  // The primary is the first.
+  std::vector<SimulatedNode*> ListCopyNodes() {
+    std::vector<SimulatedNode*> copy_nodes = {&GetPrimaryNode(GetOwner())};
+    for (const Member& member : GetShard(GetOwner()).members) {
+      if (member.node != copy_nodes.front()->name()) copy_nodes.push_back(&GetNode(member.node));
+    }
+    return copy_nodes;
+  }
+
+  // The path and offset of each occurrence of `text` in the shard's checkpoint on `node`.
+  std::vector<std::pair<std::string, size_t>> FindText(SimulatedNode& node, std::string_view text) {
+    std::vector<std::pair<std::string, size_t>> found;
+    for (const FileSetEntry& entry : GetFiles(node)) {
+      const std::string& path = entry.file->data_file()->path();
+      const std::string content = node.disk().ReadFile(path).value();
+      for (size_t offset = 0; (offset = content.find(text, offset + 1)) != std::string::npos;) {
+        found.emplace_back(path, offset);
+      }
+    }
+    PINKV_CHECK(!found.empty(), "{} has no file with {}", node.name(), text);
+    return found;
+  }
+
+  const FileSet& GetFiles(SimulatedNode& node) {
+    return node.FindCopy(GetOwner())->store.leases().current_checkpoint().files;
+  }
+
+  // It bypasses SimulatedNode::FlipBit, so the checks do not allow the copy to be discarded.
+  void DamageBytes(SimulatedNode& node, const std::string& path, size_t offset, Damage damage) {
+    damaged_files_.emplace_back(&node, path);
+    if (damage == Damage::kUnreadable) return node.disk().FailReads(path, offset, offset + 1);
+    for (size_t index = 0; index < (damage == Damage::kFlippedBit ? 1 : 4); ++index) {
+      node.disk().FlipBit(path, offset + index);
+    }
+  }
+
+  void DamageItem(SimulatedNode& node, size_t index, Damage damage = Damage::kOverwritten) {
+    for (const auto& [path, offset] : FindText(node, MakeItem(index))) {
+      DamageBytes(node, path, offset, damage);
+    }
+  }
+
+  std::string MakeItemKey(size_t index) {
+    return MakeKey(kind_ == DataKind::kStrings ? fmt::format("item{}", index) : "large");
+  }
+
+  std::vector<std::string> MakeReadCommand(size_t index) {
+    const std::string key = MakeItemKey(index);
+    const std::string position = std::to_string(index);
+    switch (kind_) {
+      case DataKind::kStrings:
+        return {"GET", key};
+      case DataKind::kSortedSet:
+        return {"ZRANGE", key, position, position};
+      case DataKind::kHash:
+        return {"HGET", key, position};
+      case DataKind::kPagedString:
+        return {"GETRANGE", key, std::to_string(index * kItemBytes),
+                std::to_string((index + 1) * kItemBytes - 1)};
+    }
+    std::unreachable();
+  }
+
+  std::string MakeExpectedReply(size_t index) const {
+    const std::string item = Quote(MakeItem(index));
+    return kind_ == DataKind::kSortedSet ? "[" + item + "]" : item;
+  }
+
+  void ExpectItem(size_t index) {
+    EXPECT_EQ(CallPrimary(MakeReadCommand(index)), MakeExpectedReply(index));
+  }
+
+  ShardVerification Verify() {
+    const std::string reply = RunAdminCommand({"verify", std::to_string(GetOwner().value)});
+    ShardVerification verification = CheckVerification(reply);
+    EXPECT_TRUE(verification.IsConsistent()) << reply;
+    return verification;
+  }
+
+  void WaitUntilDamagedFilesAreGone() {
+    WaitUntil("the damaged files are gone", [&] {
+      return std::ranges::none_of(
+          damaged_files_, [](const auto& file) { return file.first->disk().Exists(file.second); });
+    });
+  }
+
+  // The digest covers every key, value, expiry and member on each copy.
+  void ExpectOriginalContent() {
+    WaitUntilDamagedFilesAreGone();
+    const ShardVerification verification = Verify();
+    EXPECT_EQ(verification.copies.size(), 3);
+    EXPECT_EQ(verification.copies.front().digest, digest_);
+  }
+
+  bool HasCondition(std::string_view name) {
+    const Json status = Json::parse(RunAdminCommand({"status"}));
+    return std::ranges::any_of(status.at("conditions"),
+                               [&](const Json& condition) { return condition.at("name") == name; });
+  }
+
+  void WaitForCondition(std::string_view name, bool is_raised) {
+    for (int attempt = 0; attempt < 30 && HasCondition(name) != is_raised; ++attempt) RunFor(1s);
+    EXPECT_EQ(HasCondition(name), is_raised) << name;
+  }
+
+ private:
+  static ClusterOptions Configure(ClusterOptions options) {
+    options.node.segment_size_bytes = 256 * kKiB;
+    return options;
+  }
+
+  void WriteItems(size_t first_index) {
+    const std::string key = MakeItemKey(0);
+    std::vector<std::string> command = std::to_array<std::vector<std::string>>(
+        {{"MSET"}, {"ZADD", key}, {"HSET", key}, {"APPEND", key, ""}})[std::to_underlying(kind_)];
+    for (size_t index = first_index; index < first_index + kItemsPerCommand; ++index) {
+      if (kind_ == DataKind::kPagedString) {
+        command.back() += MakeItem(index);
+      } else {
+        command.push_back(kind_ == DataKind::kStrings ? MakeItemKey(index) : std::to_string(index));
+        command.push_back(MakeItem(index));
+      }
+    }
+    EXPECT_THAT(CallPrimary(command), testing::Not(HasSubstr("error")));
+  }
+
+  DataKind kind_;
+  std::string digest_;
+  std::vector<std::pair<SimulatedNode*, std::string>> damaged_files_;
+};
+
+TEST(DamageScenario, TwoDamagedCopiesRestoreALostThird) {
+  for (const DataKind kind : kDataKinds) {
+    for (const Damage damage : {Damage::kFlippedBit, Damage::kOverwritten, Damage::kUnreadable}) {
+      DamageScenario scenario(fmt::format("two copies with damage {}", std::to_underlying(damage)),
+                              kind);
+      const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+      scenario.DamageItem(*nodes[0], 4'000, damage);
+      scenario.DamageItem(*nodes[1], 14'000, damage);
+      scenario.InjectFault(FaultKind::kCrash, *nodes[2], 1h);
+      scenario.RunAdminCommand({"drain-node", nodes[2]->name()});
+      scenario.WaitUntil("a new copy has replaced the lost one", [&] {
+        return !scenario.GetShard(scenario.GetOwner()).HasVoterOn(nodes[2]->name()) &&
+               scenario.IsHealthy();
+      });
+      EXPECT_GT(scenario.GetProbeCount("repair.damage_reported"), 0);
+      scenario.Verify();
+      scenario.ExpectOriginalContent();
+      scenario.ExpectItem(4'000);
+      scenario.ExpectItem(14'000);
+      scenario.HealAndCheckConvergence();
+    }
+  }
+}
+
+TEST(DamageScenario, ReadsReturnTheOriginalDataAndStartTheRepair) {
+  for (const DataKind kind : kDataKinds) {
+    DamageScenario scenario("read of damaged data", kind);
+    for (size_t index = 3'000; SimulatedNode* node : scenario.ListCopyNodes()) {
+      scenario.DamageItem(*node, index);
+      EXPECT_EQ(scenario.CallCopy(*node, scenario.GetOwner(), scenario.MakeReadCommand(index)),
+                scenario.MakeExpectedReply(index));
+      index += 5'000;
+    }
+    scenario.Verify();
+    scenario.ExpectOriginalContent();
+    scenario.WaitForCondition("damaged_file", false);
+  }
+}
+
+TEST(DamageScenario, VerifyRepairsEveryCopyAndPasses) {
+  for (const DataKind kind : kDataKinds) {
+    DamageScenario scenario("verify", kind);
+    for (size_t index = 3'000; SimulatedNode* node : scenario.ListCopyNodes()) {
+      scenario.DamageItem(*node, std::exchange(index, index + 5'000));
+    }
+    EXPECT_THAT(scenario.Verify().copies,
+                testing::Each(testing::Field(&CopyDigest::was_repaired, true)));
+    scenario.ExpectOriginalContent();
+  }
+}
+
+TEST(DamageScenario, FlippedBitInARangeBlockNeedsNoOtherCopy) {
+  DamageScenario scenario("one flipped bit on each copy", DataKind::kSortedSet);
+  for (SimulatedNode* node : scenario.ListCopyNodes()) {
+    scenario.DamageItem(*node, 9'000, Damage::kFlippedBit);
+  }
+  scenario.ExpectItem(9'000);
+  scenario.Verify();
+  scenario.ExpectOriginalContent();
+}
+
+TEST(DamageScenario, ScrubberRestoresACopyOfWhichNoFileCanBeRead) {
+  for (const DataKind kind : kDataKinds) {
+    ClusterOptions options;
+    options.node.scrub_interval = 2s;
+    DamageScenario scenario("unreadable files", kind, options);
+    SimulatedNode& node = *scenario.ListCopyNodes().front();
+    for (const FileSetEntry& entry : scenario.GetFiles(node)) {
+      scenario.DamageBytes(node, entry.file->data_file()->path(), 0, Damage::kUnreadable);
+      node.disk().FailReads(entry.file->data_file()->path());
+    }
+    scenario.ExpectOriginalContent();
+    scenario.Restart();
+    scenario.ExpectOriginalContent();
+  }
+}
+
+TEST(DamageScenario, MigrationFinishesAlthoughEveryExporterIsDamaged) {
+  for (const DataKind kind : {DataKind::kStrings, DataKind::kSortedSet}) {
+    DamageScenario scenario("migration", kind);
+    for (size_t index = 3'000; SimulatedNode* node : scenario.ListCopyNodes()) {
+      scenario.DamageItem(*node, std::exchange(index, index + 5'000));
+    }
+    scenario.RequestMigration();
+    scenario.WaitUntilSettled();
+    ASSERT_EQ(scenario.GetOwner(), scenario.target_shard());
+    scenario.ExpectOriginalContent();
+  }
+}
+
+TEST(DamageScenario, CompactionAndMergesRepairTheirInputs) {
+  for (const DataKind kind : {DataKind::kStrings, DataKind::kHash}) {
+    DamageScenario scenario("background rewrite", kind);
+    SimulatedNode& node = *scenario.ListCopyNodes().back();
+    scenario.DamageItem(node, 10'001);
+    // Each round reads nothing on the replica, and leaves garbage or one more run.
+    for (size_t round = 0; scenario.GetProbeCount("repair.file_released") == 0; ++round) {
+      ASSERT_LT(round, 40);
+      std::vector<std::string> command = {"DEL"};
+      if (kind == DataKind::kHash) command = {"HDEL", scenario.MakeItemKey(0)};
+      for (size_t index = round; index < kItemCount; index += 40) {
+        if (index == 10'001) continue;
+        command.push_back(kind == DataKind::kHash ? std::to_string(index)
+                                                  : scenario.MakeItemKey(index));
+      }
+      scenario.CallPrimary(command);
+      scenario.RunFor(1500ms);
+    }
+    EXPECT_EQ(scenario.CallCopy(node, scenario.GetOwner(), scenario.MakeReadCommand(10'001)),
+              scenario.MakeExpectedReply(10'001));
+    EXPECT_THAT(scenario.Verify().copies,
+                testing::Each(testing::Field(&CopyDigest::was_repaired, false)));
+  }
+}
+
+TEST(DamageScenario, RebuiltIndexKeepsDeletionsAndExpiries) {
+  DamageScenario scenario("damaged index", DataKind::kStrings);
+  const std::string deleted_key = scenario.MakeItemKey(1);
+  const std::string expiring_key = scenario.MakeItemKey(2);
+  scenario.CallPrimary({"MSET", scenario.MakeKey("new"), "the newest value"});
+  scenario.CallPrimary({"DEL", deleted_key});
+  scenario.CallPrimary({"EXPIRE", expiring_key, "100000"});
+  const std::string digest = scenario.Verify().copies.front().digest;
+  SimulatedNode& node = *scenario.ListCopyNodes().front();
+  const auto [path, offset] = scenario.FindText(node, "the newest value").front();
+  // The section's index follows its only record.
+  scenario.DamageBytes(node, path, offset + 24, Damage::kOverwritten);
+  EXPECT_EQ(scenario.Verify().copies.front().digest, digest);
+  EXPECT_EQ(scenario.GetProbeCount("repair.index_rebuilt"), 1);
+  scenario.Restart();
+  EXPECT_EQ(scenario.CallCopy(node, scenario.GetOwner(), {"GET", deleted_key}), "null");
+  EXPECT_NE(scenario.CallCopy(node, scenario.GetOwner(), {"TTL", expiring_key}), "-1");
+}
+
+Task<> MoveMembers(Runtime& runtime, Endpoint primary, std::string key) {
+  while (true) {
+    std::vector<std::string> command = {"ZADD", key};
+    for (int count = 0; count < 20; ++count) {
+      command.push_back(std::to_string(runtime.GetRandom() % kItemCount));
+      command.push_back(MakeItem(runtime.GetRandom() % kItemCount));
+    }
+    std::ignore = co_await SendCommand(runtime, primary, {command.begin(), command.end()});
+  }
+}
+
+TEST(DamageScenario, RangeRepairIsExactWhileTheMembersChange) {
+  for (const size_t copy_index : {0, 1}) {
+    ClusterOptions options;
+    options.node.scrub_interval = 1s;
+    options.node.memory_bytes = 4 * kMiB;
+    options.network.max_latency = 3ms;
+    DamageScenario scenario(fmt::format("writes, copy {}", copy_index), DataKind::kSortedSet,
+                            options);
+    const ShardRecord shard = scenario.GetShard(scenario.GetOwner());
+    TaskScope writers(scenario.client_machine());
+    for (int count = 0; count < 4; ++count) {
+      writers.Spawn(MoveMembers(scenario.client_machine(),
+                                shard.FindMember(shard.primary)->GetClientEndpoint(),
+                                scenario.MakeItemKey(0)));
+    }
+    scenario.RunFor(1500ms);
+    SimulatedNode& node = *scenario.ListCopyNodes()[copy_index];
+    for (const FileSetEntry& entry : scenario.GetFiles(node)) {
+      if (entry.file->data_file()->kind() != FileKind::kRangeRun) continue;
+      scenario.DamageBytes(node, entry.file->data_file()->path(), 0, Damage::kUnreadable);
+      node.disk().FailReads(entry.file->data_file()->path());
+    }
+    scenario.WaitUntilDamagedFilesAreGone();
+    writers.CancelAll();
+    EXPECT_GT(scenario.GetProbeCount("repair.range_restored"), 0);
+    EXPECT_EQ(scenario.GetProbeCount("repair.deferred"), 0);
+    scenario.Verify();
+  }
+}
+
+TEST(DamageScenario, LaggingCopyDoesNotTakeANewerRecord) {
+  DamageScenario scenario("newer record on the other copies", DataKind::kStrings);
+  SimulatedNode& node = *scenario.ListCopyNodes().back();
+  const std::string key = scenario.MakeItemKey(9'000);
+  StorageContext& context = node.FindCopy(scenario.GetOwner())->store.context();
+  // The request names the old record, and reaches the other copies after the overwrite.
+  SimulatedNetwork& network = scenario.simulation().network();
+  for (const SimulatedNode& peer : scenario.nodes()) {
+    network.SetLinkDelay(node.name(), peer.name(), 100ms);
+  }
+  std::optional<Result<std::string>> fetched;
+  const auto fetch = [&]() -> Task<> {
+    fetched =
+        co_await context.repair->FetchRecord(scenario.slot(), context.hasher.ComputeDigest(key));
+  };
+  TaskScope scope(node.machine());
+  scope.Spawn(fetch());
+  scenario.RunFor(1ms);
+  scenario.CallPrimary({"SET", key, "new"});
+  scenario.WaitUntil("the fetch has ended", [&] { return fetched.has_value(); });
+  ASSERT_FALSE(*fetched);
+  EXPECT_EQ(fetched->error().code, ErrorCode::kNotFound) << fetched->error().message;
+}
+
+TEST(DamageScenario, FlushTakesDamagedBatchesFromAnotherCopy) {
+  ClusterOptions options{.shard_count = 1};
+  options.node = {.memory_bytes = 4 * kMiB, .segment_size_bytes = 16 * kMiB};
+  Scenario scenario("damaged log", options);
+  scenario.CallPrimary({"SET", "first", "the first value"});
+  for (int index = 0; index < 100; ++index) {
+    scenario.CallPrimary({"SET", std::to_string(index), std::string(20'000, 'x')});
+  }
+  SimulatedNode& node = scenario.FindReplicaNode();
+  for (const auto& [path, size] : node.disk().ListFiles()) {
+    const size_t offset = node.disk().ReadFile(path)->find("the first value");
+    if (offset != std::string::npos) node.disk().FlipBit(path, offset);
+  }
+  EXPECT_EQ(scenario.CallCopy(node, {}, {"GET", "first"}), Quote("the first value"));
+  EXPECT_TRUE(CheckVerification(scenario.RunAdminCommand({"verify", "0"})).IsConsistent());
+  EXPECT_GT(scenario.GetProbeCount("repair.batches_fetched"), 0);
+}
+
+TEST(DataLossScenario, FailsOnlyTheRequestsThatNeedTheData) {
+  for (const DataKind kind : kDataKinds) {
+    DamageScenario scenario("loss", kind);
+    const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+    for (SimulatedNode* node : nodes) scenario.DamageItem(*node, 9'000);
+    const std::string key = scenario.MakeItemKey(9'000);
+    const auto expect_loss = [&] {
+      EXPECT_THAT(scenario.CallPrimary(scenario.MakeReadCommand(9'000)),
+                  HasSubstr("ERR data loss"));
+      EXPECT_EQ(scenario.CallPrimary({"EXISTS", key}), "1");
+      EXPECT_EQ(scenario.CallCopy(*scenario.ListCopyNodes()[0], scenario.GetOwner(), {"KEYS", key}),
+                "[" + Quote(key) + "]");
+      for (const size_t index : {100, 19'000}) scenario.ExpectItem(index);
+    };
+    expect_loss();
+    scenario.WaitUntilDamagedFilesAreGone();
+    scenario.WaitForCondition("data_loss", true);
+    EXPECT_THAT(scenario.Verify().copies,
+                testing::Each(testing::Field(&CopyDigest::lost_count, 1)));
+
+    scenario.RunAdminCommand({"drain-node", nodes[0]->name()});
+    scenario.RunFor(1s);
+    scenario.WaitUntilSettled();
+    scenario.RequestMigration();
+    scenario.WaitUntilSettled();
+    ASSERT_EQ(scenario.GetOwner(), scenario.target_shard());
+    scenario.Restart();
+    expect_loss();
+    scenario.WaitForCondition("data_loss", true);
+
+    scenario.CallPrimary({"SET", key, "new"});
+    EXPECT_EQ(scenario.CallPrimary({"GET", key}), Quote("new"));
+    scenario.WaitForCondition("data_loss", false);
+    EXPECT_EQ(scenario.Verify().copies.front().lost_count, 0);
+  }
+}
+
+TEST(DataLossScenario, RanksOutsideALostIntervalStayExact) {
+  DamageScenario scenario("ranks", DataKind::kSortedSet);
+  const std::string key = scenario.MakeItemKey(0);
+  for (SimulatedNode* node : scenario.ListCopyNodes()) {
+    // The ordering by score follows the one by member.
+    const auto [path, offset] = scenario.FindText(*node, MakeItem(9'000)).back();
+    scenario.DamageBytes(*node, path, offset, Damage::kOverwritten);
+  }
+  EXPECT_THAT(scenario.CallPrimary({"ZRANK", key, MakeItem(9'000)}), HasSubstr("ERR data loss"));
+  EXPECT_EQ(scenario.CallPrimary({"ZREM", key, MakeItem(9'000)}), "1");
+  EXPECT_EQ(scenario.CallPrimary({"ZCARD", key}), "19999");
+  for (size_t rank = 8'700; rank < 9'400; rank += 7) {
+    const std::string position = std::to_string(rank);
+    const std::string reply = scenario.CallPrimary({"ZRANGE", key, position, position});
+    if (rank > 8'800 && rank < 9'200 && reply.contains("ERR data loss")) continue;
+    EXPECT_EQ(reply, scenario.MakeExpectedReply(rank < 9'000 ? rank : rank + 1));
+  }
+  EXPECT_THAT(scenario.CallPrimary({"ZREVRANGE", key, "0", "-1"}), HasSubstr("ERR data loss"));
+}
+
+TEST(DataLossScenario, EndsWhenTheOnlyIntactCopyReturns) {
+  for (const DataKind kind : kDataKinds) {
+    DamageScenario scenario("return of the intact copy", kind);
+    const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+    scenario.InjectFault(FaultKind::kCrash, *nodes[2], 20s);
+    scenario.RunFor(10s);
+    scenario.DamageItem(*nodes[0], 9'000);
+    scenario.DamageItem(*nodes[1], 9'000);
+    EXPECT_THAT(scenario.CallPrimary(scenario.MakeReadCommand(9'000)), HasSubstr("ERR data loss"));
+    scenario.WaitForCondition("data_loss", true);
+    scenario.RunFor(10s);
+    scenario.WaitForCondition("data_loss", false);
+    scenario.ExpectItem(9'000);
+    scenario.ExpectOriginalContent();
+  }
+}
+
+TEST(DataLossScenario, IsNotDeclaredForReadErrorsThatEnd) {
+  for (const DataKind kind : {DataKind::kStrings, DataKind::kHash}) {
+    DamageScenario scenario("read errors on every copy", kind);
+    for (SimulatedNode& node : scenario.nodes()) node.disk().options().read_error_probability = 1;
+    EXPECT_THAT(scenario.CallPrimary(scenario.MakeReadCommand(9'000)), HasSubstr("TRYAGAIN"));
+    scenario.WaitForCondition("damaged_file", true);
+    scenario.RunFor(1min);
+    for (SimulatedNode& node : scenario.nodes()) node.disk().options().read_error_probability = 0;
+    scenario.WaitForCondition("damaged_file", false);
+    scenario.ExpectOriginalContent();
+  }
+}
+
+TEST(DataLossScenario, IsDeclaredForReadErrorsThatPersist) {
+  DamageScenario scenario("an unreadable record on every copy", DataKind::kStrings);
+  for (SimulatedNode* node : scenario.ListCopyNodes()) {
+    scenario.DamageItem(*node, 9'000, Damage::kUnreadable);
+  }
+  EXPECT_THAT(scenario.CallPrimary(scenario.MakeReadCommand(9'000)), HasSubstr("TRYAGAIN"));
+  scenario.RunFor(6min);
+  EXPECT_THAT(scenario.CallPrimary(scenario.MakeReadCommand(9'000)), HasSubstr("ERR data loss"));
+  scenario.ExpectItem(9'001);
+  scenario.WaitUntilDamagedFilesAreGone();
+}
+
+}  // namespace
+}  // namespace pinkv
