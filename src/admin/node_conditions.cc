@@ -6,7 +6,7 @@
 #include "admin/node_loop.h"
 #include "admin/node_report.h"
 #include "admin/secret_proof.h"
-#include "base/logging.h"
+#include "base/debounced_condition.h"
 #include "placement/copy_moves.h"
 
 namespace pinkv {
@@ -59,13 +59,25 @@ Task<> EstimateCopyBytesWhileEmpty(NodeLoop& loop, uint64_t& copy_bytes) {
   }
 }
 
+Status CheckDiskFlag(const NodeRecord& node, uint64_t free_bytes, DiskDemand demand) {
+  if (!node.is_disk_full) return {};
+  return MakeError(
+      ErrorCode::kNoSpace,
+      "{} bytes are free and {} are reserved, so the node's copies accept no more data", free_bytes,
+      demand.reserved_bytes);
+}
+
 // Returns the time until the next call.
-Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stopping) {
+Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stopping,
+                               DebouncedCondition& disk_full) {
   NodeState& node = loop.node;
   for (const DiskDemand other : co_await loop.CallOnAllLoops<DiskDemand>(MeasureLoopDemand))
     demand = CombineDemands(demand, other);
+  // Leases are revoked before the reserve is in use, so what they pin counts as free.
+  uint64_t leased_bytes = node.lease_budget.GetRevocableBytes();
   const auto free_bytes =
       co_await loop.runtime.file_system().GetFreeBytes(node.options.data_directory);
+  leased_bytes = std::max(leased_bytes, node.lease_budget.GetRevocableBytes());
   if (free_bytes) node.free_disk_bytes = *free_bytes;
 
   const auto& nodes = loop.cluster.view()->nodes;
@@ -78,12 +90,9 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stoppi
   record.is_disk_failed = node.is_disk_failed;
   // The secret may have been rotated, and an older build drops the field when it sets a flag.
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
-  if (free_bytes) UpdateDiskFlags(record, *free_bytes, demand);
-  if (record != stored.record && co_await SwapRecord(*loop.metadata, record, stored.revision) &&
-      record.is_disk_full) {
-    LogWarning("{} bytes of disk space are free and {} are reserved; replicas stop following",
-               node.free_disk_bytes.load(), demand.reserved_bytes);
-  }
+  if (free_bytes) UpdateDiskFlags(record, *free_bytes + leased_bytes, demand);
+  disk_full.AddSample(loop.runtime.Now(), CheckDiskFlag(record, node.free_disk_bytes, demand));
+  if (record != stored.record) (void)co_await SwapRecord(*loop.metadata, record, stored.revision);
   const bool is_near_reserve =
       node.free_disk_bytes < kShortPollReserveFactor * demand.reserved_bytes;
   co_return is_near_reserve && !record.is_disk_full ? kShortPollInterval : kPollInterval;
@@ -103,11 +112,14 @@ void UpdateDiskFlags(NodeRecord& node, uint64_t free_bytes, DiskDemand demand) {
 
 Task<> PublishNodeConditions(NodeLoop& control_loop, const bool& is_stopping) {
   DiskDemand remote_demand;
+  DebouncedCondition disk_full(control_loop.node.conditions.GetNodeScope(), "disk_full",
+                               Severity::kUnhealthy);
   TaskScope scope(control_loop.runtime);
   scope.Spawn(EstimateCopyBytesWhileEmpty(control_loop, remote_demand.copy_bytes));
   while (true) {
     const bool was_stopping = is_stopping;
-    const Duration delay = co_await UpdateOwnRecord(control_loop, remote_demand, was_stopping);
+    const Duration delay =
+        co_await UpdateOwnRecord(control_loop, remote_demand, was_stopping, disk_full);
     if (is_stopping == was_stopping) co_await control_loop.shutdown_changed.WaitFor(delay);
   }
 }

@@ -1,11 +1,17 @@
 """The metrics and health endpoints, and the alert rules."""
 
 import http.client
+import itertools
+import json
 import re
+import resource
+import socket
 import subprocess
+import time
+from contextlib import ExitStack
 from pathlib import Path
 
-from harness import wait_until
+from harness import Connection, compute_slot, wait_until
 
 ALERT_RULES = Path(__file__).parents[2] / "packaging" / "alerts.yml"
 METRICS_PORT_OFFSET = 9
@@ -22,6 +28,31 @@ def fetch_page(node, path):
 def get_primary_node(cluster):
     name = cluster.get_primary(0)["node"]
     return next(node for node in cluster.get_status()["nodes"] if node["name"] == name)
+
+
+def run_etcdctl(cluster, *arguments):
+    command = ["etcdctl", f"--endpoints=http://127.0.0.1:{cluster.ports[1]}", *arguments]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+
+def expect_condition(cluster, node, name, detail):
+    """Checks that an unhealthy condition appears in /health, /metrics, status and the log."""
+    pattern = re.compile(f"{name}: .*{detail}")
+    wait_until(lambda: pattern.search(fetch_page(node, "/health")[1]), f"{name} is raised")
+    assert fetch_page(node, "/health")[0] == 503
+    metrics = fetch_page(node, "/metrics")[1]
+    assert f'pinkv_condition{{name="{name}",severity="unhealthy"' in metrics
+    assert f'pinkv_unhealthy_total{{name="{name}"}}' in metrics
+    assert not cluster.is_healthy()
+    text = cluster.run_admin_command("status", check=False).stdout
+    assert re.search(f"{name} +unhealthy .*{detail}", text), text
+    assert f"condition {name} raised" in cluster.read_log(node["name"])
+
+
+def expect_recovery(cluster, node, name):
+    wait_until(lambda: fetch_page(node, "/health")[0] == 200, f"{name} is cleared")
+    assert f"condition {name} cleared" in cluster.read_log(node["name"])
+    cluster.wait_until_healthy()
 
 
 def test_alert_rules_fire():
@@ -64,3 +95,64 @@ def test_health_reports_a_primary_without_quorum(cluster):
             cluster.kill_node(other["name"])
     wait_until(lambda: fetch_page(node, "/health")[0] == 503, "an unhealthy node")
     wait_until(lambda: "shard 0: " in fetch_page(node, "/health")[1], "the reason")
+
+
+def test_health_reports_an_etcd_alarm_and_an_outage(cluster):
+    node = get_primary_node(cluster)
+
+    def fetch_etcd_status():
+        [member] = json.loads(run_etcdctl(cluster, "endpoint", "status", "--write-out=json"))
+        return member["Status"]
+
+    raft_index = fetch_etcd_status()["raftIndex"]
+    time.sleep(5)  # Each node checks etcd at least once.
+    assert fetch_etcd_status()["raftIndex"] == raft_index
+
+    # etcdctl cannot raise an alarm.
+    member_id = fetch_etcd_status()["header"]["member_id"]
+    gateway = http.client.HTTPConnection("127.0.0.1", cluster.ports[1], timeout=30)
+    alarm = {"action": "ACTIVATE", "memberID": str(member_id), "alarm": "NOSPACE"}
+    gateway.request("POST", "/v3/maintenance/alarm", json.dumps(alarm))
+    assert gateway.getresponse().status == 200
+    assert "database space exceeded" in cluster.get_status()["etcd_detail"]
+    expect_condition(cluster, node, "etcd_refuses_writes", "NOSPACE")
+    assert fetch_page(node, "/ready") == (200, "ok\n")
+    run_etcdctl(cluster, "alarm", "disarm")
+    expect_recovery(cluster, node, "etcd_refuses_writes")
+
+    cluster.pause_node("etcd")
+    expect_condition(cluster, node, "etcd_unavailable", "etcd at 127.0.0.1")
+    cluster.resume_node("etcd")
+    expect_recovery(cluster, node, "etcd_unavailable")
+
+
+def test_health_reports_the_memory_limit(start_cluster):
+    cluster = start_cluster(shard_count=1, memory="32MiB")
+    node = get_primary_node(cluster)
+    connection = cluster.connect_to_primary("a")
+    for first in itertools.count(step=2000):
+        requests = (("SET", f"{{a}}{index}", "v") for index in range(first, first + 2000))
+        if connection.execute_pipeline(requests)[-1] != "OK":
+            break
+    expect_condition(cluster, node, "writes_refused", "memory limit")
+    expect_condition(cluster, node, "memory_full", "the indexes take")
+    assert connection.execute_command("FLUSHALL") == "OK"
+    expect_recovery(cluster, node, "memory_full")
+
+
+def test_health_reports_a_port_that_cannot_accept_clients(cluster):
+    primary = cluster.get_primary(cluster.find_shard(compute_slot("a")))
+    pid = cluster.get_pid(primary["node"])
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    descriptor_count = len(list(Path(f"/proc/{pid}/fd").iterdir()))
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (descriptor_count + 5, limits[1]))
+    host, port = primary["address"].split(":")
+    with ExitStack() as clients:
+        for _ in range(30):
+            clients.enter_context(socket.create_connection((host, int(port))))
+        message = f"condition connections_refused raised: port {port} refuses new clients"
+        wait_until(lambda: message in cluster.read_log(primary["node"]), "the condition")
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    cluster.wait_until_healthy()
+    with Connection(primary["address"]) as connection:
+        assert connection.execute_command("PING") == "PONG"

@@ -19,6 +19,7 @@ StateMonitor::StateMonitor(SimulatedCluster& cluster) {
   for (SimulatedNode& node : cluster.nodes()) {
     node.machine().SetTurnObserver([this, &node] {
       node.VisitCopies([&](const ServedCopy& copy) { InspectCopy(node, copy); });
+      lease_space_monitor_.InspectNode(node);
     });
   }
   cluster.AddProbeObserver([](const SimulatedNode& node, std::string_view probe) {

@@ -3,6 +3,7 @@
 //   - copies that have applied the same address have the same log up to it (P1, P2);
 //   - each epoch has one primary, and it starts with everything that earlier epochs applied (P1);
 //   - a handoff is applied only after its target has applied the prepare record (P3);
+//   - a lease goes before a write is refused for lack of disk space;
 //   - a seeded copy becomes complete only after its manifest is durable (P4);
 //   - no copy is discarded as damaged, by the scrubber or otherwise, on a disk without corruption.
 #pragma once
@@ -13,6 +14,7 @@
 #include <set>
 #include <string>
 
+#include "simulation/checks/lease_space_monitor.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace pinkv {
@@ -41,6 +43,7 @@ class StateMonitor {
   std::map<ShardId, ShardState> shards_;
   std::set<CopyId> incomplete_copies_;
   uint64_t ownership_change_count_ = 0;
+  LeaseSpaceMonitor lease_space_monitor_;
 };
 
 }  // namespace pinkv

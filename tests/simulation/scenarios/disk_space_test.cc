@@ -1,0 +1,138 @@
+// A disk that runs out before the lease cap does.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kCapacityBytes = 16 * kMiB;
+constexpr size_t kValueBytes = 32 * kKiB;
+constexpr std::string_view kOk = R"("OK")";
+
+class SmallDisks : public Scenario {
+ public:
+  SmallDisks(std::string_view name, uint32_t shard_count)
+      : Scenario(name, {.node_count = 3,
+                        .shard_count = shard_count,
+                        .loops_per_node = 2,
+                        .disk = {.capacity_bytes = kCapacityBytes}}) {
+    PINKV_CHECK(options().node.lease_cap_bytes > 100 * kCapacityBytes);
+  }
+
+  std::string MakeShardKey(ShardId shard, size_t index) {
+    for (int tag = 0;; ++tag) {
+      const std::string key = fmt::format("{{{}}}{}", tag, index);
+      if (GetView().FindSlotOwner(ComputeSlot(key)) == shard) return key;
+    }
+  }
+
+  std::string WriteValue(ShardId shard, size_t index) {
+    RunFor(5ms);
+    return CallPrimary({"SET", MakeShardKey(shard, index), std::string(kValueBytes, 'v')});
+  }
+
+  // Overwrites a few keys. Returns the longest time that one write took.
+  Duration ExpectOverwrites(ShardId shard, uint64_t byte_count) {
+    Duration max_latency{};
+    for (size_t index = 0; index < byte_count / kValueBytes; ++index) {
+      const Duration start_time = GetElapsedTime();
+      const std::string reply = WriteValue(shard, index % 16);
+      PINKV_CHECK(reply == kOk, "write {} got {}", index, reply);
+      max_latency = std::max(max_latency, GetElapsedTime() - start_time);
+    }
+    return max_latency;
+  }
+
+  // Pauses the node that is no shard's primary.
+  void PauseReplica() {
+    const auto node = std::ranges::find_if(nodes(), [&](SimulatedNode& candidate) {
+      return &candidate != &GetPrimaryNode(source_shard()) &&
+             &candidate != &GetPrimaryNode(target_shard());
+    });
+    InjectFault(FaultKind::kPause, *node, 1h);
+  }
+
+  uint64_t GetLeasedBytes(SimulatedNode& node) {
+    return node.FindCopy({0})->store.leases().budget().GetPinnedBytes();
+  }
+
+  // As if another process had taken all but `free_bytes`.
+  static void LimitFreeSpace(SimulatedNode& node, uint64_t free_bytes) {
+    node.disk().options().capacity_bytes = node.disk().GetUsedBytes() + free_bytes;
+  }
+
+  void RestoreDisksAndCheck() {
+    for (SimulatedNode& node : nodes()) node.disk().options() = {};
+    HealAndCheckConvergence();
+  }
+};
+
+TEST(DiskSpaceScenario, PausedReplicaLosesItsLeaseBeforeAWriteIsRefused) {
+  SmallDisks scenario("paused replica on small disks", 1);
+  scenario.PauseReplica();
+  scenario.ExpectOverwrites({0}, kCapacityBytes / 2);
+  EXPECT_EQ(scenario.GetProbeCount("lease.revoked"), 0);
+  EXPECT_LT(scenario.ExpectOverwrites({0}, 3 * kCapacityBytes), 100ms);
+  EXPECT_EQ(scenario.GetProbeCount("lease.revoked"), 2);
+  EXPECT_EQ(scenario.GetProbeCount("store.reclaiming_leased_space"), 0);
+  scenario.RestoreDisksAndCheck();
+}
+
+TEST(DiskSpaceScenario, WritesWaitForTheRevocationIfTheSpaceDisappearsAtOnce) {
+  SmallDisks scenario("sudden loss of space", 1);
+  scenario.PauseReplica();
+  scenario.ExpectOverwrites({0}, kCapacityBytes / 2);
+  for (SimulatedNode& node : scenario.nodes()) SmallDisks::LimitFreeSpace(node, 0);
+  EXPECT_LT(scenario.ExpectOverwrites({0}, kCapacityBytes), 1500ms);
+  EXPECT_GT(scenario.GetProbeCount("store.reclaiming_leased_space"), 0);
+  scenario.RestoreDisksAndCheck();
+}
+
+TEST(DiskSpaceScenario, GrowthOfOneShardRevokesTheLeaseOnAnIdleOne) {
+  SmallDisks scenario("lease on an idle shard", 2);
+  scenario.PauseReplica();
+  scenario.ExpectOverwrites({0}, kCapacityBytes / 2);
+  scenario.RunFor(5s);
+  SimulatedNode& node = scenario.GetPrimaryNode({1});
+  EXPECT_GT(scenario.GetLeasedBytes(node), kCapacityBytes / 3);
+  size_t key_count = 0;
+  std::string reply;
+  while ((reply = scenario.WriteValue({1}, key_count)) == kOk) ++key_count;
+  EXPECT_THAT(reply, HasSubstr("the disk is nearly full"));
+  EXPECT_GT(key_count * kValueBytes, kCapacityBytes * 2 / 3);
+  EXPECT_EQ(scenario.GetLeasedBytes(node), 0);
+  scenario.RestoreDisksAndCheck();
+}
+
+TEST(DiskSpaceScenario, PrimaryWithAFullDiskHandsOverToTheReplicaWithMostSpace) {
+  for (const uint64_t free_bytes : {uint64_t{0}, 256 * kKiB}) {
+    SmallDisks scenario(fmt::format("primary with {} free bytes", free_bytes), 1);
+    scenario.ExpectOverwrites({0}, kMiB);
+    SimulatedNode& successor = scenario.FindReplicaNode();
+    successor.disk().options().capacity_bytes *= 2;
+    scenario.RunFor(5s);
+    SmallDisks::LimitFreeSpace(scenario.GetPrimaryNode({0}), free_bytes);
+    const Epoch epoch = scenario.GetShard({0}).epoch;
+    scenario.WaitUntil(
+        "the role has moved", [&] { return &scenario.GetPrimaryNode({0}) == &successor; }, 3s);
+    scenario.ExpectOverwrites({0}, kCapacityBytes);
+    EXPECT_EQ(scenario.GetShard({0}).epoch.value, epoch.value + 1);
+    scenario.RestoreDisksAndCheck();
+  }
+}
+
+TEST(DiskSpaceScenario, RoleStaysIfEveryDiskIsFull) {
+  SmallDisks scenario("all disks full", 1);
+  const Epoch epoch = scenario.GetShard({0}).epoch;
+  for (SimulatedNode& node : scenario.nodes()) SmallDisks::LimitFreeSpace(node, 256 * kKiB);
+  scenario.RunFor(30s);
+  EXPECT_THAT(scenario.WriteValue({0}, 0), HasSubstr("the disk is nearly full"));
+  EXPECT_EQ(scenario.GetShard({0}).epoch, epoch);
+  scenario.RestoreDisksAndCheck();
+}
+
+}  // namespace
+}  // namespace pinkv
