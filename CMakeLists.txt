@@ -45,6 +45,9 @@ target_link_libraries(pinkv_transfer PUBLIC liblz4.a)
 target_include_directories(pinkv_scripting SYSTEM PRIVATE /usr/include/lua5.1)
 target_link_libraries(pinkv_scripting PUBLIC
     liblua5.1-cjson.a liblua5.1-bitop.a liblua5.1.a libboost_context.a libcrypto.a)
+# See src/scripting/lua_preemption.cc. It requires the static Lua libraries.
+target_link_options(pinkv_scripting INTERFACE
+    LINKER:--wrap=lua_pushlstring,--wrap=lua_rawgeti,--wrap=lua_rawseti,--wrap=lua_next)
 
 add_executable(pinkv src/cli/main.cc)
 target_link_libraries(pinkv PRIVATE pinkv_cli)

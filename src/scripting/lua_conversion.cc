@@ -8,8 +8,7 @@
 namespace pinkv {
 namespace {
 
-constexpr int kMaxReplyDepth = 128;
-constexpr int kStackSlotsPerLevel = 8;
+constexpr int kStackSlotsPerLevel = 4;
 constexpr size_t kWorkPerElement = 8;
 
 void PushAggregate(lua_State* state, ReplyView reply) {
@@ -43,19 +42,19 @@ void WriteBoolean(bool value, Protocol script_protocol, ReplyWriter& reply) {
   reply.WriteEncoded(value ? "#t\r\n" : "#f\r\n");
 }
 
-void WriteMapOrSet(lua_State* state, bool is_map, ReplyWriter& reply, int depth) {
+void WriteMapOrSet(lua_State* state, bool is_map, ReplyWriter& reply) {
   size_t count = 0;
   for (lua_pushnil(state); lua_next(state, -2) != 0; lua_pop(state, 1)) ++count;
   is_map ? reply.WriteMapHeader(count) : reply.WriteSetHeader(count);
   for (lua_pushnil(state); lua_next(state, -2) != 0;) {
     lua_pushvalue(state, -2);
-    PopAndWriteReply(state, reply, depth + 1);
-    is_map ? PopAndWriteReply(state, reply, depth + 1) : lua_pop(state, 1);
+    PopAndWriteReply(state, reply);
+    is_map ? PopAndWriteReply(state, reply) : lua_pop(state, 1);
   }
 }
 
 // An array ends at its first nil.
-void WriteArray(lua_State* state, ReplyWriter& reply, int depth) {
+void WriteArray(lua_State* state, ReplyWriter& reply) {
   int count = 0;
   for (lua_rawgeti(state, -1, 1); !lua_isnil(state, -1); lua_rawgeti(state, -1, ++count + 1)) {
     lua_pop(state, 1);
@@ -64,26 +63,46 @@ void WriteArray(lua_State* state, ReplyWriter& reply, int depth) {
   reply.WriteArrayHeader(count);
   for (int index = 1; index <= count; ++index) {
     lua_rawgeti(state, -1, index);
-    PopAndWriteReply(state, reply, depth + 1);
+    PopAndWriteReply(state, reply);
   }
 }
 
+// Returns false unless the top value is {verbatim_string = {format = "...", string = "..."}}.
+bool WriteVerbatimString(lua_State* state, ReplyWriter& reply) {
+  const int index = lua_gettop(state);
+  bool is_valid = PushFieldOfType(state, "verbatim_string", LUA_TTABLE) &&
+                  PushFieldOfType(state, "format", LUA_TSTRING);
+  if (is_valid) {
+    lua_insert(state, -2);
+    is_valid = PushFieldOfType(state, "string", LUA_TSTRING);
+  }
+  if (is_valid) reply.WriteVerbatimString(CheckString(state, -1), GetLineText(state, -3));
+  lua_settop(state, index);
+  return is_valid;
+}
+
 // May leave a field of the table on the stack.
-void WriteTable(lua_State* state, ReplyWriter& reply, int depth) {
-  if (PushFieldOfType(state, "err", LUA_TSTRING)) return reply.WriteError(CheckString(state, -1));
+void WriteTable(lua_State* state, ReplyWriter& reply) {
+  if (PushFieldOfType(state, "err", LUA_TSTRING)) {
+    return reply.WriteError(TrimTrailingLineEnds(GetLineText(state, -1)));
+  }
   if (PushFieldOfType(state, "ok", LUA_TSTRING)) {
-    return reply.WriteSimpleString(CheckString(state, -1));
+    return reply.WriteSimpleString(GetLineText(state, -1));
   }
   if (PushFieldOfType(state, "double", LUA_TNUMBER)) {
     const double number = lua_tonumber(state, -1);
     if (!std::isnan(number)) return reply.WriteDouble(number);
     return reply.is_resp3() ? reply.WriteEncoded(",nan\r\n") : reply.WriteBulkString("nan");
   }
+  if (PushFieldOfType(state, "big_number", LUA_TSTRING)) {
+    return reply.WriteBigNumber(GetLineText(state, -1));
+  }
+  if (WriteVerbatimString(state, reply)) return;
   const bool is_map = PushFieldOfType(state, "map", LUA_TTABLE);
   if (is_map || PushFieldOfType(state, "set", LUA_TTABLE)) {
-    return WriteMapOrSet(state, is_map, reply, depth);
+    return WriteMapOrSet(state, is_map, reply);
   }
-  WriteArray(state, reply, depth);
+  WriteArray(state, reply);
 }
 
 }  // namespace
@@ -118,10 +137,12 @@ void PushReply(lua_State* state, ReplyView reply) {
   }
 }
 
-void PopAndWriteReply(lua_State* state, ReplyWriter& reply, int depth) {
+void PopAndWriteReply(lua_State* state, ReplyWriter& reply) {
   LuaInterpreter& interpreter = LuaInterpreter::FromState(state);
-  if (depth > kMaxReplyDepth) luaL_error(state, "ERR reached lua stack limit");
-  luaL_checkstack(state, kStackSlotsPerLevel, "script reply");
+  // About 8,000 levels. Valkey puts an error at that depth of the reply.
+  if (lua_checkstack(state, kStackSlotsPerLevel) == 0) {
+    interpreter.ExceedLimit("reached lua stack limit");
+  }
   const int index = lua_gettop(state);
   const size_t initial_size = reply.size();
   switch (lua_type(state, index)) {
@@ -135,7 +156,7 @@ void PopAndWriteReply(lua_State* state, ReplyWriter& reply, int depth) {
       WriteBoolean(lua_toboolean(state, index) != 0, interpreter.run().command_protocol, reply);
       break;
     case LUA_TTABLE:
-      WriteTable(state, reply, depth);
+      WriteTable(state, reply);
       break;
     default:
       reply.WriteNull();

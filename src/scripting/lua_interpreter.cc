@@ -11,13 +11,20 @@ namespace {
 
 // A heap of this size is not charged to the quota, and is kept for later scripts.
 constexpr size_t kBaseHeapBytes = 512 * kKiB;
-// One instruction can traverse the largest string or table, so steps shorten as that grows.
-constexpr size_t kMaxTraversedBytesPerStep = 256 * kMiB;
+// One instruction can traverse the largest string or table, so the clock is read more often as that
+// grows.
+constexpr size_t kMaxTraversedBytesPerCheck = 4 * kMiB;
+constexpr size_t kMaxInstructionsPerCheck = 512;
+constexpr size_t kWorkPerFreedBlock = 4;
 
 // The message handler of a script. Returns the error reply, with the script's line.
 int FormatScriptError(lua_State* state) {
-  if (!PushFieldOfType(state, "err", LUA_TSTRING)) {
-    const char* message = lua_isnil(state, -1) ? "nil" : lua_tostring(state, -1);
+  if (PushFieldOfType(state, "err", LUA_TSTRING) || PushFieldOfType(state, "err", LUA_TNUMBER)) {
+    lua_pushstring(state, lua_tostring(state, -1));
+  } else {
+    const char* message = lua_tostring(state, -1);
+    if (lua_isnil(state, -1)) message = "nil";
+    if (lua_isboolean(state, -1)) message = lua_toboolean(state, -1) != 0 ? "true" : "false";
     lua_pushfstring(state, "ERR %s", message != nullptr ? message : "unknown error");
   }
   lua_Debug frame;
@@ -38,8 +45,7 @@ void PushCompiledScript(lua_State* state, const ScriptRun& run) {
   if (lua_isfunction(state, -1)) return;
   lua_pop(state, 1);
   const bool is_bytecode = run.code.starts_with(LUA_SIGNATURE[0]);
-  if (is_bytecode ||
-      luaL_loadbuffer(state, run.code.data(), run.code.size(), "@user_script") != 0) {
+  if (is_bytecode || !CompileSource(state, run.code, "@user_script")) {
     lua_pushfstring(state, "ERR Error compiling script (new function): %s",
                     is_bytecode ? "bytecode is not accepted" : lua_tostring(state, -1));
     lua_error(state);
@@ -51,23 +57,47 @@ void PushCompiledScript(lua_State* state, const ScriptRun& run) {
 
 }  // namespace
 
-LuaInterpreter::LuaInterpreter(MemoryQuota& quota)
-    : reservation_(quota), fiber_([this] { RunScript(); }) {
+LuaInterpreter::LuaInterpreter(Executor& executor, MemoryQuota& quota)
+    : executor_(executor), reservation_(quota), fiber_([this] { RunScript(); }) {
   state_ = lua_newstate(Reallocate, this);
   PINKV_CHECK(state_ != nullptr, "cannot allocate a Lua state");
 }
 
-LuaInterpreter::~LuaInterpreter() { lua_close(state_); }
+LuaInterpreter::~LuaInterpreter() {
+  while (!ContinueClosing()) {
+  }
+}
 
 Result<LuaInterpreter::Event> LuaInterpreter::Resume(ScriptRun& run) {
   run_ = &run;
-  fiber_.Resume();
-  RETURN_IF_ERROR(memory_status_);
+  fiber_->Resume();
+  RETURN_IF_ERROR(limit_status_);
   return event_;
 }
 
 bool LuaInterpreter::IsReusable() const {
-  return is_sandbox_intact_ && peak_heap_bytes_ <= kBaseHeapBytes;
+  return event_ == Event::kFinished && limit_status_ && is_sandbox_intact_ &&
+         peak_heap_bytes_ + native_buffer_bytes_ <= kBaseHeapBytes;
+}
+
+bool LuaInterpreter::ContinueClosing() {
+  if (state_ == nullptr) return true;
+  is_closing_ = true;
+  run_ = nullptr;
+  if (!is_in_native_section_ && !is_freeing_heap_) {
+    const auto close_state = [this] {
+      lua_close(state_);
+      state_ = nullptr;
+    };
+    if (heap_bytes_ <= kBaseHeapBytes) {
+      close_state();
+      return true;
+    }
+    is_freeing_heap_ = true;
+    fiber_.emplace(close_state);
+  }
+  fiber_->Resume();
+  return state_ == nullptr;
 }
 
 LuaInterpreter& LuaInterpreter::FromState(lua_State* state) {
@@ -78,8 +108,23 @@ LuaInterpreter& LuaInterpreter::FromState(lua_State* state) {
 
 void LuaInterpreter::Suspend(Event event) {
   event_ = event;
-  if (event == Event::kPreempted) work_ = 0;
-  fiber_.Suspend();
+  fiber_->Suspend();
+}
+
+void LuaInterpreter::ExceedLimit(std::string_view message) {
+  if (limit_status_) limit_status_ = MakeError(ErrorCode::kLimitExceeded, "{}", message);
+  while (true) Suspend(Event::kPreempted);
+}
+
+void LuaInterpreter::ChargeNativeBuffer(size_t size_bytes) {
+  if (size_bytes <= native_buffer_bytes_) return;
+  native_buffer_bytes_ = size_bytes;
+  if (!ReserveMemory(peak_heap_bytes_)) ExceedLimit(limit_status_.error().message);
+}
+
+void LuaInterpreter::EndNativeSection() {
+  is_in_native_section_ = false;
+  while (is_closing_) Suspend(Event::kPreempted);
 }
 
 void* LuaInterpreter::Reallocate(void* interpreter, void* block, size_t old_size, size_t new_size) {
@@ -88,45 +133,62 @@ void* LuaInterpreter::Reallocate(void* interpreter, void* block, size_t old_size
   self.heap_bytes_ += new_size - old_size;
   if (new_size > 0) return std::realloc(block, new_size);
   std::free(block);
+  if (self.is_freeing_heap_) self.AddWork(kWorkPerFreedBlock);
   return nullptr;
 }
 
 bool LuaInterpreter::AdmitGrowth(size_t old_size, size_t new_size) {
-  if (new_size > largest_block_bytes_) {
-    largest_block_bytes_ = std::min(2 * new_size, kMaxScriptMemoryBytes);
+  if (new_size > largest_block_bytes_ && state_ != nullptr) {
+    largest_block_bytes_ = 2 * new_size;
     InstallPreemptionHook();
   }
   const size_t heap_bytes = heap_bytes_ + new_size - old_size;
   if (heap_bytes <= peak_heap_bytes_) return true;
   if (heap_bytes > kMaxScriptMemoryBytes) {
-    memory_status_ =
-        MakeError(ErrorCode::kLimitExceeded, "script exceeds the memory limit of {} bytes",
-                  kMaxScriptMemoryBytes);
-  } else if (!reservation_.TryResize(heap_bytes - std::min(heap_bytes, kBaseHeapBytes))) {
-    memory_status_ = reservation_.MakeRefusal("script");
-  } else {
+    limit_status_ = MakeError(ErrorCode::kLimitExceeded,
+                              "script exceeds the memory limit of {} bytes", kMaxScriptMemoryBytes);
+  } else if (ReserveMemory(heap_bytes)) {
     peak_heap_bytes_ = heap_bytes;
     return true;
   }
-  return defers_memory_errors_;
+  return is_in_native_section_;
+}
+
+bool LuaInterpreter::ReserveMemory(size_t heap_bytes) {
+  const size_t size_bytes = heap_bytes + native_buffer_bytes_;
+  if (reservation_.TryResize(size_bytes - std::min(size_bytes, kBaseHeapBytes))) return true;
+  limit_status_ = reservation_.MakeRefusal("script");
+  return false;
 }
 
 void LuaInterpreter::InstallPreemptionHook() {
-  const auto preempt = [](lua_State* state, lua_Debug*) {
-    FromState(state).Suspend(Event::kPreempted);
+  const auto count_instructions = [](lua_State* state, lua_Debug*) {
+    LuaInterpreter& self = FromState(state);
+    self.AddWork(self.work_per_check_);
   };
-  const size_t instruction_count =
-      std::min(kInstructionsPerStep, kMaxTraversedBytesPerStep / largest_block_bytes_);
-  lua_sethook(state_, preempt, LUA_MASKCOUNT, static_cast<int>(instruction_count));
+  work_per_check_ = std::clamp<size_t>(kMaxTraversedBytesPerCheck / largest_block_bytes_, 1,
+                                       kMaxInstructionsPerCheck);
+  next_check_work_ = std::min(next_check_work_, work_ + work_per_check_);
+  lua_sethook(state_, count_instructions, LUA_MASKCOUNT, static_cast<int>(work_per_check_));
+}
+
+void LuaInterpreter::CheckPreemption() {
+  if (work_ >= kInstructionsPerStep || executor_.IsTimeSliceOver()) {
+    work_ = 0;
+    Suspend(Event::kPreempted);
+  }
+  next_check_work_ = work_ + work_per_check_;
 }
 
 void LuaInterpreter::RunScript() {
   work_ = 0;
   InstallPreemptionHook();
+  // A short script finishes without the locks that a suspension would take.
+  next_check_work_ = 4 * work_per_check_;
   if (lua_cpcall(state_, RunProtected, nullptr) != 0) {
     // Only a failure of the message handler leaves a value that is not a string.
     const bool has_message = lua_type(state_, -1) == LUA_TSTRING;
-    run_->error_reply = has_message ? lua_tostring(state_, -1) : "ERR unknown error";
+    run_->error_reply = has_message ? GetLineText(state_, -1) : "ERR unknown error";
   }
   lua_settop(state_, 0);
   event_ = Event::kFinished;

@@ -4,11 +4,13 @@
 // Lua calls therefore keeps no object with a destructor alive across a call into Lua.
 #pragma once
 
+#include <optional>
 #include <random>
 #include <string>
 #include <vector>
 
 #include "base/memory_quota.h"
+#include "io/executor.h"
 #include "resp/reply_parser.h"
 #include "resp/reply_writer.h"
 #include "scripting/fiber.h"
@@ -42,27 +44,38 @@ class LuaInterpreter {
     kFinished,
   };
 
-  explicit LuaInterpreter(MemoryQuota& quota);
+  LuaInterpreter(Executor& executor, MemoryQuota& quota);
+  // Finishes ContinueClosing without a pause.
   ~LuaInterpreter();
 
-  // Starts or continues `run`, for about 100 microseconds. After an error, which is a memory limit,
-  // the interpreter can only be destroyed.
+  // Starts or continues `run`, for about 100 microseconds. After an error, which is a limit, the
+  // interpreter can only be closed.
   Result<Event> Resume(ScriptRun& run);
-  // After kFinished: false if the script modified the sandbox or used much memory.
+  // False if the last script has not finished, modified the sandbox or used much memory.
   bool IsReusable() const;
+  // Abandons the script, if any, and frees a part of the heap. Returns true once all is free.
+  bool ContinueClosing();
 
   // ---- For the functions that Lua calls
 
   static LuaInterpreter& FromState(lua_State* state);
   ScriptRun& run() { return *run_; }
   void Suspend(Event event);
+  // Ends the script with a limit that Valkey lacks. Unlike a Lua error, it discards the writes.
+  [[noreturn]] void ExceedLimit(std::string_view message);
   // Accounts for work outside the virtual machine, in instructions. May suspend.
   void AddWork(size_t instruction_count) {
     work_ += instruction_count;
-    if (work_ >= kInstructionsPerStep) Suspend(Event::kPreempted);
+    if (work_ >= next_check_work_) CheckPreemption();
   }
-  // While set, an allocation past the limit succeeds, and the script fails after its step.
-  void set_defers_memory_errors(bool defers) { defers_memory_errors_ = defers; }
+  // Charges a buffer that a library allocates outside the Lua heap and keeps.
+  void ChargeNativeBuffer(size_t size_bytes);
+  // Between these calls, C code owns memory that lua_close would not free. So the section runs to
+  // its end even while is_closing(), when run() is invalid. An allocation past the limit succeeds,
+  // and the script fails after its step.
+  void BeginNativeSection() { is_in_native_section_ = true; }
+  void EndNativeSection();
+  bool is_closing() const { return is_closing_; }
 
  private:
   static constexpr size_t kInstructionsPerStep = 8192;
@@ -70,20 +83,28 @@ class LuaInterpreter {
   static void* Reallocate(void* interpreter, void* block, size_t old_size, size_t new_size);
   static int RunProtected(lua_State* state);
   bool AdmitGrowth(size_t old_size, size_t new_size);
+  bool ReserveMemory(size_t heap_bytes);
   void InstallPreemptionHook();
+  void CheckPreemption();
   void RunScript();
 
+  Executor& executor_;
   MemoryReservation reservation_;
   size_t heap_bytes_ = 0;
   size_t peak_heap_bytes_ = 0;
-  size_t largest_block_bytes_ = 32 * kKiB;
-  bool defers_memory_errors_ = false;
-  Status memory_status_;
+  size_t native_buffer_bytes_ = 0;
+  size_t largest_block_bytes_ = 1;
+  bool is_in_native_section_ = false;
+  bool is_closing_ = false;
+  bool is_freeing_heap_ = false;
+  Status limit_status_;
   bool is_sandbox_intact_ = false;
   size_t work_ = 0;
+  size_t work_per_check_ = 1;
+  size_t next_check_work_ = 0;
   ScriptRun* run_ = nullptr;
   Event event_ = Event::kFinished;
-  Fiber fiber_;
+  std::optional<Fiber> fiber_;
   lua_State* state_ = nullptr;
 };
 

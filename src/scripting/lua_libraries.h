@@ -1,8 +1,8 @@
 // The environment that scripts see. Everything here may raise a Lua error.
 #pragma once
 
+#include <cstring>
 #include <lua.hpp>
-#include <string>
 #include <string_view>
 
 #include "scripting/lua_interpreter.h"
@@ -16,6 +16,10 @@ bool IsSandboxIntact(lua_State* state);
 // Sets a global of the sandbox to an array of `strings`.
 void SetGlobalArray(lua_State* state, const char* name, std::span<const std::string_view> strings);
 
+// Replaces the standard functions that would be unsafe, unbounded or unlike Valkey's.
+void ReplaceLibraryFunctions(lua_State* state);
+// Like luaL_loadbuffer, in steps. Pushes the function and returns true, or pushes a message.
+bool CompileSource(lua_State* state, std::string_view source, const char* name);
 // Defines the global `redis`.
 void OpenServerLibrary(lua_State* state);
 // Replaces string.find, match, gmatch and gsub with versions that can be preempted.
@@ -23,7 +27,7 @@ void OpenPatternFunctions(lua_State* state);
 
 // Valkey's conversions between replies and Lua values.
 void PushReply(lua_State* state, ReplyView reply);
-void PopAndWriteReply(lua_State* state, ReplyWriter& reply, int depth = 0);
+void PopAndWriteReply(lua_State* state, ReplyWriter& reply);
 
 inline void PushString(lua_State* state, std::string_view text) {
   lua_pushlstring(state, text.data(), text.size());
@@ -34,6 +38,17 @@ inline std::string_view CheckString(lua_State* state, int index) {
   size_t size = 0;
   const char* data = luaL_checklstring(state, index, &size);
   return {data, size};
+}
+
+// The string at `index` as an error or status reply: up to its first zero byte, as in Valkey.
+inline std::string_view GetLineText(lua_State* state, int index) {
+  constexpr size_t kMaxLineBytes = kMiB;
+  const char* text = lua_tostring(state, index);
+  return {text, strnlen(text, kMaxLineBytes)};
+}
+
+inline std::string_view TrimTrailingLineEnds(std::string_view text) {
+  return text.substr(0, text.find_last_not_of("\r\n") + 1);
 }
 
 // Replaces the top value with the table {[field] = value}.

@@ -96,7 +96,7 @@ class Matcher {
   };
 
   size_t Match(size_t offset, std::string_view pattern, int depth) {
-    if (depth > kMaxMatchDepth) luaL_error(state_, "pattern too complex");
+    if (depth > kMaxMatchDepth) interpreter_.ExceedLimit("pattern too complex");
     interpreter_.AddWork(1);
     while (!pattern.empty() && offset != kNoMatch) {
       if (pattern[0] == '(') return MatchCaptureStart(offset, pattern.substr(1), depth + 1);
@@ -219,6 +219,11 @@ class Matcher {
   std::array<Capture, LUA_MAXCAPTURES> captures_;
 };
 
+// A pattern ends at its first zero byte, as in Lua 5.1.
+std::string_view CheckPattern(lua_State* state, int index) {
+  return luaL_checkstring(state, index);
+}
+
 bool RemoveAnchor(std::string_view& pattern) {
   const bool is_anchored = pattern.starts_with('^');
   if (is_anchored) pattern.remove_prefix(1);
@@ -243,7 +248,7 @@ int FindFirstMatch(lua_State* state) {
   std::string_view pattern = CheckString(state, 2);
   const size_t offset = GetStartOffset(state, subject);
   if (kReturnsBounds &&
-      (lua_toboolean(state, 4) != 0 || pattern.find_first_of("^$*+?.([%-") == kNoMatch)) {
+      (lua_toboolean(state, 4) != 0 || std::strpbrk(pattern.begin(), "^$*+?.([%-") == nullptr)) {
     // Unlike string_view::find, memmem takes linear time.
     if (const void* found = memmem(subject.begin() + offset, subject.size() - offset,
                                    pattern.data(), pattern.size())) {
@@ -252,6 +257,7 @@ int FindFirstMatch(lua_State* state) {
     }
   } else {
     Matcher matcher(state, subject);
+    pattern = CheckPattern(state, 2);
     const bool is_anchored = RemoveAnchor(pattern);
     if (matcher.Search(pattern, offset, is_anchored)) {
       if (!kReturnsBounds) return matcher.PushCaptures(1);
@@ -266,7 +272,7 @@ int FindFirstMatch(lua_State* state) {
 // The upvalues are the subject, the pattern and the next offset.
 int FindNextMatch(lua_State* state) {
   Matcher matcher(state, CheckString(state, lua_upvalueindex(1)));
-  if (!matcher.Search(CheckString(state, lua_upvalueindex(2)),
+  if (!matcher.Search(CheckPattern(state, lua_upvalueindex(2)),
                       lua_tointeger(state, lua_upvalueindex(3)), /*is_anchored=*/false)) {
     return 0;
   }
@@ -292,9 +298,11 @@ void AppendExpandedTemplate(lua_State* state, const Matcher& matcher, luaL_Buffe
   const std::string_view text = CheckString(state, 3);
   for (size_t index = 0; index < text.size(); ++index) {
     LuaInterpreter::FromState(state).AddWork(1);
-    const bool is_escaped = text[index] == '%' && index + 1 < text.size();
-    if (is_escaped) ++index;
-    if (!is_escaped || !absl::ascii_isdigit(text[index])) {
+    const bool is_escaped = text[index] == '%';
+    if (is_escaped && ++index == text.size()) {
+      // Lua 5.1 copies the terminator of the template.
+      luaL_addchar(&output, '\0');
+    } else if (!is_escaped || !absl::ascii_isdigit(text[index])) {
       AppendText(output, text.substr(index, 1));
     } else if (text[index] == '0') {
       AppendText(output, matcher.GetMatchedText());
@@ -325,7 +333,7 @@ void AppendReplacement(lua_State* state, const Matcher& matcher, luaL_Buffer& ou
 
 int ReplaceMatches(lua_State* state) {
   const std::string_view subject = CheckString(state, 1);
-  std::string_view pattern = CheckString(state, 2);
+  std::string_view pattern = CheckPattern(state, 2);
   luaL_argcheck(state, lua_isstring(state, 3) || lua_istable(state, 3) || lua_isfunction(state, 3),
                 3, "string/function/table expected");
   lua_Integer max_count = luaL_optinteger(state, 4, std::ssize(subject) + 1);

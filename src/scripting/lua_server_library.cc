@@ -1,4 +1,5 @@
 // The `redis` table, which scripts also see as `server`.
+#include <algorithm>
 #include <cmath>
 
 #include "base/logging.h"
@@ -30,7 +31,8 @@ void ReplaceNumberWithString(lua_State* state, int index) {
     lua_pushstring(state, fmt::format_int(static_cast<int64_t>(number)).c_str());
   } else {
     DoubleBuffer buffer;
-    PushString(state, std::isnan(number) ? "nan" : FormatDouble(number, buffer));
+    const std::string_view nan = std::signbit(number) ? "-nan" : "nan";
+    PushString(state, std::isnan(number) ? nan : FormatDouble(number, buffer));
   }
   lua_replace(state, index);
 }
@@ -51,6 +53,8 @@ int CallCommandProtected(lua_State* state) {
   }
   interpreter.AddWork(128 + 8 * run.command.size());
   interpreter.Suspend(LuaInterpreter::Event::kCommand);
+  // The command has run, so its arguments must not leave the stack too full for the reply.
+  lua_settop(state, 0);
   PushReply(state, *run.command_reply);
   return 1;
 }
@@ -69,10 +73,14 @@ bool HasOneStringArgument(lua_State* state) {
 int CreateErrorReply(lua_State* state) {
   if (!HasOneStringArgument(state))
     return ReturnError(state, "ERR wrong number or type of arguments");
-  std::string_view message = CheckString(state, 1);
+  std::string_view message = GetLineText(state, 1);
   if (message.starts_with('-')) message.remove_prefix(1);
-  PushString(state, message.contains(' ') ? "" : "ERR ");
-  PushString(state, message);
+  const size_t separator = message.find(' ');
+  const bool has_code = separator != std::string_view::npos;
+  PushString(state, has_code ? message.substr(0, separator + 1) : "ERR ");
+  if (has_code) message.remove_prefix(separator + 1);
+  message.remove_prefix(std::min(message.find_first_not_of("\r\n"), message.size()));
+  PushString(state, TrimTrailingLineEnds(message));
   lua_concat(state, 2);
   WrapInTable(state, "err");
   return 1;
@@ -87,8 +95,12 @@ int CreateStatusReply(lua_State* state) {
 
 int ComputeSha1Hex(lua_State* state) {
   if (lua_gettop(state) != 1) return RaiseError(state, "ERR wrong number of arguments");
+  const std::string_view text = lua_isstring(state, 1) != 0 ? CheckString(state, 1) : "";
+  LuaInterpreter& interpreter = LuaInterpreter::FromState(state);
+  interpreter.BeginNativeSection();
   const ScriptDigest digest =
-      ComputeScriptDigest(lua_isstring(state, 1) != 0 ? CheckString(state, 1) : "");
+      ComputeScriptDigest(text, [&](size_t byte_count) { interpreter.AddWork(byte_count / 8); });
+  interpreter.EndNativeSection();
   lua_pushlstring(state, digest.data(), digest.size());
   return 1;
 }
@@ -97,7 +109,10 @@ int WriteLogMessage(lua_State* state) {
   if (lua_gettop(state) < 2) {
     return RaiseError(state, "ERR server.log() requires two arguments or more.");
   }
-  const lua_Integer level = luaL_checkinteger(state, 1);
+  if (lua_isnumber(state, 1) == 0) {
+    return RaiseError(state, "ERR First argument must be a number (log level).");
+  }
+  const lua_Integer level = lua_tointeger(state, 1);
   if (level < kLogDebug || level > kLogWarning) return RaiseError(state, "ERR Invalid log level.");
   if (level < kLogNotice) return 0;
   luaL_Buffer buffer;
@@ -117,7 +132,9 @@ int WriteLogMessage(lua_State* state) {
 }
 
 int SetCommandProtocol(lua_State* state) {
-  const lua_Integer version = luaL_checkinteger(state, 1);
+  if (lua_gettop(state) != 1)
+    return RaiseError(state, "ERR server.setresp() requires one argument.");
+  const lua_Integer version = lua_tointeger(state, 1);
   if (version != 2 && version != 3) return RaiseError(state, "ERR RESP version must be 2 or 3.");
   LuaInterpreter::FromState(state).run().command_protocol = static_cast<Protocol>(version);
   return 0;

@@ -2,18 +2,21 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
 #include <span>
 #include <vector>
 
+#include "base/check.h"
 #include "commands/errors.h"
 
 namespace pinkv {
 namespace {
 
 constexpr uint64_t kEntryOverheadBytes = 256;
+constexpr size_t kMaxShebangBytes = 4 * kKiB;
 constexpr std::string_view kScriptFlags[] = {"no-writes", "allow-oom", "allow-stale",
                                              "allow-cross-slot-keys"};
 
@@ -42,10 +45,19 @@ Result<bool> ParseShebang(const std::string& line) {
 
 }  // namespace
 
-ScriptDigest ComputeScriptDigest(std::string_view source) {
+ScriptDigest ComputeScriptDigest(std::string_view source,
+                                 absl::FunctionRef<void(size_t)> report_progress) {
+  constexpr size_t kPartBytes = 64 * kKiB;
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
+                                                                        EVP_MD_CTX_free);
+  PINKV_CHECK(context != nullptr && EVP_DigestInit_ex(context.get(), EVP_sha1(), nullptr) == 1);
+  for (size_t offset = 0; offset < source.size(); offset += kPartBytes) {
+    const std::string_view part = source.substr(offset, kPartBytes);
+    EVP_DigestUpdate(context.get(), part.data(), part.size());
+    report_progress(part.size());
+  }
   std::array<char, SHA_DIGEST_LENGTH> bytes;
-  SHA1(reinterpret_cast<const unsigned char*>(source.data()), source.size(),
-       reinterpret_cast<unsigned char*>(bytes.data()));
+  EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(bytes.data()), nullptr);
   ScriptDigest digest;
   absl::BytesToHexString({bytes.data(), bytes.size()}).copy(digest.data(), digest.size());
   return digest;
@@ -60,7 +72,7 @@ Result<Script> ParseScript(std::string_view source) {
   Script script{.digest = {digest.begin(), digest.end()}};
   if (source.starts_with("#!")) {
     const size_t line_size = source.find('\n');
-    if (line_size == std::string_view::npos) return MakeUserError("ERR Invalid script shebang");
+    if (line_size > kMaxShebangBytes) return MakeUserError("ERR Invalid script shebang");
     ASSIGN_OR_RETURN(script.is_read_only, ParseShebang(std::string(source.substr(0, line_size))));
     source.remove_prefix(line_size);  // The newline stays, which preserves line numbers.
   }

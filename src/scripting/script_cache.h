@@ -1,6 +1,8 @@
 // The sources of the scripts that one port has seen.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <list>
 #include <map>
@@ -18,7 +20,9 @@ inline constexpr uint64_t kScriptCacheBytes = 8 * kMiB;
 
 // SHA-1 in lower-case hexadecimal.
 using ScriptDigest = std::array<char, 40>;
-ScriptDigest ComputeScriptDigest(std::string_view source);
+// Calls `report_progress` with the size of each part that it has hashed.
+ScriptDigest ComputeScriptDigest(
+    std::string_view source, absl::FunctionRef<void(size_t)> report_progress = [](size_t) {});
 
 struct Script {
   std::string digest;

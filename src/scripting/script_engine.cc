@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "commands/errors.h"
 #include "scripting/lua_interpreter.h"
 
@@ -10,6 +12,10 @@ namespace {
 
 constexpr size_t kMaxInterpreterCount = 64;
 constexpr size_t kMaxIdleInterpreterCount = 16;
+constexpr size_t kMaxAggregateReplyBytes = kMaxScriptMemoryBytes / 8;
+constexpr size_t kParsedBytesPerStep = 32 * kKiB;
+// Of the ReplyParser.
+constexpr size_t kParsedBytesPerElement = 40;
 
 Result<std::vector<Key>> AddKeys(Transaction* transaction, const Command& command,
                                  Arguments arguments) {
@@ -76,15 +82,19 @@ Task<Status> ScriptEngine::RunToCompletion(ScriptRun& run, const ScriptContext* 
   const Semaphore::Permit permit = co_await interpreter_permits_.Acquire();
   const uint64_t initial_kill_count = kill_count_;
   ++running_count_;
-  const absl::Cleanup count_end = [this] { --running_count_; };
   std::unique_ptr<LuaInterpreter> interpreter = AcquireInterpreter();
+  const absl::Cleanup release = [&] {
+    --running_count_;
+    ReleaseInterpreter(std::move(interpreter));
+  };
   std::string command_output;
   MemoryReservation output_reservation(quota_);
   ReplyParser parser;
+  MemoryReservation parser_reservation(quota_);
   while (true) {
     CO_ASSIGN_OR_RETURN(const LuaInterpreter::Event event, interpreter->Resume(run));
     if (run.reply != nullptr) CO_RETURN_IF_ERROR(run.reply->CheckSize());
-    if (event == kFinished) break;
+    if (event == kFinished) co_return {};
     if (event == kPreempted) co_await runtime_.Yield();
     if (context != nullptr && context->transaction != nullptr) {
       CO_RETURN_IF_ERROR(context->transaction->CheckSize());
@@ -101,17 +111,34 @@ Task<Status> ScriptEngine::RunToCompletion(ScriptRun& run, const ScriptContext* 
     ReplyWriter reply(command_output, run.command_protocol, &output_reservation);
     CO_RETURN_IF_ERROR(
         co_await CommandExecution(ExecuteScriptCommand(*context, run.command, reply), reply));
-    // Parsing is one step, and takes up to ten times the size of an aggregate.
-    if (command_output.size() > kMaxScriptMemoryBytes / 8 && !command_output.starts_with('$')) {
-      co_return MakeError(ErrorCode::kLimitExceeded, "reply to a script exceeds {} bytes",
-                          kMaxScriptMemoryBytes / 8);
+    if (command_output.size() > kParsedBytesPerStep && !command_output.starts_with('$')) {
+      CO_ASSIGN_OR_RETURN(run.command_reply,
+                          co_await ParseLongReply(parser, command_output, parser_reservation));
+    } else {
+      CO_ASSIGN_OR_RETURN(run.command_reply, parser.Parse(command_output));
     }
-    CO_ASSIGN_OR_RETURN(run.command_reply, parser.Parse(command_output));
   }
-  if (interpreter->IsReusable() && idle_interpreters_.size() < kMaxIdleInterpreterCount) {
-    idle_interpreters_.push_back(std::move(interpreter));
+}
+
+Task<Result<ReplyView>> ScriptEngine::ParseLongReply(ReplyParser& parser, std::string_view output,
+                                                     MemoryReservation& reservation) {
+  if (output.size() > kMaxAggregateReplyBytes) {
+    co_return MakeError(ErrorCode::kLimitExceeded, "reply to a script exceeds {} bytes",
+                        kMaxAggregateReplyBytes);
   }
-  co_return {};
+  // An element has at least one line.
+  size_t line_count = 0;
+  for (size_t offset = 0; offset < output.size(); offset += kParsedBytesPerStep) {
+    line_count += std::ranges::count(output.substr(offset, kParsedBytesPerStep), '\n');
+    if (!reservation.TryResize(line_count * kParsedBytesPerElement)) {
+      co_return reservation.MakeRefusal("reply to a script");
+    }
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        parser.Parse(output.substr(0, offset + kParsedBytesPerStep)));
+    if (reply) co_return *reply;
+    co_await runtime_.Yield();
+  }
+  co_return MakeError(ErrorCode::kInternal, "the reply to a script is incomplete");
 }
 
 Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Arguments arguments,
@@ -136,10 +163,22 @@ Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Ar
 }
 
 std::unique_ptr<LuaInterpreter> ScriptEngine::AcquireInterpreter() {
-  if (idle_interpreters_.empty()) return std::make_unique<LuaInterpreter>(quota_);
+  if (idle_interpreters_.empty()) return std::make_unique<LuaInterpreter>(runtime_, quota_);
   std::unique_ptr<LuaInterpreter> interpreter = std::move(idle_interpreters_.back());
   idle_interpreters_.pop_back();
   return interpreter;
+}
+
+void ScriptEngine::ReleaseInterpreter(std::unique_ptr<LuaInterpreter> interpreter) {
+  if (interpreter->IsReusable() && idle_interpreters_.size() < kMaxIdleInterpreterCount) {
+    idle_interpreters_.push_back(std::move(interpreter));
+  } else if (!interpreter->ContinueClosing()) {
+    scope_.Spawn(FinishClosing(std::move(interpreter)));
+  }
+}
+
+Task<> ScriptEngine::FinishClosing(std::unique_ptr<LuaInterpreter> interpreter) {
+  while (!interpreter->ContinueClosing()) co_await runtime_.Yield();
 }
 
 }  // namespace pinkv

@@ -9,6 +9,8 @@
 
 #include "commands/command_table.h"
 #include "io/synchronization.h"
+#include "io/task_scope.h"
+#include "resp/reply_parser.h"
 #include "scripting/script_cache.h"
 
 namespace pinkv {
@@ -48,7 +50,13 @@ class ScriptEngine {
   // Fails with a user error if the command is refused.
   Task<Status> ExecuteScriptCommand(const ScriptContext& context, Arguments arguments,
                                     ReplyWriter& reply);
+  // Parses `output` in steps, and charges the result to `reservation`.
+  Task<Result<ReplyView>> ParseLongReply(ReplyParser& parser, std::string_view output,
+                                         MemoryReservation& reservation);
   std::unique_ptr<LuaInterpreter> AcquireInterpreter();
+  // Keeps it for a later script, or closes it in steps.
+  void ReleaseInterpreter(std::unique_ptr<LuaInterpreter> interpreter);
+  Task<> FinishClosing(std::unique_ptr<LuaInterpreter> interpreter);
 
   Runtime& runtime_;
   const CommandTable& commands_;
@@ -58,6 +66,7 @@ class ScriptEngine {
   std::vector<std::unique_ptr<LuaInterpreter>> idle_interpreters_;
   size_t running_count_ = 0;
   uint64_t kill_count_ = 0;
+  TaskScope scope_{runtime_};
 };
 
 }  // namespace pinkv

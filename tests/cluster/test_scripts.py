@@ -15,6 +15,9 @@ from harness.stalls import write_during
         ("string.find(('a'):rep(5000), '.-.-.-.-.-b')", "time limit"),
         ("local t = {('x'):rep(1e6)} for i = 2, 1e9 do t[i] = t[1] .. i end", "memory"),
         ("local t = {('x'):rep(1e6)} for i = 1, 40 do t = {t, t} end return t", "client memory"),
+        ("local t = {} t[1] = t return t", "stack limit"),
+        ("pcall(cjson.encode, ('x'):rep(5e6))", "exceeds"),
+        ("pcall(string.match, ('a'):rep(3e5), ('.?'):rep(3e5))", "too complex"),
     ],
 )
 def test_limit_rolls_back_the_script_while_other_keys_proceed(cluster, body, message):
@@ -51,7 +54,7 @@ def test_kill_stops_a_script_that_has_written(cluster):
         ("getmetatable('').__index.len = nil", "boolean value"),
         ("setmetatable(_G, nil)", "protected metatable"),
         ("return ('a'):rep(3e5):match(('.?'):rep(3e5))", "too complex"),
-        ("return unpack({}, -2^31, 2^31 - 1)", "out of range"),
+        ("return unpack({}, -2^31, 2^31 - 1)", "too many results"),
         ("local t = {1} for i = 1, 60 do t = {t, t} end cjson.encode(t)", "exceeds"),
         ("local t = {} t[1] = t return t", "stack limit"),
         ("local function f() return (('a'):gsub('.', f)) end f()", "stack overflow"),

@@ -1,0 +1,47 @@
+// Preemption points inside Lua's C libraries, which the instruction hook does not see.
+//
+// Their long loops all call one of these API functions: to flush 8 KiB of a string buffer, or to
+// read or write a table element. The linker's --wrap option, in CMakeLists.txt, redirects the calls
+// here. A state is consistent between API calls, so it can be closed while one is suspended.
+#include "scripting/lua_libraries.h"
+
+namespace {
+
+constexpr size_t kWorkPerElement = 4;
+constexpr size_t kBytesPerWork = 8;
+
+void AddWork(lua_State* state, size_t instruction_count) {
+  pinkv::LuaInterpreter::FromState(state).AddWork(instruction_count);
+}
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming): the linker's names.
+extern "C" {
+
+decltype(lua_pushlstring) __real_lua_pushlstring;
+decltype(lua_rawgeti) __real_lua_rawgeti;
+decltype(lua_rawseti) __real_lua_rawseti;
+decltype(lua_next) __real_lua_next;
+
+void __wrap_lua_pushlstring(lua_State* state, const char* data, size_t size) {
+  AddWork(state, 1 + size / kBytesPerWork);
+  __real_lua_pushlstring(state, data, size);
+}
+
+void __wrap_lua_rawgeti(lua_State* state, int table_index, int key) {
+  AddWork(state, kWorkPerElement);
+  __real_lua_rawgeti(state, table_index, key);
+}
+
+void __wrap_lua_rawseti(lua_State* state, int table_index, int key) {
+  AddWork(state, kWorkPerElement);
+  __real_lua_rawseti(state, table_index, key);
+}
+
+int __wrap_lua_next(lua_State* state, int table_index) {
+  AddWork(state, kWorkPerElement);
+  return __real_lua_next(state, table_index);
+}
+}
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
