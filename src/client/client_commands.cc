@@ -21,6 +21,9 @@ Status CheckAttribute(std::string_view subject, std::string_view value) {
 std::string DescribeClient(const ClientSession& session) {
   const ClientContext& context = session.port.context;
   const MonotonicTime now = context.runtime.Now();
+  // As in Valkey, the first modification ends the watch of every key.
+  const size_t watched_key_count =
+      session.watch && !session.watch->is_written() ? session.watch->key_count() : 0;
   const size_t multi_bytes = session.multi ? session.multi->size_bytes : 0;
   const size_t output_bytes = session.replies.held_bytes() + session.socket.queued_output_bytes();
   // Client libraries require the fields that have no meaning here; those are constant.
@@ -31,9 +34,8 @@ std::string DescribeClient(const ClientSession& session) {
       session.id, session.socket.GetPeerEndpoint().ToString(), context.endpoint.ToString(),
       session.name, (now - session.connect_time) / 1s, (now - session.last_input_time) / 1s,
       FormatClientFlags(session), FormatClientCapabilities(session),
-      session.multi ? std::ssize(session.multi->requests) : -1,
-      session.watch ? session.watch->key_count() : 0, multi_bytes, session.replies.reply_count(),
-      output_bytes, multi_bytes + output_bytes,
+      session.multi ? std::ssize(session.multi->requests) : -1, watched_key_count, multi_bytes,
+      session.replies.reply_count(), output_bytes, multi_bytes + output_bytes,
       session.last_command ? session.last_command->name : "NULL", session.access.GetUserName(),
       std::to_underlying(session.protocol), session.library_name, session.library_version);
 }

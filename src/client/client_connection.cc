@@ -5,6 +5,7 @@
 #include "client/multi_commands.h"
 #include "client/request_execution.h"
 #include "io/combinators.h"
+#include "io/page_release.h"
 
 namespace pinkv {
 namespace {
@@ -36,8 +37,9 @@ class RequestPipeline {
       batch_.SwapStorage(port_.request_storage);
       const size_t size = batch_.Parse(socket.input(), port_.commands, port_.FindStore());
       if (size > 0 || batch_.rejection()) {
+        const std::string_view input = socket.input().substr(0, size);
         socket.Consume(size);
-        co_await (batch_.has_large_request() ? ExecuteLargeBatch(size) : ExecuteBatch());
+        co_await (batch_.has_large_request() ? ExecuteLargeBatch(input) : ExecuteBatch());
         batch_.SwapStorage(port_.request_storage);
         if (is_restricted && !session_.access.is_authenticated() &&
             !session_.access.CountUnauthenticatedRequest())
@@ -63,13 +65,14 @@ class RequestPipeline {
     return WithTimeout(runtime_, std::max(timeout, Duration{}), session_.socket.Receive());
   }
 
-  // `input_bytes` are consumed, but stay valid until the next Receive.
-  Task<> ExecuteLargeBatch(size_t input_bytes) {
-    input_reservation_.Resize(input_bytes + session_.socket.input().size());
+  // `input` is consumed, but stays valid until the next Receive.
+  Task<> ExecuteLargeBatch(std::string_view input) {
+    input_reservation_.Resize(input.size() + session_.socket.input().size());
     MemoryReservation reservation(port_.context.counters.client_memory);
     co_await batch_.AddLargeRequest(runtime_, port_.commands, port_.FindStore(), reservation);
     co_await ExecuteBatch();
-    batch_.Clear();
+    co_await batch_.ClearInSteps(runtime_);
+    co_await ReleasePagesInSteps(runtime_, std::as_bytes(std::span(input)));
   }
 
   Task<> ExecuteBatch() {

@@ -129,6 +129,7 @@ std::string FormatClientCapabilities(const ClientSession& session) {
 }
 
 Result<ClientFilter> ClientFilter::Parse(Arguments arguments, bool skips_caller) {
+  if (arguments.size() == 1) return MakeUserError(kSyntaxError);
   ClientFilter filter;
   filter.skips_caller_ = skips_caller;
   filter.attribute_values_.resize(std::size(kAttributes));

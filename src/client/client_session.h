@@ -56,6 +56,7 @@ struct MultiBlock {
   size_t size_bytes = 0;
   std::optional<SlotId> slot;
   bool has_write_command = false;
+  bool has_script = false;  // With keys.
   bool has_several_slots = false;
   bool has_rejected_command = false;
 };

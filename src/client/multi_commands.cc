@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/request_execution.h"
+#include "client/script_commands.h"
 #include "commands/errors.h"
 
 namespace pinkv {
@@ -61,6 +62,7 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
     const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
     CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, is_write));
     block.has_write_command |= is_write;
+    block.has_script |= IsScriptWithKeys(request);
     block.has_several_slots |= block.slot && block.slot != request.slot;
     block.slot = request.slot;
   }

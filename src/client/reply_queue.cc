@@ -4,12 +4,15 @@
 
 #include "base/logging.h"
 #include "io/combinators.h"
+#include "io/page_release.h"
 
 namespace pinkv {
 
 // An empty queue releases a larger allocation.
 constexpr size_t kMaxRetainedBytes = 64 * kKiB;
 constexpr size_t kLargeReplyPartBytes = 256 * kKiB;
+// A smaller reply is quick to free, and its memory may be reused.
+constexpr size_t kMinReleasedReplyBytes = 4 * kMiB;
 // How often an idle connection returns the memory of output that the client has read.
 constexpr Duration kOutputPollInterval = 20ms;
 
@@ -108,8 +111,10 @@ Task<Status> ReplyQueue::SendLargeReply(size_t size) {
   for (size_t offset = 0; offset < size; offset += kLargeReplyPartBytes) {
     CO_RETURN_IF_ERROR(
         co_await WaitForClientToRead(context_.runtime, socket_, GetUnreadOutputLimit()));
-    socket_.Send(
-        std::string_view(bytes_).substr(sent_size_, size).substr(offset, kLargeReplyPartBytes));
+    const std::string_view part =
+        std::string_view(bytes_).substr(sent_size_, size).substr(offset, kLargeReplyPartBytes);
+    socket_.Send(part);
+    if (size >= kMinReleasedReplyBytes) ReleasePages(std::as_bytes(std::span(part)));
     ChargeOutput();
     co_await context_.runtime.Yield();
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "commands/errors.h"
+#include "io/page_release.h"
 
 namespace pinkv {
 namespace {
@@ -136,6 +137,12 @@ void RequestList::Clear() {
   assigned_argument_count_ = 0;
   keys_.clear();
   lookups_.clear();
+}
+
+Task<> RequestList::ClearInSteps(Executor& executor) {
+  co_await ReleasePagesInSteps(executor, std::as_bytes(std::span(arguments_)));
+  co_await ReleasePagesInSteps(executor, std::as_bytes(std::span(keys_)));
+  Clear();
 }
 
 void RequestBatch::SetRestricted(bool is_restricted) {

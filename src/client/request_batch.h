@@ -40,6 +40,7 @@ class RequestList {
   Task<Status> AddLargeRequest(Executor& executor, const CommandTable& table, Store* store,
                                MemoryReservation* reservation);
   void Clear();
+  Task<> ClearInSteps(Executor& executor);
 
   size_t size() const { return entries_.size(); }
   // Valid until the list changes.
@@ -97,12 +98,13 @@ class RequestBatch {
   size_t Parse(std::string_view input, const CommandTable& table, Store* store);
 
   // True if Parse has stopped at a large request, which its result includes. The caller then
-  // awaits AddLargeRequest, while the input stays valid, and calls Clear after the execution.
+  // awaits AddLargeRequest, while the input stays valid, and awaits ClearInSteps after the
+  // execution.
   bool has_large_request() const { return has_large_request_; }
   // Adds it to requests() in steps, or rejects it. `reservation` is charged for its lists.
   Task<> AddLargeRequest(Executor& executor, const CommandTable& table, Store* store,
                          MemoryReservation& reservation);
-  void Clear() { requests_.Clear(); }
+  Task<> ClearInSteps(Executor& executor) { return requests_.ClearInSteps(executor); }
 
   // While `is_restricted`, requests must be small, and a batch holds one: it may be the AUTH that
   // lifts the restriction for the next.

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 100us;
 constexpr size_t kQueuedRequestsPerYield = 128;
+constexpr size_t kQueuedRequestsPerClockCheck = 8;
 
 bool MustWaitToWrite(const ClientSession& session) {
   const WriteThrottle& throttle = session.port.FindStore()->throttle();
@@ -131,7 +132,7 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
 Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request& request,
                                           ReplyWriter& reply) {
   ServerRequest server_request{request, session, session.port.context, reply, {}};
-  const Status status = co_await session.port.commands.GetHandler(*request.command)(server_request);
+  const Status status = co_await session.port.commands.Execute(server_request);
   if (!status) reply.WriteError(status.error().message);
   co_return server_request.condition;
 }
@@ -147,9 +148,7 @@ Task<ReplyCondition> RunScriptTransaction(ClientSession& session, const Request&
 // `transaction` is null if `block` has no data command and nothing is watched.
 Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& block,
                                    Transaction* transaction, ReplyWriter& reply) {
-  for (size_t index = 0; transaction != nullptr && index < block.requests.size(); ++index) {
-    if (IsScriptWithKeys(block.requests.GetRequest(index))) transaction->ExpectUndeclaredKeys();
-  }
+  if (transaction != nullptr && block.has_script) transaction->ExpectUndeclaredKeys();
   reply.WriteArrayHeader(block.requests.size());
   for (size_t index = 0; index < block.requests.size(); ++index) {
     const Request request = block.requests.GetRequest(index);
@@ -163,7 +162,11 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
       CO_RETURN_IF_ERROR(co_await ExecuteCommand(*request.command, context));
       CO_RETURN_IF_ERROR(transaction->CheckSize());
     }
-    if ((index + 1) % kQueuedRequestsPerYield == 0) co_await session.port.context.runtime.Yield();
+    Runtime& runtime = session.port.context.runtime;
+    if ((index + 1) % kQueuedRequestsPerYield == 0 ||
+        ((index + 1) % kQueuedRequestsPerClockCheck == 0 && runtime.IsTimeSliceOver())) {
+      co_await runtime.Yield();
+    }
   }
   co_return {};
 }

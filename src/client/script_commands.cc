@@ -22,7 +22,7 @@ Task<> ExecuteServerCommandForScript(ClientSession& session, const Command& comm
   }
   ServerRequest request{
       {.command = &command, .arguments = arguments}, session, session.port.context, reply, {}};
-  const Status status = co_await session.port.commands.GetHandler(command)(request);
+  const Status status = co_await session.port.commands.Execute(request);
   if (!status) reply.WriteError(status.error().message);
 }
 

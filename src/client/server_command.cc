@@ -51,10 +51,9 @@ ServerCommandTable::ServerCommandTable() {
   }
 }
 
-Task<Status> ServerCommandTable::Execute(ServerRequest& request) {
+Task<Status> ServerCommandTable::Execute(ServerRequest& request) const {
   const size_t offset = request.reply.size();
-  const auto& handlers = request.session.port.commands.handlers_;
-  Status status = co_await handlers[request.command->server_handler_index](request);
+  Status status = co_await handlers_[request.command->server_handler_index](request);
   if (!status) request.reply.Truncate(offset);
   co_return status;
 }

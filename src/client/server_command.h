@@ -49,11 +49,10 @@ class ServerCommandTable : public CommandTable {
  public:
   ServerCommandTable();
 
-  // Requires that `command` is a server command. A failed call leaves no part of a reply.
-  static ServerHandler GetHandler(const Command& /*command*/) { return Execute; }
+  // Requires a server command. A failure leaves no part of a reply; its message is the reply.
+  Task<Status> Execute(ServerRequest& request) const;
 
  private:
-  static Task<Status> Execute(ServerRequest& request);
   void AddServerCommand(const ServerCommand& command);
 
   std::vector<ServerHandler> handlers_;

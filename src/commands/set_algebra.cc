@@ -24,11 +24,22 @@ double AggregateScores(ScoreAggregate aggregate, double total, double score) {
 }
 
 // The smallest operand bounds an intersection. Sums also round as Valkey's do in this order.
-void SortOperandsBySize(SetExpression& expression) {
+Task<Status> SortOperandsBySize(CommandContext& context, SetExpression& expression) {
   // Keys are elements of one span, so their addresses order them by argument index.
-  std::ranges::sort(expression.operands, {}, [](const SetOperand& operand) {
+  const auto get_order = [](const SetOperand& operand) {
     return std::pair(operand.member_count, operand.key);
-  });
+  };
+  // Unlike std::sort, a heap sort can yield.
+  std::vector<SetOperand>& operands = expression.operands;
+  for (auto end = operands.begin(); end != operands.end();) {
+    std::ranges::push_heap(operands.begin(), ++end, {}, get_order);
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+  }
+  for (auto end = operands.end(); end != operands.begin(); --end) {
+    std::ranges::pop_heap(operands.begin(), end, {}, get_order);
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+  }
+  co_return {};
 }
 
 // Awaits `consume(std::deque<CollectionMember>&)` on batches of the operand's members, with
@@ -38,7 +49,7 @@ Task<Status> ScanOperand(CommandContext& context, const SetOperand& operand, aut
   CO_RETURN_IF_ERROR(co_await collection.Open());
   collection.UseStorageOrder();
   for (RankRange unread{0, operand.member_count}; unread.size() > 0;) {
-    MemberList batch;
+    MemberList batch(context.reply.quota());
     CO_RETURN_IF_ERROR(co_await ReadBatch(collection, unread, batch));
     for (CollectionMember& member : batch.members()) {
       member.score = ReplaceNanWithZero(GetWeightedScore(operand, member.score));
@@ -69,6 +80,12 @@ Task<Status> EvaluateUnion(CommandContext& context, const SetExpression& express
   };
   for (const SetOperand& operand : expression.operands) {
     CO_RETURN_IF_ERROR(co_await ScanOperand(context, operand, add_batch));
+  }
+  // Its destructor would free the whole tree in one step.
+  while (!totals.empty()) {
+    totals.erase(totals.begin(),
+                 std::next(totals.begin(), std::min<ptrdiff_t>(std::ssize(totals), 64)));
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
   co_return {};
 }
@@ -135,7 +152,9 @@ Task<Result<SetExpression>> PrepareSetExpression(CommandContext& context, SetOpe
 
 Task<Status> EvaluateSetExpression(CommandContext& context, SetExpression expression,
                                    MemberList& result) {
-  if (expression.set_operator != SetOperator::kDifference) SortOperandsBySize(expression);
+  if (expression.set_operator != SetOperator::kDifference) {
+    CO_RETURN_IF_ERROR(co_await SortOperandsBySize(context, expression));
+  }
   if (expression.set_operator == SetOperator::kUnion) {
     co_return co_await EvaluateUnion(context, expression, result);
   }
@@ -146,7 +165,9 @@ Task<Status> EvaluateSetExpression(CommandContext& context, SetExpression expres
 
 Task<Status> StoreSetExpression(CommandContext& context, SetExpression expression,
                                 Collection& destination) {
-  if (expression.set_operator != SetOperator::kDifference) SortOperandsBySize(expression);
+  if (expression.set_operator != SetOperator::kDifference) {
+    CO_RETURN_IF_ERROR(co_await SortOperandsBySize(context, expression));
+  }
   bool may_have_duplicates = false;
   const auto store_batch = [&](const std::deque<CollectionMember>& batch) -> Task<Result<bool>> {
     MatchedScores totals(batch.size());
@@ -179,7 +200,7 @@ Task<Status> StoreSetExpression(CommandContext& context, SetExpression expressio
 
 Task<Result<uint64_t>> CountIntersection(CommandContext& context, SetExpression expression,
                                          uint64_t limit) {
-  SortOperandsBySize(expression);
+  CO_RETURN_IF_ERROR(co_await SortOperandsBySize(context, expression));
   uint64_t member_count = 0;
   const auto count_member = [&](const CollectionMember&) { return ++member_count < limit; };
   CO_RETURN_IF_ERROR(co_await FilterFirstOperand(context, expression, count_member));

@@ -27,7 +27,8 @@ Arguments GetOptions(const CommandContext& context) {
 }
 
 // Applies WEIGHTS and AGGREGATE to `expression`, and returns the parts that WITHSCORES selects.
-Result<MemberParts> ParseScoreOptions(Arguments options, bool stores, SetExpression& expression) {
+Task<Result<MemberParts>> ParseScoreOptions(CommandContext& context, Arguments options, bool stores,
+                                            SetExpression& expression) {
   const bool combines_scores = expression.set_operator != kDifference;
   MemberParts parts = MemberParts::kName;
   for (size_t index = 0; index < options.size(); ++index) {
@@ -35,18 +36,19 @@ Result<MemberParts> ParseScoreOptions(Arguments options, bool stores, SetExpress
     if (combines_scores && IsKeyword(option, "weights") &&
         index + expression.operands.size() < options.size()) {
       for (SetOperand& operand : expression.operands) {
-        ASSIGN_OR_RETURN(operand.weight,
-                         ParseDoubleArgument(options[++index], "ERR weight value is not a float"));
+        CO_ASSIGN_OR_RETURN(operand.weight, ParseDoubleArgument(options[++index],
+                                                                "ERR weight value is not a float"));
+        CO_RETURN_IF_ERROR(co_await PaceLoop(context));
       }
     } else if (combines_scores && IsKeyword(option, "aggregate") && index + 1 < options.size()) {
-      ASSIGN_OR_RETURN(expression.aggregate, ParseAggregate(options[++index]));
+      CO_ASSIGN_OR_RETURN(expression.aggregate, ParseAggregate(options[++index]));
     } else if (!stores && IsKeyword(option, "withscores")) {
       parts = MemberParts::kNameAndScore;
     } else {
-      return MakeUserError(kSyntaxError);
+      co_return MakeUserError(kSyntaxError);
     }
   }
-  return parts;
+  co_return parts;
 }
 
 struct SetRequest {
@@ -60,13 +62,16 @@ Task<Result<SetRequest>> ParseSetRequest(CommandContext& context, ValueType type
   CO_ASSIGN_OR_RETURN(SetExpression expression,
                       co_await PrepareSetExpression(context, set_operator, input_keys, type));
   const Arguments options = type == kSortedSet ? GetOptions(context) : Arguments();
-  CO_ASSIGN_OR_RETURN(const MemberParts parts, ParseScoreOptions(options, stores, expression));
+  CO_ASSIGN_OR_RETURN(const MemberParts parts,
+                      co_await ParseScoreOptions(context, options, stores, expression));
   co_return SetRequest{std::move(expression), parts};
 }
 
-Task<Status> WriteMembers(CommandContext& context, const auto& members, MemberWriter writer) {
-  for (const CollectionMember& member : members) {
-    writer(member);
+// Removes each member that it has written, because freeing them all is one long step.
+Task<Status> WriteMembers(CommandContext& context, auto& members, MemberWriter writer) {
+  while (!members.empty()) {
+    writer(*members.begin());
+    members.erase(members.begin());
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
   co_return {};

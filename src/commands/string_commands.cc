@@ -146,7 +146,9 @@ Task<Status> HandleSet(CommandContext& context) {
   }
   if (is_allowed) PutString(context.transaction, key, context.arguments[2], options);
   if (!options.returns_old_value) is_allowed ? context.reply.WriteOk() : context.reply.WriteNull();
-  co_return {};
+  // The commit copies a long value once more.
+  if (context.arguments[2].size() <= kBytesPerStep) co_return {};
+  co_return co_await PaceLoop(context, kIterationsPerYield);
 }
 
 Task<Status> HandleSetWithExpiry(CommandContext& context, ExpiryFormat format) {

@@ -184,7 +184,12 @@ bool Applier::ConflictsWithTransactions() {
   if (core_.is_writing) return false;
   if (current_->unapplied_records.size() > kMaxSmallBatchBytes) return true;
   ObjectSet used_objects;
+  SlotSet used_slots;
   for (const TransactionEntry& entry : transactions_.running()) {
+    if (CoversSlot(entry.keys)) {
+      used_slots = used_slots | SlotSet(entry.slot);
+      continue;
+    }
     for (const Key& key : entry.keys) {
       used_objects.insert(ObjectId::ForKey(entry.slot, key.digest));
       const std::optional<KeyInfo> info = core_.keys->Find(entry.slot, key.digest);
@@ -196,7 +201,9 @@ bool Applier::ConflictsWithTransactions() {
   DecodedRecord decoded;
   std::string_view records = current_->unapplied_records;
   while (!records.empty() && DecodeRecord(records, nullptr, decoded)) {
-    if (used_objects.contains(decoded.GetObjectId())) return true;
+    if (used_objects.contains(decoded.GetObjectId()) || used_slots.Contains(decoded.slot)) {
+      return true;
+    }
   }
   return false;
 }
@@ -307,7 +314,7 @@ void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
   if (change.import) imports_.Install(*change.import, change.imported_slots, address);
   if (change.owned_slots) core_.slots.SetOwnedSlots(*change.owned_slots);
   if (change.migration_state) core_.migration_state = *change.migration_state;
-  watches_.MarkSlotsModified(change.GetInvalidatedSlots());
+  watches_.MarkSlotsModified(change.GetReplacedSlots(), change.dropped_slots);
   core_.state_changed.NotifyAll();
 }
 

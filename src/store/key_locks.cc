@@ -4,12 +4,40 @@
 
 namespace pinkv {
 
+namespace {
+
+ObjectId GetSlotId(SlotId slot) {
+  return {slot.value * 0x9e3779b97f4a7c15, uint64_t{1} << 62 | uint64_t{slot.value} << 32};
+}
+
+}  // namespace
+
+bool KeyLockTable::Queue::IsCompatible(ClaimMode mode) const {
+  // For each mode, a bit for each mode that conflicts with it.
+  constexpr uint8_t kConflicts[] = {1 << kExclusive | 1 << kExclusiveIntent, 0b1111,
+                                    1 << kExclusive, 1 << kShared | 1 << kExclusive};
+  for (size_t held = 0; held < holder_counts.size(); ++held) {
+    if (holder_counts[held] > 0 && (kConflicts[mode] >> held & 1) != 0) return false;
+  }
+  return true;
+}
+
+KeyLockTable::ClaimMode KeyLockTable::GetClaimMode(LockMode mode, bool is_intent) {
+  if (mode == LockMode::kShared) return is_intent ? kSharedIntent : kShared;
+  return is_intent ? kExclusiveIntent : kExclusive;
+}
+
+bool KeyLockTable::IsGrantable(ObjectId id, ClaimMode mode) const {
+  const auto entry = queues_.find(id);
+  return entry == queues_.end() ||
+         (entry->second.waiters.empty() && entry->second.IsCompatible(mode));
+}
+
 bool KeyLockTable::IsAvailable(SlotId slot, std::span<const Key> keys, LockMode mode) const {
-  return std::ranges::all_of(keys, [&](const Key& key) {
-    const auto entry = queues_.find(ObjectId::ForKey(slot, key.digest));
-    return entry == queues_.end() ||
-           (entry->second.waiters.empty() && entry->second.IsCompatible(mode));
-  });
+  if (!IsGrantable(GetSlotId(slot), GetClaimMode(mode, !CoversSlot(keys)))) return false;
+  return CoversSlot(keys) || std::ranges::all_of(keys, [&](const Key& key) {
+           return IsGrantable(ObjectId::ForKey(slot, key.digest), GetClaimMode(mode, false));
+         });
 }
 
 void KeyLockTable::AddClaim(Claim& claim) {
@@ -24,19 +52,19 @@ void KeyLockTable::RemoveClaim(Claim& claim) {
   if (claim.is_linked()) {
     claim.unlink();
   } else {
-    --queue.holder_count;
+    --queue.holder_counts[claim.mode];
   }
   GrantWaiters(queue);
-  if (queue.holder_count == 0) queues_.erase(entry);
+  if (queue.IsCompatible(kExclusive)) queues_.erase(entry);
 }
 
 void KeyLockTable::GrantWaiters(Queue& queue) {
   while (!queue.waiters.empty()) {
-    KeyLock& lock = *queue.waiters.front().lock;
-    if (!queue.IsCompatible(lock.mode_)) return;
+    const Claim& claim = queue.waiters.front();
+    if (!queue.IsCompatible(claim.mode)) return;
     queue.waiters.pop_front();
-    queue.held_mode = lock.mode_;
-    ++queue.holder_count;
+    ++queue.holder_counts[claim.mode];
+    KeyLock& lock = *claim.lock;
     if (--lock.waiting_count_ == 0) lock.granted_.NotifyAll();
   }
 }
@@ -44,11 +72,16 @@ void KeyLockTable::GrantWaiters(Queue& queue) {
 KeyLock::KeyLock(Executor& executor, KeyLockTable& table, SlotId slot, std::span<const Key> keys,
                  LockMode mode)
     : table_(table), mode_(mode), granted_(executor) {
-  claims_.reserve(keys.size());
+  const bool covers_slot = CoversSlot(keys);
+  if (covers_slot) keys = {};
+  claims_.reserve(1 + keys.size());
+  claims_.push_back({{}, GetSlotId(slot), this, KeyLockTable::GetClaimMode(mode, !covers_slot)});
   ObjectSet distinct_keys;
   for (const Key& key : keys) {
     const ObjectId id = ObjectId::ForKey(slot, key.digest);
-    if (keys.size() == 1 || distinct_keys.insert(id).second) claims_.push_back({{}, id, this});
+    if (keys.size() == 1 || distinct_keys.insert(id).second) {
+      claims_.push_back({{}, id, this, KeyLockTable::GetClaimMode(mode, /*is_intent=*/false)});
+    }
   }
   waiting_count_ = claims_.size();
   for (KeyLockTable::Claim& claim : claims_) table_.AddClaim(claim);

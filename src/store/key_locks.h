@@ -2,8 +2,12 @@
 //
 // A request joins the queues of all its keys in one step. Any two requests therefore have the same
 // order in every queue that they share, and no deadlock can form.
+//
+// A request with very many keys locks their slot instead, which takes constant time. Every other
+// request announces its mode in the slot's queue, where such announcements do not conflict.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -13,6 +17,11 @@
 namespace pinkv {
 
 enum class LockMode { kShared, kExclusive };
+
+// Locking this many keys takes about a millisecond.
+inline constexpr size_t kMaxLockedKeyCount = 8192;
+
+inline bool CoversSlot(std::span<const Key> keys) { return keys.size() > kMaxLockedKeyCount; }
 
 class KeyLock;
 
@@ -25,23 +34,25 @@ class KeyLockTable {
  private:
   friend class KeyLock;
 
-  // One key of one request. It is linked while it waits.
+  enum ClaimMode : uint8_t { kShared, kExclusive, kSharedIntent, kExclusiveIntent };
+
+  // One key or slot of one request. It is linked while it waits.
   struct Claim : IntrusiveListHook {
     ObjectId key;
     KeyLock* lock = nullptr;
+    ClaimMode mode = kShared;
   };
 
   // Exists while it has a holder.
   struct Queue {
-    size_t holder_count = 0;
-    LockMode held_mode = LockMode::kShared;
+    std::array<uint32_t, 4> holder_counts{};  // By ClaimMode.
     IntrusiveList<Claim> waiters;
 
-    bool IsCompatible(LockMode mode) const {
-      return holder_count == 0 || (mode == LockMode::kShared && held_mode == LockMode::kShared);
-    }
+    bool IsCompatible(ClaimMode mode) const;
   };
 
+  static ClaimMode GetClaimMode(LockMode mode, bool is_intent);
+  bool IsGrantable(ObjectId id, ClaimMode mode) const;
   void AddClaim(Claim& claim);
   void RemoveClaim(Claim& claim);
   static void GrantWaiters(Queue& queue);
@@ -59,6 +70,7 @@ class KeyLock {
   ~KeyLock();
 
   LockMode mode() const { return mode_; }
+  bool covers_slot() const { return claims_.front().mode <= KeyLockTable::kExclusive; }
   bool is_granted() const { return waiting_count_ == 0; }
   Task<> WaitUntilGranted();
 
@@ -67,7 +79,7 @@ class KeyLock {
 
   KeyLockTable& table_;
   LockMode mode_;
-  std::vector<KeyLockTable::Claim> claims_;
+  std::vector<KeyLockTable::Claim> claims_;  // The first is for the slot.
   size_t waiting_count_ = 0;
   Notifier granted_;
 };

@@ -106,10 +106,12 @@ void LogWriter::RecycleWriteSet(std::unique_ptr<WriteSet> writes) {
   spare_write_sets_.push_back(std::move(writes));
 }
 
-LogAddress LogWriter::AddWrites(SlotId slot, const WriteSet& writes) {
+LogAddress LogWriter::AddWrites(SlotId slot, WriteSet& writes) {
+  const size_t byte_count = writes.records().size();
+  if (byte_count >= Overlay::kMinMovedBytes) SealBatch();
   OpenBatch();
   overlay_.AddWrites(slot, writes);
-  pending_end_ = pending_end_ + writes.records().size();
+  pending_end_ = pending_end_ + byte_count;
   for (const KeyWrite& write : writes.key_writes()) {
     if (write.info && write.info->expiry != kNoExpiry) expiring_records_end_ = pending_end_;
   }

@@ -65,7 +65,8 @@ class LogWriter {
   void RecycleWriteSet(std::unique_ptr<WriteSet> writes);
 
   // These require core.is_writing, and return the address at which their effect is applied.
-  LogAddress AddWrites(SlotId slot, const WriteSet& writes);
+  // AddWrites may take the records out of `writes`.
+  LogAddress AddWrites(SlotId slot, WriteSet& writes);
   // Makes the logged time at least `time` <= time(). Logs a batch only if necessary.
   LogAddress RequireLoggedTime(UnixMillis time);
   LogAddress AppendShardChange(ShardChange change);

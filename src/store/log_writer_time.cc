@@ -99,7 +99,10 @@ void LogWriter::RaiseTime(UnixMillis time) {
   std::vector<ExpiryHold> holds;
   for (TransactionEntry& entry : transactions_.running()) {
     if (entry.mode == TransactionMode::kReadOnly || entry.is_aborted) continue;
-    const bool has_due_key = GetTimeLimit(entry) < time;
+    // Looking up so many keys would be one long step, and a needless hold is harmless.
+    const bool has_due_key = core_.logs_expiry_state && CoversSlot(entry.keys)
+                                 ? MayHaveExpiringKeys()
+                                 : GetTimeLimit(entry) < time;
     if (core_.logs_expiry_state && (has_due_key || (entry.script && MayHaveExpiringKeys()))) {
       holds.push_back({entry.slot, entry.now});
     } else {

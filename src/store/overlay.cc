@@ -1,6 +1,7 @@
 #include "store/overlay.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace pinkv {
 namespace {
@@ -28,15 +29,20 @@ void Overlay::OpenBatch(LogAddress records_address) {
   spare_buffers_.pop_back();
 }
 
-void Overlay::AddWrites(SlotId slot, const WriteSet& writes) {
+void Overlay::AddWrites(SlotId slot, WriteSet& writes) {
   PendingBatch& batch = batches_.back();
   const LogAddress address = batch.GetEnd();
-  batch.records.append(writes.records());
+  if (writes.records().size() >= kMinMovedBytes && batch.records.empty()) [[unlikely]] {
+    batch.records = writes.TakeRecords();
+  } else {
+    batch.records.append(writes.records());
+  }
   // The next transaction continues here, in memory that was last used a commit ago.
   PrefetchMemory(batch.records.data() + batch.records.size(), 0, kPrefetchedRecordBytes);
   batch.key_record_count += writes.key_writes().size();
+  const size_t node_count = end_sequence_ - first_sequence_ + writes.key_writes().size();
+  if (node_count > ring_.size()) GrowRing(node_count);
   for (const KeyWrite& write : writes.key_writes()) {
-    if (end_sequence_ - first_sequence_ == ring_.size()) GrowRing();
     Node& node = ring_[GetRingIndex(end_sequence_)];
     PrefetchMemory(&node, 2 * kCacheLineBytes, 4 * kCacheLineBytes);
     node = {
@@ -82,9 +88,9 @@ const Overlay::Node* Overlay::LinkNode(uint64_t sequence) {
   return nullptr;
 }
 
-void Overlay::GrowRing() {
+void Overlay::GrowRing(size_t min_size) {
   const std::vector<Node> old_ring =
-      std::exchange(ring_, std::vector<Node>(std::max(kMinRingSize, 2 * ring_.size())));
+      std::exchange(ring_, std::vector<Node>(std::max(kMinRingSize, std::bit_ceil(min_size))));
   buckets_.assign(kBucketsPerNode * ring_.size(), 0);
   for (uint64_t sequence = first_sequence_; sequence < end_sequence_; ++sequence) {
     ring_[GetRingIndex(sequence)] = old_ring[sequence & (old_ring.size() - 1)];

@@ -43,8 +43,10 @@ class Overlay {
 
   // Starts a batch whose records begin at `records_address`.
   void OpenBatch(LogAddress records_address);
-  // The next two use the newest batch.
-  void AddWrites(SlotId slot, const WriteSet& writes);
+  // The next two use the newest batch. If that is empty, records of this size are moved, not
+  // copied.
+  static constexpr size_t kMinMovedBytes = kMiB;
+  void AddWrites(SlotId slot, WriteSet& writes);
   std::string_view GetNewestRecords() const { return batches_.back().records; }
 
   // The number of key records in the oldest batch if that batch ends at `end`, otherwise 0.
@@ -86,7 +88,7 @@ class Overlay {
   }
   // Makes a node the head of its chain. Unlinks and returns the key's previous node, if any.
   const Node* LinkNode(uint64_t sequence);
-  void GrowRing();
+  void GrowRing(size_t min_size);
 
   // Both sizes are 0 or a power of two.
   std::vector<Node> ring_;

@@ -12,10 +12,9 @@ bool ShardChange::ChangesOnlyExpiryState() const {
          !owned_slots && !migration_state;
 }
 
-SlotSet ShardChange::GetInvalidatedSlots() const {
+SlotSet ShardChange::GetReplacedSlots() const {
   if (expiry && expiry->resets_time) return SlotSet::All();
-  const SlotSet cleared = dropped_slots | imported_slots;
-  return owned_slots ? cleared | ~*owned_slots : cleared;
+  return owned_slots ? imported_slots | ~*owned_slots : imported_slots;
 }
 
 Result<ShardChange> ReadShardChange(const Batch& batch) {

@@ -30,7 +30,9 @@ struct ShardChange {
   bool ChangesOnlyExpiryState() const;
   // The slots whose data it removes, those that it leaves without ownership, and all if the time
   // goes back.
-  SlotSet GetInvalidatedSlots() const;
+  SlotSet GetInvalidatedSlots() const { return GetReplacedSlots() | dropped_slots; }
+  // Those of them in which an absent key may come to exist.
+  SlotSet GetReplacedSlots() const;
 };
 
 // Requires batch.has_control_record.

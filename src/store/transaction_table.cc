@@ -36,7 +36,8 @@ bool TransactionTable::TryAddKey(TransactionEntry& entry, const KeyDigest& diges
   LockSuspendedTransaction();
   const Key key{.digest = digest};
   const LockMode mode = entry.lock->mode();
-  if (!locks_.IsAvailable(entry.slot, {&key, 1}, mode)) return false;
+  const bool needs_lock = !entry.lock->covers_slot();
+  if (needs_lock && !locks_.IsAvailable(entry.slot, {&key, 1}, mode)) return false;
   if (!entry.added_keys) {
     entry.added_keys = std::make_unique<AddedKeys>();
     entry.added_keys->keys.assign(entry.keys.begin(), entry.keys.end());
@@ -47,7 +48,8 @@ bool TransactionTable::TryAddKey(TransactionEntry& entry, const KeyDigest& diges
   AddedKeys& added = *entry.added_keys;
   added.keys.push_back(key);
   added.ids.insert(ObjectId::ForKey(entry.slot, digest));
-  added.locks.emplace_back(core_.runtime, locks_, entry.slot, std::span(&key, 1), mode);
+  if (needs_lock)
+    added.locks.emplace_back(core_.runtime, locks_, entry.slot, std::span(&key, 1), mode);
   entry.keys = added.keys;
   return true;
 }

@@ -43,7 +43,7 @@ class WatchTable {
   void MarkAllModified();
   // The keys of `cleared_slots` are deleted, which does not modify an absent key. Any key of
   // `invalidated_slots` may have changed.
-  void MarkSlotsModified(const SlotSet& invalidated_slots, const SlotSet& cleared_slots = {});
+  void MarkSlotsModified(const SlotSet& invalidated_slots, const SlotSet& cleared_slots);
 
  private:
   // Removes up to `count` objects of the released watchers.

@@ -9,6 +9,10 @@ namespace {
 constexpr size_t kMaxRecordOverheadBytes = 64;
 constexpr size_t kMaxLinearSearchCount = 16;
 constexpr size_t kMaxRetainedBytes = 64 * kKiB;
+// From this size on the buffer has room for any transaction and one more value, because each
+// doubling would copy everything in one step. Untouched pages are not resident.
+constexpr size_t kLargeBytes = 4 * kMiB;
+constexpr size_t kMaxCapacityBytes = 260 * kMiB;
 
 }  // namespace
 
@@ -78,7 +82,8 @@ void WriteSet::EncodeRecord(const Record& record, size_t payload_bytes) {
   if (required_bytes <= records_.capacity()) return AppendRecord(records_, record);
   // `record` may point into the old buffer, which therefore outlives the encoding.
   std::string grown;
-  grown.reserve(std::max(required_bytes, 2 * records_.capacity()));
+  grown.reserve(std::max(
+      required_bytes, required_bytes < kLargeBytes ? 2 * records_.capacity() : kMaxCapacityBytes));
   grown.append(records_);
   AppendRecord(grown, record);
   records_.swap(grown);

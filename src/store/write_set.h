@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "keys/key_index.h"
@@ -49,6 +50,8 @@ class WriteSet {
   // Moves the records of the last staged run, which no key record follows, to `destination`.
   void MoveLastRun(WriteSet& destination);
 
+  // Afterwards only key_writes and Clear may be called.
+  std::string TakeRecords() { return std::exchange(records_, {}); }
   // Empties the set. It keeps its memory unless that is large.
   void Clear();
 

@@ -75,7 +75,12 @@ TEST_F(CommandTest, BlindWritesReadNoValue) {
 
 TEST_F(CommandTest, LongCommandsLetOtherKeysProceed) {
   AddMembers(ValueType::kSortedSet, "z", 0, 3000);
-  for (const char* line : {"zrange z 0 -1", "zunion 1 z", "zintercard 1 z", "zrandmember z -99"}) {
+  const std::string long_text(kMaxMemberNameBytes, 'a');
+  EXPECT_EQ(ExecuteRequest({"sadd", "s", long_text}), ":1");
+  EXPECT_EQ(ExecuteRequest({"set", "large", std::string(4 * kBytesPerStep, 'x')}), "+OK");
+  for (const char* line :
+       {"get large", "getrange large 1 -2", "dump large", "sscan s 0 match *aaaab", "zrange z 0 -1",
+        "zunion 1 z", "zintercard 1 z", "zrandmember z -99"}) {
     Execute(line);  // Fills the cache, so that only a yield can suspend the command.
     std::vector<std::string> completed_lines;
     const auto run_line = [&](std::string text) -> Task<> {
@@ -86,6 +91,17 @@ TEST_F(CommandTest, LongCommandsLetOtherKeysProceed) {
     fixture.scope().Spawn(run_line("get other"));
     ASSERT_TRUE(fixture.simulation().RunUntil([&] { return completed_lines.size() == 2; }, 1s));
     EXPECT_THAT(completed_lines, testing::ElementsAre("get other", line));
+  }
+}
+
+TEST_F(CommandTest, LongValueIsReturnedWholeFromEveryTier) {
+  std::string value;
+  for (int index = 0; value.size() < 5 * kBytesPerStep; ++index) value += std::to_string(index);
+  EXPECT_TRUE(ExecuteAll({{"set", "a", value}, {"get", "a"}}) == fmt::format("[+OK {}]", value));
+  for (int tier = 0; tier < 3; ++tier) {
+    EXPECT_TRUE(Execute("getrange a 7 -2") == value.substr(7, value.size() - 8)) << tier;
+    EXPECT_TRUE(Execute("mget a a") == fmt::format("[{0} {0}]", value)) << tier;
+    tier == 0 ? fixture.TakeCheckpoint() : fixture.Restart();
   }
 }
 
