@@ -137,13 +137,18 @@ class ReplyComparison:
             removed = self.reference.execute_command("srem", request[1], *actual.flatten())
             assert int(removed.value) == len(actual.flatten()), context
         elif name == "dump":
-            for connection, payload in ((self.pinkv, actual), (self.reference, expected)):
-                reply = connection.execute_command(
-                    "restore", request[1], "0", payload.value, "replace"
-                )
-                assert reply.value == "OK", context
+            self.check_payload(request[1], actual.value)
         else:
             assert are_equivalent_replies(name, actual, expected), context
+
+    def check_payload(self, key, payload):
+        """Each server in turn restores pinkv's payload, while the other has the original."""
+        for connection in (self.reference, self.pinkv):
+            expiry = max(int(connection.execute_command("pexpiretime", key).value), 0)
+            options = ("replace", "absttl")
+            reply = connection.execute_command("restore", key, str(expiry), payload, *options)
+            assert reply.value == "OK", (key, payload)
+            self.check_content(key)
 
     def check_sample(self, request, sample):
         name, key, *options = request

@@ -27,6 +27,12 @@ EXACT_REQUESTS = parse_requests(f"""
     client getname | client setname name | client getname | client setname "a b"
     client setinfo lib-name library | client no-evict off | client no-touch off
     client capa unknown | client kill id 999999
+    scan 0 type list | scan 0 type STREAM | scan 0 type other | scan 0 type string type list
+    set "" 1 | keys ** | keys "" | del "" | config get MAXMEMORY-policy | command getkeys eval x 0
+    watch absent | flushall | multi | ping | exec | set a 1 | watch a | flushall | multi | exec
+    watch a | set a 1 | del a | multi | exec | watch a | del a | set a 1 pxat 1 | multi | exec
+    sadd a x | watch a | sadd a x | srem a y | spop a 0 | smove a a x | multi | del a | exec
+    zadd a 1 x | watch a | zadd a 1 x | zpopmin a 0 | rename a a | multi | del a | exec
     command getkeys mset a 1 b 2 | command getkeys eval x 1 a b | command getkeys ping
     command list filterby pattern zadd | command info unknown | command docs unknown
     config get maxmemory-policy | slowlog reset | slowlog len | slowlog get
@@ -47,6 +53,8 @@ DESCRIPTIVE_REQUESTS = parse_requests("""
     client help | cluster help | command help | config help | object help | script help
     slowlog help | acl help
 """)
+
+BIT_FUNCTION_NAMES = "tobit tohex bnot band bor bxor lshift rshift arshift rol ror bswap".split()
 
 # Each runs with the keys "a" and "{a}b" and the arguments "1" and "x".
 SCRIPTS = [
@@ -81,8 +89,99 @@ return {cjson.encode({1, 'a', {b = cjson.null}}), cjson.decode('{"a": [1, "x", t
 return {pcall(cjson.decode, '{')}
 return {bit.band(12, 10), bit.tohex(255), math.floor(2.5), string.format('%5.2f', 1)}
 local t = {3, 1} table.insert(t, 1, 2) table.sort(t) return {table.concat(t), unpack(t)}
+return {big_number = '123'}
+return {{big_number = '1\r\n2'}, {big_number = 1}, {big_number = '1\0002'}, {ok = 1}, {err = 1}}
+return {{verbatim_string = {format = 'md', string = 'a\r\n'}}, {verbatim_string = 'x', 1}}
+return {{verbatim_string = {format = 'long', string = ''}}, {verbatim_string = {format = 'txt'}}}
+return {{double = 1, big_number = '2'}, {big_number = '2', map = {}}, {map = {}, set = {}}}
+return {map = {}, verbatim_string = {format = '', string = 'a'}}
+return {{double = 1 / 0}, {double = 0 / 0}, {double = '1'}, 0 / 0, 2 ^ 63, {set = {[2] = false}}}
+return {{err = '-x y'}, {err = 'a\0b'}, {ok = 'a\0b'}, {ok = 'a\r\n'}, {err = '\nA b\r\n'}}
+local e = redis.error_reply return {e(''), e('-'), e('A \r\nb\r\n'), e('x\n'), e('a\0b c'), e(1)}
+local t = {1} for i = 1, 150 do t = {t} end return t
+redis.call('set', KEYS[1], 0 / 0) return redis.call('get', KEYS[1]):sub(-3)
+redis.setresp()
+redis.setresp('x')
+redis.log('x', 'y')
+error(true)
+error({err = 1})
+error({})
+return {pcall(error, 'x', 2)}
+return {unpack({1, 2}, -2000, -1999), select('#', unpack({}, 2 ^ 31 - 2, 2 ^ 31 - 1))}
+return unpack({}, -2 ^ 31, 2 ^ 31 - 1)
+local t = {} table.insert(t, -2000, 'x') table.insert(t, 2 ^ 31 - 1, 'y') return t[-2000]
+table.sort({3, 'a'})
+table.sort({}, 1)
+table.sort({3, 1, 2, 5, 4}, function() return true end)
+return {(''):rep(1e6), ('ab'):rep(2), ('a'):rep(-1), pcall(string.rep, '', 'x')}
+return {string.match('a\0b', 'a\0c'), string.find('a\0b', '\0b'), string.gsub('abc', 'b', '%')}
+return cjson.encode({[1] = 1, [100] = 2})
+return cjson.encode(1, 2)
+local t = {} t[1] = t return cjson.encode(t)
+return cjson.decode('{')
+return cjson.decode()
+return {loadstring('return KEYS')(), loadstring('return +')}
+return {collectgarbage(), type(collectgarbage('count')), pcall(collectgarbage, 'other')}
 """.strip().splitlines(),
+    # Around the limit of Lua's stack, an error must mean that nothing was written.
+    *(
+        f"""redis.call('del', KEYS[1])
+            local items = {{}} for i = 1, {count} do items[i] = i end
+            local function add() return redis.call('sadd', KEYS[1], unpack(items)) end
+            return {{{{pcall(add)}}, redis.call('scard', KEYS[1])}}"""
+        for count in range(7990, 8002)
+    ),
+    *(
+        f"""local edges = {{0, 1, -1, 4, -4, 9, -9, 31, 32, 33, 1.5, 2.5, 65535, -2000, '0x10',
+                           2 ^ 31 - 1, 2 ^ 31, -2 ^ 31, 1 - 2 ^ 31, 3 * 2 ^ 31, 2 ^ 32 + 2, 2 ^ 53,
+                           1 / 0, 'x', false}}
+            local results = {{{{pcall(bit.{name})}}, {{pcall(bit.{name}, 1, nil)}}}}
+            for _, left in ipairs(edges) do
+              for _, right in ipairs(edges) do
+                results[#results + 1] = {{pcall(bit.{name}, left, right)}}
+              end
+            end
+            return results"""
+        for name in BIT_FUNCTION_NAMES
+    ),
 ]
+
+# Values for each filter of CLIENT LIST and CLIENT KILL. The test replaces the upper-case ones.
+CLIENT_FILTER_VALUES = {
+    "id": ["ID0", "ID1 ID2", "999999", "0", "x"],
+    "type": ["normal", "replica", "master", "pubsub", "x"],
+    "addr": ["ADDRESS0", "ADDRESS1", "x"],
+    "laddr": ["SERVER", "x"],
+    "ip": ["127.0.0.1", "127.0.0"],
+    "user": ["default", "x"],
+    "name": ["c0", "c2", "x"],
+    "lib-name": ["library", "x"],
+    "lib-ver": ["1", "2"],
+    "flags": ["N", "x", "r", "xr", "e", "T", "d", "M", "Z"],
+    "capa": ["r", "z"],
+    "db": ["0", "1", "x"],
+    "skipme": ["yes", "no", "x"],
+    "maxage": ["1000", "0", "x"],
+    "idle": ["1000", "-1", "x"],
+}
+# Each line prepares one connection.
+CLIENT_SETUPS = [
+    parse_requests(line)
+    for line in (
+        "client setname c0 | client setinfo lib-name library | client capa redirect",
+        "client setname c1 | client setinfo lib-ver 1 | readonly | watch a a | watch a | multi",
+        "client setname c2 | client no-evict on | client no-touch on | watch {a}w | incr {a}w",
+    )
+]
+
+
+def generate_client_filter(random):
+    words = []
+    for name in random.choices([*CLIENT_FILTER_VALUES], k=random.randint(1, 3)):
+        prefix = "not-" if random.random() < 0.3 else ""
+        words += [prefix + name, *random.choice(CLIENT_FILTER_VALUES[name]).split()]
+    return words
+
 
 # pinkv has its own implementation of these functions.
 PATTERN_SCRIPT = """

@@ -1,14 +1,22 @@
 """Compares every command with a real Valkey, across a migration and a restart."""
 
 import random
-from contextlib import closing
+import re
+from contextlib import ExitStack, closing
 
 import pytest
 
 from command_generator import ALL_KEYS, CommandGenerator, list_generated_commands
 from harness import compute_slot
 from reply_comparison import ReplyComparison, WireConnection
-from server_requests import DESCRIPTIVE_REQUESTS, EXACT_REQUESTS, SCRIPTS, generate_pattern_request
+from server_requests import (
+    CLIENT_SETUPS,
+    DESCRIPTIVE_REQUESTS,
+    EXACT_REQUESTS,
+    SCRIPTS,
+    generate_client_filter,
+    generate_pattern_request,
+)
 
 pytestmark = pytest.mark.conda
 
@@ -99,6 +107,69 @@ def test_scripts_and_server_commands_match_valkey(start_cluster, valkey_address,
             if actual != expected:
                 differences.append(f"{request}: got {actual}, expected {expected}")
     assert not differences, "\n".join(differences[:40])
+
+
+def apply_client_filter(address, words):
+    """Returns the replies of CLIENT LIST and CLIENT KILL, for the connections of CLIENT_SETUPS."""
+    with ExitStack() as stack:
+
+        def connect():
+            return stack.enter_context(closing(WireConnection(address, 3)))
+
+        caller = connect()
+        # The server may not have noticed yet that earlier connections are closed.
+        caller.execute_command("client", "kill", "type", "normal")
+        values = {"SERVER": address}
+        for index, requests in enumerate(CLIENT_SETUPS):
+            client = connect()
+            values[f"ID{index}"] = client.execute_command("client", "id").value
+            values[f"ADDRESS{index}"] = "{}:{}".format(*client.connection.socket.getsockname())
+            for request in requests:
+                client.execute_command(*request)
+        words = [values.get(word, word) for word in words]
+        listed = caller.execute_command("client", "list", *words)
+        if listed.wire_type != "-":
+            fields = r" name=(\S*) .* flags=(\w+) capa=(\w*) .* watch=(\d+) "
+            listed = re.findall(fields, listed.value)
+        return listed, caller.execute_command("client", "kill", *words)
+
+
+def test_client_filters_match_valkey(start_cluster, valkey_address):
+    generator = random.Random(1)
+    address = start_cluster(shard_count=1).get_primary(0)["address"]
+    filters = [generate_client_filter(generator) for _ in range(400)]
+    for words in [["type", "replica", "type", "normal"], *filters]:
+        expected = apply_client_filter(valkey_address, words)
+        assert apply_client_filter(address, words) == expected, words
+
+
+def test_restore_reads_plain_payloads_of_valkey_and_names_the_others(
+    shared_cluster, valkey_address
+):
+    long_text = random.Random(1).randbytes(100).decode("latin-1")
+    with (
+        closing(WireConnection(shared_cluster.get_seeds()[0], 3)) as pinkv,
+        closing(WireConnection(valkey_address, 3)) as valkey,
+    ):
+        comparison = ReplyComparison(pinkv, valkey)
+        for (name, *arguments), encoding in [
+            (["set", "-70000"], None),
+            (["hset", long_text, "300", "1", long_text], None),
+            (["sadd", long_text, "1"], None),
+            (["zadd", "inf", long_text, "0.1", "5"], None),
+            (["set", "x" * 100], "LZF string"),
+            (["hset", "field", "1"], "hash listpack"),
+            (["sadd", "1"], "set intset"),
+            (["rpush", "1"], "list quicklist"),
+        ]:
+            valkey.execute_command("del", "dumped")
+            valkey.execute_command(name, "dumped", *arguments)
+            payload = valkey.execute_command("dump", "dumped").value
+            reply = pinkv.execute_command("restore", "dumped", "0", payload, "replace")
+            if encoding:
+                assert f"unsupported encoding '{encoding}'" in reply.value
+            else:
+                comparison.check_content("dumped")
 
 
 def test_every_command_and_subcommand_is_compared(shared_cluster):
