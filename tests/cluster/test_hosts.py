@@ -1,5 +1,7 @@
 """Nodes on several hosts, which are loopback addresses here, and a second cluster on one etcd."""
 
+import socketserver
+import threading
 from contextlib import ExitStack
 
 import pytest
@@ -88,3 +90,27 @@ def test_second_cluster_on_one_etcd_is_refused(build, start_node, start_cluster,
     cluster.wait_until_healthy()
     assert [node["address"] for node in cluster.get_status()["nodes"]] == addresses
     assert cluster.create_client().execute_command("INCR", "counter") == 2
+
+
+def test_name_stays_with_a_server_that_refuses_the_newcomer(start_node, cluster):
+    """The server stands for a node of release 0.2.0, which publishes no proof of its secret."""
+
+    class RefusingHandler(socketserver.BaseRequestHandler):
+        def handle(self):
+            self.request.sendall(b"-NOAUTH Authentication required.\r\n")
+
+    class RefusingServer(socketserver.ThreadingTCPServer):
+        allow_reuse_address = True
+
+    host, _, port = cluster.get_seeds()[2].partition(":")
+    cluster.kill_node("n3")
+    with RefusingServer((host, int(port)), RefusingHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        process, log_path = start_node(cluster, "n3")
+        exit_code = process.wait(timeout=60)
+        server.shutdown()
+    assert exit_code == 1
+    assert "does not accept this node's credentials" in log_path.read_text()
+
+    process, log_path = start_node(cluster, "n3")
+    wait_until(lambda: "opened copy" in log_path.read_text(), "the newcomer replaces the dead node")

@@ -1,0 +1,55 @@
+# A node that reaches etcd but no peer
+
+## Problem
+
+Each node probed its successors and marked the silent ones as down; a marked node cleared its own
+flag through etcd. Both rules took access to etcd for health. On five VMs with release 0.2.0 and a
+`repair-delay` of 16 s, the isolated node was marked every 11 s and never became lost. It marked all
+three healthy nodes just as often, and three of four shards stayed at two voters.
+
+The simulator has had this fault from the start. But it lasts at most 6 s, and convergence is
+checked only after it has ended, so nothing required a repair during it.
+
+## Options
+
+| Option | Problem (reasoned) |
+| --- | --- |
+| Only the monitor clears a flag | A returning node stays excluded for a probe interval, 30 s. The isolated node still marks others. |
+| Mark only if some probe succeeds | Two nodes on one isolated host reach each other, and mark everybody else. |
+| Mark only with a majority | After the real loss of half the nodes nobody is marked, so a primary without replicas is never repaired. |
+| One-way probes | A node that accepts connections but cannot open any looks healthy, although it can neither sync nor lead. It is in a minority that nobody marks. |
+| Each node publishes whom it reaches | An idle cluster would write to etcd, and the records would grow with the square of its size. |
+
+## Design
+
+One request, `PINKV PROBE`, is forwarded along a path. The path (B, A) from A tests both directions,
+and (W, B, W) asks the witness W to do the same.
+
+- A monitor marks a node only if fewer than half of up to three witnesses reach it. One broken link
+  therefore marks nobody. If the witnesses do reach it and the monitor lacks a majority, the
+  monitor marks itself.
+- A monitor without a majority waits another quarter of the delay plus 10 s. A living majority marks
+  it first, and a marked node marks nobody; the swap is conditional on the monitor's own record. A
+  dead majority does not, so the survivors go ahead.
+- A marked node clears its flags only when it reaches a majority, and a restart no longer clears them.
+  It becomes lost if the flag stays, whatever its monitor's probes say.
+
+A healthy cluster still costs one probe per node and interval, now with two connections. All nodes
+are probed only when a timer has expired, or by a marked node, at most every 5 s once it has backed off.
+
+## Measured
+
+Four nodes and etcd on five VMs, `repair-delay` 16 s, 1,000 checked requests/s, one run of each:
+
+| Partition of one node | Down after | Lost after | Three voters after | Flag cleared after the heal |
+| --- | --- | --- | --- | --- |
+| Both directions | 14 s | 25 s | 28 s | 6 s |
+| Its packets are dropped | 14 s | 25 s | 28 s | 1 s |
+| Packets to it are dropped | 14 s | 25 s | 28 s | about 1 s |
+
+No other node was marked, and the 197,000 requests had no wrong answer and no lost write. The 9 s
+beyond the delay are probe timeouts, which do not grow with it. The VMs have no firewall tool, so
+the variants that reject connections in one direction ran only in the simulator.
+
+Probes use the seed port. A firewall that blocks only peer ports is not detected: `status` shows the
+demoted copies, and the operator has to correct it or drain the node.
