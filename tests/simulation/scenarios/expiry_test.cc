@@ -1,0 +1,51 @@
+// Keys whose deadlines pass while a script runs.
+#include <gmock/gmock.h>
+
+#include "io/spawned_task.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+// Computes until the time ARGV[1], and then renews the key ARGV[2].
+constexpr std::string_view kRenewalScript = R"(
+  repeat
+    local time = redis.call('TIME')
+  until time[1] * 1000 + time[2] / 1000 >= tonumber(ARGV[1])
+  return redis.call('PERSIST', ARGV[2]))";
+
+TEST(ExpiryScenario, ReplicaDoesNotReportAKeyAsExpiredThatAScriptThenRenews) {
+  for (const bool is_declared : {true, false}) {
+    Scenario scenario(is_declared ? "a declared key" : "an undeclared key", {.shard_count = 1});
+    const ShardId shard = scenario.source_shard();
+    const std::string renewed = scenario.MakeKey("renewed");
+    const std::string neighbor = scenario.MakeKey("neighbor");
+    const std::string other = "in another slot";
+    SimulatedMachine& client = scenario.client_machine();
+    const UnixMillis deadline = client.GetUnixTime() + 20;
+    for (const std::string& key : {renewed, neighbor, other}) {
+      scenario.CallPrimary({"SET", key, "1", "PXAT", std::to_string(deadline)});
+    }
+    const std::string end_time = std::to_string(deadline + 30);
+    const std::string declared = is_declared ? renewed : scenario.MakeKey("declared");
+    const ShardRecord& record = scenario.GetShard(shard);
+    SpawnedTask renewal(client,
+                        SendCommand(client, record.FindMember(record.primary)->GetClientEndpoint(),
+                                    {"EVAL", kRenewalScript, "1", declared, end_time, renewed}));
+    scenario.RunFor(1ms * (deadline + 12 - client.GetUnixTime()));
+
+    SimulatedNode& replica = scenario.FindReplicaNode();
+    EXPECT_THAT(scenario.CallCopy(replica, shard, {"EXISTS", renewed}), HasSubstr("MOVED"));
+    EXPECT_EQ(scenario.CallCopy(replica, shard, {"EXISTS", other}), "0");
+    EXPECT_EQ(scenario.CallPrimary({"EXISTS", neighbor}), "0");
+    ASSERT_FALSE(renewal.is_finished());
+    EXPECT_EQ(scenario.CallCopy(replica, shard, {"KEYS", "*"}), fmt::format("[{:?}]", renewed));
+    ASSERT_TRUE(scenario.simulation().RunUntil([&] { return renewal.is_finished(); }, 1s));
+    EXPECT_EQ(renewal.TakeResult().value(), "1");
+  }
+}
+
+}  // namespace
+}  // namespace pinkv
