@@ -79,5 +79,16 @@ handoff's decision. An import raises the time by at most 250 ms, and otherwise g
 One trap: an epoch record carried the candidate's applied time. With the reset still unapplied in its log, that would have restored F, and the
 next reset would have expired every key written in between. Epoch records now carry 0.
 
-0.2.0 cannot read a floor, so a shard's time goes back once the last node is upgraded. Until then an upgraded primary refuses an import with a
-future time.
+0.2.0 cannot read a floor, so a shard's time goes back once the last node is upgraded. Until then an upgraded primary refuses to import or
+export slots with a future time. The first version checked only imports. In a trial upgrade from the real 0.2.0, the target's primary was still old, and lost its carts.
+
+## Results
+
+| Check | Result |
+| --- | --- |
+| Three nodes under libfaketime, 3 million keys with a 30-day TTL, all clocks at +90 days and back, on a machine with a load average of 70 | A new `EXAT` worked 2.8 ms after the return, with every old key still stored. The sweep took 7.3 s, and the slowest `SET` meanwhile 12 ms. One run |
+| A shard and a backup of 0.2.0 at +90 days, upgraded node by node, with a cluster secret | TTLs worked once the third node was upgraded, and after the restore. The expired cart stayed expired. A migration waited for the upgrade and spared the target's keys |
+| Seeds 5,000,001 to 5,003,000 | All pass: 1,446 jumps of one host, 1,362 of all, 719 resets, 61 imports of a future time, 27 answers from etcd |
+| Holds in those seeds | 599 were logged, but only 2 replica reads met one, so a scenario covers that |
+
+At that rate 375 million keys take about 15 minutes to sweep, which was not measured. Nothing waits for it.

@@ -47,12 +47,13 @@ Status LogWriter::CheckImportedTime(const SourceTime& source) {
   if (core_.logs_expiry_state && expiry_state_.CanAddFloor() && source.expiry_state.CanAddFloor()) {
     return {};
   }
-  const UnixMillis lead_ms = source.logged_time - core_.clock.EstimateTime();
-  if (lead_ms <= kMaxTimeLeadMillis && source.expiry_state.generation == 0) return {};
+  const UnixMillis time = core_.clock.EstimateTime();
+  if (source.logged_time <= time + kMaxTimeLeadMillis && source.expiry_state.generation == 0)
+    return {};
   return MakeError(ErrorCode::kConflict,
-                   "the time of the imported data has been set back or is {} ms ahead; every node "
-                   "needs version 0.3 or later to import it",
-                   lead_ms);
+                   "the data has the time {}, which is ahead of {} or has been set back; it can "
+                   "move once every node runs version 0.3 or later",
+                   source.logged_time, time);
 }
 
 Status LogWriter::AppendSourceTime(const SlotSet& slots, const SourceTime& source) {
@@ -121,8 +122,8 @@ void LogWriter::RaiseTime(UnixMillis time) {
 }
 
 void LogWriter::ResetTime(UnixMillis time) {
-  LogWarning("the time of the shard in {} is {} ms ahead of the agreed time, and is set back",
-             core_.options.directory, time_ - time);
+  LogWarning("the time of the shard in {} goes back from {} to the agreed time {}",
+             core_.options.directory, time_, time);
   SealBatch();
   // Slots that were handed off get the floor too: their new owner may yet ask for it.
   expiry_state_.AddFloor(SlotSet::All(), time_);

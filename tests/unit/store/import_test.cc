@@ -129,12 +129,31 @@ TEST_F(ImportTest, KeyWhoseExpiryWasExtendedAfterTheCutArrivesWhole) {
   EXPECT_EQ(GetString(replica(), "{moved}session"), value_);
 }
 
-TEST_F(ImportTest, LoggedTimeTravelsWithTheImport) {
-  source_.machine().JumpWallClock(1h);
+TEST_F(ImportTest, SlightlyLaterTimeTravelsWithTheImport) {
+  primary().store().EnableExpiryState();
+  source_.machine().JumpWallClock(200ms);
   WriteKeys(source_, "{moved}", 1, "1");
   source_.TakeCheckpoint();
   ImportOnBothCopies();
   EXPECT_EQ(replica().store().logged_time(), source_.store().logged_time());
+}
+
+TEST_F(ImportTest, FutureTimeAppliesOnlyToTheImportedKeys) {
+  const UnixMillis deadline = source_.machine().GetUnixTime() + 60'000;
+  source_.RunOrDie(SetString(source_.store(), "{moved}expired", "1", deadline));
+  source_.machine().JumpWallClock(1h);
+  WriteKeys(source_, "{moved}", 1, "1");
+  source_.TakeCheckpoint();
+  AddImport(primary());
+  EXPECT_FALSE(primary().store().CheckImportedTime(kImportId));
+
+  primary().store().EnableExpiryState();
+  EXPECT_TRUE(primary().store().CheckImportedTime(kImportId));
+  primary().RunOrDie(SetString(primary().store(), "own", "1", deadline));
+  ImportOnBothCopies();
+  CatchUpAndActivate();
+  EXPECT_EQ(GetString(replica(), "{moved}expired"), std::nullopt);
+  EXPECT_EQ(GetString(replica(), "own"), "1");
 }
 
 TEST_F(ImportTest, OnlyDataRecordsOfUnownedSlotsAreImported) {
