@@ -59,14 +59,15 @@ std::string DescribeMissingPlacement(const ClusterView& view) {
                      GetRequiredNodeCount(view.cluster.value_or(ClusterRecord{})));
 }
 
-// A retired node that holds no copy cannot affect a write or a failover.
+// A retired node that holds no copy cannot affect a write or a failover. It may retain some.
 Json BuildConditionList(const ClusterView& view, const NodeReports& reports) {
   Json conditions = Json::array();
   for (const auto& [node, report] : reports) {
-    if (!report || (report->copies.empty() && view.HasNodeFlag(node, &NodeRecord::is_retired))) {
-      continue;
-    }
+    if (!report) continue;
+    const bool is_unused =
+        report->copies.empty() && view.HasNodeFlag(node, &NodeRecord::is_retired);
     for (const ConditionReport& condition : report->conditions) {
+      if (is_unused && !condition.shard) continue;
       conditions.emplace_back(condition)["node"] = node;
     }
   }

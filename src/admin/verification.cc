@@ -15,6 +15,7 @@ constexpr Duration kCallTimeout = kPollDuration + 3s;
 // The primary first waits for its running checkpoint.
 constexpr Duration kOrderTimeout = 2min;
 constexpr Duration kPrimaryTimeout = 10s;
+constexpr Duration kMemberChangeTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
 // A disk that damages every new file must not keep a verification running.
 constexpr int kMaxRepairRounds = 5;
@@ -78,6 +79,16 @@ Task<Status> WaitForRepair(Store& store) {
   const RepairSource& repair = *store.context().repair;
   while (repair.is_scrub_requested()) co_await store.context().runtime.Sleep(kRetryDelay);
   co_return co_await repair.WaitUntilIntact(store.leases().current_checkpoint().files);
+}
+
+// A copy that has fallen behind the log closes, and a new one joins in its place.
+Task<bool> WaitForMemberChange(NodeLoop& loop, const ShardRecord& previous) {
+  const MonotonicTime deadline = loop.runtime.Now() + kMemberChangeTimeout;
+  while (loop.cluster.view()->shards.contains(previous.id) &&
+         loop.cluster.view()->shards.at(previous.id).record.members == previous.members) {
+    if (!co_await loop.cluster.changed().Wait(deadline)) co_return false;
+  }
+  co_return true;
 }
 
 // A lagging voter can begin a full sync at any time. It then skips the digest, or computes it
@@ -154,6 +165,9 @@ Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard) {
     if (address) {
       bool is_skipped = false;
       auto verification = co_await CollectDigests(loop, *view, shard, *address, is_skipped);
+      if (!is_skipped && !verification.IsConsistent()) {
+        is_skipped = co_await WaitForMemberChange(loop, record);
+      }
       if (std::ranges::any_of(verification.copies, &CopyDigest::was_repaired) &&
           ++repair_round_count <= kMaxRepairRounds) {
         deadline = loop.runtime.Now() + kPrimaryTimeout;

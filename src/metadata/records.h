@@ -47,7 +47,7 @@ struct NodeRecord {
   bool is_disk_low = false;     // New copies go to other nodes where zones allow.
   bool is_disk_full = false;    // Only the space that its copies reserve is free.
   std::string secret_proof;     // See admin/secret_proof.h. Empty below format level 3.
-  bool is_disk_failed = false;  // Its copies move away. See node/disk_monitor.h.
+  bool is_disk_failed = false;  // Its copies move away. See node/disk_tester.h.
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -3,6 +3,7 @@
 namespace pinkv {
 namespace {
 
+constexpr const char* kTestFileName = "disk-test";
 constexpr uint32_t kTestFileFormatVersion = 1;
 constexpr Duration kTestInterval = 500ms;
 constexpr Duration kQuarantineDuration = 24h;
@@ -11,7 +12,7 @@ constexpr Duration kQuarantineDuration = 24h;
 
 DiskTester::DiskTester(NodeLoop& loop)
     : loop_(loop),
-      file_(loop.runtime, loop.node.options.data_directory, "disk-test", kTestFileFormatVersion),
+      file_(loop.runtime, loop.node.options.data_directory, kTestFileName, kTestFileFormatVersion),
       failed_test_(loop.node.conditions.GetNodeScope(), "disk_failed", Severity::kWarning),
       quarantine_(loop.node.conditions.GetNodeScope(), "disk_failed", Severity::kWarning),
       test_scope_(loop.runtime),
@@ -38,6 +39,8 @@ Task<Status> DiskTester::WriteAndReadFile() {
   const Status written = co_await file_.Write("");
   if (!written) co_return written.error().code == ErrorCode::kNoSpace ? Status{} : written;
   CO_RETURN_IF_ERROR(co_await file_.Read());
+  (void)co_await loop_.runtime.file_system().Remove(
+      fmt::format("{}/{}", loop_.node.options.data_directory, kTestFileName));
   co_return {};
 }
 

@@ -70,7 +70,10 @@ bool HasIntactCopy(const SimulatedNode& node, const std::string& prefix,
 }  // namespace
 
 DeletionMonitor::DeletionMonitor(SimulatedCluster& cluster) : cluster_(cluster) {
-  cluster.AddProbeObserver([this](const auto&, auto) { RecordSmallDisks(); });
+  cluster.AddProbeObserver([this](const SimulatedNode& node, std::string_view probe) {
+    RecordSmallDisks();
+    if (probe == "sync.begin_seeding") seeding_nodes_.insert(node.name());
+  });
 }
 
 void DeletionMonitor::CheckRename(const SimulatedNode& node, const std::string& path,
@@ -79,13 +82,14 @@ void DeletionMonitor::CheckRename(const SimulatedNode& node, const std::string& 
     damage_counts_[new_path] = CountDamage();
   } else if (new_path.ends_with(".removed")) {
     CheckDiscard(node, path);
-  } else if (new_path.ends_with("/manifest") && !ReadCheckpoint(node.disk(), path)) {
+  } else if (new_path.ends_with("/manifest") && seeding_nodes_.contains(node.name()) &&
+             !ReadCheckpoint(node.disk(), path)) {
     CheckDiscard(node, GetParent(path));
   }
 }
 
 void DeletionMonitor::CheckDiscard(const SimulatedNode& node, const std::string& directory) {
-  // The duplicate is never newer, and one flipped bit cannot be in both.
+  // The manifest is not verified. A flipped bit in it must not raise the cut.
   auto checkpoint = ReadCheckpoint(node.disk(), directory + "/manifest");
   const auto duplicate = ReadCheckpoint(node.disk(), directory + "/manifest-duplicate");
   if (node.HasFlippedBit() && checkpoint && duplicate) {

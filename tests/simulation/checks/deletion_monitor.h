@@ -26,6 +26,8 @@ class DeletionMonitor {
   // By directory: CountDamage() when it was closed. No rule can foresee later damage.
   std::map<std::string, uint64_t> damage_counts_;
   std::set<std::string> nodes_with_small_disk_;  // At any time so far.
+  // Those that have begun a full sync themselves. A scenario may also reset a store directly.
+  std::set<std::string> seeding_nodes_;
 };
 
 }  // namespace pinkv

@@ -194,8 +194,13 @@ bool FaultInjector::FlipRandomBit(SimulatedNode& node) {
   // Most blocks of a small cluster are padding after their first bytes.
   uint64_t offset = random_.DrawBelow(size);
   if (random_.DrawBool(0.7)) offset = AlignDown(offset, kBlockSize) + offset % 64;
-  LogInfo("simulator: flipping a bit at offset {} of {}", offset, path);
-  node.FlipBit(path, offset, static_cast<int>(random_.DrawBelow(8)));
+  if (path.contains("/shard-") && random_.DrawBool(0.25)) {
+    LogInfo("simulator: {} becomes unreadable", path);
+    node.FailReads(path);
+  } else {
+    LogInfo("simulator: flipping a bit at offset {} of {}", offset, path);
+    node.FlipBit(path, offset, static_cast<int>(random_.DrawBelow(8)));
+  }
   corrupt_file_ = node.disk().FindInode(path);
   return true;
 }

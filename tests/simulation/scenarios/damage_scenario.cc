@@ -35,6 +35,11 @@ void DamageScenario::DamageValue(SimulatedNode& node, int index) {
   DamageText(node, ".values", MakeValue(index));
 }
 
+std::string DamageScenario::AcceptDataLoss() {
+  for (SimulatedNode& node : nodes()) node.machine().SetTurnObserver([] {});
+  return RunAdminCommand({"recover-shard", "0", "accept-data-loss"});
+}
+
 void DamageScenario::ExpectData(int lost_index) {
   for (int index = 0; index < kKeyCount; ++index) {
     if (index == lost_index) continue;

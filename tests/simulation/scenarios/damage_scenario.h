@@ -22,6 +22,9 @@ class DamageScenario : public Scenario {
   // Flips a bit in each instance of the value on the node's disk, apart from the log.
   static void DamageValue(SimulatedNode& node, int index);
 
+  // Runs recover-shard and returns its reply. Ends the checks of StateMonitor, which allow no loss.
+  std::string AcceptDataLoss();
+
   // Expects the initial data on the primary, apart from the key with `lost_index`.
   void ExpectData(int lost_index = -1);
   void HealAndCheckData();

@@ -381,7 +381,10 @@ TEST(RecordLogRecoveryTest, PowerLossAfterAFailedSyncKeepsTheLastDurableWrite) {
     }
     disk.write_error_probability = disk.sync_error_probability = 0;
     // The first recovery fails if it has to finish the replacement.
-    if (!model.Restart(/*loses_power=*/true)) Unwrap(model.Restart());
+    if (const Status status = model.Restart(/*loses_power=*/true); !status) {
+      ASSERT_EQ(status.error().code, ErrorCode::kIo) << seed;
+      Unwrap(model.Restart());
+    }
     ASSERT_EQ(model.log->durable_address(), durable_address) << seed;
     EXPECT_FALSE(model.machine.disk().Exists(model.files->directory() + "/log.tmp"));
   }

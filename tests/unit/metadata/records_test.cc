@@ -25,9 +25,10 @@ MetadataEntry MakeEntry(const Record& record, Revision revision) {
 TEST(RecordCodecTest, PreservesEveryField) {
   const SlotSet slots = SlotSet({0}, {9}) | SlotSet(SlotId{16383});
   ExpectRoundTrip(ClusterRecord{UINT64_MAX, "seed", 3, 2, 4, {{5}}, 6});
-  ExpectRoundTrip(NodeRecord{"n1", {"host", 7000}, "zone", true, true, true, 7});
+  ExpectRoundTrip(NodeRecord{
+      "n1", {"host", 7000}, "zone", true, true, true, 7, true, true, true, "proof", true});
   ExpectRoundTrip(ShardRecord{
-      {1}, slots, {2}, {UINT64_MAX - 1}, {{{7}, "n1", "host", 10, 11, true}}, {3}, {4}});
+      {1}, slots, {2}, {UINT64_MAX - 1}, {{{7}, "n1", "host", 10, 11, true}}, {3}, {4}, {2}});
   ExpectRoundTrip(PlacementRecord{{1}, {"a", "b"}, PrimaryRequest{"b", {5}}});
   ExpectRoundTrip(PlacementRecord{{1}, {"a"}, std::nullopt});
   ExpectRoundTrip(RoutingRecord{{1}, {{slots, 2}}, {99}});

@@ -1,0 +1,99 @@
+"""The runbook for a shard whose copies are all damaged: `salvage`, `restore` and `recover-shard`."""
+
+import random
+
+from harness import wait_until
+
+KEY_COUNT = 2000
+MEMBER_COUNT = 5000
+
+
+def make_value(index):
+    return random.Random(index).randbytes(200)
+
+
+def write_data_and_kill_nodes(cluster):
+    """Returns the directory of each copy. Its log holds a change after the checkpoint."""
+    with cluster.create_client() as client:
+        for index in range(KEY_COUNT):
+            client.execute_command("SET", f"key:{index}", make_value(index))
+        members = [item for index in range(MEMBER_COUNT) for item in (index, f"player:{index}")]
+        client.execute_command("ZADD", "board", *members)
+        cluster.run_admin_command("verify")
+        client.execute_command("ZINCRBY", "board", MEMBER_COUNT, "player:0")
+        assert client.execute_command("SET", "last", 1)
+    for name in cluster.node_names:
+        cluster.kill_node(name)
+    return sorted(cluster.directory.glob("n*/shard-0-*"))
+
+
+def flip_bit(path, offset):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+def damage_value(directory, index):
+    offsets = {path: path.read_bytes().find(make_value(index)) for path in directory.glob("*.values")}
+    assert max(offsets.values()) >= 0
+    for path, offset in offsets.items():
+        if offset >= 0:
+            flip_bit(path, offset)
+
+
+def assert_data(cluster, lost_indexes):
+    with cluster.create_client() as client:
+        for index in range(KEY_COUNT):
+            expected = None if index in lost_indexes else make_value(index)
+            assert client.execute_command("GET", f"key:{index}") == expected
+        assert client.execute_command("ZCARD", "board") == MEMBER_COUNT
+        assert client.execute_command("ZRANK", "board", "player:0") == MEMBER_COUNT - 1
+    cluster.run_admin_command("verify")
+
+
+def test_salvage_merges_damaged_copies_into_a_backup(start_cluster, tmp_path):
+    cluster = start_cluster(shard_count=1, checkpoint_interval="1h")
+    directories = write_data_and_kill_nodes(cluster)
+    for index, directory in enumerate(directories):
+        for damaged_index in (index, (index + 1) % 3, 7):
+            damage_value(directory, damaged_index)
+    backup_directory = tmp_path / "salvaged"
+    command = ("salvage", "--output-dir", backup_directory)
+    lines = cluster.build.run_pinkv(*command, *directories).stdout.splitlines()
+    assert [line for line in lines if line.startswith("loss:")] == [
+        'loss: key "key:7" in slot 15047 is lost'
+    ]
+    assert f"Salvaged {KEY_COUNT + 1} keys" in lines[-1]
+    assert "not empty" in cluster.build.run_pinkv(*command, *directories, check=False).stderr
+    assert "not the directory of a copy" in (
+        cluster.build.run_pinkv(*command, directories[0].parent, check=False).stderr
+    )
+
+    target = start_cluster(shard_count=2)
+    target.run_admin_command("restore", "--input-dir", backup_directory)
+    assert_data(target, {7})
+    live_directory = next(target.directory.glob("n*/shard-0-*"))
+    assert "stop its node" in cluster.build.run_pinkv(*command, live_directory, check=False).stderr
+
+
+def test_shard_is_recovered_from_a_damaged_copy(start_cluster):
+    cluster = start_cluster(shard_count=1, checkpoint_interval="1h")
+    directories = write_data_and_kill_nodes(cluster)
+    for directory in directories:
+        flip_bit(directory / "manifest", 30)
+    for name in cluster.node_names:
+        cluster.start_node(name)
+    wait_until(
+        lambda: len(list(cluster.directory.glob("n*/*.damaged"))) == 3, "all copies are set aside"
+    )
+    wait_until(
+        lambda: "its damaged copy" in cluster.run_admin_command("recover-shard", 0, check=False).stderr,
+        "the command names a damaged copy",
+    )
+    error = cluster.run_admin_command("recover-shard", 0, "--from-node", "n9", check=False).stderr
+    assert "no complete copy of shard 0 is reachable on n9" in error
+    cluster.run_admin_command("recover-shard", 0, "--accept-data-loss", "--wait", timeout=120)
+    cluster.wait_until_healthy()
+    assert_data(cluster, set())
+    assert len(list(cluster.directory.glob("n*/*.damaged"))) == 3
+    assert {condition["name"] for condition in cluster.get_status()["conditions"]} >= {"copy_damaged"}

@@ -1,0 +1,175 @@
+// Salvages copies with each kind of damage, and recovers a shard that has only damaged copies.
+#include "salvage/salvage.h"
+
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/damage_scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Three stopped copies. Their logs hold changes after the checkpoint.
+class SalvageScenario : public DamageScenario {
+ public:
+  explicit SalvageScenario(std::string_view name) : DamageScenario(name, MakeOptions()) {
+    CallPrimary({"SET", "deleted", "value"});
+    CallPrimary({"ZADD", "scores", "-1", "removed"});
+    RunAdminCommand({"verify", "0"});
+    CallPrimary({"SET", "first", "first logged value"});
+    CallPrimary({"DEL", "deleted"});
+    CallPrimary({"ZREM", "scores", "removed"});
+    CallPrimary({"EXPIRE", MakeKeyName(1), "100000"});
+    CallPrimary({"SET", "second", "second logged value"});
+    CallPrimary({"SET", "last", "1"});
+    RunFor(100ms);
+    for (SimulatedNode& node : nodes()) {
+      paths_.push_back(node.FindCopy(kShard)->store.context().files.directory());
+      node.Crash();
+    }
+  }
+
+  // Copies the directories to the first node and salvages them there. Only the result is left.
+  SalvageReport Salvage(size_t copy_count) {
+    SimulatedNode& node = nodes().front();
+    const std::shared_ptr<Inode> root = node.disk().FindInode("/");
+    std::vector<std::string> paths;
+    for (size_t index = 0; index < copy_count; ++index) {
+      const std::string name = fmt::format("source{}", index);
+      root->Relink("", name, nodes()[index].disk().FindInode(paths_[index]));
+      paths.push_back("/" + name);
+    }
+    BackgroundScheduler scheduler;
+    const auto report = simulation().RunTask(
+        node.machine(),
+        SalvageIntoCopy({node.machine(), scheduler, *GetView().cluster, kShard, paths}, "/result",
+                        {GetShard(kShard).reserved_epoch.value + 1}));
+    PINKV_CHECK(report, "{}", report.error());
+    const std::shared_ptr<Inode> result = node.disk().FindInode("/result");
+    result->Relink("", "identity", node.disk().FindInode(paths_[0] + "/identity"));
+    for (SimulatedNode& other : nodes()) other.disk().Wipe();
+    node.disk().FindInode("/")->Relink("", node.name(), std::make_shared<Inode>(true));
+    node.disk()
+        .FindInode(node.options().data_directory)
+        ->Relink("", fmt::format("shard-0-{:016x}.retained", 1), result);
+    return *report;
+  }
+
+  void Recover(std::string_view expected_description) {
+    for (SimulatedNode& node : nodes()) node.Start();
+    RunFor(5s);
+    EXPECT_THAT(AcceptDataLoss(), HasSubstr(expected_description));
+    WaitUntilSettled();
+  }
+
+  void ExpectLoggedChanges() {
+    EXPECT_EQ(CallPrimary({"EXISTS", "second"}), "1");
+    EXPECT_EQ(CallPrimary({"EXISTS", "deleted"}), "0");
+    EXPECT_EQ(CallPrimary({"ZCARD", "scores"}), std::to_string(kMemberCount));
+    EXPECT_EQ(CallPrimary({"PERSIST", MakeKeyName(1)}), "1");
+  }
+
+ private:
+  static ClusterOptions MakeOptions() {
+    ClusterOptions options{.node_count = 3};
+    options.node.checkpoint_interval = 1h;
+    return options;
+  }
+
+  std::vector<std::string> paths_;
+};
+
+void DamageDirectories(SimulatedNode& node, std::string_view suffix) {
+  for (const std::string& path : ListFiles(node, suffix)) {
+    node.FlipBit(path, node.disk().GetUsedBytes(path) - 1, 0);
+  }
+}
+
+// Damages the first block of fields, or the one `block_index` blocks later.
+void DamageMembers(SimulatedNode& node, uint64_t block_index) {
+  const std::string path = std::ranges::max(ListFiles(node, ".range"), {}, [&](const auto& file) {
+    return node.disk().GetUsedBytes(file);
+  });
+  node.FlipBit(path, block_index * kBlockSize + 2000, 0);
+}
+
+TEST(SalvageScenario, CopiesWithDifferentDamageYieldEverything) {
+  SalvageScenario scenario("disjoint damage");
+  auto& nodes = scenario.nodes();
+  for (int index = 0; index < 3; ++index) {
+    scenario.DamageValue(nodes[index], index);
+    scenario.DamageValue(nodes[index], index + 1);
+    DamageMembers(nodes[index], 2 * index);
+    DamageText(nodes[index], ".log", index == 0 ? "first logged" : "second logged");
+  }
+  nodes[1].FailReads(ListFiles(nodes[1], "/manifest").at(0));
+  const SalvageReport report = scenario.Salvage(3);
+  EXPECT_THAT(report.losses, IsEmpty());
+  EXPECT_EQ(report.key_count, scenario.kKeyCount + 4);
+  scenario.Recover("its copy on n0");
+  scenario.ExpectData();
+  scenario.ExpectLoggedChanges();
+}
+
+TEST(SalvageScenario, AnotherCopyReplacesUnreadableFiles) {
+  for (const char* suffix : {".values", ".range", ".log"}) {
+    for (const size_t damaged_index : {0, 1}) {
+      SalvageScenario scenario(fmt::format("unreadable {} of {}", suffix, damaged_index));
+      SimulatedNode& node = scenario.nodes()[damaged_index];
+      for (const std::string& path : ListFiles(node, suffix)) node.FailReads(path);
+      EXPECT_THAT(scenario.Salvage(2).losses, IsEmpty());
+      scenario.Recover("its copy on n0");
+      scenario.ExpectData();
+      scenario.ExpectLoggedChanges();
+    }
+  }
+}
+
+TEST(SalvageScenario, ReportsEachLossOfASingleCopyAndKeepsTheRest) {
+  SalvageScenario scenario("one copy");
+  SimulatedNode& node = scenario.nodes().front();
+  scenario.DamageValue(node, 7);
+  DamageMembers(node, 0);
+  DamageText(node, ".log", "first logged");
+  const SalvageReport report = scenario.Salvage(1);
+  EXPECT_THAT(report.losses, testing::UnorderedElementsAre(
+                                 HasSubstr("the writes at log addresses"),
+                                 testing::MatchesRegex("key \"key7\" in slot .* is lost"),
+                                 HasSubstr("some may be missing or outdated")));
+  EXPECT_EQ(report.read_errors.size(), 3);
+  scenario.Recover("its copy on n0");
+  EXPECT_EQ(scenario.CallPrimary({"EXISTS", "first"}), "0");
+  EXPECT_EQ(scenario.CallPrimary({"EXISTS", "second"}), "1");
+  EXPECT_EQ(report.key_count, scenario.kKeyCount + 2);
+  const int member_count = std::stoi(scenario.CallPrimary({"ZCARD", "scores"}));
+  EXPECT_THAT(member_count, testing::AllOf(testing::Lt(3000), testing::Gt(2700)));
+}
+
+TEST(SalvageScenario, FindsTheRecordsOfAFileWithoutADirectory) {
+  SalvageScenario scenario("no directory");
+  DamageDirectories(scenario.nodes().front(), ".values");
+  EXPECT_THAT(scenario.Salvage(1).losses, ElementsAre(HasSubstr("the whole index of slots")));
+  scenario.Recover("its copy on n0");
+  scenario.ExpectData();
+  scenario.ExpectLoggedChanges();
+}
+
+TEST(SalvageScenario, RecoverShardUsesADamagedCopyAndKeepsTheOthers) {
+  SalvageScenario scenario("three damaged copies");
+  for (SimulatedNode& node : scenario.nodes()) {
+    node.FlipBit(ListFiles(node, "/manifest").at(0), 30, 0);
+    scenario.DamageValue(node, 7);
+  }
+  scenario.Recover("its damaged copy on");
+  scenario.ExpectData(/*lost_index=*/7);
+  scenario.ExpectLoggedChanges();
+  scenario.RunFor(5min);
+  for (SimulatedNode& node : scenario.nodes()) EXPECT_EQ(CountDirectories(node, ".damaged"), 1);
+  EXPECT_THAT(scenario.RunAdminCommand({"status"}), HasSubstr("copy_damaged"));
+}
+
+}  // namespace
+}  // namespace pinkv
