@@ -30,24 +30,21 @@ bool RevokeLowestLease(LeaseSet& leases, const ObsoleteData& obsolete) {
 
 }  // namespace
 
-LeaseRegistry::IndexedCheckpoint::IndexedCheckpoint(Checkpoint source)
-    : checkpoint(std::move(source)) {
-  // The manifest omits a file whose slots are all dropped, so only leases keep it from then on.
-  std::erase_if(checkpoint.files, std::not_fn(HasLiveSection));
-  for (const FileSetEntry& entry : checkpoint.files) {
-    files.emplace(entry.file->data_file()->id(), entry.file);
-  }
+void LeaseRegistry::IndexedCheckpoint::AddFile(const FileSetEntry& entry) {
+  if (!HasLiveSection(entry)) return;
+  files.emplace(entry.file->data_file()->id(), checkpoint.files.size());
+  checkpoint.files.push_back(entry);
 }
 
 LeaseRegistry::LeaseRegistry(FileRegistry& files, LeaseBudget& budget, RetainedLog& log,
-                             Checkpoint current)
+                             const Checkpoint& current)
     : files_(files),
       runtime_(files.runtime()),
       budget_(budget),
       log_(log),
       table_(files, "leases", kFormatVersion),
       staging_(files),
-      current_(std::move(current)),
+      current_{.checkpoint = {current.cut_address, current.metadata, {}}},
       publication_mutex_(runtime_, 1),
       leases_(runtime_, budget, log, files.directory(), [this] { RequestMaintenance(); }),
       maintenance_requested_(runtime_),
@@ -59,14 +56,15 @@ LeaseRegistry::LeaseRegistry(FileRegistry& files, LeaseBudget& budget, RetainedL
                    if (const auto registry = self.lock()) (*registry)->RequestMaintenance();
                  });
                }),
-      scope_(runtime_) {}
+      scope_(runtime_) {
+  for (const FileSetEntry& entry : current.files) current_.AddFile(entry);
+}
 
 Task<Result<std::unique_ptr<LeaseRegistry>>> LeaseRegistry::Open(FileRegistry& files,
                                                                  LeaseBudget& budget,
                                                                  RetainedLog& log,
                                                                  Checkpoint current) {
-  std::unique_ptr<LeaseRegistry> registry(
-      new LeaseRegistry(files, budget, log, std::move(current)));
+  std::unique_ptr<LeaseRegistry> registry(new LeaseRegistry(files, budget, log, current));
   CO_RETURN_IF_ERROR(co_await registry->staging_.Load());
   Result<StoredLeases> table = co_await registry->table_.Read<StoredLeases>();
   if (!table && table.error().code == ErrorCode::kCorruption) {
@@ -87,7 +85,18 @@ Task<Result<std::unique_ptr<LeaseRegistry>>> LeaseRegistry::Open(FileRegistry& f
 
 Task<Status> LeaseRegistry::Publish(Checkpoint next, std::function<Task<Status>()> write_manifest) {
   const Semaphore::Permit permit = co_await publication_mutex_.Acquire();
-  next_.emplace(std::move(next));
+  IndexedCheckpoint indexed{.checkpoint = {next.cut_address, next.metadata, {}}};
+  indexed.files.reserve(next.files.size());
+  indexed.checkpoint.files.reserve(next.files.size());
+  co_await VisitFileSet(runtime_, next.files,
+                        [&](const FileSetEntry& entry) { indexed.AddFile(entry); });
+  uint64_t replaced_bytes = 0;
+  co_await VisitFileSet(runtime_, current_.checkpoint.files, [&](const FileSetEntry& entry) {
+    if (!indexed.files.contains(entry.file->data_file()->id()))
+      replaced_bytes += GetDiskBytes(entry.file);
+  });
+  co_await ReleaseFileSet(runtime_, std::move(next.files));
+  next_ = std::move(indexed);
   const absl::Cleanup end_publication = [this] {
     next_.reset();
     is_charge_prospective_ = false;
@@ -102,9 +111,10 @@ Task<Status> LeaseRegistry::Publish(Checkpoint next, std::function<Task<Status>(
   // the manifest's files stay.
   CO_RETURN_IF_ERROR(co_await ChargePublication());
 
-  UpdateChurn();
+  UpdateChurn(replaced_bytes);
   leases_.CountPublication();
   std::swap(current_, *next_);
+  scope_.Spawn(ReleaseFileSet(runtime_, std::move(next_->checkpoint.files)));
   log_.ReleaseBefore(std::min(held_address_, current_.checkpoint.cut_address));
   co_return {};
 }
@@ -141,7 +151,7 @@ Task<Status> LeaseRegistry::RestoreLease(StoredCheckpointLease stored) {
   for (const StoredCheckpoint::Entry& entry : stored.checkpoint.files) {
     SectionFileRef file;
     if (current_.files.contains(entry.id)) {
-      file = current_.files.at(entry.id);
+      file = current_.checkpoint.files[current_.files.at(entry.id)].file;
     } else if (held_files_.contains(entry.id)) {
       file = held_files_.at(entry.id);
     } else if (entry.id != FileId{}) {
@@ -205,11 +215,7 @@ Task<Status> LeaseRegistry::ChargePublication() {
   co_return maintenance_status_;
 }
 
-void LeaseRegistry::UpdateChurn() {
-  uint64_t replaced_bytes = 0;
-  for (const auto& [id, file] : current_.files) {
-    if (!next_->files.contains(id)) replaced_bytes += GetDiskBytes(file);
-  }
+void LeaseRegistry::UpdateChurn(uint64_t replaced_bytes) {
   const uint64_t log_bytes =
       leases_.CountLogBytes(current_.checkpoint.cut_address, next_->checkpoint.cut_address);
   file_churn_bytes_ = std::max(replaced_bytes, file_churn_bytes_ / 2);

@@ -77,13 +77,15 @@ class LeaseRegistry {
 
  private:
   struct IndexedCheckpoint {
-    explicit IndexedCheckpoint(Checkpoint source);
+    // Ignores a file whose slots are all dropped. The manifest omits it, so only leases keep it.
+    void AddFile(const FileSetEntry& entry);
 
     Checkpoint checkpoint;
-    absl::flat_hash_map<FileId, SectionFileRef> files;
+    absl::flat_hash_map<FileId, size_t> files;  // Indexes into checkpoint.files.
   };
 
-  LeaseRegistry(FileRegistry& files, LeaseBudget& budget, RetainedLog& log, Checkpoint current);
+  LeaseRegistry(FileRegistry& files, LeaseBudget& budget, RetainedLog& log,
+                const Checkpoint& current);
 
   Task<Status> RestoreLease(StoredCheckpointLease stored);
   void HoldLeasedData(const Checkpoint& leased);
@@ -91,7 +93,7 @@ class LeaseRegistry {
   ObsoleteData FindObsoleteData() const;
   LeaseUsage ComputeUsage() const;
   Task<Status> ChargePublication();
-  void UpdateChurn();
+  void UpdateChurn(uint64_t replaced_bytes);
 
   void RequestMaintenance();
   // Waits for a whole pass that starts after the call.

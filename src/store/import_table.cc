@@ -1,5 +1,7 @@
 #include "store/import_table.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/serialization.h"
@@ -39,7 +41,7 @@ Task<Status> ImportTable::Load(uint64_t log_id, const Checkpoint& current) {
     import.record_addresses.insert(stored.record_addresses.begin(), stored.record_addresses.end());
     import.is_durable = true;
   }
-  UpdateUnsharedBytes(current);
+  co_await UpdateUnsharedBytes(current);
   co_return co_await FindRecordsInLog(current.cut_address);
 }
 
@@ -144,7 +146,7 @@ void ImportTable::DropReleasedImports() {
 }
 
 Task<Status> ImportTable::PrepareForCheckpoint(const Checkpoint& next) {
-  UpdateUnsharedBytes(next);
+  co_await UpdateUnsharedBytes(next);
   for (const auto& [id, import] : imports_) {
     const auto record = import.record_addresses.lower_bound(recorded_end_);
     has_unsaved_records_ |= record != import.record_addresses.end() && *record < next.cut_address;
@@ -196,12 +198,12 @@ ImportTable::ImportMap::iterator ImportTable::Remove(ImportMap::iterator entry) 
   return imports_.erase(entry);
 }
 
-void ImportTable::UpdateUnsharedBytes(const Checkpoint& checkpoint) {
-  if (imports_.empty()) return;
-  std::set<FileId> shared_ids;
-  for (const FileSetEntry& entry : checkpoint.files) {
+Task<> ImportTable::UpdateUnsharedBytes(const Checkpoint& checkpoint) {
+  if (imports_.empty()) co_return;
+  absl::flat_hash_set<FileId> shared_ids;
+  co_await VisitFileSet(core_.runtime, checkpoint.files, [&](const FileSetEntry& entry) {
     if (HasLiveSection(entry)) shared_ids.insert(entry.file->data_file()->id());
-  }
+  });
   for (auto& [id, import] : imports_) {
     import.unshared_bytes = 0;
     for (const FileSetEntry& entry : import.files.files) {

@@ -75,7 +75,7 @@ class ImportTable {
   Task<Status> FindRecordsInLog(LogAddress address);
   Task<Result<RangeImport>> LoadIndexes(ImportId id, CheckpointParts parts);
   ImportMap::iterator Remove(ImportMap::iterator entry);
-  void UpdateUnsharedBytes(const Checkpoint& checkpoint);
+  Task<> UpdateUnsharedBytes(const Checkpoint& checkpoint);
   Task<Status> Save();
   Task<> SaveUntilDurable();
   // Requires a permit of mutex_.

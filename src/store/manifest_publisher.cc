@@ -41,10 +41,15 @@ Task<Status> ManifestPublisher::PublishCheckpoint(const Checkpoint& checkpoint) 
   co_await core_.files->WaitForUnreferencedFiles();
   CO_RETURN_IF_ERROR(co_await core_.files->SyncDirectory());
   CO_RETURN_IF_ERROR(co_await imports_.PrepareForCheckpoint(checkpoint));
-  const Manifest manifest{.state = StoreState::kComplete,
-                          .log_id = log_id_,
-                          .checkpoint = DescribeCheckpoint(checkpoint)};
-  co_return co_await Publish(manifest, checkpoint);
+  const Manifest manifest{
+      .state = StoreState::kComplete,
+      .log_id = log_id_,
+      .checkpoint = co_await DescribeCheckpointInSteps(core_.runtime, checkpoint)};
+  Checkpoint copy{checkpoint.cut_address, checkpoint.metadata, {}};
+  copy.files.reserve(checkpoint.files.size());
+  co_await VisitFileSet(core_.runtime, checkpoint.files,
+                        [&](const FileSetEntry& entry) { copy.files.push_back(entry); });
+  co_return co_await Publish(manifest, std::move(copy));
 }
 
 Task<Status> ManifestPublisher::PublishSeedingOrigin(const LogOrigin& origin) {

@@ -64,6 +64,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
         nodes_.emplace_back(simulation_, metadata_, node_options, options_.loops_per_node);
     simulation_.network().AddAddress(node_options.advertised_host, node_options.port, node.name());
     node.disk().options() = options_.disk;
+    // Some nodes must reopen their files all the time.
+    if (index % 3 == 2) node.disk().descriptor_budget()->limit = 8;
     node.Start();
   }
 }

@@ -1,0 +1,44 @@
+"""Nodes whose data files outnumber their descriptors."""
+
+import random
+import shlex
+
+from harness import Build
+
+DESCRIPTOR_LIMIT = 200
+KEY_COUNT = 600
+
+
+def create_limited_build(build, directory):
+    script = directory / "pinkv"
+    program = shlex.quote(str(build.pinkv))
+    script.write_text(f'#!/bin/sh\nulimit -n {DESCRIPTOR_LIMIT}\nexec {program} "$@"\n')
+    script.chmod(0o755)
+    return Build(directory)
+
+
+def test_node_serves_more_files_than_it_has_descriptors(start_cluster, tmp_path):
+    cluster = start_cluster(shard_count=1, segment_size="64KiB")
+    generator = random.Random(1)
+    values = {}
+
+    def write_keys(numbers):
+        client = cluster.create_client()
+        for number in numbers:
+            values[f"key:{number}"] = value = generator.randbytes(32 * 1024)
+            client.execute_command("SET", f"key:{number}", value)
+
+    write_keys(range(KEY_COUNT))
+    for name in cluster.node_names:
+        cluster.kill_node(name)
+        assert len(list((cluster.directory / name).rglob("*.values"))) > DESCRIPTOR_LIMIT
+    cluster.build = create_limited_build(cluster.build, tmp_path)
+    for name in cluster.node_names:
+        cluster.start_node(name)
+    cluster.wait_until_healthy()
+
+    write_keys(generator.choices(range(KEY_COUNT), k=KEY_COUNT))
+    client = cluster.create_client()
+    wrong_keys = [key for key in values if client.execute_command("GET", key) != values[key]]
+    assert wrong_keys == []
+    cluster.run_admin_command("verify")
