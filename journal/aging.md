@@ -82,3 +82,11 @@ Version 0.2.0 compares histories from their first entries, so pruning starts at 
 | 2,048 | Now | 102, 110 | 3,726, 5,233 | 4.5, 4.5 |
 
 The manifest of the last row still rises, so we ran four years: 5,233, 6,802, 8,044 and 8,566 bytes, with 112 to 117 files. Its entries approach their limit of 32 dropped ranges.
+
+Real processes: three nodes with 1,024 descriptors each, 40 MB in 68 slots, 256 KiB segments, and one small write per 5 ms with a checkpoint interval of 10 ms. One run each:
+
+| Version | Files of one copy | Result |
+| --- | --- | --- |
+| 0.2.0 | 873 after 20 s, then 1,010 | The copies stop with `Too many open files`, and stay down after a restart |
+| Now, on those directories | 1,012, and 126 after 15 s | Healthy after 0.5 s. All keys are right, and `verify` passes |
+| Now, from the start | 134, 154, 165, 158 and 162, at intervals of 20 s | The same after 14,000 writes and a restart |

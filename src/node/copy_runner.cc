@@ -49,6 +49,10 @@ Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
     co_await loop.cluster.changed().Wait();
   }
   store.EnablePagedStrings(loop.node.options.max_unpaged_string_bytes);
+  while (!loop.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
+    co_await loop.cluster.changed().Wait();
+  }
+  store.context().may_prune_epoch_history = true;
 }
 
 // The ports open after recovery, so that a caller is refused instead of waiting in the backlog.
