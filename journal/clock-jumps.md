@@ -88,7 +88,7 @@ export slots with a future time. The first version checked only imports. In a tr
 | --- | --- |
 | Three nodes under libfaketime, 3 million keys with a 30-day TTL, all clocks at +90 days and back, on a machine with a load average of 70 | A new `EXAT` worked 2.8 ms after the return, with every old key still stored. The sweep took 7.3 s, and the slowest `SET` meanwhile 12 ms. One run |
 | A shard and a backup of 0.2.0 at +90 days, upgraded node by node, with a cluster secret | TTLs worked once the third node was upgraded, and after the restore. The expired cart stayed expired. A migration waited for the upgrade and spared the target's keys |
-| Seeds 5,000,001 to 5,003,000 | All pass: 1,446 jumps of one host, 1,362 of all, 719 resets, 61 imports of a future time, 27 answers from etcd |
-| Holds in those seeds | 599 were logged, but only 2 replica reads met one, so a scenario covers that |
+| Seeds 5,000,001 to 5,007,000 | All pass. The first 3,000 had 1,446 jumps of one host, 1,362 of all, 719 resets, 61 imports of a future time, 27 answers from etcd |
+| Holds in those 3,000 | 599 were logged, but only 2 replica reads met one, so a scenario covers that |
 
 At that rate 375 million keys take about 15 minutes to sweep, which was not measured. Nothing waits for it.

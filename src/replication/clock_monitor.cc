@@ -112,7 +112,7 @@ void ClockMonitor::UpdateWitnesses() {
     return entry.second.IsWitness() && (is_decided || (replaces_failed && entry.second.has_failed));
   });
   if (is_decided) return;
-  std::set<std::string> used_machines = {GetMachine(context_.self.node, context_.self.host)};
+  std::set<std::string_view> used_machines = {GetMachine(context_.self.node, context_.self.host)};
   size_t witness_count = 0;
   for (const auto& [key, source] : sources_) {
     if (!source.IsWitness() && !source.sample) continue;
@@ -133,9 +133,9 @@ void ClockMonitor::UpdateWitnesses() {
   }
 }
 
-void ClockMonitor::AddSource(const std::string& node, PeerAddress address) {
+void ClockMonitor::AddSource(const std::string& node, const PeerAddress& address) {
   const SourceKey key(node, address.copy);
-  const auto [entry, is_new] = sources_.try_emplace(key, runtime_, std::move(address));
+  const auto [entry, is_new] = sources_.try_emplace(key, runtime_, address);
   if (is_new) entry->second.scope.Spawn(PollSource(entry->second));
 }
 
@@ -244,8 +244,7 @@ void ClockMonitor::StartRound() {
   round_started_.NotifyAll();
 }
 
-const std::string& ClockMonitor::GetMachine(const std::string& node,
-                                            const std::string& host) const {
+std::string_view ClockMonitor::GetMachine(std::string_view node, std::string_view host) const {
   return has_single_host_ ? node : host;
 }
 

@@ -59,7 +59,7 @@ class ClockMonitor {
   Task<> AnswerRequests(std::unique_ptr<PeerConnection> connection);
   void UpdateMembers();
   void UpdateWitnesses();
-  void AddSource(const std::string& node, PeerAddress address);
+  void AddSource(const std::string& node, const PeerAddress& address);
 
   Task<> PollSource(Source& source);
   Task<Result<ClockReading>> QuerySource(Source& source);
@@ -72,7 +72,7 @@ class ClockMonitor {
   void StartRound();
 
   // What counts as one machine: a host, or a node if all nodes have the same host.
-  const std::string& GetMachine(const std::string& node, const std::string& host) const;
+  std::string_view GetMachine(std::string_view node, std::string_view host) const;
   // One for each other machine that has a sample.
   std::vector<int64_t> CollectOffsets(bool includes_witnesses) const;
   // Whether the members may commit, although they may be unable to settle the time.

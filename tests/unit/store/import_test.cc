@@ -131,10 +131,15 @@ TEST_F(ImportTest, KeyWhoseExpiryWasExtendedAfterTheCutArrivesWhole) {
 
 TEST_F(ImportTest, SlightlyLaterTimeTravelsWithTheImport) {
   primary().store().EnableExpiryState();
-  source_.machine().JumpWallClock(200ms);
+  source_.machine().JumpWallClock(1h);
   WriteKeys(source_, "{moved}", 1, "1");
   source_.TakeCheckpoint();
-  ImportOnBothCopies();
+  AddImport(primary());
+  AddImport(replica());
+  SimulatedMachine& machine = primary().machine();
+  machine.JumpWallClock(1ms * (source_.store().logged_time() - machine.GetUnixTime()) - 200ms);
+  AppendImportRecord();
+  ReplicateAndApply();
   EXPECT_EQ(replica().store().logged_time(), source_.store().logged_time());
 }
 
