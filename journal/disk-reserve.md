@@ -33,3 +33,38 @@ reserve of a primary on the same disk.
 A node samples its disk every 50 ms near the limit, and primaries look every 50 ms, so a replica
 overshoots by about 0.1 s of writes. In `ReplicasKeepTheirDiskReserve` each replica keeps at least three
 of its four reserved segments. While etcd is unreachable, the flags stay as they are.
+
+## Leases on a disk that is smaller than the cap
+
+The lease cap knew nothing of the free space. On three VMs with 7.8 GiB disks and the default cap of 10 GiB,
+one replica was paused under 4,400 SETs of 8 KiB per second (36 MB/s) for 210 s.
+
+| Build | Most that the lease pinned | Writes refused |
+| --- | --- | --- |
+| 0.2.0 | 5.4 GiB, from the 120th second to the end | 397,511 |
+| With a limit that follows the disk | 4.0 GiB, then revoked | 0 of 925,462 |
+
+The resumed replica took a full sync. Latency on these VMs says nothing: 0.2.0 alone had a p99 of 63, 520 and
+1,098 ms in three equal runs without a fault, and the new build 53 to 88 ms in runs between them. The 210 s run of the new build
+fell up to 8 s behind its schedule, mostly in the first minute with over 4 GiB free. The cause was not found.
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| Lower the cap to a share of the disk at the start | Rejected. Live data and other processes take the space later. |
+| Revoke below twice the reserve | Rejected. A 190 GB copy reserves 24 GB, so no sync could pin a byte on a disk with 20 GB to spare. |
+| Check the disk in each publication, like the cap | Rejected. A publication takes no space, it only fails to free some, and it must not wait on a full disk. |
+| **Leases may take 3/4 of what is free or leased beyond the largest reserve** | Chosen. Each copy reports after every half segment of log and every second, and the node-wide victim order applies. |
+
+The last quarter covers the time to delete a lease's files. If another process takes the space at once, writes wait for
+that deletion instead of failing, as long as the free space has risen in the last 3 s. Leased bytes count as free in the
+limit on unflushed log and in the node's marks. Otherwise a lease would slow writers, and both replicas would
+look full just before their leases go.
+
+## A primary on a full disk
+
+The first version handed over whenever the primary's node was marked full and a replica's was not. On a shared disk
+the marks are set up to a second apart and at slightly different reserves, so the role would move for nothing. Now the full node waits
+until every node has measured again, compares the replicas' free bytes with its own, and requests a planned handover
+to the one with the most, if that is at least half as much again. Primary spreading skips full nodes.
+
+On the VMs, a file that took all but 200 MB of the primary's disk caused 1.2 s of refusals, and no write was lost.
