@@ -102,6 +102,7 @@ TEST(DiskSpaceScenario, GrowthOfOneShardRevokesTheLeaseOnAnIdleOne) {
   std::string reply;
   while ((reply = scenario.WriteValue({1}, key_count)) == kOk) ++key_count;
   EXPECT_THAT(reply, HasSubstr("the disk is nearly full"));
+  scenario.RunFor(1s);  // LeaseSpaceMonitor inspects the refusing node.
   EXPECT_GT(key_count * kValueBytes, kCapacityBytes * 2 / 3);
   EXPECT_EQ(scenario.GetLeasedBytes(node), 0);
   scenario.RestoreDisksAndCheck();
