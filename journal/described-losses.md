@@ -25,8 +25,14 @@ test in `lost_handoff_test.cc` that fails with the fix disabled.
 | The same, not yet published | Each shard redirected to the other | The source asks the target, and takes the slots back with their data |
 
 Deciding this once inside `recover-shard` was rejected: the other shard may be unavailable then,
-and the target may publish later. A shorter log also stopped the shard from publishing routes until it
-had regained its old address, so the active epoch's primary may now publish at any address.
+and the target may publish later.
+
+The first version took any published claim that the log lacked for proof of a lost activation. That
+passed the simulator, which does not run `recover-etcd`, and failed
+`test_etcd_is_rebuilt_without_losing_a_write` with hundreds of wrong answers: rebuilt routes can be
+*older* than the logs, so a former source adopted the slots that it had handed off, empty. Now these
+steps run only for a shard that `recover-shard` has restarted, and `recover-etcd` writes routes
+without claims, which the shards publish again from their logs.
 
 ## Passed to the work on their area
 

@@ -82,6 +82,10 @@ Task<Status> AdoptOrphanedSlots(OwnershipLog& log) {
   CopyContext& context = log.context();
   const std::vector<SlotClaim> claims = GetPendingClaims(log);
   if (FindOrphanedClaims(*context.cluster.view(), context.shard, claims).empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto shard,
+                      co_await FetchRecord<ShardRecord>(context.metadata, context.shard));
+  // Otherwise the log is complete, and the routes are behind it.
+  if (shard.record.recovery_epoch == Epoch{}) co_return {};
   CO_ASSIGN_OR_RETURN(const ClusterView routes, co_await FetchRoutes(context));
   for (const SlotClaim& claim : FindOrphanedClaims(routes, context.shard, claims)) {
     CO_RETURN_IF_ERROR(
@@ -96,6 +100,8 @@ Task<Status> AdoptOrphanedSlots(OwnershipLog& log) {
 // was published before it answered.
 Task<Status> RevertAbandonedHandoff(OwnershipLog& log, Handoff handoff) {
   CopyContext& context = log.context();
+  if (GetShardRecord(*context.cluster.view(), handoff.target).recovery_epoch == Epoch{})
+    co_return {};
   CO_ASSIGN_OR_RETURN(const ImportState state,
                       co_await SourceShard(context, handoff.target)
                           .CallPrimary<ImportState>(ImportStateRequest{handoff.id, handoff.slots}));

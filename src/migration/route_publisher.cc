@@ -18,31 +18,6 @@ RoutePublisher::RoutePublisher(OwnershipLog& log)
   scope_.Spawn(RevertAbandonedHandoffs());
 }
 
-std::optional<MetadataTransaction> RoutePublisher::PlanPublication(
-    const ClusterView& view, const Versioned<RoutingRecord>& published,
-    std::vector<SlotClaim> claims) const {
-  if (claims == published.record.claims ||
-      !FindOrphanedClaims(view, context_.shard, claims).empty()) {
-    return std::nullopt;
-  }
-  const LogPosition applied = context_.store.applied();
-  MetadataTransaction transaction;
-  if (applied.address <= published.record.address) {
-    // Either this primary is deposed, or `recover-shard` has shortened the log.
-    const auto shard = view.shards.find(context_.shard);
-    if (!log_.is_current() || shard == view.shards.end() ||
-        shard->second.record.epoch != applied.epoch) {
-      return std::nullopt;
-    }
-    RequireUnchanged(transaction, shard->second);
-  }
-  AddSwap(transaction,
-          RoutingRecord{context_.shard, std::move(claims),
-                        std::max(applied.address, published.record.address)},
-          published.revision);
-  return transaction;
-}
-
 Task<> RoutePublisher::PublishRoutes() {
   Store& store = context_.store;
   while (true) {
@@ -50,11 +25,14 @@ Task<> RoutePublisher::PublishRoutes() {
     const auto published = view->routes.find(context_.shard);
     const Result<MigrationState> state = DecodeMigrationState(store.migration_state());
     if (state && published != view->routes.end()) {
-      if (auto transaction =
-              PlanPublication(*view, published->second, state->GetClaims(store.owned_slots()))) {
+      const auto& [current, revision] = published->second;
+      const RoutingRecord next{context_.shard, state->GetClaims(store.owned_slots()),
+                               store.applied().address};
+      if (next.claims != current.claims && next.address > current.address &&
+          FindOrphanedClaims(*view, context_.shard, next.claims).empty()) {
         context_.runtime.ReachProbe("migration.publishing_route");
         // The next pass compares with the view again, whatever the outcome is.
-        (void)co_await context_.metadata.Commit(std::move(*transaction));
+        (void)co_await SwapRecord(context_.metadata, next, revision);
       }
     }
     co_await store.state_changed().WaitFor(kRetryDelay);

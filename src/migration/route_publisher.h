@@ -10,10 +10,6 @@ class RoutePublisher {
   explicit RoutePublisher(OwnershipLog& log);
 
  private:
-  // Nullopt if `claims` are published, or must not be.
-  std::optional<MetadataTransaction> PlanPublication(const ClusterView& view,
-                                                     const Versioned<RoutingRecord>& published,
-                                                     std::vector<SlotClaim> claims) const;
   Task<> PublishRoutes();
   Task<> FinishHandoffs();
   Task<> RevertAbandonedHandoffs();

@@ -144,7 +144,8 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
       shard.epoch = shard.reserved_epoch = {shard.reserved_epoch.value + kEpochGap};
     }
     add_record(shard);
-    add_record(view.routes.contains(id) ? view.routes.at(id).record : RoutingRecord{.id = id});
+    // The saved claims may be outdated, and a shard could take them for proof of a lost handoff.
+    add_record(RoutingRecord{.id = id});
     PlacementRecord placement{.id = id};
     for (const Member& member : shard.members) placement.nodes.push_back(member.node);
     if (view.placements.contains(id)) placement.nodes = view.placements.at(id).record.nodes;

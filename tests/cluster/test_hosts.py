@@ -2,7 +2,7 @@
 
 import socketserver
 import threading
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -102,9 +102,15 @@ def test_name_stays_with_a_server_that_refuses_the_newcomer(start_node, cluster)
     class RefusingServer(socketserver.ThreadingTCPServer):
         allow_reuse_address = True
 
+    def bind_server():
+        # The kernel closes a killed node's listener a little after the process has exited.
+        with suppress(OSError):
+            return RefusingServer((host, int(port)), RefusingHandler)
+        return None
+
     host, _, port = cluster.get_seeds()[2].partition(":")
     cluster.kill_node("n3")
-    with RefusingServer((host, int(port)), RefusingHandler) as server:
+    with wait_until(bind_server, "the seed port is free") as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         process, log_path = start_node(cluster, "n3")
         exit_code = process.wait(timeout=60)
