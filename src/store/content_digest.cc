@@ -25,6 +25,10 @@ uint64_t HashKeyRecord(const PutRecord& record) {
 // A sum of hashes, so that it does not depend on the layout of the copy's files.
 Task<Result<ContentDigest>> ComputeDigest(StorageContext& context, Checkpoint checkpoint) {
   CO_ASSIGN_OR_RETURN(CheckpointParts parts, SplitCheckpoint(checkpoint, context.hasher));
+  // Only a restart or a transfer would read the directories again.
+  for (const FileSetEntry& entry : checkpoint.files) {
+    CO_RETURN_IF_ERROR(co_await entry.file->ReadDirectory());
+  }
   const SlotSet& slots = parts.metadata.owned_slots;
   parts.keys.files = SelectSlots(parts.keys.files, slots);
   ContentDigest content;

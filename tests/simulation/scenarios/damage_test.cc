@@ -225,6 +225,49 @@ TEST(DamageScenario, VerifyRepairsEveryCopyAndPasses) {
   }
 }
 
+TEST(DamageScenario, VerifyRepairsWhatWouldKeepACopyFromOpening) {
+  for (const DataKind kind : {DataKind::kStrings, DataKind::kSortedSet}) {
+    for (const bool is_in_index : {true, false}) {
+      DamageScenario scenario(is_in_index ? "damaged indexes" : "damaged directories", kind);
+      for (SimulatedNode* node : scenario.ListCopyNodes()) {
+        for (const FileSetEntry& entry : scenario.GetFiles(*node)) {
+          const DataFile& file = *entry.file->data_file();
+          const uint64_t end = is_in_index ? entry.file->sections().data_end() : file.file().size();
+          scenario.DamageBytes(*node, file.path(), end - 4, Damage::kOverwritten);
+        }
+      }
+      scenario.Verify();
+      scenario.Restart();
+      scenario.ExpectOriginalContent();
+    }
+  }
+}
+
+TEST(DamageScenario, ClientsSeeNoWrongAnswerWhileOneCopyKeepsLosingItsFiles) {
+  for (int variant = 0; variant < 8; ++variant) {
+    ClusterOptions options;
+    options.node.memory_bytes = 4 * kMiB;
+    options.node.checkpoint_interval = 200ms;
+    options.node.scrub_interval = 500ms;
+    Scenario scenario(fmt::format("unreadable files under load, variant {}", variant), options);
+    const ShardId shard = scenario.source_shard();
+    scenario.CreateSortedSet(scenario.MakeKey("large"), 20'000);
+    scenario.StartLoad();
+    SimulatedNode& node =
+        variant % 2 == 0 ? scenario.GetPrimaryNode(shard) : scenario.FindReplicaNode();
+    for (int round = 0; round < 8; ++round) {
+      for (const auto& entry : node.FindCopy(shard)->store.leases().current_checkpoint().files) {
+        node.disk().FailReads(entry.file->data_file()->path());
+      }
+      if (round == variant) scenario.RequestMigration();
+      scenario.RunFor(700ms);
+    }
+    scenario.HealAndCheckConvergence();
+    EXPECT_GT(scenario.GetProbeCount("repair.index_rebuilt"), 0);
+    EXPECT_EQ(scenario.CallPrimary({"ZRANK", scenario.MakeKey("large"), "12345"}), "12345");
+  }
+}
+
 TEST(DamageScenario, FlippedBitInARangeBlockNeedsNoOtherCopy) {
   DamageScenario scenario("one flipped bit on each copy", DataKind::kSortedSet);
   for (SimulatedNode* node : scenario.ListCopyNodes()) {
