@@ -110,6 +110,22 @@ A marker is written only if every voter has reported damage. A read error can be
 at once, so it counts only after five minutes. Markers are not final: an audit asks the peers again, so a
 returning copy ends the loss.
 
+## Results
+
+Three nodes on one overloaded machine, a sorted set of 2 million members, four bytes overwritten on the primary. One run each:
+
+| Request | Damaged file | Latency |
+| --- | --- | --- |
+| `GET` | One record | 1.5 ms |
+| `ZRANK` | 64 MiB | 1,096 and 1,022 ms |
+| `ZRANK` | 8 MiB | 127 ms |
+
+A range query waits for its whole file. Installing the restored block in memory first would cut that to one round trip, but
+needs a second mechanism: the block must keep its size, and must not be used by an older checkpoint.
+
+1,600 new seeds passed, with 558 injections of latent damage, 1,807 restored records and 540 restored pages. The first
+version of the test that repairs under writes restored nothing, because the writes had pulled every block into the cache.
+
 ## What it does not repair
 
 - Damage that prevents a copy from opening, and a damaged file of a retained import that another copy

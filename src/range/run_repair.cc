@@ -134,6 +134,7 @@ Task<Status> RunRepair::RewriteSlot(SectionFileRef file, SlotId slot) {
     CO_ASSIGN_OR_RETURN(const RunRewriter::Output output, co_await rewriter.Finish());
     const SlotSet slots(slot, slot);
     std::vector<RunRef> runs;
+    runs.reserve(inputs.size() + 1);
     for (const RunRef& input : inputs) runs.push_back(RemoveSlots(input, slots));
     runs.front() = UniteRuns(*runs.front(), *output.run);
     runs.push_back(output.lost_run);

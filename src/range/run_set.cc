@@ -91,8 +91,9 @@ void RunSet::ReplaceReservedRuns(uint64_t reservation, std::vector<RunRef> runs)
   const auto [first_index, end_index] = FindReservedIndexes(reservation);
   runs_.insert(runs_.begin() + static_cast<ptrdiff_t>(end_index),
                runs.size() - (end_index - first_index), {});
-  for (size_t index = first_index; const RunRef& run : runs) {
-    runs_[index++] = {.run = DiscardSlots(run, merges_.at(reservation)), .merge_id = reservation};
+  for (size_t index = first_index; RunRef& run : runs) {
+    run = DiscardSlots(run, merges_.at(reservation));
+    runs_[index++] = {.run = std::move(run), .merge_id = reservation};
   }
 }
 
