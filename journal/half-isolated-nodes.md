@@ -34,6 +34,11 @@ and (W, B, W) asks the witness W to do the same.
 - A marked node clears its flags only when it reaches a majority, and a restart no longer clears them.
   It becomes lost if the flag stays, whatever its monitor's probes say.
 
+Clearing now takes a round of probes, so the nodes of a returning zone clear their flags seconds
+apart. The first ones ended the suspension of repair, and the copies of the rest were rebuilt for
+nothing. A node that clears its flags therefore also turns the lost nodes that it reaches back into
+down ones, in the same transaction.
+
 A healthy cluster still costs one probe per node and interval, now with two connections. All nodes
 are probed only when a timer has expired, or by a marked node, at most every 5 s once it has backed off.
 

@@ -72,6 +72,26 @@ bool IsInMajority(const ClusterView& view, const std::string& own_name, const No
          has_majority_without(&NodeRecord::is_retired);
 }
 
+// Clearing a flag can end the suspension of repair. The lost nodes among `peers` are returning too,
+// so they get more time, and their copies are not rebuilt.
+MetadataTransaction PlanReturn(const ClusterView& view, const std::string& own_name,
+                               const NodeNames& peers) {
+  Versioned<NodeRecord> self = view.nodes.at(own_name);
+  self.record.is_down = self.record.is_lost = false;
+  // An older build drops this field when it sets the flags.
+  self.record.format_level = kFormatLevel;
+  MetadataTransaction transaction;
+  AddSwap(transaction, self.record, self.revision);
+  for (const std::string& name : peers) {
+    Versioned<NodeRecord> peer = view.nodes.at(name);
+    if (std::exchange(peer.record.is_lost, false) &&
+        transaction.writes.size() < MetadataTransaction::kMaxOperations) {
+      AddSwap(transaction, peer.record, peer.revision);
+    }
+  }
+  return transaction;
+}
+
 // One round of MonitorSuccessors in which a timer has expired.
 class Escalation {
  public:
@@ -175,11 +195,7 @@ Task<> ClearOwnDownFlags(LivenessContext context) {
     }
     const NodeNames peers = co_await FindPeers(context, *view);
     if (IsInMajority(*view, context.node_name, peers)) {
-      Versioned<NodeRecord> self = view->nodes.at(context.node_name);
-      self.record.is_down = self.record.is_lost = false;
-      // An older build drops this field when it sets the flags.
-      self.record.format_level = kFormatLevel;
-      (void)co_await SwapRecord(context.metadata, self.record, self.revision);
+      (void)co_await context.metadata.Commit(PlanReturn(*view, context.node_name, peers));
       delay = kMinRetryDelay;
     } else if (delay > kMinRetryDelay) {
       // The first attempt may have run before the other nodes knew this node's address.

@@ -143,5 +143,21 @@ TEST(IsolationScenario, SurvivorsMarkADeadMajority) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(IsolationScenario, NodesThatReturnTogetherKeepTheirCopies) {
+  LivenessScenario scenario("end of a partition that suspended repair", 9);
+  // Each of them has a copy of another shard.
+  scenario.Separate({"n2", "n5", "n8"}, LinkFault::kRejectIncoming);
+  scenario.RunFor(3 * kRepairDelay);
+  ASSERT_THAT(scenario.ListFlagChanges(), testing::IsSupersetOf({"n2 lost", "n5 lost", "n8 lost"}));
+  scenario.simulation().network().HealLinks();
+  // The others cannot clear their flags when the first one ends the suspension.
+  for (const char* name : {"n5", "n8"}) {
+    scenario.InjectFault(FaultKind::kEtcdUnreachable, scenario.GetNode(name), 5500ms);
+  }
+  scenario.RunFor(2 * kRepairDelay);
+  scenario.HealAndCheckConvergence();
+  EXPECT_THAT(scenario.GetView().operations, IsEmpty());
+}
+
 }  // namespace
 }  // namespace pinkv
