@@ -32,7 +32,7 @@ The same merge finishes with a fifth of its size free. The whole-run merge finis
 ## Leases
 
 Steps alone would still replace every leased file. A merge waits while its inputs have more than one step of leased files. Newer runs merge among themselves meanwhile, as they do beside any long merge.
-At 16 runs, or when four merges are open, it goes on, and the cap decides about the lease: otherwise writes would wait for the lease.
+At 12 runs, or when four merges are open, it goes on, and the cap decides about the lease: otherwise the lease would slow writes.
 
 ## Mistakes
 

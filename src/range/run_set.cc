@@ -10,8 +10,8 @@ namespace {
 constexpr uint64_t kAwaitingRepair = UINT64_MAX;
 constexpr Duration kDiskSpaceTimeout = 5min;
 constexpr Duration kLeasePollInterval = 1s;
-// With this many runs, a merge no longer waits for a lease, because writes would soon have to.
-constexpr size_t kMaxRunCountUnderLease = 16;
+// With this many runs, a merge no longer waits for a lease, because more would slow writes.
+constexpr size_t kMaxRunCountUnderLease = 12;
 constexpr Duration kLivenessScanInterval = 5s;
 // With this pause after each step, a liveness scan takes about 1% of the event loop.
 constexpr Duration kLivenessStepPause = 10ms;
