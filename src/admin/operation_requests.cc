@@ -47,7 +47,10 @@ std::vector<Member> ListFailoverCandidates(const ClusterView& view, const ShardR
 }  // namespace
 
 Result<SlotSet> ParseSlots(std::string_view text) {
-  SlotSet slots;
+  if (std::ranges::count(text, ',') >= kSlotCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "invalid slots: more than {} ranges", kSlotCount);
+  }
+  std::vector<SlotSet> parts;
   for (const auto range : absl::StrSplit(absl::string_view(text.data(), text.size()), ',')) {
     const std::vector<absl::string_view> ends = absl::StrSplit(range, absl::MaxSplits('-', 1));
     uint32_t first = 0;
@@ -58,9 +61,15 @@ Result<SlotSet> ParseSlots(std::string_view text) {
                        "invalid slots {:?}: expected FIRST[-LAST] with 0 <= FIRST <= LAST <= {}",
                        std::string(range), kSlotCount - 1);
     }
-    slots = slots | SlotSet({static_cast<uint16_t>(first)}, {static_cast<uint16_t>(last)});
+    parts.emplace_back(SlotId{static_cast<uint16_t>(first)}, SlotId{static_cast<uint16_t>(last)});
   }
-  return slots;
+  // Uniting them in pairs avoids quadratic time.
+  for (size_t distance = 1; distance < parts.size(); distance *= 2) {
+    for (size_t index = 0; index + distance < parts.size(); index += 2 * distance) {
+      parts[index] = parts[index] | parts[index + distance];
+    }
+  }
+  return parts.front();
 }
 
 Result<ShardId> ParseShardId(const ClusterView& view, std::string_view text) {

@@ -10,6 +10,7 @@ namespace pinkv {
 namespace {
 
 constexpr size_t kArgumentOverheadBytes = 96;
+constexpr size_t kMaxCopiedArgumentCount = 32768;
 constexpr std::string_view kUnqueuedCommands[] = {"exec", "discard", "quit", "reset"};
 
 // Copies the arguments into the block, and adds the request.
@@ -17,8 +18,9 @@ Task<Status> StoreRequest(ClientSession& session, const Request& request) {
   MultiBlock& block = *session.multi;
   Runtime& runtime = session.port.context.runtime;
   std::vector<std::string_view>& arguments = block.requests.arguments();
-  if (request.arguments.size() > arguments.size()) {
-    arguments.reserve(arguments.size() + request.arguments.size());
+  // Each later doubling would be one long copy. Untouched pages are not resident.
+  if (arguments.size() + request.arguments.size() > kMaxCopiedArgumentCount) {
+    block.requests.Reserve(kMaxMultiBlockBytes / kArgumentOverheadBytes);
   }
   const size_t initial_bytes = block.size_bytes;
   size_t step_bytes = 0;
@@ -87,6 +89,9 @@ Task<Status> HandleExec(ServerRequest& request) {
   }
   if (block->has_several_slots) co_return MakeError(ErrorCode::kInvalidArgument, kCrossSlotError);
   request.condition = co_await ExecuteMultiBlock(session, *block, watch.get(), request.reply);
+  if (block->requests.arguments().size() > kMaxCopiedArgumentCount) {
+    co_await block->requests.ClearInSteps(request.context.runtime);
+  }
   co_return {};
 }
 

@@ -30,8 +30,7 @@ constexpr std::string_view kVariadicCommands[] = {
     "hset", "hmset", "hdel",    "hmget", "hgetdel", "sadd",    "srem",       "smismember",
     "zadd", "zrem",  "zmscore", "eval",  "evalsha", "eval_ro", "evalsha_ro", "command|getkeys"};
 // The other server commands copy, hash or quote their arguments in one step.
-constexpr std::string_view kBulkServerCommands[] = {"echo", "ping", "watch", "script|load",
-                                                    "pinkv"};
+constexpr std::string_view kBulkServerCommands[] = {"echo", "ping", "watch", "script|load"};
 
 Status CheckArgumentLimits(const Command& command, Arguments arguments, size_t key_count) {
   if (std::ranges::count(kVariadicCommands, command.name) > 0) return {};
@@ -139,7 +138,14 @@ void RequestList::Clear() {
   lookups_.clear();
 }
 
+void RequestList::Reserve(size_t argument_count) {
+  arguments_.reserve(argument_count);
+  entries_.reserve(argument_count);
+  keys_.reserve(argument_count);
+}
+
 Task<> RequestList::ClearInSteps(Executor& executor) {
+  co_await ReleasePagesInSteps(executor, std::as_bytes(std::span(entries_)));
   co_await ReleasePagesInSteps(executor, std::as_bytes(std::span(arguments_)));
   co_await ReleasePagesInSteps(executor, std::as_bytes(std::span(keys_)));
   Clear();

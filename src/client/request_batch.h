@@ -39,6 +39,8 @@ class RequestList {
   // request can exceed, and charges the arguments and keys to `reservation`, unless that is null.
   Task<Status> AddLargeRequest(Executor& executor, const CommandTable& table, Store* store,
                                MemoryReservation* reservation);
+  // Makes room for this many arguments in all, and as many requests and keys.
+  void Reserve(size_t argument_count);
   void Clear();
   Task<> ClearInSteps(Executor& executor);
 

@@ -36,6 +36,7 @@ ReadyOrTask<Status> PaceLoop(CommandContext& context, uint64_t iteration_count) 
 Task<Status> AppendValueInSteps(CommandContext& context, const Key& key, std::string_view value,
                                 size_t begin, size_t byte_count) {
   const size_t size = value.size();
+  context.reply.AnnounceBytes(byte_count);
   for (size_t offset = 0; offset < byte_count; offset += kBytesPerStep) {
     context.reply.WriteEncoded(value.substr(begin, byte_count).substr(offset, kBytesPerStep));
     if (byte_count - offset <= kBytesPerStep) break;

@@ -33,6 +33,7 @@ ReadyOrTask<Status> PaceLoop(CommandContext& context, uint64_t iteration_count =
 // CommandContext or another type for which PaceLoop is overloaded.
 Task<Status> WriteBulkStringInSteps(auto& context, std::string_view bytes) {
   context.reply.WriteBulkHeader(bytes.size());
+  context.reply.AnnounceBytes(bytes.size());
   for (size_t offset = 0; offset < bytes.size(); offset += kBytesPerStep) {
     context.reply.WriteEncoded(bytes.substr(offset, kBytesPerStep));
     CO_RETURN_IF_ERROR(co_await PaceLoop(context, 0));

@@ -90,12 +90,13 @@ Task<> ReplyWriter::MoveHeader(Executor& executor, size_t header_offset, size_t 
 }
 
 Status ReplyWriter::CheckLargeSize() {
-  if (size() > kMaxReplyBytes) {
+  const size_t size_bytes = std::max(size(), announced_size_);
+  if (size_bytes > kMaxReplyBytes) {
     size_status_ =
         MakeError(ErrorCode::kLimitExceeded, "reply exceeds the limit of {} bytes", kMaxReplyBytes);
-  } else if (reservation_ != nullptr && !reservation_->TryResize(size())) {
+  } else if (reservation_ != nullptr && !reservation_->TryResize(size_bytes)) {
     size_status_ = reservation_->MakeRefusal("reply");
-  } else if (size() >= kLargeReplyBytes && output_.capacity() < kMaxReplyBytes) {
+  } else if (size_bytes >= kLargeReplyBytes && output_.capacity() < kMaxReplyBytes) {
     // Each later doubling would copy everything in one step. Untouched pages are not resident.
     output_.reserve(start_ + kMaxReplyBytes + kLargeReplyBytes);
   }

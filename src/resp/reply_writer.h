@@ -35,7 +35,13 @@ class ReplyWriter {
     return std::string_view(output_).substr(start_ + offset);
   }
   // Discards what was written since size() returned `offset`.
-  void Truncate(size_t offset) { output_.resize(start_ + offset); }
+  void Truncate(size_t offset) {
+    output_.resize(start_ + offset);
+    announced_size_ = 0;
+  }
+  // Makes CheckSize count the next `byte_count` bytes before they are written. Of many long values
+  // that are written in steps, it refuses some at their start instead of all near their end.
+  void AnnounceBytes(size_t byte_count) { announced_size_ = size() + byte_count; }
   // Fails with kLimitExceeded past kMaxReplyBytes or the quota, and keeps failing from then on.
   // Every loop that writes calls it.
   Status CheckSize() {
@@ -87,6 +93,7 @@ class ReplyWriter {
 
   std::string& output_;
   size_t start_;
+  size_t announced_size_ = 0;
   Protocol protocol_;
   MemoryReservation* reservation_;
   Status size_status_;

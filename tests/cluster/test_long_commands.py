@@ -1,5 +1,6 @@
 """Long commands and HTTP requests cause no failover, no write and no work after the client left."""
 
+import random
 import socket
 import ssl
 import time
@@ -72,6 +73,23 @@ def test_concurrent_keys_share_the_client_memory(start_cluster):
     check_resident_size(cluster, "a")
     wait_until(lambda: get_client_memory(observer) == 0, "the memory is released")
     assert get_epoch(cluster) == epoch
+
+
+def test_concurrent_reads_of_a_large_value_share_the_client_memory(start_cluster):
+    cluster = start_cluster(shard_count=1)
+    writer, *clients = (cluster.connect_to_primary("a") for _ in range(17))
+    value = random.Random(1).randbytes(40 * 2**20)
+    writer.execute_command("SET", "a", value)
+    cluster.run_admin_command("verify")
+
+    def read_value(client):
+        [reply] = client.execute_pipeline([("GET", "a")])
+        return reply == value or str(reply).partition(" of ")[0]
+
+    with ThreadPoolExecutor(len(clients)) as executor:
+        replies = set(executor.map(read_value, clients))
+    assert replies - {"ERR reply does not fit in the node's client memory limit"} == {True}
+    check_resident_size(cluster, "a")
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])

@@ -1,6 +1,7 @@
 // HTTP on client ports, clients that leave, and large requests.
 #include "client/connection_guards.h"
 
+#include "admin/operation_requests.h"
 #include "client_fixture.h"
 
 namespace pinkv {
@@ -74,6 +75,13 @@ TEST_F(ConnectionGuardsTest, LargeRequestsKeepTheirOrderAndLimits) {
                   HasSubstr("options of a command exceed"),
                   HasSubstr("options of a command exceed"), HasSubstr("arguments of 'keys' exceed"),
                   "OK", "QUEUED", "QUEUED", fmt::format("[{} OK]", kKeyCount - 1), "1"));
+}
+
+TEST(SlotListTest, UnitesAnyNumberOfRangesUpToTheLimit) {
+  std::string text = "3";
+  for (int slot = kSlotCount - 1; slot > 4; --slot) text += fmt::format(",{}", slot);
+  EXPECT_EQ(ParseSlots(text + ",0-1").value().ToString(), "0-1,3,5-16383");
+  EXPECT_THAT(ParseSlots(text + "," + text).error().message, HasSubstr("more than 16384 ranges"));
 }
 
 TEST_F(ConnectionGuardsTest, WatchedKeysAreCountedOnceAndCharged) {
