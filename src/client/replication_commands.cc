@@ -8,7 +8,7 @@
 namespace pinkv {
 namespace {
 
-// A waiting request does not notice that its client has disconnected, so every wait is finite.
+// A client can vanish without closing its connection, so every wait is finite.
 constexpr Duration kMaxWaitTimeout = 60s;
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 50ms;

@@ -12,6 +12,10 @@
 namespace pinkv {
 
 constexpr size_t kMinCapacity = 512;
+// realloc remaps a block only if it exceeds 32 MiB, and may copy a smaller one in one long step.
+// So a buffer skips the sizes between these. Untouched pages are not resident.
+constexpr size_t kMaxCopiedCapacity = 4 * kMiB;
+constexpr size_t kRemappedCapacity = 64 * kMiB;
 // A larger allocation is replaced when its prefix is removed.
 constexpr size_t kMaxRetainedCapacity = kMiB;
 // Copying a smaller buffer is cheaper than a separate iovec.
@@ -22,7 +26,8 @@ constexpr size_t kMovedOverflowBytes = 256 * kKiB;
 
 void PooledBytes::Reserve(size_t min_capacity) {
   if (min_capacity <= capacity_) return;
-  const size_t capacity = std::bit_ceil(std::max(min_capacity, kMinCapacity));
+  const size_t capacity = std::bit_ceil(
+      std::max(min_capacity, min_capacity > kMaxCopiedCapacity ? kRemappedCapacity : kMinCapacity));
   data_ = static_cast<char*>(data_ == nullptr ? AllocatePooled(capacity)
                                               : GrowPooled(data_, capacity_, capacity));
   capacity_ = capacity;

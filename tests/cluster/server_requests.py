@@ -54,7 +54,7 @@ DESCRIPTIVE_REQUESTS = parse_requests("""
     slowlog help | acl help
 """)
 
-BIT_FUNCTION_NAMES = "tobit tohex bnot band bor bxor lshift rshift arshift rol ror bswap".split()
+BIT_FUNCTION_NAMES = "tobit tohex bnot band bor bxor lshift rshift arshift rol ror bswap"
 
 # Each runs with the keys "a" and "{a}b" and the arguments "1" and "x".
 SCRIPTS = [
@@ -142,7 +142,7 @@ return {collectgarbage(), type(collectgarbage('count')), pcall(collectgarbage, '
               end
             end
             return results"""
-        for name in BIT_FUNCTION_NAMES
+        for name in BIT_FUNCTION_NAMES.split()
     ),
 ]
 
