@@ -29,6 +29,8 @@ destruction, which would pass through Lua's C frames.
 - cjson allocates outside the Lua heap, and a table that refers twice to its child encodes to 2^depth bytes. The size is
   first estimated in Lua, where the hook runs.
 
+The hook now reads the clock, and the libraries have preemption points too: see [the command audit](command-audit.md).
+
 ## Isolation
 
 Valkey patches Lua to have read-only tables. Here scripts see empty views with a protected metatable. `rawset` and
