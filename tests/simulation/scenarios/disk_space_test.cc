@@ -9,6 +9,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kCapacityBytes = 16 * kMiB;
+constexpr uint64_t kLeasedBytes = 6 * kMiB;  // A lease of this size fits.
 constexpr size_t kValueBytes = 32 * kKiB;
 constexpr std::string_view kOk = R"("OK")";
 
@@ -73,7 +74,7 @@ class SmallDisks : public Scenario {
 TEST(DiskSpaceScenario, PausedReplicaLosesItsLeaseBeforeAWriteIsRefused) {
   SmallDisks scenario("paused replica on small disks", 1);
   scenario.PauseReplica();
-  scenario.ExpectOverwrites({0}, kCapacityBytes / 2);
+  scenario.ExpectOverwrites({0}, kLeasedBytes);
   EXPECT_EQ(scenario.GetProbeCount("lease.revoked"), 0);
   EXPECT_LT(scenario.ExpectOverwrites({0}, 3 * kCapacityBytes), 100ms);
   EXPECT_EQ(scenario.GetProbeCount("lease.revoked"), 2);
@@ -84,7 +85,7 @@ TEST(DiskSpaceScenario, PausedReplicaLosesItsLeaseBeforeAWriteIsRefused) {
 TEST(DiskSpaceScenario, WritesWaitForTheRevocationIfTheSpaceDisappearsAtOnce) {
   SmallDisks scenario("sudden loss of space", 1);
   scenario.PauseReplica();
-  scenario.ExpectOverwrites({0}, kCapacityBytes / 2);
+  scenario.ExpectOverwrites({0}, kLeasedBytes);
   for (SimulatedNode& node : scenario.nodes()) SmallDisks::LimitFreeSpace(node, 0);
   EXPECT_LT(scenario.ExpectOverwrites({0}, kCapacityBytes), 1500ms);
   EXPECT_GT(scenario.GetProbeCount("store.reclaiming_leased_space"), 0);
@@ -94,10 +95,10 @@ TEST(DiskSpaceScenario, WritesWaitForTheRevocationIfTheSpaceDisappearsAtOnce) {
 TEST(DiskSpaceScenario, GrowthOfOneShardRevokesTheLeaseOnAnIdleOne) {
   SmallDisks scenario("lease on an idle shard", 2);
   scenario.PauseReplica();
-  scenario.ExpectOverwrites({0}, kCapacityBytes / 2);
+  scenario.ExpectOverwrites({0}, kLeasedBytes);
   scenario.RunFor(5s);
   SimulatedNode& node = scenario.GetPrimaryNode({1});
-  EXPECT_GT(scenario.GetLeasedBytes(node), kCapacityBytes / 3);
+  EXPECT_GT(scenario.GetLeasedBytes(node), kLeasedBytes * 9 / 10);
   size_t key_count = 0;
   std::string reply;
   while ((reply = scenario.WriteValue({1}, key_count)) == kOk) ++key_count;

@@ -371,6 +371,9 @@ TEST_F(NodeTest, ReplicasKeepTheirDiskReserve) {
   EXPECT_THAT(GetStatus()["shards"][0]["detail"].get<std::string>(),
               HasSubstr("n2: the disk is nearly full"));
 
+  // n3 first gives up the log that it keeps for n2.
+  SetFreeBytes("n3", kMiB);
+  ASSERT_TRUE(WaitUntil([&] { return GetStatus()["nodes"][2]["lease_bytes"] == 0; }));
   SetFreeBytes("n3", 3 * kMiB);
   EXPECT_THAT(AddData(4000), HasSubstr("nearly full on every available replica"));
   EXPECT_GE(GetFreeBytes("n3"), kMinFreeBytes);
