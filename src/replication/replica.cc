@@ -76,9 +76,19 @@ bool Replica::WouldDiscardData(const StreamStart& start) const {
          (*common < end.address && end.epoch < metadata_.record().recovery_epoch);
 }
 
+// A voter that is replaced counts as a lost disk, so the shard could not seal without its primary.
+// It therefore waits to be demoted, unless the primary has no other voter to do that with.
+void Replica::RecordRefusal() {
+  const MonotonicTime now = context_.runtime.Now();
+  if (!standing_.refusal_time) standing_.refusal_time = now;
+  const Member* self = metadata_.record().FindMember(context_.self.copy);
+  standing_.is_outdated |=
+      self == nullptr || !self->is_voter || now - *standing_.refusal_time >= 2 * kDemotionLag;
+}
+
 Task<Status> Replica::MatchLog(StreamStart start) {
   if (WouldDiscardData(start)) {
-    standing_.is_outdated = true;
+    RecordRefusal();
     co_return MakeError(ErrorCode::kAborted, "it does not continue the local log at address {}",
                         store_.log().end().address);
   }
@@ -92,6 +102,7 @@ Task<Status> Replica::MatchLog(StreamStart start) {
     context_.runtime.ReachProbe("replication.truncate_tail");
     CO_RETURN_IF_ERROR(co_await store_.TruncateTail(common));
   }
+  standing_.refusal_time.reset();
   trust_address_ = start.trust_address;
   has_output_.NotifyAll();
   co_return {};

@@ -19,6 +19,7 @@ namespace pinkv {
 struct LogStanding {
   bool is_trusted = false;   // It is durable through a primary's append end.
   bool is_outdated = false;  // The shard's log does not continue it. The copy must be replaced.
+  std::optional<MonotonicTime> refusal_time;  // Since when it has refused to discard its data.
 };
 
 class Replica {
@@ -44,6 +45,7 @@ class Replica {
   Task<> Run();
   Task<Status> ReceiveLog();
   bool WouldDiscardData(const StreamStart& start) const;
+  void RecordRefusal();
   Task<Status> MatchLog(StreamStart start);
   void HandleAppend(StreamAppend& message);
   Task<Status> SendAcks();

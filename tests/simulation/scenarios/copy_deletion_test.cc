@@ -138,6 +138,20 @@ TEST(CopyDeletionScenario, OutdatedCopyOutlivesTheSourcesOfItsSuccessor) {
   scenario.ExpectData();
 }
 
+TEST(CopyDeletionScenario, ShardFailsOverRightAfterAnOutdatedVoterHasClosed) {
+  DamageScenario scenario("primary lost beside an outdated voter", MakeSmallLeaseOptions());
+  SimulatedNode& primary = scenario.GetPrimaryNode(kShard);
+  scenario.InjectFault(FaultKind::kIsolation, scenario.FindReplicaNode(), 2s);
+  scenario.InjectFault(FaultKind::kConnectionReset, scenario.FindReplicaNode(), 0s);
+  for (int index = 0; index < 8; ++index) {
+    scenario.CallPrimary({"SET", "padding", std::string(60 * kKiB, 'x')});
+  }
+  scenario.RunUntilProbe("node.copy_outdated", [&](auto&) { primary.Crash(); });
+  scenario.WaitUntil("another copy is the primary",
+                     [&] { return &scenario.GetPrimaryNode(kShard) != &primary; });
+  scenario.HealAndCheckData();
+}
+
 TEST(CopyDeletionScenario, OutdatedCopyYieldsItsSpaceToItsSuccessor) {
   DamageScenario scenario("no room for two copies", MakeSmallLeaseOptions());
   for (int index = 0; index < 40; ++index) {
