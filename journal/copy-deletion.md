@@ -66,6 +66,10 @@ Keeping the id for a new directory would be an emptied disk under a voter's name
 and a new id syncs, which is the path of a wiped node. One wrong guess: `verify` assumed that a member
 stays open while it is synced again, and failed. It now repeats when the members change.
 
+A second one: the first version closed at once, even as a voter. To the seal rule its successor makes it
+a lost disk, so a primary that failed before the demotion left a shard that could not elect. The copy now
+refuses the stream and waits up to 6 s for its demotion.
+
 ## Using a retained copy
 
 Keeping it open would cost its index memory during the verification, so it stays closed. The node
