@@ -92,3 +92,7 @@ export slots with a future time. The first version checked only imports. In a tr
 | Holds in those 3,000 | 599 were logged, but only 2 replica reads met one, so a scenario covers that |
 
 At that rate 375 million keys take about 15 minutes to sweep, which was not measured. Nothing waits for it.
+
+Starting the clock monitor made `NextTargetPrimaryReusesTheFiles` fail: the source sent 1.363 times the slot, against a limit of 1.35. The first guess, the polls'
+own bytes, was wrong: they add 0.001. Fourteen seeds with and without the monitor all resent about 0.6 after the fault. The failing one had sent 0.77
+before it, the others 0.64 to 0.70. The test now limits what is sent after the fault.

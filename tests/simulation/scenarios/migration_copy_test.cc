@@ -126,13 +126,22 @@ TEST(MigrationCopyScenario, TakesAnotherExporterIfTheFirstCannotTakeACheckpoint)
   scenario.HealAndCheckConvergence();
 }
 
+// What is in flight at the fault varies, so the limits apply to what the source sends afterwards.
+// The replicas have two fifths of the slot at the first step.
 TEST(MigrationCopyScenario, NextTargetPrimaryReusesTheFiles) {
-  for (const char* step : {"transfer.file_staged", "migration.copied", "migration.catching_up"}) {
+  for (const auto& [step, max_later_ratio] :
+       {std::pair("transfer.file_staged", 0.65), std::pair("migration.copied", 0.3),
+        std::pair("migration.catching_up", 0.3)}) {
     SlowMigration scenario(fmt::format("target primary at {}", step));
     scenario.RunUntilProbe(step, [](auto&) {});
+    const double earlier_ratio = scenario.GetSentRatio(scenario.source_shard());
+    EXPECT_LT(earlier_ratio, 1.05);
     scenario.InjectFault(FaultKind::kPowerLoss, scenario.GetPrimaryNode(scenario.target_shard()),
                          1s);
-    scenario.ExpectFilesSentOnce();
+    scenario.ExpectCompletion();
+    EXPECT_LT(scenario.GetSentRatio(scenario.source_shard()) - earlier_ratio, max_later_ratio);
+    EXPECT_LT(scenario.GetSentRatio(scenario.target_shard()), 2.35);
+    scenario.HealAndCheckConvergence();
   }
 }
 
