@@ -52,15 +52,14 @@ TEST(CommitPacingTest, ClientsContinueThroughAMigrationAndAFailover) {
   Scenario scenario("paced log writes through a migration and a failover");
   scenario.StartLoad();
   SimulatedNode& primary = scenario.GetPrimaryNode(scenario.source_shard());
-  SimulatedNode& replica = scenario.FindReplicaNode();
   const std::string key = scenario.MakeKey("paced");
   const auto write_serially = [&](Duration duration) {
     const MonotonicTime end_time = scenario.client_machine().Now() + duration;
     while (scenario.client_machine().Now() < end_time) scenario.CallPrimary({"SET", key, "value"});
   };
+  // Every node, because the migration moves the writes to those of another shard.
   for (int period = 0; period < 10; ++period) {
-    primary.disk().Stall(20ms);
-    replica.disk().Stall(20ms);
+    for (SimulatedNode& node : scenario.nodes()) node.disk().Stall(20ms);
     write_serially(100ms);
   }
   scenario.RequestMigration();
