@@ -57,8 +57,9 @@ Reply HandleNodeStatus(AdminContext& context, Parameters /*parameters*/) {
 }
 
 Reply HandleProbe(AdminContext& context, Parameters parameters) {
-  CO_RETURN_IF_ERROR(co_await AnswerProbe(context.loop, {parameters.begin(), parameters.end()}));
-  co_return FormatJson(true);
+  CO_ASSIGN_OR_RETURN(const PeerPorts ports,
+                      co_await AnswerProbe(context.loop, {parameters.begin(), parameters.end()}));
+  co_return FormatJson(ports);
 }
 
 Reply HandleTopology(AdminContext& context, Parameters /*parameters*/) {

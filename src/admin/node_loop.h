@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -103,6 +104,7 @@ class NodeLoop {
   std::map<ShardId, ServedCopy*> open_copies;
   std::map<ShardId, CopyVerifier*> verifiers;  // Of the open copies.
   std::vector<const ClientPort*> client_ports;
+  std::set<uint16_t> open_peer_ports;  // Probes connect to these.
   // On the control loop: for each copy of the node, what to report while it is not open.
   std::map<ShardId, std::string> closed_copy_details;
 

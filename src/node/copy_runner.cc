@@ -92,9 +92,11 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   loop.open_copies[identity.shard] = &copy;
   CopyVerifier verifier(runtime, *store, *replicator);
   loop.verifiers[identity.shard] = &verifier;
+  loop.open_peer_ports.insert(identity.peer_port());
   const absl::Cleanup unregister = [&] {
     loop.open_copies.erase(identity.shard);
     loop.verifiers.erase(identity.shard);
+    loop.open_peer_ports.erase(identity.peer_port());
   };
   ClientContext client_context = MakeClientContext(loop, identity.client_port, &copy);
   TaskScope scope(runtime);

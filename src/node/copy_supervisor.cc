@@ -1,5 +1,7 @@
 #include "node/copy_supervisor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <limits>
 #include <utility>
@@ -24,6 +26,13 @@ constexpr int kMaxIoFailuresOfVoter = 15;
 // A copy that has run for this long starts counting again.
 constexpr Duration kIoFailureMemory = 1h;
 
+Task<> AcceptProbes(NodeLoop& loop, std::unique_ptr<Listener> listener) {
+  LogInfo("the node listens for probes on port {}", listener->port());
+  loop.open_peer_ports.insert(listener->port());
+  const absl::Cleanup unregister = [&] { loop.open_peer_ports.erase(listener->port()); };
+  while (true) (void)co_await listener->Accept();
+}
+
 }  // namespace
 
 CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, ClusterRecord cluster,
@@ -33,6 +42,7 @@ CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, Cluster
       cluster_(std::move(cluster)),
       retained_(loop, cluster_.hash_seed),
       disk_(loop),
+      probe_listener_scope_(loop.runtime),
       scope_(loop.runtime) {
   for (const auto& [shard, identity] : contents.copies) {
     loop_.node.lease_budget.ExpectCopy(directory_.GetCopyPath(identity));
@@ -49,6 +59,7 @@ Task<Error> CopySupervisor::Run() {
       if (copies_.contains(shard) || !view.shards.contains(shard)) continue;
       StartMissingCopy(view.shards.at(shard).record, placement.record);
     }
+    UpdateProbeListener();
     co_await loop_.cluster.changed().WaitFor(kPlacementCheckInterval);
   }
   co_return *fatal_error_;
@@ -101,6 +112,22 @@ Result<uint16_t> CopySupervisor::SelectClientPort() {
                    first_port);
 }
 
+// Probes must still find a blocked port range once the copies have moved away or are closed, so the
+// node listens on the peer port that its next copy would take.
+void CopySupervisor::UpdateProbeListener() {
+  if (!copies_.empty() &&
+      !loop_.cluster.view()->HasNodeFlag(loop_.node.options.name, &NodeRecord::is_down)) {
+    probe_listener_scope_.CancelAll();
+    return;
+  }
+  if (!probe_listener_scope_.empty()) return;
+  const Result<uint16_t> client_port = SelectClientPort();
+  if (!client_port) return;
+  if (auto listener = loop_.ListenOnPort(*client_port + 1)) {
+    probe_listener_scope_.Spawn(AcceptProbes(loop_, std::move(*listener)));
+  }
+}
+
 Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
   const ShardId shard = copy.identity.shard;
   const std::string path = directory_.GetCopyPath(copy.identity);
@@ -135,6 +162,7 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
   loop_.node.lease_budget.ForgetCopy(path);
   loop_.closed_copy_details.erase(shard);
   copies_.erase(shard);
+  probe_listener_scope_.CancelAll();  // A lower port may be free now.
 }
 
 Task<std::optional<CopyDirectoryKind>> CopySupervisor::HandleFailure(HostedCopy& copy,
@@ -240,6 +268,7 @@ Task<Status> CopySupervisor::AssignPorts(HostedCopy& copy) {
   }
   if (copy.is_saved) co_return {};
   copy.identity.client_port = 0;
+  probe_listener_scope_.CancelAll();
   CO_ASSIGN_OR_RETURN(copy.identity.client_port, SelectClientPort());
   if (copy.source_path) {
     CO_RETURN_IF_ERROR(co_await directory_.InstallCopy(*copy.source_path, copy.identity));

@@ -43,6 +43,7 @@ class CopySupervisor {
   HostedCopy& StartCopy(CopyIdentity identity, bool is_saved);
   size_t SelectLoop() const;
   Result<uint16_t> SelectClientPort();
+  void UpdateProbeListener();
 
   Task<> SuperviseCopy(HostedCopy& copy);
   Task<Result<CopyExit>> RunCopyOnce(HostedCopy& copy);
@@ -61,6 +62,7 @@ class CopySupervisor {
   DiskTester disk_;
   std::map<ShardId, HostedCopy> copies_;
   std::optional<Error> fatal_error_;
+  TaskScope probe_listener_scope_;
   TaskScope scope_;
 };
 

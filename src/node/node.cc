@@ -134,8 +134,10 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
                                  .node_name = options.name,
                                  .repair_delay = options.repair_delay,
                                  .probe_path = std::bind_front(ProbePath, std::ref(loop)),
+                                 .probe_copy = std::bind_front(ProbeCopy, std::ref(loop)),
                                  .conditions = state_.conditions.GetNodeScope()};
   scope.Spawn(MonitorSuccessors(liveness));
+  scope.Spawn(RepairUnreachableCopies(liveness));
   scope.Spawn(ClearOwnDownFlags(liveness));
   scope.Spawn(MonitorHostSharing(loop));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));

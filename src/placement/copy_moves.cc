@@ -66,6 +66,12 @@ class MoveScheduler {
     }
   }
 
+  void ScheduleRepair(ShardId shard, const std::string& source,
+                      const std::vector<std::string>& excluded_nodes) {
+    NodeSelector selector(view_, excluded_nodes);
+    if (CheckRepairAllowed(view_)) TryEvacuate(selector, shard, source);
+  }
+
   void ScheduleOperations(OperationType type) {
     for (const auto& [id, operation] : view_.operations) {
       if (operation.record.type != type || operation.record.state != OperationState::kRunning)
@@ -247,6 +253,28 @@ std::optional<PlanStep> PlanCopyMoves(const ClusterView& view) {
     scheduler.ScheduleHostSeparations();
     scheduler.ScheduleOperations(OperationType::kRebalance);
   }
+  return std::move(scheduler).BuildStep();
+}
+
+std::optional<PlanStep> PlanCopyRepair(const ClusterView& view, ShardId shard,
+                                       const std::string& source,
+                                       std::vector<std::string> excluded_nodes) {
+  const std::vector<Member>& members = view.shards.at(shard).record.members;
+  const auto count_voters_on_host = [&](const NodeRecord& node) {
+    return std::ranges::count_if(members, [&](const Member& member) {
+      return member.is_voter && member.host == node.seed_endpoint.host;
+    });
+  };
+  // ScheduleHostSeparations would undo a move to a host with more of the shard's copies.
+  const auto max_voter_count = count_voters_on_host(view.nodes.at(source).record);
+  for (const auto& [name, node] : view.nodes) {
+    if (std::ranges::count(members, name, &Member::node) > 0 ||
+        count_voters_on_host(node.record) > max_voter_count) {
+      excluded_nodes.push_back(name);
+    }
+  }
+  MoveScheduler scheduler(view);
+  scheduler.ScheduleRepair(shard, source, excluded_nodes);
   return std::move(scheduler).BuildStep();
 }
 

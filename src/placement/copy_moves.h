@@ -25,6 +25,13 @@ bool CanStartCopyMove(const ClusterView& view, const CopyMove& move);
 // One step that edits as many placements as the limit per node allows.
 std::optional<PlanStep> PlanCopyMoves(const ClusterView& view);
 
+// Moves the copy of `shard` off `source`, to a node that is neither in `excluded_nodes` nor has a
+// member of the shard. An unreachable copy stays a member until the shard has three voters again,
+// so no node is tried twice. Nullopt if repair is suspended or no node can take the copy now.
+std::optional<PlanStep> PlanCopyRepair(const ClusterView& view, ShardId shard,
+                                       const std::string& source,
+                                       std::vector<std::string> excluded_nodes);
+
 // Fails unless enough other nodes can take the copies of `drain.source_node`.
 Status CheckDrain(const ClusterView& view, const OperationRecord& drain);
 

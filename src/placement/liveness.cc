@@ -8,6 +8,7 @@
 
 #include "base/logging.h"
 #include "io/combinators.h"
+#include "placement/copy_moves.h"
 
 namespace pinkv {
 namespace {
@@ -92,7 +93,30 @@ MetadataTransaction PlanReturn(const ClusterView& view, const std::string& own_n
   return transaction;
 }
 
-// One round of MonitorSuccessors in which a timer has expired.
+struct Learner {
+  const Versioned<ShardRecord>* shard;
+  const Member* member;
+};
+
+// Of the shards whose primary is on `name`. The planner repairs the copies of failing nodes.
+std::vector<Learner> ListPlacedLearners(const ClusterView& view, const std::string& name) {
+  std::vector<Learner> learners;
+  if (!view.nodes.contains(name) || view.nodes.at(name).record.is_down) return learners;
+  for (const auto& [id, shard] : view.shards) {
+    const Member* primary = shard.record.FindMember(shard.record.primary);
+    if (primary == nullptr || primary->node != name || !view.placements.contains(id)) continue;
+    for (const Member& member : shard.record.members) {
+      if (!shard.record.HasVoterOn(member.node) &&
+          view.placements.at(id).record.HasNode(member.node) && view.nodes.contains(member.node) &&
+          !IsNodeFailing(view, member.node)) {
+        learners.push_back({&shard, &member});
+      }
+    }
+  }
+  return learners;
+}
+
+// One round of probes in which a timer has expired.
 class Escalation {
  public:
   Escalation(const LivenessContext& context, const ClusterView& view, NodeNames peers)
@@ -114,6 +138,32 @@ class Escalation {
     if (is_in_majority_ || failure_duration >= context_.repair_delay * 3 / 4 + kMinorityDelay) {
       co_await SetNextFlag(node);
     }
+  }
+
+  // Returns whether it has moved the copy.
+  Task<bool> EscalateCopy(Learner learner) {
+    const std::string& node = learner.member->node;
+    const ShardRecord& shard = learner.shard->record;
+    if (!peers_.contains(node)) {
+      if (!co_await DoWitnessesReach(node)) co_return false;
+      if (!is_in_majority_) co_await SetNextFlag(self_);
+    }
+    const auto is_working_replica = [&](const Member& member) {
+      return member.is_voter && peers_.contains(member.node);
+    };
+    if (!is_in_majority_ || std::ranges::none_of(shard.members, is_working_replica))
+      co_return false;
+    std::vector<std::string> unreachable_nodes;
+    for (const auto& [name, other] : view_.nodes) {
+      if (!peers_.contains(name)) unreachable_nodes.push_back(name);
+    }
+    auto step = PlanCopyRepair(view_, shard.id, node, std::move(unreachable_nodes));
+    if (!step) co_return false;
+    RequireUnchanged(step->transaction, self_);
+    RequireUnchanged(step->transaction, *learner.shard);
+    if (!co_await context_.metadata.Commit(std::move(step->transaction))) co_return false;
+    LogWarning("a copy is unreachable from its primary, which {}", step->description);
+    co_return true;
   }
 
  private:
@@ -178,6 +228,50 @@ Task<> MonitorSuccessors(LivenessContext context) {
       co_return {};
     };
     (void)co_await RunConcurrently(runtime, due_nodes.size(), kMaxConcurrentProbes, escalate_node);
+  }
+}
+
+Task<> RepairUnreachableCopies(LivenessContext context) {
+  Runtime& runtime = context.runtime;
+  Condition unreachable(context.conditions, "copy_unreachable", Severity::kWarning);
+  std::map<CopyId, MonotonicTime> first_failure_times;
+  while (true) {
+    co_await runtime.Sleep(context.repair_delay / kProbesPerRepairDelay);
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
+    const auto view = context.cluster.view();
+    const std::vector<Learner> learners = ListPlacedLearners(*view, context.node_name);
+    auto previous_times = std::exchange(first_failure_times, {});
+    std::map<ShardId, std::string> details;
+    std::vector<Learner> due_learners;
+    const auto probe_learner = [&](size_t index) -> Task<Status> {
+      const Member& member = *learners[index].member;
+      const ShardId shard = learners[index].shard->record.id;
+      const Status status = co_await context.probe_copy(member);
+      if (status) co_return {};
+      first_failure_times.insert(*previous_times.emplace(member.copy, runtime.Now()).first);
+      const Duration duration = runtime.Now() - first_failure_times.at(member.copy);
+      // By then a node that is unreachable as a whole is down.
+      if (duration < context.repair_delay * 3 / 4) co_return {};
+      details[shard] = fmt::format("the primary of shard {} cannot reach its copy on {}: {}", shard,
+                                   member.node, status.error());
+      if (duration >= context.repair_delay && PlanCopyRepair(*view, shard, member.node, {})) {
+        due_learners.push_back(learners[index]);
+      }
+      co_return {};
+    };
+    (void)co_await RunConcurrently(runtime, learners.size(), kMaxConcurrentProbes, probe_learner);
+    if (details.empty()) {
+      unreachable.Clear();
+    } else {
+      unreachable.Raise(
+          fmt::format("{} (affected shards: {})", details.begin()->second, details.size()));
+    }
+    if (due_learners.empty()) continue;
+    Escalation escalation(context, *view, co_await FindPeers(context, *view));
+    // A move outdates the counts of incoming copies in `view`.
+    for (const Learner& learner : due_learners) {
+      if (co_await escalation.EscalateCopy(learner)) break;
+    }
   }
 }
 

@@ -1,7 +1,7 @@
-// Detects nodes that stay unreachable. It writes to etcd only when a node's state changes.
+// Detects nodes and copies that stay unreachable. It writes to etcd only when a state changes.
 //
 // A failed probe does not tell which end is isolated, and both ends may reach etcd. Therefore:
-//   - A probe succeeds only if each end can connect to the other.
+//   - A probe succeeds only if each end can connect to the other's seed port and a peer port.
 //   - A node marks another as down only if its witnesses cannot reach that node either.
 //   - A node that is down marks nobody, and clears its flags only once it reaches a majority.
 #pragma once
@@ -17,6 +17,8 @@ namespace pinkv {
 
 // Returns whether this node reached the first node of the path, and each of them the next one.
 using PathProbe = std::function<Task<bool>(std::vector<std::string> path)>;
+// Fails if this node cannot reach the member's node, or the member's peer port while that is open.
+using CopyProbe = std::function<Task<Status>(Member member)>;
 
 struct LivenessContext {
   Runtime& runtime;
@@ -25,6 +27,7 @@ struct LivenessContext {
   std::string node_name;
   Duration repair_delay;
   PathProbe probe_path;
+  CopyProbe probe_copy;
   ConditionScope conditions;
 };
 
@@ -32,6 +35,10 @@ struct LivenessContext {
 // answers. It sets `is_down` after half of `repair_delay`, and `is_lost` if that flag stays for the
 // other half. Never returns.
 Task<> MonitorSuccessors(LivenessContext context);
+
+// Probes the placed learners of the shards whose primary is on this node. If one fails for
+// `repair_delay` although the witnesses reach its node, that copy alone moves. Never returns.
+Task<> RepairUnreachableCopies(LivenessContext context);
 
 // Clears both flags of this node whenever one is set and it reaches a majority. Never returns.
 Task<> ClearOwnDownFlags(LivenessContext context);

@@ -40,12 +40,19 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
     health.erase(std::exchange(skipped_voter, {}));
     // A wrong clock is corrected, so it is no reason to refuse an urgent handover.
     const bool must_leave = is_resigning || primary.IsLocalDiskLagging();
+    // A lost node may keep its quorum through one replica, but not reach the copy that replaces it.
+    const ClusterView& view = *context.cluster.view();
+    const bool is_lost = view.HasNodeFlag(context.self.node, &NodeRecord::is_lost);
     if (!must_leave) {
       for (const CopyId copy : context.wrong_clocks) health.erase(copy);
+      for (const Member& member : metadata.record().members) {
+        if (is_lost && view.HasNodeFlag(member.node, &NodeRecord::is_down))
+          health.erase(member.copy);
+      }
     }
     const Member* chosen =
         ChooseSuccessor(metadata.record(), metadata.placement(), health,
-                        must_leave || context.wrong_clocks.contains(context.self.copy));
+                        must_leave || is_lost || context.wrong_clocks.contains(context.self.copy));
     if (chosen == nullptr) {
       if (runtime.Now() - 2 * kMaxPlannedDelay > due_time) due_time = kNoDeadline;
       continue;

@@ -1,10 +1,11 @@
 """Repair, drains, resharding and rolling restarts under checked load."""
 
+import json
 import re
 import signal
 from collections import Counter
 
-from harness import wait_until
+from harness import Connection, wait_until
 
 
 def count_copies(cluster, role=None):
@@ -52,6 +53,31 @@ def test_repair_is_suspended_while_many_nodes_are_unreachable(start_loaded_clust
     assert [shard["placement"] for shard in cluster.get_status()["shards"]] == placements
     for placement in placements:
         cluster.resume_node(max(placement))
+    wait_until(lambda: count_lost_nodes() == 0, "no node is lost")
+    cluster.wait_until_healthy()
+    assert [shard["placement"] for shard in cluster.get_status()["shards"]] == placements
+
+
+def test_node_without_copies_answers_probes_on_the_peer_port_of_its_first_copy(start_cluster):
+    cluster = start_cluster(shard_count=1)
+    spare = cluster.add_node()
+
+    def get_seed_address():
+        nodes = cluster.get_status()["nodes"]
+        return next(node["address"] for node in nodes if node["name"] == spare)
+
+    def list_peer_ports():
+        with Connection(get_seed_address()) as connection:
+            return json.loads(connection.execute_command("PINKV", "PROBE", spare, "n1", spare))
+
+    wait_until(lambda: len(cluster.get_status()["nodes"]) == 4, "the spare node has registered")
+    host, seed_port = get_seed_address().split(":")
+    client_port = int(seed_port) + 10
+    wait_until(lambda: f"listens for probes on port {client_port + 1}" in cluster.read_log(spare), "the listener")
+    assert list_peer_ports() == [client_port + 1]
+    cluster.run_admin_command("replace-node", "n2", spare, "--wait")
+    assert f"{host}:{client_port}" in [copy["address"] for copy in cluster.get_copies(0)]
+    assert list_peer_ports() == [client_port + 1]
 
 
 def test_replacement_names_the_dead_node_and_ends_after_its_drain(start_loaded_cluster):

@@ -16,6 +16,12 @@ void SimulatedNetwork::RejectConnections(std::string_view from, std::string_view
   GetMutableLink(from, to).rejects_connections = true;
 }
 
+void SimulatedNetwork::BlockPorts(std::string_view from, std::string_view to,
+                                  std::set<uint16_t> ports, bool is_silent) {
+  Link& link = GetMutableLink(from, to);
+  (is_silent ? link.silent_ports : link.rejected_ports).merge(ports);
+}
+
 void SimulatedNetwork::BlockLink(std::string_view from, std::string_view to) {
   GetMutableLink(from, to).is_blocked = true;
 }

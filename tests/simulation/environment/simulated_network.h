@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -44,6 +45,9 @@ class SimulatedNetwork {
   // Makes connection attempts from `from` to `to` fail, as a stateful firewall does. Connections in
   // the other direction work.
   void RejectConnections(std::string_view from, std::string_view to);
+  // The same for `ports` only. With `is_silent`, the attempts get no answer.
+  void BlockPorts(std::string_view from, std::string_view to, std::set<uint16_t> ports,
+                  bool is_silent);
 
   // Holds back what `from` sends to `to`. The other direction is not affected.
   void BlockLink(std::string_view from, std::string_view to);
@@ -65,6 +69,8 @@ class SimulatedNetwork {
     bool is_blocked = false;
     bool rejects_connections = false;
     Duration delay = 0s;
+    std::set<uint16_t> rejected_ports;
+    std::set<uint16_t> silent_ports;
   };
   struct Packet {
     TcpStack* from;

@@ -76,6 +76,7 @@ Task<Result<std::unique_ptr<Socket>>> TcpStack::Connect(Endpoint endpoint) {
   const auto handshake = std::make_shared<Handshake>(executor_);
   const std::weak_ptr weak_handshake = handshake;
   network_.Transmit(*this, *server, 0, [this, server, weak_handshake, port = endpoint.port] {
+    if (network_.GetLink(*this, *server).silent_ports.contains(port)) return;
     if (const auto pending = weak_handshake.lock()) {
       pending->socket = server->AcceptHandshake(*this, port);
     }
@@ -91,7 +92,9 @@ Task<Result<std::unique_ptr<Socket>>> TcpStack::Connect(Endpoint endpoint) {
 
 std::unique_ptr<Socket> TcpStack::AcceptHandshake(TcpStack& client, uint16_t port) {
   const auto listener = listeners_.find(port);
-  if (listener == listeners_.end() || network_.GetLink(client, *this).rejects_connections) {
+  const auto link = network_.GetLink(client, *this);
+  if (listener == listeners_.end() || link.rejects_connections ||
+      link.rejected_ports.contains(port)) {
     return nullptr;
   }
   const auto client_end = std::make_shared<TcpConnection>(client, *this, port);

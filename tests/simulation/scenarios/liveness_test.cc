@@ -2,23 +2,26 @@
 #include <gmock/gmock.h>
 
 #include "admin/node_report.h"
+#include "placement/plan_step.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {
 namespace {
 
+using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using NodeNames = std::set<std::string>;
 
 constexpr Duration kRepairDelay = 10s;
+constexpr int kMaxCopiesPerNode = 8;
 
 enum class LinkFault { kDropAll, kDropSent, kDropReceived, kRejectOutgoing, kRejectIncoming };
 
 class LivenessScenario : public Scenario {
  public:
-  LivenessScenario(std::string_view name, uint32_t node_count)
-      : Scenario(name, MakeOptions(node_count)) {}
+  LivenessScenario(std::string_view name, uint32_t node_count, uint32_t shard_count = 3)
+      : Scenario(name, MakeOptions(node_count, shard_count)) {}
 
   // Applies `fault` to the links between `inside` and every other node.
   void Separate(const NodeNames& inside, LinkFault fault) {
@@ -37,6 +40,51 @@ class LivenessScenario : public Scenario {
     if (fault == kRejectOutgoing) network.RejectConnections(name, other);
     if (fault == kRejectIncoming) network.RejectConnections(other, name);
     network.ResetConnections(name, other);
+  }
+
+  // Blocks new connections from `from` to the peer ports of `to`.
+  void BlockPeerPorts(const std::string& from, const std::string& to, bool is_silent) {
+    const int first_port = GetView().nodes.at(to).record.seed_endpoint.port + kCopyPortOffset + 1;
+    std::set<uint16_t> ports;
+    for (int index = 0; index < kMaxCopiesPerNode; ++index) ports.insert(first_port + 2 * index);
+    simulation().network().BlockPorts(from, to, ports, is_silent);
+    simulation().network().ResetConnections(from, to);
+  }
+
+  void BlockPeerPortsOfNode(const std::string& name, bool is_inbound, bool is_outbound,
+                            bool is_silent) {
+    for (const SimulatedNode& other : nodes()) {
+      if (other.name() == name) continue;
+      if (is_inbound) BlockPeerPorts(other.name(), name, is_silent);
+      if (is_outbound) BlockPeerPorts(name, other.name(), is_silent);
+    }
+  }
+
+  // Each copy that has left a placement, as its node's name.
+  std::vector<std::string> ListEvacuatedNodes() {
+    std::vector<std::string> names;
+    std::map<std::string, std::vector<std::string>> nodes_by_key;
+    for (const MetadataEntry& entry : metadata().history()) {
+      if (!entry.key.starts_with(kKeyPrefix<PlacementRecord>)) continue;
+      const auto placement = DecodeRecord<PlacementRecord>(entry.key, entry.value.value()).value();
+      for (const std::string& name : std::exchange(nodes_by_key[entry.key], placement.nodes)) {
+        if (!placement.HasNode(name)) names.push_back(name);
+      }
+    }
+    return names;
+  }
+
+  void ExpectCondition(const std::string& node, const std::string& condition) {
+    const auto report = simulation().RunTask(
+        client_machine(), FetchNodeReport(client_machine(), GetView().nodes.at(node).record, {}));
+    EXPECT_THAT(report.value().conditions,
+                testing::Contains(testing::Field(&ConditionReport::name, condition)));
+  }
+
+  void ExpectNoEtcdWrites(Duration duration) {
+    const size_t write_count = metadata().history().size();
+    RunFor(duration);
+    EXPECT_EQ(metadata().history().size(), write_count);
   }
 
   // Each change of a node's flags in etcd, as "NAME down", "NAME lost" or "NAME up".
@@ -71,8 +119,8 @@ class LivenessScenario : public Scenario {
   }
 
  private:
-  static ClusterOptions MakeOptions(uint32_t node_count) {
-    ClusterOptions options{.node_count = node_count, .shard_count = 3};
+  static ClusterOptions MakeOptions(uint32_t node_count, uint32_t shard_count) {
+    ClusterOptions options{.node_count = node_count, .shard_count = shard_count};
     options.node.repair_delay = kRepairDelay;
     options.node.checkpoint_interval = 10s;
     return options;
@@ -91,14 +139,103 @@ TEST(IsolationScenario, NodeThatReachesOnlyEtcdIsRepairedAndMarksNobody) {
     scenario.InjectFault(FaultKind::kCrash, scenario.GetNode("n1"), 1s);
     scenario.RunFor(4 * kRepairDelay);
     EXPECT_THAT(scenario.ListFlagChanges(), ElementsAre("n1 down", "n1 lost"));
-    const auto report = scenario.simulation().RunTask(
-        scenario.client_machine(),
-        FetchNodeReport(scenario.client_machine(), scenario.GetView().nodes.at("n1").record, {}));
-    EXPECT_THAT(report.value().conditions,
-                testing::Contains(testing::Field(&ConditionReport::name, "node_isolated")));
+    scenario.ExpectCondition("n1", "node_isolated");
     scenario.HealLinksAndCheckConvergence();
     EXPECT_THAT(scenario.ListFlagChanges(), ElementsAre("n1 down", "n1 lost", "n1 up"));
   }
+}
+
+// The nodes of the primary and of the two replicas.
+std::array<std::string, 3> ListNodesByRole(const ShardRecord& shard) {
+  std::vector<Member> members = shard.members;
+  std::ranges::partition(members,
+                         [&](const Member& member) { return member.copy == shard.primary; });
+  return {members.at(0).node, members.at(1).node, members.at(2).node};
+}
+
+TEST(IsolationScenario, NodeWithBlockedPeerPortsIsRepairedOnce) {
+  for (const auto [is_inbound, is_outbound] :
+       {std::pair(true, false), {false, true}, {true, true}}) {
+    // With 9 nodes and one shard, most nodes have no copy.
+    for (const auto [node_count, shard_count] : {std::pair(4, 3), {9, 1}}) {
+      const bool is_silent = node_count == 4;
+      LivenessScenario scenario(fmt::format("peer ports among {} nodes, inbound {}, outbound {}",
+                                            node_count, is_inbound, is_outbound),
+                                node_count, shard_count);
+      scenario.StartLoad();
+      scenario.StopClients();
+      const std::string node = ListNodesByRole(scenario.GetView().shards.begin()->second.record)[0];
+      scenario.BlockPeerPortsOfNode(node, is_inbound, is_outbound, is_silent);
+      scenario.WaitUntilRepaired({node});
+      scenario.InjectFault(FaultKind::kCrash, scenario.GetNode(node), 1s);
+      scenario.RunFor(2 * kRepairDelay);
+      scenario.ExpectNoEtcdWrites(4 * kRepairDelay);
+      scenario.ExpectCondition(node, "node_isolated");
+      EXPECT_THAT(scenario.ListEvacuatedNodes(), Each(node));
+      scenario.HealLinksAndCheckConvergence();
+      scenario.RunFor(kRepairDelay);
+      EXPECT_THAT(scenario.ListFlagChanges(),
+                  ElementsAre(node + " down", node + " lost", node + " up"));
+    }
+  }
+}
+
+TEST(IsolationScenario, CopyThatOnlyItsPrimaryCannotReachIsRepaired) {
+  LivenessScenario scenario("no link between a primary and a replica", 4, 1);
+  const auto [primary, replica, other] =
+      ListNodesByRole(scenario.GetView().shards.begin()->second.record);
+  scenario.BreakLink(primary, replica, LinkFault::kDropAll);
+  scenario.RunFor(kRepairDelay);
+  EXPECT_THAT(scenario.ListEvacuatedNodes(), IsEmpty());
+  scenario.WaitUntilRepaired({replica});
+  scenario.RunFor(kRepairDelay);
+  scenario.ExpectNoEtcdWrites(4 * kRepairDelay);
+  EXPECT_THAT(scenario.ListEvacuatedNodes(), ElementsAre(replica));
+  EXPECT_THAT(scenario.ListFlagChanges(), IsEmpty());
+  scenario.HealLinksAndCheckConvergence();
+}
+
+TEST(IsolationScenario, OneBlockedPeerPortMovesOnlyItsCopy) {
+  LivenessScenario scenario("one blocked peer port", 4);
+  const ShardRecord shard = scenario.GetView().shards.begin()->second.record;
+  const std::string node = ListNodesByRole(shard)[1];
+  const uint16_t port = std::ranges::find(shard.members, node, &Member::node)->peer_port;
+  for (const SimulatedNode& other : scenario.nodes()) {
+    if (other.name() == node) continue;
+    scenario.simulation().network().BlockPorts(other.name(), node, {port}, /*is_silent=*/true);
+    scenario.simulation().network().ResetConnections(other.name(), node);
+  }
+  scenario.RunFor(6 * kRepairDelay);
+  EXPECT_TRUE(IsShardSettled(scenario.GetView(), shard.id));
+  EXPECT_THAT(scenario.ListEvacuatedNodes(), ElementsAre(node));
+  EXPECT_THAT(scenario.ListFlagChanges(), IsEmpty());
+  scenario.HealLinksAndCheckConvergence();
+}
+
+TEST(IsolationScenario, PrimaryThatReachesOneReplicaMovesNoOtherCopy) {
+  LivenessScenario scenario("a primary reaches the peer ports of one node", 5, 1);
+  const auto [primary, replica, other] =
+      ListNodesByRole(scenario.GetView().shards.begin()->second.record);
+  for (const SimulatedNode& node : scenario.nodes()) {
+    if (node.name() == primary || node.name() == replica) continue;
+    scenario.BlockPeerPorts(primary, node.name(), /*is_silent=*/false);
+  }
+  scenario.RunFor(8 * kRepairDelay);
+  EXPECT_THAT(scenario.ListEvacuatedNodes(), ElementsAre(primary));
+  scenario.WaitUntilRepaired({primary});
+  scenario.ExpectNoEtcdWrites(4 * kRepairDelay);
+  scenario.HealLinksAndCheckConvergence();
+}
+
+TEST(IsolationScenario, UnreachableCopyWithoutAnotherNodeIsReported) {
+  LivenessScenario scenario("a blocked peer port and no spare node", 3, 1);
+  const auto [primary, replica, other] =
+      ListNodesByRole(scenario.GetView().shards.begin()->second.record);
+  scenario.BlockPeerPorts(primary, replica, /*is_silent=*/false);
+  scenario.RunFor(2 * kRepairDelay);
+  scenario.ExpectNoEtcdWrites(4 * kRepairDelay);
+  scenario.ExpectCondition(primary, "copy_unreachable");
+  scenario.HealLinksAndCheckConvergence();
 }
 
 TEST(IsolationScenario, MinorityThatReachesEtcdMarksNobody) {
