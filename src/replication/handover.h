@@ -5,8 +5,9 @@
 
 namespace pinkv {
 
-// Asks a voter to take over whenever the placement, `is_resigning`, a lagging disk or a wrong clock
-// requires it, once that voter is fast enough to keep the pause short. Never returns.
+// Asks a voter to take over whenever the placement, `is_resigning`, a lagging disk, a wrong clock
+// or the node's `is_lost` flag requires it, once that voter is fast enough to keep the pause short.
+// Never returns.
 Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Primary& primary,
                         const bool& is_resigning);
 

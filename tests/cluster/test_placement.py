@@ -73,7 +73,10 @@ def test_node_without_copies_answers_probes_on_the_peer_port_of_its_first_copy(s
     wait_until(lambda: len(cluster.get_status()["nodes"]) == 4, "the spare node has registered")
     host, seed_port = get_seed_address().split(":")
     client_port = int(seed_port) + 10
-    wait_until(lambda: f"listens for probes on port {client_port + 1}" in cluster.read_log(spare), "the listener")
+    wait_until(
+        lambda: f"listens for probes on port {client_port + 1}" in cluster.read_log(spare),
+        "the listener",
+    )
     assert list_peer_ports() == [client_port + 1]
     cluster.run_admin_command("replace-node", "n2", spare, "--wait")
     assert f"{host}:{client_port}" in [copy["address"] for copy in cluster.get_copies(0)]

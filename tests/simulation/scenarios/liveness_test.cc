@@ -213,18 +213,22 @@ TEST(IsolationScenario, OneBlockedPeerPortMovesOnlyItsCopy) {
 }
 
 TEST(IsolationScenario, PrimaryThatReachesOneReplicaMovesNoOtherCopy) {
-  LivenessScenario scenario("a primary reaches the peer ports of one node", 5, 1);
-  const auto [primary, replica, other] =
-      ListNodesByRole(scenario.GetView().shards.begin()->second.record);
-  for (const SimulatedNode& node : scenario.nodes()) {
-    if (node.name() == primary || node.name() == replica) continue;
-    scenario.BlockPeerPorts(primary, node.name(), /*is_silent=*/false);
+  for (const bool is_inbound : {false, true}) {
+    LivenessScenario scenario(fmt::format("a primary reaches one node, inbound {}", is_inbound), 5,
+                              1);
+    const auto [primary, replica, other] =
+        ListNodesByRole(scenario.GetView().shards.begin()->second.record);
+    for (const SimulatedNode& node : scenario.nodes()) {
+      if (node.name() == primary || node.name() == replica) continue;
+      scenario.BlockPeerPorts(primary, node.name(), /*is_silent=*/false);
+    }
+    scenario.BlockPeerPortsOfNode(primary, is_inbound, /*is_outbound=*/false, /*is_silent=*/true);
+    scenario.RunFor(8 * kRepairDelay);
+    EXPECT_THAT(scenario.ListEvacuatedNodes(), ElementsAre(primary));
+    scenario.WaitUntilRepaired({primary});
+    scenario.ExpectNoEtcdWrites(4 * kRepairDelay);
+    scenario.HealLinksAndCheckConvergence();
   }
-  scenario.RunFor(8 * kRepairDelay);
-  EXPECT_THAT(scenario.ListEvacuatedNodes(), ElementsAre(primary));
-  scenario.WaitUntilRepaired({primary});
-  scenario.ExpectNoEtcdWrites(4 * kRepairDelay);
-  scenario.HealLinksAndCheckConvergence();
 }
 
 TEST(IsolationScenario, UnreachableCopyWithoutAnotherNodeIsReported) {
