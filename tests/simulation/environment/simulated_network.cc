@@ -78,8 +78,9 @@ void SimulatedNetwork::RetransmitHeldPackets() {
 TcpStack* SimulatedNetwork::FindServer(const std::string& host, uint16_t port) const {
   if (const auto entry = hosts_.find(host); entry != hosts_.end()) return entry->second;
   auto entry = shared_addresses_.upper_bound({host, port});
-  return entry != shared_addresses_.begin() && (--entry)->first.first == host ? entry->second
-                                                                              : nullptr;
+  return entry != shared_addresses_.begin() && std::prev(entry)->first.first == host
+             ? std::prev(entry)->second
+             : nullptr;
 }
 
 TcpStack& SimulatedNetwork::GetHost(std::string_view name) const {
