@@ -56,5 +56,37 @@ No other node was marked, and the 197,000 requests had no wrong answer and no lo
 beyond the delay are probe timeouts, which do not grow with it. The VMs have no firewall tool, so
 the variants that reject connections in one direction ran only in the simulator.
 
-Probes use the seed port. A firewall that blocks only peer ports is not detected: `status` shows the
-demoted copies, and the operator has to correct it or drain the node.
+## Blocked peer ports and broken links
+
+At first probes used only the seed port. A firewall that blocked only peer ports, one such port, or
+the link between a primary and one replica left the shard at two voters beside an idle node. Five
+simulator scenarios showed it.
+
+| Option | Problem (reasoned) |
+| --- | --- |
+| Probe the peer ports listed in etcd | A copy that is recovering has a closed port, so a slow restart would lose the node. After the repair the node has no port left, clears its flag, and receives copies again. |
+| Every open port must answer | One blocked port moves all copies of the node, and a port range that is too short marks every node. |
+| A fixed probe port on each node | It may lie outside the range that a firewall allows or blocks. |
+| The primary moves any copy that it cannot reach | A primary with a bad network evicts healthy copies, and a partition bypasses the suspension of repair. A node that cannot open connections is not found. |
+| Hand over instead of moving the copy | It cures one broken link without a sync, but primary spreading undoes it, and the two replicas could not complete a failover. |
+
+**Nodes.** The answer to a probe lists the node's open peer ports, and the sender must connect to one
+of them. A node without copies, or marked as down, listens on the peer port that its next copy would
+take. So the evidence outlasts the repair and a restart, and a spare node is tested before it gets a
+copy. Listening only while marked was the first plan; but then spare nodes pass every probe, and where
+they are a majority a node that cannot connect outward clears its flag. A healthy probe now costs
+four connections instead of two, whatever the size of the cluster. No etcd format changed.
+
+**Copies.** A primary's node probes its placed learners, so a settled shard costs nothing. After
+`repair-delay` it moves the copy if it reaches a majority and another voter, and if it or its witnesses
+reach the copy's node. Without a majority it marks itself instead. The target is a node that it has just
+reached and that has no member of the shard. The unreachable copy stays a member until there are three
+voters, so no node is tried twice, and no list of failed nodes is stored.
+
+**A wrong guess:** that a lost node loses its primaries by failover. One that still reached a single
+replica kept its quorum, could not reach its own replacement, and the repair never ended. A primary on
+a lost node now hands over to a voter whose node is not down.
+
+All of this ran in the simulator, with rejected and with dropped connections; real processes ran only
+the probes and the listener. The probe is a TCP connect, so it does not test the peer handshake or a
+path that drops only large packets.
