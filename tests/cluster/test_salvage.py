@@ -1,4 +1,4 @@
-"""The runbook for a shard whose copies are all damaged: `salvage`, `restore` and `recover-shard`."""
+"""The runbook for a shard whose copies are all damaged."""
 
 import random
 
@@ -34,7 +34,9 @@ def flip_bit(path, offset):
 
 
 def damage_value(directory, index):
-    offsets = {path: path.read_bytes().find(make_value(index)) for path in directory.glob("*.values")}
+    offsets = {
+        path: path.read_bytes().find(make_value(index)) for path in directory.glob("*.values")
+    }
     assert max(offsets.values()) >= 0
     for path, offset in offsets.items():
         if offset >= 0:
@@ -87,7 +89,9 @@ def test_shard_is_recovered_from_a_damaged_copy(start_cluster):
         lambda: len(list(cluster.directory.glob("n*/*.damaged"))) == 3, "all copies are set aside"
     )
     wait_until(
-        lambda: "its damaged copy" in cluster.run_admin_command("recover-shard", 0, check=False).stderr,
+        lambda: (
+            "its damaged copy" in cluster.run_admin_command("recover-shard", 0, check=False).stderr
+        ),
         "the command names a damaged copy",
     )
     error = cluster.run_admin_command("recover-shard", 0, "--from-node", "n9", check=False).stderr
@@ -96,4 +100,6 @@ def test_shard_is_recovered_from_a_damaged_copy(start_cluster):
     cluster.wait_until_healthy()
     assert_data(cluster, set())
     assert len(list(cluster.directory.glob("n*/*.damaged"))) == 3
-    assert {condition["name"] for condition in cluster.get_status()["conditions"]} >= {"copy_damaged"}
+    assert {condition["name"] for condition in cluster.get_status()["conditions"]} >= {
+        "copy_damaged"
+    }
