@@ -18,6 +18,9 @@ namespace {
 
 // It is shorter than the timeout of the command line.
 constexpr Duration kListingTimeout = 10s;
+// The successors of damaged copies register at about the same time.
+constexpr int kMaxAttemptCount = 5;
+constexpr Duration kRetryDelay = 200ms;
 
 // A copy with a checkpoint.
 struct Candidate {
@@ -116,30 +119,9 @@ std::string DescribeLoss(const ShardRecord& shard, const NodeReports& reports,
   return text;
 }
 
-}  // namespace
-
-Task<Result<std::string>> DescribeRetainedCopies(NodeLoop& loop, ShardId shard) {
-  const auto view = loop.cluster.view();
-  if (!view->cluster) co_return MakeError(ErrorCode::kUnavailable, "etcd has not answered yet");
-  const NodeOptions& node = loop.node.options;
-  CO_ASSIGN_OR_RETURN(const auto directories,
-                      co_await ListRetainedCopies(loop.runtime, node.data_directory, shard));
-  std::vector<Candidate> copies;
-  for (const CopyDirectory& directory : directories) {
-    const std::string path = directory.GetPath();
-    const auto end =
-        co_await FindReadableEnd(loop.runtime, loop.node.scheduler, path, view->cluster->hash_seed);
-    if (!end) {
-      LogWarning("shard {}: recover-shard cannot use {}: {}", shard, path, end.error());
-      continue;
-    }
-    copies.push_back({node.name, directory.id, end->epoch, end->address,
-                      directory.kind == CopyDirectoryKind::kDamaged, path});
-  }
-  co_return FormatJson(copies);
-}
-
-Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardRecoveryRequest request) {
+// Returns nullopt if a record has changed meanwhile.
+Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
+                                                         ShardRecoveryRequest request) {
   const auto view = loop.cluster.view();
   if (!view->placements.contains(request.shard)) {
     co_return MakeError(ErrorCode::kNotFound, "shard {} has no placement", request.shard);
@@ -171,9 +153,44 @@ Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardRecoveryRequest requ
     co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}",
                         description);
   }
-  CO_RETURN_IF_ERROR(co_await loop.metadata->Commit(std::move(step.transaction)));
+  const auto committed = co_await loop.metadata->Commit(std::move(step.transaction));
+  if (!committed && committed.error().code == ErrorCode::kConflict) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(committed);
   LogWarning("{}; {}", description, step.description);
   co_return description;
+}
+
+}  // namespace
+
+Task<Result<std::string>> DescribeRetainedCopies(NodeLoop& loop, ShardId shard) {
+  const auto view = loop.cluster.view();
+  if (!view->cluster) co_return MakeError(ErrorCode::kUnavailable, "etcd has not answered yet");
+  const NodeOptions& node = loop.node.options;
+  CO_ASSIGN_OR_RETURN(const auto directories,
+                      co_await ListRetainedCopies(loop.runtime, node.data_directory, shard));
+  std::vector<Candidate> copies;
+  for (const CopyDirectory& directory : directories) {
+    const std::string path = directory.GetPath();
+    const auto end =
+        co_await FindReadableEnd(loop.runtime, loop.node.scheduler, path, view->cluster->hash_seed);
+    if (!end) {
+      LogWarning("shard {}: recover-shard cannot use {}: {}", shard, path, end.error());
+      continue;
+    }
+    copies.push_back({node.name, directory.id, end->epoch, end->address,
+                      directory.kind == CopyDirectoryKind::kDamaged, path});
+  }
+  co_return FormatJson(copies);
+}
+
+Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardRecoveryRequest request) {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const auto description, co_await AttemptRecovery(loop, request));
+    if (description) co_return *description;
+    co_await loop.runtime.Sleep(kRetryDelay);
+  }
+  co_return MakeError(ErrorCode::kConflict, "the records of shard {} keep changing; try again",
+                      request.shard);
 }
 
 }  // namespace pinkv

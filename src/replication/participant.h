@@ -28,6 +28,7 @@ class Participant {
   const Epoch& promised_epoch() const { return promised_epoch_; }
   // False from a restart until the copy holds everything that it may have acknowledged before.
   bool is_trusted() const { return standing_.is_trusted; }
+  bool is_refusing_log() const { return standing_.refusal_time.has_value(); }
   bool is_outdated() const { return standing_.is_outdated; }
   // Any suspension may destroy these.
   Primary* primary() const { return primary_.get(); }

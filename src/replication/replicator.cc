@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kBootstrapTimeout = 5s;
 // How long a primary tolerates another copy's reservation that does not seal it.
 constexpr Duration kReservationTimeout = 1s;
+// An outdated copy redirects for this long, so that clients refresh their slot maps.
+constexpr Duration kOutdatedGracePeriod = 2s;
 constexpr Duration kResignTimeout = 5s;
 constexpr Duration kTakeoverPreparationTimeout = 50ms;
 // A link that is always slow must not prevent a handover.
@@ -64,7 +66,9 @@ const Member* Replicator::FindPrimary() const {
                                    record.primary != context_.self.copy;
   // No primary streams to a copy that has left the shard.
   const bool is_member = record.FindMember(context_.self.copy) != nullptr;
-  return is_sealer_activated || !is_member ? record.FindMember(record.primary) : nullptr;
+  const bool is_refusing = participant_->is_refusing_log() && record.primary != context_.self.copy;
+  return is_sealer_activated || !is_member || is_refusing ? record.FindMember(record.primary)
+                                                          : nullptr;
 }
 
 Notifier& Replicator::role_changed() { return participant_->role_changed(); }
@@ -102,7 +106,9 @@ Task<Status> Replicator::Resign() {
 
 bool Replicator::is_removed() const { return is_removed_; }
 
-bool Replicator::is_outdated() const { return participant_->is_outdated(); }
+bool Replicator::is_outdated() const {
+  return outdated_time_ && context_.runtime.Now() - *outdated_time_ >= kOutdatedGracePeriod;
+}
 
 ReplicationStatus Replicator::GetStatus() const {
   ReplicationStatus status{.role = role(),
@@ -181,6 +187,11 @@ Task<> Replicator::DetectFailures() {
     co_await role_changed().WaitFor(kHeartbeatInterval);
     // Heartbeats that arrived during a pause of this process are read first.
     co_await context_.runtime.WaitForEndOfTurn();
+    if (!participant_->is_outdated() || !participant_->is_refusing_log()) {
+      outdated_time_.reset();
+    } else if (!outdated_time_) {
+      outdated_time_ = context_.runtime.Now();
+    }
     if (participant_->is_electing()) continue;
     if (participant_->primary() != nullptr) {
       SupervisePrimary();

@@ -68,7 +68,7 @@ class Replicator {
 
   // True once etcd has confirmed that neither the placement nor the configuration names this copy.
   bool is_removed() const;
-  // True once a primary has asked it to discard data. A new copy must take its place.
+  // True shortly after a primary has asked it to discard data. A new copy must take its place.
   bool is_outdated() const;
   ReplicationStatus GetStatus() const;
 
@@ -94,6 +94,7 @@ class Replicator {
   MonotonicTime start_time_;
   MonotonicTime next_election_time_;
   std::optional<MonotonicTime> rival_reservation_time_;
+  std::optional<MonotonicTime> outdated_time_;
   int refused_takeover_count_ = 0;  // Since the last accepted one.
   std::string last_error_;
   bool is_removed_ = false;
