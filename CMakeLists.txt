@@ -41,6 +41,9 @@ foreach(module IN LISTS PINKV_MODULES)
   set(previous_library pinkv_${module})
 endforeach()
 
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(src/base/checksum_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+endif()
 target_link_libraries(pinkv_transfer PUBLIC liblz4.a)
 target_include_directories(pinkv_scripting SYSTEM PRIVATE /usr/include/lua5.1)
 target_link_libraries(pinkv_scripting PUBLIC

@@ -4,10 +4,17 @@
 #include <xxhash.h>
 
 #include "base/check.h"
+#include "base/checksum_avx2.h"
 
 namespace pinkv {
 
 uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed) {
+#ifdef __x86_64__
+  // XXH3 uses no vectors for shorter inputs.
+  if (bytes.size() > XXH3_MIDSIZE_MAX && __builtin_cpu_supports("avx2")) {
+    return ComputeChecksumWithAvx2(bytes.data(), bytes.size(), seed);
+  }
+#endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
