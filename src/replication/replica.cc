@@ -6,6 +6,9 @@
 
 namespace pinkv {
 
+// How long the confirmation of a read round waits to share the acknowledgement of a log write.
+constexpr Duration kMaxConfirmationDelay = 1ms;
+
 Replica::Replica(CopyContext& context, const ShardMetadata& metadata, LogStanding& standing,
                  Notifier& role_changed, StreamOpen open,
                  std::unique_ptr<PeerConnection> connection)
@@ -145,17 +148,22 @@ StreamAck Replica::PrepareAck() {
 Task<Status> Replica::SendAcks() {
   Runtime& runtime = context_.runtime;
   StreamAck sent;
-  MonotonicTime next_heartbeat = runtime.Now();
+  MonotonicTime send_deadline = runtime.Now();
   while (true) {
     const StreamAck ack = PrepareAck();
-    if (ack.durable_address == sent.durable_address && ack.round == sent.round &&
-        ack.read_request == sent.read_request && runtime.Now() < next_heartbeat) {
-      co_await has_output_.Wait(next_heartbeat);
+    if (ack.round != sent.round) {
+      const bool is_writing_log = ack.durable_address < store_.log().end().address;
+      send_deadline =
+          std::min(send_deadline, runtime.Now() + (is_writing_log ? kMaxConfirmationDelay : 0ms));
+    }
+    if (ack.durable_address == sent.durable_address && ack.read_request == sent.read_request &&
+        runtime.Now() < send_deadline) {
+      co_await has_output_.Wait(send_deadline);
       co_await runtime.WaitForEndOfTurn();
       continue;
     }
     sent = ack;
-    next_heartbeat = runtime.Now() + kHeartbeatInterval;
+    send_deadline = runtime.Now() + kHeartbeatInterval;
     sent.timestamps = round_trips_.MakeTimestamps();
     connection_->Send(sent);
     if (connection_->queued_output_bytes() > kLogChunkBytes) {
