@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "io/socket_buffers.h"
+
 namespace pinkv {
 
 Result<Endpoint> ParseEndpoint(std::string_view text) {
@@ -22,6 +24,14 @@ Result<Endpoint> ParseEndpoint(std::string_view text) {
                      "invalid endpoint {:?}: the port must be a number from 0 to 65535", text);
   }
   return Endpoint{std::string(host), port};
+}
+
+Task<Status> Socket::ReceiveInto(std::span<char>& output) {
+  while (true) {
+    Consume(MoveToPrefix(input(), output));
+    if (output.empty()) co_return {};
+    CO_RETURN_IF_ERROR(co_await Receive());
+  }
 }
 
 }  // namespace pinkv

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -38,6 +39,10 @@ class Socket {
   // Receive.
   virtual std::string_view input() const = 0;
   virtual void Consume(size_t size) = 0;
+  // Moves the next bytes of the stream, starting with input(), into `output`, and removes the
+  // filled prefix from it until it is empty. It invalidates views. Filling may go on after a
+  // cancellation, so `output` outlives the socket, and the next call to receive is this one again.
+  virtual Task<Status> ReceiveInto(std::span<char>& output);
   // Returns once the peer has closed at least its sending side, or the connection is broken. It may
   // run beside Receive. A close behind more input than the socket buffers is not noticed.
   virtual Task<> WaitForPeerClose() = 0;

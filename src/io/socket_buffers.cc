@@ -84,6 +84,22 @@ void InputBuffer::Publish() {
   published_size_ = bytes_.size();
 }
 
+void InputBuffer::MoveTo(std::span<char>& output) {
+  while (true) {
+    consumed_size_ += MoveToPrefix(bytes_.view().substr(consumed_size_), output);
+    published_size_ = std::max(published_size_, consumed_size_);
+    if (consumed_size_ < bytes_.size()) break;
+    bytes_.Clear();
+    consumed_size_ = published_size_ = 0;
+    if (overflow_.empty()) break;
+    bytes_.Swap(overflow_.front());
+    overflow_.erase(overflow_.begin());
+    overflow_size_ -= bytes_.size();
+  }
+  // Later bytes then go into pieces, which are never copied to grow.
+  has_views_ = true;
+}
+
 void InputBuffer::AppendOverflow(std::string_view bytes) {
   if (overflow_.empty() || overflow_.back().size() + bytes.size() > kOverflowPieceBytes)
     overflow_.emplace_back();

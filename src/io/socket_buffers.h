@@ -15,6 +15,13 @@
 
 namespace pinkv {
 
+// Copies as much of `bytes` as fits, and removes the filled prefix from `output`. Returns its size.
+inline size_t MoveToPrefix(std::string_view bytes, std::span<char>& output) {
+  const size_t size = bytes.copy(output.data(), output.size());
+  output = output.subspan(size);
+  return size;
+}
+
 // A growable byte array.
 class PooledBytes {
  public:
@@ -61,6 +68,8 @@ class InputBuffer {
   void InvalidateViews();
   // Also invalidates views. A large backlog takes several calls.
   void Publish();
+  // MoveToPrefix for the unconsumed bytes, published or not. Invalidates views.
+  void MoveTo(std::span<char>& output);
 
  private:
   void AppendOverflow(std::string_view bytes);

@@ -95,8 +95,13 @@ class UringConnection {
     is_receiving_ = !IsFinalCompletion(completion);
     if (is_closed_) return MarkChanged();
     if (completion.res > 0) {
-      input_.Append(group_.ring_.GetReceivedBytes(completion));
-      input_changed_.NotifyAll();
+      std::string_view bytes = group_.ring_.GetReceivedBytes(completion);
+      if (direct_output_ != nullptr) {
+        bytes.remove_prefix(MoveToPrefix(bytes, *direct_output_));
+        if (direct_output_->empty()) direct_output_ = nullptr;
+      }
+      if (!bytes.empty()) input_.Append(bytes);
+      if (direct_output_ == nullptr) input_changed_.NotifyAll();
     } else if (completion.res != -ENOBUFS && completion.res != -ECANCELED &&
                !IsTransientFailure(completion)) {
       is_input_finished_ = true;
@@ -153,6 +158,7 @@ class UringConnection {
   Handler<&UringConnection::HandleReceive> receive_handler_{*this};
   Handler<&UringConnection::HandleSend> send_handler_{*this};
   InputBuffer input_;
+  std::span<char>* direct_output_ = nullptr;  // Of ReceiveInto. `input_` is empty while it is set.
   Notifier input_changed_;
   OutputQueue output_;
   Notifier output_changed_;
@@ -176,6 +182,17 @@ class UringSocket final : public Socket {
       co_await connection_.input_changed_.Wait();
     }
     input.Publish();
+    co_return Status();
+  }
+
+  Task<Status> ReceiveInto(std::span<char>& output) override {
+    connection_.input_.MoveTo(output);
+    if (!connection_.is_receiving_) connection_.MarkChanged();
+    if (!output.empty()) connection_.direct_output_ = &output;
+    while (!output.empty()) {
+      if (connection_.is_input_finished_) co_return connection_.MakeConnectionError();
+      co_await connection_.input_changed_.Wait();
+    }
     co_return Status();
   }
 

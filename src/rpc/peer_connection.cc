@@ -6,13 +6,6 @@
 namespace pinkv {
 namespace {
 
-struct FrameHeader {
-  uint32_t message_size = 0;
-  uint32_t payload_size = 0;
-  uint32_t is_error = 0;
-  uint32_t checksum = 0;
-};
-
 // Below this size, copying a payload costs less than a separate element in the send.
 constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
 
@@ -56,29 +49,37 @@ void PeerConnection::SendFrame(bool is_error, Buffer payload) {
   }
 }
 
+uint64_t PeerConnection::received_bytes() const {
+  const uint64_t requested_bytes = sizeof(FrameHeader) + (has_header_ ? body_.size() : 0);
+  return finished_frame_bytes_ + requested_bytes - missing_bytes_.size() + socket_->input().size();
+}
+
+// The socket fills the body directly, so a large frame is copied only once.
 Task<Result<std::string_view>> PeerConnection::ReceiveFrame() {
   payload_ = {};
-  while (socket_->input().size() < sizeof(FrameHeader)) {
-    CO_RETURN_IF_ERROR(co_await socket_->Receive());
+  if (!has_header_) {
+    body_ = {};
+    CO_RETURN_IF_ERROR(co_await socket_->ReceiveInto(missing_bytes_));
+    const uint64_t body_size = uint64_t{header_.message_size} + header_.payload_size;
+    if (sizeof(FrameHeader) + body_size > max_frame_bytes_) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "peer frame of {} bytes exceeds the limit of {}",
+                          sizeof(FrameHeader) + body_size, max_frame_bytes_);
+    }
+    if (body_size > 0) body_ = Buffer::Allocate(body_size);
+    missing_bytes_ = {body_.data(), body_.size()};
+    has_header_ = true;
   }
-  const auto header = LoadFixed<FrameHeader>(socket_->input().begin());
-  const uint64_t frame_size = sizeof(FrameHeader) + header.message_size + header.payload_size;
-  if (frame_size > max_frame_bytes_) {
-    co_return MakeError(ErrorCode::kInvalidArgument,
-                        "peer frame of {} bytes exceeds the limit of {}", frame_size,
-                        max_frame_bytes_);
-  }
-  while (socket_->input().size() < frame_size) CO_RETURN_IF_ERROR(co_await socket_->Receive());
-
-  const std::string_view frame = socket_->input().substr(0, frame_size);
-  const std::string_view message = frame.substr(sizeof(FrameHeader), header.message_size);
-  if (header.checksum != ComputeFrameChecksum(header, message)) {
+  CO_RETURN_IF_ERROR(co_await socket_->ReceiveInto(missing_bytes_));
+  const std::string_view message = body_.view().substr(0, header_.message_size);
+  if (header_.checksum != ComputeFrameChecksum(header_, message)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "peer frame has a wrong checksum");
   }
-  socket_->Consume(frame_size);
-  consumed_bytes_ += frame_size;
-  if (header.is_error != 0) co_return std::unexpected(DecodeRemoteError(message));
-  payload_ = frame.substr(frame_size - header.payload_size);
+  has_header_ = false;
+  missing_bytes_ = GetHeaderBytes();
+  finished_frame_bytes_ += sizeof(FrameHeader) + body_.size();
+  if (header_.is_error != 0) co_return std::unexpected(DecodeRemoteError(message));
+  payload_ = body_.view().substr(message.size());
   co_return message;
 }
 

@@ -11,6 +11,13 @@
 
 namespace pinkv {
 
+struct FrameHeader {
+  uint32_t message_size = 0;
+  uint32_t payload_size = 0;
+  uint32_t is_error = 0;
+  uint32_t checksum = 0;
+};
+
 // A frame is a message, in the encoding of base/serialization.h, and an optional payload. The frame
 // checksum covers the message; payloads (batches, file chunks) carry their own.
 class PeerConnection {
@@ -18,6 +25,8 @@ class PeerConnection {
   static constexpr uint64_t kMaxFrameBytes = 320 * kMiB;
 
   explicit PeerConnection(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  PeerConnection(const PeerConnection&) = delete;
+  PeerConnection& operator=(const PeerConnection&) = delete;
 
   // Queues a frame. `Message` must be the type that the peer receives.
   template <typename Message>
@@ -57,18 +66,24 @@ class PeerConnection {
   void LimitReceiveWindow(size_t byte_count) { socket_->LimitReceiveWindow(byte_count); }
   void set_max_frame_bytes(uint64_t max_frame_bytes) { max_frame_bytes_ = max_frame_bytes; }
   // Grows while a large frame is still arriving, which shows that the peer is alive.
-  uint64_t received_bytes() const { return consumed_bytes_ + socket_->input().size(); }
+  uint64_t received_bytes() const;
 
  private:
   void BeginFrame();
   void SendFrame(bool is_error, Buffer payload);
   Task<Result<std::string_view>> ReceiveFrame();
+  std::span<char> GetHeaderBytes() { return {reinterpret_cast<char*>(&header_), sizeof(header_)}; }
 
+  // The frame that is being received. `missing_bytes_` is the rest of its header or of its body.
+  FrameHeader header_;
+  bool has_header_ = false;
+  Buffer body_;
+  std::span<char> missing_bytes_ = GetHeaderBytes();
   std::unique_ptr<Socket> socket_;
   std::string frame_;
   std::string_view payload_;
   uint64_t max_frame_bytes_ = kMaxFrameBytes;
-  uint64_t consumed_bytes_ = 0;
+  uint64_t finished_frame_bytes_ = 0;
 };
 
 }  // namespace pinkv
