@@ -9,6 +9,9 @@
 
 namespace pinkv::transfer {
 
+// The largest read, frame and write of a transfer, which only a fast one uses.
+inline constexpr uint64_t kMaxFrameBytes = kMiB;
+
 struct Chunk {
   uint64_t offset = 0;
   uint64_t size = 0;

@@ -1,6 +1,7 @@
 #include "transfer/staged_file_writer.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -59,8 +60,11 @@ Task<Status> StagedFileWriter::AppendChunks(std::string_view bytes) {
 Task<Status> StagedFileWriter::AppendVerifiedChunks(size_t chunk_count, std::string_view bytes) {
   verified_chunk_count_ += chunk_count;
   if (directory_.has_index_copy) AppendIndexBytes(directory_.sections, size_, bytes, indexes_);
+  // Large frames show that the disk and the link are fast.
+  const uint64_t write_bytes =
+      std::clamp(std::bit_ceil(bytes.size()), kBackgroundStepBytes, kMaxFrameBytes);
   while (!bytes.empty()) {
-    if (buffer_.empty()) buffer_ = Buffer::Allocate(kBackgroundStepBytes);
+    if (buffer_.empty()) buffer_ = Buffer::Allocate(write_bytes);
     const uint64_t buffered_bytes = size_ - buffer_offset_;
     const size_t copied_bytes =
         bytes.copy(buffer_.data() + buffered_bytes, buffer_.size() - buffered_bytes);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <bit>
 #include <deque>
 #include <utility>
 
@@ -163,7 +164,7 @@ class Upload {
 
     for (auto remaining = std::span(chunks).subspan(request.first_chunk); !remaining.empty();) {
       const std::span<const Chunk> selected =
-          SelectContiguousChunks(remaining, kBackgroundStepBytes);
+          SelectContiguousChunks(remaining, std::max(kBackgroundStepBytes, ChooseFrameBytes()));
       remaining = remaining.subspan(selected.size());
       co_await WaitForFrameCapacity();
       reads.Spawn(
@@ -172,12 +173,15 @@ class Upload {
     co_return {};
   }
 
+  uint64_t ChooseFrameBytes() const {
+    const uint64_t byte_count = throughput_.EstimateBytesIn(kMaxFrameDuration);
+    return byte_count < kBackgroundStepBytes ? kChunkBytes
+                                             : std::min(std::bit_floor(byte_count), kMaxFrameBytes);
+  }
+
   // On a slow link, one read is sent as several paced frames.
   std::vector<DataFrame> QueueFrames(std::span<const Chunk> chunks, TaskScope& scope) {
-    const uint64_t frame_bytes =
-        throughput_.EstimateBytesIn(kMaxFrameDuration) < kBackgroundStepBytes
-            ? kChunkBytes
-            : kBackgroundStepBytes;
+    const uint64_t frame_bytes = ChooseFrameBytes();
     pending_bytes_ += CountBytes(chunks);
     std::vector<DataFrame> frames;
     while (!chunks.empty()) {
@@ -217,7 +221,8 @@ class Upload {
   void SendFrame(const SourceMessage& message, Buffer payload) {
     if (const auto* header = std::get_if<FileHeader>(&message)) {
       compresses_file_ = options_.accepts_compression && header->kind == FileKind::kRangeRun;
-    } else if (compresses_file_ && throughput_.EstimateBytesIn(1s) < kMaxCompressedBytesPerSecond) {
+    } else if (compresses_file_ && payload.size() <= kBackgroundStepBytes &&
+               throughput_.EstimateBytesIn(1s) < kMaxCompressedBytesPerSecond) {
       if (std::optional<Buffer> compressed = CompressFrame(payload.view())) {
         return Send(CompressedFileData{}, std::move(*compressed));
       }
