@@ -42,6 +42,8 @@ struct ClientPort {
   uint64_t& request_count =
       context.copy != nullptr ? context.copy->request_count : seed_request_count;
   SchedulingGroup request_group;
+  // See RunAsDiscovery.
+  SchedulingGroup discovery_group{SchedulingGroup::kDefaultWeight / 2};
   // Lent to the running connection, so that all of them parse into the same cache lines.
   RequestList request_storage;
 };

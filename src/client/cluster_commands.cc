@@ -192,9 +192,9 @@ Task<Status> HandleKeySlot(ServerRequest& request) {
 constexpr uint32_t kAdminFlags = kAnyRoleFlags | CommandFlag::kAdmin;
 
 constexpr ServerCommand kCommands[] = {
-    {"cluster|slots", 2, kAnyRoleFlags, 0, HandleSlots},
-    {"cluster|shards", 2, kAnyRoleFlags, 0, HandleShards},
-    {"cluster|nodes", 2, kAnyRoleFlags, 0, HandleNodes},
+    {"cluster|slots", 2, kAnyRoleFlags, 0, RunAsDiscovery<HandleSlots>},
+    {"cluster|shards", 2, kAnyRoleFlags, 0, RunAsDiscovery<HandleShards>},
+    {"cluster|nodes", 2, kAnyRoleFlags, 0, RunAsDiscovery<HandleNodes>},
     {"cluster|replicas", 3, kAdminFlags, 0, HandleReplicas},
     {"cluster|slaves", 3, kAdminFlags, 0, HandleReplicas},
     {"cluster|info", 2, kAnyRoleFlags, 0, HandleInfo},

@@ -102,12 +102,12 @@ Task<Status> HandleDocs(ServerRequest& request) {
 constexpr uint32_t kCategory = AclCategory::kConnection;
 
 constexpr ServerCommand kCommands[] = {
-    {"command", -1, kAnyRoleFlags, kCategory, HandleInfo},
-    {"command|info", -2, kAnyRoleFlags, kCategory, HandleInfo},
+    {"command", -1, kAnyRoleFlags, kCategory, RunAsDiscovery<HandleInfo>},
+    {"command|info", -2, kAnyRoleFlags, kCategory, RunAsDiscovery<HandleInfo>},
     {"command|list", -2, kAnyRoleFlags, kCategory, HandleList},
     {"command|getkeys", -3, kAnyRoleFlags, kCategory, HandleGetKeys},
     {"command|count", 2, kAnyRoleFlags, kCategory, HandleCount},
-    {"command|docs", -2, kAnyRoleFlags, kCategory, HandleDocs},
+    {"command|docs", -2, kAnyRoleFlags, kCategory, RunAsDiscovery<HandleDocs>},
 };
 
 }  // namespace

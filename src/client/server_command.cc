@@ -37,6 +37,23 @@ ReadyOrTask<Status> PaceLoop(ServerRequest& request, uint64_t iteration_count) {
   return YieldToEventLoop(request.context.runtime);
 }
 
+Task<Status> RunInDiscoveryGroup(ServerRequest& request, ServerHandler handler) {
+  // EXEC holds locks, for which other requests would wait.
+  if (request.session.last_command != request.command) co_return co_await handler(request);
+  Runtime& runtime = request.context.runtime;
+  Status status;
+  Notifier finished(runtime);
+  const auto run = [&]() -> Task<> {
+    if (runtime.IsYieldDue()) co_await runtime.Yield();
+    status = co_await handler(request);
+    finished.NotifyAll();
+  };
+  TaskScope scope(runtime, &request.session.port.discovery_group);
+  scope.Spawn(run());
+  co_await finished.Wait();
+  co_return status;
+}
+
 ServerCommandTable::ServerCommandTable() {
   for (const auto family :
        {GetConnectionCommands(), GetClientCommands(), GetMultiCommands(), GetKeyspaceCommands(),

@@ -35,6 +35,15 @@ ReadyOrTask<Status> PaceLoop(ServerRequest& request, uint64_t iteration_count = 
 // A handler that waits has CommandFlag::kNoMulti, because EXEC runs handlers in a transaction.
 using ServerHandler = Task<Status> (*)(ServerRequest&);
 
+// Runs `handler` in a scheduling group of its own. After a failover, thousands of clients ask for
+// the long replies that describe the cluster and its commands, and other requests must not queue
+// behind them.
+Task<Status> RunInDiscoveryGroup(ServerRequest& request, ServerHandler handler);
+template <ServerHandler Handler>
+Task<Status> RunAsDiscovery(ServerRequest& request) {
+  return RunInDiscoveryGroup(request, Handler);
+}
+
 struct ServerCommand {
   std::string_view name;
   int arity = 0;
