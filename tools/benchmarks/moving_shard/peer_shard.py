@@ -45,7 +45,7 @@ class PeerShard:
         )
         return LoadGenerator(self._options.build, (*common_flags, *flags), cluster.directory)
 
-    def begin_trial(self) -> dict[str, int]:
+    def prepare_move(self) -> dict[str, int]:
         indexes = [*range(COPY_COUNT), self._receiver_index]
         pids = (self._cluster.processes[index].pid for index in indexes)
         return dict(zip(SYNC_ROLES, pids, strict=True))

@@ -1,5 +1,6 @@
 """The moving shard on pinkv."""
 
+import os
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -22,7 +23,7 @@ from benchmarks.options import (
     list_load_flags,
 )
 from benchmarks.results import Gate, Results, print_lines
-from harness import LoadGenerator, LocalCluster
+from harness import LoadGenerator, LocalCluster, wait_until
 
 # The measured rate includes installation and catch-up, so the ceiling must be above it.
 TRANSFER_CEILING_RATIO = 1.35
@@ -35,6 +36,10 @@ OVERWRITE_WORKLOADS = {"mixed": "session-set=100,mixed"}
 # The overwriting ends when compaction has replaced this fraction of --shard-size.
 COMPACTED_FRACTION = 0.1
 OVERWRITE_TIMEOUT_SECONDS_PER_BYTE = 100e-9
+
+
+def has_value_segment(directory: Path) -> bool:
+    return any(name.endswith(".values") for _, _, names in os.walk(directory) for name in names)
 
 
 class CompactionMeter:
@@ -90,15 +95,29 @@ class PinkvShard:
     def evaluate_compaction_gates(self) -> list[Gate]:
         byte_count = self._compaction.count_replaced_bytes() if self._compaction else 0
         return [
-            Gate("compaction runs during the trial", byte_count > 0, f"{byte_count / 1e6:.0f} MB")
+            Gate("compaction runs during the move", byte_count > 0, f"{byte_count / 1e6:.0f} MB")
         ]
 
-    def _begin_trial(self) -> None:
+    def _wait_until_settled(self) -> None:
+        """A replaced copy stays while the others verify their files, and could be reused."""
         self._cluster.wait_until_healthy()
-        self._compaction = None
+        nodes = {
+            copy["node"]
+            for shard in self._cluster.get_status()["shards"]
+            for copy in shard["copies"]
+        }
+        directories = [
+            self._cluster.directory / name for name in self._cluster.node_names if name not in nodes
+        ]
+        wait_until(
+            lambda: not any(map(has_value_segment, directories)),
+            "the replaced copy is deleted",
+            STEP_TIMEOUT_SECONDS,
+            POLL_INTERVAL_SECONDS,
+        )
 
     def _start_move(self, operation_type: str, *arguments: object) -> None:
-        self._compaction = self._compaction or CompactionMeter(self._cluster)
+        self._compaction = CompactionMeter(self._cluster)
         self._move = Move(self._cluster, operation_type, *arguments)
 
     def _list_pids(self, shard_id: int) -> list[int]:
@@ -119,8 +138,8 @@ class SyncingShard(PinkvShard):
         super().__init__(options, cluster)
         self._spare_node = cluster.add_node()
 
-    def begin_trial(self) -> dict[str, int]:
-        self._begin_trial()
+    def prepare_move(self) -> dict[str, int]:
+        self._wait_until_settled()
         pids = [*self._list_pids(0), self._cluster.get_pid(self._spare_node)]
         return dict(zip(SYNC_ROLES, pids, strict=True))
 
@@ -134,7 +153,7 @@ class SyncingShard(PinkvShard):
 
 
 class MigratingShard(PinkvShard):
-    """Half of the slots migrate to an empty shard on other nodes, and return between trials."""
+    """Half of the slots migrate to an empty shard on other nodes, and return untimed."""
 
     move_name = "migration"
 
@@ -145,10 +164,10 @@ class MigratingShard(PinkvShard):
             cluster.add_node()
         cluster.run_admin_command("add-shard", "--wait")
 
-    def begin_trial(self) -> dict[str, int]:
+    def prepare_move(self) -> dict[str, int]:
         if self._cluster.find_shard(0) != 0:
             self._cluster.migrate_slots(MIGRATED_SLOTS, 0)
-        self._begin_trial()
+        self._wait_until_settled()
         roles = [f"{side}_{role}" for side in ("source", "target") for role in SYNC_ROLES[:3]]
         pids = [*self._list_pids(0), *self._list_pids(1)]
         if len(set(pids)) != len(pids):
@@ -156,8 +175,7 @@ class MigratingShard(PinkvShard):
         return dict(zip(roles, pids, strict=True))
 
     def start_move(self) -> None:
-        target = 1 - self._cluster.find_shard(0)
-        self._start_move("migration", "migrate", "--slots", MIGRATED_SLOTS, "--to-shard", target)
+        self._start_move("migration", "migrate", "--slots", MIGRATED_SLOTS, "--to-shard", 1)
 
     def finish_move(self) -> tuple[float, list[Gate]]:
         return self._move.bytes_per_second, []

@@ -37,8 +37,8 @@ class Shard(Protocol):
 
     def start_load(self, *flags: str) -> LoadGenerator: ...
 
-    def begin_trial(self) -> dict[str, int]:
-        """Returns every server's process, by its role in the trial's first move."""
+    def prepare_move(self) -> dict[str, int]:
+        """Returns every server's process, by its role in the next move."""
 
     def start_move(self) -> None: ...
 
@@ -49,7 +49,7 @@ class Shard(Protocol):
         """Returns the bytes per second of the ended move, and the product's own gates."""
 
     def evaluate_compaction_gates(self) -> list[Gate]:
-        """Covers the moves since begin_trial."""
+        """Covers the last move."""
 
 
 class CpuMeter:
@@ -74,7 +74,7 @@ class Trials:
         """Measures the best rate without a move and without latency gates."""
         print_lines(["==> Running a closed loop without a move"])
         seconds = max(1, self._options.shard_size * CLOSED_LOOP_SECONDS_PER_BYTE / 2)
-        pids = self._shard.begin_trial()
+        pids = self._shard.prepare_move()
         load = self._start_measurement(f"--warmup={seconds}s", f"--duration={seconds}s")
         meter = CpuMeter(pids)
         load.wait_for_output("measurement ended", STEP_TIMEOUT_SECONDS)
@@ -122,47 +122,47 @@ class Trials:
             try_rate(round(math.isqrt(passing_rate * failing_rate), -2))
 
     def _run_trial(self, rate: int) -> bool:
-        """Moves the shard under `rate` requests/s. Returns whether the gates hold."""
+        """Returns whether the gates hold. The figures are those of the last move."""
+        for _ in range(MAX_MOVES_PER_TRIAL):
+            move = self._measure_move(rate)
+            compaction_gates = self._shard.evaluate_compaction_gates()
+            print_lines(compaction_gates)
+            has_compacted = all(gate.holds for gate in compaction_gates)
+            if has_compacted or not move.has_passed:
+                break
+        self._trials[rate] = Results([*move.gates, *compaction_gates], move.figures)
+        return self._trials[rate].has_passed
+
+    def _measure_move(self, rate: int) -> Results:
         shard, transfer_rate = self._shard, self._options.transfer_rate
         name = shard.move_name
         print_lines([f"==> Running a {name} under {rate} requests/s"])
-        pids = shard.begin_trial()
+        pids = shard.prepare_move()
         load = self._start_measurement(f"--rate={rate}", *OPEN_LOOP_FLAGS)
 
         meter = CpuMeter(pids)
-        moves = []
-        while has_ended := self._run_move():
-            moves.append(shard.finish_move())
-            has_compacted = all(gate.holds for gate in shard.evaluate_compaction_gates())
-            if has_compacted or len(moves) == MAX_MOVES_PER_TRIAL:
-                break
+        has_ended = self._run_move()
         load.end_measurement()
         cpu_seconds = meter.read_seconds()
         self.load_reports.append(load.wait_for_report())
-        if not has_ended:
-            wait_until(
-                shard.poll_move, f"the {name} ends", STEP_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS
-            )
-            moves.append(shard.finish_move())
+        wait_until(shard.poll_move, f"the {name} ends", STEP_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS)
+        bytes_per_second, move_gates = shard.finish_move()
 
         window = self.load_reports[-1]["total"]
-        bytes_per_second = min(move_rate for move_rate, _ in moves)
         gates = [
             *evaluate_latency_gates(window),
             Gate(
-                f"each {name} runs at {transfer_rate / 1e6:g} MB/s under load",
+                f"the {name} runs at {transfer_rate / 1e6:g} MB/s under load",
                 has_ended and bytes_per_second >= transfer_rate,
                 f"{bytes_per_second / 1e6:.0f} MB/s{'' if has_ended else ', timed out'}",
             ),
-            *(gate for _, move_gates in moves for gate in move_gates),
-            *shard.evaluate_compaction_gates(),
+            *move_gates,
             results.evaluate_error_gate([window]),
         ]
         total_seconds = sum(cpu_seconds.values())
         figures = [
             Figure("offered_rate", rate, "requests/s"),
-            Figure(f"{name}_count", len(moves), "moves"),
-            Figure(f"{name}_duration", window["seconds"] / len(moves), "s"),
+            Figure(f"{name}_duration", window["seconds"], "s"),
             Figure(f"{name}_rate", bytes_per_second / 1e6, "MB/s"),
             *results.list_window_figures(name, window),
             *(
@@ -175,8 +175,7 @@ class Trials:
             f"{role} {seconds / window['seconds']:.2f}" for role, seconds in cpu_seconds.items()
         )
         print_lines([*gates, f"  {figures[-1].value:.0f} writes/s per core ({cores})"])
-        self._trials[rate] = Results(gates, figures)
-        return self._trials[rate].has_passed
+        return Results(gates, figures)
 
     def _run_move(self) -> bool:
         """Returns whether the move has ended in time."""
