@@ -65,9 +65,6 @@ class Collection {
   ReadyOrTask<Result<uint64_t>> CountBelow(const CollectionMember& bound);
   // Lets the next ScanRanks, which precedes any edit, start at `bound`. `rank` is its CountBelow.
   void AddScanHint(const CollectionMember& bound, uint64_t rank);
-  // Makes ScanRanks rank a large sorted set in the order in which the range index stores names.
-  // Finding those names in another collection then reads each of its blocks once.
-  void UseStorageOrder() { uses_storage_order_ = true; }
   // Requires range.end <= CountMembers(). A long scan yields to the event loop.
   ReadyOrTask<Status> ScanRanks(RankRange range, Direction direction, Visitor visit);
   // Visits about `count` members from `cursor`, and returns the next cursor, or 0 at the end. A
@@ -108,7 +105,6 @@ class Collection {
   CollectionKey index_key_;
   bool is_key_modified_ = true;
   bool has_indexed_removals_ = false;
-  bool uses_storage_order_ = false;
   std::string found_value_;
   std::vector<range::RankedKey> scan_hints_;
   InlineCollection inline_members_;

@@ -1,27 +1,21 @@
 #include "commands/set_algebra.h"
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
-#include <cmath>
 
 #include "commands/handler_support.h"
-#include "commands/member_join.h"
+#include "commands/set_window.h"
 
 namespace pinkv {
 namespace {
 
-// Valkey defines inf * 0 and inf - inf as 0.
-double ReplaceNanWithZero(double score) { return std::isnan(score) ? 0 : score; }
-
-double GetWeightedScore(const SetOperand& operand, double score) {
-  return operand.weight * (operand.type == ValueType::kSet ? 1 : score);
-}
-
-double AggregateScores(ScoreAggregate aggregate, double total, double score) {
-  if (aggregate == ScoreAggregate::kSum) return ReplaceNanWithZero(total + score);
-  return aggregate == ScoreAggregate::kMinimum ? std::min(total, score) : std::max(total, score);
-}
+// Each window opens each operand and seeks in it, so windows grow with the number of operands.
+constexpr uint64_t kWindowBytesPerOperand = 64 * kKiB;
+constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
+// With its index, a window at its overflow limit is charged about five times its target size.
+constexpr uint64_t kWindowsPerQuota = 32;
+// Sizes the first window. Later ones are sized by their predecessor.
+constexpr uint64_t kEstimatedMemberBytes = sizeof(CollectionMember) + 16;
+constexpr uint64_t kMaxWindowGrowth = 8;
 
 // The smallest operand bounds an intersection. Sums also round as Valkey's do in this order.
 Task<Status> SortOperandsBySize(CommandContext& context, SetExpression& expression) {
@@ -42,94 +36,61 @@ Task<Status> SortOperandsBySize(CommandContext& context, SetExpression& expressi
   co_return {};
 }
 
-// Awaits `consume(std::deque<CollectionMember>&)` on batches of the operand's members, with
-// weighted scores, for as long as that yields true.
-Task<Status> ScanOperand(CommandContext& context, const SetOperand& operand, auto consume) {
-  Collection collection(context.transaction, *operand.key, operand.type);
-  CO_RETURN_IF_ERROR(co_await collection.Open());
-  collection.UseStorageOrder();
-  for (RankRange unread{0, operand.member_count}; unread.size() > 0;) {
-    MemberList batch(context.reply.quota());
-    CO_RETURN_IF_ERROR(co_await ReadBatch(collection, unread, batch));
-    for (CollectionMember& member : batch.members()) {
-      member.score = ReplaceNanWithZero(GetWeightedScore(operand, member.score));
-    }
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context, batch.members().size()));
-    CO_ASSIGN_OR_RETURN(const bool continues, co_await consume(batch.members()));
-    if (!continues) break;
+// An upper bound on the members that all windows together load.
+uint64_t CountLoadedMembers(const SetExpression& expression) {
+  if (expression.set_operator != SetOperator::kUnion) {
+    return expression.operands.front().member_count;
   }
-  co_return co_await PaceLoop(context);
+  uint64_t member_count = 0;
+  for (const SetOperand& operand : expression.operands) member_count += operand.member_count;
+  return member_count;
 }
 
-Task<Status> EvaluateUnion(CommandContext& context, const SetExpression& expression,
-                           MemberList& result) {
-  // Unlike a hash table, a B-tree grows without a pause.
-  absl::btree_map<std::string_view, double*> totals;
-  const auto add_batch = [&](const std::deque<CollectionMember>& batch) -> Task<Result<bool>> {
-    for (const CollectionMember& member : batch) {
-      const auto entry = totals.lower_bound(member.name);
-      if (entry != totals.end() && entry->first == member.name) {
-        *entry->second = AggregateScores(expression.aggregate, *entry->second, member.score);
-      } else {
-        if (!result.Add(member)) CO_RETURN_IF_ERROR(result.CheckSize());
-        totals.emplace_hint(entry, result.members().back().name, &result.members().back().score);
-      }
-      CO_RETURN_IF_ERROR(co_await PaceLoop(context));
-    }
-    co_return true;
-  };
-  for (const SetOperand& operand : expression.operands) {
-    CO_RETURN_IF_ERROR(co_await ScanOperand(context, operand, add_batch));
+uint64_t ChooseWindowBytes(const SetExpression& expression, const MemoryQuota* quota) {
+  const uint64_t quota_bytes = quota ? quota->limit_bytes() / kWindowsPerQuota : kMaxWindowBytes;
+  const uint64_t desired_bytes = expression.operands.size() * kWindowBytesPerOperand;
+  return std::max(std::min({desired_bytes, quota_bytes, kMaxWindowBytes}), kWindowBytesPerOperand);
+}
+
+// `hash_count` times `numerator` / `denominator`, as a valid size of a HashRange.
+uint64_t ScaleHashCount(uint64_t hash_count, uint64_t numerator, uint64_t denominator) {
+  const double scaled = static_cast<double>(hash_count) * static_cast<double>(numerator) /
+                        static_cast<double>(std::max<uint64_t>(denominator, 1));
+  return static_cast<uint64_t>(std::clamp<double>(scaled, 1, kFieldHashCount));
+}
+
+// Awaits `consume(const std::deque<CollectionMember>&)` on disjoint parts of the result, for as
+// long as that yields true. The first part is computed from about `first_count` members at most.
+Task<Status> ScanResult(CommandContext& context, SetExpression& expression, auto consume,
+                        uint64_t first_count = UINT64_MAX) {
+  if (expression.set_operator != SetOperator::kDifference) {
+    CO_RETURN_IF_ERROR(co_await SortOperandsBySize(context, expression));
   }
-  // Its destructor would free the whole tree in one step.
-  while (!totals.empty()) {
-    totals.erase(totals.begin(),
-                 std::next(totals.begin(), std::min<ptrdiff_t>(std::ssize(totals), 64)));
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+  const uint64_t loaded_count = CountLoadedMembers(expression);
+  if (loaded_count == 0) co_return {};
+  uint64_t target_bytes = ChooseWindowBytes(expression, context.reply.quota());
+  const uint64_t target_count = target_bytes / kEstimatedMemberBytes;
+  uint64_t hash_count =
+      ScaleHashCount(kFieldHashCount, std::min(first_count, target_count), loaded_count);
+  for (uint64_t begin = 0; begin < kFieldHashCount;) {
+    const HashRange range{begin, std::min(begin + hash_count, kFieldHashCount)};
+    const uint64_t expected_count =
+        std::min(ScaleHashCount(loaded_count, range.size(), kFieldHashCount), target_count);
+    SetWindow window(context, expression, range, expected_count, 2 * target_bytes);
+    CO_ASSIGN_OR_RETURN(const bool is_complete, co_await window.Evaluate());
+    if (is_complete) {
+      CO_ASSIGN_OR_RETURN(const bool continues, co_await consume(window.members()));
+      begin = continues ? range.end : kFieldHashCount;
+      hash_count = std::min(ScaleHashCount(range.size(), target_bytes, window.size_bytes()),
+                            kMaxWindowGrowth * range.size());
+    } else {
+      // Changes the target only if the quota, which other clients share, was the limit.
+      target_bytes = std::min(target_bytes, window.size_bytes() / 2);
+      hash_count = ScaleHashCount(range.size(), 1, 4);
+    }
+    CO_RETURN_IF_ERROR(co_await window.Clear());
   }
   co_return {};
-}
-
-// Keeps the candidates that `operand` contains (intersection) or lacks (difference).
-Task<Status> FilterCandidates(CommandContext& context, const SetExpression& expression,
-                              const SetOperand& operand, std::deque<CollectionMember>& candidates) {
-  Collection collection(context.transaction, *operand.key, operand.type);
-  CO_RETURN_IF_ERROR(co_await collection.Open());
-  const bool keeps_matches = expression.set_operator == SetOperator::kIntersection;
-  size_t kept_count = 0;
-  CO_ASSIGN_OR_RETURN(const MatchedScores scores,
-                      co_await FindScores(context, collection, candidates));
-  for (auto next_score = scores.begin(); CollectionMember candidate : candidates) {
-    const std::optional<double> match = *next_score++;
-    if (match) {
-      candidate.score =
-          AggregateScores(expression.aggregate, candidate.score, GetWeightedScore(operand, *match));
-    }
-    if (match.has_value() == keeps_matches) candidates[kept_count++] = candidate;
-  }
-  candidates.resize(kept_count);
-  co_return {};
-}
-
-// ScanOperand for the members of the first operand that pass the filters of all others.
-Task<Status> ScanFilteredOperand(CommandContext& context, const SetExpression& expression,
-                                 auto consume) {
-  const auto filter_batch = [&](std::deque<CollectionMember>& candidates) -> Task<Result<bool>> {
-    for (const SetOperand& operand : std::span(expression.operands).subspan(1)) {
-      CO_RETURN_IF_ERROR(co_await FilterCandidates(context, expression, operand, candidates));
-      if (candidates.empty()) break;
-    }
-    co_return co_await consume(candidates);
-  };
-  co_return co_await ScanOperand(context, expression.operands.front(), filter_batch);
-}
-
-Task<Status> FilterFirstOperand(CommandContext& context, const SetExpression& expression,
-                                Collection::Visitor visit) {
-  return ScanFilteredOperand(context, expression,
-                             [visit](const std::deque<CollectionMember>& batch) {
-                               return ReadyOrTask<Result<bool>>(std::ranges::all_of(batch, visit));
-                             });
 }
 
 }  // namespace
@@ -152,58 +113,41 @@ Task<Result<SetExpression>> PrepareSetExpression(CommandContext& context, SetOpe
 
 Task<Status> EvaluateSetExpression(CommandContext& context, SetExpression expression,
                                    MemberList& result) {
-  if (expression.set_operator != SetOperator::kDifference) {
-    CO_RETURN_IF_ERROR(co_await SortOperandsBySize(context, expression));
-  }
-  if (expression.set_operator == SetOperator::kUnion) {
-    co_return co_await EvaluateUnion(context, expression, result);
-  }
-  const auto add = [&](const CollectionMember& member) { return result.Add(member); };
-  CO_RETURN_IF_ERROR(co_await FilterFirstOperand(context, expression, add));
-  co_return result.CheckSize();
+  const auto add_members = [&](const std::deque<CollectionMember>& members) -> Task<Result<bool>> {
+    for (const CollectionMember& member : members) {
+      if (!result.Add(member)) CO_RETURN_IF_ERROR(result.CheckSize());
+      CO_RETURN_IF_ERROR(co_await PaceLoop(context, CountIterations(member.name)));
+    }
+    co_return true;
+  };
+  co_return co_await ScanResult(context, expression, add_members);
 }
 
 Task<Status> StoreSetExpression(CommandContext& context, SetExpression expression,
                                 Collection& destination) {
-  if (expression.set_operator != SetOperator::kDifference) {
-    CO_RETURN_IF_ERROR(co_await SortOperandsBySize(context, expression));
-  }
-  bool may_have_duplicates = false;
-  const auto store_batch = [&](const std::deque<CollectionMember>& batch) -> Task<Result<bool>> {
-    MatchedScores totals(batch.size());
-    if (may_have_duplicates) {
-      CO_ASSIGN_OR_RETURN(totals, co_await FindScores(context, destination, batch));
-    }
-    for (size_t index = 0; CollectionMember member : batch) {
-      destination.PrefetchWrites(batch, index);
-      CO_RETURN_IF_ERROR(co_await PaceLoop(context));
-      std::optional<CollectionMember> total;
-      if (const std::optional<double> score = totals[index++]) {
-        total = {.name = member.name, .score = *score};
-        member.score = AggregateScores(expression.aggregate, total->score, member.score);
-        if (destination.type() == ValueType::kSet || member.score == total->score) continue;
-      }
-      CO_RETURN_IF_ERROR(destination.Write(total, member));
+  const auto store_members =
+      [&](const std::deque<CollectionMember>& members) -> Task<Result<bool>> {
+    for (size_t index = 0; const CollectionMember& member : members) {
+      destination.PrefetchWrites(members, index++);
+      CO_RETURN_IF_ERROR(destination.Write(std::nullopt, member));
       CO_RETURN_IF_ERROR(co_await destination.SpillMembers());
+      CO_RETURN_IF_ERROR(co_await PaceLoop(context, CountIterations(member.name)));
     }
     co_return true;
   };
-  if (expression.set_operator != SetOperator::kUnion) {
-    co_return co_await ScanFilteredOperand(context, expression, store_batch);
-  }
-  for (const SetOperand& operand : expression.operands) {
-    CO_RETURN_IF_ERROR(co_await ScanOperand(context, operand, store_batch));
-    may_have_duplicates |= operand.member_count > 0;
-  }
-  co_return {};
+  co_return co_await ScanResult(context, expression, store_members);
 }
 
 Task<Result<uint64_t>> CountIntersection(CommandContext& context, SetExpression expression,
                                          uint64_t limit) {
-  CO_RETURN_IF_ERROR(co_await SortOperandsBySize(context, expression));
   uint64_t member_count = 0;
-  const auto count_member = [&](const CollectionMember&) { return ++member_count < limit; };
-  CO_RETURN_IF_ERROR(co_await FilterFirstOperand(context, expression, count_member));
+  const auto count_members = [&](const std::deque<CollectionMember>& members) {
+    member_count = std::min(member_count + members.size(), limit);
+    return ReadyOrTask<Result<bool>>(member_count < limit);
+  };
+  // A low `limit` is often reached within the first few members.
+  const uint64_t first_count = std::max<uint64_t>(limit, kMaxInlineMembers);
+  CO_RETURN_IF_ERROR(co_await ScanResult(context, expression, count_members, first_count));
   co_return member_count;
 }
 

@@ -1,7 +1,7 @@
 // Unions, intersections and differences of sets and sorted sets.
 //
-// At most two inputs are open at a time, and inputs are read in batches, so memory use does not
-// depend on the inputs.
+// The result is computed in windows of bounded size (set_window.h), with one input open at a time.
+// See journal/set-algebra.md.
 #pragma once
 
 #include <span>
@@ -40,7 +40,7 @@ Task<Status> EvaluateSetExpression(CommandContext& context, SetExpression expres
 Task<Status> StoreSetExpression(CommandContext& context, SetExpression expression,
                                 Collection& destination);
 
-// The size of an intersection, or `limit` if that is smaller. Uses constant memory.
+// The size of an intersection, or `limit` if that is smaller. Uses bounded memory.
 Task<Result<uint64_t>> CountIntersection(CommandContext& context, SetExpression expression,
                                          uint64_t limit);
 

@@ -84,6 +84,51 @@ def test_commands_on_paged_strings_match_valkey(cluster, valkey_address):
                 comparison.check_content(key)
 
 
+def generate_algebra_request(generator, keys):
+    """`keys` maps "s" and "z" to the valid inputs of the commands with that prefix."""
+    prefix = generator.choice("szz")
+    operation = generator.choice(["union", "inter", "diff"])
+    suffix = generator.choice(["", "store", "card" if operation == "inter" else "store"])
+    # An intersection that includes a small input is usually empty.
+    choices = keys[prefix][-generator.choice([6, 100]) :]
+    inputs = generator.choices(choices, k=generator.choice([1, 2, 3, 5, 30]))
+    request = [prefix + operation + suffix, *(["{a}result"] if suffix == "store" else [])]
+    request += [str(len(inputs)), *inputs] if prefix == "z" or suffix == "card" else inputs
+    if suffix == "card":
+        return [*request, "limit", generator.choice(["0", "1", "200", "3000"])]
+    if prefix == "z" and operation != "diff":
+        weights = ["1", "0.1", "-3.7", "1e-9", "1e15", "0"] * 3 + ["inf", "-inf"]
+        request += ["weights", *generator.choices(weights, k=len(inputs))]
+        request += ["aggregate", generator.choice(["sum", "sum", "min", "max"])]
+    return [*request, "withscores"] if prefix == "z" and not suffix else request
+
+
+def test_algebra_of_many_inputs_matches_valkey(cluster, valkey_address):
+    """The rounding of a sum shows the order of its terms. Large inputs span several windows."""
+    generator = random.Random(6)
+    keys = {"s": [], "z": []}
+    with (
+        closing(WireConnection(cluster.get_seeds()[0], 3)) as pinkv,
+        closing(WireConnection(valkey_address, 3)) as valkey,
+    ):
+        comparison = ReplyComparison(pinkv, valkey)
+        for index, member_count in enumerate([0, 1, 5, 60, 128, 128, 129, 700, 3000, 5000, 5000]):
+            for prefix in "sz":
+                key = f"{{a}}{prefix}{index}"
+                request = [f"{prefix}add", key]
+                for number in generator.sample(range(6000), member_count):
+                    score = generator.choice([generator.uniform(-9, 9)] * 50 + [0, "inf", "-inf"])
+                    request += [str(score), f"m{number}"] if prefix == "z" else [f"m{number}"]
+                comparison.check_request(request)
+                keys["z"].append(key)
+            keys["s"].append(f"{{a}}s{index}")
+        for _ in range(150):
+            request = generate_algebra_request(generator, keys)
+            comparison.check_request(request)
+            if request[0].endswith("store"):
+                comparison.check_content("{a}result")
+
+
 @pytest.mark.parametrize("protocol", [2, 3])
 def test_scripts_and_server_commands_match_valkey(start_cluster, valkey_address, protocol):
     generator = random.Random(protocol)

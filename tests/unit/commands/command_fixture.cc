@@ -79,7 +79,8 @@ Task<Result<std::string>> CommandTest::RunTransaction(std::vector<Request> reque
     resolved_requests.push_back(std::move(resolved));
   }
   std::string output;
-  ReplyWriter reply(output, protocol);
+  MemoryReservation reservation(client_memory);
+  ReplyWriter reply(output, protocol, &reservation);
   reply.WriteArrayHeader(requests.size());
   Transaction transaction(fixture.store(), kSlot, keys, mode);
   CO_RETURN_IF_ERROR(co_await transaction.Begin());

@@ -50,6 +50,7 @@ class CommandTest : public testing::Test {
   StoreFixture fixture;
   CommandTable table;
   Protocol protocol = Protocol::kResp2;
+  MemoryQuota client_memory{UINT64_MAX};
 };
 
 struct StorageLayout {
