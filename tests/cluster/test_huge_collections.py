@@ -70,7 +70,8 @@ def test_interrupted_command_is_atomic(cluster, connection, fault):
     primary = cluster.get_primary(shard)
     client = cluster.create_client()
     with ThreadPoolExecutor() as executor:
-        reply = executor.submit(client.execute_command, "ZUNIONSTORE", "{z}sum", 4, *["z"] * 4)
+        # The many inputs keep the command running until the fault.
+        reply = executor.submit(client.execute_command, "ZUNIONSTORE", "{z}sum", 40, *["z"] * 40)
         wait_until(
             lambda: cluster.get_primary(shard)["end_address"] > primary["end_address"] + 2**20,
             "a part of the result is logged",
@@ -88,7 +89,7 @@ def test_interrupted_command_is_atomic(cluster, connection, fault):
         assert client.execute_command("EXISTS", "{z}sum") == 0
     else:
         assert reply.result() == MEMBER_COUNT
-        assert client.execute_command("ZCOUNT", "{z}sum", 400, 800_000) == 199_901
+        assert client.execute_command("ZCOUNT", "{z}sum", 4000, 8_000_000) == 199_901
     connection = cluster.connect_to_primary("z")
     wait_until(lambda: b"expires=0" in connection.execute_command("INFO"), "the anchor is deleted")
     cluster.run_admin_command("verify")
