@@ -19,8 +19,8 @@ merges already preserve what a key refers to, and scans already hide expired key
 anchor lives as long as the transaction's lock: after a rollback, a crash or a failover, whichever copy is primary deletes
 it. Only the key count needed a change.
 
-A union accumulates in the destination itself. Operands are scanned in the hash order of their names, so lookups in other
-collections move through the files sequentially. One 32 KiB batch is in flight at a time, and the command pauses before the
+A union first accumulated in the destination itself; it is now computed in [windows](set-algebra.md) of the hash order, which
+move through the files sequentially. One 32 KiB batch is in flight at a time, and the command pauses before the
 range index is overloaded, because an overload would pause every writer.
 
 In-place changes are limited to 131,072 members per transaction, which bounds the staged memory and the undo step. A
