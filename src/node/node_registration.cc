@@ -10,15 +10,22 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kConnectTimeout = 750ms;
+// The running nodes publish the proof of a rotated secret within this time.
+constexpr Duration kSecretProofDelay = 2s;
 
 // Before the shards are placed, the registered node may be the one that has the wrong secret.
 Task<Status> CheckClusterSecret(NodeLoop& loop) {
-  CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
-                      co_await loop.metadata->List(std::string(kMetadataPrefix)));
-  ClusterView view;
-  view.ApplyChanges(snapshot.entries);
-  if (view.placements.empty()) co_return {};
-  co_return CheckSecretProofs(view, loop.GetNodeCredentials().cluster_secret);
+  const MonotonicTime deadline = loop.runtime.Now() + kSecretProofDelay;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
+                        co_await loop.metadata->List(std::string(kMetadataPrefix)));
+    ClusterView view;
+    view.ApplyChanges(snapshot.entries);
+    if (view.placements.empty()) co_return {};
+    Status status = CheckSecretProofs(view, loop.GetNodeCredentials().cluster_secret);
+    if (status || loop.runtime.Now() >= deadline) co_return status;
+    co_await loop.runtime.Sleep(kSecretProofDelay / 4);
+  }
 }
 
 // A node that has the name's data may ignore a server at its old address that refuses it.
