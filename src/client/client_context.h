@@ -11,6 +11,7 @@
 #include "client/node_security.h"
 #include "migration/migrator.h"
 #include "replication/replicator.h"
+#include "store/key_name_cache.h"
 
 namespace pinkv {
 
@@ -55,6 +56,7 @@ struct ServedCopy {
   Status connection_refusal{};  // The latest one, until MonitorWrites takes it.
   // Write transactions by slot, modulo 2^32.
   std::vector<uint32_t> slot_write_counts = std::vector<uint32_t>(kSlotCount);
+  std::unique_ptr<KeyNameCache> key_names{};  // Null until the first scan.
 };
 
 // Executes `PINKV arguments...`. The result is JSON, sent as a bulk string; an error is sent as

@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kKeysPerStep = 32;
 // Whatever COUNT is.
 constexpr uint64_t kMaxScanKeyCount = 1024;
+// Of the node's memory. The caches shrink by as much as scans use.
+constexpr uint64_t kKeyNameMemoryDivisor = 32;
 constexpr uint64_t kAllKeyCount = std::numeric_limits<uint64_t>::max();
 
 std::unexpected<Error> MakeStoreError(const Error& error) {
@@ -49,10 +51,21 @@ Task<Status> WaitForCurrentData(ServerRequest& request) {
   co_return MakeShardDownError(*copy);
 }
 
+KeyNameCache& GetKeyNameCache(ClientContext& context) {
+  std::unique_ptr<KeyNameCache>& names = context.copy->key_names;
+  if (!names) {
+    names = std::make_unique<KeyNameCache>(context.runtime, context.counters.client_memory,
+                                           context.node.memory_limit_bytes / kKeyNameMemoryDivisor);
+  }
+  return *names;
+}
+
 Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, uint64_t cursor,
                                 uint64_t count) {
   if (request.context.copy == nullptr) co_return ScanPage{};
-  Result<ScanPage> page = co_await ScanKeys(request.context.copy->store, slots, cursor, count);
+  KeyNameCache* names = slots == SlotSet::All() ? &GetKeyNameCache(request.context) : nullptr;
+  Result<ScanPage> page =
+      co_await ScanKeys(request.context.copy->store, slots, cursor, count, names);
   if (!page) co_return MakeStoreError(page.error());
   co_return page;
 }

@@ -126,6 +126,13 @@ std::optional<PutRecord> KeyIndex::ReadCached(SlotId slot, const KeyDigest& dige
   return PutRecord{slot, item->key, info.type, info.expiry, info.collection, item->value};
 }
 
+std::optional<std::string_view> KeyIndex::FindCachedName(SlotId slot,
+                                                         const KeyDigest& digest) const {
+  const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  const auto item = entry ? cache_.Find(entry->cache_position, digest) : std::nullopt;
+  return item ? std::optional(item->key) : std::nullopt;
+}
+
 uint64_t KeyIndex::GetUncachedSize(SlotId slot, const KeyDigest& digest) const {
   const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
   if (!entry || cache_.Find(entry->cache_position, digest)) return 0;
@@ -147,7 +154,7 @@ Task<> KeyIndex::RefreshCachedValues() {
 }
 
 Task<Result<PutRecord>> KeyIndex::Read(SlotId slot, KeyDigest digest, Buffer& storage,
-                                       ReadScope scope) {
+                                       ReadScope scope, CachePolicy cache_policy) {
   KeyEntry* entry = space_.tables().FindEntry(slot, digest);
   Semaphore::Permit large_read_permit;
   if (entry && DecodeSizeClass(entry->size_class) > kMiB) {
@@ -175,6 +182,7 @@ Task<Result<PutRecord>> KeyIndex::Read(SlotId slot, KeyDigest digest, Buffer& st
     large_read_permit.reset();
     CO_ASSIGN_OR_RETURN(record, co_await ReadFromOtherCopy(slot, digest, storage));
   }
+  if (cache_policy == CachePolicy::kBypass) co_return record;
   // The key may have changed meanwhile, and the segment's handle may have been reused.
   entry = space_.tables().FindEntryAt(slot, digest, location);
   if (entry && GetFile(location) == file) {

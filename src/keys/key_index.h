@@ -31,6 +31,7 @@ struct KeyIndexSnapshot {
 };
 
 enum class ReadScope { kThisCopy, kAnyCopy };
+enum class CachePolicy { kStore, kBypass };
 
 class KeyIndex {
  public:
@@ -51,19 +52,25 @@ class KeyIndex {
   // The record of an existing key if it is in memory. Valid until the caller suspends or applies.
   // Its `expiry` may be outdated; Find has the current one.
   std::optional<PutRecord> ReadCached(SlotId slot, const KeyDigest& digest);
+  // The name of an existing key if it is in memory. Unlike ReadCached, it does not count as a use.
+  std::optional<std::string_view> FindCachedName(SlotId slot, const KeyDigest& digest) const;
   // The approximate bytes that Read would fetch, or 0 if the key is absent or its value is cached.
   uint64_t GetUncachedSize(SlotId slot, const KeyDigest& digest) const;
   // The record that is current when the task starts, in one disk read. It points into `storage`.
   // With kAnyCopy a damaged record comes from another copy. That fails with kDataLoss if none can
   // read it, and `storage` then holds what is left of it.
   Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage,
-                               ReadScope scope = ReadScope::kAnyCopy);
+                               ReadScope scope = ReadScope::kAnyCopy,
+                               CachePolicy cache_policy = CachePolicy::kStore);
   // An applied address since which the key has had its present record; nullopt if it is absent.
   std::optional<LogAddress> FindCurrentSince(SlotId slot, const KeyDigest& digest) const;
 
   // Both require StorageContext::repair. StartRepairs returns false if no segment is damaged.
   bool StartRepairs();
   Task<uint64_t> AuditLostRecords();
+
+  // The locations of the records, for reading them in disk order.
+  const KeySpace& space() const { return space_; }
 
   // Held while a value of more than 1 MiB is read.
   Semaphore& large_read_mutex() { return large_read_mutex_; }

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "io/combinators.h"
+#include "store/key_name_cache.h"
 #include "store/transaction.h"
 
 namespace pinkv {
@@ -17,6 +18,7 @@ struct Candidate {
   SlotId slot;
   KeyDigest digest;
   std::optional<ScannedKey> key;  // Stays empty if the key is gone before it is read.
+  bool needs_disk_read = false;
 };
 
 struct CandidatePage {
@@ -80,30 +82,39 @@ Task<Result<std::optional<KeyInfo>>> FindUnexpiredKey(StoreCore& core, LogWriter
                       kDecisionTimeout / 1s);
 }
 
-Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, Candidate& candidate) {
+Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, const KeyNameCache* names,
+                           Candidate& candidate) {
   CO_ASSIGN_OR_RETURN(const std::optional<KeyInfo> info,
                       co_await FindUnexpiredKey(core, writer, candidate.slot, candidate.digest));
   if (!info) co_return Status{};
   Buffer storage;
-  std::optional<PutRecord> record = core.keys->ReadCached(candidate.slot, candidate.digest);
-  if (!record) {
-    const auto stored = co_await core.keys->Read(candidate.slot, candidate.digest, storage);
+  auto name = names != nullptr ? names->FindName(core.hasher, candidate.slot, candidate.digest)
+                               : std::nullopt;
+  if (!name) name = core.keys->FindCachedName(candidate.slot, candidate.digest);
+  if (!name) {
+    candidate.needs_disk_read = true;
+    const auto stored = co_await core.keys->Read(candidate.slot, candidate.digest, storage,
+                                                 ReadScope::kAnyCopy, CachePolicy::kBypass);
     // A scan locks no key, so one may be deleted while its read waits.
     if (!stored && stored.error().code == ErrorCode::kNotFound) co_return core.CheckReadable();
-    const auto name = !stored && stored.error().code == ErrorCode::kDataLoss
-                          ? FindKeyName(storage.view(), core.hasher, candidate.digest)
-                          : std::nullopt;
-    if (!name) CO_RETURN_IF_ERROR(stored);
-    record = name ? PutRecord{.key = *name} : *stored;
+    if (stored) {
+      name = stored->key;
+    } else if (stored.error().code == ErrorCode::kDataLoss) {
+      name = FindKeyName(storage.view(), core.hasher, candidate.digest);
+    }
+    if (!name) co_return std::unexpected(stored.error());
   }
-  candidate.key = ScannedKey{std::string(record->key), info->type};
+  candidate.key = ScannedKey{std::string(*name), info->type};
   co_return Status{};
 }
 
 }  // namespace
 
-Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count) {
+Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count,
+                                KeyNameCache* names) {
   StoreCore& core = store.core_;
+  // A short page keeps the client from timing out, and leaves the disk to the read-ahead.
+  if (names != nullptr && !co_await names->WaitForNames(cursor)) count = 1;
   while (core.applied.address < store.writer_.activation_end()) co_await core.progress.Wait();
   while (core.IsReadable() && core.has_partial_batch) co_await core.progress.Wait();
   CO_RETURN_IF_ERROR(core.CheckReadable());
@@ -111,8 +122,13 @@ Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, si
   CandidatePage found = FindCandidates(*core.keys, slots & core.slots.owned_slots(), cursor,
                                        std::clamp<size_t>(count, 1, kMaxPageKeyCount));
   CO_RETURN_IF_ERROR(co_await RunConcurrently(
-      core.runtime, found.candidates.size(), kReadConcurrency,
-      [&](size_t index) { return ReadCandidate(core, store.writer_, found.candidates[index]); }));
+      core.runtime, found.candidates.size(), kReadConcurrency, [&](size_t index) {
+        return ReadCandidate(core, store.writer_, names, found.candidates[index]);
+      }));
+  if (names != nullptr) {
+    names->RecordPage(core, cursor, found.next_cursor, found.candidates.size(),
+                      std::ranges::count(found.candidates, true, &Candidate::needs_disk_read));
+  }
   ScanPage page{.next_cursor = found.next_cursor};
   for (Candidate& candidate : found.candidates) {
     if (candidate.key) page.keys.push_back(std::move(*candidate.key));

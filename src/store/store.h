@@ -24,6 +24,7 @@
 
 namespace pinkv {
 
+class KeyNameCache;
 struct ScanPage;
 
 // Its transactions, watches and the tasks that await its methods are destroyed before it.
@@ -197,8 +198,8 @@ class Store : private RetainedLog {
   friend class StoreRepair;
   friend class Transaction;
   friend Key PrepareKey(Store& store, SlotId slot, std::string_view name);
-  friend Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor,
-                                         size_t count);
+  friend Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count,
+                                         KeyNameCache* names);
 
   Store(Runtime& runtime, BackgroundScheduler& scheduler, StoreOptions options,
         std::unique_ptr<FileRegistry> files);

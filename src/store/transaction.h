@@ -168,7 +168,9 @@ struct ScanPage {
 };
 
 // Returns about `count` committed keys of the owned slots among `slots`, from `cursor` (0 at the
-// start). A cursor is valid on every copy of the shard.
-Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count);
+// start). A cursor is valid on every copy of the shard. `names` reads ahead, and suits only a scan
+// of all slots.
+Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count,
+                                KeyNameCache* names = nullptr);
 
 }  // namespace pinkv
