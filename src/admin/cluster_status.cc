@@ -201,6 +201,17 @@ Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
           {"finished_at", operation.finished_at}};
 }
 
+// `statuses` has one element for each operation of `view`, in the same order.
+void AddElapsedTimes(const ClusterView& view, MonotonicTime now, Json& statuses) {
+  size_t index = 0;
+  for (const auto& [id, observation] : view.operation_observations) {
+    if (!observation.is_finished && !observation.is_from_first_view) {
+      statuses.at(index)["elapsed_ms"] = (now - observation.time) / 1ms;
+    }
+    ++index;
+  }
+}
+
 }  // namespace
 
 Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
@@ -283,6 +294,7 @@ Task<Json> CollectClusterStatus(NodeLoop& loop) {
   const Status& etcd_status = !read_status || is_write_slow ? read_status : write_status;
   Json status = BuildClusterStatus(*loop.cluster.view(), reports);
   status["time"] = loop.runtime.GetUnixTime();
+  AddElapsedTimes(*loop.cluster.view(), loop.runtime.Now(), status["operations"]);
   status["etcd_reachable"] = read_status.has_value();
   status["etcd_detail"] = etcd_status ? "" : etcd_status.error().message;
   if (!etcd_status) status["healthy"] = false;

@@ -96,11 +96,13 @@ bool IsActive(const Json& operation) {
   return operation.at("state") == "queued" || operation.at("state") == "running";
 }
 
-// Extrapolates the mean rate since the operation was created.
+// Extrapolates the mean rate since the operation was created. Only a node that has started since
+// then omits `elapsed_ms`, and leaves the difference of two machines' clocks as the best estimate.
 std::optional<Duration> EstimateTimeLeft(const Json& operation, UnixMillis now) {
   const double bytes_done = operation.at("bytes_done");
   const double bytes_total = operation.at("bytes_total");
-  const UnixMillis elapsed = now - operation.at("created_at").get<UnixMillis>();
+  const UnixMillis elapsed =
+      operation.value("elapsed_ms", now - operation.at("created_at").get<UnixMillis>());
   if (!IsActive(operation) || bytes_done == 0 || bytes_done >= bytes_total || elapsed <= 0)
     return std::nullopt;
   using Seconds = std::chrono::duration<double>;

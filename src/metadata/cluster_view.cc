@@ -37,12 +37,27 @@ bool ApplyChange(std::map<Id, Versioned<Record>>& records, Id Record::* id_field
   return true;
 }
 
+void ObserveOperations(ClusterView& view, const ClusterView* previous, MonotonicTime now) {
+  view.operation_observations.clear();
+  for (const auto& [id, operation] : view.operations) {
+    OperationObservation observation{now, operation.record.IsFinished(), previous == nullptr};
+    if (previous != nullptr) {
+      const auto earlier = previous->operation_observations.find(id);
+      if (earlier != previous->operation_observations.end() &&
+          earlier->second.is_finished == observation.is_finished) {
+        observation = earlier->second;
+      }
+    }
+    view.operation_observations.emplace_hint(view.operation_observations.end(), id, observation);
+  }
+}
+
 // A new view copies every record, and losing a zone changes a share of them, so a view per change
 // would cost time quadratic in the cluster's size. Changes that follow a view closely share the
 // next.
 class ViewPublisher {
  public:
-  using Callback = std::function<void(std::shared_ptr<const ClusterView>)>;
+  using Callback = std::function<void(std::shared_ptr<ClusterView>)>;
 
   ViewPublisher(Runtime& runtime, const MetadataSnapshot& snapshot, const Callback& publish)
       : runtime_(runtime), publish_(publish), scope_(runtime) {
@@ -102,6 +117,11 @@ bool ClusterView::SupportsFormatLevel(uint32_t format_level) const {
   });
 }
 
+Duration ClusterView::GetObservedAge(OperationId id, MonotonicTime now) const {
+  const auto observation = operation_observations.find(id);
+  return observation == operation_observations.end() ? 0s : now - observation->second.time;
+}
+
 void ClusterView::ApplyChanges(std::span<const MetadataEntry> entries) {
   bool routes_changed = false;
   for (const MetadataEntry& entry : entries) {
@@ -143,10 +163,16 @@ void ClusterView::RebuildSlotOwners() {
 Task<> WatchCluster(Runtime& runtime, MetadataStore& metadata,
                     std::function<void(std::shared_ptr<const ClusterView>)> publish) {
   const std::string prefix(kMetadataPrefix);
+  std::shared_ptr<const ClusterView> previous_view;
+  const ViewPublisher::Callback observe_and_publish = [&](std::shared_ptr<ClusterView> view) {
+    ObserveOperations(*view, previous_view.get(), runtime.Now());
+    previous_view = std::move(view);
+    publish(previous_view);
+  };
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     const auto snapshot = co_await metadata.List(prefix);
     if (snapshot) {
-      ViewPublisher publisher(runtime, *snapshot, publish);
+      ViewPublisher publisher(runtime, *snapshot, observe_and_publish);
       const Error error = co_await metadata.Watch(
           prefix, snapshot->revision, std::bind_front(&ViewPublisher::AddChanges, &publisher));
       publisher.PublishChanges();

@@ -12,6 +12,14 @@
 
 namespace pinkv {
 
+// When this node first saw an operation, or, once that has finished, its final state. The times in
+// an OperationRecord are from another machine's wall clock, so durations start here instead.
+struct OperationObservation {
+  MonotonicTime time;
+  bool is_finished = false;
+  bool is_from_first_view = false;  // The operation may then be much older than `time`.
+};
+
 // Immutable once published, so event loops share it.
 struct ClusterView {
   Revision revision = 0;  // 0 until the first listing.
@@ -22,6 +30,7 @@ struct ClusterView {
   std::map<ShardId, Versioned<PlacementRecord>> placements;
   std::map<ShardId, Versioned<RoutingRecord>> routes;
   std::map<OperationId, Versioned<OperationRecord>> operations;
+  std::map<OperationId, OperationObservation> operation_observations;  // Set by WatchCluster.
   Versioned<OperationCounterRecord> operation_counter;
   // Derived from `routes` and indexed by slot. Views share it until a route changes.
   std::shared_ptr<const std::vector<std::optional<ShardId>>> slot_owners;
@@ -43,6 +52,9 @@ struct ClusterView {
 
   // True if every node that has a copy, or may get one, has at least `format_level`.
   bool SupportsFormatLevel(uint32_t format_level) const;
+
+  // The time since the operation's observation, or 0 if it has none.
+  Duration GetObservedAge(OperationId id, MonotonicTime now) const;
 
   // Applies writes and deletions in order. A value that cannot be decoded is logged and skipped.
   void ApplyChanges(std::span<const MetadataEntry> entries);

@@ -6,7 +6,7 @@
 namespace pinkv {
 namespace {
 
-constexpr UnixMillis kFailoverTimeoutMillis = 30s / 1ms;
+constexpr Duration kFailoverTimeout = 30s;
 
 PlanStep PlanPrimaryRequest(Versioned<OperationRecord> operation, const ShardRecord& shard,
                             Versioned<PlacementRecord> placement) {
@@ -50,10 +50,10 @@ std::optional<PlanStep> PlanFailover(const PlanInputs& inputs,
                     record.target_node));
   }
   if (primary->node == record.target_node) return end_operation(OperationState::kSucceeded, "");
-  if (inputs.now - record.created_at > kFailoverTimeoutMillis) {
+  if (view.GetObservedAge(record.id, inputs.monotonic_now) > kFailoverTimeout) {
     return end_operation(OperationState::kFailed,
                          fmt::format("the primary is still on node {} after {} ms", primary->node,
-                                     kFailoverTimeoutMillis));
+                                     kFailoverTimeout / 1ms));
   }
   if (record.epoch == shard.epoch) return std::nullopt;
   return PlanPrimaryRequest(operation, shard, placement);

@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kMinFinishedOperations = 100;
 constexpr size_t kMaxFinishedOperations = 1000;
-constexpr UnixMillis kOperationRetentionMillis = 10min / 1ms;
+constexpr Duration kOperationRetention = 10min;
 
 // A sync is reported by its receiver, so one whose receiver is gone would never finish.
 std::optional<PlanStep> PlanSyncFailure(const PlanInputs& inputs,
@@ -66,7 +66,8 @@ std::optional<PlanStep> PlanOperationPruning(const PlanInputs& inputs) {
   MetadataTransaction transaction;
   for (size_t index = kMinFinishedOperations; index < finished.size(); ++index) {
     const OperationRecord& operation = finished[index]->record;
-    const bool is_recent = inputs.now - operation.finished_at < kOperationRetentionMillis;
+    const bool is_recent =
+        inputs.view.GetObservedAge(operation.id, inputs.monotonic_now) < kOperationRetention;
     if (is_recent && index < kMaxFinishedOperations) continue;
     RequireUnchanged(transaction, *finished[index]);
     transaction.writes.push_back({GetRecordKey(operation), std::nullopt});

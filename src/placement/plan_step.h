@@ -19,7 +19,8 @@ struct PlanStep {
 
 struct PlanInputs {
   const ClusterView& view;
-  UnixMillis now = 0;
+  UnixMillis now = 0;  // Only for the records. No decision depends on a wall clock.
+  MonotonicTime monotonic_now;
   bool is_node_registry_stable = false;  // No node has registered for a few seconds.
   std::set<ShardId> stable_shards;  // Their ShardRecord is older than the primary spread delay.
 };

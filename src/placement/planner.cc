@@ -38,6 +38,7 @@ Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& c
     }
     PlanInputs inputs{.view = view,
                       .now = runtime.GetUnixTime(),
+                      .monotonic_now = runtime.Now(),
                       .is_node_registry_stable = runtime.Now() >= stable_time};
     for (const auto& [id, shard] : view.shards) {
       auto& [revision, change_time] = last_shard_changes[id];

@@ -3,6 +3,7 @@
 
 #include "backup/backup.h"
 #include "backup/restore.h"
+#include "metadata/json.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {
@@ -101,6 +102,36 @@ TEST(ClockScenario, PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver) {
     scenario.ExpectCartAndWorkingDeadlines();
     EXPECT_THAT(scenario.RunAdminCommand({"status"}), testing::Not(HasSubstr("wrong_clock")));
     EXPECT_EQ(scenario.GetProbeCount("store.time_reset"), 0);
+  }
+}
+
+// n0 creates the operations and any node may plan them, so each in turn has the wrong clock.
+TEST(ClockScenario, PlannedFailoverHasItsTimeoutWhateverTheClocks) {
+  for (const Duration change : {kJump, -kJump}) {
+    for (const std::string name : {"n0", "n1", "n2"}) {
+      ClockScenario scenario(fmt::format("failover with {} at {} s", name, change / 1s),
+                             {.node_count = 3, .shard_count = 1});
+      const auto get_state = [&] {
+        return scenario.GetView().operations.rbegin()->second.record.state;
+      };
+      SimulatedMachine& machine = scenario.GetNode(name).machine();
+      machine.JumpWallClock(change);
+      scenario.RunFor(3s);
+      const std::vector<SimulatedNode*> replicas = scenario.FindReplicaNodes();
+      scenario.SubmitAdminCommand({"failover", "0", replicas[replicas[0]->name() == name]->name()});
+      scenario.RunFor(3s);
+      EXPECT_EQ(get_state(), OperationState::kSucceeded);
+
+      // A primary does not hand over to a copy whose clock is wrong.
+      scenario.SubmitAdminCommand({"failover", "0", name});
+      machine.JumpWallClock(-2 * change);
+      scenario.RunFor(28s);
+      EXPECT_EQ(get_state(), OperationState::kRunning);
+      const Json status = Json::parse(scenario.RunAdminCommand({"status"}));
+      EXPECT_NEAR(status.at("operations").back().at("elapsed_ms").get<double>(), 28'000, 500);
+      scenario.RunFor(5s);
+      EXPECT_EQ(get_state(), OperationState::kFailed);
+    }
   }
 }
 

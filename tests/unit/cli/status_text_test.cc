@@ -30,6 +30,9 @@ TEST(StatusTextTest, ALargeClusterInAnOutageFitsOnOneScreen) {
   EXPECT_THAT(text, HasSubstr("240 operations in progress, about 30.0 s left. Leases pin 3.0 GiB"));
   EXPECT_THAT(text, HasSubstr("239.0 MiB"));
   EXPECT_GT(std::ranges::count(FormatClusterStatus(status, /*lists_all=*/true), '\n'), 900);
+
+  for (Json& operation : status["operations"]) operation["elapsed_ms"] = 2000;
+  EXPECT_THAT(FormatClusterStatus(status, /*lists_all=*/false), HasSubstr("about 6.0 s left"));
 }
 
 TEST(StatusTextTest, OnlyAnUnhealthyConditionDegradesTheCluster) {

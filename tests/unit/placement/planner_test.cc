@@ -220,5 +220,16 @@ TEST_F(PlannerTest, DeletesOnlyOldFinishedOperations) {
   EXPECT_TRUE(view.operations.contains({301}));
 }
 
+TEST_F(PlannerTest, RetentionOfFinishedOperationsIgnoresWallClocks) {
+  AddNodes(1);
+  for (int count = 0; count < 300; ++count) {
+    const UnixMillis clock_error = (count % 2 == 0 ? 90 : -90) * 24h / 1ms;
+    StartOperation(
+        {.state = OperationState::kSucceeded, .finished_at = machine_.GetUnixTime() + clock_error});
+  }
+  EXPECT_EQ(RunAndGetView(5min).operations.size(), 300);
+  EXPECT_EQ(RunAndGetView(6min).operations.size(), 100);
+}
+
 }  // namespace
 }  // namespace pinkv
