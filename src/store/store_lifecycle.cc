@@ -21,8 +21,17 @@ Task<Status> Store::Initialize(SlotSet slots) {
 }
 
 Task<Status> Store::BeginSeeding(LogOrigin origin) {
-  co_return co_await RunToCompletion(RunSeedingReset(std::move(origin)),
-                                     log_mutations_.AddOperation());
+  const auto reset = [](Store& store, LogOrigin log_origin, bool was_seeding) -> Task<Status> {
+    const Semaphore::Permit permit = co_await store.lifecycle_mutex_.Acquire();
+    // The caller decided to reset a copy that had no data.
+    if (was_seeding && store.state() == StoreState::kComplete) {
+      co_return MakeError(ErrorCode::kConflict, "the shard copy has just installed a checkpoint");
+    }
+    co_return co_await store.RunSeedingReset(std::move(log_origin));
+  };
+  co_return co_await RunToCompletion(
+      reset(*this, std::move(origin), state() == StoreState::kSeeding),
+      log_mutations_.AddOperation());
 }
 
 Task<Status> Store::InstallCheckpoint(Checkpoint checkpoint) {
@@ -92,8 +101,8 @@ Task<Status> Store::RunInitialization(SlotSet slots) {
   co_return co_await AdoptCheckpoint(AssembleCheckpoint(parts, core_.hasher), parts);
 }
 
+// The caller holds `lifecycle_mutex_`.
 Task<Status> Store::RunSeedingReset(LogOrigin origin) {
-  const Semaphore::Permit permit = co_await lifecycle_mutex_.Acquire();
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   is_replacing_log_ = true;
   core_.SetState(StoreState::kEmpty);

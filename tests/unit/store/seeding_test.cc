@@ -59,6 +59,16 @@ TEST_F(SeedingTest, WaitsForAbortedTransactionsAndSurvivesCancellation) {
   EXPECT_EQ(replica().store().log().first_address(), primary().store().applied().address);
 }
 
+TEST_F(SeedingTest, DoesNotDiscardACheckpointThatIsBeingInstalled) {
+  replica().RunOrDie(BeginSeeding());
+  primary().TakeCheckpoint();
+  const SpawnedTask installation(replica().machine(), replica().store().InstallCheckpoint(
+                                                          CopyCheckpoint(primary(), replica())));
+  ASSERT_EQ(replica().store().state(), StoreState::kSeeding);
+  EXPECT_EQ(GetErrorCode(replica().Run(BeginSeeding())), ErrorCode::kConflict);
+  EXPECT_EQ(GetString(replica(), "key"), "1");
+}
+
 TEST_F(SeedingTest, PowerLossAtAnyStepLeavesAllDataOrNone) {
   for (int attempt = 0; attempt < 60; ++attempt) {
     const std::string value = std::to_string(attempt);
