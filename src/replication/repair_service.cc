@@ -16,6 +16,7 @@ constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kApplyTimeout = 5s;
 // The server closes an idle connection after twice this time.
 constexpr Duration kConnectionReuseTime = 5s;
+constexpr Duration kReleasePollInterval = 1s;
 constexpr Duration kRepairPollInterval = 20ms;
 constexpr Duration kMinAuditInterval = 10s;
 // Audits take at most the inverse of this as their share of the time.
@@ -237,6 +238,7 @@ Task<Result<RepairReply>> RepairService::Answer(RepairRequest request) {
 // ---- Background work
 
 Task<> RepairService::DriveRepairs() {
+  bool is_repairing = false;
   while (true) {
     if (std::erase_if(damaged_files_, [](auto& entry) { return entry.second.file.expired(); }) >
         0) {
@@ -248,11 +250,18 @@ Task<> RepairService::DriveRepairs() {
       co_await damage_reported_.Wait();
       continue;
     }
+    if (!store_->StartRepairs()) {
+      // An import keeps its files until the log is truncated, which an idle shard never does.
+      if (std::exchange(is_repairing, false)) repairs_ended_.NotifyAll();
+      damage_condition_.Clear();
+      co_await damage_reported_.WaitFor(kReleasePollInterval);
+      continue;
+    }
+    is_repairing = true;
     const DamagedFile& first = damaged_files_.begin()->second;
     damage_condition_.Raise(fmt::format(
         "damaged files: {}; {}; {}", damaged_files_.size(), first.error,
         first.obstacle ? "the repair waits: " + first.obstacle->message : "the repair is running"));
-    store_->StartRepairs();
     co_await runtime_.Sleep(kRepairPollInterval);
   }
 }

@@ -121,14 +121,14 @@ Task<Result<Buffer>> StoreRepair::ReadBatches(LogAddress address, uint64_t max_b
       address, std::min({max_bytes, core_.applied.address - address, kBackgroundStepBytes}));
 }
 
-void StoreRepair::StartRepairs() {
-  if (!core_.IsReadable()) return;
+bool StoreRepair::StartRepairs() {
+  if (!core_.IsReadable()) return true;
   const bool has_damaged_segment = core_.keys->StartRepairs();
   const bool has_damaged_run = core_.ranges->repair().StartRepairs();
-  if (!has_damaged_segment && !has_damaged_run &&
-      core_.context.repair->HasDamagedFile(core_.leases->current_checkpoint().files)) {
-    store_.checkpointer_.RequestToFreeSpace();
-  }
+  if (has_damaged_segment || has_damaged_run) return true;
+  if (!core_.context.repair->HasDamagedFile(core_.leases->current_checkpoint().files)) return false;
+  store_.checkpointer_.RequestToFreeSpace();
+  return true;
 }
 
 Task<uint64_t> StoreRepair::AuditLosses() {

@@ -46,8 +46,9 @@ class StoreRepair {
   Task<Result<Buffer>> ReadBatches(LogAddress address, uint64_t max_bytes);
 
   // Called repeatedly while a file is damaged. Starts the rewrites that are due, and then the
-  // checkpoint that releases the file.
-  void StartRepairs();
+  // checkpoint that releases the file. Returns false if no repair is left: the damaged files
+  // have been replaced, and only a lease, a reader or an import keeps them.
+  bool StartRepairs();
   // Returns the number of lost records and member intervals, and restores what it can.
   Task<uint64_t> AuditLosses();
 

@@ -198,6 +198,22 @@ TEST(DamageScenario, TwoDamagedCopiesRestoreALostThird) {
   }
 }
 
+TEST(DamageScenario, ConditionEndsAlthoughAnImportKeepsTheRepairedFile) {
+  DamageScenario scenario("damaged import", DataKind::kStrings);
+  scenario.RequestMigration();
+  scenario.WaitUntil("the slot has moved",
+                     [&] { return scenario.GetOwner() == scenario.target_shard(); });
+  scenario.RunFor(3s);
+  SimulatedNode& node = *scenario.ListCopyNodes().front();
+  const auto [path, offset] = scenario.FindText(node, MakeItem(3'000)).front();
+  scenario.DamageBytes(node, path, offset, Damage::kOverwritten);
+  scenario.ExpectItem(3'000);
+  EXPECT_TRUE(scenario.HasCondition("damaged_file"));
+  scenario.WaitForCondition("damaged_file", false);
+  EXPECT_TRUE(node.disk().Exists(path));
+  scenario.ExpectItem(3'000);
+}
+
 TEST(DamageScenario, ReadsReturnTheOriginalDataAndStartTheRepair) {
   for (const DataKind kind : kDataKinds) {
     DamageScenario scenario("read of damaged data", kind);
