@@ -10,6 +10,8 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "log/repair_source.h"
+#include "transfer/file_verification.h"
 #include "transfer/frame_compression.h"
 #include "transfer/staged_file_writer.h"
 #include "transfer/striped_connection.h"
@@ -36,6 +38,14 @@ constexpr uint64_t kMinStripedSegments = 4;
 bool IsMigration(const OpenRequest& request) {
   const auto* checkpoint = std::get_if<CheckpointRequest>(&request.subject);
   return checkpoint == nullptr || checkpoint->lease.pins_log;
+}
+
+// Every copy needs exactly an import's files, so the repair cannot replace one, and a staged file
+// may be from a much earlier migration. The second pass of a relayed import has just written its
+// own.
+bool MustVerifyReusedFiles(const OpenRequest& request) {
+  const auto* import = std::get_if<ImportRequest>(&request.subject);
+  return import == nullptr ? IsMigration(request) : import->accepts_relay;
 }
 
 // Finds staged files by content. Each is handed out once, because a checkpoint may contain two
@@ -220,6 +230,17 @@ class Download {
     if (staged.is_complete) {
       CO_ASSIGN_OR_RETURN(reused_files_[index].file,
                           co_await SectionFile::Open(file, staged.checksum));
+      if (MustVerifyReusedFiles(request_)) {
+        const Status status = co_await VerifyFile(context_.files, reused_files_[index],
+                                                  &pipeline_.completed_io_count);
+        if (!status && IsMediaError(status.error())) {
+          LogWarning("downloading a staged file again: {}", status.error());
+          reused_files_[index].file = nullptr;
+          staging_.Remove(id_, staged.id);
+          co_return {};
+        }
+        CO_RETURN_IF_ERROR(status);
+      }
       offered.live_bytes = CountLiveBytes(reused_files_[index]);
       offered.is_released = false;
       runtime_.ReachProbe("transfer.file_reused");

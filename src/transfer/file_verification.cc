@@ -4,7 +4,7 @@
 
 namespace pinkv {
 
-Task<Status> VerifyFile(FileRegistry& files, FileSetEntry entry) {
+Task<Status> VerifyFile(FileRegistry& files, FileSetEntry entry, uint64_t* read_count) {
   CO_ASSIGN_OR_RETURN(const SectionDirectory directory, co_await entry.file->ReadDirectory());
   const std::vector<transfer::Chunk> chunks =
       transfer::ListChunks(directory.DropSlots(entry.dropped_slots));
@@ -15,6 +15,7 @@ Task<Status> VerifyFile(FileRegistry& files, FileSetEntry entry) {
     co_await files.scheduler().Acquire(files.runtime(), WorkClass::kMaintenance,
                                        CountBytes(selected));
     CO_RETURN_IF_ERROR(co_await ReadVerifiedChunks(*entry.file->data_file(), selected));
+    if (read_count != nullptr) ++*read_count;
   }
   co_return {};
 }

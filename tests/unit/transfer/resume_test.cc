@@ -65,6 +65,16 @@ TEST_F(ResumeTest, ReusesFilesOfAnotherCheckpointEvenIfSectionsWereDropped) {
   EXPECT_LT(receiver_.machine.disk().GetUsedBytes(), 5 * kFileBytes);
 }
 
+TEST_F(ResumeTest, MigrationDoesNotReuseADamagedFile) {
+  ReplaceSourceFiles(0, 3);
+  request_.lease.pins_log = true;
+  Unwrap(receiver_.Download(request_));
+  receiver_.machine.disk().FlipBit(GetStagedPath(0), 1000);
+  receiver_.machine.disk().FailReads(GetStagedPath(1), 1000, 1001);
+  ExpectDownloadMatchesSource();
+  EXPECT_EQ(receiver_.progress.bytes_received, 5 * kFileBytes);
+}
+
 TEST_F(ResumeTest, DoesNotReuseFileThatLacksSections) {
   ReplaceSourceFiles(0, 2);
   request_.lease.slots = SlotSet(SlotId{1});
