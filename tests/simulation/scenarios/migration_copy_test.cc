@@ -129,13 +129,13 @@ TEST(MigrationCopyScenario, TakesAnotherExporterIfTheFirstCannotTakeACheckpoint)
 // What is in flight at the fault varies, so the limits apply to what the source sends afterwards.
 // The replicas have two fifths of the slot at the first step.
 TEST(MigrationCopyScenario, NextTargetPrimaryReusesTheFiles) {
-  for (const auto& [step, max_later_ratio] :
-       {std::pair("transfer.file_staged", 0.65), std::pair("migration.copied", 0.3),
-        std::pair("migration.catching_up", 0.3)}) {
+  for (const auto& [step, max_earlier_ratio, max_later_ratio] :
+       {std::tuple("transfer.file_staged", 0.8, 0.65), std::tuple("migration.copied", 1.05, 0.3),
+        std::tuple("migration.catching_up", 1.05, 0.3)}) {
     SlowMigration scenario(fmt::format("target primary at {}", step));
     scenario.RunUntilProbe(step, [](auto&) {});
     const double earlier_ratio = scenario.GetSentRatio(scenario.source_shard());
-    EXPECT_LT(earlier_ratio, 1.05);
+    EXPECT_LT(earlier_ratio, max_earlier_ratio);
     scenario.InjectFault(FaultKind::kPowerLoss, scenario.GetPrimaryNode(scenario.target_shard()),
                          1s);
     scenario.ExpectCompletion();
