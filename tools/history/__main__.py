@@ -11,6 +11,7 @@ from pathlib import Path
 from harness import Build
 from history.backup import BackupTarget
 from history.checker import check_history
+from history.clock_faults import load_clock_faults
 from history.expiry import DEFAULT_CLOCK_TOLERANCE_MS
 from history.mover import MOVE_KINDS
 from history.recorder import Recorder
@@ -37,6 +38,11 @@ def parse_arguments() -> argparse.Namespace:
         type=int,
         default=DEFAULT_CLOCK_TOLERANCE_MS,
         help="largest difference between the clocks of the recorder and a node",
+    )
+    check.add_argument(
+        "--clock-faults",
+        type=Path,
+        help="a file with one line `START_MS END_MS TOLERANCE_MS` per injected clock fault",
     )
     check.add_argument("--no-faults", action="store_true", help="only planned operations ran")
     arguments = parser.parse_args()
@@ -74,7 +80,11 @@ def main() -> int:
         record_history(arguments)
         return 0
     report = check_history(
-        arguments.directory, arguments.jobs, arguments.clock_tolerance_ms, not arguments.no_faults
+        arguments.directory,
+        arguments.jobs,
+        arguments.clock_tolerance_ms,
+        not arguments.no_faults,
+        load_clock_faults(arguments.clock_faults) if arguments.clock_faults else (),
     )
     print(report.format_summary())
     return 1 if report.violations else 0

@@ -8,6 +8,7 @@ from functools import partial
 from itertools import chain, islice
 from pathlib import Path
 
+from history.clock_faults import ClockFault
 from history.expiry import DEFAULT_CLOCK_TOLERANCE_MS, check_expiry
 from history.operation import (
     ACKNOWLEDGED,
@@ -23,6 +24,7 @@ from history.planned_check import check_no_disruption, require_known_outcome
 from history.register_check import check_register
 from history.scan import check_scans
 from history.sequence_check import check_sequence
+from history.ttl import check_ttls
 from history.version_check import check_leaderboard, check_transactions
 
 _MAX_VIOLATIONS_PER_OBJECT = 5
@@ -46,10 +48,14 @@ def check_history(
     job_count: int = 2,
     clock_tolerance_ms: int = DEFAULT_CLOCK_TOLERANCE_MS,
     has_faults: bool = True,
+    clock_faults: Sequence[ClockFault] = (),
 ) -> Report:
     report = Report()
     check_object = partial(
-        _check_object, clock_tolerance_ms=clock_tolerance_ms, has_faults=has_faults
+        _check_object,
+        clock_tolerance_ms=clock_tolerance_ms,
+        has_faults=has_faults,
+        clock_faults=clock_faults,
     )
     with ProcessPoolExecutor(job_count) as executor:
         for object_report in executor.map(check_object, sorted(directory.iterdir())):
@@ -68,7 +74,12 @@ def _get_count_name(operation: Operation) -> str:
     return f"{source}{operation.kind} {operation.outcome}"
 
 
-def _check_object(object_directory: Path, clock_tolerance_ms: int, has_faults: bool) -> Report:
+def _check_object(
+    object_directory: Path,
+    clock_tolerance_ms: int,
+    has_faults: bool,
+    clock_faults: Sequence[ClockFault],
+) -> Report:
     operations = load_operations(object_directory)
     counts = Counter(map(_get_count_name, operations))
     errors = [
@@ -84,7 +95,8 @@ def _check_object(object_directory: Path, clock_tolerance_ms: int, has_faults: b
         "leaderboard": check_leaderboard,
         "sequence": check_sequence,
         "transaction": check_transactions,
-        "expiry": partial(check_expiry, clock_tolerance_ms=clock_tolerance_ms),
+        "expiry": partial(check_expiry, clock_tolerance_ms=clock_tolerance_ms, faults=clock_faults),
+        "ttl": partial(check_ttls, clock_tolerance_ms=clock_tolerance_ms, faults=clock_faults),
         "scan": check_scans,
     }
     violations = chain(

@@ -11,11 +11,12 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from history.client import Command
+from history.clock_faults import ONE_MACHINE_TOLERANCE_MS, ClockFault, get_tolerance_ms
 from history.operation import ACKNOWLEDGED, REFUSED, Operation, Violation
 from history.workloads import Workload, retry_until_acknowledged
 
 DEFAULT_CLOCK_TOLERANCE_MS = 2  # On one machine, only rounding to milliseconds.
-_MAX_REPLICA_TIME_LAG_MS = 10
+MAX_REPLICA_TIME_LAG_MS = 10
 EXTENSION_MS = 1500
 MEMBER_COUNT = 200  # Above the size at which a set moves to the range index.
 STRING_VALUE = "value"
@@ -75,13 +76,21 @@ class ExpiryWorkload(Workload):
         return self._record_operation(response.make_operation(kind, key, argument))
 
 
-def check_expiry(operations: Sequence[Operation], clock_tolerance_ms: int) -> Iterator[Violation]:
+def check_expiry(
+    operations: Sequence[Operation], clock_tolerance_ms: int, faults: Sequence[ClockFault] = ()
+) -> Iterator[Violation]:
+    """Skips the keys in use during a jump of all clocks, which clients may create again."""
     operations_by_key: dict[str, list[Operation]] = defaultdict(list)
     for operation in operations:
         if operation.outcome != REFUSED:
             operations_by_key[operation.key].append(operation)
     for key, key_operations in operations_by_key.items():
-        yield from _check_key(key_operations, int(key.rpartition(":")[2]), clock_tolerance_ms)
+        start_ms = min(operation.argument[1] for operation in key_operations)
+        end_ms = max(operation.argument[2] for operation in key_operations)
+        fault_tolerance_ms = get_tolerance_ms(faults, start_ms, end_ms)
+        if fault_tolerance_ms <= ONE_MACHINE_TOLERANCE_MS:
+            tolerance_ms = max(clock_tolerance_ms, fault_tolerance_ms)
+            yield from _check_key(key_operations, int(key.rpartition(":")[2]), tolerance_ms)
 
 
 def _check_key(
@@ -103,7 +112,7 @@ def _check_key(
         delay_ms = hit.argument[1] - (second_deadline if is_extended else first_deadline)
         if hit.result not in valid_results:
             yield Violation("unwritten-value", f"no executed write explains {hit}")
-        elif delay_ms > tolerance_ms + (_MAX_REPLICA_TIME_LAG_MS if hit.kind == "read" else 0):
+        elif delay_ms > tolerance_ms + (MAX_REPLICA_TIME_LAG_MS if hit.kind == "read" else 0):
             yield Violation("late-expiry", f"{hit} started {delay_ms} ms after the deadline")
     extended_hits = [hit for hit in hits if hit.result == second_deadline]
     created_ns = min((hit.end_ns for hit in hits), default=math.inf)

@@ -20,6 +20,7 @@ from history.expiry import ExpiryWorkload
 from history.mover import Mover
 from history.operation import ACKNOWLEDGED, MOVES_OBJECT, HistoryWriter, Operation, load_operations
 from history.scan import ScanWorkload
+from history.ttl import TtlWorkload
 from history.versioned_workloads import LeaderboardWorkload, TransactionWorkload
 from history.workloads import RegisterWorkload, SequenceWorkload, Session, Workload
 
@@ -31,6 +32,7 @@ _OBJECT_KINDS = (
     ("transaction", TransactionWorkload, 3, 1),
     ("expiry", ExpiryWorkload, 2, 1),
     ("scan", ScanWorkload, 1, 1),
+    ("ttl", TtlWorkload, 2, 1),
 )
 # A client with a short timeout moves on to a new primary. One with a long timeout is still waiting
 # for the old primary when that resumes.

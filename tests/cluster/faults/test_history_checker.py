@@ -8,9 +8,10 @@ import pytest
 from fault_run import run_checked_load
 
 from harness import compute_slot
-from history import expiry, scan
+from history import expiry, scan, ttl
 from history.backup import BackupReadWriter
 from history.checker import check_history
+from history.clock_faults import ClockFault
 from history.operation import (
     ACKNOWLEDGED,
     FAILED,
@@ -229,6 +230,49 @@ def make_expiry_operation(unix_ms, action, result, outcome=ACKNOWLEDGED):
 def test_expiry_rules(expected_rules, events):
     operations = [make_expiry_operation(*event) for event in [(0, "create", DEADLINE), *events]]
     assert get_rules(expiry.check_expiry(operations, clock_tolerance_ms=0)) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "fault"),
+    [
+        ("", ClockFault(0, 100, 1000)),
+        ("early-expiry", ClockFault(0, 100, 500)),
+        ("early-expiry", ClockFault(200, 300, 1000)),
+    ],
+)
+def test_expiry_tolerates_only_overlapping_clock_faults(expected_rules, fault):
+    operations = [
+        make_expiry_operation(0, "create", DEADLINE),
+        make_expiry_operation(50, "GET", None),
+    ]
+    assert get_rules(expiry.check_expiry(operations, 0, [fault])) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "write_outcome", "reads", "faults"),
+    [
+        ("", ACKNOWLEDGED, [(5011, "value"), (5020, None)], []),
+        ("", UNKNOWN, [(10, None), (9000, "value")], []),
+        ("", ACKNOWLEDGED, [(4100, None)], [(2000, 2100, 1000)]),
+        ("", ACKNOWLEDGED, [(9000, "value")], [(0, 100, 10_000)]),
+        ("early-expiry", ACKNOWLEDGED, [(4998, None)], []),
+        ("early-expiry", UNKNOWN, [(10, "value"), (20, None)], []),
+        ("early-expiry", ACKNOWLEDGED, [(3000, None)], [(2000, 2100, 1000)]),
+        ("early-expiry", ACKNOWLEDGED, [(10, None)], [(-200, -100, 10_000)]),
+        ("late-expiry", ACKNOWLEDGED, [(5012, "value")], []),
+        ("late-expiry", ACKNOWLEDGED, [(9000, "value")], [(2000, 2100, 10_000)]),
+        ("reverted-expiry", ACKNOWLEDGED, [(10, None), (200, "value")], [(0, 100, 10_000)]),
+        ("refused-write", REFUSED, [(10, "value")], []),
+        ("unwritten-value", ACKNOWLEDGED, [(10, "other")], []),
+    ],
+)
+def test_ttl_rules(expected_rules, write_outcome, reads, faults):
+    operations = [Operation("write", "a", [5000, 0, 1], "OK", write_outcome, 0, 1)] + [
+        Operation("read", "a", [None, start, start + 1], result, ACKNOWLEDGED, start, start + 1)
+        for start, result in reads
+    ]
+    violations = ttl.check_ttls(operations, 0, [ClockFault(*fault) for fault in faults])
+    assert get_rules(violations) == expected_rules
 
 
 @pytest.mark.parametrize(
