@@ -78,6 +78,7 @@ indicative:** CI ran on the same 32 cores, at a load average of 50 to 100, and t
 | First attempt | 216,000 | 106,000 | 17,000 | 5.0 | 10.4 |
 | 256 KiB extents | 199,000 | 79,000 | 15,000 | 61 | 36 |
 | Chosen | 182,000 | 71,000 | 15,000 | 5.7 | 9.5 |
+| Chosen, second run | 276,000 | 99,000 | 12,000 | 45 | 3.6 |
 
 ## What remains
 
