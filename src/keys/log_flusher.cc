@@ -36,7 +36,9 @@ Task<Result<FileSet>> LogFlusher::Flush() {
     frozen_files_ = co_await space_.segments().TakeFrozenFiles(context.runtime);
   FlushBuffer buffer(context, frozen_cut_ - resume_address_);
   for (LogAddress address = resume_address_; address < std::min(frozen_cut_, needed_end_);) {
-    const uint64_t max_bytes = std::min(kBackgroundStepBytes, frozen_cut_ - address);
+    // Each read waits for the commits ahead of it, so a flush that writers wait for makes fewer.
+    const uint64_t step_bytes = (context.is_background_work_urgent ? 4 : 1) * kBackgroundStepBytes;
+    const uint64_t max_bytes = std::min(step_bytes, frozen_cut_ - address);
     std::optional<Buffer> batches = log_.ReadCachedBatches(address, max_bytes);
     if (batches) {
       co_await context.runtime.Yield();

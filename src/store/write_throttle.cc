@@ -17,7 +17,10 @@ constexpr double kPeakRateWindowSeconds = 5;
 constexpr double kMinPeakRate = kMiB;  // Log bytes per second.
 // A large value delays the next writer by at most this long.
 constexpr double kMaxDebtSeconds = 0.05;
-constexpr double kMaxCreditSeconds = 0.005;
+constexpr double kMaxCreditSeconds = 0.03;
+// Paced writers are admitted in bursts this far apart. A commit takes the disk about as long
+// whatever its size, so only fewer commits leave more of it to the background work.
+constexpr Duration kBurstInterval = 20ms;
 // Flushes and merges advance without a notification.
 constexpr Duration kPressurePollInterval = 1ms;
 // The background work gets its highest weight before writers are slowed much.
@@ -89,6 +92,8 @@ Task<> WriteThrottle::Run() {
       runtime.Wake(waiters_.front());
       // The admitted writer runs first, so that its writes count against the next one.
       co_await (runtime.IsTimeSliceOver() ? runtime.Yield() : runtime.WaitForEndOfTurn());
+    } else if (debt_bytes_ > 0 && pressure >= kMaxWeightPressure) {
+      co_await runtime.Sleep(kBurstInterval);
     } else if (!waiters_.empty() || debt_bytes_ > 0) {
       co_await core_.progress.WaitFor(kPressurePollInterval);
     } else {
