@@ -14,6 +14,9 @@ namespace {
 // The length field of a submission entry has 32 bits.
 constexpr size_t kMaxTransferBytes = kGiB;
 
+// The background scheduler paces the large reads, which must not queue behind those of clients.
+constexpr size_t kMinUnlimitedReadBytes = 128 * kKiB;
+
 // Shared by a File and its pending operations, so the descriptor is not reused while they need it.
 struct OpenFile {
   ~OpenFile() {
@@ -96,6 +99,8 @@ Task<Result<Buffer>> ReadFile(std::shared_ptr<OpenFile> file, uint64_t offset, s
     co_return MakeEndOfFileError(*file, offset, size);
   }
 
+  ReadLimiter::Permit permit;
+  if (size < kMinUnlimitedReadBytes) permit = co_await file->context.reads.Acquire();
   const size_t padding = offset % file->read_alignment;
   const Buffer buffer = Buffer::Allocate(AlignUp(padding + size, file->read_alignment));
   for (size_t position = 0;;) {

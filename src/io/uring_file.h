@@ -7,6 +7,7 @@
 #include "io/cancellation_shield.h"
 #include "io/file_system.h"
 #include "io/io_ring.h"
+#include "io/read_limiter.h"
 #include "io/worker_pool.h"
 
 namespace pinkv {
@@ -17,6 +18,7 @@ struct UringFileContext {
   IoRing& ring;
   WorkerPool workers;
   CancellationShield shield;
+  ReadLimiter reads{executor};
 };
 
 // `descriptor` was opened with O_DIRECT. `path` is for error messages. Reads are extended to

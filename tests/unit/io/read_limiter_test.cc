@@ -1,0 +1,60 @@
+#include "io/read_limiter.h"
+
+#include <gtest/gtest.h>
+
+#include "io/task_scope.h"
+#include "simulation/environment/simulation.h"
+
+namespace pinkv {
+namespace {
+
+struct Loop {
+  Loop(Simulation& simulation, std::string host)
+      : machine(simulation.AddMachine(std::move(host))) {}
+
+  Task<> Read(int index) {
+    const ReadLimiter::Permit permit = co_await limiter.Acquire();
+    started.push_back(index);
+    co_await machine.Sleep(1s);
+  }
+  void StartReads(int count) {
+    for (int index = 0; index < count; ++index) scope.Spawn(Read(index));
+  }
+
+  SimulatedMachine& machine;
+  ReadLimiter limiter{machine};
+  std::vector<int> started;
+  TaskScope scope{machine};
+};
+
+TEST(ReadLimiterTest, LoopsShareTheLimitAndEachKeepsAMinimum) {
+  Simulation simulation(1);
+  Loop first(simulation, "first");
+  Loop second(simulation, "second");
+  first.StartReads(200);
+  simulation.RunFor(10ms);
+  second.StartReads(200);
+  simulation.RunFor(10ms);
+  EXPECT_EQ(first.started.size(), ReadLimiter::kMaxProcessReadCount);
+  EXPECT_EQ(second.started.size(), ReadLimiter::kMinLoopReadCount);
+
+  simulation.RunFor(60s);
+  for (const Loop* loop : {&first, &second}) {
+    EXPECT_EQ(loop->started.size(), 200);
+    EXPECT_TRUE(std::ranges::is_sorted(loop->started));
+  }
+}
+
+TEST(ReadLimiterTest, CancellationReturnsEveryPermit) {
+  Simulation simulation(1);
+  Loop loop(simulation, "host");
+  for (size_t round = 1; round <= 3; ++round) {
+    loop.StartReads(100);
+    simulation.RunFor(10ms);
+    EXPECT_EQ(loop.started.size(), round * ReadLimiter::kMaxProcessReadCount);
+    loop.scope.CancelAll();
+  }
+}
+
+}  // namespace
+}  // namespace pinkv
