@@ -35,7 +35,7 @@ void AddPeerOptions(CLI::App& command, PeerOptions& options) {
 PeerOptions AddAdminCredentials(PeerOptions options, const ClientCredentialFlags& flags) {
   options.security.admin_password_file = flags.password_file;
   if (!options.security.tls_cert_file.empty() && options.security.tls_ca_file.empty()) {
-    options.security.tls_ca_file = flags.tls_ca_file;
+    options.security.tls_ca_file = flags.FindCaFile().value_or("");
   }
   return options;
 }

@@ -7,15 +7,19 @@
 
 namespace pinkv {
 
+std::optional<std::string> ClientCredentialFlags::FindCaFile() const {
+  if (!tls_ca_file.empty()) return tls_ca_file;
+  const char* path = std::getenv("PINKV_TLS_CA_FILE");
+  return path != nullptr ? std::optional<std::string>(path) : std::nullopt;
+}
+
 Result<ClientCredentials> LoadClientCredentials(const ClientCredentialFlags& flags) {
   ClientCredentials credentials{.user = flags.user};
   SettingFiles files;
   ASSIGN_OR_RETURN(credentials.password,
                    Secret::Load(files, flags.password_file, flags.password_variable));
-  const char* ca_file =
-      flags.tls_ca_file.empty() ? std::getenv("PINKV_TLS_CA_FILE") : flags.tls_ca_file.c_str();
-  if (ca_file != nullptr) {
-    ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load(files, {.ca_file = ca_file}));
+  if (const std::optional<std::string> ca_file = flags.FindCaFile()) {
+    ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load(files, {.ca_file = *ca_file}));
   }
   return credentials;
 }

@@ -26,6 +26,9 @@ struct ClientCredentialFlags {
   std::string user = "default";
   std::string password_file;
   const char* password_variable = kPasswordVariable;  // Used if `password_file` is empty.
+
+  // `tls_ca_file`, or else the value of PINKV_TLS_CA_FILE.
+  std::optional<std::string> FindCaFile() const;
 };
 
 Result<ClientCredentials> LoadClientCredentials(const ClientCredentialFlags& flags);
