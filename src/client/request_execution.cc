@@ -110,6 +110,7 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
       if (AccessesColdMember(*session.port.FindStore(), request) || !transaction.TryBegin())
         status = co_await PrefetchAndBegin(session, request, transaction);
       if (status) status = co_await execute(context);
+      if (status && transaction.NeedsCommitPreparation()) co_await transaction.PrepareLargeCommit();
       if (status) [[likely]] {
         Result<ReplyCondition> condition = CommitTransaction(session, transaction, slot, role);
         if (condition) co_return *condition;
@@ -232,6 +233,9 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
       co_return {};
     }
     CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
+    // Nothing may suspend between the next check and the commit.
+    if (context.transaction.NeedsCommitPreparation())
+      co_await context.transaction.PrepareLargeCommit();
     // Watched keys are not locked, and may be in other slots. The next attempt replies with null.
     if (is_modified()) co_return MakeError(ErrorCode::kUnavailable, "a watched key was modified");
     co_return {};

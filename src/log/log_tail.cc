@@ -1,6 +1,7 @@
 #include "log/log_tail.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "log/batch.h"
@@ -12,11 +13,23 @@ constexpr size_t kChunkBytes = 256 * kKiB;
 
 }  // namespace
 
+Task<Buffer> PrefaultBatchMemory(Executor& executor, size_t size) {
+  Buffer memory = Buffer::Allocate(size);
+  for (size_t offset = 0; offset < size; offset += kBlockSize) {
+    if (offset % kChunkBytes == 0) co_await executor.Yield();
+    memory.data()[offset] = 0;
+  }
+  co_return memory;
+}
+
 char* LogTail::AllocateBatch(LogAddress address, size_t size) {
   if (size > free_bytes_) {
-    free_bytes_ = std::max(size, kChunkBytes);
+    const bool takes_offer = size >= kMinPrefaultedBytes && size <= offered_memory_.size();
+    chunks_.push_back({address, address,
+                       takes_offer ? std::exchange(offered_memory_, {})
+                                   : Buffer::Allocate(std::max(size, kChunkBytes))});
+    free_bytes_ = chunks_.back().memory.size();
     memory_bytes_ += free_bytes_;
-    chunks_.push_back({address, address, Buffer::Allocate(free_bytes_)});
   }
   Chunk& chunk = chunks_.back();
   chunk.end = address + size;

@@ -8,14 +8,24 @@
 
 #include "base/identifiers.h"
 #include "io/buffer.h"
+#include "io/executor.h"
+#include "io/task.h"
 
 namespace pinkv {
+
+// Copying this much into new memory is a long step, mostly of page faults.
+inline constexpr size_t kMinPrefaultedBytes = 2 * kMiB;
+
+// Allocates memory for a large batch, and takes its page faults in steps.
+Task<Buffer> PrefaultBatchMemory(Executor& executor, size_t size);
 
 // A batch is contiguous, and its bytes never change while a returned Buffer shares them.
 class LogTail {
  public:
   // Returns the memory for the next batch, which has `size` bytes and starts at `address`.
   char* AllocateBatch(LogAddress address, size_t size);
+  // The next batch of at least kMinPrefaultedBytes that fits gets `memory`.
+  void OfferMemory(Buffer memory) { offered_memory_ = std::move(memory); }
   // Whole batches from the boundary `address`, as MeasureWholeBatches selects them.
   std::optional<Buffer> FindBatches(LogAddress address, size_t max_bytes) const;
   // The contiguous bytes from `address` on. They include the rest of its batch.
@@ -35,6 +45,7 @@ class LogTail {
   };
 
   std::deque<Chunk> chunks_;
+  Buffer offered_memory_;
   size_t free_bytes_ = 0;  // In the last chunk.
   uint64_t memory_bytes_ = 0;
 };

@@ -50,6 +50,8 @@ class RecordLog {
   // Appends whole batches from another copy. Fails with kCorruption, at the first batch that does
   // not continue the checksum chain from end().
   Status AppendBatches(std::string_view batches);
+  // See LogTail::OfferMemory.
+  void OfferBatchMemory(Buffer memory) { tail_.OfferMemory(std::move(memory)); }
 
   // Whole, verified batches from the boundary `address` < end(), durable or not: at least one, and
   // otherwise at most `max_bytes`. Fails with kNotFound below first_address().

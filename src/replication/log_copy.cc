@@ -23,10 +23,14 @@ Task<Status> ReceiveLogChunk(Runtime& runtime, PeerConnection& connection) {
 Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& source,
                                    std::string_view batches) {
   Store& store = context.store;
+  Buffer memory;
+  if (batches.size() >= kMinPrefaultedBytes) {
+    memory = co_await PrefaultBatchMemory(context.runtime, batches.size());
+  }
   co_await store.throttle().Admit();
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto missing_import, store.FindMissingImport(batches));
-    if (!missing_import) co_return store.AppendBatches(batches);
+    if (!missing_import) co_return store.AppendBatches(batches, std::move(memory));
     context.runtime.ReachProbe("replication.missing_import");
     context.transfers.AdoptStagedFiles(*missing_import, context.self.copy);
     CO_RETURN_IF_ERROR(co_await context.transfers.FetchImport(source, *missing_import));

@@ -57,7 +57,7 @@ Result<std::optional<ImportId>> Store::FindMissingImport(std::string_view batche
   return imports_.FindMissing(records);
 }
 
-Status Store::AppendBatches(std::string_view batches) {
+Status Store::AppendBatches(std::string_view batches, Buffer memory) {
   RETURN_IF_ERROR(core_.CheckHealthy());
   if (state() == StoreState::kEmpty || is_writing() || !log_mutations_.is_idle()) {
     return MakeError(ErrorCode::kUnavailable,
@@ -68,7 +68,9 @@ Status Store::AppendBatches(std::string_view batches) {
     return MakeError(ErrorCode::kNotFound, "the files of import {} are absent", *id);
   }
   const LogAddress previous_end = log().end().address;
+  core_.log->OfferBatchMemory(std::move(memory));
   Status status = core_.log->AppendBatches(batches);
+  core_.log->OfferBatchMemory({});
   // After an error the log may hold a prefix of `batches`.
   for (const ImportRecord& record : records) {
     if (record.address >= previous_end && record.address < log().end().address) {

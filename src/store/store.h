@@ -96,7 +96,8 @@ class Store : private RetainedLog {
   // The first import in `batches` whose files are absent. AppendBatches refuses such batches.
   Result<std::optional<ImportId>> FindMissingImport(std::string_view batches) const;
   // Fails with kUnavailable while the store is empty, is writing or runs a log mutation.
-  Status AppendBatches(std::string_view batches);
+  // `memory` is empty, or the result of PrefaultBatchMemory.
+  Status AppendBatches(std::string_view batches, Buffer memory = {});
   // Fails with kCorruption if `address` is below commit_address().
   Task<Status> TruncateTail(LogAddress address);
   // Waits for Initialize, BeginSeeding and TruncateTail calls whose callers were cancelled.

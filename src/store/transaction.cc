@@ -47,6 +47,11 @@ Task<Status> Transaction::Begin() {
   co_return Status{};
 }
 
+Task<> Transaction::PrepareLargeCommit() {
+  batch_memory_ =
+      co_await PrefaultBatchMemory(runtime(), kBatchHeaderBytes + writes_->records().size());
+}
+
 Result<TransactionOutcome> Transaction::Commit() {
   PINKV_CHECK(entry_.is_linked(), "the transaction is not running");
   Status status = CheckSize();
@@ -60,6 +65,7 @@ Result<TransactionOutcome> Transaction::Commit() {
       std::max({required_address_, store_.applied().address, writer.activation_end()})};
   if (writes_) {
     if (!store_.watches_.empty() || store_.transactions_.has_scripts()) AnnounceWrites();
+    if (!batch_memory_.empty()) store_.core_.log->OfferBatchMemory(std::move(batch_memory_));
     outcome = {writer.AddWrites(entry_.slot, *writes_), /*has_writes=*/true};
     writer.RecycleWriteSet(std::move(writes_));
   } else if (required_time_ > store_.logged_time()) {

@@ -65,6 +65,12 @@ class Transaction {
   // executed: kUnavailable if it was aborted or wrote on a store that is not writing,
   // kLimitExceeded past kMaxTransactionBytes or the memory limit, kNoSpace if the disk is full.
   Result<TransactionOutcome> Commit();
+  // True if the writes are so large that Commit would be a long step without PrepareLargeCommit.
+  bool NeedsCommitPreparation() const {
+    return writes_ &&
+           writes_->records().size() >= std::max(kMinPrefaultedBytes, batch_memory_.size());
+  }
+  Task<> PrepareLargeCommit();
 
   SlotId slot() const { return entry_.slot; }
   // Announces calls of AddKey, so that the slot's keys are kept alive for them.
@@ -144,6 +150,7 @@ class Transaction {
 
   Store& store_;
   TransactionEntry entry_;
+  Buffer batch_memory_;
   std::unique_ptr<WriteSet> writes_;  // Null until the first write.
   bool adds_data_ = false;
   bool needs_primary_ = false;
