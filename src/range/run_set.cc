@@ -190,7 +190,8 @@ void RunSet::StartMerge(const MergePlan& plan) {
 Task<> RunSet::RunMerge(uint64_t merge_id) {
   const Status status =
       co_await Race(context_.runtime, RunMergeSteps(merge_id), WaitForRepairRequest(merge_id));
-  if (!status && !HasInputAwaitingRepair(merge_id))
+  if (!status && status.error().code != ErrorCode::kUnavailable &&
+      !HasInputAwaitingRepair(merge_id))
     co_return context_.report_failure(status.error());
   EndReservation(merge_id);
 }
@@ -256,8 +257,13 @@ Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cu
   const auto is_needed = [&](CollectionKey collection) {
     return !dropped_slots.Contains(collection.slot) && is_live_(collection);
   };
-  CO_ASSIGN_OR_RETURN(const MergeStep::Outcome outcome,
-                      co_await step->Write(cache_, is_needed, older_run_bytes));
+  Result<MergeStep::Outcome> written = co_await step->Write(cache_, is_needed, older_run_bytes);
+  // A slot that was dropped during the step may have taken the damaged file out of the live runs.
+  if (!written && IsMediaError(written.error()) &&
+      std::ranges::any_of(inputs, [&](const RunRef& run) { return AwaitsRepair(*run); })) {
+    co_return MakeError(ErrorCode::kUnavailable, "a merge input is damaged: {}", written.error());
+  }
+  CO_ASSIGN_OR_RETURN(const MergeStep::Outcome outcome, std::move(written));
   written_bytes_ += outcome.written_bytes;
   auto replacement = outcome.runs.begin();
   for (LiveRun& live : FindInputs(merge_id)) {
