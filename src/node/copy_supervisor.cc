@@ -156,6 +156,8 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
       co_await RetainCopy(copy, *kind, /*is_outdated=*/false);
       break;
     }
+    // The limits on io_failure_count assume that the delay starts with the count.
+    if (exit.error().code == ErrorCode::kIo && copy.io_failure_count == 1) delay = kMinRetryDelay;
     co_await loop_.runtime.Sleep(std::exchange(delay, std::min(2 * delay, kMaxRetryDelay)));
     loop_.runtime.ReachProbe("node.copy_reopened");
   }

@@ -205,6 +205,19 @@ TEST(UnreadableFileScenario, CopyIsRebuiltOnItsNode) {
   }
 }
 
+TEST(UnreadableFileScenario, DiskOutageDoesNotDelayALaterRebuild) {
+  DamageScenario scenario("an unreadable file after a disk outage");
+  SimulatedNode& node = scenario.FindReplicaNode();
+  for (const std::string& path : ListFiles(node, "/manifest")) node.FailReads(path);
+  node.disk().options().read_error_probability = 1;
+  node.FindCopy(kShard)->store.context().report_failure({ErrorCode::kIo, "injected"});
+  scenario.RunFor(1min);
+  node.disk().options().read_error_probability = 0;
+  scenario.RunFor(40s);
+  EXPECT_EQ(scenario.GetProbeCount("node.copy_unreadable"), 1);
+  scenario.HealAndCheckData();
+}
+
 TEST(UnreadableFileScenario, CopyMovesToASpareNodeIfItsSuccessorFailsToo) {
   DamageScenario scenario("every manifest is unreadable");
   SimulatedNode& node = scenario.FindReplicaNode();
