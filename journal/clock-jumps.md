@@ -82,6 +82,13 @@ next reset would have expired every key written in between. Epoch records now ca
 0.2.0 cannot read a floor, so a shard's time goes back once the last node is upgraded. Until then an upgraded primary refuses to import or
 export slots with a future time. The first version checked only imports. In a trial upgrade from the real 0.2.0, the target's primary was still old, and lost its carts.
 
+## Operations
+
+The planner compared its wall clock with an operation's `created_at` and `finished_at`, which another node had written. With one node at +90 days, a planned failover
+timed out within a second, and finished operations were pruned early or never. Each node now notes in its view when it first saw an operation and its end, by its monotonic
+clock. A restart only lengthens a timeout, and the other nodes' planners still apply theirs. `status` estimates the time left from the same age; only a node that started after the
+operation falls back to the wall clocks. Primary spreading already used the monotonic clock. A lease's start time is compared only with others of its node, and only orders revocations.
+
 ## Results
 
 | Check | Result |

@@ -30,3 +30,51 @@ After the workload had grown, the fixed seeds still caught all twelve. The first
 
 A read index that does not wait for a current logged time survived the [history rules](fault-tests.md) on real processes. Seed 9 catches it: no order
 explains the replies for a key with an expiry.
+
+## All 39 patches
+
+At commit 6c7e656, where all scenarios and fixed seeds pass unpatched. Each patched file was compiled alone and linked ahead of the libraries, which takes seconds;
+for the patch of `quorum.h`, so was its one caller. The newer patches were first tried on the scenarios of their subject, so a seed may catch them too.
+`trust-restarted-disk` still applied but no longer compiled, which `git apply --check` does not show.
+
+| Patch | Caught by |
+| --- | --- |
+| `acknowledge-before-replica-sync` | Seed 2 |
+| `ask-no-witness` | `ClockScenario.TwoRestartedVotersAskAThirdMachine` |
+| `back-up-old-checkpoint` | Seed 4 |
+| `clear-own-down-flag` | `IsolationScenario.NodeThatReachesOnlyEtcdIsRepairedAndMarksNobody` |
+| `commit-on-one-host` | `HostScenario.WriteThatTwoCopiesOnOneHostHoldIsNotAcknowledged` |
+| `count-shared-clock-twice` | `ClockScenario.TwoCopiesOnOneHostHaveOneVote` |
+| `delete-copy-at-once` | `CopyDeletionScenario.ReturningNodeKeepsTheLastInstanceOfARecordThatNoVoterCanRead` |
+| `delete-leased-file` | Seed 7 |
+| `delete-leased-log` | Seed 3 |
+| `drop-tombstone-early` | Seed 12 |
+| `hand-off-before-target-commits` | Seed 3 |
+| `ignore-etcd-clock` | `ClockScenario.TwoRestartedVotersAskAThirdMachine` |
+| `ignore-expiry-hold` | `ExpiryScenario.ReplicaDoesNotReportAKeyAsExpiredThatAScriptThenRenews` |
+| `ignore-watch` | Seed 2 |
+| `import-future-time` | `ClockScenario.BackupWithAFutureTimeRevivesNoKeyAndSparesTheOtherSlots` |
+| `keep-future-time` | `ClockScenario.AllClocksJumpAndReturnOneAfterAnother` |
+| `keep-leases-on-full-disk` | `DiskSpaceScenario.PausedReplicaLosesItsLeaseBeforeAWriteIsRefused` |
+| `keep-primary-with-wrong-clock` | `ClockScenario.PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver` |
+| `leave-deadline-untagged` | `ClockScenario.AllClocksJumpBackAndReturn` |
+| `migrate-flushed-slots` | Seed 24 |
+| `migrate-without-floors` | `ClockScenario.FloorTravelsWithAMigration` |
+| `miss-clock-step` | `ClockScenario.PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver` |
+| `mix-old-clock-samples` | `ClockScenario.SuccessiveJumpsOfTwoReplicasAreNoMajority` |
+| `place-on-shared-host` | `HostScenario.EveryOperationKeepsTheCopiesOnThreeHosts` |
+| `read-index-with-old-time` | Seed 12 |
+| `rebuild-index-without-markers` | `DamageScenario.RebuiltIndexKeepsDeletionsAndExpiries` |
+| `remove-unreachable-replaced-copy` | `CopyDeletionScenario.ReplacedCopySurvivesAnOutageOfItsZoneAndVotesAgain` |
+| `reopen-unreadable-copy-forever` | Seed 12 |
+| `repair-from-stale-members` | `DamageScenario.RangeRepairIsExactWhileTheMembersChange` |
+| `reset-time-without-floor` | `ClockScenario.AllClocksJumpAndReturnOneAfterAnother` |
+| `seal-one-voter` | Seed 69 |
+| `seed-over-checkpoint` | `CopyDeletionScenario.OutdatedCopyOutlivesTheSourcesOfItsSuccessor` |
+| `serve-before-install` | Seed 2 |
+| `skip-directory-sync` | Seed 1 |
+| `start-with-own-clock` | `ClockScenario.NodeStartsWithAWrongClock` |
+| `stop-damaged-source` | `DamageScenario.TwoDamagedCopiesRestoreALostThird` |
+| `trust-own-clock` | `ClockScenario.PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver` |
+| `trust-restarted-disk` | Seed 78 |
+| `verify-without-reading` | `CopyDeletionScenario.ReturningNodeKeepsTheLastInstanceOfARecordThatNoVoterCanRead` |

@@ -156,3 +156,30 @@ One more etcd call at a copy's start changed every run, and two scenarios failed
 | `WaitsUntilTheSuccessorsLinkIsNoLongerCongested` | 5, then 0 | The injected delay made a replica read time out before the handover began | Only those reads are excluded |
 
 A model that had not written these corrections reviewed and accepted them. All 143 scenario tests then passed with eight other seeds.
+
+## Ranges with damage, clock jumps and shared hosts
+
+These faults changed every seed's plan, so the ranges above say nothing about this code.
+
+| Seeds | Code | Failures |
+| --- | --- | --- |
+| From 6,000,001, stopped after at least 7,014 | cf33cdd | 6001482, 6007014 |
+| 6,020,001 to 6,028,000 | bb9aa45 | 6021510, 6023716 |
+| **6,030,001 to 6,046,000 and 6,060,001 to 6,070,000** | **6c7e656** | **None** |
+
+| Seed | Cause | Fix | Test that fails without it |
+| --- | --- | --- | --- |
+| 6001482 | A new log stream decided to reset a seeding copy, waited for its installation, and then discarded the complete checkpoint | The reset fails, and the next stream applies the deletion rule | `SeedingTest.DoesNotDiscardACheckpointThatIsBeingInstalled` |
+| 6007014, and 812464 on older code | An import reused a staged file of an earlier migration, which had been damaged since. Forwarding it closed the copy. | A migration verifies the files that it reuses. A full sync does not: it would read up to 150 GB again, and the repair can replace its files. | `ResumeTest.MigrationDoesNotReuseADamagedFile` |
+| 6021510 | A merge read a damaged block of a slot that was dropped during the step. The file had left the live runs, so the error counted as fatal. | The step judges the runs that it read | Only the seed, until its run changes |
+| 6023716 | A disk outage reset the count of I/O failures but not the delay between them. An unreadable voter that an election needed would have been rebuilt after 130 s. | Both restart together | `UnreadableFileScenario.DiskOutageDoesNotDelayALaterRebuild` |
+| 700261 at d107681 | An import keeps its files until the log is truncated, so a repaired file of an idle shard stayed, and `damaged_file` with it | The condition ends when no index and no checkpoint has the file | `DamageScenario.ConditionEndsAlthoughAnImportKeepsTheRepairedFile` |
+
+Before cf33cdd, that last state also kept a retained copy forever. Seeds 31177 and 812297 of older code end with the same message.
+The fix for 6007014 changes that seed's run before its failure, so the seed proves nothing about it.
+
+Two reports were not reproduced on twelve commits from 28afac7 to 8c77c30: a migration that retried forever because of its imported time (seeds 20006 and
+20162), and a shard that never sealed (30240). The first error needs a node below format level 3, which no seed has. The second resembles 6023716 and the bug that 9717dad fixed.
+
+A copy still closes as damaged if an import's file is damaged after its download and another copy then fetches it. No data is lost, but it costs a sync.
+Refusing the request instead would stall a lagging replica, which needs exactly that file and asks only its primary.
