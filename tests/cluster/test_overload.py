@@ -18,9 +18,9 @@ def test_saturating_reads_depose_no_primary_and_stop_no_checkpoint(start_cluster
     if cluster.get_primary(1)["node"] != node:
         cluster.run_admin_command("failover", "--shard", 1, "--to-node", node, "--wait")
     epochs = [shard["epoch"] for shard in cluster.get_status()["shards"]]
-    flags = "--duration=1h --timeout=120s --threads=2 --members=2000 --keys=20000 --zipf=0".split()
+    flags = "--duration=1h --timeout=120s --threads=2 --members=2000 --keys=20000 --zipf=0"
     loads = [
-        cluster.start_load(*flags, *case.split())
+        cluster.start_load(*flags.split(), *case.split())
         for case in (
             "--workload=set --slots=8192-16383 --connections=16 --pipeline=64",
             "--workload=top100 --slots=0-8191 --connections=900 --key-prefix=other",
