@@ -87,3 +87,7 @@ indicative:** CI ran on the same 32 cores, at a load average of 50 to 100, and t
 - Records that are still in the log (up to one checkpoint interval of writes) and records above 64 KiB take one unpaced read
   each, as do all records of CLUSTER GETKEYSINSLOT, of a ninth concurrent scan, and on a node with less than 16 MiB of memory.
 - A slot that is n times larger than a window is read n times. A shard with a single slot gains little.
+
+## On an idle machine
+
+Three alternating runs against 0.2.0 confirm 10× at COUNT 1000, and show its cost: the write p99 during the scan is 5 to 7 ms instead of 2 to 3. [Performance](../docs/performance.md#saturation-scans-and-unions) has the figures.

@@ -75,3 +75,19 @@ A replica is paced only for disk space.
 
 The old p99 of `set` is low because a closed loop sends nothing while it is stalled. Reads lose the time that checkpoints now get. We did not find the cause of the third
 `neighbour` run's slow writes. The gains of the shares and of the pacing were separated only in the simulation above.
+
+## Pacing first made a small disk slower
+
+A shard with 7 to 9 GB free took 36 MB/s of 8 KiB values. 0.2.0 kept up, with a stall of 0.5 to 1.2 s at most checkpoints. With pacing the load fell 4 to 13 s behind. The flush
+ran at 30 MB/s although it was permitted 480: it has one read or write at a time, and each waited for a commit. Pacing lowered the bytes per commit but not their number, so it freed nothing, whereas
+a full stop had left the disk to the flush. Paced writers are now admitted every 20 ms, and an urgent flush reads 1 MiB at a time. The same load then kept up, with a longest write of 123 ms
+against 927 (one run each, on a busy machine, both changes together).
+
+With that and the other changes up to dbe4e40, three runs of 20 s gave a longest write of 67, 76 and 56 ms in `set`, at 247,000 to 316,000 writes/s, and of 55, 110 and 55 ms in `neighbour`.
+Our `neighbour` case never stalled 0.2.0 for more than 0.2 s in 25 s; the 9 s stall that was reported for such a load probably needs a longer run.
+
+## One long step: a large batch
+
+Three COPY commands of 60 MiB in one transaction blocked the loop for 260 to 430 ms on a busy machine, around the 400 ms after which replicas suspect their primary. Three quarters of the copy into the log's memory were
+page faults. With `MADV_HUGEPAGE` on that memory, a single SET took longer and the transaction lost its connection. The faults are now taken in steps before the commit, and before a replica appends: 140 to 290 ms, four
+times without an election. The copy, the checksum and each command's own copy of its value are still single steps.

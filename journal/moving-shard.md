@@ -69,3 +69,83 @@ The earlier figure was 16,400 on 1.25 GB without compaction, but only 3 of 12 tr
 - The p99 gate depends on the machine. The primary is at least 80% busy at any of these rates, and a VM that is a third slower missed the gate even at 20,000 requests/s with default settings.
 - A connection parses no new request while it waits for a cold read, so a request can wait for two reads.
 - Latency could not be measured on the shared machine, where the generator's own p99 lag was 2 to 5 ms, even with the data on tmpfs.
+
+## The figures of 0.2.0
+
+    make && bench/moving-shard --rate 30000 35000 40000 45000
+
+**pinkv does 14,800 writes/s per core within the gates (14,600 to 16,000 in three runs), which misses the target of 5 times the best peer.** No peer meets the gates. Without a move, durable Redis did
+26,800 on the same kind of VM with 1.25 GB, in one separate run, so the ratio is about 0.55.
+
+The shard has 2 GB of values, four times a node's memory, and 10 million members. One VM (32 AMD EPYC cores, one virtual disk) ran `a4b2297` with the benchmark's
+batching settings (fixed groups of 2 ms, a wakeup interval of 0.4 ms), which are not the server's defaults. Each cell lists the three runs. Bold marks each run's best trial that met the gates and included a value compaction.
+
+| Offered requests/s | Writes/s per core, thousands | Write p99 (limit 10 ms) | Write p99.9 (limit 50 ms) | Compacted, MB | Runs within the gates |
+| --- | --- | --- | --- | --- | --- |
+| 30,000 | 12.0, 12.4, 11.2 | 6.1, 5.9, 17 | 10, 29, 26 | 349, 0, 0 | 2 |
+| 35,000 | 13.8, **14.6**, 12.4 | 6.5, 5.3, 18 | 10, 7, 28 | 0, 325, 340 | 2 |
+| 40,000 | **14.8**, 14.9, 14.1 | 6.9, 8.3, 27 | 11, 15, 41 | 290, 0, 0 | 2 |
+| 45,000 | 16.4, 15.7, **16.0** | 8.5, 13, 8.8 | 21, 19, 14 | 0, 276, 275 | 2 |
+
+Every trial met the p99.9 gate, but **four of twelve missed the p99 gate**. The host delayed the virtual CPUs by 13, 52 and 115 s in the three runs.
+The syncs ran at 170 to 178 MB/s over more than 50 checkpoints. In each run's highest passing trial, the longest stall was 23 to 39 ms; the primary used 0.82 cores, the sync's source 0.30, the other replica 0.15
+and the receiver 0.38. Every run read all data back, passed `pinkv verify` and peaked at 413 of 477 MiB or less.
+
+`baseline` alternated with those runs. In a closed loop without a move it did 24,300 to 31,600 writes/s per core, against 40,000 to 53,500. Each of its runs ended in its first sync, at 15,000 requests/s,
+for a reason that was not recorded.
+
+    make && tools/install-peers && bench/moving-shard --node-flags= --rate 20000 25000 30000 35000 --peers
+
+This command compares all products in one run, with pinkv's default settings. It ran once, at `c47ebbe`, on a slower VM. **No product met the gates there.** The peers are durable, with no memory
+limit and without `io-threads`.
+
+| Product | Closed loop without a move: writes/s; per core | Sync: offered requests/s | Writes/s per core | Write p99; p99.9, ms | MB/s |
+| --- | --- | --- | --- | --- | --- |
+| pinkv | 41,100; 30,000 | 20,000 | 6,300 | 16; 31 | 176 |
+| | | 35,000 | 10,400 | 40; 51 | 156 |
+| Valkey | 34,100; 19,900 | 2,500 | 760 | 12; 253 | 48 |
+| Redis | 33,200; 18,800 | 2,500 | 710 | 28; 251 | 36 |
+| Kvrocks, which scans for a rank | 160; 35 | 2,500 | | Stopped answering | |
+
+At its lowest rate, pinkv did 0.32 times Valkey's writes per core without a move. Kvrocks shared the machine with a build.
+
+## Making the benchmark strict
+
+- **Default settings only.** Any other node flag fails a gate.
+- **Compaction in every counted move.** We first ran several moves in one window. A replaced copy now stays on disk until three voters have verified their files, so the
+  next move could reuse it, and overlapped that verification. A trial now repeats whole moves, each after the old copy is gone, until one has had a compaction. Every one of them
+  must meet the gates. Including the verification in the window was rejected: it uses less CPU per second than the transfer, so it would have raised the figure.
+- **A migration** of half of the slots goes to a shard on three other nodes, and all six count. On shared nodes it would have measured two copies per loop.
+
+The script ran only on a small shard and a busy machine, before the repetition was changed. The figures below come from one sync per run with its node settings.
+
+## Four small changes, each alone
+
+1.3 GB, 5 million members, 35,000 requests/s, three runs on a VM whose primary was saturated at that rate. Each cell lists cores. The variants ran in this order after restarts, so later ones
+moved a slightly larger shard.
+
+| Variant | Primary | Source | Receiver | Writes/s per core, thousands |
+| --- | --- | --- | --- | --- |
+| Before (cf33cdd) | 0.96, 0.98, 0.98 | 0.34, 0.35, 0.35 | 0.45, 0.43, 0.45 | 10.8, 10.3, 10.7 |
+| A peer frame is received into its own buffer (the base of the next rows) | 0.98, 0.95, 0.94 | 0.35, 0.35, 0.35 | **0.39, 0.41, 0.42** | 10.6, 11.0, 11.0 |
+| AVX2 checksums | 0.98, 0.96, 0.96 | 0.36, 0.35, 0.40 | 0.41, 0.40, 0.42 | 10.8, 11.0, 10.6 |
+| A read round waits up to 1 ms for a running log write's acknowledgement | 0.93, 0.93, 0.95 | 0.34, 0.35, 0.35 | 0.38, 0.40, 0.43 | 11.3, 11.2, 10.9 |
+| Frames and writes of up to 1 MiB, by the 3 ms rule (512 KiB here) | 0.97, 0.97, 0.99 | 0.34, 0.34, 0.35 | 0.39, 0.40, 0.43 | 11.0, 10.9, 10.5 |
+| All | 0.98, 0.96, 0.97 | **0.34, 0.31, 0.33** | 0.41, 0.38, 0.41 | 11.0, 11.3, 11.1 |
+| All, with `commit-interval` 2 ms; one run | 0.98 | 0.31 | 0.39 | 11.3 |
+
+Only the direct receive shows a gain by itself: 9% of the receiver. A quarter of its profile had been `memmove`, because an input buffer doubled up to each frame's size and
+moved its remainder afterwards. The checksum was 5% of two profiles, which is below this noise. Together the changes give about 4%. The second copy, into the file's write buffer, remains.
+
+**Against 0.2.0 nothing is gained**: at 25,000 requests/s the figure is 8,200 to 8,500 against 8,400 to 9,000, and the write p99 9.0 to 10.8 against 4.7 to 8.4 ms. We did not isolate that regression.
+The candidates are the background work's [larger share of a turn](loop-scheduling.md), the larger frames, the delayed confirmation, the [bound on reads](read-limit.md) and the merging of small segments.
+
+## A tick, on paper
+
+Receiving from clients only once per 2 ms tick needs a second ring, because any system call on a ring runs all of its pending receives. With the benchmark's 128 connections at 60,000 requests/s
+that leaves 35,000 receives a second, against 44,000 with today's turns of 1 ms: a fifth of the socket cost. A tick pays only well above 100,000 requests/s, so the cost of a cold read has to fall first.
+
+## Reconnecting clients
+
+Caching the replies to CLUSTER SHARDS, SLOTS and COMMAND would still leave 9,000 × 230 KB to copy and send ahead of established clients, for 240 shards (estimated). These commands now run in a
+scheduling group of their own instead. The effect was not measured.
