@@ -117,7 +117,7 @@ At its lowest rate, pinkv did 0.32 times Valkey's writes per core without a move
   must meet the gates. Including the verification in the window was rejected: it uses less CPU per second than the transfer, so it would have raised the figure.
 - **A migration** of half of the slots goes to a shard on three other nodes, and all six count. On shared nodes it would have measured two copies per loop.
 
-The script ran only on a small shard and a busy machine, before the repetition was changed. The figures below come from one sync per run with its node settings.
+The script has run only on small shards and a busy machine. The figures below come from one sync per run with its node settings.
 
 ## Four small changes, each alone
 
