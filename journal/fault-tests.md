@@ -269,6 +269,101 @@ In three, one voter was partitioned while another was starting. One, of 1.7 s, w
 a failing replaced copy only while its successor responds, so it removed an intact copy. The shard had two voters for a minute, and two later faults of one node stopped it for 7.4 and 4.4 s.
 No promise is affected, and this is not changed yet.
 
+## The third full check: damage, clocks and overload
+
+A model that wrote none of the server listed the promises of this release, and how each could be refuted.
+
+| Promise | Refuted by |
+| --- | --- |
+| P1 to P5, atomic transactions, scans and backups | The history rules, the read-back and the file samples, as before |
+| One wrong clock moves no expiry by more than a second | `early-expiry` or `late-expiry` by the recorder's clock, which no fault touches; a 30-day key of `pinkv-bench` that is gone |
+| After all clocks return, new TTLs work and expired keys stay expired | The same rules at their usual tolerance from one second later; `reverted-expiry` |
+| Damage in different records of several copies costs nothing | Any error that is not a refusal, a failed read-back or `verify`, a closed copy |
+| A lease goes before a write is refused; a full or stalled node stops no shard | An error or a stall while the other voters work |
+| Overload is not failure | A stall above 1 s outside a fault |
+| A half-isolated node is repaired; a renewed certificate is reloaded | `status`; a node that exits on SIGHUP |
+
+The expiry object could not judge a jump of all clocks: its clients create a key repeatedly, so one that expired early may rightly exist again. The new
+TTL object writes each key once. `--clock-faults` excuses only the keys that were in use during a jump. Without that file, the history of the first run has
+710 expiry violations, so the rules do see the jumps.
+
+The machines and the node settings are those of the large profile, now with TLS on all ports, `--repair-delay 30s` and `--scrub-interval 5m`. One
+`pinkv-bench` has 700 MB without TTLs and a million members. Another has 400 MB of carts and sessions, and starts after the jumps of all clocks, which
+would rightly expire them. Rebalances, drains and `verify` run beside the recorder's moves. The schedule of faults is fixed. Files are sampled every 5 s.
+A probe writes to 20 slots every 0.1 s with a timeout of 1 s, so a primary that falls silent shows as at least that.
+
+| Commit | Load | `pinkv-bench` writes, reads | Recorded writes, reads | Migrations, failovers, replacements, rebalances, backups | Result |
+| --- | --- | --- | --- | --- | --- |
+| Before the repair of records | 5 min | - | - | - | A trial of the scripts. The bit flips closed the copies and stopped every shard, which is the known fault. |
+| d107681 | 966 s | 5,841,588; 4,087,376 | 198,165; 598,277 | 292, 227, 21, 7, 0 | No violation; **stalls in the read-back**. Every backup was refused, because the script gave it no cluster secret. |
+| 826424e, second half of the schedule | 384 s | 2,823,168; 1,987,921 | 85,904; 248,105 | 66, 108, 7, 3, 12 | No violation |
+| **dbe4e40** | 945 s | 5,292,417; 3,702,893 | 168,422; 515,305 | 295, 220, 19, 15, 41 | **No violation**, in its only run of the schedule |
+
+In the last three the read-back and the final `verify` passed, and no node crashed. At dbe4e40, 1,072 file samples peaked at 97.4% of the cap,
+a sync ran in 74% of the status samples and a migration in 63%, and the clocks ended within 25 ms of the recorder's.
+
+| Fault at dbe4e40 | Count |
+| --- | --- |
+| Power loss of one node; of all, once with etcd | 3; 4 |
+| Pause of a node for 4, 22 and 55 s; of etcd for 10 s | 3; 1 |
+| Partition of 5 to 50 s, of which 2 one-way, and 2 half isolations | 6 |
+| Empty disk; old disk; full disk; disk with 20 or 30 IOPS | 2 each |
+| One clock off by -90 days to +90 days, twice from a node's start | 8 |
+| All clocks off by ±30 s or ±90 days, once from the start | 5 |
+| Bit flips in value and range files, on all nodes at once | 285 in 4 rounds |
+| Renewed certificates with SIGHUP; SIGTERM | 1 each |
+
+**One node held no copy for nearly the whole run**, because the replacements kept choosing the other retired node. That voided seven faults: two
+clock jumps, an old disk, a one-way partition, a full disk with a power loss, and the 30 IOPS disk.
+A further 125 s on the same cluster aimed those kinds, except the old disk, at nodes with copies, under a 40 MB load. Its 969,901 and 24,569 writes had no loss
+or wrong answer, and `verify` passed, but **its history failed `unexpected-error`** ten times; see the last finding. Its longest stall was 3.9 s, on a primary with 30 IOPS and 10% packet loss.
+
+### Findings
+
+| At | Finding | Afterwards |
+| --- | --- | --- |
+| d107681 | For two minutes of the read-back, writes stalled for 1.0 to 1.4 s again and again, and `status` showed serving shards as down. Cold reads filled the block queue of the 3,000 IOPS disk. With 4,096 GETs outstanding a lone SET took up to 1.05 s, and both event loops slept in `blk_mq_get_tag` in half of 40 samples. This probably was the unexplained 0.7 s of the second check too. | Reads in flight are limited per node. Neither later read-back had a stall above 1 s. |
+| d107681 | Ten planned failovers reported a timeout of 30 s. Of the eight that were examined, all ran during a clock jump, five with one wrong clock: the planner compared its wall clock with another node's. | None in the later runs |
+| d107681 | A bit flip in an import that the copy was forwarding closed the whole copy. It was synced again, and nothing was lost. | Unchanged, and [documented](../docs/damage.md) |
+| dbe4e40 | A bit flip in a range file's block index closed the whole copy at its restart, with the same outcome | Unchanged, and [documented](../docs/closed-copies.md) |
+| dbe4e40 | A primary whose disk was filled at once revoked its leases, and then answered 484 writes with `ERR the disk is nearly full` in the 1.4 s until it had handed over to a replica with 6 GB free. Clients do not retry that error. | **Not fixed.** Holding those writes for the handover would end them with `MOVED`. |
+
+### Stalls at dbe4e40
+
+Every stall above 1 s began with a fault.
+
+| Cause | Longest |
+| --- | --- |
+| A voter paused for 22 s, 30 s after another node's disk was emptied. Three shards still had two voters, and their syncs read from the paused node. | 23.9 s |
+| A power loss of all nodes and etcd for 2 to 3 s; of all nodes for 1.5 s | 5.8 s; 4.1 s |
+| A partition of 6 s in two halves; a one-way partition of 5 s. Some slots resumed after 3.5 and 2.4 s. The others, only as it ended: the probe can stay on a cut-off primary while that side's seeds name it (inferred). | 5.7 s; 4.7 s |
+| The primary's disk fell to 20 IOPS | 2.4 s |
+| SIGTERM and restart of one of a shard's two voters | 2.1 s |
+| A paused, isolated or powerless primary of a shard with three voters | 1.9 s |
+| A clock jump, a full disk, a paused etcd, or bit flips | None above 1 s |
+
+### On one machine
+
+27 cases, written from the descriptions of the faults, pass at dbe4e40: damage on two copies with the third drained, a record that no copy can read, the return of
+its last intact instance, a replacement whose two nodes pause, a file that cannot be opened, salvage; six clock cases through migration, failover, restart and restore,
+one with data that 0.2.0 wrote under a wrong clock; shared hosts, a second cluster, replies against Valkey, KEYS, HTTP, secret files, an expiring certificate, the memory limit
+and etcd's space alarm. One of them upgrades four nodes from 0.2.0 in turn, under checked load with TTLs, 81 migrations and 32 failovers: no violation, error or unknown outcome.
+
+Not covered by this check: a missing sync, zones or shared hosts on VMs, a destroyed machine, `remove-shard`, a clock that drifts, read errors of a real device,
+the default lease cap on a small disk, a drain that completes at dbe4e40, and the aging of a shard.
+
+### Changed tests
+
+The same model read every change to an existing test, check or mutation of this release.
+
+| Test | Judgement |
+| --- | --- |
+| `PowerLossAfterAFailedSyncKeepsTheLastDurableWrite` | Weakened: it retried after any error of the first recovery. It now accepts only an I/O error. |
+| `NextTargetPrimaryReusesTheFiles` | Its limit of 1.35 on the total became one before and one after the fault, because the bytes in flight vary. At the first step they added up to 1.70, and now to 1.45. A repeated transfer still fails. |
+| `CommitPacingTest`, `test_interrupted_command_is_atomic` | The same assertions, with a fault that no longer depends on placement or speed |
+| Tests that expected a discarded copy or a shared future time | They encoded the faults. Their replacements require the repair, or the true time. |
+| The fixed seeds | New kinds of fault change each seed's plan, so only the mutations show what they still catch |
+
 ## Writes that outlive SIGKILL
 
 A C program locked a directory, submitted 32 direct writes of 1 MiB and killed itself. Its parent took
