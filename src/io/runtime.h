@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <stop_token>
 #include <string_view>
 
 #include "base/units.h"
@@ -28,6 +29,11 @@ class Runtime : public Executor {
 
   // Runs `function` on this loop, in posting order. The only method that other threads may call.
   virtual void Post(std::move_only_function<void()> function) = 0;
+
+  // Calls `function` on a worker thread, which costs two thread wakeups. It may use whatever the
+  // loop leaves alone meanwhile, but no Runtime, task or FileRef. Cancelling the task requests a
+  // stop and blocks until `function` has returned, so it may borrow the caller's local variables.
+  virtual Task<> RunOnWorker(std::function<void(const std::stop_token&)> function) = 0;
 
   // Marks a protocol step or a rare branch, such as "failover.sealed". The simulator counts probes
   // and injects faults right after them.

@@ -11,6 +11,7 @@
 #include "io/uring_file_system.h"
 #include "io/uring_network.h"
 #include "io/wakeup_limiter.h"
+#include "io/worker_pool.h"
 
 namespace pinkv {
 namespace {
@@ -22,6 +23,7 @@ constexpr size_t kSendCountBeforeDisk = 16;
 constexpr size_t kMaxCompletionsPerTurn = 1024;
 // The same when a timer has expired: high enough for every connection's backlog after a pause.
 constexpr size_t kMaxCompletionsBeforeTimeout = 65536;
+constexpr size_t kMaxComputeThreadCount = 8;
 
 // Not in the header, because liburing.h defines macros with common names.
 class EventLoop final : public UringRuntime {
@@ -54,6 +56,9 @@ class EventLoop final : public UringRuntime {
   Network& network() override { return network_; }
   void Post(std::move_only_function<void()> function) override {
     mailbox_.Post(std::move(function));
+  }
+  Task<> RunOnWorker(std::function<void(const std::stop_token&)> function) override {
+    return compute_workers_.RunComputation(std::move(function));
   }
 
   void RunUntil(const std::function<bool()>& condition) override {
@@ -143,6 +148,7 @@ class EventLoop final : public UringRuntime {
   UringSocketGroup sockets_;
   UringFileSystem file_system_;
   UringNetwork network_;
+  WorkerPool compute_workers_{*this, kMaxComputeThreadCount};
   WakeupLimiter wakeups_;
 
   std::thread::id thread_id_;

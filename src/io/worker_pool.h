@@ -1,4 +1,4 @@
-// Threads for blocking calls.
+// Threads for blocking calls and long computations.
 #pragma once
 
 #include <condition_variable>
@@ -40,6 +40,9 @@ class WorkerPool {
     co_await call->finished.Wait();
     co_return std::move(*call->result);
   }
+
+  // Implements Runtime::RunOnWorker.
+  Task<> RunComputation(std::function<void(const std::stop_token&)> function);
 
  private:
   void Submit(std::move_only_function<void()> job);

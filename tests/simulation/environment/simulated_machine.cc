@@ -34,6 +34,12 @@ void SimulatedMachine::Post(std::move_only_function<void()> function) {
   ScheduleTurn();
 }
 
+Task<> SimulatedMachine::RunOnWorker(std::function<void(const std::stop_token&)> function) {
+  co_await Yield();
+  function({});
+  co_await Yield();
+}
+
 void SimulatedMachine::ReachProbe(std::string_view name) { simulation_.RecordProbe(*this, name); }
 
 void SimulatedMachine::CrashProcess() {

@@ -24,6 +24,7 @@ class SimulatedMachine final : public Runtime {
   FileSystem& file_system() override { return disk_; }
   Network& network() override { return tcp_stack_; }
   void Post(std::move_only_function<void()> function) override;
+  Task<> RunOnWorker(std::function<void(const std::stop_token&)> function) override;
   void ReachProbe(std::string_view name) override;
 
   const std::string& host() const { return tcp_stack_.host(); }

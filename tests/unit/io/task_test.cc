@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "io/combinators.h"
+#include "io/uring_runtime.h"
 #include "unit/io/test_environment.h"
 
 namespace pinkv {
@@ -31,6 +34,31 @@ TEST_P(TaskTest, TimeoutRunsDestructorsOfCancelledTask) {
   };
   EXPECT_EQ(GetErrorCode(RunTask(WithTimeout(runtime(), 1ms, hold_permit()))), ErrorCode::kTimeout);
   EXPECT_NE(RunTask(semaphore.Acquire()), nullptr);
+}
+
+TEST_P(TaskTest, WorkerFunctionUsesLocalVariables) {
+  int call_count = 0;
+  RunTask(runtime().RunOnWorker([&](const std::stop_token& stop) {
+    EXPECT_FALSE(stop.stop_requested());
+    ++call_count;
+  }));
+  EXPECT_EQ(call_count, 1);
+}
+
+TEST(WorkerTest, CancellationWaitsForTheRunningFunction) {
+  const auto runtime = Unwrap(UringRuntime::Create());
+  bool has_started = false;
+  bool has_returned = false;
+  const auto run_until_stopped = [&](const std::stop_token& stop) {
+    runtime->Post([&] { has_started = true; });
+    while (!stop.stop_requested()) std::this_thread::yield();
+    has_returned = true;
+  };
+  {
+    const SpawnedTask task(*runtime, runtime->RunOnWorker(run_until_stopped));
+    runtime->RunUntil([&] { return has_started; });
+  }
+  EXPECT_TRUE(has_returned);
 }
 
 TEST_P(TaskTest, FirstErrorStopsConcurrentCalls) {
