@@ -172,16 +172,19 @@ class Download {
       runtime_.ReachProbe("transfer.released_file_lost");
       co_return DownloadOutcome::kReleasedFileLost;
     }
-    if (const Status reserved = co_await ReserveSpace(); !reserved) {
+    const uint64_t missing_bytes = progress_.bytes_total - progress_.bytes_done;
+    const auto& check_offer = state_.update.check_offer;
+    Status accepted = check_offer ? check_offer(offer_.cut_address, missing_bytes) : Status{};
+    if (accepted) accepted = co_await ReserveSpace();
+    if (!accepted) {
       (void)co_await FinishSession(/*is_abandoned=*/true);
-      co_return std::unexpected(reserved.error());
+      co_return std::unexpected(accepted.error());
     }
     state_.offer = offer_;
     state_.files = reused_files_;
     state_.changed.NotifyAll();
 
     const MonotonicTime start_time = runtime_.Now();
-    const uint64_t missing_bytes = progress_.bytes_total - progress_.bytes_done;
     LogInfo("{}: downloading {} files at address {} from {}: {} of {} bytes are missing",
             context_.files.directory(), offer_.files.size(), offer_.cut_address, source_name_,
             missing_bytes, progress_.bytes_total);
@@ -197,6 +200,9 @@ class Download {
 
   Task<Status> ReuseStagedFiles() {
     StagedFileMatcher matcher(staging_.ListFiles(id_));
+    for (const FileSetEntry& entry : state_.update.open_files) {
+      open_files_.emplace(entry.file->data_file()->id(), entry.file);
+    }
     for (const OfferedFile& offered : offer_.files) {
       reused_files_.push_back({nullptr, offered.dropped_slots, offered.tag});
     }
@@ -228,8 +234,12 @@ class Download {
     OfferedFile& offered = offer_.files[index];
     CO_ASSIGN_OR_RETURN(const FileRef file, context_.files.Find(staged.id));
     if (staged.is_complete) {
-      CO_ASSIGN_OR_RETURN(reused_files_[index].file,
-                          co_await SectionFile::Open(file, staged.checksum));
+      if (const auto open_file = open_files_.find(staged.id); open_file != open_files_.end()) {
+        reused_files_[index].file = open_file->second;
+      } else {
+        CO_ASSIGN_OR_RETURN(reused_files_[index].file,
+                            co_await SectionFile::Open(file, staged.checksum));
+      }
       if (MustVerifyReusedFiles(request_)) {
         const Status status = co_await VerifyFile(context_.files, reused_files_[index],
                                                   &pipeline_.completed_io_count);
@@ -428,6 +438,7 @@ class Download {
   Offer offer_;
   FileSet
       reused_files_;  // Corresponds to offer_.files. Null unless an earlier attempt completed it.
+  std::map<FileId, SectionFileRef> open_files_;  // Of state_.update.
   uint64_t reserved_bytes_ = 0;
   WritePipeline pipeline_;
   std::map<size_t, PartialFile> partial_files_;  // Of earlier attempts, by index in the offer.

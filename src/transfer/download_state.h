@@ -1,6 +1,7 @@
 // What a running download shares with the uploads that relay its files.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -9,11 +10,19 @@
 
 namespace pinkv::transfer {
 
+// For a download that updates the result of a complete one with the same id.
+struct UpdateOptions {
+  FileSet open_files;  // That result. Reusing one of these files reads nothing.
+  // Called before any file is requested. An error ends the download and its lease.
+  std::function<Status(LogAddress cut, uint64_t missing_bytes)> check_offer;
+};
+
 struct DownloadState {
   explicit DownloadState(Executor& executor) : changed(executor) {}
 
   // False for FetchImport, so that two copies never wait for each other's relay.
   bool is_relayable = false;
+  UpdateOptions update;
   std::optional<Offer> offer;  // Set at most once.
   FileSet files;               // Corresponds to offer->files. Null until durable.
   bool has_ended = false;

@@ -43,6 +43,7 @@ Task<Result<Checkpoint>> TransferService::DownloadCheckpoint(DownloadRequest req
   DownloadState& state = BeginDownload(id);
   const absl::Cleanup end_download = [&] { EndDownload(id); };
   state.is_relayable = true;
+  state.update = std::move(request.update);
   request.lease.holder_incarnation = incarnation_;
   while (true) {
     request.lease.attempt = ++attempt_count_;

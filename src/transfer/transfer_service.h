@@ -19,6 +19,7 @@ struct DownloadRequest {
   // lease.id also names the staged data. The source takes a checkpoint if minimum_cut needs one.
   CheckpointLeaseRequest lease;
   WorkClass work_class = WorkClass::kRebalance;
+  transfer::UpdateOptions update;
 };
 
 class TransferService {
