@@ -78,6 +78,12 @@ void Participant::ReplaceReplica(std::unique_ptr<Replica> replica) {
 
 Task<Status> Participant::WaitForReadIndex() {
   Store& store = context_.store;
+  store.RequestApply();
+  // The primary answers sooner than a replaced copy applies the log that it has deferred.
+  if (store.commit_address() - store.applied().address > kMaxUnappliedBytes &&
+      !IsPlaced(metadata_.placement(), context_.self.node)) {
+    co_return MakeError(ErrorCode::kUnavailable, "the replica is applying its deferred log");
+  }
   const MonotonicTime deadline = context_.runtime.Now() + kReadIndexTimeout;
   const uint64_t generation = replica_generation_;
   const uint64_t request = replica_ ? replica_->RequestReadIndex() : 0;

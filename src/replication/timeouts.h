@@ -18,6 +18,8 @@ inline constexpr Duration kDrainTimeout = 250ms;
 inline constexpr Duration kHandoverTransferPause = 200ms;
 // A replica that has what the primary had this long ago is caught up.
 inline constexpr Duration kCaughtUpLag = 500ms;
+// A replica with more log than this to replay would delay a takeover or a read noticeably.
+inline constexpr uint64_t kMaxUnappliedBytes = 16 * kMiB;
 // A voter that lags this much is demoted, and a primary whose disk lags this much hands over.
 inline constexpr Duration kDemotionLag = 3s;
 // The same for the voters on other hosts, while a voter on the primary's host could commit instead.

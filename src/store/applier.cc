@@ -124,6 +124,7 @@ Applier::WaitReason Applier::RunStep() {
 }
 
 std::optional<Applier::WaitReason> Applier::LoadNextBatch() {
+  if (core_.is_apply_deferred) return WaitReason::kCommit;
   if (later_batches_.empty()) {
     buffer_ = {};
     if (core_.applied.address >= core_.commit_address) return WaitReason::kCommit;

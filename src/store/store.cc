@@ -84,6 +84,7 @@ void Store::AppendEpochRecord(Epoch epoch) {
   if (core_.failure) return;
   PINKV_CHECK(state() != StoreState::kEmpty && !is_writing() && log_mutations_.is_idle());
   PINKV_CHECK(epoch > log().end().epoch, "epoch={} last_epoch={}", epoch, log().end().epoch);
+  RequestApply();
   // The applied time would undo a reset that is still unapplied.
   core_.log->AppendRecords(epoch, /*logged_time=*/0, /*has_control_record=*/false, {});
 }
@@ -94,6 +95,16 @@ void Store::Commit(LogAddress address) {
               log().end().address);
   core_.commit_address = address;
   applier_.HandleCommit();
+}
+
+void Store::DeferApply() {
+  PINKV_CHECK(!is_writing());
+  core_.is_apply_deferred = true;
+}
+
+void Store::RequestApply() {
+  ++core_.apply_request_count;
+  if (std::exchange(core_.is_apply_deferred, false)) applier_.HandleCommit();
 }
 
 void Store::StartWriting() {
@@ -152,10 +163,12 @@ Task<> Store::WaitForTransactions(SlotSet slots) {
 }
 
 Task<Status> Store::WaitForCheckpoint(LogAddress minimum_cut) {
+  RequestApply();
   return checkpointer_.WaitForCheckpoint(minimum_cut);
 }
 
 Task<Result<ContentDigest>> Store::GetDigest(LogAddress address) {
+  RequestApply();
   return digests_.WaitForDigest(address);
 }
 

@@ -108,6 +108,12 @@ class Store : private RetainedLog {
   void Commit(LogAddress address);
   LogAddress commit_address() const { return core_.commit_address; }
   const LogPosition& applied() const { return core_.applied; }
+  // Stops applying at the next batch, until RequestApply. Requires !is_writing().
+  void DeferApply();
+  // Precedes every use of a replica's indexes that needs applied() to advance or to be recent.
+  void RequestApply();
+  bool is_apply_deferred() const { return core_.is_apply_deferred; }
+  uint64_t apply_request_count() const { return core_.apply_request_count; }
 
   // ---- Primary role
 

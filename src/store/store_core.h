@@ -71,6 +71,8 @@ struct StoreCore {
   std::optional<Error> failure;
   bool is_writing = false;
   LogAddress commit_address;
+  bool is_apply_deferred = false;
+  uint64_t apply_request_count = 0;
   uint64_t max_unpaged_string_bytes = UINT64_MAX;
   bool logs_expiry_state = false;
 

@@ -67,6 +67,7 @@ std::optional<std::string> StoreRepair::ReadCachedRecord(SlotId slot, const KeyD
 }
 
 Task<Result<std::string>> StoreRepair::ReadRecord(RecordAddress address) {
+  store_.RequestApply();
   if (core_.applied.address < address.first) {
     CO_RETURN_IF_ERROR(co_await WaitUntilApplied(address.first));
   }
@@ -123,6 +124,7 @@ Task<Result<Buffer>> StoreRepair::ReadBatches(LogAddress address, uint64_t max_b
 
 bool StoreRepair::StartRepairs() {
   if (!core_.IsReadable()) return true;
+  store_.RequestApply();
   const bool has_damaged_segment = core_.keys->StartRepairs();
   const bool has_damaged_run = core_.ranges->repair().StartRepairs();
   if (has_damaged_segment || has_damaged_run) return true;
@@ -139,6 +141,7 @@ Task<uint64_t> StoreRepair::AuditLosses() {
 }
 
 Task<Status> StoreRepair::WaitUntilApplied(LogAddress address) {
+  store_.RequestApply();
   while (core_.IsReadable() && (core_.applied.address < address || core_.has_partial_batch)) {
     co_await core_.progress.Wait();
   }
