@@ -43,6 +43,9 @@ class Socket {
   // filled prefix from it until it is empty. It invalidates views. Filling may go on after a
   // cancellation, so `output` outlives the socket, and the next call to receive is this one again.
   virtual Task<Status> ReceiveInto(std::span<char>& output);
+  // Advises the socket to leave input in the kernel until ReceiveInto asks for it, and then to copy
+  // it once, when all of it has arrived. For large frames. Receive must not be called afterwards.
+  virtual void DisableReadAhead() {}
   // Returns once the peer has closed at least its sending side, or the connection is broken. It may
   // run beside Receive. A close behind more input than the socket buffers is not noticed.
   virtual Task<> WaitForPeerClose() = 0;

@@ -94,6 +94,15 @@ class TlsSocket final : public Socket {
     co_return {};
   }
 
+  Task<Status> ReceiveInto(std::span<char>& output) override {
+    input_.MoveTo(output);
+    for (DecryptInput(output); !output.empty(); DecryptInput(output)) {
+      CO_RETURN_IF_ERROR(status_);
+      CO_RETURN_IF_ERROR(co_await transport_->Receive());
+    }
+    co_return {};
+  }
+
   std::string_view input() const override { return input_.view(); }
   void Consume(size_t size) override { input_.Consume(size); }
   Task<> WaitForPeerClose() override { return transport_->WaitForPeerClose(); }
@@ -128,17 +137,26 @@ class TlsSocket final : public Socket {
   Endpoint GetPeerEndpoint() const override { return transport_->GetPeerEndpoint(); }
 
  private:
-  // OpenSSL does not read ahead and `record` holds any record, so no plaintext stays inside it.
+  // Returns the number of bytes written to `output`, which is 0 if the record is incomplete.
+  size_t DecryptRecord(std::span<char> output) {
+    size_t size = 0;
+    if (SSL_read_ex(session_.get(), output.data(), output.size(), &size) == 1) return size;
+    if (SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) RecordFailure();
+    return 0;
+  }
+
+  bool CanDecrypt() const {
+    return status_ && (!transport_->input().empty() || SSL_pending(session_.get()) > 0);
+  }
+
   void DecryptInput() {
     std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
-    while (status_ && !transport_->input().empty()) {
-      size_t size = 0;
-      if (SSL_read_ex(session_.get(), record.data(), record.size(), &size) == 1) {
-        input_.Append({record.data(), size});
-      } else if (SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) {
-        RecordFailure();
-      }
-    }
+    while (CanDecrypt()) input_.Append({record.data(), DecryptRecord(record)});
+  }
+
+  // The rest of the last record stays inside OpenSSL.
+  void DecryptInput(std::span<char>& output) {
+    while (!output.empty() && CanDecrypt()) output = output.subspan(DecryptRecord(output));
   }
 
   // Waits for the end of the turn, so that small messages share one record.

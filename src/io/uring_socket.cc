@@ -5,6 +5,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include "io/socket_buffers.h"
 #include "io/synchronization.h"
@@ -33,7 +34,10 @@ class UringConnection {
     is_changed_ = false;
     if (is_closed_) return PrepareClose();
     if (!is_sending_ && !output_.empty()) PrepareSend(is_burst);
-    if (!is_receiving_ && !is_input_finished_ && !IsInputFull()) {
+    if (is_receiving_ || is_input_finished_) return;
+    if (!reads_ahead_) {
+      if (direct_output_ != nullptr) PreparePoll();
+    } else if (!IsInputFull()) {
       is_receiving_ = true;
       group_.ring_.PrepareReceive(&receive_handler_, descriptor_.get());
     }
@@ -91,9 +95,42 @@ class UringConnection {
     delete this;
   }
 
+  // A receive in the ring could write to `direct_output_` after its owner has freed it, so a socket
+  // without read-ahead polls, and then calls recv.
+  void PreparePoll() {
+    const auto low_watermark = static_cast<int>(std::min(direct_output_->size(), kMiB));
+    if (std::exchange(low_watermark_, low_watermark) != low_watermark) {
+      setsockopt(descriptor_.get(), SOL_SOCKET, SO_RCVLOWAT, &low_watermark_, sizeof(int));
+    }
+    is_receiving_ = is_polling_ = true;
+    io_uring_prep_poll_add(group_.ring_.Prepare(&receive_handler_), descriptor_.get(), POLLIN);
+  }
+
+  // Requires that no receive or poll is in the kernel.
+  void ReceiveDirectly() {
+    std::span<char>& output = *direct_output_;
+    const ssize_t count = recv(descriptor_.get(), output.data(), output.size(), MSG_DONTWAIT);
+    if (count > 0) {
+      output = output.subspan(count);
+    } else if (count == 0 || (errno != EAGAIN && errno != EINTR)) {
+      return FinishInput(count == 0 ? 0 : errno);
+    }
+    if (!output.empty()) return MarkChanged();
+    direct_output_ = nullptr;
+    input_changed_.NotifyAll();
+  }
+
+  void FinishInput(int error_number) {
+    is_input_finished_ = true;
+    if (error_number_ == 0) error_number_ = error_number;
+    input_changed_.NotifyAll();
+    peer_closed_.NotifyAll();
+  }
+
   void HandleReceive(const io_uring_cqe& completion) {
     is_receiving_ = !IsFinalCompletion(completion);
     if (is_closed_) return MarkChanged();
+    if (std::exchange(is_polling_, false)) return ReceiveDirectly();
     if (completion.res > 0) {
       std::string_view bytes = group_.ring_.GetReceivedBytes(completion);
       if (direct_output_ != nullptr) {
@@ -104,14 +141,11 @@ class UringConnection {
       if (direct_output_ == nullptr) input_changed_.NotifyAll();
     } else if (completion.res != -ENOBUFS && completion.res != -ECANCELED &&
                !IsTransientFailure(completion)) {
-      is_input_finished_ = true;
-      if (error_number_ == 0) error_number_ = -completion.res;
-      input_changed_.NotifyAll();
-      peer_closed_.NotifyAll();
+      FinishInput(-completion.res);
     }
     if (!is_receiving_) return MarkChanged();
     // Repeated for each completion, because a cancellation can miss a receive that is executing.
-    if (IsInputFull()) group_.ring_.PrepareCancel(&receive_handler_);
+    if (IsInputFull() || !reads_ahead_) group_.ring_.PrepareCancel(&receive_handler_);
   }
 
   bool IsInputFull() const { return input_.unpublished_size() > kMaxUnpublishedBytes; }
@@ -155,6 +189,9 @@ class UringConnection {
   bool is_sending_ = false;
   bool is_send_offloaded_ = false;
   bool is_input_finished_ = false;
+  bool reads_ahead_ = true;
+  bool is_polling_ = false;  // The pending receive is a poll.
+  int low_watermark_ = 1;
   Handler<&UringConnection::HandleReceive> receive_handler_{*this};
   Handler<&UringConnection::HandleSend> send_handler_{*this};
   InputBuffer input_;
@@ -188,13 +225,17 @@ class UringSocket final : public Socket {
   Task<Status> ReceiveInto(std::span<char>& output) override {
     connection_.input_.MoveTo(output);
     if (!connection_.is_receiving_) connection_.MarkChanged();
-    if (!output.empty()) connection_.direct_output_ = &output;
+    if (output.empty()) co_return Status();
+    connection_.direct_output_ = &output;
+    if (!connection_.reads_ahead_ && !connection_.is_receiving_) connection_.ReceiveDirectly();
     while (!output.empty()) {
       if (connection_.is_input_finished_) co_return connection_.MakeConnectionError();
       co_await connection_.input_changed_.Wait();
     }
     co_return Status();
   }
+
+  void DisableReadAhead() override { connection_.reads_ahead_ = false; }
 
   std::string_view input() const override { return connection_.input_.view(); }
   void Consume(size_t size) override { connection_.input_.Consume(size); }

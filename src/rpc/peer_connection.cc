@@ -8,6 +8,10 @@ namespace {
 
 // Below this size, copying a payload costs less than a separate element in the send.
 constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
+// A header alone allocates at most this much. A larger payload waits for the frame's checksum, and
+// the buffer of a larger message grows as it fills.
+constexpr uint64_t kMaxUnverifiedBytes = kMiB;
+constexpr uint64_t kMessageGrowthFactor = 32;
 
 uint32_t ComputeFrameChecksum(const FrameHeader& header, std::string_view message) {
   return static_cast<uint32_t>(
@@ -50,36 +54,71 @@ void PeerConnection::SendFrame(bool is_error, Buffer payload) {
 }
 
 uint64_t PeerConnection::received_bytes() const {
-  const uint64_t requested_bytes = sizeof(FrameHeader) + (has_header_ ? body_.size() : 0);
-  return finished_frame_bytes_ + requested_bytes - missing_bytes_.size() + socket_->input().size();
+  return requested_bytes_ - missing_bytes_.size() + socket_->input().size();
 }
 
-// The socket fills the body directly, so a large frame is copied only once.
+void PeerConnection::ExpectBytes(FramePart part, std::span<char> output) {
+  part_ = part;
+  missing_bytes_ = output;
+  requested_bytes_ += output.size();
+}
+
+Status PeerConnection::BeginMessage() {
+  const uint64_t body_size = uint64_t{header_.message_size} + header_.payload_size;
+  if (sizeof(FrameHeader) + body_size > max_frame_bytes_) {
+    return MakeError(ErrorCode::kInvalidArgument, "peer frame of {} bytes exceeds the limit of {}",
+                     sizeof(FrameHeader) + body_size, max_frame_bytes_);
+  }
+  const bool includes_payload = body_size <= kMaxUnverifiedBytes && !allocator_;
+  const uint64_t size =
+      includes_payload ? body_size : std::min<uint64_t>(header_.message_size, kMaxUnverifiedBytes);
+  if (size > 0) body_ = Buffer::Allocate(size);
+  ExpectBytes(FramePart::kMessage, {body_.data(), body_.size()});
+  return {};
+}
+
+void PeerConnection::ExtendMessage() {
+  const size_t size = body_.size();
+  const Buffer extended =
+      Buffer::Allocate(std::min<uint64_t>(header_.message_size, size * kMessageGrowthFactor));
+  body_.view().copy(extended.data(), size);
+  body_ = extended;
+  ExpectBytes(FramePart::kMessage, {body_.data() + size, body_.size() - size});
+}
+
+Status PeerConnection::BeginPayload() {
+  if (header_.checksum !=
+      ComputeFrameChecksum(header_, body_.view().substr(0, header_.message_size))) {
+    return MakeError(ErrorCode::kInvalidArgument, "peer frame has a wrong checksum");
+  }
+  if (const size_t size = header_.payload_size; size > 0 && body_.size() == header_.message_size) {
+    payload_buffer_ = allocator_ ? allocator_(size) : Buffer::Allocate(size);
+  }
+  ExpectBytes(FramePart::kPayload, {payload_buffer_.data(), payload_buffer_.size()});
+  return {};
+}
+
+// The socket fills the buffers directly, so a large frame is not copied again.
 Task<Result<std::string_view>> PeerConnection::ReceiveFrame() {
   payload_ = {};
-  if (!has_header_) {
-    body_ = {};
+  if (part_ == FramePart::kHeader) {
+    body_ = payload_buffer_ = {};
     CO_RETURN_IF_ERROR(co_await socket_->ReceiveInto(missing_bytes_));
-    const uint64_t body_size = uint64_t{header_.message_size} + header_.payload_size;
-    if (sizeof(FrameHeader) + body_size > max_frame_bytes_) {
-      co_return MakeError(ErrorCode::kInvalidArgument,
-                          "peer frame of {} bytes exceeds the limit of {}",
-                          sizeof(FrameHeader) + body_size, max_frame_bytes_);
+    CO_RETURN_IF_ERROR(BeginMessage());
+  }
+  while (part_ == FramePart::kMessage) {
+    CO_RETURN_IF_ERROR(co_await socket_->ReceiveInto(missing_bytes_));
+    if (body_.size() < header_.message_size) {
+      ExtendMessage();
+    } else {
+      CO_RETURN_IF_ERROR(BeginPayload());
     }
-    if (body_size > 0) body_ = Buffer::Allocate(body_size);
-    missing_bytes_ = {body_.data(), body_.size()};
-    has_header_ = true;
   }
-  CO_RETURN_IF_ERROR(co_await socket_->ReceiveInto(missing_bytes_));
+  if (!missing_bytes_.empty()) CO_RETURN_IF_ERROR(co_await socket_->ReceiveInto(missing_bytes_));
+  ExpectBytes(FramePart::kHeader, GetHeaderBytes());
   const std::string_view message = body_.view().substr(0, header_.message_size);
-  if (header_.checksum != ComputeFrameChecksum(header_, message)) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "peer frame has a wrong checksum");
-  }
-  has_header_ = false;
-  missing_bytes_ = GetHeaderBytes();
-  finished_frame_bytes_ += sizeof(FrameHeader) + body_.size();
   if (header_.is_error != 0) co_return std::unexpected(DecodeRemoteError(message));
-  payload_ = body_.view().substr(message.size());
+  payload_ = payload_buffer_.empty() ? body_.view().substr(message.size()) : payload_buffer_.view();
   co_return message;
 }
 

@@ -1,6 +1,7 @@
 // Framed, checksummed messages between two shard copies. See docs/formats/peer-protocol.md.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -23,6 +24,8 @@ struct FrameHeader {
 class PeerConnection {
  public:
   static constexpr uint64_t kMaxFrameBytes = 320 * kMiB;
+  // Returns the memory, of exactly `size` bytes, into which a payload is received.
+  using PayloadAllocator = std::function<Buffer(size_t size)>;
 
   explicit PeerConnection(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {}
   PeerConnection(const PeerConnection&) = delete;
@@ -64,26 +67,39 @@ class PeerConnection {
 
   void LimitUnsentBytes(size_t byte_count) { socket_->LimitUnsentBytes(byte_count); }
   void LimitReceiveWindow(size_t byte_count) { socket_->LimitReceiveWindow(byte_count); }
+  // For a connection that receives mostly large payloads. It costs a system call per frame part.
+  void DisableReadAhead() { socket_->DisableReadAhead(); }
+  // `allocator` is called only within Receive, for frames whose checksum is right.
+  void set_payload_allocator(PayloadAllocator allocator) { allocator_ = std::move(allocator); }
   void set_max_frame_bytes(uint64_t max_frame_bytes) { max_frame_bytes_ = max_frame_bytes; }
   // Grows while a large frame is still arriving, which shows that the peer is alive.
   uint64_t received_bytes() const;
 
  private:
+  enum class FramePart { kHeader, kMessage, kPayload };
+
   void BeginFrame();
   void SendFrame(bool is_error, Buffer payload);
   Task<Result<std::string_view>> ReceiveFrame();
+  // Each selects the bytes to receive next.
+  Status BeginMessage();
+  void ExtendMessage();
+  Status BeginPayload();
+  void ExpectBytes(FramePart part, std::span<char> output);
   std::span<char> GetHeaderBytes() { return {reinterpret_cast<char*>(&header_), sizeof(header_)}; }
 
-  // The frame that is being received. `missing_bytes_` is the rest of its header or of its body.
+  // The frame that is being received. `missing_bytes_` is the rest of its `part_`.
   FrameHeader header_;
-  bool has_header_ = false;
-  Buffer body_;
+  FramePart part_ = FramePart::kHeader;
+  Buffer body_;  // The message, and the payload unless that has its own buffer.
+  Buffer payload_buffer_;
   std::span<char> missing_bytes_ = GetHeaderBytes();
   std::unique_ptr<Socket> socket_;
   std::string frame_;
   std::string_view payload_;
   uint64_t max_frame_bytes_ = kMaxFrameBytes;
-  uint64_t finished_frame_bytes_ = 0;
+  uint64_t requested_bytes_ = sizeof(FrameHeader);  // Since the start, with `missing_bytes_`.
+  PayloadAllocator allocator_;
 };
 
 }  // namespace pinkv

@@ -54,6 +54,34 @@ TEST_P(NetworkContractTest, PreservesOrderOfCopiedAndReferencedBytes) {
   EXPECT_TRUE(actual == expected);
 }
 
+TEST_P(NetworkContractTest, FillsOutputsInOrderWithoutReadAhead) {
+  const std::string expected = MakeRandomBytes(24 * kMiB);
+  client->Send(std::string_view(expected).substr(0, 100));
+  ASSERT_TRUE(RunTask(server->Receive()));
+  server->DisableReadAhead();
+  client->Send(std::string_view(expected).substr(100));
+  std::string actual(expected.size(), '\0');
+  SeededRandom random(1);
+  for (size_t offset = 0, size = 0; offset < expected.size(); offset += size) {
+    size =
+        std::min(expected.size() - offset, random.DrawBelow(random.DrawBool(0.2) ? 3 * kMiB : 50));
+    std::span<char> output(actual.data() + offset, size);
+    server->LimitReceiveWindow(128 * kKiB);
+    (void)RunTask(WithTimeout(runtime(), 1us, server->ReceiveInto(output)));
+    ASSERT_TRUE(RunTask(server->ReceiveInto(output)));
+  }
+  EXPECT_TRUE(actual == expected);
+
+  client->Send("end");
+  ASSERT_TRUE(RunTask(client->WaitForOutput(0)));
+  std::span<char> output(actual.data(), 1000);
+  StartAndCancel(server->ReceiveInto(output));
+  client.reset();
+  EXPECT_EQ(GetErrorCode(RunTask(server->ReceiveInto(output))), ErrorCode::kUnavailable);
+  EXPECT_TRUE(actual.starts_with("end"));
+  server.reset();
+}
+
 TEST_P(NetworkContractTest, AccumulatesLargeInput) {
   const std::string expected = MakeRandomBytes(64 * kMiB);
   client->Send(expected);

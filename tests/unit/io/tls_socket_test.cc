@@ -88,6 +88,20 @@ TEST_P(TlsSocketTest, DeliversAllOutputInOrderUnderBackpressure) {
   EXPECT_TRUE(received == "a" + block + block + "z");
 }
 
+TEST_P(TlsSocketTest, FillsOutputsThatEndWithinRecords) {
+  ASSERT_EQ(ConnectPair(options_, options_), "");
+  const std::string expected = MakeRandomBytes(kMiB);
+  client_->Send(expected);
+  std::string actual(expected.size() - 10, '\0');
+  for (size_t offset = 0, size = 1; offset < actual.size(); offset += size, size = 2 * size + 1) {
+    std::span<char> output =
+        std::span(actual).subspan(offset, std::min(size, actual.size() - offset));
+    ASSERT_TRUE(RunTask(server_->ReceiveInto(output)));
+  }
+  ASSERT_TRUE(RunTask(server_->Receive()));
+  EXPECT_TRUE(actual + std::string(server_->input()) == expected);
+}
+
 TEST_P(TlsSocketTest, LosesNoBytesWhenReceiveIsCancelled) {
   ASSERT_EQ(ConnectPair(options_, options_), "");
   StartAndCancel(server_->Receive());

@@ -46,6 +46,29 @@ TEST_F(PeerNetworkTest, DeliversLargeMessage) {
   EXPECT_EQ(Call(CopyId{1}, PeerService::kTransfer, request).value(), request);
 }
 
+TEST_F(PeerNetworkTest, AllocatesPayloadOnlyForAFrameWithTheRightChecksum) {
+  const auto listener = machine_.network().Listen({"host", 1}).value();
+  auto socket = simulation_.RunTask(machine_, machine_.network().Connect({"host", 1})).value();
+  Socket& raw_socket = *socket;
+  PeerConnection sender(std::move(socket));
+  PeerConnection receiver(simulation_.RunTask(machine_, listener->Accept()).value());
+  std::vector<Buffer> buffers;
+  receiver.set_payload_allocator(
+      [&](size_t size) { return buffers.emplace_back(Buffer::Allocate(size)); });
+
+  sender.Send(std::string("message"), Buffer::CopyPadded("payload").Slice(0, 7));
+  EXPECT_EQ(simulation_.RunTask(machine_, receiver.Receive<std::string>()).value(), "message");
+  ASSERT_EQ(buffers.size(), 1);
+  EXPECT_EQ(receiver.payload(), "payload");
+  EXPECT_EQ(receiver.payload().data(), buffers[0].data());
+
+  const FrameHeader header{.payload_size = 300 * kMiB};
+  raw_socket.Send({reinterpret_cast<const char*>(&header), sizeof(header)});
+  EXPECT_EQ(simulation_.RunTask(machine_, receiver.Receive<std::string>()).error().message,
+            "peer frame has a wrong checksum");
+  EXPECT_EQ(buffers.size(), 1);
+}
+
 TEST_F(PeerNetworkTest, RejectsAnotherIncarnation) {
   EXPECT_EQ(Call(CopyId{2}, PeerService::kTransfer, "x").error().code, ErrorCode::kNotFound);
 }
