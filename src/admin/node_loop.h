@@ -14,6 +14,7 @@
 #include "base/condition_registry.h"
 #include "client/client_context.h"
 #include "io/combinators.h"
+#include "io/read_load_meter.h"
 #include "metadata/change_history.h"
 
 namespace pinkv {
@@ -40,6 +41,7 @@ struct NodeState {
   std::atomic<bool> is_disk_failed = false;
   BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,
                                 options.min_transfer_bytes_per_second};
+  ReadLoadMeter read_load;
   LeaseBudget lease_budget{options.lease_cap_bytes};
   std::vector<LoopHandle> loops;
 };

@@ -15,7 +15,6 @@
 #include "keys/compaction.h"
 #include "keys/key_loader.h"
 #include "keys/log_flusher.h"
-#include "keys/value_cache.h"
 #include "log/record.h"
 #include "log/record_log.h"
 #include "retention/checkpoint.h"
@@ -33,11 +32,14 @@ struct KeyIndexSnapshot {
 enum class ReadScope { kThisCopy, kAnyCopy };
 enum class CachePolicy { kStore, kBypass };
 
+class ValueReader;
+
 class KeyIndex {
  public:
   // Loads the index blocks of `snapshot`, which is the state at `cut`. Reads no values.
   static Task<Result<std::unique_ptr<KeyIndex>>> Open(StorageContext& context, RecordLog& log,
                                                       KeyIndexSnapshot snapshot, LogAddress cut);
+  ~KeyIndex();
 
   // Prefetch loads the index entries, and the cached values that are read, into the CPU cache.
   // An earlier PrefetchSlot for each key shortens it.
@@ -73,7 +75,8 @@ class KeyIndex {
   const KeySpace& space() const { return space_; }
 
   // Held while a value of more than 1 MiB is read.
-  Semaphore& large_read_mutex() { return large_read_mutex_; }
+  Semaphore& large_read_mutex();
+  ValueReader& values() { return *values_; }
 
   using KeyVisitor = std::function<void(SlotId, const KeyDigest&, const KeyInfo&)>;
   // Visits about `count` keys of `slot` whose digest.words[0] is at least `cursor`, and returns the
@@ -114,7 +117,7 @@ class KeyIndex {
 
   // Excludes the value cache, and the buffers of a running flush or compaction.
   uint64_t GetIndexMemoryBytes() const;
-  void SetCacheCapacity(uint64_t capacity_bytes) { cache_.SetCapacity(capacity_bytes); }
+  void SetCacheCapacity(uint64_t capacity_bytes);
   // Compaction merges small sections while their directories take more than about `limit_bytes`.
   void SetSectionMemoryLimit(uint64_t limit_bytes);
 
@@ -138,20 +141,12 @@ class KeyIndex {
   uint64_t CountExpiringKeysIn(const SlotSet& slots) const;
   // Called before the expiry of `entry` changes. A deletion counts as a change to kNoExpiry.
   void TrackExpiry(const KeyTable& table, const KeyEntry& entry, UnixMillis new_expiry);
-  // Reads from `file`, or from the log if that is null.
-  Task<Result<PutRecord>> ReadFromDisk(SectionFileRef file, KeyEntry entry, Buffer& storage);
-  // Replaces `storage` only on success.
-  Task<Result<PutRecord>> ReadFromOtherCopy(SlotId slot, KeyDigest digest, Buffer& storage);
-  SectionFileRef GetFile(ValueLocation location) const;
-  Task<> RefreshCachedValues();
   Task<> RunCompactions();
 
   StorageContext& context_;
-  RecordLog& log_;
   KeySpace space_;
   LogFlusher flusher_;
-  ValueCache cache_;
-  std::vector<std::pair<SlotId, KeyDigest>> keys_to_refresh_;
+  const std::unique_ptr<ValueReader> values_;
   ExpiryCycle expiry_cycle_;
   uint64_t expiring_key_count_ = 0;
   // By slot. Summing over the tables instead would take a cache miss for each.
@@ -160,7 +155,6 @@ class KeyIndex {
   std::map<ImportId, std::unique_ptr<KeyLoader>> imports_;
   LogAddress last_import_end_;  // Above the address of every applied import.
   Semaphore import_mutex_;
-  Semaphore large_read_mutex_;  // Bounds the memory of concurrent reads.
 
   std::optional<Compaction> compaction_;
   uint64_t max_section_count_ = UINT64_MAX;

@@ -45,6 +45,8 @@ class ValueCache {
   void SetCapacity(uint64_t capacity_bytes);
   // Excludes the history of new items, which takes about 1% of the capacity.
   uint64_t memory_bytes() const { return probation_.size_bytes() + main_.size_bytes(); }
+  uint64_t read_count() const { return read_count_; }
+  void CountRead() { ++read_count_; }
 
  private:
   // Offsets count the bytes of all chunks that the queue has ever had.
@@ -80,6 +82,7 @@ class ValueCache {
 
   uint64_t capacity_bytes_ = 64 * kMiB;
   std::vector<Chunk> chunks_ = std::vector<Chunk>(1);  // Chunk 0 stays empty.
+  uint64_t read_count_ = 0;
   Queue probation_;
   Queue main_;
   std::vector<uint32_t> free_indexes_;

@@ -14,6 +14,7 @@ namespace pinkv {
 inline constexpr Duration kOutOfSpaceRetryInterval = 100ms;
 inline constexpr uint64_t kMaxFlushBufferBytes = 32 * kMiB;
 
+class PeerValueSource;
 class RepairSource;
 
 struct StorageContext {
@@ -37,6 +38,8 @@ struct StorageContext {
   SchedulingGroup background_group{};
   // Restores damaged data from other copies. If null, damage stops the copy.
   RepairSource* repair = nullptr;
+  // Lets other copies serve cold reads. Null while the copy is not connected to its shard.
+  PeerValueSource* peer_values = nullptr;
 };
 
 }  // namespace pinkv

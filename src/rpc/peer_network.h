@@ -21,9 +21,10 @@ enum class PeerService : uint8_t {
   kTransfer,
   kMigration,
   kRepair,
-  kClock
+  kClock,
+  kValueRead
 };
-inline constexpr size_t kPeerServiceCount = 6;
+inline constexpr size_t kPeerServiceCount = 7;
 
 struct PeerAddress {
   CopyId copy;

@@ -7,7 +7,8 @@
 namespace pinkv {
 
 MemoryShares DivideMemoryBudget(uint64_t budget_bytes, uint64_t key_index_bytes,
-                                uint64_t range_index_bytes, uint64_t segment_bytes) {
+                                uint64_t range_index_bytes, uint64_t segment_bytes,
+                                std::optional<uint64_t> cache_bytes) {
   // Rounding keeps the caches from being resized for every new key.
   const uint64_t granularity = std::max<uint64_t>(budget_bytes / 128, 1);
   const uint64_t index_bytes = AlignUp(key_index_bytes + range_index_bytes, granularity);
@@ -24,7 +25,8 @@ MemoryShares DivideMemoryBudget(uint64_t budget_bytes, uint64_t key_index_bytes,
   // Smaller segments would all be merged again.
   shares.flush_buffer_bytes = std::max(flush_share_bytes, 4 * kMiB);
   // The overlay's table and batches take about twice the pending bytes.
-  available_bytes -= 2 * shares.pending_bytes + shares.log_cache_bytes + flush_share_bytes;
+  shares.buffer_bytes = 2 * shares.pending_bytes + shares.log_cache_bytes + flush_share_bytes;
+  available_bytes -= shares.buffer_bytes;
 
   // The caches follow the sizes of the data. Per byte on disk, keys take about four times the
   // resident memory of members.
@@ -32,8 +34,11 @@ MemoryShares DivideMemoryBudget(uint64_t budget_bytes, uint64_t key_index_bytes,
   uint64_t range_quarters = 2;
   if (weighted_range_bytes > 2 * key_index_bytes) range_quarters = 3;
   if (key_index_bytes > 2 * weighted_range_bytes) range_quarters = 1;
-  shares.range_index_bytes = available_bytes / 4 * range_quarters;
-  shares.value_cache_bytes = available_bytes - shares.range_index_bytes;
+  shares.memtable_bytes = available_bytes / 8 * range_quarters;
+  shares.buffer_bytes += shares.memtable_bytes;
+  available_bytes = cache_bytes.value_or(available_bytes - shares.memtable_bytes);
+  shares.range_cache_bytes = available_bytes / (8 - range_quarters) * range_quarters;
+  shares.value_cache_bytes = available_bytes - shares.range_cache_bytes;
   return shares;
 }
 

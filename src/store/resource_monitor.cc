@@ -1,5 +1,7 @@
 #include "store/resource_monitor.h"
 
+#include "keys/value_reader.h"
+
 namespace pinkv {
 
 ResourceMonitor::ResourceMonitor(StoreCore& core, Checkpointer& checkpointer, LogWriter& writer)
@@ -17,9 +19,22 @@ void ResourceMonitor::Start() {
   throttle_.Start();
 }
 
-void ResourceMonitor::SetMemoryBudget(uint64_t budget_bytes) {
+void ResourceMonitor::SetMemoryBudget(uint64_t budget_bytes, std::optional<uint64_t> cache_bytes) {
   budget_bytes_ = budget_bytes;
+  cache_bytes_ = cache_bytes;
   if (ComputeShares() != shares_) ResizeCaches();
+}
+
+MemoryUsage ResourceMonitor::GetMemoryUsage() const {
+  MemoryUsage usage{.buffer_bytes = shares_.buffer_bytes};
+  if (!checkpointer_.is_running()) usage.idle_buffer_bytes = shares_.flush_buffer_bytes;
+  if (!core_.IsReadable()) return usage;
+  const ValueCache& values = core_.keys->values().cache();
+  usage.index_bytes = core_.keys->GetIndexMemoryBytes() + core_.ranges->GetIndexMemoryBytes();
+  usage.cache_bytes = values.memory_bytes() + shares_.range_cache_bytes;
+  usage.read_count = values.read_count();
+  usage.applied_bytes = core_.applied.address.value;
+  return usage;
 }
 
 void ResourceMonitor::ResizeCaches() {
@@ -31,7 +46,9 @@ void ResourceMonitor::ResizeCaches() {
     core_.keys->SetCacheCapacity(shares_.value_cache_bytes);
     core_.keys->SetSectionMemoryLimit(shares_.section_directory_bytes);
   }
-  if (core_.ranges) core_.ranges->SetMemoryBudget(shares_.range_index_bytes);
+  if (core_.ranges) {
+    core_.ranges->SetMemoryBudget(shares_.memtable_bytes + shares_.range_cache_bytes);
+  }
   core_.progress.NotifyAll();
 }
 
@@ -60,7 +77,7 @@ Task<> ResourceMonitor::MonitorUsage() {
 MemoryShares ResourceMonitor::ComputeShares() const {
   return DivideMemoryBudget(budget_bytes_, core_.keys ? core_.keys->GetIndexMemoryBytes() : 0,
                             core_.ranges ? core_.ranges->GetIndexMemoryBytes() : 0,
-                            core_.options.segment_size_bytes);
+                            core_.options.segment_size_bytes, cache_bytes_);
 }
 
 }  // namespace pinkv

@@ -16,7 +16,8 @@ class ResourceMonitor {
 
   // Requires an open log.
   void Start();
-  void SetMemoryBudget(uint64_t budget_bytes);
+  void SetMemoryBudget(uint64_t budget_bytes, std::optional<uint64_t> cache_bytes);
+  MemoryUsage GetMemoryUsage() const;
   void SetIndexMemoryExhausted(bool is_exhausted) { is_index_memory_exhausted_ = is_exhausted; }
   DiskMonitor& disk() { return disk_; }
   const DiskMonitor& disk() const { return disk_; }
@@ -38,6 +39,7 @@ class ResourceMonitor {
   DiskMonitor disk_;
   WriteThrottle throttle_;
   uint64_t budget_bytes_;
+  std::optional<uint64_t> cache_bytes_;
   MemoryShares shares_;
   bool is_index_memory_exhausted_ = false;
   TaskScope scope_;

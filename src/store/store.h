@@ -51,8 +51,12 @@ class Store : private RetainedLog {
   // Visits every owned slot.
   StoreStatistics GetStatistics() const;
   uint64_t GetIndexMemoryBytes() const;
-  // Covers indexes, memtables, caches and buffers. Caches get what the indexes leave.
-  void SetMemoryBudget(uint64_t budget_bytes) { resources_.SetMemoryBudget(budget_bytes); }
+  // Covers indexes, memtables, caches and buffers. Caches get what the indexes leave, unless
+  // `cache_bytes` sets their capacity.
+  void SetMemoryBudget(uint64_t budget_bytes, std::optional<uint64_t> cache_bytes = {}) {
+    resources_.SetMemoryBudget(budget_bytes, cache_bytes);
+  }
+  MemoryUsage GetMemoryUsage() const { return resources_.GetMemoryUsage(); }
   // While set, transactions that add data fail with kLimitExceeded.
   void SetIndexMemoryExhausted(bool is_exhausted) {
     resources_.SetIndexMemoryExhausted(is_exhausted);

@@ -1,0 +1,76 @@
+#include "io/read_load_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kStallTime = 3ms;
+constexpr Duration kSlowReadLatency = 8ms;
+// Slow reads that complete closer together belong to one stall.
+constexpr Duration kMinStallInterval = 50ms;
+// A throttle that grants a quota per period stalls once in each, typically every 100 ms.
+constexpr Duration kMaxStallInterval = 250ms;
+constexpr int kSeriesStallCount = 4;
+constexpr double kMinCap = 10;
+// After the hold time the estimate grows, so that reads test whether the cap still exists.
+constexpr Duration kCapHoldTime = 60s;
+constexpr Duration kCapDoublingTime = 20s;
+constexpr Duration kCapLifetime = 5min;
+
+double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace
+
+double ReadLoadMeter::DecayingRate::GetRate(MonotonicTime now) const {
+  if (now <= update_time) return rate;
+  return rate * std::exp(-ToSeconds(now - update_time) / ToSeconds(time_constant));
+}
+
+void ReadLoadMeter::DecayingRate::AddEvent(MonotonicTime now) {
+  rate = GetRate(now) + 1 / ToSeconds(time_constant);
+  update_time = std::max(update_time, now);
+}
+
+void ReadLoadMeter::BeginRead(MonotonicTime now) {
+  const std::lock_guard lock(mutex_);
+  if (pending_count_++ == 0) progress_time_ = now;
+  recent_rate_.AddEvent(now);
+  average_rate_.AddEvent(now);
+}
+
+void ReadLoadMeter::EndRead(MonotonicTime start_time, MonotonicTime now) {
+  const std::lock_guard lock(mutex_);
+  --pending_count_;
+  ++completed_count_;
+  progress_time_ = std::max(progress_time_, now);
+  if (now - start_time >= kSlowReadLatency) RecordSlowRead(now);
+}
+
+void ReadLoadMeter::RecordSlowRead(MonotonicTime now) {
+  if (stall_count_ > 0 && now - last_stall_time_ < kMinStallInterval) return;
+  if (now - std::exchange(last_stall_time_, now) > kMaxStallInterval) stall_count_ = 0;
+  if (++stall_count_ == kSeriesStallCount) {
+    const auto read_count = static_cast<double>(completed_count_ - series_start_.read_count);
+    cap_ = std::max(read_count / ToSeconds(now - series_start_.time), kMinCap);
+    cap_time_ = now;
+    stall_count_ = 1;
+  }
+  if (stall_count_ == 1) series_start_ = {now, completed_count_};
+}
+
+ReadLoad ReadLoadMeter::GetLoad(MonotonicTime now) const {
+  const std::lock_guard lock(mutex_);
+  ReadLoad load{.reads_per_second = average_rate_.GetRate(now),
+                .is_stalled = pending_count_ > 0 && now - progress_time_ >= kStallTime};
+  if (cap_ && now - cap_time_ < kCapLifetime) {
+    const Duration growth_time = std::max<Duration>(now - cap_time_ - kCapHoldTime, 0s);
+    load.utilization = recent_rate_.GetRate(now) / *cap_ /
+                       std::exp2(ToSeconds(growth_time) / ToSeconds(kCapDoublingTime));
+  }
+  return load;
+}
+
+}  // namespace pinkv
