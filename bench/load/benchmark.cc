@@ -197,6 +197,7 @@ class Benchmark {
     co_await CloseInterval();
     total_.statistics.Merge(phase_.statistics);
     report_.phases.push_back(phase_.Summarize(interval_.start));
+    report_.phases.back().shard_histograms = std::move(phase_.statistics.shards);
     phase_ = interval_;
   }
 

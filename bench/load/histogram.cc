@@ -41,4 +41,13 @@ Duration LatencyHistogram::ComputeQuantile(double fraction) const {
   return max_;
 }
 
+std::vector<std::pair<Duration, uint64_t>> LatencyHistogram::ListBuckets() const {
+  std::vector<std::pair<Duration, uint64_t>> buckets;
+  for (size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+    if (buckets_[bucket] == 0) continue;
+    buckets.emplace_back(std::min(max_, ComputeBucketEnd(bucket)), buckets_[bucket]);
+  }
+  return buckets;
+}
+
 }  // namespace pinkv::bench

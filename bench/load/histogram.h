@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "base/units.h"
@@ -25,6 +26,8 @@ class LatencyHistogram {
   Duration max() const { return max_; }
   // Rounded up by at most 1 microsecond or 0.8%. Zero if the histogram is empty.
   Duration ComputeQuantile(double fraction) const;
+  // The upper bound and the count of each bucket that is not empty, in ascending order.
+  std::vector<std::pair<Duration, uint64_t>> ListBuckets() const;
 
  private:
   std::vector<uint64_t> buckets_;

@@ -89,6 +89,13 @@ Json ConvertEventsToJson(const auto& values) {
   return object;
 }
 
+Json ConvertToJson(const LatencyHistogram& histogram) {
+  Json buckets = Json::array();
+  for (const auto& [bound, count] : histogram.ListBuckets())
+    buckets.push_back({ConvertToMillis(bound), count});
+  return buckets;
+}
+
 Json ConvertToJson(const Window& window) {
   Json object = {{"start_unix_ms", window.start}, {"seconds", ConvertToSeconds(window.duration)}};
   object.update(ConvertToJson(window.traffic, window.duration));
@@ -102,6 +109,10 @@ Json ConvertToJson(const Window& window) {
   Json& shards = object["shards"] = Json::array();
   for (const TrafficSummary& shard : window.shards)
     shards.push_back(ConvertToJson(shard, window.duration));
+  for (size_t index = 0; index < window.shard_histograms.size(); ++index) {
+    shards[index]["reads"]["histogram"] = ConvertToJson(window.shard_histograms[index].reads);
+    shards[index]["writes"]["histogram"] = ConvertToJson(window.shard_histograms[index].writes);
+  }
   return object;
 }
 

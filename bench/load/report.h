@@ -34,6 +34,8 @@ struct Window {
   Duration duration{};
   TrafficSummary traffic;
   std::vector<TrafficSummary> shards;
+  // Only in phases. Percentiles over several generators require the histograms.
+  std::vector<Traffic> shard_histograms;
   std::array<uint64_t, kEventNames.size()> event_counts{};
   LatencySummary generator_lag;
   std::vector<SlotStall> worst_stalls;  // Longest first.

@@ -51,7 +51,7 @@ def _read_counters(path: str) -> dict[str, list[str]]:
     return {name.strip(): values.split() for name, separator, values in lines if separator}
 
 
-def _read_usage(pid: int) -> dict[str, float]:
+def read_usage(pid: int) -> dict[str, float]:
     """The network counters are those of the host's busiest interface other than loopback."""
     disk = _read_counters(f"/proc/{pid}/io")
     interfaces = [row for name, row in _read_counters("/proc/net/dev").items() if name != "lo"]
@@ -100,7 +100,7 @@ class ServerHost:
                 time.sleep(_SAMPLE_INTERVAL_SECONDS)
                 self._process.send_signal(signal.SIGCONT)
             if self._process.poll() is None:
-                self._send_report(usage=_read_usage(self._process.pid))
+                self._send_report(usage=read_usage(self._process.pid))
             elif self._fault != "dead":
                 self._send_report(exit_code=self._process.returncode)
 

@@ -1,0 +1,255 @@
+"""Runs the steps of a command line on one load host, in step with the other load hosts."""
+
+import argparse
+import json
+import re
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from operator import itemgetter
+
+from benchmarks.fleet.barrier import Barrier
+from benchmarks.fleet.generators import STEP_TIMEOUT_SECONDS, LocalGenerators
+from benchmarks.fleet.layout import Fleet
+from benchmarks.fleet.measurements import Measurements
+from benchmarks.fleet.monitor import Monitor
+from benchmarks.fleet.phases import MoveResult, Phase, parse_phase, run_moves
+from benchmarks.fleet.report import TrialReport
+from benchmarks.results import (
+    Figure,
+    Gate,
+    Results,
+    evaluate_answer_gate,
+    print_lines,
+)
+from harness import JsonObject
+
+_SIMPLE_STEP_NAMES = ("load", "warm", "closed", "capacity", "read-back")
+_IDLE_PROBE_SECONDS = 2
+_RAMP_SECONDS = 3
+_BISECTION_STEP_COUNT = 4
+# The miss rate is level when it falls by less than this fraction from one window to the next.
+_WARM_UP_WINDOW_SECONDS = 20
+_LEVEL_MISS_RATE_DECREASE = 0.03
+_MAX_WARM_UP_SECONDS = 400
+_SCAN_FLAGS = ("--duration=0", "--threads=2")
+_LOAD_FLAGS = ("--warmup=0", "--duration=24h", "--skip-read-back")
+
+
+@dataclass(frozen=True)
+class Step:
+    """A step that is named by a number is an open-loop trial at that many writes/s per shard."""
+
+    name: str
+    phases: tuple[Phase, ...]
+
+
+def parse_step(text: str) -> Step:
+    name, _, phases = text.partition(":")
+    if name not in _SIMPLE_STEP_NAMES and not re.fullmatch(r"[1-9]\d*", name):
+        names = ", ".join(_SIMPLE_STEP_NAMES)
+        raise argparse.ArgumentTypeError(f"{name!r} is neither a write rate nor one of {names}")
+    default_phase = f"steady={_MAX_WARM_UP_SECONDS}" if name == "warm" else "steady"
+    return Step(name, tuple(map(parse_phase, (phases or default_phase).split(","))))
+
+
+class Driver:
+    """Only the first load host evaluates the gates. The others return empty Results."""
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        host_index: int,
+        generators: LocalGenerators,
+        link_limit: int | None,
+        resources: ExitStack,
+    ) -> None:
+        self._fleet = fleet
+        self._server_indexes = range(len(fleet.server_hosts))[host_index :: len(fleet.load_hosts)]
+        self._generators = generators
+        self._link_limit = link_limit
+        self._barrier = Barrier(fleet, host_index, resources)
+
+    def run_steps(self, steps: Sequence[Step]) -> bool:
+        """Returns whether every gate holds."""
+        has_passed = True
+        for step in steps:
+            match step.name:
+                case "load":
+                    results = self._scan_data("Loading the data", "--skip-read-back")
+                case "read-back":
+                    results = self._read_back()
+                case "warm":
+                    results = self._warm_up(step.phases[0].seconds)
+                case "closed":
+                    results = self._run_trial(0, step.phases)
+                case "capacity":
+                    results = self._search_capacity(step.phases)
+                case _:
+                    results = self._run_trial(int(step.name), step.phases)
+            has_passed &= results.has_passed
+        self._print_lines(f"==> Done: {'every gate holds' if has_passed else 'a gate failed'}")
+        return has_passed
+
+    def _print_lines(self, *lines: object) -> None:
+        if self._barrier.is_first_host and lines:
+            print_lines(lines)
+
+    def _begin_step(self, title: str) -> None:
+        self._print_lines(f"==> {time.strftime('%X')} {title}")
+        if self._barrier.is_first_host:
+            self._fleet.cluster.wait_until_healthy()
+        self._barrier.wait_for_all_hosts()
+
+    def _gather_reports(self) -> list[JsonObject]:
+        lists = self._barrier.gather_values(self._generators.wait_for_reports())
+        return [report for reports in lists for report in reports]
+
+    def _check_answers(self, reports: Sequence[JsonObject]) -> Results:
+        gate = evaluate_answer_gate(reports)
+        events = ("wrong_answers", "lost_writes", "errors")
+        examples = [text for item in reports for name in events for text in item["examples"][name]]
+        self._print_lines(gate, *examples[:10])
+        return Results([gate], load_reports=list(reports))
+
+    def _scan_data(self, title: str, *flags: str) -> Results:
+        self._begin_step(title)
+        with ExitStack() as resources:
+            self._generators.start_processes(resources, *_SCAN_FLAGS, *flags)
+            reports = self._gather_reports()
+        return self._check_answers(reports)
+
+    def _read_back(self) -> Results:
+        results = self._scan_data("Reading all data back and comparing the copies")
+        if self._barrier.is_first_host:
+            states = [report["read_back"] for report in results.load_reports]
+            measurement = f"{states.count('complete')} of {len(states)} generators"
+            gate = Gate("all data was read back", set(states) == {"complete"}, measurement)
+            self._print_lines(gate)
+            arguments = ("verify", "--seed", self._fleet.cluster.seeds)
+            run = self._fleet.build.run_pinkv(*arguments, check=False, timeout=STEP_TIMEOUT_SECONDS)
+            last_line = (run.stdout + run.stderr).strip().rpartition("\n")[2]
+            results.gates += [gate, Gate("pinkv verify passes", run.returncode == 0, last_line)]
+            self._print_lines(results.gates[-1])
+        return results
+
+    @contextmanager
+    def _run_load(self, write_rate: int) -> Iterator[None]:
+        with ExitStack() as resources:
+            self._generators.start_processes(resources, *_LOAD_FLAGS, write_rate=write_rate)
+            for process in self._generators.processes:
+                process.wait_for_measurement(STEP_TIMEOUT_SECONDS)
+            self._barrier.wait_for_all_hosts()
+            yield
+
+    def _stop_load(self) -> list[JsonObject]:
+        self._barrier.wait_for_all_hosts()
+        for process in self._generators.processes:
+            process.end_measurement()
+        return self._gather_reports()
+
+    def _warm_up(self, max_seconds: int) -> Results:
+        self._begin_step("Running a closed loop until the miss rate is level")
+        with ExitStack() as resources:
+            monitor = Monitor(self._fleet, resources)
+            monitor.start_probes(self._server_indexes)
+            resources.enter_context(self._run_load(0))
+            deadline = time.monotonic() + max_seconds
+            miss_rates = [float("inf")]
+            while True:
+                miss_rates.append(self._measure_miss_rate(monitor, deadline))
+                is_level = miss_rates[-1] >= (1 - _LEVEL_MISS_RATE_DECREASE) * miss_rates[-2]
+                if self._barrier.broadcast_value(is_level or time.monotonic() >= deadline):
+                    break
+            reports = self._stop_load()
+        return self._check_answers(reports)
+
+    def _measure_miss_rate(self, monitor: Monitor, deadline: float) -> float:
+        """Returns the disk reads per request in the next window, on the first host."""
+        seconds = max(2, min(_WARM_UP_WINDOW_SECONDS, deadline - time.monotonic()))
+        start_time, start_count = time.time(), self._generators.count_requests()
+        time.sleep(seconds)
+        measurements = Measurements([], monitor.servers, [], [])
+        span = start_time, time.time()
+        read_rates = {
+            host: measurements.compute_usage_rates(f"n{index}", span)["disk_reads"]
+            for index, host in enumerate(self._fleet.server_hosts)
+            if index in self._server_indexes
+        }
+        request_rate = (self._generators.count_requests() - start_count) / seconds
+        rates = self._barrier.gather_values((sum(read_rates.values()), request_rate))
+        total_request_rate = sum(requests for _, requests in rates)
+        miss_rate = sum(reads for reads, _ in rates) / max(1, total_request_rate)
+        self._print_lines(f"  {total_request_rate:.0f} requests/s, {miss_rate:.3f} disk reads each")
+        return float(miss_rate)
+
+    def _search_capacity(self, phases: Sequence[Phase]) -> Results:
+        """Bisects below the closed-loop rate, which counts if no rate meets the gates."""
+        results = self._run_trial(0, phases)
+        is_first_host = self._barrier.is_first_host
+        closed_loop_rate = self._barrier.broadcast_value(
+            round(results.get_value("writes_per_shard")) if is_first_host else 0
+        )
+        passing_rate, failing_rate = 0, closed_loop_rate
+        for _ in range(_BISECTION_STEP_COUNT):
+            rate = max(1, (passing_rate + failing_rate) // 2)
+            trial = self._run_trial(rate, phases)
+            results.gates.append(evaluate_answer_gate(trial.load_reports))
+            if self._barrier.broadcast_value(trial.has_passed):
+                passing_rate = rate
+            else:
+                failing_rate = rate
+        unit = f"writes/s per shard, {'open' if passing_rate else 'closed'} loop"
+        self._print_lines(Figure("capacity", passing_rate or closed_loop_rate, unit))
+        return results
+
+    def _run_trial(self, write_rate: int, phases: Sequence[Phase]) -> Results:
+        """A closed loop, with a `write_rate` of 0, has no latency gate."""
+        fleet, barrier = self._fleet, self._barrier
+        self._begin_step(f"Running {write_rate or 'a closed loop of'} writes/s per shard")
+        with ExitStack() as resources:
+            monitor = Monitor(fleet, resources)
+            monitor.start_probes(self._server_indexes)
+            idle_span = time.time(), time.time() + _IDLE_PROBE_SECONDS
+            time.sleep(_IDLE_PROBE_SECONDS)
+            shards = fleet.cluster.get_status()["shards"] if barrier.is_first_host else []
+            if barrier.is_first_host:
+                monitor.start_status_polling()
+            resources.enter_context(self._run_load(write_rate))
+            time.sleep(_RAMP_SECONDS)
+            moves = [self._run_phase(phase) for phase in phases]
+            reports = self._stop_load()
+        samples = barrier.gather_values(monitor.servers)
+        if not barrier.is_first_host:
+            return Results()
+
+        servers = {node: item for host in samples for node, item in host.items()}
+        shard_ids = [shard["id"] for shard in sorted(shards, key=itemgetter("slots"))]
+        measurements = Measurements(reports, servers, monitor.placements, shard_ids)
+        path = fleet.output_directory / f"{time.strftime('%H%M%S')}-{write_rate or 'closed'}"
+        path.with_suffix(".json").write_text(json.dumps(vars(measurements)))
+        report = TrialReport(fleet, measurements, idle_span, self._link_limit)
+        total = Results(load_reports=reports)
+        for index, (phase, move) in enumerate(zip(phases, moves, strict=True), start=1):
+            results = report.evaluate_phase(index, phase, move)
+            gates = results.gates if write_rate else []
+            print_lines([*gates, *results.figures])
+            total.gates += gates
+            total.figures += results.figures
+        path.with_suffix(".txt").write_text(report.format_timeline(phases))
+        total.gates += self._check_answers(reports).gates
+        print_lines([f"  each second: {path.with_suffix('.txt')}"])
+        return total
+
+    def _run_phase(self, phase: Phase) -> MoveResult | None:
+        self._barrier.wait_for_all_hosts()
+        for process in self._generators.processes:
+            process.start_phase()
+        self._print_lines(f"  {time.strftime('%X')} phase {phase.name} started")
+        if not self._barrier.is_first_host:
+            return None
+        if phase.is_move:
+            return run_moves(self._fleet, phase)
+        time.sleep(phase.seconds)
+        return None

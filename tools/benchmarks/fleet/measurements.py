@@ -1,0 +1,146 @@
+"""What all load hosts measured in one trial, and the quantities that follow from it."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+
+from harness import JsonObject
+
+KINDS = ("writes", "reads")
+# A shard with fewer requests of a kind in a generator's interval has no meaningful percentile.
+_MIN_INTERVAL_REQUEST_COUNT = 100
+# The gates have to hold this long before the cluster counts as recovered.
+RECOVERY_SECONDS = 5
+_MIN_OUTAGE_SECONDS = 1.5
+
+Span = tuple[float, float]
+
+
+def get_span(window: JsonObject) -> Span:
+    start_time = window["start_unix_ms"] / 1000
+    return start_time, start_time + window["seconds"]
+
+
+def compute_quantile(counts: Mapping[float, int], fraction: float) -> float:
+    """`counts` maps each value to its frequency. Returns 0 if it is empty."""
+    remaining_count = math.ceil(fraction * sum(counts.values()))
+    for value in sorted(counts):
+        remaining_count -= counts[value]
+        if remaining_count <= 0:
+            return value
+    return 0
+
+
+def merge_shard_latencies(windows: Iterable[JsonObject]) -> dict[int, JsonObject]:
+    """Merges the generators' histograms of one phase, by shard index."""
+    histograms: dict[tuple[int, str], Counter[float]] = defaultdict(Counter)
+    rates: dict[tuple[int, str], float] = defaultdict(float)
+    for window in windows:
+        for index, shard in window["shards"]:
+            for kind in KINDS:
+                histograms[index, kind].update(dict(shard[kind]["histogram"]))
+                rates[index, kind] += shard[kind]["per_second"]
+    shards: dict[int, JsonObject] = defaultdict(dict)
+    for (index, kind), histogram in sorted(histograms.items()):
+        fractions = {"p50_ms": 0.5, "p99_ms": 0.99, "p999_ms": 0.999}
+        latencies = {name: compute_quantile(histogram, item) for name, item in fractions.items()}
+        shards[index][kind] = {"per_second": rates[index, kind], **latencies}
+    return shards
+
+
+@dataclass(frozen=True)
+class LatencyLimits:
+    p99_ms: float
+    p999_ms: float
+
+    def compute_ratio(self, shard: JsonObject) -> float:
+        """Returns the largest ratio of a percentile to its limit."""
+        return max(
+            float(max(shard[kind]["p99_ms"] / self.p99_ms, shard[kind]["p999_ms"] / self.p999_ms))
+            for kind in KINDS
+        )
+
+
+@dataclass(frozen=True)
+class Measurements:
+    """`servers` and `placements` are the samples of the hosts' Monitors."""
+
+    reports: Sequence[JsonObject]
+    servers: Mapping[str, JsonObject]
+    placements: Sequence[tuple[float, list[str], list[str]]]
+    # The generators number the shards by their lowest slots.
+    shard_ids: Sequence[int]
+
+    def compute_echo_p99(self, span: Span, nodes: Iterable[str] = ()) -> float:
+        echoes = (echo for node in nodes or self.servers for echo in self.servers[node]["echoes"])
+        return compute_quantile(Counter(ms for at, ms in echoes if span[0] <= at <= span[1]), 0.99)
+
+    def compute_usage_rates(self, node: str, span: Span) -> dict[str, float]:
+        """Returns each counter's increase per second. A restart resets some, which counts as 0."""
+        samples = [item for item in self.servers[node]["usage"] if span[0] <= item[0] <= span[1]]
+        rates: dict[str, float] = defaultdict(float)
+        for (_, earlier), (_, later) in pairwise(samples):
+            for name, value in later.items():
+                rates[name] += max(0, value - earlier[name]) / (samples[-1][0] - samples[0][0])
+        rates["resident_bytes"] = max((usage["resident_bytes"] for _, usage in samples), default=0)
+        return rates
+
+    def get_primaries(self, unix_time: float) -> list[str]:
+        """Returns the node of each shard index."""
+        samples = [sample for sample in self.placements if sample[0] <= unix_time]
+        primaries = (samples or self.placements)[-1][1]
+        return [primaries[shard_id] for shard_id in self.shard_ids]
+
+    def list_violations(self, limits: LatencyLimits, span: Span) -> list[Span]:
+        """Returns the intervals in which a shard exceeds a limit or acknowledges no write."""
+        violations = []
+        for report in self.reports:
+            write_rates = {
+                index: shard["writes"]["per_second"] for index, shard in report["total"]["shards"]
+            }
+            for interval in report["intervals"]:
+                start_time, end_time = get_span(interval)
+                if not span[0] < (start_time + end_time) / 2 <= span[1]:
+                    continue
+                shards = dict(interval["shards"])
+                if any(
+                    index not in shards
+                    or not shards[index]["writes"]["count"]
+                    or limits.compute_ratio(shards[index]) > 1
+                    for index, rate in write_rates.items()
+                    if rate * interval["seconds"] >= _MIN_INTERVAL_REQUEST_COUNT
+                ):
+                    violations.append((start_time, end_time))
+        return sorted(violations)
+
+    def find_outage(self, span: Span) -> tuple[str, Span] | None:
+        """Returns the first server that stops echoing, with its last echo and its next one."""
+        outages = []
+        for node, samples in self.servers.items():
+            times = [at for at, _ in samples["echoes"] if span[0] <= at <= span[1]]
+            outages += [
+                ((earlier, later), node)
+                for earlier, later in pairwise([*times, span[1]])
+                if later - earlier >= _MIN_OUTAGE_SECONDS
+            ]
+        return min(outages)[::-1] if outages else None
+
+    def find_even_primaries_time(self, start_time: float) -> float:
+        """Returns the time from which the nodes' numbers of primaries differ by at most 1."""
+        even_time = math.inf
+        for at, primaries, nodes in self.placements:
+            counts = [primaries.count(node) for node in nodes]
+            even_time = min(even_time, at) if max(counts) - min(counts) <= 1 else math.inf
+        return max(start_time, even_time)
+
+
+def find_recovery_time(violations: Sequence[Span], span: Span) -> float:
+    """Returns the start of the first RECOVERY_SECONDS of `span` without a violation."""
+    recovery_time = span[0]
+    for start_time, end_time in (*violations, (span[1], math.inf)):
+        if start_time - recovery_time >= RECOVERY_SECONDS:
+            break
+        recovery_time = max(recovery_time, end_time)
+    return recovery_time

@@ -1,0 +1,112 @@
+"""The phases of a trial: what the first load host does while the load runs."""
+
+import argparse
+import re
+import subprocess
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from benchmarks.fleet.layout import Fleet
+from harness import JsonObject
+from harness.resp import SLOT_COUNT
+
+# The duration of a phase that only waits, and the timeout of a move.
+_DEFAULT_SECONDS = {"steady": 20, "fault": 120, "replace": 600, "migrate": 600, "rebalance": 600}
+_MOVE_NAMES = ("replace", "migrate", "rebalance")
+_MIGRATED_FRACTION = 0.25
+
+
+@dataclass(frozen=True)
+class Phase:
+    """Its `actions` run at the same time."""
+
+    actions: tuple[str, ...]
+    seconds: int
+
+    @property
+    def name(self) -> str:
+        return "+".join(self.actions)
+
+    @property
+    def is_move(self) -> bool:
+        return self.actions[0] in _MOVE_NAMES
+
+
+@dataclass(frozen=True)
+class MoveResult:
+    problem: str
+    byte_count: int
+    seconds: float
+
+
+def parse_phase(text: str) -> Phase:
+    match = re.fullmatch(r"([a-z+]+)(?:=([1-9]\d*))?", text)
+    actions = tuple(match[1].split("+")) if match else ()
+    if match and (match[1] in _DEFAULT_SECONDS or set(actions) <= set(_MOVE_NAMES)):
+        return Phase(actions, int(match[2] or _DEFAULT_SECONDS[actions[0]]))
+    names = ", ".join(_DEFAULT_SECONDS)
+    raise argparse.ArgumentTypeError(f"{text!r} is not NAME[=SECONDS], with a NAME of {names}")
+
+
+def _list_slots(shard: JsonObject) -> list[int]:
+    return [slot for first, last in shard["slots"] for slot in range(first, last + 1)]
+
+
+def _plan_replacement(status: JsonObject) -> tuple[object, ...]:
+    """The node with the most primaries in a spare's zone moves there, and becomes the spare."""
+    copies = [copy for shard in status["shards"] for copy in shard["copies"]]
+    used_names = {copy["node"] for copy in copies}
+    primaries = [copy["node"] for copy in copies if copy["role"] == "primary"]
+    spare = next((node for node in status["nodes"] if node["name"] not in used_names), None)
+    if not spare:
+        raise RuntimeError("the phase 'replace' requires a node without copies")
+    names = {node["name"] for node in status["nodes"] if node["zone"] == spare["zone"]}
+    return "replace-node", max(sorted(names & used_names), key=primaries.count), spare["name"]
+
+
+def _plan_migration(shards: Sequence[JsonObject], slot_count: int) -> tuple[object, ...]:
+    """The larger of two shards is the source, so that the next migration reverses this one."""
+    target, source = sorted(shards, key=lambda shard: len(_list_slots(shard)))
+    first_slot = _list_slots(source)[-slot_count:][0]
+    ranges = (
+        f"{max(first, first_slot)}-{end}" for first, end in source["slots"] if end >= first_slot
+    )
+    return "migrate", "--slots", ",".join(ranges), "--to-shard", target["id"]
+
+
+def _plan_commands(fleet: Fleet, action: str, status: JsonObject) -> list[tuple[object, ...]]:
+    if action == "replace":
+        return [_plan_replacement(status)]
+    if action == "rebalance":
+        return [("rebalance",)]
+    slot_count = round(_MIGRATED_FRACTION * SLOT_COUNT / fleet.shard_count)
+    pairs = (status["shards"][group.start : group.start + 2] for group in fleet.list_shard_groups())
+    return [_plan_migration(pair, slot_count) for pair in pairs]
+
+
+def run_moves(fleet: Fleet, phase: Phase) -> MoveResult:
+    """A move that exceeds its timeout goes on in the cluster."""
+    status = fleet.cluster.get_status()
+    earlier_ids = {operation["id"] for operation in status["operations"]}
+    commands = [item for action in phase.actions for item in _plan_commands(fleet, action, status)]
+
+    def run_command(arguments: tuple[object, ...]) -> str:
+        flags = ("--wait", "--seed", fleet.cluster.seeds)
+        try:
+            result = fleet.build.run_pinkv(*arguments, *flags, check=False, timeout=phase.seconds)
+        except subprocess.TimeoutExpired:
+            return f"{arguments[0]} did not end in {phase.seconds} s"
+        return f"{arguments[0]} failed: {result.stderr.strip()}" if result.returncode else ""
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(len(commands)) as executor:
+        problem = max(executor.map(run_command, commands))
+    seconds = time.monotonic() - start_time
+    byte_count = sum(
+        operation["bytes_done"]
+        for operation in fleet.cluster.get_status()["operations"]
+        if operation["id"] not in earlier_ids and operation["type"] in ("sync", "migration")
+    )
+    return MoveResult(problem, byte_count, seconds)
