@@ -73,7 +73,24 @@ class ByteReader {
     return bytes.empty() ? T{} : LoadFixed<T>(bytes.begin());
   }
 
-  uint64_t ReadVarint() {
+  // Values of one or two bytes are the most frequent, and short enough to inline.
+  [[gnu::always_inline]] uint64_t ReadVarint() {
+    if (input_.size() >= 2) [[likely]] {
+      const uint64_t first = static_cast<uint8_t>(input_[0]);
+      const uint64_t second = static_cast<uint8_t>(input_[1]);
+      if ((first & second) < 0x80) [[likely]] {
+        const uint64_t has_second = first >> 7;
+        input_.remove_prefix(1 + has_second);
+        return (first & 0x7f) | (second << 7) * has_second;
+      }
+    }
+    return ReadLongVarint();
+  }
+
+  std::string_view ReadLengthPrefixed() { return ReadBytes(ReadVarint()); }
+
+ private:
+  uint64_t ReadLongVarint() {
     uint64_t value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       const auto byte = ReadFixed<uint8_t>();
@@ -84,9 +101,6 @@ class ByteReader {
     return 0;
   }
 
-  std::string_view ReadLengthPrefixed() { return ReadBytes(ReadVarint()); }
-
- private:
   std::string_view input_;
   bool ok_ = true;
 };
