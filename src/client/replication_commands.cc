@@ -71,6 +71,7 @@ Task<Result<int64_t>> WaitForReplicas(ServerRequest& request, Arguments argument
         !IsReportedAsPrimary(context)) {
       co_return count;
     }
+    context.copy->replicator.FlushFeeds();
     co_await context.runtime.SleepUntil(std::min(deadline, context.runtime.Now() + delay));
   }
 }

@@ -58,6 +58,7 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
       continue;
     }
     const Member successor = *chosen;
+    primary.FlushFeeds(kPeerTimeout);
 
     due_time = std::min(due_time, runtime.Now());
     const Duration delay = runtime.Now() - due_time;

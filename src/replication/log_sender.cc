@@ -7,9 +7,13 @@
 namespace pinkv {
 namespace {
 
-// No commit waits for a copy that is being synced, so it gets this much log per message and disk
-// write, or whatever there is at each heartbeat.
-constexpr uint64_t kMinSeedingChunkBytes = 128 * kKiB;
+// A delayed feed is flushed with the first output after this interval, at this size, and at a
+// heartbeat. A flush occupies the link that commits need, so the size is a latency bound too.
+constexpr Duration kDelayedFeedInterval = 25ms;
+constexpr uint64_t kMaxDelayedBytes = 192 * kKiB;
+// After a read request a replica's feed is not delayed for this long, because its next read would
+// have to wait for the disk write of the backlog.
+constexpr Duration kReadingDuration = 100ms;
 // A replica that lags by less gets the rest at once.
 constexpr uint64_t kMinPacedLagBytes = 512 * kKiB;
 constexpr size_t kPacedChunkBytes = 128 * kKiB;
@@ -25,7 +29,11 @@ LogSender::LogSender(PrimaryState& primary, PeerAddress replica)
   scope_.Spawn(Run());
 }
 
-LogSender::~LogSender() { primary_.quorum.RemoveReplica(replica_.copy); }
+LogSender::~LogSender() {
+  primary_.quorum.RemoveReplica(replica_.copy);
+  primary_.feeds.SetCandidate(replica_.copy, false);
+  primary_.has_output.NotifyAll();
+}
 
 Task<> LogSender::Run() {
   while (true) {
@@ -46,6 +54,7 @@ Task<Status> LogSender::StreamOnce() {
   needed_address_ = start;
   last_ack_time_ = runtime_.Now();
   read_request_ = 0;
+  flush_address_ = start;
   is_replica_seeding_ = false;
   min_lag_bytes_ = store_.log().end().address - start;
   round_trips_.emplace(runtime_, store_.context().scheduler);
@@ -93,14 +102,20 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
       if (!drained && drained.error().code != ErrorCode::kTimeout) co_return drained;
       continue;
     }
+    primary_.feeds.RecordOutput(runtime_.Now(),
+                                {store_.log().end().address, primary_.sendable_round});
+    if (const MonotonicTime delay_end = std::min(GetDelayEnd(sent, next_address), next_heartbeat);
+        runtime_.Now() < delay_end) {
+      co_await primary_.has_output.Wait(delay_end);
+      co_await runtime_.WaitForEndOfTurn();
+      continue;
+    }
+    if (next_address >= flush_address_) flush_address_ = store_.log().end().address;
     std::optional<Buffer> batches = Buffer();
-    const uint64_t unsent_bytes = store_.log().end().address - next_address;
-    const bool is_deferred = unsent_bytes < kMinSeedingChunkBytes &&
-                             runtime_.Now() < next_heartbeat && is_replica_seeding_;
     // Reading a truncated address fails, which makes a paused replica discard its stale data.
     const bool is_paused = is_paused_ && next_address >= store_.log().first_address();
     const bool is_batch_due = runtime_.Now() >= next_batch_time_;
-    if (unsent_bytes > 0 && !is_deferred && !is_paused && is_batch_due) {
+    if (next_address < flush_address_ && !is_paused && is_batch_due) {
       const size_t max_bytes = IsCatchUpPaced(next_address) ? kPacedChunkBytes : kLogChunkBytes;
       batches = store_.log().ReadCachedBatches(next_address, max_bytes);
       if (!batches) {
@@ -126,11 +141,28 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     primary_.started_round = std::max(primary_.started_round, message.round);
     next_address = next_address + batches->size();
     if (!batches->empty()) PaceCatchUp(next_address);
-    next_heartbeat = runtime_.Now() + kHeartbeatInterval;
+    last_send_time_ = runtime_.Now();
+    next_heartbeat = last_send_time_ + kHeartbeatInterval;
     message.timestamps = round_trips_->MakeTimestamps();
     connection.Send(message, std::move(*batches));
   }
   co_return MakeError(ErrorCode::kTimeout, "no acknowledgement for {} ms", kPeerTimeout / 1ms);
+}
+
+MonotonicTime LogSender::GetDelayEnd(const StreamAppend& sent, LogAddress sent_address) const {
+  const MonotonicTime now = runtime_.Now();
+  if (sent_address < flush_address_ ||
+      store_.log().end().address - sent_address >= kMaxDelayedBytes ||
+      sent.is_activated != primary_.is_activated) {
+    return now;
+  }
+  // No commit waits for a copy that is being synced.
+  if (is_replica_seeding_) return kNoDeadline;
+  if (now >= last_send_time_ + kDelayedFeedInterval || now < reading_end_ ||
+      sent.answered_read_request != read_request_) {
+    return now;
+  }
+  return primary_.feeds.GetDelayEnd(now, replica_.copy);
 }
 
 // Sent at once, the backlog of a returning learner would fill the link that commits need.
@@ -170,7 +202,9 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
                           ack.round);
     }
     last_ack_time_ = runtime_.Now();
-    if (std::exchange(is_replica_seeding_, !ack.is_complete)) primary_.has_output.NotifyAll();
+    is_replica_seeding_ = !ack.is_complete;
+    primary_.feeds.RecordAck(last_ack_time_, replica_.copy, {ack.durable_address, ack.round});
+    primary_.has_output.NotifyAll();
     // Without an echo, neither end measures the stream of a copy that is being synced.
     if (ack.is_complete) {
       RecordRoundTrip(ack, ack.round > std::exchange(acknowledged_round, ack.round));
@@ -198,7 +232,7 @@ void LogSender::AcceptReadRequest(uint64_t read_request) {
   if (!read_index) return;
   read_request_ = read_request;
   read_index_ = *read_index;
-  primary_.has_output.NotifyAll();
+  reading_end_ = runtime_.Now() + kReadingDuration;
 }
 
 }  // namespace pinkv

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replication/copy_context.h"
+#include "replication/feed_scheduler.h"
 #include "replication/messages.h"
 #include "replication/quorum.h"
 #include "replication/round_trip_meter.h"
@@ -21,6 +22,7 @@ struct PrimaryState {
   std::function<void()> on_quorum_changed;
 
   Quorum quorum;
+  FeedScheduler feeds;
   bool is_activated = false;
   // A round starts when it is first sent. Requests that arrive later need the next one.
   uint64_t requested_round = 0;
@@ -42,6 +44,7 @@ class LogSender {
   std::optional<LogAddress> needed_address() const { return needed_address_; }
   MonotonicTime last_ack_time() const { return last_ack_time_; }
   // A paused stream carries no batches.
+  bool is_paused() const { return is_paused_; }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
 
  private:
@@ -50,6 +53,9 @@ class LogSender {
   // Returns the address from which to send.
   Task<Result<LogAddress>> OpenStream(std::unique_ptr<PeerConnection>& connection);
   Task<Status> SendLog(PeerConnection& connection, LogAddress next_address);
+  // The time until which new batches and rounds are held back. At most the current time if they are
+  // due. `sent` is the last message, and `sent_address` the end of the sent log.
+  MonotonicTime GetDelayEnd(const StreamAppend& sent, LogAddress sent_address) const;
   Task<Status> ReceiveAcks(PeerConnection& connection);
   bool IsCatchUpPaced(LogAddress sent_address) const;
   void PaceCatchUp(LogAddress sent_address);
@@ -68,6 +74,10 @@ class LogSender {
   bool is_paused_ = false;
   uint64_t min_lag_bytes_ = 0;  // Unsent log, on the current connection.
   MonotonicTime next_batch_time_;
+  MonotonicTime last_send_time_;
+  // The log up to here is due, although it may take several messages.
+  LogAddress flush_address_;
+  MonotonicTime reading_end_;  // Until then the replica counts as serving reads.
   // The replica's read request, which is answered once read_index_ is committed.
   uint64_t read_request_ = 0;
   LogAddress read_index_;

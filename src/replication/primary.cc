@@ -2,6 +2,7 @@
 
 #include "replication/host_rule.h"
 #include "replication/log_copy.h"
+#include "replication/prompt_assignment.h"
 #include "replication/timeouts.h"
 
 namespace pinkv {
@@ -9,6 +10,7 @@ namespace {
 
 // A replica with more log than this to replay would delay a takeover noticeably.
 constexpr uint64_t kMaxCaughtUpUnappliedBytes = 16 * kMiB;
+constexpr Duration kMinAssignmentInterval = 1s;
 
 }  // namespace
 
@@ -62,11 +64,18 @@ void Primary::SetCountedVoters(std::set<CopyId> voters) {
 
 void Primary::StopServing() {
   has_stopped_serving_ = true;
+  FlushFeeds(kDrainTimeout);
   AdvanceCommit();
+}
+
+void Primary::FlushFeeds(Duration duration) {
+  state_.feeds.SuspendDelay(state_.context.runtime.Now() + duration);
+  state_.has_output.NotifyAll();
 }
 
 // A write needs no round: a voter's acknowledgement of its batch confirms the epoch.
 ReplyBarrier Primary::CreateBarrier(LogAddress required_address, bool has_writes) {
+  state_.feeds.RecordRequest();
   if (has_writes) return {state_.epoch, required_address, 0};
   if (state_.requested_round == state_.started_round) {
     ++state_.requested_round;
@@ -145,6 +154,7 @@ Task<> Primary::RunTicks() {
     UpdatePeers();
     ProtectDiskReserves();
     UpdateLogLeases();
+    UpdatePreferredVoter();
     co_await state_.context.runtime.Sleep(kHeartbeatInterval);
     const LogAddress end = store_.log().end().address;
     const LogAddress durable = store_.log().durable_address();
@@ -160,6 +170,7 @@ void Primary::AdvanceCommit() {
   quorum_changed_.NotifyAll();
   if (!state_.is_activated || store_.failure()) return;
   UpdateRemoteVoters();
+  UpdateFeedCandidates();
   const LogAddress committed =
       std::min(store_.log().durable_address(), state_.quorum.GetCommittableAddress());
   if (committed > store_.commit_address()) store_.Commit(committed);
@@ -178,6 +189,27 @@ void Primary::UpdateRemoteVoters() {
   const auto& [record, revision] = metadata_.versioned_record();
   if (std::exchange(remote_voters_revision_, revision) == revision) return;
   state_.quorum.SetRemoteVoters(GetRemoteVoters(record, state_.context.self.host));
+}
+
+void Primary::UpdateFeedCandidates() {
+  const Quorum& quorum = state_.quorum;
+  for (const auto& [copy, peer] : peers_) {
+    const bool is_candidate = quorum.counted_voters().contains(copy) &&
+                              quorum.FindAck(copy) != nullptr && !peer.sender->is_paused() &&
+                              CanCommitAlone(copy, quorum.remote_voters());
+    if (state_.feeds.SetCandidate(copy, is_candidate)) state_.has_output.NotifyAll();
+  }
+}
+
+void Primary::UpdatePreferredVoter() {
+  const ClusterView& view = *state_.context.cluster.view();
+  const MonotonicTime now = state_.context.runtime.Now();
+  if (view.revision == assignment_revision_ || now < assignment_time_ + kMinAssignmentInterval) {
+    return;
+  }
+  assignment_revision_ = view.revision;
+  assignment_time_ = now;
+  state_.feeds.set_preferred_copy(AssignPromptVoter(view, state_.context.shard));
 }
 
 bool Primary::AreRemoteVotersBlockingCommits() const {

@@ -41,6 +41,8 @@ class Primary {
   void SetCountedVoters(std::set<CopyId> voters);
   // Stops accepting client requests, permanently.
   void StopServing();
+  // Sends every replica its backlog, and delays no feed for `duration`.
+  void FlushFeeds(Duration duration);
 
   ReplyBarrier CreateBarrier(LogAddress required_address, bool has_writes);
   // Passes when every barrier created so far has passed.
@@ -63,6 +65,8 @@ class Primary {
   Task<> RunTicks();
   void AdvanceCommit();
   void UpdateRemoteVoters();
+  void UpdateFeedCandidates();
+  void UpdatePreferredVoter();
   bool AreRemoteVotersBlockingCommits() const;
   void UpdatePeers();
   void ProtectDiskReserves();
@@ -77,6 +81,9 @@ class Primary {
   Notifier round_requested_;
   LogAddress epoch_record_end_;
   Revision remote_voters_revision_ = 0;
+  // Of the last UpdatePreferredVoter that had an effect.
+  Revision assignment_revision_ = 0;
+  MonotonicTime assignment_time_;
   bool is_serving_ = false;
   bool has_stopped_serving_ = false;
   LagMeter local_lag_;

@@ -86,6 +86,10 @@ Task<BarrierState> Replicator::WaitForBarrier(ReplyBarrier barrier) {
   return participant_->barriers().Wait(barrier, kBarrierTimeout);
 }
 
+void Replicator::FlushFeeds() {
+  if (Primary* primary = participant_->primary()) primary->FlushFeeds(kHeartbeatInterval);
+}
+
 Task<Status> Replicator::WaitForReadIndex() { return participant_->WaitForReadIndex(); }
 
 Task<Status> Replicator::Resign() {

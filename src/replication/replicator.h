@@ -57,6 +57,8 @@ class Replicator {
   BarrierState GetBarrierState(const ReplyBarrier& barrier) const;
   // Returns kPassed or kFailed.
   Task<BarrierState> WaitForBarrier(ReplyBarrier barrier);
+  // For a caller that waits for more replicas than a commit needs. See Primary::FlushFeeds.
+  void FlushFeeds();
 
   // On a replica: returns once the store shows every write acknowledged before the call. Concurrent
   // calls share a request. Fails by a deadline; the caller then redirects.
