@@ -8,8 +8,6 @@
 namespace pinkv {
 namespace {
 
-// A replica with more log than this to replay would delay a takeover noticeably.
-constexpr uint64_t kMaxCaughtUpUnappliedBytes = 16 * kMiB;
 constexpr Duration kMinAssignmentInterval = 1s;
 
 }  // namespace
@@ -110,12 +108,15 @@ MemberHealthMap Primary::GetMemberHealth() const {
         ack == nullptr && member != nullptr && !member->is_voter &&
         IsPlaced(metadata_.placement(), member->node) &&
         state_.context.runtime.Now() - peer.sender->last_ack_time() < kDemotionLag;
+    // A voter that is being replaced may store the log without applying it.
+    const bool is_replaced =
+        member != nullptr && member->is_voter && !IsPlaced(metadata_.placement(), member->node);
     if ((peer.lag.lag() >= kDemotionLag && !is_syncing) ||
         (is_commit_blocked && state_.quorum.remote_voters().contains(copy))) {
       health[copy] = MemberHealth::kFailing;
     } else if (ack != nullptr && peer.lag.has_reached_target() && peer.lag.lag() <= kCaughtUpLag &&
-               std::min(ack->durable_address, store_.commit_address()) <=
-                   ack->applied_address + kMaxCaughtUpUnappliedBytes) {
+               (is_replaced || std::min(ack->durable_address, store_.commit_address()) <=
+                                   ack->applied_address + kMaxUnappliedBytes)) {
       health[copy] = MemberHealth::kCaughtUp;
     } else {
       health[copy] = MemberHealth::kBehind;
