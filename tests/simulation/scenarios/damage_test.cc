@@ -395,12 +395,16 @@ TEST(DamageScenario, RangeRepairIsExactWhileTheMembersChange) {
     }
     scenario.RunFor(1500ms);
     SimulatedNode& node = *scenario.ListCopyNodes()[copy_index];
-    for (const FileSetEntry& entry : scenario.GetFiles(node)) {
-      if (entry.file->data_file()->kind() != FileKind::kRangeRun) continue;
-      scenario.DamageBytes(node, entry.file->data_file()->path(), 0, Damage::kUnreadable);
-      node.disk().FailReads(entry.file->data_file()->path());
+    // A merge may already have replaced the checkpoint's runs, which then need no repair.
+    for (int attempt = 0; attempt < 5 && scenario.GetProbeCount("repair.range_restored") == 0;
+         ++attempt) {
+      for (const FileSetEntry& entry : scenario.GetFiles(node)) {
+        if (entry.file->data_file()->kind() != FileKind::kRangeRun) continue;
+        scenario.DamageBytes(node, entry.file->data_file()->path(), 0, Damage::kUnreadable);
+        node.disk().FailReads(entry.file->data_file()->path());
+      }
+      scenario.WaitUntilDamagedFilesAreGone();
     }
-    scenario.WaitUntilDamagedFilesAreGone();
     writers.CancelAll();
     EXPECT_GT(scenario.GetProbeCount("repair.range_restored"), 0);
     EXPECT_EQ(scenario.GetProbeCount("repair.deferred"), 0);
