@@ -9,6 +9,7 @@
 
 #include "admin/cluster_status.h"
 #include "admin/copy_verifier.h"
+#include "admin/full_disk_handover.h"
 #include "admin/node_probe.h"
 #include "admin/operation_requests.h"
 #include "admin/placement_requests.h"
@@ -53,6 +54,7 @@ Reply HandleStatus(AdminContext& context, Parameters /*parameters*/) {
 }
 
 Reply HandleNodeStatus(AdminContext& context, Parameters /*parameters*/) {
+  co_await RefreshFreeDiskBytes(context.loop);
   co_return FormatJson(co_await CollectNodeReport(context.loop));
 }
 

@@ -3,77 +3,136 @@
 #include "admin/node_loop.h"
 #include "admin/node_report.h"
 #include "base/logging.h"
+#include "replication/timeouts.h"
 
 namespace pinkv {
 namespace {
 
-// Every node measures its free space within this time. A replica on the same disk then reports no
-// more than this node has.
-constexpr Duration kCheckInterval = 1100ms;
+constexpr Duration kPollInterval = 1s;
+// Writes wait at most this long for a handover. It is below kRoutingTimeout.
+constexpr Duration kHoldTimeout = 5s;
+constexpr Duration kMeasurementTimeout = 100ms;
 // The role does not move between disks that are about equally full.
-constexpr uint64_t kMinSpacePercent = 150;
+constexpr uint64_t kMinSpacePercent = 125;
 
-bool IsDiskFull(const NodeLoop& loop) {
-  return loop.cluster.view()->HasNodeFlag(loop.node.options.name, &NodeRecord::is_disk_full);
-}
+class FullDiskHandover {
+ public:
+  FullDiskHandover(NodeLoop& loop, ServedCopy& copy)
+      : loop_(loop), copy_(copy), disk_(copy.store.throttle().disk_monitor()) {}
 
-uint64_t GetAvailableBytes(const NodeReport& report) {
-  return report.free_disk_bytes + report.lease_bytes;
-}
-
-std::vector<NodeRecord> ListCandidates(const ClusterView& view, const CopyReport& primary) {
-  std::vector<NodeRecord> nodes;
-  for (const ReplicationStatus::Replica& replica : primary.followers) {
-    const Member* member = view.shards.at(primary.shard).record.FindMember(replica.copy);
-    if (member == nullptr || !member->is_voter || !replica.is_caught_up) continue;
-    const auto node = view.nodes.find(member->node);
-    if (node != view.nodes.end() && !node->second.record.is_disk_full) {
-      nodes.push_back(node->second.record);
-    }
-  }
-  return nodes;
-}
-
-Task<> RequestHandover(NodeLoop& loop, const CopyReport& primary, uint64_t own_bytes) {
-  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
-  const auto view = loop.cluster.view();
-  if (!view->shards.contains(primary.shard) || !view->placements.contains(primary.shard)) co_return;
-  const std::vector<NodeRecord> candidates = ListCandidates(*view, primary);
-  Versioned<PlacementRecord> placement = view->placements.at(primary.shard);
-  std::optional<PrimaryRequest>& request = placement.record.primary_request;
-  if (request && request->epoch >= primary.epoch &&
-      std::ranges::count(candidates, request->node, &NodeRecord::name) > 0) {
-    co_return;
-  }
-  request.reset();
-  uint64_t best_bytes = own_bytes / 100 * kMinSpacePercent;
-  const NodeReports reports =
-      co_await FetchNodeReports(loop.runtime, candidates, loop.GetNodeCredentials());
-  for (const auto& [name, report] : reports) {
-    if (!report || GetAvailableBytes(*report) <= best_bytes) continue;
-    best_bytes = GetAvailableBytes(*report);
-    request = PrimaryRequest{name, primary.epoch};
-  }
-  if (request && co_await SwapRecord(*loop.metadata, placement.record, placement.revision)) {
-    LogInfo("shard {}: the disk is full, so {} with {} free bytes is asked to take over",
-            primary.shard, request->node, best_bytes);
-    loop.runtime.ReachProbe("handover.requested_for_space");
-  }
-}
-
-}  // namespace
-
-Task<> HandOverFromFullDisk(NodeLoop& control_loop) {
-  while (true) {
-    while (!IsDiskFull(control_loop)) co_await control_loop.cluster.changed().Wait();
-    co_await control_loop.runtime.Sleep(kCheckInterval);
-    const NodeReport report = co_await CollectNodeReport(control_loop);
-    for (const CopyReport& copy : report.copies) {
-      if (copy.is_primary && IsDiskFull(control_loop)) {
-        co_await RequestHandover(control_loop, copy, GetAvailableBytes(report));
+  Task<> Run() {
+    while (true) {
+      disk_.SetHandoverExpected(true);
+      while (!IsDiskFull()) co_await disk_.space_exhausted().WaitFor(kPollInterval);
+      if (copy_.store.is_writing()) {
+        co_await RequestHandovers();
+      } else {
+        co_await copy_.replicator.role_changed().WaitFor(kPollInterval);
       }
     }
   }
+
+ private:
+  // The node's flag follows the largest reserve of its copies.
+  bool IsDiskFull() const {
+    return disk_.IsFull() ||
+           loop_.cluster.view()->HasNodeFlag(loop_.node.options.name, &NodeRecord::is_disk_full);
+  }
+
+  Task<> RequestHandovers() {
+    Runtime& runtime = loop_.runtime;
+    MonotonicTime deadline = runtime.Now() + kHoldTimeout;
+    while (IsDiskFull() && copy_.store.is_writing()) {
+      const Result<bool> is_possible =
+          co_await WithTimeout(runtime, kHoldTimeout, RequestHandover());
+      const bool is_expected = is_possible.value_or(false) && runtime.Now() < deadline;
+      disk_.SetHandoverExpected(is_expected);
+      co_await copy_.replicator.role_changed().WaitFor(is_expected ? kHeartbeatInterval
+                                                                   : kPollInterval);
+      if (!is_possible.value_or(false)) deadline = runtime.Now() + kHoldTimeout;
+    }
+  }
+
+  // The nodes of the other voters that are not known to be full.
+  std::vector<NodeRecord> ListCandidates(const ClusterView& view, bool must_be_caught_up) const {
+    std::vector<NodeRecord> nodes;
+    for (const ReplicationStatus::Replica& replica : copy_.replicator.GetStatus().replicas) {
+      const Member* member = view.shards.at(copy_.shard).record.FindMember(replica.copy);
+      if (member == nullptr || !member->is_voter) continue;
+      const auto node = view.nodes.find(member->node);
+      if (node != view.nodes.end() && !node->second.record.is_disk_full &&
+          (replica.is_caught_up || !must_be_caught_up)) {
+        nodes.push_back(node->second.record);
+      }
+    }
+    return nodes;
+  }
+
+  Task<uint64_t> MeasureOwnBytes() {
+    co_await RefreshFreeDiskBytes(loop_);
+    co_return loop_.node.free_disk_bytes + loop_.node.lease_budget.GetPinnedBytes();
+  }
+
+  // A replica on the same disk reports no more than this node has before and after the question.
+  Task<std::optional<std::string>> FindNodeWithSpace(std::vector<NodeRecord> candidates) {
+    const uint64_t bytes_before = co_await MeasureOwnBytes();
+    const NodeReports reports =
+        co_await FetchNodeReports(loop_.runtime, std::move(candidates), loop_.GetNodeCredentials());
+    const uint64_t bytes_after = co_await MeasureOwnBytes();
+    uint64_t best_bytes =
+        std::max({bytes_before, bytes_after, disk_.ComputeReserve()}) / 100 * kMinSpacePercent;
+    std::optional<std::string> best_node;
+    for (const auto& [name, report] : reports) {
+      if (!report || report->free_disk_bytes + report->lease_bytes <= best_bytes) continue;
+      best_bytes = report->free_disk_bytes + report->lease_bytes;
+      best_node = name;
+    }
+    co_return best_node;
+  }
+
+  // Returns false if no handover can help.
+  Task<Result<bool>> RequestHandover() {
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
+    const auto view = loop_.cluster.view();
+    const ShardId shard = copy_.shard;
+    if (!view->shards.contains(shard) || !view->placements.contains(shard)) co_return false;
+    const Epoch epoch = copy_.replicator.epoch();
+    std::vector<NodeRecord> candidates = ListCandidates(*view, /*must_be_caught_up=*/true);
+    if (candidates.empty()) co_return !ListCandidates(*view, /*must_be_caught_up=*/false).empty();
+    Versioned<PlacementRecord> placement = view->placements.at(shard);
+    std::optional<PrimaryRequest>& request = placement.record.primary_request;
+    if (request && request->epoch >= epoch &&
+        std::ranges::count(candidates, request->node, &NodeRecord::name) > 0) {
+      co_return true;
+    }
+    const std::optional<std::string> node = co_await FindNodeWithSpace(std::move(candidates));
+    if (!node) co_return false;
+    request = PrimaryRequest{*node, epoch};
+    const auto revision =
+        co_await SwapRecord(*loop_.metadata, placement.record, placement.revision);
+    if (!revision) co_return revision.error().code == ErrorCode::kConflict;
+    LogInfo("shard {}: the disk is full, so {} is asked to take over", shard, *node);
+    loop_.runtime.ReachProbe("handover.requested_for_space");
+    co_return true;
+  }
+
+  NodeLoop& loop_;
+  ServedCopy& copy_;
+  DiskMonitor& disk_;
+};
+
+}  // namespace
+
+Task<> HandOverFromFullDisk(NodeLoop& loop, ServedCopy& copy) {
+  FullDiskHandover handover(loop, copy);
+  co_await handover.Run();
+}
+
+Task<> RefreshFreeDiskBytes(NodeLoop& loop) {
+  const Result<uint64_t> free_bytes = co_await WithTimeout(
+      loop.runtime, kMeasurementTimeout,
+      loop.runtime.file_system().GetFreeBytes(loop.node.options.data_directory));
+  if (free_bytes) loop.node.free_disk_bytes = *free_bytes;
 }
 
 }  // namespace pinkv

@@ -1,4 +1,4 @@
-// Moves the primary roles away from a node whose disk is full. See journal/disk-reserve.md.
+// Moves the primary role away from a full disk. See journal/disk-reserve.md.
 #pragma once
 
 #include "io/task.h"
@@ -6,10 +6,14 @@
 namespace pinkv {
 
 class NodeLoop;
+struct ServedCopy;
 
-// While the node is marked with `is_disk_full`, requests a handover of each of its primaries to the
-// caught-up replica with the most space, if that is clearly more. Runs on the control loop and
-// never returns.
-Task<> HandOverFromFullDisk(NodeLoop& control_loop);
+// While `copy` is primary and its disk is full, requests a handover to the caught-up replica with
+// the most space, if that is clearly more. Writes wait for that handover, and are refused only if
+// none can help. Never returns.
+Task<> HandOverFromFullDisk(NodeLoop& loop, ServedCopy& copy);
+
+// Updates NodeState::free_disk_bytes, unless the file system is too slow to answer.
+Task<> RefreshFreeDiskBytes(NodeLoop& loop);
 
 }  // namespace pinkv

@@ -66,6 +66,9 @@ struct DescriptorBudget {
   std::atomic<size_t> cache_count = 0;  // Of the DescriptorCaches that share it.
 };
 
+// A large transfer counts as several operations.
+constexpr uint64_t WeighDiskOperation(uint64_t byte_count) { return 1 + (byte_count >> 18); }
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -85,6 +88,8 @@ class FileSystem {
   // Waits for every operation whose task was cancelled before this call, except reads. Call it
   // before reopening files that a destroyed object was modifying.
   virtual Task<> WaitForCancelledOperations() = 0;
+  // The file operations that all event loops of the process have started, by WeighDiskOperation.
+  virtual uint64_t CountDiskOperations() const = 0;
 
   const std::shared_ptr<DescriptorBudget>& descriptor_budget() const { return descriptor_budget_; }
 

@@ -1,6 +1,7 @@
 // The production FileSystem. Operations on paths run on worker threads.
 #pragma once
 
+#include "io/disk_operation_counter.h"
 #include "io/uring_file.h"
 
 namespace pinkv {
@@ -17,6 +18,7 @@ class UringFileSystem final : public FileSystem {
   Task<Result<std::vector<DirectoryEntry>>> ListDirectory(std::string path) override;
   Task<Result<uint64_t>> GetFreeBytes(std::string path) override;
   Task<> WaitForCancelledOperations() override;
+  uint64_t CountDiskOperations() const override { return DiskOperationCounter::Read(); }
 
   bool has_pending_operations() const { return !context_.shield.empty(); }
 

@@ -51,7 +51,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint, zone, is_retired,
                                                 is_down, is_lost, format_level, is_stopping,
                                                 is_disk_low, is_disk_full, secret_proof,
-                                                is_disk_failed)
+                                                is_disk_failed, is_overloaded)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
 
 // Only `recovery_epoch` may be absent, as it is in the records of version 0.2.
@@ -66,7 +66,18 @@ void from_json(const Json& nlohmann_json_j, ShardRecord& nlohmann_json_t) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacementRecord, id, nodes, primary_request)
+
+// The other fields are absent in the records of version 0.2.
+#define PINKV_REQUIRED_PLACEMENT_FIELDS id, nodes, primary_request
+void to_json(Json& nlohmann_json_j, const PlacementRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_REQUIRED_PLACEMENT_FIELDS, primary_load, pinned_epoch)
+}
+void from_json(const Json& nlohmann_json_j, PlacementRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, PINKV_REQUIRED_PLACEMENT_FIELDS)
+  nlohmann_json_t.primary_load = nlohmann_json_j.value("primary_load", uint64_t{0});
+  nlohmann_json_t.pinned_epoch = nlohmann_json_j.value("pinned_epoch", Epoch{});
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotClaim, slots, generation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoutingRecord, id, claims, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotMove, source, target, slots, bytes, migration)

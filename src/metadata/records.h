@@ -48,6 +48,7 @@ struct NodeRecord {
   bool is_disk_full = false;    // Only the space that its copies reserve is free.
   std::string secret_proof;     // See admin/secret_proof.h. Empty below format level 3.
   bool is_disk_failed = false;  // Its copies move away. See node/disk_tester.h.
+  bool is_overloaded = false;   // It gets no further primary. See admin/overload_monitor.h.
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -100,6 +101,10 @@ struct PlacementRecord {
   ShardId id;
   std::vector<std::string> nodes;
   std::optional<PrimaryRequest> primary_request;
+  uint64_t primary_load = 0;  // Written by the primary. See replication/load_publisher.h.
+  // The primary of this epoch is where `pinkv failover` put it, or on the same node. Only
+  // `primary-spread-delay` lets the planner move it.
+  Epoch pinned_epoch;
 
   bool HasNode(std::string_view node) const { return std::ranges::count(nodes, node) > 0; }
 };

@@ -46,6 +46,13 @@ Status CheckWriteProgress(const WriteSample& previous, const WriteSample& curren
   return {};
 }
 
+// Writes that are only held count as stalled.
+Status CheckWritesAreAccepted(const Store& store) {
+  Status status = store.is_writing() ? store.CheckGrowth() : Status{};
+  if (!status && status.error().code == ErrorCode::kUnavailable) return {};
+  return status;
+}
+
 // A failover needs a second voter, and nothing else uses the link between two replicas.
 Task<Status> PollOtherReplicas(CopyContext& context) {
   const auto view = context.cluster.view();
@@ -80,7 +87,7 @@ Task<> MonitorWrites(Runtime& runtime, ServedCopy& copy) {
     const MonotonicTime now = runtime.Now();
     const WriteSample current = TakeWriteSample(copy);
     stalled.AddSample(now, CheckWriteProgress(std::exchange(previous, current), current));
-    refused.AddSample(now, copy.store.is_writing() ? copy.store.CheckGrowth() : Status{});
+    refused.AddSample(now, CheckWritesAreAccepted(copy.store));
     connections_refused.AddSample(now, std::exchange(copy.connection_refusal, {}));
   }
 }

@@ -6,6 +6,7 @@
 
 #include "admin/admin_commands.h"
 #include "admin/copy_verifier.h"
+#include "admin/full_disk_handover.h"
 #include "base/logging.h"
 #include "client/client_server.h"
 #include "node/copy_health.h"
@@ -103,6 +104,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(KeepShardTime(loop, context));
   scope.Spawn(ResignAtShutdown(loop, copy));
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
+  scope.Spawn(HandOverFromFullDisk(loop, copy));
   scope.Spawn(MonitorWrites(runtime, copy));
   scope.Spawn(MonitorOtherReplicas(context, *replicator));
   scope.Spawn(repair.Run(context));

@@ -5,7 +5,6 @@
 
 #include "admin/admin_commands.h"
 #include "admin/etcd_health.h"
-#include "admin/full_disk_handover.h"
 #include "admin/host_sharing_monitor.h"
 #include "admin/monitoring_server.h"
 #include "admin/node_conditions.h"
@@ -143,7 +142,6 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(BalanceMemory(loop));
   scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
-  scope.Spawn(HandOverFromFullDisk(loop));
 
   const auto run_copies = [&]() -> Task<Status> {
     while (!loop.cluster.view()->cluster) co_await loop.cluster.changed().Wait();

@@ -4,6 +4,9 @@
 
 namespace pinkv {
 
+// Store::Commit has no notification of its own.
+constexpr Duration kCommitPollInterval = 5ms;
+
 struct ReplyBarriers::BarrierWaiter : Waiter {
   using Waiter::Waiter;
   ReplyBarrier barrier;
@@ -28,25 +31,27 @@ void ReplyBarriers::ConfirmRound(uint64_t round) {
 
 void ReplyBarriers::EndEpoch() {
   is_leading_ = false;
+  store_.progress().NotifyAll();
   WakeResolvedWaiters();
 }
 
 BarrierState ReplyBarriers::GetState(const ReplyBarrier& barrier) const {
-  const LogAddress applied = store_.applied().address;
   const bool is_confirmed = barrier.round <= (barrier.epoch == epoch_ ? confirmed_round_ : 0);
   if (is_leading_ && barrier.epoch == epoch_) [[likely]] {
-    return is_confirmed && barrier.address <= applied ? BarrierState::kPassed
-                                                      : BarrierState::kPending;
+    return is_confirmed && barrier.address <= store_.applied().address ? BarrierState::kPassed
+                                                                       : BarrierState::kPending;
   }
   if (!is_confirmed || store_.state() != StoreState::kComplete) return BarrierState::kFailed;
 
   // The barrier's epoch was activated, so the committed log has it, up to the next epoch's start.
+  // Applying it would take the local disk, whose failure may have ended the epoch.
+  const LogAddress committed = store_.commit_address();
   const auto& starts = store_.log().history().starts;
   const auto next = std::ranges::upper_bound(starts, barrier.epoch, {}, &EpochStart::epoch);
-  if (next != starts.end() && next->address < std::min(barrier.address, applied)) {
+  if (next != starts.end() && next->address < std::min(barrier.address, committed)) {
     return BarrierState::kFailed;
   }
-  return barrier.address <= applied ? BarrierState::kPassed : BarrierState::kPending;
+  return barrier.address <= committed ? BarrierState::kPassed : BarrierState::kPending;
 }
 
 Task<BarrierState> ReplyBarriers::Wait(ReplyBarrier barrier, Duration timeout) {
@@ -54,6 +59,7 @@ Task<BarrierState> ReplyBarriers::Wait(ReplyBarrier barrier, Duration timeout) {
     const MonotonicTime start = executor_.Now();
     BarrierWaiter waiter(executor_, &waiters_, start + timeout);
     waiter.barrier = barrier;
+    if (!is_leading_ && !has_waiters()) store_.progress().NotifyAll();
     co_await waiter;
     wait_times_.Add(executor_.Now() - start);
   }
@@ -62,10 +68,17 @@ Task<BarrierState> ReplyBarriers::Wait(ReplyBarrier barrier, Duration timeout) {
 }
 
 Task<> ReplyBarriers::WatchAppliedAddress() {
+  const auto get_passed_address = [this] {
+    return is_leading_ ? store_.applied().address : store_.commit_address();
+  };
   while (true) {
     WakeResolvedWaiters();
-    const LogAddress applied = store_.applied().address;
-    while (store_.applied().address == applied) co_await store_.progress().Wait();
+    const LogAddress address = get_passed_address();
+    while (get_passed_address() == address) {
+      const bool awaits_commit = !is_leading_ && has_waiters();
+      co_await store_.progress().Wait(awaits_commit ? executor_.Now() + kCommitPollInterval
+                                                    : kNoDeadline);
+    }
   }
 }
 

@@ -12,7 +12,7 @@ namespace pinkv {
 // What must hold before a reply computed on the primary is sent.
 struct ReplyBarrier {
   Epoch epoch;
-  LogAddress address;  // Committed and applied.
+  LogAddress address;  // Committed, and applied while the copy leads the epoch.
   uint64_t round = 0;  // Confirmed by another voter.
 };
 

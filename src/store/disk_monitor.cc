@@ -9,6 +9,8 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kSpareSegmentTimeout = 3s;
 // Writes stop waiting for revoked leases once the free space has not risen for this long.
 constexpr Duration kReclamationTimeout = 3s;
+// A replica with space may only be connecting, as after a handover, or lagging briefly.
+constexpr Duration kReplicaRefusalDelay = 1s;
 // Free space for two log segments and the output of one compaction in each index.
 constexpr uint64_t kReservedSegmentCount = 4;
 // Other copies may share the disk, and each needs room to checkpoint its log. So a copy also
@@ -50,6 +52,14 @@ Task<> DiskMonitor::WaitForNextUpdate() {
   }
 }
 
+void DiskMonitor::SetReplicaDiskFull(bool is_full) {
+  if (!is_full) {
+    replica_refusal_time_.reset();
+  } else if (!replica_refusal_time_) {
+    replica_refusal_time_ = core_.runtime.Now() + kReplicaRefusalDelay;
+  }
+}
+
 uint64_t DiskMonitor::ComputeReserve() const {
   // The next checkpoint may copy all of the log since the cut before it releases any of it.
   const LogAddress end = core_.log->end().address;
@@ -71,12 +81,16 @@ uint64_t DiskMonitor::GetUnflushedLimit() const {
 
 Status DiskMonitor::CheckWrite(bool adds_data, bool needs_checkpoint) const {
   if (IsFull() && (adds_data || needs_checkpoint || core_.log->is_out_of_space())) [[unlikely]] {
+    if (is_handover_expected_) {
+      return MakeError(ErrorCode::kUnavailable, "the primary hands over because its disk is full");
+    }
     return MakeError(ErrorCode::kNoSpace,
                      "the disk is nearly full: {} bytes are reserved for checkpoints and deletions",
                      reserved_bytes_);
   }
-  if (adds_data && is_replica_disk_full_) [[unlikely]] {
-    return MakeError(ErrorCode::kNoSpace, "the disk is nearly full on every available replica");
+  if (adds_data && replica_refusal_time_) [[unlikely]] {
+    return MakeError(IsAwaitingReplicaWithSpace() ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
+                     "the disk is nearly full on every available replica");
   }
   return {};
 }
@@ -115,6 +129,7 @@ void DiskMonitor::UpdateReclamation() {
     reclamation_ = {free_bytes_, core_.runtime.Now() + kReclamationTimeout};
     core_.runtime.ReachProbe("store.reclaiming_leased_space");
   }
+  if (was_exhausted_) space_exhausted_.NotifyAll();
   if (was_reclaiming && !IsReclaiming()) core_.progress.NotifyAll();
 }
 

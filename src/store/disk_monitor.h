@@ -1,5 +1,6 @@
 // Keeps a copy within its disk space. As space runs out, the node's leases are revoked first, then
-// checkpoints come sooner, and only then are writes refused. See journal/disk-reserve.md.
+// checkpoints come sooner, then the primary role moves, and only then are writes refused. See
+// journal/disk-reserve.md.
 #pragma once
 
 #include <optional>
@@ -18,7 +19,11 @@ class DiskMonitor {
   // Returns when the next Update is due.
   Task<> WaitForNextUpdate();
 
-  void SetReplicaDiskFull(bool is_full) { is_replica_disk_full_ = is_full; }
+  void SetReplicaDiskFull(bool is_full);
+  // While set, a full disk holds writes instead of refusing them.
+  void SetHandoverExpected(bool is_expected) { is_handover_expected_ = is_expected; }
+  // Notified by each Update that finds the reserve in use.
+  Notifier& space_exhausted() { return space_exhausted_; }
   // The free bytes that checkpoints and deletions need.
   uint64_t ComputeReserve() const;
   // The log since the cut, and the amount of it for which a checkpoint would find space.
@@ -29,6 +34,11 @@ class DiskMonitor {
   bool IsReclaiming() const { return IsSpaceExhausted() && CanReclaim(); }
   // True while the reserve is in use and no lease is left to revoke.
   bool IsFull() const { return IsSpaceExhausted() && !CanReclaim(); }
+  // True while writes wait for a reclamation, for a handover or for a replica with space.
+  bool IsHoldingWrites() const {
+    return IsReclaiming() || (is_handover_expected_ && IsFull()) || IsAwaitingReplicaWithSpace();
+  }
+  // Fails with kNoSpace, or with kUnavailable if the write has to wait.
   // `needs_checkpoint`: the write could proceed only after a checkpoint or a merge.
   Status CheckWrite(bool adds_data, bool needs_checkpoint) const;
 
@@ -43,13 +53,19 @@ class DiskMonitor {
     return core_.log->is_out_of_space() || checkpointer_.is_out_of_space();
   }
   bool IsSpaceExhausted() const { return free_bytes_ < reserved_bytes_ || HasFailedAllocation(); }
+  bool IsAwaitingReplicaWithSpace() const {
+    return replica_refusal_time_ && core_.runtime.Now() < *replica_refusal_time_;
+  }
   bool CanReclaim() const;
   Task<> MeasureFreeSpace();
   void UpdateReclamation();
 
   StoreCore& core_;
   Checkpointer& checkpointer_;
-  bool is_replica_disk_full_ = false;
+  Notifier space_exhausted_{core_.runtime};
+  bool is_handover_expected_ = false;
+  // Set while every available replica has a full disk.
+  std::optional<MonotonicTime> replica_refusal_time_;
   // As of the last Update.
   uint64_t free_bytes_ = 0;
   uint64_t revocable_bytes_ = 0;  // On any copy of the node.

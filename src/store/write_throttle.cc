@@ -49,7 +49,7 @@ bool WriteThrottle::IsOverloaded() const {
     return core_.log->end().address - core_.log->durable_address() >= max_pending_bytes_ ||
            (lacks_checkpoint_space() && !checkpointer_.is_out_of_space());
   }
-  if (disk_.IsReclaiming()) return true;
+  if (disk_.IsHoldingWrites()) return true;
   // A write that would wait for disk space fails in CheckWrite instead.
   if (core_.log->is_out_of_space()) return false;
   if (writer_.GetPendingEnd() - core_.applied.address >= max_pending_bytes_) return true;

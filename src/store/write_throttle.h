@@ -13,6 +13,8 @@ class WriteThrottle {
  public:
   WriteThrottle(StoreCore& core, Checkpointer& checkpointer, LogWriter& writer, DiskMonitor& disk);
 
+  DiskMonitor& disk_monitor() { return disk_; }
+
   // Requires an open log.
   void Start() { scope_.Spawn(Run()); }
   // Bounds the log that is not applied yet on a primary, and not durable yet on a replica.

@@ -136,6 +136,7 @@ void SimulatedDisk::Submit(uint64_t byte_count, PendingOperation operation) {
                 std::max(ComputeServiceTime(byte_count, options_.bytes_per_second),
                          ComputeServiceTime(1, options_.operations_per_second));
   const Duration latency = random_.DrawDuration(options_.min_latency, options_.max_latency);
+  weighted_operation_count_ += WeighDiskOperation(byte_count);
   const uint64_t id = next_operation_id_++;
   pending_.emplace_hint(pending_.end(), id, std::move(operation));
   clock_.ScheduleAt(std::max(start, busy_until_) + latency, [this, id] { Complete(id); });

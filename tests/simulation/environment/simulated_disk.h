@@ -67,6 +67,7 @@ class SimulatedDisk final : public FileSystem {
   Task<Result<std::vector<DirectoryEntry>>> ListDirectory(std::string path) override;
   Task<Result<uint64_t>> GetFreeBytes(std::string path) override;
   Task<> WaitForCancelledOperations() override;
+  uint64_t CountDiskOperations() const override { return weighted_operation_count_; }
 
   // Faults. The options may be changed at any time.
   DiskOptions& options() { return options_; }
@@ -151,6 +152,7 @@ class SimulatedDisk final : public FileSystem {
   std::shared_ptr<Inode> root_ = std::make_shared<Inode>(/*is_directory=*/true);
   std::map<uint64_t, PendingOperation> pending_;
   uint64_t next_operation_id_ = 0;
+  uint64_t weighted_operation_count_ = 0;
   uint64_t damage_count_ = 0;
   Notifier operation_completed_;
   MonotonicTime busy_until_;

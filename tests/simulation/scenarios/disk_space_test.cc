@@ -126,6 +126,35 @@ TEST(DiskSpaceScenario, PrimaryWithAFullDiskHandsOverToTheReplicaWithMostSpace) 
   }
 }
 
+TEST(DiskSpaceScenario, WritesWaitForTheHandoverFromAFullDisk) {
+  for (const uint64_t free_bytes : {uint64_t{0}, 256 * kKiB}) {
+    SmallDisks scenario(fmt::format("writes with {} free bytes", free_bytes), 1);
+    scenario.ExpectOverwrites({0}, kMiB);
+    SimulatedNode& primary = scenario.GetPrimaryNode({0});
+    SmallDisks::LimitFreeSpace(primary, free_bytes);
+    std::string reply = std::string(kOk);
+    for (int index = 0; index < 1000 && reply == kOk; ++index) {
+      const Duration start_time = scenario.GetElapsedTime();
+      reply = scenario.CallCopy(primary, {0},
+                                {"SET", std::to_string(index), std::string(kValueBytes, 'v')});
+      EXPECT_LT(scenario.GetElapsedTime() - start_time, 2s);
+    }
+    EXPECT_THAT(reply, HasSubstr("MOVED"));
+    scenario.ExpectOverwrites({0}, kMiB);
+    scenario.RestoreDisksAndCheck();
+  }
+}
+
+TEST(DiskSpaceScenario, WritesAreRefusedIfEtcdCannotOrderTheHandover) {
+  SmallDisks scenario("full disk without etcd", 1);
+  SimulatedNode& primary = scenario.GetPrimaryNode({0});
+  scenario.InjectFault(FaultKind::kEtcdOutage, primary, 1h);
+  SmallDisks::LimitFreeSpace(primary, 256 * kKiB);
+  scenario.RunFor(1100ms);
+  EXPECT_THAT(scenario.WriteValue({0}, 0), HasSubstr("the disk is nearly full"));
+  scenario.RestoreDisksAndCheck();
+}
+
 TEST(DiskSpaceScenario, RoleStaysIfEveryDiskIsFull) {
   SmallDisks scenario("all disks full", 1);
   const Epoch epoch = scenario.GetShard({0}).epoch;
