@@ -68,6 +68,7 @@ Task<NodeReport> CollectNodeReport(NodeLoop& loop) {
   }
   const NodeState& node = loop.node;
   NodeReport report{.name = node.info.name,
+                    .cluster_id = loop.cluster.view()->cluster.value_or(ClusterRecord{}).cluster_id,
                     .pid = node.info.process_id,
                     .started_at = node.info.started_at,
                     .version = PINKV_VERSION,

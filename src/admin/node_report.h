@@ -54,6 +54,7 @@ struct CopyReport {
 
 struct NodeReport {
   std::string name;
+  uint64_t cluster_id = 0;  // 0 if unknown.
   int64_t pid = 0;
   UnixMillis started_at = 0;
   std::string version;
@@ -81,10 +82,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, appl
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primary, is_serving,
                                                 is_trusted, epoch, detail, store, followers, leases,
                                                 request_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, pid, started_at, version,
-                                                data_dir, revision, lease_bytes, lease_cap_bytes,
-                                                leases_revoked, connection_count, free_disk_bytes,
-                                                copies, conditions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, pid, started_at,
+                                                version, data_dir, revision, lease_bytes,
+                                                lease_cap_bytes, leases_revoked, connection_count,
+                                                free_disk_bytes, copies, conditions)
 
 // Asks every event loop of this node.
 Task<NodeReport> CollectNodeReport(NodeLoop& loop);

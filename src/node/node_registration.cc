@@ -29,13 +29,16 @@ Task<Status> CheckClusterSecret(NodeLoop& loop) {
 }
 
 // A node that has the name's data may ignore a server at its old address that refuses it.
-Task<Status> CheckNameIsUnused(NodeLoop& loop, NodeRecord stored, bool has_data) {
+Task<Status> CheckNameIsUnused(NodeLoop& loop, NodeRecord stored, uint64_t bound_cluster_id) {
   const NodeInfo& info = loop.node.info;
+  const bool has_data = bound_cluster_id != 0;
   const std::string address = stored.seed_endpoint.ToString();
   const auto report = co_await FetchNodeReport(loop.runtime, stored, loop.GetNodeCredentials());
   if (report) {
     // The old endpoint may be another name for this process's own port.
     if (report->pid == info.process_id && report->started_at == info.started_at) co_return {};
+    // A node of another cluster may have the same name and credentials.
+    if (has_data && report->cluster_id != 0 && report->cluster_id != bound_cluster_id) co_return {};
     co_return MakeError(ErrorCode::kAlreadyExists, "a node named {:?} is already running at {}",
                         info.name, address);
   }
@@ -56,8 +59,7 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluste
   CO_RETURN_IF_ERROR(CheckClusterId(bound_cluster_id,
                                     is_initialized ? std::optional(cluster.record) : std::nullopt));
   if (!is_initialized) LogInfo("the cluster is not initialized yet; waiting for `pinkv init`");
-  const bool has_data = bound_cluster_id != 0;
-  if (!has_data) CO_RETURN_IF_ERROR(co_await CheckClusterSecret(loop));
+  if (bound_cluster_id == 0) CO_RETURN_IF_ERROR(co_await CheckClusterSecret(loop));
 
   const NodeInfo& info = loop.node.info;
   NodeRecord record{.name = info.name, .seed_endpoint = info.seed_endpoint, .zone = info.zone};
@@ -70,7 +72,7 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluste
   record.is_lost = stored.record.is_lost;
   if (stored.revision != 0 && stored.record == record) co_return stored.revision;
   if (stored.record.seed_endpoint != record.seed_endpoint) {
-    CO_RETURN_IF_ERROR(co_await CheckNameIsUnused(loop, stored.record, has_data));
+    CO_RETURN_IF_ERROR(co_await CheckNameIsUnused(loop, stored.record, bound_cluster_id));
   }
   co_return co_await SwapRecord(*loop.metadata, record, stored.revision);
 }

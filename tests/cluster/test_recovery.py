@@ -1,5 +1,7 @@
 """Data after restarts and node losses, on primaries and on replicas."""
 
+import shutil
+
 import pytest
 
 from harness import Connection, ReplyError, wait_until
@@ -66,3 +68,17 @@ def test_keys_expire_on_every_copy_and_deadlines_survive_a_restart(start_cluster
     assert client.execute_command("GET", "session") is None
     assert client.execute_command("ZCARD", "scores") == 0
     assert client.execute_command("PEXPIRETIME", "long-lived") == deadline
+
+
+def test_nodes_move_although_another_cluster_has_their_names_at_their_old_addresses(start_cluster):
+    old_location, new_location = start_cluster(), start_cluster()
+    old_location.create_client().execute_command("SET", "key", "value")
+    old_location.stop_cluster()
+    new_location.stop_cluster()
+    for name in ("etcd", *old_location.node_names):
+        shutil.rmtree(new_location.directory / name)
+        (old_location.directory / name).rename(new_location.directory / name)
+    old_location.start_cluster()
+    new_location.start_cluster()
+    assert new_location.create_client().execute_command("GET", "key") == b"value"
+    assert old_location.create_client().execute_command("GET", "key") is None

@@ -17,7 +17,8 @@ from harness.polling import wait_until
 
 LOOPBACK_HOST = "127.0.0.1"
 _BLOCK_SIZE = 50
-_DEFAULT_RANGE = "25000-29999"
+# The archived clusters in tests/cluster/released have registered ports from 24000 and from 28000.
+_DEFAULT_RANGE = "19000-23999"
 
 
 def _lock_ports(ports: range) -> ExitStack | None:
