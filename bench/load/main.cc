@@ -36,7 +36,7 @@ Result<Report> RunOnThreads(const Options& options) {
   ASSIGN_OR_RETURN(const auto control, UringRuntime::Create());
   std::vector<std::unique_ptr<UringRuntime>> runtimes(options.thread_count);
   for (auto& runtime : runtimes) {
-    ASSIGN_OR_RETURN(runtime, UringRuntime::Create(options.wakeup_interval));
+    ASSIGN_OR_RETURN(runtime, UringRuntime::Create({.wakeup_interval = options.wakeup_interval}));
   }
   std::vector<Runtime*> worker_runtimes;
   std::vector<std::jthread> threads;

@@ -115,7 +115,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
                             FormatDuration);
      }},
     {"wakeup-interval", "DURATION",
-     "Time for which a busy event loop lets I/O accumulate (default: 0ms)",
+     "Time for which a busy event loop lets requests accumulate (default: 2ms)",
      [](Value value, Output output) {
        return AssignInRange(output.wakeup_interval, ParseDuration(value), 0ms, 5ms, FormatDuration);
      }},

@@ -21,11 +21,8 @@ struct NodeConfiguration {
   bool etcd_uses_tls = false;
   SecuritySettings security;  // `node.security` and `etcd_credentials` are loaded from it.
   EtcdCredentials etcd_credentials;
-  size_t thread_count = 0;  // 0 means one per core.
-  // Saves CPU time under open-loop load. Off by default, because each step of a request can wait
-  // this long, which slows closed-loop clients. Set it when CPU time matters more than a
-  // millisecond of latency: journal/wakeup-interval.md.
-  Duration wakeup_interval = 0s;
+  size_t thread_count = 0;         // 0 means one per core.
+  Duration wakeup_interval = 2ms;  // Of the InputTick.
   // Per event loop. They raise the throughput of one shard. Off by default, because each request
   // costs more CPU time. Set it if a loop is saturated and cores are idle: journal/send-threads.md.
   size_t send_thread_count = 0;

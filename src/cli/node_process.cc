@@ -140,8 +140,9 @@ Status RunNodeProcess(const NodeFlags& flags) {
                                                    : CountAvailableCores());
   std::vector<Runtime*> runtime_pointers;
   for (auto& runtime : runtimes) {
-    ASSIGN_OR_RETURN(runtime, UringRuntime::Create(configuration.wakeup_interval,
-                                                   configuration.send_thread_count));
+    ASSIGN_OR_RETURN(runtime, UringRuntime::Create({.tick_interval = configuration.wakeup_interval,
+                                                    .send_thread_count = static_cast<unsigned>(
+                                                        configuration.send_thread_count)}));
     runtime_pointers.push_back(runtime.get());
   }
   Node node(options, runtime_pointers, [&](Runtime& runtime) {

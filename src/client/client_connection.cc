@@ -5,6 +5,7 @@
 #include "client/multi_commands.h"
 #include "client/request_execution.h"
 #include "io/combinators.h"
+#include "io/input_tick.h"
 #include "io/page_release.h"
 
 namespace pinkv {
@@ -34,19 +35,19 @@ class RequestPipeline {
       if (!socket.input().empty() && runtime_.IsYieldDue()) co_await runtime_.Yield();
       const bool is_restricted = !session_.access.is_authenticated();
       batch_.SetRestricted(is_restricted);
-      batch_.SwapStorage(port_.request_storage);
+      batch_.AcquireStorage(port_.request_lists);
       const size_t size = batch_.Parse(socket.input(), port_.commands, port_.FindStore());
       if (size > 0 || batch_.rejection()) {
         const std::string_view input = socket.input().substr(0, size);
         socket.Consume(size);
         co_await (batch_.has_large_request() ? ExecuteLargeBatch(input) : ExecuteBatch());
-        batch_.SwapStorage(port_.request_storage);
+        batch_.ReleaseStorage(port_.request_lists);
         if (is_restricted && !session_.access.is_authenticated() &&
             !session_.access.CountUnauthenticatedRequest())
           break;
         continue;
       }
-      batch_.SwapStorage(port_.request_storage);
+      batch_.ReleaseStorage(port_.request_lists);
       const bool is_large_request = socket.input().size() > kMaxUnchargedBytes;
       if (!is_large_request) input_reservation_.Resize(0);
       if (!co_await (is_restricted      ? ReceiveBeforeLoginDeadline()
@@ -79,15 +80,16 @@ class RequestPipeline {
     ReplyQueue& replies = session_.replies;
     session_.is_write_admitted = false;
     Store* store = session_.access.is_authenticated() ? port_.FindStore() : nullptr;
-    if (const auto lookups = batch_.requests().lookups(); store != nullptr && lookups.size() > 1) {
+    const auto lookups = batch_.requests().lookups();
+    if (store != nullptr) store->commit_group().RecordArrival(commit_group_client_);
+    if (store != nullptr && !lookups.empty()) {
+      if (tick_ != nullptr) tick_->RecordRequests(batch_.requests().size());
       for (const KeyLookup& lookup : lookups) {
         __builtin_prefetch(&port_.context.copy->slot_write_counts[lookup.slot.value]);
       }
-      std::vector<KeyLookup> uncached = store->PrefetchKeys(lookups);
-      if (uncached.size() > 1) co_await store->LoadValues(std::move(uncached));
-      batch_.requests().PrefetchMembers(*store);
+      co_await port_.stager->PrepareRequests(batch_.requests());
+      if (runtime_.IsTimeSliceOver()) co_await runtime_.Yield();
     }
-    if (store != nullptr) store->commit_group().RecordArrival(commit_group_client_);
     for (size_t index = 0; index < batch_.requests().size(); ++index) {
       if ((index + 1) % kRequestsPerClockCheck == 0 && runtime_.IsTimeSliceOver()) {
         co_await runtime_.Yield();
@@ -108,6 +110,7 @@ class RequestPipeline {
       const Duration duration = runtime_.Now() - start_time;
       if (duration >= kSlowLogThreshold) LogSlowRequest(request, duration);
     }
+    if (store != nullptr) store->commit_group().RecordCompletion(commit_group_client_);
     if (const auto& rejection = batch_.rejection()) {
       if (rejection->is_http) co_return DropHttpConnection(session_);
       if (IsOutputFull()) co_await WaitForOutputCapacity();
@@ -164,6 +167,7 @@ class RequestPipeline {
   ClientSession& session_;
   ClientPort& port_;
   Runtime& runtime_;
+  InputTick* const tick_ = runtime_.FindInputTick();
   CommitGroup::Client commit_group_client_;
   RequestBatch batch_;
   MemoryReservation input_reservation_{port_.context.counters.client_memory};

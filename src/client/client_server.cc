@@ -59,6 +59,7 @@ Task<> AdmitConnection(ClientPort& port, std::unique_ptr<Socket> socket) {
     co_await FinishOutput(port.context.runtime, *socket);
     co_return;
   }
+  if (port.context.copy != nullptr) socket->DeferInputToTick();
   NodeCounters& counters = port.context.counters;
   ++port.connection_count;
   ++counters.open_connection_count;

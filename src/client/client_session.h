@@ -11,6 +11,7 @@
 #include "client/reply_queue.h"
 #include "client/request_batch.h"
 #include "client/request_router.h"
+#include "client/request_stager.h"
 #include "client/server_command.h"
 #include "client/slow_log.h"
 #include "scripting/script_engine.h"
@@ -22,7 +23,9 @@ struct ClientSession;
 
 // Shared by the connections of one port, and outlives them.
 struct ClientPort {
-  explicit ClientPort(ClientContext& context) : context(context), router(context) {}
+  explicit ClientPort(ClientContext& context) : context(context), router(context) {
+    if (Store* store = FindStore()) stager.emplace(context.runtime, *store, request_group);
+  }
 
   // Null on the seed port.
   Store* FindStore() const { return context.copy != nullptr ? &context.copy->store : nullptr; }
@@ -44,8 +47,8 @@ struct ClientPort {
   SchedulingGroup request_group;
   // See RunAsDiscovery.
   SchedulingGroup discovery_group{SchedulingGroup::kDefaultWeight / 2};
-  // Lent to the running connection, so that all of them parse into the same cache lines.
-  RequestList request_storage;
+  RequestListPool request_lists;
+  std::optional<RequestStager> stager;  // Absent on the seed port.
 };
 
 // The commands between MULTI and EXEC.

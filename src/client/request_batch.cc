@@ -11,8 +11,9 @@ namespace {
 // More than the cache misses that a core can have outstanding, and small enough for the L1 cache.
 constexpr size_t kMaxBatchRequestCount = 32;
 constexpr size_t kMaxLookupCount = 128;
-constexpr size_t kMinPrefetchedSeriesLength = 3;
 constexpr size_t kMaxRetainedArgumentCount = 4096;
+constexpr size_t kMaxPooledArgumentCount = 256;
+constexpr size_t kMaxPooledListCount = 256;
 constexpr RequestLimits kRestrictedLimits{
     .max_argument_count = 10, .max_bulk_bytes = 16 * kKiB, .max_request_bytes = 32 * kKiB};
 
@@ -107,28 +108,6 @@ inline void RequestList::AddEntry(const Entry& entry) {
   assigned_argument_count_ = arguments_.size();
 }
 
-void RequestList::PrefetchMembers(Store& store) const {
-  MemberLookups lookups;
-  const Entry* first = nullptr;
-  const auto finish_series = [&] {
-    if (lookups.size() >= kMinPrefetchedSeriesLength)
-      store.PrefetchMembers(first->slot, keys_[first->key_offset].digest, lookups);
-    lookups.clear();
-  };
-  for (const Entry& entry : entries_) {
-    const MemberAccess access = entry.command->member_access;
-    if (access.argument_index == 0) continue;
-    if (first == nullptr || keys_[first->key_offset].digest != keys_[entry.key_offset].digest ||
-        lookups.size() == lookups.capacity()) {
-      finish_series();
-      first = &entry;
-    }
-    lookups.push_back(
-        {arguments_[entry.argument_offset + access.argument_index], access.reads_rank});
-  }
-  finish_series();
-}
-
 void RequestList::Clear() {
   if (arguments_.capacity() > kMaxRetainedArgumentCount) *this = {};
   entries_.clear();
@@ -149,6 +128,18 @@ Task<> RequestList::ClearInSteps(Executor& executor) {
   co_await ReleasePagesInSteps(executor, std::as_bytes(std::span(arguments_)));
   co_await ReleasePagesInSteps(executor, std::as_bytes(std::span(keys_)));
   Clear();
+}
+
+RequestList RequestListPool::AcquireList() {
+  if (lists_.empty()) return {};
+  RequestList list = std::move(lists_.back());
+  lists_.pop_back();
+  return list;
+}
+
+void RequestListPool::ReleaseList(RequestList list) {
+  const bool is_small = list.arguments().capacity() <= kMaxPooledArgumentCount;
+  if (lists_.size() < (is_small ? kMaxPooledListCount : 1)) lists_.push_back(std::move(list));
 }
 
 void RequestBatch::SetRestricted(bool is_restricted) {

@@ -57,8 +57,6 @@ class RequestList {
   std::span<const Key> keys() const { return keys_; }
   // The first of those keys, for prefetching.
   std::span<const KeyLookup> lookups() const { return lookups_; }
-  // Calls Store::PrefetchMembers for each series of requests for members of the same key.
-  void PrefetchMembers(Store& store) const;
 
  private:
   struct Entry {
@@ -87,6 +85,16 @@ class RequestList {
   std::vector<KeyLookup> lookups_;
 };
 
+// Lends lists to the connections that have input, so that an idle one holds no memory.
+class RequestListPool {
+ public:
+  RequestList AcquireList();
+  void ReleaseList(RequestList list);
+
+ private:
+  std::vector<RequestList> lists_;
+};
+
 class RequestBatch {
  public:
   // A request that ended the batch and is answered with an error.
@@ -112,8 +120,9 @@ class RequestBatch {
   // lifts the restriction for the next.
   void SetRestricted(bool is_restricted);
 
-  // Invalidates requests().
-  void SwapStorage(RequestList& storage) { std::swap(requests_, storage); }
+  // Both invalidate requests().
+  void AcquireStorage(RequestListPool& pool) { requests_ = pool.AcquireList(); }
+  void ReleaseStorage(RequestListPool& pool) { pool.ReleaseList(std::exchange(requests_, {})); }
 
   const RequestList& requests() const { return requests_; }
   // Follows requests().

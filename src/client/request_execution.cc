@@ -66,12 +66,7 @@ bool AccessesMember(const Request& request) {
   return request.command != nullptr && request.command->member_access.argument_index != 0;
 }
 
-// Such a request would make all others on its key wait for its disk reads.
-bool AccessesColdMember(const Store& store, const Request& request) {
-  return AccessesMember(request) &&
-         store.IsColdCollection(request.slot, request.keys.front().digest);
-}
-
+// A request that read the disk under its lock would make all others on its key wait.
 Task<Status> PrefetchAndBegin(ClientSession& session, const Request& request,
                               Transaction& transaction) {
   if (AccessesMember(request)) {
@@ -107,7 +102,7 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
       Transaction transaction(*session.port.FindStore(), slot, request.keys,
                               is_write ? TransactionMode::kReadWrite : TransactionMode::kReadOnly);
       CommandContext context{transaction, request.arguments, request.keys, reply};
-      if (AccessesColdMember(*session.port.FindStore(), request) || !transaction.TryBegin())
+      if (!transaction.TryBegin())
         status = co_await PrefetchAndBegin(session, request, transaction);
       if (status) status = co_await execute(context);
       if (status && transaction.NeedsCommitPreparation()) co_await transaction.PrepareLargeCommit();

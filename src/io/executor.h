@@ -106,6 +106,8 @@ class Executor {
   SchedulingGroup* current_group() const { return current_group_; }
   // Resumes in this turn once no other task is ready, before I/O is submitted. For batching.
   [[nodiscard]] Waiter WaitForEndOfTurn() { return {*this, &deferred_}; }
+  // Resumes after the tasks that are woken now, and before those that they wake.
+  [[nodiscard]] Waiter WaitForWokenTasks() { return {*this, &ready_}; }
 
   // Moves a suspended waiter to the run queue.
   void Wake(Waiter& waiter);

@@ -46,6 +46,8 @@ class Socket {
   // Advises the socket to leave input in the kernel until ReceiveInto asks for it, and then to copy
   // it once, when all of it has arrived. For large frames. Receive must not be called afterwards.
   virtual void DisableReadAhead() {}
+  // Lets a busy loop take this socket's input only at its InputTick. Precedes the first Receive.
+  virtual void DeferInputToTick() {}
   // Returns once the peer has closed at least its sending side, or the connection is broken. It may
   // run beside Receive. A close behind more input than the socket buffers is not noticed.
   virtual Task<> WaitForPeerClose() = 0;

@@ -17,6 +17,8 @@
 
 namespace pinkv {
 
+class InputTick;
+
 class Runtime : public Executor {
  public:
   // The wall clock. It may jump in either direction.
@@ -26,6 +28,11 @@ class Runtime : public Executor {
 
   virtual FileSystem& file_system() = 0;
   virtual Network& network() = 0;
+
+  // Null if the loop has no tick.
+  virtual InputTick* FindInputTick() { return nullptr; }
+  // Starts the pending file operations now, instead of at the end of the turn.
+  virtual void SubmitDiskOperations() {}
 
   // Runs `function` on this loop, in posting order. The only method that other threads may call.
   virtual void Post(std::move_only_function<void()> function) = 0;

@@ -1,5 +1,6 @@
 #include "io/uring_runtime.h"
 
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
@@ -7,6 +8,8 @@
 #include <thread>
 
 #include "base/check.h"
+#include "io/input_poller.h"
+#include "io/input_tick.h"
 #include "io/mailbox.h"
 #include "io/uring_file_system.h"
 #include "io/uring_network.h"
@@ -28,20 +31,24 @@ constexpr size_t kMaxComputeThreadCount = 8;
 // Not in the header, because liburing.h defines macros with common names.
 class EventLoop final : public UringRuntime {
  public:
-  EventLoop(std::unique_ptr<IoRing> ring, FileDescriptor event, Duration wakeup_interval,
-            unsigned send_thread_count)
-      : send_thread_count_(send_thread_count),
+  EventLoop(std::unique_ptr<IoRing> ring, FileDescriptor epoll, FileDescriptor event,
+            const EventLoopOptions& options)
+      : send_thread_count_(options.send_thread_count),
         ring_(std::move(ring)),
+        input_(*ring_, std::move(epoll)),
         mailbox_(*ring_, std::move(event)),
-        sockets_(*this, *ring_, send_thread_count),
+        sockets_(*this, *ring_, input_, send_thread_count_),
         file_system_(*this, *ring_),
         network_(*this, *ring_, sockets_),
-        wakeups_(wakeup_interval) {}
+        wakeups_(options.wakeup_interval),
+        tick_(options.tick_interval) {}
 
   ~EventLoop() override { Shutdown(); }
 
   MonotonicTime Now() const override { return is_running_ ? now_ : MonotonicTime::clock::now(); }
-  UnixMillis GetUnixTime() const override { return is_running_ ? unix_time_ : ReadUnixTime(); }
+  UnixMillis GetUnixTime() const override {
+    return is_running_ ? unix_time_ : ReadUnixTime() / 1ms;
+  }
 
   uint64_t GetRandom() override {
     if (unused_random_count_ == 0) {
@@ -54,6 +61,10 @@ class EventLoop final : public UringRuntime {
 
   FileSystem& file_system() override { return file_system_; }
   Network& network() override { return network_; }
+  InputTick* FindInputTick() override { return &tick_; }
+  void SubmitDiskOperations() override {
+    if (ring_->ReleaseDiskOperations()) ring_->Submit();
+  }
   void Post(std::move_only_function<void()> function) override {
     mailbox_.Post(std::move(function));
   }
@@ -87,6 +98,7 @@ class EventLoop final : public UringRuntime {
     PINKV_CHECK(sockets_.socket_count() == 0, "{} sockets outlive their runtime",
                 sockets_.socket_count());
     mailbox_.Close();
+    input_.Close();
     RunUntil([this] {
       return !ring_->has_pending_operations() && !sockets_.has_unprepared_operations();
     });
@@ -96,9 +108,7 @@ class EventLoop final : public UringRuntime {
  private:
   MonotonicTime ReadStopwatch() override { return MonotonicTime::clock::now(); }
 
-  static UnixMillis ReadUnixTime() {
-    return std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  }
+  static Duration ReadUnixTime() { return std::chrono::system_clock::now().time_since_epoch(); }
 
   void PrepareOperations() {
     sockets_.PrepareOperations(kSendCountBeforeDisk);
@@ -111,10 +121,15 @@ class EventLoop final : public UringRuntime {
   size_t WaitForCompletions() {
     if (HasReadyTasks()) return ring_->Poll(0s);
     const MonotonicTime now = MonotonicTime::clock::now();
-    const MonotonicTime deadline = std::max(GetNextDeadline(), now);
+    MonotonicTime deadline = std::max(GetNextDeadline(), now);
     if (now < wakeups_.earliest_wakeup()) {
       return ring_->Poll(std::min(deadline, wakeups_.earliest_wakeup()) - now,
                          kMaxCompletionsPerTurn);
+    }
+    if (tick_.is_active()) {
+      deadline = std::clamp(tick_.next_time(), now, deadline);
+    } else {
+      input_.RequestWakeup();
     }
     return ring_->Poll(deadline == kNoDeadline ? Duration::max() : deadline - now);
   }
@@ -138,18 +153,21 @@ class EventLoop final : public UringRuntime {
     if (GetNextDeadline() <= now_) {
       PollRemainingCompletions(ring_->Poll(0s), kMaxCompletionsBeforeTimeout);
     }
+    if (tick_.StartTurn(now_, ReadUnixTime())) input_.DispatchInput();
     // Read last, so that it is no earlier than the arrival of any request of this turn.
-    unix_time_ = ReadUnixTime();
+    unix_time_ = ReadUnixTime() / 1ms;
   }
 
   const unsigned send_thread_count_;
   std::unique_ptr<IoRing> ring_;
+  InputPoller input_;
   Mailbox mailbox_;
   UringSocketGroup sockets_;
   UringFileSystem file_system_;
   UringNetwork network_;
   WorkerPool compute_workers_{*this, kMaxComputeThreadCount};
   WakeupLimiter wakeups_;
+  InputTick tick_;
 
   std::thread::id thread_id_;
   bool is_running_ = false;
@@ -162,13 +180,13 @@ class EventLoop final : public UringRuntime {
 
 }  // namespace
 
-Result<std::unique_ptr<UringRuntime>> UringRuntime::Create(Duration wakeup_interval,
-                                                           unsigned send_thread_count) {
+Result<std::unique_ptr<UringRuntime>> UringRuntime::Create(const EventLoopOptions& options) {
   FileDescriptor event(eventfd(0, EFD_CLOEXEC));
   if (!event.is_valid()) return MakeSystemError(ErrorCode::kIo, errno, "create", "an eventfd");
   ASSIGN_OR_RETURN(auto ring, IoRing::Create());
-  return std::make_unique<EventLoop>(std::move(ring), std::move(event), wakeup_interval,
-                                     send_thread_count);
+  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll.is_valid()) return MakeSystemError(ErrorCode::kIo, errno, "create", "an epoll set");
+  return std::make_unique<EventLoop>(std::move(ring), std::move(epoll), std::move(event), options);
 }
 
 void UringRuntime::Run() {

@@ -12,14 +12,19 @@
 
 namespace pinkv {
 
+struct EventLoopOptions {
+  Duration tick_interval = 0s;  // See InputTick.
+  // While the loop is busy, no I/O wakes it more often. For load generators: see WakeupLimiter.
+  Duration wakeup_interval = 0s;
+  // Kernel threads that send to sockets while the loop goes on.
+  unsigned send_thread_count = 0;
+};
+
 // Any thread may create it. The first thread that runs it becomes the loop's thread for good.
 // While it runs, Now() and GetUnixTime() return the time at the start of the turn.
 class UringRuntime : public Runtime {
  public:
-  // While the loop is busy, I/O wakes it at most once per `wakeup_interval`. Up to
-  // `send_thread_count` kernel threads send to sockets while the loop goes on.
-  static Result<std::unique_ptr<UringRuntime>> Create(Duration wakeup_interval = 0s,
-                                                      unsigned send_thread_count = 0);
+  static Result<std::unique_ptr<UringRuntime>> Create(const EventLoopOptions& options = {});
 
   // Runs until Stop. May be called again afterwards.
   void Run();

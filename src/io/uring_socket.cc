@@ -7,6 +7,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include "base/check.h"
 #include "io/socket_buffers.h"
 #include "io/synchronization.h"
 
@@ -20,7 +21,7 @@ constexpr size_t kMinOffloadedBytes = 32 * kKiB;
 // Beyond this backlog the loop sends too.
 constexpr size_t kMaxBacklogPerSendThread = 128;
 
-class UringConnection {
+class UringConnection final : private InputHandler {
  public:
   UringConnection(UringSocketGroup& group, FileDescriptor descriptor, Endpoint peer)
       : group_(group),
@@ -35,7 +36,9 @@ class UringConnection {
     if (is_closed_) return PrepareClose();
     if (!is_sending_ && !output_.empty()) PrepareSend(is_burst);
     if (is_receiving_ || is_input_finished_) return;
-    if (!reads_ahead_) {
+    if (is_polled_) {
+      if (has_unread_input_) ReceiveAvailable();
+    } else if (!reads_ahead_) {
       if (direct_output_ != nullptr) PreparePoll();
     } else if (!IsInputFull()) {
       is_receiving_ = true;
@@ -59,7 +62,44 @@ class UringConnection {
     if (!std::exchange(is_changed_, true)) group_.changed_.push_back(this);
   }
 
+  void DeferInputToTick() {
+    PINKV_CHECK(!is_receiving_, "the socket is receiving already");
+    is_polled_ = true;
+    if (!group_.poller_.AddSocket(descriptor_.get(), *this)) FinishInput(errno);
+  }
+
+  void HandleInput(bool is_closing) override {
+    has_unread_input_ = true;
+    is_peer_closing_ |= is_closing;
+    if (!is_input_finished_) ReceiveAvailable();
+  }
+
+  // A short read has emptied the kernel's buffer, except for the end of the stream.
+  void ReceiveAvailable() {
+    std::vector<char>& buffer = group_.receive_buffer_;
+    while (has_unread_input_ && !IsInputFull()) {
+      const ssize_t count = recv(descriptor_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      if (count == 0 || (count < 0 && errno != EAGAIN)) return FinishInput(count == 0 ? 0 : errno);
+      has_unread_input_ = count == std::ssize(buffer) || (count > 0 && is_peer_closing_);
+      if (count > 0) AddInput({buffer.data(), static_cast<size_t>(count)});
+    }
+  }
+
+  void AddInput(std::string_view bytes) {
+    if (direct_output_ != nullptr) {
+      bytes.remove_prefix(MoveToPrefix(bytes, *direct_output_));
+      if (direct_output_->empty()) direct_output_ = nullptr;
+    }
+    if (!bytes.empty()) input_.Append(bytes);
+    if (direct_output_ == nullptr) input_changed_.NotifyAll();
+  }
+
+  void ResumeReceiving() {
+    if (is_polled_ ? has_unread_input_ : !is_receiving_) MarkChanged();
+  }
+
   void Close() {
+    if (is_polled_) group_.poller_.RemoveSocket(descriptor_.get());
     is_closed_ = true;
     --group_.socket_count_;
     MarkChanged();
@@ -132,13 +172,7 @@ class UringConnection {
     if (is_closed_) return MarkChanged();
     if (std::exchange(is_polling_, false)) return ReceiveDirectly();
     if (completion.res > 0) {
-      std::string_view bytes = group_.ring_.GetReceivedBytes(completion);
-      if (direct_output_ != nullptr) {
-        bytes.remove_prefix(MoveToPrefix(bytes, *direct_output_));
-        if (direct_output_->empty()) direct_output_ = nullptr;
-      }
-      if (!bytes.empty()) input_.Append(bytes);
-      if (direct_output_ == nullptr) input_changed_.NotifyAll();
+      AddInput(group_.ring_.GetReceivedBytes(completion));
     } else if (completion.res != -ENOBUFS && completion.res != -ECANCELED &&
                !IsTransientFailure(completion)) {
       FinishInput(-completion.res);
@@ -191,6 +225,10 @@ class UringConnection {
   bool is_input_finished_ = false;
   bool reads_ahead_ = true;
   bool is_polling_ = false;  // The pending receive is a poll.
+  // The InputPoller reports its input, and the ring has no receive for it.
+  bool is_polled_ = false;
+  bool has_unread_input_ = false;
+  bool is_peer_closing_ = false;
   int low_watermark_ = 1;
   Handler<&UringConnection::HandleReceive> receive_handler_{*this};
   Handler<&UringConnection::HandleSend> send_handler_{*this};
@@ -213,7 +251,7 @@ class UringSocket final : public Socket {
   Task<Status> Receive() override {
     InputBuffer& input = connection_.input_;
     input.InvalidateViews();
-    if (!connection_.is_receiving_) connection_.MarkChanged();
+    connection_.ResumeReceiving();
     while (input.unpublished_size() == 0) {
       if (connection_.is_input_finished_) co_return connection_.MakeConnectionError();
       co_await connection_.input_changed_.Wait();
@@ -224,7 +262,7 @@ class UringSocket final : public Socket {
 
   Task<Status> ReceiveInto(std::span<char>& output) override {
     connection_.input_.MoveTo(output);
-    if (!connection_.is_receiving_) connection_.MarkChanged();
+    connection_.ResumeReceiving();
     if (output.empty()) co_return Status();
     connection_.direct_output_ = &output;
     if (!connection_.reads_ahead_ && !connection_.is_receiving_) connection_.ReceiveDirectly();
@@ -235,6 +273,7 @@ class UringSocket final : public Socket {
     co_return Status();
   }
 
+  void DeferInputToTick() override { connection_.DeferInputToTick(); }
   void DisableReadAhead() override { connection_.reads_ahead_ = false; }
 
   std::string_view input() const override { return connection_.input_.view(); }

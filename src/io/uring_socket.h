@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "io/input_poller.h"
 #include "io/io_ring.h"
 #include "io/network.h"
 
@@ -15,8 +16,8 @@ class UringConnection;
 class UringSocketGroup {
  public:
   // `send_thread_count` kernel threads execute bursts of sends, unless they have a backlog.
-  UringSocketGroup(Executor& executor, IoRing& ring, size_t send_thread_count)
-      : executor_(executor), ring_(ring), send_thread_count_(send_thread_count) {}
+  UringSocketGroup(Executor& executor, IoRing& ring, InputPoller& poller, size_t send_thread_count)
+      : executor_(executor), ring_(ring), poller_(poller), send_thread_count_(send_thread_count) {}
 
   std::unique_ptr<Socket> MakeSocket(FileDescriptor descriptor, Endpoint peer);
   size_t socket_count() const { return socket_count_; }
@@ -31,10 +32,12 @@ class UringSocketGroup {
 
   Executor& executor_;
   IoRing& ring_;
+  InputPoller& poller_;
   const size_t send_thread_count_;
   size_t offloaded_send_count_ = 0;
   std::vector<UringConnection*> changed_;
   size_t socket_count_ = 0;
+  std::vector<char> receive_buffer_ = std::vector<char>(64 * kKiB);  // For polled sockets.
 };
 
 }  // namespace pinkv

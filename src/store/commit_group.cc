@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "io/input_tick.h"
+
 namespace pinkv {
 
 // Both are in intervals.
@@ -10,10 +12,13 @@ constexpr int kWindowLength = 8;
 constexpr int kBackoffLength = 16;
 // A group ends early once it has this fraction of the active clients.
 constexpr size_t kActiveClientDivisor = 2;
+// Requests that have not executed after this part of their tick join the next group.
+constexpr double kMaxExecutionTickFraction = 0.6;
 
-CommitGroup::CommitGroup(Executor& executor, GroupCommitOptions options)
+CommitGroup::CommitGroup(Executor& executor, GroupCommitOptions options, const InputTick* tick)
     : executor_(executor),
       options_(options),
+      tick_(tick),
       changed_(executor),
       ended_(executor),
       scope_(executor) {
@@ -29,7 +34,18 @@ void CommitGroup::RecordArrival(Client& client) {
   }
   if (std::exchange(client.window_number, window_number_) != window_number_) ++window_client_count_;
   if (std::exchange(client.group_number, group_number_) != group_number_) ++group_client_count_;
-  if (is_open_ && HasEnoughClients()) changed_.NotifyAll();
+  if (IsTicking()) {
+    if (tick_time_ != tick_->last_time()) executing_client_count_ = 0;
+    tick_time_ = tick_->last_time();
+    if (std::exchange(client.tick_time, tick_time_) != tick_time_) ++executing_client_count_;
+  } else if (is_open_ && HasEnoughClients()) {
+    changed_.NotifyAll();
+  }
+}
+
+void CommitGroup::RecordCompletion(Client& client) {
+  if (std::exchange(client.tick_time, {}) != tick_time_ || executing_client_count_ == 0) return;
+  if (--executing_client_count_ == 0 && is_open_ && IsTicking()) changed_.NotifyAll();
 }
 
 Waiter CommitGroup::WaitForEnd() {
@@ -42,16 +58,39 @@ bool CommitGroup::HasEnoughClients() const {
                                      std::max(window_client_count_, previous_window_client_count_);
 }
 
+bool CommitGroup::IsTicking() const {
+  return tick_ != nullptr && tick_->is_active() && options_.is_adaptive && options_.interval > 0s;
+}
+
+Task<> CommitGroup::WaitForTickRequests() {
+  if (ended_tick_time_ == tick_->last_time()) co_await executor_.SleepUntil(tick_->next_time());
+  const MonotonicTime deadline =
+      tick_->last_time() +
+      std::chrono::duration_cast<Duration>(kMaxExecutionTickFraction * tick_->interval());
+  do {
+    // A client that has completed one batch may start its next one in the same turn.
+    co_await executor_.WaitForEndOfTurn();
+  } while (IsTicking() && tick_time_ == tick_->last_time() && executing_client_count_ > 0 &&
+           executor_.Now() < deadline && co_await changed_.Wait(deadline));
+  ended_tick_time_ = tick_->last_time();
+}
+
+Task<> CommitGroup::WaitForMoreClients(MonotonicTime deadline) {
+  co_await changed_.Wait(deadline);
+  // Arrivals have stopped: they are rare, or a few callers take turns on many connections.
+  if (options_.is_adaptive && executor_.Now() - last_arrival_time_ >= options_.interval / 4) {
+    backoff_end_ = executor_.Now() + kBackoffLength * options_.interval;
+  }
+}
+
 Task<> CommitGroup::Run() {
   for (MonotonicTime deadline;; deadline = executor_.Now() + options_.interval) {
     while (!is_open_) co_await changed_.Wait();
-    const MonotonicTime start_time = executor_.Now();
-    if (start_time >= backoff_end_ && start_time < deadline && !HasEnoughClients()) {
-      co_await changed_.Wait(deadline);
-      // Arrivals have stopped: they are rare, or a few callers take turns on many connections.
-      if (options_.is_adaptive && executor_.Now() - last_arrival_time_ >= options_.interval / 4) {
-        backoff_end_ = executor_.Now() + kBackoffLength * options_.interval;
-      }
+    const MonotonicTime now = executor_.Now();
+    if (IsTicking()) {
+      co_await WaitForTickRequests();
+    } else if (now >= backoff_end_ && now < deadline && !HasEnoughClients()) {
+      co_await WaitForMoreClients(deadline);
     }
     co_await executor_.WaitForEndOfTurn();
     is_open_ = false;

@@ -2,7 +2,8 @@
 // to each replica. It only delays work: no safety property depends on it.
 //
 // A group ends at the latest one interval after the previous one did, so a request that follows a
-// pause never waits. See journal/group-commit.md.
+// pause never waits: journal/group-commit.md. While the loop takes input in ticks, each tick ends
+// one group instead, once its requests have executed: journal/input-tick.md.
 #pragma once
 
 #include <cstdint>
@@ -13,28 +14,38 @@
 
 namespace pinkv {
 
+class InputTick;
+
 class CommitGroup {
  public:
   // The state that counts one connection once.
   struct Client {
     uint64_t group_number = 0;
     uint64_t window_number = 0;
+    MonotonicTime tick_time;
   };
 
-  CommitGroup(Executor& executor, GroupCommitOptions options);
+  // `tick` may be null.
+  CommitGroup(Executor& executor, GroupCommitOptions options, const InputTick* tick = nullptr);
 
   // Called when requests of `client` have arrived.
   void RecordArrival(Client& client);
+  // Called when those requests have executed.
+  void RecordCompletion(Client& client);
   // Opens a group unless one is open. The awaiter resumes when it ends, at the end of a turn.
   [[nodiscard]] Waiter WaitForEnd();
 
  private:
   Task<> Run();
+  bool IsTicking() const;
+  Task<> WaitForTickRequests();
+  Task<> WaitForMoreClients(MonotonicTime deadline);
   // True if so many of the active clients wait that few requests can still arrive.
   bool HasEnoughClients() const;
 
   Executor& executor_;
   const GroupCommitOptions options_;
+  const InputTick* tick_;
 
   bool is_open_ = false;
   uint64_t group_number_ = 1;
@@ -48,6 +59,12 @@ class CommitGroup {
   MonotonicTime window_end_;
   size_t window_client_count_ = 0;
   size_t previous_window_client_count_ = 0;
+
+  // The clients whose requests came with the input at `tick_time_`, and have not executed yet.
+  MonotonicTime tick_time_;
+  size_t executing_client_count_ = 0;
+  // The tick during which the previous group ended.
+  MonotonicTime ended_tick_time_;
 
   Notifier changed_;
   Notifier ended_;

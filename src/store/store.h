@@ -67,14 +67,14 @@ class Store : private RetainedLog {
   // The error with which a transaction that adds data would fail now. Requires is_writing().
   Status CheckGrowth() const { return resources_.CheckWrite(/*adds_data=*/true); }
 
-  // Overlaps the CPU cache misses of transactions that are about to run. Returns the distinct keys
-  // whose small values they would read from disk.
-  std::vector<KeyLookup> PrefetchKeys(std::span<const KeyLookup> lookups) const;
+  // Overlaps the CPU cache misses of transactions that are about to run.
+  void PrefetchKeys(std::span<const KeyLookup> lookups) const;
+  // Whether the key has a small value that is not cached.
+  bool IsValueLoadable(const KeyLookup& lookup) const;
+  // Reads such a value into the cache. Takes no lock.
+  Task<> LoadValue(KeyLookup lookup);
   // Whether the key is a collection whose members probably have to be read from disk.
   bool IsColdCollection(SlotId slot, const KeyDigest& digest) const;
-  // Reads the values that PrefetchKeys returned into the cache concurrently. Takes no lock.
-  Task<> LoadValues(std::vector<KeyLookup> lookups);
-
   // PrefetchKeys for members of one key, if that is a collection in the range index.
   void PrefetchMembers(SlotId slot, const KeyDigest& digest, const MemberLookups& lookups);
 

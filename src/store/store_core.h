@@ -64,7 +64,7 @@ struct StoreCore {
   StorageContext context;
   Notifier progress{runtime};
   Notifier state_changed{runtime};
-  CommitGroup commit_group{runtime, options.group_commit};
+  CommitGroup commit_group{runtime, options.group_commit, runtime.FindInputTick()};
   ShardClock clock{runtime};
 
   StoreState state = StoreState::kEmpty;

@@ -1,29 +1,21 @@
 // The methods of Store that only warm caches.
-#include <algorithm>
 #include <tuple>
 
-#include "io/combinators.h"
 #include "store/store.h"
 
 namespace pinkv {
 
 // Larger values could evict each other before they are used.
 constexpr uint64_t kMaxLoadedValueBytes = 8 * kKiB;
-constexpr size_t kMaxConcurrentLoads = 16;
 
-std::vector<KeyLookup> Store::PrefetchKeys(std::span<const KeyLookup> lookups) const {
-  std::vector<KeyLookup> uncached;
-  if (!core_.IsReadable()) return uncached;
-  core_.keys->Prefetch(lookups);
-  for (const KeyLookup& lookup : lookups) {
-    if (!lookup.reads_value) continue;
-    const uint64_t size = core_.keys->GetUncachedSize(lookup.slot, lookup.digest);
-    if (size > 0 && size <= kMaxLoadedValueBytes &&
-        std::ranges::count(uncached, lookup.digest, &KeyLookup::digest) == 0) {
-      uncached.push_back(lookup);
-    }
-  }
-  return uncached;
+void Store::PrefetchKeys(std::span<const KeyLookup> lookups) const {
+  if (core_.IsReadable()) core_.keys->Prefetch(lookups);
+}
+
+bool Store::IsValueLoadable(const KeyLookup& lookup) const {
+  if (!core_.IsReadable()) return false;
+  const uint64_t size = core_.keys->GetUncachedSize(lookup.slot, lookup.digest);
+  return size > 0 && size <= kMaxLoadedValueBytes;
 }
 
 bool Store::IsColdCollection(SlotId slot, const KeyDigest& digest) const {
@@ -31,19 +23,12 @@ bool Store::IsColdCollection(SlotId slot, const KeyDigest& digest) const {
          core_.keys->Find(slot, digest).value_or(KeyInfo{}).collection != CollectionId{};
 }
 
-Task<> Store::LoadValues(std::vector<KeyLookup> lookups) {
+Task<> Store::LoadValue(KeyLookup lookup) {
+  if (!IsValueLoadable(lookup)) co_return;
   const ActivityCount::Guard guard = readers_.AddOperation();
-  const auto load_value = [&](size_t index) -> Task<Status> {
-    CO_RETURN_IF_ERROR(core_.CheckReadable());
-    const KeyLookup& lookup = lookups[index];
-    if (core_.keys->GetUncachedSize(lookup.slot, lookup.digest) == 0) co_return {};
-    Buffer storage;
-    CO_RETURN_IF_ERROR(co_await core_.keys->Read(lookup.slot, lookup.digest, storage));
-    co_return {};
-  };
+  Buffer storage;
   // KeyIndex::Read reports a damaged value itself.
-  std::ignore =
-      co_await RunConcurrently(core_.runtime, lookups.size(), kMaxConcurrentLoads, load_value);
+  std::ignore = co_await core_.keys->Read(lookup.slot, lookup.digest, storage);
 }
 
 void Store::PrefetchMembers(SlotId slot, const KeyDigest& digest, const MemberLookups& lookups) {

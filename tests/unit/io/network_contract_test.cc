@@ -54,6 +54,27 @@ TEST_P(NetworkContractTest, PreservesOrderOfCopiedAndReferencedBytes) {
   EXPECT_TRUE(actual == expected);
 }
 
+TEST_P(NetworkContractTest, DeferredInputIsCompleteAfterBackpressureAndBeforeItsEnd) {
+  const auto sender = RunTask(network.Connect(endpoint)).value();
+  const auto receiver = RunTask(listener->Accept()).value();
+  receiver->DeferInputToTick();
+  const std::string expected = MakeRandomBytes(16 * kMiB);
+  sender->Send(expected);
+  RunFor(20ms);
+  ASSERT_TRUE(RunTask(ReceiveAtLeast(*receiver, expected.size())));
+  EXPECT_TRUE(receiver->input() == expected);
+
+  auto closing_sender = RunTask(network.Connect(endpoint)).value();
+  const auto late_receiver = RunTask(listener->Accept()).value();
+  late_receiver->DeferInputToTick();
+  closing_sender->Send("last");
+  ASSERT_TRUE(RunTask(closing_sender->WaitForOutput(0)));
+  closing_sender.reset();
+  RunTask(late_receiver->WaitForPeerClose());
+  EXPECT_EQ(GetErrorCode(RunTask(ReceiveAtLeast(*late_receiver, 5))), ErrorCode::kUnavailable);
+  EXPECT_EQ(late_receiver->input(), "last");
+}
+
 TEST_P(NetworkContractTest, FillsOutputsInOrderWithoutReadAhead) {
   const std::string expected = MakeRandomBytes(24 * kMiB);
   client->Send(std::string_view(expected).substr(0, 100));

@@ -49,7 +49,9 @@ class RuntimeContractTest : public testing::TestWithParam<RuntimeKind> {
   std::unique_ptr<UringRuntime> uring_ =
       GetParam() == RuntimeKind::kSimulated
           ? nullptr
-          : UringRuntime::Create(0s, GetParam() == RuntimeKind::kSendThreads ? 2 : 0).value();
+          : UringRuntime::Create(
+                {.send_thread_count = GetParam() == RuntimeKind::kSendThreads ? 2U : 0U})
+                .value();
 };
 
 inline const auto kAllRuntimes = testing::Values(RuntimeKind::kUring, RuntimeKind::kSimulated);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "io/combinators.h"
+#include "io/input_tick.h"
 
 namespace pinkv {
 namespace {
@@ -33,6 +34,40 @@ TEST(UringRuntimeTest, RunsPostedFunctionsInOrderBeforeStopping) {
   runtime->Stop();
   loop.join();
   for (const int count : counts) EXPECT_EQ(count, kPostCount);
+}
+
+// A lost wakeup of the InputPoller would stop the echo until the timeout.
+TEST(UringRuntimeTest, DeferredInputArrivesWithAndWithoutTheTick) {
+  constexpr int kMinRoundCount = 200;
+  const auto server = UringRuntime::Create({.tick_interval = 1ms}).value();
+  const auto listener = server->network().Listen({"127.0.0.1", 0}).value();
+  InputTick& tick = *server->FindInputTick();
+  std::jthread client_thread([&] {
+    const auto runtime = UringRuntime::Create().value();
+    const auto socket =
+        runtime->RunTask(runtime->network().Connect({"127.0.0.1", listener->port()})).value();
+    for (socket->Send("x"); runtime->RunTask(socket->Receive()); socket->Send("x")) {
+      socket->Consume(1);
+    }
+  });
+  auto socket = server->RunTask(listener->Accept()).value();
+  socket->DeferInputToTick();
+  const auto echo = [&]() -> Task<Status> {
+    for (std::array<int, 2> counts{}; std::ranges::min(counts) < kMinRoundCount;) {
+      CO_RETURN_IF_ERROR(co_await socket->Receive());
+      EXPECT_EQ(socket->input(), "x");
+      EXPECT_EQ(server->Now(), tick.last_time());
+      ++counts[tick.is_active() ? 1 : 0];
+      // Makes the tick look harmless, so that it stays active.
+      tick.RecordRequests(tick.is_active() ? 1'000'000 : 1'000);
+      socket->Consume(1);
+      socket->Send("x");
+    }
+    co_return {};
+  };
+  EXPECT_TRUE(server->RunTask(WithTimeout(*server, 60s, echo())));
+  socket.reset();
+  server->RunTask([&]() -> Task<> { co_await server->Sleep(10ms); }());
 }
 
 TEST(UringRuntimeTest, MessagesThatArrivedDuringPausePrecedeTheirTimeouts) {

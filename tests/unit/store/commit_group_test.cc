@@ -6,6 +6,7 @@
 #include <array>
 #include <vector>
 
+#include "io/input_tick.h"
 #include "simulation/environment/simulation.h"
 
 namespace pinkv {
@@ -27,6 +28,10 @@ class CommitGroupTest : public testing::Test {
   Task<> SendRequest(Duration time, CommitGroup::Client& client) {
     co_await machine.SleepUntil(start_time + time);
     group->RecordArrival(client);
+    co_await WaitForGroup();
+  }
+
+  Task<> WaitForGroup() {
     co_await group->WaitForEnd();
     // The rounding removes the simulated scheduling delay.
     const int64_t end_micros = (machine.Now() - start_time) / 100us * 100;
@@ -48,6 +53,65 @@ class CommitGroupTest : public testing::Test {
   std::vector<int64_t> end_times;
   TaskScope scope{machine};
 };
+
+// Ticks of 2 ms begin at `start_time`.
+class TickedCommitGroupTest : public CommitGroupTest {
+ protected:
+  TickedCommitGroupTest() {
+    for (MonotonicTime time = start_time - 200ms; time < start_time; time += 2ms) {
+      tick_.StartTurn(time, time - start_time + 1s);
+      tick_.RecordRequests(1000);
+    }
+    scope.Spawn(RunTicks());
+    group.emplace(machine, GroupCommitOptions{}, &tick_);
+  }
+
+  // The request of `client` arrives with the tick at `time`, and executes after `read_latency`.
+  void AddRequest(Duration time, size_t client, Duration read_latency) {
+    scope.Spawn(ExecuteRequest(time, clients.at(client), read_latency));
+  }
+
+  std::vector<int64_t> RunGroups() {
+    simulation.RunFor(8ms);
+    EXPECT_TRUE(tick_.is_active());
+    return end_times;
+  }
+
+ private:
+  Task<> RunTicks() {
+    for (MonotonicTime time = start_time;; time += 2ms) {
+      co_await machine.SleepUntil(time);
+      tick_.StartTurn(time, time - start_time + 1s);
+      tick_.RecordRequests(1000);
+    }
+  }
+
+  Task<> ExecuteRequest(Duration time, CommitGroup::Client& client, Duration read_latency) {
+    co_await machine.SleepUntil(start_time + time);
+    co_await machine.WaitForWokenTasks();
+    group->RecordArrival(client);
+    if (read_latency > 0s) co_await machine.SleepUntil(start_time + time + read_latency);
+    group->RecordCompletion(client);
+    co_await WaitForGroup();
+  }
+
+  InputTick tick_{2ms};
+};
+
+TEST_F(TickedCommitGroupTest, GroupEndsWhenTheRequestsOfItsTickHaveExecuted) {
+  AddRequest(0ms, 0, 0us);
+  AddRequest(0ms, 1, 300us);
+  AddRequest(0ms, 2, 500us);
+  AddRequest(2ms, 0, 0us);
+  EXPECT_THAT(RunGroups(), ElementsAre(500, 2000));
+}
+
+TEST_F(TickedCommitGroupTest, SlowReadDelaysOnlyItsOwnTickAndJoinsALaterGroup) {
+  AddRequest(0ms, 0, 0us);
+  AddRequest(0ms, 1, 3ms);
+  AddRequest(2ms, 0, 0us);
+  EXPECT_THAT(RunGroups(), ElementsAre(1200, 2000, 4000));
+}
 
 TEST_F(CommitGroupTest, SerialClientNeverWaits) {
   for (const Duration time : {0us, 100us, 200us}) AddArrivals(time, 0);

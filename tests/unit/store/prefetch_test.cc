@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "io/combinators.h"
 #include "unit/store/store_test_support.h"
 
 namespace pinkv {
@@ -26,8 +27,9 @@ class PrefetchTest : public testing::Test, public StoreFixture {
   SimulatedDisk& disk() { return machine().disk(); }
   uint64_t CountReads() { return disk().counters().read_count - initial_read_count_; }
 
-  KeyLookup MakeLookup(const std::string& name, bool reads_value = true) {
-    return {PrepareKey(store(), ComputeSlot(name), name).digest, ComputeSlot(name), reads_value};
+  KeyLookup MakeLookup(const std::string& name) {
+    return {PrepareKey(store(), ComputeSlot(name), name).digest, ComputeSlot(name),
+            /*reads_value=*/true};
   }
   std::vector<KeyLookup> MakeAllLookups() {
     std::vector<KeyLookup> lookups(kKeyCount);
@@ -35,10 +37,22 @@ class PrefetchTest : public testing::Test, public StoreFixture {
       lookup = MakeLookup(fmt::format("key{}", index++));
     return lookups;
   }
+  Task<> LoadAllValues() {
+    const std::vector<KeyLookup> lookups = MakeAllLookups();
+    std::ignore =
+        co_await RunConcurrently(machine(), kKeyCount, 16, [&](size_t index) -> Task<Status> {
+          co_await store().LoadValue(lookups[index]);
+          co_return {};
+        });
+  }
+  int64_t CountLoadableValues() {
+    return std::ranges::count_if(
+        MakeAllLookups(), [&](const KeyLookup& lookup) { return store().IsValueLoadable(lookup); });
+  }
   // Starts loading all keys. The first reads complete after 1 s, and other I/O much sooner.
   void StartSlowLoad() {
     disk().options().min_latency = disk().options().max_latency = 1s;
-    scope().Spawn(store().LoadValues(MakeAllLookups()));
+    scope().Spawn(LoadAllValues());
     simulation().RunFor(500us);
     disk().options().min_latency = disk().options().max_latency = kReadLatency;
   }
@@ -47,25 +61,21 @@ class PrefetchTest : public testing::Test, public StoreFixture {
   uint64_t initial_read_count_ = 0;
 };
 
-TEST_F(PrefetchTest, SelectsEachSmallUncachedValueThatIsReadOnce) {
+TEST_F(PrefetchTest, OnlySmallUncachedValuesAreLoadable) {
   ASSERT_EQ(GetString(*this, "key0"), "old value");
-  const std::vector lookups = {MakeLookup("key0"),   MakeLookup("key1"),
-                               MakeLookup("absent"), MakeLookup("key2", /*reads_value=*/false),
-                               MakeLookup("large"),  MakeLookup("key1"),
-                               MakeLookup("key3")};
-  const std::vector<KeyLookup> uncached = store().PrefetchKeys(lookups);
-  ASSERT_EQ(uncached.size(), 2);
-  EXPECT_EQ(uncached[0].digest, MakeLookup("key1").digest);
-  EXPECT_EQ(uncached[1].digest, MakeLookup("key3").digest);
+  for (const char* name : {"key0", "absent", "large"}) {
+    EXPECT_FALSE(store().IsValueLoadable(MakeLookup(name))) << name;
+  }
+  EXPECT_TRUE(store().IsValueLoadable(MakeLookup("key1")));
 }
 
-TEST_F(PrefetchTest, LoadsSixteenValuesAtATimeAndEachOnce) {
+TEST_F(PrefetchTest, LoadsOverlapAndReadEachValueOnce) {
   const MonotonicTime start_time = machine().Now();
-  Run(store().LoadValues(MakeAllLookups()));
+  Run(LoadAllValues());
   EXPECT_EQ((machine().Now() - start_time) / kReadLatency, 3);
-  EXPECT_TRUE(store().PrefetchKeys(MakeAllLookups()).empty());
+  EXPECT_EQ(CountLoadableValues(), 0);
 
-  Run(store().LoadValues(MakeAllLookups()));
+  Run(LoadAllValues());
   for (int index = 0; index < kKeyCount; ++index) {
     EXPECT_EQ(GetString(*this, fmt::format("key{}", index)), "old value");
   }
@@ -90,16 +100,16 @@ TEST_F(PrefetchTest, CancelledLoadLeavesTheStoreUsable) {
   StartSlowLoad();
   scope().CancelAll();
   simulation().RunFor(2s);
-  EXPECT_EQ(store().PrefetchKeys(MakeAllLookups()).size(), kKeyCount);
+  EXPECT_EQ(CountLoadableValues(), kKeyCount);
   EXPECT_EQ(GetString(*this, "key0"), "old value");
 }
 
 TEST_F(PrefetchTest, FailedReadStopsTheCopy) {
   disk().options().read_error_probability = 1;
-  Run(store().LoadValues(MakeAllLookups()));
+  Run(LoadAllValues());
   ASSERT_TRUE(store().failure());
   EXPECT_EQ(store().failure()->code, ErrorCode::kIo);
-  EXPECT_TRUE(store().PrefetchKeys(MakeAllLookups()).empty());
+  EXPECT_EQ(CountLoadableValues(), 0);
 }
 
 }  // namespace

@@ -1,0 +1,38 @@
+// Prepares the requests of all connections of a port together, in stages. It prefetches their index
+// entries, starts all of their disk reads with one system call, and only then lets the connections
+// without a read execute, while the disk works. It changes only caches: a command finds or reads
+// its data by itself. See journal/input-tick.md.
+#pragma once
+
+#include <vector>
+
+#include "client/request_batch.h"
+#include "io/task_scope.h"
+
+namespace pinkv {
+
+class RequestStager {
+ public:
+  RequestStager(Runtime& runtime, Store& store, SchedulingGroup& group);
+
+  // Returns once the values and members that `requests` read are cached, or have failed to load.
+  Task<> PrepareRequests(const RequestList& requests);
+
+ private:
+  struct StagedBatch;
+
+  Task<> RunStages();
+  void PrefetchStagedBatches();
+
+  Runtime& runtime_;
+  Store& store_;
+  IntrusiveList<Waiter> staged_batches_;
+  std::vector<KeyLookup> lookups_;  // Scratch space.
+  bool has_unsubmitted_reads_ = false;
+  bool has_cached_batch_ = false;  // A connection waits for `submitted_`.
+  Notifier batch_staged_;
+  Notifier submitted_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,64 @@
+// Decides when an event loop takes its clients' input. Under load that happens once per interval,
+// so that many requests share each wakeup, disk submission, commit and reply packet.
+//
+// Clients that wait for replies before they send more would only get slower. So the tick compares
+// the request rates with and without it, in short trials, and stays off if it lowers the rate.
+// It only delays work: no safety property depends on it. See journal/input-tick.md.
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace pinkv {
+
+// A pure state machine. `now` never decreases.
+class InputTick {
+ public:
+  // With an `interval` of 0 it is never active.
+  explicit InputTick(Duration interval) : interval_(interval) {}
+
+  // Returns whether the turn that starts at `now` takes input. Ticks fall on multiples of the
+  // interval in `unix_time`, so that the loops of a node, and their replicas, wake up together.
+  bool StartTurn(MonotonicTime now, Duration unix_time);
+  void RecordRequests(uint64_t count) { window_request_count_ += count; }
+
+  // While false, every turn takes input.
+  bool is_active() const { return is_active_; }
+  Duration interval() const { return interval_; }
+  // When input was last taken.
+  MonotonicTime last_time() const { return last_time_; }
+  // Meaningful while it is active.
+  MonotonicTime next_time() const { return next_time_; }
+
+ private:
+  // The requests that were taken between two input times.
+  struct Window {
+    double request_count = 0;
+    double seconds = 0;
+
+    double GetRate() const { return request_count / seconds; }
+  };
+
+  static bool LowersRate(const Window& with_tick, const Window& without_tick);
+
+  void UpdateMode();
+  bool IsWindowComplete(const Window& window) const;
+  bool IsLoadSufficient(const Window& window) const;
+  void FinishTrial(const Window& window);
+
+  Duration interval_;
+  bool is_active_ = false;
+  MonotonicTime last_time_;
+  MonotonicTime next_time_;
+
+  MonotonicTime window_start_;
+  uint64_t window_request_count_ = 0;
+  Window previous_window_;
+  // A trial runs one window in the opposite mode of `previous_window_`.
+  bool is_trial_ = false;
+  Duration trial_delay_{};
+  MonotonicTime next_trial_time_;
+};
+
+}  // namespace pinkv
