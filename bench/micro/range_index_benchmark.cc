@@ -135,7 +135,7 @@ class LeaderboardWorkload {
     const double score = GetValueOrAbort(co_await index_.GetScore(kLeaderboard, member)).value();
     const auto rank =
         GetValueOrAbort(co_await index_.CountScoresBelow(kLeaderboard, score, member));
-    const auto count = GetValueOrAbort(co_await index_.CountMembers(kLeaderboard));
+    const auto count = index_.CountMembers(kLeaderboard);
     PINKV_CHECK(rank < count && count == member_count_);
   }
   Task<> QueryZipfRank(uint64_t number) { return QueryRank(number, /*is_zipf=*/true); }
@@ -149,7 +149,7 @@ class LeaderboardWorkload {
       if (--count == 0) last_member_ = member;
       return count > 0;
     };
-    const uint64_t rank = GetValueOrAbort(co_await index_.CountMembers(kLeaderboard)) - 1 - offset;
+    const uint64_t rank = index_.CountMembers(kLeaderboard) - 1 - offset;
     GetValueOrAbort(co_await index_.ScanScores(kLeaderboard, rank, Direction::kDescending, visit));
     PINKV_CHECK(count == 0);
   }

@@ -30,6 +30,12 @@ class ScanStep {
 
 double RemoveNegativeZero(double score) { return score + 0.0; }
 
+std::optional<CollectionMember> MakeScoredMember(std::string_view name,
+                                                 std::optional<double> score) {
+  if (!score) return std::nullopt;
+  return CollectionMember{.name = name, .score = *score};
+}
+
 }  // namespace
 
 RankRange RankRange::Slice(Direction direction, uint64_t offset, uint64_t count) const {
@@ -69,6 +75,11 @@ ReadyOrTask<Result<uint64_t>> Collection::CountMembers() {
 
 ReadyOrTask<Result<std::optional<CollectionMember>>> Collection::Find(std::string_view name) {
   if (name.size() > kMaxMemberNameBytes) return std::nullopt;
+  if (is_indexed() && is_sorted()) {
+    if (const auto score = transaction_.range_index().FindCachedScore(index_key_, name)) {
+      return MakeScoredMember(name, *score);
+    }
+  }
   if (is_indexed()) return FindIndexed(name);
   std::optional<CollectionMember> member = inline_members_.Find(name);
   if (member) member->name = name;
@@ -79,8 +90,7 @@ Task<Result<std::optional<CollectionMember>>> Collection::FindIndexed(std::strin
   RangeIndex& index = transaction_.range_index();
   if (is_sorted()) {
     CO_ASSIGN_OR_RETURN(const auto score, co_await index.GetScore(index_key_, name));
-    if (!score) co_return std::nullopt;
-    co_return CollectionMember{.name = name, .score = *score};
+    co_return MakeScoredMember(name, score);
   }
   CO_ASSIGN_OR_RETURN(auto value, co_await index.GetField(index_key_, name));
   if (!value) co_return std::nullopt;

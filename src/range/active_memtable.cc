@@ -79,7 +79,6 @@ void ActiveMemtable::VisitCommitted(CollectionKey collection, absl::FunctionRef<
   const auto queue = queues_.find(collection);
   const std::string staged(queue == queues_.end() ? "" : queue->second.elements());
   while (HasStagedRecords(collection)) Unstage(collection, 1);
-  if (memtable_) memtable_->CompleteWrites();
   visit();
   RestageElements(staged, *this);
 }
@@ -90,7 +89,6 @@ std::unique_ptr<Memtable> ActiveMemtable::Rotate() {
     return nullptr;
   }
   UndoStagedRecords();
-  memtable_->CompleteWrites();
   std::unique_ptr<Memtable> committed = std::move(memtable_);
   committed_count_ = 0;
   for (const auto& [collection, queue] : std::exchange(queues_, {})) {
@@ -107,6 +105,11 @@ bool ActiveMemtable::IsRotationCheap() const {
 
 Memtable& ActiveMemtable::GetOrCreateMemtable() {
   if (!memtable_) memtable_ = std::make_unique<Memtable>();
+  for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
+    const size_t write_count = ++writes_since_query_[std::to_underlying(ordering)];
+    memtable_->SetUnsortedLimit(
+        ordering, std::min(write_count / kWritesPerUnsortedEntry, kMaxQueuedUpdateCount));
+  }
   return *memtable_;
 }
 

@@ -33,6 +33,11 @@ class ActiveMemtable {
     return true;
   }
 
+  // Makes the following writes sort `ordering` eagerly. See journal/memtable-sorting.md.
+  void RecordOrderedQuery(Ordering ordering) {
+    writes_since_query_[std::to_underlying(ordering)] = 0;
+  }
+
   // Calls `visit` while the memtable holds only the committed records of `collection`.
   void VisitCommitted(CollectionKey collection, absl::FunctionRef<void()> visit);
 
@@ -47,6 +52,10 @@ class ActiveMemtable {
   size_t GetMemoryBytes() const { return memtable_ ? memtable_->GetMemoryBytes() : 0; }
 
  private:
+  // A query sorts at most this fraction of the writes since the previous one.
+  static constexpr size_t kWritesPerUnsortedEntry = 16;
+  static constexpr size_t kInitialWriteCount = kWritesPerUnsortedEntry * kMaxQueuedUpdateCount;
+
   // Each element is a log record and its replaced value, between two copies of their size.
   struct UndoQueue {
     std::string bytes;
@@ -66,6 +75,8 @@ class ActiveMemtable {
   absl::btree_map<CollectionKey, UndoQueue> queues_;  // No queue is empty.
   size_t staged_count_ = 0;
   size_t committed_count_ = 0;
+  std::array<size_t, 2> writes_since_query_{kInitialWriteCount,
+                                            kInitialWriteCount};  // By Ordering.
 };
 
 }  // namespace pinkv::range

@@ -39,8 +39,9 @@ void BlockCache::Insert(Handle& handle, std::string_view bytes) {
   const bool is_frame =
       used_bytes_ >= kMinUsedBytesForFrames && size <= kFrameBytes && size >= kFrameBytes * 7 / 8;
   const size_t allocation_size = is_frame ? kFrameBytes : size;
-  EvictFor(allocation_size);
-  auto* header = new (is_frame ? AllocateFrame() : ::operator new(allocation_size)) Header;
+  void* memory = EvictFor(allocation_size, /*needs_frame=*/is_frame);
+  if (memory == nullptr) memory = is_frame ? AllocateFrame() : ::operator new(allocation_size);
+  auto* header = new (memory) Header;
   header->is_frame = is_frame;
   header->cache = this;
   header->handle = &handle;
@@ -57,7 +58,7 @@ void BlockCache::SetCapacity(uint64_t capacity_bytes) {
   EvictFor(0);
 }
 
-void BlockCache::EvictFor(uint64_t incoming_bytes) {
+void* BlockCache::EvictFor(uint64_t incoming_bytes, bool needs_frame) {
   // Bounds the time of one eviction when every block is referenced.
   constexpr size_t kMaxSecondChances = 64;
   size_t skipped_count = 0;
@@ -68,6 +69,12 @@ void BlockCache::EvictFor(uint64_t incoming_bytes) {
       clock_.pop_front();
       clock_.push_back(header);
       ++skipped_count;
+    } else if (needs_frame && header.is_frame && used_bytes_ <= capacity_bytes_) {
+      header.handle->header_ = nullptr;
+      Unlink(header);
+      // The next eviction starts there.
+      if (!clock_.empty()) __builtin_prefetch(&clock_.front());
+      return &header;
     } else {
       header.handle->Evict();
       skipped_count = 0;
@@ -79,6 +86,7 @@ void BlockCache::EvictFor(uint64_t incoming_bytes) {
          heap_bytes + pages_.size() * kHugePageBytes > capacity_bytes_) {
     pages_.pop_back();
   }
+  return nullptr;
 }
 
 char* BlockCache::GetFrame(size_t frame_index) const {
@@ -90,10 +98,14 @@ char* BlockCache::AllocateFrame() {
   return GetFrame(frame_count_++);
 }
 
-void BlockCache::Free(Header* header) {
-  used_bytes_ -= header->allocation_size;
+void BlockCache::Unlink(Header& header) {
+  used_bytes_ -= header.allocation_size;
   --block_count_;
-  header->unlink();
+  header.unlink();
+}
+
+void BlockCache::Free(Header* header) {
+  Unlink(*header);
   if (!header->is_frame) return ::operator delete(header);
   auto* last = reinterpret_cast<Header*>(GetFrame(--frame_count_));
   if (last == header) return;

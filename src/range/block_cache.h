@@ -70,9 +70,11 @@ class BlockCache {
     bool is_frame = false;
   };
 
-  void EvictFor(uint64_t incoming_bytes);
+  // If it `needs_frame`, may return that of an evicted block. Otherwise returns null.
+  void* EvictFor(uint64_t incoming_bytes, bool needs_frame = false);
   char* GetFrame(size_t frame_index) const;
   char* AllocateFrame();
+  void Unlink(Header& header);
   void Free(Header* header);
 
   IntrusiveList<Header> clock_;

@@ -24,8 +24,8 @@ std::optional<Block> BlockLoader::FetchForSearch(BlockPosition position) {
 }
 
 Task<Status> BlockLoader::LoadMissingBlocks(uint64_t read_ahead_bytes, Direction direction) {
-  const std::vector<OwnedPosition> missing = std::exchange(missing_, {});
-  read_ahead_bytes = std::min(read_ahead_bytes, cache_.capacity_bytes() / 32);
+  const Positions missing = std::exchange(missing_, {});
+  read_ahead_bytes = std::min(read_ahead_bytes, cache_->capacity_bytes() / 32);
   const auto load = [&](size_t index) {
     return LoadBlocks(missing[index], read_ahead_bytes, direction);
   };
@@ -47,7 +47,7 @@ void BlockLoader::UnpinBlocks() {
     position.group->blocks[position.block_index].cached.Unpin();
   }
   pinned_.clear();
-  cache_.EvictExcess();
+  cache_->EvictExcess();
 }
 
 Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t read_ahead_bytes,
@@ -77,7 +77,7 @@ Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t rea
     const std::string_view bytes = buffer->view().substr(info.offset - offset, info.size);
     status = VerifyBlock({&position.extent, index}, bytes);
     if (!status) break;
-    info.AddToCache(cache_, bytes);
+    info.AddToCache(*cache_, bytes);
     if (index != position.block_index) continue;
     info.cached.Pin();
     pinned_.push_back(position);

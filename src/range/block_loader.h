@@ -5,8 +5,9 @@
 // across a suspension, so flushes and merges need no coordination with it.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
-#include <vector>
 
 #include "log/storage_context.h"
 #include "range/run_slice.h"
@@ -15,7 +16,7 @@ namespace pinkv::range {
 
 class BlockLoader final : public BlockSource {
  public:
-  BlockLoader(StorageContext& context, BlockCache& cache) : context_(context), cache_(cache) {}
+  BlockLoader(StorageContext& context, BlockCache& cache) : context_(context), cache_(&cache) {}
   BlockLoader(const BlockLoader&) = delete;
   BlockLoader& operator=(const BlockLoader&) = delete;
   ~BlockLoader() override { UnpinBlocks(); }
@@ -24,6 +25,8 @@ class BlockLoader final : public BlockSource {
   // Fetch without loading the whole block into the CPU cache.
   std::optional<Block> FetchForSearch(BlockPosition position);
 
+  // Selects the cache that takes the blocks which are read from now on.
+  void set_cache(BlockCache& cache) { cache_ = &cache; }
   bool has_missing_blocks() const { return !missing_.empty(); }
   // Reads the missing blocks in parallel, each with up to `read_ahead_bytes` of the blocks that
   // follow it in `direction`. Damage fails it with kUnavailable until the file is repaired, or
@@ -41,13 +44,15 @@ class BlockLoader final : public BlockSource {
     size_t block_index = 0;
   };
 
+  using Positions = absl::InlinedVector<OwnedPosition, 2>;
+
   Task<Status> LoadBlocks(const OwnedPosition& position, uint64_t read_ahead_bytes,
                           Direction direction);
 
   StorageContext& context_;
-  BlockCache& cache_;
-  std::vector<OwnedPosition> missing_;
-  std::vector<OwnedPosition> pinned_;
+  BlockCache* cache_;
+  Positions missing_;
+  Positions pinned_;
 };
 
 }  // namespace pinkv::range

@@ -8,6 +8,8 @@
 namespace pinkv::range {
 
 constexpr size_t kMaxInnerLevels = 16;
+// A replaced value stays allocated until its successor leaves the queue.
+constexpr size_t kMaxQueuedPayloadBytes = kMiB;
 
 CountedTree::Probe::Probe(uint32_t space, std::string_view key)
     : word(uint64_t{space} << 32 | LoadKeyWord(key, 0) >> 32),
@@ -93,49 +95,86 @@ BatchVector<CountedTree::Node*> CountedTree::DescendTogether(const Probes& probe
   return nodes;
 }
 
-void CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
-                              const std::optional<std::string_view>& value) {
-  EnqueuePayload(space, key, CreatePayload(key, value.value_or("")), weight_delta,
-                 value.has_value());
+uint16_t CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
+                                  const std::optional<std::string_view>& value) {
+  return Enqueue(Ordering::kByScore, {CreatePayload(key, value.value_or("")), space,
+                                      static_cast<int16_t>(weight_delta), value.has_value()});
 }
 
-void CountedTree::UpdateIndexed(uint32_t space, std::string_view key, int weight_delta,
-                                const std::optional<std::string_view>& value) {
+bool CountedTree::ReplaceQueuedKey(uint16_t number, uint32_t space, std::string_view old_key,
+                                   std::string_view new_key) {
+  const UpdateQueue& queue = queues_[std::to_underlying(Ordering::kByScore)];
+  const auto index = static_cast<uint16_t>(number - (queue.added_count - queue.updates.size()));
+  if (index >= queue.updates.size()) return false;
+  const QueuedUpdate& update = queue.updates[index];
+  if (update.space != space || update.weight_delta != 1 || update.payload->key() != old_key) {
+    return false;
+  }
+  new_key.copy(update.payload->bytes(), old_key.size());
+  return true;
+}
+
+Payload* CountedTree::UpdateIndexed(uint32_t space, std::string_view key, int weight_delta,
+                                    const std::optional<std::string_view>& value) {
   const uint32_t hash = PayloadIndex::ComputeHash(space, key);
   Payload* current = index_.Find(hash, key);
   if (current != nullptr && weight_delta == 0 && value && value->size() == current->value_size) {
-    std::ranges::copy(*value, current->bytes() + key.size());
-    return;
+    std::copy(value->begin(), value->end(), current->bytes() + key.size());
+    return current;
   }
   const int weight = (current != nullptr ? current->weight : 0) + weight_delta;
   if (weight < -1 || weight > 1) [[unlikely]] {
     has_invalid_weight_ = true;
-    return;
+    return current;
   }
   // Unless the entry is removed, the tree adopts this payload and frees the current one.
   Payload* payload = CreatePayload(key, value.value_or(""));
   payload->weight = weight;
-  index_.Assign(hash, key, weight == 0 && !value ? nullptr : payload);
-  EnqueuePayload(space, key, payload, weight_delta, value.has_value());
+  current = weight == 0 && !value ? nullptr : payload;
+  index_.Assign(hash, key, current);
+  Enqueue(Ordering::kByField,
+          {payload, space, static_cast<int16_t>(weight_delta), value.has_value()});
+  return current;
 }
 
-void CountedTree::EnqueuePayload(uint32_t space, std::string_view key, Payload* payload,
-                                 int weight_delta, bool has_value) {
-  queued_updates_.push_back({Probe(space, key), payload, weight_delta, has_value});
-  queued_updates_.back().key = payload->key();
-  if (queued_updates_.size() == kMaxBatchKeyCount) CompleteUpdates();
+uint16_t CountedTree::Enqueue(Ordering ordering, const QueuedUpdate& update) {
+  UpdateQueue& queue = queues_[std::to_underlying(ordering)];
+  queue.updates.push_back(update);
+  queue.payload_bytes += update.payload->GetSize();
+  const auto number = static_cast<uint16_t>(queue.added_count++);
+  if ((queue.added_count % kMaxBatchKeyCount == 0 && queue.updates.size() >= queue.limit) ||
+      queue.payload_bytes > kMaxQueuedPayloadBytes) {
+    CompleteBatch(queue);
+  }
+  return number;
 }
 
-void CountedTree::CompleteUpdates() {
-  if (queued_updates_.empty()) return;
+void CountedTree::CompleteUpdates(Ordering ordering, size_t max_count) {
+  UpdateQueue& queue = queues_[std::to_underlying(ordering)];
+  for (size_t count = 0; count < max_count && !queue.updates.empty(); count += kMaxBatchKeyCount) {
+    CompleteBatch(queue);
+  }
+}
+
+void CountedTree::CompleteBatch(UpdateQueue& queue) {
+  const size_t batch_size = std::min(queue.updates.size(), kMaxBatchKeyCount);
+  for (size_t index = 0; index < batch_size; ++index) {
+    __builtin_prefetch(queue.updates[index].payload);
+  }
+  BatchVector<RunningUpdate> updates;
+  for (; updates.size() < batch_size; queue.updates.pop_front()) {
+    const QueuedUpdate& update = queue.updates.front();
+    updates.push_back({Probe(update.space, update.payload->key()), update});
+    queue.payload_bytes -= update.payload->GetSize();
+  }
   ++batch_number_;
   std::array<Path, kMaxBatchKeyCount> paths;
   const BatchVector<Node*> leaves =
-      DescendTogether(queued_updates_, [&](size_t index, Inner* inner, size_t child_index) {
+      DescendTogether(updates, [&](size_t index, Inner* inner, size_t child_index) {
         paths[index].AddStep(inner, child_index);
       });
   for (size_t index = 0; index < leaves.size(); ++index) {
-    const QueuedUpdate& update = queued_updates_[index];
+    const RunningUpdate& update = updates[index];
     Path& path = paths[index];
     Node* leaf = leaves[index];
     if (!IsPathCurrent(path, leaf)) {
@@ -145,7 +184,6 @@ void CountedTree::CompleteUpdates() {
     }
     ApplyUpdate(update, path, static_cast<Leaf*>(leaf));
   }
-  queued_updates_.clear();
 }
 
 bool CountedTree::IsPathCurrent(const Path& path, const Node* leaf) const {
@@ -158,7 +196,7 @@ bool CountedTree::IsPathCurrent(const Path& path, const Node* leaf) const {
   return node == leaf && leaf->split_batch_number != batch_number_;
 }
 
-void CountedTree::ApplyUpdate(const QueuedUpdate& update, Path& path, Leaf* leaf) {
+void CountedTree::ApplyUpdate(const RunningUpdate& update, Path& path, Leaf* leaf) {
   for (const auto& [inner, child_index] : std::span(path.steps).first(path.length)) {
     inner->weights[child_index] += update.weight_delta;
   }
@@ -256,12 +294,10 @@ Payload* CountedTree::CreatePayload(std::string_view key, std::string_view value
   return payload;
 }
 
-void CountedTree::FreePayload(Payload* payload) {
-  arena_.Free(payload, sizeof(Payload) + payload->key_size + payload->value_size);
-}
+void CountedTree::FreePayload(Payload* payload) { arena_.Free(payload, payload->GetSize()); }
 
-void CountedTree::InsertItem(Path& path, Leaf* leaf, size_t index, const QueuedUpdate& update) {
-  InsertAt(leaf->weights, leaf->count, index, static_cast<int16_t>(update.weight_delta));
+void CountedTree::InsertItem(Path& path, Leaf* leaf, size_t index, const RunningUpdate& update) {
+  InsertAt(leaf->weights, leaf->count, index, update.weight_delta);
   leaf->InsertElement(index, update.word, {update.suffix, update.payload});
   if (leaf->count < kFanout) return;
 

@@ -1,7 +1,7 @@
 // A B+-tree of weighted entries with prefix sums, ordered by (space index, key).
 //
-// Updates are queued and then descend together, so that their cache misses overlap. Every query
-// except Find requires that they are complete.
+// Updates are queued and then descend together, so that their cache misses overlap. There is one
+// queue per Ordering. Every query except Find requires that the queue of its space is empty.
 //
 // Invariants:
 //   - An inner node stores the total weight of each child.
@@ -12,6 +12,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include <deque>
 #include <optional>
 
 #include "range/arena.h"
@@ -22,6 +23,7 @@ namespace pinkv::range {
 
 // The most keys whose searches are interleaved.
 inline constexpr size_t kMaxBatchKeyCount = 48;
+inline constexpr size_t kMaxQueuedUpdateCount = 16384;
 template <typename T>
 using BatchVector = boost::container::static_vector<T, kMaxBatchKeyCount>;
 
@@ -47,14 +49,28 @@ class CountedTree {
 
   CountedTree();
 
-  // Adds `weight_delta` to the key's weight and replaces its value. An entry with weight 0 and no
-  // `value` is removed.
-  void QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
-                   const std::optional<std::string_view>& value);
-  // The same for a space in which Find is used. Find sees the update at once.
-  void UpdateIndexed(uint32_t space, std::string_view key, int weight_delta,
-                     const std::optional<std::string_view>& value);
-  void CompleteUpdates();
+  // Adds `weight_delta` to the key's weight and replaces its value, through the queue of
+  // Ordering::kByScore. An entry with weight 0 and no `value` is removed. Returns the number of
+  // the update, which wraps around.
+  uint16_t QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
+                       const std::optional<std::string_view>& value);
+  // If update `number` is a queued insertion of `old_key`, makes it insert `new_key` and returns
+  // true. The keys have the same size, and no later update has either.
+  bool ReplaceQueuedKey(uint16_t number, uint32_t space, std::string_view old_key,
+                        std::string_view new_key);
+  // QueueUpdate for a space in which Find is used, through the queue of Ordering::kByField. Find
+  // sees the update at once. Returns the key's entry, or null if it has none.
+  Payload* UpdateIndexed(uint32_t space, std::string_view key, int weight_delta,
+                         const std::optional<std::string_view>& value);
+  // A queue of `update_count` updates stops growing. At most kMaxQueuedUpdateCount.
+  void SetQueueLimit(Ordering ordering, size_t update_count) {
+    queues_[std::to_underlying(ordering)].limit = update_count;
+  }
+  bool HasQueuedUpdates(Ordering ordering) const {
+    return !queues_[std::to_underlying(ordering)].updates.empty();
+  }
+  // Completes about `max_count` of the oldest updates.
+  void CompleteUpdates(Ordering ordering, size_t max_count = SIZE_MAX);
   // True once a completed update has taken a weight outside [-1, 1].
   bool has_invalid_weight() const { return has_invalid_weight_; }
 
@@ -75,7 +91,12 @@ class CountedTree {
   // space's last key that satisfies it and its first that does not, or tighter bounds.
   void Bisect(uint32_t space, absl::FunctionRef<bool(std::string_view)> is_low) const;
 
-  size_t GetMemoryBytes() const { return arena_.reserved_bytes() + index_.GetMemoryBytes(); }
+  // Includes an estimate of the nodes that the queued updates will take.
+  size_t GetMemoryBytes() const {
+    constexpr size_t kBytesPerUpdate = 56;
+    return arena_.reserved_bytes() + index_.GetMemoryBytes() +
+           kBytesPerUpdate * (queues_[0].updates.size() + queues_[1].updates.size());
+  }
 
  private:
   struct Item;
@@ -90,11 +111,19 @@ class CountedTree {
     std::array<uint64_t, 2> suffix;  // The next 16 bytes.
     std::string_view key;
   };
-  struct QueuedUpdate : Probe {
+  struct QueuedUpdate {
     Payload* payload;  // Owns the key.
-    int weight_delta;
+    uint32_t space;
+    int16_t weight_delta;
     bool has_value;
   };
+  struct UpdateQueue {
+    std::deque<QueuedUpdate> updates;
+    size_t limit = kMaxBatchKeyCount;
+    size_t payload_bytes = 0;
+    size_t added_count = 0;
+  };
+  struct RunningUpdate : Probe, QueuedUpdate {};
 
   // Calls visit(inner, child_index) at each level above the returned leaf.
   template <typename Visitor>
@@ -105,14 +134,14 @@ class CountedTree {
   BatchVector<Node*> DescendTogether(const Probes& probes, Visitor visit) const;
   // Includes all lower spaces.
   int64_t SumWeightsBefore(const Probe& probe) const;
-  void EnqueuePayload(uint32_t space, std::string_view key, Payload* payload, int weight_delta,
-                      bool has_value);
+  uint16_t Enqueue(Ordering ordering, const QueuedUpdate& update);
+  void CompleteBatch(UpdateQueue& queue);
   // Whether `path` still leads to `leaf`, and the leaf has lost no key range in this batch.
   bool IsPathCurrent(const Path& path, const Node* leaf) const;
-  void ApplyUpdate(const QueuedUpdate& update, Path& path, Leaf* leaf);
+  void ApplyUpdate(const RunningUpdate& update, Path& path, Leaf* leaf);
   Payload* CreatePayload(std::string_view key, std::string_view value);
   void FreePayload(Payload* payload);
-  void InsertItem(Path& path, Leaf* leaf, size_t index, const QueuedUpdate& update);
+  void InsertItem(Path& path, Leaf* leaf, size_t index, const RunningUpdate& update);
   // Adds `right`, which took `right_weight` from the node that `path` leads to, after that node.
   // `separator` belongs to the first word of `right`.
   void InsertSibling(Path& path, const Item& separator, Node* right, int32_t left_weight,
@@ -129,7 +158,7 @@ class CountedTree {
   // The space of the last SumWeightsBelow, and the current weight of all lower spaces.
   mutable uint32_t summed_space_ = 0;
   mutable int64_t lower_space_weight_ = 0;
-  BatchVector<QueuedUpdate> queued_updates_;
+  std::array<UpdateQueue, 2> queues_;
 };
 
 }  // namespace pinkv::range

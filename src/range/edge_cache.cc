@@ -14,31 +14,59 @@ size_t EstimateMemoryBytes(std::string_view key) { return key.size() + 64; }
 
 void Edge::Extend(std::string_view key) {
   if (used_bytes_ + EstimateMemoryBytes(key) > capacity_bytes_) return;
-  keys_.emplace_hint(keys_.end(), key);
-  used_bytes_ += EstimateMemoryBytes(key);
+  InsertKey(keys_.end(), key);
   last_covered_key_ = key;
 }
 
 void Edge::Write(const ScoreRecord& record) {
   if (record.old_score) {
-    const ScoreKey key(*record.old_score, record.member);
-    if (Covers(key.view()))
-      used_bytes_ -= keys_.erase(key.view()) * EstimateMemoryBytes(key.view());
+    if (const ScoreKey key(*record.old_score, record.member); Covers(key.view())) {
+      const auto position = FindLowerBound(key.view());
+      if (position != keys_.end() && GetBytes(*position) == key.view()) EraseKey(position);
+    }
   }
   if (!record.new_score) return;
   const ScoreKey key(*record.new_score, record.member);
   if (!Covers(key.view())) return;
-  keys_.emplace(key.view());
-  used_bytes_ += EstimateMemoryBytes(key.view());
+  InsertKey(FindLowerBound(key.view()), key.view());
   while (used_bytes_ > capacity_bytes_) {
-    used_bytes_ -= EstimateMemoryBytes(*keys_.rbegin());
-    keys_.erase(std::prev(keys_.end()));
-    last_covered_key_ = keys_.empty() ? std::nullopt : std::optional(*keys_.rbegin());
+    EraseKey(keys_.end() - 1);
+    last_covered_key_.reset();
+    if (!keys_.empty()) last_covered_key_ = GetBytes(keys_.back());
   }
 }
 
 bool Edge::Covers(std::string_view key) const {
-  return last_covered_key_ && !keys_.key_comp()(*last_covered_key_, key);
+  return last_covered_key_ && !Precedes(std::string_view(*last_covered_key_), key);
+}
+
+Edge::Position Edge::FindLowerBound(std::string_view key) {
+  const uint64_t word = LoadKeyWord(key, 0);
+  return std::ranges::partition_point(keys_, [&](const StoredKey& stored) {
+    return stored.word != word ? Precedes(stored.word, word) : Precedes(GetBytes(stored), key);
+  });
+}
+
+void Edge::InsertKey(Position position, std::string_view key) {
+  keys_.insert(position, {LoadKeyWord(key, 0), static_cast<uint32_t>(bytes_.size()),
+                          static_cast<uint32_t>(key.size())});
+  bytes_.append(key);
+  used_bytes_ += EstimateMemoryBytes(key);
+}
+
+void Edge::EraseKey(Position position) {
+  used_bytes_ -= EstimateMemoryBytes(GetBytes(*position));
+  erased_bytes_ += position->size;
+  keys_.erase(position);
+  if (erased_bytes_ < capacity_bytes_ / 4) return;
+  std::string compacted;
+  compacted.reserve(bytes_.size() - erased_bytes_ + capacity_bytes_ / 3);
+  for (StoredKey& key : keys_) {
+    compacted.append(GetBytes(key));
+    key.offset = static_cast<uint32_t>(compacted.size() - key.size);
+  }
+  bytes_ = std::move(compacted);
+  erased_bytes_ = 0;
 }
 
 Edge* EdgeCache::Find(CollectionKey collection, Direction direction) {

@@ -6,11 +6,10 @@
 // Invariant: an edge holds exactly the live score keys from its end through last_covered_key().
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "log/record.h"
 #include "range/entry.h"
@@ -19,30 +18,39 @@ namespace pinkv::range {
 
 class Edge {
  public:
-  struct KeyOrder {
-    using is_transparent = void;
-    bool operator()(std::string_view first, std::string_view second) const {
-      return direction == Direction::kAscending ? first < second : second < first;
-    }
-    Direction direction;
-  };
-  using Keys = absl::btree_set<std::string, KeyOrder>;
-
   Edge(Direction direction, size_t capacity_bytes)
-      : keys_(KeyOrder{direction}), capacity_bytes_(capacity_bytes) {}
+      : direction_(direction), capacity_bytes_(capacity_bytes) {}
 
-  // In scan order.
-  const Keys& keys() const { return keys_; }
+  size_t size() const { return keys_.size(); }
+  // In scan order. Valid until the next change.
+  std::string_view GetKey(size_t index) const { return GetBytes(keys_[index]); }
   const std::optional<std::string>& last_covered_key() const { return last_covered_key_; }
 
-  // `key` is the next live key after keys(). Has no effect on a full edge.
+  // `key` is the next live key after the present ones. Has no effect on a full edge.
   void Extend(std::string_view key);
   void Write(const ScoreRecord& record);
 
  private:
-  bool Covers(std::string_view key) const;
+  struct StoredKey {
+    uint64_t word;  // LoadKeyWord of the key, which is its score.
+    uint32_t offset;
+    uint32_t size;
+  };
+  using Position = std::vector<StoredKey>::iterator;
 
-  Keys keys_;
+  std::string_view GetBytes(const StoredKey& key) const { return {&bytes_[key.offset], key.size}; }
+  bool Precedes(const auto& first, const auto& second) const {
+    return direction_ == Direction::kAscending ? first < second : second < first;
+  }
+  bool Covers(std::string_view key) const;
+  Position FindLowerBound(std::string_view key);
+  void InsertKey(Position position, std::string_view key);
+  void EraseKey(Position position);
+
+  Direction direction_;
+  std::vector<StoredKey> keys_;
+  std::string bytes_;  // Includes erased keys until the next compaction.
+  size_t erased_bytes_ = 0;
   std::optional<std::string> last_covered_key_;
   size_t used_bytes_ = 0;
   size_t capacity_bytes_;

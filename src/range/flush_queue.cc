@@ -8,7 +8,7 @@ namespace pinkv::range {
 // The approximate ratio of the sizes of a memtable and its run.
 constexpr uint64_t kMemoryBytesPerDiskByte = 3;
 
-void FlushQueue::Add(std::unique_ptr<const Memtable> memtable) {
+void FlushQueue::Add(std::unique_ptr<Memtable> memtable) {
   if (!memtable) return;
   queue_.push_back({.memtable = std::move(memtable)});
   if (queue_.size() == 1) tasks_.Spawn(FlushMemtables());
@@ -78,11 +78,17 @@ Task<> FlushQueue::FlushMemtables() {
 }
 
 // Deleted collections are written too, because they may have been live at the snapshot.
-Task<Result<RunRef>> FlushQueue::WriteRun(const Memtable& memtable) {
+Task<Result<RunRef>> FlushQueue::WriteRun(Memtable& memtable) {
+  step_count_ = 0;
+  for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
+    for (; !memtable.SortWrites(ordering, kSortedEntriesPerStep); ++step_count_) {
+      co_await context_.runtime.Yield();
+    }
+  }
+  CO_RETURN_IF_ERROR(memtable.CheckConsistency());
   RunWriter writer(context_, cache_, WorkClass::kFlush, runs_.GetDiskBytes(),
                    memtable.GetMemoryBytes() / kMemoryBytesPerDiskByte);
   int64_t remaining_cost = 0;
-  step_count_ = 0;
   for (const auto& [collection, description] : memtable.collections()) {
     for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
       const KeySpace space{collection, ordering};

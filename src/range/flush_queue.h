@@ -1,4 +1,4 @@
-// Immutable memtables, which a background task turns into runs, oldest first.
+// Memtables that take no more writes, which a background task turns into runs, oldest first.
 #pragma once
 
 #include <memory>
@@ -19,7 +19,7 @@ class FlushQueue {
         tasks_(context.runtime, &context.background_group) {}
 
   // Ignores null.
-  void Add(std::unique_ptr<const Memtable> memtable);
+  void Add(std::unique_ptr<Memtable> memtable);
   void DropSlots(const SlotSet& slots);
   // Calls RunSet::RequestFullMerge once the present memtables are runs.
   void RequestFullMerge();
@@ -31,6 +31,9 @@ class FlushQueue {
   bool has_snapshot() const { return snapshot_runs_.has_value(); }
 
   void AppendSlices(const KeySpace& space, Slices& slices) const;
+  void VisitMemtables(auto visit) {
+    for (const QueuedMemtable& queued : queue_) visit(*queued.memtable);
+  }
   size_t size() const { return queue_.size(); }
   uint64_t GetMemoryBytes() const;
   // The estimated fraction of the oldest memtable that is written.
@@ -40,7 +43,7 @@ class FlushQueue {
 
  private:
   struct QueuedMemtable {
-    std::unique_ptr<const Memtable> memtable;
+    std::unique_ptr<Memtable> memtable;
     // Hidden from queries but still written, because a snapshot may predate the drop.
     SlotSet dropped_slots;
     // Set if the snapshot includes this memtable: dropped_slots at that time.
@@ -49,7 +52,7 @@ class FlushQueue {
   };
 
   Task<> FlushMemtables();
-  Task<Result<RunRef>> WriteRun(const Memtable& memtable);
+  Task<Result<RunRef>> WriteRun(Memtable& memtable);
   void InstallRun(const RunRef& run);
 
   StorageContext& context_;

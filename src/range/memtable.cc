@@ -19,19 +19,39 @@ void Memtable::Write(const FieldRecord& record) {
 void Memtable::Write(const ScoreRecord& record) {
   const int weight = ComputeWeight(record.old_score.has_value(), record.new_score.has_value());
   const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  const uint32_t score_space = collection.GetSpace(Ordering::kByScore);
   std::optional<std::string_view> value;
+  if (record.new_score) value = ViewScoreBytes(*record.new_score);
+  Payload* field = tree_.UpdateIndexed(collection.GetSpace(Ordering::kByField),
+                                       FieldKey(record.member).view(), weight, value);
+  const uint32_t space = collection.GetSpace(Ordering::kByScore);
+  const ScoreKey new_key(record.new_score.value_or(0), record.member);
   if (record.old_score) {
-    tree_.QueueUpdate(score_space, ScoreKey(*record.old_score, record.member).view(), -1,
-                      std::nullopt);
+    const ScoreKey old_key(*record.old_score, record.member);
+    // While the member's previous write is queued, the two become one.
+    if (field != nullptr && record.new_score &&
+        tree_.ReplaceQueuedKey(field->score_update_number, space, old_key.view(), new_key.view())) {
+      return;
+    }
+    tree_.QueueUpdate(space, old_key.view(), -1, std::nullopt);
   }
-  if (record.new_score) {
-    tree_.QueueUpdate(score_space, ScoreKey(*record.new_score, record.member).view(), 1,
-                      std::nullopt);
-    value = ViewScoreBytes(*record.new_score);
-  }
-  tree_.UpdateIndexed(collection.GetSpace(Ordering::kByField), FieldKey(record.member).view(),
-                      weight, value);
+  if (!record.new_score) return;
+  const uint16_t number = tree_.QueueUpdate(space, new_key.view(), 1, std::nullopt);
+  if (field != nullptr) field->score_update_number = number;
+}
+
+bool Memtable::SortWrites(Ordering ordering, size_t max_count) {
+  tree_.CompleteUpdates(ordering, max_count);
+  return !tree_.HasQueuedUpdates(ordering);
+}
+
+bool Memtable::HasUnsortedWrites(const KeySpace& space) const {
+  return tree_.HasQueuedUpdates(space.ordering) && collections_.contains(space.collection);
+}
+
+Status Memtable::CheckConsistency() const {
+  if (!tree_.has_invalid_weight()) return {};
+  return MakeError(ErrorCode::kInternal,
+                   "a member record's old state is not the member's current state");
 }
 
 std::optional<std::string_view> Memtable::FindReplacedValue(const FieldRecord& record) const {

@@ -3,11 +3,15 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/result.h"
 #include "base/slots.h"
 #include "log/record.h"
 #include "range/counted_tree.h"
 
 namespace pinkv::range {
+
+// The entries that are sorted between two yields, in about 100 microseconds.
+inline constexpr size_t kSortedEntriesPerStep = 10 * kMaxBatchKeyCount;
 
 // One key space of a memtable.
 struct MemtableSlice {
@@ -29,15 +33,22 @@ class Memtable {
 
   void Write(const FieldRecord& record);
   void Write(const ScoreRecord& record);
-  // A slice's total weight includes a write at once, and its tree's order after this.
-  void CompleteWrites() { tree_.CompleteUpdates(); }
+  // Lookups and total weights include a write at once, and a tree's order once it is sorted. Sorts
+  // about `max_count` entries, and returns true if none is left.
+  bool SortWrites(Ordering ordering, size_t max_count);
+  bool HasUnsortedWrites(const KeySpace& space) const;
+  // Writes sort the entries beyond `entry_count`. See CountedTree::SetQueueLimit.
+  void SetUnsortedLimit(Ordering ordering, size_t entry_count) {
+    tree_.SetQueueLimit(ordering, entry_count);
+  }
   // This memtable's value for the record's field, which UndoWrite needs.
   std::optional<std::string_view> FindReplacedValue(const FieldRecord& record) const;
   // Both revert the newest write to the record's member.
   void UndoWrite(const FieldRecord& record, std::optional<std::string_view> replaced_value);
   void UndoWrite(ScoreRecord record);
-  // True once a record's old state has contradicted an earlier record.
-  bool is_inconsistent() const { return tree_.has_invalid_weight(); }
+  // Fails with kInternal once a record's old state has contradicted an earlier record. Some
+  // contradictions appear only when the writes are sorted.
+  Status CheckConsistency() const;
   // Makes the entries unreachable. Their memory stays allocated.
   void DropSlots(const SlotSet& slots);
 

@@ -13,6 +13,9 @@ constexpr int64_t kMemoryBytesPerMember = 4;
 constexpr uint64_t kLiveToDeadRatio = 4;
 // Runs within this size ratio belong to the same level.
 constexpr uint64_t kSimilarSizeRatio = 2;
+// A small run has at most this fraction of the index. Below the minimum, more runs save little.
+constexpr uint64_t kSmallRunDivisor = 128;
+constexpr uint64_t kMinSmallRunBytes = kMiB;
 // A run may have this many files, and kMaxFilesPerSegment more for each segment size of data.
 constexpr size_t kToleratedFileCount = 64;
 constexpr uint64_t kMaxFilesPerSegment = 4;
@@ -55,13 +58,15 @@ size_t ChooseRunCount(std::span<const RunSummary> runs) {
 }
 
 // Takes the two newest runs, and each older one that is at most one level above their sum. The
-// level ratio is the one with which ChooseRunCount levels span the newest run to the total size.
-std::optional<MergePlan> PlanNewestMerge(std::span<const RunSummary> runs) {
-  if (CountIdleRuns(runs.last(2)) < 2) return std::nullopt;
+// level ratio is the one with which `run_count` levels span the newest run to the total size.
+std::optional<MergePlan> PlanNewestMerge(std::span<const RunSummary> runs, size_t run_count) {
+  if (CountIdleRuns(runs) + CountMerges(runs) <= run_count || CountIdleRuns(runs.last(2)) < 2) {
+    return std::nullopt;
+  }
   const double level_ratio =
       std::pow(static_cast<double>(SumLiveBytes(runs)) /
                    static_cast<double>(std::max<uint64_t>(runs.back().live_bytes, 1)),
-               1.0 / static_cast<double>(ChooseRunCount(runs)));
+               1.0 / static_cast<double>(run_count));
   size_t first = runs.size() - 2;
   while (first > 0 && runs[first - 1].merge_id == 0 &&
          static_cast<double>(runs[first - 1].live_bytes) <=
@@ -71,15 +76,31 @@ std::optional<MergePlan> PlanNewestMerge(std::span<const RunSummary> runs) {
   return MergePlan{first, runs.size()};
 }
 
+// Limits the numbers of small runs and of the older ones separately.
+std::optional<MergePlan> PlanRunCountMerge(std::span<const RunSummary> runs,
+                                           uint64_t cached_run_bytes) {
+  const size_t run_count = ChooseRunCount(runs);
+  const uint64_t small_run_bytes =
+      std::min(cached_run_bytes, SumLiveBytes(runs) / kSmallRunDivisor);
+  if (run_count < kTargetRunCount || small_run_bytes < kMinSmallRunBytes) {
+    return PlanNewestMerge(runs, run_count);
+  }
+  size_t large_count = runs.size();
+  while (large_count > 0 && runs[large_count - 1].live_bytes <= small_run_bytes) --large_count;
+  if (const auto plan = PlanNewestMerge(runs.subspan(large_count), kTargetSmallRunCount)) {
+    return MergePlan{large_count + plan->first_index, runs.size()};
+  }
+  return PlanNewestMerge(runs.first(large_count), run_count);
+}
+
 }  // namespace
 
-std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge) {
+std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge,
+                                   uint64_t cached_run_bytes) {
   const size_t merge_count = CountMerges(runs);
   if (merge_count >= kMaxConcurrentMerges) return std::nullopt;
   if (needs_full_merge && merge_count == 0 && runs.size() > 1) return MergePlan{0, runs.size()};
-  if (CountIdleRuns(runs) + merge_count > ChooseRunCount(runs)) {
-    if (const std::optional<MergePlan> plan = PlanNewestMerge(runs)) return plan;
-  }
+  if (const auto plan = PlanRunCountMerge(runs, cached_run_bytes)) return plan;
   // One merge stays available for new runs.
   if (merge_count + 1 >= kMaxConcurrentMerges) return std::nullopt;
   for (size_t index = 0; index < runs.size(); ++index) {

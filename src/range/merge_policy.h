@@ -12,6 +12,8 @@ namespace pinkv::range {
 
 // A cold rank query reads one block for the score and one per run.
 inline constexpr size_t kTargetRunCount = 4;
+// Runs that are cached, and small beside the index, cost no read and have their own limit.
+inline constexpr size_t kTargetSmallRunCount = 3;
 inline constexpr size_t kMaxConcurrentMerges = 4;
 
 // Lists of runs go from oldest to newest.
@@ -33,7 +35,9 @@ struct MergePlan {
 };
 
 // `needs_full_merge` asks for a merge of all runs, which removes every cancelled entry.
-std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge);
+// The newest runs of at most `cached_run_bytes` are expected to stay in the block cache.
+std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge,
+                                   uint64_t cached_run_bytes);
 
 // Whether `run` has so many small files, from imports for example, that they are rewritten.
 bool IsFragmented(const Run& run, uint64_t segment_bytes);

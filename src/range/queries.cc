@@ -91,6 +91,13 @@ int64_t CountKeysBelow(const Slices& slices, BlockLoader& blocks, std::string_vi
   return RankEstimate(slices, key).ComputeRank(blocks);
 }
 
+void FetchRankBlocks(const Slices& slices, BlockLoader& blocks, std::string_view key) {
+  absl::InlinedVector<BlockPosition, 8> positions;
+  for (const RunSlice& slice : slices.runs) positions.push_back(slice.FindBlock(key));
+  for (const BlockPosition& position : positions) position.PrefetchLikelyEntries(key);
+  for (const BlockPosition& position : positions) blocks.FetchForSearch(position);
+}
+
 std::optional<RankedKey> InterpolateFieldKey(const Slices& slices, BlockLoader& blocks,
                                              int64_t rank) {
   // Each step reduces the distance to about its square root.

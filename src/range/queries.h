@@ -16,6 +16,8 @@ std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, Colle
                                 std::string_view key);
 
 int64_t CountKeysBelow(const Slices& slices, BlockLoader& blocks, std::string_view key);
+// Requests the blocks that CountKeysBelow needs, without searching them.
+void FetchRankBlocks(const Slices& slices, BlockLoader& blocks, std::string_view key);
 
 // A key at or shortly before the live field with `rank`, unless the hashes are far from uniform.
 std::optional<RankedKey> InterpolateFieldKey(const Slices& slices, BlockLoader& blocks,

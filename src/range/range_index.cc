@@ -13,6 +13,8 @@ constexpr uint64_t kDefaultBudgetBytes = 32 * kMiB;
 constexpr uint64_t kMinMemtableBytes = 16 * kKiB;
 constexpr uint64_t kMaxMemtableBytes = 64 * kMiB;
 constexpr uint64_t kMaxEdgeCacheBytes = 2 * kMiB;
+constexpr uint64_t kMaxLookupCacheBytes = 128 * kKiB;
+constexpr uint64_t kEvictedBytesPerStep = 256 * kKiB;
 constexpr size_t kMaxQueuedMemtables = 4;
 constexpr size_t kMaxRunCount = 24;
 
@@ -30,7 +32,7 @@ RangeIndex::RangeIndex(StorageContext& context, LivenessCheck is_live)
       runs_(context, cache_, is_live),
       flush_queue_(context, cache_, runs_),
       repair_(context, cache_, runs_, lost_, CreateRepairHooks(std::move(is_live))),
-      shrink_task_(context.runtime) {
+      resize_task_(context.runtime) {
   SetMemoryBudget(kDefaultBudgetBytes);
 }
 
@@ -52,8 +54,8 @@ range::RunRepair::Hooks RangeIndex::CreateRepairHooks(LivenessCheck is_live) {
   const auto visit_memtables = [this](const range::KeySpace& space,
                                       absl::FunctionRef<void(range::Slices&)> visit) {
     active_.VisitCommitted(space.collection, [&] {
-      range::Slices slices = ListSlices(space);
-      slices.runs.clear();
+      SortWrites(space, SIZE_MAX);
+      range::Slices slices = ListMemtableSlices(space);
       visit(slices);
     });
   };
@@ -67,6 +69,10 @@ void RangeIndex::Stage(const FieldRecord& record) {
 
 void RangeIndex::Stage(const ScoreRecord& record) {
   edges_.Write(record);
+  // For the commit.
+  if (!scores_.empty()) {
+    scores_.Prefetch(scores_.ComputeDigest({record.slot, record.collection}, record.member));
+  }
   ++stage_count_;
   active_.Stage(record);
 }
@@ -107,7 +113,7 @@ void RangeIndex::Apply(const ScoreRecord& record) {
 
 void RangeIndex::DropSlots(const SlotSet& slots) {
   edges_.Clear();
-  if (!slots.empty()) scores_.Clear();
+  scores_.DropSlots(slots);
   active_.DropSlots(slots);
   flush_queue_.DropSlots(slots);
   runs_.DropSlots(slots);
@@ -135,6 +141,8 @@ Task<Result<FileSet>> RangeIndex::Flush() {
   if (flush_queue_.has_snapshot()) {
     CO_ASSIGN_OR_RETURN(checkpoint_files_, co_await flush_queue_.FinishSnapshot());
   }
+  memtable_share_bytes_ = std::exchange(memtable_peak_bytes_, 0);
+  UpdateMemtableShare();
   DivideCacheBudget();
   co_return checkpoint_files_;
 }
@@ -151,25 +159,41 @@ uint64_t RangeIndex::GetObsoleteBytes() const {
   return sum;
 }
 
-void RangeIndex::SetMemoryBudget(uint64_t budget_bytes) {
+void RangeIndex::SetMemoryBudget(uint64_t memtable_bytes, uint64_t cache_bytes) {
+  const uint64_t budget_bytes = memtable_bytes + cache_bytes;
   // One memtable takes writes while another is flushed.
-  memtable_limit_bytes_ = std::clamp(budget_bytes / 4, kMinMemtableBytes, kMaxMemtableBytes);
-  const uint64_t cache_bytes = budget_bytes - std::min(budget_bytes, 2 * memtable_limit_bytes_);
-  const uint64_t edge_bytes = std::min(cache_bytes / 8, kMaxEdgeCacheBytes);
+  memtable_limit_bytes_ = std::clamp(memtable_bytes / 2, kMinMemtableBytes, kMaxMemtableBytes);
+  const uint64_t edge_bytes = std::min(budget_bytes / 16, kMaxEdgeCacheBytes);
+  const uint64_t lookup_bytes = std::min(budget_bytes / 32, kMaxLookupCacheBytes);
   edges_.SetCapacity(edge_bytes);
-  cache_budget_bytes_ = cache_bytes - edge_bytes;
+  lookup_cache_.SetCapacity(lookup_bytes);
+  runs_.set_cached_run_bytes(budget_bytes / 4);
+  budget_bytes_ = budget_bytes - edge_bytes - lookup_bytes;
   DivideCacheBudget();
   RotateMemtableIfFull();
 }
 
+void RangeIndex::UpdateMemtableShare() {
+  const uint64_t memtable_bytes = active_.GetMemoryBytes() + flush_queue_.GetMemoryBytes();
+  if (memtable_bytes <= memtable_peak_bytes_) return;
+  // The margin covers the sorting of frozen memtables, and makes the division rare.
+  memtable_peak_bytes_ = memtable_bytes + memtable_bytes / 8;
+  if (memtable_peak_bytes_ <= memtable_share_bytes_) return;
+  memtable_share_bytes_ = memtable_peak_bytes_;
+  DivideCacheBudget();
+}
+
+// See journal/score-cache.md.
 void RangeIndex::DivideCacheBudget() {
+  const uint64_t cache_bytes = budget_bytes_ - std::min(budget_bytes_, memtable_share_bytes_);
+  is_mostly_uncached_ = runs_.GetDiskBytes() > budget_bytes_;
   // While most blocks are cached, another table would mainly add CPU cache misses.
-  const bool uses_scores = runs_.GetDiskBytes() > 2 * cache_budget_bytes_;
-  scores_.SetTargetCapacity(uses_scores ? cache_budget_bytes_ / 2 : 0);
-  target_cache_bytes_ = cache_budget_bytes_ - scores_.capacity_bytes();
+  scores_.SetLimit(is_mostly_uncached_ ? cache_bytes / 4 * 3 : 0);
+  target_cache_bytes_ = cache_bytes - std::min(cache_bytes, scores_.capacity_bytes());
   ResizeCacheStep();
-  if (cache_.capacity_bytes() > target_cache_bytes_ && shrink_task_.empty()) {
-    shrink_task_.Spawn(ShrinkCache());
+  if ((cache_.capacity_bytes() > target_cache_bytes_ || scores_.is_resizing()) &&
+      resize_task_.empty()) {
+    resize_task_.Spawn(ResizeCaches());
   }
 }
 
@@ -205,15 +229,14 @@ RangeStatistics RangeIndex::GetStatistics() const {
           .disk_bytes = runs_.GetDiskBytes(),
           .written_bytes = flush_queue_.written_bytes() + runs_.written_bytes(),
           .memtable_bytes = active_.GetMemoryBytes() + flush_queue_.GetMemoryBytes(),
-          .cache_bytes = cache_.used_bytes(),
+          .cache_bytes = cache_.used_bytes() + lookup_cache_.used_bytes(),
           .has_background_work = flush_queue_.size() > 0 || runs_.is_merging()};
 }
 
 bool RangeIndex::CheckConsistency(const range::Memtable* memtable) {
-  if (memtable == nullptr || !memtable->is_inconsistent()) return true;
-  context_.report_failure(
-      {ErrorCode::kInternal, "a member record's old state is not the member's current state"});
-  return false;
+  const Status status = memtable != nullptr ? memtable->CheckConsistency() : Status();
+  if (!status) context_.report_failure(status.error());
+  return status.has_value();
 }
 
 void RangeIndex::RotateMemtable() {
@@ -224,6 +247,7 @@ void RangeIndex::RotateMemtable() {
 
 void RangeIndex::RotateMemtableIfFull() {
   if (!CheckConsistency(active_.memtable())) return;
+  UpdateMemtableShare();
   if (active_.GetMemoryBytes() >= memtable_limit_bytes_ && active_.IsRotationCheap()) {
     RotateMemtable();
   }
@@ -231,12 +255,16 @@ void RangeIndex::RotateMemtableIfFull() {
 
 void RangeIndex::ResizeCacheStep() {
   const uint64_t current_bytes = std::min(cache_.used_bytes(), cache_.capacity_bytes());
-  cache_.SetCapacity(std::max(target_cache_bytes_, current_bytes - std::min(current_bytes, kMiB)));
+  cache_.SetCapacity(
+      std::max(target_cache_bytes_, current_bytes - std::min(current_bytes, kEvictedBytesPerStep)));
 }
 
-Task<> RangeIndex::ShrinkCache() {
-  for (; cache_.capacity_bytes() > target_cache_bytes_; ResizeCacheStep()) {
+Task<> RangeIndex::ResizeCaches() {
+  while (cache_.capacity_bytes() > target_cache_bytes_ || scores_.is_resizing()) {
     co_await context_.runtime.Yield();
+    // The blocks go first, to make room for a larger score cache.
+    if (cache_.capacity_bytes() <= target_cache_bytes_) scores_.RunResizeStep();
+    DivideCacheBudget();
   }
 }
 

@@ -73,8 +73,12 @@ class RangeIndex {
   // Overlaps the CPU cache misses of the queries that follow. Reads no disk.
   void PrefetchMembers(CollectionKey collection, const MemberLookups& lookups);
 
-  // Reads no disk and never suspends.
-  Task<Result<uint64_t>> CountMembers(CollectionKey collection);
+  // False if the queries for `lookup` would read the disk now.
+  bool IsMemberCached(CollectionKey collection, ValueType type, MemberLookup lookup);
+  // Reads what those queries lack, and leaves errors to them. The collection may change meanwhile.
+  Task<> LoadMember(CollectionKey collection, ValueType type, MemberLookup lookup);
+
+  uint64_t CountMembers(CollectionKey collection) const;
 
   // Hashes and sets. On a sorted set the value is the score, as 8 bytes for LoadFixed<double>.
   Task<Result<std::optional<std::string>>> GetField(CollectionKey collection,
@@ -87,6 +91,9 @@ class RangeIndex {
 
   // Sorted sets.
   Task<Result<std::optional<double>>> GetScore(CollectionKey collection, std::string_view member);
+  // The same without a coroutine; nullopt if GetScore would read the disk or fail.
+  std::optional<std::optional<double>> FindCachedScore(CollectionKey collection,
+                                                       std::string_view member);
   // The number of members that sort before (score, member).
   Task<Result<uint64_t>> CountScoresBelow(CollectionKey collection, double score,
                                           std::string_view member);
@@ -119,10 +126,15 @@ class RangeIndex {
   // Disk bytes of replaced files that the next checkpoint would release.
   uint64_t GetObsoleteBytes() const;
 
-  // Divided between memtables and caches. A full memtable is written out by itself.
-  void SetMemoryBudget(uint64_t budget_bytes);
+  // The caches also use what the memtables leave. A full memtable is written out by itself.
+  void SetMemoryBudget(uint64_t memtable_bytes, uint64_t cache_bytes);
+  void SetMemoryBudget(uint64_t budget_bytes) {
+    SetMemoryBudget(budget_bytes / 2, budget_bytes / 2);
+  }
+  // The number of lookups, ranks and scans since Open.
+  uint64_t read_count() const { return read_count_; }
   // True if the runs are much larger than the caches.
-  bool IsMostlyUncached() const { return scores_.capacity_bytes() > 0; }
+  bool IsMostlyUncached() const { return is_mostly_uncached_; }
   // True while flushes or merges are too far behind to accept more records.
   bool IsOverloaded() const;
   // The same with lower thresholds, at which bulk writes pause so that others never have to.
@@ -141,11 +153,21 @@ class RangeIndex {
 
   // Enough for lookups and total weights. An ordered query may miss the latest writes.
   range::Slices ListSlices(const range::KeySpace& space) const;
+  range::Slices ListMemtableSlices(const range::KeySpace& space) const;
   // ListSlices with every write.
   range::Slices GetSlices(const range::KeySpace& space);
-  // Repeats attempt(blocks) until it misses no block.
+  // Returns true if every write to `space` is sorted. Sorts about `max_count` entries per memtable.
+  bool SortWrites(const range::KeySpace& space, size_t max_count = range::kSortedEntriesPerStep);
+  // Repeats attempt(blocks) until it misses no block. `sorted_space` is that of an ordered query.
   template <typename T, typename Attempt>
-  Task<Result<T>> RunQuery(Attempt attempt);
+  Task<Result<T>> RunQuery(std::optional<range::KeySpace> sorted_space, Attempt attempt);
+  // The attempts of GetField, GetScore and LoadMember.
+  Result<std::optional<range::Entry>> FindField(range::BlockLoader& blocks,
+                                                CollectionKey collection, std::string_view field);
+  Result<std::optional<double>> FindScore(range::BlockLoader& blocks, CollectionKey collection,
+                                          std::string_view member, bool counts_use);
+  void FetchMember(range::BlockLoader& blocks, CollectionKey collection, ValueType type,
+                   MemberLookup lookup);
   template <typename Visitor>
   Task<Status> Scan(range::KeySpace space, uint64_t rank, Direction direction, ScanHints hints,
                     Visitor visit);
@@ -159,21 +181,29 @@ class RangeIndex {
   bool CheckConsistency(const range::Memtable* memtable);
   void RotateMemtable();
   void RotateMemtableIfFull();
+  // Takes memory from the caches if the memtables have outgrown their share.
+  void UpdateMemtableShare();
   void DivideCacheBudget();
   // Moves the cache capacity toward its target, by a bounded number of evictions.
   void ResizeCacheStep();
-  Task<> ShrinkCache();
+  Task<> ResizeCaches();
   // Requests a full merge once scans have spent as much on cancelled entries as it would cost.
   void RecordWastedWork(uint64_t entry_count);
 
   StorageContext& context_;
   uint64_t memtable_limit_bytes_ = 0;
-  uint64_t cache_budget_bytes_ = 0;  // For the block cache and the score cache.
+  uint64_t budget_bytes_ = 0;  // For memtables, the block cache and the score cache.
+  // The most memory that the memtables had since the last Flush, and since the one before it.
+  uint64_t memtable_peak_bytes_ = 0;
+  uint64_t memtable_share_bytes_ = 0;
+  bool is_mostly_uncached_ = false;
   uint64_t target_cache_bytes_ = 0;
   uint64_t stage_count_ = 0;  // Tells a scan that its visitor wrote.
   uint64_t wasted_work_ = 0;
+  uint64_t read_count_ = 0;
   FileSet checkpoint_files_;  // From Open or the last Flush, until the next Freeze.
   range::BlockCache cache_;
+  range::BlockCache lookup_cache_;  // The last blocks that were read for the score cache.
   range::EdgeCache edges_;
   range::ScoreCache scores_;
   range::ActiveMemtable active_;
@@ -181,7 +211,7 @@ class RangeIndex {
   range::FlushQueue flush_queue_;
   range::LostRanges lost_;
   range::RunRepair repair_;
-  TaskScope shrink_task_;
+  TaskScope resize_task_;
 };
 
 // Reads `files` from disk and returns a digest of their live collections that does not depend on

@@ -20,6 +20,9 @@ namespace {
 constexpr int64_t kMinPrefetchedMemberCount = 32 * 1024;
 // No command has checked the names yet, and each is copied.
 constexpr size_t kMaxPrefetchedMemberBytes = kKiB;
+constexpr size_t kMaxLoadedMemberBytes = 64 * kKiB;
+// In a block, with a short name.
+constexpr int64_t kMinBytesPerScoreField = 24;
 
 Result<std::optional<double>> DecodeScore(CollectionKey collection,
                                           const std::optional<Entry>& entry) {
@@ -31,20 +34,39 @@ Result<std::optional<double>> DecodeScore(CollectionKey collection,
 
 }  // namespace
 
-Slices RangeIndex::ListSlices(const KeySpace& space) const {
+Slices RangeIndex::ListMemtableSlices(const KeySpace& space) const {
   Slices slices;
   if (const range::Memtable* memtable = active_.memtable()) {
     if (const auto slice = memtable->FindSlice(space)) slices.memtables.push_back(*slice);
   }
   flush_queue_.AppendSlices(space, slices);
+  return slices;
+}
+
+Slices RangeIndex::ListSlices(const KeySpace& space) const {
+  Slices slices = ListMemtableSlices(space);
   runs_.AppendSlices(space, slices);
   return slices;
 }
 
 Slices RangeIndex::GetSlices(const KeySpace& space) {
-  if (range::Memtable* memtable = active_.memtable()) memtable->CompleteWrites();
-  CheckConsistency(active_.memtable());
+  SortWrites(space, SIZE_MAX);
   return ListSlices(space);
+}
+
+bool RangeIndex::SortWrites(const KeySpace& space, size_t max_count) {
+  active_.RecordOrderedQuery(space.ordering);
+  bool is_sorted = true;
+  const range::Memtable* inconsistent = nullptr;
+  const auto sort_writes = [&](range::Memtable& memtable) {
+    if (!memtable.HasUnsortedWrites(space)) return;
+    is_sorted &= memtable.SortWrites(space.ordering, max_count);
+    if (!memtable.CheckConsistency()) inconsistent = &memtable;
+  };
+  if (range::Memtable* memtable = active_.memtable()) sort_writes(*memtable);
+  flush_queue_.VisitMemtables(sort_writes);
+  CheckConsistency(inconsistent);
+  return is_sorted;
 }
 
 void RangeIndex::PrefetchMembers(CollectionKey collection, const MemberLookups& lookups) {
@@ -56,25 +78,99 @@ void RangeIndex::PrefetchMembers(CollectionKey collection, const MemberLookups& 
     if (lookup.member.size() > kMaxPrefetchedMemberBytes) return;
     keys.push_back(field_keys.emplace_back(lookup.member).view());
   }
-  PrefetchValues(field_slices, collection.id, keys);
+  PrefetchValues(field_slices, scores_, collection, keys);
 
-  BlockLoader blocks(context_, cache_);
   range::BatchVector<ScoreKey> score_keys;
   keys.clear();
-  for (size_t index = 0; index < lookups.size(); ++index) {
-    if (!lookups[index].reads_rank) continue;
-    const std::string_view key = field_keys[index].view();
-    std::optional<Entry> entry = FindInMemtables(field_slices, key);
-    if (!entry) entry = FindInRuns(field_slices, blocks, collection.id, key);
-    if (const auto score = DecodeScore(collection, entry).value_or(std::nullopt)) {
-      keys.push_back(score_keys.emplace_back(*score, lookups[index].member).view());
+  for (const auto& [member, reads_rank] : lookups) {
+    if (!reads_rank) continue;
+    BlockLoader blocks(context_, cache_);
+    if (const auto score =
+            FindScore(blocks, collection, member, /*counts_use=*/false).value_or(std::nullopt)) {
+      keys.push_back(score_keys.emplace_back(*score, member).view());
     }
   }
   if (!keys.empty()) PrefetchRanks(ListSlices({collection, Ordering::kByScore}), keys);
 }
 
+bool RangeIndex::IsMemberCached(CollectionKey collection, ValueType type, MemberLookup lookup) {
+  BlockLoader blocks(context_, cache_);
+  FetchMember(blocks, collection, type, lookup);
+  return !blocks.has_missing_blocks();
+}
+
+Task<> RangeIndex::LoadMember(CollectionKey collection, ValueType type, MemberLookup lookup) {
+  // One round for the member and one for its rank, and a few for filter errors and merges.
+  constexpr int kMaxRoundCount = 4;
+  BlockLoader blocks(context_, cache_);
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    FetchMember(blocks, collection, type, lookup);
+    if (!blocks.has_missing_blocks() || !co_await blocks.LoadMissingBlocks()) break;
+  }
+}
+
+void RangeIndex::FetchMember(BlockLoader& blocks, CollectionKey collection, ValueType type,
+                             MemberLookup lookup) {
+  if (lookup.member.size() > kMaxLoadedMemberBytes) return;
+  if (type != ValueType::kSortedSet) {
+    std::ignore = FindField(blocks, collection, lookup.member);
+    return;
+  }
+  const auto score =
+      FindScore(blocks, collection, lookup.member, /*counts_use=*/false).value_or(std::nullopt);
+  if (!score || !lookup.reads_rank) return;
+  const KeySpace space{collection, Ordering::kByScore};
+  const ScoreKey key(*score, lookup.member);
+  if (!lost_.CheckKey(space, key.view())) return;
+  blocks.set_cache(cache_);
+  FetchRankBlocks(ListSlices(space), blocks, key.view());
+}
+
+Result<std::optional<Entry>> RangeIndex::FindField(BlockLoader& blocks, CollectionKey collection,
+                                                   std::string_view field) {
+  const KeySpace space{collection, Ordering::kByField};
+  const FieldKey key(field);
+  RETURN_IF_ERROR(lost_.CheckKey(space, key.view()));
+  Slices slices = ListMemtableSlices(space);
+  if (const auto entry = FindInMemtables(slices, key.view())) return entry;
+  runs_.AppendSlices(space, slices);
+  return FindInRuns(slices, blocks, collection.id, key.view());
+}
+
+Result<std::optional<double>> RangeIndex::FindScore(BlockLoader& blocks, CollectionKey collection,
+                                                    std::string_view member, bool counts_use) {
+  if (scores_.capacity_bytes() == 0) {
+    ASSIGN_OR_RETURN(const std::optional<Entry> entry, FindField(blocks, collection, member));
+    return DecodeScore(collection, entry);
+  }
+  const KeyDigest digest = scores_.ComputeDigest(collection, member);
+  scores_.Prefetch(digest);
+  const KeySpace space{collection, Ordering::kByField};
+  const FieldKey key(member);
+  RETURN_IF_ERROR(lost_.CheckKey(space, key.view()));
+  Slices slices = ListMemtableSlices(space);
+  if (const auto entry = FindInMemtables(slices, key.view())) return DecodeScore(collection, entry);
+  if (const auto score = scores_.FindScore(digest, counts_use)) return score;
+
+  runs_.AppendSlices(space, slices);
+  ASSIGN_OR_RETURN(const std::optional<double> score,
+                   DecodeScore(collection, FindInRuns(slices, blocks, collection.id, key.view())));
+  if (score) {
+    scores_.InsertScore(digest, *score);
+    if (scores_.NeedsGrowth()) DivideCacheBudget();
+  } else if (blocks.has_missing_blocks() &&
+             std::cmp_greater(slices.runs.back().GetTotalWeight() * kMinBytesPerScoreField,
+                              cache_.capacity_bytes())) {
+    // The block's other members are unlikely to be needed before it would be evicted.
+    blocks.set_cache(lookup_cache_);
+  }
+  return score;
+}
+
 template <typename T, typename Attempt>
-Task<Result<T>> RangeIndex::RunQuery(Attempt attempt) {
+Task<Result<T>> RangeIndex::RunQuery(std::optional<KeySpace> sorted_space, Attempt attempt) {
+  while (sorted_space && !SortWrites(*sorted_space)) co_await context_.runtime.Yield();
+  ++read_count_;
   BlockLoader blocks(context_, cache_);
   while (true) {
     Result<T> result = attempt(blocks);
@@ -86,7 +182,8 @@ Task<Result<T>> RangeIndex::RunQuery(Attempt attempt) {
 template <typename Visitor>
 Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction, ScanHints hints,
                               Visitor visit) {
-  const int64_t key_count = GetSlices(space).GetTotalWeight();
+  ++read_count_;
+  const int64_t key_count = ListSlices(space).GetTotalWeight();
   if (std::cmp_greater_equal(rank, key_count)) co_return {};
   const uint64_t loss_version = lost_.version();
   const auto visit_entry = [&](const Entry& entry) {
@@ -103,6 +200,7 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
   };
   if (const auto* edge = find_edge(); edge && scanner.VisitEdge(*edge, visit_entry)) co_return {};
 
+  while (!SortWrites(space)) co_await context_.runtime.Yield();
   for (const range::RankedKey& hint : hints) scanner.ApplyHint(hint);
   if (!is_by_score && !has_losses && direction == Direction::kAscending && scanner.NeedsSeek()) {
     BlockLoader cached_blocks(context_, cache_);
@@ -150,14 +248,14 @@ Result<uint64_t> RangeIndex::CountReadableKeysBelow(const KeySpace& space, Block
 // interval would be wrong. The scan therefore starts at the key that an offset query finds.
 Task<Status> RangeIndex::ScanAroundLosses(KeySpace space, uint64_t rank, Direction direction,
                                           std::function<bool(const Entry&)> visit) {
-  if (std::cmp_greater_equal(rank, GetSlices(space).GetTotalWeight())) co_return {};
+  if (std::cmp_greater_equal(rank, ListSlices(space).GetTotalWeight())) co_return {};
   const auto find_start = [&](BlockLoader& blocks) -> Result<range::RankedKey> {
     const auto key = FindKeyAtRank(GetSlices(space), blocks, static_cast<int64_t>(rank));
     if (!key) return MakeError(ErrorCode::kAborted, "the collection has no rank {}", rank);
     if (direction == Direction::kAscending) return range::RankedKey{std::string(*key), rank};
     return range::RankedKey{std::string(*key) + '\0', rank + 1};
   };
-  CO_ASSIGN_OR_RETURN(const auto start, co_await RunQuery<range::RankedKey>(find_start));
+  CO_ASSIGN_OR_RETURN(const auto start, co_await RunQuery<range::RankedKey>(space, find_start));
   Status status;
   CO_RETURN_IF_ERROR(co_await Scan(space, rank, direction, {&start, 1}, [&](const Entry& entry) {
     status = lost_.CheckKey(space, entry.key);
@@ -166,27 +264,24 @@ Task<Status> RangeIndex::ScanAroundLosses(KeySpace space, uint64_t rank, Directi
   co_return status;
 }
 
-Task<Result<uint64_t>> RangeIndex::CountMembers(CollectionKey collection) {
-  co_return ListSlices({collection, Ordering::kByField}).GetTotalWeight();
+uint64_t RangeIndex::CountMembers(CollectionKey collection) const {
+  return ListSlices({collection, Ordering::kByField}).GetTotalWeight();
 }
 
 Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey collection,
                                                               std::string_view field) {
   return RunQuery<std::optional<std::string>>(
-      [=, this](BlockLoader& blocks) -> Result<std::optional<std::string>> {
-        const FieldKey key(field);
-        RETURN_IF_ERROR(lost_.CheckKey({collection, Ordering::kByField}, key.view()));
-        const Slices slices = ListSlices({collection, Ordering::kByField});
-        std::optional<Entry> entry = FindInMemtables(slices, key.view());
-        if (!entry) entry = FindInRuns(slices, blocks, collection.id, key.view());
+      std::nullopt, [=, this](BlockLoader& blocks) -> Result<std::optional<std::string>> {
+        ASSIGN_OR_RETURN(const std::optional<Entry> entry, FindField(blocks, collection, field));
         if (!entry || entry->weight < 0) return std::nullopt;
         return std::string(entry->value);
       });
 }
 
 Task<Result<uint64_t>> RangeIndex::CountFieldsBelow(CollectionKey collection, uint32_t hash) {
-  return RunQuery<uint64_t>([=, this](BlockLoader& blocks) {
-    return CountReadableKeysBelow({collection, Ordering::kByField}, blocks, FieldKey(hash).view());
+  const KeySpace space{collection, Ordering::kByField};
+  return RunQuery<uint64_t>(space, [=, this](BlockLoader& blocks) {
+    return CountReadableKeysBelow(space, blocks, FieldKey(hash).view());
   });
 }
 
@@ -202,28 +297,25 @@ Task<Status> RangeIndex::ScanFields(CollectionKey collection, uint64_t rank, Dir
 
 Task<Result<std::optional<double>>> RangeIndex::GetScore(CollectionKey collection,
                                                          std::string_view member) {
-  return RunQuery<std::optional<double>>(
-      [=, this](BlockLoader& blocks) -> Result<std::optional<double>> {
-        const FieldKey key(member);
-        RETURN_IF_ERROR(lost_.CheckKey({collection, Ordering::kByField}, key.view()));
-        const Slices slices = ListSlices({collection, Ordering::kByField});
-        if (const auto entry = FindInMemtables(slices, key.view())) {
-          return DecodeScore(collection, entry);
-        }
-        if (const auto score = scores_.FindScore(collection, member)) return score;
-        ASSIGN_OR_RETURN(
-            const std::optional<double> score,
-            DecodeScore(collection, FindInRuns(slices, blocks, collection.id, key.view())));
-        if (score) scores_.InsertScore(collection, member, *score);
-        return score;
-      });
+  return RunQuery<std::optional<double>>(std::nullopt, [=, this](BlockLoader& blocks) {
+    return FindScore(blocks, collection, member, /*counts_use=*/true);
+  });
+}
+
+std::optional<std::optional<double>> RangeIndex::FindCachedScore(CollectionKey collection,
+                                                                 std::string_view member) {
+  BlockLoader blocks(context_, cache_);
+  const auto score = FindScore(blocks, collection, member, /*counts_use=*/true);
+  if (!score || blocks.has_missing_blocks()) return std::nullopt;
+  ++read_count_;
+  return std::make_optional(*score);
 }
 
 Task<Result<uint64_t>> RangeIndex::CountScoresBelow(CollectionKey collection, double score,
                                                     std::string_view member) {
-  return RunQuery<uint64_t>([=, this](BlockLoader& blocks) {
-    return CountReadableKeysBelow({collection, Ordering::kByScore}, blocks,
-                                  ScoreKey(score, member).view());
+  const KeySpace space{collection, Ordering::kByScore};
+  return RunQuery<uint64_t>(space, [=, this](BlockLoader& blocks) {
+    return CountReadableKeysBelow(space, blocks, ScoreKey(score, member).view());
   });
 }
 

@@ -73,6 +73,12 @@ Run::Run(std::vector<SlotRunRef> parts) : parts_(std::move(parts)) {
 }
 
 std::span<const Extent> Run::FindExtents(const KeySpace& space) const {
+  FoundExtents& result = last_results_[std::to_underlying(space.ordering)];
+  if (result.collection != space.collection) result = {space.collection, SearchExtents(space)};
+  return result.extents;
+}
+
+std::span<const Extent> Run::SearchExtents(const KeySpace& space) const {
   const auto slot = std::ranges::lower_bound(slots_, space.collection.slot);
   if (slot == slots_.end() || *slot != space.collection.slot) return {};
   const std::vector<Extent>& extents = parts_[slot - slots_.begin()]->extents;

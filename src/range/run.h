@@ -50,8 +50,15 @@ class Run {
   int64_t member_count() const { return member_count_; }
 
  private:
+  struct FoundExtents {
+    std::optional<CollectionKey> collection;
+    std::span<const Extent> extents;
+  };
+
+  std::span<const Extent> SearchExtents(const KeySpace& space) const;
   void ListFiles();
 
+  mutable std::array<FoundExtents, 2> last_results_;  // By Ordering.
   std::vector<SlotRunRef> parts_;
   std::vector<SlotId> slots_;  // Of parts_, contiguous for binary search.
   FileSet files_;

@@ -172,7 +172,8 @@ void RunSet::StartBackgroundWork() {
   std::erase_if(
       runs_, [](const LiveRun& live) { return live.merge_id == 0 && live.run->parts().empty(); });
   if (runs_.size() <= 1) needs_full_merge_ = false;
-  while (const std::optional<MergePlan> plan = PlanMerge(Summarize(), needs_full_merge_)) {
+  while (const std::optional<MergePlan> plan =
+             PlanMerge(Summarize(), needs_full_merge_, cached_run_bytes_)) {
     if (*plan == MergePlan{0, runs_.size()}) needs_full_merge_ = false;
     StartMerge(*plan);
   }

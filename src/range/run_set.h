@@ -25,6 +25,8 @@ class RunSet {
   // `runs`, from oldest to newest, share no slot with the present ones.
   void Import(std::span<const RunRef> runs);
   void DropSlots(const SlotSet& slots);
+  // See PlanMerge.
+  void set_cached_run_bytes(uint64_t run_bytes) { cached_run_bytes_ = run_bytes; }
   // Merges all runs into one as soon as no other merge is running.
   void RequestFullMerge();
 
@@ -84,6 +86,7 @@ class RunSet {
   std::map<uint64_t, SlotSet> merges_;  // The slots dropped during each merge's current step.
   uint64_t last_merge_id_ = 0;
   uint64_t written_bytes_ = 0;
+  uint64_t cached_run_bytes_ = 0;
   bool needs_full_merge_ = false;
   bool is_scanning_liveness_ = false;
   std::function<bool(const Run&)> pending_reservation_;

@@ -25,7 +25,8 @@ RunWriter::RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_
     : context_(context),
       cache_(cache),
       work_class_(work_class),
-      is_small_run_(2 * input_bytes < older_run_bytes) {}
+      is_small_run_(2 * input_bytes < older_run_bytes),
+      caches_score_blocks_(is_small_run_ && input_bytes <= cache.capacity_bytes() / 2) {}
 
 void RunWriter::SetLowerBound(const KeySpace& space, std::string key) {
   lower_bound_space_ = space;
@@ -98,7 +99,8 @@ void RunWriter::FinishBlock() {
   group.AddBlock(separator, bytes.size(), weights);
   previous_block_last_key_ = block.GetEntry(block.count() - 1).key;
   file_->Append(bytes);
-  if (cache_.used_bytes() + 2 * bytes.size() <= cache_.capacity_bytes()) {
+  if ((caches_score_blocks_ && space_->ordering == Ordering::kByScore) ||
+      cache_.used_bytes() + 2 * bytes.size() <= cache_.capacity_bytes()) {
     group.blocks.back().AddToCache(cache_, bytes);
   }
   if (group.blocks.size() == kMaxBlocksPerGroup ||

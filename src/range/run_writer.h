@@ -35,6 +35,8 @@ class RunWriter {
   BlockCache& cache_;
   WorkClass work_class_;
   bool is_small_run_;
+  // Every rank needs a block of every run, so ranks would soon read most blocks of a small one.
+  bool caches_score_blocks_;
   std::optional<KeySpace> lower_bound_space_;
   std::string lower_bound_key_;
 

@@ -17,10 +17,10 @@ Scanner::Scanner(int64_t key_count, int64_t rank, Direction direction)
       starts_near_end_(next_offset_ < kSeekWork / 2) {}
 
 bool Scanner::VisitEdge(const Edge& edge, Visitor visit) {
-  boundary_offset_ = std::ssize(edge.keys());
-  for (auto key = std::next(edge.keys().begin(), std::min(next_offset_, boundary_offset_));
-       key != edge.keys().end(); ++key) {
-    if (visit({.key = *key}) == VisitResult::kStop || ++next_offset_ == key_count_) return true;
+  boundary_offset_ = std::ssize(edge);
+  while (next_offset_ < boundary_offset_) {
+    const VisitResult result = visit({.key = edge.GetKey(next_offset_)});
+    if (result == VisitResult::kStop || ++next_offset_ == key_count_) return true;
   }
   if (const auto& key = edge.last_covered_key()) {
     SetBoundary(*key, direction_ == Direction::kAscending);
@@ -55,7 +55,7 @@ Scanner::Outcome Scanner::RunAttempt(const Slices& slices, BlockLoader& blocks, 
       is_interrupted |= ++consecutive_cancelled_count_ >= kSeekWork;
     } else {
       consecutive_cancelled_count_ = 0;
-      if (edge != nullptr && boundary_offset_ == std::ssize(edge->keys())) edge->Extend(entry.key);
+      if (edge != nullptr && boundary_offset_ == std::ssize(*edge)) edge->Extend(entry.key);
       if (boundary_offset_++ == next_offset_) {
         const VisitResult result = visit(entry);
         if (result == VisitResult::kStop || ++next_offset_ == key_count_) return Outcome::kFinished;

@@ -1,6 +1,7 @@
 #include "range/search_prefetch.h"
 
 #include "range/bloom_filter.h"
+#include "range/key_encoding.h"
 
 namespace pinkv::range {
 namespace {
@@ -35,16 +36,32 @@ void PrefetchBlocks(BatchVector<BlockSearch>& searches) {
   for (const BlockSearch& search : searches) search.position.PrefetchLikelyEntries(search.key);
 }
 
+// Returns the keys that `scores` lacks.
+BatchVector<std::string_view> PrefetchScores(ScoreCache& scores, CollectionKey collection,
+                                             const BatchVector<std::string_view>& keys) {
+  BatchVector<KeyDigest> digests;
+  for (const std::string_view key : keys) {
+    digests.push_back(scores.ComputeDigest(collection, FieldKey::DecodeMember(key)));
+    scores.Prefetch(digests.back());
+  }
+  BatchVector<std::string_view> absent_keys;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (!scores.FindScore(digests[index], /*counts_use=*/false)) absent_keys.push_back(keys[index]);
+  }
+  return absent_keys;
+}
+
 }  // namespace
 
-void PrefetchValues(const Slices& slices, CollectionId collection,
+void PrefetchValues(const Slices& slices, ScoreCache& scores, CollectionKey collection,
                     BatchVector<std::string_view> keys) {
   for (const MemtableSlice& slice : slices.memtables)
     keys = slice.tree->PrefetchFinds(slice.space, keys);
+  if (!scores.empty()) keys = PrefetchScores(scores, collection, keys);
   BatchVector<uint64_t> hashes;
   absl::InlinedVector<const Extent*, 8 * kMaxBatchKeyCount> extents;
   for (const std::string_view key : keys) {
-    hashes.push_back(ComputeFilterHash(collection, key));
+    hashes.push_back(ComputeFilterHash(collection.id, key));
     for (const RunSlice& slice : slices.runs) {
       PrefetchMemory(extents.emplace_back(&slice.FindExtent(key))->group, 0,
                      sizeof(BlockGroup) + kCacheLineBytes);

@@ -3,11 +3,12 @@
 #pragma once
 
 #include "range/merging_cursor.h"
+#include "range/score_cache.h"
 
 namespace pinkv::range {
 
-// For FindInMemtables and FindInRuns.
-void PrefetchValues(const Slices& slices, CollectionId collection,
+// For FindInMemtables, `scores` and FindInRuns.
+void PrefetchValues(const Slices& slices, ScoreCache& scores, CollectionKey collection,
                     BatchVector<std::string_view> keys);
 // For CountKeysBelow.
 void PrefetchRanks(const Slices& slices, const BatchVector<std::string_view>& keys);

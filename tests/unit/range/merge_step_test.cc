@@ -41,7 +41,7 @@ class MergeStepTest : public testing::Test {
 
   void CheckRanks() {
     RangeIndex& index = *harness_.index;
-    ASSERT_EQ(harness_.RunChecked(index.CountMembers(kLeaderboard)), kMemberCount);
+    ASSERT_EQ(index.CountMembers(kLeaderboard), kMemberCount);
     for (int repetition = 0; repetition < 20; ++repetition) {
       const auto score = static_cast<int>(simulation_.random().DrawBelow(kMemberCount));
       const std::string member = GetMemberName(score);

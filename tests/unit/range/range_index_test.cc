@@ -52,7 +52,7 @@ class RangeIndexTest : public testing::Test {
 };
 
 TEST_F(RangeIndexTest, EmptyIndexUsesNoMemoryAndNoFile) {
-  EXPECT_EQ(harness.RunChecked(index().CountMembers(kLeaderboard)), 0);
+  EXPECT_EQ(index().CountMembers(kLeaderboard), 0);
   EXPECT_EQ(harness.RunChecked(index().GetScore(kLeaderboard, "a")), std::nullopt);
   EXPECT_TRUE(harness.ReadScores(kLeaderboard, 0, Direction::kDescending, 1).empty());
   EXPECT_TRUE(harness.TakeCheckpoint().empty());
@@ -101,7 +101,7 @@ TEST_F(RangeIndexTest, ColdRankReadsOneBlockPerRunAndOneForTheScore) {
     for (const auto& [score, member] : ListMembers(5, 100, 999)) {
       EXPECT_EQ(harness.RunChecked(index().GetScore(kLeaderboard, member)), score);
       EXPECT_EQ(harness.RunChecked(index().CountScoresBelow(kLeaderboard, score, member)), score);
-      EXPECT_EQ(harness.RunChecked(index().CountMembers(kLeaderboard)), 100'000);
+      EXPECT_EQ(index().CountMembers(kLeaderboard), 100'000);
     }
   });
   constexpr int kMaxFilterFalsePositives = 5;
@@ -110,6 +110,8 @@ TEST_F(RangeIndexTest, ColdRankReadsOneBlockPerRunAndOneForTheScore) {
 
 TEST_F(RangeIndexTest, OnlyFilterErrorsTakeAColdRankPastFiveReads) {
   constexpr int kQueryCount = 10'000;
+  // One initial run. The sizes of several would depend on the timing of their merges.
+  index().SetMemoryBudget(256 * kMiB);
   AddMembers(harness, kLeaderboard, 0, 100'000);
   FileSet files = TakeIdleCheckpoint();
   for (int first = 100'000; index().GetStatistics().run_count < range::kTargetRunCount;
@@ -200,6 +202,74 @@ TEST_F(RangeIndexTest, PrefetchReadsNoDiskAndChangesNoAnswer) {
       EXPECT_EQ(harness.RunChecked(index().CountScoresBelow(kLeaderboard, score, member)), score);
     }
   }
+}
+
+TEST_F(RangeIndexTest, QueriesOnALoadedMemberReadNoDisk) {
+  AddMembers(harness, kLeaderboard, 0, 100'000);
+  harness.Reopen(TakeIdleCheckpoint());
+  size_t uncached_count = 0;
+  for (const auto& [score, member] : ListMembers(0, 200, 499)) {
+    const auto is_cached = [&] {
+      return index().IsMemberCached(kLeaderboard, ValueType::kSortedSet, {member, true});
+    };
+    bool was_cached = false;
+    EXPECT_EQ(CountDiskReads([&] { was_cached = is_cached(); }), 0);
+    const uint64_t read_count = CountDiskReads([&] {
+      harness.Run(index().LoadMember(kLeaderboard, ValueType::kSortedSet, {member, true}));
+    });
+    EXPECT_EQ(read_count == 0, was_cached);
+    uncached_count += was_cached ? 0 : 1;
+    EXPECT_TRUE(is_cached());
+    EXPECT_EQ(index().FindCachedScore(kLeaderboard, member), std::optional(std::optional(score)));
+    const auto query_rank = [&] {
+      EXPECT_EQ(harness.RunChecked(index().CountScoresBelow(kLeaderboard, score, member)), score);
+    };
+    EXPECT_EQ(CountDiskReads(query_rank), 0);
+  }
+  EXPECT_GT(uncached_count, 150);
+}
+
+TEST_F(RangeIndexTest, ColdScoreLookupsEvictNoRankBlock) {
+  AddMembers(harness, kLeaderboard, 0, 100'000);
+  harness.Reopen(TakeIdleCheckpoint());
+  const auto query_ranks = [&] {
+    for (const auto& [score, member] : ListMembers(0, 10, 9000)) {
+      EXPECT_EQ(harness.RunChecked(index().CountScoresBelow(kLeaderboard, score, member)), score);
+    }
+  };
+  EXPECT_GE(CountDiskReads(query_ranks), 10);
+  for (const auto& [score, member] : ListMembers(0, 2000, 50)) {
+    EXPECT_EQ(harness.RunChecked(index().GetScore(kLeaderboard, member)), score);
+  }
+  EXPECT_EQ(CountDiskReads(query_ranks), 0);
+}
+
+TEST_F(RangeIndexTest, FirstRankAfterManyWritesSortsThemInSteps) {
+  index().SetMemoryBudget(64 * kMiB);
+  AddMembers(harness, kLeaderboard, 0, 10'000);
+  bool has_other_task_run = false;
+  const auto run_other_task = [&]() -> Task<> {
+    has_other_task_run = true;
+    co_return;
+  };
+  const auto query_rank = [&]() -> Task<bool> {
+    has_other_task_run = false;
+    const SpawnedTask other(harness.machine, run_other_task());
+    EXPECT_EQ(co_await index().CountScoresBelow(kLeaderboard, 9000, ""), 9000);
+    co_return has_other_task_run;
+  };
+  EXPECT_TRUE(harness.Run(query_rank()));
+  // After a rank, writes leave little for the next one.
+  AddMembers(harness, kLeaderboard, 10'000, 5000);
+  EXPECT_FALSE(harness.Run(query_rank()));
+}
+
+TEST_F(RangeIndexTest, ContradictionInUnsortedWritesFailsTheCheckpoint) {
+  harness.ApplyScore(kLeaderboard, "a", 1, 2);
+  harness.ApplyScore(kLeaderboard, "a", 1, 3);
+  index().Freeze();
+  EXPECT_FALSE(harness.Run(index().Flush()));
+  EXPECT_THAT(harness.failures, ElementsAre(testing::Field(&Error::code, ErrorCode::kInternal)));
 }
 
 TEST_F(RangeIndexTest, RepeatedTopQueryReadsNoBlockAndSeesWrites) {
@@ -395,7 +465,7 @@ TEST_F(RangeIndexTest, FlushIsRepeatedAfterNoSpace) {
   disk().options().capacity_bytes = kGiB;
   harness.RunChecked(index().Flush());
   harness.Reopen(harness.RunChecked(index().Flush()));
-  EXPECT_EQ(harness.RunChecked(index().CountMembers(kLeaderboard)), 500);
+  EXPECT_EQ(index().CountMembers(kLeaderboard), 500);
   EXPECT_TRUE(harness.failures.empty());
 }
 

@@ -284,7 +284,7 @@ class ModelShard {
   Task<> VerifyRandomQueries(CollectionKey key, ModelCollection& collection) {
     const Members& members = collection.visible;
     const std::string member = DrawMember(collection);
-    EXPECT_EQ(co_await index().CountMembers(key), members.size());
+    EXPECT_EQ(index().CountMembers(key), members.size());
     EXPECT_EQ((co_await index().GetField(key, member)).value(), FindValue(members, member));
     const uint32_t hash = HashField(member);
     const uint64_t field_rank = std::ranges::count_if(
