@@ -67,8 +67,8 @@ ReadLoad ReadLoadMeter::GetLoad(MonotonicTime now) const {
                 .is_stalled = pending_count_ > 0 && now - progress_time_ >= kStallTime};
   if (cap_ && now - cap_time_ < kCapLifetime) {
     const Duration growth_time = std::max<Duration>(now - cap_time_ - kCapHoldTime, 0s);
-    load.utilization = recent_rate_.GetRate(now) / *cap_ /
-                       std::exp2(ToSeconds(growth_time) / ToSeconds(kCapDoublingTime));
+    load.cap = *cap_ * std::exp2(ToSeconds(growth_time) / ToSeconds(kCapDoublingTime));
+    load.utilization = recent_rate_.GetRate(now) / load.cap;
   }
   return load;
 }

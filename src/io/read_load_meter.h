@@ -17,6 +17,7 @@ struct ReadLoad {
   double reads_per_second = 0;  // Averaged over about a second.
   // The recent rate as a fraction of the cap. 0 unless reads have met a cap in the last minutes.
   double utilization = 0;
+  double cap = 0;           // In reads per second, or 0 likewise.
   bool is_stalled = false;  // Reads are pending, and none has completed for some milliseconds.
 };
 

@@ -1,15 +1,16 @@
-// Frequently used keys and values, in two queues of memory chunks.
+// The values that save the most disk reads per byte, in two queues of memory chunks.
 //
-// A new item enters the small probation queue, so keys that are used once do not evict the others.
-// It enters the main queue if it is used again near its eviction, or soon after it. An item of the
-// main queue is stored again if it is used near its eviction. See journal/value-cache.md.
+// An item's priority is its key's decayed access count divided by its size. The main queue takes
+// the items whose priority reaches a threshold, which rises as the queue fills. Other items pass
+// through the small probation queue. A cleaner frees each queue's oldest chunk: it moves the items
+// that reach the threshold to the main queue, and evicts the rest. See journal/value-cache.md.
 //
-// The cache has no table of its own: each KeyEntry holds the position of its item, which does not
-// depend on where the record is on disk. Eviction reuses a queue's oldest chunk and updates no
-// entry. An outdated position is recognized because the memory there no longer starts with the
-// key's digest, which clients cannot compute.
+// The cache has no table of its own. KeyEntry::cache_position holds the position of the key's item,
+// or else the key's AccessScore, so remembering the keys outside the cache takes no memory. A chunk
+// may also be dropped without cleaning. An outdated position is then recognized because the memory
+// there no longer starts with the key's digest, which clients cannot compute.
 //
-// Invariant: whenever a key's value changes or is stored again, its entry takes the new position.
+// Invariant: whenever a key's value changes, its entry takes the new position or a score.
 #pragma once
 
 #include <deque>
@@ -17,77 +18,99 @@
 #include <string_view>
 #include <vector>
 
-#include "base/checksum.h"
 #include "base/memory_block.h"
+#include "keys/access_score.h"
+#include "keys/key_space.h"
 
 namespace pinkv {
 
 class ValueCache {
  public:
-  // Has 27 bits. Position 0 never holds an item.
-  using Position = uint32_t;
-
   // The views are valid until the next Store or SetCapacity.
   struct Item {
     std::string_view key;
     std::string_view value;
-    bool is_near_eviction = false;  // Storing it again would keep it longer.
   };
+  enum class Access { kRead, kWrite };
 
-  std::optional<Item> Find(Position position, const KeyDigest& digest) const;
-  void Prefetch(Position position, size_t record_size) const;
-  // Returns the item's position, or 0 if it is too large. `previous` is the key's current position.
-  // `key` and `value` do not point into the cache.
-  Position Store(Position previous, const KeyDigest& digest, std::string_view key,
-                 std::string_view value);
+  // `tables` has every entry that is passed in. The cleaner changes only their cache_position.
+  explicit ValueCache(const SlotTables& tables) : tables_(tables) {}
+  ValueCache(const ValueCache&) = delete;
+  ValueCache& operator=(const ValueCache&) = delete;
+
+  void Prefetch(const KeyEntry& entry) const;
+  std::optional<Item> Find(const KeyEntry& entry) const;
+  // Find that counts as an access.
+  std::optional<Item> Read(const KeyEntry& entry);
+  // Offers the key's current value, which does not point into the cache. A value that was read is
+  // stored unless it is too large, and stays while about 1/16 of the capacity is stored after it.
+  void Store(SlotId slot, KeyEntry& entry, Item item, Access access);
+  // Precedes the removal of `entry`.
+  void Erase(const KeyEntry& entry);
 
   // At most 4 GiB are used.
   void SetCapacity(uint64_t capacity_bytes);
-  // Excludes the history of new items, which takes about 1% of the capacity.
-  uint64_t memory_bytes() const { return probation_.size_bytes() + main_.size_bytes(); }
-  uint64_t read_count() const { return read_count_; }
-  void CountRead() { ++read_count_; }
+  uint64_t memory_bytes() const { return probation_.size_bytes + main_.size_bytes; }
 
  private:
-  // Offsets count the bytes of all chunks that the queue has ever had.
+  using Position = uint32_t;
+  struct ItemHeader;
+
   struct Queue {
     std::deque<uint32_t> chunk_indexes;  // Oldest first.
-    uint32_t newest_index = 0;           // 0 if the queue is empty.
-    uint64_t begin_offset = 0;
-    uint64_t end_offset = 0;
-    uint64_t near_eviction_end = 0;  // Chunks with a lower offset are near eviction.
-
-    uint64_t size_bytes() const { return end_offset - begin_offset; }
+    uint32_t open_index = 0;             // The chunk that takes new items, or 0.
+    uint64_t size_bytes = 0;
+    uint64_t live_bytes = 0;
   };
 
   struct Chunk {
     MemoryBlock memory;
-    uint64_t queue_offset = 0;
+    Queue* queue = nullptr;
     uint32_t used_bytes = 0;
-    bool is_main = false;
+    uint32_t cleaned_bytes = 0;
+    uint32_t live_bytes = 0;
   };
 
-  bool IsNearEviction(const Chunk& chunk) const {
-    return chunk.queue_offset < (chunk.is_main ? main_ : probation_).near_eviction_end;
-  }
-  // The memory of the key's item, or an empty view.
-  std::string_view FindItemBytes(Position position, const KeyDigest& digest) const;
-  // Adds a key without an item to the history. Returns whether it was there already.
-  bool RecordNewItem(const KeyDigest& digest);
-  // Returns 0 if the capacity does not allow an item of `item_size` bytes.
+  ItemHeader* GetHeader(Position position) const;
+  // Null if the key has no item.
+  ItemHeader* FindHeader(const KeyEntry& entry) const;
+  uint8_t GetAccessPeriod() const;
+  void CountAccess(ItemHeader& header);
+  void AdvanceClock(uint64_t byte_count);
+  void RequestAging(uint64_t byte_count);
+  int64_t GetMainBytes() const;
+  // Positive once the threshold is above the lowest priority.
+  int64_t ComputeOccupancyExcess() const;
+  bool ReachesThreshold(const ItemHeader& header) const;
+  // Returns 0 if the item is not worth storing.
+  Position AllocateNewItem(const ItemHeader& header);
+  // Returns 0 if `queue` needs another chunk and the capacity has no room for it.
   Position AllocateItem(Queue& queue, size_t item_size);
-  bool StartChunk(Queue& queue, size_t item_size);
-  MemoryBlock EvictChunk(uint64_t added_probation_bytes);
-  void UpdateEvictionThresholds();
+  void ReleaseItem(Position position);
+  // Cleans in proportion to `stored_bytes`, while the free memory is low or aging is due.
+  void Clean(uint64_t stored_bytes);
+  // Returns the bytes that it has examined.
+  uint64_t CleanItems(Queue& queue);
+  void MoveOrEvictItem(Position position);
+  Queue& SelectVictimQueue();
+  void DropOldestChunk(Queue& queue);
+  uint64_t GetMaxChunkBytes() const;
 
+  const SlotTables& tables_;
   uint64_t capacity_bytes_ = 64 * kMiB;
-  std::vector<Chunk> chunks_ = std::vector<Chunk>(1);  // Chunk 0 stays empty.
-  uint64_t read_count_ = 0;
+  std::vector<Chunk> chunks_ = std::vector<Chunk>(1);  // The positions of chunk 0 are scores.
+  std::vector<uint32_t> free_indexes_;
   Queue probation_;
   Queue main_;
-  std::vector<uint32_t> free_indexes_;
-  // A direct-mapped table of digest fingerprints. It is empty until the cache is full.
-  std::vector<uint16_t> history_;
+  int64_t cleaning_credit_bytes_ = 0;
+  // Cleaning that the main queue is due even without garbage. Otherwise items that have fallen
+  // below the threshold would keep it high, and stay for good.
+  uint64_t aging_bytes_ = 0;
+
+  AccessClock clock_;
+  uint64_t clock_credit_bytes_ = 0;
+  uint64_t access_count_ = 0;
+  uint64_t written_bytes_since_read_ = 0;
 };
 
 }  // namespace pinkv

@@ -1,42 +1,63 @@
 #include "keys/value_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "keys/peer_value_source.h"
 #include "log/repair_source.h"
 
 namespace pinkv {
+namespace {
 
-constexpr size_t kMaxKeysToRefresh = 1024;
+// A local read is late after this time, and again after each doubling of it.
+constexpr Duration kHedgeDelay = 4ms;
+// Bounds the buffers of local reads that outlive their callers.
+constexpr size_t kMaxHedgedReadCount = 1024;
+
+std::unexpected<Error> MakeAbsentKeyError(SlotId slot) {
+  return MakeError(ErrorCode::kNotFound, "the key does not exist in slot {}", slot);
+}
+
+std::optional<PutRecord> DecodePutRecord(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const Record record = ReadRecord(reader);
+  const auto* put = std::get_if<PutRecord>(&record);
+  return reader.ok() && put != nullptr ? std::optional(*put) : std::nullopt;
+}
+
+}  // namespace
+
+struct ValueReader::HedgedRead : PeerRead {
+  using PeerRead::PeerRead;
+
+  std::optional<Result<PutRecord>> local_result;
+  Buffer local_storage;
+};
 
 ValueReader::ValueReader(KeySpace& space, RecordLog& log, const LogFlusher& flusher)
     : context_(space.context()),
       space_(space),
       log_(log),
       flusher_(flusher),
+      cache_(space.tables()),
       large_read_mutex_(context_.runtime, 1),
-      scope_(context_.runtime, &context_.background_group) {}
+      scope_(context_.runtime) {}
+
+// ---- Cached values
 
 void ValueReader::HandlePut(KeyEntry& entry, const PutRecord& record) {
-  entry.cache_position = cache_.Store(entry.cache_position, entry.digest, record.key, record.value);
+  cache_.Store(record.slot, entry, {record.key, record.value}, ValueCache::Access::kWrite);
 }
 
-void ValueReader::HandleDelete(KeyEntry& entry) { entry.cache_position = 0; }
+void ValueReader::HandleDelete(KeyEntry& entry) { cache_.Erase(entry); }
 
-void ValueReader::Prefetch(const KeyEntry& entry) const {
-  cache_.Prefetch(entry.cache_position, DecodeSizeClass(entry.size_class));
-}
+void ValueReader::Prefetch(const KeyEntry& entry) const { cache_.Prefetch(entry); }
 
 std::optional<PutRecord> ValueReader::ReadCached(SlotId slot, const KeyDigest& digest) {
   const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
-  if (!entry) return std::nullopt;
-  const std::optional<ValueCache::Item> item = cache_.Find(entry->cache_position, digest);
+  const auto item = entry ? cache_.Read(*entry) : std::nullopt;
   if (!item) return std::nullopt;
-  cache_.CountRead();
-  // Storing the item again now could evict one that the caller still uses.
-  if (item->is_near_eviction && keys_to_refresh_.size() < kMaxKeysToRefresh) {
-    if (keys_to_refresh_.empty()) scope_.Spawn(RefreshCachedValues());
-    keys_to_refresh_.emplace_back(slot, digest);
-  }
   const KeyInfo info = space_.tables().FindTable(slot)->GetInfo(*entry);
   return PutRecord{slot, item->key, info.type, info.expiry, info.collection, item->value};
 }
@@ -44,66 +65,169 @@ std::optional<PutRecord> ValueReader::ReadCached(SlotId slot, const KeyDigest& d
 std::optional<std::string_view> ValueReader::FindCachedName(SlotId slot,
                                                             const KeyDigest& digest) const {
   const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
-  const auto item = entry ? cache_.Find(entry->cache_position, digest) : std::nullopt;
+  const auto item = entry ? cache_.Find(*entry) : std::nullopt;
   return item ? std::optional(item->key) : std::nullopt;
 }
 
 uint64_t ValueReader::GetUncachedSize(SlotId slot, const KeyDigest& digest) const {
   const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
-  if (!entry || cache_.Find(entry->cache_position, digest)) return 0;
-  return DecodeSizeClass(entry->size_class);
+  return !entry || cache_.Find(*entry) ? 0 : DecodeSizeClass(entry->size_class);
 }
 
-Task<> ValueReader::RefreshCachedValues() {
-  std::string key;
-  std::string value;
-  for (const auto& [slot, digest] : keys_to_refresh_) {
-    KeyEntry* entry = space_.tables().FindEntry(slot, digest);
-    const auto item = entry ? cache_.Find(entry->cache_position, digest) : std::nullopt;
-    if (!item || !item->is_near_eviction) continue;
-    entry->cache_position = cache_.Store(entry->cache_position, digest, key.assign(item->key),
-                                         value.assign(item->value));
-  }
-  keys_to_refresh_.clear();
-  co_return;
-}
+// ---- Cold values
 
 Task<Result<PutRecord>> ValueReader::Read(SlotId slot, KeyDigest digest, Buffer& storage,
                                           ReadScope scope, CachePolicy cache_policy) {
-  KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
   Semaphore::Permit large_read_permit;
   if (entry && DecodeSizeClass(entry->size_class) > kMiB) {
     large_read_permit = co_await large_read_mutex_.Acquire();
     entry = space_.tables().FindEntry(slot, digest);
   }
-  if (!entry) co_return MakeError(ErrorCode::kNotFound, "the key does not exist in slot {}", slot);
-  const ValueLocation location = entry->location();
-  const SectionFileRef file = GetFile(location);
+  if (!entry) co_return MakeAbsentKeyError(slot);
+  const StoredRecord stored = LocateRecord(slot, *entry);
+  if (scope == ReadScope::kAnyCopy) ++context_.cold_read_count;
 
-  Result<PutRecord> record = co_await ReadFromDisk(file, *entry, storage);
-  if (record && context_.hasher.ComputeDigest(record->key) != digest) {
-    record =
-        std::unexpected(MakeForeignRecordError(slot, file ? file->data_file()->path() : "the log"));
+  Result<PutRecord> record;
+  if (scope == ReadScope::kAnyCopy && context_.peer_values != nullptr &&
+      context_.peer_values->HasPeers() && hedged_read_count_ < kMaxHedgedReadCount &&
+      DecodeSizeClass(entry->size_class) <= kMaxPeerRecordBytes && NeedsDiskRead(stored)) {
+    std::optional<Result<PutRecord>> result = co_await ReadFromAnyDisk(stored, storage);
+    if (!result) co_return co_await Read(slot, digest, storage, scope, cache_policy);
+    record = std::move(*result);
+  } else {
+    record = co_await ReadFromDisk(stored, storage);
   }
   if (!record) [[unlikely]] {
-    const bool is_marked_lost = record.error().code == ErrorCode::kDataLoss;
-    if (context_.repair == nullptr || !(is_marked_lost || IsMediaError(record.error()))) {
-      if (!is_marked_lost) context_.report_failure(record.error());
-      co_return record;
-    }
-    if (file) ReportRepairableDamage(context_, file->data_file(), record.error());
-    if (scope == ReadScope::kThisCopy) co_return record;
+    if (scope == ReadScope::kThisCopy || !IsRepairable(record.error())) co_return record;
     // The other copy may need its own permit to answer, while it waits for this one.
     large_read_permit.reset();
     CO_ASSIGN_OR_RETURN(record, co_await ReadFromOtherCopy(slot, digest, storage));
   }
   if (cache_policy == CachePolicy::kBypass) co_return record;
-  // The key may have changed meanwhile, and the segment's handle may have been reused.
-  entry = space_.tables().FindEntryAt(slot, digest, location);
-  if (entry && GetFile(location) == file) {
-    entry->cache_position = cache_.Store(entry->cache_position, digest, record->key, record->value);
+  if (KeyEntry* unchanged = FindUnchangedEntry(stored)) {
+    cache_.Store(slot, *unchanged, {record->key, record->value}, ValueCache::Access::kRead);
   }
   co_return record;
+}
+
+ValueReader::StoredRecord ValueReader::LocateRecord(SlotId slot, const KeyEntry& entry) const {
+  const ValueLocation location = entry.location();
+  if (location.is_in_log()) {
+    return {slot, entry, nullptr, location.GetAddress(flusher_.flushed_address())};
+  }
+  return {slot, entry, space_.segments()[location.segment()].content.file, {}};
+}
+
+KeyEntry* ValueReader::FindUnchangedEntry(const StoredRecord& stored) const {
+  const ValueLocation location = stored.entry.location();
+  KeyEntry* entry = space_.tables().FindEntryAt(stored.slot, stored.entry.digest, location);
+  // The segment's handle may have been reused.
+  if (!entry || location.is_in_log()) return entry;
+  return space_.segments()[location.segment()].content.file == stored.file ? entry : nullptr;
+}
+
+bool ValueReader::NeedsDiskRead(const StoredRecord& stored) const {
+  return stored.file || !log_.IsCached(stored.address);
+}
+
+Task<Result<PutRecord>> ValueReader::ReadFromDisk(const StoredRecord& stored, Buffer& storage) {
+  const uint64_t max_size = DecodeSizeClass(stored.entry.size_class);
+  // The latency of a large read says nothing about an IOPS cap.
+  ReadLoadMeter* meter =
+      context_.peer_values != nullptr && max_size <= kMaxPeerRecordBytes && NeedsDiskRead(stored)
+          ? &context_.peer_values->meter()
+          : nullptr;
+  const MonotonicTime start_time = context_.runtime.Now();
+  if (meter != nullptr) meter->BeginRead(start_time);
+  const absl::Cleanup end_read = [&] {
+    if (meter != nullptr) meter->EndRead(start_time, context_.runtime.Now());
+  };
+
+  const uint64_t offset = stored.entry.location().offset();
+  File* file = stored.file ? &stored.file->data_file()->file() : nullptr;
+  Result<Buffer> bytes = co_await (
+      file ? file->Read(offset, std::min(kRecordChecksumBytes + max_size, file->size() - offset))
+           : log_.ReadBytes(stored.address, max_size));
+  if (bytes) storage = std::move(*bytes);
+  Result<PutRecord> record =
+      bytes ? DecodeLocalRecord(stored, storage.view()) : std::unexpected(bytes.error());
+  if (record) [[likely]] {
+    co_return record;
+  }
+  if (!IsRepairable(record.error())) {
+    if (record.error().code != ErrorCode::kDataLoss) context_.report_failure(record.error());
+  } else if (stored.file) {
+    ReportRepairableDamage(context_, stored.file->data_file(), record.error());
+  }
+  co_return record;
+}
+
+Result<PutRecord> ValueReader::DecodeLocalRecord(const StoredRecord& stored,
+                                                 std::string_view bytes) const {
+  std::optional<PutRecord> record;
+  if (stored.file) {
+    ASSIGN_OR_RETURN(record,
+                     DecodeStoredRecord(bytes, *stored.file, stored.entry.location().offset()));
+  } else if (record = DecodePutRecord(bytes); !record) {
+    return MakeError(ErrorCode::kCorruption, "no put record at log address {}", stored.address);
+  }
+  if (context_.hasher.ComputeDigest(record->key) == stored.entry.digest) return *record;
+  return std::unexpected(MakeForeignRecordError(
+      stored.slot, stored.file ? stored.file->data_file()->path() : "the log"));
+}
+
+// ---- Other copies
+
+Task<std::optional<Result<PutRecord>>> ValueReader::ReadFromAnyDisk(const StoredRecord& stored,
+                                                                    Buffer& storage) {
+  const KeyDigest& digest = stored.entry.digest;
+  const auto read = std::make_shared<HedgedRead>(context_.runtime);
+  if (const std::optional<Duration> timeout = context_.peer_values->RequestRecord(
+          stored.slot, digest, PeerValueSource::Reason::kNewRead, read)) {
+    co_await read->changed.WaitFor(*timeout);
+    if (auto record = DecodePeerRecord(read->record, digest, storage)) co_return *record;
+    // The log may have released the address meanwhile.
+    if (!FindUnchangedEntry(stored)) co_return std::nullopt;
+  }
+  // The local read continues if another copy answers first, so that the meter sees its latency.
+  ++hedged_read_count_;
+  scope_.Spawn(RunLocalRead(stored, read));
+  for (Duration delay = kHedgeDelay; !read->local_result;
+       delay = std::min<Duration>(2 * delay, 1s)) {
+    co_await read->changed.WaitFor(delay);
+    if (auto record = DecodePeerRecord(read->record, digest, storage)) co_return *record;
+    if (!read->local_result && !read->is_pending && context_.peer_values != nullptr &&
+        FindUnchangedEntry(stored)) {
+      context_.peer_values->RequestRecord(stored.slot, digest, PeerValueSource::Reason::kLateRead,
+                                          read);
+    }
+  }
+  storage = std::move(read->local_storage);
+  co_return std::move(read->local_result);
+}
+
+Task<> ValueReader::RunLocalRead(StoredRecord stored, std::shared_ptr<HedgedRead> read) {
+  read->local_result = co_await ReadFromDisk(stored, read->local_storage);
+  --hedged_read_count_;
+  read->changed.NotifyAll();
+}
+
+std::optional<PutRecord> ValueReader::DecodePeerRecord(std::string_view encoded,
+                                                       const KeyDigest& digest,
+                                                       Buffer& storage) const {
+  if (encoded.empty()) return std::nullopt;
+  Buffer copy = Buffer::Allocate(encoded.size());
+  encoded.copy(copy.data(), encoded.size());
+  const std::optional<PutRecord> record = DecodePutRecord(copy.view());
+  if (!record || context_.hasher.ComputeDigest(record->key) != digest) return std::nullopt;
+  context_.runtime.ReachProbe("peer_read.used");
+  storage = std::move(copy);
+  return record;
+}
+
+bool ValueReader::IsRepairable(const Error& error) const {
+  return context_.repair != nullptr && (error.code == ErrorCode::kDataLoss || IsMediaError(error));
 }
 
 Task<Result<PutRecord>> ValueReader::ReadFromOtherCopy(SlotId slot, KeyDigest digest,
@@ -112,11 +236,10 @@ Task<Result<PutRecord>> ValueReader::ReadFromOtherCopy(SlotId slot, KeyDigest di
   if (encoded) {
     context_.runtime.ReachProbe("repair.value_fetched");
     storage = Buffer::CopyPadded(*encoded);
-    ByteReader reader(storage.view());
-    co_return std::get<PutRecord>(ReadRecord(reader));
+    co_return *DecodePutRecord(storage.view());
   }
   if (!space_.tables().FindEntry(slot, digest)) {
-    co_return MakeError(ErrorCode::kNotFound, "the key does not exist in slot {}", slot);
+    co_return MakeAbsentKeyError(slot);
   }
   if (encoded.error().code == ErrorCode::kDataLoss) {
     co_return MakeError(ErrorCode::kDataLoss,
@@ -127,30 +250,6 @@ Task<Result<PutRecord>> ValueReader::ReadFromOtherCopy(SlotId slot, KeyDigest di
   co_return MakeError(
       ErrorCode::kUnavailable, "this copy cannot read a value of slot {}, and {}", slot,
       encoded.error().code == ErrorCode::kIo ? "no other copy can" : encoded.error().message);
-}
-
-SectionFileRef ValueReader::GetFile(ValueLocation location) const {
-  return location.is_in_log() ? nullptr : space_.segments()[location.segment()].content.file;
-}
-
-Task<Result<PutRecord>> ValueReader::ReadFromDisk(SectionFileRef file, KeyEntry entry,
-                                                  Buffer& storage) {
-  const uint64_t max_size = DecodeSizeClass(entry.size_class);
-  if (file) {
-    File& data = file->data_file()->file();
-    const uint64_t offset = entry.location().offset();
-    const uint64_t size = std::min(kRecordChecksumBytes + max_size, data.size() - offset);
-    CO_ASSIGN_OR_RETURN(storage, co_await data.Read(offset, size));
-    co_return DecodeStoredRecord(storage.view(), *file, offset);
-  }
-  const LogAddress address = entry.location().GetAddress(flusher_.flushed_address());
-  CO_ASSIGN_OR_RETURN(storage, co_await log_.ReadBytes(address, max_size));
-  ByteReader reader(storage.view());
-  const Record record = ReadRecord(reader);
-  if (!reader.ok() || !std::holds_alternative<PutRecord>(record)) {
-    co_return MakeError(ErrorCode::kCorruption, "no put record at log address {}", address);
-  }
-  co_return std::get<PutRecord>(record);
 }
 
 }  // namespace pinkv

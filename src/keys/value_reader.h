@@ -1,8 +1,8 @@
 // The values of one key index: from the cache, from disk, or from another copy.
 #pragma once
 
+#include <memory>
 #include <optional>
-#include <vector>
 
 #include "keys/key_index.h"
 #include "keys/value_cache.h"
@@ -29,20 +29,41 @@ class ValueReader {
   void HandleDelete(KeyEntry& entry);
 
  private:
-  // Reads from `file`, or from the log if that is null.
-  Task<Result<PutRecord>> ReadFromDisk(SectionFileRef file, KeyEntry entry, Buffer& storage);
+  // One version of a key, and where it is on this copy's disk.
+  struct StoredRecord {
+    SlotId slot;
+    KeyEntry entry;
+    SectionFileRef file;  // Null if the record is in the log.
+    LogAddress address;   // Otherwise unused.
+  };
+  struct HedgedRead;
+
+  StoredRecord LocateRecord(SlotId slot, const KeyEntry& entry) const;
+  // The key's entry, unless its record has been replaced or moved since LocateRecord.
+  KeyEntry* FindUnchangedEntry(const StoredRecord& stored) const;
+  bool NeedsDiskRead(const StoredRecord& stored) const;
+  // Reports an error to the repair source or the store.
+  Task<Result<PutRecord>> ReadFromDisk(const StoredRecord& stored, Buffer& storage);
+  Result<PutRecord> DecodeLocalRecord(const StoredRecord& stored, std::string_view bytes) const;
+  // Reads from the less busy disk, and from another one too if that read is late. Returns nullopt
+  // if the record is replaced or moved before the local read starts.
+  Task<std::optional<Result<PutRecord>>> ReadFromAnyDisk(const StoredRecord& stored,
+                                                         Buffer& storage);
+  Task<> RunLocalRead(StoredRecord stored, std::shared_ptr<HedgedRead> read);
+  // Returns nullopt unless `encoded` is a record of the key.
+  std::optional<PutRecord> DecodePeerRecord(std::string_view encoded, const KeyDigest& digest,
+                                            Buffer& storage) const;
+  bool IsRepairable(const Error& error) const;
   // Replaces `storage` only on success.
   Task<Result<PutRecord>> ReadFromOtherCopy(SlotId slot, KeyDigest digest, Buffer& storage);
-  SectionFileRef GetFile(ValueLocation location) const;
-  Task<> RefreshCachedValues();
 
   StorageContext& context_;
   KeySpace& space_;
   RecordLog& log_;
   const LogFlusher& flusher_;
   ValueCache cache_;
-  std::vector<std::pair<SlotId, KeyDigest>> keys_to_refresh_;
-  Semaphore large_read_mutex_;  // Bounds the memory of concurrent reads.
+  size_t hedged_read_count_ = 0;  // The running calls of RunLocalRead.
+  Semaphore large_read_mutex_;    // Bounds the memory of concurrent reads.
   TaskScope scope_;
 };
 

@@ -58,6 +58,7 @@ class RecordLog {
   Task<Result<Buffer>> ReadBatches(LogAddress address, size_t max_bytes);
   // The same from the in-memory tail, without copying; nullopt if `address` has left it.
   std::optional<Buffer> ReadCachedBatches(LogAddress address, size_t max_bytes) const;
+  bool IsCached(LogAddress address) const { return tail_.FindBytes(address).has_value(); }
   // Verified bytes from any `address` in [first_address(), durable_address()): `size` of them, or
   // fewer that end at a batch boundary. Once started, it is not affected by ReleaseBefore.
   Task<Result<Buffer>> ReadBytes(LogAddress address, size_t size);

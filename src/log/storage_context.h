@@ -40,6 +40,8 @@ struct StorageContext {
   RepairSource* repair = nullptr;
   // Lets other copies serve cold reads. Null while the copy is not connected to its shard.
   PeerValueSource* peer_values = nullptr;
+  // The values that requests did not find in the cache, whichever copy has read them.
+  uint64_t cold_read_count = 0;
 };
 
 }  // namespace pinkv

@@ -12,6 +12,7 @@
 #include "node/copy_health.h"
 #include "node/scrubber.h"
 #include "node/time_keeping.h"
+#include "replication/peer_reads.h"
 
 namespace pinkv {
 namespace {
@@ -108,6 +109,8 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(MonitorWrites(runtime, copy));
   scope.Spawn(MonitorOtherReplicas(context, *replicator));
   scope.Spawn(repair.Run(context));
+  scope.Spawn(RunPeerReadClient(context, node.read_load));
+  scope.Spawn(RunPeerReadServer(context, node.read_load));
   scope.Spawn(ScrubCopy(*store, repair, node.options.scrub_interval));
   scope.Spawn(ServeClients(client_context, *client_listener));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,

@@ -227,11 +227,7 @@ Task<Result<RepairReply>> RepairService::Answer(RepairRequest request) {
     CO_ASSIGN_OR_RETURN(const Buffer batches, co_await store_->ReadBatches(address, max_bytes));
     reply.bytes = batches.view();
   }
-  // Only `recover-shard --accept-data-loss` lets two applied logs diverge.
-  if (store.failure() || FindCommonPrefix(request.history, store.log().history()) <
-                             std::min(request.history.end, store.applied().address)) {
-    co_return MakeError(ErrorCode::kConflict, "its copy has stopped or applied a different log");
-  }
+  CO_RETURN_IF_ERROR(store_->CheckSameLog(request.history));
   co_return reply;
 }
 

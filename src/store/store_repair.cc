@@ -91,6 +91,15 @@ Task<Result<std::string>> StoreRepair::ReadRecord(RecordAddress address) {
   co_return EncodeWithoutExpiry(*record);
 }
 
+// Only `recover-shard --accept-data-loss` lets two applied logs diverge.
+Status StoreRepair::CheckSameLog(const EpochHistory& history) const {
+  if (!core_.failure && FindCommonPrefix(history, core_.log->history()) >=
+                            std::min(history.end, core_.applied.address)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict, "its copy has stopped or applied a different log");
+}
+
 Task<Result<VersionedPage>> StoreRepair::ReadMembers(MemberInterval interval,
                                                      LogAddress minimum_address) {
   CO_RETURN_IF_ERROR(co_await WaitUntilApplied(minimum_address));

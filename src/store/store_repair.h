@@ -38,6 +38,10 @@ class StoreRepair {
   // has exactly that record, and with a media error or kDataLoss if it cannot read it.
   Task<Result<std::string>> ReadRecord(RecordAddress address);
 
+  // Follows a read for another copy, whose applied log has `history`. Fails with kConflict if the
+  // result may come from a different log.
+  Status CheckSameLog(const EpochHistory& history) const;
+
   // Waits until `minimum_address` is applied.
   Task<Result<VersionedPage>> ReadMembers(MemberInterval interval, LogAddress minimum_address);
   // Brings another copy's page to the address that is applied when the task ends.
