@@ -1,6 +1,8 @@
 #include "node/memory_budget.h"
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <numeric>
 
 #include "admin/node_loop.h"
@@ -13,7 +15,14 @@ constexpr uint64_t kFixedReserveBytes = 24 * kMiB;
 constexpr uint64_t kReservePercent = 15;
 // The rest of the copies' memory stays available for their write buffers and caches.
 constexpr uint64_t kMaxIndexPercent = 90;
-constexpr uint64_t kTargetResidentPercent = 85;
+constexpr uint64_t kFixedBurstBytes = 24 * kMiB;
+constexpr uint64_t kBurstPercent = 3;
+constexpr uint64_t kMinCachePoolDivisor = 64;
+constexpr Duration kOverheadDecayTime = 30s;
+constexpr Duration kRequestRateDecayTime = 10s;
+// The least weights of a copy's caches, as fractions of the mean weight of the node's primaries.
+constexpr double kMinPrimaryWeight = 1.0 / 2;
+constexpr double kMinReplicaWeight = 1.0 / 8;
 constexpr Duration kBalanceInterval = 500ms;
 // Applies once the process uses more than half of its limit.
 constexpr Duration kShortBalanceInterval = 100ms;
@@ -36,22 +45,97 @@ Status CheckClientMemory(const MemoryQuota& quota) {
                    quota.used_bytes(), quota.limit_bytes());
 }
 
-Task<uint64_t> SumIndexMemory(NodeLoop& loop) {
-  uint64_t index_bytes = 0;
+struct CopySample {
+  CopyId id;
+  bool is_primary = false;
+  uint64_t request_count = 0;
+  MemoryUsage usage;
+};
+
+Task<std::vector<CopySample>> SampleCopies(NodeLoop& loop) {
+  std::vector<CopySample> samples;
   for (const auto& [shard, copy] : loop.open_copies) {
-    index_bytes += copy->store.GetIndexMemoryBytes();
+    samples.push_back(
+        {copy->id, copy->store.is_writing(), copy->request_count, copy->store.GetMemoryUsage()});
   }
-  co_return index_bytes;
+  co_return samples;
 }
 
-Task<Status> ApplyMemoryShare(NodeLoop& loop, MemoryShare share) {
+MemoryUsage SumUsage(std::span<const CopySample> samples) {
+  MemoryUsage sum;
+  for (const CopySample& sample : samples) {
+    sum.index_bytes += sample.usage.index_bytes;
+    sum.buffer_bytes += sample.usage.buffer_bytes;
+    sum.idle_buffer_bytes += sample.usage.idle_buffer_bytes;
+    sum.cache_bytes += sample.usage.cache_bytes;
+  }
+  return sum;
+}
+
+// The weight that an average with `decay_time` gives a sample that spans `elapsed`.
+double ComputeSampleWeight(Duration elapsed, Duration decay_time) {
+  return std::min(std::chrono::duration<double>(elapsed) / decay_time, 1.0);
+}
+
+class RequestRates {
+ public:
+  std::vector<CacheDemand> Update(Duration elapsed, std::span<const CopySample> samples) {
+    std::map<CopyId, Rate> previous_rates = std::exchange(rates_, {});
+    std::vector<CacheDemand> demands;
+    for (const CopySample& sample : samples) {
+      const Rate& previous = previous_rates[sample.id];
+      // The count restarts when a copy reopens.
+      const auto added_count = static_cast<double>(
+          sample.request_count - std::min(sample.request_count, previous.request_count));
+      const double rate =
+          previous.per_second * (1 - ComputeSampleWeight(elapsed, kRequestRateDecayTime)) +
+          added_count * (1.0s / kRequestRateDecayTime);
+      rates_[sample.id] = {sample.request_count, rate};
+      demands.push_back({sample.is_primary, rate, sample.usage.cache_bytes});
+    }
+    return demands;
+  }
+
+ private:
+  struct Rate {
+    uint64_t request_count = 0;
+    double per_second = 0;
+  };
+
+  std::map<CopyId, Rate> rates_;
+};
+
+// Under a Zipf law the best shares are proportional to the request rates. The square root loses
+// little of that, and keeps a shard whose extra load is on a few keys from starving the others.
+std::vector<double> ComputeCacheWeights(std::span<const CacheDemand> demands) {
+  std::vector<double> weights;
+  double primary_sum = 0;
+  for (const CacheDemand& demand : demands) {
+    weights.push_back(std::sqrt(demand.requests_per_second + 1));
+    if (demand.is_primary) primary_sum += weights.back();
+  }
+  const auto primary_count = std::ranges::count(demands, true, &CacheDemand::is_primary);
+  const double primary_mean = primary_sum / std::max(static_cast<double>(primary_count), 1.0);
+  for (size_t index = 0; index < demands.size(); ++index) {
+    const double min_weight = demands[index].is_primary ? kMinPrimaryWeight : kMinReplicaWeight;
+    weights[index] = std::max(weights[index], min_weight * primary_mean);
+  }
+  return weights;
+}
+
+Task<Status> ApplyMemoryShare(NodeLoop& loop, MemoryShare share,
+                              std::map<CopyId, uint64_t> cache_bytes) {
   for (const auto& [shard, copy] : loop.open_copies) {
     Store& store = copy->store;
-    store.SetMemoryBudget(store.GetIndexMemoryBytes() + share.share_bytes);
     store.SetIndexMemoryExhausted(share.is_exhausted);
+    if (const auto bytes = cache_bytes.find(copy->id); bytes != cache_bytes.end()) {
+      store.SetMemoryBudget(store.GetIndexMemoryBytes() + share.share_bytes, bytes->second);
+    }
   }
   co_return {};
 }
+
+uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 }  // namespace
 
@@ -67,13 +151,66 @@ MemoryShare ComputeMemoryShare(uint64_t limit_bytes, uint64_t total_index_bytes,
           .is_exhausted = total_index_bytes >= max_index_bytes};
 }
 
-uint64_t AdjustMemoryCorrection(uint64_t correction_bytes, uint64_t limit_bytes,
-                                uint64_t resident_bytes) {
-  const uint64_t target_bytes = limit_bytes / 100 * kTargetResidentPercent;
-  if (resident_bytes > target_bytes) {
-    return std::min(correction_bytes + (resident_bytes - target_bytes) / 2, target_bytes);
+uint64_t ComputeResidentTarget(uint64_t limit_bytes) {
+  return limit_bytes - std::min(limit_bytes / 100 * kReservePercent,
+                                kFixedBurstBytes + limit_bytes / 100 * kBurstPercent);
+}
+
+void CachePool::Update(Duration elapsed, const MemoryUsage& usage, uint64_t client_bytes,
+                       uint64_t resident_bytes) {
+  const uint64_t target_bytes = ComputeResidentTarget(limit_bytes_);
+  const uint64_t fixed_bytes = usage.index_bytes + usage.buffer_bytes + client_bytes;
+  const uint64_t sample_bytes =
+      SubtractSaturating(resident_bytes + usage.idle_buffer_bytes, fixed_bytes + usage.cache_bytes);
+  const uint64_t growth_bytes =
+      SubtractSaturating(resident_bytes, std::exchange(previous_resident_bytes_, resident_bytes));
+  // The index of a copy that opens or is seeded was overhead until now.
+  const uint64_t index_growth_bytes = SubtractSaturating(
+      usage.index_bytes, std::exchange(previous_index_bytes_, usage.index_bytes));
+  if (sample_bytes > overhead_bytes_) {
+    // Evicted memory that the allocator still holds must not cause further evictions.
+    overhead_bytes_ +=
+        std::min(sample_bytes - overhead_bytes_,
+                 growth_bytes + SubtractSaturating(resident_bytes, target_bytes) / 2);
+  } else {
+    overhead_bytes_ -= std::min(overhead_bytes_ - sample_bytes,
+                                SubtractSaturating(index_growth_bytes, growth_bytes));
+    overhead_bytes_ -= static_cast<uint64_t>(static_cast<double>(overhead_bytes_ - sample_bytes) *
+                                             ComputeSampleWeight(elapsed, kOverheadDecayTime));
   }
-  return correction_bytes - std::min(correction_bytes, (target_bytes - resident_bytes) / 32);
+  const uint64_t min_overhead_bytes = std::min(kFixedReserveBytes, limit_bytes_ / 4);
+  const uint64_t needed_bytes = fixed_bytes + std::max(overhead_bytes_, min_overhead_bytes);
+  size_bytes_ =
+      std::max(SubtractSaturating(target_bytes, needed_bytes), limit_bytes_ / kMinCachePoolDivisor);
+  deficit_bytes_ = SubtractSaturating(needed_bytes + size_bytes_, target_bytes);
+}
+
+std::vector<uint64_t> DivideCachePool(uint64_t pool_bytes, std::span<const CacheDemand> demands) {
+  const std::vector<double> weights = ComputeCacheWeights(demands);
+  const double total_weight = std::reduce(weights.begin(), weights.end());
+  auto remaining_bytes = static_cast<double>(pool_bytes);
+  // A full cache leaves up to an eighth of its capacity free. The second term lets it grow.
+  std::vector<double> shares(demands.size());
+  std::vector<std::pair<double, size_t>> needs_per_weight;
+  for (size_t index = 0; index < demands.size(); ++index) {
+    shares[index] = static_cast<double>(demands[index].used_bytes) * 8 / 7 +
+                    remaining_bytes * weights[index] / total_weight / 8;
+    needs_per_weight.emplace_back(shares[index] / weights[index], index);
+  }
+  std::ranges::sort(needs_per_weight);
+  double remaining_weight = total_weight;
+  for (const auto& [need, index] : needs_per_weight) {
+    const double fraction = std::min(weights[index] / remaining_weight, 1.0);
+    shares[index] = std::min(shares[index], remaining_bytes * fraction);
+    remaining_bytes -= shares[index];
+    remaining_weight -= weights[index];
+  }
+  std::vector<uint64_t> capacities(demands.size());
+  for (size_t index = 0; index < demands.size(); ++index) {
+    capacities[index] =
+        static_cast<uint64_t>(shares[index] + remaining_bytes * weights[index] / total_weight);
+  }
+  return capacities;
 }
 
 Task<> BalanceMemory(NodeLoop& control_loop) {
@@ -83,21 +220,36 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
   DebouncedCondition client_memory_full(scope, "client_memory_full", Severity::kWarning,
                                         kHighClientMemoryDelay);
   const uint64_t limit_bytes = node.options.memory_bytes;
-  uint64_t correction_bytes = 0;
+  CachePool pool(limit_bytes);
+  RequestRates request_rates;
   while (true) {
-    co_await control_loop.runtime.Sleep(
-        node.resident_bytes > limit_bytes / 2 ? kShortBalanceInterval : kBalanceInterval);
-    correction_bytes = AdjustMemoryCorrection(correction_bytes, limit_bytes, node.resident_bytes);
-    const auto index_bytes = co_await control_loop.CallOnAllLoops<uint64_t>(SumIndexMemory);
-    const uint64_t total_index_bytes = std::reduce(index_bytes.begin(), index_bytes.end());
+    const Duration interval =
+        node.resident_bytes > limit_bytes / 2 ? kShortBalanceInterval : kBalanceInterval;
+    co_await control_loop.runtime.Sleep(interval);
+    std::vector<CopySample> samples;
+    for (const auto& loop_samples :
+         co_await control_loop.CallOnAllLoops<std::vector<CopySample>>(SampleCopies)) {
+      samples.insert(samples.end(), loop_samples.begin(), loop_samples.end());
+    }
+    const MemoryUsage usage = SumUsage(samples);
+    const uint64_t client_bytes = node.counters.client_memory.used_bytes();
+    pool.Update(interval, usage, client_bytes, node.resident_bytes);
     const MemoryShare share =
-        ComputeMemoryShare(limit_bytes, total_index_bytes, control_loop.closed_copy_details.size(),
-                           correction_bytes + node.counters.client_memory.used_bytes());
+        ComputeMemoryShare(limit_bytes, usage.index_bytes, control_loop.closed_copy_details.size(),
+                           client_bytes + 2 * pool.deficit_bytes());
+    const std::vector<uint64_t> capacities =
+        DivideCachePool(pool.size_bytes(), request_rates.Update(interval, samples));
+    std::map<CopyId, uint64_t> cache_bytes;
+    for (size_t index = 0; index < samples.size(); ++index) {
+      cache_bytes[samples[index].id] = capacities[index];
+    }
+
     const MonotonicTime now = control_loop.runtime.Now();
-    memory_full.AddSample(now, CheckIndexMemory(share, total_index_bytes, limit_bytes));
+    memory_full.AddSample(now, CheckIndexMemory(share, usage.index_bytes, limit_bytes));
     client_memory_full.AddSample(now, CheckClientMemory(node.counters.client_memory));
-    co_await control_loop.CallOnAllLoops<Status>(
-        [share](NodeLoop& loop) { return ApplyMemoryShare(loop, share); });
+    co_await control_loop.CallOnAllLoops<Status>([share, cache_bytes](NodeLoop& loop) {
+      return ApplyMemoryShare(loop, share, cache_bytes);
+    });
   }
 }
 

@@ -10,8 +10,8 @@ struct MemoryShares {
   uint64_t pending_bytes = 0;  // Limit on log bytes that are not yet applied or durable.
   uint64_t log_cache_bytes = 0;
   uint64_t flush_buffer_bytes = 0;
-  uint64_t memtable_bytes = 0;
-  uint64_t buffer_bytes = 0;  // What the four above are expected to take.
+  uint64_t memtable_bytes = 0;  // The range index gets this and `range_cache_bytes`.
+  uint64_t buffer_bytes = 0;    // What the four above are expected to take.
   uint64_t value_cache_bytes = 0;
   uint64_t range_cache_bytes = 0;
   uint64_t section_directory_bytes = 0;  // Limit on this part of the key index.
@@ -25,9 +25,6 @@ struct MemoryUsage {
   uint64_t buffer_bytes = 0;
   uint64_t idle_buffer_bytes = 0;  // The part of `buffer_bytes` that a checkpoint would allocate.
   uint64_t cache_bytes = 0;
-  // Only differences are meaningful. Both restart when the copy is seeded.
-  uint64_t read_count = 0;  // Of the lookups in its caches.
-  uint64_t applied_bytes = 0;
 };
 
 // Divides what the two indexes' resident memory leaves of `budget_bytes`, but at least an eighth of

@@ -32,8 +32,6 @@ MemoryUsage ResourceMonitor::GetMemoryUsage() const {
   const ValueCache& values = core_.keys->values().cache();
   usage.index_bytes = core_.keys->GetIndexMemoryBytes() + core_.ranges->GetIndexMemoryBytes();
   usage.cache_bytes = values.memory_bytes() + shares_.range_cache_bytes;
-  usage.read_count = values.read_count();
-  usage.applied_bytes = core_.applied.address.value;
   return usage;
 }
 
@@ -47,7 +45,7 @@ void ResourceMonitor::ResizeCaches() {
     core_.keys->SetSectionMemoryLimit(shares_.section_directory_bytes);
   }
   if (core_.ranges) {
-    core_.ranges->SetMemoryBudget(shares_.memtable_bytes + shares_.range_cache_bytes);
+    core_.ranges->SetMemoryBudget(shares_.memtable_bytes, shares_.range_cache_bytes);
   }
   core_.progress.NotifyAll();
 }

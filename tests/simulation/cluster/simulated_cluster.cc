@@ -66,6 +66,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     node.disk().options() = options_.disk;
     // Some nodes must reopen their files all the time.
     if (index % 3 == 2) node.disk().descriptor_budget()->limit = 8;
+    if (options_.has_memory_pressure) node.set_resident_bytes(node_options.memory_bytes);
     node.Start();
   }
 }

@@ -23,6 +23,8 @@ struct ClusterOptions {
   // Each node gets its own name, host and data directory.
   NodeOptions node{
       .memory_bytes = 64 * kMiB, .checkpoint_interval = 1s, .segment_size_bytes = 128 * kKiB};
+  // Each node reports all its memory as resident, so its caches shrink to their minimum.
+  bool has_memory_pressure = false;
   DiskOptions disk;
   NetworkOptions network;
   MetadataFaults metadata;

@@ -25,6 +25,7 @@ void SimulatedNode::Start() {
   ++options_.process_id;
   node_ = std::make_unique<Node>(options_, std::vector<Runtime*>(loop_count_, &machine_),
                                  [&](Runtime& runtime) { return metadata_.CreateClient(runtime); });
+  node_->ReportResidentMemory(resident_bytes_);
   process_.Spawn(RunProcess());
 }
 

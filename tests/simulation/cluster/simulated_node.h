@@ -27,6 +27,9 @@ class SimulatedNode {
   // The lowest etcd revision that its event loops have seen; 0 unless it is running.
   Revision GetViewRevision() const;
 
+  // The process reports this resident size from its next start on. 0 stands for unknown.
+  void set_resident_bytes(uint64_t resident_bytes) { resident_bytes_ = resident_bytes; }
+
   // The next four are called outside of every task. Start has no effect on a running node.
   void Start();
   void Crash();
@@ -63,6 +66,7 @@ class SimulatedNode {
   size_t loop_count_;
   SimulatedMachine& machine_;
   std::set<std::string> corrupted_directories_;
+  uint64_t resident_bytes_ = 0;
   bool is_stopping_ = false;
   std::unique_ptr<Node> node_;
   TaskScope process_;

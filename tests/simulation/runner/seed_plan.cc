@@ -35,6 +35,12 @@ ClusterOptions DrawClusterOptions(SeededRandom& random) {
   options.network = {.max_latency = random.DrawOneOf<Duration>({60us, 250us, 1ms, 5ms}),
                      .socket_buffer_bytes = random.DrawOneOf({16 * kKiB, 512 * kKiB}),
                      .fragmentation_probability = random.DrawOneOf({0.0, 0.1})};
+  if (options.seed % 5 == 0) {
+    // Most reads miss the cache and many are late, so other copies serve them.
+    options.node.memory_bytes = 4 * kMiB;
+    options.has_memory_pressure = true;
+    options.disk.max_latency = 8ms;
+  }
   options.metadata.max_latency = random.DrawOneOf<Duration>({500us, 2ms, 20ms});
   return options;
 }

@@ -1,11 +1,16 @@
 #include "node/memory_budget.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <numeric>
 
 #include "base/units.h"
 
 namespace pinkv {
 namespace {
+
+using testing::ElementsAre;
 
 TEST(MemoryBudgetTest, BudgetsLeaveAReserveUntilTheIndexesAreFull) {
   for (const uint64_t limit : {32 * kMiB, 256 * kMiB, 64 * kGiB}) {
@@ -21,20 +26,91 @@ TEST(MemoryBudgetTest, BudgetsLeaveAReserveUntilTheIndexesAreFull) {
   }
 }
 
-TEST(MemoryBudgetTest, CachesAbsorbUncountedMemoryAndRecoverAfterwards) {
-  constexpr uint64_t kIndexBytes = 100 * kMiB;
-  uint64_t correction_bytes = 0;
-  for (const uint64_t uncounted_bytes : {500 * kMiB, 10 * kMiB}) {
-    uint64_t resident_bytes = 0;
-    for (int round = 0; round < 300; ++round) {
-      const MemoryShare share = ComputeMemoryShare(kGiB, kIndexBytes, 1, correction_bytes);
-      ASSERT_FALSE(share.is_exhausted);
-      resident_bytes = kIndexBytes + share.share_bytes + uncounted_bytes;
-      correction_bytes = AdjustMemoryCorrection(correction_bytes, kGiB, resident_bytes);
+// A node whose caches are always full.
+class CachePoolTest : public testing::Test {
+ protected:
+  static constexpr Duration kInterval = 100ms;
+
+  // Returns the resident size after `duration`.
+  uint64_t RunFor(Duration duration, uint64_t uncounted_bytes) {
+    const auto compute_resident_bytes = [&] {
+      return usage.index_bytes + usage.buffer_bytes - usage.idle_buffer_bytes + usage.cache_bytes +
+             uncounted_bytes;
+    };
+    for (; duration > 0s; duration -= kInterval) {
+      pool.Update(kInterval, usage, /*client_bytes=*/0, compute_resident_bytes());
+      usage.cache_bytes = pool.size_bytes();
     }
-    EXPECT_GT(resident_bytes, kGiB * 80 / 100);
-    EXPECT_LT(resident_bytes, kGiB * 86 / 100);
+    return compute_resident_bytes();
   }
+
+  CachePool pool{kGiB};
+  MemoryUsage usage{
+      .index_bytes = 100 * kMiB, .buffer_bytes = 60 * kMiB, .idle_buffer_bytes = 40 * kMiB};
+  const uint64_t idle_target_bytes = ComputeResidentTarget(kGiB) - usage.idle_buffer_bytes;
+};
+
+TEST_F(CachePoolTest, CachesAbsorbUncountedMemoryAtOnceAndRecoverSlowly) {
+  EXPECT_EQ(RunFor(1s, 50 * kMiB), idle_target_bytes);
+  EXPECT_EQ(RunFor(kInterval, 500 * kMiB), idle_target_bytes);
+  EXPECT_EQ(pool.deficit_bytes(), 0U);
+  EXPECT_LT(RunFor(1s, 50 * kMiB), idle_target_bytes - 400 * kMiB);
+  EXPECT_NEAR(RunFor(5min, 50 * kMiB), idle_target_bytes, kMiB);
+}
+
+TEST_F(CachePoolTest, CheckpointsEvictNothingAndStayWithinTheTarget) {
+  RunFor(1s, 50 * kMiB);
+  const uint64_t cache_bytes = usage.cache_bytes;
+  usage.idle_buffer_bytes = 0;
+  EXPECT_EQ(RunFor(1s, 50 * kMiB), ComputeResidentTarget(kGiB));
+  EXPECT_EQ(usage.cache_bytes, cache_bytes);
+  EXPECT_LT(ComputeResidentTarget(kGiB), kGiB - 48 * kMiB);
+}
+
+TEST_F(CachePoolTest, LoadedIndexIsNotCountedTwice) {
+  RunFor(1s, 250 * kMiB);
+  usage.index_bytes += 200 * kMiB;
+  EXPECT_EQ(RunFor(kInterval, 50 * kMiB), idle_target_bytes);
+}
+
+TEST_F(CachePoolTest, BuffersShrinkOnceTheCachesAreAtTheirMinimum) {
+  RunFor(1s, 900 * kMiB);
+  EXPECT_EQ(pool.size_bytes(), kGiB / 64);
+  EXPECT_GT(pool.deficit_bytes(), 100 * kMiB);
+}
+
+// The capacities in MiB, once every cache has filled its own up to its element of `max_bytes`.
+std::vector<uint64_t> FillCaches(std::vector<CacheDemand> demands,
+                                 const std::vector<uint64_t>& max_bytes = {}) {
+  constexpr uint64_t kPoolBytes = 440 * kMiB + kKiB;
+  std::vector<uint64_t> capacities;
+  for (int round = 0; round < 20; ++round) {
+    capacities = DivideCachePool(kPoolBytes, demands);
+    EXPECT_LE(std::reduce(capacities.begin(), capacities.end()), kPoolBytes);
+    for (size_t index = 0; index < demands.size(); ++index) {
+      demands[index].used_bytes =
+          std::min(capacities[index], index < max_bytes.size() ? max_bytes[index] : kPoolBytes);
+    }
+  }
+  for (uint64_t& capacity : capacities) capacity /= kMiB;
+  return capacities;
+}
+
+constexpr CacheDemand kBusyPrimary{.is_primary = true, .requests_per_second = 10'000};
+
+TEST(CacheShareTest, PrimariesGetMostAndIdleReplicasStayWarm) {
+  EXPECT_THAT(FillCaches({{}, kBusyPrimary, {}, {}}), ElementsAre(40, 320, 40, 40));
+  EXPECT_THAT(FillCaches({kBusyPrimary, kBusyPrimary, {}, {}}), ElementsAre(195, 195, 24, 24));
+  EXPECT_THAT(FillCaches({{}, {}, {}, {}}), ElementsAre(110, 110, 110, 110));
+}
+
+TEST(CacheShareTest, SharesFollowNewRolesAndReplicaReads) {
+  EXPECT_THAT(FillCaches({kBusyPrimary, {.is_primary = true}}), ElementsAre(348, 91));
+  EXPECT_THAT(FillCaches({kBusyPrimary, {.requests_per_second = 10'000}}), ElementsAre(220, 220));
+}
+
+TEST(CacheShareTest, CopyWithLittleDataLendsItsShare) {
+  EXPECT_THAT(FillCaches({kBusyPrimary, kBusyPrimary}, {7 * kMiB}), ElementsAre(35, 404));
 }
 
 }  // namespace
