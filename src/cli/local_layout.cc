@@ -5,7 +5,7 @@
 #include <limits>
 
 #include "cli/files.h"
-#include "cli/node_process.h"
+#include "cli/resource_limits.h"
 #include "metadata/json.h"
 #include "metadata/records.h"
 
@@ -56,6 +56,12 @@ Result<NodeFlags> LocalLayout::BuildNodeFlags(uint32_t index) const {
   if (configuration.thread_count == 0) {
     const size_t max_copy_count = (port_stride - kCopyPortOffset) / 2;
     flags["threads"] = std::to_string(std::min(CountAvailableCores(), max_copy_count));
+  }
+  // The nodes share one cgroup.
+  const uint64_t share_bytes = AlignDown(GetAvailableMemoryBytes() / node_count, kMiB);
+  if (!configuration.assigned_values.contains("memory") &&
+      share_bytes < configuration.node.memory_bytes) {
+    flags["memory"] = std::to_string(std::max(share_bytes, kMinMemoryBytes));
   }
   return flags;
 }

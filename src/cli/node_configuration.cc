@@ -11,6 +11,7 @@
 
 #include "cli/files.h"
 #include "cli/quantities.h"
+#include "cli/resource_limits.h"
 #include "metadata/etcd_client.h"
 
 namespace pinkv {
@@ -90,7 +91,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      [](Value value, Output output) { return AssignHost(output.node.advertised_host, value); }},
     {"zone", "ZONE", "Failure domain; a shard's copies are placed in different zones",
      [](Value value, Output output) { return AssignName(output.node.zone, value); }},
-    {"threads", "N", "Number of event loops (default: one per core)",
+    {"threads", "N", "Most threads that run event loops (default: one per available core)",
      [](Value value, Output output) {
        return AssignInRange(output.thread_count, ParseCount(value), 1, 1024, std::to_string);
      }},
@@ -98,10 +99,11 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      [](Value value, Output output) {
        return AssignInRange(output.send_thread_count, ParseCount(value), 0, 16, std::to_string);
      }},
-    {"memory", "SIZE", "Memory limit of the process (default: 2GiB)",
+    {"memory", "SIZE",
+     "Memory limit of the process (default: 2GiB, or 85% of a lower cgroup limit)",
      [](Value value, Output output) {
-       return AssignInRange(output.node.memory_bytes, ParseSize(value), 32 * kMiB, kMaxSizeBytes,
-                            FormatSize);
+       return AssignInRange(output.node.memory_bytes, ParseSize(value), kMinMemoryBytes,
+                            kMaxSizeBytes, FormatSize);
      }},
     {"lease-cap", "SIZE", "Limit on disk space that only leases keep in use (default: 10GiB)",
      [](Value value, Output output) {
@@ -274,6 +276,9 @@ Result<NodeConfiguration> ParseNodeSettings(const NodeFlags& flags, SettingFiles
     }
   }
   NodeOptions& node = configuration.node;
+  if (!configuration.assigned_values.contains("memory")) {
+    node.memory_bytes = std::clamp(GetAvailableMemoryBytes(), kMinMemoryBytes, node.memory_bytes);
+  }
   if (!configuration.assigned_values.contains("advertise"))
     node.advertised_host = node.bind_address;
   if (node.advertised_host == "0.0.0.0" || node.advertised_host == "::") {

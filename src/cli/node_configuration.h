@@ -15,6 +15,8 @@
 
 namespace pinkv {
 
+inline constexpr uint64_t kMinMemoryBytes = 32 * kMiB;
+
 struct NodeConfiguration {
   NodeOptions node;
   std::vector<Endpoint> etcd_endpoints;

@@ -1,7 +1,6 @@
 #include "cli/node_process.h"
 
 #include <pthread.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -12,8 +11,11 @@
 
 #include "cli/files.h"
 #include "cli/memory_sampler.h"
+#include "cli/quantities.h"
+#include "cli/resource_limits.h"
 #include "cli/settings_reloader.h"
 #include "io/huge_page_buffers.h"
+#include "io/loop_pool.h"
 #include "io/memory_pool_capacity.h"
 #include "io/uring_runtime.h"
 #include "metadata/etcd_client.h"
@@ -32,8 +34,8 @@ constexpr Duration kPendingWriteTimeout = 60s;
 // Of the memory limit. It is above the target of BalanceMemory, so a steady node never trims.
 constexpr uint64_t kTrimThresholdPercent = 88;
 constexpr timespec kReloadPollInterval = {.tv_sec = 1};
-
-using Runtimes = std::vector<std::unique_ptr<UringRuntime>>;
+// A loop is the unit that moves between threads, so each copy should have its own.
+constexpr size_t kMinLoopCount = 8;
 
 sigset_t BlockSignals(std::initializer_list<int> numbers) {
   sigset_t signals;
@@ -65,39 +67,31 @@ std::jthread StartReloadThread(SettingsReloader& reloader) {
 
 void ApplyLogLevel(const NodeConfiguration& configuration) { SetLogLevel(configuration.log_level); }
 
-Status RunControlLoop(Node& node, UringRuntime& runtime) {
-  Status status;
-  const auto run_node = [&]() -> Task<> {
-    status = co_await node.Run();
-    runtime.Stop();
-  };
-  const SpawnedTask<void> task(runtime, run_node());
-  runtime.Run();
-  return status;
+void ConfigureLoopThread(size_t thread_index, uint64_t pool_bytes) {
+  pthread_setname_np(pthread_self(), fmt::format("pinkv-loop-{}", thread_index).c_str());
+  LimitMemoryPool(std::max(kMinPoolBytes, pool_bytes));
+  // AddressSanitizer checks only buffers on the heap.
+  if (!__has_feature(address_sanitizer) && pool_bytes >= kHugePageBytes) EnableHugePageBuffers();
 }
 
-Status RunThreads(Node& node, const Runtimes& runtimes, const sigset_t& stop_signals,
+Status RunThreads(Node& node, LoopPool& loops, size_t thread_count, const sigset_t& stop_signals,
                   uint64_t memory_bytes) {
   const pthread_t signal_thread = pthread_self();
   Status status;
+  const auto run_node = [&]() -> Task<> {
+    status = co_await node.Run();
+    pthread_kill(signal_thread, SIGQUIT);
+  };
+  Runtime& control = *loops.runtimes()[kControlLoopIndex];
+  std::optional<SpawnedTask<void>> node_task;
+  control.Post([&] { node_task.emplace(control, run_node()); });
+
   std::vector<std::jthread> threads;
-  threads.reserve(runtimes.size());
-  for (size_t index = 0; index < runtimes.size(); ++index) {
+  threads.reserve(thread_count);
+  for (size_t index = 0; index < thread_count; ++index) {
     threads.emplace_back([&, index] {
-      pthread_setname_np(pthread_self(), fmt::format("pinkv-loop-{}", index).c_str());
-      const uint64_t pool_bytes = memory_bytes / kPoolMemoryDivisor / runtimes.size();
-      LimitMemoryPool(std::max(kMinPoolBytes, pool_bytes));
-      // AddressSanitizer checks only buffers on the heap.
-      if (!__has_feature(address_sanitizer) && pool_bytes >= kHugePageBytes)
-        EnableHugePageBuffers();
-      if (index == kControlLoopIndex) {
-        status = RunControlLoop(node, *runtimes[index]);
-        pthread_kill(signal_thread, SIGQUIT);
-      } else {
-        runtimes[index]->Run();
-      }
-      node.CloseLoop(index);
-      runtimes[index]->Shutdown();
+      ConfigureLoopThread(index, memory_bytes / kPoolMemoryDivisor / thread_count);
+      loops.RunThread(index);
     });
   }
   int signal = 0;
@@ -106,7 +100,10 @@ Status RunThreads(Node& node, const Runtimes& runtimes, const sigset_t& stop_sig
     node.RequestShutdown();
     sigwait(&stop_signals, &signal);
   }
-  for (const auto& runtime : runtimes) runtime->Stop();
+  loops.Stop([&](size_t loop_index) {
+    if (loop_index == kControlLoopIndex) node_task.reset();
+    node.CloseLoop(loop_index);
+  });
   threads.clear();
   return status;
 }
@@ -127,6 +124,11 @@ Status RunNodeProcess(const NodeFlags& flags) {
   RETURN_IF_ERROR(RaiseOpenFileLimit());
 
   NodeOptions& options = configuration.node;
+  if (const uint64_t available_bytes = GetAvailableMemoryBytes();
+      options.memory_bytes > available_bytes) {
+    LogWarning("memory is {}, but the cgroup or the machine safely allows only {}",
+               FormatSize(options.memory_bytes), FormatSize(available_bytes));
+  }
   options.process_id = getpid();
   {
     ASSIGN_OR_RETURN(const auto runtime, UringRuntime::Create());
@@ -136,40 +138,30 @@ Status RunNodeProcess(const NodeFlags& flags) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(options.data_directory, kLockTimeout));
   RETURN_IF_ERROR(WaitForWritesOfExitedProcesses(options.data_directory, kPendingWriteTimeout));
 
-  Runtimes runtimes(configuration.thread_count > 0 ? configuration.thread_count
-                                                   : CountAvailableCores());
-  std::vector<Runtime*> runtime_pointers;
-  for (auto& runtime : runtimes) {
-    ASSIGN_OR_RETURN(runtime, UringRuntime::Create({.tick_interval = configuration.wakeup_interval,
-                                                    .send_thread_count = static_cast<unsigned>(
-                                                        configuration.send_thread_count)}));
-    runtime_pointers.push_back(runtime.get());
-  }
-  Node node(options, runtime_pointers, [&](Runtime& runtime) {
+  const size_t thread_count =
+      configuration.thread_count > 0 ? configuration.thread_count : CountAvailableCores();
+  const EventLoopOptions loop_options{
+      .tick_interval = configuration.wakeup_interval,
+      .send_thread_count = static_cast<unsigned>(configuration.send_thread_count)};
+  const size_t loop_count = thread_count == 1 ? 1 : std::max(thread_count, kMinLoopCount);
+  ASSIGN_OR_RETURN(const auto loops, LoopPool::Create(loop_count, thread_count, loop_options));
+  Node node(options, loops->runtimes(), [&](Runtime& runtime) {
     // Otherwise the first member would serve the watches of all nodes.
     std::vector<Endpoint> endpoints = configuration.etcd_endpoints;
     std::swap(endpoints.front(), endpoints[runtime.GetRandom() % endpoints.size()]);
     return std::make_unique<EtcdClient>(runtime, std::move(endpoints), EtcdTimeouts{},
                                         configuration.etcd_credentials);
   });
-  const std::jthread memory_sampler =
-      StartMemorySampler(options.memory_bytes / 100 * kTrimThresholdPercent,
-                         std::min(options.memory_bytes / kPoolMemoryDivisor,
-                                  kReservedPageBytesPerLoop * runtimes.size()),
-                         [&](uint64_t bytes) { node.ReportResidentMemory(bytes); });
+  const std::jthread memory_sampler = StartMemorySampler(
+      options.memory_bytes / 100 * kTrimThresholdPercent,
+      std::min(options.memory_bytes / kPoolMemoryDivisor, kReservedPageBytesPerLoop * thread_count),
+      [&](uint64_t bytes) { node.ReportResidentMemory(bytes); });
   SettingsReloader reloader(flags, configuration, std::move(files), {{"log-level", ApplyLogLevel}},
                             node.GetConditionScope());
   const std::jthread reload_thread = StartReloadThread(reloader);
-  RETURN_IF_ERROR(RunThreads(node, runtimes, stop_signals, options.memory_bytes));
+  RETURN_IF_ERROR(RunThreads(node, *loops, thread_count, stop_signals, options.memory_bytes));
   LogInfo("node {} stopped", options.name);
   return {};
-}
-
-size_t CountAvailableCores() {
-  cpu_set_t cores;
-  // The call fails on a machine with more cores than cpu_set_t holds.
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return CPU_SETSIZE;
-  return CPU_COUNT(&cores);
 }
 
 }  // namespace pinkv

@@ -13,7 +13,4 @@ void BlockReloadSignal();
 // BlockReloadSignal, and before the process creates any thread.
 Status RunNodeProcess(const NodeFlags& flags);
 
-// The number of cores on which this process may run.
-size_t CountAvailableCores();
-
 }  // namespace pinkv

@@ -1,83 +1,77 @@
-// One io_uring instance: submission, completion dispatch and the buffers for receiving.
+// An event loop's operations on an io_uring of the thread that runs the loop now.
 //
-// The kernel posts completions only inside Poll, on the thread that called Enable.
+// When the loop moves to another thread, its pending operations stay on the old ring. That ring's
+// thread forwards their completions through Runtime::Post, and cancels a multishot receive when it
+// first delivers. So a move waits for nothing, and its cost does not depend on idle connections.
 #pragma once
 
-#include <liburing.h>
+#include <atomic>
+#include <string>
 
-#include <memory>
-#include <string_view>
-#include <vector>
-
-#include "base/result.h"
-#include "io/executor.h"
-#include "io/posix.h"
+#include "io/kernel_ring.h"
+#include "io/mailbox.h"
+#include "io/runtime.h"
 
 namespace pinkv {
 
-class CompletionHandler {
+class IoRing;
+
+// A ring, and the mailbox of the only thread that may use it.
+struct RingHandle {
+  KernelRing* ring = nullptr;
+  Mailbox* mailbox = nullptr;
+};
+
+// Has at most one pending operation.
+class CompletionHandler : private KernelHandler {
  public:
-  // May prepare further operations and destroy the handler.
+  // Called on the loop's thread. May prepare further operations and destroy this object.
   virtual void HandleCompletion(const io_uring_cqe& completion) = 0;
 
  protected:
   ~CompletionHandler() = default;
-};
-
-// False if a multishot operation stays active after `completion`.
-inline bool IsFinalCompletion(const io_uring_cqe& completion) {
-  return (completion.flags & IORING_CQE_F_MORE) == 0;
-}
-
-class IoRing {
- public:
-  static Result<std::unique_ptr<IoRing>> Create();
-  IoRing(const IoRing&) = delete;
-  IoRing& operator=(const IoRing&) = delete;
-  // Requires that no operation is pending.
-  ~IoRing();
-
-  // Binds the ring to the calling thread. A nonzero `socket_worker_count` limits the kernel threads
-  // that execute socket operations with IOSQE_ASYNC.
-  void Enable(unsigned socket_worker_count);
-
-  // Returns an entry for the caller to fill with an io_uring_prep function. `handler` may be null;
-  // otherwise it, and all memory that the entry names, must live until the final completion.
-  io_uring_sqe* Prepare(CompletionHandler* handler);
-  // The same, but the entry is held back until ReleaseDiskOperations.
-  io_uring_sqe* PrepareDiskOperation(CompletionHandler* handler);
-  // Returns whether there were any.
-  bool ReleaseDiskOperations();
-  void PrepareCancel(CompletionHandler* handler);
-  // A multishot receive. The handler passes each completion to GetReceivedBytes.
-  void PrepareReceive(CompletionHandler* handler, int socket);
-  // Valid until the handler returns.
-  std::string_view GetReceivedBytes(const io_uring_cqe& completion) const;
-
-  void Submit();
-  // Submits, waits up to `timeout` for `min_count` completions, and calls the handlers. Returns the
-  // number of completions. The kernel may hold back some that are ready: see kCompletionBatchSize.
-  size_t Poll(Duration timeout, unsigned min_count = 1);
-  bool has_pending_operations() const { return pending_count_ > 0; }
-
-  // Since Linux 6.13 one system call processes about 20 events. If Poll returns at least this
-  // many completions, more may be ready.
-  static constexpr size_t kCompletionBatchSize = 16;
 
  private:
-  struct ReceiveBuffers;
+  friend class IoRing;
 
-  explicit IoRing(const io_uring& ring);
+  void HandleKernelCompletion(const io_uring_cqe& completion) final;
 
-  Status RegisterReceiveBuffers();
-  void ProvideReceiveBuffer(uint16_t index);
-  io_uring_sqe* GetSubmissionEntry();
-  void Enter(unsigned min_completion_count, unsigned flags, Duration timeout);
+  // Constant while the operation is pending.
+  IoRing* owner_ = nullptr;
+  RingHandle handle_;
+  uint64_t binding_id_ = 0;
+};
 
-  io_uring ring_;
-  std::unique_ptr<ReceiveBuffers> receive_buffers_;
-  std::vector<io_uring_sqe> disk_operations_;
+// The methods that KernelRing also has work like those.
+class IoRing {
+ public:
+  explicit IoRing(Runtime& loop) : loop_(loop) {}
+
+  // Later operations use `handle`. Call it on the thread that the loop leaves.
+  void Bind(RingHandle handle);
+
+  io_uring_sqe* Prepare(CompletionHandler* handler);
+  io_uring_sqe* PrepareDiskOperation(CompletionHandler* handler);
+  void PrepareReceive(CompletionHandler* handler, int socket);
+  // Requires that `handler` has a pending operation.
+  void PrepareCancel(CompletionHandler* handler);
+  std::string_view GetReceivedBytes(const io_uring_cqe& completion) const;
+  // Counts the operations that have a handler, on any ring.
+  bool has_pending_operations() const { return pending_count_ > 0; }
+
+ private:
+  friend class CompletionHandler;
+
+  OperationId RegisterHandler(CompletionHandler* handler);
+  void ForwardCompletion(CompletionHandler& handler, const io_uring_cqe& completion);
+  void DeliverCompletion(CompletionHandler& handler, const io_uring_cqe& completion);
+
+  Runtime& loop_;
+  RingHandle handle_;
+  // Unique in the process. The threads of earlier bindings read it.
+  std::atomic<uint64_t> binding_id_ = 0;
   size_t pending_count_ = 0;
+  const std::string* forwarded_bytes_ = nullptr;
 };
 
 }  // namespace pinkv

@@ -5,7 +5,7 @@
 
 namespace pinkv {
 
-Mailbox::Mailbox(IoRing& ring, FileDescriptor event) : ring_(ring), event_(std::move(event)) {
+Mailbox::Mailbox(KernelRing& ring, FileDescriptor event) : ring_(ring), event_(std::move(event)) {
   WatchEvent();
 }
 
@@ -36,7 +36,7 @@ void Mailbox::WatchEvent() {
   io_uring_prep_poll_multishot(ring_.Prepare(this), event_.get(), POLLIN);
 }
 
-void Mailbox::HandleCompletion(const io_uring_cqe& completion) {
+void Mailbox::HandleKernelCompletion(const io_uring_cqe& completion) {
   if (is_closed_) return;
   is_signaled_ = true;
   if (IsFinalCompletion(completion)) WatchEvent();

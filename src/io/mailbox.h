@@ -5,27 +5,27 @@
 #include <mutex>
 #include <vector>
 
-#include "io/io_ring.h"
+#include "io/kernel_ring.h"
 
 namespace pinkv {
 
-class Mailbox final : private CompletionHandler {
+class Mailbox final : private KernelHandler {
  public:
   // `event` is an eventfd.
-  Mailbox(IoRing& ring, FileDescriptor event);
+  Mailbox(KernelRing& ring, FileDescriptor event);
 
-  // Thread-safe. Interrupts IoRing::Poll.
+  // Thread-safe. Interrupts KernelRing::Poll.
   void Post(std::move_only_function<void()> function);
-  // Calls the functions that were posted before the last IoRing::Poll, in order.
+  // Calls the functions that were posted before the last KernelRing::Poll, in order.
   void RunPostedFunctions();
   // Cancels the mailbox's operation on the ring.
   void Close();
 
  private:
   void WatchEvent();
-  void HandleCompletion(const io_uring_cqe& completion) override;
+  void HandleKernelCompletion(const io_uring_cqe& completion) override;
 
-  IoRing& ring_;
+  KernelRing& ring_;
   FileDescriptor event_;
   bool is_signaled_ = false;
   bool is_closed_ = false;
