@@ -8,6 +8,8 @@
 
 #include <algorithm>
 
+#include "io/input_tick.h"
+
 namespace pinkv {
 namespace {
 
@@ -100,6 +102,14 @@ Duration BackgroundScheduler::ReserveLogWrite(Runtime& runtime) {
   const std::lock_guard lock(mutex_);
   ServeUntil(runtime.Now());
   return commit_pacer_.ReserveWrite(served_until_);
+}
+
+void BackgroundScheduler::CountLogWrite(Runtime& runtime, uint64_t log_id) {
+  const std::lock_guard lock(mutex_);
+  commit_pacer_.CountWrite(std::max(runtime.Now(), served_until_), log_id);
+  if (InputTick* tick = runtime.FindInputTick()) {
+    tick->RequestMinInterval(runtime.Now(), commit_pacer_.GetMinCommitInterval());
+  }
 }
 
 std::optional<double> BackgroundScheduler::GetLogWriteLimit() {

@@ -59,6 +59,8 @@ class BackgroundScheduler {
 
   // Returns the time for which the record log must delay its next write.
   Duration ReserveLogWrite(Runtime& runtime);
+  // Counts a write of the log `log_id`, and lengthens the tick of `runtime` if the node has many.
+  void CountLogWrite(Runtime& runtime, uint64_t log_id);
   // Log writes per second. nullopt unless the disk has throttled them.
   std::optional<double> GetLogWriteLimit();
   // The record log calls it with the latency of each of its writes.

@@ -38,10 +38,35 @@ constexpr Duration kMaxCredit = 5ms;
 // Writes that start together share the disk's cache flushes, which a cap may count too.
 constexpr int kWritesPerGroup = 4;
 
+// Two thirds of what a cap of 3,000 IOPS allows, where a durable write takes two operations.
+constexpr double kDefaultRateBudget = 1000;
+// A longer interval would cost more latency than delaying single writes does.
+constexpr Duration kMaxCommitInterval = 4ms;
+// A replica with a delayed feed counts as busy too, so that all nodes of a cluster decide alike:
+// the primaries of other nodes set the write rate of this node's replicas.
+constexpr Duration kCountWindow = 400ms;
+constexpr int kMinBusyWriteCount = 10;
+
 }  // namespace
 
 std::optional<double> CommitPacer::GetRateLimit() const {
   return rate_ && probe_start_ ? kProbeRateRatio * *rate_ : rate_;
+}
+
+void CommitPacer::CountWrite(MonotonicTime now, uint64_t log_id) {
+  if (now >= count_window_end_) {
+    if (now >= count_window_end_ + kCountWindow) log_write_counts_.clear();
+    busy_log_count_ = std::ranges::count_if(
+        log_write_counts_, [](const auto& entry) { return entry.second >= kMinBusyWriteCount; });
+    log_write_counts_.clear();
+    count_window_end_ = now + kCountWindow;
+  }
+  ++log_write_counts_[log_id];
+}
+
+Duration CommitPacer::GetMinCommitInterval() const {
+  const double rate = std::min(rate_.value_or(kDefaultRateBudget), kDefaultRateBudget);
+  return std::min(std::chrono::floor<Duration>(busy_log_count_ * 1s / rate), kMaxCommitInterval);
 }
 
 Duration CommitPacer::ReserveWrite(MonotonicTime now) {

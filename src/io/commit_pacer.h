@@ -4,10 +4,13 @@
 // and then stalls all of them until the next period. So a long series of stalls shows a cap, and
 // the write rate during the series measures it. Writes that are spaced at a lower rate carry more
 // batches each and never stall. The pacer only delays writes: no safety property depends on it.
-// See journal/commit-pacing.md.
+//
+// A node with several busy logs would be near a common cap without any stall. It makes its
+// primaries commit less often instead. See journal/commit-pacing.md.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "base/units.h"
@@ -23,6 +26,11 @@ class CommitPacer {
   void RecordLatency(MonotonicTime now, Duration latency);
   // nullopt while writes are not delayed.
   std::optional<double> GetRateLimit() const;
+
+  // Counts one write of the log `log_id`, delayed or not.
+  void CountWrite(MonotonicTime now, uint64_t log_id);
+  // The time between two commits of a shard at which the busy logs together write few enough times.
+  Duration GetMinCommitInterval() const;
 
  private:
   // The value of `write_count_` at `time`.
@@ -40,6 +48,11 @@ class CommitPacer {
   std::optional<double> rate_before_decrease_;
   uint64_t write_count_ = 0;
   MonotonicTime next_write_time_;
+
+  // By log id, in the window that ends at `count_window_end_`.
+  std::map<uint64_t, int> log_write_counts_;
+  MonotonicTime count_window_end_;
+  int64_t busy_log_count_ = 0;  // Of the previous window.
 
   // The current series of stalls. It starts at the end of its first one.
   Sample series_start_;

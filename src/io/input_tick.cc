@@ -27,17 +27,24 @@ constexpr double kToleratedStandardErrors = 1.5;
 constexpr Duration kMinTrialDelay = 60ms;
 constexpr Duration kMaxTrialDelay = 2s;
 
+constexpr Duration kDoublingDuration = 500ms;
+
 }  // namespace
 
 bool InputTick::StartTurn(MonotonicTime now, Duration unix_time) {
   if (interval_ == 0s) return true;
   if (is_active_ && now < next_time_) return false;
+  interval_ = now < doubling_end_ ? 2 * base_interval_ : base_interval_;
   UpdateMode();
   last_time_ = now;
   // After a late turn, the next multiple may be so near that its tick would be almost empty.
   const Duration min_delay = interval_ / 2;
   next_time_ = now + min_delay + interval_ - (unix_time + min_delay) % interval_;
   return true;
+}
+
+void InputTick::RequestMinInterval(MonotonicTime now, Duration interval) {
+  if (interval > base_interval_) doubling_end_ = now + kDoublingDuration;
 }
 
 // The requests of the input at `last_time_` have been recorded by now, and no later ones.

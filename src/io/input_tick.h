@@ -16,12 +16,14 @@ namespace pinkv {
 class InputTick {
  public:
   // With an `interval` of 0 it is never active.
-  explicit InputTick(Duration interval) : interval_(interval) {}
+  explicit InputTick(Duration interval) : base_interval_(interval), interval_(interval) {}
 
   // Returns whether the turn that starts at `now` takes input. Ticks fall on multiples of the
   // interval in `unix_time`, so that the loops of a node, and their replicas, wake up together.
   bool StartTurn(MonotonicTime now, Duration unix_time);
   void RecordRequests(uint64_t count) { window_request_count_ += count; }
+  // Doubles the interval for a short time if it is below `interval`. The caller repeats the call.
+  void RequestMinInterval(MonotonicTime now, Duration interval);
 
   // While false, every turn takes input.
   bool is_active() const { return is_active_; }
@@ -47,7 +49,9 @@ class InputTick {
   bool IsLoadSufficient(const Window& window) const;
   void FinishTrial(const Window& window);
 
+  Duration base_interval_;
   Duration interval_;
+  MonotonicTime doubling_end_;
   bool is_active_ = false;
   MonotonicTime last_time_;
   MonotonicTime next_time_;

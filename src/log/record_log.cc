@@ -276,6 +276,7 @@ Task<Status> RecordLog::AppendToSegment(LogSegment& segment) {
     const MonotonicTime start_time = runtime.Now();
     Status status = co_await segment.Append(write_pieces_, write_buffer_);
     if (status && !context_.is_seeding) {
+      context_.scheduler.CountLogWrite(runtime, log_id_);
       context_.scheduler.ReportCommitLatency(runtime, runtime.Now() - start_time);
     }
     if (status || status.error().code != ErrorCode::kNoSpace) co_return status;

@@ -196,5 +196,25 @@ TEST_F(CommitPacerTest, UndoesADecreaseThatDoesNotStopTheStalls) {
   }
 }
 
+TEST(CommitIntervalTest, GrowsWithTheNumberOfBusyLogs) {
+  CommitPacer pacer;
+  MonotonicTime now = MonotonicTime{} + 1h;
+  // Twenty other logs write ten times a second.
+  const auto run_logs = [&](uint64_t busy_count) {
+    for (int step = 0; step < 40; ++step, now += 25ms) {
+      for (uint64_t id = 0; id < busy_count; ++id) pacer.CountWrite(now, id);
+      for (uint64_t id = 100; step % 4 == 0 && id < 120; ++id) pacer.CountWrite(now, id);
+    }
+    return pacer.GetMinCommitInterval();
+  };
+  EXPECT_EQ(run_logs(1), 1ms);
+  EXPECT_EQ(run_logs(3), 3ms);
+  EXPECT_EQ(run_logs(12), 4ms);
+  EXPECT_EQ(run_logs(0), 0ms);
+  run_logs(4);
+  pacer.CountWrite(now + 1s, 0);
+  EXPECT_EQ(pacer.GetMinCommitInterval(), 0ms);
+}
+
 }  // namespace
 }  // namespace pinkv

@@ -103,5 +103,19 @@ TEST_F(InputTickTest, ZeroIntervalDisablesIt) {
   EXPECT_EQ(RunOpenLoop(1s, 100'000).active_fraction, 0);
 }
 
+TEST(InputTickIntervalTest, DoublesWhileALongerIntervalIsRequested) {
+  InputTick tick(kInterval);
+  const MonotonicTime start = MonotonicTime{} + 1h;
+  const auto get_interval_at = [&](Duration time) {
+    tick.StartTurn(start + time, time);
+    return tick.interval();
+  };
+  tick.RequestMinInterval(start, kInterval);
+  EXPECT_EQ(get_interval_at(0ms), kInterval);
+  tick.RequestMinInterval(start, 5 * kInterval);
+  EXPECT_EQ(get_interval_at(100ms), 2 * kInterval);
+  EXPECT_EQ(get_interval_at(1s), kInterval);
+}
+
 }  // namespace
 }  // namespace pinkv
