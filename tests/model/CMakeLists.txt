@@ -42,6 +42,10 @@ set(WEAKEN_ACTIVATE_WITHOUT_HOLDER
     COPIES=3 EPOCHS=3 RESTARTS=0 DISK_FAULTS=1 VOTER_CHANGES=0 UNKNOWN_SWAPS=0)
 add_weakening_tests(reconfiguration ${successive_disk_faults})
 
+set(delayed_feed WRITES=1 READS=2 FLUSHES=1 SWITCHES=1)
+add_model_test(feed DelayedReplica ${delayed_feed})
+add_weakening_tests(feed ${delayed_feed})
+
 add_model_test(handoff FailoverOnBothSides
     SHARDS=2 STREAMS=2 IMPORTS=2 CONNECTIONS=2 WRITES=2 FAILOVERS=2 HOLD_TIMEOUTS=1)
 set(WEAKEN_HAND_OFF_UNOWNED_SLOT
