@@ -8,12 +8,30 @@
 #include "io/memory_pool.h"
 
 namespace pinkv {
+namespace {
+
+template <typename T>
+struct PoolAllocator {
+  using value_type = T;
+
+  PoolAllocator() = default;
+  template <typename Other>
+  explicit PoolAllocator(const PoolAllocator<Other>& /*other*/) {}
+
+  // NOLINTBEGIN(readability-identifier-naming)
+  T* allocate(size_t count) { return static_cast<T*>(AllocatePooled(count * sizeof(T))); }
+  void deallocate(T* block, size_t count) { FreePooled(block, count * sizeof(T)); }
+  // NOLINTEND(readability-identifier-naming)
+};
+
+}  // namespace
 
 Buffer Buffer::Allocate(size_t size) {
   if (std::shared_ptr<char> data = AllocateOnHugePage(size)) return {std::move(data), size};
   const size_t capacity = std::max(size, kBlockSize);
-  return {std::shared_ptr<char>(static_cast<char*>(AllocatePooled(capacity)),
-                                [capacity](char* data) { FreePooled(data, capacity); }),
+  return {std::shared_ptr<char>(
+              static_cast<char*>(AllocatePooled(capacity)),
+              [capacity](char* data) { FreePooled(data, capacity); }, PoolAllocator<char>()),
           size};
 }
 

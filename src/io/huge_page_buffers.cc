@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/memory_block.h"
+#include "io/memory_pool_capacity.h"
 
 namespace pinkv {
 namespace {
@@ -61,7 +62,10 @@ thread_local PageList page_list;
 
 }  // namespace
 
-void EnableHugePageBuffers() { page_list.Enable(); }
+void EnableHugePageBuffers() {
+  page_list.Enable();
+  EnableMemoryPoolArena();
+}
 
 std::shared_ptr<char> AllocateOnHugePage(size_t size) {
   if (size < kMinBufferBytes || size > kMaxBufferBytes) return nullptr;

@@ -1,12 +1,16 @@
 #include "io/memory_pool.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <cstring>
 #include <utility>
 
 #include "base/check.h"
+#include "base/memory_block.h"
 #include "base/units.h"
 #include "io/buffer.h"
 #include "io/memory_pool_capacity.h"
@@ -19,6 +23,8 @@ constexpr size_t kSmallStep = 64;
 constexpr size_t kSmallClassCount = kBlockSize / kSmallStep;
 constexpr size_t kMaxPooledSize = kMiB;
 constexpr size_t kMaxCachedBytes = 8 * kMiB;
+constexpr size_t kMaxArenaBlockSize = 2 * kBlockSize;
+constexpr size_t kMaxArenaCount = 64;
 
 constexpr bool IsPooledSize(size_t size) {
   return !__has_feature(address_sanitizer) && size > 0 && size <= kMaxPooledSize;
@@ -41,6 +47,55 @@ void* AllocateUnpooled(size_t size) {
   PINKV_CHECK(error == 0, "cannot allocate {} bytes", size);
   return block;
 }
+
+struct Node {
+  Node* next;
+};
+
+// The small blocks of one huge page. Those that another thread frees pass to that thread.
+class Arena {
+ public:
+  static bool Contains(const void* block) {
+    return reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(pages_.data()) <
+           sizeof(pages_);
+  }
+
+  void Enable() {
+    const size_t index = used_page_count_++;
+    if (index >= pages_.size()) return;
+    begin_ = pages_[index].data();
+    end_ = begin_ + kHugePageBytes;
+    madvise(begin_, kHugePageBytes, MADV_HUGEPAGE);
+  }
+
+  // Null if it has no block of this class.
+  void* Pop(size_t size_class) {
+    if (size_class >= heads_.size()) return nullptr;
+    if (Node* node = heads_[size_class]) [[likely]] {
+      heads_[size_class] = node->next;
+      return node;
+    }
+    const auto size = static_cast<ptrdiff_t>(GetClassSize(size_class));
+    if (end_ - begin_ < size) return nullptr;
+    // The end stays aligned to kBlockSize.
+    return size % kBlockSize == 0 ? end_ -= size : std::exchange(begin_, begin_ + size);
+  }
+
+  void Push(size_t size_class, void* block) {
+    heads_[size_class] = new (block) Node{heads_[size_class]};
+  }
+
+ private:
+  // NOLINTBEGIN(readability-identifier-naming)
+  alignas(kHugePageBytes) static inline std::array<std::array<char, kHugePageBytes>,
+                                                   kMaxArenaCount> pages_;
+  static inline std::atomic<size_t> used_page_count_ = 0;
+  // NOLINTEND(readability-identifier-naming)
+
+  char* begin_ = nullptr;
+  char* end_ = nullptr;
+  std::array<Node*, GetSizeClass(kMaxArenaBlockSize) + 1> heads_{};
+};
 
 // Trivially destructible, so that access needs no guard and is valid until the thread is gone.
 class FreeLists {
@@ -69,10 +124,6 @@ class FreeLists {
   }
 
  private:
-  struct Node {
-    Node* next;
-  };
-
   // Allows caching from the thread's first Push until its exit.
   struct ThreadGuard {
     explicit ThreadGuard(FreeLists& lists) : lists(lists) { lists.limit_bytes_ = kMaxCachedBytes; }
@@ -106,20 +157,25 @@ class FreeLists {
 };
 
 constinit thread_local FreeLists free_lists;
+constinit thread_local Arena arena;
 
 }  // namespace
 
 void LimitMemoryPool(size_t capacity_bytes) { free_lists.LowerLimit(capacity_bytes); }
 
+void EnableMemoryPoolArena() { arena.Enable(); }
+
 void* AllocatePooled(size_t size) {
   if (!IsPooledSize(size)) return AllocateUnpooled(size);
   const size_t size_class = GetSizeClass(size);
+  if (void* block = arena.Pop(size_class)) return block;
   void* block = free_lists.Pop(size_class);
   return block != nullptr ? block : AllocateUnpooled(GetClassSize(size_class));
 }
 
 void FreePooled(void* block, size_t size) {
   if (!IsPooledSize(size)) return std::free(block);
+  if (Arena::Contains(block)) return arena.Push(GetSizeClass(size), block);
   free_lists.Push(GetSizeClass(size), block);
 }
 

@@ -2,8 +2,10 @@
 // blocks the event loop, and every log write waits behind all of them. See journal/read-limit.md.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
+#include <utility>
 
 #include "io/executor.h"
 
@@ -15,6 +17,9 @@ class ReadLimiter {
   static constexpr size_t kMaxProcessReadCount = 48;
   // A loop waits only while it has this many reads, whose completions then wake its waiters.
   static constexpr size_t kMinLoopReadCount = 4;
+  // On a fast disk it may have more: as many as it has recently completed in kMaxQueueTime.
+  static constexpr size_t kMaxLoopReadCount = 192;
+  static constexpr Duration kMaxQueueTime = 8ms;
 
   struct Releaser {
     void operator()(ReadLimiter* limiter) const { limiter->Release(); }
@@ -46,7 +51,7 @@ class ReadLimiter {
 
  private:
   bool HasCapacity() const {
-    return read_count_ < kMinLoopReadCount ||
+    return read_count_ < loop_limit_ ||
            process_read_count_.load(std::memory_order_relaxed) < kMaxProcessReadCount;
   }
   Permit TakePermit() {
@@ -54,7 +59,18 @@ class ReadLimiter {
     process_read_count_.fetch_add(1, std::memory_order_relaxed);
     return Permit(this);
   }
+  void UpdateLoopLimit() {
+    // Linux's throttle grants a quota per 100 ms, at full speed.
+    constexpr Duration kWindow = 100ms;
+    ++window_read_count_;
+    const Duration elapsed = executor_.Now() - window_start_;
+    if (elapsed < kWindow) return;
+    window_start_ += elapsed;
+    loop_limit_ = std::clamp<size_t>(std::exchange(window_read_count_, 0) * kMaxQueueTime / elapsed,
+                                     kMinLoopReadCount, kMaxLoopReadCount);
+  }
   void Release() {
+    UpdateLoopLimit();
     --read_count_;
     process_read_count_.fetch_sub(1, std::memory_order_relaxed);
     while (!waiters_.empty() && HasCapacity()) {
@@ -69,6 +85,9 @@ class ReadLimiter {
 
   Executor& executor_;
   size_t read_count_ = 0;
+  size_t loop_limit_ = kMinLoopReadCount;
+  MonotonicTime window_start_;
+  int64_t window_read_count_ = 0;
   IntrusiveList<Waiter> waiters_;
 };
 

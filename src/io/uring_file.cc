@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "base/memory_block.h"
 
 namespace pinkv {
 namespace {
@@ -16,6 +17,8 @@ constexpr size_t kMaxTransferBytes = kGiB;
 
 // The background scheduler paces the large reads, which must not queue behind those of clients.
 constexpr size_t kMinUnlimitedReadBytes = 128 * kKiB;
+
+constexpr int kMaxPrefetchedBytes = 1024;
 
 // Shared by a File and its pending operations, so the descriptor is not reused while they need it.
 struct OpenFile {
@@ -78,6 +81,8 @@ struct ReadOperation final : CompletionHandler, PoolAllocated {
 
   void HandleCompletion(const io_uring_cqe& completion) override {
     result = completion.res;
+    // The device has written these bytes, so no CPU cache has them.
+    PrefetchMemory(buffer.data(), 0, std::clamp(completion.res, 0, kMaxPrefetchedBytes));
     completed.NotifyAll();
     if (is_released) delete this;
   }

@@ -38,6 +38,8 @@ Result<OpenResult> OpenBlocking(const std::string& path, OpenMode mode) {
       statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_SIZE | STATX_DIOALIGN, &status) != 0) {
     return MakeFileError(errno, errno == EINVAL ? "open with O_DIRECT" : "open", path);
   }
+  // Saves a cache miss in each read. It fails, harmlessly, on another user's file.
+  fcntl(descriptor.get(), F_SETFL, O_DIRECT | O_NOATIME);
   // A submitted write outlives a killed process, and keeps this lock until it completes. The next
   // process waits for that in WaitForWritesOfExitedProcesses.
   if (flock(descriptor.get(), LOCK_SH | LOCK_NB) != 0) return MakeFileError(errno, "lock", path);

@@ -10,10 +10,12 @@ constexpr Duration kCommitPollInterval = 5ms;
 struct ReplyBarriers::BarrierWaiter : Waiter {
   using Waiter::Waiter;
   ReplyBarrier barrier;
+  MonotonicTime deadline;
 };
 
 ReplyBarriers::ReplyBarriers(Executor& executor, Store& store)
-    : executor_(executor), store_(store), scope_(executor) {
+    : executor_(executor), store_(store), timer_changed_(executor), scope_(executor) {
+  scope_.Spawn(ExpireWaiters());
   scope_.Spawn(WatchAppliedAddress());
 }
 
@@ -57,8 +59,13 @@ BarrierState ReplyBarriers::GetState(const ReplyBarrier& barrier) const {
 Task<BarrierState> ReplyBarriers::Wait(ReplyBarrier barrier, Duration timeout) {
   if (GetState(barrier) == BarrierState::kPending) {
     const MonotonicTime start = executor_.Now();
-    BarrierWaiter waiter(executor_, &waiters_, start + timeout);
+    BarrierWaiter waiter(executor_, &waiters_);
     waiter.barrier = barrier;
+    waiter.deadline = start + timeout;
+    if (waiter.deadline < timer_deadline_) {
+      timer_deadline_ = waiter.deadline;
+      timer_changed_.NotifyAll();
+    }
     if (!is_leading_ && !has_waiters()) store_.progress().NotifyAll();
     co_await waiter;
     wait_times_.Add(executor_.Now() - start);
@@ -78,6 +85,21 @@ Task<> ReplyBarriers::WatchAppliedAddress() {
       const bool awaits_commit = !is_leading_ && has_waiters();
       co_await store_.progress().Wait(awaits_commit ? executor_.Now() + kCommitPollInterval
                                                     : kNoDeadline);
+    }
+  }
+}
+
+Task<> ReplyBarriers::ExpireWaiters() {
+  while (true) {
+    if (co_await timer_changed_.Wait(timer_deadline_)) continue;
+    timer_deadline_ = kNoDeadline;
+    for (auto next = waiters_.begin(); next != waiters_.end();) {
+      auto& waiter = static_cast<BarrierWaiter&>(*next++);
+      if (waiter.deadline <= executor_.Now()) {
+        executor_.Wake(waiter);
+      } else {
+        timer_deadline_ = std::min(timer_deadline_, waiter.deadline);
+      }
     }
   }
 }

@@ -43,6 +43,7 @@ class ReplyBarriers {
   struct BarrierWaiter;
 
   Task<> WatchAppliedAddress();
+  Task<> ExpireWaiters();
   void WakeResolvedWaiters();
 
   Executor& executor_;
@@ -52,6 +53,9 @@ class ReplyBarriers {
   uint64_t confirmed_round_ = 0;
   LatencyHistogram wait_times_;
   IntrusiveList<Waiter> waiters_;
+  // No waiter has an earlier deadline. A timer for each would cost several cache misses.
+  MonotonicTime timer_deadline_ = kNoDeadline;
+  Notifier timer_changed_;
   TaskScope scope_;
 };
 

@@ -22,7 +22,13 @@ void DescriptorCache::CloseExcessFiles() {
   const size_t guaranteed_count = budget_->limit / 2 / budget_->cache_count;
   while (budget_->open_count >= budget_->limit && open_count_ >= guaranteed_count &&
          !closable_files_.empty()) {
-    closable_files_.front().Close();
+    CachedFile& file = closable_files_.front();
+    if (std::exchange(file.was_read_, false)) {
+      file.unlink();
+      closable_files_.push_back(file);
+    } else {
+      file.Close();
+    }
   }
 }
 
@@ -54,19 +60,15 @@ Task<Status> CachedFile::KeepOpen() {
 }
 
 Task<Result<Buffer>> CachedFile::Read(uint64_t offset, size_t size) {
-  std::shared_ptr<DescriptorCache> permit_owner;
-  Semaphore::Permit permit;
-  if (!file_) [[unlikely]] {
-    permit_owner = cache_;
-    permit = co_await cache_->opening_permits_.Acquire();
-    if (!file_) CO_RETURN_IF_ERROR(co_await Open());
-  }
-  if (is_linked()) {
-    unlink();
-    cache_->closable_files_.push_back(*this);
-  }
-  const std::shared_ptr<File> file = file_;
-  co_return co_await file->Read(offset, size);
+  was_read_ = true;
+  return file_ ? file_->Read(offset, size) : OpenAndRead(offset, size);
+}
+
+Task<Result<Buffer>> CachedFile::OpenAndRead(uint64_t offset, size_t size) {
+  const std::shared_ptr<DescriptorCache> permit_owner = cache_;
+  const Semaphore::Permit permit = co_await cache_->opening_permits_.Acquire();
+  if (!file_) CO_RETURN_IF_ERROR(co_await Open());
+  co_return co_await file_->Read(offset, size);
 }
 
 template <typename Start>

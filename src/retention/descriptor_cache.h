@@ -1,5 +1,5 @@
-// Keeps the descriptors of one copy's immutable files within the process's budget, by closing the
-// least recently used ones and opening them again on demand.
+// Keeps the descriptors of one copy's immutable files within the process's budget, by closing those
+// that were not read recently and opening them again on demand.
 #pragma once
 
 #include <memory>
@@ -41,6 +41,7 @@ class CachedFile final : public File, public IntrusiveListHook {
   friend class DescriptorCache;
 
   Task<Status> Open();
+  Task<Result<Buffer>> OpenAndRead(uint64_t offset, size_t size);
   void Close();
   void UpdateSize();
   // Runs the modification that `start` begins on the open file.
@@ -51,7 +52,8 @@ class CachedFile final : public File, public IntrusiveListHook {
   std::string path_;
   OpenMode mode_;
   uint64_t size_;               // As counted in the cache's total.
-  std::shared_ptr<File> file_;  // Null while closed. Shared with running reads.
+  std::unique_ptr<File> file_;  // Null while closed. A running read keeps the descriptor open.
+  bool was_read_ = false;       // Since it was last the first of the closable files.
   uint64_t started_modification_count_ = 0;
   size_t running_modification_count_ = 0;
 };
@@ -74,7 +76,7 @@ class DescriptorCache {
 
   FileSystem& file_system_;
   std::shared_ptr<DescriptorBudget> budget_;
-  IntrusiveList<CachedFile> closable_files_;  // Least recently used first.
+  IntrusiveList<CachedFile> closable_files_;  // In CLOCK order.
   size_t open_count_ = 0;
   uint64_t total_bytes_ = 0;
   // Held by a read that opens its file, so that a burst of them cannot exceed the budget.

@@ -15,13 +15,14 @@ struct Loop {
   Task<> Read(int index) {
     const ReadLimiter::Permit permit = co_await limiter.Acquire();
     started.push_back(index);
-    co_await machine.Sleep(1s);
+    co_await machine.Sleep(read_latency);
   }
   void StartReads(int count) {
     for (int index = 0; index < count; ++index) scope.Spawn(Read(index));
   }
 
   SimulatedMachine& machine;
+  Duration read_latency = 1s;
   ReadLimiter limiter{machine};
   std::vector<int> started;
   TaskScope scope{machine};
@@ -42,6 +43,21 @@ TEST(ReadLimiterTest, LoopsShareTheLimitAndEachKeepsAMinimum) {
   for (const Loop* loop : {&first, &second}) {
     EXPECT_EQ(loop->started.size(), 200);
     EXPECT_TRUE(std::ranges::is_sorted(loop->started));
+  }
+}
+
+TEST(ReadLimiterTest, OnlyAFastDiskGetsMoreReads) {
+  for (const auto& [latency, expected_count] : {std::pair{1ms, ReadLimiter::kMaxLoopReadCount},
+                                                {16ms, ReadLimiter::kMaxProcessReadCount}}) {
+    Simulation simulation(1);
+    Loop loop(simulation, "host");
+    loop.read_latency = latency;
+    loop.StartReads(80'000);
+    simulation.RunFor(300ms);
+    loop.read_latency = 1h;
+    const size_t started_count = loop.started.size();
+    simulation.RunFor(1s);
+    EXPECT_EQ(loop.started.size() - started_count, expected_count);
   }
 }
 
