@@ -63,7 +63,7 @@ struct Loads {
   absl::InlinedVector<size_t, 8> member_requests;  // Indexes of requests.
 };
 
-Loads ListLoads(const Store& store, const RequestList& requests) {
+Loads ListLoads(Store& store, const RequestList& requests) {
   Loads loads;
   for (const KeyLookup& lookup : requests.lookups()) {
     if (lookup.reads_value && store.IsValueLoadable(lookup) &&
@@ -73,8 +73,9 @@ Loads ListLoads(const Store& store, const RequestList& requests) {
   }
   for (size_t index = 0; index < requests.size(); ++index) {
     const Request request = requests.GetRequest(index);
-    if (request.command->member_access.argument_index != 0 &&
-        store.IsColdCollection(request.slot, request.keys.front().digest)) {
+    const MemberAccess access = request.command->member_access;
+    if (access.argument_index != 0 &&
+        IsMemberLoadable(store, request.slot, request.keys.front(), request.arguments, access)) {
       loads.member_requests.push_back(index);
     }
   }

@@ -6,7 +6,9 @@
 
 namespace pinkv {
 
-// Takes no lock and changes only caches. `access.argument_index` must be an index of `arguments`.
+// Both take no lock and change only caches. `access.argument_index` is an index of `arguments`.
+bool IsMemberLoadable(Store& store, SlotId slot, const Key& key, Arguments arguments,
+                      MemberAccess access);
 Task<> PrefetchMember(Store& store, SlotId slot, const Key& key, Arguments arguments,
                       MemberAccess access);
 

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/memory_block.h"
+#include "io/disk_operation_counter.h"
 
 namespace pinkv {
 namespace {
@@ -106,6 +107,7 @@ Task<Result<Buffer>> ReadFile(std::shared_ptr<OpenFile> file, uint64_t offset, s
 
   ReadLimiter::Permit permit;
   if (size < kMinUnlimitedReadBytes) permit = co_await file->context.reads.Acquire();
+  DiskOperationCounter::Add(WeighDiskOperation(size));
   const size_t padding = offset % file->read_alignment;
   const Buffer buffer = Buffer::Allocate(AlignUp(padding + size, file->read_alignment));
   for (size_t position = 0;;) {
@@ -125,6 +127,7 @@ Task<Result<Buffer>> ReadFile(std::shared_ptr<OpenFile> file, uint64_t offset, s
 
 Task<Status> WriteFile(std::shared_ptr<OpenFile> file, uint64_t offset, Buffer data,
                        WriteMode mode) {
+  DiskOperationCounter::Add(WeighDiskOperation(data.size()));
   for (size_t position = 0; position < data.size();) {
     const auto prepare = [&](io_uring_sqe* entry, int descriptor) {
       io_uring_prep_write(entry, descriptor, data.data() + position,
