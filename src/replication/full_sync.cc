@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "replication/apply_deferral.h"
+#include "replication/checkpoint_update.h"
 #include "replication/membership_policy.h"
 #include "replication/seal_rule.h"
 
@@ -16,16 +18,10 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kReportInterval = 500ms;
 
-// A replaced replica is the preferred source, so one that was passed over has failed, even if it
-// has not been demoted yet.
-bool IsCopyMissing(const ShardRecord& record, const PlacementRecord& placement,
-                   const std::string& source_node) {
-  const size_t voter_count = std::ranges::count_if(record.members, [&](const Member& member) {
-    const bool was_skipped = member.copy != record.primary && !IsPlaced(placement, member.node) &&
-                             IsPlaced(placement, source_node);
-    return member.is_voter && !was_skipped;
-  });
-  return voter_count < placement.nodes.size();
+WorkClass ChooseWorkClass(const ShardMetadata& metadata) {
+  const size_t voter_count = std::ranges::count_if(metadata.record().members, &Member::is_voter);
+  return voter_count < metadata.placement().nodes.size() ? WorkClass::kRepair
+                                                         : WorkClass::kRebalance;
 }
 
 bool IsEligibleSource(const ShardRecord& record, CopyId copy) {
@@ -39,6 +35,7 @@ FullSync::FullSync(CopyContext& context, const ShardMetadata& metadata)
     : context_(context), metadata_(metadata), scope_(context.runtime) {
   scope_.Spawn(Run());
   scope_.Spawn(ReportProgress());
+  scope_.Spawn(DeferApplyWhileReplaced(context));
 }
 
 Task<> FullSync::Run() {
@@ -94,7 +91,8 @@ Task<> FullSync::Seed() {
   }
 }
 
-// Prefers a replica that is being replaced, then another replica, then the primary.
+// Prefers a replica that stays, because it has to produce newer files anyway and a replaced one
+// then need not. The primary comes last.
 const Member* FullSync::ChooseSource(bool keeps_source) const {
   const ShardRecord& record = metadata_.record();
   std::vector<const Member*> sources;
@@ -105,15 +103,15 @@ const Member* FullSync::ChooseSource(bool keeps_source) const {
   }
   if (sources.empty()) return nullptr;
   std::ranges::sort(sources, {}, [&](const Member* member) {
-    return std::tuple(member->copy == record.primary, IsPlaced(metadata_.placement(), member->node),
-                      member->copy);
+    return std::tuple(member->copy == record.primary,
+                      !IsPlaced(metadata_.placement(), member->node), member->copy);
   });
   const auto previous = std::ranges::find(sources, source_node_, &Member::node);
   return previous == sources.end() || previous + 1 == sources.end() ? sources.front() : previous[1];
 }
 
-// Returns only an error, once `request` should be abandoned.
-Task<Result<Checkpoint>> FullSync::MonitorDownload(const DownloadRequest& request,
+// Returns only an error, once `request` should be abandoned or has been given another work class.
+Task<Result<Checkpoint>> FullSync::MonitorDownload(DownloadRequest& request,
                                                    bool keeps_source) const {
   Store& store = context_.store;
   const uint64_t bytes_received = progress_.bytes_received;
@@ -123,6 +121,12 @@ Task<Result<Checkpoint>> FullSync::MonitorDownload(const DownloadRequest& reques
         !IsEligibleSource(metadata_.record(), request.source.copy)) {
       co_return MakeError(ErrorCode::kUnavailable,
                           "the source was demoted before it sent any data");
+    }
+    if (request.work_class != WorkClass::kRepair &&
+        ChooseWorkClass(metadata_) == WorkClass::kRepair &&
+        IsEligibleSource(metadata_.record(), request.source.copy)) {
+      request.work_class = WorkClass::kRepair;
+      co_return MakeError(ErrorCode::kAborted, "the shard has lost a voter");
     }
     co_await store.state_changed().WaitFor(kMinRetryDelay);
   }
@@ -134,24 +138,37 @@ Task<Result<Checkpoint>> FullSync::MonitorDownload(const DownloadRequest& reques
                       store.log().first_address());
 }
 
+// A download is resumed with a higher priority once the shard has lost a voter.
+Task<Result<Checkpoint>> FullSync::Download(DownloadRequest& request, bool keeps_source) {
+  while (true) {
+    const WorkClass work_class = request.work_class;
+    Result<Checkpoint> checkpoint =
+        co_await Race(context_.runtime, context_.transfers.DownloadCheckpoint(request, progress_),
+                      MonitorDownload(request, keeps_source));
+    if (checkpoint || request.work_class == work_class) co_return checkpoint;
+    context_.runtime.ReachProbe("sync.priority_raised");
+  }
+}
+
 Task<Status> FullSync::DownloadAndInstall(PeerAddress source, bool keeps_source) {
   Store& store = context_.store;
   // The store is already kSeeding while BeginSeeding replaces its log.
   co_await store.WaitForLogMutations();
-  const bool restores_copy = IsCopyMissing(metadata_.record(), metadata_.placement(), source_node_);
-  const DownloadRequest request{
-      .source = std::move(source),
-      .lease = {.id = GetLeaseId(),
-                .holder = context_.self.node,
-                .slots = SlotSet::All(),
-                .minimum_cut = store.log().first_address()},
-      .work_class = restores_copy ? WorkClass::kRepair : WorkClass::kRebalance};
+  DownloadRequest request{.source = std::move(source),
+                          .lease = {.id = GetLeaseId(),
+                                    .holder = context_.self.node,
+                                    .slots = SlotSet::All(),
+                                    .minimum_cut = store.log().first_address()},
+                          .work_class = ChooseWorkClass(metadata_)};
   context_.runtime.ReachProbe("sync.downloading");
-  CO_ASSIGN_OR_RETURN(
-      Checkpoint checkpoint,
-      co_await Race(context_.runtime, context_.transfers.DownloadCheckpoint(request, progress_),
-                    MonitorDownload(request, keeps_source)));
+  const MonotonicTime start_time = context_.runtime.Now();
+  const uint64_t earlier_bytes = progress_.bytes_received;
+  CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await Download(request, keeps_source));
   context_.runtime.ReachProbe("sync.downloaded");
+  const double bytes_per_second = static_cast<double>(progress_.bytes_received - earlier_bytes) /
+                                  ToFractionalSeconds(context_.runtime.Now() - start_time + 1ms);
+  checkpoint = co_await UpdateCheckpoint(context_, std::move(request), std::move(checkpoint),
+                                         bytes_per_second);
   const LogAddress cut = checkpoint.cut_address;
   while (store.log().durable_address() < cut) co_await store.progress().Wait();
   CO_RETURN_IF_ERROR(co_await store.InstallCheckpoint(std::move(checkpoint)));

@@ -1,7 +1,7 @@
 // Completes a seeding store with another member's checkpoint, and reports it as an operation.
 //
 // The log tail arrives separately, on the ordinary log stream, from the moment seeding begins. Any
-// checkpoint whose cut lies in that log completes the copy.
+// checkpoint whose cut lies in that log completes the copy, and a later one leaves less to replay.
 #pragma once
 
 #include <optional>
@@ -21,7 +21,8 @@ class FullSync {
  private:
   Task<> Run();
   Task<> Seed();
-  Task<Result<Checkpoint>> MonitorDownload(const DownloadRequest& request, bool keeps_source) const;
+  Task<Result<Checkpoint>> MonitorDownload(DownloadRequest& request, bool keeps_source) const;
+  Task<Result<Checkpoint>> Download(DownloadRequest& request, bool keeps_source);
   Task<Status> DownloadAndInstall(PeerAddress source, bool keeps_source);
   const Member* ChooseSource(bool keeps_source) const;
   Task<> ReportProgress();

@@ -51,18 +51,24 @@ TEST(ReplicationScenario, SyncLeavesASourceThatHasLostItsDisk) {
                          [&](auto&) { scenario.InjectFault(FaultKind::kEmptyDisk, *source, 0s); });
   scenario.RunFor(2s);
   // One more for the receiver, and one for the wiped node's own sync.
-  EXPECT_EQ(scenario.GetProbeCount("transfer.offered"), 3);
+  const uint64_t update_count =
+      scenario.GetProbeCount("sync.updating") + scenario.GetProbeCount("sync.update_abandoned");
+  EXPECT_EQ(scenario.GetProbeCount("transfer.offered") - update_count, 3);
   scenario.HealAndCheckConvergence();
 }
 
 TEST(ReplicationScenario, SyncLeavesASilentSourceOnceThatIsDemoted) {
   Scenario scenario("silent source", {.shard_count = 1});
   scenario.StartLoad();
-  SimulatedNode& source = scenario.FindReplicaNode();
-  scenario.SubmitAdminCommand({"replace-node", source.name(), scenario.FindSpareNode().name()});
+  const std::set<CopyId> replicas = GetReplicaVoters(scenario.GetShard(kShard));
+  const std::string replaced = scenario.GetShard(kShard).FindMember(*replicas.begin())->node;
+  SimulatedNode& source =
+      scenario.GetNode(scenario.GetShard(kShard).FindMember(*replicas.rbegin())->node);
+  scenario.SubmitAdminCommand({"replace-node", replaced, scenario.FindSpareNode().name()});
   scenario.RunUntilProbe("sync.begin_seeding",
                          [&](auto&) { scenario.InjectFault(FaultKind::kPause, source, 20s); });
   scenario.RunFor(kDemotionLag + 2s);
+  EXPECT_EQ(scenario.GetProbeCount("sync.downloading"), 2);
   EXPECT_EQ(scenario.GetProbeCount("sync.installed"), 1);
   scenario.HealAndCheckConvergence();
 }

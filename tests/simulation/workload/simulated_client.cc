@@ -87,7 +87,8 @@ Task<Status> SimulatedClient::SelectConnection(const HashTag& tag, bool is_read_
   if (endpoints.empty()) {
     co_return MakeError(ErrorCode::kNotFound, "CLUSTER SLOTS omits slot {}", tag.slot);
   }
-  const size_t index = uses_replicas_ && is_read_only ? random_.DrawBelow(endpoints.size()) : 0;
+  const bool may_use_replica = uses_replicas_ && is_read_only && traffic_.uses_replicas();
+  const size_t index = may_use_replica ? random_.DrawBelow(endpoints.size()) : 0;
   is_on_replica_ = index > 0;
   co_return co_await OpenConnection(endpoints[index]);
 }

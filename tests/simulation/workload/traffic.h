@@ -43,6 +43,9 @@ class Traffic {
   const TrafficOptions& options() const { return options_; }
   const std::vector<HashTag>& hash_tags() const { return hash_tags_; }
   TrafficCounters& counters() { return counters_; }
+  // While false, the clients that would read from replicas read from the primaries.
+  bool uses_replicas() const { return uses_replicas_; }
+  void set_uses_replicas(bool uses_replicas) { uses_replicas_ = uses_replicas; }
 
   // Waits until a client's next pipeline is due. Returns false once the traffic is stopped.
   Task<bool> WaitForNextPipeline(bool skips_pause);
@@ -57,6 +60,7 @@ class Traffic {
   std::vector<HashTag> hash_tags_;
   TrafficCounters counters_;
   size_t remaining_burst_size_ = 0;
+  bool uses_replicas_ = true;
   bool is_stopped_ = false;
   Notifier changed_;
 };
