@@ -85,6 +85,8 @@ void RateController::RecordLatency(MonotonicTime now, Duration latency) {
   last_sample_time_ = now;
   if (was_idle) {
     // This sample competed with unpaced work, so it says nothing about the pacing rate.
+    // An interrupted probe counts, or bursts shorter than a probe would each start another one.
+    if (probe_) windows_since_baseline_ = 0;
     probe_.reset();
     consecutive_slow_window_count_ = 0;
     previous_throughput_ = kMaxRate;
