@@ -5,10 +5,71 @@
 #include "base/check.h"
 #include "io/combinators.h"
 #include "keys/key_loader.h"
+#include "keys/segment_builder.h"
 #include "keys/segment_repair.h"
 #include "log/repair_source.h"
 
 namespace pinkv {
+namespace {
+
+// Bounds the memory for the survivors of tiny records.
+constexpr size_t kMaxSurvivorCount = 32 * 1024;
+
+}  // namespace
+
+struct Compaction::Input {
+  uint16_t GetNextSlot() const {
+    return remaining_sections.empty() ? kSlotCount : remaining_sections.first->slot.value;
+  }
+
+  SegmentHandle segment;
+  ValueSegmentReader reader;
+  SectionRange remaining_sections;
+};
+
+// An index entry of an input.
+struct Compaction::Item {
+  bool is_put() const { return entry.kind == IndexEntryKind::kPut; }
+  std::string_view GetStoredRecord() const {
+    return {stored_record, kRecordChecksumBytes + entry.record_size};
+  }
+
+  IndexEntry entry;
+  Input* input;
+  const char* stored_record;  // Null until it is read.
+  SlotId slot;
+  bool has_exact_size = true;  // False if the index was rebuilt.
+  bool is_file_damaged = false;
+};
+
+struct Compaction::Worker {
+  // The oldest input with the lowest remaining slot, or null.
+  Input* FindNextInput() {
+    for (; slot < kSlotCount; slot = std::exchange(next_slot, kSlotCount), input_index = 0) {
+      for (; input_index < inputs.size(); ++input_index) {
+        const uint16_t input_slot = inputs[input_index].GetNextSlot();
+        if (input_slot == slot) return &inputs[input_index];
+        next_slot = std::min(next_slot, input_slot);
+      }
+    }
+    return nullptr;
+  }
+
+  std::vector<Input> inputs;
+  uint16_t slot = 0;
+  uint16_t next_slot = kSlotCount;  // The lowest of the inputs before input_index.
+  size_t input_index = 0;
+
+  std::vector<IndexEntry> entries;
+  std::vector<Item> candidates;  // Not looked up yet.
+  std::vector<Item> survivors;   // Not copied yet.
+  std::vector<Buffer> buffers;   // Former read buffers, into which items may point.
+  std::optional<SegmentBuilder> output;
+  size_t lookup_count = 0;
+  // FindOldestGarbageSequence of the last slot that needed it.
+  std::optional<SlotId> garbage_slot;
+  uint64_t oldest_garbage_sequence = 0;
+};
 
 Compaction::Compaction(KeySpace& space, std::vector<SegmentHandle> inputs)
     : space_(space),
@@ -57,76 +118,50 @@ Task<Status> Compaction::CopySlots(std::span<const SegmentHandle> segments, Slot
                               WorkClass::kCompaction},
                              file->sections().SelectSlots(slots)});
   }
-  while (Input* input = worker.FindNextInput()) {
+  for (Input& input : worker.inputs) input.reader.RetainBuffers(worker.buffers);
+  for (size_t section_count = 1; Input* input = worker.FindNextInput(); ++section_count) {
     const Section section = *input->remaining_sections.first;
     ++input->remaining_sections.first;
-    if (++worker.entry_count % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
+    if (section_count % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
     if (space_.segments()[input->segment].content.dropped_slots.Contains(section.slot)) continue;
-    CO_RETURN_IF_ERROR(co_await CopySection(worker, *input, section));
+    if (!AddBufferedSection(worker, *input, section)) {
+      CO_RETURN_IF_ERROR(co_await ReadSection(worker, *input, section));
+    } else if (worker.candidates.size() >= 4 * kLookupsPerBatch) {
+      CO_RETURN_IF_ERROR(co_await ProcessCandidates(worker));
+    }
   }
+  CO_RETURN_IF_ERROR(co_await ProcessCandidates(worker));
+  CO_RETURN_IF_ERROR(co_await CopySurvivors(worker));
   if (worker.output) CO_RETURN_IF_ERROR(co_await FinishOutput(worker));
   co_return Status{};
 }
 
-Compaction::Input* Compaction::Worker::FindNextInput() {
-  if (inputs.empty()) return nullptr;
-  const auto get_next_slot = [](const Input& input) {
-    return input.remaining_sections.empty() ? kSlotCount
-                                            : input.remaining_sections.first->slot.value;
+bool Compaction::AddBufferedSection(Worker& worker, Input& input, const Section& section) {
+  const auto bytes = input.reader.FindBufferedBytes(section.offset, section.size);
+  if (!bytes || section.tag > section.size) return false;
+  const size_t initial_count = worker.candidates.size();
+  const auto add_candidate = [&](const IndexEntry& entry) {
+    // A damaged index may have any offsets.
+    const uint64_t offset = std::min(entry.file_offset - uint64_t{section.offset}, section.tag);
+    worker.candidates.push_back({entry, &input, bytes->data() + offset, section.slot});
   };
-  Input& input = *std::ranges::min_element(inputs, {}, get_next_slot);
-  return input.remaining_sections.empty() ? nullptr : &input;
+  if (IndexDecoder(section, bytes->substr(section.tag)).VisitEntries(add_candidate)) return true;
+  worker.candidates.resize(initial_count);
+  return false;
 }
 
-Task<Status> Compaction::CopySection(Worker& worker, Input& input, const Section& section) {
-  const SlotId slot = section.slot;
+Task<Status> Compaction::ReadSection(Worker& worker, Input& input, const Section& section) {
+  CO_RETURN_IF_ERROR(co_await ProcessCandidates(worker));
   CO_ASSIGN_OR_RETURN(const bool has_stored_index, co_await LoadIndex(worker, input, section));
-  const StorageContext& context = space_.context();
-  const bool is_damaged =
-      context.repair != nullptr && context.repair->IsDamaged(*input.reader.file().data_file());
-  worker.oldest_garbage_sequence.reset();
-  for (size_t index = 0; index < worker.entries.size(); ++index) {
-    if (++worker.entry_count % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
-    space_.tables().PrefetchAhead(slot, worker.entries, index);
-    IndexEntry& entry = worker.entries[index];
-    const bool is_put = entry.kind == IndexEntryKind::kPut;
-    if (is_put) {
-      const std::optional<KeyInfo> info =
-          space_.tables().FindInfoAt(slot, entry.digest, {input.segment, entry.file_offset});
-      if (!info) continue;
-      entry.info = *info;
-    } else if (!IsMarkerNeeded(worker, input.segment, slot, entry)) {
-      continue;
-    }
-
-    if (!worker.output) {
-      CO_ASSIGN_OR_RETURN(worker.output,
-                          co_await SegmentBuilder::Create(space_, WorkClass::kCompaction));
-    }
-    if (!is_put) {
-      worker.output->AddMarker(slot, entry);
-    } else if (!has_stored_index) {
-      CO_RETURN_IF_ERROR(co_await RecoverPut(worker, input, slot, entry));
-    } else {
-      const Result<std::string_view> bytes = co_await input.reader.ReadStoredRecord(entry);
-      const Result<PutRecord> record =
-          bytes ? DecodeStoredRecord(*bytes, input.reader.file(), entry.file_offset)
-                : std::unexpected(bytes.error());
-      if (record && (!is_damaged || context.hasher.ComputeDigest(record->key) == entry.digest)) {
-        worker.output->AddPut(slot, entry, *bytes, {input.segment, entry.file_offset});
-      } else if (context.repair == nullptr) {
-        co_return std::unexpected(record.error());
-      } else {
-        CO_RETURN_IF_ERROR(co_await RecoverPut(worker, input, slot, entry));
-      }
-    }
-    if (worker.output->IsFull()) {
-      CO_RETURN_IF_ERROR(co_await FinishOutput(worker));
-    } else if (worker.output->NeedsFlush()) {
-      CO_RETURN_IF_ERROR(co_await worker.output->Flush());
-    }
+  uint64_t candidate_bytes = 0;
+  for (const IndexEntry& entry : worker.entries) {
+    worker.candidates.push_back({entry, &input, nullptr, section.slot, has_stored_index});
+    candidate_bytes += kEntryOverheadBytes + entry.record_size;
+    if (candidate_bytes < kBackgroundStepBytes) continue;
+    candidate_bytes = 0;
+    CO_RETURN_IF_ERROR(co_await ProcessCandidates(worker));
   }
-  co_return Status{};
+  co_return co_await ProcessCandidates(worker);
 }
 
 Task<Result<bool>> Compaction::LoadIndex(Worker& worker, Input& input, const Section& section) {
@@ -140,12 +175,123 @@ Task<Result<bool>> Compaction::LoadIndex(Worker& worker, Input& input, const Sec
   co_return false;
 }
 
-Task<Status> Compaction::RecoverPut(Worker& worker, Input& input, SlotId slot, IndexEntry& entry) {
-  CO_ASSIGN_OR_RETURN(const std::string stored,
-                      co_await RecoverRecord(space_, input.segment, slot, entry));
-  if (!stored.empty()) {
-    worker.output->AddPut(slot, entry, stored, {input.segment, entry.file_offset});
+Task<Status> Compaction::ProcessCandidates(Worker& worker) {
+  const StorageContext& context = space_.context();
+  std::vector<KeyLookup> lookups;
+  for (std::span<Item> remaining = worker.candidates; !remaining.empty();) {
+    const std::span<Item> batch = remaining.first(std::min(remaining.size(), kLookupsPerBatch));
+    remaining = remaining.subspan(batch.size());
+    if ((worker.lookup_count += batch.size()) >= kEntriesPerStep) {
+      worker.lookup_count = 0;
+      co_await context.runtime.Yield();
+    }
+    lookups.clear();
+    for (const Item& item : batch) lookups.push_back({item.entry.digest, item.slot});
+    space_.tables().PrefetchAll(lookups);
+    for (Item& item : batch) {
+      if (!IsSurvivor(worker, item)) continue;
+      ValueSegmentReader& reader = item.input->reader;
+      if (item.is_put() && item.stored_record == nullptr && item.has_exact_size) {
+        const uint64_t size = kRecordChecksumBytes + item.entry.record_size;
+        std::optional<std::string_view> bytes =
+            reader.FindBufferedBytes(item.entry.file_offset, size);
+        if (!bytes) {
+          const Result<std::string_view> read = co_await reader.ReadStoredRecord(item.entry);
+          if (!read && context.repair == nullptr) co_return std::unexpected(read.error());
+          if (read) bytes = *read;
+        }
+        if (bytes) item.stored_record = bytes->data();
+      }
+      item.is_file_damaged = context.repair != nullptr && context.repair->has_damage() &&
+                             context.repair->IsDamaged(*reader.file().data_file());
+      worker.survivors.push_back(item);
+    }
   }
+  worker.candidates.clear();
+  uint64_t buffer_bytes = 0;
+  for (const Buffer& buffer : worker.buffers) buffer_bytes += buffer.size();
+  if (buffer_bytes >= GetWorkerStepBytes(context) || worker.survivors.size() >= kMaxSurvivorCount) {
+    co_return co_await CopySurvivors(worker);
+  }
+  co_return Status{};
+}
+
+bool Compaction::IsSurvivor(Worker& worker, Item& item) const {
+  IndexEntry& entry = item.entry;
+  if (!item.is_put()) return IsMarkerNeeded(worker, item.input->segment, item.slot, entry);
+  const std::optional<KeyInfo> info =
+      space_.tables().FindInfoAt(item.slot, entry.digest, {item.input->segment, entry.file_offset});
+  if (info) entry.info = *info;
+  return info.has_value();
+}
+
+Task<Status> Compaction::CopySurvivors(Worker& worker) {
+  uint64_t byte_count = 0;
+  for (const Item& item : worker.survivors) {
+    byte_count += kEntryOverheadBytes + item.entry.record_size;
+  }
+  for (std::span<Item> items = worker.survivors; !items.empty();) {
+    if (!worker.output) {
+      CO_ASSIGN_OR_RETURN(worker.output,
+                          co_await SegmentBuilder::Create(space_, WorkClass::kCompaction));
+    }
+    size_t count = 0;
+    if (!items.front().is_put() || items.front().stored_record != nullptr) {
+      const uint64_t size_limit = worker.output->PrepareStep(byte_count);
+      co_await space_.context().runtime.RunOnWorker([&](const std::stop_token& /*stop*/) {
+        count = CopyIntactItems(items, *worker.output, size_limit);
+      });
+    }
+    if (count == 0) CO_RETURN_IF_ERROR(co_await RecoverPut(worker, items[count++]));
+    items = items.subspan(count);
+    CO_RETURN_IF_ERROR(
+        co_await (worker.output->IsFull() ? FinishOutput(worker) : worker.output->Flush()));
+  }
+  worker.survivors.clear();
+  worker.buffers.clear();
+  co_return Status{};
+}
+
+size_t Compaction::CopyIntactItems(std::span<const Item> items, SegmentBuilder& output,
+                                   uint64_t size_limit) const {
+  size_t count = 0;
+  while (count < items.size()) {
+    if (count + kPrefetchDistance < items.size()) {
+      PrefetchMemory(items[count + kPrefetchDistance].stored_record, 0, kPrefetchedRecordBytes);
+    }
+    const Item& item = items[count];
+    const IndexEntry& entry = item.entry;
+    if (!item.is_put()) {
+      output.AddMarker(item.slot, entry);
+    } else {
+      if (item.stored_record == nullptr) break;
+      const Result<PutRecord> record =
+          DecodeStoredRecord(item.GetStoredRecord(), item.input->reader.file(), entry.file_offset);
+      if (!record || (item.is_file_damaged &&
+                      space_.context().hasher.ComputeDigest(record->key) != entry.digest)) {
+        break;
+      }
+      output.AddPut(item.slot, entry, item.GetStoredRecord(),
+                    {item.input->segment, entry.file_offset});
+    }
+    ++count;
+    if (output.IsFull() || output.size() >= size_limit) break;
+  }
+  return count;
+}
+
+Task<Status> Compaction::RecoverPut(Worker& worker, Item& item) {
+  IndexEntry& entry = item.entry;
+  const SegmentHandle segment = item.input->segment;
+  if (space_.context().repair == nullptr) {
+    co_return std::unexpected(
+        DecodeStoredRecord(item.GetStoredRecord(), item.input->reader.file(), entry.file_offset)
+            .error());
+  }
+  CO_ASSIGN_OR_RETURN(const std::string stored,
+                      co_await RecoverRecord(space_, segment, item.slot, entry));
+  if (!stored.empty())
+    worker.output->AddPut(item.slot, entry, stored, {segment, entry.file_offset});
   co_return {};
 }
 
@@ -165,9 +311,10 @@ bool Compaction::IsMarkerNeeded(Worker& worker, SegmentHandle input, SlotId slot
   // A newer record in a segment overrides all that the tombstone covers. One in the log does not
   // count: it may be deleted before its flush, which leaves no second tombstone.
   if (is_in_segment) return false;
-  if (!worker.oldest_garbage_sequence)
+  if (std::exchange(worker.garbage_slot, slot) != slot) {
     worker.oldest_garbage_sequence = FindOldestGarbageSequence(slot);
-  return *worker.oldest_garbage_sequence <= segments[input].sequence;
+  }
+  return worker.oldest_garbage_sequence <= segments[input].sequence;
 }
 
 uint64_t Compaction::FindOldestGarbageSequence(SlotId slot) const {

@@ -6,16 +6,20 @@
 // Outputs take a sequence number that is reserved at the start. They override every segment that
 // was listed then, and are overridden by every later flush.
 //
+// The loop reads the inputs and looks up their entries in batches. A worker thread verifies and
+// copies the surviving records.
+//
 // Each I/O step waits for a turn of the event loop, which is long under load. To keep up then,
-// several workers rewrite disjoint slot ranges.
+// several tasks rewrite disjoint slot ranges.
 #pragma once
 
-#include <optional>
 #include <vector>
 
-#include "keys/segment_builder.h"
+#include "keys/key_space.h"
 
 namespace pinkv {
+
+class SegmentBuilder;
 
 class Compaction {
  public:
@@ -29,30 +33,29 @@ class Compaction {
   void DropSlots(const SlotSet& slots) { dropped_slots_ = dropped_slots_ | slots; }
 
  private:
-  struct Input {
-    SegmentHandle segment;
-    ValueSegmentReader reader;
-    SectionRange remaining_sections;
-  };
-
-  struct Worker {
-    // The input with the lowest remaining slot, or null.
-    Input* FindNextInput();
-
-    std::vector<Input> inputs;
-    std::optional<SegmentBuilder> output;
-    std::vector<IndexEntry> entries;
-    size_t entry_count = 0;
-    std::optional<uint64_t> oldest_garbage_sequence;  // Cached for the current section.
-  };
+  struct Input;
+  struct Item;
+  struct Worker;
 
   // `segments` are the inputs that have something to retain.
   Task<Status> CopySlots(std::span<const SegmentHandle> segments, SlotRange slots);
-  Task<Status> CopySection(Worker& worker, Input& input, const Section& section);
+  // Makes the entries of `section` candidates, unless it has to be read or is damaged.
+  static bool AddBufferedSection(Worker& worker, Input& input, const Section& section);
+  // The same for any section. Leaves no candidate.
+  Task<Status> ReadSection(Worker& worker, Input& input, const Section& section);
   // Fills worker.entries. Returns false if the index was rebuilt, so that record sizes are inexact.
   Task<Result<bool>> LoadIndex(Worker& worker, Input& input, const Section& section);
-  // Adds the record of `entry` to the output, after reading it has failed or was not tried.
-  Task<Status> RecoverPut(Worker& worker, Input& input, SlotId slot, IndexEntry& entry);
+  // Turns the candidates that survive into survivors, and copies those once there are enough.
+  Task<Status> ProcessCandidates(Worker& worker);
+  // Gives a surviving put its current KeyInfo.
+  bool IsSurvivor(Worker& worker, Item& item) const;
+  Task<Status> CopySurvivors(Worker& worker);
+  // Runs on a worker thread. Returns the number of `items` that it has added to `output`. It stops
+  // when `output` is full or reaches `size_limit`, and before a record that it cannot verify.
+  size_t CopyIntactItems(std::span<const Item> items, SegmentBuilder& output,
+                         uint64_t size_limit) const;
+  // Adds the record of `item` to the output, after reading it has failed or was not tried.
+  Task<Status> RecoverPut(Worker& worker, Item& item);
   bool IsMarkerNeeded(Worker& worker, SegmentHandle input, SlotId slot,
                       const IndexEntry& marker) const;
   // The lowest sequence number of a surviving segment that may hold a dead record of `slot`.

@@ -32,7 +32,13 @@ char* EntryPool::AllocateMemory(CapacityClass& capacity_class, size_t size) {
   if (uses_page && spare_page_.size() > 0) {
     return blocks.emplace_back(std::move(spare_page_)).data();
   }
-  memory_bytes_ += blocks.emplace_back(uses_page ? kHugePageBytes : size).size();
+  if (uses_page && !offered_pages_.empty()) {
+    blocks.push_back(std::move(offered_pages_.back()));
+    offered_pages_.pop_back();
+  } else {
+    blocks.emplace_back(uses_page ? kHugePageBytes : size);
+  }
+  memory_bytes_ += blocks.back().size();
   return blocks.back().data();
 }
 

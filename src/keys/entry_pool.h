@@ -31,6 +31,10 @@ class EntryPool {
   // Empties `array`. May change the `entries` pointer of any other array.
   void Free(EntryArray& array);
 
+  // Huge pages whose page faults another thread has taken. They are used before new ones, and
+  // memory_bytes() excludes them until then.
+  std::vector<MemoryBlock>& offered_pages() { return offered_pages_; }
+
   // Temporary storage for the entries of an array that is resized.
   std::vector<KeyEntry>& scratch() { return scratch_; }
   // Includes in memory_bytes() a change of what a table has allocated by itself.
@@ -49,6 +53,7 @@ class EntryPool {
 
   std::map<uint32_t, CapacityClass> classes_;
   MemoryBlock spare_page_;  // Passes from a shrinking class to a growing one.
+  std::vector<MemoryBlock> offered_pages_;
   std::vector<KeyEntry> scratch_;
   uint64_t memory_bytes_ = 0;
 };

@@ -1,4 +1,5 @@
-// Collects live log records for one value segment, and reorders them by slot.
+// Collects live log records for one value segment, and reorders them by slot. A worker thread
+// may add them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -6,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "keys/block_arena.h"
 #include "keys/segment_builder.h"
 
 namespace pinkv {
@@ -41,15 +43,13 @@ class FlushBuffer {
   };
 
   Item& AddItem(SlotId slot, const Item& item);
-  char* AllocateMemory(size_t size);
-  Task<> SortBySlot();
+  void SortBySlot();
+  // Adds sorted items from `index` on until builder.size() reaches `size_limit`. Returns the next.
+  size_t CopyItems(size_t index, SegmentBuilder& builder, uint64_t size_limit) const;
 
   StorageContext& context_;
   const uint64_t max_record_bytes_;
-  const size_t block_bytes_;
-  std::vector<MemoryBlock> blocks_;  // Reused for each segment.
-  size_t used_block_count_ = 0;
-  std::span<char> free_memory_;
+  BlockArena arena_;
   uint64_t record_bytes_ = 0;
   std::vector<ItemReference> items_;
   std::vector<ItemReference> sorted_items_;

@@ -23,6 +23,8 @@ struct KeyInfo {
   bool IsPagedString() const {
     return type == ValueType::kString && collection != CollectionId{} && !IsAnchor();
   }
+  // If not, the key's table keeps it in a side map.
+  bool FitsInEntry() const;
 };
 
 // Names an open value segment within one KeyIndex.
@@ -88,8 +90,17 @@ struct KeyEntry {
 
   bool is_occupied() const { return size_class != 0; }
   ValueLocation location() const { return ValueLocation(location_bits); }
+  bool is_extended() const { return expiry_field == kExtended; }
+  // Requires !is_extended().
+  KeyInfo GetInlineInfo() const {
+    return {.type = static_cast<ValueType>(type), .expiry = static_cast<UnixMillis>(expiry_field)};
+  }
 };
 #pragma pack(pop)
 static_assert(sizeof(KeyEntry) == 28);
+
+inline bool KeyInfo::FitsInEntry() const {
+  return collection == CollectionId{} && static_cast<uint64_t>(expiry) < KeyEntry::kExtended;
+}
 
 }  // namespace pinkv

@@ -5,7 +5,9 @@
 
 #include "base/check.h"
 #include "base/serialization.h"
+#include "keys/compaction.h"
 #include "keys/compaction_planner.h"
+#include "keys/key_loader.h"
 #include "keys/segment_repair.h"
 #include "keys/value_reader.h"
 #include "log/repair_source.h"
@@ -36,25 +38,32 @@ Status CheckFormatVersion(const KeyIndexSnapshot& snapshot) {
 
 Task<Result<std::unique_ptr<KeyIndex>>> KeyIndex::Open(StorageContext& context, RecordLog& log,
                                                        KeyIndexSnapshot snapshot, LogAddress cut) {
-  CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
-  std::unique_ptr<KeyIndex> index(new KeyIndex(context, log, cut));
-  KeyLoader loader(index->space_, std::nullopt);
-  CO_RETURN_IF_ERROR(co_await loader.Load(std::move(snapshot.files)));
-  loader.Install(SlotSet::All());
-  for (const SlotId slot : SlotSet::All().ToVector()) index->RecountKeys(slot);
-  index->expiring_key_count_ = index->CountExpiringKeysIn(SlotSet::All());
-  index->scope_.Spawn(index->RunCompactions());
-  co_return index;
+  CO_ASSIGN_OR_RETURN(auto space, co_await LoadKeys(context, std::move(snapshot)));
+  co_return std::make_unique<KeyIndex>(std::move(space), log, cut);
 }
 
-KeyIndex::KeyIndex(StorageContext& context, RecordLog& log, LogAddress cut)
-    : context_(context),
-      space_(context),
+Task<Result<std::unique_ptr<KeySpace>>> KeyIndex::LoadKeys(StorageContext& context,
+                                                           KeyIndexSnapshot snapshot) {
+  CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
+  auto space = std::make_unique<KeySpace>(context);
+  KeyLoader loader(*space, std::nullopt);
+  CO_RETURN_IF_ERROR(co_await loader.Load(std::move(snapshot.files)));
+  loader.Install(SlotSet::All());
+  co_return space;
+}
+
+KeyIndex::KeyIndex(std::unique_ptr<KeySpace> space, RecordLog& log, LogAddress cut)
+    : context_(space->context()),
+      owned_space_(std::move(space)),
       flusher_(space_, log, cut),
       values_(std::make_unique<ValueReader>(space_, log, flusher_)),
-      import_mutex_(context.runtime, 1),
-      segments_changed_(context.runtime),
-      scope_(context.runtime, &context.background_group) {}
+      import_mutex_(context_.runtime, 1),
+      segments_changed_(context_.runtime),
+      scope_(context_.runtime, &context_.background_group) {
+  for (const SlotId slot : SlotSet::All().ToVector()) RecountKeys(slot);
+  expiring_key_count_ = CountExpiringKeysIn(SlotSet::All());
+  scope_.Spawn(RunCompactions());
+}
 
 KeyIndex::~KeyIndex() = default;
 
@@ -63,10 +72,13 @@ KeyIndex::~KeyIndex() = default;
 void KeyIndex::Prefetch(std::span<const KeyLookup> lookups) const {
   space_.tables().PrefetchAll(lookups);
   for (const KeyLookup& lookup : lookups) {
-    if (!lookup.reads_value) continue;
-    if (const KeyEntry* entry = space_.tables().FindEntry(lookup.slot, lookup.digest)) {
-      values_->Prefetch(*entry);
-    }
+    if (lookup.reads_value) PrefetchValue(lookup);
+  }
+}
+
+void KeyIndex::PrefetchValue(const KeyLookup& lookup) const {
+  if (const KeyEntry* entry = space_.tables().FindEntry(lookup.slot, lookup.digest)) {
+    values_->Prefetch(*entry);
   }
 }
 
@@ -202,8 +214,10 @@ void KeyIndex::Apply(const PutRecord& record, const KeyDigest& digest, LogAddres
   entry.size_class = EncodeSizeClass(size);
   values_->HandlePut(entry, record);
   TrackExpiry(table, entry, record.expiry);
+  // Only an extended entry can be an anchor, so most overwrites leave the count's cache line alone.
+  const bool was_extended = entry.is_extended();
   table.SetInfo(entry, {record.type, record.expiry, record.collection});
-  RecountKeys(record.slot);
+  if (is_new || was_extended || entry.is_extended()) RecountKeys(record.slot);
 }
 
 void KeyIndex::Apply(const DeleteRecord& record, LogAddress address) {
@@ -225,7 +239,7 @@ void KeyIndex::Apply(const ExpiryRecord& record, LogAddress address) {
   flusher_.MarkNeeded(address);
   TrackExpiry(table, *entry, record.expiry);
   table.SetExpiry(*entry, record.expiry);
-  RecountKeys(record.slot);
+  if (entry->is_extended()) RecountKeys(record.slot);
 }
 
 void KeyIndex::TrackExpiry(const KeyTable& table, const KeyEntry& entry, UnixMillis new_expiry) {
@@ -261,6 +275,8 @@ Task<Status> KeyIndex::PrepareImport(ImportId id, KeyIndexSnapshot snapshot) {
   imports_[id] = std::move(loader);
   co_return Status{};
 }
+
+void KeyIndex::DiscardImport(ImportId id) { imports_.erase(id); }
 
 void KeyIndex::ImportSlots(ImportId id, const SlotSet& slots, LogAddress address) {
   const auto import = imports_.extract(id);
@@ -302,7 +318,8 @@ Task<> KeyIndex::RunCompactions() {
       co_await segments_changed_.Wait();
       continue;
     }
-    const Status status = co_await compaction_.emplace(space_, inputs).Run(worker_count);
+    compaction_ = std::make_unique<Compaction>(space_, inputs);
+    const Status status = co_await compaction_->Run(worker_count);
     compaction_.reset();
     // After kUnavailable the repair of an input is deferred, so the next plan omits it.
     if (status || status.error().code == ErrorCode::kUnavailable) continue;

@@ -12,8 +12,6 @@
 #include <string>
 #include <vector>
 
-#include "keys/compaction.h"
-#include "keys/key_loader.h"
 #include "keys/log_flusher.h"
 #include "log/record.h"
 #include "log/record_log.h"
@@ -34,17 +32,34 @@ enum class CachePolicy { kStore, kBypass };
 
 class ValueReader;
 
+class Compaction;
+class KeyLoader;
+
 class KeyIndex {
  public:
   // Loads the index blocks of `snapshot`, which is the state at `cut`. Reads no values.
   static Task<Result<std::unique_ptr<KeyIndex>>> Open(StorageContext& context, RecordLog& log,
                                                       KeyIndexSnapshot snapshot, LogAddress cut);
+  // Open in two steps, so that the log can be recovered meanwhile.
+  static Task<Result<std::unique_ptr<KeySpace>>> LoadKeys(StorageContext& context,
+                                                          KeyIndexSnapshot snapshot);
+  KeyIndex(std::unique_ptr<KeySpace> space, RecordLog& log, LogAddress cut);
   ~KeyIndex();
 
   // Prefetch loads the index entries, and the cached values that are read, into the CPU cache.
   // An earlier PrefetchSlot for each key shortens it.
   void PrefetchSlot(SlotId slot) const { space_.tables().PrefetchSlot(slot); }
   void Prefetch(std::span<const KeyLookup> lookups) const;
+  // The same in steps, for a caller that has other work between them. The first steps are those of
+  // SlotTables::PrefetchLevel.
+  static constexpr size_t kPrefetchStepCount = SlotTables::kLevelCount + 1;
+  void PrefetchStep(size_t step, const KeyLookup& lookup) const {
+    if (step < SlotTables::kLevelCount) {
+      space_.tables().PrefetchLevel(step, lookup.slot, lookup.digest);
+    } else if (lookup.reads_value) {
+      PrefetchValue(lookup);
+    }
+  }
   std::optional<KeyInfo> Find(SlotId slot, const KeyDigest& digest) const;
   bool IsCollectionLive(SlotId slot, CollectionId collection) const;
   uint64_t CountKeys(SlotId slot) const { return key_counts_[slot.value]; }
@@ -102,8 +117,10 @@ class KeyIndex {
   // no work per key.
   void ImportSlots(ImportId id, const SlotSet& slots, LogAddress address);
   // Frees the import if it is prepared.
-  void DiscardImport(ImportId id) { imports_.erase(id); }
+  void DiscardImport(ImportId id);
 
+  // The records since the last Freeze that have changed a key.
+  uint64_t unfrozen_record_count() const { return flusher_.unfrozen_record_count(); }
   // Begins a checkpoint at `cut`, the applied address, without work per key.
   void Freeze(LogAddress cut);
   // Returns the exact state at the frozen cut, while records are applied. Afterwards the index
@@ -135,8 +152,7 @@ class KeyIndex {
     }
   };
 
-  KeyIndex(StorageContext& context, RecordLog& log, LogAddress cut);
-
+  void PrefetchValue(const KeyLookup& lookup) const;
   void RecountKeys(SlotId slot);
   uint64_t CountExpiringKeysIn(const SlotSet& slots) const;
   // Called before the expiry of `entry` changes. A deletion counts as a change to kNoExpiry.
@@ -144,7 +160,8 @@ class KeyIndex {
   Task<> RunCompactions();
 
   StorageContext& context_;
-  KeySpace space_;
+  const std::unique_ptr<KeySpace> owned_space_;
+  KeySpace& space_ = *owned_space_;
   LogFlusher flusher_;
   const std::unique_ptr<ValueReader> values_;
   ExpiryCycle expiry_cycle_;
@@ -156,7 +173,7 @@ class KeyIndex {
   LogAddress last_import_end_;  // Above the address of every applied import.
   Semaphore import_mutex_;
 
-  std::optional<Compaction> compaction_;
+  std::unique_ptr<Compaction> compaction_;
   uint64_t max_section_count_ = UINT64_MAX;
   Notifier segments_changed_;
   // Values of SegmentSet::replaced_bytes at the last Freeze, and at that of the last finished

@@ -1,33 +1,70 @@
 #include "keys/key_loader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
+#include "base/logging.h"
 #include "io/combinators.h"
+#include "keys/index_sorter.h"
+#include "log/repair_source.h"
 
 namespace pinkv {
 namespace {
 
-constexpr size_t kReadConcurrency = 8;
-// Two batches are in memory at a time.
-constexpr size_t kMaxSlotRangeCount = 16;
+// The loop copies entries about as fast as this many workers sort them.
+constexpr size_t kRangeConcurrency = 4;
+constexpr size_t kReadConcurrency = 4;  // Of each range.
+// More ranges take less memory, but each needs a read of every file.
+constexpr size_t kMaxSlotRangeCount = 32;
 constexpr uint64_t kMinBatchBytes = kMiB;
+// A worker sorts about this much index at a time, or one slot if that is more.
+constexpr uint64_t kSortedIndexBytes = 2 * kMiB;
 constexpr uint64_t kMinPutEntryBytes = 14;
+constexpr uint64_t kTableBytesPerKey = 34;
+constexpr size_t kCopiedEntriesPerStep = 8 * kEntriesPerStep;
+// In units of one copied entry or visited section.
+constexpr size_t kBucketCost = 32;
+constexpr size_t kCorrectionCost = 8;
+constexpr size_t kFileCost = kCopiedEntriesPerStep / kFilesPerStep;
+
+// Calls `visit` with each non-empty SectionRange of live sections of `slots`.
+void VisitLiveSections(const FileSetEntry& entry, SlotRange slots, const auto& visit) {
+  const SlotSet live_slots = SlotSet(slots.first, slots.last) - entry.dropped_slots;
+  for (const SlotRange range : live_slots.ranges()) {
+    const SectionRange sections = entry.file->sections().SelectSlots(range);
+    if (!sections.empty()) visit(sections);
+  }
+}
+
+std::vector<MemoryBlock> PrefaultHugePages(size_t count, const std::stop_token& stop) {
+  std::vector<MemoryBlock> pages;
+  while (pages.size() < count && !stop.stop_requested()) {
+    *pages.emplace_back(kHugePageBytes).data() = 0;
+  }
+  return pages;
+}
 
 }  // namespace
 
 Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
                                    uint64_t min_index_bytes, size_t max_range_count) {
   std::vector<uint64_t> index_bytes(kSlotCount);
-  uint64_t total_bytes = 0;
+  size_t section_count = 0;
   for (const FileSetEntry& entry : files) {
-    for (const Section& section : entry.file->sections()) {
-      if (entry.dropped_slots.Contains(section.slot)) continue;
-      index_bytes[section.slot.value] += section.size - section.tag;
-      total_bytes += section.size - section.tag;
-    }
+    VisitLiveSections(entry, {SlotId{0}, SlotId{kSlotCount - 1}}, [&](SectionRange sections) {
+      for (const Section& section : sections) {
+        index_bytes[section.slot.value] += section.GetIndexSize();
+        ++section_count;
+      }
+    });
+    if ((section_count += kFileCost) < kCopiedEntriesPerStep) continue;
+    section_count = 0;
     co_await executor.Yield();
   }
+  const uint64_t total_bytes = std::reduce(index_bytes.begin(), index_bytes.end());
   const uint64_t bytes_per_range = std::max(min_index_bytes, total_bytes / max_range_count);
   std::vector<SlotRange> ranges;
   uint64_t range_bytes = bytes_per_range;
@@ -39,7 +76,7 @@ Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
     ranges.back().last = slot;
     range_bytes += index_bytes[slot.value];
   }
-  co_return SlotPartition{std::move(ranges), bytes_per_range};
+  co_return SlotPartition{std::move(ranges), bytes_per_range, std::move(index_bytes)};
 }
 
 KeyLoader::~KeyLoader() {
@@ -50,149 +87,158 @@ KeyLoader::~KeyLoader() {
 }
 
 Task<Status> KeyLoader::Load(FileSet files) {
+  Runtime& runtime = space_.context().runtime;
   for (const FileSetEntry& file : files) {
     CO_ASSIGN_OR_RETURN(const SegmentHandle segment, space_.segments().Open(file));
     segments_.push_back(segment);
+    space_.segments()[segment].usage.put_bytes =
+        file.file->sections().data_end() - CountLiveBytes(file);
+    if (segments_.size() % kFilesPerStep == 0) co_await runtime.Yield();
   }
-  Runtime& runtime = space_.context().runtime;
-  std::vector<IndexBatch> batches = co_await PlanBatches(files);
-  IndexBatch previous;
-  for (IndexBatch& batch : batches) {
-    const auto read_input = [&](size_t index) { return ReadInput(batch.inputs[index]); };
-    const auto read_or_apply = [&](size_t index) {
-      return index == 0
-                 ? RunConcurrently(runtime, batch.inputs.size(), kReadConcurrency, read_input)
-                 : ApplyBatch(std::move(previous));
-    };
-    CO_RETURN_IF_ERROR(co_await RunConcurrently(runtime, 2, 2, read_or_apply));
-    previous = std::move(batch);
+  partition_ = co_await PartitionSlots(runtime, files, kMinBatchBytes, kMaxSlotRangeCount);
+  for (const uint64_t index_bytes : partition_.index_bytes) {
+    table_depths_.push_back(KeyTable::ComputeDepth(index_bytes / kMinPutEntryBytes));
   }
-  co_return co_await ApplyBatch(std::move(previous));
+  const absl::Cleanup free_unused_pages = [&] { space_.pool().offered_pages().clear(); };
+  size_t next_index = 0;
+  const auto load_ranges = [&](size_t /*index*/) -> Task<Status> {
+    IndexSorter sorter(table_depths_);
+    while (next_index < partition_.ranges.size()) {
+      CO_RETURN_IF_ERROR(co_await LoadRange(partition_.ranges[next_index++], sorter));
+    }
+    co_return Status{};
+  };
+  co_return co_await RunConcurrently(runtime, kRangeConcurrency, kRangeConcurrency, load_ranges);
 }
 
-Task<std::vector<KeyLoader::IndexBatch>> KeyLoader::PlanBatches(const FileSet& files) const {
-  Runtime& runtime = space_.context().runtime;
-  const SlotPartition partition =
-      co_await PartitionSlots(runtime, files, kMinBatchBytes, kMaxSlotRangeCount);
+Task<std::vector<KeyLoader::IndexBatch>> KeyLoader::PlanBatches(SlotRange slots) const {
   std::vector<IndexBatch> batches;
-  for (const SlotRange& slots : partition.ranges) {
-    uint64_t batch_bytes = UINT64_MAX;
-    for (size_t index = 0; index < files.size(); ++index) {
-      const SectionRange sections = files[index].file->sections().SelectSlots(slots);
-      if (sections.empty()) continue;
-      // Only a range with a very large slot takes several batches.
-      if (batch_bytes > 2 * partition.min_range_bytes) {
-        batches.push_back({.slots = slots});
+  uint64_t batch_bytes = UINT64_MAX;
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    if ((index + 1) % kFilesPerStep == 0) co_await space_.context().runtime.Yield();
+    const SegmentHandle segment = segments_[index];
+    VisitLiveSections(space_.segments()[segment].content, slots, [&](SectionRange sections) {
+      if (batch_bytes > 2 * partition_.min_range_bytes) {
+        batches.emplace_back();
         batch_bytes = 0;
       }
-      batches.back().inputs.push_back({.segment = segments_[index], .sections = sections});
+      batches.back().push_back({.segment = segment, .sections = sections});
       batch_bytes += sections.CountIndexBytes();
-    }
-    co_await runtime.Yield();
+    });
   }
   co_return batches;
 }
 
-Task<Status> KeyLoader::ReadInput(BatchInput& input) const {
-  const FileSetEntry content = space_.segments()[input.segment].content;
-  ValueSegmentReader reader(space_.context(), content.file, ValueSegmentReader::Access::kIndexOnly,
-                            work_class_);
-  const auto is_dropped = [&](const Section& section) {
-    return content.dropped_slots.Contains(section.slot);
-  };
-  const auto end = input.sections.end();
-  for (auto first = input.sections.begin();
-       (first = std::find_if_not(first, end, is_dropped)) != end;) {
-    const auto last = std::find_if(first, end, is_dropped);
-    CO_RETURN_IF_ERROR(co_await reader.AppendIndexes({first, last}, input.indexes));
-    first = last;
-  }
-  input.indexes.shrink_to_fit();
-  co_return Status{};
-}
-
-Task<Status> KeyLoader::ApplyBatch(IndexBatch batch) {
-  std::vector<BatchInput*> live_inputs;
-  for (SlotId slot = batch.slots.first; slot <= batch.slots.last;) {
-    SlotId next_slot{kSlotCount};
-    live_inputs.clear();
-    for (BatchInput& input : batch.inputs) {
-      ValueSegment& segment = space_.segments()[input.segment];
-      auto& [section, limit] = input.sections;
-      for (; section != limit && segment.content.dropped_slots.Contains(section->slot); ++section) {
-        segment.usage.put_bytes += section->size;
-      }
-      if (section == limit) continue;
-      if (section->slot == slot) live_inputs.push_back(&input);
-      next_slot = std::min(next_slot, section->slot);
-    }
-    if (IsYieldDue(batch.inputs.size() / 8)) co_await space_.context().runtime.Yield();
-    if (live_inputs.empty()) {
-      slot = next_slot;
-      continue;
-    }
-    CO_RETURN_IF_ERROR(co_await ApplySlot(slot, live_inputs));
-    ++slot.value;
-  }
-  co_return Status{};
-}
-
-Task<Status> KeyLoader::ApplySlot(SlotId slot, std::span<BatchInput* const> inputs) {
+Task<Status> KeyLoader::LoadRange(SlotRange slots, IndexSorter& sorter) {
   Runtime& runtime = space_.context().runtime;
-  const bool is_new = tables_.FindTable(slot) == nullptr;
-  KeyTable& table = tables_.GetOrCreateTable(slot);
-  uint64_t index_bytes = 0;
-  for (const BatchInput* input : inputs) index_bytes += input->sections.first->GetIndexSize();
-  if (is_new) table.Reserve(index_bytes / kMinPutEntryBytes);
-
-  for (BatchInput* input : inputs) {
-    const Section section = *input->sections.first;
-    const auto index =
-        std::string_view(input->indexes).substr(input->applied_bytes, section.GetIndexSize());
-    IndexDecoder decoder(*space_.segments()[input->segment].content.file, section, index);
-    input->applied_bytes += index.size();
-    ++input->sections.first;
-    do {
-      CO_RETURN_IF_ERROR(decoder.DecodeBlock(entries_));
-      for (size_t entry_index = 0; entry_index < entries_.size(); ++entry_index) {
-        tables_.PrefetchAhead(slot, entries_, entry_index);
-        ApplyEntry(table, input->segment, entries_[entry_index]);
+  std::vector<IndexBatch> batches = co_await PlanBatches(slots);
+  for (IndexBatch& batch : batches) {
+    sorter.set_has_older_keys(&batch != batches.data());
+    const auto read_input = [&](size_t index) { return ReadInput(batch[index]); };
+    CO_RETURN_IF_ERROR(
+        co_await RunConcurrently(runtime, batch.size(), kReadConcurrency, read_input));
+    for (SlotId slot = slots.first; slot <= slots.last;) {
+      SlotRange part{slot, slot};
+      uint64_t index_bytes = 0;
+      for (; slot <= slots.last && index_bytes < kSortedIndexBytes; ++slot.value) {
+        index_bytes += partition_.index_bytes[slot.value];
+        part.last = slot;
       }
-      if (IsYieldDue(entries_.size())) co_await runtime.Yield();
-    } while (!decoder.is_finished());
-  }
-  for (std::optional<uint32_t> cursor = 0; is_new && (cursor = table.ShrinkPartition(*cursor));) {
-    if (IsYieldDue(kEntriesPerStep / 16)) co_await runtime.Yield();
+      if (index_bytes == 0) continue;
+      CO_RETURN_IF_ERROR(co_await SortSlots(part, batch, sorter));
+      co_await FillTables(part, sorter);
+    }
+    for (const SortInput& input : batch) space_.segments()[input.segment].usage.Add(input.usage);
+    batch = {};
   }
   co_return Status{};
 }
 
-bool KeyLoader::IsYieldDue(size_t entry_count) {
-  step_entry_count_ += entry_count;
-  if (step_entry_count_ < kEntriesPerStep) return false;
-  step_entry_count_ = 0;
-  return true;
+ValueSegmentReader KeyLoader::CreateIndexReader(const SortInput& input) const {
+  return {space_.context(), space_.segments()[input.segment].content.file,
+          ValueSegmentReader::Access::kIndexOnly, work_class_};
 }
 
-void KeyLoader::ApplyEntry(KeyTable& table, SegmentHandle segment, const IndexEntry& entry) {
-  SegmentSet& segments = space_.segments();
-  segments[segment].usage.CountEntry(entry);
-  if (entry.kind == IndexEntryKind::kPut) {
-    auto [key, is_new] = table.FindOrInsert(entry.digest);
-    if (!is_new) segments.RemoveReference(key);
-    key.location_bits = ValueLocation(segment, entry.file_offset).bits();
-    key.size_class = EncodeSizeClass(entry.record_size);
-    table.SetInfo(key, entry.info);
-    segments.AddReference(key);
-    return;
+Task<Status> KeyLoader::ReadInput(SortInput& input) const {
+  ValueSegmentReader reader = CreateIndexReader(input);
+  input.is_index_copy = reader.file().index_copy_offset().has_value();
+  Result<std::string> indexes =
+      co_await (input.is_index_copy ? reader.ReadIndexCopy(input.sections)
+                                    : reader.ReadSectionIndexes(input.sections));
+  if (!indexes && input.is_index_copy) co_return co_await ReplaceIndexCopy(input);
+  CO_ASSIGN_OR_RETURN(input.indexes, std::move(indexes));
+  co_return Status{};
+}
+
+Task<Status> KeyLoader::ReplaceIndexCopy(SortInput& input) const {
+  ValueSegmentReader reader = CreateIndexReader(input);
+  const FileRef& file = reader.file().data_file();
+  ReportRepairableDamage(space_.context(), file,
+                         {ErrorCode::kCorruption, "its index copy is damaged"});
+  LogWarning("the index copy of {} is damaged; reading its sections instead", file->path());
+  CO_ASSIGN_OR_RETURN(input.indexes, co_await reader.ReadSectionIndexes(input.sections));
+  input.sorted_bytes = 0;
+  input.is_index_copy = false;
+  co_return Status{};
+}
+
+Task<Status> KeyLoader::SortSlots(SlotRange slots, IndexBatch& batch, IndexSorter& sorter) {
+  std::vector<MemoryBlock>& offered_pages = space_.pool().offered_pages();
+  while (true) {
+    std::optional<IndexSorter::Damage> damage;
+    std::vector<MemoryBlock> pages;
+    const size_t offered_count = offered_pages.size();
+    co_await space_.context().runtime.RunOnWorker([&](const std::stop_token& stop) {
+      damage = sorter.Sort(batch, slots, stop);
+      const size_t page_count = sorter.key_count() * kTableBytesPerKey / kHugePageBytes + 1;
+      if (page_count > 1) {
+        pages = PrefaultHugePages(page_count - std::min(page_count, offered_count), stop);
+      }
+    });
+    std::ranges::move(pages, std::back_inserter(offered_pages));
+    if (!damage) co_return Status{};
+    SortInput& input = batch[damage->input_index];
+    if (!input.is_index_copy) {
+      co_return MakeIndexError(*space_.segments()[input.segment].content.file, damage->slot);
+    }
+    CO_RETURN_IF_ERROR(co_await ReplaceIndexCopy(input));
   }
-  KeyEntry* key = table.Find(entry.digest);
+}
+
+Task<> KeyLoader::FillTables(SlotRange slots, const IndexSorter& sorter) {
+  SegmentSet& segments = space_.segments();
+  const auto remove_reference = [&](const KeyEntry& entry) { segments.RemoveReference(entry); };
+  size_t step_cost = 0;
+  for (SlotId slot = slots.first; slot <= slots.last; ++slot.value) {
+    if (partition_.index_bytes[slot.value] == 0) continue;
+    if (!tables_.FindTable(slot))
+      tables_.GetOrCreateTable(slot).SetDepth(table_depths_[slot.value]);
+    KeyTable& table = *tables_.FindTable(slot);
+    for (size_t index = 0; index < sorter.GetBucketCount(slot); ++index) {
+      const auto [entries, corrections] = sorter.GetBucket(slot, index);
+      step_cost += kBucketCost + entries.size() + corrections.size() * kCorrectionCost +
+                   table.key_count() / sorter.GetBucketCount(slot);
+      for (const KeyEntry& entry : entries) segments.AddReference(entry);
+      table.InsertSorted(entries, remove_reference);
+      for (const IndexEntry& correction : corrections) ApplyCorrection(table, correction);
+      if (step_cost < kCopiedEntriesPerStep) continue;
+      step_cost = 0;
+      co_await space_.context().runtime.Yield();
+    }
+  }
+}
+
+void KeyLoader::ApplyCorrection(KeyTable& table, const IndexEntry& correction) {
+  KeyEntry* key = table.Find(correction.digest);
   if (!key) return;
-  if (entry.kind == IndexEntryKind::kExpiry) {
-    table.SetExpiry(*key, entry.info.expiry);
-  } else {
-    segments.RemoveReference(*key);
-    table.Erase(*key);
+  switch (correction.kind) {
+    case IndexEntryKind::kPut:
+      return table.SetInfo(*key, correction.info);
+    case IndexEntryKind::kExpiry:
+      return table.SetExpiry(*key, correction.info.expiry);
+    case IndexEntryKind::kTombstone:
+      space_.segments().RemoveReference(*key);
+      return table.Erase(*key);
   }
 }
 

@@ -1,7 +1,7 @@
 // Builds hash tables from the indexes of value segments, for a restart or an import.
 //
-// The indexes are read in batches. Within a batch one slot's table is finished before the next one
-// begins, so that it stays in the CPU cache and can be oversized meanwhile.
+// Several slot ranges are loaded at a time. The loop reads a range's indexes, a worker thread sorts
+// them, and the loop copies the result into the tables.
 #pragma once
 
 #include <optional>
@@ -11,8 +11,19 @@
 
 namespace pinkv {
 
-// Receives a loss marker with its final KeyInfo. `has_name` is false if its key name is lost too.
-using LostKeyVisitor = std::function<void(const PutRecord&, const KeyDigest&, bool has_name)>;
+class IndexSorter;
+struct SortInput;
+
+struct SlotPartition {
+  std::vector<SlotRange> ranges;
+  uint64_t min_range_bytes = 0;       // Of index, in each range except the last.
+  std::vector<uint64_t> index_bytes;  // By slot.
+};
+
+// Divides all slots into ranges, by the live sections of `files`. Each range except the last has
+// at least `min_index_bytes` of index, and at least 1 / `max_range_count` of all.
+Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
+                                   uint64_t min_index_bytes, size_t max_range_count);
 
 // The tables stay apart from the live ones until Install. Destruction discards what is left.
 class KeyLoader {
@@ -34,43 +45,26 @@ class KeyLoader {
                             const LostKeyVisitor& visit_lost);
 
  private:
-  // The sections that one file has in a batch, and the concatenated indexes of the live ones.
-  struct BatchInput {
-    SegmentHandle segment = 0;
-    SectionRange sections;
-    std::string indexes;
-    size_t applied_bytes = 0;
-  };
-  struct IndexBatch {
-    SlotRange slots;
-    std::vector<BatchInput> inputs;  // Oldest first.
-  };
+  // Inputs that are in memory together, oldest first.
+  using IndexBatch = std::vector<SortInput>;
 
-  Task<std::vector<IndexBatch>> PlanBatches(const FileSet& files) const;
-  Task<Status> ReadInput(BatchInput& input) const;
-  Task<Status> ApplyBatch(IndexBatch batch);
-  // Applies and removes the first section of each of `inputs`, which is a live one of `slot`.
-  Task<Status> ApplySlot(SlotId slot, std::span<BatchInput* const> inputs);
-  // Adds `entry_count` to the work of this step. Returns true if the step has ended.
-  bool IsYieldDue(size_t entry_count);
-  void ApplyEntry(KeyTable& table, SegmentHandle segment, const IndexEntry& entry);
+  // Only a range with a very large slot takes several batches.
+  Task<std::vector<IndexBatch>> PlanBatches(SlotRange slots) const;
+  Task<Status> LoadRange(SlotRange slots, IndexSorter& sorter);
+  Task<Status> ReadInput(SortInput& input) const;
+  // Reads the indexes of `input` from its sections, after its file's index copy has failed.
+  Task<Status> ReplaceIndexCopy(SortInput& input) const;
+  ValueSegmentReader CreateIndexReader(const SortInput& input) const;
+  Task<Status> SortSlots(SlotRange slots, IndexBatch& batch, IndexSorter& sorter);
+  Task<> FillTables(SlotRange slots, const IndexSorter& sorter);
+  void ApplyCorrection(KeyTable& table, const IndexEntry& correction);
 
   KeySpace& space_;
   std::optional<WorkClass> work_class_;
   SlotTables tables_;
   std::vector<SegmentHandle> segments_;  // Oldest first.
-  std::vector<IndexEntry> entries_;
-  size_t step_entry_count_ = 0;
+  SlotPartition partition_;
+  std::vector<uint8_t> table_depths_;  // By slot.
 };
-
-struct SlotPartition {
-  std::vector<SlotRange> ranges;
-  uint64_t min_range_bytes = 0;  // Of index, in each range except the last.
-};
-
-// Divides all slots into ranges, by the live sections of `files`. Each range except the last has
-// at least `min_index_bytes` of index, and at least 1 / `max_range_count` of all.
-Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
-                                   uint64_t min_index_bytes, size_t max_range_count);
 
 }  // namespace pinkv

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -16,8 +17,8 @@ namespace pinkv {
 
 // Background tasks yield after they have processed this many index entries.
 inline constexpr size_t kEntriesPerStep = 1024;
-// How many entries ahead a loop prefetches.
-inline constexpr size_t kPrefetchDistance = 8;
+// The cache misses of this many lookups overlap.
+inline constexpr size_t kLookupsPerBatch = 32;
 
 // A key that is about to be looked up.
 struct KeyLookup {
@@ -25,6 +26,9 @@ struct KeyLookup {
   SlotId slot;
   bool reads_value = false;
 };
+
+// Receives a loss marker with its final KeyInfo. `has_name` is false if its key name is lost too.
+using LostKeyVisitor = std::function<void(const PutRecord&, const KeyDigest&, bool has_name)>;
 
 // At most one table for each slot.
 class SlotTables {
@@ -41,25 +45,21 @@ class SlotTables {
     return std::exchange(tables_[slot.value], std::move(table));
   }
 
-  void Prefetch(SlotId slot, const KeyDigest& digest) const {
-    if (const KeyTable* table = FindTable(slot)) table->Prefetch(digest);
-  }
-  // A lookup has four dependent cache misses. PrefetchSlot starts the first. Each pass of
-  // PrefetchAll starts another one for all `keys`, which have the members `slot` and `digest`.
+  // A lookup has four dependent cache misses. Each level starts one, and waits for the lower ones.
+  static constexpr size_t kLevelCount = 4;
   void PrefetchSlot(SlotId slot) const { __builtin_prefetch(&tables_[slot.value]); }
-  void PrefetchAll(const auto& keys) const {
-    for (const auto& key : keys) __builtin_prefetch(FindTable(key.slot));
-    for (const auto& key : keys) {
-      if (const KeyTable* table = FindTable(key.slot)) table->PrefetchPartition(key.digest);
-    }
-    for (const auto& key : keys) Prefetch(key.slot, key.digest);
+  void PrefetchLevel(size_t level, SlotId slot, const KeyDigest& digest) const {
+    if (level == 0) return PrefetchSlot(slot);
+    const KeyTable* table = FindTable(slot);
+    if (level == 1) return __builtin_prefetch(table);
+    if (table == nullptr) return;
+    level == 2 ? table->PrefetchPartition(digest) : table->Prefetch(digest);
   }
-  // For iteration `index` of a loop that looks up each of `entries`.
-  void PrefetchAhead(SlotId slot, std::span<const IndexEntry> entries, size_t index) const {
-    const size_t end = std::min(index + kPrefetchDistance + 1, entries.size());
-    for (size_t next = index == 0 ? 0 : index + kPrefetchDistance; next < end; ++next) {
-      Prefetch(slot, entries[next].digest);
-    }
+  // The levels above PrefetchSlot, for all `keys`, which have the members `slot` and `digest`.
+  void PrefetchAll(const auto& keys) const {
+    for (const auto& key : keys) PrefetchLevel(1, key.slot, key.digest);
+    for (const auto& key : keys) PrefetchLevel(2, key.slot, key.digest);
+    for (const auto& key : keys) PrefetchLevel(3, key.slot, key.digest);
   }
   KeyEntry* FindEntry(SlotId slot, const KeyDigest& digest) const {
     const KeyTable* table = FindTable(slot);

@@ -20,14 +20,14 @@ uint32_t ComputeMinCapacity(uint32_t key_count) { return key_count + key_count /
 uint32_t KeyTable::Partition::FindLowerBound(const KeyDigest& digest) const {
   const uint32_t home_index = GetHomeIndex(digest);
   if (capacity == 0 || !entries[home_index].is_occupied()) return home_index;
+  const auto is_lower = [&](const KeyEntry& entry) {
+    const uint32_t word = entry.digest.words[0];
+    return word != digest.words[0] ? word < digest.words[0] : entry.digest < digest;
+  };
   uint32_t index = home_index;
-  while (index < capacity && entries[index].is_occupied() && entries[index].digest < digest) {
-    ++index;
-  }
+  while (index < capacity && entries[index].is_occupied() && is_lower(entries[index])) ++index;
   if (index > home_index) return index;
-  while (index > 0 && entries[index - 1].is_occupied() && entries[index - 1].digest >= digest) {
-    --index;
-  }
+  while (index > 0 && entries[index - 1].is_occupied() && !is_lower(entries[index - 1])) --index;
   return index;
 }
 
@@ -71,16 +71,6 @@ std::optional<uint32_t> KeyTable::Partition::GetEndCursor(uint32_t cursor) const
 
 // ---- Lookup and update
 
-void KeyTable::PrefetchPartition(const KeyDigest& digest) const {
-  __builtin_prefetch(&GetPartition(digest.words[0]));
-}
-
-void KeyTable::Prefetch(const KeyDigest& digest) const {
-  const Partition& partition = GetPartition(digest.words[0]);
-  PrefetchMemory(partition.entries + partition.GetHomeIndex(digest), -kCacheLineBytes,
-                 3 * kCacheLineBytes);
-}
-
 KeyEntry* KeyTable::Find(const KeyDigest& digest) const {
   const Partition& partition = GetPartition(digest.words[0]);
   const uint32_t index = partition.FindLowerBound(digest);
@@ -98,8 +88,7 @@ std::pair<KeyEntry&, bool> KeyTable::FindOrInsert(const KeyDigest& digest) {
 
   const uint32_t new_key_count = partition.key_count + 1;
   if (partition.capacity < ComputeMinCapacity(new_key_count)) {
-    FillPartition(partition, TakeEntries(partition),
-                  std::max(new_key_count, reserved_partition_keys_));
+    FillPartition(partition, TakeEntries(partition), new_key_count);
     index = partition.FindLowerBound(digest);
   }
   partition.key_count = new_key_count;
@@ -115,16 +104,19 @@ void KeyTable::Erase(KeyEntry& entry) {
   partition.CloseCell(&entry - partition.entries);
   --key_count_;
   const uint32_t remaining_count = --partition.key_count;
-  if (remaining_count * 3 < partition.capacity * 2 && reserved_partition_keys_ == 0) {
+  if (remaining_count * 3 < partition.capacity * 2) {
     FillPartition(partition, TakeEntries(partition), remaining_count);
   }
 }
 
 // ---- Resizing
 
-void KeyTable::Reserve(uint64_t key_count) {
-  depth_ = std::bit_width(key_count / kMeanPartitionKeys);
-  reserved_partition_keys_ = key_count >> depth_;
+uint32_t KeyTable::ComputeDepth(uint64_t key_count) {
+  return std::bit_width(key_count / kMeanPartitionKeys);
+}
+
+void KeyTable::SetDepth(uint32_t depth) {
+  depth_ = depth;
   if (depth_ == 0) return;
   const size_t partition_count = size_t{1} << depth_;
   partitions_ = std::make_unique<Partition[]>(partition_count);
@@ -133,11 +125,38 @@ void KeyTable::Reserve(uint64_t key_count) {
   AccountMemory();
 }
 
-std::optional<uint32_t> KeyTable::ShrinkPartition(uint32_t cursor) {
-  reserved_partition_keys_ = 0;
-  Partition& partition = GetPartition(cursor);
-  FillPartition(partition, TakeEntries(partition), partition.key_count);
-  return partition.GetEndCursor(cursor);
+void KeyTable::InsertSorted(std::span<const KeyEntry> entries, EntryVisitor visit_replaced) {
+  if (entries.empty()) return;
+  Partition& partition = GetPartition(entries.front().digest.words[0]);
+  uint64_t expiring_count = 0;
+  UnixMillis earliest_expiry = partition.earliest_expiry;
+  for (const KeyEntry& entry : entries) {
+    const auto expiry = static_cast<UnixMillis>(entry.expiry_field);
+    expiring_count += expiry != kNoExpiry ? 1 : 0;
+    earliest_expiry = std::min(earliest_expiry, expiry != kNoExpiry ? expiry : kMaxUnixMillis);
+  }
+  expiring_key_count_ += expiring_count;
+  partition.earliest_expiry = earliest_expiry;
+
+  std::vector<KeyEntry> merged;
+  const std::span<const KeyEntry> old_entries = TakeEntries(partition);
+  if (!old_entries.empty()) {
+    merged.reserve(old_entries.size() + entries.size());
+    auto next = entries.begin();
+    for (const KeyEntry& old_entry : old_entries) {
+      while (next != entries.end() && next->digest < old_entry.digest) merged.push_back(*next++);
+      if (next == entries.end() || next->digest != old_entry.digest) {
+        merged.push_back(old_entry);
+        continue;
+      }
+      visit_replaced(old_entry);
+      ClearInfo(old_entry);
+    }
+    merged.insert(merged.end(), next, entries.end());
+    entries = merged;
+  }
+  key_count_ += entries.size() - old_entries.size();
+  FillPartition(partition, entries, entries.size());
 }
 
 std::span<const KeyEntry> KeyTable::TakeEntries(Partition& partition) {
@@ -190,10 +209,8 @@ void KeyTable::SplitNextPartition() {
 
 // ---- Type, expiry and collection
 
-KeyInfo KeyTable::GetInfo(const KeyEntry& entry) const {
-  if (entry.expiry_field == KeyEntry::kExtended) return side_maps_->infos.at(entry.digest);
-  return {.type = static_cast<ValueType>(entry.type),
-          .expiry = static_cast<UnixMillis>(entry.expiry_field)};
+KeyInfo KeyTable::GetExtendedInfo(const KeyEntry& entry) const {
+  return side_maps_->infos.at(entry.digest);
 }
 
 void KeyTable::SetInfo(KeyEntry& entry, const KeyInfo& info) {
@@ -204,8 +221,7 @@ void KeyTable::SetInfo(KeyEntry& entry, const KeyInfo& info) {
     earliest_expiry = std::min(earliest_expiry, GetDeadline(info.expiry));
   }
   entry.type = static_cast<uint64_t>(info.type);
-  const bool has_collection = info.collection != CollectionId{};
-  if (!has_collection && static_cast<uint64_t>(info.expiry) < KeyEntry::kExtended) {
+  if (info.FitsInEntry()) {
     entry.expiry_field = info.expiry;
     return;
   }
@@ -213,7 +229,7 @@ void KeyTable::SetInfo(KeyEntry& entry, const KeyInfo& info) {
   if (!side_maps_) side_maps_ = std::make_unique<SideMaps>();
   side_maps_->infos[entry.digest] = info;
   side_maps_->anchor_count += info.IsAnchor();
-  if (has_collection) ++side_maps_->reference_counts[info.collection];
+  if (info.collection != CollectionId{}) ++side_maps_->reference_counts[info.collection];
   AccountMemory();
 }
 
@@ -227,7 +243,7 @@ void KeyTable::ClearInfo(const KeyEntry& entry) {
   if (entry.expiry_field == kNoExpiry) return;
   const KeyInfo info = GetInfo(entry);
   if (info.expiry != kNoExpiry) --expiring_key_count_;
-  if (entry.expiry_field != KeyEntry::kExtended) return;
+  if (!entry.is_extended()) return;
   side_maps_->infos.erase(entry.digest);
   side_maps_->anchor_count -= info.IsAnchor();
   if (info.collection != CollectionId{} && --side_maps_->reference_counts[info.collection] == 0) {

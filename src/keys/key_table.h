@@ -43,19 +43,30 @@ class alignas(kCacheLineBytes) KeyTable {
   uint64_t expiring_key_count() const { return expiring_key_count_; }
 
   // A lookup reads the table, then a partition, then its array. Prefetch waits for the first two.
-  void PrefetchPartition(const KeyDigest& digest) const;
-  void Prefetch(const KeyDigest& digest) const;
+  void PrefetchPartition(const KeyDigest& digest) const {
+    __builtin_prefetch(&GetPartition(digest.words[0]));
+  }
+  void Prefetch(const KeyDigest& digest) const {
+    const Partition& partition = GetPartition(digest.words[0]);
+    PrefetchMemory(partition.entries + partition.GetHomeIndex(digest), -kCacheLineBytes,
+                   3 * kCacheLineBytes);
+  }
   KeyEntry* Find(const KeyDigest& digest) const;
   // The flag is true if the entry is new. The caller then sets its location and size class.
   std::pair<KeyEntry&, bool> FindOrInsert(const KeyDigest& digest);
   void Erase(KeyEntry& entry);
 
-  // Lets a table that never had a key take `key_count` keys without resizing. Its arrays keep that
-  // size until ShrinkPartition has been called for every cursor, starting at 0.
-  void Reserve(uint64_t key_count);
-  std::optional<uint32_t> ShrinkPartition(uint32_t cursor);
+  // The number of leading digest bits that select a partition of a table with `key_count` keys.
+  static uint32_t ComputeDepth(uint64_t key_count);
+  // Divides a table that never had a key into 2^depth partitions.
+  void SetDepth(uint32_t depth);
+  // Adds `entries` of one partition, which are sorted, distinct and not extended. Visits each entry
+  // that one of them replaces.
+  void InsertSorted(std::span<const KeyEntry> entries, EntryVisitor visit_replaced);
 
-  KeyInfo GetInfo(const KeyEntry& entry) const;
+  KeyInfo GetInfo(const KeyEntry& entry) const {
+    return entry.is_extended() ? GetExtendedInfo(entry) : entry.GetInlineInfo();
+  }
   void SetInfo(KeyEntry& entry, const KeyInfo& info);
   void SetExpiry(KeyEntry& entry, UnixMillis expiry);
   bool HasCollection(CollectionId collection) const;
@@ -106,21 +117,21 @@ class alignas(kCacheLineBytes) KeyTable {
   std::span<const KeyEntry> TakeEntries(Partition& partition);
   void FillPartition(Partition& partition, std::span<const KeyEntry> entries, uint32_t key_limit);
   void SplitNextPartition();
+  KeyInfo GetExtendedInfo(const KeyEntry& entry) const;
   void ClearInfo(const KeyEntry& entry);
   void AccountMemory();
 
-  // A lookup reads only the first cache line, which ends with key_count_.
+  // A lookup or an overwrite uses only the first cache line, which ends before key_count_.
   Partition root_;  // The only partition while depth_ is 0.
   uint32_t depth_ = 0;
   uint32_t child_count_ = 0;
   std::unique_ptr<Partition[]> partitions_;  // 2^depth_ of them.
   std::unique_ptr<Partition[]> children_;    // They replace the first child_count_ / 2 partitions.
-  uint64_t key_count_ = 0;
   uint64_t expiring_key_count_ = 0;
+  uint64_t key_count_ = 0;
   std::unique_ptr<SideMaps> side_maps_;
   EntryPool& pool_;
   uint64_t accounted_bytes_ = 0;
-  uint32_t reserved_partition_keys_ = 0;
 };
 
 }  // namespace pinkv

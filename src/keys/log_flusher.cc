@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "keys/flush_buffer.h"
 #include "log/repair_source.h"
 
 namespace pinkv {
@@ -22,6 +23,7 @@ void LogFlusher::Freeze(LogAddress cut) {
   PINKV_CHECK(cut >= frozen_cut_ && cut >= needed_end_, "cut {} is not the applied address", cut);
   needed_records_.CompleteErasures();
   frozen_cut_ = cut;
+  unfrozen_record_count_ = 0;
   frozen_files_.clear();
   space_.segments().Freeze();
   for (const Drop& drop : std::exchange(drops_after_cut_, {})) {
@@ -36,18 +38,9 @@ Task<Result<FileSet>> LogFlusher::Flush() {
     frozen_files_ = co_await space_.segments().TakeFrozenFiles(context.runtime);
   FlushBuffer buffer(context, frozen_cut_ - resume_address_);
   for (LogAddress address = resume_address_; address < std::min(frozen_cut_, needed_end_);) {
-    // Each read waits for the commits ahead of it, so a flush that writers wait for makes fewer.
-    const uint64_t step_bytes = (context.is_background_work_urgent ? 4 : 1) * kBackgroundStepBytes;
-    const uint64_t max_bytes = std::min(step_bytes, frozen_cut_ - address);
-    std::optional<Buffer> batches = log_.ReadCachedBatches(address, max_bytes);
-    if (batches) {
-      co_await context.runtime.Yield();
-    } else {
-      co_await context.scheduler.Acquire(context.runtime, WorkClass::kFlush, max_bytes);
-      CO_ASSIGN_OR_RETURN(batches, co_await ReadBatches(address, max_bytes));
-    }
-    CO_RETURN_IF_ERROR(co_await FlushBatches(batches->view(), buffer));
-    address = address + batches->size();
+    CO_ASSIGN_OR_RETURN(const LogRange range, co_await ReadLogRange(address));
+    CO_RETURN_IF_ERROR(co_await FlushLogRange(address, range, buffer));
+    address = range.end;
   }
   if (!buffer.empty()) CO_RETURN_IF_ERROR(co_await WriteSegment(buffer));
 
@@ -68,48 +61,76 @@ Task<Result<Buffer>> LogFlusher::ReadBatches(LogAddress address, uint64_t max_by
   co_return fetched;
 }
 
-Task<Status> LogFlusher::FlushBatches(std::string_view batches, FlushBuffer& buffer) {
-  while (!batches.empty()) {
-    CO_ASSIGN_OR_RETURN(const Batch batch, ReadBatch(batches));
-    const LogAddress end = batch.end.address;
-    const size_t unflushed_bytes = std::min(batch.records.size(), end - flushed_address_);
-    ByteReader records(batch.records.substr(batch.records.size() - unflushed_bytes));
-    while (!records.empty()) {
-      CO_RETURN_IF_ERROR(BufferRecords(records, end, buffer));
-      if (buffer.IsFull()) {
-        CO_RETURN_IF_ERROR(co_await WriteSegment(buffer));
-        flushed_address_ = LogAddress{end.value - records.remaining().size()};
-        resume_address_ = batch.address;
-      } else if (!records.empty()) {
-        co_await space_.context().runtime.Yield();
+Task<Result<LogFlusher::LogRange>> LogFlusher::ReadLogRange(LogAddress address) {
+  StorageContext& context = space_.context();
+  const LogAddress limit =
+      std::min({frozen_cut_, needed_end_, address + GetWorkerStepBytes(context)});
+  LogRange range{.end = address};
+  while (range.end < limit) {
+    // Each read waits for the commits ahead of it, so a flush that writers wait for makes fewer.
+    const uint64_t step_bytes = (context.is_background_work_urgent ? 4 : 1) * kBackgroundStepBytes;
+    const uint64_t max_bytes = std::min(step_bytes, frozen_cut_ - range.end);
+    std::optional<Buffer> batches = log_.ReadCachedBatches(range.end, max_bytes);
+    if (!batches) {
+      co_await context.scheduler.Acquire(context.runtime, WorkClass::kFlush, max_bytes);
+      CO_ASSIGN_OR_RETURN(batches, co_await ReadBatches(range.end, max_bytes));
+    }
+    range.end = range.end + batches->size();
+    range.pieces.push_back(std::move(*batches));
+  }
+  co_return range;
+}
+
+Task<Status> LogFlusher::FlushLogRange(LogAddress begin, const LogRange& range,
+                                       FlushBuffer& buffer) {
+  const RecordBitmap needed = needed_records_.CopyRange(begin, range.end);
+  while (true) {
+    Result<std::optional<ScanPosition>> position;
+    co_await space_.context().runtime.RunOnWorker(
+        [&](const std::stop_token& /*stop*/) { position = BufferRecords(range, needed, buffer); });
+    CO_ASSIGN_OR_RETURN(const std::optional<ScanPosition> next, std::move(position));
+    if (!next) co_return Status{};
+    CO_RETURN_IF_ERROR(co_await WriteSegment(buffer));
+    flushed_address_ = next->record_address;
+    resume_address_ = next->batch_address;
+  }
+}
+
+Result<std::optional<LogFlusher::ScanPosition>> LogFlusher::BufferRecords(
+    const LogRange& range, const RecordBitmap& needed, FlushBuffer& buffer) const {
+  for (const Buffer& piece : range.pieces) {
+    for (std::string_view batches = piece.view(); !batches.empty();) {
+      ASSIGN_OR_RETURN(const Batch batch, ReadBatch(batches));
+      const LogAddress end = batch.end.address;
+      if (end <= flushed_address_) continue;
+      const size_t unflushed_bytes = std::min(batch.records.size(), end - flushed_address_);
+      ByteReader records(batch.records.substr(batch.records.size() - unflushed_bytes));
+      while (!records.empty()) {
+        std::string_view encoded = records.remaining();
+        const LogAddress address{end.value - encoded.size()};
+        const Record record = ReadRecord(records);
+        if (!records.ok()) {
+          return MakeError(ErrorCode::kMalformed, "malformed record at log address {}", address);
+        }
+        if (!needed.Contains(address)) continue;
+        encoded.remove_suffix(records.remaining().size());
+        BufferRecord(record, encoded, address, buffer);
+        if (buffer.IsFull()) return ScanPosition{address + encoded.size(), batch.address};
       }
     }
   }
-  co_return Status{};
+  return std::nullopt;
 }
 
-Status LogFlusher::BufferRecords(ByteReader& records, LogAddress end, FlushBuffer& buffer) const {
-  for (size_t consumed_bytes = 0;
-       !records.empty() && !buffer.IsFull() && consumed_bytes < kBackgroundStepBytes;) {
-    std::string_view encoded = records.remaining();
-    const LogAddress address{end.value - encoded.size()};
-    const Record record = ReadRecord(records);
-    if (!records.ok()) {
-      return MakeError(ErrorCode::kMalformed, "malformed record at log address {}", address);
-    }
-    encoded.remove_suffix(records.remaining().size());
-    consumed_bytes += encoded.size();
-    if (!needed_records_.Contains(address)) continue;
-
-    if (const auto* put = std::get_if<PutRecord>(&record)) {
-      if (!IsDroppedAtCut(put->slot, address)) buffer.AddPut(*put, encoded, address);
-    } else if (const auto* deletion = std::get_if<DeleteRecord>(&record)) {
-      if (!IsDroppedAtCut(deletion->slot, address)) buffer.AddDelete(*deletion);
-    } else if (const auto* expiry = std::get_if<ExpiryRecord>(&record)) {
-      if (!IsDroppedAtCut(expiry->slot, address)) buffer.AddExpiry(*expiry);
-    }
+void LogFlusher::BufferRecord(const Record& record, std::string_view encoded, LogAddress address,
+                              FlushBuffer& buffer) const {
+  if (const auto* put = std::get_if<PutRecord>(&record)) {
+    if (!IsDroppedAtCut(put->slot, address)) buffer.AddPut(*put, encoded, address);
+  } else if (const auto* deletion = std::get_if<DeleteRecord>(&record)) {
+    if (!IsDroppedAtCut(deletion->slot, address)) buffer.AddDelete(*deletion);
+  } else if (const auto* expiry = std::get_if<ExpiryRecord>(&record)) {
+    if (!IsDroppedAtCut(expiry->slot, address)) buffer.AddExpiry(*expiry);
   }
-  return {};
 }
 
 Task<Status> LogFlusher::WriteSegment(FlushBuffer& buffer) {

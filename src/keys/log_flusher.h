@@ -5,18 +5,22 @@
 //   - The listed segments, followed by the needed records from flushed_address() on, yield the
 //     current state.
 //   - Whether a record before the frozen cut is needed never changes. That keeps a flush exact
-//   while
-//     later records are applied.
+//     while later records are applied.
+//
+// The loop reads the log and writes the segments. Worker threads do the work per record, except
+// for redirecting the KeyEntries.
 #pragma once
 
 #include <optional>
 #include <vector>
 
-#include "keys/flush_buffer.h"
+#include "keys/key_space.h"
 #include "keys/record_bitmap.h"
 #include "log/record_log.h"
 
 namespace pinkv {
+
+class FlushBuffer;
 
 class LogFlusher {
  public:
@@ -25,12 +29,14 @@ class LogFlusher {
   LogAddress flushed_address() const { return flushed_address_; }
   // No value segment has a record from this address on, unless it was imported.
   LogAddress frozen_cut() const { return frozen_cut_; }
+  uint64_t unfrozen_record_count() const { return unfrozen_record_count_; }
   uint64_t GetMemoryBytes() const { return needed_records_.GetMemoryBytes(); }
 
   // The applied record at `address` must be flushed.
   void MarkNeeded(LogAddress address) {
     needed_records_.Insert(address);
     needed_end_ = address + 1;
+    ++unfrozen_record_count_;
   }
   // Called before the record of `entry` is replaced or deleted. Returns whether a value segment
   // has, or will have, a record of the key that no tombstone covers.
@@ -55,14 +61,31 @@ class LogFlusher {
     LogAddress address;
   };
 
+  // Consecutive batches that a worker thread scans in one call.
+  struct LogRange {
+    std::vector<Buffer> pieces;
+    LogAddress end;
+  };
+
+  // The first record that a full buffer lacks, and the start of its batch or of the one before.
+  struct ScanPosition {
+    LogAddress record_address;
+    LogAddress batch_address;
+  };
+
   bool IsDroppedAtCut(SlotId slot, LogAddress address) const {
     return !drop_addresses_.empty() && address < drop_addresses_[slot.value];
   }
   // Takes damaged batches from another copy.
   Task<Result<Buffer>> ReadBatches(LogAddress address, uint64_t max_bytes);
-  Task<Status> FlushBatches(std::string_view batches, FlushBuffer& buffer);
-  // Consumes records that end at `end`, until `buffer` is full or one step is done.
-  Status BufferRecords(ByteReader& records, LogAddress end, FlushBuffer& buffer) const;
+  Task<Result<LogRange>> ReadLogRange(LogAddress address);
+  Task<Status> FlushLogRange(LogAddress begin, const LogRange& range, FlushBuffer& buffer);
+  // Adds the `needed` records from flushed_address_ on. Returns nullopt unless `buffer` fills up.
+  Result<std::optional<ScanPosition>> BufferRecords(const LogRange& range,
+                                                    const RecordBitmap& needed,
+                                                    FlushBuffer& buffer) const;
+  void BufferRecord(const Record& record, std::string_view encoded, LogAddress address,
+                    FlushBuffer& buffer) const;
   Task<Status> WriteSegment(FlushBuffer& buffer);
 
   KeySpace& space_;
@@ -72,7 +95,8 @@ class LogFlusher {
   LogAddress frozen_cut_;
   FileSet frozen_files_;
   RecordBitmap needed_records_;
-  LogAddress needed_end_;  // No needed record starts at or after it.
+  LogAddress needed_end_;               // No needed record starts at or after it.
+  uint64_t unfrozen_record_count_ = 0;  // Calls of MarkNeeded since Freeze.
   std::vector<Drop> drops_after_cut_;
   // For each slot, the address of its last drop before the frozen cut. Empty if no unflushed
   // record can be affected.

@@ -39,6 +39,16 @@ class RecordBitmap {
     return index < pages_.size() && pages_[index] && (*pages_[index])[GetBitIndex(address)];
   }
 
+  // A bitmap that agrees with this one in [begin, end), for use by another thread.
+  RecordBitmap CopyRange(LogAddress begin, LogAddress end) const {
+    RecordBitmap copy(begin);
+    const size_t end_index = std::min(GetPageIndex(end) + 1, pages_.size());
+    for (size_t index = GetPageIndex(begin); index < end_index; ++index) {
+      copy.pages_.push_back(pages_[index] ? std::make_unique<Page>(*pages_[index]) : nullptr);
+    }
+    return copy;
+  }
+
   // No later call names an address before `address`.
   void ReleaseBefore(LogAddress address) {
     const size_t count = GetPageIndex(address);

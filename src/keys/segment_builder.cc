@@ -2,13 +2,16 @@
 
 namespace pinkv {
 
-constexpr ptrdiff_t kRelocationsPerBatch = 32;
-constexpr size_t kBatchesPerStep = 16;
-
 Task<Result<SegmentBuilder>> SegmentBuilder::Create(KeySpace& space, WorkClass work_class) {
   CO_ASSIGN_OR_RETURN(auto file, co_await SectionFileWriter::Create(
                                      space.context().files, FileKind::kValueSegment, work_class));
   co_return SegmentBuilder(space, std::move(file));
+}
+
+uint64_t SegmentBuilder::PrepareStep(uint64_t expected_bytes) {
+  const uint64_t step_bytes = GetWorkerStepBytes(space_->context());
+  writer_.ReserveBuffers(std::min(step_bytes, expected_bytes));
+  return size() + step_bytes;
 }
 
 void SegmentBuilder::AddPut(SlotId slot, const IndexEntry& entry, std::string_view stored_record,
@@ -23,11 +26,6 @@ void SegmentBuilder::AddMarker(SlotId slot, const IndexEntry& entry) {
   usage_.CountEntry(entry);
 }
 
-bool SegmentBuilder::IsFull() const {
-  return usage_.total_bytes() >= space_->segments().GetTargetBytes(space_->context()) ||
-         usage_.entry_count >= kMaxSegmentEntries;
-}
-
 Task<Result<SegmentHandle>> SegmentBuilder::Finish() {
   CO_ASSIGN_OR_RETURN(SectionFileRef file, co_await writer_.Finish());
   SegmentSet& segments = space_->segments();
@@ -35,11 +33,10 @@ Task<Result<SegmentHandle>> SegmentBuilder::Finish() {
   segments[segment].usage = usage_;
 
   const SlotTables& tables = space_->tables();
-  for (size_t batch_index = 0; !relocations_.empty(); ++batch_index) {
-    if (batch_index % kBatchesPerStep == 0) co_await space_->context().runtime.Yield();
-    const std::ranges::subrange batch(
-        relocations_.begin(),
-        std::ranges::next(relocations_.begin(), kRelocationsPerBatch, relocations_.end()));
+  for (size_t first = 0; first < relocations_.size(); first += kLookupsPerBatch) {
+    if (first % kEntriesPerStep == 0) co_await space_->context().runtime.Yield();
+    const auto batch = std::span(relocations_)
+                           .subspan(first, std::min(kLookupsPerBatch, relocations_.size() - first));
     tables.PrefetchAll(batch);
     for (const Relocation& relocation : batch) {
       const ValueLocation source(relocation.source_bits);
@@ -49,7 +46,6 @@ Task<Result<SegmentHandle>> SegmentBuilder::Finish() {
         segments.AddReference(*entry);
       }
     }
-    relocations_.erase(batch.begin(), batch.end());
   }
   co_return segment;
 }

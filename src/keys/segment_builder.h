@@ -1,23 +1,39 @@
 // Moves records into a new value segment: writes the file, then redirects their KeyEntries.
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "keys/key_space.h"
 
 namespace pinkv {
 
+// A loop that copies scattered records prefetches this much of the one this far ahead.
+inline constexpr ptrdiff_t kPrefetchedRecordBytes = 6 * kCacheLineBytes;
+inline constexpr size_t kPrefetchDistance = 8;
+
+// The bytes that a flush or a compaction passes to a worker thread at a time. Each call costs two
+// thread wakeups, and holds that much memory.
+inline uint64_t GetWorkerStepBytes(const StorageContext& context) {
+  return std::clamp(context.flush_buffer_bytes / 4, kMiB, 4 * kMiB);
+}
+
 class SegmentBuilder {
  public:
   static Task<Result<SegmentBuilder>> Create(KeySpace& space, WorkClass work_class);
+
+  // Returns how far size() may grow before the next Flush, and allocates the buffers for that or
+  // for `expected_bytes`. A worker thread may then call the next four functions.
+  uint64_t PrepareStep(uint64_t expected_bytes);
 
   // Slots never decrease. `source` is the location that the key's entry has for this record.
   void AddPut(SlotId slot, const IndexEntry& entry, std::string_view stored_record,
               ValueLocation source);
   void AddMarker(SlotId slot, const IndexEntry& entry);
+  uint64_t size() const { return writer_.size(); }
+  bool IsFull() const {
+    return usage_.total_bytes() >= target_bytes_ || usage_.entry_count >= kMaxSegmentEntries;
+  }
 
-  bool IsFull() const;
-  bool NeedsFlush() const { return writer_.NeedsFlush(); }
   Task<Status> Flush() { return writer_.Flush(); }
   // Syncs the file and redirects the keys that still have their source location. The caller lists
   // the segment without suspending. After an error nothing has changed. Must not be cancelled
@@ -33,12 +49,15 @@ class SegmentBuilder {
   };
 
   SegmentBuilder(KeySpace& space, std::unique_ptr<SectionFileWriter> file)
-      : space_(&space), writer_(std::move(file)) {}
+      : space_(&space),
+        writer_(std::move(file)),
+        target_bytes_(space.segments().GetTargetBytes(space.context())) {}
 
   KeySpace* space_;
   ValueSegmentWriter writer_;
+  uint64_t target_bytes_;
   SegmentUsage usage_;
-  std::deque<Relocation> relocations_;
+  std::vector<Relocation> relocations_;
 };
 
 }  // namespace pinkv

@@ -42,6 +42,14 @@ struct SegmentUsage {
   // At most this much survives compaction.
   uint64_t retained_bytes() const { return live_bytes + marker_bytes; }
 
+  void Add(const SegmentUsage& other) {
+    live_bytes += other.live_bytes;
+    put_bytes += other.put_bytes;
+    marker_bytes += other.marker_bytes;
+    has_loss_markers |= other.has_loss_markers;
+    entry_count += other.entry_count;
+  }
+
   void CountEntry(const IndexEntry& entry) {
     has_loss_markers |= entry.is_lost;
     ++entry_count;

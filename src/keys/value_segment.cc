@@ -2,77 +2,13 @@
 
 #include <algorithm>
 
-#include "base/logging.h"
-#include "log/repair_source.h"
-
 namespace pinkv {
 namespace {
 
 constexpr size_t kIndexBlockBytes = 16 * kKiB;
-constexpr size_t kDecodedEntriesPerStep = 16 * 1024;
+constexpr size_t kDecodedEntriesPerStep = 4096;
 // Reading this many unused bytes costs about as much as another read.
 constexpr uint64_t kMaxSkippedBytes = 32 * kKiB;
-
-// The first byte of an index entry.
-constexpr unsigned kKindMask = 3;
-constexpr unsigned kTypeShift = 2;
-constexpr unsigned kTypeMask = 3;
-constexpr unsigned kHasExpiry = 16;
-constexpr unsigned kHasCollection = 32;
-constexpr unsigned kIsLost = 64;
-
-uint32_t ComputeShortChecksum(std::string_view bytes) {
-  return static_cast<uint32_t>(ComputeChecksum(bytes));
-}
-
-void AppendIndexEntry(std::string& output, const IndexEntry& entry) {
-  const KeyInfo& info = entry.info;
-  const bool has_expiry = info.expiry != kNoExpiry;
-  const bool has_collection = info.collection != CollectionId{};
-  output.push_back(static_cast<char>(
-      static_cast<unsigned>(entry.kind) | static_cast<unsigned>(info.type) << kTypeShift |
-      (has_expiry ? kHasExpiry : 0) | (has_collection ? kHasCollection : 0) |
-      (entry.is_lost ? kIsLost : 0)));
-  AppendFixed(output, entry.digest);
-  if (entry.kind == IndexEntryKind::kPut) AppendVarint(output, entry.record_size);
-  if (has_expiry) AppendFixed(output, info.expiry);
-  if (has_collection) AppendFixed(output, info.collection);
-}
-
-IndexEntry ReadIndexEntry(ByteReader& reader) {
-  const unsigned flags = reader.ReadFixed<uint8_t>();
-  IndexEntry entry{.digest = reader.ReadFixed<KeyDigest>(),
-                   .kind = static_cast<IndexEntryKind>(flags & kKindMask),
-                   .is_lost = (flags & kIsLost) != 0,
-                   .info = {.type = static_cast<ValueType>(flags >> kTypeShift & kTypeMask)}};
-  if (entry.kind == IndexEntryKind::kPut) {
-    entry.record_size = reader.ReadVarint();
-    if (entry.record_size < kMinKeyRecordBytes) reader.MarkInvalid();
-  }
-  if (entry.kind > IndexEntryKind::kExpiry) reader.MarkInvalid();
-  if (flags & kHasExpiry) entry.info.expiry = reader.ReadFixed<UnixMillis>();
-  if (flags & kHasCollection) entry.info.collection = reader.ReadFixed<CollectionId>();
-  return entry;
-}
-
-// Returns the encoded entries. A wrong checksum clears reader.ok().
-std::string_view ReadIndexBlock(ByteReader& reader) {
-  const auto checksum = reader.ReadFixed<uint32_t>();
-  const std::string_view block = reader.ReadLengthPrefixed();
-  if (checksum != ComputeShortChecksum(block)) reader.MarkInvalid();
-  return block;
-}
-
-bool VerifyIndexBlocks(std::string_view blocks) {
-  ByteReader reader(blocks);
-  while (!reader.empty()) ReadIndexBlock(reader);
-  return reader.ok();
-}
-
-std::unexpected<Error> MakeIndexError(const SectionFile& file, const Section& section) {
-  return MakeError(ErrorCode::kCorruption, "the index of slot {} in {} is damaged", section.slot,
-                   file.data_file()->path());
-}
 
 }  // namespace
 
@@ -127,22 +63,9 @@ Error MakeForeignRecordError(SlotId slot, std::string_view path) {
           fmt::format("a record of slot {} in {} belongs to another key", slot, path)};
 }
 
-Status IndexDecoder::DecodeBlock(std::vector<IndexEntry>& entries) {
-  entries.clear();
-  ByteReader block(ReadIndexBlock(reader_));
-  while (!block.empty()) {
-    IndexEntry& entry = entries.emplace_back(ReadIndexEntry(block));
-    if (entry.kind != IndexEntryKind::kPut) continue;
-    if (record_offset_ > ValueLocation::kMaxOffset) block.MarkInvalid();
-    entry.file_offset = record_offset_;
-    record_offset_ += kRecordChecksumBytes + entry.record_size;
-  }
-  const uint64_t records_end = section_.offset + section_.tag;
-  if (!reader_.ok() || !block.ok() ||
-      (is_finished() ? record_offset_ != records_end : record_offset_ > records_end)) {
-    return MakeIndexError(file_, section_);
-  }
-  return {};
+std::unexpected<Error> MakeIndexError(const SectionFile& file, SlotId slot) {
+  return MakeError(ErrorCode::kCorruption, "the index of slot {} in {} is damaged", slot,
+                   file.data_file()->path());
 }
 
 // ---- Writer
@@ -189,43 +112,43 @@ Task<Status> ValueSegmentReader::ReadIndex(const Section& section,
                                            std::vector<IndexEntry>& entries) {
   std::string index;
   CO_RETURN_IF_ERROR(co_await AppendSectionIndex(section, index));
-  IndexDecoder decoder(*file_, section, index);
-  CO_RETURN_IF_ERROR(decoder.DecodeBlock(entries));
-  for (std::vector<IndexEntry> block; !decoder.is_finished();) {
-    CO_RETURN_IF_ERROR(decoder.DecodeBlock(block));
-    entries.insert(entries.end(), block.begin(), block.end());
-    if (entries.size() % kDecodedEntriesPerStep < block.size()) co_await context_.runtime.Yield();
+  entries.clear();
+  IndexDecoder decoder(section, index);
+  const auto append_entry = [&](const IndexEntry& entry) { entries.push_back(entry); };
+  for (size_t step_end = kDecodedEntriesPerStep; decoder.VisitBlock(append_entry);) {
+    if (decoder.is_finished()) co_return Status{};
+    if (entries.size() < step_end) continue;
+    step_end = entries.size() + kDecodedEntriesPerStep;
+    co_await context_.runtime.Yield();
   }
-  co_return Status{};
+  co_return MakeIndexError(*file_, section.slot);
 }
 
-Task<Status> ValueSegmentReader::AppendIndexes(SectionRange sections, std::string& indexes) {
-  if (const std::optional<uint64_t> copy_offset = file_->index_copy_offset()) {
-    const size_t initial_size = indexes.size();
-    uint64_t offset = *copy_offset + sections.first.index_offset();
-    for (const uint64_t end = offset + sections.CountIndexBytes(); offset < end;
-         offset += kBackgroundStepBytes) {
-      const Result<Buffer> bytes =
-          co_await ReadPaced(offset, std::min(kBackgroundStepBytes, end - offset));
-      if (!bytes) break;
-      indexes.append(bytes->view());
-    }
-    const std::string_view copy = std::string_view(indexes).substr(initial_size);
-    if (copy.size() == sections.CountIndexBytes() && VerifyIndexBlocks(copy)) co_return Status{};
-    ReportRepairableDamage(context_, file_->data_file(),
-                           {ErrorCode::kCorruption, "its index copy is damaged"});
-    LogWarning("the index copy of {} is damaged; reading its sections instead",
-               file_->data_file()->path());
-    indexes.resize(initial_size);
+Task<Result<std::string>> ValueSegmentReader::ReadIndexCopy(SectionRange sections) {
+  const uint64_t size = sections.CountIndexBytes();
+  const uint64_t offset = file_->index_copy_offset().value() + sections.first.index_offset();
+  std::string indexes;
+  indexes.reserve(size);
+  while (indexes.size() < size) {
+    const uint64_t step_bytes = std::min(kBackgroundStepBytes, size - indexes.size());
+    CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                        co_await ReadPaced(offset + indexes.size(), step_bytes));
+    indexes.append(bytes.view());
   }
+  co_return indexes;
+}
+
+Task<Result<std::string>> ValueSegmentReader::ReadSectionIndexes(SectionRange sections) {
+  std::string indexes;
+  indexes.reserve(sections.CountIndexBytes());
   for (const Section& section : sections) {
     CO_RETURN_IF_ERROR(co_await AppendSectionIndex(section, indexes));
   }
-  co_return Status{};
+  co_return indexes;
 }
 
 Task<Status> ValueSegmentReader::AppendSectionIndex(const Section& section, std::string& indexes) {
-  if (section.tag > section.size) co_return MakeIndexError(*file_, section);
+  if (section.tag > section.size) co_return MakeIndexError(*file_, section.slot);
   const uint64_t end = section.offset + section.size;
   section_ = section;
   if (access_ == Access::kIndexAndRecords && section.size <= kBackgroundStepBytes) {
@@ -251,14 +174,16 @@ Task<Result<std::string_view>> ValueSegmentReader::ReadStoredRecord(const IndexE
 }
 
 Task<Result<std::string_view>> ValueSegmentReader::ReadRange(uint64_t begin, uint64_t end) {
-  if (begin < buffer_offset_ || end > buffer_offset_ + buffer_.size()) {
+  if (!FindBufferedBytes(begin, end - begin)) {
     const uint64_t read_end = begin < failed_end_ ? end : std::max(end, FindReadAheadEnd(begin));
     Result<Buffer> bytes = co_await ReadPaced(begin, read_end - begin);
     if (!bytes && read_end > end) {
       failed_end_ = read_end;
       bytes = co_await ReadPaced(begin, end - begin);
     }
-    CO_ASSIGN_OR_RETURN(buffer_, std::move(bytes));
+    CO_RETURN_IF_ERROR(bytes);
+    if (retained_buffers_ != nullptr) retained_buffers_->push_back(std::move(buffer_));
+    buffer_ = std::move(*bytes);
     buffer_offset_ = begin;
   }
   co_return buffer_.view().substr(begin - buffer_offset_, end - begin);

@@ -10,26 +10,11 @@
 #include <string>
 #include <vector>
 
-#include "keys/key_entry.h"
+#include "keys/index_format.h"
 #include "log/storage_context.h"
 #include "retention/checkpoint.h"
 
 namespace pinkv {
-
-// A stored record is a checksum of this size, followed by an encoded PutRecord.
-inline constexpr size_t kRecordChecksumBytes = 4;
-
-// Tombstones and expiry entries are called markers: they modify keys of older files.
-enum class IndexEntryKind : uint8_t { kPut, kTombstone, kExpiry };
-
-struct IndexEntry {
-  KeyDigest digest;
-  IndexEntryKind kind = IndexEntryKind::kPut;
-  bool is_lost = false;      // The stored record is a loss marker.
-  uint32_t record_size = 0;  // Without the checksum. Zero in a marker.
-  uint32_t file_offset = 0;  // Of the stored record. Set by the reader.
-  KeyInfo info;              // Its expiry overrides the record's.
-};
 
 // Writes kRecordChecksumBytes + record.size() bytes.
 void EncodeStoredRecord(std::string_view record, char* output);
@@ -48,23 +33,7 @@ std::optional<std::string_view> FindKeyName(std::string_view bytes, const KeyHas
                                             const KeyDigest& digest);
 // For an intact record that was written to, or read from, the wrong location.
 Error MakeForeignRecordError(SlotId slot, std::string_view path);
-
-// Verifies and decodes the index of one section, a block at a time.
-class IndexDecoder {
- public:
-  IndexDecoder(const SectionFile& file, const Section& section, std::string_view index)
-      : file_(file), section_(section), reader_(index), record_offset_(section.offset) {}
-
-  bool is_finished() const { return reader_.empty(); }
-  // Replaces `entries` by those of the next block.
-  Status DecodeBlock(std::vector<IndexEntry>& entries);
-
- private:
-  const SectionFile& file_;
-  Section section_;
-  ByteReader reader_;
-  uint64_t record_offset_;
-};
+std::unexpected<Error> MakeIndexError(const SectionFile& file, SlotId slot);
 
 class ValueSegmentWriter {
  public:
@@ -73,6 +42,9 @@ class ValueSegmentWriter {
   // Slots never decrease. `stored_record` is empty for a marker. Returns its offset in the file.
   uint64_t Add(SlotId slot, const IndexEntry& entry, std::string_view stored_record);
 
+  // Add does no I/O, so a worker thread may call it.
+  void ReserveBuffers(uint64_t byte_count) { file_->ReserveBuffers(byte_count); }
+  uint64_t size() const { return file_->size(); }
   bool NeedsFlush() const { return file_->NeedsFlush(); }
   Task<Status> Flush() { return file_->Flush(); }
   Task<Result<SectionFileRef>> Finish();
@@ -102,11 +74,22 @@ class ValueSegmentReader {
 
   // Replaces `entries` by the verified index of `section`, an element of file().sections().
   Task<Status> ReadIndex(const Section& section, std::vector<IndexEntry>& entries);
-  // Appends the input of an IndexDecoder for each of `sections`, a part of file().sections().
-  Task<Status> AppendIndexes(SectionRange sections, std::string& indexes);
+  // Both return the concatenated, unverified indexes of `sections`, a part of file().sections().
+  // ReadIndexCopy requires file().index_copy_offset().
+  Task<Result<std::string>> ReadIndexCopy(SectionRange sections);
+  Task<Result<std::string>> ReadSectionIndexes(SectionRange sections);
   // The unverified stored record of a kPut entry from the last ReadIndex. Valid until the next
   // call.
   Task<Result<std::string_view>> ReadStoredRecord(const IndexEntry& entry);
+  // The `size` bytes at `offset` if the last read has included them. Valid until the next read.
+  std::optional<std::string_view> FindBufferedBytes(uint64_t offset, uint64_t size) const {
+    if (offset < buffer_offset_ || offset + size > buffer_offset_ + buffer_.size()) {
+      return std::nullopt;
+    }
+    return buffer_.view().substr(offset - buffer_offset_, size);
+  }
+  // From now on a read appends its predecessor's memory to `buffers`, which keeps views valid.
+  void RetainBuffers(std::vector<Buffer>& buffers) { retained_buffers_ = &buffers; }
 
  private:
   Task<Status> AppendSectionIndex(const Section& section, std::string& indexes);
@@ -122,6 +105,7 @@ class ValueSegmentReader {
   Section section_;
   Buffer buffer_;
   uint64_t buffer_offset_ = 0;
+  std::vector<Buffer>* retained_buffers_ = nullptr;
   uint64_t failed_end_ = 0;  // A read up to this offset has failed, so none reads ahead before it.
 };
 

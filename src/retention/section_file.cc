@@ -1,13 +1,20 @@
 #include "retention/section_file.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/check.h"
 #include "base/checksum.h"
 #include "retention/section_indexes.h"
 
 namespace pinkv {
+namespace {
+
+// One step, and the chunk that overlaps its end.
+constexpr uint64_t kWriteBufferBytes = kBackgroundStepBytes + kChunkBytes;
+// A larger directory takes too long a step on the event loop.
+constexpr size_t kMaxSectionsPerStep = 4096;
+
+}  // namespace
 
 Task<Result<SectionFileRef>> SectionFile::Open(FileRef file, uint64_t expected_checksum) {
   CO_ASSIGN_OR_RETURN(const auto directory,
@@ -35,72 +42,104 @@ void SectionFileWriter::BeginSection(SlotId slot) {
   open_slot_ = slot;
 }
 
+void SectionFileWriter::ReserveBuffers(uint64_t byte_count) {
+  while (spare_buffers_.size() <= byte_count / kBackgroundStepBytes) {
+    spare_buffers_.push_back(Buffer::Allocate(kWriteBufferBytes));
+  }
+}
+
 void SectionFileWriter::Append(std::string_view bytes) {
   PINKV_CHECK(open_slot_);
-  CopyToBuffer(bytes);
-  while (size_ - chunk_offset_ >= kChunkBytes) EndChunk(kChunkBytes);
+  while (!bytes.empty()) {
+    const std::string_view piece = bytes.substr(0, kChunkBytes - (size_ - chunk_offset_));
+    CopyToBuffer(piece);
+    bytes.remove_prefix(piece.size());
+    if (size_ - chunk_offset_ == kChunkBytes) EndChunk();
+  }
 }
 
 void SectionFileWriter::EndSection(uint64_t tag) {
   PINKV_CHECK(open_slot_);
-  if (size_ > chunk_offset_) EndChunk(size_ - chunk_offset_);
+  if (size_ > chunk_offset_) EndChunk();
   directory_.sections.push_back({*open_slot_, directory_.GetDataEnd(), section_size(), tag});
   open_slot_.reset();
 }
 
 Task<Status> SectionFileWriter::Flush() {
-  return WriteBuffer(AlignDown(chunk_offset_ - buffer_offset_, kBackgroundStepBytes));
+  for (; !full_buffers_.empty(); full_buffers_.pop_front()) {
+    const uint64_t step_bytes = std::min(kBackgroundStepBytes, size_ - written_bytes_);
+    co_await files_.scheduler().Acquire(files_.runtime(), work_class_, step_bytes);
+    CO_RETURN_IF_ERROR(co_await file_->file().Write(
+        written_bytes_, full_buffers_.front().Slice(0, step_bytes), WriteMode::kUnsynced));
+    written_bytes_ += step_bytes;
+    spare_buffers_.push_back(std::move(full_buffers_.front()));
+  }
+  co_return {};
 }
 
 Task<Result<SectionFileRef>> SectionFileWriter::Finish(std::string_view indexes) {
   PINKV_CHECK(!open_slot_);
-  const std::string encoded_directory = directory_.Encode();
   directory_.has_index_copy = !indexes.empty() && NeedsIndexCopy(directory_.sections);
-  CopyToBuffer(std::string(directory_.GetIndexCopyOffset() - size_, '\0'));
-  for (size_t offset = 0; directory_.has_index_copy && offset < indexes.size();
-       offset += kBackgroundStepBytes) {
-    CopyToBuffer(indexes.substr(offset, kBackgroundStepBytes));
-    CO_RETURN_IF_ERROR(
-        co_await WriteBuffer(AlignDown(size_ - buffer_offset_, kBackgroundStepBytes)));
+  Buffer trailer;
+  SectionFileRef finished;
+  const auto encode_directory = [&](const std::stop_token& /*stop*/) {
+    const std::string encoded = directory_.Encode();
+    trailer = BuildSectionFileTrailer(encoded, directory_.has_index_copy);
+    finished = std::make_shared<const SectionFile>(file_, ComputeChecksum(encoded), directory_);
+  };
+  if (directory_.sections.size() > kMaxSectionsPerStep) {
+    co_await files_.runtime().RunOnWorker(encode_directory);
+  } else {
+    encode_directory({});
   }
-  CopyToBuffer(std::string(directory_.ComputeTrailerOffset() - size_, '\0'));
-  CopyToBuffer(BuildSectionFileTrailer(encoded_directory, directory_.has_index_copy).view());
-  CO_RETURN_IF_ERROR(co_await WriteBuffer(size_ - buffer_offset_));
+  const auto get_padding = [&] { return std::string(AlignUp(size_, kBlockSize) - size_, '\0'); };
+  CO_RETURN_IF_ERROR(co_await WriteTrailerBytes(get_padding()));
+  if (directory_.has_index_copy) {
+    CO_RETURN_IF_ERROR(co_await WriteTrailerBytes(indexes));
+    CO_RETURN_IF_ERROR(co_await WriteTrailerBytes(get_padding()));
+  }
+  CO_RETURN_IF_ERROR(co_await WriteTrailerBytes(trailer.view()));
+  if (size_ > buffer_offset_) full_buffers_.push_back(std::move(buffer_));
+  CO_RETURN_IF_ERROR(co_await Flush());
+  spare_buffers_.clear();
   CO_RETURN_IF_ERROR(co_await file_->file().Sync());
-  co_return std::make_shared<const SectionFile>(std::move(file_),
-                                                ComputeChecksum(encoded_directory), directory_);
+  file_.reset();
+  co_return finished;
 }
 
 void SectionFileWriter::CopyToBuffer(std::string_view bytes) {
-  const uint64_t buffered_bytes = size_ - buffer_offset_;
-  const uint64_t required_bytes = buffered_bytes + bytes.size();
-  if (required_bytes > buffer_.size()) [[unlikely]] {
-    Buffer grown =
-        Buffer::Allocate(AlignUp(std::max(required_bytes, 2 * buffer_.size()), kChunkBytes));
-    std::copy_n(buffer_.data(), buffered_bytes, grown.data());
-    buffer_ = std::move(grown);
+  if (buffer_.empty()) [[unlikely]] {
+    if (spare_buffers_.empty()) ReserveBuffers(0);
+    buffer_ = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
   }
-  std::ranges::copy(bytes, buffer_.data() + buffered_bytes);
+  std::ranges::copy(bytes, buffer_.data() + (size_ - buffer_offset_));
   size_ += bytes.size();
 }
 
-void SectionFileWriter::EndChunk(uint64_t chunk_size) {
-  directory_.chunk_checksums.push_back(
-      ComputeChecksum(buffer_.view().substr(chunk_offset_ - buffer_offset_, chunk_size)));
-  chunk_offset_ += chunk_size;
+void SectionFileWriter::EndChunk() {
+  directory_.chunk_checksums.push_back(ComputeChecksum(
+      buffer_.view().substr(chunk_offset_ - buffer_offset_, size_ - chunk_offset_)));
+  chunk_offset_ = size_;
+  QueueFullBuffer();
 }
 
-Task<Status> SectionFileWriter::WriteBuffer(uint64_t byte_count) {
-  if (byte_count == 0) co_return {};
-  for (uint64_t offset = 0; offset < byte_count; offset += kBackgroundStepBytes) {
-    const uint64_t step_bytes = std::min(kBackgroundStepBytes, byte_count - offset);
-    co_await files_.scheduler().Acquire(files_.runtime(), work_class_, step_bytes);
-    CO_RETURN_IF_ERROR(co_await file_->file().Write(
-        buffer_offset_ + offset, buffer_.Slice(offset, step_bytes), WriteMode::kUnsynced));
+Task<Status> SectionFileWriter::WriteTrailerBytes(std::string_view bytes) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kChunkBytes) {
+    CopyToBuffer(bytes.substr(offset, kChunkBytes));
+    QueueFullBuffer();
+    CO_RETURN_IF_ERROR(co_await Flush());
   }
-  buffer_offset_ += byte_count;
-  std::memmove(buffer_.data(), buffer_.data() + byte_count, size_ - buffer_offset_);
   co_return {};
+}
+
+void SectionFileWriter::QueueFullBuffer() {
+  if (size_ - buffer_offset_ < kBackgroundStepBytes) return;
+  const Buffer& full = full_buffers_.emplace_back(std::exchange(buffer_, {}));
+  const std::string_view excess =
+      full.view().substr(0, size_ - buffer_offset_).substr(kBackgroundStepBytes);
+  size_ = buffer_offset_ += kBackgroundStepBytes;
+  CopyToBuffer(excess);
 }
 
 }  // namespace pinkv

@@ -6,12 +6,14 @@
 // read smaller pieces add their own checksums.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "retention/file_registry.h"
 #include "retention/section_directory.h"
@@ -49,11 +51,15 @@ class SectionFile {
   SectionList sections_;
 };
 
-// Writes one SectionFile sequentially, in paced steps. An unfinished file is collected.
+// Writes one SectionFile sequentially, in paced steps. An unfinished file is collected. A worker
+// thread may add sections while no Flush runs.
 class SectionFileWriter {
  public:
   static Task<Result<std::unique_ptr<SectionFileWriter>>> Create(FileRegistry& files, FileKind kind,
                                                                  WorkClass work_class);
+
+  // Allocates the buffers for `byte_count` more bytes, from the calling thread's memory.
+  void ReserveBuffers(uint64_t byte_count);
 
   // Slots strictly increase.
   void BeginSection(SlotId slot);
@@ -66,7 +72,7 @@ class SectionFileWriter {
   uint64_t size() const { return size_; }
 
   // True when at least one step is buffered; the caller then awaits Flush to bound memory.
-  bool NeedsFlush() const { return chunk_offset_ - buffer_offset_ >= kBackgroundStepBytes; }
+  bool NeedsFlush() const { return !full_buffers_.empty(); }
   Task<Status> Flush();
   // Writes the directory and syncs the file, but not its name. A value segment passes the
   // concatenated `indexes` of its sections.
@@ -77,8 +83,11 @@ class SectionFileWriter {
       : files_(files), file_(std::move(file)), work_class_(work_class) {}
 
   void CopyToBuffer(std::string_view bytes);
-  void EndChunk(uint64_t chunk_size);
-  Task<Status> WriteBuffer(uint64_t byte_count);
+  void EndChunk();
+  // Appends bytes that follow the last section.
+  Task<Status> WriteTrailerBytes(std::string_view bytes);
+  // Queues the first step of buffer_ once no open chunk overlaps it.
+  void QueueFullBuffer();
 
   FileRegistry& files_;
   FileRef file_;
@@ -89,6 +98,9 @@ class SectionFileWriter {
   Buffer buffer_;
   uint64_t buffer_offset_ = 0;
   uint64_t chunk_offset_ = 0;
+  std::deque<Buffer> full_buffers_;  // Each starts with one step, from written_bytes_ on.
+  uint64_t written_bytes_ = 0;
+  std::vector<Buffer> spare_buffers_;
   uint64_t size_ = 0;
 };
 

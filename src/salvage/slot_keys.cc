@@ -106,13 +106,10 @@ Task<Result<std::vector<IndexEntry>>> KeyReader::ReadIndex(const SectionFileRef&
   const SectionRange sections = file->sections().SelectSlots({slot, slot});
   const Section section = *sections.first;
   const auto decode = [&](std::string_view index) -> Result<std::vector<IndexEntry>> {
-    IndexDecoder decoder(*file, section, index);
     std::vector<IndexEntry> entries;
-    for (std::vector<IndexEntry> block; !decoder.is_finished();) {
-      RETURN_IF_ERROR(decoder.DecodeBlock(block));
-      entries.insert(entries.end(), block.begin(), block.end());
-    }
-    return entries;
+    const auto append_entry = [&](const IndexEntry& entry) { entries.push_back(entry); };
+    if (IndexDecoder(section, index).VisitEntries(append_entry)) return entries;
+    return MakeIndexError(*file, slot);
   };
   const auto read_at = [&](uint64_t offset) -> Task<Result<std::vector<IndexEntry>>> {
     CO_ASSIGN_OR_RETURN(const Buffer index,

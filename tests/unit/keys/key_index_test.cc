@@ -1,3 +1,5 @@
+#include <set>
+
 #include "base/serialization.h"
 #include "unit/keys/index_fixture.h"
 
@@ -331,6 +333,42 @@ TEST_F(KeyIndexTest, RestartLoadsASlotThatExceedsOneBatch) {
   }
   Unwrap(Restart());
   CheckAllKeys();
+}
+
+// Each kind of entry follows each other kind, both within a batch and in a later one.
+TEST_F(KeyIndexTest, RestartResolvesEveryEntryKindAcrossBatches) {
+  constexpr uint64_t kChangedKeyCount = 2000;
+  constexpr UnixMillis kFarExpiry = UnixMillis{1} << 50;
+  constexpr std::array kExpiries = {kNoExpiry, UnixMillis{5000}, kFarExpiry};
+  context->segment_size_bytes = kMiB;
+  slot_count = 1;
+  for (uint64_t round = 1; round <= 12; ++round) {
+    PutRange(round * 20'000, (round + 1) * 20'000, 1);
+    for (uint64_t number = 0; number < kChangedKeyCount; ++number) {
+      const UnixMillis expiry = kExpiries.at(random.DrawBelow(kExpiries.size()));
+      const uint64_t choice = random.DrawBelow(12);
+      if (choice == 0) Put(number, 1, {.expiry = expiry});
+      if (choice == 1) Put(number, 0, {ValueType::kSet, expiry, CollectionId{number + 1}});
+      if (choice == 2) Delete(number);
+      if (choice == 3 || choice == 4) Expire(number, expiry);
+    }
+    verifies_checkpoints = round == 12;
+    TakeCheckpoint();
+  }
+  Unwrap(Restart());
+  CheckAllKeys();
+  for (uint64_t number = 0; number < kChangedKeyCount; ++number) {
+    const auto key = applied.keys.find(GetKeyId(number));
+    EXPECT_EQ(index->IsCollectionLive(SlotId{0}, CollectionId{number + 1}),
+              key != applied.keys.end() && key->second.collection != CollectionId{});
+  }
+  const auto is_due = [](const auto& key) { return key.second.expiry == 5000; };
+  std::set<KeyDigest> due_keys;
+  for (int step = 0; step < 100; ++step) {
+    index->ScanExpired(
+        5000, [&](SlotId, const KeyDigest& digest, const KeyInfo&) { due_keys.insert(digest); });
+  }
+  EXPECT_EQ(due_keys.size(), std::ranges::count_if(applied.keys, is_due));
 }
 
 TEST_F(KeyIndexTest, RestartSkipsTheValuesOfLargeSections) {
