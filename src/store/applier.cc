@@ -11,6 +11,9 @@ constexpr size_t kBytesPerRecordCost = 2 * kKiB;
 constexpr uint64_t kMaxReadBytes = kMiB;
 // A larger batch is applied in several steps, and is assumed to conflict with every transaction.
 constexpr size_t kMaxSmallBatchBytes = 96 * kKiB;
+// Records between two steps of one record's prefetch. Applying them takes as long as a cache miss.
+constexpr size_t kPrefetchStepDistance = 5;
+constexpr size_t kPipelineDepth = KeyIndex::kPrefetchStepCount * kPrefetchStepDistance;
 // RangeIndex::IsOverloaded has no notification.
 constexpr Duration kOverloadPollInterval = 1ms;
 
@@ -22,8 +25,8 @@ std::string_view GetMember(const Record& record) {
 }  // namespace
 
 ObjectId Applier::DecodedRecord::GetObjectId() const {
-  return collection == CollectionId{} ? ObjectId::ForKey(slot, digest)
-                                      : ObjectId::ForCollection(slot, collection);
+  return collection == CollectionId{} ? ObjectId::ForKey(key.slot, key.digest)
+                                      : ObjectId::ForCollection(key.slot, collection);
 }
 
 Applier::Applier(StoreCore& core, TransactionTable& transactions, WatchTable& watches,
@@ -36,6 +39,7 @@ Applier::Applier(StoreCore& core, TransactionTable& transactions, WatchTable& wa
       digests_(digests),
       checkpointer_(checkpointer),
       writer_(writer),
+      read_ahead_finished_(core.runtime),
       committed_(core.runtime),
       scope_(core.runtime) {}
 
@@ -47,6 +51,8 @@ void Applier::Stop() {
   current_.reset();
   later_batches_ = {};
   buffer_ = {};
+  read_ahead_address_.reset();
+  read_ahead_result_.reset();
   transactions_.SetAdmissionPaused(false);
 }
 
@@ -75,13 +81,8 @@ Task<Status> Applier::Wait(WaitReason reason) {
     case WaitReason::kNextTurn:
       co_await core_.runtime.Yield();
       break;
-    case WaitReason::kLogRead: {
-      const uint64_t max_bytes = std::min(CountApplicableBytes(), kMaxReadBytes);
-      CO_ASSIGN_OR_RETURN(buffer_,
-                          co_await core_.log->ReadBatches(core_.applied.address, max_bytes));
-      later_batches_ = buffer_.view();
-      break;
-    }
+    case WaitReason::kLogRead:
+      co_return co_await ReadBatches();
     case WaitReason::kTransactions:
       core_.runtime.ReachProbe("store.apply_waits_for_transaction");
       co_await transactions_.changed().Wait();
@@ -100,6 +101,29 @@ Task<Status> Applier::Wait(WaitReason reason) {
     }
   }
   co_return Status{};
+}
+
+Task<Status> Applier::ReadBatches() {
+  while (read_ahead_address_ && !read_ahead_result_) co_await read_ahead_finished_.Wait();
+  const LogAddress address = core_.applied.address;
+  if (std::exchange(read_ahead_address_, std::nullopt) != address) {
+    co_await ReadAhead(address, std::min(CountApplicableBytes(), kMaxReadBytes));
+  }
+  CO_ASSIGN_OR_RETURN(buffer_, *std::exchange(read_ahead_result_, std::nullopt));
+  later_batches_ = buffer_.view();
+
+  const LogAddress next_address = address + buffer_.size();
+  if (CountApplicableBytes() > buffer_.size() && !core_.log->ReadCachedBatches(next_address, 0)) {
+    read_ahead_address_ = next_address;
+    scope_.Spawn(
+        ReadAhead(next_address, std::min(CountApplicableBytes() - buffer_.size(), kMaxReadBytes)));
+  }
+  co_return Status{};
+}
+
+Task<> Applier::ReadAhead(LogAddress address, uint64_t max_bytes) {
+  read_ahead_result_ = co_await core_.log->ReadBatches(address, max_bytes);
+  read_ahead_finished_.NotifyAll();
 }
 
 Applier::WaitReason Applier::RunStep() {
@@ -202,51 +226,65 @@ bool Applier::ConflictsWithTransactions() {
   DecodedRecord decoded;
   std::string_view records = current_->unapplied_records;
   while (!records.empty() && DecodeRecord(records, nullptr, decoded)) {
-    if (used_objects.contains(decoded.GetObjectId()) || used_slots.Contains(decoded.slot)) {
+    if (used_objects.contains(decoded.GetObjectId()) || used_slots.Contains(decoded.key.slot)) {
       return true;
     }
   }
   return false;
 }
 
+// Each cycle decodes one record, advances the prefetches of earlier ones, and applies the oldest.
+// The cache misses of a record therefore overlap with the work on others.
 size_t Applier::ApplyRecords() {
-  CurrentBatch& current = *current_;
+  static_assert(kPipelineDepth < std::tuple_size_v<decltype(pipeline_)>);
+  const CurrentBatch& current = *current_;
   const bool is_large = current.batch.records.size() > kMaxSmallBatchBytes;
-  const Overlay& overlay = writer_.overlay();
-  const size_t known_digest_count = overlay.CountKeyRecords(current.batch.end.address);
-  size_t count = 0;
-  while (!current.unapplied_records.empty() && (!is_large || count < kStepRecordCount)) {
-    size_t window_size = 0;
-    lookups_.clear();
-    for (; window_size < window_.size() && !current.unapplied_records.empty(); ++window_size) {
-      DecodedRecord& decoded = window_[window_size];
-      const KeyDigest* known_digest = current.key_record_count < known_digest_count
-                                          ? &overlay.GetDigest(current.key_record_count)
-                                          : nullptr;
-      if (!DecodeRecord(current.unapplied_records, known_digest, decoded)) [[unlikely]] {
-        core_.context.report_failure(
-            MakeError(ErrorCode::kMalformed, "malformed log record at address {}", decoded.address)
-                .error());
-        return count;
-      }
-      if (decoded.collection == CollectionId{}) {
-        ++current.key_record_count;
-        core_.keys->PrefetchSlot(decoded.slot);
-        // A put overwrites the cached value in place.
-        lookups_.push_back(
-            {decoded.digest, decoded.slot, std::holds_alternative<PutRecord>(decoded.record)});
-      } else if (!core_.is_writing) {
-        core_.ranges->PrefetchWrite({decoded.slot, decoded.collection}, GetMember(decoded.record));
-      }
-      count += 1 + decoded.size / kBytesPerRecordCost;
+  const size_t known_digest_count = writer_.overlay().CountKeyRecords(current.batch.end.address);
+  const KeyIndex& keys = *core_.keys;
+  size_t cost = 0;
+  size_t decoded_count = 0;
+  // Null before the first record and after the last one.
+  const auto find_record = [&](size_t index) {
+    return index < decoded_count ? &pipeline_[index % pipeline_.size()] : nullptr;
+  };
+  for (size_t cycle = 0; cycle < decoded_count + kPipelineDepth; ++cycle) {
+    if (!current.unapplied_records.empty() && (!is_large || cost < kStepRecordCount)) {
+      DecodedRecord& decoded = pipeline_[decoded_count++ % pipeline_.size()];
+      if (!DecodeNextRecord(known_digest_count, decoded)) return cost;
+      cost += 1 + decoded.size / kBytesPerRecordCost;
     }
-    core_.keys->Prefetch(lookups_);
-    for (const DecodedRecord& decoded : std::span(window_).first(window_size)) {
-      if (is_large) TrackCollection(decoded);
-      ApplyRecord(decoded);
+#pragma unroll
+    for (size_t step = 0; step < KeyIndex::kPrefetchStepCount; ++step) {
+      const DecodedRecord* decoded = find_record(cycle - step * kPrefetchStepDistance);
+      if (decoded && decoded->collection == CollectionId{}) keys.PrefetchStep(step, decoded->key);
+    }
+    if (const DecodedRecord* decoded = find_record(cycle - kPipelineDepth)) {
+      if (is_large) TrackCollection(*decoded);
+      ApplyRecord(*decoded);
     }
   }
-  return count;
+  return cost;
+}
+
+bool Applier::DecodeNextRecord(size_t known_digest_count, DecodedRecord& decoded) {
+  CurrentBatch& current = *current_;
+  const KeyDigest* known_digest = current.key_record_count < known_digest_count
+                                      ? &writer_.overlay().GetDigest(current.key_record_count)
+                                      : nullptr;
+  if (!DecodeRecord(current.unapplied_records, known_digest, decoded)) [[unlikely]] {
+    core_.context.report_failure(
+        MakeError(ErrorCode::kMalformed, "malformed log record at address {}", decoded.address)
+            .error());
+    return false;
+  }
+  if (decoded.collection == CollectionId{}) {
+    ++current.key_record_count;
+    // A put overwrites the cached value in place.
+    decoded.key.reads_value = std::holds_alternative<PutRecord>(decoded.record);
+  } else if (!core_.is_writing) {
+    core_.ranges->PrefetchWrite({decoded.key.slot, decoded.collection}, GetMember(decoded.record));
+  }
+  return true;
 }
 
 bool Applier::DecodeRecord(std::string_view& records, const KeyDigest* known_digest,
@@ -260,12 +298,12 @@ bool Applier::DecodeRecord(std::string_view& records, const KeyDigest* known_dig
   decoded.collection = {};
   std::visit(
       [&]<typename T>(const T& record) {
-        if constexpr (requires { record.slot; }) decoded.slot = record.slot;
+        if constexpr (requires { record.slot; }) decoded.key.slot = record.slot;
         if constexpr (std::is_same_v<T, PutRecord>) {
-          decoded.digest =
+          decoded.key.digest =
               known_digest != nullptr ? *known_digest : core_.hasher.ComputeDigest(record.key);
         } else if constexpr (requires { record.digest; }) {
-          decoded.digest = record.digest;
+          decoded.key.digest = record.digest;
         } else if constexpr (requires { record.collection; }) {
           decoded.collection = record.collection;
         }
@@ -277,10 +315,11 @@ bool Applier::DecodeRecord(std::string_view& records, const KeyDigest* known_dig
 void Applier::TrackCollection(const DecodedRecord& decoded) {
   CollectionId collection = decoded.collection;
   if (collection == CollectionId{}) {
-    collection = core_.keys->Find(decoded.slot, decoded.digest).value_or(KeyInfo{}).collection;
+    collection =
+        core_.keys->Find(decoded.key.slot, decoded.key.digest).value_or(KeyInfo{}).collection;
   }
   if (collection == CollectionId{}) return;
-  core_.partial_batch_collections.insert(ObjectId::ForCollection(decoded.slot, collection));
+  core_.partial_batch_collections.insert(ObjectId::ForCollection(decoded.key.slot, collection));
 }
 
 void Applier::ApplyRecord(const DecodedRecord& decoded) {
@@ -292,7 +331,7 @@ void Applier::ApplyRecord(const DecodedRecord& decoded) {
   std::visit(
       [&]<typename T>(const T& record) {
         if constexpr (std::is_same_v<T, PutRecord>) {
-          core_.keys->Apply(record, decoded.digest, decoded.address, decoded.size);
+          core_.keys->Apply(record, decoded.key.digest, decoded.address, decoded.size);
         } else if constexpr (requires { record.digest; }) {
           core_.keys->Apply(record, decoded.address);
         } else if constexpr (requires { record.collection; }) {

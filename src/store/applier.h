@@ -51,8 +51,7 @@ class Applier {
 
   struct DecodedRecord {
     Record record;
-    SlotId slot;
-    KeyDigest digest;         // Of a key record.
+    KeyLookup key;            // Only the slot is set in a member record.
     CollectionId collection;  // Nonzero in a member record.
     LogAddress address;
     uint32_t size = 0;
@@ -62,6 +61,9 @@ class Applier {
 
   Task<> Run();
   Task<Status> Wait(WaitReason reason);
+  // Replaces buffer_ by the next batches from disk, and starts to read those after them.
+  Task<Status> ReadBatches();
+  Task<> ReadAhead(LogAddress address, uint64_t max_bytes);
   WaitReason RunStep();
   // Each returns nullopt if the step can go on.
   std::optional<WaitReason> LoadNextBatch();
@@ -69,6 +71,8 @@ class Applier {
   bool ConflictsWithTransactions();
   // Applies a whole small batch or one step of a large one, and returns the cost in records.
   size_t ApplyRecords();
+  // Decodes the next record of the current batch, and reports a failure.
+  bool DecodeNextRecord(size_t known_digest_count, DecodedRecord& decoded);
   // Removes the first record from `records`. Returns false unless it is a valid data record.
   bool DecodeRecord(std::string_view& records, const KeyDigest* known_digest,
                     DecodedRecord& decoded) const;
@@ -91,9 +95,11 @@ class Applier {
   Buffer buffer_;  // Holds committed batches only, so a tail truncation cannot invalidate it.
   std::string_view later_batches_;
   std::optional<CurrentBatch> current_;
-  // Records are decoded and their index entries prefetched one window ahead of their application.
-  std::array<DecodedRecord, 32> window_;
-  std::vector<KeyLookup> lookups_;
+  std::optional<LogAddress> read_ahead_address_;
+  std::optional<Result<Buffer>> read_ahead_result_;
+  // A ring of the records that are decoded and being prefetched, but not applied yet.
+  std::array<DecodedRecord, 32> pipeline_;
+  Notifier read_ahead_finished_;
   Notifier committed_;
   TaskScope scope_;
 };

@@ -16,6 +16,10 @@ constexpr uint64_t kThresholdDivisor = 48;
 // Bounds, in segments, on the log bytes that trigger a checkpoint. The upper one bounds replay.
 constexpr uint64_t kMinLogThresholdSegments = 4;
 constexpr uint64_t kMaxLogThresholdSegments = 16;
+// Replaying a record takes ten times as long as loading a key. So that tiny records do not dominate
+// a restart, this fraction of the keys triggers a checkpoint, but at least the minimum.
+constexpr uint64_t kRecordThresholdDivisor = 64;
+constexpr uint64_t kMinRecordThreshold = 1 << 20;
 constexpr uint64_t kBatchesPerDiskCheck = 64;
 constexpr size_t kMaxMovedRecordCount = 8192;
 constexpr Duration kMaxFreezeDelay = 2s;
@@ -84,6 +88,7 @@ void Checkpointer::HandleAppliedBatch() {
   if (frozen_) return;
   // Each commit is padded to a block, so small batches fill segments faster than addresses.
   is_requested_ |= core_.applied.address - cut_ >= log_threshold_bytes_ ||
+                   core_.keys->unfrozen_record_count() >= record_threshold_ ||
                    (++batch_count_ % kBatchesPerDiskCheck == 0 &&
                     CountReleasableLogBytes() >= log_threshold_bytes_);
   BeginIfDue();
@@ -174,6 +179,8 @@ void Checkpointer::UpdateSchedule(uint64_t data_bytes) {
   log_threshold_bytes_ =
       std::clamp(data_bytes / kThresholdDivisor, kMinLogThresholdSegments * segment_bytes,
                  kMaxLogThresholdSegments * segment_bytes);
+  record_threshold_ = std::max(core_.keys->CountKeysIn(SlotSet::All()) / kRecordThresholdDivisor,
+                               kMinRecordThreshold);
   obsolete_threshold_bytes_ = std::max(data_bytes / kThresholdDivisor, 2 * segment_bytes);
   // The jitter keeps copies that started together from flushing together.
   const Duration interval = core_.options.checkpoint_interval;

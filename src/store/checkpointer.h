@@ -62,6 +62,7 @@ class Checkpointer {
   // Derived from the current checkpoint.
   LogAddress cut_;
   uint64_t log_threshold_bytes_ = 0;
+  uint64_t record_threshold_ = 0;
   uint64_t obsolete_threshold_bytes_ = 0;
   MonotonicTime publication_time_;
   MonotonicTime interval_end_;

@@ -236,7 +236,8 @@ class Store : private RetainedLog {
   Task<> CloseIndexes();
   Task<Status> ReplaceLog(const LogOrigin& origin);
   Task<Status> AdoptCheckpoint(const Checkpoint& checkpoint, const CheckpointParts& parts);
-  Task<Status> OpenIndexes(const CheckpointParts& parts);
+  // Runs `open_log` while the keys are loaded. core_.log exists once that has succeeded.
+  Task<Status> OpenIndexes(const CheckpointParts& parts, Task<Status> open_log);
   void BecomeComplete(const CheckpointMetadata& metadata);
 
   StoreCore core_;

@@ -1,6 +1,7 @@
 // The transitions between a Store's states: recovery, initialization, seeding and truncation.
 #include <algorithm>
 
+#include "io/combinators.h"
 #include "store/store.h"
 
 namespace pinkv {
@@ -62,12 +63,14 @@ Task<Status> Store::Recover(LeaseBudget& lease_budget) {
     CO_ASSIGN_OR_RETURN(parts, SplitCheckpoint(checkpoint, core_.hasher));
   }
   const LogOrigin& origin = parts.metadata.cut;
-  CO_ASSIGN_OR_RETURN(
-      core_.log, co_await RecordLog::Open(core_.context, manifest.log_id, origin, core_.progress));
-  core_.applied = origin.position;
-  core_.commit_address = origin.position.address;
-  CO_RETURN_IF_ERROR(co_await imports_.Load(manifest.log_id, checkpoint));
-  if (is_complete) CO_RETURN_IF_ERROR(co_await OpenIndexes(parts));
+  const auto open_log = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(core_.log, co_await RecordLog::Open(core_.context, manifest.log_id, origin,
+                                                            core_.progress));
+    core_.applied = origin.position;
+    core_.commit_address = origin.position.address;
+    co_return co_await imports_.Load(manifest.log_id, checkpoint);
+  };
+  CO_RETURN_IF_ERROR(co_await (is_complete ? OpenIndexes(parts, open_log()) : open_log()));
   CO_ASSIGN_OR_RETURN(core_.leases,
                       co_await LeaseRegistry::Open(*core_.files, lease_budget, *this, checkpoint));
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
@@ -196,7 +199,8 @@ Task<Status> Store::ReplaceLog(const LogOrigin& origin) {
 }
 
 Task<Status> Store::AdoptCheckpoint(const Checkpoint& checkpoint, const CheckpointParts& parts) {
-  Status status = co_await OpenIndexes(parts);
+  const auto keep_log = []() -> Task<Status> { co_return Status{}; };
+  Status status = co_await OpenIndexes(parts, keep_log());
   if (status) status = co_await publisher_.PublishCheckpoint(checkpoint);
   if (status) {
     BecomeComplete(parts.metadata);
@@ -208,17 +212,34 @@ Task<Status> Store::AdoptCheckpoint(const Checkpoint& checkpoint, const Checkpoi
   co_return status;
 }
 
-Task<Status> Store::OpenIndexes(const CheckpointParts& parts) {
-  CO_ASSIGN_OR_RETURN(core_.keys, co_await KeyIndex::Open(core_.context, *core_.log, parts.keys,
-                                                          parts.metadata.cut.position.address));
+Task<Status> Store::OpenIndexes(const CheckpointParts& parts, Task<Status> open_log) {
   // A collection that was once reported dead must stay so: merges may have dropped parts of it.
   const auto is_live = [this](CollectionKey collection) {
-    return core_.keys->IsCollectionLive(collection.slot, collection.id) ||
+    return !core_.keys || core_.keys->IsCollectionLive(collection.slot, collection.id) ||
            core_.partial_batch_collections.contains(
                ObjectId::ForCollection(collection.slot, collection.id));
   };
-  CO_ASSIGN_OR_RETURN(core_.ranges,
-                      co_await RangeIndex::Open(core_.context, parts.range_files, is_live));
+  std::unique_ptr<RangeIndex> ranges;
+  const auto open_log_and_ranges = [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await open_log);
+    CO_ASSIGN_OR_RETURN(ranges,
+                        co_await RangeIndex::Open(core_.context, parts.range_files, is_live));
+    co_return Status{};
+  };
+  // Both run to their end, so that the reported error does not depend on timing.
+  Status status;
+  Result<std::unique_ptr<KeySpace>> keys;
+  const auto open_part = [&](size_t index) -> Task<Status> {
+    if (index == 0) status = co_await open_log_and_ranges();
+    if (index == 1) keys = co_await KeyIndex::LoadKeys(core_.context, parts.keys);
+    co_return Status{};
+  };
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(core_.runtime, 2, 2, open_part));
+  CO_RETURN_IF_ERROR(status);
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<KeySpace> space, std::move(keys));
+  core_.keys =
+      std::make_unique<KeyIndex>(std::move(space), *core_.log, parts.metadata.cut.position.address);
+  core_.ranges = std::move(ranges);
   co_return Status{};
 }
 
