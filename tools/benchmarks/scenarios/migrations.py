@@ -37,7 +37,7 @@ def _make_probe_key(slot: int) -> str:
     return next(key for key in keys if compute_slot(key) == slot)
 
 
-def _migrate_slot(driver: Driver, slot: int) -> Move:
+def migrate_slot(driver: Driver, slot: int) -> Move:
     target = 1 - _find_owner(driver.get_status(), slot)["id"]
     move = Move(driver, "migration", "migrate", "--slots", slot, "--to-shard", target)
     driver.wait_until(move.poll_status, "the migration ends")
@@ -96,7 +96,7 @@ def run_migration(driver: Driver) -> Findings:
         probe = pool.apply_async(observe_handoff, (*primaries, *keys, interval))
         driver.start_load()
         driver.start_phase("migration")
-        move = _migrate_slot(driver, _LEADERBOARD_SLOT)
+        move = migrate_slot(driver, _LEADERBOARD_SLOT)
         phases = driver.stop_load()
         handoff = probe.get()
     yield Figure("migration_size", move.byte_count / 1e6, "MB")
@@ -131,7 +131,7 @@ def run_slot_migration(driver: Driver) -> Findings:
     slot_bytes = driver.options.data_size / SLOTS_PER_SHARD
     driver.start_load()
     driver.start_phase("migration")
-    move = _migrate_slot(driver, slot)
+    move = migrate_slot(driver, slot)
     phases = driver.stop_load()
     yield from describe_phases(driver, phases)
     yield Figure("slot_values", slot_bytes / 1e6, "MB")
@@ -144,7 +144,7 @@ def run_slot_migration(driver: Driver) -> Findings:
         yield Figure(f"{role}_reads_under_load", read_bytes / 1e6, "MB")
 
     earlier_bytes = _wait_for_idle_disks(driver)
-    move = _migrate_slot(driver, slot + 1)
+    move = migrate_slot(driver, slot + 1)
     export_bytes = sum(
         driver.hosts.samples[copy["node"]][-1]["read_bytes"] - earlier_bytes[copy["node"]]
         for copy in source["copies"]

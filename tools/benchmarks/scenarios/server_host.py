@@ -138,6 +138,8 @@ class ServerHost:
             self._process.wait()
             os.sync()
             self._start_server()
+        elif phase == "all_dead":
+            self._fault = "dead"
         elif phase in _FAULT_PHASES:
             role, fault = _FAULT_PHASES[phase]
             if self._name == ("n1" if self._deployment.peer else find_node(self._status, role)):

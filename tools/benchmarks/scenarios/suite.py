@@ -10,7 +10,7 @@ from threading import Event
 
 from benchmarks import results
 from benchmarks.results import Figure, Gate, Results, print_lines
-from benchmarks.scenarios import failures, migrations, syncs
+from benchmarks.scenarios import failures, migrations, real_size, syncs
 from benchmarks.scenarios.deployment import Deployment, Layout
 from benchmarks.scenarios.driver import Driver
 from benchmarks.scenarios.targets import Findings
@@ -22,6 +22,10 @@ _SORTED_SET_SHARDS = replace(_TWO_SHARDS, load_flags=(_SHARD_SLOTS_FLAG, "--work
 # Valkey and Redis fail over only with the votes of most primaries. All data is in the first shard.
 _VOTING_SHARDS = Layout(node_count=9, shard_count=3, load_flags=("--slots=0-5460",))
 _TIGHT_CAP_FLAG = f"--lease-cap={syncs.TIGHT_LEASE_CAP_MIB}MiB"
+# The second shard is the target of the migration. The node flags restore the defaults.
+_REAL_SIZE = Layout(shard_count=2, node_flags=("--checkpoint-interval=120s", "--segment-size=64MiB"))
+_MANY_KEYS_FLAGS = (_SHARD_SLOTS_FLAG, "--workload=set=3,get", "--value-size=12")
+_LARGE_RANGE_FLAGS = (_SHARD_SLOTS_FLAG, "--workload=zincrby=10,zrevrank,set=10")
 
 
 @dataclass(frozen=True)
@@ -58,6 +62,10 @@ SCENARIOS = {
     "planned-failover": Scenario(failures.run_planned_failover),
     "restart": Scenario(failures.run_restart),
     "soak": Scenario(failures.run_soak),
+    "many-keys": Scenario(real_size.run_real_size, replace(_REAL_SIZE, load_flags=_MANY_KEYS_FLAGS)),
+    "large-range": Scenario(
+        real_size.run_real_size, replace(_REAL_SIZE, load_flags=_LARGE_RANGE_FLAGS)
+    ),
 }
 
 

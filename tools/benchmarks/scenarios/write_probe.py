@@ -50,6 +50,9 @@ class WriteProbe:
         times = sorted(seconds for seconds, _ in self._acknowledgements)
         return _find_longest_gap([self._start_time, *times, self._end_time])
 
+    def has_acknowledgement(self) -> bool:
+        return bool(self._acknowledgements)
+
     def list_handover_gaps(self) -> list[float]:
         """For each change of the acknowledging server, the longest gap in seconds between the last
         two acknowledgements before it and the first two after it."""
