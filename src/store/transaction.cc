@@ -7,6 +7,8 @@
 namespace pinkv {
 
 constexpr size_t kSpillBytes = 32 * kKiB;
+// Of all writers. It covers a commit's latency, and adds little to that of the others.
+constexpr uint64_t kMaxUnappliedBytesBeforeSpill = 4 * kSpillBytes;
 // The range index has no notification for the end of an overload.
 constexpr Duration kSpillPollInterval = 1ms;
 
@@ -226,12 +228,12 @@ bool Transaction::IsSpillDue(CollectionId collection) const {
 }
 
 Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
-  // With one batch in flight, other writers neither queue behind it nor meet an overload.
+  // With few batches in flight, other writers neither queue for long nor meet an overload.
   while (true) {
     CO_RETURN_IF_ERROR(CheckSize());
     CO_RETURN_IF_ERROR(store_.resources_.CheckWrite(/*adds_data=*/true));
-    if (store_.applied().address >= spill_end_ && !store_.IsOverloaded() &&
-        !range_index().IsNearlyOverloaded()) {
+    if (store_.applied().address + kMaxUnappliedBytesBeforeSpill >= spill_end_ &&
+        !store_.IsOverloaded() && !range_index().IsNearlyOverloaded()) {
       break;
     }
     co_await store_.progress().WaitFor(kSpillPollInterval);
