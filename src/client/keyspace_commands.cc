@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kKeysPerStep = 32;
 // Whatever COUNT is.
 constexpr uint64_t kMaxScanKeyCount = 1024;
+// Once names are read ahead, a smaller page would only add round trips. COUNT is a hint.
+constexpr uint64_t kMinLongScanKeyCount = 512;
 // Of the node's memory. The caches shrink by as much as scans use.
 constexpr uint64_t kKeyNameMemoryDivisor = 32;
 constexpr uint64_t kAllKeyCount = std::numeric_limits<uint64_t>::max();
@@ -86,7 +88,7 @@ Task<Result<uint64_t>> VisitKeys(ServerRequest& request, SlotSet slots, uint64_t
       if (is_match && !visit(key.name)) co_return 0;
     }
     // Expired keys and keys of another type cost time too.
-    CO_RETURN_IF_ERROR(co_await PaceLoop(request, count / 4));
+    CO_RETURN_IF_ERROR(co_await PaceLoop(request, count / 2));
     cursor = page.next_cursor;
   } while (cursor != 0 && options.count > 0);
   co_return cursor;
@@ -136,6 +138,9 @@ Task<Status> HandleScan(ServerRequest& request) {
   CO_ASSIGN_OR_RETURN(ScanOptions options,
                       ParseScanOptions(request.arguments.subspan(2), std::nullopt));
   options.count = std::min(options.count, kMaxScanKeyCount);
+  if (request.context.copy != nullptr && GetKeyNameCache(request.context).IsReadingAhead(cursor)) {
+    options.count = std::max(options.count, kMinLongScanKeyCount);
+  }
   co_return co_await WriteMatchingKeys(request, SlotSet::All(), options, cursor);
 }
 

@@ -80,6 +80,11 @@ Task<bool> KeyNameCache::WaitForNames(uint64_t cursor) {
   co_return true;
 }
 
+bool KeyNameCache::IsReadingAhead(uint64_t cursor) {
+  const Stream* stream = FindStream(cursor);
+  return stream != nullptr && !stream->windows.empty();
+}
+
 void KeyNameCache::RecordPage(StoreCore& core, uint64_t cursor, uint64_t next_cursor,
                               size_t key_count, size_t read_count) {
   Stream* stream = FindStream(cursor);

@@ -29,6 +29,8 @@ class KeyNameCache {
   // Waits, with a short timeout, while the window that contains `cursor` is being read.
   // Returns false after the timeout.
   Task<bool> WaitForNames(uint64_t cursor);
+  // True if `cursor` belongs to a scan that is long enough to be read ahead.
+  bool IsReadingAhead(uint64_t cursor);
   // Reports a page of `key_count` keys, of which `read_count` each took a disk read.
   void RecordPage(StoreCore& core, uint64_t cursor, uint64_t next_cursor, size_t key_count,
                   size_t read_count);

@@ -12,7 +12,7 @@ constexpr uint64_t kNameChunkBytes = 64 * kKiB;
 // The largest disk read. A foreground read may wait for one: 0.8 ms at 150 MiB/s.
 constexpr uint64_t kExtentBytes = 128 * kKiB;
 constexpr uint64_t kMemoryBytesPerExtent = 96;
-constexpr size_t kKeysPerStep = 256;
+constexpr size_t kKeysPerStep = 128;
 constexpr size_t kReleasedEntriesPerStep = 8192;
 constexpr auto kMaxSkippedBytes = static_cast<uint64_t>(BackgroundScheduler::kBytesPerOperation);
 // An extent with this many keys is mostly read whole. Foreground reads queue behind such reads.

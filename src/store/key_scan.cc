@@ -17,6 +17,7 @@ constexpr Duration kDecisionTimeout = 8s;
 struct Candidate {
   SlotId slot;
   KeyDigest digest;
+  KeyInfo info;                   // When the page began.
   std::optional<ScannedKey> key;  // Stays empty if the key is gone before it is read.
   bool needs_disk_read = false;
 };
@@ -29,9 +30,10 @@ struct CandidatePage {
 CandidatePage FindCandidates(const KeyIndex& keys, const SlotSet& slots, uint64_t cursor,
                              size_t count) {
   CandidatePage page;
+  page.candidates.reserve(count);
   const KeyIndex::KeyVisitor add_candidate = [&](SlotId slot, const KeyDigest& digest,
-                                                 const KeyInfo& /*info*/) {
-    page.candidates.push_back({slot, digest, std::nullopt});
+                                                 const KeyInfo& info) {
+    page.candidates.push_back({slot, digest, info, std::nullopt});
   };
   const uint64_t first_slot = cursor >> 32;
   for (const SlotRange& range : slots.ranges()) {
@@ -82,15 +84,32 @@ Task<Result<std::optional<KeyInfo>>> FindUnexpiredKey(StoreCore& core, LogWriter
                       kDecisionTimeout / 1s);
 }
 
+std::optional<std::string_view> FindNameInMemory(StoreCore& core, const KeyNameCache* names,
+                                                 const Candidate& candidate) {
+  const auto name = names != nullptr
+                        ? names->FindName(core.hasher, candidate.slot, candidate.digest)
+                        : std::nullopt;
+  return name ? name : core.keys->FindCachedName(candidate.slot, candidate.digest);
+}
+
+// ReadCandidate without a coroutine. Returns false if that would wait.
+bool TryReadCandidate(StoreCore& core, LogWriter& writer, const KeyNameCache* names,
+                      Candidate& candidate) {
+  const KeyInfo& info = candidate.info;
+  if (!RequestExpiryDecision(core, writer, candidate.slot, info.expiry)) return false;
+  if (core.expiry_state.IsExpired(candidate.slot, info.expiry, core.logged_time)) return true;
+  const auto name = FindNameInMemory(core, names, candidate);
+  if (name) candidate.key = ScannedKey{std::string(*name), info.type};
+  return name.has_value();
+}
+
 Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, const KeyNameCache* names,
                            Candidate& candidate) {
   CO_ASSIGN_OR_RETURN(const std::optional<KeyInfo> info,
                       co_await FindUnexpiredKey(core, writer, candidate.slot, candidate.digest));
   if (!info) co_return Status{};
   Buffer storage;
-  auto name = names != nullptr ? names->FindName(core.hasher, candidate.slot, candidate.digest)
-                               : std::nullopt;
-  if (!name) name = core.keys->FindCachedName(candidate.slot, candidate.digest);
+  auto name = FindNameInMemory(core, names, candidate);
   if (!name) {
     candidate.needs_disk_read = true;
     const auto stored = co_await core.keys->Read(candidate.slot, candidate.digest, storage,
@@ -121,15 +140,19 @@ Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, si
   const ActivityCount::Guard guard = store.readers_.AddOperation();
   CandidatePage found = FindCandidates(*core.keys, slots & core.slots.owned_slots(), cursor,
                                        std::clamp<size_t>(count, 1, kMaxPageKeyCount));
+  std::vector<Candidate*> waiting;
+  for (Candidate& candidate : found.candidates) {
+    if (!TryReadCandidate(core, store.writer_, names, candidate)) waiting.push_back(&candidate);
+  }
   CO_RETURN_IF_ERROR(co_await RunConcurrently(
-      core.runtime, found.candidates.size(), kReadConcurrency, [&](size_t index) {
-        return ReadCandidate(core, store.writer_, names, found.candidates[index]);
-      }));
+      core.runtime, waiting.size(), kReadConcurrency,
+      [&](size_t index) { return ReadCandidate(core, store.writer_, names, *waiting[index]); }));
   if (names != nullptr) {
     names->RecordPage(core, cursor, found.next_cursor, found.candidates.size(),
                       std::ranges::count(found.candidates, true, &Candidate::needs_disk_read));
   }
   ScanPage page{.next_cursor = found.next_cursor};
+  page.keys.reserve(found.candidates.size());
   for (Candidate& candidate : found.candidates) {
     if (candidate.key) page.keys.push_back(std::move(*candidate.key));
   }

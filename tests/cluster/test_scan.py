@@ -25,8 +25,12 @@ def test_scan_returns_each_key_once_across_a_failover(start_cluster):
     node = cluster.get_copies(0, "replica")[0]["node"]
     cluster.run_admin_command("failover", "--shard", 0, "--to-node", node, "--wait")
     with Connection(cluster.get_primary(0)["address"]) as connection:
+        page_sizes = []
         while cursor != b"0":
             cursor, page = connection.execute_command("SCAN", cursor, "COUNT", 100)
             scanned_names += page
+            page_sizes.append(len(page))
+        # Pages grow only once the scan is read ahead.
+        assert page_sizes[0] < 200 < max(page_sizes)
         assert sorted(scanned_names) == sorted(names)
         assert sorted(connection.execute_command("KEYS", "*")) == sorted(names)
