@@ -20,6 +20,7 @@ class PeerReadSession {
 
   Task<> Run() {
     while (auto request = co_await WithTimeout(runtime_, 2 * kPeerReadIdleTimeout, Receive())) {
+      store_.RequestApply();
       const auto history = std::make_shared<const EpochHistory>(std::move(request->history));
       for (const PeerReadRequest::Read& read : request->reads) {
         if (running_read_count_ == kMaxRunningReadCount) {
