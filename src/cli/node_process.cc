@@ -6,6 +6,8 @@
 #include <chrono>
 #include <csignal>
 #include <memory>
+#include <optional>
+#include <random>
 #include <thread>
 #include <vector>
 
@@ -36,6 +38,7 @@ constexpr uint64_t kTrimThresholdPercent = 88;
 constexpr timespec kReloadPollInterval = {.tv_sec = 1};
 // A loop is the unit that moves between threads, so each copy should have its own.
 constexpr size_t kMinLoopCount = 8;
+constexpr Duration kRandomMoveInterval = 3ms;
 
 sigset_t BlockSignals(std::initializer_list<int> numbers) {
   sigset_t signals;
@@ -74,6 +77,16 @@ void ConfigureLoopThread(size_t thread_index, uint64_t pool_bytes) {
   if (!__has_feature(address_sanitizer) && pool_bytes >= kHugePageBytes) EnableHugePageBuffers();
 }
 
+// ThreadSanitizer finds races only between threads, and a light load would need just one.
+std::jthread StartRandomLoopMoves(LoopPool& loops, size_t thread_count) {
+  return std::jthread([&loops, thread_count](const std::stop_token& stop) {
+    for (std::minstd_rand random(getpid()); !stop.stop_requested();) {
+      loops.RequestMove(random() % loops.runtimes().size(), random() % thread_count);
+      std::this_thread::sleep_for(kRandomMoveInterval);
+    }
+  });
+}
+
 Status RunThreads(Node& node, LoopPool& loops, size_t thread_count, const sigset_t& stop_signals,
                   uint64_t memory_bytes) {
   const pthread_t signal_thread = pthread_self();
@@ -94,12 +107,15 @@ Status RunThreads(Node& node, LoopPool& loops, size_t thread_count, const sigset
       loops.RunThread(index);
     });
   }
+  std::jthread move_thread;
+  if (__has_feature(thread_sanitizer)) move_thread = StartRandomLoopMoves(loops, thread_count);
   int signal = 0;
   sigwait(&stop_signals, &signal);
   if (signal != SIGQUIT) {
     node.RequestShutdown();
     sigwait(&stop_signals, &signal);
   }
+  move_thread = {};
   loops.Stop([&](size_t loop_index) {
     if (loop_index == kControlLoopIndex) node_task.reset();
     node.CloseLoop(loop_index);

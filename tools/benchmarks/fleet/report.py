@@ -1,6 +1,7 @@
 """Turns a trial's measurements into gates, figures and tables."""
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
@@ -44,7 +45,10 @@ class TrialReport:
         self._fleet = fleet
         self._measurements = measurements
         self._link_limit = link_limit
-        self._idle_echo_ms = measurements.compute_echo_p99(idle_span)
+        # The median, because a server may still be compacting after the previous trial.
+        self._idle_echo_ms = statistics.median_low(
+            measurements.compute_echo_p99(idle_span, [node]) for node in measurements.servers
+        )
         is_remote = set(fleet.server_hosts) != set(fleet.load_hosts)
         allowance_ms = 2 * self._idle_echo_ms if is_remote else 0
         self._limits = LatencyLimits(_P99_LIMIT_MS + allowance_ms, _P999_LIMIT_MS + allowance_ms)

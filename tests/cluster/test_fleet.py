@@ -1,0 +1,67 @@
+"""bench/fleet runs all of its steps, and its gates fail when they should."""
+
+import math
+import subprocess
+
+from benchmarks.fleet.measurements import (
+    LatencyLimits,
+    Measurements,
+    find_recovery_time,
+    merge_shard_latencies,
+)
+from harness import REPOSITORY_ROOT
+
+
+def test_moves_under_the_fleet_load_lose_no_write(build, tmp_path):
+    command = [
+        REPOSITORY_ROOT / "bench/fleet",
+        *("--build-dir", build.directory, "--generator-dir", build.directory),
+        *("--servers", ",".join(["127.0.0.1"] * 4), "--shard-size=1MB", "--hot-spots"),
+        *("--output-dir", tmp_path, "--node-flags=--threads=2 --segment-size=1MiB --memory=1GiB"),
+        *("local", "load", "50:steady=2,replace,migrate,rebalance", "read-back"),
+    ]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=1200)
+
+    # The latency and bandwidth gates depend on the machine.
+    assert result.returncode in (0, 1), result.stdout + result.stderr
+    for gate, count in (
+        ("every answer is right", 3),
+        ("the move ends", 3),
+        ("all data was read back", 1),
+        ("pinkv verify passes", 1),
+    ):
+        assert result.stdout.count(f"pass  {gate}") == count, result.stdout + result.stderr
+
+
+def make_traffic(count=1000, p99_ms=5, histogram=()):
+    latency = {"count": count, "per_second": count, "histogram": histogram}
+    return {kind: latency | {"p99_ms": p99_ms, "p999_ms": p99_ms} for kind in ("reads", "writes")}
+
+
+def test_percentiles_cover_all_generators_of_a_shard():
+    windows = [
+        {"shards": [(3, make_traffic(995, histogram=[[1, 600], [2, 395]]))]},
+        {"shards": [(3, make_traffic(5, histogram=[[2, 1], [70, 4]]))]},
+    ]
+    [(index, shard)] = merge_shard_latencies(windows).items()
+
+    assert index == 3
+    assert shard["writes"] == {"per_second": 1000, "p50_ms": 1, "p99_ms": 2, "p999_ms": 70}
+    assert LatencyLimits(10, 50).compute_ratio(shard) > 1
+
+
+def test_recovery_requires_five_seconds_without_a_slow_or_silent_shard():
+    def list_shards(second):
+        other_shards = [] if second == 2 else [(1, make_traffic(p99_ms=11 if second == 6 else 5))]
+        return [(0, make_traffic()), *other_shards]
+
+    intervals = [
+        {"start_unix_ms": 1000 * second, "seconds": 1, "shards": list_shards(second)}
+        for second in range(20)
+    ]
+    report = {"total": {"shards": list_shards(0)}, "intervals": intervals}
+    violations = Measurements([report], {}, [], []).list_violations(LatencyLimits(10, 50), (0, 20))
+
+    assert violations == [(2, 3), (6, 7)]
+    assert find_recovery_time(violations, (2, 20)) == 7
+    assert find_recovery_time(violations, (2, 11)) == math.inf
