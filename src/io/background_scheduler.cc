@@ -27,6 +27,12 @@ constexpr auto kRepairIndex = static_cast<size_t>(WorkClass::kRepair);
 // The time constant of the moving average of required work.
 constexpr double kRequiredRateWindowSeconds = 0.25;
 
+constexpr double kMinFastDiskRate = 200'000'000;
+
+Duration ComputeDuration(uint64_t byte_count, double rate) {
+  return std::chrono::floor<Duration>(Seconds(static_cast<double>(byte_count) / rate));
+}
+
 bool IsTransfer(size_t class_index) {
   const auto work_class = static_cast<WorkClass>(class_index);
   return work_class == WorkClass::kRepair || work_class == WorkClass::kRebalance;
@@ -72,8 +78,17 @@ std::optional<Duration> BackgroundScheduler::TryStartRelayStep(MonotonicTime now
   ServeUntil(now);
   const MonotonicTime start = std::max(relays_busy_until_, transfers_paused_until_);
   if (now < start) return start - now;
-  relays_busy_until_ = std::max(start, now - kMaxRelayCredit) + ComputeUnsharedDuration(byte_count);
+  relays_busy_until_ =
+      std::max(start, now - kMaxRelayCredit) +
+      ComputeDuration(byte_count, std::min(ComputeUnsharedRate(), max_transfer_rate_));
   return std::nullopt;
+}
+
+uint64_t BackgroundScheduler::ChooseStepBytes(Runtime& runtime) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(runtime.Now());
+  const double rate = std::max(disk_controller_.GetRate(served_until_), min_transfer_rate_);
+  return rate >= kMinFastDiskRate ? kMiB : kBackgroundStepBytes;
 }
 
 Duration BackgroundScheduler::ChargeCatchUp(Runtime& runtime, uint64_t byte_count) {
@@ -82,14 +97,13 @@ Duration BackgroundScheduler::ChargeCatchUp(Runtime& runtime, uint64_t byte_coun
   const auto bytes = static_cast<double>(byte_count);
   disk_controller_.RecordBackgroundBytes(bytes);
   link_controller_.RecordBackgroundBytes(bytes);
-  return ComputeUnsharedDuration(byte_count);
+  return ComputeDuration(byte_count, ComputeUnsharedRate());
 }
 
-Duration BackgroundScheduler::ComputeUnsharedDuration(uint64_t byte_count) const {
-  const auto bytes = static_cast<double>(byte_count);
+double BackgroundScheduler::ComputeUnsharedRate() const {
   const double rate =
       std::min(disk_controller_.GetRate(served_until_), link_controller_.GetRate(served_until_));
-  return std::chrono::floor<Duration>(Seconds(bytes / std::max(rate, min_transfer_rate_)));
+  return std::max(rate, min_transfer_rate_);
 }
 
 void BackgroundScheduler::PauseTransfers(Runtime& runtime, Duration duration) {

@@ -23,7 +23,7 @@ enum class WorkClass {
   kMaintenance,  // Verification and file deletion.
 };
 
-// The largest single background read, write or send.
+// The largest single background read, write or send, unless the disk or link is known to be fast.
 inline constexpr uint64_t kBackgroundStepBytes = 256 * kKiB;
 
 // One per node, shared by its event loops. Thread-safe.
@@ -45,9 +45,11 @@ class BackgroundScheduler {
   Task<> Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
 
   // Acquire for forwarding bytes that this node is downloading. They use the link's other
-  // direction, so all relays together get the transfers' rate once more. It ignores the ceiling.
+  // direction, so all relays together get the transfers' rate once more. So does the ceiling.
   Task<> AcquireForRelay(Runtime& runtime, uint64_t byte_count);
-  bool has_transfer_ceiling() const { return max_transfer_rate_ < RateController::kMaxRate; }
+  // The size for a sequential read that takes the disk only a few milliseconds. At least
+  // kBackgroundStepBytes.
+  uint64_t ChooseStepBytes(Runtime& runtime);
 
   // Reports log that was sent to a replica to reduce its lag. Returns the time to wait before
   // sending more. The ceiling on transfers does not apply.
@@ -85,7 +87,7 @@ class BackgroundScheduler {
   std::optional<Duration> TryStartRelayStep(MonotonicTime now, uint64_t byte_count);
 
   // These require `mutex_`.
-  Duration ComputeUnsharedDuration(uint64_t byte_count) const;
+  double ComputeUnsharedRate() const;
   double ComputeMinStepBytes(size_t class_index) const;
   void ServeUntil(MonotonicTime now);
   PerClass ComputeClassRates() const;

@@ -64,6 +64,7 @@ Task<Result<LogAddress>> StagedImport::Download(PeerAddress source, CheckpointLe
   CO_ASSIGN_OR_RETURN(Checkpoint files,
                       co_await context_.transfers.DownloadCheckpoint(request, progress));
   const LogAddress cut = files.cut_address;
+  has_final_files_ = true;
   CO_RETURN_IF_ERROR(co_await context_.transfers.AddImport(id_, std::move(files)));
   if (context_.store.FindImport(id_) != nullptr) {
     CO_RETURN_IF_ERROR(context_.store.CheckImportedTime(id_));

@@ -30,6 +30,8 @@ class StagedImport {
   // every voter has them.
   Task<Result<LogAddress>> Download(PeerAddress source, CheckpointLeaseRequest lease,
                                     TransferProgress& progress);
+  // True once other members may have added the import, so that its id cannot be downloaded again.
+  bool has_final_files() const { return has_final_files_; }
 
  private:
   Task<> WaitForVoters();
@@ -44,6 +46,7 @@ class StagedImport {
   CopyContext& context_;
   std::multiset<ImportId>& active_imports_;
   ImportId id_;
+  bool has_final_files_ = false;
   std::set<CopyId> staged_copies_;
   Notifier changed_;
   TaskScope scope_;

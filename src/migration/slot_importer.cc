@@ -1,7 +1,6 @@
 #include "migration/slot_importer.h"
 
 #include "base/logging.h"
-#include "migration/import_staging.h"
 
 namespace pinkv {
 namespace {
@@ -85,10 +84,10 @@ Task<Result<LogAddress>> SlotImporter::ImportFiles(IncomingSlots incoming, LogAd
   while (true) {
     const uint64_t received_bytes = progress.bytes_received;
     const MonotonicTime start_time = runtime.Now();
-    const auto cut = co_await TryImportFiles(incoming, minimum_cut, exporter, progress);
-    if (cut || !IsTransient(cut.error()) || context_.store.FindImport(incoming.id) != nullptr) {
-      co_return cut;
-    }
+    std::optional<StagedImport> staged(std::in_place, context_, active_imports_, incoming.id);
+    const auto cut = co_await TryImportFiles(*staged, incoming, minimum_cut, exporter, progress);
+    if (cut || !IsTransient(cut.error()) || staged->has_final_files()) co_return cut;
+    staged.reset();
     if (progress.bytes_received > received_bytes) {
       download_duration += runtime.Now() - start_time;
       deadline = runtime.Now() + download_duration;
@@ -98,10 +97,9 @@ Task<Result<LogAddress>> SlotImporter::ImportFiles(IncomingSlots incoming, LogAd
   }
 }
 
-Task<Result<LogAddress>> SlotImporter::TryImportFiles(IncomingSlots incoming,
+Task<Result<LogAddress>> SlotImporter::TryImportFiles(StagedImport& staged, IncomingSlots incoming,
                                                       LogAddress minimum_cut, PeerAddress exporter,
                                                       TransferProgress& progress) {
-  StagedImport staged(context_, active_imports_, incoming.id);
   context_.runtime.ReachProbe("migration.copying");
   const CheckpointLeaseRequest lease{
       .slots = incoming.slots, .minimum_cut = minimum_cut, .pins_log = true};

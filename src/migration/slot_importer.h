@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "migration/import_staging.h"
 #include "migration/tail_receiver.h"
 
 namespace pinkv {
@@ -30,8 +31,9 @@ class SlotImporter {
   // Returns the source's address at which the imported files end.
   Task<Result<LogAddress>> ImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
                                        PeerAddress exporter, TransferProgress& progress);
-  Task<Result<LogAddress>> TryImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
-                                          PeerAddress exporter, TransferProgress& progress);
+  Task<Result<LogAddress>> TryImportFiles(StagedImport& staged, IncomingSlots incoming,
+                                          LogAddress minimum_cut, PeerAddress exporter,
+                                          TransferProgress& progress);
   // Returns the decision once the source has handed off.
   Task<Result<Decision>> ImportTail(IncomingSlots incoming, PeerAddress exporter,
                                     TailReceiver& tail);

@@ -7,6 +7,7 @@ namespace pinkv {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
+constexpr Duration kWriteDelay = 250ms;
 
 using StoredDownloads = std::map<LeaseId, std::vector<StagedFile>>;
 
@@ -85,7 +86,17 @@ void StagingTable::MoveFiles(LeaseId from, LeaseId to) {
   changed_.NotifyAll();
 }
 
+void StagingTable::RequestWrite() {
+  requested_version_ = version_;
+  changed_.NotifyAll();
+}
+
 Task<Status> StagingTable::WaitUntilDurable() {
+  RequestWrite();
+  co_return co_await WaitForScheduledWrite();
+}
+
+Task<Status> StagingTable::WaitForScheduledWrite() {
   const uint64_t version = version_;
   while (write_status_ && durable_version_ < version) co_await changed_.Wait();
   co_return write_status_;
@@ -94,6 +105,9 @@ Task<Status> StagingTable::WaitUntilDurable() {
 Task<> StagingTable::RunWriter() {
   while (write_status_) {
     while (durable_version_ == version_) co_await changed_.Wait();
+    const MonotonicTime deadline = files_.runtime().Now() + kWriteDelay;
+    while (requested_version_ <= durable_version_ && co_await changed_.Wait(deadline)) {
+    }
     write_status_ = co_await WriteTable();
     changed_.NotifyAll();
   }

@@ -41,6 +41,10 @@ class StagingTable {
   // Waits until earlier changes, and the names of their files, are durable. On a full disk the
   // table is removed instead, so a restart then loses the staged files.
   Task<Status> WaitUntilDurable();
+  // Without a request, a change waits for a fraction of a second to share a write with later ones.
+  void RequestWrite();
+  // WaitUntilDurable that makes no such request.
+  Task<Status> WaitForScheduledWrite();
 
  private:
   Task<> RunWriter();
@@ -53,6 +57,7 @@ class StagingTable {
   std::vector<FileRef> removed_files_;  // The table on disk may still name them.
   uint64_t version_ = 0;
   uint64_t durable_version_ = 0;
+  uint64_t requested_version_ = 0;
   Status write_status_;
   Notifier changed_;
   TaskScope scope_;

@@ -1,6 +1,7 @@
 #include "transfer/chunks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/checksum.h"
 
@@ -21,7 +22,13 @@ std::vector<Chunk> ListChunks(const SectionDirectory& directory) {
   return chunks;
 }
 
-std::span<const Chunk> SelectContiguousChunks(std::span<const Chunk> chunks, uint64_t max_bytes) {
+Task<Result<SectionDirectory>> ReadLiveDirectory(FileSetEntry entry) {
+  CO_ASSIGN_OR_RETURN(SectionDirectory directory, co_await entry.file->ReadDirectory());
+  if (entry.dropped_slots.empty()) co_return directory;
+  co_return directory.DropSlots(entry.dropped_slots);
+}
+
+std::span<const Chunk> TakeContiguousChunks(std::span<const Chunk>& chunks, uint64_t max_bytes) {
   size_t chunk_count = 0;
   uint64_t byte_count = 0;
   for (const Chunk& chunk : chunks) {
@@ -30,7 +37,7 @@ std::span<const Chunk> SelectContiguousChunks(std::span<const Chunk> chunks, uin
     if (byte_count > max_bytes) break;
     ++chunk_count;
   }
-  return chunks.first(chunk_count);
+  return std::exchange(chunks, chunks.subspan(chunk_count)).first(chunk_count);
 }
 
 std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_view bytes) {

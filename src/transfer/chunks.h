@@ -5,12 +5,13 @@
 #include <string_view>
 #include <vector>
 
-#include "retention/section_directory.h"
+#include "retention/checkpoint.h"
 
 namespace pinkv::transfer {
 
-// The largest read, frame and write of a transfer, which only a fast one uses.
-inline constexpr uint64_t kMaxFrameBytes = kMiB;
+// The largest read, frame and write of a transfer, which only a fast one uses. With the rest of a
+// block on either side it fits in 1 MiB, the largest pooled buffer.
+inline constexpr uint64_t kMaxFrameBytes = kMiB - 2 * kBlockSize;
 
 struct Chunk {
   uint64_t offset = 0;
@@ -20,9 +21,12 @@ struct Chunk {
 
 std::vector<Chunk> ListChunks(const SectionDirectory& directory);
 
-// The longest prefix of `chunks` that is contiguous in the file and fits in `max_bytes`,
-// which must be at least kChunkBytes.
-std::span<const Chunk> SelectContiguousChunks(std::span<const Chunk> chunks, uint64_t max_bytes);
+// The sections of `entry` that are not dropped, at their offsets in the file.
+Task<Result<SectionDirectory>> ReadLiveDirectory(FileSetEntry entry);
+
+// Removes and returns the longest prefix of `chunks` that is contiguous in the file and fits in
+// `max_bytes`, which must be at least kChunkBytes.
+std::span<const Chunk> TakeContiguousChunks(std::span<const Chunk>& chunks, uint64_t max_bytes);
 
 // The longest prefix of `chunks` whose checksums match the start of `bytes`.
 std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_view bytes);

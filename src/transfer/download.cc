@@ -1,5 +1,7 @@
-// Invariant: a file is confirmed to the source, relayed or returned only after every chunk has
-// matched its checksum, and both the file and its entry in the staging table are durable.
+// Invariants:
+//   - A chunk is written or relayed only after it has matched its checksum.
+//   - A file is confirmed to the source or returned only once both it and its entry in the staging
+//     table are durable.
 #include "transfer/download.h"
 
 #include <absl/cleanup/cleanup.h>
@@ -13,6 +15,7 @@
 #include "log/repair_source.h"
 #include "transfer/file_verification.h"
 #include "transfer/frame_compression.h"
+#include "transfer/staged_file_matcher.h"
 #include "transfer/staged_file_writer.h"
 #include "transfer/striped_connection.h"
 #include "transfer/throughput_meter.h"
@@ -20,8 +23,8 @@
 namespace pinkv::transfer {
 namespace {
 
-constexpr size_t kMaxWritesInFlight = 8;
-constexpr size_t kMaxFinishingFiles = 16;
+constexpr size_t kMaxWritesInFlight = 4;
+constexpr size_t kMaxFinishingFiles = 8;
 constexpr size_t kOpenConcurrency = 8;
 // A power loss costs at most 1/kSyncsPerDownload of the download, plus what is in flight.
 constexpr uint64_t kSyncsPerDownload = 64;
@@ -48,38 +51,6 @@ bool MustVerifyReusedFiles(const OpenRequest& request) {
   return import == nullptr ? IsMigration(request) : import->accepts_relay;
 }
 
-// Finds staged files by content. Each is handed out once, because a checkpoint may contain two
-// files with equal content.
-class StagedFileMatcher {
- public:
-  explicit StagedFileMatcher(const std::vector<StagedFile>& staged_files) {
-    for (const StagedFile& file : staged_files) {
-      unmatched_.emplace(file.id, file);
-      ids_by_checksum_.emplace(file.source_checksum, file.id);
-      ids_by_checksum_.emplace(file.checksum, file.id);
-    }
-  }
-
-  // A staged file whose directory has every live section of `offered`.
-  std::optional<StagedFile> TakeMatch(const OfferedFile& offered) {
-    for (auto [next, end] = ids_by_checksum_.equal_range(offered.checksum); next != end; ++next) {
-      const auto candidate = unmatched_.find(next->second);
-      if (candidate != unmatched_.end() &&
-          (candidate->second.checksum == offered.checksum ||
-           (candidate->second.omitted_slots - offered.dropped_slots).empty())) {
-        return std::move(unmatched_.extract(candidate).mapped());
-      }
-    }
-    return std::nullopt;
-  }
-
-  const std::map<FileId, StagedFile>& unmatched() const { return unmatched_; }
-
- private:
-  std::map<FileId, StagedFile> unmatched_;
-  std::multimap<uint64_t, FileId> ids_by_checksum_;
-};
-
 class Download {
  public:
   Download(TransferStore& store, OpenRequest request, LeaseId id, DownloadState& state,
@@ -105,8 +76,8 @@ class Download {
     source_ = std::move(source);
     source_name_ = source_.endpoint.ToString();
     CO_RETURN_IF_ERROR(co_await OpenStripe());
-    const std::string options = Encode(OpenOptions{.accepts_compression = IsMigration(request_)});
-    connection_.first().Send(request_, Buffer::CopyPadded(options).Slice(0, options.size()));
+    connection_.first().Send(
+        request_, EncodePayload(OpenOptions{.accepts_compression = IsMigration(request_)}));
     co_return co_await Race(runtime_, DownloadOffer(), MonitorConnection());
   }
 
@@ -120,8 +91,19 @@ class Download {
     CO_ASSIGN_OR_RETURN(auto stripe,
                         co_await WithTimeout(runtime_, kSilenceTimeout,
                                              peers_->Connect(source_, PeerService::kTransfer)));
+    stripe->DisableReadAhead();
+    stripe->set_payload_allocator([this](size_t size) { return payload_ = AllocatePayload(size); });
     connection_.AddStripe(std::move(stripe));
     co_return {};
+  }
+
+  // Chunks are received into the buffer from which they are written, unless they may be compressed.
+  Buffer AllocatePayload(size_t size) const {
+    const bool may_be_compressed = is_file_compressible_ && size <= kBackgroundStepBytes;
+    if (writer_ == nullptr || may_be_compressed || size > kMaxFrameBytes) {
+      return Buffer::Allocate(size);
+    }
+    return writer_->ReserveBytes(size);
   }
 
   // A source of version 0.1 sends no token.
@@ -304,26 +286,61 @@ class Download {
       if (reused_files_[index].file) {
         Send(FileConfirmation{index});
       } else if (const auto partial = partial_files_.find(index); partial != partial_files_.end()) {
-        Send(FileRequest{index, partial->second.writer->verified_chunk_count()});
+        RequestFile(index, partial->second.writer->verified_chunk_count());
       } else {
-        Send(FileRequest{index, 0});
+        RequestFile(index, 0);
       }
     }
+    unsynced_file_count_ = std::ranges::count(reused_files_, nullptr, &FileSetEntry::file);
+    if (!IsRelayed()) state_.relay.Close();
     for (size_t index = 0; index < offer_.files.size() && finish_status_; ++index) {
       if (reused_files_[index].file) continue;
+      if (IsRelayed()) state_.relay.SkipTo({index});
       CO_ASSIGN_OR_RETURN(PartialFile file, co_await BeginFile(index));
       while (file.writer->verified_bytes() < file.writer->data_bytes()) {
-        CO_ASSIGN_OR_RETURN(const std::string_view payload, co_await ReceiveChunks());
-        progress_.bytes_received += payload.size();
-        UpdateReceiveWindow(connection_.previous().payload().size());
-        CO_RETURN_IF_ERROR(co_await file.writer->AppendChunks(payload));
-        progress_.bytes_done += payload.size();
+        CO_RETURN_IF_ERROR(co_await ReceiveChunks(index, *file.writer));
       }
       Semaphore::Permit permit = co_await finishing_permits_.Acquire();
       finishing_files_.Spawn(RunFinishFile(index, std::move(file), std::move(permit)));
     }
+    state_.relay.Close();
     while (finish_status_ && !finishing_files_.empty()) co_await file_finished_.Wait();
     co_return finish_status_;
+  }
+
+  bool IsRelayed() const { return state_.is_relayable && IsMigration(request_); }
+
+  // Receives one frame.
+  Task<Status> ReceiveChunks(size_t index, StagedFileWriter& writer) {
+    writer_ = &writer;
+    payload_ = {};
+    Result<SourceMessage> message = co_await ReceiveMessage();
+    writer_ = nullptr;
+    CO_RETURN_IF_ERROR(message);
+    Buffer chunks = payload_;
+    if (!std::holds_alternative<FileData>(*message)) {
+      CO_RETURN_IF_ERROR(ExtractMessage<CompressedFileData>(*message));
+      CO_ASSIGN_OR_RETURN(chunks, DecompressFrame(payload_.view()));
+    }
+    progress_.bytes_received += chunks.size();
+    UpdateReceiveWindow(payload_.size());
+
+    const size_t first_chunk = writer.verified_chunk_count();
+    const Status status = co_await writer.AppendChunks(chunks.view());
+    if (writer.verified_chunk_count() == first_chunk && file_options_.skips_checksums) {
+      runtime_.ReachProbe("transfer.checksum_mismatch");
+      Send(ChecksumMismatch{index, first_chunk});
+      while (true) CO_RETURN_IF_ERROR(co_await ReceiveMessage());
+    }
+    CO_RETURN_IF_ERROR(status);
+    progress_.bytes_done += chunks.size();
+    if (!IsRelayed()) co_return {};
+    const FramePosition next_position = writer.verified_bytes() < writer.data_bytes()
+                                            ? FramePosition{index, writer.verified_chunk_count()}
+                                            : FramePosition{index + 1};
+    co_await state_.relay.Push(
+        {{index, first_chunk}, next_position, std::move(*message), payload_, chunks.size()});
+    co_return {};
   }
 
   Task<Result<PartialFile>> BeginFile(size_t index) {
@@ -334,6 +351,9 @@ class Download {
                           "{} sent file {} of kind {}, expected section file {}", source_name_,
                           header.file_index, std::to_underlying(header.kind), index);
     }
+    file_options_ = Decode<FileOptions>(connection_.previous().payload()).value_or(FileOptions{});
+    is_file_compressible_ = IsMigration(request_) && header.kind == FileKind::kRangeRun;
+    if (IsRelayed()) co_await state_.relay.Push({{index}, {index, 0}, header, Buffer()});
     if (auto partial = partial_files_.extract(index)) {
       const StagedFile& staged = partial.mapped().staged;
       if (staged.checksum == ComputeChecksum(header.directory))
@@ -353,22 +373,36 @@ class Download {
                             .source_checksum = offered.checksum,
                             .omitted_slots = offered.dropped_slots};
     staging_.Put(id_, staged);
+    unsaved_bytes_ += offered.live_bytes;
+    if (unsaved_bytes_ >= pipeline_.sync_interval_bytes) {
+      unsaved_bytes_ = 0;
+      staging_.RequestWrite();
+    }
     co_return PartialFile{staged, std::move(writer)};
   }
 
-  Task<> RunFinishFile(size_t index, PartialFile file, Semaphore::Permit /*permit*/) {
+  Task<> RunFinishFile(size_t index, PartialFile file, Semaphore::Permit permit) {
     Status status = co_await FinishFile(index, std::move(file));
+    permit.reset();
+    if (status) status = co_await ConfirmFile(index);
     if (finish_status_) finish_status_ = std::move(status);
     file_finished_.NotifyAll();
   }
 
   Task<Status> FinishFile(size_t index, PartialFile file) {
-    CO_ASSIGN_OR_RETURN(SectionFileRef section_file, co_await file.writer->Finish());
+    CO_ASSIGN_OR_RETURN(state_.files[index].file, co_await file.writer->Finish());
+    state_.changed.NotifyAll();
     file.staged.is_complete = true;
     staging_.Put(id_, file.staged);
-    CO_RETURN_IF_ERROR(co_await staging_.WaitUntilDurable());
-    state_.files[index].file = std::move(section_file);
-    state_.changed.NotifyAll();
+    if (--unsynced_file_count_ == 0 ||
+        offer_.files[index].live_bytes >= pipeline_.sync_interval_bytes) {
+      staging_.RequestWrite();
+    }
+    co_return {};
+  }
+
+  Task<Status> ConfirmFile(size_t index) {
+    CO_RETURN_IF_ERROR(co_await staging_.WaitForScheduledWrite());
     Send(FileConfirmation{index});
     runtime_.ReachProbe("transfer.file_staged");
     co_return {};
@@ -381,13 +415,9 @@ class Download {
 
   void Send(const ReceiverMessage& message) { connection_.first().Send(message); }
 
-  // The result is valid until the next message is received.
-  Task<Result<std::string_view>> ReceiveChunks() {
-    CO_ASSIGN_OR_RETURN(SourceMessage message, co_await ReceiveMessage());
-    if (std::holds_alternative<FileData>(message)) co_return connection_.previous().payload();
-    CO_RETURN_IF_ERROR(ExtractMessage<CompressedFileData>(std::move(message)));
-    CO_ASSIGN_OR_RETURN(decompressed_chunks_, DecompressFrame(connection_.previous().payload()));
-    co_return decompressed_chunks_.view();
+  void RequestFile(size_t index, size_t first_chunk) {
+    connection_.first().Send(ReceiverMessage(FileRequest{index, first_chunk}),
+                             EncodePayload(FileOptions{.skips_checksums = true}));
   }
 
   template <typename Message>
@@ -433,7 +463,12 @@ class Download {
   std::string source_name_;
   bool is_receiving_ = false;
   ThroughputMeter throughput_;
-  Buffer decompressed_chunks_;
+  Buffer payload_;  // Of the last frame that had one.
+
+  // These describe the file that is being received. `writer_` is set only while chunks are due.
+  StagedFileWriter* writer_ = nullptr;
+  FileOptions file_options_;
+  bool is_file_compressible_ = false;
 
   Offer offer_;
   FileSet
@@ -442,6 +477,8 @@ class Download {
   uint64_t reserved_bytes_ = 0;
   WritePipeline pipeline_;
   std::map<size_t, PartialFile> partial_files_;  // Of earlier attempts, by index in the offer.
+  uint64_t unsaved_bytes_ = 0;  // Of the files begun since the last requested write of `staging_`.
+  size_t unsynced_file_count_ = 0;  // Missing or being written.
   Semaphore finishing_permits_;
   Status finish_status_;
   Notifier file_finished_;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "transfer/messages.h"
+#include "transfer/relay_queue.h"
 
 namespace pinkv::transfer {
 
@@ -18,13 +19,16 @@ struct UpdateOptions {
 };
 
 struct DownloadState {
-  explicit DownloadState(Executor& executor) : changed(executor) {}
+  explicit DownloadState(Executor& executor) : relay(executor), changed(executor) {}
 
   // False for FetchImport, so that two copies never wait for each other's relay.
   bool is_relayable = false;
   UpdateOptions update;
   std::optional<Offer> offer;  // Set at most once.
-  FileSet files;               // Corresponds to offer->files. Null until durable.
+  FileSet files;               // Corresponds to offer->files. Null until synced.
+  RelayQueue relay;
+  // Set while the primary adds the import. No other files can become the content of its id.
+  const Checkpoint* final_files = nullptr;
   bool has_ended = false;
   Notifier changed;
 };

@@ -71,7 +71,11 @@ class ImportSource final : public FileSource {
       : runtime_(store.context().runtime),
         idle_timeout_(store.leases().budget().timeouts().checkpoint_lease_expiry),
         state_(std::move(state)),
-        deadline_(runtime_.Now() + idle_timeout_) {}
+        deadline_(runtime_.Now() + idle_timeout_),
+        is_relay_reader_(state_->is_relayable && state_->relay.AttachReader()) {}
+  ~ImportSource() override {
+    if (is_relay_reader_) state_->relay.DetachReader();
+  }
 
   Offer BuildOffer() const override {
     Offer offer = *state_->offer;
@@ -88,6 +92,16 @@ class ImportSource final : public FileSource {
       CO_RETURN_IF_ERROR(RecordProgress());  // The relayed download has its own timeouts.
     }
     co_return state_->files[file_index];
+  }
+
+  Task<std::optional<RelayedFrame>> TakeRelayedFrame(FramePosition position) override {
+    if (!is_relay_reader_) co_return std::nullopt;
+    while (!co_await state_->relay.WaitForFrame(position, kHeartbeatInterval)) {
+      (void)RecordProgress();  // As in GetFile.
+    }
+    std::optional<RelayedFrame> frame = state_->relay.TakeFrame(position);
+    runtime_.ReachProbe(frame ? "transfer.frame_relayed" : "transfer.relayed_frame_missed");
+    co_return frame;
   }
 
   Status RecordProgress() override {
@@ -111,6 +125,7 @@ class ImportSource final : public FileSource {
   Duration idle_timeout_;
   std::shared_ptr<DownloadState> state_;
   MonotonicTime deadline_;
+  bool is_relay_reader_;
 };
 
 std::shared_ptr<DownloadState> MakeCompletedState(Executor& executor, const Checkpoint& import) {
@@ -162,10 +177,12 @@ Task<Result<std::unique_ptr<FileSource>>> OpenImportSource(TransferStore& store,
   MonotonicTime deadline = runtime.Now() + kAddImportTimeout;
   while (true) {
     CO_RETURN_IF_ERROR(store.CheckHealthy());
-    if (const Checkpoint* import = store.FindImport(request.id)) {
+    const auto running = downloads.find(download_id);
+    const Checkpoint* import = store.FindImport(request.id);
+    if (import == nullptr && running != downloads.end()) import = running->second->final_files;
+    if (import != nullptr) {
       co_return std::make_unique<ImportSource>(store, MakeCompletedState(runtime, *import));
     }
-    const auto running = downloads.find(download_id);
     if (running != downloads.end() && running->second->is_relayable) {
       const std::shared_ptr<DownloadState> state = running->second;
       if (request.accepts_relay && state->offer) {

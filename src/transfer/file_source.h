@@ -16,6 +16,10 @@ class FileSource {
   virtual Offer BuildOffer() const = 0;
   // Waits until the file is available. Requires an index into the offer.
   virtual Task<Result<FileSetEntry>> GetFile(size_t file_index) = 0;
+  // Waits for a frame of a running download. Returns nullopt if the caller must use GetFile.
+  virtual Task<std::optional<RelayedFrame>> TakeRelayedFrame(FramePosition /*position*/) {
+    co_return std::nullopt;
+  }
   virtual Status RecordProgress() = 0;
   virtual Status ReleaseFile(size_t file_index) = 0;
   virtual FinishReply Finish(bool is_abandoned) = 0;

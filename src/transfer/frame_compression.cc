@@ -15,6 +15,16 @@ std::optional<Buffer> CompressFrame(std::string_view chunks) {
   return output.Slice(0, size);
 }
 
+std::optional<Buffer> FrameCompressor::Compress(std::string_view chunks) {
+  static constexpr size_t kMaxFailureCount = 4;
+  static constexpr size_t kSampleInterval = 13;
+  const bool is_tried =
+      uncompressed_count_ < kMaxFailureCount || uncompressed_count_ % kSampleInterval == 0;
+  std::optional<Buffer> compressed = is_tried ? CompressFrame(chunks) : std::nullopt;
+  uncompressed_count_ = compressed ? 0 : uncompressed_count_ + 1;
+  return compressed;
+}
+
 Result<Buffer> DecompressFrame(std::string_view payload) {
   const Buffer output = Buffer::Allocate(kBackgroundStepBytes);
   const int size = LZ4_decompress_safe(payload.data(), output.data(),

@@ -13,4 +13,13 @@ std::optional<Buffer> CompressFrame(std::string_view chunks);
 // Fails with kInvalidArgument if `payload` is malformed or expands beyond kBackgroundStepBytes.
 Result<Buffer> DecompressFrame(std::string_view payload);
 
+// CompressFrame that tries only a sample of the frames after several consecutive failures.
+class FrameCompressor {
+ public:
+  std::optional<Buffer> Compress(std::string_view chunks);
+
+ private:
+  size_t uncompressed_count_ = 0;  // Since the last compressed frame.
+};
+
 }  // namespace pinkv::transfer

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/serialization.h"
 #include "retention/lease.h"
 
 namespace pinkv::transfer {
@@ -37,6 +38,19 @@ struct OpenRequest {
 struct OpenOptions {
   bool accepts_compression = false;
 };
+
+// The encoded payload of FileRequest, which permits it, and of FileHeader, which announces it.
+// Version 0.2 sends none and ignores it.
+struct FileOptions {
+  // The source does not verify the chunks, unless the receiver sends ChecksumMismatch.
+  bool skips_checksums = false;
+};
+
+template <typename Options>
+Buffer EncodePayload(const Options& options) {
+  const std::string encoded = Encode(options);
+  return Buffer::CopyPadded(encoded).Slice(0, encoded.size());
+}
 
 // ---- Source to receiver
 
@@ -97,6 +111,13 @@ struct FinishRequest {
   bool is_abandoned = false;  // Ends the lease even if it pins the log.
 };
 
-using ReceiverMessage = std::variant<FileRequest, FileConfirmation, ProgressReport, FinishRequest>;
+// The frame that starts at `first_chunk` is wrong. The source checks its file, and ends the upload.
+struct ChecksumMismatch {
+  uint64_t file_index = 0;
+  uint64_t first_chunk = 0;
+};
+
+using ReceiverMessage =
+    std::variant<FileRequest, FileConfirmation, ProgressReport, FinishRequest, ChecksumMismatch>;
 
 }  // namespace pinkv::transfer

@@ -1,7 +1,6 @@
 #include "transfer/staged_file_writer.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -18,7 +17,11 @@ StagedFileWriter::StagedFileWriter(WritePipeline& pipeline, FileRef file, uint64
       chunks_(ListChunks(directory)),
       directory_(std::move(directory)),
       write_finished_(pipeline.files.runtime()),
-      writes_(pipeline.files.runtime()) {}
+      writes_(pipeline.files.runtime()) {
+  // The sizes come from the network, and only this much is worth reserving before bytes arrive.
+  if (directory_.has_index_copy)
+    indexes_.reserve(std::min(CountIndexBytes(directory_.sections), 8 * kMiB));
+}
 
 Task<Result<std::unique_ptr<StagedFileWriter>>> StagedFileWriter::Create(
     WritePipeline& pipeline, FileKind kind, uint64_t data_bytes, std::string encoded_directory) {
@@ -60,24 +63,32 @@ Task<Status> StagedFileWriter::AppendChunks(std::string_view bytes) {
 Task<Status> StagedFileWriter::AppendVerifiedChunks(size_t chunk_count, std::string_view bytes) {
   verified_chunk_count_ += chunk_count;
   if (directory_.has_index_copy) AppendIndexBytes(directory_.sections, size_, bytes, indexes_);
-  // Large frames show that the disk and the link are fast.
-  const uint64_t write_bytes =
-      std::clamp(std::bit_ceil(bytes.size()), kBackgroundStepBytes, kMaxFrameBytes);
-  while (!bytes.empty()) {
-    if (buffer_.empty()) buffer_ = Buffer::Allocate(write_bytes);
-    const uint64_t buffered_bytes = size_ - buffer_offset_;
-    const size_t copied_bytes =
-        bytes.copy(buffer_.data() + buffered_bytes, buffer_.size() - buffered_bytes);
-    bytes.remove_prefix(copied_bytes);
-    size_ += copied_bytes;
-    if (size_ - buffer_offset_ == buffer_.size()) CO_RETURN_IF_ERROR(co_await SubmitBuffer());
+  const Buffer space = ReserveBytes(bytes.size());
+  if (space.data() != bytes.data()) bytes.copy(space.data(), space.size());
+  size_ += bytes.size();
+  const uint64_t block_bytes = AlignDown(size_ - buffer_offset_, kBlockSize);
+  // Finish writes the end of the data.
+  if (block_bytes < kBackgroundStepBytes || GetMissingChunks().empty()) co_return {};
+  co_return co_await SubmitBuffer(block_bytes);
+}
+
+Buffer StagedFileWriter::ReserveBytes(size_t size) {
+  const uint64_t buffered_bytes = size_ - buffer_offset_;
+  if (buffered_bytes + size > buffer_.size()) {
+    // Small frames share a write.
+    const uint64_t capacity =
+        size < kBackgroundStepBytes ? 2 * kBackgroundStepBytes : buffered_bytes + size;
+    const Buffer replacement = Buffer::Allocate(AlignUp(capacity, kBlockSize));
+    buffer_.view().copy(replacement.data(), buffered_bytes);
+    buffer_ = replacement;
   }
-  co_return {};
+  return buffer_.Slice(buffered_bytes, size);
 }
 
 Task<Result<SectionFileRef>> StagedFileWriter::Finish() {
   PINKV_CHECK(GetMissingChunks().empty());
-  if (size_ > buffer_offset_) CO_RETURN_IF_ERROR(co_await SubmitBuffer());
+  if (size_ > buffer_offset_) CO_RETURN_IF_ERROR(co_await SubmitBuffer(size_ - buffer_offset_));
+  buffer_ = {};
   for (size_t offset = 0; offset < indexes_.size(); offset += kBackgroundStepBytes) {
     const std::string_view step = std::string_view(indexes_).substr(offset, kBackgroundStepBytes);
     CO_RETURN_IF_ERROR(
@@ -98,8 +109,8 @@ Task<Status> StagedFileWriter::WriteTrailer(std::string encoded_directory) {
 
 Task<Status> StagedFileWriter::RewriteValidChunks() {
   while (!GetMissingChunks().empty()) {
-    const std::span<const Chunk> selected =
-        SelectContiguousChunks(GetMissingChunks(), kBackgroundStepBytes);
+    std::span<const Chunk> missing = GetMissingChunks();
+    const std::span<const Chunk> selected = TakeContiguousChunks(missing, kBackgroundStepBytes);
     co_await pipeline_.files.scheduler().Acquire(pipeline_.files.runtime(), WorkClass::kMaintenance,
                                                  CountBytes(selected));
     CO_ASSIGN_OR_RETURN(const Buffer bytes,
@@ -113,11 +124,11 @@ Task<Status> StagedFileWriter::RewriteValidChunks() {
   co_return {};
 }
 
-Task<Status> StagedFileWriter::SubmitBuffer() {
-  const uint64_t buffered_bytes = size_ - buffer_offset_;
-  Buffer bytes = std::exchange(buffer_, {}).Slice(0, AlignUp(buffered_bytes, kBlockSize));
-  std::fill(bytes.data() + buffered_bytes, bytes.data() + bytes.size(), 0);
-  return SubmitWrite(std::exchange(buffer_offset_, size_), std::move(bytes));
+Task<Status> StagedFileWriter::SubmitBuffer(uint64_t size) {
+  Buffer bytes = buffer_.Slice(0, AlignUp(size, kBlockSize));
+  std::fill(bytes.data() + size, bytes.data() + bytes.size(), 0);
+  buffer_ = buffer_.Slice(bytes.size(), buffer_.size() - bytes.size());
+  return SubmitWrite(std::exchange(buffer_offset_, buffer_offset_ + size), std::move(bytes));
 }
 
 Task<Status> StagedFileWriter::SubmitWrite(uint64_t offset, Buffer bytes) {

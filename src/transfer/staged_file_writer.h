@@ -40,6 +40,8 @@ class StagedFileWriter {
   uint64_t verified_bytes() const { return size_; }
   size_t verified_chunk_count() const { return verified_chunk_count_; }
 
+  // Memory for the file's next `size` bytes. AppendChunks does not copy bytes that are there.
+  Buffer ReserveBytes(size_t size);
   // Fails with kInvalidArgument unless `bytes` is exactly the next one or more chunks.
   Task<Status> AppendChunks(std::string_view bytes);
   // Requires every chunk. Syncs the file, but not its name.
@@ -56,7 +58,8 @@ class StagedFileWriter {
   // `bytes` are the next `chunk_count` chunks. No other data is ever written.
   Task<Status> AppendVerifiedChunks(size_t chunk_count, std::string_view bytes);
   Task<Status> RewriteValidChunks();
-  Task<Status> SubmitBuffer();
+  // Writes the first `size` buffered bytes, and keeps the rest.
+  Task<Status> SubmitBuffer(uint64_t size);
   Task<Status> SubmitWrite(uint64_t offset, Buffer bytes);
   Task<> RunWrite(uint64_t offset, Buffer bytes, Semaphore::Permit permit);
 

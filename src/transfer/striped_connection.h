@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "rpc/peer_connection.h"
+#include "transfer/messages.h"
 
 namespace pinkv::transfer {
 
@@ -25,6 +26,10 @@ class StripedConnection {
   bool CanAddStripe() const { return message_count_ <= 1 && stripes_.size() < kMaxStripeCount; }
   void AddStripe(std::unique_ptr<PeerConnection> stripe) { stripes_.push_back(std::move(stripe)); }
   void CountMessage() { ++message_count_; }
+  void Send(const SourceMessage& message, Buffer payload = {}) {
+    next().Send(message, std::move(payload));
+    CountMessage();
+  }
 
  private:
   std::vector<std::unique_ptr<PeerConnection>> stripes_;

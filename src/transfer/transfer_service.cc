@@ -68,6 +68,14 @@ Task<Status> TransferService::StageImport(PeerAddress source, std::optional<Peer
 }
 
 Task<Status> TransferService::AddImport(ImportId id, Checkpoint files) {
+  const LeaseId download_id{id.value};
+  while (downloads_.contains(download_id)) co_await downloads_.at(download_id)->changed.Wait();
+  BeginDownload(download_id).final_files = &files;
+  const absl::Cleanup end_download = [&] { EndDownload(download_id); };
+  co_return co_await StoreImport(id, files);
+}
+
+Task<Status> TransferService::StoreImport(ImportId id, Checkpoint files) {
   const Status status = co_await store_->AddImport(id, std::move(files));
   if (!status && status.error().code == ErrorCode::kCorruption) {
     CO_RETURN_IF_ERROR(co_await UnstageFiles(LeaseId{id.value}));
@@ -107,9 +115,10 @@ Task<Status> TransferService::DownloadImport(PeerAddress source, PeerAddress rel
     if (outcome != DownloadOutcome::kComplete) co_return MakeReleasedFileError(peer);
     if (state.offer->is_relayed) {
       runtime_.ReachProbe("transfer.import_relayed");
+      final_state.update.open_files = state.files;
       continue;
     }
-    co_return co_await AddImport(id, BuildCheckpoint(state));
+    co_return co_await StoreImport(id, BuildCheckpoint(state));
   }
   co_return MakeError(ErrorCode::kInvalidArgument,
                       "{} relayed import {:016x} without accepts_relay", source.endpoint.ToString(),
@@ -134,6 +143,7 @@ DownloadState& TransferService::BeginDownload(LeaseId id) {
 void TransferService::EndDownload(LeaseId id) {
   const auto download = downloads_.extract(id);
   download.mapped()->has_ended = true;
+  download.mapped()->relay.Close();
   download.mapped()->changed.NotifyAll();
   std::erase(idle_downloads_, id);
 }

@@ -38,13 +38,15 @@ class TransferService {
   // Obtains import `id` from another copy of this shard and calls Store::AddImport. The source has
   // the import, or is still downloading it under LeaseId{id.value} and relays each file as it
   // completes. Concurrent calls for one id share the work. It succeeds only once the source has
-  // added the import itself, so both copies have the same content.
+  // called AddImport itself, so both copies have the same content.
   Task<Status> FetchImport(PeerAddress source, ImportId id);
   // FetchImport ahead of the import's record, at a lower priority. It relays the files to other
   // copies, and leaves them staged. They come from `relay`, if given, which also calls StageImport.
   Task<Status> StageImport(PeerAddress source, std::optional<PeerAddress> relay, ImportId id);
 
-  // Store::AddImport of downloaded `files`. If one is damaged, the next attempt reuses none.
+  // Store::AddImport of downloaded `files`. If one is damaged, the next attempt reuses none. Other
+  // copies can add the import meanwhile, so whatever the result is, `id` must never get other
+  // files.
   Task<Status> AddImport(ImportId id, Checkpoint files);
 
   // Lets import `id` reuse the files of earlier imports: of every idle download except the full
@@ -59,6 +61,7 @@ class TransferService {
 
  private:
   Task<Status> DownloadImport(PeerAddress source, PeerAddress relay, ImportId id, bool is_staging);
+  Task<Status> StoreImport(ImportId id, Checkpoint files);
   transfer::DownloadState& BeginDownload(LeaseId id);
   void EndDownload(LeaseId id);
   Task<Status> UnstageFiles(LeaseId id);

@@ -2,28 +2,16 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <bit>
 #include <deque>
 #include <utility>
 
 #include "base/logging.h"
 #include "io/combinators.h"
-#include "transfer/chunks.h"
-#include "transfer/file_source.h"
-#include "transfer/frame_compression.h"
-#include "transfer/striped_connection.h"
-#include "transfer/throughput_meter.h"
+#include "transfer/frame_sender.h"
 
 namespace pinkv::transfer {
 namespace {
 
-constexpr uint64_t kMaxPendingBytes = 8 * kBackgroundStepBytes;
-constexpr size_t kMaxPendingFrames = kMaxPendingBytes / kChunkBytes;
-// Each frame wakes both event loops, but delays the commits behind it on the link.
-constexpr Duration kMaxFrameDuration = 3ms;
-constexpr uint64_t kMaxQueuedOutputBytes = 2 * kBackgroundStepBytes;
-// At this rate compression takes a third of a core, and the link is not the limit.
-constexpr uint64_t kMaxCompressedBytesPerSecond = 150 * kMiB;
 constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
 
 class Upload {
@@ -37,7 +25,7 @@ class Upload {
         request_(std::move(request)),
         token_(std::move(token)),
         options_(Decode<OpenOptions>(connection.first().payload()).value_or(OpenOptions{})),
-        changed_(runtime_) {}
+        has_request_(runtime_) {}
 
   Task<Status> Run() {
     if (request_.work_class != WorkClass::kRepair && request_.work_class != WorkClass::kRebalance) {
@@ -54,15 +42,15 @@ class Upload {
   }
 
  private:
-  struct PendingFrame {
-    SourceMessage message;
-    std::optional<Result<Buffer>> payload;  // Unset while it is being read.
-    bool is_scheduled = true;
+  struct QueuedRequest {
+    FileRequest request;
+    FileOptions options;
   };
 
-  struct DataFrame {
-    PendingFrame* frame;
-    uint64_t size;
+  struct StoredFile {
+    FileRef file;
+    SectionDirectory directory;  // Of the live sections.
+    std::vector<Chunk> chunks;
   };
 
   Task<> SendHeartbeats() {
@@ -78,11 +66,6 @@ class Upload {
     }
   }
 
-  void Send(const SourceMessage& message, Buffer payload = {}) {
-    connection_.next().Send(message, std::move(payload));
-    connection_.CountMessage();
-  }
-
   Task<Status> ReceiveMessages() {
     while (true) {
       CO_ASSIGN_OR_RETURN(const auto message,
@@ -93,8 +76,12 @@ class Upload {
       } else if (const auto* confirmation = std::get_if<FileConfirmation>(&message)) {
         CO_RETURN_IF_ERROR(source_->ReleaseFile(confirmation->file_index));
       } else if (const auto* finish = std::get_if<FinishRequest>(&message)) {
-        Send(source_->Finish(finish->is_abandoned));
+        connection_.Send(source_->Finish(finish->is_abandoned));
         co_return {};
+      } else if (const auto* mismatch = std::get_if<ChecksumMismatch>(&message)) {
+        const Status status = co_await ExplainMismatch(*mismatch);
+        store_.ReportIfLocalFailure(status.error());
+        co_return status;
       } else {
         CO_RETURN_IF_ERROR(source_->RecordProgress());
       }
@@ -107,8 +94,9 @@ class Upload {
                        "invalid request for file {}: {} files were offered and {} are requested",
                        request.file_index, file_count_, file_requests_.size());
     }
-    file_requests_.push_back(request);
-    changed_.NotifyAll();
+    file_requests_.push_back(
+        {request, Decode<FileOptions>(connection_.first().payload()).value_or(FileOptions{})});
+    has_request_.NotifyAll();
     return {};
   }
 
@@ -129,127 +117,85 @@ class Upload {
     queue_reason_.clear();
     Offer offer = source_->BuildOffer();
     file_count_ = offer.files.size();
-    uses_relay_rate_ = offer.is_relayed && !store_.context().scheduler.has_transfer_ceiling();
-    Send(std::move(offer), Buffer::CopyPadded(token_).Slice(0, token_.size()));
+    const auto work_class = offer.is_relayed ? std::nullopt : std::optional(request_.work_class);
+    connection_.Send(std::move(offer), Buffer::CopyPadded(token_).Slice(0, token_.size()));
     runtime_.ReachProbe("transfer.offered");
+    FrameSender sender(store_, *source_, connection_, work_class, options_.accepts_compression,
+                       sent_bytes_);
     const Status status = co_await Race(runtime_, source_->WaitUntilInvalid(),
-                                        Race(runtime_, ReadFiles(), SendFrames()));
+                                        Race(runtime_, QueueFiles(sender), sender.Run()));
     store_.ReportIfLocalFailure(status.error());
     co_return status;
   }
 
-  Task<Status> ReadFiles() {
-    TaskScope reads(runtime_);
+  Task<Status> QueueFiles(FrameSender& sender) {
     while (true) {
-      while (file_requests_.empty()) co_await changed_.Wait();
-      CO_RETURN_IF_ERROR(co_await StartReads(file_requests_.front(), reads));
+      while (file_requests_.empty()) co_await has_request_.Wait();
+      const auto [request, options] = file_requests_.front();
+      FramePosition position{.file_index = request.file_index};
+      // A relayed frame may be compressed.
+      while (options_.accepts_compression && position.file_index == request.file_index) {
+        std::optional<RelayedFrame> frame = co_await source_->TakeRelayedFrame(position);
+        if (!frame) break;
+        if (auto* header = std::get_if<FileHeader>(&frame->message)) {
+          position.first_chunk = request.first_chunk;
+          co_await sender.QueueHeader(std::move(*header), options);
+        } else {
+          position = frame->next_position;
+          co_await sender.QueueRelayedData(std::move(*frame));
+        }
+      }
+      if (position.file_index == request.file_index) {
+        CO_RETURN_IF_ERROR(co_await QueueStoredFile(
+            sender, {request.file_index, position.first_chunk.value_or(request.first_chunk)},
+            position.first_chunk ? std::nullopt : std::optional(options)));
+      }
       file_requests_.pop_front();
     }
   }
 
-  Task<Status> StartReads(FileRequest request, TaskScope& reads) {
+  // Queues the header too if it gets `header_options`.
+  Task<Status> QueueStoredFile(FrameSender& sender, FileRequest request,
+                               std::optional<FileOptions> header_options) {
+    CO_ASSIGN_OR_RETURN(const StoredFile stored, co_await OpenStoredFile(request));
+    if (header_options) {
+      co_await sender.QueueHeader(
+          {request.file_index, stored.file->kind(), stored.directory.Encode()}, *header_options);
+    }
+    co_await sender.QueueChunks(stored.file, std::span(stored.chunks).subspan(request.first_chunk));
+    co_return {};
+  }
+
+  Task<Result<StoredFile>> OpenStoredFile(FileRequest request) {
     CO_ASSIGN_OR_RETURN(const FileSetEntry entry, co_await source_->GetFile(request.file_index));
     const FileRef& file = entry.file->data_file();
-    const Result<SectionDirectory> stored = co_await entry.file->ReadDirectory();
-    if (!stored) co_return std::unexpected(source_->HandleReadError(file, stored.error()));
-    const SectionDirectory directory = stored->DropSlots(entry.dropped_slots);
-    const std::vector<Chunk> chunks = ListChunks(directory);
+    Result<SectionDirectory> directory = co_await ReadLiveDirectory(entry);
+    if (!directory) co_return std::unexpected(source_->HandleReadError(file, directory.error()));
+    std::vector<Chunk> chunks = ListChunks(*directory);
     if (request.first_chunk > chunks.size()) {
       co_return MakeError(ErrorCode::kInvalidArgument, "first_chunk {} exceeds the chunk count {}",
                           request.first_chunk, chunks.size());
     }
-    co_await WaitForFrameCapacity();
-    frames_.push_back({FileHeader{request.file_index, file->kind(), directory.Encode()}, Buffer()});
-    changed_.NotifyAll();
+    co_return StoredFile{file, std::move(*directory), std::move(chunks)};
+  }
 
-    for (auto remaining = std::span(chunks).subspan(request.first_chunk); !remaining.empty();) {
-      const std::span<const Chunk> selected =
-          SelectContiguousChunks(remaining, std::max(kBackgroundStepBytes, ChooseFrameBytes()));
-      remaining = remaining.subspan(selected.size());
-      co_await WaitForFrameCapacity();
-      reads.Spawn(
-          ReadChunks(file, {selected.begin(), selected.end()}, QueueFrames(selected, reads)));
+  // Returns only an error, which tells a damaged file from damage on the way.
+  Task<Status> ExplainMismatch(ChecksumMismatch mismatch) {
+    if (mismatch.file_index >= file_count_) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "file {} was not offered",
+                          mismatch.file_index);
     }
-    co_return {};
-  }
-
-  uint64_t ChooseFrameBytes() const {
-    const uint64_t byte_count = throughput_.EstimateBytesIn(kMaxFrameDuration);
-    return byte_count < kBackgroundStepBytes ? kChunkBytes
-                                             : std::min(std::bit_floor(byte_count), kMaxFrameBytes);
-  }
-
-  // On a slow link, one read is sent as several paced frames.
-  std::vector<DataFrame> QueueFrames(std::span<const Chunk> chunks, TaskScope& scope) {
-    const uint64_t frame_bytes = ChooseFrameBytes();
-    pending_bytes_ += CountBytes(chunks);
-    std::vector<DataFrame> frames;
-    while (!chunks.empty()) {
-      const std::span<const Chunk> selected = SelectContiguousChunks(chunks, frame_bytes);
-      chunks = chunks.subspan(selected.size());
-      frames_.push_back({.message = FileData{}, .is_scheduled = uses_relay_rate_});
-      frames.push_back({&frames_.back(), CountBytes(selected)});
-      if (!uses_relay_rate_) scope.Spawn(ScheduleFrame(frames.back()));
+    CO_ASSIGN_OR_RETURN(const StoredFile stored,
+                        co_await OpenStoredFile({mismatch.file_index, mismatch.first_chunk}));
+    auto remaining = std::span(stored.chunks).subspan(mismatch.first_chunk);
+    if (!remaining.empty()) {
+      const auto bytes = co_await ReadVerifiedChunks(
+          *stored.file, TakeContiguousChunks(remaining, kMaxFrameBytes));
+      if (!bytes) co_return std::unexpected(source_->HandleReadError(stored.file, bytes.error()));
     }
-    return frames;
-  }
-
-  // One acquisition covers the send and the read, which is at most kMaxPendingBytes ahead.
-  Task<> ScheduleFrame(DataFrame data) {
-    co_await store_.context().scheduler.Acquire(runtime_, request_.work_class, data.size);
-    data.frame->is_scheduled = true;
-    changed_.NotifyAll();
-  }
-
-  Task<> WaitForFrameCapacity() {
-    while (frames_.size() >= kMaxPendingFrames || pending_bytes_ >= kMaxPendingBytes) {
-      co_await changed_.Wait();
-    }
-  }
-
-  Task<> ReadChunks(FileRef file, std::vector<Chunk> chunks, std::vector<DataFrame> frames) {
-    Result<Buffer> bytes = co_await ReadVerifiedChunks(*file, chunks);
-    if (!bytes) bytes = std::unexpected(source_->HandleReadError(file, bytes.error()));
-    for (uint64_t offset = 0; const auto& [frame, size] : frames) {
-      frame->payload = bytes ? Result<Buffer>(bytes->Slice(offset, size)) : bytes;
-      offset += size;
-    }
-    changed_.NotifyAll();
-  }
-
-  // Only range runs are compressed: their sorted keys share prefixes, whatever the values are.
-  void SendFrame(const SourceMessage& message, Buffer payload) {
-    if (const auto* header = std::get_if<FileHeader>(&message)) {
-      compresses_file_ = options_.accepts_compression && header->kind == FileKind::kRangeRun;
-    } else if (compresses_file_ && payload.size() <= kBackgroundStepBytes &&
-               throughput_.EstimateBytesIn(1s) < kMaxCompressedBytesPerSecond) {
-      if (std::optional<Buffer> compressed = CompressFrame(payload.view())) {
-        return Send(CompressedFileData{}, std::move(*compressed));
-      }
-    }
-    Send(message, std::move(payload));
-  }
-
-  Task<Status> SendFrames() {
-    while (true) {
-      while (frames_.empty() || !frames_.front().payload || !frames_.front().is_scheduled) {
-        co_await changed_.Wait();
-      }
-      CO_ASSIGN_OR_RETURN(Buffer payload, std::move(*frames_.front().payload));
-      if (uses_relay_rate_) {
-        co_await store_.context().scheduler.AcquireForRelay(runtime_, payload.size());
-      }
-      CO_RETURN_IF_ERROR(store_.CheckHealthy());
-      sent_bytes_ += payload.size();
-      pending_bytes_ -= payload.size();
-      throughput_.RecordBytes(runtime_.Now(), payload.size());
-      SendFrame(frames_.front().message, std::move(payload));
-      frames_.pop_front();
-      changed_.NotifyAll();
-      CO_RETURN_IF_ERROR(co_await connection_.previous().WaitForOutput(
-          kMaxQueuedOutputBytes / connection_.stripes().size()));
-      CO_RETURN_IF_ERROR(source_->RecordProgress());
-    }
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "chunk {} of file {} is intact on the source, but arrived damaged",
+                        mismatch.first_chunk, mismatch.file_index);
   }
 
   TransferStore& store_;
@@ -259,17 +205,12 @@ class Upload {
   OpenRequest request_;
   std::string token_;
   OpenOptions options_;
-  bool uses_relay_rate_ = false;
-  bool compresses_file_ = false;  // The one that is being sent.
   std::string queue_reason_;
   std::unique_ptr<FileSource> source_;
   size_t file_count_ = 0;
   uint64_t sent_bytes_ = 0;
-  uint64_t pending_bytes_ = 0;  // In `frames_`.
-  ThroughputMeter throughput_;
-  std::deque<FileRequest> file_requests_;
-  std::deque<PendingFrame> frames_;  // In sending order.
-  Notifier changed_;
+  std::deque<QueuedRequest> file_requests_;
+  Notifier has_request_;
 };
 
 // Closing a socket with unread input resets it, which can discard the last message.

@@ -7,8 +7,7 @@
 
 namespace pinkv::transfer {
 
-// Serves PeerService::kTransfer, and never returns. An upload sends only chunks that match their
-// checksums, and buffers about ten background steps at most.
+// Serves PeerService::kTransfer, and never returns. An upload buffers a few MiB at most.
 Task<> ServeUploads(TransferStore& store, const RunningDownloads& downloads, PeerNetwork& peers);
 
 }  // namespace pinkv::transfer

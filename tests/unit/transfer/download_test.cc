@@ -153,6 +153,38 @@ TEST_F(DownloadTest, CorruptChunkFailsTheSourceOnly) {
   EXPECT_FALSE(receiver_.node->store->failure());
 }
 
+TEST_F(DownloadTest, ChunkThatIsDamagedAfterItsReadFailsNeitherCopy) {
+  ReplaceSourceFiles(0, 2);
+  SimulatedDisk& disk = source_.machine.disk();
+  disk.options().corrupt_read_index = disk.counters().read_count + 2;
+  const Result<Checkpoint> checkpoint = receiver_.Download(request_);
+  ASSERT_EQ(GetErrorCode(checkpoint), ErrorCode::kUnavailable);
+  EXPECT_THAT(checkpoint.error().message, testing::HasSubstr("is intact on the source"));
+  EXPECT_FALSE(source_.node->store->failure());
+  EXPECT_FALSE(receiver_.node->store->failure());
+  ExpectDownloadMatchesSource();
+}
+
+TEST_F(DownloadTest, SmallFilesShareWritesOfTheStagingTable) {
+  constexpr size_t kFileCount = 400;
+  ReplaceSourceFiles(0, kFileCount, {.section_bytes = 8 * kKiB});
+  source_.LimitTransferRate(10'000'000);
+  const uint64_t earlier_count = receiver_.machine.disk().counters().write_count;
+  ExpectDownloadMatchesSource();
+  // Each file needs a write for its trailer and one for its data.
+  EXPECT_LT(receiver_.machine.disk().counters().write_count - earlier_count, 2 * kFileCount + 30);
+}
+
+TEST_F(DownloadTest, FastTransferUsesLargeReadsAndWrites) {
+  ReplaceSourceFiles(0, 4, {.section_count = 40, .section_bytes = 700'001});
+  source_.LimitTransferRate(200'000'000);
+  const Result<Checkpoint> checkpoint = receiver_.Download(request_);
+  // Steps of 256 KiB would need 427 of each. The first 100 ms use them.
+  EXPECT_LT(source_.machine.disk().counters().read_count, 220);
+  EXPECT_LT(receiver_.machine.disk().counters().write_count, 220);
+  EXPECT_EQ(receiver_.ComputeDigest(checkpoint), ComputeSourceDigest());
+}
+
 TEST_F(DownloadTest, FailedSyncFailsTheReceiverOnly) {
   ReplaceSourceFiles(0, 2);
   receiver_.machine.disk().options().sync_error_probability = 1;

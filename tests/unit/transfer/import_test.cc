@@ -104,5 +104,74 @@ TEST_F(ImportTest, FailsIfRelayedDownloadIsCancelled) {
   EXPECT_EQ(replica_.node->store->FindImport(id_), nullptr);
 }
 
+// The download is a migration's, whose frames are relayed from memory.
+class RelayTest : public ImportTest {
+ protected:
+  static constexpr uint64_t kRate = 20'000'000;
+  static constexpr uint64_t kTotalBytes = 60'000'000;
+
+  RelayTest() {
+    source_.LimitTransferRate(kRate);
+    ReplaceSourceFiles(
+        10, 12, {.section_count = 5, .section_bytes = 1'000'000, .zero_suffix_bytes = 500'000});
+    request_.lease.slots = SlotSet::All();
+    request_.lease.pins_log = true;
+  }
+
+  void ExpectReplicaFinishes(SpawnedTask<Status>& fetch) {
+    AddImport(receiver_.FinishDownload());
+    ASSERT_TRUE(simulation_.RunUntil([&] { return fetch.is_finished(); }, 1min));
+    ExpectFetchMatchesSource(fetch);
+  }
+
+  const DiskCounters& GetRelayCounters() { return receiver_.machine.disk().counters(); }
+};
+
+TEST_F(RelayTest, ForwardsFramesAtTheCeilingWithoutReadingOrCompressingThem) {
+  receiver_.LimitTransferRate(kRate);
+  const MonotonicTime start_time = receiver_.machine.Now();
+  receiver_.StartDownload(request_);
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] { return simulation_.probe_counts().contains("transfer.import_relayed"); }, 1min));
+  EXPECT_LT(receiver_.machine.Now() - start_time, 3300ms);
+  EXPECT_LT(GetRelayCounters().read_bytes, kTotalBytes / 100);
+  EXPECT_LT(source_.machine.sent_bytes(), kTotalBytes * 9 / 10);
+  EXPECT_NEAR(receiver_.machine.sent_bytes(), source_.machine.sent_bytes(), kTotalBytes / 100.0);
+  ExpectReplicaFinishes(fetch);
+}
+
+TEST_F(RelayTest, LateReaderGetsTheFirstFilesFromDiskAndTheRestFromMemory) {
+  receiver_.LimitTransferRate(kRate);
+  receiver_.StartDownload(request_);
+  receiver_.RunDownloadUntil(12);
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  receiver_.RunDownloadUntil(95);
+  EXPECT_THAT(GetRelayCounters().read_bytes,
+              testing::AllOf(testing::Gt(kTotalBytes / 20), testing::Lt(kTotalBytes / 4)));
+  ExpectReplicaFinishes(fetch);
+}
+
+TEST_F(RelayTest, SlowReaderDelaysTheDownloadOnlyBriefly) {
+  replica_.LimitTransferRate(kRate / 10);
+  const MonotonicTime start_time = receiver_.machine.Now();
+  receiver_.StartDownload(request_);
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  receiver_.RunDownloadUntil(99);
+  EXPECT_LT(receiver_.machine.Now() - start_time, 6s);
+  EXPECT_TRUE(simulation_.probe_counts().contains("transfer.relayed_frame_missed"));
+  ExpectReplicaFinishes(fetch);
+}
+
+TEST_F(RelayTest, CopiesAddTheImportAtTheSameTime) {
+  receiver_.node->store->set_import_duration(10s);
+  replica_.node->store->set_import_duration(10s);
+  receiver_.StartDownload(request_);
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  const Checkpoint files = Unwrap(receiver_.FinishDownload());
+  ASSERT_TRUE(receiver_.RunTask(receiver_.node->transfers->AddImport(id_, files)));
+  ExpectFetchMatchesSource(fetch);
+}
+
 }  // namespace
 }  // namespace pinkv

@@ -42,6 +42,8 @@ TEST_F(ProtocolTest, SourceRejectsInvalidRequests) {
        {std::vector<ReceiverMessage>{FileRequest{1, 0}},
         {FileRequest{0, 1000}},
         {FileConfirmation{1}},
+        {ChecksumMismatch{1, 0}},
+        {ChecksumMismatch{0, 1000}},
         {FileConfirmation{0}, FileRequest{0, 0}}}) {
     EXPECT_EQ(GetErrorCode(receiver_.RunTask(SendAfterOffer(messages))),
               ErrorCode::kInvalidArgument);
@@ -49,6 +51,14 @@ TEST_F(ProtocolTest, SourceRejectsInvalidRequests) {
   request_.work_class = WorkClass::kFlush;
   EXPECT_EQ(GetErrorCode(receiver_.RunTask(SendAfterOffer({}))), ErrorCode::kInvalidArgument);
   EXPECT_FALSE(source_.node->store->failure());
+}
+
+TEST_F(ProtocolTest, SourceVerifiesChunksForAReceiverWithoutFileOptions) {
+  ReplaceSourceFiles(0, 1);
+  source_.machine.disk().FlipBit(source_.copy().checkpoint().files[0].file->data_file()->path(), 0);
+  EXPECT_EQ(GetErrorCode(receiver_.RunTask(SendAfterOffer({FileRequest{}}))),
+            ErrorCode::kUnavailable);
+  EXPECT_EQ(source_.node->store->failure().value().code, ErrorCode::kCorruption);
 }
 
 TEST_F(ProtocolTest, UploadAcceptsThreeMoreStripesWithItsTokenBeforeItsFirstFile) {

@@ -33,7 +33,10 @@ class TestTransferStore final : public TransferStore {
     return imports_.contains(id) ? &imports_.at(id) : nullptr;
   }
 
+  void set_import_duration(Duration duration) { import_duration_ = duration; }
+
   Task<Status> AddImport(ImportId id, Checkpoint files) override {
+    if (import_duration_ > 0s) co_await context_.runtime.Sleep(import_duration_);
     for (const FileSetEntry& entry : files.files) {
       CO_RETURN_IF_ERROR(co_await VerifyFile(copy_.files(), entry));
     }
@@ -46,6 +49,7 @@ class TestTransferStore final : public TransferStore {
   KeyHasher hasher_{"seed"};
   StorageContext context_;
   std::optional<Error> failure_;
+  Duration import_duration_{};
   std::map<ImportId, Checkpoint> imports_;
 };
 
