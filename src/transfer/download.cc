@@ -35,6 +35,8 @@ constexpr uint64_t kSpareSegmentCount = 2;
 constexpr uint64_t kNodeWindowBytes = kMiB;
 constexpr Duration kWindowDuration = 8ms;
 constexpr uint64_t kMinWindowBytes = 2 * kChunkBytes;
+// After a frame that arrived this quickly, the window admits a whole one, which saves wakeups.
+constexpr Duration kMaxFastFrameDuration = 2ms;
 // A smaller download uses one connection.
 constexpr uint64_t kMinStripedSegments = 4;
 
@@ -92,7 +94,10 @@ class Download {
                         co_await WithTimeout(runtime_, kSilenceTimeout,
                                              peers_->Connect(source_, PeerService::kTransfer)));
     stripe->DisableReadAhead();
-    stripe->set_payload_allocator([this](size_t size) { return payload_ = AllocatePayload(size); });
+    stripe->set_payload_allocator([this](size_t size) {
+      payload_start_time_ = runtime_.Now();
+      return payload_ = AllocatePayload(size);
+    });
     connection_.AddStripe(std::move(stripe));
     co_return {};
   }
@@ -272,8 +277,10 @@ class Download {
     throughput_.RecordBytes(runtime_.Now(), received_bytes);
     const uint64_t window_bytes = std::max(kNodeWindowBytes / context_.scheduler.download_count(),
                                            throughput_.EstimateBytesIn(kWindowDuration));
+    const bool is_link_fast = runtime_.Now() - payload_start_time_ <= kMaxFastFrameDuration;
     connection_.previous().LimitReceiveWindow(
-        std::max(kMinWindowBytes, window_bytes / connection_.stripes().size()));
+        std::max({kMinWindowBytes, window_bytes / connection_.stripes().size(),
+                  is_link_fast ? received_bytes + kChunkBytes : 0}));
   }
 
   Task<Status> ReceiveFiles() {
@@ -464,6 +471,7 @@ class Download {
   bool is_receiving_ = false;
   ThroughputMeter throughput_;
   Buffer payload_;  // Of the last frame that had one.
+  MonotonicTime payload_start_time_;
 
   // These describe the file that is being received. `writer_` is set only while chunks are due.
   StagedFileWriter* writer_ = nullptr;
