@@ -292,9 +292,17 @@ TEST(IsolationScenario, NodesThatReturnTogetherKeepTheirCopies) {
   ASSERT_THAT(scenario.ListFlagChanges(), testing::IsSupersetOf({"n2 lost", "n5 lost", "n8 lost"}));
   scenario.simulation().network().HealLinks();
   // The others cannot clear their flags when the first one ends the suspension.
-  for (const char* name : {"n5", "n8"}) {
-    scenario.InjectFault(FaultKind::kEtcdUnreachable, scenario.GetNode(name), 5500ms);
-  }
+  const auto set_etcd_reachable = [&](bool is_reachable) {
+    for (const char* name : {"n5", "n8"}) {
+      scenario.metadata().SetReachable(scenario.GetNode(name).machine(), is_reachable);
+    }
+  };
+  set_etcd_reachable(false);
+  scenario.WaitUntil("n2 has cleared its flags",
+                     [&] { return !scenario.GetView().HasNodeFlag("n2", &NodeRecord::is_down); });
+  scenario.RunFor(1s);
+  ASSERT_TRUE(scenario.GetView().HasNodeFlag("n5", &NodeRecord::is_down));
+  set_etcd_reachable(true);
   scenario.RunFor(2 * kRepairDelay);
   scenario.HealAndCheckConvergence();
   EXPECT_THAT(scenario.GetView().operations, IsEmpty());
