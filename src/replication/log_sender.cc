@@ -1,6 +1,7 @@
 #include "replication/log_sender.h"
 
 #include "base/logging.h"
+#include "replication/heartbeat_schedule.h"
 #include "replication/log_copy.h"
 #include "replication/timeouts.h"
 
@@ -14,6 +15,8 @@ constexpr uint64_t kMaxDelayedBytes = 192 * kKiB;
 // After a read request a replica's feed is not delayed for this long, because its next read would
 // have to wait for the disk write of the backlog.
 constexpr Duration kReadingDuration = 100ms;
+// A stream that is busier than this needs no heartbeat.
+constexpr Duration kMinHeartbeatDelay = 10ms;
 // A replica that lags by less gets the rest at once.
 constexpr uint64_t kMinPacedLagBytes = 512 * kKiB;
 constexpr size_t kPacedChunkBytes = 128 * kKiB;
@@ -142,7 +145,7 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     next_address = next_address + batches->size();
     if (!batches->empty()) PaceCatchUp(next_address);
     last_send_time_ = runtime_.Now();
-    next_heartbeat = last_send_time_ + kHeartbeatInterval;
+    next_heartbeat = GetNextHeartbeatTime(last_send_time_ + kMinHeartbeatDelay);
     message.timestamps = round_trips_->MakeTimestamps();
     connection.Send(message, std::move(*batches));
   }

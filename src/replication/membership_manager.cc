@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "replication/handover.h"
+#include "replication/heartbeat_schedule.h"
 #include "replication/seal_rule.h"
 #include "replication/timeouts.h"
 
@@ -32,7 +33,7 @@ MembershipManager::MembershipManager(CopyContext& context, ShardMetadata& metada
 
 Task<> MembershipManager::ReconcileMembers() {
   while (true) {
-    co_await context_.runtime.Sleep(kHeartbeatInterval);
+    co_await context_.runtime.SleepUntil(GetNextHeartbeatTime(context_.runtime.Now()));
     if (!PlanChange()) continue;
     if (const Status status = co_await ChangeMembers(); !status) {
       LogWarning("{}: cannot change the members: {}", context_.GetName(), status.error());

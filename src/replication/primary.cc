@@ -1,5 +1,6 @@
 #include "replication/primary.h"
 
+#include "replication/heartbeat_schedule.h"
 #include "replication/host_rule.h"
 #include "replication/log_copy.h"
 #include "replication/prompt_assignment.h"
@@ -151,12 +152,13 @@ Task<> Primary::ReleaseRounds() {
 }
 
 Task<> Primary::RunTicks() {
+  Runtime& runtime = state_.context.runtime;
   while (true) {
     UpdatePeers();
     ProtectDiskReserves();
     UpdateLogLeases();
     UpdatePreferredVoter();
-    co_await state_.context.runtime.Sleep(kHeartbeatInterval);
+    co_await runtime.SleepUntil(GetNextHeartbeatTime(runtime.Now()));
     const LogAddress end = store_.log().end().address;
     const LogAddress durable = store_.log().durable_address();
     local_lag_.Sample(&durable, end, kHeartbeatInterval);

@@ -8,6 +8,11 @@ namespace pinkv {
 
 // How long the confirmation of a read round waits to share the acknowledgement of a log write.
 constexpr Duration kMaxConfirmationDelay = 1ms;
+// A heartbeat is answered at once, which saves a wakeup. The timer covers a stream that is blocked.
+constexpr Duration kMaxAckInterval = kHeartbeatInterval * 3 / 2;
+// The log is applied when this much of it has committed, or after this interval.
+constexpr uint64_t kApplyBatchBytes = 64 * kKiB;
+constexpr Duration kApplyInterval = 10ms;
 
 Replica::Replica(CopyContext& context, const ShardMetadata& metadata, LogStanding& standing,
                  Notifier& role_changed, StreamOpen open,
@@ -25,6 +30,7 @@ Replica::Replica(CopyContext& context, const ShardMetadata& metadata, LogStandin
       scope_(context.runtime) {
   scope_.Spawn(Run());
   scope_.Spawn(WatchStore());
+  scope_.Spawn(CommitDurableLog());
 }
 
 Duration Replica::MeasureSilence() {
@@ -67,6 +73,8 @@ Task<Status> Replica::ReceiveLog() {
     if (!connection_->payload().empty()) {
       CO_RETURN_IF_ERROR(co_await AppendReceivedBatches(context_, source, connection_->payload()));
     }
+    has_unanswered_heartbeat_ |= connection_->payload().empty() && message.round == round_ &&
+                                 message.answered_read_request == answered_read_request_;
     HandleAppend(message);
   }
 }
@@ -112,16 +120,14 @@ Task<Status> Replica::MatchLog(StreamStart start) {
 }
 
 void Replica::HandleAppend(StreamAppend& message) {
-  const LogAddress committed = std::min(message.commit_address, store_.log().end().address);
-  if (committed > store_.commit_address()) store_.Commit(committed);
+  primary_commit_address_ = message.commit_address;
+  has_output_.NotifyAll();
   if (message.log_leases) RetainLogForMembers(context_, std::move(*message.log_leases));
-  if (message.round > round_) {
-    round_ = message.round;
-    has_output_.NotifyAll();
-  }
+  round_ = std::max(round_, message.round);
   if (message.answered_read_request > answered_read_request_) {
     answered_read_request_ = message.answered_read_request;
     read_index_ = message.commit_address;
+    store_.Commit(std::min(read_index_, store_.log().end().address));
     store_.progress().NotifyAll();
   }
   if (message.is_activated && !is_primary_activated_) {
@@ -157,18 +163,39 @@ Task<Status> Replica::SendAcks() {
           std::min(send_deadline, runtime.Now() + (is_writing_log ? kMaxConfirmationDelay : 0ms));
     }
     if (ack.durable_address == sent.durable_address && ack.read_request == sent.read_request &&
-        runtime.Now() < send_deadline) {
+        !has_unanswered_heartbeat_ && runtime.Now() < send_deadline) {
       co_await has_output_.Wait(send_deadline);
       co_await runtime.WaitForEndOfTurn();
       continue;
     }
     sent = ack;
-    send_deadline = runtime.Now() + kHeartbeatInterval;
+    has_unanswered_heartbeat_ = false;
+    send_deadline = runtime.Now() + kMaxAckInterval;
     sent.timestamps = round_trips_.MakeTimestamps();
     connection_->Send(sent);
     if (connection_->queued_output_bytes() > kLogChunkBytes) {
       CO_RETURN_IF_ERROR(co_await connection_->WaitForOutput(0));
     }
+  }
+}
+
+// A commit waits for this copy's log write and acknowledgement, but not for its indexes. So the log
+// is applied in the turn after the one that submits those, and in batches, which take less CPU
+// time. It needs no timer, because a message arrives with each heartbeat.
+Task<> Replica::CommitDurableLog() {
+  Runtime& runtime = context_.runtime;
+  const auto get_committed = [&] {
+    return std::min(primary_commit_address_, store_.log().durable_address());
+  };
+  for (MonotonicTime due_time;;) {
+    co_await has_output_.Wait();
+    if (!trust_address_) continue;
+    const uint64_t min_bytes = runtime.Now() >= due_time ? 1 : kApplyBatchBytes;
+    if (get_committed() < store_.commit_address() + min_bytes) continue;
+    co_await runtime.WaitForEndOfTurn();
+    co_await runtime.Yield();
+    store_.Commit(get_committed());
+    due_time = runtime.Now() + kApplyInterval;
   }
 }
 

@@ -50,6 +50,7 @@ class Replica {
   void HandleAppend(StreamAppend& message);
   Task<Status> SendAcks();
   Task<> WatchStore();
+  Task<> CommitDurableLog();
   StreamAck PrepareAck();
 
   CopyContext& context_;
@@ -61,6 +62,8 @@ class Replica {
   std::unique_ptr<PeerConnection> connection_;
   std::optional<LogAddress> trust_address_;  // Set once the log matches the primary's.
   bool is_primary_activated_ = false;
+  bool has_unanswered_heartbeat_ = false;
+  LogAddress primary_commit_address_;
   uint64_t round_ = 0;
   uint64_t observed_bytes_ = 0;
   RoundTripMeter round_trips_;

@@ -109,6 +109,23 @@ TEST_F(DelayedFeedScenario, OneReplicaWritesEachCommitAndTheOtherLargeBatches) {
   EXPECT_LT(max_latency, kMaxLatency);
 }
 
+TEST_F(DelayedFeedScenario, PromptReplicaAppliesInBatchesAndCatchesUpWhenTheLoadEnds) {
+  Start();
+  const Store& store = prompt->FindCopy(kShard)->store;
+  std::set<LogAddress> applied_addresses;
+  for (int step = 0; step < 1000; ++step) {
+    scenario->RunFor(1ms);
+    applied_addresses.insert(store.applied().address);
+  }
+  EXPECT_NEAR(applied_addresses.size(), 100, 10);
+  load.reset();
+  scenario->RunFor(130ms);
+  for (SimulatedNode* replica : {prompt, delayed}) {
+    EXPECT_EQ(replica->FindCopy(kShard)->store.applied(),
+              primary->FindCopy(kShard)->store.log().end());
+  }
+}
+
 TEST_F(DelayedFeedScenario, SerialClientGetsBothReplicas) {
   Start(/*pipeline_size=*/1);
   MeasureLogWrites(1s);
