@@ -90,6 +90,15 @@ void AddNodeMetrics(MetricWriter& writer, const NodeReport& report,
   writer.AddGauge("log_write_limit",
                   "Log writes per second allowed under an IOPS cap; 0 without one.", "",
                   resources.log_write_limit);
+  writer.AddGauge("cold_read_cap", "Value reads per second at which the disk stalled; 0 if none.",
+                  "", resources.cold_read_cap);
+  for (const CacheReport& cache : resources.caches) {
+    const std::string shard = FormatLabel("shard", std::to_string(cache.shard.value));
+    writer.AddGauge("copy_cache_memory_bytes", "Memory of the value and range caches.", shard,
+                    cache.memory_bytes);
+    writer.AddCounter("copy_cold_reads_total", "Values that were not in the cache.", shard,
+                      cache.cold_read_count);
+  }
 }
 
 void AddConditionMetrics(MetricWriter& writer, const NodeReport& report,

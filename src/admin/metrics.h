@@ -3,16 +3,25 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "admin/node_report.h"
 
 namespace pinkv {
+
+struct CacheReport {
+  ShardId shard;
+  uint64_t memory_bytes = 0;
+  uint64_t cold_read_count = 0;
+};
 
 struct NodeResources {
   uint64_t resident_bytes = 0;
   uint64_t memory_limit_bytes = 0;
   double log_write_limit = 0;
   std::map<std::string, uint64_t> unhealthy_counts;  // By condition name.
+  double cold_read_cap = 0;
+  std::vector<CacheReport> caches;
 };
 
 std::string FormatMetrics(const NodeReport& report, const ClusterView& view,

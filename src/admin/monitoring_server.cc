@@ -19,13 +19,27 @@ struct Response {
   std::string body;
 };
 
+Task<std::vector<CacheReport>> ListCaches(NodeLoop& loop) {
+  std::vector<CacheReport> caches;
+  for (const auto& [shard, copy] : loop.open_copies) {
+    caches.push_back(
+        {shard, copy->store.GetMemoryUsage().cache_bytes, copy->store.context().cold_read_count});
+  }
+  co_return caches;
+}
+
 Task<Response> BuildMetrics(NodeLoop& loop) {
   const NodeReport report = co_await CollectNodeReport(loop);
-  co_return Response{"200 OK",
-                     FormatMetrics(report, *loop.cluster.view(),
-                                   {loop.node.resident_bytes, loop.node.options.memory_bytes,
-                                    loop.node.scheduler.GetLogWriteLimit().value_or(0),
-                                    loop.node.conditions.GetUnhealthyCounts()})};
+  NodeState& node = loop.node;
+  NodeResources resources{.resident_bytes = node.resident_bytes,
+                          .memory_limit_bytes = node.options.memory_bytes,
+                          .log_write_limit = node.scheduler.GetLogWriteLimit().value_or(0),
+                          .unhealthy_counts = node.conditions.GetUnhealthyCounts(),
+                          .cold_read_cap = node.read_load.GetLoad(loop.runtime.Now()).cap};
+  for (const auto& caches : co_await loop.CallOnAllLoops<std::vector<CacheReport>>(ListCaches)) {
+    resources.caches.insert(resources.caches.end(), caches.begin(), caches.end());
+  }
+  co_return Response{"200 OK", FormatMetrics(report, *loop.cluster.view(), resources)};
 }
 
 // One line for each reason why the node is not ready. A learner is expected not to serve.
