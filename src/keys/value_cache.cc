@@ -29,7 +29,7 @@ constexpr uint64_t kProbationDivisor = 8;
 constexpr int64_t kMinOccupancyPercent = 78;
 constexpr int64_t kMaxOccupancyPercent = 95;
 // Counts halve after this many accesses per cached item.
-constexpr uint64_t kAccessesPerHalfLife = 64;
+constexpr uint64_t kAccessesPerHalfLife = 32;
 // A miss of a key with four recent accesses shows that outdated counts hold the threshold too high,
 // so the counts halve once more whenever such misses add up to 1/16 of the capacity.
 constexpr int kFrequentLevel = 2 * AccessClock::kUnitsPerDoubling;
@@ -38,9 +38,8 @@ constexpr uint64_t kFrequentMissWeight = 16;
 constexpr size_t kMaxShrinkFactor = 4;
 
 constexpr uint64_t kCleanedBytesPerStoredByte = 8;
-constexpr uint64_t kRejectedBytesPerAgedByte = 4;
-constexpr uint64_t kCleaningStepBytes = 16 * kKiB;
-constexpr size_t kMaxCleanedItemsPerStep = 32;
+constexpr uint64_t kRejectedBytesPerAgedByte = 2;
+constexpr uint64_t kCleaningStepBytes = 8 * kKiB;
 
 constexpr uint64_t kMinCostedBytes = 128;
 constexpr uint64_t kMaxCostedBytes = 8 * kKiB;
@@ -135,7 +134,7 @@ void ValueCache::CountAccess(ItemHeader& header) {
 }
 
 void ValueCache::RequestAging(uint64_t byte_count) {
-  aging_bytes_ = std::min(aging_bytes_ + byte_count, main_.size_bytes);
+  aging_bytes_ = std::min(aging_bytes_ + byte_count, main_.size_bytes + kCleaningStepBytes);
 }
 
 void ValueCache::AdvanceClock(uint64_t byte_count) {
@@ -291,7 +290,8 @@ void ValueCache::Clean(uint64_t stored_bytes) {
       static_cast<int64_t>(std::min(stored_bytes * kCleanedBytesPerStoredByte, kMiB));
   while (cleaning_credit_bytes_ > 0 && memory_bytes() > 0) {
     const bool is_memory_low = memory_bytes() + 2 * GetMaxChunkBytes() > capacity_bytes_;
-    if (!is_memory_low && (aging_bytes_ == 0 || ComputeOccupancyExcess() <= 0)) break;
+    if (!is_memory_low && (aging_bytes_ < kCleaningStepBytes || ComputeOccupancyExcess() <= 0))
+      break;
     Queue& queue = is_memory_low ? SelectVictimQueue() : main_;
     const uint64_t cleaned_bytes = CleanItems(queue);
     cleaning_credit_bytes_ -= static_cast<int64_t>(cleaned_bytes);
@@ -310,9 +310,12 @@ uint64_t ValueCache::CleanItems(Queue& queue) {
   if (queue.open_index == index) queue.open_index = 0;
   Chunk& chunk = chunks_[index];
   const uint32_t begin_offset = chunk.cleaned_bytes;
-  absl::InlinedVector<LiveItem, kMaxCleanedItemsPerStep> items;
-  while (chunk.cleaned_bytes < chunk.used_bytes && items.size() < kMaxCleanedItemsPerStep &&
-         chunk.cleaned_bytes - begin_offset < kCleaningStepBytes) {
+  // Each header locates the next one, so their cache misses would not overlap by themselves.
+  const uint64_t step_bytes =
+      std::min<uint64_t>(kCleaningStepBytes, chunk.used_bytes - begin_offset);
+  PrefetchMemory(chunk.memory.data() + begin_offset, 0, static_cast<ptrdiff_t>(step_bytes));
+  absl::InlinedVector<LiveItem, kCleaningStepBytes / kItemAlignment> items;
+  while (chunk.cleaned_bytes - begin_offset < step_bytes) {
     const Position position = index * kPositionsPerChunk + chunk.cleaned_bytes / kItemAlignment;
     const ItemHeader& header = *GetHeader(position);
     if (header.slot != kNoSlot) items.push_back({header.digest, header.slot, position});
