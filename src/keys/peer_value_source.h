@@ -19,9 +19,8 @@ inline constexpr uint64_t kMaxPeerRecordBytes = 32 * kKiB;
 struct PeerRead {
   explicit PeerRead(Executor& executor) : changed(executor) {}
 
-  bool is_pending = false;
-  std::string record;  // An encoded PutRecord without an expiry. Empty after a miss or a failure.
-  Notifier changed;
+  std::string record;  // An encoded PutRecord without an expiry. Empty until a copy sends it.
+  Notifier changed;    // Also after a miss or a failure.
 };
 
 class PeerValueSource {
@@ -39,7 +38,7 @@ class PeerValueSource {
   // False if no other copy has a disk of its own and can serve reads.
   virtual bool HasPeers() const = 0;
   // Asks another copy for exactly the record that the key has now, and returns the time after which
-  // the reply is late. Returns nullopt if it asks none. Requires that `read` is not pending.
+  // the reply is late. Returns nullopt if it asks none.
   virtual std::optional<Duration> RequestRecord(SlotId slot, const KeyDigest& digest, Reason reason,
                                                 const std::shared_ptr<PeerRead>& read) = 0;
 

@@ -12,6 +12,7 @@ namespace {
 
 // A local read is late after this time, and again after each doubling of it.
 constexpr Duration kHedgeDelay = 4ms;
+constexpr Duration kMaxHedgeDelay = 1s;
 // Bounds the buffers of local reads that outlive their callers.
 constexpr size_t kMaxHedgedReadCount = 1024;
 
@@ -193,15 +194,15 @@ Task<std::optional<Result<PutRecord>>> ValueReader::ReadFromAnyDisk(const Stored
   // The local read continues if another copy answers first, so that the meter sees its latency.
   ++hedged_read_count_;
   scope_.Spawn(RunLocalRead(stored, read));
-  for (Duration delay = kHedgeDelay; !read->local_result;
-       delay = std::min<Duration>(2 * delay, 1s)) {
+  for (Duration delay = kHedgeDelay;;) {
     co_await read->changed.WaitFor(delay);
     if (auto record = DecodePeerRecord(read->record, digest, storage)) co_return *record;
-    if (!read->local_result && !read->is_pending && context_.peer_values != nullptr &&
-        FindUnchangedEntry(stored)) {
-      context_.peer_values->RequestRecord(stored.slot, digest, PeerValueSource::Reason::kLateRead,
-                                          read);
-    }
+    if (read->local_result) break;
+    delay = std::min(2 * delay, kMaxHedgeDelay);
+    if (context_.peer_values == nullptr || !FindUnchangedEntry(stored)) continue;
+    const std::optional<Duration> timeout = context_.peer_values->RequestRecord(
+        stored.slot, digest, PeerValueSource::Reason::kLateRead, read);
+    delay = std::max(delay, timeout.value_or(delay));
   }
   storage = std::move(read->local_storage);
   co_return std::move(read->local_result);

@@ -15,6 +15,11 @@ constexpr double kMinUtilizationGap = 0.05;
 // A second read of a late record only deepens an overload of both disks.
 constexpr double kMaxHedgeUtilization = 0.95;
 
+// Reads that are late although the disk makes progress are usually queued behind others, and so
+// would their duplicates be. Each read earns one credit toward a hedge.
+constexpr int kCreditsPerHedge = 20;
+constexpr int kMaxHedgeCredits = 32 * kCreditsPerHedge;
+
 constexpr Duration kMinReplyTimeout = 8ms;
 // A copy that answers more slowly than this is no better than a throttled disk.
 constexpr Duration kMaxUsefulLatency = 40ms;
@@ -42,6 +47,8 @@ class PeerReadChannel {
   ~PeerReadChannel() { FailPendingReads(); }
 
   const PeerAddress& address() const { return address_; }
+  bool is_leaving() const { return is_leaving_; }
+  void set_is_leaving(bool is_leaving) { is_leaving_ = is_leaving; }
   Duration GetReplyTimeout() const { return std::max(kMinReplyTimeout, 2 * GetLatency()); }
 
   bool IsAvailable() const {
@@ -60,7 +67,6 @@ class PeerReadChannel {
   size_t pending_count() const { return pending_.size(); }
 
   void QueueRead(const RecordAddress& record, std::shared_ptr<PeerRead> read) {
-    read->is_pending = true;
     pending_[next_id_] = {std::move(read), runtime_.Now()};
     request_.reads.push_back({next_id_++, record});
     read_queued_.NotifyAll();
@@ -72,8 +78,7 @@ class PeerReadChannel {
     MonotonicTime send_time;
 
     void Finish(std::string record) const {
-      read->record = std::move(record);
-      read->is_pending = false;
+      if (!record.empty()) read->record = std::move(record);
       read->changed.NotifyAll();
     }
   };
@@ -144,6 +149,7 @@ class PeerReadChannel {
   CopyContext& context_;
   Runtime& runtime_;
   const PeerAddress address_;
+  bool is_leaving_ = false;
   uint64_t next_id_ = 0;
   std::map<uint64_t, PendingRead> pending_;  // By id, which is also by age.
   PeerReadRequest request_;                  // Not sent yet.
@@ -180,35 +186,46 @@ class PeerReadClient final : public PeerValueSource {
   }
 
   void UpdateChannels() {
-    std::vector<PeerAddress> addresses = ListPeers();
-    channels_.remove_if(
-        [&](const auto& channel) { return std::erase(addresses, channel.address()) == 0; });
-    for (PeerAddress& address : addresses) channels_.emplace_back(context_, std::move(address));
+    const ClusterView& view = *context_.cluster.view();
+    std::list<PeerReadChannel> previous_channels = std::exchange(channels_, {});
+    const auto placement = view.placements.find(context_.shard);
+    for (const Member& member : ListPeers(view)) {
+      const PeerAddress address = member.GetPeerAddress();
+      const auto previous =
+          std::ranges::find(previous_channels, address, &PeerReadChannel::address);
+      if (previous == previous_channels.end()) {
+        channels_.emplace_back(context_, address);
+      } else {
+        channels_.splice(channels_.end(), previous_channels, previous);
+      }
+      channels_.back().set_is_leaving(placement != view.placements.end() &&
+                                      !placement->second.record.HasNode(member.node));
+    }
   }
 
  private:
-  // Copies on one host usually share a disk, and a copy that is being replaced may stop applying.
-  std::vector<PeerAddress> ListPeers() const {
-    const ClusterView& view = *context_.cluster.view();
+  // Copies on one host usually share a disk.
+  std::vector<Member> ListPeers(const ClusterView& view) const {
     const auto shard = view.shards.find(context_.shard);
-    const auto placement = view.placements.find(context_.shard);
-    if (shard == view.shards.end() || placement == view.placements.end()) return {};
-    std::vector<PeerAddress> addresses;
-    for (const Member& member : shard->second.record.members) {
+    if (shard == view.shards.end()) return {};
+    std::vector<Member> members = shard->second.record.members;
+    std::erase_if(members, [&](const Member& member) {
       const auto node = view.nodes.find(member.node);
-      if (member.is_voter && member.host != context_.self.host &&
-          placement->second.record.HasNode(member.node) && node != view.nodes.end() &&
-          node->second.record.format_level >= kVersion03FormatLevel &&
-          !node->second.record.is_down) {
-        addresses.push_back(member.GetPeerAddress());
-      }
-    }
-    return addresses;
+      return !member.is_voter || member.host == context_.self.host || node == view.nodes.end() ||
+             node->second.record.format_level < kVersion03FormatLevel ||
+             node->second.record.is_down;
+    });
+    return members;
   }
 
   PeerReadChannel* SelectChannel(Reason reason) {
     const ReadLoad local = meter().GetLoad(context_.runtime.Now());
     const bool is_late = reason == Reason::kLateRead;
+    if (!is_late) {
+      hedge_credits_ = std::min(hedge_credits_ + 1, kMaxHedgeCredits);
+    } else if (hedge_credits_ < kCreditsPerHedge) {
+      return nullptr;
+    }
     if (!is_late && !local.is_stalled && local.utilization < kSpillUtilization) return nullptr;
     double max_utilization = local.utilization - kMinUtilizationGap;
     if (is_late || local.is_stalled) max_utilization = kMaxHedgeUtilization;
@@ -221,16 +238,20 @@ class PeerReadClient final : public PeerValueSource {
       if (!channel.IsAvailable() || channel.EstimateUtilization(default_cap) > max_utilization) {
         continue;
       }
+      // A read makes a copy that is being replaced apply its log again, which only a cap justifies.
+      if (channel.is_leaving() && local.cap == 0) continue;
       const std::pair load(channel.EstimateUtilization(local.cap), channel.pending_count());
       if (best == nullptr || load < best_load)
         std::tie(best, best_load) = std::pair(&channel, load);
     }
+    if (best != nullptr && is_late) hedge_credits_ -= kCreditsPerHedge;
     return best;
   }
 
   CopyContext& context_;
   StoreRepair records_;
   std::list<PeerReadChannel> channels_;
+  int hedge_credits_ = kMaxHedgeCredits;
 };
 
 }  // namespace
