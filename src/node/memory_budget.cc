@@ -16,7 +16,7 @@ constexpr uint64_t kReservePercent = 15;
 // The rest of the copies' memory stays available for their write buffers and caches.
 constexpr uint64_t kMaxIndexPercent = 90;
 constexpr uint64_t kFixedBurstBytes = 24 * kMiB;
-constexpr uint64_t kBurstPercent = 3;
+constexpr uint64_t kBurstPercent = 1;
 constexpr uint64_t kMinCachePoolDivisor = 64;
 constexpr Duration kOverheadDecayTime = 30s;
 constexpr Duration kRequestRateDecayTime = 10s;
@@ -189,11 +189,11 @@ std::vector<uint64_t> DivideCachePool(uint64_t pool_bytes, std::span<const Cache
   const std::vector<double> weights = ComputeCacheWeights(demands);
   const double total_weight = std::reduce(weights.begin(), weights.end());
   auto remaining_bytes = static_cast<double>(pool_bytes);
-  // A full cache leaves up to an eighth of its capacity free. The second term lets it grow.
+  // A full cache leaves up to a third of its capacity free. The second term lets it grow.
   std::vector<double> shares(demands.size());
   std::vector<std::pair<double, size_t>> needs_per_weight;
   for (size_t index = 0; index < demands.size(); ++index) {
-    shares[index] = static_cast<double>(demands[index].used_bytes) * 8 / 7 +
+    shares[index] = static_cast<double>(demands[index].used_bytes) * 3 / 2 +
                     remaining_bytes * weights[index] / total_weight / 8;
     needs_per_weight.emplace_back(shares[index] / weights[index], index);
   }

@@ -22,7 +22,7 @@ MemoryShares DivideMemoryBudget(uint64_t budget_bytes, uint64_t key_index_bytes,
   shares.section_directory_bytes = budget_bytes / 16;
   shares.pending_bytes = std::min(available_bytes / 16, 16 * kMiB);
   // A tail of several segments saves the flush its reads. A shorter one only feeds the replicas.
-  const uint64_t log_divisor = available_bytes / 8 >= segment_bytes ? 8 : 16;
+  const uint64_t log_divisor = available_bytes / 8 >= segment_bytes ? 8 : 32;
   shares.log_cache_bytes = std::min(available_bytes / log_divisor, 64 * kMiB);
   // The flush buffer holds one segment.
   const uint64_t flush_share_bytes =

@@ -64,7 +64,7 @@ TEST_F(CachePoolTest, CheckpointsEvictNothingAndStayWithinTheTarget) {
   usage.idle_buffer_bytes = 0;
   EXPECT_EQ(RunFor(1s, 50 * kMiB), ComputeResidentTarget(kGiB));
   EXPECT_EQ(usage.cache_bytes, cache_bytes);
-  EXPECT_LT(ComputeResidentTarget(kGiB), kGiB - 48 * kMiB);
+  EXPECT_LT(ComputeResidentTarget(kGiB), kGiB - 32 * kMiB);
 }
 
 TEST_F(CachePoolTest, LoadedIndexIsNotCountedTwice) {
@@ -76,7 +76,7 @@ TEST_F(CachePoolTest, LoadedIndexIsNotCountedTwice) {
 TEST_F(CachePoolTest, BuffersShrinkOnceTheCachesAreAtTheirMinimum) {
   RunFor(1s, 900 * kMiB);
   EXPECT_EQ(pool.size_bytes(), kGiB / 64);
-  EXPECT_GT(pool.deficit_bytes(), 100 * kMiB);
+  EXPECT_GT(pool.deficit_bytes(), 80 * kMiB);
 }
 
 // The capacities in MiB, once every cache has filled its own up to its element of `max_bytes`.
@@ -105,12 +105,12 @@ TEST(CacheShareTest, PrimariesGetMostAndIdleReplicasStayWarm) {
 }
 
 TEST(CacheShareTest, SharesFollowNewRolesAndReplicaReads) {
-  EXPECT_THAT(FillCaches({kBusyPrimary, {.is_primary = true}}), ElementsAre(348, 91));
+  EXPECT_THAT(FillCaches({kBusyPrimary, {.is_primary = true}}), ElementsAre(351, 88));
   EXPECT_THAT(FillCaches({kBusyPrimary, {.requests_per_second = 10'000}}), ElementsAre(220, 220));
 }
 
 TEST(CacheShareTest, CopyWithLittleDataLendsItsShare) {
-  EXPECT_THAT(FillCaches({kBusyPrimary, kBusyPrimary}, {7 * kMiB}), ElementsAre(35, 404));
+  EXPECT_THAT(FillCaches({kBusyPrimary, kBusyPrimary}, {7 * kMiB}), ElementsAre(38, 402));
 }
 
 }  // namespace
