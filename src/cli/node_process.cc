@@ -21,6 +21,7 @@
 #include "io/memory_pool_capacity.h"
 #include "io/uring_runtime.h"
 #include "metadata/etcd_client.h"
+#include "node/memory_budget.h"
 #include "node/node.h"
 
 namespace pinkv {
@@ -28,13 +29,12 @@ namespace {
 
 // The share of the memory limit that the threads together may retain as free blocks.
 constexpr uint64_t kPoolMemoryDivisor = 32;
+constexpr uint64_t kPageReserveDivisor = 64;
 constexpr uint64_t kReservedPageBytesPerLoop = 32 * kMiB;
 constexpr uint64_t kMinPoolBytes = kMiB;
 // A killed process holds its lock until the kernel has released its memory.
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kPendingWriteTimeout = 60s;
-// Of the memory limit. It is above the target of BalanceMemory, so a steady node never trims.
-constexpr uint64_t kTrimThresholdPercent = 88;
 constexpr timespec kReloadPollInterval = {.tv_sec = 1};
 // A loop is the unit that moves between threads, so each copy should have its own.
 constexpr size_t kMinLoopCount = 8;
@@ -168,10 +168,11 @@ Status RunNodeProcess(const NodeFlags& flags) {
     return std::make_unique<EtcdClient>(runtime, std::move(endpoints), EtcdTimeouts{},
                                         configuration.etcd_credentials);
   });
-  const std::jthread memory_sampler = StartMemorySampler(
-      options.memory_bytes / 100 * kTrimThresholdPercent,
-      std::min(options.memory_bytes / kPoolMemoryDivisor, kReservedPageBytesPerLoop * thread_count),
-      [&](uint64_t bytes) { node.ReportResidentMemory(bytes); });
+  const std::jthread memory_sampler =
+      StartMemorySampler(ComputeResidentTarget(options.memory_bytes),
+                         std::min(options.memory_bytes / kPageReserveDivisor,
+                                  kReservedPageBytesPerLoop * thread_count),
+                         [&](uint64_t bytes) { node.ReportResidentMemory(bytes); });
   SettingsReloader reloader(flags, configuration, std::move(files), {{"log-level", ApplyLogLevel}},
                             node.GetConditionScope());
   const std::jthread reload_thread = StartReloadThread(reloader);
