@@ -26,7 +26,7 @@ from benchmarks.results import (
 from harness import JsonObject
 
 _SIMPLE_STEP_NAMES = ("load", "warm", "closed", "capacity", "read-back")
-_IDLE_PROBE_SECONDS = 2
+_IDLE_PROBE_SECONDS = 3
 _RAMP_SECONDS = 3
 _BISECTION_STEP_COUNT = 4
 # The miss rate is level when it falls by less than this fraction from one window to the next.

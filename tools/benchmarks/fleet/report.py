@@ -45,9 +45,11 @@ class TrialReport:
         self._fleet = fleet
         self._measurements = measurements
         self._link_limit = link_limit
-        # The median, because a server may still be compacting after the previous trial.
+        # A median over servers and seconds, so that one pause of a machine cannot widen the gates.
         self._idle_echo_ms = statistics.median_low(
-            measurements.compute_echo_p99(idle_span, [node]) for node in measurements.servers
+            measurements.compute_echo_p99((idle_span[0] + index, idle_span[0] + index + 1), [node])
+            for node in measurements.servers
+            for index in range(round(idle_span[1] - idle_span[0]))
         )
         is_remote = set(fleet.server_hosts) != set(fleet.load_hosts)
         allowance_ms = 2 * self._idle_echo_ms if is_remote else 0
