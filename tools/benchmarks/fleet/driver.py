@@ -1,6 +1,7 @@
 """Runs the steps of a command line on one load host, in step with the other load hosts."""
 
 import argparse
+import gzip
 import json
 import re
 import time
@@ -228,7 +229,8 @@ class Driver:
         shard_ids = [shard["id"] for shard in sorted(shards, key=itemgetter("slots"))]
         measurements = Measurements(reports, servers, monitor.placements, shard_ids)
         path = fleet.output_directory / f"{time.strftime('%H%M%S')}-{write_rate or 'closed'}"
-        path.with_suffix(".json").write_text(json.dumps(vars(measurements)))
+        encoded = json.dumps(vars(measurements)).encode()
+        path.with_suffix(".json.gz").write_bytes(gzip.compress(encoded, compresslevel=1))
         report = TrialReport(fleet, measurements, idle_span, self._link_limit)
         total = Results(load_reports=reports)
         for index, (phase, move) in enumerate(zip(phases, moves, strict=True), start=1):

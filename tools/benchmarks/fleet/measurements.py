@@ -1,10 +1,13 @@
 """What all load hosts measured in one trial, and the quantities that follow from it."""
 
 import math
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
+from operator import itemgetter
+from typing import Any
 
 from harness import JsonObject
 
@@ -74,12 +77,12 @@ class Measurements:
     shard_ids: Sequence[int]
 
     def compute_echo_p99(self, span: Span, nodes: Iterable[str] = ()) -> float:
-        echoes = (echo for node in nodes or self.servers for echo in self.servers[node]["echoes"])
-        return compute_quantile(Counter(ms for at, ms in echoes if span[0] <= at <= span[1]), 0.99)
+        lists = (self._list_samples(node, "echoes", span) for node in nodes or self.servers)
+        return compute_quantile(Counter(ms for echoes in lists for _, ms in echoes), 0.99)
 
     def compute_usage_rates(self, node: str, span: Span) -> dict[str, float]:
         """Returns each counter's increase per second. A restart resets some, which counts as 0."""
-        samples = [item for item in self.servers[node]["usage"] if span[0] <= item[0] <= span[1]]
+        samples = self._list_samples(node, "usage", span)
         rates: dict[str, float] = defaultdict(float)
         for (_, earlier), (_, later) in pairwise(samples):
             for name, value in later.items():
@@ -116,16 +119,19 @@ class Measurements:
         return sorted(violations)
 
     def find_outage(self, span: Span) -> tuple[str, Span] | None:
-        """Returns the first server that stops echoing, with its last echo and its next one."""
+        """Returns the server that is silent longest, with its last echo and its next one."""
         outages = []
-        for node, samples in self.servers.items():
-            times = [at for at, _ in samples["echoes"] if span[0] <= at <= span[1]]
+        for node in self.servers:
+            times = [at for at, _ in self._list_samples(node, "echoes", span)]
             outages += [
                 ((earlier, later), node)
                 for earlier, later in pairwise([*times, span[1]])
                 if later - earlier >= _MIN_OUTAGE_SECONDS
             ]
-        return min(outages)[::-1] if outages else None
+        if not outages:
+            return None
+        outage, node = max(outages, key=lambda item: item[0][1] - item[0][0])
+        return node, outage
 
     def find_even_primaries_time(self, start_time: float) -> float:
         """Returns the time from which the nodes' numbers of primaries differ by at most 1."""
@@ -134,6 +140,11 @@ class Measurements:
             counts = [primaries.count(node) for node in nodes]
             even_time = min(even_time, at) if max(counts) - min(counts) <= 1 else math.inf
         return max(start_time, even_time)
+
+    def _list_samples(self, node: str, kind: str, span: Span) -> list[tuple[float, Any]]:
+        samples: list[tuple[float, Any]] = self.servers[node][kind]
+        start, end = (bisect(samples, bound, key=itemgetter(0)) for bound in span)
+        return samples[start:end]
 
 
 def find_recovery_time(violations: Sequence[Span], span: Span) -> float:

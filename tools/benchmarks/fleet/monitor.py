@@ -66,7 +66,8 @@ class Monitor:
             while not self._stop_event.wait(_ECHO_INTERVAL_SECONDS):
                 start_time = time.monotonic()
                 exchange_line(b"\n")
-                samples["echoes"].append((time.time(), 1000 * (time.monotonic() - start_time)))
+                round_trip_ms = 1000 * (time.monotonic() - start_time)
+                samples["echoes"].append((round(time.time(), 3), round(round_trip_ms, 2)))
                 if start_time >= usage_due_time:
                     usage_due_time = start_time + _USAGE_INTERVAL_SECONDS
                     usage = json.loads(exchange_line(USAGE_REQUEST))
