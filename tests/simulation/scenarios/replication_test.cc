@@ -51,8 +51,9 @@ TEST(ReplicationScenario, SyncLeavesASourceThatHasLostItsDisk) {
                          [&](auto&) { scenario.InjectFault(FaultKind::kEmptyDisk, *source, 0s); });
   scenario.RunFor(2s);
   // One more for the receiver, and one for the wiped node's own sync.
-  const uint64_t update_count =
-      scenario.GetProbeCount("sync.updating") + scenario.GetProbeCount("sync.update_abandoned");
+  const uint64_t update_count = scenario.GetProbeCount("sync.updating") +
+                                scenario.GetProbeCount("sync.update_abandoned") +
+                                scenario.GetProbeCount("sync.priority_raised");
   EXPECT_EQ(scenario.GetProbeCount("transfer.offered") - update_count, 3);
   scenario.HealAndCheckConvergence();
 }
