@@ -15,6 +15,7 @@
 #include "admin/placement_requests.h"
 #include "admin/shard_recovery.h"
 #include "admin/verification.h"
+#include "admin/view_confirmer.h"
 #include "admin/watch_relay.h"
 #include "backup/cluster_access.h"
 
@@ -83,6 +84,15 @@ Reply HandleChanges(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const uint64_t cluster_id, ParseNumber("CLUSTER_ID", parameters[0]));
   CO_ASSIGN_OR_RETURN(const uint64_t revision, ParseNumber("REVISION", parameters[1]));
   co_return co_await ServeChanges(context.loop, cluster_id, static_cast<Revision>(revision));
+}
+
+Reply HandleView(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const uint64_t cluster_id, ParseNumber("CLUSTER_ID", parameters[0]));
+  CO_ASSIGN_OR_RETURN(const uint64_t revision, ParseNumber("REVISION", parameters[1]));
+  co_return co_await context.loop.CallOnLoop<Result<std::string>>(
+      kControlLoopIndex, [cluster_id, revision](NodeLoop& loop) {
+        return loop.view_confirmer->ServeView(cluster_id, static_cast<Revision>(revision));
+      });
 }
 
 // It reads etcd, so that a node with a stale view fails and the caller asks another node.
@@ -228,6 +238,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"topology", "TOPOLOGY", 0, 0, HandleTopology},
     {"layout", "LAYOUT", 0, 0, HandleLayout},
     {"changes", "CHANGES CLUSTER_ID REVISION", 2, 2, HandleChanges},
+    {"view", "VIEW CLUSTER_ID REVISION", 2, 2, HandleView},
     {"operation", "OPERATION OPERATION_ID", 1, 1, HandleOperation},
     {"migrate", "MIGRATE SLOTS SHARD", 2, 2, HandleMigrate},
     {"replace-node", "REPLACE-NODE OLD NEW", 2, 2, HandleReplaceNode},
@@ -284,12 +295,13 @@ Task<Result<std::string>> ExecuteAdminCommand(AdminContext context,
 ClientContext MakeClientContext(NodeLoop& loop, uint16_t port, ServedCopy* copy) {
   return {
       .runtime = loop.runtime,
-      .cluster = loop.cluster,
+      .cluster = loop.client_cluster,
       .node = loop.node.info,
       .counters = loop.node.counters,
       .endpoint = {loop.node.options.advertised_host, port},
       .copy = copy,
       .execute_admin_command = std::bind_front(ExecuteAdminCommand, AdminContext{loop, port, copy}),
+      .confirm_view = std::bind_front(ConfirmClientView, std::ref(loop)),
       .open_ports = &loop.client_ports};
 }
 

@@ -11,11 +11,18 @@
 #include "placement/initialization.h"
 #include "placement/replacement.h"
 #include "placement/resharding.h"
+#include "replication/handover.h"
 
 namespace pinkv {
 namespace {
 
 constexpr Duration kEtcdProbeTimeout = 500ms;
+
+bool MayClientsBeReconnecting(const CopyReport& copy, const CopyReport& primary) {
+  return !copy.is_primary && copy.reopened_ms >= 0 &&
+         copy.reopened_ms < kClientReconnectionTime / 1ms &&
+         primary.library_client_ms > copy.reopened_ms;
+}
 
 // The report of the copy `id`, or of any copy of `shard` if `id` is zero. If there is no such open
 // copy, the result has id zero and its detail says why.
@@ -92,11 +99,15 @@ Json BuildShardStatus(const ClusterView& view, const NodeReports& reports, const
 
   Json copies = Json::array();
   size_t caught_up_voter_count = 0;
+  bool awaits_clients = false;
   for (const Member& member : shard.members) {
     const CopyReport report = FindCopyReport(reports, member.node, shard.id, member.copy);
     copies.push_back(BuildCopyStatus(shard, member, report, primary));
     if (member.is_voter && copies.back().at("caught_up")) {
       ++caught_up_voter_count;
+      if (!MayClientsBeReconnecting(report, primary)) continue;
+      awaits_clients = true;
+      problems.push_back(member.node + ": clients may still be reconnecting");
     } else if (report.id != CopyId{} && view.HasNodeFlag(member.node, &NodeRecord::is_disk_full)) {
       problems.push_back(member.node + ": the disk is nearly full");
     } else {
@@ -116,7 +127,7 @@ Json BuildShardStatus(const ClusterView& view, const NodeReports& reports, const
   const bool is_replicated = primary.is_primary && caught_up_voter_count >= kCopiesPerShard;
   return {{"id", shard.id},
           {"epoch", shard.epoch},
-          {"healthy", is_replicated && condition_problems.empty()},
+          {"healthy", is_replicated && !awaits_clients && condition_problems.empty()},
           {"replicated", is_replicated},
           {"serving", primary.is_primary && caught_up_voter_count >= 2},
           {"placement", placed_nodes},

@@ -88,6 +88,7 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stoppi
   if (record.seed_endpoint != node.info.seed_endpoint) co_return kPollInterval;
   record.is_stopping = is_stopping;
   record.is_disk_failed = node.is_disk_failed;
+  record.is_overloaded = node.is_overloaded;
   // The secret may have been rotated, and an older build drops the field when it sets a flag.
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
   if (free_bytes) UpdateDiskFlags(record, *free_bytes + leased_bytes, demand);

@@ -21,6 +21,7 @@ namespace pinkv {
 
 class CopyVerifier;
 class NodeLoop;
+class ViewConfirmer;
 
 // The loop that watches etcd, serves the seed port and supervises the copies.
 inline constexpr size_t kControlLoopIndex = 0;
@@ -39,6 +40,8 @@ struct NodeState {
   std::atomic<uint64_t> resident_bytes = 0;
   std::atomic<uint64_t> free_disk_bytes = 0;
   std::atomic<bool> is_disk_failed = false;
+  std::atomic<Duration> cpu_time_per_core{};  // Of the process, over the cores that it can use.
+  std::atomic<bool> is_overloaded = false;
   BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,
                                 options.min_transfer_bytes_per_second};
   ReadLoadMeter read_load;
@@ -101,7 +104,11 @@ class NodeLoop {
   Runtime& runtime;
   const std::unique_ptr<MetadataStore> metadata;
   ClusterViewCache cluster;
-  ChangeHistory relayed_changes{runtime};  // On the control loop of a watch relay.
+  // For the client ports: `cluster`, or a newer view from another node. See view_confirmer.h.
+  ClusterViewCache client_cluster{runtime};
+  MonotonicTime next_view_confirmation_time;
+  std::shared_ptr<ViewConfirmer> view_confirmer;  // On the control loop.
+  ChangeHistory relayed_changes{runtime};         // On the control loop of a watch relay.
   // A copy may close at any suspension point.
   std::map<ShardId, ServedCopy*> open_copies;
   std::map<ShardId, CopyVerifier*> verifiers;  // Of the open copies.

@@ -5,6 +5,7 @@
 
 #include "admin/admin_client.h"
 #include "admin/node_loop.h"
+#include "client/client_session.h"
 
 namespace pinkv {
 namespace {
@@ -42,13 +43,28 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
   return report;
 }
 
+void AddClientTimes(const ClientPort& port, CopyReport& report) {
+  const MonotonicTime now = port.context.runtime.Now();
+  if (port.reopening_time) report.reopened_ms = (now - *port.reopening_time) / 1ms;
+  const auto oldest = std::ranges::find_if(
+      port.sessions, [](const auto& entry) { return !entry.second->library_name.empty(); });
+  if (oldest != port.sessions.end()) {
+    report.library_client_ms = (now - oldest->second->connect_time) / 1ms;
+  }
+}
+
 Task<std::vector<CopyReport>> CollectCopyReports(NodeLoop& loop) {
   std::vector<CopyReport> reports;
   reports.reserve(loop.closed_copy_details.size() + loop.open_copies.size());
   for (const auto& [shard, detail] : loop.closed_copy_details) {
     reports.push_back({.shard = shard, .detail = detail});
   }
-  for (const auto& [shard, copy] : loop.open_copies) reports.push_back(MakeCopyReport(*copy));
+  for (const auto& [shard, copy] : loop.open_copies) {
+    reports.push_back(MakeCopyReport(*copy));
+    for (const ClientPort* port : loop.client_ports) {
+      if (port->context.copy == copy) AddClientTimes(*port, reports.back());
+    }
+  }
   co_return reports;
 }
 

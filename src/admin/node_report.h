@@ -49,6 +49,10 @@ struct CopyReport {
   std::vector<ReplicationStatus::Replica> followers;  // The name is part of the wire format.
   std::vector<LeaseReport> leases;
   uint64_t request_count = 0;
+  int64_t reopened_ms =
+      -1;  // The time since it was opened with its data; -1 if it was opened empty.
+  // The age of the oldest connection of a client that has named its library; -1 if there is none.
+  int64_t library_client_ms = -1;
   LatencyHistogram commit_waits;  // Not in the JSON form.
 };
 
@@ -81,7 +85,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, appl
                                                 is_complete)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primary, is_serving,
                                                 is_trusted, epoch, detail, store, followers, leases,
-                                                request_count)
+                                                request_count, reopened_ms, library_client_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, pid, started_at,
                                                 version, data_dir, revision, lease_bytes,
                                                 lease_cap_bytes, leases_revoked, connection_count,

@@ -1,9 +1,12 @@
 #include "client/client_connection.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/logging.h"
 #include "client/connection_guards.h"
 #include "client/multi_commands.h"
 #include "client/request_execution.h"
+#include "client/script_commands.h"
 #include "io/combinators.h"
 #include "io/input_tick.h"
 #include "io/page_release.h"
@@ -23,10 +26,42 @@ Task<ReplyCondition> RefuseRequest(ClientSession& session, const Request& reques
   co_return {};
 }
 
+Task<ReplyCondition> SendHintOrExecute(ClientSession& session, const Request& request,
+                                       ReplyWriter& reply) {
+  const std::optional<std::string> hint =
+      session.port.hints.TakeHint(session.next_hint_number, session.library_name);
+  if (!hint) co_return co_await ExecuteRequest(session, request, reply);
+  reply.WriteError(*hint);
+  co_return {};
+}
+
 class RequestPipeline {
  public:
   explicit RequestPipeline(ClientSession& session)
-      : session_(session), port_(session.port), runtime_(port_.context.runtime) {}
+      : session_(session), port_(session.port), runtime_(port_.context.runtime) {
+    session_.restart_request = [this] { RestartRequest(); };
+    scope_.Spawn(Run());
+  }
+
+ private:
+  // A data command or a script has no effect before its commit, after which it does not suspend.
+  void RestartRequest() {
+    if (!request_index_ || batch_.has_large_request() || session_.multi) return;
+    if (session_.replies.GetRunningRequestNumber()) {
+      const Request request = batch_.requests().GetRequest(*request_index_);
+      if (request.command->handler == nullptr && !IsScriptWithKeys(request)) return;
+    }
+    runtime_.ReachProbe("client.request_restarted");
+    scope_.CancelAll();
+    session_.replies.DiscardRunningReply();
+    scope_.Spawn(Resume(*request_index_));
+  }
+
+  Task<> Resume(size_t request_index) {
+    co_await ExecuteBatch(request_index);
+    batch_.ReleaseStorage(port_.request_lists);
+    co_await Run();
+  }
 
   // Executes requests until the input ends or the reply queue is closed, and then closes the queue.
   Task<> Run() {
@@ -60,7 +95,6 @@ class RequestPipeline {
     session_.replies.Close();
   }
 
- private:
   Task<Status> ReceiveBeforeLoginDeadline() {
     const Duration timeout = session_.access.login_deadline() - runtime_.Now();
     return WithTimeout(runtime_, std::max(timeout, Duration{}), session_.socket.Receive());
@@ -76,21 +110,27 @@ class RequestPipeline {
     co_await ReleasePagesInSteps(runtime_, std::as_bytes(std::span(input)));
   }
 
-  Task<> ExecuteBatch() {
+  Task<> ExecuteBatch(size_t first_index = 0) {
     ReplyQueue& replies = session_.replies;
+    request_index_ = first_index;
     session_.is_write_admitted = false;
     Store* store = session_.access.is_authenticated() ? port_.FindStore() : nullptr;
     const auto lookups = batch_.requests().lookups();
     if (store != nullptr) store->commit_group().RecordArrival(commit_group_client_);
-    if (store != nullptr && !lookups.empty()) {
+    // A request that is only redirected must not wait for the disk, which may have failed.
+    if (store != nullptr && !lookups.empty() && first_index == 0 &&
+        (store->is_writing() || session_.allows_replica_reads)) {
       if (tick_ != nullptr) tick_->RecordRequests(batch_.requests().size());
       for (const KeyLookup& lookup : lookups) {
         __builtin_prefetch(&port_.context.copy->slot_write_counts[lookup.slot.value]);
       }
+      ++port_.started_load_count;
+      const absl::Cleanup count_finished_load = [this] { ++port_.finished_load_count; };
       co_await port_.stager->PrepareRequests(batch_.requests());
       if (runtime_.IsTimeSliceOver()) co_await runtime_.Yield();
     }
-    for (size_t index = 0; index < batch_.requests().size(); ++index) {
+    for (size_t index = first_index; index < batch_.requests().size(); ++index) {
+      request_index_ = index;
       if ((index + 1) % kRequestsPerClockCheck == 0 && runtime_.IsTimeSliceOver()) {
         co_await runtime_.Yield();
       }
@@ -102,6 +142,8 @@ class RequestPipeline {
       const MonotonicTime start_time = runtime_.Now();
       ReplyWriter reply = replies.CreateWriter(session_.protocol);
       auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
+      if (port_.hints.HasHint(session_.next_hint_number) && IsHintable(request)) [[unlikely]]
+        execute = SendHintOrExecute;
       // The only permission check: every request passes it before it is executed or queued.
       if (!session_.access.Permits(*request.command)) [[unlikely]]
         execute = RefuseRequest;
@@ -110,6 +152,7 @@ class RequestPipeline {
       const Duration duration = runtime_.Now() - start_time;
       if (duration >= kSlowLogThreshold) LogSlowRequest(request, duration);
     }
+    request_index_.reset();
     if (store != nullptr) store->commit_group().RecordCompletion(commit_group_client_);
     if (const auto& rejection = batch_.rejection()) {
       if (rejection->is_http) co_return DropHttpConnection(session_);
@@ -120,6 +163,13 @@ class RequestPipeline {
       if (session_.multi) session_.multi->has_rejected_command = true;
       if (rejection->is_protocol_error) replies.Close();
     }
+  }
+
+  // The client sends the request again, so it must be a read that no other one depends on.
+  bool IsHintable(const Request& request) const {
+    return batch_.requests().size() == 1 && session_.socket.input().empty() && !session_.multi &&
+           !session_.watch && !request.keys.empty() &&
+           (request.command->flags & CommandFlag::kReadOnly) != 0;
   }
 
   // Receives more of a request that is charged to the node's client memory.
@@ -171,6 +221,8 @@ class RequestPipeline {
   CommitGroup::Client commit_group_client_;
   RequestBatch batch_;
   MemoryReservation input_reservation_{port_.context.counters.client_memory};
+  std::optional<size_t> request_index_;  // In `batch_`, while that executes.
+  TaskScope scope_{runtime_, &port_.request_group};
 };
 
 }  // namespace
@@ -181,7 +233,6 @@ Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id) {
     ClientSession session(port, socket, client_id);
     RequestPipeline pipeline(session);
     TaskScope scope(runtime, &port.request_group);
-    scope.Spawn(pipeline.Run());
     scope.Spawn(CancelAbandonedReads(session));
     co_await session.replies.SendUntilClosed();
   }

@@ -71,6 +71,8 @@ struct ClientContext {
   Endpoint endpoint;           // Of this port, as advertised.
   ServedCopy* copy = nullptr;  // Null on the seed port.
   AdminHandler execute_admin_command = nullptr;
+  // Updates `cluster` if necessary. Fails, with an error reply, if it may be outdated.
+  std::function<Task<Status>()> confirm_view = nullptr;
   // Lists the port while it is served. Null if the port belongs to no node.
   std::vector<const ClientPort*>* open_ports = nullptr;
   size_t max_connection_count = 10000;  // Of this port.

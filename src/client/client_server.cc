@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "client/client_connection.h"
+#include "client/connection_guards.h"
 #include "io/combinators.h"
 #include "io/tls_socket.h"
 
@@ -87,6 +88,10 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
     if (context.open_ports != nullptr) std::erase(*context.open_ports, &port);
   };
   TaskScope connections(context.runtime);
+  if (context.copy != nullptr) {
+    connections.Spawn(RestartRequestsAfterHandover(port));
+    connections.Spawn(ProbeDiskWhileReadsStall(port));
+  }
   bool is_failing = false;
   while (true) {
     Result<std::unique_ptr<Socket>> socket = co_await listener.Accept();

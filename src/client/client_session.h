@@ -1,6 +1,7 @@
 // The state of a client port and of each of its connections.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <memory_resource>
@@ -8,6 +9,7 @@
 #include <string>
 
 #include "client/access_control.h"
+#include "client/failover_hints.h"
 #include "client/reply_queue.h"
 #include "client/request_batch.h"
 #include "client/request_router.h"
@@ -33,6 +35,12 @@ struct ClientPort {
   ClientContext& context;
   const ServerCommandTable commands;
   RequestRouter router;
+  FailoverHints hints{context, router};
+  // Set if the copy had its data when the port opened, so that clients may have known it before.
+  const std::optional<MonotonicTime> reopening_time =
+      FindStore() != nullptr && FindStore()->state() == StoreState::kComplete
+          ? std::optional(context.runtime.Now())
+          : std::nullopt;
   SlowLog slow_log;
   ScriptEngine scripts{context.runtime, commands, context.counters.client_memory};
   std::map<uint64_t, ClientSession*> sessions;  // By id.
@@ -41,6 +49,9 @@ struct ClientPort {
   uint64_t rejected_connection_count = 0;
   uint64_t http_connection_count = 0;
   MonotonicTime next_http_log_time = MonotonicTime::min();
+  // Batches whose cold reads have started and ended. See ProbeDiskWhileReadsStall.
+  uint64_t started_load_count = 0;
+  uint64_t finished_load_count = 0;
   uint64_t seed_request_count = 0;
   uint64_t& request_count =
       context.copy != nullptr ? context.copy->request_count : seed_request_count;
@@ -91,6 +102,9 @@ struct ClientSession {
   bool is_write_admitted = false;
   AccessControl access{port.context.node.security, port.context.runtime.Now()};
   RoutingState routing;
+  uint64_t next_hint_number = port.hints.count();
+  // Cancels the running request, if that is safe, and routes it again.
+  std::function<void()> restart_request;
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
   const Command* last_command = nullptr;
   bool has_writes_in_exec = false;  // Of the last EXEC.

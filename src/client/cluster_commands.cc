@@ -87,13 +87,27 @@ Task<Status> HandleShards(ServerRequest& request) {
   co_return {};
 }
 
+// The copy that CLUSTER NODES marks as "myself", which tools require. A seed port takes the line of
+// a replica, preferably on its node: with a line of its own its list would be the longest, and some
+// clients prefer that. Zero on a seed port while there is no replica.
+CopyId SelectOwnLine(const ServerRequest& request) {
+  if (request.context.copy != nullptr) return request.context.copy->id;
+  CopyId copy;
+  for (const TopologyShard& shard : GetTopology(request)) {
+    for (const Member& replica : std::span(shard.voters).subspan(1)) {
+      if (replica.node == request.context.node.name) return replica.copy;
+      copy = replica.copy;
+    }
+  }
+  return copy;
+}
+
 // A line of CLUSTER NODES, without its newline.
-std::string DescribeNode(const ClientContext& context, const TopologyShard& shard,
-                         const Member& member) {
+std::string DescribeNode(CopyId own_copy, const TopologyShard& shard, const Member& member) {
   const CopyId primary = shard.voters.front().copy;
   std::string line = fmt::format(
       "{} {}:{}@{} {}{} 0 0 {} connected", FormatNodeId(shard.id, member.copy), member.host,
-      member.client_port, member.peer_port, IsOwnCopy(context, member) ? "myself," : "",
+      member.client_port, member.peer_port, member.copy == own_copy ? "myself," : "",
       member.copy == primary ? "master -" : "slave " + FormatNodeId(shard.id, primary),
       shard.epoch);
   if (member.copy != primary) return line;
@@ -103,29 +117,30 @@ std::string DescribeNode(const ClientContext& context, const TopologyShard& shar
   return line;
 }
 
-// Tools require a "myself" line, also from the seed port and from a learner.
 std::string DescribeUnlistedSelf(const ServerRequest& request) {
   const ClientContext& context = request.context;
   const auto& [host, port] = context.endpoint;
   if (const TopologyShard* shard = FindOwnShard(request)) {
-    return DescribeNode(context, *shard,
+    return DescribeNode(context.copy->id, *shard,
                         {.copy = context.copy->id, .host = host, .client_port = port});
   }
   return fmt::format("{} {}:{}@0 myself,master - 0 0 0 connected", FormatOwnNodeId(context), host,
                      port);
 }
 
-bool IsListedAsVoter(const ServerRequest& request) {
+bool HasOwnLineAmongVoters(const ServerRequest& request) {
+  if (request.context.copy == nullptr) return SelectOwnLine(request) != CopyId{};
   const TopologyShard* shard = FindOwnShard(request);
   return shard != nullptr &&
          std::ranges::count(shard->voters, request.context.copy->id, &Member::copy) > 0;
 }
 
 Task<Status> HandleNodes(ServerRequest& request) {
-  std::string text = IsListedAsVoter(request) ? "" : DescribeUnlistedSelf(request) + '\n';
+  std::string text = HasOwnLineAmongVoters(request) ? "" : DescribeUnlistedSelf(request) + '\n';
+  const CopyId own_copy = SelectOwnLine(request);
   for (const TopologyShard& shard : GetTopology(request)) {
     for (const Member& member : shard.voters) {
-      text += DescribeNode(request.context, shard, member) + '\n';
+      text += DescribeNode(own_copy, shard, member) + '\n';
     }
   }
   request.reply.WriteVerbatimString(text);
@@ -143,7 +158,7 @@ Task<Status> HandleReplicas(ServerRequest& request) {
     }
     request.reply.WriteArrayHeader(shard.voters.size() - 1);
     for (const Member& replica : std::span(shard.voters).subspan(1)) {
-      request.reply.WriteBulkString(DescribeNode(request.context, shard, replica));
+      request.reply.WriteBulkString(DescribeNode(SelectOwnLine(request), shard, replica));
     }
     co_return {};
   }
@@ -151,8 +166,9 @@ Task<Status> HandleReplicas(ServerRequest& request) {
 }
 
 Task<Status> HandleInfo(ServerRequest& request) {
+  const bool is_current = (co_await ConfirmTopology(request)).has_value();
   size_t slot_count = 0;
-  size_t node_count = IsListedAsVoter(request) ? 0 : 1;
+  size_t node_count = HasOwnLineAmongVoters(request) ? 0 : 1;
   size_t owner_count = 0;
   Epoch highest_epoch;
   for (const TopologyShard& shard : GetTopology(request)) {
@@ -166,8 +182,8 @@ Task<Status> HandleInfo(ServerRequest& request) {
       fmt::format("cluster_state:{0}\r\ncluster_slots_assigned:{1}\r\ncluster_slots_ok:{1}\r\n"
                   "cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{2}\r\n"
                   "cluster_size:{3}\r\ncluster_current_epoch:{4}\r\ncluster_my_epoch:{5}\r\n",
-                  slot_count == kSlotCount ? "ok" : "fail", slot_count, node_count, owner_count,
-                  highest_epoch, own_shard != nullptr ? own_shard->epoch : Epoch{}));
+                  is_current && slot_count == kSlotCount ? "ok" : "fail", slot_count, node_count,
+                  owner_count, highest_epoch, own_shard != nullptr ? own_shard->epoch : Epoch{}));
   co_return {};
 }
 
@@ -189,12 +205,19 @@ Task<Status> HandleKeySlot(ServerRequest& request) {
   co_return {};
 }
 
+template <CachedReply Kind, ServerHandler Handler>
+Task<Status> DescribeTopology(ServerRequest& request) {
+  CO_RETURN_IF_ERROR(co_await ConfirmTopology(request));
+  co_return co_await RunInDiscoveryGroup(
+      request, [](ServerRequest& request) { return WriteCachedReply(request, Kind, Handler); });
+}
+
 constexpr uint32_t kAdminFlags = kAnyRoleFlags | CommandFlag::kAdmin;
 
 constexpr ServerCommand kCommands[] = {
-    {"cluster|slots", 2, kAnyRoleFlags, 0, RunAsDiscovery<HandleSlots>},
-    {"cluster|shards", 2, kAnyRoleFlags, 0, RunAsDiscovery<HandleShards>},
-    {"cluster|nodes", 2, kAnyRoleFlags, 0, RunAsDiscovery<HandleNodes>},
+    {"cluster|slots", 2, kAnyRoleFlags, 0, DescribeTopology<CachedReply::kSlots, HandleSlots>},
+    {"cluster|shards", 2, kAnyRoleFlags, 0, DescribeTopology<CachedReply::kShards, HandleShards>},
+    {"cluster|nodes", 2, kAnyRoleFlags, 0, DescribeTopology<CachedReply::kNodes, HandleNodes>},
     {"cluster|replicas", 3, kAdminFlags, 0, HandleReplicas},
     {"cluster|slaves", 3, kAdminFlags, 0, HandleReplicas},
     {"cluster|info", 2, kAnyRoleFlags, 0, HandleInfo},

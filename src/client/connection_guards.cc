@@ -6,6 +6,7 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kDiskProbeInterval = 100ms;
 constexpr Duration kHttpLogInterval = 1min;
 
 bool MayWrite(const ClientSession& session) {
@@ -32,6 +33,36 @@ Task<> CancelAbandonedReads(ClientSession& session) {
       co_return session.replies.Close();
     }
     co_await runtime.Sleep(kPollInterval);
+  }
+}
+
+Task<> RestartRequestsAfterHandover(ClientPort& port) {
+  const Store& store = port.context.copy->store;
+  const Replicator& replicator = port.context.copy->replicator;
+  while (true) {
+    while (!store.is_writing()) co_await port.router.changed().Wait();
+    while (store.is_writing() || replicator.FindPrimary() == nullptr) {
+      co_await port.router.changed().Wait();
+    }
+    co_await port.context.runtime.Sleep(kPollInterval);
+    if (store.is_writing()) continue;
+    for (const auto& [id, session] : port.sessions) session->restart_request();
+  }
+}
+
+Task<> ProbeDiskWhileReadsStall(ClientPort& port) {
+  Store& store = port.context.copy->store;
+  const Replicator& replicator = port.context.copy->replicator;
+  while (true) {
+    while (replicator.role() != ServingRole::kPrimary) co_await port.router.changed().Wait();
+    const uint64_t started_count = port.started_load_count;
+    const LogAddress end = store.GetPendingEnd();
+    co_await port.context.runtime.Sleep(kDiskProbeInterval);
+    if (port.finished_load_count < started_count && replicator.role() == ServingRole::kPrimary &&
+        store.GetPendingEnd() == end && !store.IsOverloaded()) {
+      store.AppendShardChange({});
+      port.context.runtime.ReachProbe("client.disk_probed");
+    }
   }
 }
 

@@ -14,4 +14,12 @@ inline constexpr Duration kAbandonedRequestTimeout = 1s;
 // Closes the connection without a reply. Logs at most one line per minute and port.
 void DropHttpConnection(ClientSession& session);
 
+// When the copy has lost the primary role, restarts the requests that still wait for its disk, so
+// that they are redirected. Never returns.
+Task<> RestartRequestsAfterHandover(ClientPort& port);
+
+// A primary judges its disk by its log writes, and has none while all its clients wait for cold
+// reads. This appends records without an effect meanwhile. Never returns.
+Task<> ProbeDiskWhileReadsStall(ClientPort& port);
+
 }  // namespace pinkv

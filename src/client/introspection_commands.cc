@@ -7,15 +7,20 @@
 namespace pinkv {
 namespace {
 
-Task<Status> HandleInfo(ServerRequest& request) {
+Task<Status> DescribeAllCommands(ServerRequest& request) {
   const CommandTable& table = request.session.port.commands;
-  if (request.arguments.size() <= 2) {
-    request.reply.WriteArrayHeader(table.entries().size());
-    for (const CommandTable::Entry& entry : table.entries()) {
-      WriteDescription(request.reply, entry.command, entry.subcommands);
-    }
-    co_return {};
+  request.reply.WriteArrayHeader(table.entries().size());
+  for (const CommandTable::Entry& entry : table.entries()) {
+    WriteDescription(request.reply, entry.command, entry.subcommands);
   }
+  co_return {};
+}
+
+Task<Status> HandleInfo(ServerRequest& request) {
+  if (request.arguments.size() <= 2) {
+    co_return co_await WriteCachedReply(request, CachedReply::kCommands, DescribeAllCommands);
+  }
+  const CommandTable& table = request.session.port.commands;
   request.reply.WriteArrayHeader(request.arguments.size() - 2);
   for (const std::string_view name : request.arguments.subspan(2)) {
     WriteDescriptionByName(request.reply, table, name);

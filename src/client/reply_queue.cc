@@ -42,6 +42,12 @@ void ReplyQueue::FinishReply(const ReplyCondition& condition) {
   finished_.NotifyAll();
 }
 
+void ReplyQueue::DiscardRunningReply() {
+  bytes_.resize(finished_size_);
+  has_writer_ = false;
+  writer_reservation_.Resize(0);
+}
+
 Task<> ReplyQueue::WaitForCapacity() {
   while (IsFull()) co_await sent_.Wait();
 }

@@ -45,6 +45,9 @@ class ReplyQueue {
   }
   void FinishReply(const ReplyCondition& condition = {});
 
+  // For a request whose task has been cancelled. Has no effect between requests.
+  void DiscardRunningReply();
+
   // While true, the connection executes no request.
   bool IsFull() const {
     return reply_count() >= kMaxHeldReplyCount || held_bytes() >= kMaxHeldBytes;

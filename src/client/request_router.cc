@@ -84,6 +84,7 @@ Task<> RequestRouter::ReleaseWritersWithoutPrimary() {
 Task<> RequestRouter::ForwardChanges(Notifier& source) {
   while (true) {
     topology_.reset();
+    reply_cache_.Invalidate();
     changed_.NotifyAll();
     co_await source.Wait();
   }

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "client/client_context.h"
+#include "client/reply_cache.h"
 #include "client/topology.h"
 
 namespace pinkv {
@@ -42,6 +43,8 @@ class RequestRouter {
   Notifier& changed() { return changed_; }
   // Valid until the task suspends.
   const Topology& GetTopology();
+  // Invalidated when the topology may have changed.
+  ReplyCache& reply_cache() { return reply_cache_; }
   MonotonicTime last_redirect_time() const { return last_redirect_time_; }
 
  private:
@@ -53,6 +56,7 @@ class RequestRouter {
   ClientContext& context_;
   Notifier changed_;
   std::optional<Topology> topology_;
+  ReplyCache reply_cache_;
   mutable MonotonicTime last_redirect_time_;
   TaskScope scope_;
 };

@@ -22,6 +22,11 @@ Task<Status> HandleHelp(ServerRequest& request) {
   co_return {};
 }
 
+// EXEC holds locks, for which other requests would wait.
+bool IsWithinExec(const ServerRequest& request) {
+  return request.session.last_command != request.command;
+}
+
 Task<Status> YieldToEventLoop(Runtime& runtime) {
   co_await runtime.Yield();
   co_return {};
@@ -38,8 +43,7 @@ ReadyOrTask<Status> PaceLoop(ServerRequest& request, uint64_t iteration_count) {
 }
 
 Task<Status> RunInDiscoveryGroup(ServerRequest& request, ServerHandler handler) {
-  // EXEC holds locks, for which other requests would wait.
-  if (request.session.last_command != request.command) co_return co_await handler(request);
+  if (IsWithinExec(request)) co_return co_await handler(request);
   Runtime& runtime = request.context.runtime;
   Status status;
   Notifier finished(runtime);
@@ -52,6 +56,30 @@ Task<Status> RunInDiscoveryGroup(ServerRequest& request, ServerHandler handler) 
   scope.Spawn(run());
   co_await finished.Wait();
   co_return status;
+}
+
+Task<Status> WriteCachedReply(ServerRequest& request, CachedReply kind, ServerHandler handler) {
+  // It bounds the age of the replication offset in CLUSTER SHARDS.
+  constexpr Duration kMaxAge = 100ms;
+  Runtime& runtime = request.context.runtime;
+  ReplyCache& cache = request.session.port.router.reply_cache();
+  ReplyCache::Entry& entry = cache.GetEntry(kind, request.reply.is_resp3());
+  const uint64_t version = cache.version();
+  if (entry.version == version && runtime.Now() < entry.expiry_time) {
+    request.reply.WriteEncoded(entry.bytes);
+    co_return co_await PaceLoop(request);
+  }
+  const size_t offset = request.reply.size();
+  CO_RETURN_IF_ERROR(co_await handler(request));
+  entry = {std::string(request.reply.GetBytesFrom(offset)), version,
+           kind == CachedReply::kShards ? runtime.Now() + kMaxAge : kNoDeadline};
+  runtime.ReachProbe("client.reply_cached");
+  co_return {};
+}
+
+Task<Status> ConfirmTopology(ServerRequest& request) {
+  if (IsWithinExec(request) || !request.context.confirm_view) co_return {};
+  co_return co_await request.context.confirm_view();
 }
 
 ServerCommandTable::ServerCommandTable() {

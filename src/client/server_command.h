@@ -44,6 +44,13 @@ Task<Status> RunAsDiscovery(ServerRequest& request) {
   return RunInDiscoveryGroup(request, Handler);
 }
 
+// Writes what `handler` wrote for an earlier request, unless the topology has changed since.
+Task<Status> WriteCachedReply(ServerRequest& request, CachedReply kind, ServerHandler handler);
+
+// Fails with CLUSTERDOWN if the node cannot tell that its topology is current. Within EXEC, which
+// must not wait, it always succeeds.
+Task<Status> ConfirmTopology(ServerRequest& request);
+
 struct ServerCommand {
   std::string_view name;
   int arity = 0;

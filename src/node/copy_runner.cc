@@ -12,6 +12,7 @@
 #include "node/copy_health.h"
 #include "node/scrubber.h"
 #include "node/time_keeping.h"
+#include "replication/load_publisher.h"
 #include "replication/peer_reads.h"
 
 namespace pinkv {
@@ -106,6 +107,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(ResignAtShutdown(loop, copy));
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
   scope.Spawn(HandOverFromFullDisk(loop, copy));
+  scope.Spawn(PublishPrimaryLoad(context, *replicator, copy.request_count));
   scope.Spawn(MonitorWrites(runtime, copy));
   scope.Spawn(MonitorOtherReplicas(context, *replicator));
   scope.Spawn(repair.Run(context));

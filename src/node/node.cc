@@ -9,6 +9,8 @@
 #include "admin/monitoring_server.h"
 #include "admin/node_conditions.h"
 #include "admin/node_probe.h"
+#include "admin/overload_monitor.h"
+#include "admin/view_confirmer.h"
 #include "admin/watch_relay.h"
 #include "base/logging.h"
 #include "client/client_server.h"
@@ -67,6 +69,7 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
         state_, *runtime, CreateFencedMetadata(create_metadata_store(*runtime), fence_)));
     state_.loops.push_back({runtime, loops_.back()});
   }
+  control_loop().view_confirmer = std::make_shared<ViewConfirmer>(control_loop());
 }
 
 Task<Status> Node::Run() {
@@ -114,6 +117,7 @@ void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
       if (const auto loop = target.lock()) loop->cluster.Update(view);
     });
   }
+  PublishClientView(state_, view);
 }
 
 Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
@@ -141,6 +145,7 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   scope.Spawn(MonitorHostSharing(loop));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(BalanceMemory(loop));
+  scope.Spawn(MonitorOverload(loop));
   scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
 
   const auto run_copies = [&]() -> Task<Status> {

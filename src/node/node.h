@@ -34,6 +34,9 @@ class Node {
   // Lets the node shrink its caches when the process nears the memory limit. Thread-safe.
   void ReportResidentMemory(uint64_t bytes) { state_.resident_bytes = bytes; }
 
+  // See NodeState::cpu_time_per_core. Thread-safe.
+  void ReportCpuTime(Duration time_per_core) { state_.cpu_time_per_core = time_per_core; }
+
   // For conditions that the process detects outside the event loops. Thread-safe.
   ConditionScope GetConditionScope() { return state_.conditions.GetNodeScope(); }
 

@@ -23,6 +23,23 @@ PlanStep PlanPrimaryRequest(Versioned<OperationRecord> operation, const ShardRec
   return step;
 }
 
+// The operator has put these primaries together, so the planner must not move the others instead.
+void PinOtherPrimaries(MetadataTransaction& transaction, const ClusterView& view, ShardId moved_id,
+                       const std::string& node) {
+  for (const auto& [id, shard] : view.shards) {
+    const Member* primary = shard.record.FindMember(shard.record.primary);
+    if (id == moved_id || primary == nullptr || primary->node != node ||
+        !view.placements.contains(id) ||
+        transaction.writes.size() == MetadataTransaction::kMaxOperations) {
+      continue;
+    }
+    Versioned<PlacementRecord> placement = view.placements.at(id);
+    if (std::exchange(placement.record.pinned_epoch, shard.record.epoch) != shard.record.epoch) {
+      AddSwap(transaction, placement.record, placement.revision);
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<PlanStep> PlanFailover(const PlanInputs& inputs,
@@ -49,7 +66,12 @@ std::optional<PlanStep> PlanFailover(const PlanInputs& inputs,
         fmt::format("shard {} has no voter on node {} any more; repeat the command", shard.id,
                     record.target_node));
   }
-  if (primary->node == record.target_node) return end_operation(OperationState::kSucceeded, "");
+  if (primary->node == record.target_node) {
+    placement.record.pinned_epoch = shard.epoch;
+    PlanStep step = end_operation(OperationState::kSucceeded, "");
+    PinOtherPrimaries(step.transaction, view, shard.id, record.target_node);
+    return step;
+  }
   if (view.GetObservedAge(record.id, inputs.monotonic_now) > kFailoverTimeout) {
     return end_operation(OperationState::kFailed,
                          fmt::format("the primary is still on node {} after {} ms", primary->node,

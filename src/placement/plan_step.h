@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "metadata/cluster_view.h"
+#include "placement/primary_history.h"
 
 namespace pinkv {
 
@@ -23,6 +24,7 @@ struct PlanInputs {
   MonotonicTime monotonic_now;
   bool is_node_registry_stable = false;  // No node has registered for a few seconds.
   std::set<ShardId> stable_shards;  // Their ShardRecord is older than the primary spread delay.
+  const PrimaryHistory* history = nullptr;  // Without it, only those shards' primaries move.
 };
 
 // The step that stores `operation.record` in the final `state`.

@@ -28,7 +28,7 @@ Duration GetTakeoverDelay(const ClusterView& view, const std::string& node_name)
 
 Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& cluster,
                   std::string node_name, Duration primary_spread_delay) {
-  std::map<ShardId, std::pair<Revision, MonotonicTime>> last_shard_changes;
+  PrimaryHistory history;
   size_t node_count = 0;
   MonotonicTime stable_time = kNoDeadline;
   const auto plan_steps = [&] {
@@ -39,11 +39,11 @@ Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& c
     PlanInputs inputs{.view = view,
                       .now = runtime.GetUnixTime(),
                       .monotonic_now = runtime.Now(),
-                      .is_node_registry_stable = runtime.Now() >= stable_time};
+                      .is_node_registry_stable = runtime.Now() >= stable_time,
+                      .history = &history};
+    history.Observe(view, runtime.Now());
     for (const auto& [id, shard] : view.shards) {
-      auto& [revision, change_time] = last_shard_changes[id];
-      if (std::exchange(revision, shard.revision) != shard.revision) change_time = runtime.Now();
-      if (runtime.Now() - change_time >= primary_spread_delay) inputs.stable_shards.insert(id);
+      if (history.GetRecordAge(id) >= primary_spread_delay) inputs.stable_shards.insert(id);
     }
     return PlanSteps(inputs);
   };

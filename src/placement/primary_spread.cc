@@ -1,52 +1,167 @@
 #include "placement/primary_spread.h"
 
-#include <map>
-#include <set>
-#include <string_view>
+#include <algorithm>
+#include <numeric>
+
+#include "replication/primary_load_graph.h"
 
 namespace pinkv {
+namespace {
 
-std::optional<PlanStep> PlanPrimarySpread(const PlanInputs& inputs) {
-  const ClusterView& view = inputs.view;
-  std::map<std::string_view, size_t> primary_counts;
-  std::set<std::string_view> busy_nodes;
-  std::vector<const ShardRecord*> movable_shards;
-  for (const auto& [id, entry] : view.shards) {
-    const ShardRecord& shard = entry.record;
-    const Member* primary = shard.FindMember(shard.primary);
-    if (primary == nullptr || !view.placements.contains(id)) continue;
-    ++primary_counts[primary->node];
-    const auto& request = view.placements.at(id).record.primary_request;
-    if (request && request->epoch == shard.epoch && shard.HasVoterOn(request->node)) {
-      busy_nodes.insert({std::string_view(primary->node), std::string_view(request->node)});
-    } else if (inputs.stable_shards.contains(id) && IsShardSettled(view, id)) {
-      movable_shards.push_back(&shard);
-    }
-  }
-  MetadataTransaction transaction;
-  for (const ShardRecord* shard : movable_shards) {
-    const std::string_view source = shard->FindMember(shard->primary)->node;
-    std::string_view target = source;
-    for (const Member& member : shard->members) {
-      if (primary_counts[member.node] < primary_counts[target] &&
-          IsNodeAvailable(view, member.node) &&
-          !view.HasNodeFlag(member.node, &NodeRecord::is_disk_full)) {
-        target = member.node;
+// An early move must lower the source's load by at least this much, and by this percentage.
+constexpr int64_t kMinEarlyGain = 3000;
+constexpr int64_t kMinEarlyGainPercent = 10;
+// When the traffic changes everywhere, the shards publish their loads within this time.
+constexpr Duration kLoadSettleTime = 8s;
+// By then a node that has failed, or whose disk has, is marked in the view.
+constexpr Duration kTargetSettleTime = 5s;
+// Between two planned handovers of one shard.
+constexpr Duration kMinMoveInterval = 30s;
+// Until then, a node may be overloaded only because the cache of a new primary is cold.
+constexpr Duration kWarmUpTime = 60s;
+// Another node with this percentage of a node's load is comparable to it.
+constexpr int64_t kComparableLoadPercent = 80;
+
+using Move = PrimaryLoadGraph::Move;
+
+class PrimarySpreader {
+ public:
+  explicit PrimarySpreader(const PlanInputs& inputs)
+      : inputs_(inputs),
+        view_(inputs.view),
+        history_(view_.SupportsFormatLevel(kVersion03FormatLevel) ? inputs.history : nullptr),
+        graph_(view_),
+        is_moving_(graph_.shards().size()),
+        is_busy_(graph_.nodes().size()) {}
+
+  std::optional<PlanStep> Plan() {
+    ApplyPendingRequests();
+    std::vector<size_t> sources(graph_.nodes().size());
+    std::iota(sources.begin(), sources.end(), 0);
+    std::ranges::sort(sources, {},
+                      [&](size_t index) { return std::pair(-graph_.nodes()[index].load, index); });
+    MetadataTransaction transaction;
+    for (const size_t source : sources) {
+      if (is_busy_[source] || graph_.nodes()[source].shard_indexes.size() < 2) continue;
+      std::vector<Move> moves = FindEarlyMoves(source);
+      if (moves.empty()) moves = FindStableMoves(source);
+      if (transaction.writes.size() + moves.size() > MetadataTransaction::kMaxOperations) break;
+      for (const Move& move : moves) {
+        Versioned<PlacementRecord> placement = view_.placements.at(GetShard(move).id);
+        placement.record.primary_request = {GetTarget(move).record->name, GetShard(move).epoch};
+        AddSwap(transaction, placement.record, placement.revision);
+        ApplyMove(move);
       }
     }
-    if (primary_counts[source] < primary_counts[target] + 2 || busy_nodes.contains(source) ||
-        busy_nodes.contains(target)) {
-      continue;
-    }
-    busy_nodes.insert({source, target});
-    Versioned<PlacementRecord> placement = view.placements.at(shard->id);
-    placement.record.primary_request = {std::string(target), shard->epoch};
-    AddSwap(transaction, placement.record, placement.revision);
-    if (transaction.writes.size() == MetadataTransaction::kMaxOperations) break;
+    if (transaction.writes.empty()) return std::nullopt;
+    return PlanStep{fmt::format("spreads the primaries of {} shards", transaction.writes.size()),
+                    transaction};
   }
-  if (transaction.writes.empty()) return std::nullopt;
-  return PlanStep{fmt::format("spreads the primaries of {} shards", transaction.writes.size()),
-                  transaction};
+
+ private:
+  const ShardRecord& GetShard(const Move& move) const {
+    return *graph_.shards()[move.shard_index].record;
+  }
+  const PrimaryLoadGraph::Node& GetTarget(const Move& move) const {
+    return graph_.nodes()[move.target_index];
+  }
+
+  void ApplyMove(const Move& move) {
+    is_moving_[move.shard_index] = true;
+    is_busy_[graph_.shards()[move.shard_index].node_index] = true;
+    is_busy_[move.target_index] = true;
+    graph_.ApplyMove(move);
+  }
+
+  // A request to a node that has since been marked counts as absent, and may be replaced.
+  void ApplyPendingRequests() {
+    for (size_t index = 0; index < graph_.shards().size(); ++index) {
+      const ShardRecord& shard = *graph_.shards()[index].record;
+      const auto& request = view_.placements.at(shard.id).record.primary_request;
+      if (!request || request->epoch != shard.epoch || !shard.HasVoterOn(request->node)) continue;
+      const std::optional<size_t> target = graph_.FindNode(request->node);
+      if (target && AcceptsPrimaries(*graph_.nodes()[*target].record)) ApplyMove({index, *target});
+    }
+  }
+
+  bool IsPossible(const Move& move) const {
+    return !is_moving_[move.shard_index] && !is_busy_[move.target_index] &&
+           AcceptsPrimaries(*GetTarget(move).record);
+  }
+
+  std::vector<Move> FindStableMoves(size_t source) const {
+    const auto is_allowed = [this](const Move& move, bool /*is_last*/) {
+      const ShardId shard = GetShard(move).id;
+      return IsPossible(move) && inputs_.stable_shards.contains(shard) &&
+             IsShardSettled(view_, shard) && AreLoadsSettled(move);
+    };
+    return graph_.FindMoves(
+        source, std::bind_front(&PrimaryLoadGraph::ComputeLoadLimit, &graph_, source), is_allowed);
+  }
+
+  std::vector<Move> FindEarlyMoves(size_t source) const {
+    const int64_t source_load = graph_.nodes()[source].load;
+    if (history_ == nullptr || source_load < 2 * kMinEarlyGain) return {};
+    const bool is_slow = IsSlowerThanOthers(source);
+    const int64_t min_gain = std::max(kMinEarlyGain, source_load * kMinEarlyGainPercent / 100);
+    const auto get_limit = [&](int64_t shard_load) -> int64_t {
+      if (is_slow) return shard_load < min_gain ? 0 : source_load + shard_load / 4;
+      return std::min(graph_.ComputeLoadLimit(source, shard_load), source_load - min_gain);
+    };
+    return graph_.FindMoves(source, get_limit,
+                            std::bind_front(&PrimarySpreader::MayMoveEarly, this));
+  }
+
+  bool MayMoveEarly(const Move& move, bool is_last) const {
+    if (!IsPossible(move) || GetTarget(move).has_learner) return false;
+    const ShardRecord& shard = GetShard(move);
+    const PlacementRecord& placement = view_.placements.at(shard.id).record;
+    const bool is_pinned =
+        placement.pinned_epoch == shard.epoch && !inputs_.stable_shards.contains(shard.id);
+    const bool has_just_moved = placement.primary_request &&
+                                placement.primary_request->epoch.value + 1 == shard.epoch.value &&
+                                history_->GetPrimaryAge(shard.id) < kMinMoveInterval;
+    return shard.reserved_epoch <= shard.epoch && !is_pinned && !has_just_moved &&
+           AreLoadsSettled(move) &&
+           (!is_last || history_->GetRolesAge(GetTarget(move).record->name) >= kTargetSettleTime);
+  }
+
+  bool AreLoadsSettled(const Move& move) const {
+    const auto is_settled = [this](size_t shard_index) {
+      const PrimaryLoadGraph::Shard& shard = graph_.shards()[shard_index];
+      return history_ == nullptr || shard.load == PrimaryLoadGraph::kIdleShardLoad ||
+             history_->GetLoadAge(shard.record->id) >= kLoadSettleTime;
+    };
+    const size_t source = graph_.shards()[move.shard_index].node_index;
+    return std::ranges::all_of(graph_.nodes()[source].shard_indexes, is_settled);
+  }
+
+  // When the whole cluster is overloaded, a move would only add a cold cache.
+  bool IsSlowerThanOthers(size_t source_index) const {
+    const PrimaryLoadGraph::Node& source = graph_.nodes()[source_index];
+    if (!source.record->is_overloaded || history_->GetRolesAge(source.record->name) < kWarmUpTime) {
+      return false;
+    }
+    int64_t vote_sum = 0;
+    for (const PrimaryLoadGraph::Node& node : graph_.nodes()) {
+      if (&node == &source || node.load < source.load * kComparableLoadPercent / 100) continue;
+      vote_sum += node.record->is_overloaded ? -1 : 1;
+    }
+    return vote_sum > 0;
+  }
+
+  const PlanInputs& inputs_;
+  const ClusterView& view_;
+  const PrimaryHistory* history_;  // Null while a node of version 0.2 may drop loads and pins.
+  PrimaryLoadGraph graph_;
+  std::vector<bool> is_moving_;  // By shard index.
+  std::vector<bool> is_busy_;    // By node index.
+};
+
+}  // namespace
+
+std::optional<PlanStep> PlanPrimarySpread(const PlanInputs& inputs) {
+  return PrimarySpreader(inputs).Plan();
 }
 
 }  // namespace pinkv

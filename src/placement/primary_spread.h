@@ -1,4 +1,4 @@
-// Evens out the number of primaries per node.
+// Evens out the load of the primaries over the nodes. See journal/load-balancing.md.
 #pragma once
 
 #include <optional>
@@ -7,8 +7,9 @@
 
 namespace pinkv {
 
-// Requests handovers in `inputs.stable_shards` to voters whose node has at least two primaries
-// fewer. A node takes part in one handover at a time.
+// Requests handovers that relieve the most loaded nodes. A primary of `inputs.stable_shards` moves
+// for any gain. Another moves only for a large gain, once the measurements have settled, and unless
+// an operator has placed it. A node takes part in one path of handovers at a time.
 std::optional<PlanStep> PlanPrimarySpread(const PlanInputs& inputs);
 
 }  // namespace pinkv

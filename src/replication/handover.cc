@@ -1,6 +1,10 @@
 #include "replication/handover.h"
 
+#include <tuple>
+
 #include "base/logging.h"
+#include "replication/primary_load_graph.h"
+#include "replication/slow_disk_detector.h"
 #include "replication/timeouts.h"
 
 namespace pinkv {
@@ -13,6 +17,65 @@ constexpr Duration kMaxApplyTimeout = 200ms;
 // How long a handover may be postponed.
 constexpr Duration kMaxPlannedDelay = 20s;
 constexpr Duration kMaxResignationDelay = 1s;
+
+// How long commits may wait for a disk that does little. Copies on one host may share their disk,
+// whose stalls then hit them at slightly different times.
+constexpr Duration kSlowDiskTimeout = 700ms;
+constexpr Duration kSharedHostSlowDiskTimeout = 1300ms;
+
+bool SampleLocalDisk(const CopyContext& context, const ShardRecord& record, const Primary& primary,
+                     SlowDiskDetector& detector) {
+  detector.AddSample({.time = context.runtime.Now(),
+                      .end_address = context.store.log().end().address,
+                      .local_address = context.store.log().durable_address(),
+                      .replica_address = primary.quorum().GetReplicatedAddress(),
+                      .operation_count = context.runtime.file_system().CountDiskOperations()});
+  const bool has_other_host = std::ranges::any_of(record.members, [&](const Member& member) {
+    return member.is_voter && member.host != context.self.host;
+  });
+  return primary.IsLocalDiskLagging() ||
+         detector.blocked_time() >=
+             (has_other_host ? kSlowDiskTimeout : kSharedHostSlowDiskTimeout);
+}
+
+// Since when each replica has been connected.
+using PresenceTimes = std::map<CopyId, MonotonicTime>;
+
+void UpdatePresenceTimes(const ShardRecord& record, const Primary& primary, MonotonicTime now,
+                         PresenceTimes& times) {
+  std::erase_if(times, [&](const auto& entry) { return !primary.quorum().FindAck(entry.first); });
+  for (const Member& member : record.members) {
+    if (primary.quorum().FindAck(member.copy) != nullptr) times.try_emplace(member.copy, now);
+  }
+}
+
+// A request names its successor, and the node that replaces this one inherits the role. In any
+// other case `chosen` is arbitrary. The least loaded voter is better, unless it has just restarted.
+const Member& RefineSuccessor(const CopyContext& context, const ShardMetadata& metadata,
+                              const MemberHealthMap& health, const PresenceTimes& presence_times,
+                              const Member& chosen) {
+  const auto& request = metadata.placement().primary_request;
+  if ((request && request->epoch == metadata.record().epoch && request->node == chosen.node) ||
+      !IsPlaced(metadata.placement(), context.self.node)) {
+    return chosen;
+  }
+  const std::string least_loaded = FindPreferredSuccessor(*context.cluster.view(), context.shard);
+  const MonotonicTime now = context.runtime.Now();
+  const auto get_rank = [&](const Member& member) {
+    const auto entry = health.find(member.copy);
+    const auto presence = presence_times.find(member.copy);
+    const bool is_eligible = member.is_voter && entry != health.end() &&
+                             entry->second == MemberHealth::kCaughtUp &&
+                             presence != presence_times.end();
+    // Whole seconds, because the streams of a new primary connect at slightly different times.
+    const int64_t presence_seconds =
+        is_eligible ? std::min(now - presence->second, kClientReconnectionTime) / 1s : -1;
+    return std::tuple(is_eligible, IsPlaced(metadata.placement(), member.node), presence_seconds,
+                      member.node == least_loaded);
+  };
+  const Member& best = *std::ranges::max_element(metadata.record().members, {}, get_rank);
+  return std::get<0>(get_rank(best)) ? best : chosen;
+}
 
 // Clients wait at least as long for the successor after the seal as this call does.
 Task<bool> WaitUntilLogIsApplied(CopyContext& context, Primary& primary, CopyId successor,
@@ -34,12 +97,17 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
   // A voter that was asked and did not take over is skipped once.
   CopyId skipped_voter;
   MonotonicTime due_time = kNoDeadline;
+  SlowDiskDetector slow_disk_detector;
+  PresenceTimes presence_times;
   while (true) {
     co_await runtime.Sleep(kHeartbeatInterval);
     MemberHealthMap health = primary.GetMemberHealth();
     health.erase(std::exchange(skipped_voter, {}));
+    const bool is_disk_slow =
+        SampleLocalDisk(context, metadata.record(), primary, slow_disk_detector);
+    UpdatePresenceTimes(metadata.record(), primary, runtime.Now(), presence_times);
     // A wrong clock is corrected, so it is no reason to refuse an urgent handover.
-    const bool must_leave = is_resigning || primary.IsLocalDiskLagging();
+    const bool must_leave = is_resigning || is_disk_slow;
     // A lost node may keep its quorum through one replica, but not reach the copy that replaces it.
     const ClusterView& view = *context.cluster.view();
     const bool is_lost = view.HasNodeFlag(context.self.node, &NodeRecord::is_lost);
@@ -57,15 +125,16 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
       if (runtime.Now() - 2 * kMaxPlannedDelay > due_time) due_time = kNoDeadline;
       continue;
     }
-    const Member successor = *chosen;
+    const Member successor = RefineSuccessor(context, metadata, health, presence_times, *chosen);
     primary.FlushFeeds(kPeerTimeout);
 
     due_time = std::min(due_time, runtime.Now());
     const Duration delay = runtime.Now() - due_time;
-    const bool is_urgent = is_resigning || context.cluster.view()->HasNodeFlag(
-                                               context.self.node, &NodeRecord::is_disk_full);
+    const bool is_urgent =
+        is_resigning || context.store.throttle().disk_monitor().IsFull() ||
+        context.cluster.view()->HasNodeFlag(context.self.node, &NodeRecord::is_disk_full);
     const Duration max_delay = is_urgent ? kMaxResignationDelay : kMaxPlannedDelay;
-    if (delay < max_delay && !primary.IsLocalDiskLagging()) {
+    if (delay < max_delay && !is_disk_slow) {
       const Duration timeout = kMinApplyTimeout + (kMaxApplyTimeout - kMinApplyTimeout) *
                                                       (delay / 1ms) / (max_delay / 1ms);
       if (!co_await WaitUntilLogIsApplied(context, primary, successor.copy, timeout)) {
@@ -75,7 +144,9 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
       }
     }
 
-    LogInfo("{}: asks {} to take over", context.GetName(), successor.node);
+    LogInfo("{}: asks {} to take over{}", context.GetName(), successor.node,
+            is_disk_slow ? ", because the local disk is slow" : "");
+    if (is_disk_slow) runtime.ReachProbe("handover.slow_disk");
     context.store.context().scheduler.PauseTransfers(runtime, kHandoverTransferPause);
     const auto reply = co_await context.peers.Call<TakeOverReply>(
         successor.GetPeerAddress(), PeerService::kMembership,

@@ -5,6 +5,10 @@
 
 namespace pinkv {
 
+// Stock clients back off from a closed port for up to 4 s. A handover to a copy that has just
+// restarted would make their requests time out.
+inline constexpr Duration kClientReconnectionTime = 5s;
+
 // Asks a voter to take over whenever the placement, `is_resigning`, a lagging disk, a wrong clock
 // or the node's `is_lost` flag requires it, once that voter is fast enough to keep the pause short.
 // Never returns.

@@ -5,6 +5,7 @@
 #include "replication/election.h"
 #include "replication/full_sync.h"
 #include "replication/log_copy.h"
+#include "replication/primary_load_graph.h"
 #include "replication/registration.h"
 #include "replication/timeouts.h"
 
@@ -21,6 +22,12 @@ constexpr Duration kResignTimeout = 5s;
 constexpr Duration kTakeoverPreparationTimeout = 50ms;
 // A link that is always slow must not prevent a handover.
 constexpr int kMaxTakeoverRefusals = 5;
+
+// How long the other voters let the preferred successor go first. It covers the difference between
+// the times at which they suspect the primary.
+constexpr Duration kCandidacyDelay = 3 * kHeartbeatInterval;
+// For a first poll that another replica denies because it notices the failure slightly later.
+constexpr Duration kEarlyRetryDelay = 5ms;
 
 Duration AddJitter(Runtime& runtime, Duration delay) {
   return delay + Duration(runtime.GetRandom() % (2 * delay.count()));
@@ -188,7 +195,7 @@ void Replicator::StartParticipating() {
 
 Task<> Replicator::DetectFailures() {
   while (true) {
-    co_await role_changed().WaitFor(kHeartbeatInterval);
+    co_await role_changed().Wait(GetNextCheckTime());
     // Heartbeats that arrived during a pause of this process are read first.
     co_await context_.runtime.WaitForEndOfTurn();
     if (!participant_->is_outdated() || !participant_->is_refusing_log()) {
@@ -197,13 +204,43 @@ Task<> Replicator::DetectFailures() {
       outdated_time_ = context_.runtime.Now();
     }
     if (participant_->is_electing()) continue;
-    if (participant_->primary() != nullptr) {
-      SupervisePrimary();
-    } else if (participant_->SuspectsPrimary() && IsEligible() &&
-               context_.runtime.Now() >= next_election_time_) {
-      participant_->StartElection(Elect(ElectionKind::kFailover));
+    if (participant_->primary() != nullptr) SupervisePrimary();
+    if (participant_->is_electing() || !participant_->SuspectsPrimary() || !IsEligible()) {
+      suspicion_time_.reset();
+      continue;
     }
+    const MonotonicTime now = context_.runtime.Now();
+    if (!suspicion_time_) {
+      suspicion_time_ = now;
+      next_election_time_ = std::max(next_election_time_, now + ComputeCandidacyDelay());
+    }
+    if (now >= next_election_time_) participant_->StartElection(Elect(ElectionKind::kFailover));
   }
+}
+
+MonotonicTime Replicator::GetNextCheckTime() const {
+  const MonotonicTime now = context_.runtime.Now();
+  Duration delay = kHeartbeatInterval;
+  if (next_election_time_ > now) delay = std::min(delay, next_election_time_ - now);
+  if (Replica* replica = participant_->replica(); replica != nullptr && replica->is_connected()) {
+    const Duration remaining = kSuspicionTimeout - replica->MeasureSilence();
+    if (remaining > Duration{}) delay = std::min(delay, remaining);
+  }
+  return now + delay;
+}
+
+Duration Replicator::ComputeCandidacyDelay() const {
+  const Store& store = context_.store;
+  const ShardMetadata& metadata = participant_->metadata();
+  // A copy that is being replaced may have much log to apply before it could serve.
+  if (store.is_apply_deferred() ||
+      (!IsPlaced(metadata.placement(), context_.self.node) &&
+       store.log().end().address - store.applied().address > kMaxUnappliedBytes)) {
+    return kPeerTimeout;
+  }
+  if (metadata.record().primary == context_.self.copy) return {};
+  const std::string successor = FindPreferredSuccessor(*context_.cluster.view(), context_.shard);
+  return successor.empty() || successor == context_.self.node ? Duration{} : kCandidacyDelay;
 }
 
 void Replicator::SupervisePrimary() {
@@ -248,7 +285,10 @@ Task<> Replicator::Elect(ElectionKind kind) {
     LogInfo("{}: election failed: {}", context_.GetName(), last_error_);
   }
   // A candidate that failed after reserving lets the other voters try first.
-  const Duration delay = epoch() == previous_promise ? kHeartbeatInterval : 2 * kSuspicionTimeout;
+  const bool is_early =
+      suspicion_time_ && context_.runtime.Now() - *suspicion_time_ < kHeartbeatInterval;
+  const Duration retry_delay = is_early ? kEarlyRetryDelay : kHeartbeatInterval;
+  const Duration delay = epoch() == previous_promise ? retry_delay : 2 * kSuspicionTimeout;
   next_election_time_ = context_.runtime.Now() + AddJitter(context_.runtime, delay);
 }
 

@@ -81,6 +81,9 @@ class Replicator {
   void StartParticipating();
   Task<> WatchClusterView();
   Task<> DetectFailures();
+  MonotonicTime GetNextCheckTime() const;
+  // How long this copy waits, once it suspects its primary, for a better successor.
+  Duration ComputeCandidacyDelay() const;
   void SupervisePrimary();
   bool IsEligible() const;
   bool IsBootstrapDue() const;
@@ -95,6 +98,7 @@ class Replicator {
   std::unique_ptr<FullSync> full_sync_;  // Null until the copy has registered.
   MonotonicTime start_time_;
   MonotonicTime next_election_time_;
+  std::optional<MonotonicTime> suspicion_time_;  // Since when it has been a possible candidate.
   std::optional<MonotonicTime> rival_reservation_time_;
   std::optional<MonotonicTime> outdated_time_;
   int refused_takeover_count_ = 0;  // Since the last accepted one.

@@ -115,7 +115,8 @@ def test_every_port_lists_the_same_reachable_copies(shared_cluster, addresses):
                 for node in shard[b"nodes"]
             }
             lines = connection.execute_command("CLUSTER", "NODES").splitlines()
-            assert expected | {address: ids[address]} == {
+            assert sum(b"myself" in line for line in lines) == 1
+            assert expected == {
                 fields[1].partition(b"@")[0].decode(): fields[0]
                 for fields in map(bytes.split, lines)
             }

@@ -125,9 +125,12 @@ TEST_F(ServerCommandsTest, ReportsOneTopologyFromEveryPort) {
     EXPECT_TRUE(ids.insert(id).second);
     EXPECT_EQ(client.Call("CLUSTER SLOTS"), slots);
     EXPECT_THAT(client.Call("CLUSTER SHARDS"), StartsWith("[[slots [0 8191] nodes [[id "));
-    EXPECT_THAT(
-        client.Call("CLUSTER NODES"),
-        testing::ContainsRegex(fmt::format("{} {}@[0-9]+ myself,", id, endpoint.ToString())));
+    const std::string nodes = client.Call("CLUSTER NODES");
+    EXPECT_EQ(std::ranges::count(nodes, '@'), 6);
+    EXPECT_THAT(nodes, testing::ContainsRegex(
+                           endpoint.port == 7000
+                               ? fmt::format(" {}:[0-9]+@[0-9]+ myself,slave", endpoint.host)
+                               : fmt::format("{} {}@[0-9]+ myself,", id, endpoint.ToString())));
   }
 }
 

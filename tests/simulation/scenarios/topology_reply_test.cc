@@ -1,0 +1,186 @@
+// What a node tells clients about the topology, with and without etcd.
+#include <gmock/gmock.h>
+
+#include "admin/admin_client.h"
+#include "metadata/json.h"
+#include "replication/primary_load_graph.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class TopologyScenario : public Scenario {
+ public:
+  explicit TopologyScenario(std::string_view name)
+      : Scenario(name, {.shard_count = 1, .loops_per_node = 2}) {}
+
+  // Unlike CallCopy, it returns a long string whole.
+  std::string CallSeed(SimulatedNode& node, std::vector<std::string_view> command) {
+    const auto call = [&]() -> Task<Result<std::string>> {
+      CO_ASSIGN_OR_RETURN(const auto socket,
+                          co_await client_machine().network().Connect(node.GetSeedEndpoint()));
+      std::string request;
+      AppendRequest(request, command);
+      socket->Send(request);
+      ReplyParser parser;
+      CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveReply(*socket, parser));
+      co_return reply.text().empty() ? reply.ToString() : std::string(reply.text());
+    };
+    return simulation().RunTask(client_machine(), call()).value();
+  }
+
+  // As CLUSTER NODES lists the primary.
+  std::string DescribePrimary() {
+    const ShardRecord& shard = GetShard({0});
+    const Member& primary = *shard.FindMember(shard.primary);
+    return fmt::format("{}@{} master", primary.GetClientEndpoint().ToString(), primary.peer_port);
+  }
+};
+
+TEST(TopologyReplyScenario, NodeWithoutEtcdLearnsOfAFailoverFromOtherNodes) {
+  TopologyScenario scenario("seed without etcd");
+  SimulatedNode& seed = scenario.FindSpareNode();
+  const std::string old_primary = scenario.DescribePrimary();
+  EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", "NODES"}), HasSubstr(old_primary));
+  scenario.InjectFault(FaultKind::kEtcdUnreachable, seed, 1h);
+  scenario.InjectFault(FaultKind::kPause, scenario.GetPrimaryNode({0}), 1h);
+  scenario.RunFor(1s);
+  ASSERT_NE(scenario.DescribePrimary(), old_primary);
+  EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", "NODES"}),
+              testing::AllOf(HasSubstr(scenario.DescribePrimary()), Not(HasSubstr(old_primary))));
+  EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", "INFO"}),
+              testing::AllOf(HasSubstr("cluster_state:ok"), HasSubstr("cluster_known_nodes:2")));
+  EXPECT_THAT(scenario.CallSeed(seed, {"GET", "key"}),
+              HasSubstr(scenario.GetPrimaryNode({0}).name() + ":"));
+  scenario.HealAndCheckConvergence();
+  EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", "INFO"}), HasSubstr("cluster_known_nodes:3"));
+}
+
+TEST(TopologyReplyScenario, NodeThatReachesNobodyDescribesNoTopology) {
+  TopologyScenario scenario("isolated seed");
+  SimulatedNode& node = scenario.GetPrimaryNode({0});
+  scenario.InjectFault(FaultKind::kEtcdUnreachable, node, 1h);
+  scenario.InjectFault(FaultKind::kIsolation, node, 1h);
+  scenario.RunFor(1s);
+  EXPECT_THAT(scenario.CallSeed(node, {"CLUSTER", "INFO"}), HasSubstr("cluster_state:fail"));
+  const Duration start_time = scenario.GetElapsedTime();
+  EXPECT_THAT(scenario.CallSeed(node, {"CLUSTER", "SLOTS"}), HasSubstr("CLUSTERDOWN"));
+  EXPECT_THAT(scenario.CallCopy(node, {0}, {"CLUSTER", "SHARDS"}), HasSubstr("CLUSTERDOWN"));
+  EXPECT_LT(scenario.GetElapsedTime() - start_time, 500ms);
+  scenario.HealAndCheckConvergence();
+  EXPECT_THAT(scenario.CallSeed(node, {"CLUSTER", "INFO"}), HasSubstr("cluster_state:ok"));
+}
+
+TEST(TopologyReplyScenario, ClientsCanConnectDuringAnOutageOfEtcd) {
+  TopologyScenario scenario("topology without etcd");
+  SimulatedNode& seed = scenario.FindSpareNode();
+  scenario.InjectFault(FaultKind::kEtcdOutage, seed, 1h);
+  scenario.InjectFault(FaultKind::kPause, scenario.FindReplicaNode(), 1h);
+  for (int index = 0; index < 10; ++index) {
+    scenario.RunFor(1500ms);
+    const Duration start_time = scenario.GetElapsedTime();
+    EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", "NODES"}),
+                HasSubstr(scenario.DescribePrimary()));
+    EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", "INFO"}), HasSubstr("cluster_state:ok"));
+    EXPECT_LT(scenario.GetElapsedTime() - start_time, 700ms);
+  }
+  scenario.HealAndCheckConvergence();
+}
+
+// A connection to the primary of a shard.
+class LibraryClient {
+ public:
+  LibraryClient(Scenario& scenario, ShardId id, std::string_view library_name)
+      : scenario_(scenario) {
+    const ShardRecord& shard = scenario.GetShard(id);
+    SimulatedMachine& runtime = scenario.client_machine();
+    const Endpoint endpoint = shard.FindMember(shard.primary)->GetClientEndpoint();
+    socket_ = scenario.simulation().RunTask(runtime, runtime.network().Connect(endpoint)).value();
+    EXPECT_EQ(Call({"CLIENT", "SETINFO", "LIB-NAME", library_name}), "OK");
+  }
+
+  std::string Call(std::vector<std::string_view> command) {
+    const Result<std::string> reply = scenario_.simulation().RunTask(
+        scenario_.client_machine(), CallCommand(*socket_, std::move(command)));
+    return reply ? *reply : reply.error().message;
+  }
+
+ private:
+  Scenario& scenario_;
+  std::unique_ptr<Socket> socket_;
+};
+
+TEST(TopologyReplyScenario, HealthyShardRedirectsOneReadAfterAPrimaryHasFrozen) {
+  Scenario scenario("failover hint");
+  // "b" is in shard 0, and "a" in shard 1.
+  LibraryClient client(scenario, {0}, "ioredis");
+  LibraryClient other_client(scenario, {0}, "unknown");
+  ASSERT_EQ(client.Call({"SET", "b", "1"}), "OK");
+  SimulatedNode& first_primary = scenario.GetPrimaryNode({1});
+  const ShardRecord& shard = scenario.GetShard({1});
+  const auto successor = std::ranges::find_if(shard.members, [&](const Member& member) {
+    return member.node != first_primary.name() &&
+           member.node != scenario.GetPrimaryNode({0}).name();
+  });
+  scenario.SubmitAdminCommand({"failover", "1", successor->node});
+  scenario.WaitUntilSettled();
+  EXPECT_EQ(client.Call({"GET", "b"}), "1");
+
+  scenario.InjectFault(FaultKind::kPause, scenario.GetPrimaryNode({1}), 1h);
+  scenario.RunFor(1s);
+  EXPECT_EQ(client.Call({"SET", "b", "2"}), "OK");
+  EXPECT_THAT(client.Call({"GET", "b"}),
+              HasSubstr("MOVED 8192 " + scenario.GetPrimaryNode({1}).name()));
+  EXPECT_EQ(client.Call({"GET", "b"}), "2");
+  EXPECT_EQ(other_client.Call({"GET", "b"}), "2");
+  EXPECT_EQ(LibraryClient(scenario, {0}, "ioredis").Call({"GET", "b"}), "2");
+}
+
+TEST(TopologyReplyScenario, RestartedCopyIsAvoidedWhileClientsMayBeReconnecting) {
+  TopologyScenario scenario("reconnecting clients");
+  const LibraryClient client(scenario, {0}, "GlideJS");
+  SimulatedNode& primary = scenario.GetPrimaryNode({0});
+  SimulatedNode& replica = scenario.GetNode(FindPreferredSuccessor(scenario.GetView(), {0}));
+  const auto restart_replica = [&] {
+    scenario.InjectFault(FaultKind::kCrash, replica, 1s);
+    scenario.RunFor(2s);
+    scenario.WaitUntilSettled();
+  };
+  const auto get_status = [&] { return Json::parse(scenario.RunAdminCommand({"status"})); };
+  restart_replica();
+  EXPECT_EQ(get_status()["healthy"], false);
+  EXPECT_EQ(get_status()["shards"][0]["detail"],
+            replica.name() + ": clients may still be reconnecting");
+  scenario.RunFor(5s);
+  EXPECT_EQ(get_status()["healthy"], true);
+
+  restart_replica();
+  primary.RequestShutdown();
+  scenario.WaitUntil("the role has moved",
+                     [&] { return &scenario.GetPrimaryNode({0}) != &primary; });
+  EXPECT_NE(&scenario.GetPrimaryNode({0}), &replica);
+}
+
+TEST(TopologyReplyScenario, LongRepliesAreBuiltOncePerChange) {
+  TopologyScenario scenario("cached replies");
+  SimulatedNode& seed = scenario.FindSpareNode();
+  const auto call_all = [&] {
+    return std::vector{scenario.CallSeed(seed, {"CLUSTER", "SLOTS"}),
+                       scenario.CallSeed(seed, {"CLUSTER", "SHARDS"}),
+                       scenario.CallSeed(seed, {"CLUSTER", "NODES"}),
+                       scenario.CallSeed(seed, {"COMMAND"})};
+  };
+  const std::vector<std::string> replies = call_all();
+  EXPECT_EQ(call_all(), replies);
+  EXPECT_EQ(scenario.GetProbeCount("client.reply_cached"), 4);
+  scenario.SubmitAdminCommand({"failover", "0", scenario.FindReplicaNode().name()});
+  scenario.WaitUntilSettled();
+  EXPECT_THAT(call_all(), testing::ElementsAre(Not(replies[0]), Not(replies[1]),
+                                               HasSubstr(scenario.DescribePrimary()), replies[3]));
+}
+
+}  // namespace
+}  // namespace pinkv
