@@ -52,9 +52,9 @@ TEST_F(ReadIsolationTest, ScriptDoesNotSeeAKeyTogetherWithAWriteThatFollowedItsE
   ASSERT_EQ(writer.Call("SET {b}large " + std::string(16 * kMiB, 'v')), "OK");
   simulation_.RunFor(5s);
   ASSERT_EQ(writer.Call("SET b 1 PX 10"), "OK");
-  // The disk reads suspend the script.
+  // The disk reads suspend the script for about 22 ms.
   reader.Send(
-      "EVAL_RO for\ti=1,50\tdo\tredis.call('GETRANGE','{b}large',0,0)end\t"
+      "EVAL_RO for\ti=1,100\tdo\tredis.call('GETRANGE','{b}large',0,0)end\t"
       "return{redis.call('EXISTS','b'),redis.call('EXISTS','{b}later')} 1 b");
   simulation_.RunFor(11ms);
   ASSERT_EQ(writer.Call("GET b"), "nil");
