@@ -39,6 +39,8 @@ constexpr size_t kMaxShrinkFactor = 4;
 
 constexpr uint64_t kCleanedBytesPerStoredByte = 8;
 constexpr uint64_t kRejectedBytesPerAgedByte = 2;
+// Copying a larger item would delay the request that triggered the cleaning.
+constexpr size_t kMaxMovedBytes = kMiB;
 constexpr uint64_t kCleaningStepBytes = 8 * kKiB;
 
 constexpr uint64_t kMinCostedBytes = 128;
@@ -174,7 +176,7 @@ void ValueCache::Store(SlotId slot, KeyEntry& entry, Item item, Access access) {
                     .access_period = previous ? previous->access_period : GetAccessPeriod() ^ 128U};
   const size_t size = header.GetNeededBytes();
   if (header.key_size != item.key.size() || header.value_size != item.value.size() ||
-      size > capacity_bytes_ / kProbationDivisor) [[unlikely]] {
+      size > std::bit_floor(capacity_bytes_ / kProbationDivisor)) [[unlikely]] {
     Erase(entry);
     entry.cache_position = 0;
     return;
@@ -337,8 +339,8 @@ void ValueCache::MoveOrEvictItem(Position position) {
   KeyEntry* entry = tables_.FindEntry(slot, header.digest);
   if (!entry || entry->cache_position != position) return;
   entry->cache_position = header.score;
-  const Position target =
-      ReachesThreshold(header) ? AllocateItem(main_, header.GetNeededBytes()) : 0;
+  if (header.GetNeededBytes() > kMaxMovedBytes || !ReachesThreshold(header)) return;
+  const Position target = AllocateItem(main_, header.GetNeededBytes());
   if (target == 0) return;
   ItemHeader* copy = GetHeader(target);
   std::memcpy(copy, &header, sizeof(ItemHeader) + header.key_size + header.value_size);
