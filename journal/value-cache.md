@@ -42,3 +42,41 @@ sections were packed, cut the disk reads at 60,000 requests/s from 23,600 to 18,
 
 The log cache keeps its eighth: without it every checkpoint reads its log back from disk, on all three copies (reasoned). Replicas still fill their value
 caches, which is 3% of a replica's profile and keeps the written hot keys warm for a failover. They read no values from disk to apply records.
+
+## Admission by frequency
+
+The two queues above kept 8 points of misses over the bound, and a fleet on throttled disks needs every one ([memory shares](memory-shares.md)). The real `ValueCache` and `KeyTable`
+replayed the generator's cart and session mix again: 1.45 million keys of each kind, loaded in random order, then 9 million requests, of which the last third counts. Three workloads, because
+a policy that is tuned to a fixed Zipf law can ruin the user's real one, in which a shopper is active for minutes:
+
+- **Zipf:** the benchmark's.
+- **Sessions:** each shopper makes about 40 requests while among the newest 10,000 or so, and none afterwards.
+- **Mixed:** half of each.
+
+| Percent of reads that miss, 32 MiB | Zipf | Sessions | Mixed |
+| --- | --- | --- | --- |
+| The two queues of 0.2.0 | 35.6 | 18.9 | 37.4 |
+| Decayed count per byte, saturating at 16; the clock advances with accesses and admissions | 31.1 | **36.6** | 38.8 |
+| Saturating at 8; at 4 | 31.1; 31.8 | 28.9; 23.5 | 37.4; 37.5 |
+| At 8, with a clock that admissions advance four times as fast | 34.5 | 15.7 | 36.3 |
+| At 8, with a third of the capacity for probation | 31.7 | 40.9 | 44.5 |
+| The clock advances when a key with four recent accesses misses | 30.4 | 17.3 | 33.6 |
+| The same, with the square root of the size | 29.9 | 18.5 | 34.2 |
+| The same, with 1/16 for probation | 29.8 | 22.6 | 34.7 |
+| **Final: as row 6, and the main queue is also cleaned without garbage** | 30.1 | 16.0 | 32.4 |
+
+At 8 and 96 MiB the Zipf misses fell from 44.9 and 27.8 to 39.6 and 21.9. A cache that has seen only writes, as on a replica, missed 31.0% of the first 35,000 reads instead of 37.3%.
+
+We expected to need a count-min sketch, which costs a cache miss per access and, for a window of 64 accesses per cached item, about 5% of the cache (reasoned). The index entry of an uncached key has 27 unused bits,
+so its exact count lives there for nothing, and the count of a cached key is in its item's header. The price is that eviction must look up the entry. It does so in batches, a step of 8 KiB at a time.
+
+Three things went wrong.
+
+- **The cache froze.** The first version cleaned the main queue only to make room. After a preload it was full of cold values, its threshold was above every priority, nothing entered, and so nothing was cleaned.
+  The replay hid this, because carts that change size leave garbage. On the fleet the capacity had shrunk while the indexes grew, and the result was 0.25 reads per request with 160 MB, worse than 0.2.0 with 41.
+  A unit test with equal sizes showed it too: 57% misses where 5% are compulsory. Rejections and the clock now make cleaning due.
+- **Then it cleaned all the time.** Any due byte started a whole step: 2.6 moved items per request instead of 0.5, and the top symbol of the servers' profile.
+- **Resized items in probation** seemed a way to keep garbage out of the main queue. It cost a point of Zipf misses.
+
+Moving about 0.5 items per request is the policy's CPU cost; the old one moved only what was read near its eviction. A copy without readers no longer copies a written value that is below the threshold.
+Fuller queues (86 to 98% live) gained 0.3 points for more moves, and were not taken. Headers and padding still take 40 of an item's 450 bytes; halving that would gain 0.3 points (reasoned).

@@ -10,7 +10,7 @@ namespace pinkv {
 namespace {
 
 // Below this share of its IOPS cap the local disk is cheaper than any other.
-constexpr double kSpillUtilization = 0.75;
+constexpr double kSpillUtilization = 0.87;
 constexpr double kMinUtilizationGap = 0.05;
 // A second read of a late record only deepens an overload of both disks.
 constexpr double kMaxHedgeUtilization = 0.95;

@@ -103,8 +103,8 @@ TEST(PeerReadScenario, ThreeThrottledDisksServeTwiceTheCapOfOne) {
   const uint64_t read_count = scenario.primary().disk().counters().read_count;
   const std::vector<Duration> latencies = scenario.ReadKeys(2000, 2s);
   EXPECT_LT(latencies[latencies.size() * 99 / 100], 10ms);
-  // The primary's own disk stays in use, at three quarters of its cap.
-  EXPECT_NEAR(scenario.primary().disk().counters().read_count - read_count, 1500, 250);
+  // The primary's own disk stays in use, just below its cap.
+  EXPECT_NEAR(scenario.primary().disk().counters().read_count - read_count, 1750, 200);
 }
 
 TEST(PeerReadScenario, SilentCopyDelaysReadsOnlyUntilTheirTimeout) {
