@@ -24,11 +24,12 @@ from benchmarks.results import (
     evaluate_answer_gate,
     print_lines,
 )
-from harness import JsonObject
+from harness import JsonObject, wait_until
 
 _SIMPLE_STEP_NAMES = ("load", "warm", "closed", "capacity", "read-back")
 _IDLE_PROBE_SECONDS = 3
 _RAMP_SECONDS = 3
+_HEALTH_TIMEOUT_SECONDS = 600
 _BISECTION_STEP_COUNT = 4
 # The miss rate is level when it falls by less than this fraction from one window to the next.
 _WARM_UP_WINDOW_SECONDS = 20
@@ -100,7 +101,8 @@ class Driver:
     def _begin_step(self, title: str) -> None:
         self._print_lines(f"==> {time.strftime('%X')} {title}")
         if self._barrier.is_first_host:
-            self._fleet.cluster.wait_until_healthy()
+            is_healthy = self._fleet.cluster.is_healthy
+            wait_until(is_healthy, "the cluster is healthy", _HEALTH_TIMEOUT_SECONDS, interval=1)
         self._barrier.wait_for_all_hosts()
 
     def _gather_reports(self) -> list[JsonObject]:
