@@ -8,6 +8,8 @@
 
 #include <algorithm>
 
+#include "io/bandwidth_quota.h"
+
 #include "io/input_tick.h"
 
 namespace pinkv {
@@ -45,9 +47,14 @@ BackgroundScheduler::BackgroundScheduler(uint64_t max_transfer_bytes_per_second,
     : max_transfer_rate_(max_transfer_bytes_per_second == 0
                              ? RateController::kMaxRate
                              : static_cast<double>(max_transfer_bytes_per_second)),
-      min_transfer_rate_(static_cast<double>(min_transfer_bytes_per_second)) {
+      min_transfer_rate_(static_cast<double>(min_transfer_bytes_per_second)),
+      disk_controller_(kMinDiskRate, 500us),
+      disk_quota_(std::make_unique<BandwidthQuota>()),
+      link_controller_(kMinLinkRate, 1ms) {
   static_assert(kWeights.size() == kClassCount);
 }
+
+BackgroundScheduler::~BackgroundScheduler() = default;
 
 Task<> BackgroundScheduler::Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count) {
   const auto class_index = static_cast<size_t>(work_class);
@@ -87,7 +94,8 @@ std::optional<Duration> BackgroundScheduler::TryStartRelayStep(MonotonicTime now
 uint64_t BackgroundScheduler::ChooseStepBytes(Runtime& runtime) {
   const std::lock_guard lock(mutex_);
   ServeUntil(runtime.Now());
-  const double rate = std::max(disk_controller_.GetRate(served_until_), min_transfer_rate_);
+  const double rate =
+      std::max(std::min(ComputeDiskRate(), ComputeLocalCeiling()), min_transfer_rate_);
   return rate >= kMinFastDiskRate ? kMiB : kBackgroundStepBytes;
 }
 
@@ -100,9 +108,23 @@ Duration BackgroundScheduler::ChargeCatchUp(Runtime& runtime, uint64_t byte_coun
   return ComputeDuration(byte_count, ComputeUnsharedRate());
 }
 
+bool BackgroundScheduler::HasForegroundWork() const {
+  return disk_controller_.GetRate(served_until_) < RateController::kMaxRate;
+}
+
+double BackgroundScheduler::ComputeDiskRate() const {
+  const double rate = disk_controller_.GetRate(served_until_);
+  if (!HasForegroundWork()) return rate;
+  return std::min(rate, disk_quota_->GetTransferLimit(served_until_).value_or(rate));
+}
+
+double BackgroundScheduler::ComputeLocalCeiling() const {
+  if (!HasForegroundWork()) return RateController::kMaxRate;
+  return disk_quota_->GetLocalLimit(served_until_).value_or(RateController::kMaxRate);
+}
+
 double BackgroundScheduler::ComputeUnsharedRate() const {
-  const double rate =
-      std::min(disk_controller_.GetRate(served_until_), link_controller_.GetRate(served_until_));
+  const double rate = std::min(ComputeDiskRate(), link_controller_.GetRate(served_until_));
   return std::max(rate, min_transfer_rate_);
 }
 
@@ -136,6 +158,14 @@ void BackgroundScheduler::ReportCommitLatency(Runtime& runtime, Duration latency
   ServeUntil(runtime.Now());
   disk_controller_.RecordLatency(served_until_, latency);
   commit_pacer_.RecordLatency(served_until_, latency);
+  disk_quota_->RecordLatency(served_until_, latency);
+}
+
+void BackgroundScheduler::ReportReadLatency(Runtime& runtime, Duration latency) {
+  const std::lock_guard lock(mutex_);
+  ServeUntil(runtime.Now());
+  // Unpaced work would stall at any limit.
+  if (HasForegroundWork()) disk_quota_->RecordLatency(served_until_, latency);
 }
 
 void BackgroundScheduler::ReportRoundTrip(Runtime& runtime, Duration round_trip) {
@@ -185,7 +215,7 @@ BackgroundScheduler::PerClass BackgroundScheduler::ComputeClassRates() const {
     if (GetBacklog(index) > 0)
       (IsTransfer(index) ? transfer_weight : local_weight) += kWeights[index];
   }
-  const double total_rate = disk_controller_.GetRate(served_until_);
+  const double total_rate = ComputeDiskRate();
   double link_rate = std::min(link_controller_.GetRate(served_until_), max_transfer_rate_);
   // A running repair without a backlog waits for the network, where TCP ignores the weights.
   if (served_until_ < repair_active_until_ && GetBacklog(kRepairIndex) <= 0) {
@@ -199,8 +229,10 @@ BackgroundScheduler::PerClass BackgroundScheduler::ComputeClassRates() const {
   const double transfer_rate =
       std::min(std::max(transfer_share, min_transfer_rate_), max_transfer_rate_);
   // A transfer waits for checkpoints, and its receiver has to flush the tail that it spooled.
+  const double local_share = total_rate - transfer_share;
+  const double local_ceiling = std::max(ComputeLocalCeiling() - transfer_share, kMinDiskRate);
   const double local_rate =
-      std::max({total_rate - transfer_share, min_transfer_rate_, required_rate_});
+      std::max({std::min(local_share, local_ceiling), min_transfer_rate_, required_rate_});
   PerClass rates{};
   for (size_t index = 0; index < kClassCount; ++index) {
     if (GetBacklog(index) <= 0) continue;
@@ -228,6 +260,7 @@ void BackgroundScheduler::ServeUntil(MonotonicTime now) {
       served_bytes_[index] =
           is_drained ? requested_bytes_[index] : served_bytes_[index] + byte_count;
       disk_controller_.RecordBackgroundBytes(byte_count);
+      disk_quota_->RecordBackgroundBytes(byte_count);
       if (IsTransfer(index)) link_controller_.RecordBackgroundBytes(byte_count);
     }
     remaining_seconds -= seconds;

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <optional>
 
@@ -13,6 +14,8 @@
 #include "io/runtime.h"
 
 namespace pinkv {
+
+class BandwidthQuota;
 
 // In order of decreasing priority. Under contention each class gets twice the rate of the next.
 enum class WorkClass {
@@ -40,6 +43,7 @@ class BackgroundScheduler {
   // classes together get the same floor.
   explicit BackgroundScheduler(uint64_t max_transfer_bytes_per_second = 0,
                                uint64_t min_transfer_bytes_per_second = 0);
+  ~BackgroundScheduler();
 
   // Waits until the caller may move `byte_count` bytes. Always yields to the event loop.
   Task<> Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
@@ -67,6 +71,8 @@ class BackgroundScheduler {
   std::optional<double> GetLogWriteLimit();
   // The record log calls it with the latency of each of its writes.
   void ReportCommitLatency(Runtime& runtime, Duration latency);
+  // Transfers and verifications call it with the latency of each of their reads.
+  void ReportReadLatency(Runtime& runtime, Duration latency);
   // Both ends of a log stream call it. A rising round trip slows only the transfers.
   void ReportRoundTrip(Runtime& runtime, Duration round_trip);
   // Reports background I/O that a log write has made necessary. Flushes, compactions and
@@ -87,6 +93,9 @@ class BackgroundScheduler {
   std::optional<Duration> TryStartRelayStep(MonotonicTime now, uint64_t byte_count);
 
   // These require `mutex_`.
+  bool HasForegroundWork() const;
+  double ComputeDiskRate() const;
+  double ComputeLocalCeiling() const;
   double ComputeUnsharedRate() const;
   double ComputeMinStepBytes(size_t class_index) const;
   void ServeUntil(MonotonicTime now);
@@ -100,9 +109,10 @@ class BackgroundScheduler {
   std::atomic<uint64_t> download_count_ = 0;
   std::mutex mutex_;
   // Limits all classes together.
-  RateController disk_controller_{kMinDiskRate, 500us};
+  RateController disk_controller_;
+  const std::unique_ptr<BandwidthQuota> disk_quota_;
   // Limits the transfers.
-  RateController link_controller_{kMinLinkRate, 1ms};
+  RateController link_controller_;
   CommitPacer commit_pacer_;
   MonotonicTime served_until_;
   MonotonicTime repair_active_until_;

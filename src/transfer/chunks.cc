@@ -51,9 +51,17 @@ std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_v
   return chunks.first(chunk_count);
 }
 
-Task<Result<Buffer>> ReadVerifiedChunks(const DataFile& file, std::span<const Chunk> chunks) {
-  CO_ASSIGN_OR_RETURN(Buffer bytes,
-                      co_await file.file().Read(chunks.front().offset, CountBytes(chunks)));
+Task<Result<Buffer>> ReadChunks(FileRegistry& files, const DataFile& file,
+                                std::span<const Chunk> chunks) {
+  const MonotonicTime start_time = files.runtime().Now();
+  Result<Buffer> bytes = co_await file.file().Read(chunks.front().offset, CountBytes(chunks));
+  files.scheduler().ReportReadLatency(files.runtime(), files.runtime().Now() - start_time);
+  co_return bytes;
+}
+
+Task<Result<Buffer>> ReadVerifiedChunks(FileRegistry& files, const DataFile& file,
+                                        std::span<const Chunk> chunks) {
+  CO_ASSIGN_OR_RETURN(Buffer bytes, co_await ReadChunks(files, file, chunks));
   const size_t valid_count = VerifyChunks(chunks, bytes.view()).size();
   if (valid_count == chunks.size()) co_return bytes;
   co_return MakeError(ErrorCode::kCorruption, "{}: wrong checksum of the chunk at offset {}",

@@ -31,8 +31,12 @@ std::span<const Chunk> TakeContiguousChunks(std::span<const Chunk>& chunks, uint
 // The longest prefix of `chunks` whose checksums match the start of `bytes`.
 std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_view bytes);
 
-// Reads contiguous `chunks`. Fails with kCorruption if one has a wrong checksum.
-Task<Result<Buffer>> ReadVerifiedChunks(const DataFile& file, std::span<const Chunk> chunks);
+// Reads contiguous `chunks` of one of `files`, and reports the latency to their scheduler.
+Task<Result<Buffer>> ReadChunks(FileRegistry& files, const DataFile& file,
+                                std::span<const Chunk> chunks);
+// The same, but fails with kCorruption if one has a wrong checksum.
+Task<Result<Buffer>> ReadVerifiedChunks(FileRegistry& files, const DataFile& file,
+                                        std::span<const Chunk> chunks);
 
 // Requires contiguous chunks.
 inline uint64_t CountBytes(std::span<const Chunk> chunks) {

@@ -13,7 +13,7 @@ Task<Status> VerifyFile(FileRegistry& files, FileSetEntry entry, uint64_t* read_
         TakeContiguousChunks(remaining, std::min(step_bytes, transfer::kMaxFrameBytes));
     co_await files.scheduler().Acquire(files.runtime(), WorkClass::kMaintenance,
                                        CountBytes(selected));
-    CO_RETURN_IF_ERROR(co_await ReadVerifiedChunks(*entry.file->data_file(), selected));
+    CO_RETURN_IF_ERROR(co_await ReadVerifiedChunks(files, *entry.file->data_file(), selected));
     if (read_count != nullptr) ++*read_count;
   }
   co_return {};

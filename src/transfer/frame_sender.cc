@@ -133,9 +133,8 @@ Task<> FrameSender::ScheduleFrame(PendingFrame& frame) {
 
 Task<> FrameSender::ReadFrames(FileRef file, std::vector<Chunk> chunks, bool skips_checksums,
                                std::vector<PendingFrame*> frames) {
-  Result<Buffer> bytes =
-      co_await (skips_checksums ? file->file().Read(chunks.front().offset, CountBytes(chunks))
-                                : ReadVerifiedChunks(*file, chunks));
+  Result<Buffer> bytes = co_await (skips_checksums ? ReadChunks : ReadVerifiedChunks)(
+      store_.context().files, *file, chunks);
   if (!bytes) bytes = std::unexpected(source_.HandleReadError(file, bytes.error()));
   for (uint64_t offset = 0; PendingFrame* frame : frames) {
     frame->payload = bytes ? Result<Buffer>(bytes->Slice(offset, frame->data_bytes)) : bytes;

@@ -190,7 +190,7 @@ class Upload {
     auto remaining = std::span(stored.chunks).subspan(mismatch.first_chunk);
     if (!remaining.empty()) {
       const auto bytes = co_await ReadVerifiedChunks(
-          *stored.file, TakeContiguousChunks(remaining, kMaxFrameBytes));
+          store_.context().files, *stored.file, TakeContiguousChunks(remaining, kMaxFrameBytes));
       if (!bytes) co_return std::unexpected(source_->HandleReadError(stored.file, bytes.error()));
     }
     co_return MakeError(ErrorCode::kUnavailable,

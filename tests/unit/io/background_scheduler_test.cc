@@ -204,6 +204,80 @@ TEST_F(BackgroundSchedulerTest, SmallStepsStayUnderAnOperationLimit) {
   EXPECT_LE(result.commit_p99, disk_options.max_latency * 2);
 }
 
+// Reads have their own quota per 100 ms, so the latency of commits does not show it.
+class ReadQuotaTest : public BackgroundSchedulerTest {
+ protected:
+  static constexpr Duration kPeriod = 100ms;
+
+  ReadQuotaTest() {
+    scope.Spawn(CommitOpenLoop());
+    scope.Spawn(ReadColdValues());
+  }
+
+  Task<> Read(uint64_t byte_count) {
+    while (true) {
+      const MonotonicTime period_start =
+          machine.Now() - (machine.Now() - MonotonicTime()) % kPeriod;
+      if (std::exchange(current_period, period_start) != period_start) used_bytes = 0;
+      if (used_bytes < quota_mib_per_second * kMiB / 10 &&
+          machine.Now() < period_start + kPeriod - unrelated_stall) {
+        break;
+      }
+      co_await machine.SleepUntil(period_start + kPeriod);
+    }
+    used_bytes += byte_count;
+    co_await machine.Sleep(300us);
+  }
+
+  Task<> ReadColdValues() {
+    while (true) {
+      const MonotonicTime start = machine.Now();
+      co_await Read(0);
+      if (machine.Now() - start > 1ms) stalled_time += machine.Now() - start;
+    }
+  }
+
+  Task<> ReadFiles(WorkClass work_class) {
+    while (true) {
+      co_await scheduler->Acquire(machine, work_class, step_bytes);
+      const MonotonicTime start = machine.Now();
+      co_await Read(step_bytes);
+      scheduler->ReportReadLatency(machine, machine.Now() - start);
+      written_bytes[work_class] += step_bytes;
+    }
+  }
+
+  uint64_t quota_mib_per_second = 150;
+  Duration unrelated_stall = 0s;
+  Duration stalled_time = 0s;
+  MonotonicTime current_period;
+  uint64_t used_bytes = 0;
+};
+
+TEST_F(ReadQuotaTest, VerificationStaysBelowIt) {
+  scope.Spawn(ReadFiles(WorkClass::kMaintenance));
+  EXPECT_GT(Measure(0s, 60s).total_mib_per_second, 100);
+  EXPECT_LT(stalled_time, 300ms);
+}
+
+TEST_F(ReadQuotaTest, TransferUsesMostOfItAndFollowsAChange) {
+  scope.Spawn(ReadFiles(WorkClass::kRepair));
+  for (const uint64_t quota : {150, 60, 400}) {
+    quota_mib_per_second = quota;
+    simulation.RunFor(quota == 400 ? 60s : 0s);
+    stalled_time = 0s;
+    EXPECT_GT(Measure(0s, 70s).total_mib_per_second, 0.85 * static_cast<double>(quota));
+    EXPECT_LT(stalled_time, 1s) << quota;
+  }
+}
+
+TEST_F(ReadQuotaTest, UnrelatedPeriodicStallsDoNotRatchetATransferDown) {
+  scheduler.emplace(100 * kMiB);
+  unrelated_stall = 25ms;
+  scope.Spawn(ReadFiles(WorkClass::kRepair));
+  EXPECT_GT(Measure(10s, 10s).total_mib_per_second, 0.85 * 75);
+}
+
 TEST_F(BackgroundSchedulerTest, PauseStopsOnlyTransfers) {
   ThrottleDisk(200);
   StartWorkers(WorkClass::kRepair);
