@@ -1,8 +1,10 @@
 #include "io/posix.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
@@ -27,11 +29,26 @@ std::unexpected<Error> MakeFileError(int error_number, std::string_view operatio
   return MakeSystemError(code, error_number, operation, path);
 }
 
+namespace {
+
+constexpr rlim_t kInitialDescriptorTableSize = 65536;
+
+// Once a process has threads, each doubling of the table waits for an RCU grace period, which
+// blocks every loop that opens a descriptor for 15 to 30 ms. A failure only leaves those waits.
+void GrowDescriptorTable(rlim_t size) {
+  const FileDescriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, size - 1));
+}
+
+}  // namespace
+
 Status RaiseOpenFileLimit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
-    if (setrlimit(RLIMIT_NOFILE, &limit) == 0) return {};
+    if (setrlimit(RLIMIT_NOFILE, &limit) == 0) {
+      GrowDescriptorTable(std::min(limit.rlim_cur, kInitialDescriptorTableSize));
+      return {};
+    }
   }
   return MakeSystemError(ErrorCode::kLimitExceeded, errno, "cannot raise", "RLIMIT_NOFILE");
 }

@@ -2,6 +2,9 @@
 
 namespace pinkv {
 
+// A smaller message is quick to append, and may be one for which a handoff waits.
+constexpr size_t kMinYieldedBytes = 32 * kKiB;
+
 TailReceiver::TailReceiver(OwnershipLog& log, LogAddress cut)
     : log_(log),
       context_(log.context()),
@@ -63,6 +66,9 @@ Task<Result<TailMessage>> TailReceiver::ReceiveRecords(PeerConnection& connectio
         uncommitted != nullptr ? &uncommitted->records : std::get_if<TailRecords>(&message);
     if (records == nullptr) co_return message;
 
+    if (connection.payload().size() >= kMinYieldedBytes && context_.runtime.IsTimeSliceOver()) {
+      co_await context_.runtime.Yield();
+    }
     co_await store.throttle().Admit();
     CO_RETURN_IF_ERROR(log_.CheckPrimary());
     CO_RETURN_IF_ERROR(store.AppendImportedRecords(connection.payload(), records->logged_time));

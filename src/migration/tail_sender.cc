@@ -5,6 +5,11 @@
 
 namespace pinkv {
 
+// Each message is one step on the loops of the target's copies. A handoff takes larger ones.
+constexpr size_t kCachedChunkBytes = 128 * kKiB;
+// The target's primary sends each record to two replicas.
+constexpr uint64_t kTargetFanOut = 2;
+
 Task<Status> TailSender::SendCommittedRecords(LogAddress end) {
   return SendRecords(end, /*includes_uncommitted=*/false, [this, end]() -> Status {
     if (!store_.failure() && store_.applied().address >= end) return {};
@@ -21,8 +26,10 @@ Task<Status> TailSender::SendRecords(LogAddress end, bool includes_uncommitted,
   Runtime& runtime = store_.context().runtime;
   std::string records;
   while (sent_address_ < end) {
+    const MonotonicTime start_time = runtime.Now();
     CO_RETURN_IF_ERROR(check_log());
-    std::optional<Buffer> batches = store_.log().ReadCachedBatches(sent_address_, kLogChunkBytes);
+    std::optional<Buffer> batches = store_.log().ReadCachedBatches(
+        sent_address_, includes_uncommitted ? kLogChunkBytes : kCachedChunkBytes);
     if (!batches) {
       co_await store_.context().scheduler.Acquire(runtime, WorkClass::kCompaction,
                                                   kBackgroundStepBytes);
@@ -41,6 +48,11 @@ Task<Status> TailSender::SendRecords(LogAddress end, bool includes_uncommitted,
                                          : UncommittedRecords{tail, store_.log().end().epoch},
                      Buffer::CopyPadded(records).Slice(0, records.size()));
     CO_RETURN_IF_ERROR(co_await connection_.WaitForOutput(kLogChunkBytes));
+    if (is_paced_ && !records.empty()) {
+      runtime.ReachProbe("migration.tail_paced");
+      co_await runtime.SleepUntil(start_time + store_.context().scheduler.ChargeCatchUp(
+                                                   runtime, kTargetFanOut * records.size()));
+    }
     if (sent_address_ < end) co_await runtime.Yield();
   }
   co_return {};

@@ -16,6 +16,9 @@ class TailSender {
 
   LogAddress sent_address() const { return sent_address_; }
 
+  // Paces the committed records like a transfer, which a large backlog needs on a slow link.
+  void set_paced(bool is_paced) { is_paced_ = is_paced; }
+
   // Sends whole batches through at least `end`, which must be applied.
   Task<Status> SendCommittedRecords(LogAddress end);
   // The same for any `end` in the log. `check_epoch` must fail once the log can be truncated.
@@ -29,6 +32,7 @@ class TailSender {
   PeerConnection& connection_;
   SlotSet slots_;
   LogAddress sent_address_;
+  bool is_paced_ = false;
 };
 
 }  // namespace pinkv

@@ -83,6 +83,16 @@ TEST(MigrationCopyScenario, FilesPassFromASourceReplicaThroughAChain) {
   }
 }
 
+TEST(MigrationCopyScenario, PacesItsBacklogAndOvertakesAFasterWriter) {
+  SlowMigration scenario("backlog");
+  for (int index = 0; scenario.GetProbeCount("migration.holding") == 0; ++index) {
+    ASSERT_LT(index, 20'000);
+    scenario.CallPrimary({"SET", scenario.MakeKey("0"), std::string(kValueBytes, 'y')});
+  }
+  EXPECT_GT(scenario.GetProbeCount("migration.tail_paced"), 0);
+  scenario.ExpectCompletion();
+}
+
 TEST(MigrationCopyScenario, ContinuesWhenTheSourcePrimaryFails) {
   SlowMigration scenario("source primary");
   scenario.TruncateSourceLog();
