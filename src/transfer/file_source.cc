@@ -67,8 +67,10 @@ class LeasedSource final : public FileSource {
 // Needs no lease: the store or the staging table retains the files.
 class ImportSource final : public FileSource {
  public:
-  ImportSource(TransferStore& store, std::shared_ptr<DownloadState> state)
-      : runtime_(store.context().runtime),
+  ImportSource(TransferStore& store, ImportId id, std::shared_ptr<DownloadState> state)
+      : store_(store),
+        id_(id),
+        runtime_(store.context().runtime),
         idle_timeout_(store.leases().budget().timeouts().checkpoint_lease_expiry),
         state_(std::move(state)),
         deadline_(runtime_.Now() + idle_timeout_),
@@ -111,8 +113,13 @@ class ImportSource final : public FileSource {
 
   Status ReleaseFile(size_t /*file_index*/) override { return RecordProgress(); }
   FinishReply Finish(bool /*is_abandoned*/) override { return {}; }
-  // Every copy needs exactly these files, so they cannot be rewritten.
-  Error HandleReadError(const FileRef& /*file*/, Error error) override { return error; }
+
+  // Every copy needs exactly the files of a retained import, so they cannot be rewritten.
+  Error HandleReadError(const FileRef& file, Error error) override {
+    if (store_.FindImport(id_) != nullptr || !IsMediaError(error)) return error;
+    ReportRepairableDamage(store_.context(), file, error);
+    return {ErrorCode::kUnavailable, fmt::format("the source cannot read the import: {}", error)};
+  }
 
   Task<Status> WaitUntilInvalid() override {
     while (runtime_.Now() < deadline_) co_await runtime_.SleepUntil(deadline_);
@@ -121,6 +128,8 @@ class ImportSource final : public FileSource {
   }
 
  private:
+  TransferStore& store_;
+  ImportId id_;
   Runtime& runtime_;
   Duration idle_timeout_;
   std::shared_ptr<DownloadState> state_;
@@ -181,12 +190,13 @@ Task<Result<std::unique_ptr<FileSource>>> OpenImportSource(TransferStore& store,
     const Checkpoint* import = store.FindImport(request.id);
     if (import == nullptr && running != downloads.end()) import = running->second->final_files;
     if (import != nullptr) {
-      co_return std::make_unique<ImportSource>(store, MakeCompletedState(runtime, *import));
+      co_return std::make_unique<ImportSource>(store, request.id,
+                                               MakeCompletedState(runtime, *import));
     }
     if (running != downloads.end() && running->second->is_relayable) {
       const std::shared_ptr<DownloadState> state = running->second;
       if (request.accepts_relay && state->offer) {
-        co_return std::make_unique<ImportSource>(store, state);
+        co_return std::make_unique<ImportSource>(store, request.id, state);
       }
       co_await state->changed.Wait();
       deadline = runtime.Now() + kAddImportTimeout;

@@ -73,6 +73,22 @@ TEST_F(ImportTest, DamagedStagedFileIsDownloadedAgain) {
   EXPECT_TRUE(receiver_.RunTask(transfers.AddImport(id_, Unwrap(receiver_.Download(request_)))));
 }
 
+TEST_F(ImportTest, DamageStopsTheSourceOnlyWhileItRetainsTheImport) {
+  for (const bool is_retained : {false, true}) {
+    receiver_.LimitTransferRate(1'000'000);
+    const Checkpoint files = Unwrap(receiver_.Download(request_));
+    AddImport(files);
+    receiver_.machine.disk().FlipBit(files.files.back().file->data_file()->path(), 0);
+    SpawnedTask fetch(replica_.machine, FetchImport());
+    simulation_.RunFor(100ms);
+    if (!is_retained) receiver_.node->store->RemoveImport(id_);
+    ASSERT_TRUE(simulation_.RunUntil([&] { return fetch.is_finished(); }, 1min));
+    EXPECT_EQ(GetErrorCode(fetch.TakeResult()), ErrorCode::kUnavailable);
+    EXPECT_EQ(receiver_.node->store->failure().has_value(), is_retained);
+    id_.value = ++request_.lease.id.value;
+  }
+}
+
 TEST_F(ImportTest, RelaysFilesWhileTheyArrive) {
   SpawnedTask fetch(replica_.machine, FetchImport());
   receiver_.StartDownload(request_);

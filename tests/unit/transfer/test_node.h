@@ -33,6 +33,7 @@ class TestTransferStore final : public TransferStore {
     return imports_.contains(id) ? &imports_.at(id) : nullptr;
   }
 
+  void RemoveImport(ImportId id) { imports_.erase(id); }
   void set_import_duration(Duration duration) { import_duration_ = duration; }
 
   Task<Status> AddImport(ImportId id, Checkpoint files) override {
