@@ -206,6 +206,20 @@ TEST(ApplyDeferralScenario, BacklogIsBoundedByTheShardSizeAndTheFreeSpace) {
   }
 }
 
+TEST(ApplyDeferralScenario, RemainingReplicaSucceedsAFailedPrimary) {
+  for (const FaultKind kind : {FaultKind::kPowerLoss, FaultKind::kPause, FaultKind::kShutdown}) {
+    ReplacementScenario scenario(fmt::format("{} of the primary during a deferral", GetName(kind)));
+    scenario.DeferMarker();
+    const Duration start = scenario.GetElapsedTime();
+    scenario.InjectFault(kind, scenario.primary, 20s);
+    scenario.RunUntilProbe("failover.serving", [&](SimulatedNode& node) {
+      EXPECT_EQ(node.name(), scenario.remaining->name());
+    });
+    EXPECT_LT(scenario.GetElapsedTime() - start, 1s);
+    scenario.HealAndCheckConvergence();
+  }
+}
+
 TEST(ApplyDeferralScenario, ReplacedCopyCatchesUpAndLeadsWhenItIsNeeded) {
   for (const FaultKind kind : {FaultKind::kPowerLoss, FaultKind::kPause}) {
     ReplacementScenario scenario(fmt::format("{} of the remaining replica", GetName(kind)));
