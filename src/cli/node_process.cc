@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <ctime>
 #include <memory>
 #include <optional>
 #include <random>
@@ -168,11 +169,15 @@ Status RunNodeProcess(const NodeFlags& flags) {
     return std::make_unique<EtcdClient>(runtime, std::move(endpoints), EtcdTimeouts{},
                                         configuration.etcd_credentials);
   });
-  const std::jthread memory_sampler =
-      StartMemorySampler(ComputeResidentTarget(options.memory_bytes),
-                         std::min(options.memory_bytes / kPageReserveDivisor,
-                                  kReservedPageBytesPerLoop * thread_count),
-                         [&](uint64_t bytes) { node.ReportResidentMemory(bytes); });
+  const std::jthread memory_sampler = StartMemorySampler(
+      ComputeResidentTarget(options.memory_bytes),
+      std::min(options.memory_bytes / kPageReserveDivisor,
+               kReservedPageBytesPerLoop * thread_count),
+      [&, core_count = std::min(thread_count, CountAvailableCores())](uint64_t bytes) {
+        node.ReportResidentMemory(bytes);
+        const Duration cpu_time = Duration(1s) / CLOCKS_PER_SEC * std::clock();
+        node.ReportCpuTime(cpu_time / static_cast<int64_t>(core_count));
+      });
   SettingsReloader reloader(flags, configuration, std::move(files), {{"log-level", ApplyLogLevel}},
                             node.GetConditionScope());
   const std::jthread reload_thread = StartReloadThread(reloader);
