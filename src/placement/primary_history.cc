@@ -16,7 +16,10 @@ void PrimaryHistory::Observe(const ClusterView& view, MonotonicTime now) {
   for (const auto& [id, placement] : view.placements) {
     Record(loads_, id, placement.record.primary_load);
   }
-  for (const auto& [name, node] : view.nodes) Record(roles_, name, std::move(roles[name]));
+  for (const auto& [name, node] : view.nodes) {
+    Record(roles_, name, std::move(roles[name]));
+    Record(flags_, name, node.record.is_overloaded);
+  }
 }
 
 }  // namespace pinkv

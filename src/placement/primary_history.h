@@ -21,6 +21,7 @@ class PrimaryHistory {
   Duration GetLoadAge(ShardId shard) const { return GetAge(loads_, shard); }
   // Of the set of the node's voters, and of which of them are primaries.
   Duration GetRolesAge(const std::string& node) const { return GetAge(roles_, node); }
+  Duration GetOverloadFlagAge(const std::string& node) const { return GetAge(flags_, node); }
 
  private:
   template <typename Value>
@@ -47,6 +48,7 @@ class PrimaryHistory {
   std::map<ShardId, Observation<CopyId>> primaries_;
   std::map<ShardId, Observation<uint64_t>> loads_;
   std::map<std::string, Observation<Roles>> roles_;
+  std::map<std::string, Observation<bool>> flags_;
 };
 
 }  // namespace pinkv

@@ -1,5 +1,7 @@
 #include "placement/primary_spread.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -19,6 +21,8 @@ constexpr Duration kTargetSettleTime = 5s;
 constexpr Duration kMinMoveInterval = 30s;
 // Until then, a node may be overloaded only because the cache of a new primary is cold.
 constexpr Duration kWarmUpTime = 60s;
+// It exceeds the time for which the flag outlasts a short overload.
+constexpr Duration kMinOverloadTime = 20s;
 // Another node with this percentage of a node's load is comparable to it.
 constexpr int64_t kComparableLoadPercent = 80;
 
@@ -41,6 +45,7 @@ class PrimarySpreader {
     std::ranges::sort(sources, {},
                       [&](size_t index) { return std::pair(-graph_.nodes()[index].load, index); });
     MetadataTransaction transaction;
+    std::vector<std::string> descriptions;
     for (const size_t source : sources) {
       if (is_busy_[source] || graph_.nodes()[source].shard_indexes.size() < 2) continue;
       std::vector<Move> moves = FindEarlyMoves(source);
@@ -50,11 +55,12 @@ class PrimarySpreader {
         Versioned<PlacementRecord> placement = view_.placements.at(GetShard(move).id);
         placement.record.primary_request = {GetTarget(move).record->name, GetShard(move).epoch};
         AddSwap(transaction, placement.record, placement.revision);
+        descriptions.push_back(DescribeMove(move));
         ApplyMove(move);
       }
     }
     if (transaction.writes.empty()) return std::nullopt;
-    return PlanStep{fmt::format("spreads the primaries of {} shards", transaction.writes.size()),
+    return PlanStep{fmt::format("spreads the primaries: {}", fmt::join(descriptions, "; ")),
                     transaction};
   }
 
@@ -64,6 +70,15 @@ class PrimarySpreader {
   }
   const PrimaryLoadGraph::Node& GetTarget(const Move& move) const {
     return graph_.nodes()[move.target_index];
+  }
+
+  std::string DescribeMove(const Move& move) const {
+    const PrimaryLoadGraph::Shard& shard = graph_.shards()[move.shard_index];
+    const PrimaryLoadGraph::Node& source = graph_.nodes()[shard.node_index];
+    return fmt::format("shard {} (load {}) from {} ({}{}) to {} ({})", shard.record->id, shard.load,
+                       source.record->name, source.load,
+                       source.record->is_overloaded ? ", overloaded" : "",
+                       GetTarget(move).record->name, GetTarget(move).load);
   }
 
   void ApplyMove(const Move& move) {
@@ -139,13 +154,16 @@ class PrimarySpreader {
   // When the whole cluster is overloaded, a move would only add a cold cache.
   bool IsSlowerThanOthers(size_t source_index) const {
     const PrimaryLoadGraph::Node& source = graph_.nodes()[source_index];
-    if (!source.record->is_overloaded || history_->GetRolesAge(source.record->name) < kWarmUpTime) {
+    if (!source.record->is_overloaded || history_->GetRolesAge(source.record->name) < kWarmUpTime ||
+        history_->GetOverloadFlagAge(source.record->name) < kMinOverloadTime) {
       return false;
     }
     int64_t vote_sum = 0;
     for (const PrimaryLoadGraph::Node& node : graph_.nodes()) {
       if (&node == &source || node.load < source.load * kComparableLoadPercent / 100) continue;
-      vote_sum += node.record->is_overloaded ? -1 : 1;
+      const bool keeps_up = !node.record->is_overloaded &&
+                            history_->GetOverloadFlagAge(node.record->name) >= kWarmUpTime;
+      vote_sum += keeps_up ? 1 : -1;
     }
     return vote_sum > 0;
   }

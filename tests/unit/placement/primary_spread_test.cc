@@ -120,8 +120,12 @@ TEST_F(PrimarySpreadTest, LoadsThatRiseOneAfterAnotherMoveNothing) {
 TEST_F(PrimarySpreadTest, OverloadedNodeShedsAPrimaryOnlyIfOthersCarryAsMuch) {
   CreateShards({"acd", "acd", "bcd", "bcd", "cab", "dab"});
   GetNode("a").is_overloaded = GetNode("b").is_overloaded = true;
+  AdvanceTime(2min);
   EXPECT_THAT(MovePrimaries(), IsEmpty());
   GetNode("b").is_overloaded = false;
+  AdvanceTime(50s);
+  EXPECT_THAT(MovePrimaries(), IsEmpty());
+  AdvanceTime(10s);
   EXPECT_THAT(MovePrimaries(), ElementsAre("0>c"));
   for (const bool is_overloaded : {true, false}) {
     GetNode("a").is_overloaded = is_overloaded;
