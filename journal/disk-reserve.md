@@ -48,6 +48,9 @@ The resumed replica took a full sync. Latency on these VMs says nothing: 0.2.0 a
 1,098 ms in three equal runs without a fault, and the new build 53 to 88 ms in runs between them. The 210 s run of the new build
 fell up to 8 s behind its schedule, mostly in the first minute with over 4 GiB free. The cause was not found.
 
+A repeat on three other VMs, with the limit on reads in flight and the paced writers of later commits, kept its schedule: no refusal in 924,688 writes, the lease revoked at 4.5 GiB, and
+at most 169 ms for a write. Its p99 was 12 to 140 ms per 10 s, before the pause too.
+
 | Option | Verdict (reasoned) |
 | --- | --- |
 | Lower the cap to a share of the disk at the start | Rejected. Live data and other processes take the space later. |
@@ -68,3 +71,15 @@ until every node has measured again, compares the replicas' free bytes with its 
 to the one with the most, if that is at least half as much again. Primary spreading skips full nodes.
 
 On the VMs, a file that took all but 200 MB of the primary's disk caused 1.2 s of refusals, and no write was lost.
+
+### Holding writes for the handover
+
+Clients do not retry that error, so the fault test's rule `unexpected-error` failed. The wait came from the node's flag, which is set up to a second late, and from the 1.1 s for the other nodes to measure.
+
+Each copy now acts when its own reserve is touched, and a node measures its free space when it is asked. The primary measures before and after the question, so a replica on the same disk never looks better.
+Writes are held from the first moment. They are refused once no replica has 25% more than the primary's space and reserve, etcd fails, or 5 s have passed.
+
+Two more cases were found by reading. A write that was admitted just before the disk filled failed at its commit; it is now routed again. And a new primary, whose predecessor is a full replica, refused writes until its other replica had connected; that
+state now holds writes for its first second.
+
+`WritesWaitForTheHandoverFromAFullDisk` leaves 0 or 256 KiB free, and requires `MOVED` within 2 s as the first reply that is not `OK`.

@@ -326,7 +326,7 @@ or wrong answer, and `verify` passed, but **its history failed `unexpected-error
 | d107681 | Ten planned failovers reported a timeout of 30 s. Of the eight that were examined, all ran during a clock jump, five with one wrong clock: the planner compared its wall clock with another node's. | None in the later runs |
 | d107681 | A bit flip in an import that the copy was forwarding closed the whole copy. It was synced again, and nothing was lost. | Unchanged, and [documented](../docs/damage.md) |
 | dbe4e40 | A bit flip in a range file's block index closed the whole copy at its restart, with the same outcome | Unchanged, and [documented](../docs/closed-copies.md) |
-| dbe4e40 | A primary whose disk was filled at once revoked its leases, and then answered 484 writes with `ERR the disk is nearly full` in the 1.4 s until it had handed over to a replica with 6 GB free. Clients do not retry that error. | **Not fixed.** Holding those writes for the handover would end them with `MOVED`. |
+| dbe4e40 | A primary whose disk was filled at once revoked its leases, and then answered 484 writes with `ERR the disk is nearly full` in the 1.4 s until it had handed over to a replica with 6 GB free. Clients do not retry that error. | Those writes now [wait for the handover](disk-reserve.md#holding-writes-for-the-handover), and end with `MOVED`. |
 
 ### Stalls at dbe4e40
 

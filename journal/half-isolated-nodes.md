@@ -56,6 +56,9 @@ No other node was marked, and the 197,000 requests had no wrong answer and no lo
 beyond the delay are probe timeouts, which do not grow with it. The VMs have no firewall tool, so
 the variants that reject connections in one direction ran only in the simulator.
 
+A repeat after the later changes to probes and repair, with the three partitions in turn on one cluster, gave 14 s, 25 s and 26 s for each, and 5 s after the heal. Again no other node was marked,
+no answer was wrong, and `verify` passed.
+
 ## Blocked peer ports and broken links
 
 At first probes used only the seed port. A firewall that blocked only peer ports, one such port, or
