@@ -14,6 +14,7 @@ namespace {
 
 // Bounds the memory for the survivors of tiny records.
 constexpr size_t kMaxSurvivorCount = 32 * 1024;
+constexpr ptrdiff_t kPrefetchedIndexBytes = 2 * kCacheLineBytes;
 
 }  // namespace
 
@@ -161,7 +162,15 @@ Task<Status> Compaction::ReadSection(Worker& worker, Input& input, const Section
     candidate_bytes = 0;
     CO_RETURN_IF_ERROR(co_await ProcessCandidates(worker));
   }
-  co_return co_await ProcessCandidates(worker);
+  CO_RETURN_IF_ERROR(co_await ProcessCandidates(worker));
+  // The disk has written the later indexes to memory, where each would be a cache miss.
+  for (const Section& later : input.remaining_sections) {
+    const auto index =
+        input.reader.FindBufferedBytes(later.offset + later.tag, later.GetIndexSize());
+    if (!index) break;
+    PrefetchMemory(index->data(), 0, kPrefetchedIndexBytes);
+  }
+  co_return Status{};
 }
 
 Task<Result<bool>> Compaction::LoadIndex(Worker& worker, Input& input, const Section& section) {

@@ -68,7 +68,9 @@ Task<Result<LogFlusher::LogRange>> LogFlusher::ReadLogRange(LogAddress address) 
   LogRange range{.end = address};
   while (range.end < limit) {
     // Each read waits for the commits ahead of it, so a flush that writers wait for makes fewer.
-    const uint64_t step_bytes = (context.is_background_work_urgent ? 4 : 1) * kBackgroundStepBytes;
+    const uint64_t step_bytes = context.is_background_work_urgent
+                                    ? kMiB
+                                    : context.scheduler.ChooseStepBytes(context.runtime);
     const uint64_t max_bytes = std::min(step_bytes, frozen_cut_ - range.end);
     std::optional<Buffer> batches = log_.ReadCachedBatches(range.end, max_bytes);
     if (!batches) {

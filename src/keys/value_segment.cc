@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kIndexBlockBytes = 16 * kKiB;
 constexpr size_t kDecodedEntriesPerStep = 4096;
+// A compaction has one read buffer for each input, so their size follows the memory budget.
+constexpr uint64_t kReadsPerFlushBuffer = 16;
 // Reading this many unused bytes costs about as much as another read.
 constexpr uint64_t kMaxSkippedBytes = 32 * kKiB;
 
@@ -190,7 +192,12 @@ Task<Result<std::string_view>> ValueSegmentReader::ReadRange(uint64_t begin, uin
 }
 
 uint64_t ValueSegmentReader::FindReadAheadEnd(uint64_t begin) const {
-  const uint64_t limit = begin + kBackgroundStepBytes;
+  uint64_t limit = begin + kBackgroundStepBytes;
+  if (access_ == Access::kIndexAndRecords) {
+    limit =
+        begin + std::clamp(context_.flush_buffer_bytes / kReadsPerFlushBuffer, kBackgroundStepBytes,
+                           context_.scheduler.ChooseStepBytes(context_.runtime));
+  }
   uint64_t end = section_.offset + section_.size;
   const SectionList& sections = file_->sections();
   for (const Section& next :

@@ -9,10 +9,17 @@
 namespace pinkv {
 namespace {
 
-// One step, and the chunk that overlaps its end.
-constexpr uint64_t kWriteBufferBytes = kBackgroundStepBytes + kChunkBytes;
+// A write buffer holds one step, and the chunk that overlaps its end. Larger ones are not pooled.
+constexpr uint64_t kMaxWriteBufferBytes = kMiB;
 // A larger directory takes too long a step on the event loop.
 constexpr size_t kMaxSectionsPerStep = 4096;
+
+uint64_t GetStepBytes(const Buffer& buffer) { return buffer.size() - kChunkBytes; }
+
+uint64_t ChooseBufferBytes(FileRegistry& files) {
+  return std::min(files.scheduler().ChooseStepBytes(files.runtime()) + kChunkBytes,
+                  kMaxWriteBufferBytes);
+}
 
 }  // namespace
 
@@ -43,8 +50,12 @@ void SectionFileWriter::BeginSection(SlotId slot) {
 }
 
 void SectionFileWriter::ReserveBuffers(uint64_t byte_count) {
-  while (spare_buffers_.size() <= byte_count / kBackgroundStepBytes) {
-    spare_buffers_.push_back(Buffer::Allocate(kWriteBufferBytes));
+  const uint64_t size =
+      std::min(ChooseBufferBytes(files_),
+               AlignUp(std::max(byte_count, kBackgroundStepBytes), kChunkBytes) + kChunkBytes);
+  std::erase_if(spare_buffers_, [&](const Buffer& buffer) { return buffer.size() != size; });
+  while (spare_buffers_.size() * (size - kChunkBytes) <= byte_count) {
+    spare_buffers_.push_back(Buffer::Allocate(size));
   }
 }
 
@@ -67,7 +78,8 @@ void SectionFileWriter::EndSection(uint64_t tag) {
 
 Task<Status> SectionFileWriter::Flush() {
   for (; !full_buffers_.empty(); full_buffers_.pop_front()) {
-    const uint64_t step_bytes = std::min(kBackgroundStepBytes, size_ - written_bytes_);
+    const uint64_t step_bytes =
+        std::min(GetStepBytes(full_buffers_.front()), size_ - written_bytes_);
     co_await files_.scheduler().Acquire(files_.runtime(), work_class_, step_bytes);
     CO_RETURN_IF_ERROR(co_await file_->file().Write(
         written_bytes_, full_buffers_.front().Slice(0, step_bytes), WriteMode::kUnsynced));
@@ -109,7 +121,9 @@ Task<Result<SectionFileRef>> SectionFileWriter::Finish(std::string_view indexes)
 
 void SectionFileWriter::CopyToBuffer(std::string_view bytes) {
   if (buffer_.empty()) [[unlikely]] {
-    if (spare_buffers_.empty()) ReserveBuffers(0);
+    if (spare_buffers_.empty()) {
+      spare_buffers_.push_back(Buffer::Allocate(kBackgroundStepBytes + kChunkBytes));
+    }
     buffer_ = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();
   }
@@ -134,11 +148,11 @@ Task<Status> SectionFileWriter::WriteTrailerBytes(std::string_view bytes) {
 }
 
 void SectionFileWriter::QueueFullBuffer() {
-  if (size_ - buffer_offset_ < kBackgroundStepBytes) return;
+  const uint64_t step_bytes = GetStepBytes(buffer_);
+  if (size_ - buffer_offset_ < step_bytes) return;
   const Buffer& full = full_buffers_.emplace_back(std::exchange(buffer_, {}));
-  const std::string_view excess =
-      full.view().substr(0, size_ - buffer_offset_).substr(kBackgroundStepBytes);
-  size_ = buffer_offset_ += kBackgroundStepBytes;
+  const std::string_view excess = full.view().substr(0, size_ - buffer_offset_).substr(step_bytes);
+  size_ = buffer_offset_ += step_bytes;
   CopyToBuffer(excess);
 }
 
