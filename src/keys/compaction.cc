@@ -190,7 +190,8 @@ Task<Status> Compaction::ProcessCandidates(Worker& worker) {
   for (std::span<Item> remaining = worker.candidates; !remaining.empty();) {
     const std::span<Item> batch = remaining.first(std::min(remaining.size(), kLookupsPerBatch));
     remaining = remaining.subspan(batch.size());
-    if ((worker.lookup_count += batch.size()) >= kEntriesPerStep) {
+    worker.lookup_count += batch.size();
+    if (worker.lookup_count >= kEntriesPerStep) {
       worker.lookup_count = 0;
       co_await context.runtime.Yield();
     }

@@ -60,7 +60,8 @@ Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
         ++section_count;
       }
     });
-    if ((section_count += kFileCost) < kCopiedEntriesPerStep) continue;
+    section_count += kFileCost;
+    if (section_count < kCopiedEntriesPerStep) continue;
     section_count = 0;
     co_await executor.Yield();
   }

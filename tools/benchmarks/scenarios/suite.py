@@ -23,7 +23,9 @@ _SORTED_SET_SHARDS = replace(_TWO_SHARDS, load_flags=(_SHARD_SLOTS_FLAG, "--work
 _VOTING_SHARDS = Layout(node_count=9, shard_count=3, load_flags=("--slots=0-5460",))
 _TIGHT_CAP_FLAG = f"--lease-cap={syncs.TIGHT_LEASE_CAP_MIB}MiB"
 # The second shard is the target of the migration. The node flags restore the defaults.
-_REAL_SIZE = Layout(shard_count=2, node_flags=("--checkpoint-interval=120s", "--segment-size=64MiB"))
+_REAL_SIZE = Layout(
+    shard_count=2, node_flags=("--checkpoint-interval=120s", "--segment-size=64MiB")
+)
 _MANY_KEYS_FLAGS = (_SHARD_SLOTS_FLAG, "--workload=set=3,get", "--value-size=12")
 _LARGE_RANGE_FLAGS = (_SHARD_SLOTS_FLAG, "--workload=zincrby=10,zrevrank,set=10")
 
@@ -62,7 +64,9 @@ SCENARIOS = {
     "planned-failover": Scenario(failures.run_planned_failover),
     "restart": Scenario(failures.run_restart),
     "soak": Scenario(failures.run_soak),
-    "many-keys": Scenario(real_size.run_real_size, replace(_REAL_SIZE, load_flags=_MANY_KEYS_FLAGS)),
+    "many-keys": Scenario(
+        real_size.run_real_size, replace(_REAL_SIZE, load_flags=_MANY_KEYS_FLAGS)
+    ),
     "large-range": Scenario(
         real_size.run_real_size, replace(_REAL_SIZE, load_flags=_LARGE_RANGE_FLAGS)
     ),
