@@ -28,8 +28,9 @@ class AccessClock {
     const int level = static_cast<int16_t>(score - time_);
     return score == 0 || level > kMaxLevel ? kMinLevel : std::max(level, kMinLevel);
   }
+  AccessScore GetScore(int level) const { return std::max<AccessScore>(time_ + level, 1); }
   AccessScore AddAccess(AccessScore score) const {
-    return std::max<AccessScore>(time_ + kNextLevels[GetLevel(score) - kMinLevel], 1);
+    return GetScore(kNextLevels[GetLevel(score) - kMinLevel]);
   }
 
  private:

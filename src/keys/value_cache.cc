@@ -34,6 +34,8 @@ constexpr uint64_t kAccessesPerHalfLife = 32;
 // so the counts halve once more whenever such misses add up to 1/16 of the capacity.
 constexpr int kFrequentLevel = 2 * AccessClock::kUnitsPerDoubling;
 constexpr uint64_t kFrequentMissWeight = 16;
+// Every key is written once, also by a bulk load, so that counts as 1/16 of an access.
+constexpr int kFirstWriteLevel = -4 * AccessClock::kUnitsPerDoubling;
 // A value is overwritten in place unless it shrinks by more than this factor.
 constexpr size_t kMaxShrinkFactor = 4;
 
@@ -183,7 +185,9 @@ void ValueCache::Store(SlotId slot, KeyEntry& entry, Item item, Access access) {
   }
   if (previous) header.score = previous->score;
   if (GetChunkIndex(entry.cache_position) == 0) header.score = entry.cache_position;
+  const bool is_first_write = header.score == 0 && access == Access::kWrite;
   CountAccess(header);
+  if (is_first_write) header.score = clock_.GetScore(kFirstWriteLevel);
   written_bytes_since_read_ = access == Access::kRead ? 0 : written_bytes_since_read_ + size;
   if (!previous && clock_.GetLevel(header.score) >= kFrequentLevel) {
     AdvanceClock(size * kFrequentMissWeight);
