@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kSampleInterval = 50ms;
 // Trimming locks each arena in turn, which delays that event loop's allocations.
 constexpr Duration kMinTrimInterval = 250ms;
+// The caches keep a full node below the threshold, so free heap memory would displace them.
+constexpr Duration kFullNodeTrimInterval = 10s;
 
 // 0 if /proc is unavailable.
 uint64_t ReadResidentBytes() {
@@ -32,7 +34,9 @@ std::jthread StartMemorySampler(uint64_t trim_threshold_bytes, uint64_t reserve_
     for (Duration since_trim = 0s; !stop.stop_requested(); since_trim += kSampleInterval) {
       const uint64_t resident_bytes = ReadResidentBytes();
       report(resident_bytes);
-      if (resident_bytes > trim_threshold_bytes && since_trim >= kMinTrimInterval) {
+      const bool is_nearly_full = resident_bytes > trim_threshold_bytes / 4 * 3;
+      if ((resident_bytes > trim_threshold_bytes && since_trim >= kMinTrimInterval) ||
+          (is_nearly_full && since_trim >= kFullNodeTrimInterval)) {
         malloc_trim(0);
         since_trim = 0s;
       }

@@ -9,7 +9,8 @@ namespace pinkv {
 
 // Calls `report` with the size in bytes, several times a second. Above `trim_threshold_bytes` it
 // also makes the allocator return free pages, without which a smaller cache would not lower the
-// size. It refills a huge-page reserve of `reserve_bytes`.
+// size. Near that threshold it does so less often. It refills a huge-page reserve of
+// `reserve_bytes`.
 std::jthread StartMemorySampler(uint64_t trim_threshold_bytes, uint64_t reserve_bytes,
                                 std::function<void(uint64_t)> report);
 
