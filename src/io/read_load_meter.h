@@ -36,6 +36,11 @@ class ReadLoadMeter {
     uint64_t read_count = 0;
   };
 
+  struct Measurement {
+    MonotonicTime time;
+    double rate = 0;
+  };
+
   // An event rate with exponential decay.
   struct DecayingRate {
     Duration time_constant;
@@ -58,8 +63,9 @@ class ReadLoadMeter {
   Sample series_start_;
   MonotonicTime last_stall_time_;
   int stall_count_ = 0;  // In the current series.
-  std::optional<double> cap_;
-  MonotonicTime cap_time_;
+  // The last series' rate. It is below the cap if background reads took part of the quota.
+  std::optional<Measurement> latest_;
+  Measurement highest_;  // Of the recent ones.
 };
 
 }  // namespace pinkv

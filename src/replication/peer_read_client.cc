@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <list>
 #include <map>
 
@@ -227,10 +228,11 @@ class PeerReadClient final : public PeerValueSource {
       return nullptr;
     }
     if (!is_late && !local.is_stalled && local.utilization < kSpillUtilization) return nullptr;
-    double max_utilization = local.utilization - kMinUtilizationGap;
-    if (is_late || local.is_stalled) max_utilization = kMaxHedgeUtilization;
-    // The local cap says little about the others while the disk is stalled: it may be failing.
-    const double default_cap = is_late || local.is_stalled ? 0 : local.cap;
+    // Any disk that answers is better than a stalled one, whatever its estimated cap.
+    double max_utilization = local.is_stalled ? HUGE_VAL : local.utilization - kMinUtilizationGap;
+    if (is_late) max_utilization = kMaxHedgeUtilization;
+    // A disk that makes reads late may be failing, so its cap says little about the others.
+    const double default_cap = is_late ? 0 : local.cap;
 
     PeerReadChannel* best = nullptr;
     std::pair<double, size_t> best_load;

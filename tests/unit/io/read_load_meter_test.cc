@@ -46,6 +46,19 @@ TEST_F(ReadLoadMeterTest, LearnsTheCapFromASeriesOfStallsAndForgetsIt) {
   EXPECT_EQ(meter.GetLoad(now + 5min).cap, 0);
 }
 
+TEST_F(ReadLoadMeterTest, EstimateRecoversAfterBackgroundReadsTookPartOfTheQuota) {
+  ReadFor(500ms, 4000, /*quota=*/284);
+  ReadFor(2s, 2000, /*quota=*/84);
+  EXPECT_NEAR(meter.GetLoad(now).cap, 1000, 100);
+  EXPECT_NEAR(meter.GetLoad(now + 6s).cap, 3000, 30);
+}
+
+TEST_F(ReadLoadMeterTest, SustainedRateCorrectsALowFirstEstimate) {
+  ReadFor(500ms, 2000, /*quota=*/84);
+  ReadFor(10s, 2500, /*quota=*/284);
+  EXPECT_GT(meter.GetLoad(now).cap, 2200);
+}
+
 TEST_F(ReadLoadMeterTest, IsStalledWhileNoPendingReadCompletes) {
   meter.BeginRead(now);
   meter.BeginRead(now);
