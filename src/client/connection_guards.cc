@@ -51,16 +51,18 @@ Task<> RestartRequestsAfterHandover(ClientPort& port) {
 }
 
 Task<> ProbeDiskWhileReadsStall(ClientPort& port) {
-  Store& store = port.context.copy->store;
-  const Replicator& replicator = port.context.copy->replicator;
+  ServedCopy& copy = *port.context.copy;
+  const auto is_primary = [&] { return copy.replicator.role() == ServingRole::kPrimary; };
   while (true) {
-    while (replicator.role() != ServingRole::kPrimary) co_await port.router.changed().Wait();
-    const uint64_t started_count = port.started_load_count;
-    const LogAddress end = store.GetPendingEnd();
+    while (!is_primary()) co_await port.router.changed().Wait();
+    const uint64_t load_count = port.started_load_count;
+    const uint64_t write_count = copy.started_write_count;
+    const LogAddress end = copy.store.GetPendingEnd();
     co_await port.context.runtime.Sleep(kDiskProbeInterval);
-    if (port.finished_load_count < started_count && replicator.role() == ServingRole::kPrimary &&
-        store.GetPendingEnd() == end && !store.IsOverloaded()) {
-      store.AppendShardChange({});
+    if ((port.finished_load_count < load_count || copy.finished_write_count < write_count) &&
+        is_primary() && copy.store.GetPendingEnd() == end &&
+        !copy.store.throttle().IsAdmissionDelayed()) {
+      copy.store.AppendShardChange({});
       port.context.runtime.ReachProbe("client.disk_probed");
     }
   }

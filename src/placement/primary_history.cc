@@ -14,6 +14,8 @@ void PrimaryHistory::Observe(const ClusterView& view, MonotonicTime now) {
     }
   }
   for (const auto& [id, placement] : view.placements) {
+    // A shard that is idle at first has no measurement that would have to settle.
+    loads_.try_emplace(id, Observation<uint64_t>{0, now - 24h});
     Record(loads_, id, placement.record.primary_load);
   }
   for (const auto& [name, node] : view.nodes) {

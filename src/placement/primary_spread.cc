@@ -143,12 +143,12 @@ class PrimarySpreader {
 
   bool AreLoadsSettled(const Move& move) const {
     const auto is_settled = [this](size_t shard_index) {
-      const PrimaryLoadGraph::Shard& shard = graph_.shards()[shard_index];
-      return history_ == nullptr || shard.load == PrimaryLoadGraph::kIdleShardLoad ||
-             history_->GetLoadAge(shard.record->id) >= kLoadSettleTime;
+      return history_ == nullptr ||
+             history_->GetLoadAge(graph_.shards()[shard_index].record->id) >= kLoadSettleTime;
     };
     const size_t source = graph_.shards()[move.shard_index].node_index;
-    return std::ranges::all_of(graph_.nodes()[source].shard_indexes, is_settled);
+    return std::ranges::all_of(graph_.nodes()[source].shard_indexes, is_settled) &&
+           std::ranges::all_of(GetTarget(move).shard_indexes, is_settled);
   }
 
   // When the whole cluster is overloaded, a move would only add a cold cache.

@@ -39,7 +39,8 @@ void SlowDiskDetector::AddSample(const Sample& sample) {
       (!is_blocked && !was_blocked_ && sample.local_address > previous->local_address)) {
     blocked_time_ /= 2;
   } else if (is_blocked) {
-    blocked_time_ = std::min(blocked_time_ + step, kMaxBlockedTime);
+    // On average, a wait begins and ends half an interval outside the samples that show it.
+    blocked_time_ = std::min(blocked_time_ + (was_blocked_ ? 1 : 2) * step, kMaxBlockedTime);
   } else {
     blocked_time_ -= std::min(blocked_time_, step / kIdleDecayDivisor);
   }

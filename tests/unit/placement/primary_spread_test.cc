@@ -106,7 +106,7 @@ TEST_F(PrimarySpreadTest, NothingMovesEarlyDuringAnUpgrade) {
   EXPECT_THAT(MovePrimaries(), IsEmpty());
 }
 
-TEST_F(PrimarySpreadTest, LoadsThatRiseOneAfterAnotherMoveNothing) {
+TEST_F(PrimarySpreadTest, LoadsThatChangeOneAfterAnotherMoveNothing) {
   CreateShards({"abc", "abc", "bac", "cab"}, 0);
   for (uint32_t shard = 0; shard < 4; ++shard) {
     GetPlacement(shard).primary_load = kLoad;
@@ -115,6 +115,11 @@ TEST_F(PrimarySpreadTest, LoadsThatRiseOneAfterAnotherMoveNothing) {
   }
   AdvanceTime(1min);
   EXPECT_THAT(MovePrimaries(), IsEmpty());
+  for (const uint32_t shard : {3, 2, 1, 0}) {
+    GetPlacement(shard).primary_load = 0;
+    AdvanceTime(2s);
+    EXPECT_THAT(MovePrimaries(), IsEmpty());
+  }
 }
 
 TEST_F(PrimarySpreadTest, OverloadedNodeShedsAPrimaryOnlyIfOthersCarryAsMuch) {
