@@ -110,7 +110,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(PublishPrimaryLoad(context, *replicator, copy.request_count));
   scope.Spawn(MonitorWrites(runtime, copy));
   scope.Spawn(MonitorOtherReplicas(context, *replicator));
-  scope.Spawn(repair.Run(context));
+  scope.Spawn(repair.Run(context, *replicator));
   scope.Spawn(RunPeerReadClient(context, node.read_load));
   scope.Spawn(RunPeerReadServer(context, node.read_load));
   scope.Spawn(ScrubCopy(*store, repair, node.options.scrub_interval));

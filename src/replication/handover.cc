@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/logging.h"
+#include "replication/heartbeat_schedule.h"
 #include "replication/primary_load_graph.h"
 #include "replication/slow_disk_detector.h"
 #include "replication/timeouts.h"
@@ -100,7 +101,7 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
   SlowDiskDetector slow_disk_detector;
   PresenceTimes presence_times;
   while (true) {
-    co_await runtime.Sleep(kHeartbeatInterval);
+    co_await runtime.SleepUntil(GetNextHeartbeatTime(runtime.Now()));
     MemberHealthMap health = primary.GetMemberHealth();
     health.erase(std::exchange(skipped_voter, {}));
     const bool is_disk_slow =

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "range/page_reader.h"
+#include "replication/replicator.h"
 
 namespace pinkv {
 namespace {
@@ -59,8 +60,9 @@ void CombineDamage(std::optional<RepairReply>& combined, RepairReply reply) {
 
 }  // namespace
 
-Task<> RepairService::Run(CopyContext& context) {
+Task<> RepairService::Run(CopyContext& context, Replicator& replicator) {
   context_ = &context;
+  replicator_ = &replicator;
   store_.emplace(context.store);
   const absl::Cleanup detach = [this] { context_ = nullptr; };
   TaskScope scope(runtime_);
@@ -97,6 +99,7 @@ Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
   // The timeout covers only the wait, because its result arrives a turn later.
   const auto wait_for_page = [&]() -> Task<Status> {
     Store& store = context_->store;
+    if (store.applied().address < reply.members.address) replicator_->FlushFeeds();
     while (store.applied().address < reply.members.address) co_await store.progress().Wait();
     co_return {};
   };
@@ -208,6 +211,7 @@ Task<Result<RepairReply>> RepairService::Answer(RepairRequest request) {
       (members != nullptr && members->interval.slot.value >= kSlotCount)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "the slot is not below {}", kSlotCount);
   }
+  if (store.applied().address < request.history.end) replicator_->FlushFeeds();
   RepairReply reply;
   if (record != nullptr) {
     Result<std::string> bytes = co_await store_->ReadRecord(*record);

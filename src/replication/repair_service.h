@@ -10,6 +10,8 @@
 
 namespace pinkv {
 
+class Replicator;
+
 // It outlives the store, which may find damage while it opens.
 class RepairService final : public RepairSource {
  public:
@@ -20,7 +22,7 @@ class RepairService final : public RepairSource {
         repairs_ended_(runtime) {}
 
   // Never returns. Unless it runs, every fetch fails with kUnavailable.
-  Task<> Run(CopyContext& context);
+  Task<> Run(CopyContext& context, Replicator& replicator);
   // The scrubber waits for a request until `deadline`, and reports its end.
   Task<> WaitForScrubRequest(MonotonicTime deadline);
   void FinishScrub() { is_scrub_requested_ = false; }
@@ -45,6 +47,7 @@ class RepairService final : public RepairSource {
   Task<> AuditLosses();
 
   CopyContext* context_ = nullptr;
+  Replicator* replicator_ = nullptr;
   std::optional<StoreRepair> store_;
   CopyId last_source_;
   // A repair may need thousands of records, so one connection stays open for the next request.

@@ -73,8 +73,6 @@ Task<Status> Replica::ReceiveLog() {
     if (!connection_->payload().empty()) {
       CO_RETURN_IF_ERROR(co_await AppendReceivedBatches(context_, source, connection_->payload()));
     }
-    has_unanswered_heartbeat_ |= connection_->payload().empty() && message.round == round_ &&
-                                 message.answered_read_request == answered_read_request_;
     HandleAppend(message);
   }
 }
@@ -120,14 +118,19 @@ Task<Status> Replica::MatchLog(StreamStart start) {
 }
 
 void Replica::HandleAppend(StreamAppend& message) {
+  const bool is_answer = message.answered_read_request > answered_read_request_;
+  const bool is_heartbeat = connection_->payload().empty() && message.round == round_ && !is_answer;
+  has_unanswered_heartbeat_ |= is_heartbeat;
   primary_commit_address_ = message.commit_address;
+  if (is_answer || is_heartbeat) {
+    store_.Commit(std::min(primary_commit_address_, store_.log().end().address));
+  }
   has_output_.NotifyAll();
   if (message.log_leases) RetainLogForMembers(context_, std::move(*message.log_leases));
   round_ = std::max(round_, message.round);
-  if (message.answered_read_request > answered_read_request_) {
+  if (is_answer) {
     answered_read_request_ = message.answered_read_request;
     read_index_ = message.commit_address;
-    store_.Commit(std::min(read_index_, store_.log().end().address));
     store_.progress().NotifyAll();
   }
   if (message.is_activated && !is_primary_activated_) {

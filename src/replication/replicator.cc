@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "replication/election.h"
 #include "replication/full_sync.h"
+#include "replication/heartbeat_schedule.h"
 #include "replication/log_copy.h"
 #include "replication/primary_load_graph.h"
 #include "replication/registration.h"
@@ -95,6 +96,7 @@ Task<BarrierState> Replicator::WaitForBarrier(ReplyBarrier barrier) {
 
 void Replicator::FlushFeeds() {
   if (Primary* primary = participant_->primary()) primary->FlushFeeds(kHeartbeatInterval);
+  if (Replica* replica = participant_->replica()) replica->RequestReadIndex();
 }
 
 Task<Status> Replicator::WaitForReadIndex() { return participant_->WaitForReadIndex(); }
@@ -220,7 +222,7 @@ Task<> Replicator::DetectFailures() {
 
 MonotonicTime Replicator::GetNextCheckTime() const {
   const MonotonicTime now = context_.runtime.Now();
-  Duration delay = kHeartbeatInterval;
+  Duration delay = GetNextHeartbeatTime(now) - now;
   if (next_election_time_ > now) delay = std::min(delay, next_election_time_ - now);
   if (Replica* replica = participant_->replica(); replica != nullptr && replica->is_connected()) {
     const Duration remaining = kSuspicionTimeout - replica->MeasureSilence();

@@ -57,7 +57,8 @@ class Replicator {
   BarrierState GetBarrierState(const ReplyBarrier& barrier) const;
   // Returns kPassed or kFailed.
   Task<BarrierState> WaitForBarrier(ReplyBarrier barrier);
-  // For a caller that waits for more replicas than a commit needs. See Primary::FlushFeeds.
+  // For a caller that waits for the log on a replica that commits may not need. A primary flushes
+  // every delayed feed, and a replica asks for its own.
   void FlushFeeds();
 
   // On a replica: returns once the store shows every write acknowledged before the call. Concurrent

@@ -119,7 +119,7 @@ TEST_F(DelayedFeedScenario, PromptReplicaAppliesInBatchesAndCatchesUpWhenTheLoad
   }
   EXPECT_NEAR(applied_addresses.size(), 100, 10);
   load.reset();
-  scenario->RunFor(130ms);
+  scenario->RunFor(100ms);
   for (SimulatedNode* replica : {prompt, delayed}) {
     EXPECT_EQ(replica->FindCopy(kShard)->store.applied(),
               primary->FindCopy(kShard)->store.log().end());
@@ -186,6 +186,20 @@ TEST_F(DelayedFeedScenario, ReadOnTheDelayedReplicaFlushesItsFeed) {
   RunUntilJustAfterFlush();
   scenario->CallPrimary({"SET", "key", "newest"});
   EXPECT_LT(MeasureCall(*delayed, {"GET", "key"}, R"("newest")"), kMaxLatency);
+}
+
+TEST_F(DelayedFeedScenario, RepairDoesNotWaitForTheDelayedFeed) {
+  Start();
+  for (SimulatedNode* node : {primary, prompt, delayed}) {
+    RepairSource& repair = *node->FindCopy(kShard)->store.context().repair;
+    const Duration start_time = scenario->GetElapsedTime();
+    constexpr int kPageCount = 20;
+    for (int page = 0; page < kPageCount; ++page) {
+      ASSERT_TRUE(scenario->simulation().RunTask(
+          node->machine(), repair.FetchMembers({.collection = CollectionId{1}})));
+    }
+    EXPECT_LT(scenario->GetElapsedTime() - start_time, kPageCount * 3ms) << node->name();
+  }
 }
 
 TEST_F(DelayedFeedScenario, WaitForTwoReplicasFlushesTheFeed) {
