@@ -18,6 +18,8 @@ class Mailbox final : private KernelHandler {
   void Post(std::move_only_function<void()> function);
   // Calls the functions that were posted before the last KernelRing::Poll, in order.
   void RunPostedFunctions();
+  // While true, no later Post interrupts a poll, so the thread must not sleep.
+  bool is_signaled() const { return is_signaled_; }
   // Cancels the mailbox's operation on the ring.
   void Close();
 

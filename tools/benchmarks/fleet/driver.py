@@ -28,7 +28,8 @@ from harness import JsonObject, wait_until
 
 _SIMPLE_STEP_NAMES = ("load", "warm", "closed", "capacity", "read-back")
 _IDLE_PROBE_SECONDS = 3
-_RAMP_SECONDS = 3
+# A VM can pause repeatedly in the 6 s after a generator has freed its copy of the model file.
+_RAMP_SECONDS = 10
 _HEALTH_TIMEOUT_SECONDS = 600
 _BISECTION_STEP_COUNT = 4
 # The miss rate is level when it falls by less than this fraction from one window to the next.
