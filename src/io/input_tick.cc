@@ -23,6 +23,8 @@ constexpr double kMinTickCount = 3;
 constexpr double kToleratedLoss = 0.04;
 constexpr double kToleratedStandardErrors = 1.5;
 
+constexpr double kMinSaturatedLateFraction = 0.15;
+
 // The delay doubles with each trial that confirms the mode.
 constexpr Duration kMinTrialDelay = 60ms;
 constexpr Duration kMaxTrialDelay = 2s;
@@ -33,7 +35,8 @@ constexpr Duration kDoublingDuration = 500ms;
 
 bool InputTick::StartTurn(MonotonicTime now, Duration unix_time) {
   if (interval_ == 0s) return true;
-  if (is_active_ && now < next_time_) return false;
+  if (is_active_ && now < next_time()) return false;
+  if (is_active_ && now > next_time_ + interval_ / 4) ++window_late_tick_count_;
   interval_ = now < doubling_end_ ? 2 * base_interval_ : base_interval_;
   UpdateMode();
   last_time_ = now;
@@ -43,6 +46,15 @@ bool InputTick::StartTurn(MonotonicTime now, Duration unix_time) {
   return true;
 }
 
+InputTick::Hold InputTick::HoldInput() {
+  ++hold_count_;
+  return Hold(this);
+}
+
+MonotonicTime InputTick::next_time() const {
+  return hold_count_ > 0 ? std::max(next_time_, last_time_ + 2 * base_interval_) : next_time_;
+}
+
 void InputTick::RequestMinInterval(MonotonicTime now, Duration interval) {
   if (interval > base_interval_) doubling_end_ = now + kDoublingDuration;
 }
@@ -50,10 +62,11 @@ void InputTick::RequestMinInterval(MonotonicTime now, Duration interval) {
 // The requests of the input at `last_time_` have been recorded by now, and no later ones.
 void InputTick::UpdateMode() {
   const Window window{static_cast<double>(window_request_count_),
-                      ToFractionalSeconds(last_time_ - window_start_)};
+                      ToFractionalSeconds(last_time_ - window_start_),
+                      static_cast<double>(window_late_tick_count_)};
   if (!IsWindowComplete(window)) return;
   window_start_ = last_time_;
-  window_request_count_ = 0;
+  window_request_count_ = window_late_tick_count_ = 0;
   if (std::exchange(is_trial_, false)) return FinishTrial(window);
 
   previous_window_ = window;
@@ -61,7 +74,7 @@ void InputTick::UpdateMode() {
     is_active_ = false;
     trial_delay_ = 0s;
     next_trial_time_ = last_time_ + kMinTrialDelay;
-  } else if (last_time_ >= next_trial_time_) {
+  } else if (last_time_ >= next_trial_time_ && !IsSaturated(window)) {
     is_trial_ = true;
     is_active_ = !is_active_;
   }
@@ -79,6 +92,12 @@ bool InputTick::IsWindowComplete(const Window& window) const {
 
 bool InputTick::IsLoadSufficient(const Window& window) const {
   return window.GetRate() * ToFractionalSeconds(interval_) >= kMinRequestsPerTick;
+}
+
+// Such a loop does not wait for its ticks, and would fall behind during a trial without them.
+bool InputTick::IsSaturated(const Window& window) const {
+  return window.late_tick_count * ToFractionalSeconds(interval_) >=
+         kMinSaturatedLateFraction * window.seconds;
 }
 
 void InputTick::FinishTrial(const Window& window) {

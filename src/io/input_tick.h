@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/units.h"
 
@@ -15,6 +16,11 @@ namespace pinkv {
 // A pure state machine. `now` never decreases.
 class InputTick {
  public:
+  struct Releaser {
+    void operator()(InputTick* tick) const { --tick->hold_count_; }
+  };
+  using Hold = std::unique_ptr<InputTick, Releaser>;
+
   // With an `interval` of 0 it is never active.
   explicit InputTick(Duration interval) : base_interval_(interval), interval_(interval) {}
 
@@ -24,6 +30,9 @@ class InputTick {
   void RecordRequests(uint64_t count) { window_request_count_ += count; }
   // Doubles the interval for a short time if it is below `interval`. The caller repeats the call.
   void RequestMinInterval(MonotonicTime now, Duration interval);
+  // Postpones the next tick while the result exists, by one interval at most. A saturated loop then
+  // finishes each tick's requests before it starts others, which keeps its turns short.
+  [[nodiscard]] Hold HoldInput();
 
   // While false, every turn takes input.
   bool is_active() const { return is_active_; }
@@ -31,13 +40,14 @@ class InputTick {
   // When input was last taken.
   MonotonicTime last_time() const { return last_time_; }
   // Meaningful while it is active.
-  MonotonicTime next_time() const { return next_time_; }
+  MonotonicTime next_time() const;
 
  private:
   // The requests that were taken between two input times.
   struct Window {
     double request_count = 0;
     double seconds = 0;
+    double late_tick_count = 0;
 
     double GetRate() const { return request_count / seconds; }
   };
@@ -47,6 +57,7 @@ class InputTick {
   void UpdateMode();
   bool IsWindowComplete(const Window& window) const;
   bool IsLoadSufficient(const Window& window) const;
+  bool IsSaturated(const Window& window) const;
   void FinishTrial(const Window& window);
 
   Duration base_interval_;
@@ -55,9 +66,11 @@ class InputTick {
   bool is_active_ = false;
   MonotonicTime last_time_;
   MonotonicTime next_time_;
+  int hold_count_ = 0;
 
   MonotonicTime window_start_;
   uint64_t window_request_count_ = 0;
+  uint64_t window_late_tick_count_ = 0;
   Window previous_window_;
   // A trial runs one window in the opposite mode of `previous_window_`.
   bool is_trial_ = false;

@@ -12,10 +12,12 @@ constexpr int kWindowLength = 8;
 constexpr int kBackoffLength = 16;
 // A group ends early once it has this fraction of the active clients.
 constexpr size_t kActiveClientDivisor = 2;
-// Requests that have not executed after this part of their tick join the next group.
-constexpr double kMaxExecutionTickFraction = 0.6;
+// A tick's group waits for its disk reads during this part of the interval, and afterwards while
+// one completes in every kMaxCompletionGap. The remaining requests join the next group.
+constexpr double kMinWaitTickFraction = 0.6;
+constexpr Duration kMaxCompletionGap = 400us;
 
-CommitGroup::CommitGroup(Executor& executor, GroupCommitOptions options, const InputTick* tick)
+CommitGroup::CommitGroup(Executor& executor, GroupCommitOptions options, InputTick* tick)
     : executor_(executor),
       options_(options),
       tick_(tick),
@@ -35,8 +37,11 @@ void CommitGroup::RecordArrival(Client& client) {
   if (std::exchange(client.window_number, window_number_) != window_number_) ++window_client_count_;
   if (std::exchange(client.group_number, group_number_) != group_number_) ++group_client_count_;
   if (IsTicking()) {
-    if (tick_time_ != tick_->last_time()) executing_client_count_ = 0;
-    tick_time_ = tick_->last_time();
+    if (tick_time_ != tick_->last_time()) {
+      tick_time_ = tick_->last_time();
+      executing_client_count_ = 0;
+      if (is_open_) changed_.NotifyAll();
+    }
     if (std::exchange(client.tick_time, tick_time_) != tick_time_) ++executing_client_count_;
   } else if (is_open_ && HasEnoughClients()) {
     changed_.NotifyAll();
@@ -63,16 +68,28 @@ bool CommitGroup::IsTicking() const {
 }
 
 Task<> CommitGroup::WaitForTickRequests() {
-  if (ended_tick_time_ == tick_->last_time()) co_await executor_.SleepUntil(tick_->next_time());
-  const MonotonicTime deadline =
-      tick_->last_time() +
-      std::chrono::duration_cast<Duration>(kMaxExecutionTickFraction * tick_->interval());
-  do {
+  while (IsTicking() && ended_tick_time_ == tick_->last_time() &&
+         co_await changed_.Wait(tick_->next_time())) {
+  }
+  const InputTick::Hold hold = tick_->HoldInput();
+  ended_tick_time_ = tick_->last_time();
+  const MonotonicTime min_deadline =
+      ended_tick_time_ +
+      std::chrono::duration_cast<Duration>(kMinWaitTickFraction * tick_->interval());
+  const auto count_executing_clients = [&]() -> size_t {
+    const bool is_current = tick_time_ == ended_tick_time_ && tick_time_ == tick_->last_time();
+    return is_current ? executing_client_count_ : 0;
+  };
+  for (size_t previous_count = SIZE_MAX;;) {
     // A client that has completed one batch may start its next one in the same turn.
     co_await executor_.WaitForEndOfTurn();
-  } while (IsTicking() && tick_time_ == tick_->last_time() && executing_client_count_ > 0 &&
-           executor_.Now() < deadline && co_await changed_.Wait(deadline));
-  ended_tick_time_ = tick_->last_time();
+    const size_t count = count_executing_clients();
+    if (count == 0 || count >= std::exchange(previous_count, count)) co_return;
+    // The reads start, and the clock advances, only after this turn.
+    co_await executor_.Sleep(1ns);
+    if (count_executing_clients() == 0) continue;
+    co_await changed_.Wait(std::max(min_deadline, executor_.Now() + kMaxCompletionGap));
+  }
 }
 
 Task<> CommitGroup::WaitForMoreClients(MonotonicTime deadline) {

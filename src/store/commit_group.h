@@ -26,7 +26,7 @@ class CommitGroup {
   };
 
   // `tick` may be null.
-  CommitGroup(Executor& executor, GroupCommitOptions options, const InputTick* tick = nullptr);
+  CommitGroup(Executor& executor, GroupCommitOptions options, InputTick* tick = nullptr);
 
   // Called when requests of `client` have arrived.
   void RecordArrival(Client& client);
@@ -45,7 +45,7 @@ class CommitGroup {
 
   Executor& executor_;
   const GroupCommitOptions options_;
-  const InputTick* tick_;
+  InputTick* tick_;
 
   bool is_open_ = false;
   uint64_t group_number_ = 1;

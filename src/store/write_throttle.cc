@@ -24,7 +24,7 @@ constexpr Duration kBurstInterval = 20ms;
 // Flushes and merges advance without a notification.
 constexpr Duration kPressurePollInterval = 1ms;
 // The background work gets its highest weight before writers are slowed much.
-constexpr double kMinBackgroundWeight = SchedulingGroup::kDefaultWeight / 2.0;
+constexpr double kMinBackgroundWeight = SchedulingGroup::kDefaultWeight / 6.0;
 constexpr double kMaxBackgroundWeight = 4 * SchedulingGroup::kDefaultWeight;
 constexpr double kMaxWeightPressure = 0.25;
 // Pacing is reported once it has lasted this long, and ends with a gap of this length.

@@ -98,6 +98,17 @@ TEST_F(InputTickTest, StopsSoonAfterTheLoad) {
   EXPECT_FALSE(tick.is_active());
 }
 
+TEST_F(InputTickTest, HoldPostponesTheTickByOneIntervalAtMost) {
+  RunOpenLoop(1s, 20'000);
+  ASSERT_TRUE(tick.is_active());
+  const MonotonicTime regular_time = tick.next_time();
+  InputTick::Hold hold = tick.HoldInput();
+  EXPECT_FALSE(tick.StartTurn(regular_time, 0s));
+  EXPECT_EQ(tick.next_time(), tick.last_time() + 2 * kInterval);
+  hold.reset();
+  EXPECT_TRUE(tick.StartTurn(regular_time, 0s));
+}
+
 TEST_F(InputTickTest, ZeroIntervalDisablesIt) {
   tick = InputTick(0s);
   EXPECT_EQ(RunOpenLoop(1s, 100'000).active_fraction, 0);

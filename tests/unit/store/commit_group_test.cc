@@ -113,6 +113,11 @@ TEST_F(TickedCommitGroupTest, SlowReadDelaysOnlyItsOwnTickAndJoinsALaterGroup) {
   EXPECT_THAT(RunGroups(), ElementsAre(1200, 2000, 4000));
 }
 
+TEST_F(TickedCommitGroupTest, GroupWaitsLongerWhileReadsKeepCompleting) {
+  for (size_t client = 0; client < 7; ++client) AddRequest(0ms, client, client * 300us);
+  EXPECT_THAT(RunGroups(), ElementsAre(1800));
+}
+
 TEST_F(CommitGroupTest, SerialClientNeverWaits) {
   for (const Duration time : {0us, 100us, 200us}) AddArrivals(time, 0);
   EXPECT_THAT(RunGroups(), ElementsAre(0, 100, 200));
