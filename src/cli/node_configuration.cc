@@ -95,7 +95,7 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      [](Value value, Output output) {
        return AssignInRange(output.thread_count, ParseCount(value), 1, 1024, std::to_string);
      }},
-    {"send-threads", "N", "Kernel threads that send for each event loop (default: 0)",
+    {"send-threads", "N", "Threads that send for a saturated event loop (default: 3)",
      [](Value value, Output output) {
        return AssignInRange(output.send_thread_count, ParseCount(value), 0, 16, std::to_string);
      }},

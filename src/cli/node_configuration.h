@@ -25,9 +25,7 @@ struct NodeConfiguration {
   EtcdCredentials etcd_credentials;
   size_t thread_count = 0;         // 0 means one per core.
   Duration wakeup_interval = 2ms;  // Of the InputTick.
-  // Per event loop. They raise the throughput of one shard. Off by default, because each request
-  // costs more CPU time. Set it if a loop is saturated and cores are idle: journal/send-threads.md.
-  size_t send_thread_count = 0;
+  size_t send_thread_count = 3;    // Per event loop. See SendOffload.
   LogLevel log_level = LogLevel::kInfo;
   // The text of each setting that the file or a flag has assigned.
   std::map<std::string, std::string> assigned_values;

@@ -16,6 +16,7 @@ namespace {
 
 // Reading the clock costs a few percent of the cheapest request.
 constexpr size_t kRequestsPerClockCheck = 4;
+constexpr size_t kMaxEarlyInputBytes = 16 * kKiB;
 constexpr Duration kLingerIdleTimeout = 50ms;
 constexpr Duration kMaxLingerTime = 2s;
 
@@ -66,8 +67,13 @@ class RequestPipeline {
   // Executes requests until the input ends or the reply queue is closed, and then closes the queue.
   Task<> Run() {
     Socket& socket = session_.socket;
-    while (!session_.replies.is_closed()) {
-      if (!socket.input().empty() && runtime_.IsYieldDue()) co_await runtime_.Yield();
+    for (bool has_new_input = false; !session_.replies.is_closed();) {
+      // New input joins its tick's stages at once, and takes its turn before it executes.
+      is_ahead_of_turn_ = std::exchange(has_new_input, false) &&
+                          socket.input().size() <= kMaxEarlyInputBytes && port_.stager &&
+                          port_.stager->HasCapacity();
+      if (!socket.input().empty() && !is_ahead_of_turn_ && runtime_.IsYieldDue())
+        co_await runtime_.Yield();
       const bool is_restricted = !session_.access.is_authenticated();
       batch_.SetRestricted(is_restricted);
       batch_.AcquireStorage(port_.request_lists);
@@ -89,6 +95,7 @@ class RequestPipeline {
                      : is_large_request ? ReceiveLargeRequest()
                                         : socket.Receive()))
         break;
+      has_new_input = true;
       session_.routing = {};
       session_.last_input_time = runtime_.Now();
     }
@@ -127,7 +134,9 @@ class RequestPipeline {
       ++port_.started_load_count;
       const absl::Cleanup count_finished_load = [this] { ++port_.finished_load_count; };
       co_await port_.stager->PrepareRequests(batch_.requests());
-      if (runtime_.IsTimeSliceOver()) co_await runtime_.Yield();
+    }
+    if (is_ahead_of_turn_ ? runtime_.IsYieldDue() : runtime_.IsTimeSliceOver()) {
+      co_await runtime_.Yield();
     }
     for (size_t index = first_index; index < batch_.requests().size(); ++index) {
       request_index_ = index;
@@ -219,6 +228,7 @@ class RequestPipeline {
   Runtime& runtime_;
   InputTick* const tick_ = runtime_.FindInputTick();
   CommitGroup::Client commit_group_client_;
+  bool is_ahead_of_turn_ = false;
   RequestBatch batch_;
   MemoryReservation input_reservation_{port_.context.counters.client_memory};
   std::optional<size_t> request_index_;  // In `batch_`, while that executes.

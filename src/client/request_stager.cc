@@ -114,8 +114,9 @@ RequestStager::RequestStager(Runtime& runtime, Store& store, SchedulingGroup& gr
 Task<> RequestStager::PrepareRequests(const RequestList& requests) {
   const std::span<const KeyLookup> lookups = requests.lookups();
   const bool is_staged = lookups.size() < kMinUnstagedLookupCount;
+  request_count_ += requests.size();
+  batch_staged_.NotifyAll();
   if (is_staged) {
-    batch_staged_.NotifyAll();
     co_await StagedBatch(*this, requests);
   } else {
     store_.PrefetchKeys(lookups);
@@ -137,7 +138,8 @@ Task<> RequestStager::PrepareRequests(const RequestList& requests) {
 
 Task<> RequestStager::RunStages() {
   while (true) {
-    while (staged_batches_.empty()) co_await batch_staged_.Wait();
+    while (request_count_ == 0) co_await batch_staged_.Wait();
+    request_count_ = 0;
     PrefetchStagedBatches();
     // First the connections spawn their loads, and then those prepare their reads.
     co_await runtime_.WaitForWokenTasks();

@@ -17,9 +17,13 @@ class RequestStager {
 
   // Returns once the values and members that `requests` read are cached, or have failed to load.
   Task<> PrepareRequests(const RequestList& requests);
+  // True if one more batch can join the next stage without making it a long step.
+  bool HasCapacity() const { return request_count_ < kMaxStagedRequestCount; }
 
  private:
   struct StagedBatch;
+
+  static constexpr size_t kMaxStagedRequestCount = 512;
 
   Task<> RunStages();
   void PrefetchStagedBatches();
@@ -28,6 +32,7 @@ class RequestStager {
   Store& store_;
   IntrusiveList<Waiter> staged_batches_;
   std::vector<KeyLookup> lookups_;  // Scratch space.
+  size_t request_count_ = 0;        // Since the last stage.
   bool has_unsubmitted_reads_ = false;
   bool has_cached_batch_ = false;  // A connection waits for `submitted_`.
   Notifier batch_staged_;

@@ -65,7 +65,8 @@ bool EventLoop::DrainOperations() {
   PINKV_CHECK(sockets_.socket_count() == 0, "{} sockets outlive their runtime",
               sockets_.socket_count());
   if (!std::exchange(is_input_closed_, true)) input_.Close();
-  return !sockets_.has_unprepared_operations() && !ring_.has_pending_operations();
+  return !sockets_.has_unprepared_operations() && !sockets_.has_offloaded_sends() &&
+         !ring_.has_pending_operations();
 }
 
 void EventLoop::RequestInputWakeup() {

@@ -68,13 +68,9 @@ void KernelRing::ProvideReceiveBuffer(uint16_t index) {
   io_uring_buf_ring_advance(receive_buffers_->ring(), 1);
 }
 
-void KernelRing::Enable(unsigned socket_worker_count) {
+void KernelRing::Enable() {
   const int result = io_uring_register(ring_.ring_fd, IORING_REGISTER_ENABLE_RINGS, nullptr, 0);
   PINKV_CHECK(result == 0, "enabling the io_uring failed with errno {}", -result);
-  // The first limit is for file operations. 0 keeps the kernel's default.
-  std::array limits{0U, socket_worker_count};
-  const int limit_result = io_uring_register_iowq_max_workers(&ring_, limits.data());
-  PINKV_CHECK(limit_result == 0, "limiting io_uring workers failed with errno {}", -limit_result);
 }
 
 io_uring_sqe* KernelRing::GetSubmissionEntry() {

@@ -58,9 +58,8 @@ class KernelRing {
   // Requires that no operation is pending.
   ~KernelRing();
 
-  // Binds the ring to the calling thread. A nonzero `socket_worker_count` limits the kernel threads
-  // that execute socket operations with IOSQE_ASYNC.
-  void Enable(unsigned socket_worker_count);
+  // Binds the ring to the calling thread.
+  void Enable();
 
   // Returns an entry for the caller to fill with an io_uring_prep function. The handler may be
   // null; otherwise it, and all memory that the entry names, must live until the final completion.

@@ -10,12 +10,6 @@
 namespace pinkv {
 namespace {
 
-Duration ReadThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 // Only the thread that runs the loop uses these members.
 struct PooledLoop final : EventLoop {
   PooledLoop(LoopThread& thread, FileDescriptor epoll, size_t index)

@@ -34,13 +34,14 @@ LoopThread::LoopThread(std::unique_ptr<KernelRing> ring, FileDescriptor event,
     : options_(options),
       ring_(std::move(ring)),
       mailbox_(*ring_, std::move(event)),
-      wakeups_(options.wakeup_interval) {}
+      wakeups_(options.wakeup_interval),
+      send_offload_(options.min_offload_load, options.core_count) {}
 
 void LoopThread::RunUntil(const std::function<bool()>& condition) {
   PINKV_CHECK(!is_running_ && !is_shut_down_);
   if (thread_id_ == std::thread::id()) {
     thread_id_ = std::this_thread::get_id();
-    ring_->Enable(options_.send_thread_count);
+    ring_->Enable();
   }
   PINKV_CHECK(thread_id_ == std::this_thread::get_id(),
               "only the thread that first ran a UringRuntime may run it or shut it down");
@@ -85,7 +86,10 @@ void LoopThread::PrepareOperations() {
 }
 
 void LoopThread::PrepareSocketOperations(size_t max_socket_count) {
-  for (EventLoop* loop : loops_) loop->sockets().PrepareOperations(max_socket_count);
+  for (EventLoop* loop : loops_) {
+    send_offload_.RecordOffloadedSends(
+        loop->sockets().PrepareOperations(max_socket_count, send_offload_.is_active()));
+  }
 }
 
 MonotonicTime LoopThread::GetNextDeadline() const {
@@ -127,6 +131,9 @@ void LoopThread::CollectCompletions() {
   mailbox_.RunPostedFunctions();
   now_ = MonotonicTime::clock::now();
   wakeups_.RecordTurn(now_, count);
+  if (options_.send_thread_count > 0 && !loops_.empty() && send_offload_.IsUpdateDue(now_)) {
+    send_offload_.Update(now_, ReadThreadCpuTime());
+  }
   // The process may have been paused since the last poll. What arrived before `now_` must be
   // delivered before a timer expires.
   if (GetNextDeadline() <= now_) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/io_ring.h"
+#include "io/send_offload.h"
 #include "io/uring_runtime.h"
 #include "io/wakeup_limiter.h"
 
@@ -28,7 +29,10 @@ class LoopThread {
 
   // Both are called between turns. `loop` is bound to this thread.
   void AddLoop(EventLoop& loop) { loops_.push_back(&loop); }
-  void RemoveLoop(EventLoop& loop) { std::erase(loops_, &loop); }
+  void RemoveLoop(EventLoop& loop) {
+    std::erase(loops_, &loop);
+    if (loops_.empty()) send_offload_.Reset();
+  }
   std::span<EventLoop* const> loops() const { return loops_; }
 
   // Runs until `condition`, which is evaluated between turns, holds.
@@ -59,6 +63,7 @@ class LoopThread {
   std::unique_ptr<KernelRing> ring_;
   Mailbox mailbox_;
   WakeupLimiter wakeups_;
+  SendOffload send_offload_;
   std::vector<EventLoop*> loops_;
 
   std::thread::id thread_id_;

@@ -16,8 +16,10 @@ struct EventLoopOptions {
   Duration tick_interval = 0s;  // See InputTick.
   // While the loop is busy, no I/O wakes it more often. For load generators: see WakeupLimiter.
   Duration wakeup_interval = 0s;
-  // Kernel threads that send to sockets while the loop goes on.
+  // Threads that send for each loop, and the arguments of the SendOffload that activates them.
   unsigned send_thread_count = 0;
+  double min_offload_load = 0.8;
+  size_t core_count = SIZE_MAX;
 };
 
 // Any thread may create it. The first thread that runs it becomes the loop's thread for good.

@@ -1,5 +1,5 @@
 // Invariants:
-//   - A connection has at most one receive and one send in the kernel.
+//   - A connection has at most one receive and one send pending.
 //   - It outlives its Socket, and is deleted only by PrepareOperations, once neither is pending.
 #include "io/uring_socket.h"
 
@@ -15,9 +15,9 @@ namespace pinkv {
 
 // Receiving pauses while more bytes than this wait for a call of Receive.
 constexpr size_t kMaxUnpublishedBytes = 512 * kKiB;
-// Waking a send thread costs about as much as one small send.
-constexpr size_t kMinOffloadedSocketCount = 4;
-constexpr size_t kMinOffloadedBytes = 32 * kKiB;
+// Waking a send thread, and then the loop, costs about as much as four sends.
+constexpr size_t kMinOffloadedSocketCount = 8;
+constexpr size_t kSendsPerJob = 40;
 // Beyond this backlog the loop sends too.
 constexpr size_t kMaxBacklogPerSendThread = 128;
 
@@ -26,15 +26,15 @@ class UringConnection final : private InputHandler {
   UringConnection(UringSocketGroup& group, FileDescriptor descriptor, Endpoint peer)
       : group_(group),
         descriptor_(std::move(descriptor)),
-        input_changed_(group.executor_),
-        output_changed_(group.executor_),
-        peer_closed_(group.executor_),
+        input_changed_(group.runtime_),
+        output_changed_(group.runtime_),
+        peer_closed_(group.runtime_),
         peer_(std::move(peer)) {}
 
-  void PrepareOperations(bool is_burst) {
+  void PrepareOperations(bool may_offload) {
     is_changed_ = false;
     if (is_closed_) return PrepareClose();
-    if (!is_sending_ && !output_.empty()) PrepareSend(is_burst);
+    if (!is_sending_ && !output_.empty()) PrepareSend(may_offload && is_polled_);
     if (is_receiving_ || is_input_finished_) return;
     if (is_polled_) {
       if (has_unread_input_) ReceiveAvailable();
@@ -48,6 +48,7 @@ class UringConnection final : private InputHandler {
 
  private:
   friend class UringSocket;
+  friend class UringSocketGroup;
 
   template <void (UringConnection::*Method)(const io_uring_cqe&)>
   struct Handler final : CompletionHandler {
@@ -105,9 +106,18 @@ class UringConnection final : private InputHandler {
     MarkChanged();
   }
 
-  void PrepareSend(bool is_burst) {
+  void PrepareSend(bool may_offload) {
     is_sending_ = true;
     const std::span<iovec> parts = output_.GetNextParts();
+    // After a send thread has found the kernel's buffer full, the ring waits for space.
+    is_send_offloaded_ =
+        may_offload && parts.size() == 1 && !std::exchange(is_send_blocked_, false) &&
+        group_.offloaded_send_count_ < group_.send_thread_count_ * kMaxBacklogPerSendThread;
+    if (is_send_offloaded_) {
+      ++group_.offloaded_send_count_;
+      const std::string_view bytes(static_cast<char*>(parts[0].iov_base), parts[0].iov_len);
+      return group_.new_sends_.push_back({this, descriptor_.get(), bytes.substr(0, kGiB)});
+    }
     io_uring_sqe* entry = group_.ring_.Prepare(&send_handler_);
     if (parts.size() == 1) {
       io_uring_prep_send(entry, descriptor_.get(), parts[0].iov_base,
@@ -116,20 +126,11 @@ class UringConnection final : private InputHandler {
       message_ = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
       io_uring_prep_sendmsg(entry, descriptor_.get(), &message_, MSG_NOSIGNAL);
     }
-    is_send_offloaded_ =
-        (is_burst || output_.size() >= kMinOffloadedBytes) &&
-        group_.offloaded_send_count_ < group_.send_thread_count_ * kMaxBacklogPerSendThread;
-    if (is_send_offloaded_) {
-      ++group_.offloaded_send_count_;
-      entry->flags |= IOSQE_ASYNC;
-    }
   }
 
   void PrepareClose() {
     if (is_receiving_) group_.ring_.PrepareCancel(&receive_handler_);
-    if (is_sending_) group_.ring_.PrepareCancel(&send_handler_);
-    // A cancellation can miss a send that a worker is executing, which then waits for the peer.
-    if (is_sending_ && is_send_offloaded_) shutdown(descriptor_.get(), SHUT_WR);
+    if (is_sending_ && !is_send_offloaded_) group_.ring_.PrepareCancel(&send_handler_);
     if (is_receiving_ || is_sending_) return;
     io_uring_prep_close(group_.ring_.Prepare(nullptr), descriptor_.Release());
     delete this;
@@ -187,6 +188,7 @@ class UringConnection final : private InputHandler {
   void HandleSend(const io_uring_cqe& completion) {
     is_sending_ = false;
     if (is_send_offloaded_) --group_.offloaded_send_count_;
+    is_send_blocked_ = completion.res == -EAGAIN;
     if (is_closed_) return MarkChanged();
     if (completion.res >= 0) {
       output_.Consume(completion.res);
@@ -222,6 +224,7 @@ class UringConnection final : private InputHandler {
   bool is_receiving_ = false;
   bool is_sending_ = false;
   bool is_send_offloaded_ = false;
+  bool is_send_blocked_ = false;
   bool is_input_finished_ = false;
   bool reads_ahead_ = true;
   bool is_polling_ = false;  // The pending receive is a poll.
@@ -325,13 +328,43 @@ std::unique_ptr<Socket> UringSocketGroup::MakeSocket(FileDescriptor descriptor, 
       *new UringConnection(*this, std::move(descriptor), std::move(peer)));
 }
 
-void UringSocketGroup::PrepareOperations(size_t max_socket_count) {
-  const bool is_burst = changed_.size() >= kMinOffloadedSocketCount;
-  for (size_t count = 0; count < max_socket_count && !changed_.empty(); ++count) {
+size_t UringSocketGroup::PrepareOperations(size_t max_socket_count, bool may_offload) {
+  may_offload &= changed_.size() >= kMinOffloadedSocketCount;
+  // An offloaded send delays nothing, so it does not count toward the limit.
+  for (size_t count = 0; count - new_sends_.size() < max_socket_count && !changed_.empty();
+       ++count) {
     UringConnection* connection = changed_.back();
     changed_.pop_back();
-    connection->PrepareOperations(is_burst);
+    connection->PrepareOperations(may_offload);
   }
+  const size_t send_count = new_sends_.size();
+  if (send_count > 0) OffloadSends();
+  return send_count;
+}
+
+void UringSocketGroup::OffloadSends() {
+  const auto job_count = static_cast<ptrdiff_t>(
+      std::clamp<size_t>(new_sends_.size() / kSendsPerJob, 1, send_thread_count_));
+  const auto get_boundary = [&](ptrdiff_t job) {
+    return new_sends_.begin() + std::ssize(new_sends_) * job / job_count;
+  };
+  for (ptrdiff_t job = 0; job < job_count; ++job)
+    SubmitSends({get_boundary(job), get_boundary(job + 1)});
+  new_sends_.clear();
+}
+
+void UringSocketGroup::SubmitSends(std::vector<OffloadedSend> sends) {
+  send_threads_.Submit([&runtime = runtime_, sends = std::move(sends)]() mutable {
+    for (OffloadedSend& entry : sends) {
+      const ssize_t count = send(entry.descriptor, entry.bytes.data(), entry.bytes.size(),
+                                 MSG_NOSIGNAL | MSG_DONTWAIT);
+      entry.result = count >= 0 ? static_cast<int>(count) : -errno;
+    }
+    runtime.Post([sends = std::move(sends)] {
+      for (const OffloadedSend& entry : sends) __builtin_prefetch(entry.connection);
+      for (const OffloadedSend& entry : sends) entry.connection->HandleSend({.res = entry.result});
+    });
+  });
 }
 
 }  // namespace pinkv

@@ -7,6 +7,7 @@
 #include "io/input_poller.h"
 #include "io/io_ring.h"
 #include "io/network.h"
+#include "io/worker_pool.h"
 
 namespace pinkv {
 
@@ -15,22 +16,38 @@ class UringConnection;
 // The sockets of one event loop. They prepare their operations together, at the end of a turn.
 class UringSocketGroup {
  public:
-  // `send_thread_count` kernel threads execute bursts of sends, unless they have a backlog.
-  UringSocketGroup(Executor& executor, IoRing& ring, InputPoller& poller, size_t send_thread_count)
-      : executor_(executor), ring_(ring), poller_(poller), send_thread_count_(send_thread_count) {}
+  UringSocketGroup(Runtime& runtime, IoRing& ring, InputPoller& poller, size_t send_thread_count)
+      : runtime_(runtime),
+        ring_(ring),
+        poller_(poller),
+        send_thread_count_(send_thread_count),
+        send_threads_(runtime, send_thread_count) {}
 
   std::unique_ptr<Socket> MakeSocket(FileDescriptor descriptor, Endpoint peer);
   size_t socket_count() const { return socket_count_; }
 
   // Prepares the operations of up to `max_socket_count` sockets, latest request first: replication
   // batches are queued at the end of a turn, and should not wait for that turn's client replies.
-  void PrepareOperations(size_t max_socket_count = SIZE_MAX);
+  // With `may_offload`, send threads take a burst of client replies, unless they have a backlog.
+  // Returns the number of such sends.
+  size_t PrepareOperations(size_t max_socket_count, bool may_offload);
+  bool has_offloaded_sends() const { return offloaded_send_count_ > 0; }
   bool has_unprepared_operations() const { return !changed_.empty(); }
 
  private:
   friend class UringConnection;
 
-  Executor& executor_;
+  struct OffloadedSend {
+    UringConnection* connection;
+    int descriptor;
+    std::string_view bytes;
+    int result = 0;  // As in a completion.
+  };
+
+  void OffloadSends();
+  void SubmitSends(std::vector<OffloadedSend> sends);
+
+  Runtime& runtime_;
   IoRing& ring_;
   InputPoller& poller_;
   const size_t send_thread_count_;
@@ -38,6 +55,8 @@ class UringSocketGroup {
   std::vector<UringConnection*> changed_;
   size_t socket_count_ = 0;
   std::vector<char> receive_buffer_ = std::vector<char>(64 * kKiB);  // For polled sockets.
+  std::vector<OffloadedSend> new_sends_;
+  WorkerPool send_threads_;
 };
 
 }  // namespace pinkv

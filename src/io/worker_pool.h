@@ -43,9 +43,10 @@ class WorkerPool {
 
   // Implements Runtime::RunOnWorker.
   Task<> RunComputation(std::function<void(const std::stop_token&)> function);
+  // Calls `job` on a worker thread.
+  void Submit(std::move_only_function<void()> job);
 
  private:
-  void Submit(std::move_only_function<void()> job);
   void RunJobs(const std::stop_token& stop_token);
 
   Runtime& runtime_;

@@ -75,6 +75,36 @@ TEST_P(NetworkContractTest, DeferredInputIsCompleteAfterBackpressureAndBeforeIts
   EXPECT_EQ(late_receiver->input(), "last");
 }
 
+// With send threads, these are bursts: complete, partial, blocked, and pending at the close.
+TEST_P(NetworkContractTest, ManyClientsGetTheirRepliesInOrder) {
+  constexpr size_t kClientCount = 100;
+  std::vector<std::unique_ptr<Socket>> clients;
+  std::vector<std::unique_ptr<Socket>> servers;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    clients.push_back(RunTask(network.Connect(endpoint)).value());
+    servers.push_back(RunTask(listener->Accept()).value());
+    servers.back()->DeferInputToTick();
+    servers.back()->LimitUnsentBytes(16 * kKiB);
+  }
+  std::string expected;
+  for (const size_t size : {size_t{10}, 3 * kKiB, kMiB, size_t{1}}) {
+    const std::string bytes = MakeRandomBytes(size);
+    expected += bytes;
+    for (const auto& socket : servers) socket->Send(bytes);
+    RunFor(10ms);
+  }
+  for (const auto& socket : clients) {
+    ASSERT_TRUE(RunTask(ReceiveAtLeast(*socket, expected.size())));
+    EXPECT_TRUE(socket->input() == expected);
+  }
+  for (const auto& socket : servers) socket->Send(expected);
+  RunFor(0s);
+  servers.clear();
+  for (const auto& socket : clients) {
+    EXPECT_EQ(GetErrorCode(RunTask(ReceiveAtLeast(*socket, SIZE_MAX))), ErrorCode::kUnavailable);
+  }
+}
+
 TEST_P(NetworkContractTest, FillsOutputsInOrderWithoutReadAhead) {
   const std::string expected = MakeRandomBytes(24 * kMiB);
   client->Send(std::string_view(expected).substr(0, 100));

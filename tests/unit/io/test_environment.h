@@ -50,7 +50,8 @@ class RuntimeContractTest : public testing::TestWithParam<RuntimeKind> {
       GetParam() == RuntimeKind::kSimulated
           ? nullptr
           : UringRuntime::Create(
-                {.send_thread_count = GetParam() == RuntimeKind::kSendThreads ? 2U : 0U})
+                {.send_thread_count = GetParam() == RuntimeKind::kSendThreads ? 2U : 0U,
+                 .min_offload_load = 0})
                 .value();
 };
 

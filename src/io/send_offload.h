@@ -1,0 +1,51 @@
+// Decides whether a thread hands its client replies to send threads. Sending takes up to half of a
+// saturated loop. Another thread needs more CPU time for it, so that happens only while the loop
+// would otherwise be nearly saturated, and the process has cores to spare.
+// See journal/send-threads.md.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+
+#include "base/units.h"
+
+namespace pinkv {
+
+Duration ReadThreadCpuTime();
+
+class SendOffload {
+ public:
+  // It starts once the thread's load, as a fraction of a core, reaches `min_load`.
+  SendOffload(double min_load, size_t core_count) : min_load_(min_load), core_count_(core_count) {}
+  SendOffload(const SendOffload&) = delete;
+  SendOffload& operator=(const SendOffload&) = delete;
+  ~SendOffload() { Reset(); }
+
+  bool is_active() const {
+    return is_busy_ && 2 * busy_thread_count_.load(std::memory_order_relaxed) <= core_count_;
+  }
+  void RecordOffloadedSends(size_t count) { window_send_count_ += count; }
+  bool IsUpdateDue(MonotonicTime now) const { return now >= window_start_ + kWindow; }
+  // `cpu_time` is the thread's total.
+  void Update(MonotonicTime now, Duration cpu_time);
+  // For a thread that may not run again soon.
+  void Reset() { SetBusy(false); }
+
+ private:
+  static constexpr Duration kWindow = 8ms;
+
+  void SetBusy(bool is_busy);
+
+  // NOLINTNEXTLINE(readability-identifier-naming)
+  static inline std::atomic<size_t> busy_thread_count_ = 0;
+
+  const double min_load_;
+  const size_t core_count_;
+  bool is_busy_ = false;
+  double average_load_ = 0;
+  MonotonicTime window_start_;
+  Duration window_start_cpu_time_{};
+  size_t window_send_count_ = 0;
+};
+
+}  // namespace pinkv
