@@ -159,7 +159,8 @@ Status RunNodeProcess(const NodeFlags& flags) {
       configuration.thread_count > 0 ? configuration.thread_count : CountAvailableCores();
   const EventLoopOptions loop_options{
       .tick_interval = configuration.wakeup_interval,
-      .send_thread_count = static_cast<unsigned>(configuration.send_thread_count)};
+      .send_thread_count = static_cast<unsigned>(configuration.send_thread_count),
+      .core_count = CountAvailableCores()};
   const size_t loop_count = thread_count == 1 ? 1 : std::max(thread_count, kMinLoopCount);
   ASSIGN_OR_RETURN(const auto loops, LoopPool::Create(loop_count, thread_count, loop_options));
   Node node(options, loops->runtimes(), [&](Runtime& runtime) {
