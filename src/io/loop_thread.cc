@@ -100,7 +100,8 @@ MonotonicTime LoopThread::GetNextDeadline() const {
 
 size_t LoopThread::WaitForCompletions() {
   for (EventLoop* loop : loops_) loop->RequestInputWakeup();
-  if (std::ranges::any_of(loops_, [](EventLoop* loop) { return loop->HasReadyTasks(); })) {
+  if (mailbox_.is_signaled() ||
+      std::ranges::any_of(loops_, [](EventLoop* loop) { return loop->HasReadyTasks(); })) {
     return ring_->Poll(0s);
   }
   const MonotonicTime now = MonotonicTime::clock::now();

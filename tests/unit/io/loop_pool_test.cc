@@ -174,6 +174,20 @@ TEST_F(LoopPoolTest, PostedFunctionsKeepTheirOrderAndTimeNeverDecreases) {
   StartTask(0, [](Runtime&) -> Task<> { co_return; }).get();
 }
 
+// A turn polls a second time if a timer is due. No later timer hides a wakeup that it loses.
+TEST_F(LoopPoolTest, PostAroundTheLastTimerIsNotLost) {
+  for (int round = 0; round < 2000; ++round) {
+    const MonotonicTime deadline = MonotonicTime::clock::now() + 200us;
+    std::future<void> timer = StartTask(0, [=](Runtime& runtime) -> Task<> {
+      while (MonotonicTime::clock::now() < deadline) continue;
+      co_await runtime.Sleep(1ns);
+    });
+    while (MonotonicTime::clock::now() < deadline + (round % 100 - 50) * 100ns) continue;
+    GetLoop(0).Post([] {});
+    timer.get();
+  }
+}
+
 TEST_F(LoopPoolTest, ClosingCancelsTheOperationsOnAnEarlierThread) {
   StartTask(1, [this](Runtime& runtime) -> Task<> {
     SocketPair sockets = co_await ConnectSockets(runtime);
