@@ -82,6 +82,26 @@ void BlockBuilder::Add(const Entry& entry) {
   data_size_ = output - buffer_.data();
 }
 
+size_t BlockBuilder::AddEntries(const Block& block, EntryRange range) {
+  const auto get_size = [&] {
+    return data_size_ + block.GetByteCount(range) + Block::kTrailerBytes +
+           (directory_.size() + range.end - range.begin) * sizeof(Block::DirectoryEntry);
+  };
+  while (range.begin < range.end && get_size() > kTargetBlockBytes) --range.end;
+  if (range.begin == range.end) return 0;
+  const size_t first_offset = block.GetDirectoryEntry(range.begin).offset;
+  const int weight_base = weight_sum_ - block.SumWeightsBefore(range.begin);
+  for (size_t index = range.begin; index < range.end; ++index) {
+    const Block::DirectoryEntry entry = block.GetDirectoryEntry(index);
+    directory_.push_back({static_cast<uint16_t>(data_size_ + entry.offset - first_offset),
+                          static_cast<int16_t>(weight_base + entry.weight_sum)});
+  }
+  weight_sum_ = weight_base + block.SumWeightsBefore(range.end);
+  std::memcpy(&buffer_[data_size_], block.data_ + first_offset, block.GetByteCount(range));
+  data_size_ += block.GetByteCount(range);
+  return range.end - range.begin;
+}
+
 BlockWeights BlockBuilder::ComputeWeights() const {
   BlockWeights weights{.total = static_cast<int16_t>(weight_sum_)};
   for (const Block::DirectoryEntry& entry : directory_) {

@@ -52,6 +52,17 @@ class Block {
             GetDirectoryEntry(index).weight_sum - SumWeightsBefore(index)};
   }
 
+  std::string_view GetKey(size_t index) const {
+    const char* start = data_ + GetDirectoryEntry(index).offset;
+    const auto size = static_cast<uint8_t>(*start);
+    if (size != kLongKeyMarker) return {start + 1, size};
+    return {start + 1 + sizeof(uint32_t), LoadFixed<uint32_t>(start + 1)};
+  }
+  // The encoded size of the entries of `range`, which is not empty.
+  size_t GetByteCount(EntryRange range) const {
+    return GetEndOffset(range.end - 1) - GetDirectoryEntry(range.begin).offset;
+  }
+
   // The index of the first key that is not below `key`.
   size_t FindLowerBound(std::string_view key) const { return Bisect(key, {0, count_}); }
   // The same. It reads only the entries of `likely` if the result lies inside that range.
@@ -77,12 +88,6 @@ class Block {
   size_t GetEndOffset(size_t index) const {
     return index + 1 < count_ ? GetDirectoryEntry(index + 1).offset : data_size_;
   }
-  std::string_view GetKey(size_t index) const {
-    const char* start = data_ + GetDirectoryEntry(index).offset;
-    const auto size = static_cast<uint8_t>(*start);
-    if (size != kLongKeyMarker) return {start + 1, size};
-    return {start + 1 + sizeof(uint32_t), LoadFixed<uint32_t>(start + 1)};
-  }
 
   const char* data_ = nullptr;
   size_t count_ = 0;
@@ -96,6 +101,8 @@ class BlockBuilder {
   bool HasCapacityFor(const Entry& entry) const { return GetSizeWith(entry) <= kTargetBlockBytes; }
   // Keys strictly increase. Requires empty() or HasCapacityFor(entry).
   void Add(const Entry& entry);
+  // Copies as many entries of `range` as fit into the started block, and returns their count.
+  size_t AddEntries(const Block& block, EntryRange range);
   BlockWeights ComputeWeights() const;
   // Returns the encoded block, which is valid until the next Add, and starts a new one.
   std::string_view Finish(uint64_t checksum_seed);

@@ -95,16 +95,16 @@ BatchVector<CountedTree::Node*> CountedTree::DescendTogether(const Probes& probe
   return nodes;
 }
 
-uint16_t CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
+uint32_t CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
                                   const std::optional<std::string_view>& value) {
   return Enqueue(Ordering::kByScore, {CreatePayload(key, value.value_or("")), space,
                                       static_cast<int16_t>(weight_delta), value.has_value()});
 }
 
-bool CountedTree::ReplaceQueuedKey(uint16_t number, uint32_t space, std::string_view old_key,
+bool CountedTree::ReplaceQueuedKey(uint32_t number, uint32_t space, std::string_view old_key,
                                    std::string_view new_key) {
   const UpdateQueue& queue = queues_[std::to_underlying(Ordering::kByScore)];
-  const auto index = static_cast<uint16_t>(number - (queue.added_count - queue.updates.size()));
+  const auto index = static_cast<uint32_t>(number - (queue.added_count - queue.updates.size()));
   if (index >= queue.updates.size()) return false;
   const QueuedUpdate& update = queue.updates[index];
   if (update.space != space || update.weight_delta != 1 || update.payload->key() != old_key) {
@@ -137,11 +137,11 @@ Payload* CountedTree::UpdateIndexed(uint32_t space, std::string_view key, int we
   return current;
 }
 
-uint16_t CountedTree::Enqueue(Ordering ordering, const QueuedUpdate& update) {
+uint32_t CountedTree::Enqueue(Ordering ordering, const QueuedUpdate& update) {
   UpdateQueue& queue = queues_[std::to_underlying(ordering)];
   queue.updates.push_back(update);
   queue.payload_bytes += update.payload->GetSize();
-  const auto number = static_cast<uint16_t>(queue.added_count++);
+  const auto number = static_cast<uint32_t>(queue.added_count++);
   if ((queue.added_count % kMaxBatchKeyCount == 0 && queue.updates.size() >= queue.limit) ||
       queue.payload_bytes > kMaxQueuedPayloadBytes) {
     CompleteBatch(queue);

@@ -52,11 +52,11 @@ class CountedTree {
   // Adds `weight_delta` to the key's weight and replaces its value, through the queue of
   // Ordering::kByScore. An entry with weight 0 and no `value` is removed. Returns the number of
   // the update, which wraps around.
-  uint16_t QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
+  uint32_t QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
                        const std::optional<std::string_view>& value);
   // If update `number` is a queued insertion of `old_key`, makes it insert `new_key` and returns
   // true. The keys have the same size, and no later update has either.
-  bool ReplaceQueuedKey(uint16_t number, uint32_t space, std::string_view old_key,
+  bool ReplaceQueuedKey(uint32_t number, uint32_t space, std::string_view old_key,
                         std::string_view new_key);
   // QueueUpdate for a space in which Find is used, through the queue of Ordering::kByField. Find
   // sees the update at once. Returns the key's entry, or null if it has none.
@@ -134,7 +134,7 @@ class CountedTree {
   BatchVector<Node*> DescendTogether(const Probes& probes, Visitor visit) const;
   // Includes all lower spaces.
   int64_t SumWeightsBefore(const Probe& probe) const;
-  uint16_t Enqueue(Ordering ordering, const QueuedUpdate& update);
+  uint32_t Enqueue(Ordering ordering, const QueuedUpdate& update);
   void CompleteBatch(UpdateQueue& queue);
   // Whether `path` still leads to `leaf`, and the leaf has lost no key range in this batch.
   bool IsPathCurrent(const Path& path, const Node* leaf) const;

@@ -35,7 +35,7 @@ void Memtable::Write(const ScoreRecord& record) {
     tree_.QueueUpdate(space, old_key.view(), -1, std::nullopt);
   }
   if (!record.new_score) return;
-  const uint16_t number = tree_.QueueUpdate(space, new_key.view(), 1, std::nullopt);
+  const uint32_t number = tree_.QueueUpdate(space, new_key.view(), 1, std::nullopt);
   if (field != nullptr) field->score_update_number = number;
 }
 

@@ -170,9 +170,14 @@ Task<Result<RunLayout>> MergeStep::WriteRange(const Output& output, std::span<co
     has_begun = has_begun || !begin.IsAbove(space, entry.key);
     if (has_begun) writer.Add(space, entry);
   };
+  const auto add_span = [&](const KeySpace& space, const BlockSpan& span) {
+    EntryRange range = span.range;
+    while (!has_begun && range.begin < range.end) add(space, span.block.GetEntry(range.begin++));
+    writer.AddEntries(space, span.block, range);
+  };
   while (!merger.is_finished()) {
     CO_RETURN_IF_ERROR(co_await writer.PrepareStep());
-    CO_RETURN_IF_ERROR(co_await merger.RunStep(kStepCost, add));
+    CO_RETURN_IF_ERROR(co_await merger.RunStep(kStepCost, add, add_span));
   }
   CO_ASSIGN_OR_RETURN(RunRef run, co_await writer.Finish());
   co_return co_await ListLayout(context_->runtime, std::move(run));

@@ -40,6 +40,17 @@ MergedEntry MergingCursor::TakeNext() {
   }
 }
 
+BlockSpan MergingCursor::TakeSpan(uint64_t end_word) {
+  const Layer& layer = *queue_.back();
+  if (queue_.size() > 1) end_word = std::min(end_word, queue_[queue_.size() - 2]->prefix.high);
+  if (layer.run == nullptr || layer.prefix.high >= end_word) return {};
+  BlockSpan span{layer.block, {layer.entry_index, layer.entry_index + 1}};
+  size_t& end = span.range.end;
+  while (end < span.block.count() && LoadKeyWord(span.block.GetKey(end), 0) < end_word) ++end;
+  AdvanceNextLayer(end - span.range.begin);
+  return span;
+}
+
 void MergingCursor::Resume() {
   for (Layer* layer : std::exchange(blocked_, {})) {
     if (EnterBlock(*layer, std::nullopt)) Enqueue(*layer);
@@ -101,11 +112,11 @@ inline void MergingCursor::RestoreQueueOrder() {
   }
 }
 
-[[gnu::always_inline]] inline void MergingCursor::AdvanceNextLayer() {
+[[gnu::always_inline]] inline void MergingCursor::AdvanceNextLayer(size_t entry_count) {
   Layer& layer = *queue_.back();
   bool has_entry = false;
   if (layer.run != nullptr) {
-    layer.entry_index += direction_ == Direction::kAscending ? 1 : -1;
+    layer.entry_index += direction_ == Direction::kAscending ? entry_count : -entry_count;
     has_entry = LoadRunEntry(layer);
   } else {
     layer.tree_cursor.Advance(direction_);

@@ -22,6 +22,12 @@ struct MergedEntry : Entry {
   bool is_removal = false;  // The newest entry has weight -1.
 };
 
+// Consecutive entries of one block.
+struct BlockSpan {
+  Block block;
+  EntryRange range;
+};
+
 class MergingCursor {
  public:
   // `slices` and `blocks` outlive the cursor. Starts at the first key >= `boundary` when ascending,
@@ -36,6 +42,9 @@ class MergingCursor {
   bool HasNext() const { return !is_blocked() && !queue_.empty(); }
   // Requires HasNext(). The views are valid as long as the blocks and memtable entries are.
   MergedEntry TakeNext();
+  // Takes the next entries while they are in one block, no other layer has their keys, and their
+  // LoadKeyWord is below `end_word`. May take none. Requires HasNext() and ascending order.
+  BlockSpan TakeSpan(uint64_t end_word);
   // Fetches the missing blocks again. Requires a cursor that was created without `boundary`.
   void Resume();
 
@@ -58,7 +67,8 @@ class MergingCursor {
   bool Precedes(const Layer& first, const Layer& second) const;
   void Enqueue(Layer& layer);
   void RestoreQueueOrder();
-  void AdvanceNextLayer();
+  // `entry_count` exceeds 1 only within a block.
+  void AdvanceNextLayer(size_t entry_count = 1);
 
   BlockSource& blocks_;
   Direction direction_;

@@ -16,7 +16,7 @@ struct Payload {
   uint32_t key_size : 29;
   int32_t weight : 3;  // Maintained for indexed entries only.
   uint32_t value_size;
-  uint16_t score_update_number = 0;  // Of a sorted set's field: see Memtable::Write.
+  uint32_t score_update_number = UINT32_MAX;  // Of a sorted set's field: see Memtable::Write.
 
   size_t GetSize() const { return sizeof(Payload) + key_size + value_size; }
   char* bytes() { return reinterpret_cast<char*>(this + 1); }

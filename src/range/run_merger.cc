@@ -33,14 +33,14 @@ RunMerger::RunMerger(StorageContext& context, WorkClass work_class, std::span<co
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) inputs_.push_back({.run = *run});
 }
 
-Task<Status> RunMerger::RunStep(int64_t cost, EntrySink emit) {
+Task<Status> RunMerger::RunStep(int64_t cost, EntrySink emit, std::optional<SpanSink> emit_span) {
   if (cursor_ && cursor_->is_blocked()) {
     CO_RETURN_IF_ERROR(co_await ReadMissingBlocks());
     cursor_->Resume();
   } else {
     co_await context_.runtime.Yield();
   }
-  co_return MergeEntries(cost, emit);
+  co_return MergeEntries(cost, emit, emit_span);
 }
 
 std::optional<Block> RunMerger::Fetch(const RunSlice& slice, BlockPosition position) {
@@ -105,13 +105,22 @@ void RunMerger::OpenNextKeySpace() {
   }
 }
 
-Status RunMerger::MergeEntries(int64_t cost, EntrySink emit) {
+Status RunMerger::MergeEntries(int64_t cost, EntrySink emit, std::optional<SpanSink> emit_span) {
+  const uint64_t end_word = LoadKeyWord(end_.key, 0);
   while (cost > 0 && !is_finished_) {
     if (!cursor_ || !cursor_->HasNext()) {
       if (cursor_ && cursor_->is_blocked()) break;
       OpenNextKeySpace();
       cost -= kKeySpaceCost;
       continue;
+    }
+    if (emit_span) {
+      const BlockSpan span = cursor_->TakeSpan(has_end_in_space_ ? end_word : UINT64_MAX);
+      if (span.range.begin < span.range.end) {
+        cost -= kCostPerEntry + static_cast<int64_t>(span.block.GetByteCount(span.range));
+        (*emit_span)(space_, span);
+        continue;
+      }
     }
     const MergedEntry entry = cursor_->TakeNext();
     is_finished_ = has_end_in_space_ && entry.key >= end_.key;

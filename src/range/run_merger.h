@@ -15,14 +15,16 @@ namespace pinkv::range {
 // plus a constant.
 inline constexpr int64_t kStepCost = 128 * kKiB;
 inline constexpr int64_t kKeySpaceCost = 512;
+inline constexpr int64_t kCostPerEntry = 32;
 inline int64_t ComputeEntryCost(const Entry& entry) {
-  return static_cast<int64_t>(32 + entry.key.size() + entry.value.size());
+  return kCostPerEntry + static_cast<int64_t>(entry.key.size() + entry.value.size());
 }
 
 class RunMerger : private BlockSource {
  public:
   using CollectionFilter = std::function<bool(CollectionKey)>;
   using EntrySink = absl::FunctionRef<void(const KeySpace&, const Entry&)>;
+  using SpanSink = absl::FunctionRef<void(const KeySpace&, const BlockSpan&)>;
 
   // `runs` are adjacent in age, from oldest to newest. Skips collections that `is_needed` rejects.
   // WorkClass::kMaintenance verifies the files, so it reads even cached blocks from disk.
@@ -33,7 +35,8 @@ class RunMerger : private BlockSource {
   void SetEnd(RunPosition end) { end_ = std::move(end); }
   bool is_finished() const { return is_finished_; }
   // Yields, then passes entries of about `cost` to `emit` in order. Omits those that cancel out.
-  Task<Status> RunStep(int64_t cost, EntrySink emit);
+  // Entries that need no merging may go to `emit_span` instead.
+  Task<Status> RunStep(int64_t cost, EntrySink emit, std::optional<SpanSink> emit_span = {});
 
  private:
   struct Input {
@@ -57,7 +60,7 @@ class RunMerger : private BlockSource {
   std::optional<Block> Fetch(const RunSlice& slice, BlockPosition position) override;
   Task<Status> ReadMissingBlocks();
   void OpenNextKeySpace();
-  Status MergeEntries(int64_t cost, EntrySink emit);
+  Status MergeEntries(int64_t cost, EntrySink emit, std::optional<SpanSink> emit_span);
 
   StorageContext& context_;
   WorkClass work_class_;

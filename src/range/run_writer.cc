@@ -10,6 +10,8 @@ namespace {
 // costs a read, and a larger filter costs little memory. See journal/range-merge-policy.md.
 constexpr size_t kFilterBitsPerField = 10;
 constexpr size_t kLargeFilterBitsPerField = 24;
+// The score blocks of a run of at most this fraction of the older ones displace other blocks.
+constexpr uint64_t kCachedRunDivisor = 32;
 // Smaller collections already take four bytes of memory per member.
 constexpr size_t kMinFieldsPerExtent = 256;
 
@@ -26,7 +28,8 @@ RunWriter::RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_
       cache_(cache),
       work_class_(work_class),
       is_small_run_(2 * input_bytes < older_run_bytes),
-      caches_score_blocks_(is_small_run_ && input_bytes <= cache.capacity_bytes() / 2) {}
+      caches_score_blocks_(input_bytes <= std::min(older_run_bytes / kCachedRunDivisor,
+                                                   cache.capacity_bytes() / 2)) {}
 
 void RunWriter::SetLowerBound(const KeySpace& space, std::string key) {
   lower_bound_space_ = space;
@@ -52,8 +55,22 @@ void RunWriter::Add(const KeySpace& space, const Entry& entry) {
     FinishBlock();
   }
   block_.Add(entry);
+  AddToFilter(space, entry.key);
+}
+
+void RunWriter::AddEntries(const KeySpace& space, const Block& block, EntryRange range) {
+  while (range.begin < range.end) {
+    const size_t count = space == space_ && !block_.empty() ? block_.AddEntries(block, range) : 0;
+    for (const size_t end = range.begin + count; range.begin < end; ++range.begin) {
+      AddToFilter(space, block.GetKey(range.begin));
+    }
+    if (range.begin < range.end) Add(space, block.GetEntry(range.begin++));
+  }
+}
+
+inline void RunWriter::AddToFilter(const KeySpace& space, std::string_view key) {
   if (space.ordering == Ordering::kByField) {
-    field_hashes_.push_back(ComputeFilterHash(space.collection.id, entry.key));
+    field_hashes_.push_back(ComputeFilterHash(space.collection.id, key));
   }
 }
 

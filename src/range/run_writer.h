@@ -21,11 +21,14 @@ class RunWriter {
   Task<Status> PrepareStep();
   // (space, entry.key) strictly increases.
   void Add(const KeySpace& space, const Entry& entry);
+  // Add for each entry of `range`.
+  void AddEntries(const KeySpace& space, const Block& block, EntryRange range);
   // The files are synced, but not their names.
   Task<Result<RunRef>> Finish();
 
  private:
   void BeginKeySpace(const KeySpace& space);
+  void AddToFilter(const KeySpace& space, std::string_view key);
   void FinishBlock();
   void FinishGroup();
   void FinishSection();

@@ -75,6 +75,30 @@ TEST(BlockTest, VerifiedBlockHasOnlyEntriesWithinItsBytes) {
   }
 }
 
+TEST(BlockTest, CopiedEntriesKeepTheirContentAndFillTheBlock) {
+  BlockBuilder builder;
+  for (int number = 0; number < 100; ++number) {
+    builder.Add({std::to_string(1000 + number), std::string(number % 40, 'v'), number % 3 - 1});
+  }
+  const std::string source_bytes(builder.Finish(0));
+  const Block source(source_bytes);
+  builder.Add({"0000", std::string(2000, 'v'), 1});
+  const size_t copied_count = builder.AddEntries(source, {10, 100});
+  ASSERT_LT(copied_count, 90);
+  EXPECT_FALSE(builder.HasCapacityFor(source.GetEntry(10 + copied_count)));
+  const std::string_view bytes = builder.Finish(0);
+  ASSERT_LE(bytes.size(), kTargetBlockBytes);
+  ASSERT_TRUE(Block::Verify(bytes, 0, Ordering::kByField));
+  const Block copy(bytes);
+  ASSERT_EQ(copy.count(), 1 + copied_count);
+  const auto get_parts = [](const Entry& entry) {
+    return std::tuple(entry.key, entry.value, entry.weight);
+  };
+  for (size_t index = 0; index < copied_count; ++index) {
+    EXPECT_EQ(get_parts(copy.GetEntry(1 + index)), get_parts(source.GetEntry(10 + index)));
+  }
+}
+
 TEST(GroupIndexTest, RejectsAnotherVersion) {
   const Result<GroupIndex> index = DecodeGroupIndex(ReplaceByte(EncodeSampleIndex(), 0, 2));
   ASSERT_FALSE(index);
