@@ -80,14 +80,22 @@ void RangeIndex::PrefetchMembers(CollectionKey collection, const MemberLookups& 
   }
   PrefetchValues(field_slices, scores_, collection, keys);
 
+  BlockLoader blocks(context_, cache_);
+  const auto find_score = [&](std::string_view key) {
+    std::optional<Entry> entry = FindInMemtables(field_slices, key);
+    if (!entry && !scores_.empty()) {
+      const KeyDigest digest = scores_.ComputeDigest(collection, FieldKey::DecodeMember(key));
+      return scores_.FindScore(digest, /*counts_use=*/false);
+    }
+    if (!entry) entry = FindInRuns(field_slices, blocks, collection.id, key);
+    return DecodeScore(collection, entry).value_or(std::nullopt);
+  };
   range::BatchVector<ScoreKey> score_keys;
   keys.clear();
-  for (const auto& [member, reads_rank] : lookups) {
-    if (!reads_rank) continue;
-    BlockLoader blocks(context_, cache_);
-    if (const auto score =
-            FindScore(blocks, collection, member, /*counts_use=*/false).value_or(std::nullopt)) {
-      keys.push_back(score_keys.emplace_back(*score, member).view());
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    if (!lookups[index].reads_rank) continue;
+    if (const auto score = find_score(field_keys[index].view())) {
+      keys.push_back(score_keys.emplace_back(*score, lookups[index].member).view());
     }
   }
   if (!keys.empty()) PrefetchRanks(ListSlices({collection, Ordering::kByScore}), keys);
