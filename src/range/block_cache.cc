@@ -64,7 +64,8 @@ void* BlockCache::EvictFor(uint64_t incoming_bytes, bool needs_frame) {
   size_t skipped_count = 0;
   while (used_bytes_ + incoming_bytes > capacity_bytes_ && skipped_count < 2 * block_count_) {
     Header& header = clock_.front();
-    const bool was_referenced = std::exchange(header.is_referenced, false);
+    const bool was_referenced = header.use_count > 0;
+    if (was_referenced) --header.use_count;
     if (header.pin_count > 0 || (was_referenced && skipped_count < kMaxSecondChances)) {
       clock_.pop_front();
       clock_.push_back(header);

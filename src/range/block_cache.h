@@ -28,8 +28,10 @@ class BlockCache {
     bool is_cached() const { return header_ != nullptr; }
     // These require is_cached().
     const char* GetBytes() const { return header_->bytes(); }
-    void MarkReferenced() const { header_->is_referenced = true; }
-    void PrefetchHeader() const { __builtin_prefetch(&header_->is_referenced); }
+    void MarkReferenced() const {
+      if (header_->use_count < kMaxUseCount) ++header_->use_count;
+    }
+    void PrefetchHeader() const { __builtin_prefetch(&header_->use_count); }
     // A pinned block stays cached, even beyond the capacity. Both require is_cached().
     void Pin() { ++header_->pin_count; }
     void Unpin() { --header_->pin_count; }
@@ -58,6 +60,8 @@ class BlockCache {
   uint64_t used_bytes() const { return used_bytes_; }
 
  private:
+  static constexpr int8_t kMaxUseCount = 3;
+
   // Followed in memory by the block.
   struct Header : IntrusiveListHook {
     char* bytes() { return reinterpret_cast<char*>(this + 1); }
@@ -66,7 +70,8 @@ class BlockCache {
     Handle* handle = nullptr;
     uint32_t allocation_size = 0;
     uint32_t pin_count = 0;
-    bool is_referenced = false;
+    // Each pass of the clock takes one. The use for which the block was read does not count.
+    int8_t use_count = -1;
     bool is_frame = false;
   };
 

@@ -19,8 +19,13 @@ std::optional<Block> BlockLoader::FetchForSearch(BlockPosition position) {
     info.cached.MarkReferenced();
     return info.GetCachedBlock();
   }
-  missing_.push_back({position.group().shared_from_this(), *position.extent, position.block_index});
+  RequestBlock(position);
   return std::nullopt;
+}
+
+void BlockLoader::RequestBlock(BlockPosition position) {
+  if (position.info().cached.is_cached()) return;
+  missing_.push_back({position.group().shared_from_this(), *position.extent, position.block_index});
 }
 
 Task<Status> BlockLoader::LoadMissingBlocks(uint64_t read_ahead_bytes, Direction direction) {

@@ -24,6 +24,8 @@ class BlockLoader final : public BlockSource {
   std::optional<Block> Fetch(const RunSlice& slice, BlockPosition position) override;
   // Fetch without loading the whole block into the CPU cache.
   std::optional<Block> FetchForSearch(BlockPosition position);
+  // Adds an uncached block to the missing ones. Does not count as a use of a cached one.
+  void RequestBlock(BlockPosition position);
 
   // Selects the cache that takes the blocks which are read from now on.
   void set_cache(BlockCache& cache) { cache_ = &cache; }

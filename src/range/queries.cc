@@ -95,7 +95,7 @@ void FetchRankBlocks(const Slices& slices, BlockLoader& blocks, std::string_view
   absl::InlinedVector<BlockPosition, 8> positions;
   for (const RunSlice& slice : slices.runs) positions.push_back(slice.FindBlock(key));
   for (const BlockPosition& position : positions) position.PrefetchLikelyEntries(key);
-  for (const BlockPosition& position : positions) blocks.FetchForSearch(position);
+  for (const BlockPosition& position : positions) blocks.RequestBlock(position);
 }
 
 std::optional<RankedKey> InterpolateFieldKey(const Slices& slices, BlockLoader& blocks,

@@ -188,7 +188,7 @@ void RangeIndex::DivideCacheBudget() {
   const uint64_t cache_bytes = budget_bytes_ - std::min(budget_bytes_, memtable_share_bytes_);
   is_mostly_uncached_ = runs_.GetDiskBytes() > budget_bytes_;
   // While most blocks are cached, another table would mainly add CPU cache misses.
-  scores_.SetLimit(is_mostly_uncached_ ? cache_bytes / 4 * 3 : 0);
+  scores_.SetLimit(is_mostly_uncached_ ? cache_bytes / 2 : 0);
   target_cache_bytes_ = cache_bytes - std::min(cache_bytes, scores_.capacity_bytes());
   ResizeCacheStep();
   if ((cache_.capacity_bytes() > target_cache_bytes_ || scores_.is_resizing()) &&

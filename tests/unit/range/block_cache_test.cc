@@ -35,6 +35,18 @@ TEST(BlockCacheTest, KeepsContentAndPinsAcrossEvictionAndResizing) {
   }
 }
 
+TEST(BlockCacheTest, ReusedBlockOutlastsBlocksThatAreUsedOnce) {
+  BlockCache cache;
+  cache.SetCapacity(100 * kKiB);
+  std::vector<BlockCache::Handle> handles(80);  // Nearly three times the capacity.
+  for (size_t number = 0; number < handles.size(); ++number) {
+    cache.Insert(handles[number], MakeBlockBytes(number));
+    for (int use = 0; use < (number == 1 ? 4 : 1); ++use) handles[number].MarkReferenced();
+  }
+  EXPECT_TRUE(handles[1].is_cached());
+  EXPECT_FALSE(handles[40].is_cached());
+}
+
 TEST(BlockCacheTest, HotBlockSurvivesAScan) {
   BlockCache cache;
   cache.SetCapacity(100 * kKiB);
