@@ -83,9 +83,11 @@ Task<Result<uint64_t>> VisitKeys(ServerRequest& request, SlotSet slots, uint64_t
     CO_ASSIGN_OR_RETURN(const ScanPage page, co_await ReadPage(request, slots, cursor, count));
     for (const ScannedKey& key : page.keys) {
       if (options.type_name && options.type_name != GetTypeName(key.type)) continue;
-      CO_ASSIGN_OR_RETURN(const bool is_match,
-                          co_await MatchGlob(request, options.pattern, key.name));
-      if (is_match && !visit(key.name)) co_return 0;
+      std::optional<bool> is_match = TryMatchGlob(options.pattern, key.name);
+      if (!is_match) {
+        CO_ASSIGN_OR_RETURN(is_match, co_await MatchGlob(request, options.pattern, key.name));
+      }
+      if (*is_match && !visit(key.name)) co_return 0;
     }
     // Expired keys and keys of another type cost time too.
     CO_RETURN_IF_ERROR(co_await PaceLoop(request, count / 2));

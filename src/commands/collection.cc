@@ -158,7 +158,7 @@ Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, 
   const std::vector<range::RankedKey> hints = std::exchange(scan_hints_, {});
   for (;; step = {}) {
     const uint64_t rank = is_ascending ? range.begin : range.end - 1;
-    Task<Status> scan = is_sorted()
+    Task<Status> scan = is_sorted() && !uses_field_order_
                             ? index.ScanScores(index_key_, rank, direction, visit_score, hints)
                             : index.ScanFields(index_key_, rank, direction, visit_field);
     CO_RETURN_IF_ERROR(co_await scan);

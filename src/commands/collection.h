@@ -65,6 +65,8 @@ class Collection {
   ReadyOrTask<Result<uint64_t>> CountBelow(const CollectionMember& bound);
   // Lets the next ScanRanks, which precedes any edit, start at `bound`. `rank` is its CountBelow.
   void AddScanHint(const CollectionMember& bound, uint64_t rank);
+  // Makes ScanRanks use an unspecified order for a sorted set too, in which a seek is cheaper.
+  void UseFieldOrder() { uses_field_order_ = true; }
   // Requires range.end <= CountMembers(). A long scan yields to the event loop.
   ReadyOrTask<Status> ScanRanks(RankRange range, Direction direction, Visitor visit);
   // Visits about `count` members from `cursor`, and returns the next cursor, or 0 at the end. A
@@ -105,6 +107,7 @@ class Collection {
   CollectionKey index_key_;
   bool is_key_modified_ = true;
   bool has_indexed_removals_ = false;
+  bool uses_field_order_ = false;
   std::string found_value_;
   std::vector<range::RankedKey> scan_hints_;
   InlineCollection inline_members_;

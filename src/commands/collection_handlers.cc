@@ -149,9 +149,11 @@ Task<Status> HandleMemberScan(CommandContext& context, ValueType type) {
   if (options.pattern != "*") {
     size_t match_count = 0;
     for (const CollectionMember& member : members) {
-      CO_ASSIGN_OR_RETURN(const bool is_match,
-                          co_await MatchGlob(context, options.pattern, member.name));
-      if (is_match) members[match_count++] = member;
+      std::optional<bool> is_match = TryMatchGlob(options.pattern, member.name);
+      if (!is_match) {
+        CO_ASSIGN_OR_RETURN(is_match, co_await MatchGlob(context, options.pattern, member.name));
+      }
+      if (*is_match) members[match_count++] = member;
     }
     members.resize(match_count);
   }
@@ -186,6 +188,7 @@ Task<Status> HandleRandomMembers(CommandContext& context, ValueType type) {
   const bool is_distinct = options.count >= 0 || member_count == 0;
   uint64_t sample_count = std::abs(options.count);
   if (is_distinct) sample_count = std::min(sample_count, member_count);
+  if (sample_count != member_count) collection.UseFieldOrder();
 
   const MemberWriter writer(context.reply, options.parts, context.reply.is_resp3());
   if (has_count) {

@@ -49,13 +49,21 @@ GlobMatcher::GlobMatcher(std::string_view pattern, std::string_view text)
   if (pattern == "*" || text.empty()) result_ = pattern == "*" || pattern.empty();
 }
 
-size_t GlobMatcher::Advance() {
+size_t GlobMatcher::Advance(size_t max_bytes) {
   size_t byte_count = 0;
-  while (!result_ && byte_count < kPatternBytesPerIteration) byte_count += MatchElement();
+  while (!result_ && byte_count < max_bytes) byte_count += MatchElement();
   return byte_count;
 }
 
-size_t GlobMatcher::MatchElement() {
+std::optional<bool> TryMatchGlob(std::string_view pattern, std::string_view text) {
+  constexpr size_t kMaxPatternBytes = 64;
+  if (pattern.size() > kMaxPatternBytes) return std::nullopt;
+  GlobMatcher matcher(pattern, text);
+  matcher.Advance(kMaxPatternBytes);
+  return matcher.result();
+}
+
+[[gnu::always_inline]] inline size_t GlobMatcher::MatchElement() {
   if (pattern_.starts_with('*')) {
     pattern_.remove_prefix(1);
     if (pattern_.empty()) result_ = true;

@@ -18,8 +18,8 @@ class GlobMatcher {
 
   GlobMatcher(std::string_view pattern, std::string_view text);
 
-  // Reads about kPatternBytesPerIteration, or one longer class. Returns the number of bytes read.
-  size_t Advance();
+  // Reads about `max_bytes` of the pattern, or one longer class. Returns the number of bytes read.
+  size_t Advance(size_t max_bytes = kPatternBytesPerIteration);
   // nullopt until the match is decided.
   std::optional<bool> result() const { return result_; }
 
@@ -34,6 +34,9 @@ class GlobMatcher {
   std::string_view text_after_star_;
   std::optional<bool> result_;
 };
+
+// nullopt unless the match takes so little time that a page of names needs no PaceLoop for it.
+std::optional<bool> TryMatchGlob(std::string_view pattern, std::string_view text);
 
 // Awaits PaceLoop(context, iteration_count) at least once. Both views stay valid meanwhile.
 Task<Result<bool>> MatchGlob(auto& context, std::string_view pattern, std::string_view text) {

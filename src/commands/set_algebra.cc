@@ -146,7 +146,12 @@ Task<Result<uint64_t>> CountIntersection(CommandContext& context, SetExpression 
     return ReadyOrTask<Result<bool>>(member_count < limit);
   };
   // A low `limit` is often reached within the first few members.
-  const uint64_t first_count = std::max<uint64_t>(limit, kMaxInlineMembers);
+  constexpr uint64_t kMinFirstCount = 16;
+  const bool has_small_operand =
+      std::ranges::min(expression.operands, {}, &SetOperand::member_count).member_count <=
+      kMaxInlineMembers;
+  const uint64_t first_count =
+      std::max(limit, has_small_operand ? kMaxInlineMembers : kMinFirstCount);
   CO_RETURN_IF_ERROR(co_await ScanResult(context, expression, count_members, first_count));
   co_return member_count;
 }

@@ -130,6 +130,8 @@ TEST_F(CommandTest, RangesAndAlgebraSpanManyBatches) {
     ASSERT_EQ(names[rank], fmt::format("m{}", 5999 - rank));
   CheckScript(R"(
     zintercard 2 z s => :3000
+    zintercard 2 z s limit 3 => :3
+    zintercard 2 z s limit 100 => :100
     zdiffstore result 2 s z => :2000
     zunionstore result 2 z s => :8000
     zmscore result m2999 m3000 m7999 => [2999 3001 1]

@@ -69,7 +69,9 @@ bool MatchesGlob(std::string_view pattern, std::string_view text) {
   while (!matcher.result()) {
     EXPECT_LE(matcher.Advance(), GlobMatcher::kPatternBytesPerIteration + pattern.size());
   }
-  return matcher.result() == true;
+  const bool is_match = matcher.result() == true;
+  EXPECT_EQ(TryMatchGlob(pattern, text).value_or(is_match), is_match);
+  return is_match;
 }
 
 TEST(GlobTest, MatchesPatterns) {
@@ -81,6 +83,8 @@ TEST(GlobTest, MatchesPatterns) {
   }
   EXPECT_TRUE(MatchesGlob("*", ""));
   EXPECT_FALSE(MatchesGlob("**", ""));
+  EXPECT_EQ(TryMatchGlob("*t*2", "cart:42"), true);
+  EXPECT_EQ(TryMatchGlob("*b", std::string(1000, 'a')), std::nullopt);
   // A recursive matcher would not terminate.
   EXPECT_FALSE(MatchesGlob("*a*a*a*a*a*a*a*a*a*a*a*a*a*a*b", std::string(1000, 'a')));
 }
