@@ -18,6 +18,8 @@ constexpr double kMinCap = 10;
 // The estimate returns from a low measurement to the highest recent one.
 constexpr Duration kRecoveryDoublingTime = 3s;
 constexpr Duration kHighestRateLifetime = 90s;
+// Unused quota carries over, so a measurement may be too high. Similar ones correct it.
+constexpr double kMinSimilarRateRatio = 0.75;
 // A burst within a throttle's period lifts the average rate above the cap by less than this factor.
 constexpr double kMaxAverageError = 1.1;
 // After the hold time the estimate grows, so that reads test whether the cap still exists.
@@ -68,6 +70,8 @@ void ReadLoadMeter::RecordSlowRead(MonotonicTime now) {
     latest_ = {now, std::max(read_count / ToSeconds(now - series_start_.time), kMinCap)};
     if (is_first || now - highest_.time > kHighestRateLifetime || latest_->rate >= highest_.rate) {
       highest_ = *latest_;
+    } else if (latest_->rate >= highest_.rate * kMinSimilarRateRatio) {
+      highest_.rate += (latest_->rate - highest_.rate) / 4;
     }
     stall_count_ = 1;
   }

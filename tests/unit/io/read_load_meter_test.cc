@@ -53,6 +53,12 @@ TEST_F(ReadLoadMeterTest, EstimateRecoversAfterBackgroundReadsTookPartOfTheQuota
   EXPECT_NEAR(meter.GetLoad(now + 6s).cap, 3000, 30);
 }
 
+TEST_F(ReadLoadMeterTest, RepeatedStallsCorrectAHighEstimate) {
+  ReadFor(500ms, 5000, /*quota=*/344);
+  ReadFor(5s, 4000, /*quota=*/284);
+  EXPECT_NEAR(meter.GetLoad(now + 6s).cap, 3000, 50);
+}
+
 TEST_F(ReadLoadMeterTest, SustainedRateCorrectsALowFirstEstimate) {
   ReadFor(500ms, 2000, /*quota=*/84);
   ReadFor(10s, 2500, /*quota=*/284);
