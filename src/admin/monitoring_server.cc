@@ -21,6 +21,7 @@ struct Response {
 
 Task<std::vector<CacheReport>> ListCaches(NodeLoop& loop) {
   std::vector<CacheReport> caches;
+  caches.reserve(loop.open_copies.size());
   for (const auto& [shard, copy] : loop.open_copies) {
     caches.push_back(
         {shard, copy->store.GetMemoryUsage().cache_bytes, copy->store.context().cold_read_count});

@@ -51,7 +51,7 @@ constexpr uint64_t kMaxCostedBytes = 8 * kKiB;
 // The logarithm of the size, in the units of an access level.
 constexpr int ComputeSizeLevel(uint64_t item_size) {
   const uint64_t size = std::clamp(item_size, kMinCostedBytes, kMaxCostedBytes);
-  const int exponent = std::bit_width(size) - 1;
+  const int exponent = static_cast<int>(std::bit_width(size)) - 1;
   const auto fraction = static_cast<int>(size * AccessClock::kUnitsPerDoubling >> exponent);
   return exponent * AccessClock::kUnitsPerDoubling + fraction;
 }
@@ -124,7 +124,7 @@ std::optional<ValueCache::Item> ValueCache::Read(const KeyEntry& entry) {
 
 // A period has 1,024 accesses, or fewer in a cache below 16 MiB.
 uint8_t ValueCache::GetAccessPeriod() const {
-  return access_count_ >> std::min<int>(std::bit_width(capacity_bytes_ / (32 * kKiB)), 10);
+  return access_count_ >> std::min<uint64_t>(std::bit_width(capacity_bytes_ / (32 * kKiB)), 10);
 }
 
 // One request may load, read and write an item, so accesses in adjacent periods count once.

@@ -54,6 +54,7 @@ struct CopySample {
 
 Task<std::vector<CopySample>> SampleCopies(NodeLoop& loop) {
   std::vector<CopySample> samples;
+  samples.reserve(loop.open_copies.size());
   for (const auto& [shard, copy] : loop.open_copies) {
     samples.push_back(
         {copy->id, copy->store.is_writing(), copy->request_count, copy->store.GetMemoryUsage()});
@@ -89,7 +90,7 @@ class RequestRates {
           sample.request_count - std::min(sample.request_count, previous.request_count));
       const double rate =
           previous.per_second * (1 - ComputeSampleWeight(elapsed, kRequestRateDecayTime)) +
-          added_count * (1.0s / kRequestRateDecayTime);
+          added_count * ComputeSampleWeight(1s, kRequestRateDecayTime);
       rates_[sample.id] = {sample.request_count, rate};
       demands.push_back({sample.is_primary, rate, sample.usage.cache_bytes});
     }
