@@ -102,10 +102,38 @@ Six alternating rounds of `bench/throughput`, median and range. They precede gro
 
 Three of the rounds and the last row were traced, and none of their 36 nodes set a limit.
 
+## A longer tick on a node with several logs
+
+What does the cap of the test VMs count? Processes with direct I/O over written blocks, at 3,000 IOPS and 150 MiB/s, 3 s each:
+
+| Load | Reads/s | Writes/s |
+| --- | --- | --- |
+| 8 readers | 3,065 | |
+| 1 writer, not durable | | 3,163 |
+| 1 or 4 durable writers of 4 KiB; one of 16 or 64 KiB | | 1,484 to 1,562 |
+| 8 readers and 4 durable writers | 3,100 | 1,505 |
+
+So reads and writes have separate caps, and we had been wrong to fear that log writes take operations from cold reads. A durable write costs two, because the disk needs a flush command.
+Concurrent writes did not share one here, against the guess above.
+
+With a [tick](input-tick.md) of 2 ms and [one prompt replica](delayed-feed.md), a node with four copies has two or three logs that write 500 times per second. That is up to 1,540 of the 1,500
+possible writes, and too little above the cap for the stalls that the pacer detects. So the pacer counts the node's busy logs, and from three on each loop doubles its tick, without waiting for a stall.
+
+- Delayed replicas count too. A replica's write rate is set by another node's primary, so all nodes must reach the same decision, and they have equal numbers of copies.
+- Only the tick changes. It is off for clients that it would slow, so a serial client waits no longer.
+- It doubles only once. Delaying the primaries' batches further had missed the 10 ms gate with 12 copies (see the control rules).
+
+On three throttled servers at 8,300 writes/s per shard, that gave [31,600 to 32,900 instead of 23,900 to 27,800 writes/s per core](delayed-feed.md#result-on-separate-machines), and a lower median latency.
+In a later run the nodes made about 590, 620 and 1,000 log writes per second. A primary or prompt replica made 0.018 per request, and the three copies 0.013 on average, against a target of 0.022 and 0.09 before.
+A delayed replica acknowledged 52 to 74 times per second. The third node had a prompt role more than its share, because the comparisons often found the second one slower. Filling new segments added 300 to 1,100 write
+operations per second, because no checkpoint had released any yet.
+
+On one machine with 3 to 4 of its 8 cores stolen by the host, the same comparison was inconclusive: 18,400 to 20,300 against 18,500 to 19,300.
+
 ## Weaknesses
 
 - Detection takes eight stalls, and again after a probe has met a light load. The 5 s that contain it have a p99 of 42 to 84 ms.
 - A serial client that reaches the cap gets 70% of it: at 1,500 IOPS, 1,120 instead of 1,490 SET/s, with a p99.9 of 4 instead of 43 ms (one run).
-- Primaries still send a batch per millisecond. With 4 copies a SET takes 71 µs of CPU time, against 64 before and 42 with fixed 4 ms.
+- Without an active tick, primaries still send a batch per millisecond. With 4 copies a SET takes 71 µs of CPU time, against 64 before and 42 with fixed 4 ms.
 - Only a throttle with a period near 100 ms is detected, and only if it allows 570 log writes per second. One that delays each operation evenly needs no pacing, because each log has one write outstanding (reasoned). No cloud volume was tested.
 - A load less than 18% above the cap stalls for less than 15 ms, and is not paced (reasoned).
