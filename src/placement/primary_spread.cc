@@ -15,12 +15,16 @@ constexpr int64_t kMinEarlyGain = 3000;
 constexpr int64_t kMinEarlyGainPercent = 10;
 // When the traffic changes everywhere, the shards publish their loads within this time.
 constexpr Duration kLoadSettleTime = 8s;
+// The same for a move that the numbers of primaries do not call for. It costs a warm cache.
+constexpr Duration kLongLoadSettleTime = 20s;
 // By then a node that has failed, or whose disk has, is marked in the view.
 constexpr Duration kTargetSettleTime = 5s;
 // Between two planned handovers of one shard.
 constexpr Duration kMinMoveInterval = 30s;
 // Until then, a node may be overloaded only because the cache of a new primary is cold.
-constexpr Duration kWarmUpTime = 60s;
+constexpr Duration kWarmUpTime = 4min;
+// A comparable node keeps up if it has not been overloaded for this long.
+constexpr Duration kRecoveryTime = 60s;
 // It exceeds the time for which the flag outlasts a short overload.
 constexpr Duration kMinOverloadTime = 20s;
 // Another node with this percentage of a node's load is comparable to it.
@@ -105,10 +109,10 @@ class PrimarySpreader {
   }
 
   std::vector<Move> FindStableMoves(size_t source) const {
-    const auto is_allowed = [this](const Move& move, bool /*is_last*/) {
+    const auto is_allowed = [&](const Move& move, bool is_last) {
       const ShardId shard = GetShard(move).id;
       return IsPossible(move) && inputs_.stable_shards.contains(shard) &&
-             IsShardSettled(view_, shard) && AreLoadsSettled(move);
+             IsShardSettled(view_, shard) && AreLoadsSettled(source, move, is_last);
     };
     return graph_.FindMoves(
         source, std::bind_front(&PrimaryLoadGraph::ComputeLoadLimit, &graph_, source), is_allowed);
@@ -124,10 +128,10 @@ class PrimarySpreader {
       return std::min(graph_.ComputeLoadLimit(source, shard_load), source_load - min_gain);
     };
     return graph_.FindMoves(source, get_limit,
-                            std::bind_front(&PrimarySpreader::MayMoveEarly, this));
+                            std::bind_front(&PrimarySpreader::MayMoveEarly, this, source));
   }
 
-  bool MayMoveEarly(const Move& move, bool is_last) const {
+  bool MayMoveEarly(size_t source, const Move& move, bool is_last) const {
     if (!IsPossible(move) || GetTarget(move).has_learner) return false;
     const ShardRecord& shard = GetShard(move);
     const PlacementRecord& placement = view_.placements.at(shard.id).record;
@@ -137,14 +141,17 @@ class PrimarySpreader {
                                 placement.primary_request->epoch.value + 1 == shard.epoch.value &&
                                 history_->GetPrimaryAge(shard.id) < kMinMoveInterval;
     return shard.reserved_epoch <= shard.epoch && !is_pinned && !has_just_moved &&
-           AreLoadsSettled(move) &&
+           AreLoadsSettled(source, move, is_last) &&
            (!is_last || history_->GetRolesAge(GetTarget(move).record->name) >= kTargetSettleTime);
   }
 
-  bool AreLoadsSettled(const Move& move) const {
-    const auto is_settled = [this](size_t shard_index) {
+  bool AreLoadsSettled(size_t path_source, const Move& move, bool is_last) const {
+    const bool evens_counts = graph_.nodes()[path_source].shard_indexes.size() >=
+                              GetTarget(move).shard_indexes.size() + (is_last ? 2 : 1);
+    const Duration settle_time = evens_counts ? kLoadSettleTime : kLongLoadSettleTime;
+    const auto is_settled = [&](size_t shard_index) {
       return history_ == nullptr ||
-             history_->GetLoadAge(graph_.shards()[shard_index].record->id) >= kLoadSettleTime;
+             history_->GetLoadAge(graph_.shards()[shard_index].record->id) >= settle_time;
     };
     const size_t source = graph_.shards()[move.shard_index].node_index;
     return std::ranges::all_of(graph_.nodes()[source].shard_indexes, is_settled) &&
@@ -162,7 +169,7 @@ class PrimarySpreader {
     for (const PrimaryLoadGraph::Node& node : graph_.nodes()) {
       if (&node == &source || node.load < source.load * kComparableLoadPercent / 100) continue;
       const bool keeps_up = !node.record->is_overloaded &&
-                            history_->GetOverloadFlagAge(node.record->name) >= kWarmUpTime;
+                            history_->GetOverloadFlagAge(node.record->name) >= kRecoveryTime;
       vote_sum += keeps_up ? 1 : -1;
     }
     return vote_sum > 0;

@@ -11,10 +11,11 @@ constexpr uint64_t kMinLoad = 500;
 constexpr uint64_t kMinDeviationPercent = 120;
 constexpr uint64_t kLargeDeviationPercent = 150;
 constexpr size_t kMinSampleCount = 3;
-// For a small deviation soon after a publication. It bounds the writes that noise causes.
-constexpr size_t kRepeatedSampleCount = 15;
+// For a decrease, which may be only a pause, and for a small increase soon after a publication.
+constexpr size_t kLongSampleCount = 15;
 constexpr Duration kRepeatInterval = 60s;
-constexpr Duration kWarmUpTime = 60s;
+// The time in which a new primary's cache fills.
+constexpr Duration kWarmUpTime = 4min;
 
 bool Deviates(uint64_t load, uint64_t other_load, uint64_t percent) {
   return std::max(load, other_load) * 100 >
@@ -29,15 +30,18 @@ const Versioned<PlacementRecord>* FindPlacement(const CopyContext& context) {
 
 Task<> PublishDuringEpoch(CopyContext& context, Replicator& replicator,
                           const uint64_t& request_count) {
+  const auto count_read_work = [&] {
+    return kColdReadWeight * context.store.context().cold_read_count;
+  };
   const auto count_work = [&] {
-    return request_count + kColdReadWeight * context.store.context().cold_read_count +
-           context.store.log().end().address.value / kKiB;
+    return request_count + count_read_work() + context.store.log().end().address.value / kKiB;
   };
   const Epoch epoch = replicator.epoch();
   const Versioned<PlacementRecord>* placement = FindPlacement(context);
-  LoadFilter filter(placement != nullptr && placement->record.primary_load > 0);
+  LoadFilter filter(placement != nullptr ? placement->record.primary_load : 0);
   while (true) {
     const uint64_t start_count = count_work();
+    const uint64_t start_read_count = count_read_work();
     const MonotonicTime start_time = context.runtime.Now();
     co_await context.runtime.Sleep(LoadFilter::kSampleInterval);
     if (replicator.epoch() != epoch || !context.store.is_writing()) co_return;
@@ -46,9 +50,10 @@ Task<> PublishDuringEpoch(CopyContext& context, Replicator& replicator,
         !context.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
       continue;
     }
-    const uint64_t load =
-        (count_work() - start_count) * 1000 / ((context.runtime.Now() - start_time) / 1ms);
-    const std::optional<uint64_t> new_load = filter.AddSample(load, placement->record.primary_load);
+    const int64_t elapsed_ms = (context.runtime.Now() - start_time) / 1ms;
+    const std::optional<uint64_t> new_load = filter.AddSample(
+        (count_work() - start_count) * 1000 / elapsed_ms,
+        (count_read_work() - start_read_count) * 1000 / elapsed_ms, placement->record.primary_load);
     if (!new_load) continue;
     PlacementRecord record = placement->record;
     record.primary_load = *new_load;
@@ -60,15 +65,18 @@ Task<> PublishDuringEpoch(CopyContext& context, Replicator& replicator,
 
 }  // namespace
 
-std::optional<uint64_t> LoadFilter::AddSample(uint64_t load, uint64_t published_load) {
+std::optional<uint64_t> LoadFilter::AddSample(uint64_t load, uint64_t read_load,
+                                              uint64_t published_load) {
   age_ += kSampleInterval;
+  if (inherited_load_ > 0 && age_ <= kWarmUpTime) {
+    load = std::min(load, std::max(inherited_load_, load - read_load));
+  }
   if (load < kMinLoad) load = 0;
   const bool is_higher = load > published_load;
   if (!deviations_.empty() && (deviations_.back() > published_load) != is_higher) {
     deviations_.clear();
   }
-  if (!Deviates(load, published_load, kMinDeviationPercent) ||
-      (is_higher && is_inherited_ && age_ <= kWarmUpTime)) {
+  if (!Deviates(load, published_load, kMinDeviationPercent)) {
     deviations_.clear();
     return std::nullopt;
   }
@@ -77,10 +85,9 @@ std::optional<uint64_t> LoadFilter::AddSample(uint64_t load, uint64_t published_
   // The first sample may cover the change only in part.
   const uint64_t recent_load = (load + deviations_[deviations_.size() - 2]) / 2;
   const bool is_repeated = publication_age_ && age_ - *publication_age_ < kRepeatInterval;
-  if (is_repeated && deviations_.size() < kRepeatedSampleCount &&
-      !Deviates(recent_load, published_load, kLargeDeviationPercent)) {
-    return std::nullopt;
-  }
+  const bool is_prompt =
+      is_higher && (!is_repeated || Deviates(recent_load, published_load, kLargeDeviationPercent));
+  if (!is_prompt && deviations_.size() < kLongSampleCount) return std::nullopt;
   deviations_.clear();
   publication_age_ = age_;
   return recent_load;

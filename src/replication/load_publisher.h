@@ -14,14 +14,15 @@ class LoadFilter {
  public:
   static constexpr Duration kSampleInterval = 2s;
 
-  // `is_inherited`: another primary has published the load, so this one may have a cold cache.
-  explicit LoadFilter(bool is_inherited) : is_inherited_(is_inherited) {}
+  // `inherited_load` is what the previous primary has published.
+  explicit LoadFilter(uint64_t inherited_load) : inherited_load_(inherited_load) {}
 
-  // Called once per kSampleInterval. Returns the load to publish in place of `published_load`.
-  std::optional<uint64_t> AddSample(uint64_t load, uint64_t published_load);
+  // Called once per kSampleInterval. `read_load` is the part of `load` that cold reads cause.
+  // Returns the load to publish in place of `published_load`.
+  std::optional<uint64_t> AddSample(uint64_t load, uint64_t read_load, uint64_t published_load);
 
  private:
-  bool is_inherited_;
+  uint64_t inherited_load_;
   Duration age_{};
   std::optional<Duration> publication_age_;
   // The latest samples, which all deviate in one direction.

@@ -80,10 +80,20 @@ TEST(LoadBalancingScenario, HotShardGetsANodeOfItsOwn) {
   LoadedFleet scenario("hot shard");
   const ShardId shard = scenario.ListPrimaries(scenario.FindNodeWithTwoPrimaries()).front();
   scenario.hot_shard = shard;
-  scenario.RunUnderLoad(20s);
+  scenario.RunUnderLoad(30s);
   EXPECT_THAT(scenario.ListPrimaries(scenario.GetPrimaryNode(shard)), testing::ElementsAre(shard));
   EXPECT_THAT(scenario.CountPrimaries(), testing::Each(testing::AnyOf(1, 2)));
   scenario.ExpectNoMoveFor(90s);
+}
+
+TEST(LoadBalancingScenario, PausesInTheTrafficMoveNothing) {
+  LoadedFleet scenario("pauses in the traffic");
+  const uint64_t election_count = scenario.GetProbeCount("failover.activated");
+  for (const Duration pause : {5s, 7s, 29s, 31s, 40s}) {
+    scenario.RunFor(pause);
+    scenario.RunUnderLoad(25s);
+  }
+  EXPECT_EQ(scenario.GetProbeCount("failover.activated"), election_count);
 }
 
 TEST(LoadBalancingScenario, FailoverByTheOperatorHoldsForThePrimarySpreadDelay) {

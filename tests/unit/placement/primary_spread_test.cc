@@ -125,7 +125,7 @@ TEST_F(PrimarySpreadTest, LoadsThatChangeOneAfterAnotherMoveNothing) {
 TEST_F(PrimarySpreadTest, OverloadedNodeShedsAPrimaryOnlyIfOthersCarryAsMuch) {
   CreateShards({"acd", "acd", "bcd", "bcd", "cab", "dab"});
   GetNode("a").is_overloaded = GetNode("b").is_overloaded = true;
-  AdvanceTime(2min);
+  AdvanceTime(5min);
   EXPECT_THAT(MovePrimaries(), IsEmpty());
   GetNode("b").is_overloaded = false;
   AdvanceTime(50s);
@@ -134,7 +134,7 @@ TEST_F(PrimarySpreadTest, OverloadedNodeShedsAPrimaryOnlyIfOthersCarryAsMuch) {
   EXPECT_THAT(MovePrimaries(), ElementsAre("0>c"));
   for (const bool is_overloaded : {true, false}) {
     GetNode("a").is_overloaded = is_overloaded;
-    AdvanceTime(2min);
+    AdvanceTime(5min);
     EXPECT_THAT(MovePrimaries(), IsEmpty());
   }
 }
@@ -162,12 +162,13 @@ TEST_F(PrimarySpreadTest, SuccessorsOfOneNodeAreChosenTogether) {
   EXPECT_EQ(FindPreferredSuccessor(view_, {1}), "");
 }
 
-// Returns the loads that it publishes.
+// Returns the loads that it publishes. Three quarters of each sample are cold reads.
 std::vector<uint64_t> FilterLoads(LoadFilter filter, uint64_t published_load,
                                   const std::vector<uint64_t>& pattern, Duration duration) {
   std::vector<uint64_t> loads;
   for (int64_t index = 0; index < duration / LoadFilter::kSampleInterval; ++index) {
-    if (const auto load = filter.AddSample(pattern[index % pattern.size()], published_load)) {
+    const uint64_t sample = pattern[index % pattern.size()];
+    if (const auto load = filter.AddSample(sample, sample / 4 * 3, published_load)) {
       published_load = loads.emplace_back(*load);
     }
   }
@@ -175,18 +176,21 @@ std::vector<uint64_t> FilterLoads(LoadFilter filter, uint64_t published_load,
 }
 
 TEST(LoadFilterTest, PublishesLastingChangesOnly) {
-  const LoadFilter filter(/*is_inherited=*/false);
+  const LoadFilter filter(/*inherited_load=*/0);
   EXPECT_THAT(FilterLoads(filter, 0, {3000, kLoad, kLoad}, 6s), ElementsAre(kLoad));
   EXPECT_THAT(FilterLoads(filter, kLoad, {0}, 10min), ElementsAre(0));
+  EXPECT_THAT(FilterLoads(filter, kLoad, {0}, 28s), IsEmpty());
   EXPECT_THAT(FilterLoads(filter, 0, {400}, 10min), IsEmpty());
   EXPECT_THAT(FilterLoads(filter, kLoad, {17'000, 17'000, 17'000, 23'000}, 10min), IsEmpty());
   EXPECT_THAT(FilterLoads(filter, kLoad, {kLoad, 5 * kLoad, 5 * kLoad, 0, 0}, 10min), IsEmpty());
 }
 
 TEST(LoadFilterTest, IgnoresTheColdCacheOfANewPrimary) {
-  const LoadFilter filter(/*is_inherited=*/true);
-  EXPECT_THAT(FilterLoads(filter, kLoad, {3 * kLoad}, 60s), IsEmpty());
-  EXPECT_THAT(FilterLoads(filter, kLoad, {3 * kLoad}, 70s), ElementsAre(3 * kLoad));
+  const LoadFilter filter(/*inherited_load=*/kLoad);
+  EXPECT_THAT(FilterLoads(filter, kLoad, {3 * kLoad}, 4min), IsEmpty());
+  EXPECT_THAT(FilterLoads(filter, 0, {3 * kLoad}, 4min), ElementsAre(kLoad));
+  EXPECT_THAT(FilterLoads(filter, kLoad, {8 * kLoad}, 4min), ElementsAre(2 * kLoad));
+  EXPECT_THAT(FilterLoads(filter, kLoad, {3 * kLoad}, 5min), ElementsAre(3 * kLoad));
 }
 
 }  // namespace
