@@ -41,7 +41,8 @@ std::vector<Record> ListRecords(const std::map<Id, Versioned<Record>>& entries) 
   return records;
 }
 
-std::shared_ptr<const ClusterView> MakeView(const ClusterRecord& cluster, RoutingRecords records) {
+std::shared_ptr<const ClusterView> MakeView(const ClusterRecord& cluster,
+                                            const RoutingRecords& records) {
   auto view = std::make_shared<ClusterView>();
   view->revision = records.revision;
   view->cluster = cluster;
@@ -171,7 +172,7 @@ Task<> ViewConfirmer::AskNode(Endpoint endpoint, Survey& survey) {
     ++survey.reply_count;
     survey.has_reply_with_etcd |= reply->reaches_etcd;
     if (reply->records && reply->records->revision > loop_.client_cluster.view()->revision) {
-      const auto view = MakeView(cluster, std::move(*reply->records));
+      const auto view = MakeView(cluster, *reply->records);
       loop_.client_cluster.Update(view);
       PublishClientView(loop_.node, view);
       runtime_.ReachProbe("node.view_borrowed");

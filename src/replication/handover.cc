@@ -52,9 +52,9 @@ void UpdatePresenceTimes(const ShardRecord& record, const Primary& primary, Mono
 
 // A request names its successor, and the node that replaces this one inherits the role. In any
 // other case `chosen` is arbitrary. The least loaded voter is better, unless it has just restarted.
-const Member& RefineSuccessor(const CopyContext& context, const ShardMetadata& metadata,
-                              const MemberHealthMap& health, const PresenceTimes& presence_times,
-                              const Member& chosen) {
+Member RefineSuccessor(const CopyContext& context, const ShardMetadata& metadata,
+                       const MemberHealthMap& health, const PresenceTimes& presence_times,
+                       const Member& chosen) {
   const auto& request = metadata.placement().primary_request;
   if ((request && request->epoch == metadata.record().epoch && request->node == chosen.node) ||
       !IsPlaced(metadata.placement(), context.self.node)) {

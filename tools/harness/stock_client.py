@@ -19,9 +19,9 @@ class StockClient:
 
     def __init__(self, name: str, settings: str, seeds: Sequence[str], keys: Sequence[str]) -> None:
         program = (
-            (sys.executable, _DIRECTORY / "shopper.py")
+            (sys.executable, str(_DIRECTORY / "shopper.py"))
             if name == "redis-py"
-            else ("node", _DIRECTORY / "shopper.mjs")
+            else ("node", str(_DIRECTORY / "shopper.mjs"))
         )
         self._command = [*program, name, settings, ",".join(seeds), *keys]
         self.success_times: dict[str, list[float]] = {key: [] for key in keys}
