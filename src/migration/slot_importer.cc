@@ -18,6 +18,18 @@ Task<> SendLeaseUpdate(SourceShard source, PeerAddress copy, UpdateLeaseRequest 
   (void)co_await source.CallCopy<Confirmation>(std::move(copy), request);
 }
 
+// After the download nothing else renews the lease until the tail starts, although other members
+// may take minutes longer to stage a large import.
+Task<> RenewLeaseAfterDownload(CopyContext& context, const StagedImport& staged,
+                               IncomingSlots incoming, PeerAddress exporter) {
+  while (true) {
+    co_await context.runtime.Sleep(transfer::kHeartbeatInterval);
+    if (!staged.has_final_files()) continue;
+    // An address below the cut releases nothing.
+    co_await SendLeaseUpdate({context, incoming.source}, exporter, {incoming.id, LogAddress{}});
+  }
+}
+
 // A copy with a full disk would wait for its checkpoint indefinitely. Returns only an error.
 Task<Result<LogAddress>> DetectDemotionBeforeOffer(CopyContext& context, ShardId source,
                                                    CopyId exporter,
@@ -101,6 +113,8 @@ Task<Result<LogAddress>> SlotImporter::TryImportFiles(StagedImport& staged, Inco
                                                       LogAddress minimum_cut, PeerAddress exporter,
                                                       TransferProgress& progress) {
   context_.runtime.ReachProbe("migration.copying");
+  TaskScope renewal(context_.runtime);
+  renewal.Spawn(RenewLeaseAfterDownload(context_, staged, incoming, exporter));
   const CheckpointLeaseRequest lease{
       .slots = incoming.slots, .minimum_cut = minimum_cut, .pins_log = true};
   CO_ASSIGN_OR_RETURN(

@@ -155,6 +155,24 @@ TEST(MigrationCopyScenario, NextTargetPrimaryReusesTheFiles) {
   }
 }
 
+TEST(MigrationCopyScenario, KeepsItsLeaseWhileASlowReplicaStagesTheFiles) {
+  SlowMigration scenario("slow replica");
+  const ShardRecord shard = scenario.GetShard(scenario.target_shard());
+  const Member last = std::ranges::min(
+      shard.members, {}, [&](const Member& member) { return scenario.GetSentRatio(member.node); });
+  DiskOptions& disk_options = scenario.GetNode(last.node).disk().options();
+  const DiskOptions normal_options = disk_options;
+  disk_options.bytes_per_second = kSlotBytes / 200;
+  scenario.RunUntilProbe("migration.copied", [](auto&) {});
+  scenario.TruncateSourceLog();
+  scenario.RunFor(LeaseTimeouts{}.checkpoint_lease_expiry + 5s);
+  ASSERT_EQ(scenario.GetProbeCount("migration.importing"), 0);
+  disk_options = normal_options;
+  scenario.ExpectCompletion();
+  EXPECT_EQ(scenario.GetProbeCount("lease.expired"), 0);
+  EXPECT_EQ(scenario.GetProbeCount("migration.copying"), 1);
+}
+
 TEST(MigrationCopyScenario, ChainBypassesAStoppedReplica) {
   for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPause}) {
     SlowMigration scenario(fmt::format("{} of the relay", GetName(kind)));
