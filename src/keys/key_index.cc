@@ -72,13 +72,10 @@ KeyIndex::~KeyIndex() = default;
 void KeyIndex::Prefetch(std::span<const KeyLookup> lookups) const {
   space_.tables().PrefetchAll(lookups);
   for (const KeyLookup& lookup : lookups) {
-    if (lookup.reads_value) PrefetchValue(lookup);
-  }
-}
-
-void KeyIndex::PrefetchValue(const KeyLookup& lookup) const {
-  if (const KeyEntry* entry = space_.tables().FindEntry(lookup.slot, lookup.digest)) {
-    values_->Prefetch(*entry);
+    if (!lookup.reads_value) continue;
+    if (const KeyEntry* entry = space_.tables().FindEntry(lookup.slot, lookup.digest)) {
+      values_->Prefetch(*entry);
+    }
   }
 }
 

@@ -50,16 +50,6 @@ class KeyIndex {
   // An earlier PrefetchSlot for each key shortens it.
   void PrefetchSlot(SlotId slot) const { space_.tables().PrefetchSlot(slot); }
   void Prefetch(std::span<const KeyLookup> lookups) const;
-  // The same in steps, for a caller that has other work between them. The first steps are those of
-  // SlotTables::PrefetchLevel.
-  static constexpr size_t kPrefetchStepCount = SlotTables::kLevelCount + 1;
-  void PrefetchStep(size_t step, const KeyLookup& lookup) const {
-    if (step < SlotTables::kLevelCount) {
-      space_.tables().PrefetchLevel(step, lookup.slot, lookup.digest);
-    } else if (lookup.reads_value) {
-      PrefetchValue(lookup);
-    }
-  }
   std::optional<KeyInfo> Find(SlotId slot, const KeyDigest& digest) const;
   bool IsCollectionLive(SlotId slot, CollectionId collection) const;
   uint64_t CountKeys(SlotId slot) const { return key_counts_[slot.value]; }
@@ -152,7 +142,6 @@ class KeyIndex {
     }
   };
 
-  void PrefetchValue(const KeyLookup& lookup) const;
   void RecountKeys(SlotId slot);
   uint64_t CountExpiringKeysIn(const SlotSet& slots) const;
   // Called before the expiry of `entry` changes. A deletion counts as a change to kNoExpiry.

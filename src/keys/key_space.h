@@ -45,21 +45,17 @@ class SlotTables {
     return std::exchange(tables_[slot.value], std::move(table));
   }
 
-  // A lookup has four dependent cache misses. Each level starts one, and waits for the lower ones.
-  static constexpr size_t kLevelCount = 4;
+  // A lookup has four dependent cache misses. PrefetchSlot starts the first. Each pass of
+  // PrefetchAll starts another one for all `keys`, which have the members `slot` and `digest`.
   void PrefetchSlot(SlotId slot) const { __builtin_prefetch(&tables_[slot.value]); }
-  void PrefetchLevel(size_t level, SlotId slot, const KeyDigest& digest) const {
-    if (level == 0) return PrefetchSlot(slot);
-    const KeyTable* table = FindTable(slot);
-    if (level == 1) return __builtin_prefetch(table);
-    if (table == nullptr) return;
-    level == 2 ? table->PrefetchPartition(digest) : table->Prefetch(digest);
-  }
-  // The levels above PrefetchSlot, for all `keys`, which have the members `slot` and `digest`.
   void PrefetchAll(const auto& keys) const {
-    for (const auto& key : keys) PrefetchLevel(1, key.slot, key.digest);
-    for (const auto& key : keys) PrefetchLevel(2, key.slot, key.digest);
-    for (const auto& key : keys) PrefetchLevel(3, key.slot, key.digest);
+    for (const auto& key : keys) __builtin_prefetch(FindTable(key.slot));
+    for (const auto& key : keys) {
+      if (const KeyTable* table = FindTable(key.slot)) table->PrefetchPartition(key.digest);
+    }
+    for (const auto& key : keys) {
+      if (const KeyTable* table = FindTable(key.slot)) table->Prefetch(key.digest);
+    }
   }
   KeyEntry* FindEntry(SlotId slot, const KeyDigest& digest) const {
     const KeyTable* table = FindTable(slot);

@@ -11,9 +11,6 @@ constexpr size_t kBytesPerRecordCost = 2 * kKiB;
 constexpr uint64_t kMaxReadBytes = kMiB;
 // A larger batch is applied in several steps, and is assumed to conflict with every transaction.
 constexpr size_t kMaxSmallBatchBytes = 96 * kKiB;
-// Records between two steps of one record's prefetch. Applying them takes as long as a cache miss.
-constexpr size_t kPrefetchStepDistance = 5;
-constexpr size_t kPipelineDepth = KeyIndex::kPrefetchStepCount * kPrefetchStepDistance;
 // RangeIndex::IsOverloaded has no notification.
 constexpr Duration kOverloadPollInterval = 1ms;
 
@@ -233,34 +230,26 @@ bool Applier::ConflictsWithTransactions() {
   return false;
 }
 
-// Each cycle decodes one record, advances the prefetches of earlier ones, and applies the oldest.
-// The cache misses of a record therefore overlap with the work on others.
 size_t Applier::ApplyRecords() {
-  static_assert(kPipelineDepth < std::tuple_size_v<decltype(pipeline_)>);
   const CurrentBatch& current = *current_;
   const bool is_large = current.batch.records.size() > kMaxSmallBatchBytes;
   const size_t known_digest_count = writer_.overlay().CountKeyRecords(current.batch.end.address);
-  const KeyIndex& keys = *core_.keys;
   size_t cost = 0;
-  size_t decoded_count = 0;
-  // Null before the first record and after the last one.
-  const auto find_record = [&](size_t index) {
-    return index < decoded_count ? &pipeline_[index % pipeline_.size()] : nullptr;
-  };
-  for (size_t cycle = 0; cycle < decoded_count + kPipelineDepth; ++cycle) {
-    if (!current.unapplied_records.empty() && (!is_large || cost < kStepRecordCount)) {
-      DecodedRecord& decoded = pipeline_[decoded_count++ % pipeline_.size()];
+  while (!current.unapplied_records.empty() && (!is_large || cost < kStepRecordCount)) {
+    size_t window_size = 0;
+    lookups_.clear();
+    for (; window_size < window_.size() && !current.unapplied_records.empty(); ++window_size) {
+      DecodedRecord& decoded = window_[window_size];
       if (!DecodeNextRecord(known_digest_count, decoded)) return cost;
       cost += 1 + decoded.size / kBytesPerRecordCost;
+      if (decoded.collection != CollectionId{}) continue;
+      core_.keys->PrefetchSlot(decoded.key.slot);
+      lookups_.push_back(decoded.key);
     }
-#pragma unroll
-    for (size_t step = 0; step < KeyIndex::kPrefetchStepCount; ++step) {
-      const DecodedRecord* decoded = find_record(cycle - step * kPrefetchStepDistance);
-      if (decoded && decoded->collection == CollectionId{}) keys.PrefetchStep(step, decoded->key);
-    }
-    if (const DecodedRecord* decoded = find_record(cycle - kPipelineDepth)) {
-      if (is_large) TrackCollection(*decoded);
-      ApplyRecord(*decoded);
+    core_.keys->Prefetch(lookups_);
+    for (const DecodedRecord& decoded : std::span(window_).first(window_size)) {
+      if (is_large) TrackCollection(decoded);
+      ApplyRecord(decoded);
     }
   }
   return cost;

@@ -97,8 +97,9 @@ class Applier {
   std::optional<CurrentBatch> current_;
   std::optional<LogAddress> read_ahead_address_;
   std::optional<Result<Buffer>> read_ahead_result_;
-  // A ring of the records that are decoded and being prefetched, but not applied yet.
-  std::array<DecodedRecord, 32> pipeline_;
+  // Records are decoded and their index entries prefetched one window ahead of their application.
+  std::array<DecodedRecord, kLookupsPerBatch> window_;
+  std::vector<KeyLookup> lookups_;
   Notifier read_ahead_finished_;
   Notifier committed_;
   TaskScope scope_;
