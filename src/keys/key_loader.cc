@@ -145,7 +145,6 @@ Task<Status> KeyLoader::LoadRange(SlotRange slots, IndexSorter& sorter) {
         index_bytes += partition_.index_bytes[slot.value];
         part.last = slot;
       }
-      if (index_bytes == 0) continue;
       CO_RETURN_IF_ERROR(co_await SortSlots(part, batch, sorter));
       co_await FillTables(part, sorter);
     }

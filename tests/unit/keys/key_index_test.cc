@@ -409,6 +409,18 @@ TEST_F(KeyIndexTest, DamagedIndexFailsImportAndRestart) {
   EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
 }
 
+TEST_F(KeyIndexTest, SectionWithoutAnIndexFailsTheRestart) {
+  TakeCheckpoint();
+  const auto writer = Unwrap(RunTask(
+      SectionFileWriter::Create(context->files, FileKind::kValueSegment, WorkClass::kFlush)));
+  writer->BeginSection(SlotId{7});
+  writer->Append("record");
+  writer->EndSection(writer->section_size());
+  snapshot.files.push_back({.file = Unwrap(RunTask(writer->Finish()))});
+  EXPECT_EQ(GetErrorCode(RunTask(KeyIndex::Open(*context, *log, snapshot, manifest.cut_address))),
+            ErrorCode::kCorruption);
+}
+
 TEST_F(KeyIndexTest, UnknownFormatVersionIsRejected) {
   Put(0, 1);
   TakeCheckpoint();

@@ -54,6 +54,26 @@ TEST_F(CheckpointTest, IntervalIsSkippedWhenNothingChanged) {
   EXPECT_EQ(machine().disk().counters().write_count, write_count);
 }
 
+TEST(CheckpointTriggerTest, TinyRecordsTriggerACheckpointBeforeTheirBytesDo) {
+  constexpr int kRecordsPerBatch = 1 << 16;
+  StoreOptions options = MakeTestStoreOptions();
+  options.segment_size_bytes = 16 * kMiB;
+  Simulation simulation(1);
+  SimulatedStore copy(simulation, "copy", options);
+  Store& store = copy.store();
+  copy.RunOrDie(store.Initialize(SlotSet(SlotId{1})));
+  copy.BecomeSolePrimary();
+  std::string records;
+  for (int count = 0; count < kRecordsPerBatch; ++count)
+    AppendRecord(records, PutRecord{.key = "k"});
+  for (int batch = 0; batch < 16; ++batch) {
+    ASSERT_EQ(store.GetStatistics().checkpoint_count, 0);
+    copy.RunOrDie(copy.WaitUntilApplied(Unwrap(store.AppendImportedRecords(records, 0))));
+    simulation.RunFor(2s);
+  }
+  EXPECT_EQ(store.GetStatistics().checkpoint_count, 1);
+}
+
 TEST_F(CheckpointTest, TotalsAreExactWhenCheckpointsRunDuringIncrements) {
   RunOrDie(RunRounds(0, 6000));
   EXPECT_GE(GetCheckpointCount(), 3);
