@@ -37,3 +37,57 @@ A tick of 2 ms would cost 16 serial clients half of their throughput, and a serv
 | **Trials: 24 ms in the other mode, at most every 2 s, and compare the rates** | Chosen. It needs no model of the client. In the unit test closed loops keep 98% of their rate, and open loops tick 94% of the time at 5,000 requests/s. |
 
 A saturated loop makes no trial: it is not waiting for its ticks, and a backlog from 24 ms without them would decide its p99.
+
+## Each change alone
+
+The first table is from the 8-core VMs, the second from an idle 32-core VM. Each cell is one run of 4 s unless it lists more. No mode moves data.
+
+| Change | Load | Without | With |
+| --- | --- | --- | --- |
+| Tick and stages | 14,000/s: primary µs per request; disk writes/s of all copies | 60, 58, 57, 63; 7,100 | 50, 51, 53, 53; 4,200 |
+| The same | The same: median write latency, ms | 1.7 | 3.1 |
+| The same | Closed loop: p99, ms | 83, 79 | 38, 37 |
+| The same | One serial client; 16 of them, k/s | 1.3, 1.6; 12.3, 16.6 | 1.7, 1.7; 13.6, 12.8 |
+| [More reads on a fast disk](read-limit.md#a-fast-disk), with the cheaper read below | Closed loop, k/s | 51, 54, 53, 56 | 68, 72 |
+
+| Change | Load | Without | With |
+| --- | --- | --- | --- |
+| Tick | 40,000/s: cores of the primary; writes/s per core of all copies | 0.96; 18,200 | 0.88, 0.84; 21,500, 21,600 |
+| Tick | 70,000/s, the same | 1.01; 30,400 | 0.97, 0.94; 33,400, 34,400 |
+| No overlap of ticks, and parsing before a connection waits for its turn | 55,000/s; 70,000/s: write p99, ms | 30; 24 | 23, 17; 24, 18 |
+| 3 ms instead of 2 | 70,000/s: cores of the primary | 0.94 | 0.88. The p99 was worse in one run and better in two. Not adopted: a node with several busy logs doubles the interval. |
+| Replies in the order of their descriptors, so that one client thread gets a burst | 55,000/s: µs per request | 16.8 | 16.6. Removed. |
+
+We expected the tick to halve the cost at a low rate. It saves an eighth, because at 14,000 requests/s over 128 connections nearly every request still has its own packet in each direction.
+A send then costs 23 µs, of which 10 wake the load generator's thread. The tick saves wakeups and commits, and those were the smaller part.
+
+A trace of the turns showed why requests waited for five of them near saturation. Once a turn's first millisecond was over, the remaining connections queued for their share and then went
+through the stages one at a time, and the next tick's input arrived before their reads had started. Hence the last two design points. Background work without a backlog also took a third of
+a busy loop whenever it ran, which the p99 sees; it now takes a seventh. That change was not measured alone.
+
+### A cheaper read
+
+| Change | Share of the primary's profile before | After |
+| --- | --- | --- |
+| `O_NOATIME` | 0.4 to 0.7% | 0 |
+| No list update and no coroutine in the descriptor cache | 0.6 to 0.7% | Below 0.3% |
+| One timer for all reply barriers | 0.2 to 0.5% | 0 |
+| Frames, reference counts and small buffers from one huge page | 0.8% in `malloc` | Below 0.4%. Pinning a read buffer stayed at 0.9%. |
+| glibc's heap on huge pages | | No gain, for the third time |
+| Registered files and buffers | 1.2% and 0.9% | Not built. Loops move between rings, a stale registration would keep a deleted file's space, and registered memory counts against `RLIMIT_MEMLOCK`. |
+
+## What remains
+
+The primary at 70,000 requests/s on the 32-core VM, with send threads: 17 µs per request, in a profile.
+
+| Part | µs per request | Floor | Why |
+| --- | --- | --- | --- |
+| Sending; receiving | 4.3; 1.4 | 2.3 together | 0.6 packets each way per request. The floor assumes 148,000 requests/s, where a packet carries three. |
+| Wakeups, interrupts, the ring and other kernel work | 2.0 | 0.3 | Half of it comes with the send threads |
+| Cold reads: kernel; our code | 1.7; 1.6 | 1.2 together | 0.30 reads per request at 11 µs each. The aim was 8 µs, and 0.21 reads. |
+| Connection, parsing, stages and replies | 2.1 | 0.7 | Cache and TLB misses on each connection's state |
+| Transactions, commands and the range index | 2.8 | 1.3 | No function above 0.7% |
+| Applying, logging, flushing and merging | 1.1 | 0.6 | |
+
+The loop is not saturated at that rate, but the p99 is 12 to 30 ms. In a trace it came from periods of about a second in which the same work took 40% longer, with no long step and little background I/O.
+We take them for a busy sibling of the core, which the guest cannot see. In a closed loop every variant stopped at 32,000 to 36,000 disk reads per second, which is probably the virtual disk's limit.

@@ -35,3 +35,5 @@ shard, the leaderboard's median latency exceeded that of other keys by 1.4 ms wi
 - Only the first member of a single command is loaded. MULTI blocks, scripts and range commands are not covered.
 - The misses of one connection are still serial.
 - Under contention a cached member is looked up twice.
+
+The [stages of a tick](input-tick.md) now load the members of all requests together, and only if they are not cached. The load before a lock remains for a request that finds its key locked.

@@ -19,3 +19,9 @@ The limit is 48: 16 ms of a disk with 3,000 IOPS, and 48,000 reads/s at a latenc
 ## Result
 
 The next check's read-back had no stall above 1 s. Its cost on a fast disk was not measured by itself.
+
+## A fast disk
+
+That cost was a quarter of the closed-loop rate with cold reads. We had assumed a latency of 1 ms, but a saturated loop submits once per turn of 2.5 ms, so 48 reads allowed 19,000 a second.
+A loop may now also have as many reads as it completed per 8 ms in the last 100 ms, up to 192. A disk with 3,000 IOPS stays at 48. With the [cheaper read](input-tick.md#a-cheaper-read), whose
+profile shares explain at most 3%, the closed loop rose from 51,000-56,000 to 68,000-72,000 requests/s.

@@ -39,6 +39,26 @@ Reading the kernel's `io_try_cancel` and `io_wq_submit_work` showed a race. A wo
 A cancellation between the two finds no poll and returns `EALREADY`. Closing the connection of a client that never reads would then keep its descriptor and its
 output forever. It was not observed, and no test can time it. Closing now also shuts down the sending direction, which fails such a send.
 
-## Decision
+## First decision
 
-`send-threads` is 0 by default. It costs up to 40% more CPU time per request, and the main figure of merit is writes per core. It suits a hot shard on a node with idle cores.
+`send-threads` was 0 by default. It costs up to 40% more CPU time per request, and the main figure of merit is writes per core. It suits a hot shard on a node with idle cores.
+
+## By default
+
+Only default settings count, so the loop now decides. It hands its replies over while its own CPU time, plus 8 µs for each send that it has handed over, exceeds 92% of a core, and only
+if the process has a core for each such loop and its sender.
+
+Kernel workers were replaced (reasoned): each of their completions wakes the loop, which is no longer saturated once they run. Our own threads take a burst as one job of nonblocking sends
+and post one result. A full socket goes back to the ring, so nothing has to be cancelled, and the race above is gone.
+
+One run each on an idle 32-core VM, with a threshold of 80%:
+
+| Load | Without | With |
+| --- | --- | --- |
+| `cart`, 512 connections: k/s; µs on the primary | 55; 17.5 | 90; 22.1 |
+| Pipelined SET, the same | 316; 3.0 | 412; 3.2 |
+| Moving shard's load at 70,000/s without a move: write p99, ms; writes/s per core | 44, 24, 18; 33,000, 33,400, 34,400 | 18; 26,200 |
+| The same at 40,000/s in a sync | 10.5; 18,500 | 9.2; 15,100 |
+
+We expected the higher rate within the latency gate to pay for the extra CPU time. It did not: at 40,000 requests/s the bursts are small, and waking the threads cost 0.2 cores. So the
+threshold is 92%, where the alternative is a growing queue.

@@ -23,3 +23,5 @@ It is off by default, because a closed-loop client waits for it up to three time
 ([group-commit.md](group-commit.md)).
 
 The generator's interval is a change to the benchmark, not to the server. It applies to every product that `bench/moving-shard` measures, and its wait counts as latency.
+
+The server's `wakeup-interval` is now the interval of its [input tick](input-tick.md), which delays only client input and is on by default. Only the generator still uses this mechanism.

@@ -130,7 +130,7 @@ Task<> RequestStager::PrepareRequests(const RequestList& requests) {
         co_await (loads.size() == 1 ? run_load(0)
                                     : RunConcurrently(runtime_, loads.size(), kMaxConcurrentLoads,
                                                       std::ref(run_load)));
-  } else if (is_staged) {
+  } else if (is_staged && had_reads_) {
     has_cached_batch_ = true;
     co_await submitted_.Wait();
   }
@@ -144,8 +144,8 @@ Task<> RequestStager::RunStages() {
     // First the connections spawn their loads, and then those prepare their reads.
     co_await runtime_.WaitForWokenTasks();
     co_await runtime_.WaitForWokenTasks();
-    const bool has_reads = std::exchange(has_unsubmitted_reads_, false);
-    if (std::exchange(has_cached_batch_, false) && has_reads) runtime_.SubmitDiskOperations();
+    had_reads_ = std::exchange(has_unsubmitted_reads_, false);
+    if (std::exchange(has_cached_batch_, false) && had_reads_) runtime_.SubmitDiskOperations();
     submitted_.NotifyAll();
   }
 }

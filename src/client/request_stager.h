@@ -34,6 +34,7 @@ class RequestStager {
   std::vector<KeyLookup> lookups_;  // Scratch space.
   size_t request_count_ = 0;        // Since the last stage.
   bool has_unsubmitted_reads_ = false;
+  bool had_reads_ = false;  // In the previous stage. Otherwise no connection waits for reads.
   bool has_cached_batch_ = false;  // A connection waits for `submitted_`.
   Notifier batch_staged_;
   Notifier submitted_;

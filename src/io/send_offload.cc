@@ -12,7 +12,7 @@ constexpr Duration kSendDuration = 8us;
 // A rise counts sooner than a fall, because a saturated loop builds a backlog.
 constexpr Duration kRisingLoadDuration = 24ms;
 constexpr Duration kFallingLoadDuration = 100ms;
-constexpr double kHysteresis = 0.1;
+constexpr double kHysteresis = 0.05;
 
 Duration ReadThreadCpuTime() {
   timespec time{};

@@ -18,7 +18,7 @@ struct EventLoopOptions {
   Duration wakeup_interval = 0s;
   // Threads that send for each loop, and the arguments of the SendOffload that activates them.
   unsigned send_thread_count = 0;
-  double min_offload_load = 0.8;
+  double min_offload_load = 0.92;
   size_t core_count = SIZE_MAX;
 };
 

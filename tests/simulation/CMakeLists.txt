@@ -15,9 +15,9 @@ target_link_libraries(simulation_test PRIVATE simulated_cluster GTest::gmock GTe
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
 
 add_test(NAME Simulator.FixedSeeds
-    COMMAND pinkv-simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/seeds.txt --jobs 4
+    COMMAND pinkv-simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/seeds.txt --jobs 12
         --require-coverage)
-set_tests_properties(Simulator.FixedSeeds PROPERTIES PROCESSORS 4 TIMEOUT 1800)
+set_tests_properties(Simulator.FixedSeeds PROPERTIES PROCESSORS 12 COST 1000 TIMEOUT 1800)
 
 # The two runs have different address space layouts, and group the seeds into different workers.
 add_test(NAME Simulator.IsDeterministic
