@@ -55,7 +55,8 @@ The first table is from the 8-core VMs, the second from an idle 32-core VM. Each
 | Tick | 40,000/s: cores of the primary; writes/s per core of all copies | 0.96; 18,200 | 0.88, 0.84; 21,500, 21,600 |
 | Tick | 70,000/s, the same | 1.01; 30,400 | 0.97, 0.94; 33,400, 34,400 |
 | No overlap of ticks, and parsing before a connection waits for its turn | 55,000/s; 70,000/s: write p99, ms | 30; 24 | 23, 17; 24, 18 |
-| 3 ms instead of 2 | 70,000/s: cores of the primary | 0.94 | 0.88. The p99 was worse in one run and better in two. Not adopted: a node with several busy logs doubles the interval. |
+| 3 ms instead of 2 | 70,000/s: cores of the primary | 0.94 | 0.88 |
+| The same with send threads | 55,000/s; 70,000/s; 50,000/s in a sync: write p99, ms | 12; 18, 31; 18 | 9.5; 12; 14. A thread above 75% load now uses 3 ms. |
 | Replies in the order of their descriptors, so that one client thread gets a burst | 55,000/s: µs per request | 16.8 | 16.6. Removed. |
 
 We expected the tick to halve the cost at a low rate. It saves an eighth, because at 14,000 requests/s over 128 connections nearly every request still has its own packet in each direction.

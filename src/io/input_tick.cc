@@ -29,6 +29,7 @@ constexpr double kMinSaturatedLateFraction = 0.15;
 constexpr Duration kMinTrialDelay = 60ms;
 constexpr Duration kMaxTrialDelay = 2s;
 
+constexpr double kMinHighLoad = 0.75;
 constexpr Duration kDoublingDuration = 500ms;
 
 }  // namespace
@@ -37,7 +38,8 @@ bool InputTick::StartTurn(MonotonicTime now, Duration unix_time) {
   if (interval_ == 0s) return true;
   if (is_active_ && now < next_time()) return false;
   if (is_active_ && now > next_time_ + interval_ / 4) ++window_late_tick_count_;
-  interval_ = now < doubling_end_ ? 2 * base_interval_ : base_interval_;
+  interval_ = thread_load_ >= kMinHighLoad ? base_interval_ * 3 / 2 : base_interval_;
+  if (now < doubling_end_) interval_ = 2 * base_interval_;
   UpdateMode();
   last_time_ = now;
   // After a late turn, the next multiple may be so near that its tick would be almost empty.

@@ -30,6 +30,8 @@ class InputTick {
   void RecordRequests(uint64_t count) { window_request_count_ += count; }
   // Doubles the interval for a short time if it is below `interval`. The caller repeats the call.
   void RequestMinInterval(MonotonicTime now, Duration interval);
+  // A thread near saturation gets a longer interval, in which more requests share a packet.
+  void set_thread_load(double load) { thread_load_ = load; }
   // Postpones the next tick while the result exists, by one interval at most. A saturated loop then
   // finishes each tick's requests before it starts others, which keeps its turns short.
   [[nodiscard]] Hold HoldInput();
@@ -67,6 +69,7 @@ class InputTick {
   MonotonicTime last_time_;
   MonotonicTime next_time_;
   int hold_count_ = 0;
+  double thread_load_ = 0;
 
   MonotonicTime window_start_;
   uint64_t window_request_count_ = 0;

@@ -132,8 +132,9 @@ void LoopThread::CollectCompletions() {
   mailbox_.RunPostedFunctions();
   now_ = MonotonicTime::clock::now();
   wakeups_.RecordTurn(now_, count);
-  if (options_.send_thread_count > 0 && !loops_.empty() && send_offload_.IsUpdateDue(now_)) {
+  if (!loops_.empty() && send_offload_.IsUpdateDue(now_)) {
     send_offload_.Update(now_, ReadThreadCpuTime());
+    for (EventLoop* loop : loops_) loop->tick_.set_thread_load(send_offload_.average_load());
   }
   // The process may have been paused since the last poll. What arrived before `now_` must be
   // delivered before a timer expires.

@@ -24,6 +24,8 @@ class SendOffload {
   bool is_active() const {
     return is_busy_ && 2 * busy_thread_count_.load(std::memory_order_relaxed) <= core_count_;
   }
+  // A fraction of a core, including the sends that were handed over.
+  double average_load() const { return average_load_; }
   void RecordOffloadedSends(size_t count) { window_send_count_ += count; }
   bool IsUpdateDue(MonotonicTime now) const { return now >= window_start_ + kWindow; }
   // `cpu_time` is the thread's total.

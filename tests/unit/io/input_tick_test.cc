@@ -109,6 +109,15 @@ TEST_F(InputTickTest, HoldPostponesTheTickByOneIntervalAtMost) {
   EXPECT_TRUE(tick.StartTurn(regular_time, 0s));
 }
 
+TEST_F(InputTickTest, IntervalGrowsByHalfUnderHighLoad) {
+  tick.set_thread_load(0.8);
+  RunOpenLoop(1s, 20'000);
+  EXPECT_EQ(tick.interval(), 3ms);
+  tick.set_thread_load(0.6);
+  RunOpenLoop(10ms, 20'000);
+  EXPECT_EQ(tick.interval(), kInterval);
+}
+
 TEST_F(InputTickTest, ZeroIntervalDisablesIt) {
   tick = InputTick(0s);
   EXPECT_EQ(RunOpenLoop(1s, 100'000).active_fraction, 0);
