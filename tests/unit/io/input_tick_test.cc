@@ -26,7 +26,7 @@ class InputTickTest : public testing::Test {
     constexpr int kDrawsPerStep = 20;
     return RunSteps(duration, [&] {
       for (int draw = 0; draw < kDrawsPerStep; ++draw) {
-        if (random_.DrawBool(request_rate * (kStep / 1.0s) / kDrawsPerStep)) {
+        if (random_.DrawBool(request_rate * (1.0 * kStep / 1s) / kDrawsPerStep)) {
           arrivals_.push_back(now_);
         }
       }
@@ -55,7 +55,7 @@ class InputTickTest : public testing::Test {
       if (was_active) tick_unix_times.push_back(unix_time);
       for (; !arrivals_.empty() && arrivals_.front() <= now_; arrivals_.pop_front()) {
         tick.RecordRequests(1);
-        outcome.request_rate += 1.0s / duration;
+        outcome.request_rate += 1s / (1.0 * duration);
       }
     }
     return outcome;
