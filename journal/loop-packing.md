@@ -2,7 +2,7 @@
 
 ## Problem
 
-At the user's rate of 8,300 writes/s per shard, three nodes with four shards used 2.9 to 3.1 cores on one VM: 50 µs per request, about four times the saturated cost. Each copy had a thread, and paid for its own wakeups,
+At the user's rate of 8,300 writes/s per shard, three nodes with four shards used 2.9 to 3.1 cores on one VM: over 50 µs per request. Each copy had a thread, and paid for its own wakeups,
 system calls and disk submissions. A copy was also tied to its thread for life, so on two cores two primaries could share one while the other ran only replicas.
 
 With the [input tick](input-tick.md), `--threads=1` used 1.40 and 1.69 cores where the default used 2.26 and 2.27. So one thread is worth a third, but a hot shard needs a core of its own within milliseconds.

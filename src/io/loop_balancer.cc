@@ -28,7 +28,7 @@ constexpr Duration kFailedPackingDuration = 2s;
 std::vector<LoopBalancer::Move> LoopBalancer::BalanceThread(size_t thread_index, MonotonicTime now,
                                                             Duration window,
                                                             std::span<const Sample> samples) {
-  const double weight = -std::expm1(-(window / 1.0s) / (kAveragingDuration / 1.0s));
+  const double weight = -std::expm1(-1.0 * window / kAveragingDuration);
   for (const Sample& sample : samples) {
     Loop& loop = loops_[sample.loop_index];
     loop.last_load = sample.load;

@@ -45,7 +45,7 @@ class LoopPoolTest : public testing::Test {
 
   Runtime& GetLoop(size_t index) { return *pool_->runtimes()[index]; }
 
-  std::future<void> StartTask(size_t loop_index, std::function<Task<>(Runtime&)> function) {
+  std::future<void> StartTask(size_t loop_index, const std::function<Task<>(Runtime&)>& function) {
     std::promise<void> promise;
     std::future<void> future = promise.get_future();
     GetLoop(loop_index).Post([=, this, promise = std::move(promise)]() mutable {
@@ -228,6 +228,7 @@ TEST_F(LoopPoolTest, BusyLoopsSpreadAndIdleLoopsPack) {
   const auto run_until_thread_count = [&](size_t thread_count, bool is_busy) {
     std::atomic<bool> is_reached = false;
     std::vector<std::future<void>> results;
+    results.reserve(kLoopCount);
     for (size_t index = 0; index < kLoopCount; ++index) {
       results.push_back(StartTask(index, [&, index](Runtime& runtime) -> Task<> {
         while (!is_reached) {
