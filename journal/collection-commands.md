@@ -45,3 +45,16 @@ its whole last page, and no function exceeds 8% of its profile. A record for par
 | --- | --- |
 | Write runs directly, and ship them as an import | Imports replace whole slots; one collection needs a new record type and transfer |
 | COPY shares the source's blocks | A block's checksum and filter hashes include the collection id, and merges would need reference counts |
+
+## Untuned inputs
+
+We timed 54 more forms on 100, 5,000 and 100,000 members. CPU microseconds, pinkv / Valkey, at the size with the worst ratio; the median of three alternating runs on an 8-core VM.
+
+| Command | Before | Change | After |
+| --- | --- | --- | --- |
+| SINTERCARD with LIMIT 10 | 56 / 3.5 | The first window has 16 members instead of 128 | 7.2 / 2.5 |
+| ZRANDMEMBER of 10 | 84 / 17 | Samples the hash order, in which a seek interpolates | 32 / 16 |
+| HSCAN with MATCH, COUNT 1000 | 439 / 139 | A short match takes no coroutine and no yield | 296 / 118 |
+
+The first and the last are still above 2×, and so are COPY and ZRANGESTORE of large collections (4 to 5×); COPY of a long string, which Valkey shares and pinkv logs (70× at 300 KB); DUMP (up to 3.8×, with a bytewise CRC);
+APPEND (3×); SINTER of 5,000 members (3.3×); samples from 5,000 members or with repetition (2 to 3.4×); and ZADD or HSET of 50 members, ZPOPMIN and SPOP (2.1 to 2.4×).

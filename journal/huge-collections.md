@@ -20,7 +20,7 @@ anchor lives as long as the transaction's lock: after a rollback, a crash or a f
 it. Only the key count needed a change.
 
 A union first accumulated in the destination itself; it is now computed in [windows](set-algebra.md) of the hash order, which
-move through the files sequentially. One 32 KiB batch is in flight at a time, and the command pauses before the
+move through the files sequentially. One 32 KiB batch was in flight at a time ([now several](set-algebra.md#several-batches-in-flight)), and the command pauses before the
 range index is overloaded, because an overload would pause every writer.
 
 In-place changes are limited to 131,072 members per transaction, which bounds the staged memory and the undo step. A

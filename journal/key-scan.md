@@ -91,3 +91,28 @@ indicative:** CI ran on the same 32 cores, at a load average of 50 to 100, and t
 ## On an idle machine
 
 Three alternating runs against 0.2.0 confirm 10× at COUNT 1000, and show its cost: the write p99 during the scan is 5 to 7 ms instead of 2 to 3. [Performance](../docs/performance.md#saturation-scans-and-unions) has the figures.
+
+## Small pages, and the p99
+
+A page costs a round trip and a read barrier, so COUNT 10 gave 16,000 keys/s whatever the storage did. COUNT is a hint, so a scan that is being read ahead now gets at least 512 keys per page. A short scan, or one of cached
+keys, is unchanged. Names that are in memory no longer take two coroutines and a pattern match a third.
+
+Three alternating runs on an 8-core VM whose host was busy, in thousands of keys per second. "After" also has the staged request pipeline.
+
+| COUNT | Before | After |
+| --- | --- | --- |
+| 1000 | 196, 46, 281 | 177, 254, 242 |
+| 100 | 52, 108, 118 | 43, 133, 123 |
+| 10 | 22, 20, 23 | 19, 117, 105 |
+
+The benchmark's later phases start beside the abandoned scans of the earlier ones, which hold their windows for 10 s. That probably explains the remaining factor of two, and the run without a gain.
+
+We blamed the write p99 on long steps of the loop. That was wrong: the pattern match already yielded every 43 keys, and a scan of a *replica*, in another process, raises the primary's p99 about as much.
+
+| Scanned copy | Thousand keys/s | Write p99, ms |
+| --- | --- | --- |
+| None | | 3.6, 4.6, 15.2, 5.0 |
+| The primary | 237, 202, 189 | 6.4, 7.4, 9.2 |
+| A replica | 491, 259, 440 | 5.9, 10.9, 5.6 |
+
+So the cause is probably the 100 to 200 MB/s that a scan reads from the disk that all copies share here. Only reading less would help, which needs the names apart from the values in a segment.

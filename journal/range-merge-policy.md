@@ -76,3 +76,22 @@ The price is a level ratio of (total / newest)^(1/3) for such an index, so merge
   more than five reads. The per-run reads are parallel. At 24 runs, writes wait.
 - A full merge needed free space for a second copy of the index, and started over after a restart. It now runs
   [in steps](range-merge-steps.md).
+
+## Small runs
+
+The moving shard flushes 0.4 MB per checkpoint into an index of 590 MB. With four runs each flushed byte was written about twelve times, on every copy. A model with Zipf 0.99 updates gave:
+
+| Policy | Write amplification | Merges per flush | Mean runs; above 16 MB |
+| --- | --- | --- | --- |
+| Four runs | 11.6 | 0.52 | 3.5; 1.9 |
+| Four runs, binomial thresholds | 9.9 | 0.74 | 3.7 |
+| Six runs; eight | 7.3; 5.9 | 0.29; 0.19 | 4.7; 5.8 |
+| Three runs of up to 4 MB, and three larger ones | 8.5 | 0.38 | 4.7; 1.9 |
+| **Three runs of up to 4 MB, and four larger ones** | 6.8 | 0.36 | 5.1; 2.2 |
+| The same with 16 MB | 6.9 | 0.44 | 5.2; 2.9 |
+
+We expected the thresholds to be the problem, but they were within 15% of the best that we found; the run count was. The limit of four exists for disk reads, so runs that stay cached need not count. A run is small up to
+1/128 of the index and a quarter of the memory budget, if that is at least 1 MiB. The first version (1/32, and three larger runs) gained nothing in `MergePolicyTest`, which has no repeated members.
+
+In the driver of [score-cache.md](score-cache.md), a request wrote 229 instead of 372 bytes after a million requests, and 274 instead of 537 after four million. The price is 0.024 more reads per request in the longer run,
+where there were more large runs; in the shorter one it saved 0.016. Right after a restart a rank also reads the small runs, so up to eight blocks.

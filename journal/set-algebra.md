@@ -65,3 +65,9 @@ The slowest PING with the old code was 14 ms. The peak resident size was 86 MiB 
 
 A STORE form whose result is about as large as its inputs did not improve, and takes 2.5 to 4 times Valkey's time. It logs every resulting member and waits for a commit after each 32 KiB, as COPY does;
 [collection-commands.md](collection-commands.md) has the options. Every window rereads the inline inputs whole, so a union of very many disjoint small sets reads them once per window.
+
+## Several batches in flight
+
+A STORE form now lets four of its batches be uncommitted. ZUNIONSTORE of 20 disjoint sets of 3,000 took 106 ms instead of 153, and Valkey 96 (medians of five alternating runs on a noisy 8-core VM). SINTERSTORE of 25,000 members
+did not improve: 44 ms instead of 42, and Valkey 17. The rest is CPU time, about 1 µs per member in a flat profile: the memtable 30%, the flush 9%, the kernel a third. Only a record for many members, or
+writing runs directly, would halve that.
