@@ -42,7 +42,12 @@ class PeerValueSource {
   virtual std::optional<Duration> RequestRecord(SlotId slot, const KeyDigest& digest, Reason reason,
                                                 const std::shared_ptr<PeerRead>& read) = 0;
 
+  // Until then another copy is expected to go on filling its cache from this one's.
+  MonotonicTime cache_transfer_deadline() const { return cache_transfer_deadline_; }
+  void set_cache_transfer_deadline(MonotonicTime deadline) { cache_transfer_deadline_ = deadline; }
+
  private:
+  MonotonicTime cache_transfer_deadline_;
   ReadLoadMeter& meter_;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <utility>
 
@@ -44,6 +45,10 @@ constexpr uint64_t kRejectedBytesPerAgedByte = 2;
 // Copying a larger item would delay the request that triggered the cleaning.
 constexpr size_t kMaxMovedBytes = kMiB;
 constexpr uint64_t kCleaningStepBytes = 8 * kKiB;
+
+constexpr size_t kScannedItemsPerStep = 2048;
+
+constinit std::atomic<uint64_t> last_chunk_id = 0;
 
 constexpr uint64_t kMinCostedBytes = 128;
 constexpr uint64_t kMaxCostedBytes = 8 * kKiB;
@@ -120,6 +125,34 @@ std::optional<ValueCache::Item> ValueCache::Read(const KeyEntry& entry) {
   return header->GetItem();
 }
 
+bool ValueCache::Scan(ScanCursor& cursor, ItemVisitor visit) const {
+  for (size_t count = 0; count < kScannedItemsPerStep; ++count) {
+    if (cursor.chunk_index >= chunks_.size()) {
+      if (!cursor.is_first_pass) return false;
+      cursor = {.is_first_pass = false};
+      continue;
+    }
+    const Chunk& chunk = chunks_[cursor.chunk_index];
+    if (std::exchange(cursor.chunk_id, chunk.id) != chunk.id) cursor.offset = 0;
+    if (cursor.offset >= chunk.used_bytes) {
+      ++cursor.chunk_index;
+      continue;
+    }
+    const Position position =
+        cursor.chunk_index * kPositionsPerChunk + cursor.offset / kItemAlignment;
+    const ItemHeader& header = *GetHeader(position);
+    cursor.offset += header.GetAllocatedBytes();
+    const int level = clock_.GetLevel(header.score);
+    if (header.slot == kNoSlot || (level >= kFrequentLevel) != cursor.is_first_pass) continue;
+    const KeyEntry* entry = tables_.FindEntry(header.slot, header.digest);
+    if (entry && entry->cache_position == position &&
+        !visit(header.slot, header.GetItem(), level)) {
+      break;
+    }
+  }
+  return true;
+}
+
 // ---- Priorities
 
 // A period has 1,024 accesses, or fewer in a cache below 16 MiB.
@@ -177,8 +210,7 @@ void ValueCache::Store(SlotId slot, KeyEntry& entry, Item item, Access access) {
                     .value_size = item.value.size(),
                     .access_period = previous ? previous->access_period : GetAccessPeriod() ^ 128U};
   const size_t size = header.GetNeededBytes();
-  if (header.key_size != item.key.size() || header.value_size != item.value.size() ||
-      size > std::bit_floor(capacity_bytes_ / kProbationDivisor)) [[unlikely]] {
+  if (!IsStorable(header, item)) [[unlikely]] {
     Erase(entry);
     entry.cache_position = 0;
     return;
@@ -203,7 +235,32 @@ void ValueCache::Store(SlotId slot, KeyEntry& entry, Item item, Access access) {
     if (position == 0) return;
     entry.cache_position = position;
   }
-  ItemHeader* stored = new (GetHeader(entry.cache_position)) ItemHeader(header);
+  WriteItem(entry.cache_position, header, item);
+}
+
+bool ValueCache::Adopt(SlotId slot, KeyEntry& entry, Item item, int level) {
+  const ItemHeader header{
+      .digest = entry.digest,
+      .slot = slot,
+      .score = clock_.GetScore(std::clamp(level, AccessClock::kMinLevel, AccessClock::kMaxLevel)),
+      .key_size = item.key.size(),
+      .value_size = item.value.size()};
+  if (ComputeOccupancyExcess() >= 0) return false;
+  if (FindHeader(entry) || !IsStorable(header, item)) return true;
+  const Position position = AllocateItem(main_, header.GetNeededBytes());
+  if (position == 0) return false;
+  entry.cache_position = position;
+  WriteItem(position, header, item);
+  return true;
+}
+
+bool ValueCache::IsStorable(const ItemHeader& header, Item item) const {
+  return header.key_size == item.key.size() && header.value_size == item.value.size() &&
+         header.GetNeededBytes() <= std::bit_floor(capacity_bytes_ / kProbationDivisor);
+}
+
+void ValueCache::WriteItem(Position position, const ItemHeader& header, Item item) {
+  ItemHeader* stored = new (GetHeader(position)) ItemHeader(header);
   char* value = std::copy_n(item.key.begin(), item.key.size(), reinterpret_cast<char*>(stored + 1));
   std::copy_n(item.value.begin(), item.value.size(), value);
 }
@@ -254,7 +311,8 @@ ValueCache::Position ValueCache::AllocateItem(Queue& queue, size_t item_size) {
     }
     queue.open_index = queue.chunk_indexes.emplace_back(free_indexes_.back());
     free_indexes_.pop_back();
-    chunks_[queue.open_index] = {.memory = MemoryBlock(size), .queue = &queue};
+    chunks_[queue.open_index] = {
+        .memory = MemoryBlock(size), .queue = &queue, .id = ++last_chunk_id};
     queue.size_bytes += size;
   }
   Chunk& chunk = chunks_[queue.open_index];

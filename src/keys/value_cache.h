@@ -48,6 +48,21 @@ class ValueCache {
   // Precedes the removal of `entry`.
   void Erase(const KeyEntry& entry);
 
+  // The position of a scan that visits the frequent items first, and then the others.
+  struct ScanCursor {
+    bool is_first_pass = true;
+    uint32_t chunk_index = 1;
+    uint64_t chunk_id = 0;
+    uint32_t offset = 0;
+  };
+  // Gets the slot and the access level of an item, and returns false to end the step.
+  using ItemVisitor = absl::FunctionRef<bool(SlotId, Item, int)>;
+  // One bounded step. Returns false at the end. Items that move meanwhile may be missed.
+  bool Scan(ScanCursor& cursor, ItemVisitor visit) const;
+  // Stores the key's current value with another cache's access level, unless it is cached. Returns
+  // false, and evicts nothing, if the cache is full.
+  bool Adopt(SlotId slot, KeyEntry& entry, Item item, int level);
+
   // At most 4 GiB are used.
   void SetCapacity(uint64_t capacity_bytes);
   uint64_t memory_bytes() const { return probation_.size_bytes + main_.size_bytes; }
@@ -66,6 +81,7 @@ class ValueCache {
   struct Chunk {
     MemoryBlock memory;
     Queue* queue = nullptr;
+    uint64_t id = 0;  // Unique in the process.
     uint32_t used_bytes = 0;
     uint32_t cleaned_bytes = 0;
     uint32_t live_bytes = 0;
@@ -74,6 +90,8 @@ class ValueCache {
   ItemHeader* GetHeader(Position position) const;
   // Null if the key has no item.
   ItemHeader* FindHeader(const KeyEntry& entry) const;
+  bool IsStorable(const ItemHeader& header, Item item) const;
+  void WriteItem(Position position, const ItemHeader& header, Item item);
   uint8_t GetAccessPeriod() const;
   void CountAccess(ItemHeader& header);
   void AdvanceClock(uint64_t byte_count);

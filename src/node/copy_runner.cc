@@ -113,6 +113,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(repair.Run(context, *replicator));
   scope.Spawn(RunPeerReadClient(context, node.read_load));
   scope.Spawn(RunPeerReadServer(context, node.read_load));
+  scope.Spawn(WarmValueCache(context));
   scope.Spawn(ScrubCopy(*store, repair, node.options.scrub_interval));
   scope.Spawn(ServeClients(client_context, *client_listener));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,

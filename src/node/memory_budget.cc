@@ -52,12 +52,24 @@ struct CopySample {
   MemoryUsage usage;
 };
 
+// The newest member inherits the role of a primary whose node is being replaced.
+bool WillBecomePrimary(const ClusterView& view, const ServedCopy& copy) {
+  const auto shard = view.shards.find(copy.shard);
+  const auto placement = view.placements.find(copy.shard);
+  if (shard == view.shards.end() || placement == view.placements.end()) return false;
+  const ShardRecord& record = shard->second.record;
+  const Member* primary = record.FindMember(record.primary);
+  return primary != nullptr && !placement->second.record.HasNode(primary->node) &&
+         record.members.back().copy == copy.id;
+}
+
 Task<std::vector<CopySample>> SampleCopies(NodeLoop& loop) {
   std::vector<CopySample> samples;
   samples.reserve(loop.open_copies.size());
   for (const auto& [shard, copy] : loop.open_copies) {
-    samples.push_back(
-        {copy->id, copy->store.is_writing(), copy->request_count, copy->store.GetMemoryUsage()});
+    const bool is_primary =
+        copy->store.is_writing() || WillBecomePrimary(*loop.cluster.view(), *copy);
+    samples.push_back({copy->id, is_primary, copy->request_count, copy->store.GetMemoryUsage()});
   }
   co_return samples;
 }

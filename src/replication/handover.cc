@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/logging.h"
+#include "keys/peer_value_source.h"
 #include "replication/heartbeat_schedule.h"
 #include "replication/primary_load_graph.h"
 #include "replication/slow_disk_detector.h"
@@ -136,6 +137,12 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
         context.cluster.view()->HasNodeFlag(context.self.node, &NodeRecord::is_disk_full);
     const Duration max_delay = is_urgent ? kMaxResignationDelay : kMaxPlannedDelay;
     if (delay < max_delay && !is_disk_slow) {
+      // A successor with an empty cache would need four times the disk reads.
+      const PeerValueSource* values = context.store.context().peer_values;
+      if (!is_urgent && values != nullptr && runtime.Now() < values->cache_transfer_deadline()) {
+        runtime.ReachProbe("handover.waits_for_cache");
+        continue;
+      }
       const Duration timeout = kMinApplyTimeout + (kMaxApplyTimeout - kMinApplyTimeout) *
                                                       (delay / 1ms) / (max_delay / 1ms);
       if (!co_await WaitUntilLogIsApplied(context, primary, successor.copy, timeout)) {

@@ -22,6 +22,8 @@ struct PeerReadRequest {
 
   EpochHistory history;  // Of the requester's applied log.
   std::vector<Read> reads;
+  // Instead of reads. The answer is a CachePage, which continues the connection's previous one.
+  bool asks_for_cache_page = false;
 };
 
 struct PeerReadReply {

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxRunningReadCount = 256;
 constexpr size_t kMaxQueuedOutputBytes = kMiB;
+constexpr size_t kCachePageBytes = 128 * kKiB;
+constexpr Duration kMaxCachePageInterval = 250ms;
 
 class PeerReadSession {
  public:
@@ -21,6 +23,10 @@ class PeerReadSession {
   Task<> Run() {
     while (auto request = co_await WithTimeout(runtime_, 2 * kPeerReadIdleTimeout, Receive())) {
       store_.RequestApply();
+      if (request->asks_for_cache_page) {
+        co_await SendCachePage();
+        continue;
+      }
       const auto history = std::make_shared<const EpochHistory>(std::move(request->history));
       for (const PeerReadRequest::Read& read : request->reads) {
         if (running_read_count_ == kMaxRunningReadCount) {
@@ -37,6 +43,14 @@ class PeerReadSession {
   Task<Result<PeerReadRequest>> Receive() {
     CO_RETURN_IF_ERROR(co_await connection_.WaitForOutput(kMaxQueuedOutputBytes));
     co_return co_await connection_.Receive<PeerReadRequest>();
+  }
+
+  Task<> SendCachePage() {
+    Result<CachePage> page = co_await records_.ReadCachePage(cache_cursor_, kCachePageBytes);
+    if (PeerValueSource* source = store_.context().peer_values; source && page && !page->is_last) {
+      source->set_cache_transfer_deadline(runtime_.Now() + kMaxCachePageInterval);
+    }
+    page ? connection_.Send(*page) : connection_.SendError(page.error());
   }
 
   // The requester has its own disk, so a miss serves it better than a wait.
@@ -81,6 +95,7 @@ class PeerReadSession {
   PeerConnection& connection_;
   size_t running_read_count_ = 0;
   PeerReadReply reply_;
+  ValueCache::ScanCursor cache_cursor_;
   TaskScope scope_;
 };
 

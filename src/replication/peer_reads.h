@@ -9,10 +9,13 @@
 
 namespace pinkv {
 
-// Both never return, and the store outlives them.
+// They never return, and the store outlives them.
 
 // While it runs, the store may send its cold reads to the voters on other hosts.
 Task<> RunPeerReadClient(CopyContext& context, ReadLoadMeter& meter);
 Task<> RunPeerReadServer(CopyContext& context, ReadLoadMeter& meter);
+// Fills the value cache from the primary's after the copy has opened or has been seeded, so that it
+// does not become primary with an empty one.
+Task<> WarmValueCache(CopyContext& context);
 
 }  // namespace pinkv

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "keys/value_reader.h"
+
 namespace pinkv {
 namespace {
 
@@ -89,6 +91,40 @@ Task<Result<std::string>> StoreRepair::ReadRecord(RecordAddress address) {
   CO_RETURN_IF_ERROR(check_version());
   CO_RETURN_IF_ERROR(record);
   co_return EncodeWithoutExpiry(*record);
+}
+
+Task<Result<CachePage>> StoreRepair::ReadCachePage(ValueCache::ScanCursor& cursor,
+                                                   size_t max_bytes) {
+  CO_RETURN_IF_ERROR(co_await WaitUntilApplied({}));
+  CachePage page{.history = TruncateHistory(core_.log->history(), core_.applied.address)};
+  size_t page_bytes = 0;
+  const auto add_item = [&](SlotId slot, ValueCache::Item item, int level) {
+    const size_t size = item.key.size() + item.value.size();
+    if (size > max_bytes) return true;
+    page.items.push_back({slot, std::string(item.key), std::string(item.value), level});
+    page_bytes += size;
+    return page_bytes < max_bytes;
+  };
+  page.is_last = !core_.keys->values().cache().Scan(cursor, add_item);
+  co_return page;
+}
+
+Task<Result<bool>> StoreRepair::AdoptCachePage(const CachePage& page) {
+  CO_RETURN_IF_ERROR(co_await WaitUntilApplied(page.history.end));
+  CO_RETURN_IF_ERROR(CheckSameLog(page.history));
+  KeyIndex& keys = *core_.keys;
+  for (const CachePage::Item& item : page.items) {
+    if (item.slot.value >= kSlotCount) continue;
+    const KeyDigest digest = core_.hasher.ComputeDigest(item.key);
+    const std::optional<LogAddress> current_since = keys.FindCurrentSince(item.slot, digest);
+    if (!current_since || *current_since > page.history.end) continue;
+    KeyEntry& entry = *keys.space().tables().FindEntry(item.slot, digest);
+    if (!keys.values().cache().Adopt(item.slot, entry, {item.key, item.value}, item.level)) {
+      co_return false;
+    }
+    core_.runtime.ReachProbe("peer_read.value_adopted");
+  }
+  co_return true;
 }
 
 // Only `recover-shard --accept-data-loss` lets two applied logs diverge.

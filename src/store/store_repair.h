@@ -6,7 +6,9 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "keys/value_cache.h"
 #include "log/repair_source.h"
 #include "store/store.h"
 
@@ -25,6 +27,20 @@ struct VersionedPage {
   LogAddress address;  // The page shows the state at this applied address.
 };
 
+// Part of a value cache.
+struct CachePage {
+  struct Item {
+    SlotId slot;
+    std::string key;
+    std::string value;
+    int level = 0;  // See AccessClock.
+  };
+
+  EpochHistory history;  // The items are current at its end.
+  std::vector<Item> items;
+  bool is_last = false;
+};
+
 // Requires StorageContext::repair. Methods fail with kUnavailable unless the store is complete.
 class StoreRepair {
  public:
@@ -37,6 +53,12 @@ class StoreRepair {
   // Waits until address.first is applied. Fails with kNotFound unless this copy can tell that it
   // has exactly that record, and with a media error or kDataLoss if it cannot read it.
   Task<Result<std::string>> ReadRecord(RecordAddress address);
+
+  // Returns about `max_bytes` of items, none of them larger.
+  Task<Result<CachePage>> ReadCachePage(ValueCache::ScanCursor& cursor, size_t max_bytes);
+  // Waits until the page's address is applied, and caches the items whose keys have not changed
+  // since. Returns false once the cache is full.
+  Task<Result<bool>> AdoptCachePage(const CachePage& page);
 
   // Follows a read for another copy, whose applied log has `history`. Fails with kConflict if the
   // result may come from a different log.

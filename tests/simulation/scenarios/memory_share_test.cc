@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/scenarios/scenario.h"
+#include "store/store_repair.h"
 
 namespace pinkv {
 namespace {
@@ -33,6 +34,76 @@ TEST(MemoryShareScenario, CacheMemoryFollowsThePrimaryRole) {
   ASSERT_EQ(&scenario.GetPrimaryNode(shard), &second);
   write_keys();
   EXPECT_GT(get_cache_bytes(second), 3 * replica_bytes);
+}
+
+// A primary whose cache holds about 8 MB that no client uses any more.
+class CacheWarmingScenario : public testing::Test {
+ protected:
+  static constexpr int kKeyCount = 1000;
+
+  CacheWarmingScenario() {
+    for (int index = 0; index < kKeyCount; ++index) WriteKey(index, 'a');
+    scenario.RunFor(3s);
+  }
+
+  void WriteKey(int index, char letter) {
+    scenario.CallPrimary({"SET", std::to_string(index), std::string(8 * kKiB, letter)});
+  }
+  std::string ReadFirstLetter(SimulatedNode& node, int index) {
+    return scenario.CallCopy(node, kShard, {"GETRANGE", std::to_string(index), "0", "0"});
+  }
+  uint64_t CountColdReads(SimulatedNode& node) {
+    return node.FindCopy(kShard)->store.context().cold_read_count;
+  }
+
+  static constexpr ShardId kShard{0};
+  Scenario scenario{testing::UnitTest::GetInstance()->current_test_info()->name(),
+                    {.shard_count = 1}};
+};
+
+TEST_F(CacheWarmingScenario, ReplacementInheritsThePrimaryRoleWithItsCache) {
+  SimulatedNode& spare = scenario.FindSpareNode();
+  scenario.SubmitAdminCommand(
+      {"replace-node", scenario.GetPrimaryNode(kShard).name(), spare.name()});
+  ASSERT_TRUE(scenario.simulation().RunUntil(
+      [&] { return &scenario.GetPrimaryNode(kShard) == &spare; }, 1min));
+  scenario.RunFor(1s);
+  for (int index = 0; index < kKeyCount; ++index)
+    ASSERT_EQ(ReadFirstLetter(spare, index), R"("a")");
+  EXPECT_EQ(CountColdReads(spare), 0U);
+  EXPECT_GT(scenario.GetProbeCount("handover.waits_for_cache"), 0U);
+}
+
+TEST_F(CacheWarmingScenario, RestartedCopyWarmsUpDuringWrites) {
+  SimulatedNode& replica = scenario.FindReplicaNode();
+  replica.Crash();
+  replica.Start();
+  ASSERT_TRUE(scenario.simulation().RunUntil(
+      [&] { return scenario.GetProbeCount("peer_read.value_adopted") > 0; }, 10s));
+  for (int index = kKeyCount - 1; index >= 0; index -= 2) WriteKey(index, 'b');
+  scenario.RunFor(3s);
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(ReadFirstLetter(replica, index), index % 2 == 1 ? R"("b")" : R"("a")");
+  }
+  // A checkpoint that begins between a page's arrival and its adoption voids that page.
+  EXPECT_LT(CountColdReads(replica), kKeyCount / 10U);
+}
+
+TEST_F(CacheWarmingScenario, PageSuppliesNoValueThatHasChangedSince) {
+  SimulatedNode& primary = scenario.GetPrimaryNode(kShard);
+  SimulatedNode& replica = scenario.FindReplicaNode();
+  StoreRepair source(primary.FindCopy(kShard)->store);
+  StoreRepair target(replica.FindCopy(kShard)->store);
+  ValueCache::ScanCursor cursor{.is_first_pass = false};
+  const auto page =
+      scenario.simulation().RunTask(primary.machine(), source.ReadCachePage(cursor, 16 * kKiB));
+  ASSERT_TRUE(page && !page->items.empty());
+  const std::string key = page->items.front().key;
+  // No cache takes a value of this size.
+  scenario.CallPrimary({"SET", key, std::string(8 * kMiB, 'b')});
+  ASSERT_EQ(ReadFirstLetter(replica, std::stoi(key)), R"("b")");
+  ASSERT_TRUE(scenario.simulation().RunTask(replica.machine(), target.AdoptCachePage(*page)));
+  EXPECT_EQ(ReadFirstLetter(replica, std::stoi(key)), R"("b")");
 }
 
 }  // namespace
