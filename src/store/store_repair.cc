@@ -106,6 +106,7 @@ Task<Result<CachePage>> StoreRepair::ReadCachePage(ValueCache::ScanCursor& curso
     return page_bytes < max_bytes;
   };
   page.is_last = !core_.keys->values().cache().Scan(cursor, add_item);
+  page.are_frequent_items_left = cursor.is_first_pass;
   co_return page;
 }
 

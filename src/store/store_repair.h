@@ -38,6 +38,7 @@ struct CachePage {
 
   EpochHistory history;  // The items are current at its end.
   std::vector<Item> items;
+  bool are_frequent_items_left = false;
   bool is_last = false;
 };
 

@@ -74,7 +74,10 @@ TEST_F(CacheWarmingScenario, ReplacementInheritsThePrimaryRoleWithItsCache) {
   EXPECT_GT(scenario.GetProbeCount("handover.waits_for_cache"), 0U);
 }
 
-TEST_F(CacheWarmingScenario, RestartedCopyWarmsUpDuringWrites) {
+TEST_F(CacheWarmingScenario, RestartedCopyTakesTheFrequentValuesDuringWrites) {
+  for (int count = 0; count < 12 * kKeyCount; ++count) {
+    ReadFirstLetter(scenario.GetPrimaryNode(kShard), count % kKeyCount);
+  }
   SimulatedNode& replica = scenario.FindReplicaNode();
   replica.Crash();
   replica.Start();
