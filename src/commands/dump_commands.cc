@@ -135,7 +135,8 @@ Task<Status> ValidateMembers(CommandContext& context, DumpPayload payload) {
     if (!member || std::isnan(member->score) || member->name.size() > kMaxMemberNameBytes) {
       co_return MakeUserError(kBadPayloadError);
     }
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+    // The reader may have decompressed it.
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context, CountIterations(member->value)));
   }
 }
 

@@ -5,6 +5,9 @@
 #include <string>
 
 #include "commands/errors.h"
+#include "commands/rdb_compact.h"
+#include "resp/numbers.h"
+#include "resp/request_parser.h"
 
 namespace pinkv {
 namespace {
@@ -60,6 +63,19 @@ uint64_t ReadLength(ByteReader& reader) {
   return 0;
 }
 
+Result<std::string_view> ReadCompressedString(ByteReader& reader, std::string& storage) {
+  reader.ReadBytes(1);
+  const uint64_t compressed_size = ReadLength(reader);
+  const uint64_t size = ReadLength(reader);
+  if (size > kMaxBulkBytes) {
+    return MakeUserError(fmt::format(
+        "ERR DUMP payload has a compressed string of {} bytes, which exceeds the limit of {}", size,
+        kMaxBulkBytes));
+  }
+  if (!DecompressLzf(reader.ReadBytes(compressed_size), size, storage)) reader.MarkInvalid();
+  return storage;
+}
+
 // The result points into the input, or into `storage` if it had to be decoded.
 Result<std::string_view> ReadString(ByteReader& reader, std::string& storage) {
   const auto read_integer = [&]<typename Integer>(Integer) -> std::string_view {
@@ -74,7 +90,7 @@ Result<std::string_view> ReadString(ByteReader& reader, std::string& storage) {
     case kInt32String:
       return read_integer(int32_t{});
     case kCompressedString:
-      return MakeUnsupportedError("LZF string");
+      return ReadCompressedString(reader, storage);
     default:
       return reader.ReadBytes(ReadLength(reader));
   }
@@ -118,7 +134,45 @@ std::unique_ptr<PayloadReader> CreatePlainReader(ValueType type, std::string_vie
   return std::make_unique<PlainReader>(type, body);
 }
 
-// To support an encoding, derive a PayloadReader and complete its row.
+// One string that encodes a sequence: each member's name, and then its value or its score.
+template <CompactEncoding Encoding>
+class SequenceReader final : public PayloadReader {
+ public:
+  SequenceReader(ValueType type, std::string_view body) : type_(type), body_(body) {}
+
+  Result<std::optional<CollectionMember>> ReadNextMember() override {
+    if (!elements_) {
+      ASSIGN_OR_RETURN(const std::string_view bytes, ReadString(body_, decompressed_));
+      if (!body_.ok() || !body_.empty()) return MakeUserError(kBadPayloadError);
+      elements_.emplace(Encoding, bytes);
+    }
+    const std::optional<std::string_view> name = elements_->ReadElement(decoded_name_);
+    if (!elements_->ok()) return MakeUserError(kBadPayloadError);
+    if (!name) return std::nullopt;
+    if (type_ == ValueType::kSet) return CollectionMember{.name = *name};
+    const std::optional<std::string_view> value = elements_->ReadElement(decoded_value_);
+    if (!value) return MakeUserError(kBadPayloadError);
+    if (type_ == ValueType::kHash) return CollectionMember{.name = *name, .value = *value};
+    const std::optional<double> score = ParseSaturatingDouble(*value);
+    if (!score) return MakeUserError(kBadPayloadError);
+    return CollectionMember{.name = *name, .score = *score};
+  }
+
+ private:
+  ValueType type_;
+  ByteReader body_;
+  std::string decompressed_;
+  std::optional<CompactReader> elements_;
+  std::string decoded_name_;
+  std::string decoded_value_;
+};
+
+template <CompactEncoding Encoding>
+std::unique_ptr<PayloadReader> CreateSequenceReader(ValueType type, std::string_view body) {
+  return std::make_unique<SequenceReader<Encoding>>(type, body);
+}
+
+// RESTORE refuses those without a reader. Redis 6 and later do not write 3 and 9.
 struct RdbEncoding {
   uint8_t id;
   std::string_view name;
@@ -137,16 +191,16 @@ constexpr RdbEncoding kEncodings[] = {
     {7, "module"},
     {9, "hash zipmap"},
     {10, "list ziplist"},
-    {11, "set intset"},
-    {12, "zset ziplist"},
-    {13, "hash ziplist"},
+    {11, "set intset", ValueType::kSet, CreateSequenceReader<CompactEncoding::kIntset>},
+    {12, "zset ziplist", ValueType::kSortedSet, CreateSequenceReader<CompactEncoding::kZiplist>},
+    {13, "hash ziplist", ValueType::kHash, CreateSequenceReader<CompactEncoding::kZiplist>},
     {14, "list quicklist"},
     {15, "stream"},
-    {16, "hash listpack"},
-    {17, "zset listpack"},
+    {16, "hash listpack", ValueType::kHash, CreateSequenceReader<CompactEncoding::kListpack>},
+    {17, "zset listpack", ValueType::kSortedSet, CreateSequenceReader<CompactEncoding::kListpack>},
     {18, "list quicklist"},
     {19, "stream"},
-    {20, "set listpack"},
+    {20, "set listpack", ValueType::kSet, CreateSequenceReader<CompactEncoding::kListpack>},
     {21, "stream"},
     {22, "hash with field TTLs"},
     {23, "hash listpack with field TTLs"},

@@ -188,7 +188,7 @@ def test_client_filters_match_valkey(start_cluster, valkey_address):
         assert apply_client_filter(address, words) == expected, words
 
 
-def test_restore_reads_plain_payloads_of_valkey_and_names_the_others(
+def test_restore_reads_the_payloads_of_valkey_and_names_unsupported_ones(
     shared_cluster, valkey_address
 ):
     long_text = random.Random(1).randbytes(100).decode("latin-1")
@@ -202,9 +202,12 @@ def test_restore_reads_plain_payloads_of_valkey_and_names_the_others(
             (["hset", long_text, "300", "1", long_text], None),
             (["sadd", long_text, "1"], None),
             (["zadd", "inf", long_text, "0.1", "5"], None),
-            (["set", "x" * 100], "LZF string"),
-            (["hset", "field", "1"], "hash listpack"),
-            (["sadd", "1"], "set intset"),
+            (["set", "x" * 100 + long_text * 900], None),
+            (["hset", "field", "1", "-5000", "text" * 15, "", "70000000000"], None),
+            (["hset", *(f"sku{index // 2}" for index in range(200))], None),
+            (["sadd", "1", "-9223372036854775808"], None),
+            (["sadd", "a", "-4096", "8000000"], None),
+            (["zadd", "-inf", "a", "1e-320", "5", "1e300", "b", "12", "c"], None),
             (["rpush", "1"], "list quicklist"),
         ]:
             valkey.execute_command("del", "dumped")

@@ -30,7 +30,7 @@ constexpr const char* kOperands[] = {
 std::string ConsumeDumpPayload(FuzzedDataProvider& input) {
   const bool is_legacy = input.ConsumeBool();
   std::string payload = is_legacy ? "\x01" : "";
-  payload += input.ConsumeIntegralInRange<char>(0, 5);
+  payload += input.ConsumeIntegralInRange<char>(0, is_legacy ? 5 : 20);
   payload += input.ConsumeBytesAsString(input.ConsumeIntegralInRange<size_t>(0, 40));
   if (!is_legacy) AppendFixed(payload, uint16_t{9});
   RdbChecksum rdb_checksum;
