@@ -1,16 +1,19 @@
 """Nodes on several hosts, which are loopback addresses here, and a second cluster on one etcd."""
 
+import re
 import socketserver
 import threading
+import urllib.request
 from contextlib import ExitStack, suppress
 
 import pytest
 
-from harness import reserve_ports, wait_until
+from harness import Connection, reserve_ports, wait_until
 from harness.credentials import Credentials
 from harness.process import run_process
 
 PORTS_PER_NODE = 20
+METRICS_PORT_OFFSET = 9
 
 
 def get_etcd_url(cluster):
@@ -58,6 +61,33 @@ def test_copies_spread_to_new_hosts_under_load(start_node, start_loaded_cluster)
     expected_hosts = [["127.0.0.1", "127.0.0.2", "127.0.0.3"]] * 2
     wait_until(lambda: list_hosts(cluster) == expected_hosts, "the shards are on three hosts")
     assert cluster.get_status()["placement_detail"] == ""
+
+
+def test_copy_on_a_new_host_takes_the_frequent_values(start_node, start_cluster):
+    cluster = start_cluster(shard_count=1, checkpoint_interval="200ms")
+    values = {f"key{index}": f"{index:04}".encode() * 1000 for index in range(2000)}
+    with cluster.connect_to_primary("key0") as primary:
+        for key, value in values.items():
+            primary.execute_command("SET", key, value)
+        for _ in range(12):
+            primary.execute_pipeline(("GETRANGE", key, 0, 0) for key in values)
+
+    start_node(cluster, "second", "--bind=127.0.0.2")
+    wait_until(lambda: list_hosts(cluster) == [["127.0.0.1"] * 2 + ["127.0.0.2"]], "the move")
+    node = next(node for node in cluster.get_status()["nodes"] if node["name"] == "second")
+    metrics_port = int(node["address"].partition(":")[2]) + METRICS_PORT_OFFSET
+
+    def get_metric(name):
+        with urllib.request.urlopen(f"http://127.0.0.1:{metrics_port}/metrics") as response:
+            return float(re.search(rf"^pinkv_{name}\S* (.*)", response.read().decode(), re.M)[1])
+
+    value_bytes = sum(map(len, values.values()))
+    wait_until(lambda: get_metric("copy_cache_memory_bytes") > value_bytes, "the cache is warm")
+    copy = next(copy for copy in cluster.get_copies(0) if copy["node"] == "second")
+    with Connection(copy["address"]) as replica:
+        replica.execute_command("READONLY")
+        assert {key: replica.execute_command("GET", key) for key in values} == values
+    assert get_metric("copy_cold_reads_total") < len(values) / 2
 
 
 def test_second_cluster_on_one_etcd_is_refused(build, start_node, start_cluster, tmp_path):
