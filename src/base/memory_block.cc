@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/huge_page_retention.h"
 
 namespace pinkv {
 namespace {
@@ -30,15 +31,12 @@ char* MapHugePage() {
 class HugePageReserve {
  public:
   char* Allocate() {
-    if (const std::lock_guard lock(mutex_); head_ != nullptr) {
-      --count_;
-      return reinterpret_cast<char*>(std::exchange(head_, head_->next));
-    }
+    if (const std::lock_guard lock(mutex_); head_ != nullptr) return PopPage();
     return MapHugePage();
   }
 
   void Free(char* page) {
-    if (const std::lock_guard lock(mutex_); count_ < max_count_) {
+    if (const std::lock_guard lock(mutex_); count_ < GetCapacity()) {
       ++count_;
       head_ = new (page) Node{head_};
       return;
@@ -46,7 +44,13 @@ class HugePageReserve {
     munmap(page, kHugePageBytes);
   }
 
+  void ChangeRetentionCount(int change) {
+    const std::lock_guard lock(mutex_);
+    retention_count_ += change;
+  }
+
   void Refill(size_t max_count) {
+    while (char* page = TakeExcessPage()) munmap(page, kHugePageBytes);
     for (size_t count = SetMaxCount(max_count); count < std::min(max_count / 2, kMaxRefillCount);
          ++count) {
       char* page = MapHugePage();
@@ -57,6 +61,9 @@ class HugePageReserve {
 
  private:
   static constexpr size_t kMaxRefillCount = 8;
+  // The buffers of one transfer take up to about this many pages.
+  static constexpr size_t kPagesPerRetention = 4;
+  static constexpr int kMaxRetentionCount = 3;
 
   struct Node {
     Node* next;
@@ -69,10 +76,26 @@ class HugePageReserve {
     return count_;
   }
 
+  // Null if the reserve is within its capacity.
+  char* TakeExcessPage() {
+    const std::lock_guard lock(mutex_);
+    return count_ > GetCapacity() ? PopPage() : nullptr;
+  }
+
+  // Both require `mutex_`.
+  size_t GetCapacity() const {
+    return max_count_ + kPagesPerRetention * std::min(retention_count_, kMaxRetentionCount);
+  }
+  char* PopPage() {
+    --count_;
+    return reinterpret_cast<char*>(std::exchange(head_, head_->next));
+  }
+
   std::mutex mutex_;
   Node* head_ = nullptr;
   size_t count_ = 0;
   size_t max_count_ = 0;
+  int retention_count_ = 0;
 };
 
 constinit HugePageReserve reserve;
@@ -82,6 +105,10 @@ constinit HugePageReserve reserve;
 void RefillHugePageReserve(size_t capacity_bytes) {
   reserve.Refill(capacity_bytes / kHugePageBytes);
 }
+
+HugePageRetention::HugePageRetention() { reserve.ChangeRetentionCount(1); }
+
+HugePageRetention::~HugePageRetention() { reserve.ChangeRetentionCount(-1); }
 
 MemoryBlock::MemoryBlock(size_t size)
     : data_(size == kHugePageBytes ? reserve.Allocate() : new char[size], Deleter{size}) {}

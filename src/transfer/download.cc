@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/huge_page_retention.h"
 #include "base/logging.h"
 #include "log/repair_source.h"
 #include "transfer/file_verification.h"
@@ -286,6 +287,7 @@ class Download {
   Task<Status> ReceiveFiles() {
     ++context_.scheduler.download_count();
     const absl::Cleanup end_download = [this] { --context_.scheduler.download_count(); };
+    const HugePageRetention buffer_pages;
     CO_RETURN_IF_ERROR(co_await JoinStripes());
     pipeline_.sync_interval_bytes =
         std::max(kBackgroundStepBytes, progress_.bytes_total / kSyncsPerDownload);
@@ -305,6 +307,7 @@ class Download {
       if (IsRelayed()) state_.relay.SkipTo({index});
       CO_ASSIGN_OR_RETURN(PartialFile file, co_await BeginFile(index));
       while (file.writer->verified_bytes() < file.writer->data_bytes()) {
+        if (runtime_.IsTimeSliceOver()) co_await runtime_.Yield();
         CO_RETURN_IF_ERROR(co_await ReceiveChunks(index, *file.writer));
       }
       Semaphore::Permit permit = co_await finishing_permits_.Acquire();

@@ -57,6 +57,7 @@ Task<Status> FrameSender::Run() {
     frames_.pop_front();
     changed_.NotifyAll();
     CO_RETURN_IF_ERROR(source_.RecordProgress());
+    if (runtime_.IsTimeSliceOver()) co_await runtime_.Yield();
   }
 }
 

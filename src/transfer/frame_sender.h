@@ -4,6 +4,7 @@
 #include <deque>
 #include <span>
 
+#include "base/huge_page_retention.h"
 #include "transfer/chunks.h"
 #include "transfer/file_source.h"
 #include "transfer/frame_compression.h"
@@ -44,6 +45,7 @@ class FrameSender {
   Task<> ReadFrames(FileRef file, std::vector<Chunk> chunks, bool skips_checksums,
                     std::vector<PendingFrame*> frames);
 
+  const HugePageRetention buffer_pages_;
   TransferStore& store_;
   Runtime& runtime_;
   FileSource& source_;

@@ -171,6 +171,7 @@ class Upload {
     const FileRef& file = entry.file->data_file();
     Result<SectionDirectory> directory = co_await ReadLiveDirectory(entry);
     if (!directory) co_return std::unexpected(source_->HandleReadError(file, directory.error()));
+    if (runtime_.IsTimeSliceOver()) co_await runtime_.Yield();
     std::vector<Chunk> chunks = ListChunks(*directory);
     if (request.first_chunk > chunks.size()) {
       co_return MakeError(ErrorCode::kInvalidArgument, "first_chunk {} exceeds the chunk count {}",
