@@ -14,8 +14,8 @@ constexpr Duration kMaxPeriod = 250ms;
 // The intervals of a series differ by at most the period divided by this.
 constexpr int kPeriodToleranceDivisor = 8;
 constexpr int kSeriesStallCount = 4;
-// Stalls at a lower rate do not come from the bandwidth of background work.
-constexpr double kMinQuota = 24 * kMiB;
+// Stalls at a lower rate normally come from an IOPS cap, which has the same period.
+constexpr double kMinQuota = 64 * kMiB;
 
 // The rest is left to the log and to cold reads.
 constexpr double kTransferFraction = 0.9;
@@ -43,12 +43,16 @@ void BandwidthQuota::RecordLatency(MonotonicTime now, Duration latency) {
 }
 
 void BandwidthQuota::RecordQuota(MonotonicTime now, double rate) {
-  if (rate < kMinQuota) return;
   // Stalls within the limit have another cause, such as an IOPS cap, or the quota has shrunk. The
-  // next series measures it in either case, and the estimate cannot ratchet down.
+  // next series measures it in either case, and the estimate cannot ratchet down. Stalls
+  // with hardly any background work say nothing about it.
   const std::optional<double> limit = GetTransferLimit(now);
-  quota_ = limit && rate <= *limit ? std::nullopt : std::optional(rate);
-  quota_time_ = now;
+  if (limit && rate <= *limit && rate >= kMinQuota / 2) {
+    quota_.reset();
+  } else if (rate >= kMinQuota) {
+    quota_ = rate;
+    quota_time_ = now;
+  }
 }
 
 std::optional<double> BandwidthQuota::GetTransferLimit(MonotonicTime now) const {

@@ -262,7 +262,7 @@ TEST_F(ReadQuotaTest, VerificationStaysBelowIt) {
 
 TEST_F(ReadQuotaTest, TransferUsesMostOfItAndFollowsAChange) {
   scope.Spawn(ReadFiles(WorkClass::kRepair));
-  for (const uint64_t quota : {150, 60, 400}) {
+  for (const uint64_t quota : {150, 80, 400}) {
     quota_mib_per_second = quota;
     simulation.RunFor(quota == 400 ? 60s : 0s);
     stalled_time = 0s;
@@ -271,11 +271,21 @@ TEST_F(ReadQuotaTest, TransferUsesMostOfItAndFollowsAChange) {
   }
 }
 
-TEST_F(ReadQuotaTest, UnrelatedPeriodicStallsDoNotRatchetATransferDown) {
-  scheduler.emplace(100 * kMiB);
+TEST_F(ReadQuotaTest, StallsAtALowRateSetNoLimit) {
+  scheduler.emplace(50 * kMiB);
   unrelated_stall = 25ms;
   scope.Spawn(ReadFiles(WorkClass::kRepair));
-  EXPECT_GT(Measure(10s, 10s).total_mib_per_second, 0.85 * 75);
+  simulation.RunFor(5300ms);
+  unrelated_stall = 0s;
+  EXPECT_GT(Measure(1s, 5s).total_mib_per_second, 48);
+}
+
+TEST_F(ReadQuotaTest, UnrelatedPeriodicStallsDoNotRatchetATransferDown) {
+  scheduler.emplace(200 * kMiB);
+  quota_mib_per_second = 1000;
+  unrelated_stall = 25ms;
+  scope.Spawn(ReadFiles(WorkClass::kRepair));
+  EXPECT_GT(Measure(10s, 10s).total_mib_per_second, 0.8 * 150);
 }
 
 TEST_F(BackgroundSchedulerTest, PauseStopsOnlyTransfers) {
