@@ -94,9 +94,10 @@ std::optional<Duration> BackgroundScheduler::TryStartRelayStep(MonotonicTime now
 uint64_t BackgroundScheduler::ChooseStepBytes(Runtime& runtime) {
   const std::lock_guard lock(mutex_);
   ServeUntil(runtime.Now());
-  const double rate =
-      std::max(std::min(ComputeDiskRate(), ComputeLocalCeiling()), min_transfer_rate_);
-  return rate >= kMinFastDiskRate ? kMiB : kBackgroundStepBytes;
+  // Within a quota the disk is fast, and large steps leave more of its operations to clients.
+  if (disk_quota_->GetLocalLimit(served_until_)) return kMiB;
+  return std::max(ComputeDiskRate(), min_transfer_rate_) >= kMinFastDiskRate ? kMiB
+                                                                             : kBackgroundStepBytes;
 }
 
 Duration BackgroundScheduler::ChargeCatchUp(Runtime& runtime, uint64_t byte_count) {

@@ -43,25 +43,26 @@ void BandwidthQuota::RecordLatency(MonotonicTime now, Duration latency) {
 }
 
 void BandwidthQuota::RecordQuota(MonotonicTime now, double rate) {
-  // Stalls within the limit have another cause, such as an IOPS cap, or the quota has shrunk. The
-  // next series measures it in either case, and the estimate cannot ratchet down. Stalls
-  // with hardly any background work say nothing about it.
+  // Stalls within the limit have another cause, such as an IOPS cap, or the quota has shrunk. A
+  // transfer then measures it again, so that its rate cannot ratchet down; that of local work may.
+  // Stalls with hardly any background work say nothing about the quota.
   const std::optional<double> limit = GetTransferLimit(now);
   if (limit && rate <= *limit && rate >= kMinQuota / 2) {
-    quota_.reset();
+    transfer_limit_end_ = now;
   } else if (rate >= kMinQuota) {
     quota_ = rate;
-    quota_time_ = now;
+    transfer_limit_end_ = now + kTransferLimitLifetime;
+    local_limit_end_ = now + kLocalLimitLifetime;
   }
 }
 
 std::optional<double> BandwidthQuota::GetTransferLimit(MonotonicTime now) const {
-  if (!quota_ || now - quota_time_ >= kTransferLimitLifetime) return std::nullopt;
+  if (!quota_ || now >= transfer_limit_end_) return std::nullopt;
   return kTransferFraction * *quota_;
 }
 
 std::optional<double> BandwidthQuota::GetLocalLimit(MonotonicTime now) const {
-  if (!quota_ || now - quota_time_ >= kLocalLimitLifetime) return std::nullopt;
+  if (!quota_ || now >= local_limit_end_) return std::nullopt;
   return kLocalFraction * *quota_;
 }
 

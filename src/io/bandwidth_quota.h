@@ -39,7 +39,8 @@ class BandwidthQuota {
   int stall_count_ = 0;
 
   std::optional<double> quota_;
-  MonotonicTime quota_time_;
+  MonotonicTime transfer_limit_end_;
+  MonotonicTime local_limit_end_;
 };
 
 }  // namespace pinkv

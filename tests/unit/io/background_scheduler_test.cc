@@ -260,6 +260,14 @@ TEST_F(ReadQuotaTest, VerificationStaysBelowIt) {
   EXPECT_LT(stalled_time, 300ms);
 }
 
+TEST_F(ReadQuotaTest, VerificationBacksOffFromAnIopsCap) {
+  scope.Spawn(ReadFiles(WorkClass::kMaintenance));
+  simulation.RunFor(5s);
+  EXPECT_EQ(scheduler->ChooseStepBytes(machine), kMiB);
+  unrelated_stall = 20ms;
+  EXPECT_LT(Measure(5s, 5s).total_mib_per_second, 64);
+}
+
 TEST_F(ReadQuotaTest, TransferUsesMostOfItAndFollowsAChange) {
   scope.Spawn(ReadFiles(WorkClass::kRepair));
   for (const uint64_t quota : {150, 80, 400}) {
