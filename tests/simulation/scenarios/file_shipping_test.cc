@@ -101,7 +101,7 @@ TEST(FileShippingScenario, ReceiverReplaysItsLogIfTheNewerFilesAreLarger) {
   ReplacementScenario scenario("expensive files");
   scenario.RunUntilProbe("transfer.offered", [](auto&) {});
   // A segment has an index beside these records, which all stay live.
-  for (int index = 0; index < 20'000; index += 500) {
+  for (int index = 0; index < 50'000; index += 500) {
     std::vector<std::string> command = {"MSET"};
     for (int key = index; key < index + 500; ++key) {
       command.insert(command.end(), {scenario.MakeKey(std::to_string(key)), ""});
