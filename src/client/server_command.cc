@@ -27,6 +27,21 @@ bool IsWithinExec(const ServerRequest& request) {
   return request.session.last_command != request.command;
 }
 
+// Cached replies are produced faster than thousands of clients read them. The delay grows with the
+// number of clients, which bounds their polls, and is short if a few have used the memory.
+Task<> WaitForClientMemory(ServerRequest& request) {
+  constexpr int kMaxPollCount = 50;
+  constexpr Duration kMaxDelayPerConnection = 200us;
+  Runtime& runtime = request.context.runtime;
+  const MemoryQuota& quota = request.context.counters.client_memory;
+  for (int count = 0; count < kMaxPollCount && quota.used_bytes() > quota.limit_bytes() / 2;
+       ++count) {
+    const Duration max_delay = kMaxDelayPerConnection * std::ssize(request.session.port.sessions);
+    co_await runtime.Sleep(Duration(runtime.GetRandom() % max_delay.count()));
+    co_await runtime.Yield();
+  }
+}
+
 Task<Status> YieldToEventLoop(Runtime& runtime) {
   co_await runtime.Yield();
   co_return {};
@@ -64,6 +79,7 @@ Task<Status> WriteCachedReply(ServerRequest& request, CachedReply kind, ServerHa
   Runtime& runtime = request.context.runtime;
   ReplyCache& cache = request.session.port.router.reply_cache();
   ReplyCache::Entry& entry = cache.GetEntry(kind, request.reply.is_resp3());
+  if (!IsWithinExec(request)) co_await WaitForClientMemory(request);
   const uint64_t version = cache.version();
   if (entry.version == version && runtime.Now() < entry.expiry_time) {
     request.reply.WriteEncoded(entry.bytes);

@@ -1,6 +1,8 @@
 // Pipelining, limits, routing and reply barriers.
 #include "client/client_connection.h"
 
+#include <deque>
+
 #include "client/client_server.h"
 #include "client_fixture.h"
 
@@ -128,6 +130,31 @@ TEST_F(ClientConnectionTest, RevealsNothingUncommittedOnAnIsolatedPrimary) {
   EXPECT_EQ(writer.Receive(), "PONG");
   EXPECT_EQ(writer.Receive(), kClosed);
   EXPECT_EQ(Connect(GetPrimary()).Call("GET b"), "nil");
+}
+
+TEST(ClientServerTest, CachedRepliesWaitBrieflyForClientMemory) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.AddMachine("n1");
+  ClusterViewCache cluster(machine);
+  const NodeInfo info;
+  NodeCounters counters;
+  ClientContext context{machine, cluster, info, counters, {"n1", 7000}};
+  const auto listener = machine.network().Listen(context.endpoint).value();
+  TaskScope scope(machine);
+  scope.Spawn(ServeClients(context, *listener));
+  std::deque<TestClient> clients;
+  for (int index = 0; index < 100; ++index) {
+    clients.emplace_back(simulation, machine, context.endpoint);
+  }
+  const auto time_command = [&] {
+    const MonotonicTime start_time = machine.Now();
+    EXPECT_THAT(clients.front().Call("COMMAND"), StartsWith("[["));
+    return machine.Now() - start_time;
+  };
+  EXPECT_LT(time_command(), 20ms);
+  MemoryReservation unread_replies(counters.client_memory);
+  unread_replies.Resize(counters.client_memory.limit_bytes() / 4 * 3);
+  EXPECT_THAT(time_command(), testing::AllOf(testing::Gt(200ms), testing::Lt(1s)));
 }
 
 TEST(ClientServerTest, LimitsConnectionsAndSharesOneRoutingTimeout) {
