@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kSampleInterval = 1s;
 constexpr Duration kMaxLogWriteTime = 150ms;
 constexpr double kMaxCpuUtilization = 0.9;
-constexpr double kMaxDiskUtilization = 0.95;
+// Well above the utilization at which cold reads spill to other copies.
+constexpr double kMaxDiskUtilization = 0.98;
 // Three failed samples in a row set the flag. It clears 9 to 15 s after the last one.
 constexpr int kFailedSampleScore = 3;
 constexpr int kOverloadScore = 9;
@@ -46,7 +47,8 @@ Task<Status> TakeSample(NodeLoop& loop) {
   for (const Status& status : co_await loop.CallOnAllLoops<Status>(CheckLogWrites)) {
     CO_RETURN_IF_ERROR(status);
   }
-  if (loop.node.read_load.GetLoad(loop.runtime.Now()).utilization >= kMaxDiskUtilization) {
+  const ReadLoad reads = loop.node.read_load.GetLoad(loop.runtime.Now());
+  if (reads.cap > 0 && reads.reads_per_second >= reads.cap * kMaxDiskUtilization) {
     co_return MakeError(ErrorCode::kLimitExceeded, "reads are at the disk's IOPS cap");
   }
   co_return {};

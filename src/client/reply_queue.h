@@ -66,6 +66,8 @@ class ReplyQueue {
     return !has_writer_ && reply_count() == 0 && socket_.queued_output_bytes() == 0;
   }
   size_t held_bytes() const { return finished_size_ - sent_size_; }
+  // Includes sent replies, which are not discarded while a request executes.
+  size_t buffered_bytes() const { return finished_size_; }
 
   // Stops the execution of requests. The finished replies are still sent.
   void Close();

@@ -32,6 +32,8 @@ bool IsWithinExec(const ServerRequest& request) {
 Task<> WaitForClientMemory(ServerRequest& request) {
   constexpr int kMaxPollCount = 50;
   constexpr Duration kMaxDelayPerConnection = 200us;
+  // It would keep the memory that the others wait for.
+  if (request.session.replies.buffered_bytes() >= MemoryReservation::kStepBytes) co_return;
   Runtime& runtime = request.context.runtime;
   const MemoryQuota& quota = request.context.counters.client_memory;
   for (int count = 0; count < kMaxPollCount && quota.used_bytes() > quota.limit_bytes() / 2;
