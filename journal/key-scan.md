@@ -94,10 +94,10 @@ Three alternating runs against 0.2.0 confirm 10× at COUNT 1000, and show its co
 
 ## Small pages, and the p99
 
-A page costs a round trip and a read barrier, so COUNT 10 gave 16,000 keys/s whatever the storage did. COUNT is a hint, so a scan that is being read ahead now gets at least 512 keys per page. A short scan, or one of cached
+A page costs a round trip and a read barrier, so COUNT 10 gave 16,000 keys/s whatever the storage did. COUNT is a hint, so a scan that is being read ahead now gets full pages. A short scan, or one of cached
 keys, is unchanged. Names that are in memory no longer take two coroutines and a pattern match a third.
 
-Three alternating runs on an 8-core VM whose host was busy, in thousands of keys per second. "After" also has the staged request pipeline.
+Three alternating runs on an 8-core VM whose host was busy, in thousands of keys per second. "After" has pages of at least 512 keys, and also the staged request pipeline.
 
 | COUNT | Before | After |
 | --- | --- | --- |
@@ -105,7 +105,8 @@ Three alternating runs on an 8-core VM whose host was busy, in thousands of keys
 | 100 | 52, 108, 118 | 43, 133, 123 |
 | 10 | 22, 20, 23 | 19, 117, 105 |
 
-The benchmark's later phases start beside the abandoned scans of the earlier ones, which hold their windows for 10 s. That probably explains the remaining factor of two, and the run without a gain.
+We suspected the abandoned scans of the benchmark's earlier phases, which hold their windows for 10 s. But COUNT 10 alone gave 133, 105 and 131, against 15, 14 and 16. The rate follows the page size, so such a scan
+now gets 1,024 keys per page, as COUNT 1000 nearly does. That last step was not timed.
 
 We blamed the write p99 on long steps of the loop. That was wrong: the pattern match already yielded every 43 keys, and a scan of a *replica*, in another process, raises the primary's p99 about as much.
 

@@ -15,8 +15,6 @@ namespace {
 constexpr uint64_t kKeysPerStep = 32;
 // Whatever COUNT is.
 constexpr uint64_t kMaxScanKeyCount = 1024;
-// Once names are read ahead, a smaller page would only add round trips. COUNT is a hint.
-constexpr uint64_t kMinLongScanKeyCount = 512;
 // Of the node's memory. The caches shrink by as much as scans use.
 constexpr uint64_t kKeyNameMemoryDivisor = 32;
 constexpr uint64_t kAllKeyCount = std::numeric_limits<uint64_t>::max();
@@ -141,7 +139,8 @@ Task<Status> HandleScan(ServerRequest& request) {
                       ParseScanOptions(request.arguments.subspan(2), std::nullopt));
   options.count = std::min(options.count, kMaxScanKeyCount);
   if (request.context.copy != nullptr && GetKeyNameCache(request.context).IsReadingAhead(cursor)) {
-    options.count = std::max(options.count, kMinLongScanKeyCount);
+    // A smaller page would only add round trips. COUNT is a hint.
+    options.count = kMaxScanKeyCount;
   }
   co_return co_await WriteMatchingKeys(request, SlotSet::All(), options, cursor);
 }
