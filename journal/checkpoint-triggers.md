@@ -13,6 +13,7 @@ All are reasoned, except the fraction of the data: it was an eighth until [disk 
 | --- | --- |
 | Interval, shortened by up to an eighth at random | Only if something changed, so an idle copy writes nothing |
 | Log since the cut | A 48th of the data, but 4 to 16 segments. A larger window lets the flush skip more overwritten records. Writes wait at four times the threshold |
+| Key records since the cut | A 64th of the keys, at least 2^20. It [bounds the replay](index-loading.md#the-logs-tail) of tiny records |
 | Files that compaction has replaced | A 48th of the data, at least 2 segments |
 
 Wrong guess: the log trigger first counted addresses. Each commit is padded to 4 KiB, so unpipelined 350-byte commits fill

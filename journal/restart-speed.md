@@ -24,6 +24,8 @@ makes the loader read the sections instead of stopping the shard copy. Files of 
 
 ## Building the tables
 
+This loader has since been replaced by [one that sorts](index-loading.md).
+
 The loader went file by file. Consecutive entries then belong to different tables, and each array grows by 12.5% at a time, which copies an entry about
 12 times. Now it reads a sixteenth of all indexes, finishes one slot after another, and reads the next sixteenth meanwhile. A table starts at the size that
 its index bytes allow and is shrunk once.
