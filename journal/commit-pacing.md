@@ -128,6 +128,9 @@ In a later run the nodes made about 590, 620 and 1,000 log writes per second. A 
 A delayed replica acknowledged 52 to 74 times per second. The third node had a prompt role more than its share, because the comparisons often found the second one slower. Filling new segments added 300 to 1,100 write
 operations per second, because no checkpoint had released any yet.
 
+`bench/throughput iops-cap` with all of these changes, against 0.2.0, three runs each on one VM but not alternating: with 4 copies 33 instead of 85 µs of CPU time per SET, at a p99 of 6.2 to 6.8 instead of
+6.3 to 22 ms; with 12 copies 20 instead of 43 µs, at 9.2 to 10.2 instead of 11 to 18 ms. The median latency with 4 copies rose from 2.4 to 3.7 ms.
+
 On one machine with 3 to 4 of its 8 cores stolen by the host, the same comparison was inconclusive: 18,400 to 20,300 against 18,500 to 19,300.
 
 ## Weaknesses

@@ -61,6 +61,18 @@ each. An echo's p99 was 5 to 10 ms. Three alternating runs of 15 s on new cluste
 In the first two columns each disk made about 2,100 write operations per second, which is the pacer's limit. So the writes that the delayed feed saved presumably went to the other logs. The delayed feed alone
 raised the p99 by up to 3 ms, probably because a commit no longer takes the faster of two jittery links. The longer tick gives that back.
 
+## Failovers
+
+The longest stall in ms, on one machine at 20,000 requests/s, in alternating runs:
+
+| | Both prompt | Delayed feed |
+| --- | --- | --- |
+| Planned handover, medians of eight | 13, 13, 12.5 | 12.5, 14, 14; with the batched apply and later changes 13, 14.5, 12.5 |
+| SIGKILL of the primary | 49, 60, 45, 104 | 108, 46, 105, 35 |
+| SIGSTOP of the primary | 711, 750, 734, 676 | 746, 760, 650, 719 |
+
+A delayed replica that becomes the candidate fetches the missing log from the prompt one. Four runs cannot show a difference of 10% after SIGKILL.
+
 ## Applying the log on a replica
 
 A replica applied the previous batch when the next one arrived, before it submitted that one's write. So a commit waited for work that it does not need.
@@ -78,7 +90,8 @@ At 60,000 requests/s the noise exceeded any gain, and no variant changed the lat
 
 An idle node with four copies on two loops woke 300 to 370 times per second and used 0.046 to 0.058 cores. Heartbeats and the periodic checks now fall on multiples of 50 ms, and a replica answers a
 heartbeat at once instead of from its own timer. With two of the four checks aligned, that gave 230 to 350 wakeups and 0.039 to 0.053 cores (three runs, three nodes each).
-We had expected half. What remains are the arrivals of 107 heartbeats and acknowledgements and 40 clock messages per second, which no timer controls. Fewer heartbeats would delay failure detection.
+With all four aligned, and together with the packing of copies onto fewer loops, it was 120 to 175 wakeups and 0.024 to 0.030 cores, against 300 to 420 and 0.037 to 0.047.
+Most of what remains is presumably the arrivals of 107 heartbeats and acknowledgements and 40 clock messages per second, which no timer controls. Fewer heartbeats would delay failure detection.
 
 ## What the delay broke
 
