@@ -114,7 +114,7 @@ RequestStager::RequestStager(Runtime& runtime, Store& store, SchedulingGroup& gr
 Task<> RequestStager::PrepareRequests(const RequestList& requests) {
   const std::span<const KeyLookup> lookups = requests.lookups();
   const bool is_staged = lookups.size() < kMinUnstagedLookupCount;
-  request_count_ += requests.size();
+  lookup_count_ += lookups.size();
   batch_staged_.NotifyAll();
   if (is_staged) {
     co_await StagedBatch(*this, requests);
@@ -138,8 +138,8 @@ Task<> RequestStager::PrepareRequests(const RequestList& requests) {
 
 Task<> RequestStager::RunStages() {
   while (true) {
-    while (request_count_ == 0) co_await batch_staged_.Wait();
-    request_count_ = 0;
+    while (lookup_count_ == 0) co_await batch_staged_.Wait();
+    lookup_count_ = 0;
     PrefetchStagedBatches();
     // First the connections spawn their loads, and then those prepare their reads.
     co_await runtime_.WaitForWokenTasks();

@@ -16,14 +16,15 @@ class RequestStager {
   RequestStager(Runtime& runtime, Store& store, SchedulingGroup& group);
 
   // Returns once the values and members that `requests` read are cached, or have failed to load.
+  // Requires a lookup, which may be that of a rejected request.
   Task<> PrepareRequests(const RequestList& requests);
   // True if one more batch can join the next stage without making it a long step.
-  bool HasCapacity() const { return request_count_ < kMaxStagedRequestCount; }
+  bool HasCapacity() const { return lookup_count_ < kMaxStagedLookupCount; }
 
  private:
   struct StagedBatch;
 
-  static constexpr size_t kMaxStagedRequestCount = 512;
+  static constexpr size_t kMaxStagedLookupCount = 512;
 
   Task<> RunStages();
   void PrefetchStagedBatches();
@@ -32,7 +33,7 @@ class RequestStager {
   Store& store_;
   IntrusiveList<Waiter> staged_batches_;
   std::vector<KeyLookup> lookups_;  // Scratch space.
-  size_t request_count_ = 0;        // Since the last stage.
+  size_t lookup_count_ = 0;         // Since the last stage.
   bool has_unsubmitted_reads_ = false;
   bool had_reads_ = false;  // In the previous stage. Otherwise no connection waits for reads.
   bool has_cached_batch_ = false;  // A connection waits for `submitted_`.

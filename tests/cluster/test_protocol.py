@@ -155,3 +155,9 @@ def test_handshake_and_topology_have_the_shapes_of_valkey(addresses, valkey_addr
     expected = collect_reply_shapes(valkey_address, protocol)
     for address in addresses:
         assert collect_reply_shapes(address, protocol) == expected
+
+
+def test_cross_slot_request_that_arrives_alone_is_answered(shared_cluster):
+    connection = shared_cluster.connect_to_primary("{first}key")
+    with pytest.raises(ReplyError, match="CROSSSLOT"):
+        connection.execute_command("MGET", "{first}key", "{second}key")
