@@ -65,3 +65,15 @@ def test_recovery_requires_five_seconds_without_a_slow_or_silent_shard():
     assert violations == [(2, 3), (6, 7)]
     assert find_recovery_time(violations, (2, 20)) == 7
     assert find_recovery_time(violations, (2, 11)) == math.inf
+
+
+def test_outage_is_found_also_at_the_start_of_a_phase():
+    def make_echoes(*spans):
+        return {"echoes": [(time, 1) for start, end in spans for time in range(start, end)]}
+
+    servers = {"n0": make_echoes((0, 60)), "n1": make_echoes((0, 10), (30, 60))}
+    measurements = Measurements([], servers, [], [])
+
+    assert measurements.find_outage((5, 59)) == ("n1", (9, 30))
+    assert measurements.find_outage((10, 59)) == ("n1", (10, 30))
+    assert measurements.find_outage((30, 59)) is None

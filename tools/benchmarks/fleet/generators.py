@@ -20,7 +20,8 @@ _HOT_SHARD_KEY_COUNT = 10_000
 _LEADERBOARD_LOAD = 0.2
 _SHARD_BYTES_PER_MEMBER = 1000
 _SAVE_TIMEOUT_SECONDS = 60
-_COMMON_FLAGS = ("--connections=8", "--pipeline=64", "--batch-interval=1ms", "--threads=1")
+_CONNECTION_COUNT = 8
+_COMMON_FLAGS = ("--pipeline=64", "--batch-interval=1ms", "--threads=1")
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,7 @@ class Generator:
     load_ratio: float
     dataset_flags: tuple[str, ...]
     workload: str = "cart,session"
+    connection_count: int = _CONNECTION_COUNT
 
 
 def list_generators(fleet: Fleet, has_hot_spots: bool) -> list[Generator]:
@@ -44,7 +46,11 @@ def list_generators(fleet: Fleet, has_hot_spots: bool) -> list[Generator]:
     if has_hot_spots:
         shard_ids = range(fleet.shard_count)
         flags = (f"--keys={_HOT_SHARD_KEY_COUNT}",)
-        generators.append(Generator("hot", shard_ids[-1:], _HOT_SHARD_EXTRA_LOAD, flags))
+        # Each connection has the same load as elsewhere. Otherwise its depth would limit the rate.
+        count = _HOT_SHARD_EXTRA_LOAD * _GENERATORS_PER_GROUP * _CONNECTION_COUNT
+        generators.append(
+            Generator("hot", shard_ids[-1:], _HOT_SHARD_EXTRA_LOAD, flags, connection_count=count)
+        )
         flags = (f"--members={fleet.shard_size // _SHARD_BYTES_PER_MEMBER}",)
         generators.append(
             Generator("board", shard_ids[-2:-1], _LEADERBOARD_LOAD, flags, "leaderboard")
@@ -85,6 +91,7 @@ class LocalGenerators:
                 f"--key-prefix={generator.name}",
                 f"--random-seed={index + 1}",
                 f"--slots={fleet.format_initial_slots(generator.shard_ids)}",
+                f"--connections={generator.connection_count}",
                 f"--loaded-servers={len(generator.shard_ids)}",
                 f"--rate={round(write_rate * generator.load_ratio / _WRITE_FRACTION)}",
                 f"--model-file={directory / 'model'}",

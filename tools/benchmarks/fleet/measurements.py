@@ -125,7 +125,7 @@ class Measurements:
             times = [at for at, _ in self._list_samples(node, "echoes", span)]
             outages += [
                 ((earlier, later), node)
-                for earlier, later in pairwise([*times, span[1]])
+                for earlier, later in pairwise([span[0], *times, span[1]])
                 if later - earlier >= _MIN_OUTAGE_SECONDS
             ]
         if not outages:
