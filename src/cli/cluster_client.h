@@ -21,6 +21,7 @@ class ClusterClient {
 
   Runtime& runtime() const { return *runtime_; }
   const std::vector<ShardId>& shards() const { return shards_; }
+  const AdminCredentials& credentials() const { return credentials_; }
 
   // Sends the command once, to the selected node.
   Task<Result<std::string>> Call(std::vector<std::string> arguments, Duration timeout);

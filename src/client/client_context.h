@@ -75,7 +75,8 @@ struct ClientContext {
   std::function<Task<Status>()> confirm_view = nullptr;
   // Lists the port while it is served. Null if the port belongs to no node.
   std::vector<const ClientPort*>* open_ports = nullptr;
-  size_t max_connection_count = 10000;  // Of this port.
+  const std::atomic<uint64_t>* resident_bytes = nullptr;  // Of the process. May be null.
+  size_t max_connection_count = 10000;                    // Of this port.
 };
 
 }  // namespace pinkv

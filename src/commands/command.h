@@ -111,6 +111,7 @@ struct Command {
   MemberAccess member_access{};       // A hint for PrefetchMember.
   uint32_t server_handler_index = 0;  // Not interpreted here.
   bool reads_values = false;          // A prefetching hint, set by CommandTable::Add.
+  uint16_t index = 0;  // Unique in its table, and below CommandTable::command_count().
 };
 
 // The keys among the arguments of one request.

@@ -88,6 +88,7 @@ CommandTable::CommandTable() {
 void CommandTable::Add(Command command) {
   command.categories |= GetImpliedCategories(command.flags);
   command.reads_values = ReadsValues(command);
+  command.index = command_count_++;
   const std::string_view name = command.name.substr(0, command.name.find('|'));
   PINKV_CHECK(!name.empty() && name.size() <= kMaxNameBytes, "command name '{}'", command.name);
   Bucket& bucket = buckets_[FindBucket(name)];

@@ -35,6 +35,8 @@ class CommandTable {
   // Ignores case. Null if there is no such top-level command.
   const Entry* Find(std::string_view name) const;
   std::span<const Entry> entries() const { return entries_; }
+  // Includes subcommands.
+  size_t command_count() const { return command_count_; }
 
  private:
   // With the size, the first and last bytes identify a name of up to 16 bytes.
@@ -50,6 +52,7 @@ class CommandTable {
 
   std::vector<Entry> entries_;
   std::vector<Bucket> buckets_{size_t{1} << kBucketBits};
+  uint16_t command_count_ = 0;
 };
 
 // Ignores case. `name` excludes the parent's name. Null if there is no such subcommand.

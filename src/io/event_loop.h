@@ -25,6 +25,7 @@ class EventLoop : public UringRuntime {
 
   MonotonicTime Now() const final { return thread_->Now(); }
   UnixMillis GetUnixTime() const final { return thread_->GetUnixTime(); }
+  MonotonicTime ReadPreciseTime() const final { return MonotonicTime::clock::now(); }
   uint64_t GetRandom() final;
   FileSystem& file_system() final { return file_system_; }
   Network& network() final { return network_; }

@@ -23,6 +23,8 @@ class Runtime : public Executor {
  public:
   // The wall clock. It may jump in either direction.
   virtual UnixMillis GetUnixTime() const = 0;
+  // Unlike Now(), it advances during a turn, and costs a clock read. For statistics only.
+  virtual MonotonicTime ReadPreciseTime() const { return Now(); }
   // Uniform bits, suitable for unique ids.
   virtual uint64_t GetRandom() = 0;
 

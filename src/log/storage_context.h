@@ -17,6 +17,17 @@ inline constexpr uint64_t kMaxFlushBufferBytes = 32 * kMiB;
 class PeerValueSource;
 class RepairSource;
 
+// For monitoring. They start at 0 when the copy is opened.
+struct StorageCounters {
+  // Key lookups of read-only transactions.
+  uint64_t found_key_count = 0;
+  uint64_t absent_key_count = 0;
+  uint64_t lookup_count = 0;      // Uses of a value, or of a collection in the range index.
+  uint64_t range_miss_count = 0;  // Range index queries that read the disk.
+  uint64_t block_read_count = 0;  // The reads of those queries.
+  uint64_t expired_key_count = 0;
+};
+
 struct StorageContext {
   Runtime& runtime;
   BackgroundScheduler& scheduler;
@@ -42,6 +53,7 @@ struct StorageContext {
   PeerValueSource* peer_values = nullptr;
   // The values that requests did not find in the cache, whichever copy has read them.
   uint64_t cold_read_count = 0;
+  StorageCounters counters{};
 };
 
 }  // namespace pinkv

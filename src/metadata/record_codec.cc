@@ -46,7 +46,8 @@ void from_json(const Json& input, OperationState& state) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, cluster_id, hash_seed,
                                                 initial_shard_count, created_shard_count,
-                                                initial_node_count, removed_shards, recovery_count)
+                                                initial_node_count, removed_shards, recovery_count,
+                                                last_backup_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint, zone, is_retired,
                                                 is_down, is_lost, format_level, is_stopping,

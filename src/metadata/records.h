@@ -26,6 +26,7 @@ struct ClusterRecord {
   std::vector<ShardId> removed_shards;  // Their copies are deleted, and their ids never reused.
   // How often `pinkv recover-etcd` has run. Revisions are comparable only at equal counts.
   uint32_t recovery_count = 0;
+  UnixMillis last_backup_at = 0;  // The start of the last complete backup; 0 if there is none.
 };
 
 // A data format is written only once every node has the level that introduced it.

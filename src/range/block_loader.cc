@@ -30,6 +30,9 @@ void BlockLoader::RequestBlock(BlockPosition position) {
 
 Task<Status> BlockLoader::LoadMissingBlocks(uint64_t read_ahead_bytes, Direction direction) {
   const Positions missing = std::exchange(missing_, {});
+  if (!missing.empty() && !std::exchange(has_read_disk_, true))
+    ++context_.counters.range_miss_count;
+  context_.counters.block_read_count += missing.size();
   read_ahead_bytes = std::min(read_ahead_bytes, cache_->capacity_bytes() / 32);
   const auto load = [&](size_t index) {
     return LoadBlocks(missing[index], read_ahead_bytes, direction);

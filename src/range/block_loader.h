@@ -53,6 +53,7 @@ class BlockLoader final : public BlockSource {
 
   StorageContext& context_;
   BlockCache* cache_;
+  bool has_read_disk_ = false;
   Positions missing_;
   Positions pinned_;
 };

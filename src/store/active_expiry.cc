@@ -46,7 +46,9 @@ Duration ActiveExpiry::RunStep() {
   const bool may_have_more = core_.keys->ScanExpired(
       writer_.time(), [&](SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
         if (transactions_.IsAliveForScript(slot, GetDeadline(info.expiry))) return;
-        if (DeleteIfUnused(slot, digest)) ++deleted_count;
+        if (!DeleteIfUnused(slot, digest)) return;
+        ++deleted_count;
+        if (!info.IsAnchor()) ++core_.context.counters.expired_key_count;
       });
   if (SweepFloors() || deleted_count >= kBacklogKeyCount) return kBacklogDelay;
   return may_have_more ? kSearchDelay : kIdleDelay;

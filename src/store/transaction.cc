@@ -128,12 +128,18 @@ bool Transaction::IsModified(const KeyWatch& watch) {
 
 std::optional<KeyInfo> Transaction::Find(const Key& key) {
   std::optional<KeyInfo> info = FindState(key.digest);
-  if (!info || info->expiry == kNoExpiry) return info;
-  if (store_.core_.expiry_state.IsExpired(entry_.slot, info->expiry, entry_.now)) {
-    RecordExpiredKey(key, info->expiry);
-    return std::nullopt;
+  if (info && info->expiry != kNoExpiry) {
+    if (store_.core_.expiry_state.IsExpired(entry_.slot, info->expiry, entry_.now)) {
+      RecordExpiredKey(key, info->expiry);
+      info.reset();
+    } else {
+      info->expiry = GetDeadline(info->expiry);
+    }
   }
-  info->expiry = GetDeadline(info->expiry);
+  if (entry_.mode == TransactionMode::kReadOnly) {
+    StorageCounters& counters = store_.context().counters;
+    ++(info ? counters.found_key_count : counters.absent_key_count);
+  }
   return info;
 }
 
@@ -203,6 +209,7 @@ CollectionId Transaction::CreateCollection() {
 
 CollectionKey Transaction::OpenCollection(CollectionId collection) {
   const CollectionKey key{entry_.slot, collection};
+  ++store_.context().counters.lookup_count;
   if (store_.is_writing() &&
       (store_.core_.has_partial_batch || range_index().HasStagedRecords(key))) {
     required_address_ = store_.GetPendingEnd();
@@ -317,6 +324,7 @@ std::optional<PutRecord> Transaction::FindCachedRecord(const KeyDigest& digest) 
 }
 
 std::string_view Transaction::TrackRead(const Key& key, std::string_view value) {
+  ++store_.context().counters.lookup_count;
   read_digest_ = key.digest;
   read_size_ = value.size();
   return value;
