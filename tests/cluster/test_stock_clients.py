@@ -14,6 +14,7 @@ CLIENT_DIRECTORY = Path(__file__).parent / "clients"
 COUNTER_COMMANDS = {
     "{counter}ioredis": ["node", CLIENT_DIRECTORY / "counter.js"],
     "{counter}redis-py": [sys.executable, CLIENT_DIRECTORY / "counter.py"],
+    "{counter}phpredis": ["php", CLIENT_DIRECTORY / "counter.php"],
     "{counter}redis-cli": [sys.executable, CLIENT_DIRECTORY / "cli_counter.py"],
 }
 

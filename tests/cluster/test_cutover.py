@@ -1,0 +1,114 @@
+"""The runbook in docs/cutover.md."""
+
+import random
+import subprocess
+import time
+
+import pytest
+
+from harness import REPOSITORY_ROOT, Connection, reserve_ports, wait_until
+
+pytestmark = pytest.mark.conda
+
+PAYLOAD_LIMIT_BYTES = 64 << 20
+DEADLINE = round(1000 * time.time()) + 86_400_000
+
+
+@pytest.fixture
+def standalone_valkey(tmp_path):
+    log_file = tmp_path / "standalone.log"
+    log_file.touch()
+    with reserve_ports(1) as (port,):
+        flags = ["--bind", "127.0.0.1", "--port", str(port), "--save", "", "--logfile", log_file]
+        with subprocess.Popen(["valkey-server", *flags], cwd=tmp_path) as server:
+            try:
+                wait_until(lambda: "Ready to accept" in log_file.read_text(), "Valkey listens")
+                yield f"127.0.0.1:{port}"
+            finally:
+                server.kill()
+
+
+def write_shop(connection, leaderboard_bytes):
+    """Returns the type of each key."""
+    generator = random.Random(1)
+    commands = []
+    for index in range(1500):
+        items = [part for item in range(1 + index % 40) for part in (f"sku{item}", item)]
+        commands += [
+            ("HSET", f"cart:{index}", *items),
+            (
+                "SET",
+                f"session:{index}",
+                b"user=%d;" % index * (index % 50) + generator.randbytes(9),
+            ),
+            ("SADD", f"seen:{index}", *(items if index % 2 else items[1::2])),
+            ("PEXPIREAT", f"session:{index}", DEADLINE + index),
+        ]
+    commands += [("ZADD", "friends", "-inf", "a", "0.1", "b"), ("PEXPIREAT", "cart:7", DEADLINE)]
+    for _ in range(leaderboard_bytes // 1_000_000):
+        members = ((repr(generator.random()), generator.randbytes(1000)) for _ in range(1000))
+        commands.append(("ZADD", "leaderboard", *(part for member in members for part in member)))
+    commands.append(("PEXPIREAT", "leaderboard", DEADLINE))
+    connection.execute_pipeline(commands)
+    return {command[1]: command[0] for command in commands if command[0] != "PEXPIREAT"}
+
+
+def read_shop(client, keys):
+    """Returns the content and the deadline of each key."""
+
+    def read_content(key):
+        if keys[key] == "SET":
+            return client.execute_command("GET", key)
+        if keys[key] == "SADD":
+            return set(client.execute_command("SMEMBERS", key))
+        if keys[key] == "HSET":
+            fields = client.execute_command("HGETALL", key)
+            return dict(zip(fields[::2], fields[1::2], strict=True))
+        entries = []
+        for start in range(0, client.execute_command("ZCARD", key), 5000):
+            entries += client.execute_command("ZRANGE", key, start, start + 4999, "WITHSCORES")
+        return entries[::2], [*map(float, entries[1::2])]
+
+    return {key: (read_content(key), client.execute_command("PEXPIRETIME", key)) for key in keys}
+
+
+def copy_keys(source, target):
+    command = [REPOSITORY_ROOT / "tools/copy-keys", f"redis://{source}", f"redis://{target}"]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def test_shop_moves_in_and_out_with_equal_contents_and_deadlines(
+    cluster, standalone_valkey, valkey_address
+):
+    with Connection(standalone_valkey) as source, Connection(valkey_address) as destination:
+        keys = write_shop(source, leaderboard_bytes=70_000_000)
+        assert len(source.execute_command("DUMP", "leaderboard")) > PAYLOAD_LIMIT_BYTES
+        expected = read_shop(source, keys)
+        source.execute_command("RPUSH", "queue", "job")
+
+        result = copy_keys(standalone_valkey, cluster.get_seeds()[0])
+        assert (result.returncode, result.stdout) == (1, f"copied {len(keys)} keys; 1 failed\n")
+        assert "b'queue'" in result.stderr
+        assert "unsupported encoding 'list" in result.stderr
+        is_equal = read_shop(cluster.create_client(), keys) == expected
+        assert is_equal
+
+        result = copy_keys(cluster.get_seeds()[0], valkey_address)
+        assert result.returncode == 0, result.stderr
+        assert destination.execute_command("DBSIZE") == len(keys)
+        is_equal = read_shop(destination, keys) == expected
+        assert is_equal
+
+
+def test_redis_cli_imports_a_shop(cluster, standalone_valkey):
+    with Connection(standalone_valkey) as source:
+        keys = write_shop(source, leaderboard_bytes=2_000_000)
+        expected = read_shop(source, keys)
+    command = ["redis-cli", "--cluster", "import", cluster.get_seeds()[0]]
+    command += ["--cluster-from", standalone_valkey, "--cluster-copy", "--cluster-replace"]
+    start_time = time.monotonic()
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+    max_shift_ms = 1000 * (time.monotonic() - start_time)
+    for key, (content, deadline) in read_shop(cluster.create_client(), keys).items():
+        assert content == expected[key][0], key
+        assert abs(deadline - expected[key][1]) <= max_shift_ms, key
