@@ -153,9 +153,35 @@ A step is charged at least 32 KiB, so the disk's floor of 16 MiB/s is at most 51
 4,096 before, more than a 3,000 IOPS disk has. Simulated beside 1,000 commits/s on such a disk, they now get 1,950 operations per second
 at a commit p99 of 0.56 ms. That is 1.3 times the idle value, so this case misses 1.25.
 
+## A quota per period
+
+Four throttled VMs with TLS and a 60,000-byte MTU ran `bench/fleet` with four shards at 1,800 writes/s each. The p99 of single seconds was 15 to 25 ms through the syncs themselves, but 55 to 75 ms
+whenever a node verified its files or flushed. The trace showed verifications at the disk's 157 MB/s while the controller allowed 240 to 380: Linux grants reads their own quota per 100 ms, so
+no commit was slow, and every cold read waited for the next period. Flushes grew to 290 MB/s within a second, and stalled commits for up to 50 ms.
+
+| Option | Result |
+| --- | --- |
+| A third controller for read latency | Not built. In its tolerant mode it exceeds the limit for three periods in every cycle (reasoned). |
+| A fixed low rate for verification | Not built. It would slow every fast disk. |
+| **Learn the quota from four stalls at equal intervals.** Transfers get 90% of it for a minute, and other work 70% for ten. | Simulated: 103 MiB/s of 150 with under 0.3 s of stalls in a minute. On the VMs, see below. |
+
+| Worst shard's write p99, ms; one run each | Before the moves | Migration | Replacement | Its verification |
+| --- | --- | --- | --- | --- |
+| Without the quota | 42 | 56 | 62 | 62 |
+| First version | 38 | 42 | 221, from a stall of 1.2 s on a disk without background work | 32 |
+| **Final version** | 28, with earlier background work | 31 | 34 | 21 |
+
+These builds also differ in their caches and balancing, so only the last column can be attributed, through the traces. Two runs at 3,000 writes/s with the first version had 305, 42, 62, 52 and 28, 43, 45, 33 ms.
+
+An IOPS cap has the same period, and the first version took it for quotas of 49 and 82 MB/s. A 45-node replacement on that version slowed to 8 MB/s per sync, probably for that reason. Now no quota below 64 MiB/s is learned.
+Stalls that go on below the limit lift it for transfers, so their rate cannot ratchet down. At first they lifted it for verification too, which then took more of the IOPS that were short. The estimate is still
+often low, at 71 to 83 MB/s, on nodes whose logs are near their cap.
+
+`bench/moves` with 1 GB on the same VMs, without TLS: syncs got 87 and 74% of the spare bandwidth at 1.08 and 1.47 times the p99, and a repair 77% at 1.50. The link controller is unchanged, and so are these misses.
+
 ## Weaknesses
 
 - A repair does not reliably meet both targets. With 2 GB, three of six runs got only 62 to 76% of the bandwidth, while three syncs got 88 to 92%.
 - With disks of 30 MiB/s as the limit (600 MB, one run), a sync got 91% at 1.04 times the p99, but a repair had 2.2 times. Short
   checkpoint bursts raised the allowed rate to 70 MB/s, and their isolated stalls count as noise.
-- Reads and writes share one rate, as do a node's incoming and outgoing transfers. The latency of cold reads is not a signal.
+- Reads and writes share one rate, as do a node's incoming and outgoing transfers. The latency of cold reads is not a signal; that of background reads is, but only under a periodic quota.

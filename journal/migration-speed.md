@@ -58,7 +58,7 @@ An idle 32-core VM whose one disk serves all six copies; 10 million members and 
 
 Loopback has no link limit, so this gain belongs to the replica. The last row shows that about 4 s is the limit of the shared disk, which moves
 each byte six times. The host delayed the virtual CPUs by 38 and 62 s in total in the last two rows. Relaying from memory would save two of the six
-passes and most of the delay per hop; it was not built.
+passes and most of the delay per hop; it was [built later](bulk-path.md#migration).
 
 ## Result
 

@@ -83,4 +83,4 @@ quarter of the wake-ups, but context switches fell only from 44,000 to 38,000 pe
 each on a heavily loaded machine and with other changes in between, which shows no gain by itself.
 
 On VMs at 52 MB/s, the receiving process went from 0.26 to 0.13 cores. That came from the larger log chunks, huge-page buffers and the faster
-index loader together. The source stayed at about 0.08 cores above a replica's load.
+index loader together. The source stayed at about 0.08 cores above a replica's load. [The bulk path](bulk-path.md) has since removed the copies.
