@@ -11,6 +11,9 @@ constexpr Duration kMaxLogWriteTime = 150ms;
 constexpr double kMaxCpuUtilization = 0.9;
 // Well above the utilization at which cold reads spill to other copies.
 constexpr double kMaxDiskUtilization = 0.98;
+// The learned cap stays low for a while after a disk has recovered. A disk that really is this slow
+// shows in its log writes.
+constexpr double kMinReadCap = 500;
 // Three failed samples in a row set the flag. It clears 9 to 15 s after the last one.
 constexpr int kFailedSampleScore = 3;
 constexpr int kOverloadScore = 9;
@@ -48,7 +51,7 @@ Task<Status> TakeSample(NodeLoop& loop) {
     CO_RETURN_IF_ERROR(status);
   }
   const ReadLoad reads = loop.node.read_load.GetLoad(loop.runtime.Now());
-  if (reads.cap > 0 && reads.reads_per_second >= reads.cap * kMaxDiskUtilization) {
+  if (reads.cap >= kMinReadCap && reads.reads_per_second >= reads.cap * kMaxDiskUtilization) {
     co_return MakeError(ErrorCode::kLimitExceeded, "reads are at the disk's IOPS cap");
   }
   co_return {};
