@@ -14,6 +14,8 @@ A commit needs only one replica, so the other one hides the source's queues. Eve
 stream passes through the primary's link. With one copy dead nothing hides the source: a repair from the
 remaining replica got 38 MB/s at 1.29 times the p99. The primary was not measured for that case.
 
+The source has since become the replica that stays, so that the replaced one [need not apply the log](file-shipping.md).
+
 ## A source that restarts
 
 The simulated transfer tests resent under 3% after a restart, but the first run on VMs resent 83%. The
