@@ -81,6 +81,7 @@ class RequestPipeline {
       if (size > 0 || batch_.rejection()) {
         const std::string_view input = socket.input().substr(0, size);
         socket.Consume(size);
+        port_.statistics.CountInput(size);
         co_await (batch_.has_large_request() ? ExecuteLargeBatch(input) : ExecuteBatch());
         batch_.ReleaseStorage(port_.request_lists);
         if (is_restricted && !session_.access.is_authenticated() &&
@@ -149,6 +150,9 @@ class RequestPipeline {
       session_.last_command = request.command;
       ++port_.request_count;
       const MonotonicTime start_time = runtime_.Now();
+      const uint32_t sample_weight = port_.statistics.CountRequest(*request.command, start_time);
+      const MonotonicTime precise_start_time =
+          sample_weight > 0 ? runtime_.ReadPreciseTime() : start_time;
       ReplyWriter reply = replies.CreateWriter(session_.protocol);
       auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
       if (port_.hints.HasHint(session_.next_hint_number) && IsHintable(request)) [[unlikely]]
@@ -157,7 +161,16 @@ class RequestPipeline {
       if (!session_.access.Permits(*request.command)) [[unlikely]]
         execute = RefuseRequest;
       const ReplyCondition condition = co_await execute(session_, request, reply);
+      const std::string_view reply_bytes = reply.GetBytesFrom(0);
+      const bool was_executed = port_.statistics.CountReply(*request.command, reply_bytes);
+      if (sample_weight > 0 && was_executed) [[unlikely]] {
+        SampleSlot(request, condition, sample_weight, precise_start_time, reply_bytes.size());
+      }
       replies.FinishReply(condition);
+      // The latency of a MULTI block is that of its EXEC.
+      if (sample_weight > 0 && !session_.multi) [[unlikely]] {
+        replies.AddLatencySample({request.command, sample_weight, EstimateArrivalTime()});
+      }
       const Duration duration = runtime_.Now() - start_time;
       if (duration >= kSlowLogThreshold) LogSlowRequest(request, duration);
     }
@@ -168,6 +181,7 @@ class RequestPipeline {
       if (IsOutputFull()) co_await WaitForOutputCapacity();
       if (replies.is_closed()) co_return;
       replies.CreateWriter(session_.protocol).WriteError(rejection->reply);
+      port_.statistics.CountError(rejection->reply);
       replies.FinishReply();
       if (session_.multi) session_.multi->has_rejected_command = true;
       if (rejection->is_protocol_error) replies.Close();
@@ -189,6 +203,7 @@ class RequestPipeline {
     }
     const auto refusal = input_reservation_.MakeRefusal("ERR request");
     session_.replies.CreateWriter(session_.protocol).WriteError(refusal.error().message);
+    port_.statistics.CountError(refusal.error().message);
     session_.replies.FinishReply();
     input_reservation_.Resize(0);
     // A client reads the error only after it has sent the whole request.
@@ -212,6 +227,25 @@ class RequestPipeline {
                                       session_.replies.GetUnreadOutputLimit())) {
       session_.replies.Close();
     }
+  }
+
+  void SampleSlot(const Request& request, const ReplyCondition& condition, uint32_t weight,
+                  MonotonicTime start_time, size_t reply_bytes) {
+    const bool has_keys = !request.keys.empty();
+    const bool is_exec = condition.kind != ReplyCondition::kNone && request.command->name == "exec";
+    if (!has_keys && !is_exec) return;
+    port_.statistics.AddSlotUsage(has_keys ? request.slot : condition.slot, request.arguments,
+                                  weight, runtime_.ReadPreciseTime() - start_time, reply_bytes);
+    if (has_keys) port_.statistics.AddKeys(request, weight, runtime_.Now());
+  }
+
+  // Input waits in the kernel for the next tick, for a time that is uniform within the interval.
+  MonotonicTime EstimateArrivalTime() {
+    if (tick_ == nullptr || !tick_->is_active() || port_.context.copy == nullptr) {
+      return session_.last_input_time;
+    }
+    return session_.last_input_time -
+           Duration(port_.statistics.GenerateRandom() % tick_->interval().count());
   }
 
   void LogSlowRequest(const Request& request, Duration duration) {

@@ -14,6 +14,7 @@
 #include "client/request_batch.h"
 #include "client/request_router.h"
 #include "client/request_stager.h"
+#include "client/request_statistics.h"
 #include "client/server_command.h"
 #include "client/slow_log.h"
 #include "scripting/script_engine.h"
@@ -45,6 +46,7 @@ struct ClientPort {
   ScriptEngine scripts{context.runtime, commands, context.counters.client_memory};
   std::map<uint64_t, ClientSession*> sessions;  // By id.
   size_t connection_count = 0;
+  size_t blocked_connection_count = 0;  // In WAIT or WAITAOF.
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
   uint64_t http_connection_count = 0;
@@ -55,6 +57,7 @@ struct ClientPort {
   uint64_t seed_request_count = 0;
   uint64_t& request_count =
       context.copy != nullptr ? context.copy->request_count : seed_request_count;
+  RequestStatistics statistics{commands};
   SchedulingGroup request_group;
   // See RunAsDiscovery.
   SchedulingGroup discovery_group{SchedulingGroup::kDefaultWeight / 2};
@@ -86,7 +89,10 @@ struct RoutingState {
 
 struct ClientSession {
   ClientSession(ClientPort& port, Socket& socket, uint64_t id)
-      : port(port), socket(socket), replies(port.context, port.router, socket), id(id) {
+      : port(port),
+        socket(socket),
+        replies(port.context, port.router, port.statistics, socket),
+        id(id) {
     port.sessions[id] = this;
   }
   ClientSession(const ClientSession&) = delete;

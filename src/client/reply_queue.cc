@@ -10,6 +10,7 @@ namespace pinkv {
 
 // An empty queue releases a larger allocation.
 constexpr size_t kMaxRetainedBytes = 64 * kKiB;
+constexpr size_t kMaxRetainedSampleCount = 16;
 constexpr size_t kLargeReplyPartBytes = 256 * kKiB;
 // A smaller reply is quick to free, and its memory may be reused.
 constexpr size_t kMinReleasedReplyBytes = 4 * kMiB;
@@ -32,7 +33,7 @@ Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_qu
 }
 
 void ReplyQueue::FinishReply(const ReplyCondition& condition) {
-  replies_.push_back({condition, bytes_.size() - finished_size_});
+  replies_.push_back({condition, static_cast<uint32_t>(bytes_.size() - finished_size_)});
   finished_size_ = bytes_.size();
   has_writer_ = false;
   ++finished_reply_count_;
@@ -40,6 +41,18 @@ void ReplyQueue::FinishReply(const ReplyCondition& condition) {
   ChargeOutput();
   if (sent_reply_count_ > 0) DiscardSentReplies();
   finished_.NotifyAll();
+}
+
+void ReplyQueue::AddLatencySample(const LatencySample& sample) {
+  replies_.back().is_sampled = true;
+  samples_.push_back(sample);
+}
+
+void ReplyQueue::RecordLatencies(size_t count) {
+  const MonotonicTime now = context_.runtime.ReadPreciseTime();
+  for (size_t index = 0; index < count; ++index) statistics_.AddLatency(samples_[index], now);
+  samples_.erase(samples_.begin(), samples_.begin() + static_cast<ptrdiff_t>(count));
+  if (samples_.empty() && samples_.capacity() > kMaxRetainedSampleCount) samples_.shrink_to_fit();
 }
 
 void ReplyQueue::DiscardRunningReply() {
@@ -84,11 +97,15 @@ Task<> ReplyQueue::SendUntilClosed() {
             : co_await context_.copy->replicator.WaitForBarrier(reply.condition.barrier);
     if (state == BarrierState::kPassed) {
       routing_deadline_ = kNoDeadline;
-      if (reply.size > kMaxHeldBytes && !co_await SendLargeReply(reply.size)) co_return Close();
+      if (reply.size <= kMaxHeldBytes) continue;
+      if (reply.is_sampled) RecordLatencies(1);
+      if (!co_await SendLargeReply(reply.size)) co_return Close();
     } else if (reply.condition.kind == ReplyCondition::kRead) {
       co_await RedirectFailedRead(reply);
     } else {
       context_.runtime.ReachProbe("client.write_outcome_unknown");
+      statistics_.CountError(kUnknownOutcomeCode);
+      RecordLatencies(samples_.size());
       is_closed_ = true;
       co_return;
     }
@@ -97,15 +114,18 @@ Task<> ReplyQueue::SendUntilClosed() {
 
 void ReplyQueue::SendPassedReplies() {
   size_t size = 0;
+  size_t sample_count = 0;
   for (; sent_reply_count_ < replies_.size(); ++sent_reply_count_) {
-    const auto& [condition, reply_size] = replies_[sent_reply_count_];
+    const auto& [condition, reply_size, is_sampled] = replies_[sent_reply_count_];
     if (reply_size > kMaxHeldBytes) break;
     if (condition.kind != ReplyCondition::kNone &&
         context_.copy->replicator.GetBarrierState(condition.barrier) != BarrierState::kPassed) {
       break;
     }
     size += reply_size;
+    sample_count += is_sampled ? 1 : 0;
   }
+  if (sample_count > 0) RecordLatencies(sample_count);
   if (size == 0) return;
   socket_.Send(std::string_view(bytes_).substr(sent_size_, size));
   sent_size_ += size;
@@ -138,7 +158,10 @@ Task<> ReplyQueue::RedirectFailedRead(HeldReply reply) {
   while (!find_route().IsKnown() && context_.runtime.Now() < routing_deadline_) {
     co_await router_.changed().Wait(routing_deadline_);
   }
-  socket_.Send(fmt::format("-{}\r\n", FormatRouteError(find_route(), slot)));
+  const std::string message = FormatRouteError(find_route(), slot);
+  statistics_.CountError(message);
+  if (reply.is_sampled) RecordLatencies(1);
+  socket_.Send(fmt::format("-{}\r\n", message));
   ++sent_reply_count_;
   sent_size_ += reply.size;
   DiscardSentReplies();

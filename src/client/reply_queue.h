@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/request_router.h"
+#include "client/request_statistics.h"
 #include "io/network.h"
 #include "resp/reply_writer.h"
 
@@ -35,8 +36,9 @@ struct ReplyCondition {
 
 class ReplyQueue {
  public:
-  ReplyQueue(ClientContext& context, RequestRouter& router, Socket& socket)
-      : context_(context), router_(router), socket_(socket) {}
+  ReplyQueue(ClientContext& context, RequestRouter& router, RequestStatistics& statistics,
+             Socket& socket)
+      : context_(context), router_(router), socket_(socket), statistics_(statistics) {}
 
   // Everything that the returned writers append until FinishReply is one reply.
   ReplyWriter CreateWriter(Protocol protocol) {
@@ -44,6 +46,8 @@ class ReplyQueue {
     return {bytes_, protocol, &writer_reservation_};
   }
   void FinishReply(const ReplyCondition& condition = {});
+  // Records the latency of the last finished reply once it is sent. Call it before suspending.
+  void AddLatencySample(const LatencySample& sample);
 
   // For a request whose task has been cancelled. Has no effect between requests.
   void DiscardRunningReply();
@@ -80,7 +84,8 @@ class ReplyQueue {
  private:
   struct HeldReply {
     ReplyCondition condition;
-    size_t size = 0;
+    uint32_t size = 0;
+    bool is_sampled = false;
   };
 
   static constexpr size_t kMaxHeldReplyCount = 8192;
@@ -93,6 +98,8 @@ class ReplyQueue {
     output_reservation_.Resize(finished_size_ + socket_.queued_output_bytes());
   }
   Task<> RedirectFailedRead(HeldReply reply);
+  // Takes the first `count` elements of `samples_`.
+  void RecordLatencies(size_t count);
   void DiscardSentReplies();
 
   ClientContext& context_;
@@ -114,6 +121,8 @@ class ReplyQueue {
   MonotonicTime routing_deadline_ = kNoDeadline;
   Notifier finished_{context_.runtime};
   Notifier sent_{context_.runtime};
+  RequestStatistics& statistics_;
+  std::vector<LatencySample> samples_;  // One for each unsent reply that is sampled.
 };
 
 }  // namespace pinkv

@@ -128,7 +128,11 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
 Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request& request,
                                           ReplyWriter& reply) {
   ServerRequest server_request{request, session, session.port.context, reply, {}};
-  const Status status = co_await session.port.commands.Execute(server_request);
+  const size_t blocked_count = request.command->flags & CommandFlag::kBlocking ? 1 : 0;
+  ClientPort& port = session.port;
+  port.blocked_connection_count += blocked_count;
+  const absl::Cleanup unblock = [&] { port.blocked_connection_count -= blocked_count; };
+  const Status status = co_await port.commands.Execute(server_request);
   if (!status) reply.WriteError(status.error().message);
   co_return server_request.condition;
 }

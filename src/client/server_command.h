@@ -96,6 +96,7 @@ std::span<const ServerCommand> GetKeyspaceCommands();
 std::span<const ServerCommand> GetClusterCommands();
 std::span<const ServerCommand> GetReplicationCommands();
 std::span<const ServerCommand> GetInfoCommands();
+std::span<const ServerCommand> GetStatisticsCommands();
 std::span<const ServerCommand> GetIntrospectionCommands();
 std::span<const ServerCommand> GetManagementCommands();
 

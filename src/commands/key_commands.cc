@@ -4,12 +4,15 @@
 #include "commands/member_list.h"
 #include "commands/scan_options.h"
 #include "resp/numbers.h"
+#include "store/paged_string.h"
 
 namespace pinkv {
 namespace {
 
 // Valkey's threshold between its "embstr" and "raw" encodings.
 constexpr size_t kMaxEmbeddedStringBytes = 44;
+// For MEMORY USAGE. So many members usually share a disk block.
+constexpr int64_t kDefaultSampleCount = 32;
 
 Task<Status> HandleDelete(CommandContext& context) {
   uint64_t deleted_count = 0;
@@ -134,6 +137,66 @@ Task<Status> HandleObjectAccessStatistic(CommandContext& context) {
   co_return {};
 }
 
+// Returns the argument of the last SAMPLES. 0 means every member.
+Result<uint64_t> ParseSampleCount(Arguments options) {
+  int64_t sample_count = kDefaultSampleCount;
+  for (size_t index = 0; index < options.size(); index += 2) {
+    if (!IsKeyword(options[index], "samples") || index + 1 == options.size()) {
+      return MakeUserError(kSyntaxError);
+    }
+    ASSIGN_OR_RETURN(sample_count, ParseIntegerArgument(options[index + 1]));
+    if (sample_count < 0) return MakeUserError(kSyntaxError);
+  }
+  return sample_count;
+}
+
+// Field order is by hash, so the first members are a random sample.
+Task<Result<uint64_t>> EstimateMemberBytes(CommandContext& context, ValueType type,
+                                           uint64_t sample_count) {
+  Collection collection(context.transaction, context.keys[0], type);
+  CO_RETURN_IF_ERROR(co_await collection.Open());
+  collection.UseFieldOrder();
+  CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await collection.CountMembers());
+  if (sample_count == 0 || sample_count > member_count) sample_count = member_count;
+  uint64_t sampled_bytes = 0;
+  const auto add_member = [&](const CollectionMember& member) {
+    sampled_bytes += GetEncodedSize(type, member);
+    return true;
+  };
+  CO_RETURN_IF_ERROR(
+      co_await collection.ScanRanks({0, sample_count}, Direction::kAscending, add_member));
+  // A sorted set is stored by member and by score.
+  const uint64_t entry_count = member_count * (type == ValueType::kSortedSet ? 2 : 1);
+  co_return static_cast<uint64_t>(static_cast<unsigned __int128>(sampled_bytes) * entry_count /
+                                  std::max<uint64_t>(sample_count, 1));
+}
+
+// Reports the bytes that one copy stores for the key, in memory or on disk.
+Task<Status> HandleMemoryUsage(CommandContext& context) {
+  Transaction& transaction = context.transaction;
+  const Key& key = context.keys[0];
+  CO_ASSIGN_OR_RETURN(const uint64_t sample_count, ParseSampleCount(context.arguments.subspan(3)));
+  const std::optional<KeyInfo> info = transaction.Find(key);
+  if (!info) {
+    context.reply.WriteNull();
+    co_return {};
+  }
+  uint64_t value_bytes = 0;
+  if (info->IsPagedString()) {
+    CO_ASSIGN_OR_RETURN(const auto string,
+                        co_await PagedString::Open(transaction, info->collection));
+    value_bytes = string.size();
+  } else if (info->collection.value != 0) {
+    CO_ASSIGN_OR_RETURN(value_bytes,
+                        co_await EstimateMemberBytes(context, info->type, sample_count));
+  } else {
+    CO_ASSIGN_OR_RETURN(const std::string_view value, co_await ReadValue(transaction, key));
+    value_bytes = value.size();
+  }
+  context.reply.WriteInteger(sizeof(KeyEntry) + key.name.size() + value_bytes);
+  co_return {};
+}
+
 constexpr KeyPositions kSubcommandKey{2, 2};
 
 constexpr Command kCommands[] = {
@@ -145,6 +208,7 @@ constexpr Command kCommands[] = {
     {"rename", 3, kSlowWrite, kTwoKeys, 0, Bind<HandleRename, /*replaces=*/true>},
     {"renamenx", 3, kFastWrite, kTwoKeys, 0, Bind<HandleRename, /*replaces=*/false>},
     {"copy", -3, kSlowInsert, kTwoKeys, 0, HandleCopy},
+    {"memory|usage", -3, kSlowRead, kSubcommandKey, 0, HandleMemoryUsage},
     {"object|encoding", 3, kSlowRead, kSubcommandKey, 0, HandleObjectEncoding},
     {"object|refcount", 3, kSlowRead, kSubcommandKey, 0, HandleObjectReferenceCount},
     {"object|freq", 3, kSlowRead, kSubcommandKey, 0, HandleObjectAccessStatistic},

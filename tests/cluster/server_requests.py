@@ -19,6 +19,12 @@ EXACT_REQUESTS = parse_requests(f"""
     cluster keyslot a | cluster countkeysinslot 15495 | cluster getkeysinslot 15495 5
     cluster countkeysinslot 16384 | cluster replicas unknown | cluster slaves unknown
     set a text | object refcount a | object encoding a | object freq b | object idletime b
+    memory usage b | memory usage b samples 3 | memory usage a samples | memory usage a samples x
+    memory usage a samples -1 | memory usage a other 1 | latency latest | latency histogram unknown
+    cluster slot-stats slotsrange 2 1 | cluster slot-stats slotsrange 0 16384
+    cluster slot-stats slotsrange x 1 | cluster slot-stats slotsrange 1 | cluster slot-stats a b
+    cluster slot-stats orderby other | cluster slot-stats orderby key-count limit 0
+    cluster slot-stats orderby key-count asc desc | cluster slot-stats orderby key-count limit
     flushdb | set a 1 | flushall async | flushall invalid | dbsize
     exec | discard | multi | multi | discard | multi | exec
     multi | incr a | hset a f v | ping | exec | multi | get | incr a | exec
@@ -51,7 +57,8 @@ DESCRIPTIVE_REQUESTS = parse_requests("""
     client id | client info | client list
     cluster info | cluster myid | cluster myshardid | cluster nodes | cluster shards | cluster slots
     client help | cluster help | command help | config help | object help | script help
-    slowlog help | acl help
+    slowlog help | acl help | latency help | memory help
+    latency histogram | cluster slot-stats orderby key-count
 """)
 
 BIT_FUNCTION_NAMES = "tobit tohex bnot band bor bxor lshift rshift arshift rol ror bswap"
