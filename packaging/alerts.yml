@@ -63,3 +63,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Indexes use most of the memory of {{ $labels.instance }}"}
+      - alert: PinkvRequestsFail
+        expr: >
+          sum by (shard)
+            (rate(pinkv_copy_errors_total{code=~"CLUSTERDOWN|TRYAGAIN|UNKNOWNOUTCOME"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Shard {{ $labels.shard }} keeps failing requests; see pinkv top"}
+      - alert: PinkvBackupOld
+        expr: time() - (max(pinkv_last_backup_timestamp_seconds) > 0) > 2 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The last complete backup is over two days old"}

@@ -10,6 +10,7 @@
 #include "admin/cluster_status.h"
 #include "admin/copy_verifier.h"
 #include "admin/full_disk_handover.h"
+#include "admin/node_activity.h"
 #include "admin/node_probe.h"
 #include "admin/operation_requests.h"
 #include "admin/placement_requests.h"
@@ -57,6 +58,30 @@ Reply HandleStatus(AdminContext& context, Parameters /*parameters*/) {
 Reply HandleNodeStatus(AdminContext& context, Parameters /*parameters*/) {
   co_await RefreshFreeDiskBytes(context.loop);
   co_return FormatJson(co_await CollectNodeReport(context.loop));
+}
+
+Reply HandleOverview(AdminContext& context, Parameters /*parameters*/) {
+  co_return FormatJson(BuildClusterOverview(*context.loop.cluster.view()));
+}
+
+Reply HandleActivity(AdminContext& context, Parameters /*parameters*/) {
+  co_return FormatJson(co_await CollectNodeActivity(context.loop, /*includes_hot_spots=*/true));
+}
+
+// The parameter is a duration, because the clock of the backup's machine may be wrong.
+Reply HandleRecordBackup(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const uint64_t age_ms, ParseNumber("AGE_MS", parameters[0]));
+  const UnixMillis now = context.loop.runtime.GetUnixTime();
+  if (std::cmp_greater_equal(age_ms, now)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "AGE_MS is {}, expected below {}", age_ms,
+                        now);
+  }
+  MetadataStore& metadata = *context.loop.metadata;
+  CO_ASSIGN_OR_RETURN(auto cluster, co_await FetchRecordByKey<ClusterRecord>(
+                                        metadata, GetRecordKey(ClusterRecord{})));
+  cluster.record.last_backup_at = now - static_cast<UnixMillis>(age_ms);
+  CO_RETURN_IF_ERROR(co_await SwapRecord(metadata, cluster.record, cluster.revision));
+  co_return FormatJson(cluster.record.last_backup_at);
 }
 
 Reply HandleProbe(AdminContext& context, Parameters parameters) {
@@ -234,6 +259,9 @@ struct Subcommand {
 constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"status", "STATUS", 0, 0, HandleStatus},
     {"node-status", "NODE-STATUS", 0, 0, HandleNodeStatus},
+    {"overview", "OVERVIEW", 0, 0, HandleOverview},
+    {"activity", "ACTIVITY", 0, 0, HandleActivity},
+    {"record-backup", "RECORD-BACKUP AGE_MS", 1, 1, HandleRecordBackup},
     {"probe", "PROBE NODE [NODE [NODE]]", 1, kMaxProbePathLength, HandleProbe},
     {"topology", "TOPOLOGY", 0, 0, HandleTopology},
     {"layout", "LAYOUT", 0, 0, HandleLayout},
@@ -302,7 +330,8 @@ ClientContext MakeClientContext(NodeLoop& loop, uint16_t port, ServedCopy* copy)
       .copy = copy,
       .execute_admin_command = std::bind_front(ExecuteAdminCommand, AdminContext{loop, port, copy}),
       .confirm_view = std::bind_front(ConfirmClientView, std::ref(loop)),
-      .open_ports = &loop.client_ports};
+      .open_ports = &loop.client_ports,
+      .resident_bytes = &loop.node.resident_bytes};
 }
 
 }  // namespace pinkv

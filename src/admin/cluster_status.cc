@@ -1,6 +1,7 @@
 #include "admin/cluster_status.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -272,6 +273,26 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
     status["operations"].push_back(BuildOperationStatus(view, reports, operation.record));
   }
   return status;
+}
+
+Json BuildClusterOverview(const ClusterView& view) {
+  Json overview = {
+      {"nodes", Json::array()}, {"shards", Json::array()}, {"operations", Json::array()}};
+  std::set<std::string_view> used_nodes;
+  for (const auto& [id, shard] : view.shards) {
+    overview["shards"].push_back({{"id", id}});
+    for (const Member& member : shard.record.members) used_nodes.insert(member.node);
+  }
+  for (const auto& [name, node] : view.nodes) {
+    if (node.record.is_retired && !used_nodes.contains(name)) continue;
+    overview["nodes"].push_back(
+        {{"name", name}, {"address", node.record.seed_endpoint.ToString()}});
+  }
+  for (const auto& [id, operation] : view.operations) {
+    if (operation.record.IsFinished()) continue;
+    overview["operations"].push_back(BuildOperationStatus(view, {}, operation.record));
+  }
+  return overview;
 }
 
 Task<Json> CollectOperationStatus(NodeLoop& loop, OperationRecord operation) {

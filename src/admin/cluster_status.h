@@ -15,4 +15,8 @@ Task<Json> CollectOperationStatus(NodeLoop& loop, OperationRecord operation);
 // Asks every node for its report. It needs no answer from any of them, or from etcd.
 Task<Json> CollectClusterStatus(NodeLoop& loop);
 
+// The part of the status that `pinkv top` needs and that no other node is asked for. It omits
+// finished operations, and retired nodes without a copy.
+Json BuildClusterOverview(const ClusterView& view);
+
 }  // namespace pinkv

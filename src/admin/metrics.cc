@@ -8,6 +8,8 @@
 namespace pinkv {
 namespace {
 
+using BucketCounts = std::array<uint64_t, LatencyHistogram::kBucketCount>;
+
 // Groups samples by metric, as the format requires.
 class MetricWriter {
  public:
@@ -16,12 +18,12 @@ class MetricWriter {
   }
 
   void AddCounter(std::string_view name, std::string_view help, std::string_view labels,
-                  uint64_t value) {
+                  auto value) {
     AddSample(GetFamily(name, "counter", help), name, labels, value);
   }
 
   void AddHistogram(const std::string& name, std::string_view help, std::string_view labels,
-                    const LatencyHistogram& histogram) {
+                    const BucketCounts& counts, double sum_seconds) {
     std::string& family = GetFamily(name, "histogram", help);
     uint64_t count = 0;
     for (size_t bucket = 0; bucket < LatencyHistogram::kBucketCount; ++bucket) {
@@ -29,10 +31,10 @@ class MetricWriter {
           bucket + 1 == LatencyHistogram::kBucketCount
               ? "+Inf"
               : fmt::to_string(LatencyHistogram::GetUpperBound(bucket) / 1.0s);
-      count += histogram.counts[bucket];
+      count += counts[bucket];
       AddSample(family, name + "_bucket", fmt::format("{},le=\"{}\"", labels, bound), count);
     }
-    AddSample(family, name + "_sum", labels, histogram.sum / 1.0s);
+    AddSample(family, name + "_sum", labels, sum_seconds);
     AddSample(family, name + "_count", labels, count);
   }
 
@@ -92,13 +94,58 @@ void AddNodeMetrics(MetricWriter& writer, const NodeReport& report,
                   resources.log_write_limit);
   writer.AddGauge("cold_read_cap", "Value reads per second at which the disk stalled; 0 if none.",
                   "", resources.cold_read_cap);
-  for (const CacheReport& cache : resources.caches) {
-    const std::string shard = FormatLabel("shard", std::to_string(cache.shard.value));
-    writer.AddGauge("copy_cache_memory_bytes", "Memory of the value and range caches.", shard,
-                    cache.memory_bytes);
-    writer.AddCounter("copy_cold_reads_total", "Values that were not in the cache.", shard,
-                      cache.cold_read_count);
+  writer.AddCounter("cpu_seconds_per_core_total", "CPU time, divided by the usable cores.", "",
+                    static_cast<double>(resources.activity.cpu_time_per_core_us) / 1e6);
+}
+
+void AddRequestMetrics(MetricWriter& writer, const CopyActivity& copy, const std::string& shard) {
+  // The series of these start at 0, so that rate() sees the first error.
+  constexpr std::string_view kCommonCodes[] = {"ERR", "TRYAGAIN", "CLUSTERDOWN",
+                                               kUnknownOutcomeCode};
+  for (size_t index = 0; index < kErrorCodes.size(); ++index) {
+    if (copy.error_counts[index] == 0 &&
+        std::ranges::count(kCommonCodes, kErrorCodes[index]) == 0) {
+      continue;
+    }
+    writer.AddCounter("copy_errors_total", "Error replies, and writes with an unknown outcome.",
+                      fmt::format(R"({},code="{}")", shard, kErrorCodes[index]),
+                      copy.error_counts[index]);
   }
+  for (const auto& [family, activity] : copy.families) {
+    const std::string labels =
+        fmt::format(R"({},family="{}",access="{}")", shard, family.name, family.access);
+    writer.AddCounter("copy_commands_total", "Requests that were not redirected or refused.",
+                      labels, activity.call_count);
+    BucketCounts counts{};
+    for (size_t bucket = 0; bucket < RequestLatencies::kBucketCount; ++bucket) {
+      counts[std::min(bucket / RequestLatencies::kBucketsPerDoubling, counts.size() - 1)] +=
+          activity.latencies.counts[bucket];
+    }
+    writer.AddHistogram("copy_request_duration_seconds",
+                        "From a request's arrival to its reply, estimated from a sample.", labels,
+                        counts, activity.latencies.sum_seconds);
+  }
+}
+
+void AddActivityMetrics(MetricWriter& writer, const CopyActivity& copy) {
+  const std::string shard = FormatLabel("shard", std::to_string(copy.shard.value));
+  AddRequestMetrics(writer, copy, shard);
+  writer.AddGauge("copy_cache_memory_bytes", "Memory of the value and range caches.", shard,
+                  copy.cache_memory_bytes);
+  writer.AddCounter("copy_cold_reads_total", "Values that were not in the cache.", shard,
+                    copy.cold_read_count);
+  writer.AddCounter("copy_cache_lookups_total", "Uses of a value or of a large collection.", shard,
+                    copy.cache_lookup_count);
+  writer.AddCounter("copy_cache_misses_total", "Lookups that the caches did not answer.", shard,
+                    copy.cache_miss_count);
+  writer.AddCounter("copy_disk_reads_total", "Reads of values and of collection blocks.", shard,
+                    copy.disk_read_count);
+  writer.AddCounter("copy_keyspace_hits_total", "Keys that read-only requests found.", shard,
+                    copy.storage.found_key_count);
+  writer.AddCounter("copy_keyspace_misses_total", "Keys that read-only requests did not find.",
+                    shard, copy.storage.absent_key_count);
+  writer.AddCounter("copy_expired_keys_total", "Expired keys that the copy deleted as primary.",
+                    shard, copy.storage.expired_key_count);
 }
 
 void AddConditionMetrics(MetricWriter& writer, const NodeReport& report,
@@ -134,7 +181,8 @@ void AddCopyMetrics(MetricWriter& writer, const CopyReport& copy) {
                     store.checkpoint_count);
   writer.AddCounter("copy_requests_total", "Client requests.", shard, copy.request_count);
   writer.AddHistogram("copy_commit_wait_seconds", "Waits of replies for a commit or confirmation.",
-                      shard, copy.commit_waits);
+                      shard, copy.commit_waits.counts,
+                      std::chrono::duration<double>(copy.commit_waits.sum).count());
   if (!copy.is_primary) return;
   writer.AddGauge(
       "shard_caught_up_copies", "Copies that have the primary's recent log.", shard,
@@ -168,6 +216,10 @@ std::string FormatMetrics(const NodeReport& report, const ClusterView& view,
   AddNodeMetrics(writer, report, resources);
   AddConditionMetrics(writer, report, resources);
   for (const CopyReport& copy : report.copies) AddCopyMetrics(writer, copy);
+  for (const CopyActivity& copy : resources.activity.copies) AddActivityMetrics(writer, copy);
+  writer.AddGauge("last_backup_timestamp_seconds",
+                  "Unix time at which the last complete backup started; 0 if there is none.", "",
+                  view.cluster ? view.cluster->last_backup_at / 1000 : 0);
   for (const auto& [id, operation] : view.operations)
     AddOperationMetrics(writer, report, operation.record);
   return writer.ToString();

@@ -3,17 +3,11 @@
 
 #include <map>
 #include <string>
-#include <vector>
 
+#include "admin/node_activity.h"
 #include "admin/node_report.h"
 
 namespace pinkv {
-
-struct CacheReport {
-  ShardId shard;
-  uint64_t memory_bytes = 0;
-  uint64_t cold_read_count = 0;
-};
 
 struct NodeResources {
   uint64_t resident_bytes = 0;
@@ -21,7 +15,7 @@ struct NodeResources {
   double log_write_limit = 0;
   std::map<std::string, uint64_t> unhealthy_counts;  // By condition name.
   double cold_read_cap = 0;
-  std::vector<CacheReport> caches;
+  NodeActivity activity;
 };
 
 std::string FormatMetrics(const NodeReport& report, const ClusterView& view,

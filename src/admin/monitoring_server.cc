@@ -19,27 +19,15 @@ struct Response {
   std::string body;
 };
 
-Task<std::vector<CacheReport>> ListCaches(NodeLoop& loop) {
-  std::vector<CacheReport> caches;
-  caches.reserve(loop.open_copies.size());
-  for (const auto& [shard, copy] : loop.open_copies) {
-    caches.push_back(
-        {shard, copy->store.GetMemoryUsage().cache_bytes, copy->store.context().cold_read_count});
-  }
-  co_return caches;
-}
-
 Task<Response> BuildMetrics(NodeLoop& loop) {
   const NodeReport report = co_await CollectNodeReport(loop);
   NodeState& node = loop.node;
   NodeResources resources{.resident_bytes = node.resident_bytes,
-                          .memory_limit_bytes = node.options.memory_bytes,
+                          .memory_limit_bytes = node.info.memory_limit_bytes,
                           .log_write_limit = node.scheduler.GetLogWriteLimit().value_or(0),
                           .unhealthy_counts = node.conditions.GetUnhealthyCounts(),
                           .cold_read_cap = node.read_load.GetLoad(loop.runtime.Now()).cap};
-  for (const auto& caches : co_await loop.CallOnAllLoops<std::vector<CacheReport>>(ListCaches)) {
-    resources.caches.insert(resources.caches.end(), caches.begin(), caches.end());
-  }
+  resources.activity = co_await CollectNodeActivity(loop, /*includes_hot_spots=*/false);
   co_return Response{"200 OK", FormatMetrics(report, *loop.cluster.view(), resources)};
 }
 

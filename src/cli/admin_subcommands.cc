@@ -1,5 +1,7 @@
 #include "cli/administration.h"
+#include "cli/quantities.h"
 #include "cli/subcommands.h"
+#include "cli/top_command.h"
 #include "cli/verify_command.h"
 
 namespace pinkv {
@@ -34,6 +36,39 @@ void DefineInspectionCommands(CommandRegistry& registry, AdminArguments& argumen
             client, arguments.shard ? std::vector{ShardId{*arguments.shard}} : client.shards());
       });
   AddShardOption(verify, "--shard", arguments.shard, "Verify only this shard");
+}
+
+void DefineTopCommand(CommandRegistry& registry) {
+  auto& options = registry.CreateArguments<TopOptions>();
+  CLI::App& top =
+      registry.AddAdminCommand("top", "Show the load of shards and nodes, and the hottest keys",
+                               [&](ClusterClient& client) { return RunTop(client, options); });
+  const auto set_interval = [&](const std::string& text) {
+    const Result<Duration> interval = ParseDuration(text);
+    if (!interval || *interval < 100ms || *interval > 1h) {
+      throw CLI::ValidationError("--interval", fmt::format("expected 100ms to 1h, got {:?}", text));
+    }
+    options.interval = *interval;
+  };
+  top.add_option_function<std::string>("--interval", set_interval, "Time per frame (default: 2s)")
+      ->type_name("DURATION");
+  CLI::Option* count = AddCountOption(top, "--count", options.frame_count, 1, UINT32_MAX,
+                                      "Frames to show (default: 1, or no limit on a terminal)");
+  top.add_flag_callback(
+         "--once", [&] { options.frame_count = 1; }, "The same as --count 1")
+      ->excludes(count);
+  static const std::map<std::string, std::string> kSortFields = {
+      {"requests", "requests_per_second"},
+      {"writes", "writes_per_second"},
+      {"errors", "errors_per_second"},
+      {"p99", "p99_ms"},
+      {"disk-reads", "disk_reads_per_second"}};
+  top.add_option_function<std::string>(
+         "--sort", [&](const std::string& name) { options.sort_field = kSortFields.at(name); },
+         "Order of shards and nodes (default: requests)")
+      ->check(CLI::IsMember(kSortFields));
+  top.add_flag("--all", options.lists_all, "List every row, and do not redraw the screen");
+  top.add_flag("--json", options.prints_json, "Print each frame as one line of JSON");
 }
 
 void DefineOperationCommands(CommandRegistry& registry, AdminArguments& arguments) {
@@ -111,6 +146,7 @@ void DefinePlacementCommands(CommandRegistry& registry, AdminArguments& argument
 void DefineAdminSubcommands(CommandRegistry& registry) {
   auto& arguments = registry.CreateArguments<AdminArguments>();
   DefineInspectionCommands(registry, arguments);
+  DefineTopCommand(registry);
   DefineOperationCommands(registry, arguments);
   DefinePlacementCommands(registry, arguments);
 }

@@ -12,6 +12,7 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kCallTimeout = 5s;
+constexpr int kMaxRecordAttempts = 3;
 
 Task<Result<ClusterLayout>> FetchLayout(ClusterClient& client) {
   Result<std::string> reply = co_await client.Call({"layout"}, kCallTimeout);
@@ -45,6 +46,21 @@ Task<Status> RunWithProgress(Runtime& runtime, const BackupProgress& progress, T
   co_return co_await Race(runtime, std::move(work), print_progress());
 }
 
+// The backup is complete whether or not this succeeds.
+Task<> RecordBackupTime(ClusterClient& client, MonotonicTime start_time) {
+  for (int attempt = 1;; ++attempt) {
+    const int64_t age_ms = (client.runtime().Now() - start_time) / 1ms;
+    const auto reply =
+        co_await client.Call({"record-backup", std::to_string(age_ms)}, kCallTimeout);
+    if (reply) co_return;
+    if (attempt == kMaxRecordAttempts || !co_await client.SelectOtherNode()) {
+      co_return PrintText(stderr,
+                          "pinkv: warning: cannot record the backup's time for the metrics: {}\n",
+                          reply.error());
+    }
+  }
+}
+
 }  // namespace
 
 Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string directory) {
@@ -53,8 +69,10 @@ Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string dire
   CO_RETURN_IF_ERROR(co_await cluster.runtime.file_system().CreateDirectories(directory));
   CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(directory, 0s));
   BackupProgress progress;
+  const MonotonicTime start_time = cluster.runtime.Now();
   CO_RETURN_IF_ERROR(co_await RunWithProgress(cluster.runtime, progress,
                                               CreateBackup(cluster, directory, progress)));
+  co_await RecordBackupTime(client, start_time);
   PrintText(stdout,
             "The backup in {} is complete and verified: {}, of which {} bytes were copied.\n",
             directory, FormatSize(progress.bytes_total), progress.bytes_received);

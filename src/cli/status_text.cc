@@ -1,13 +1,12 @@
 #include "cli/status_text.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <map>
 #include <utility>
 #include <vector>
 
 #include "cli/quantities.h"
+#include "cli/text_table.h"
 
 namespace pinkv {
 namespace {
@@ -16,45 +15,6 @@ constexpr size_t kMaxRoutineRows = 16;
 // Keeps the status of a large cluster on one screen, however much is wrong.
 constexpr size_t kMaxAttentionRows = 6;
 constexpr size_t kRecentOperationCount = 3;
-
-class Table {
- public:
-  explicit Table(std::vector<std::string> header) : rows_{std::move(header)} {}
-
-  // Rows are ordered by descending `priority`, then by insertion.
-  void AddRow(std::vector<std::string> row, uint64_t priority = 0) {
-    const auto position = std::ranges::upper_bound(priorities_, priority, std::greater{});
-    rows_.insert(rows_.begin() + 1 + (position - priorities_.begin()), std::move(row));
-    priorities_.insert(position, priority);
-  }
-
-  void LimitRows(size_t max_row_count) { rows_.resize(std::min(rows_.size(), 1 + max_row_count)); }
-
-  // Empty if there is no row; otherwise it starts with a blank line.
-  std::string Format() const {
-    if (rows_.size() == 1) return "";
-    std::vector<size_t> widths(rows_.front().size());
-    for (const auto& row : rows_) {
-      for (size_t index = 0; index < row.size(); ++index)
-        widths[index] = std::max(widths[index], row[index].size());
-    }
-    std::string text = "\n";
-    for (const auto& row : rows_) {
-      for (size_t index = 0; index < row.size(); ++index)
-        text += fmt::format("{:{}}  ", row[index], widths[index]);
-      absl::StripTrailingAsciiWhitespace(&text);
-      text += '\n';
-    }
-    const size_t omitted_count = priorities_.size() + 1 - rows_.size();
-    if (omitted_count > 0)
-      text += fmt::format("... and {} more (--all lists them)\n", omitted_count);
-    return text;
-  }
-
- private:
-  std::vector<std::vector<std::string>> rows_;
-  std::vector<uint64_t> priorities_;
-};
 
 std::string GetText(const Json& object, const char* key) {
   const Json value = object.value(key, Json());

@@ -22,3 +22,15 @@ tests:
           - {labels: '{alertname="PinkvUnhealthy",shard="1"}', value: 1}
           - {labels: '{alertname="PinkvWarning"}', value: 1}
           - {labels: '{alertname="PinkvRepeatedlyUnhealthy"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'pinkv_copy_errors_total{shard="0",code="CLUSTERDOWN"}', values: "0+5x15"}
+      - {series: 'pinkv_copy_errors_total{shard="1",code="MOVED"}', values: "0+5x15"}
+      - {series: "pinkv_last_backup_timestamp_seconds", values: "60x3000"}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="PinkvRequestsFail",shard="0"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 49h
+        exp_samples: [{labels: '{alertname="PinkvBackupOld"}', value: 1}]
