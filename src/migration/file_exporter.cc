@@ -32,14 +32,8 @@ Task<Result<TailMessage>> FileExporter::SendAppliedRecords(CatchUpRequest reques
                                                            PeerConnection& connection) {
   Store& store = context_.store;
   TailSender sender(store, connection, std::move(request.slots), request.from);
-  // Pacing ends once a pass fails to halve the backlog, so that any write rate is overtaken.
-  uint64_t max_paced_bytes = UINT64_MAX;
   do {
-    const LogAddress end = std::max(store.applied().address, sender.sent_address());
-    const uint64_t backlog_bytes = end - sender.sent_address();
-    const bool is_paced = backlog_bytes > kLogChunkBytes && backlog_bytes <= max_paced_bytes;
-    max_paced_bytes = is_paced ? backlog_bytes / 2 : 0;
-    sender.set_paced(is_paced);
+    sender.set_paced(store.applied().address > sender.sent_address() + kLogChunkBytes);
     CO_RETURN_IF_ERROR(co_await sender.SendCommittedRecords(store.applied().address));
   } while (store.applied().address > sender.sent_address() + kLogChunkBytes);
   co_return CommitTail{};

@@ -33,6 +33,7 @@ class TailSender {
   SlotSet slots_;
   LogAddress sent_address_;
   bool is_paced_ = false;
+  uint64_t min_lag_bytes_ = UINT64_MAX;  // Of sent_address_ behind the end of the log.
 };
 
 }  // namespace pinkv
