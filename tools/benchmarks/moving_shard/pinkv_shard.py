@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -182,9 +182,12 @@ class MigratingShard(PinkvShard):
 
 
 def measure_pinkv(
-    options: Options, move_names: Sequence[str], rates: Sequence[int], node_flags: Sequence[str]
+    options: Options,
+    move_names: Sequence[str],
+    rates: Mapping[str, Sequence[int]],
+    node_flags: Sequence[str],
 ) -> Results:
-    """The names of the migration's figures start with "migration_"."""
+    """`rates` is keyed by move name. The migration's figures have the prefix "migration_"."""
     transfer_rate = round(TRANSFER_CEILING_RATIO * options.transfer_rate)
     with create_cluster(options, SHARD_COUNT, transfer_rate, node_flags) as cluster:
         shard = SyncingShard(options, cluster)
@@ -194,13 +197,13 @@ def measure_pinkv(
         total = Results(figures=[results.compute_memory_ratio(options, SHARD_COUNT)])
         total.figures += trials.measure_closed_loop()
         if "sync" in move_names:
-            best = trials.find_best_trial(rates, INITIAL_RATE)
+            best = trials.find_best_trial(rates["sync"], INITIAL_RATE)
             total.gates += best.gates
             total.figures += best.figures
         total.load_reports += trials.load_reports
         if "migration" in move_names:
             trials = Trials(options, MigratingShard(options, cluster))
-            best = trials.find_best_trial(rates, INITIAL_RATE)
+            best = trials.find_best_trial(rates["migration"], INITIAL_RATE)
             total.gates += (
                 replace(gate, condition=f"migration: {gate.condition}") for gate in best.gates
             )
