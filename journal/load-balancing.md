@@ -1,0 +1,87 @@
+# Electing and moving primaries by load
+
+## Problem
+
+Whichever replica noticed a failure first became primary, and the planner moved primaries by their number, ten minutes after a shard's
+last change. In `bench/fleet` on throttled VMs, at 2,600 writes/s per shard (69% of its closed-loop capacity of 3,761), version 0.2.0 lost a node with two primaries
+for 30 s. In three runs of three, one survivor ended with three primaries at its 3,000 IOPS, latency grew to 23 to 26 s, and the returned node stayed empty.
+
+## What is measured
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| Each node's utilization | Rejected as the weight. It changes with every move and with every cold cache, so decisions would feed on their own effects. With adaptive batching, CPU time also barely follows the request rate. |
+| **Each shard's demand** | Chosen: requests per second, plus ten per cold value read, plus one per KiB of log. It belongs to the shard, so it is still right after the primary has moved or died, and no measurement is needed after a failure. |
+| **A flag for a saturated node** | Chosen as a correction. It covers what the weight cannot know: a slow machine, expensive commands, range blocks. |
+
+The flag is set after three failed samples in a row, one per second: 90% of the cores in use, a second of reads at 98% of the learned IOPS cap, or a log write that takes 150 ms. The first version used the rate of the last 50 ms and 95%. On VMs that flagged
+every node with two primaries at 70% of capacity, because such a node runs at 87% by design and spills the rest.
+A flagged node gets no primary. It gives one up only if most nodes with comparable load are not flagged. In a cluster that is overloaded everywhere a move
+would only add a cold cache, and then flag its target.
+
+## Where it is kept
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| In pre-vote replies | Rejected. Two shards of one failed node would both choose the same idle node. Version 0.2 cannot decode a longer reply. |
+| Nodes poll their neighbours | Rejected. A path over two hops needs the neighbours' neighbours, and the failed node cannot be asked what it carried. |
+| **In the placement record** | Chosen. Every decision is then a pure function of the view. |
+
+A primary writes its load when three samples of 2 s exceed it by 20%. A decrease needs fifteen samples, and so does an increase below 50% within a minute of the last write. A steady or idle cluster writes
+nothing. For four minutes, a new primary does not let cold reads raise the load that it has inherited: in `bench/fleet` a move doubles a shard's disk reads, and its cache takes two to four minutes to fill.
+
+The first version published decreases as fast as increases, and forbade a new primary any increase for a minute. In the pauses between two trials some shards then published 0 and others did not, the planner moved up to three
+primaries, and moved one back 31 s later, because it still looked idle.
+
+## Elections
+
+Each replica computes the same assignment of all the failed node's primaries to their other voters, from its cached view. The replica that is not chosen starts its election 150 ms later.
+Nothing waits for etcd or for a planner, and a wrong or stale view costs those 150 ms at most. The protocol is unchanged, so the Spin model, in which any voter may start at any time, already covers it.
+
+The outage had been the minimum of two replicas' timers, each with a period of 50 ms. To make up for that, a replica now wakes exactly when the silence reaches 400 ms, and
+repeats a denied first poll after 5 to 15 ms instead of 50 to 150.
+
+A primary that stops, or leaves a slow disk, uses the same assignment.
+
+## Moves
+
+The planner looks for the shortest path of up to four handovers after which every node on it has less load than the source had, by 60% of the first shard's load. The end of a longer path needs 75%: with 60% a unit test found paths that lived on measurement error alone. Each such step lowers the sorted list of
+loads, so steps cannot cycle, and equal shards that are each measured 20% wrong move nothing. A path is needed when all neighbours of the source have two primaries and only their neighbours have one.
+
+A move does not wait for `primary-spread-delay` if it gains 3,000 and 10%, and all of these hold:
+
+| Condition | Without it |
+| --- | --- |
+| The loads on both nodes are 8 s old, or 20 s if the numbers of primaries are even | When traffic starts, the shards that publish first look hot. The first version checked only the source, and on VMs moved two primaries at the end of a preload, to nodes that had reported the end first. |
+| The target is a voter in all its shards, and its roles are 5 s old | A dead node has no primaries, and is marked as down only much later. It would be the best target. |
+| The shard has not been handed over for 30 s | A load that alternates would move it each time. |
+| No operator has placed it | `failover` would hold for seconds. |
+
+A `failover` also pins the primaries that were already on its target. Otherwise the planner would answer it by moving one of those, and an operator could not put two shards together.
+
+## Measured
+
+`bench/fleet` on throttled 4-core VMs. One server was partitioned or killed for about 30 s. Version 0.2.0 ran at 2,600 writes/s per shard, and this version at 5,800, in two series of three
+faults: two partitions and a kill. The second series had the final rules, except the lower bound on the read cap.
+
+| | 0.2.0 | First series | Second series |
+| --- | --- | --- | --- |
+| Most primaries on a node, 2 s after the loss | 3, 3, 3 | 2, 2, 2 | 2, 2, 2 |
+| Worst shard's write p99 without a fault | 24 to 27 ms | 36 ms | 95 ms |
+| The same over the fault and the return | 23, 26, 23 s | 101, 354, 90 ms | 230, 299, 86 ms |
+| Longest stall | 23, 26, 23 s | 0.77, 1.17, 0.27 s | 0.93, 1.03, 0.17 s |
+| Primaries even after the return | Not within 70 s | 8, 10, 18 s | 14, 11, 31 s |
+| Within the gates after 5 s | No | No | No |
+
+**The gates were missed, also without a fault.** No backlog builds up any more, and in the second series the p99 per second during a loss (50 to 160 ms, once 270) was about that before it (50 to 145 ms). There, one server's host stole
+1.8 cores, and its echo probe had a p99 of 32 ms. In the first series the p99 rose from about 25 ms to 30 to 85 ms for ten seconds: the disks of the nodes with two primaries sat at their 3,000 IOPS, and the reads per request rose from 0.137 to 0.15.
+So on these VMs 5,800 writes/s was above 70% of the capacity within the gates, which was not measured. Every answer was right; the read-back of all data was not completed.
+
+The report's own figure for even primaries counts from the last uneven second of the whole trial, so with several `fault` phases it is right only for the last. The table uses the rows per second.
+
+The failover outage did not change. One shard on three VMs at 10,000 writes/s, with the two versions alternating, six runs each:
+
+| Longest stall | 0.2.0 | Now |
+| --- | --- | --- |
+| Primary killed | 64 to 101 ms | 54 to 91 ms |
+| Primary paused | 652 to 695 ms | 647 to 716 ms |
