@@ -52,7 +52,7 @@ that does not return to that source would never have reported the damage (reason
 
 | Option | Result |
 | --- | --- |
-| `vmsplice` | Probe on two VMs, sender and receiver together: 0.48 to 0.66 s per GB, against 0.55 to 0.99 with copies. The buffers would stay in use until the receiver has read them, which needs credits in the protocol. |
+| `vmsplice` | Probe on two VMs, sender and receiver together: 0.48 to 0.80 s per GB, against 0.53 to 0.98 with copies. The buffers would stay in use until the receiver has read them, which needs credits in the protocol. |
 | One connection on fast links | No cheaper than four whose windows admit a frame |
 | One write for a small file's data, index copy and trailer | About 0.6% of the receiver (estimated) |
 
@@ -69,11 +69,15 @@ that does not return to that source would never have reported the damage (reason
 The relay's first version charged the download for all time that it waited for its reader. Under equal ceilings the queue is always full, so that budget ran out although
 the reader kept pace. The budget now grows with the download's own pace.
 
+Every read of the tail used to wait for the scheduler. On a fleet whose disks were at their IOPS cap, the scheduler was at its floor, and one catch-up had not ended after three minutes. Now only what
+the tail gains on the log is charged, and it reads 1 MiB at a time when it loses ground. That case was not measured again.
+
+With 1 GB, in one run of the script itself, a migration met every gate at 20,000 requests/s, with a p99 of 8.5 ms and 7,100 writes/s per core. It had 16.8 ms at 30,000; that run's syncs had 15.9 and 21.8 ms.
 At full size (2 GB, 10 million members; one run) the migration moved 164 to 175 MB/s and did 5,600, 8,200 and 11,200 writes/s per core at 20,000, 30,000 and 45,000 requests/s.
 **It missed the p99 gate at each rate**, with 32, 21 and 27 ms, on a VM where 0.2.0 had 12 to 20 ms at 15,000 requests/s without any move. A migration cannot match a sync per core: three
 copies receive the files and load the indexes, which takes 0.85 to 0.9 cores against 0.15 to 0.25 for one.
 
-We timed every task step during three migrations. The source's primary had single steps of up to 9 ms, and none in the export or the drop above 3 ms. **Each of the target's copies still has about 45 steps above
+We timed every task step during three migrations. The source's copies had a few steps of up to 20 ms; sending frames and dropping the slots took at most 3 ms. **Each of the target's copies still has about 55 steps above
 1 ms per migration, of up to 29 ms.** The profiles attribute them to huge-page faults, as the index, the log tail and the cache grow faster than [the reserve](huge-page-reserve.md) is refilled.
 
 ## Verification after a move
