@@ -70,7 +70,7 @@ The closed loops followed a restart and 200 s of throttled warm-up, and the plan
 With an unthrottled warm-up and even slots, one closed loop of an earlier build gave 9,871.
 
 **The target is missed.** The rate is carried, but the p99 limit was 20 to 24 ms and no run met it on all shards. At 3,000 writes/s per shard, with no read sent elsewhere, p99 was 20 to 33 ms too: a request crosses the VMs' network twice, and the echo probe's p99 was 7 to 12 ms under load.
-The disks run at 75 to 95% of their cap, which leaves moves too little. The migration's catch-up was paced at about the rate at which the source's log grew; that has been changed since.
+The disks run at 75 to 95% of their cap, which leaves moves too little. The migration's catch-up was paced at about the rate at which the source's log grew; that has been changed since, but not measured again.
 
 ### Each change alone
 
