@@ -130,9 +130,13 @@ def test_health_reports_the_memory_limit(start_cluster):
     cluster = start_cluster(shard_count=1, memory="32MiB")
     node = get_primary_node(cluster)
     connection = cluster.connect_to_primary("a")
+    # A checkpoint frees a little index memory, so only a refusal that outlasts two is permanent.
+    accepted_time = time.monotonic()
     for first in itertools.count(step=2000):
         requests = (("SET", f"{{a}}{index}", "v") for index in range(first, first + 2000))
-        if connection.execute_pipeline(requests)[-1] != "OK":
+        if "OK" in connection.execute_pipeline(requests):
+            accepted_time = time.monotonic()
+        elif time.monotonic() > accepted_time + 5:
             break
     expect_condition(cluster, node, "writes_refused", "memory limit")
     expect_condition(cluster, node, "memory_full", "the indexes take")
