@@ -2,7 +2,7 @@
 
 #include "admin/operation_requests.h"
 #include "cli/quantities.h"
-#include "io/uring_runtime.h"
+#include "io/poll_runtime.h"
 #include "metadata/etcd_client.h"
 
 namespace pinkv {
@@ -73,7 +73,7 @@ Status CommandRegistry::RunAction() const {
 }
 
 Status RunOnEventLoop(const std::function<Task<Status>(Runtime&)>& function) {
-  ASSIGN_OR_RETURN(const auto runtime, UringRuntime::Create());
+  ASSIGN_OR_RETURN(const auto runtime, PollRuntime::Create());
   return runtime->RunTask(function(*runtime));
 }
 

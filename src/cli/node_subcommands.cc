@@ -1,6 +1,7 @@
 #include "cli/node_process.h"
 #include "cli/output.h"
 #include "cli/subcommands.h"
+#include "io/uring_runtime.h"
 #include "placement/initialization.h"
 
 namespace pinkv {
@@ -19,11 +20,14 @@ void DefineNodeCommand(CommandRegistry& registry, NodeArguments& arguments) {
         if (!arguments.checks_only) return RunNodeProcess(arguments.node_flags);
         ASSIGN_OR_RETURN(const NodeConfiguration configuration,
                          LoadNodeConfiguration(arguments.node_flags));
+        RETURN_IF_ERROR(UringRuntime::Create());
         PrintText(stdout, "{}", FormatNodeConfiguration(configuration));
         return {};
       });
   AddNodeFlags(command, arguments.node_flags);
-  command.add_flag("--check", arguments.checks_only, "Validate and print the settings, then exit");
+  command.add_flag(
+      "--check", arguments.checks_only,
+      "Validate the settings and that io_uring is available, print the settings, then exit");
 }
 
 void PrintInitialization(const Initialization& initialization, uint32_t requested_node_count) {

@@ -36,7 +36,8 @@ Result<std::unique_ptr<KernelRing>> KernelRing::Create() {
   if (const int result = io_uring_queue_init_params(kSubmissionQueueSize, &raw_ring, &parameters);
       result < 0) {
     return MakeSystemError(ErrorCode::kIo, -result, "create",
-                           "an io_uring (requires Linux 6.1 or later, with io_uring permitted)");
+                           "an io_uring (requires Linux 6.1 or later, with io_uring permitted by "
+                           "kernel.io_uring_disabled and by a container's seccomp profile)");
   }
   std::unique_ptr<KernelRing> ring(new KernelRing(raw_ring));
   RETURN_IF_ERROR(ring->RegisterReceiveBuffers());

@@ -1,8 +1,5 @@
 #include "io/uring_file.h"
 
-#include <sys/file.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <limits>
 
@@ -22,7 +19,9 @@ constexpr size_t kMinUnlimitedReadBytes = 128 * kKiB;
 constexpr int kMaxPrefetchedBytes = 1024;
 
 // Shared by a File and its pending operations, so the descriptor is not reused while they need it.
-struct OpenFile {
+struct OpenFile : OpenedFile {
+  OpenFile(UringFileContext& context, OpenedFile file)
+      : OpenedFile(std::move(file)), context(context) {}
   ~OpenFile() {
     // On a kernel worker: the last close of a removed file frees its extents.
     io_uring_sqe* entry = context.ring.PrepareDiskOperation(nullptr);
@@ -31,10 +30,6 @@ struct OpenFile {
   }
 
   UringFileContext& context;
-  std::string path;
-  FileDescriptor descriptor;
-  uint64_t size;
-  size_t read_alignment;
 };
 
 // Submits the entry that `prepare` fills, and returns its result. Must not be cancelled.
@@ -56,11 +51,6 @@ Task<Result<size_t>> ExecuteOperation(OpenFile& file, std::string_view name, Pre
   } while (operation.result == -EINTR || operation.result == -EAGAIN);
   if (operation.result < 0) co_return MakeFileError(-operation.result, name, file.path);
   co_return operation.result;
-}
-
-std::unexpected<Error> MakeEndOfFileError(const OpenFile& file, uint64_t offset, size_t size) {
-  return MakeError(ErrorCode::kCorruption, "read {}: {} bytes at offset {} exceed the file size",
-                   file.path, size, offset);
 }
 
 // One read. It is the most frequent operation, so it avoids the two tasks of a CancellationShield:
@@ -97,13 +87,7 @@ struct ReadOperation final : CompletionHandler, PoolAllocated {
 
 Task<Result<Buffer>> ReadFile(std::shared_ptr<OpenFile> file, uint64_t offset, size_t size) {
   if (size == 0) co_return Buffer();
-  // Rejects a corrupt length before allocating it. Another File object may have extended the file.
-  const auto is_within = [&](uint64_t end) { return offset <= end && size <= end - offset; };
-  struct stat status{};
-  if (!is_within(file->size) &&
-      (fstat(file->descriptor.get(), &status) != 0 || !is_within(status.st_size))) {
-    co_return MakeEndOfFileError(*file, offset, size);
-  }
+  CO_RETURN_IF_ERROR(CheckReadRange(*file, offset, size));
 
   ReadLimiter::Permit permit;
   if (size < kMinUnlimitedReadBytes) permit = co_await file->context.reads.Acquire();
@@ -153,10 +137,8 @@ Task<Status> AllocateFile(std::shared_ptr<OpenFile> file, uint64_t size) {
 }
 
 Task<Status> TruncateFile(std::shared_ptr<OpenFile> file, uint64_t size) {
-  CO_RETURN_IF_ERROR(co_await file->context.workers.RunBlocking([&]() -> Status {
-    if (ftruncate(file->descriptor.get(), static_cast<off_t>(size)) == 0) return {};
-    return MakeFileError(errno, "truncate", file->path);
-  }));
+  CO_RETURN_IF_ERROR(
+      co_await file->context.workers.RunBlocking([&] { return TruncateOpenedFile(*file, size); }));
   file->size = size;
   co_return Status();
 }
@@ -189,12 +171,7 @@ class UringFile final : public File {
   }
   Task<Status> Sync() override { return shield_.RunToCompletion(SyncFile(file_)); }
   uint64_t size() const override { return file_->size; }
-  bool IsLastReference() override {
-    // Every File holds a shared lock.
-    struct stat status{};
-    return fstat(file_->descriptor.get(), &status) == 0 && status.st_nlink == 0 &&
-           flock(file_->descriptor.get(), LOCK_EX | LOCK_NB) == 0;
-  }
+  bool IsLastReference() override { return IsLastFileReference(*file_); }
 
  private:
   std::shared_ptr<OpenFile> file_;
@@ -203,11 +180,8 @@ class UringFile final : public File {
 
 }  // namespace
 
-std::unique_ptr<File> MakeUringFile(UringFileContext& context, std::string path,
-                                    FileDescriptor descriptor, uint64_t size,
-                                    size_t read_alignment) {
-  return std::make_unique<UringFile>(std::make_shared<OpenFile>(
-      context, std::move(path), std::move(descriptor), size, read_alignment));
+std::unique_ptr<File> MakeUringFile(UringFileContext& context, OpenedFile file) {
+  return std::make_unique<UringFile>(std::make_shared<OpenFile>(context, std::move(file)));
 }
 
 }  // namespace pinkv

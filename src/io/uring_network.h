@@ -1,37 +1,26 @@
-// The production Network: name resolution, listening and connecting.
+// The Network of a node's event loop.
 #pragma once
 
 #include <memory>
 
+#include "io/posix_network.h"
 #include "io/uring_socket.h"
-#include "io/worker_pool.h"
 
 namespace pinkv {
 
-struct SocketAddress;
-
-class UringNetwork final : public Network {
+class UringNetwork final : public PosixNetwork {
  public:
-  UringNetwork(Runtime& runtime, IoRing& ring, UringSocketGroup& sockets);
-
-  // Blocks to resolve `endpoint.host` unless it is a numeric address.
-  Result<std::unique_ptr<Listener>> Listen(const Endpoint& endpoint) override;
-  // Tries each address of `endpoint.host` in turn.
-  Task<Result<std::unique_ptr<Socket>>> Connect(Endpoint endpoint) override;
+  UringNetwork(Runtime& runtime, IoRing& ring, UringSocketGroup& sockets)
+      : PosixNetwork(runtime), ring_(ring), sockets_(sockets) {}
 
  private:
-  friend class UringListener;
+  Task<> WaitForEvents(int descriptor, unsigned events) override;
+  std::unique_ptr<Socket> MakeSocket(FileDescriptor descriptor, Endpoint peer) override {
+    return sockets_.MakeSocket(std::move(descriptor), std::move(peer));
+  }
 
-  // Waits until `descriptor` reports one of the poll(2) `events`, or an error. Connections are made
-  // by polling and nonblocking calls, so that cancellation cannot leak or lose one.
-  Task<> WaitForEvents(int descriptor, unsigned events);
-  // Returns 0 or an errno value.
-  Task<int> ConnectDescriptor(int descriptor, const SocketAddress& address);
-
-  Executor& executor_;
   IoRing& ring_;
   UringSocketGroup& sockets_;
-  WorkerPool resolvers_;
 };
 
 }  // namespace pinkv

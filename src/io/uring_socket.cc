@@ -8,6 +8,7 @@
 #include <poll.h>
 
 #include "base/check.h"
+#include "io/posix_network.h"
 #include "io/socket_buffers.h"
 #include "io/synchronization.h"
 
@@ -208,12 +209,7 @@ class UringConnection final : private InputHandler {
   }
 
   std::unexpected<Error> MakeConnectionError() const {
-    if (error_number_ == 0) {
-      return MakeError(ErrorCode::kUnavailable, "connection to {}: closed by peer",
-                       peer_.ToString());
-    }
-    return MakeSystemError(ErrorCode::kUnavailable, error_number_, "connection to",
-                           peer_.ToString());
+    return pinkv::MakeConnectionError(error_number_, peer_);
   }
 
   UringSocketGroup& group_;

@@ -227,7 +227,7 @@ TEST_P(NetworkContractTest, ServesMoreConnectionsThanReceiveBuffers) {
 
 INSTANTIATE_TEST_SUITE_P(, NetworkContractTest,
                          testing::Values(RuntimeKind::kUring, RuntimeKind::kSimulated,
-                                         RuntimeKind::kSendThreads),
+                                         RuntimeKind::kSendThreads, RuntimeKind::kPoll),
                          testing::PrintToStringParamName());
 
 TEST(ParseEndpointTest, AcceptsNamesAndAddresses) {

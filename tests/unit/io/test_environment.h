@@ -3,24 +3,29 @@
 
 #include <gtest/gtest.h>
 
+#include "io/poll_runtime.h"
 #include "io/uring_runtime.h"
 #include "simulation/environment/simulation.h"
 #include "unit/result_support.h"
 
 namespace pinkv {
 
-enum class RuntimeKind { kUring, kSimulated, kSendThreads };
+enum class RuntimeKind { kUring, kSimulated, kSendThreads, kPoll };
 
 inline void PrintTo(RuntimeKind kind, std::ostream* output) {
-  *output << std::array{"Uring", "Simulated", "SendThreads"}.at(static_cast<size_t>(kind));
+  *output << std::array{"Uring", "Simulated", "SendThreads", "Poll"}.at(static_cast<size_t>(kind));
 }
 
 class RuntimeContractTest : public testing::TestWithParam<RuntimeKind> {
  protected:
-  Runtime& runtime() { return uring_ ? static_cast<Runtime&>(*uring_) : machine_; }
+  Runtime& runtime() {
+    if (poll_) return *poll_;
+    return uring_ ? static_cast<Runtime&>(*uring_) : machine_;
+  }
 
   template <typename T>
   T RunTask(Task<T> task) {
+    if (poll_) return poll_->RunTask(std::move(task));
     if (uring_) return uring_->RunTask(std::move(task));
     return simulation_.RunTask(machine_, std::move(task));
   }
@@ -46,8 +51,10 @@ class RuntimeContractTest : public testing::TestWithParam<RuntimeKind> {
  private:
   Simulation simulation_{1};
   SimulatedMachine& machine_ = simulation_.AddMachine("127.0.0.1");
+  std::unique_ptr<PollRuntime> poll_ =
+      GetParam() == RuntimeKind::kPoll ? PollRuntime::Create().value() : nullptr;
   std::unique_ptr<UringRuntime> uring_ =
-      GetParam() == RuntimeKind::kSimulated
+      poll_ || GetParam() == RuntimeKind::kSimulated
           ? nullptr
           : UringRuntime::Create(
                 {.send_thread_count = GetParam() == RuntimeKind::kSendThreads ? 2U : 0U,
@@ -55,7 +62,8 @@ class RuntimeContractTest : public testing::TestWithParam<RuntimeKind> {
                 .value();
 };
 
-inline const auto kAllRuntimes = testing::Values(RuntimeKind::kUring, RuntimeKind::kSimulated);
+inline const auto kAllRuntimes =
+    testing::Values(RuntimeKind::kUring, RuntimeKind::kSimulated, RuntimeKind::kPoll);
 
 // Returns nullopt on success.
 }  // namespace pinkv

@@ -1,4 +1,4 @@
-#include "io/uring_file_system.h"
+#include "io/posix_file_system.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -16,19 +16,13 @@ namespace {
 // Removing a large file or syncing a directory must not delay a failover's state file.
 constexpr size_t kMaxWorkerCount = 8;
 
-struct OpenResult {
-  FileDescriptor descriptor;
-  uint64_t size;
-  size_t read_alignment;
-};
-
 // The device's sector size. kBlockSize is valid on every supported file system.
 size_t GetReadAlignment(const struct statx& status) {
   const size_t alignment = std::max(status.stx_dio_offset_align, status.stx_dio_mem_align);
   return (status.stx_mask & STATX_DIOALIGN) != 0 && alignment > 0 ? alignment : kBlockSize;
 }
 
-Result<OpenResult> OpenBlocking(const std::string& path, OpenMode mode) {
+Result<OpenedFile> OpenBlocking(const std::string& path, OpenMode mode) {
   const int access_flags = mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR;
   const int creation_flags = mode == OpenMode::kCreateNew ? O_CREAT | O_EXCL : 0;
   FileDescriptor descriptor(
@@ -43,7 +37,7 @@ Result<OpenResult> OpenBlocking(const std::string& path, OpenMode mode) {
   // A submitted write outlives a killed process, and keeps this lock until it completes. The next
   // process waits for that in WaitForWritesOfExitedProcesses.
   if (flock(descriptor.get(), LOCK_SH | LOCK_NB) != 0) return MakeFileError(errno, "lock", path);
-  return OpenResult{std::move(descriptor), status.stx_size, GetReadAlignment(status)};
+  return OpenedFile{path, std::move(descriptor), status.stx_size, GetReadAlignment(status)};
 }
 
 Status RenameBlocking(const std::string& from, const std::string& to) {
@@ -120,42 +114,65 @@ std::shared_ptr<DescriptorBudget> GetProcessDescriptorBudget() {
 
 }  // namespace
 
-UringFileSystem::UringFileSystem(Runtime& runtime, IoRing& ring)
-    : FileSystem(GetProcessDescriptorBudget()),
-      context_{runtime, ring, WorkerPool(runtime, kMaxWorkerCount), CancellationShield(runtime)} {}
-
-Task<Result<std::unique_ptr<File>>> UringFileSystem::OpenFile(std::string path, OpenMode mode) {
-  CO_ASSIGN_OR_RETURN(OpenResult opened, co_await RunOnWorker(OpenBlocking, path, mode));
-  co_return MakeUringFile(context_, std::move(path), std::move(opened.descriptor), opened.size,
-                          opened.read_alignment);
+Status CheckReadRange(const OpenedFile& file, uint64_t offset, size_t size) {
+  const auto is_within = [&](uint64_t end) { return offset <= end && size <= end - offset; };
+  if (is_within(file.size)) return {};
+  struct stat status{};
+  if (fstat(file.descriptor.get(), &status) == 0 && is_within(status.st_size)) return {};
+  return MakeEndOfFileError(file, offset, size);
 }
 
-Task<Status> UringFileSystem::Rename(std::string from, std::string to) {
+std::unexpected<Error> MakeEndOfFileError(const OpenedFile& file, uint64_t offset, size_t size) {
+  return MakeError(ErrorCode::kCorruption, "read {}: {} bytes at offset {} exceed the file size",
+                   file.path, size, offset);
+}
+
+Status TruncateOpenedFile(const OpenedFile& file, uint64_t size) {
+  if (ftruncate(file.descriptor.get(), static_cast<off_t>(size)) == 0) return {};
+  return MakeFileError(errno, "truncate", file.path);
+}
+
+// Every File holds a shared lock.
+bool IsLastFileReference(const OpenedFile& file) {
+  struct stat status{};
+  return fstat(file.descriptor.get(), &status) == 0 && status.st_nlink == 0 &&
+         flock(file.descriptor.get(), LOCK_EX | LOCK_NB) == 0;
+}
+
+PosixFileSystem::PosixFileSystem(Runtime& runtime)
+    : FileSystem(GetProcessDescriptorBudget()),
+      workers_(runtime, kMaxWorkerCount),
+      shield_(runtime) {}
+
+Task<Result<std::unique_ptr<File>>> PosixFileSystem::OpenFile(std::string path, OpenMode mode) {
+  CO_ASSIGN_OR_RETURN(OpenedFile opened, co_await RunOnWorker(OpenBlocking, std::move(path), mode));
+  co_return MakeFile(std::move(opened));
+}
+
+Task<Status> PosixFileSystem::Rename(std::string from, std::string to) {
   return RunOnWorker(RenameBlocking, std::move(from), std::move(to));
 }
 
-Task<Status> UringFileSystem::Remove(std::string path) {
+Task<Status> PosixFileSystem::Remove(std::string path) {
   return RunOnWorker(RemoveBlocking, std::move(path));
 }
 
-Task<Status> UringFileSystem::CreateDirectories(std::string path) {
+Task<Status> PosixFileSystem::CreateDirectories(std::string path) {
   return RunOnWorker(CreateDirectoriesBlocking, std::move(path));
 }
 
-Task<Status> UringFileSystem::SyncDirectory(std::string path) {
+Task<Status> PosixFileSystem::SyncDirectory(std::string path) {
   return RunOnWorker(SyncDirectoryBlocking, std::move(path));
 }
 
-Task<Result<std::vector<DirectoryEntry>>> UringFileSystem::ListDirectory(std::string path) {
+Task<Result<std::vector<DirectoryEntry>>> PosixFileSystem::ListDirectory(std::string path) {
   return RunOnWorker(ListDirectoryBlocking, std::move(path));
 }
 
-Task<Result<uint64_t>> UringFileSystem::GetFreeBytes(std::string path) {
+Task<Result<uint64_t>> PosixFileSystem::GetFreeBytes(std::string path) {
   return RunOnWorker(GetFreeBytesBlocking, std::move(path));
 }
 
-Task<> UringFileSystem::WaitForCancelledOperations() {
-  return context_.shield.WaitForAbandonedTasks();
-}
+Task<> PosixFileSystem::WaitForCancelledOperations() { return shield_.WaitForAbandonedTasks(); }
 
 }  // namespace pinkv
