@@ -19,10 +19,29 @@ set(ABSEIL_ARCHIVES raw_hash_set hash city low_level_hash strings strings_intern
     throw_delegate raw_logging_internal)
 list(TRANSFORM ABSEIL_ARCHIVES REPLACE "(.+)" "libabsl_\\1.a")
 
+# The executables of the build directory link every library statically, so that they can be copied
+# to another machine. Those that are installed link the same objects with shared OpenSSL and Lua.
+set(IS_INSTALLED $<BOOL:$<TARGET_PROPERTY:PINKV_IS_INSTALLED>>)
+set(OPENSSL_LIBRARIES ssl crypto)
+set(LUA_LIBRARIES lua5.1-cjson lua5.1-bitop lua5.1)
+foreach(libraries IN ITEMS OPENSSL_LIBRARIES LUA_LIBRARIES)
+  list(TRANSFORM ${libraries} REPLACE "(.+)" "$<IF:${IS_INSTALLED},\\1,lib\\1.a>")
+endforeach()
+
+# Builds and installs installed/PROGRAM, from the sources after `library`.
+function(install_program program library)
+  add_executable(${program}-installed ${ARGN})
+  target_link_libraries(${program}-installed PRIVATE ${library})
+  set_target_properties(${program}-installed PROPERTIES PINKV_IS_INSTALLED ON
+      OUTPUT_NAME ${program} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/installed)
+  add_dependencies(${program} ${program}-installed)
+  install(TARGETS ${program}-installed)
+endfunction()
+
 add_library(pinkv_dependencies INTERFACE)
 target_include_directories(pinkv_dependencies INTERFACE src)
 target_link_libraries(pinkv_dependencies INTERFACE
-    Boost::headers Threads::Threads liburing.a libssl.a libcrypto.a ${ABSEIL_ARCHIVES})
+    Boost::headers Threads::Threads liburing.a ${OPENSSL_LIBRARIES} ${ABSEIL_ARCHIVES})
 
 # Each module links only the modules before it.
 set(PINKV_MODULES base io retention log keys range store rpc metadata transfer replication migration
@@ -46,15 +65,16 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
 endif()
 target_link_libraries(pinkv_transfer PUBLIC liblz4.a)
 target_include_directories(pinkv_scripting SYSTEM PRIVATE /usr/include/lua5.1)
-target_link_libraries(pinkv_scripting PUBLIC
-    liblua5.1-cjson.a liblua5.1-bitop.a liblua5.1.a libboost_context.a libcrypto.a)
-# See src/scripting/lua_preemption.cc. It requires the static Lua libraries.
-target_link_options(pinkv_scripting INTERFACE
-    LINKER:--wrap=lua_pushlstring,--wrap=lua_rawgeti,--wrap=lua_rawseti,--wrap=lua_next)
+target_link_libraries(pinkv_scripting PUBLIC ${LUA_LIBRARIES} libboost_context.a)
+# See src/scripting/lua_preemption.cc.
+foreach(symbol IN ITEMS lua_pushlstring lua_rawgeti lua_rawseti lua_next)
+  target_link_options(pinkv_scripting INTERFACE
+      LINKER:--$<IF:${IS_INSTALLED},export-dynamic-symbol,wrap>=${symbol})
+endforeach()
 
 add_executable(pinkv src/cli/main.cc)
 target_link_libraries(pinkv PRIVATE pinkv_cli)
-install(TARGETS pinkv)
+install_program(pinkv pinkv_cli src/cli/main.cc src/scripting/installed/lua_interposition.cc)
 
 enable_testing()
 add_subdirectory(tests)

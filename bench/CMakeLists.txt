@@ -17,4 +17,4 @@ target_link_libraries(pinkv_bench PUBLIC pinkv_resp)
 
 add_executable(pinkv-bench load/main.cc)
 target_link_libraries(pinkv-bench PRIVATE pinkv_bench)
-install(TARGETS pinkv-bench)
+install_program(pinkv-bench pinkv_bench load/main.cc)

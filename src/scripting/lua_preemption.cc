@@ -2,7 +2,8 @@
 //
 // Their long loops all call one of these API functions: to flush 8 KiB of a string buffer, or to
 // read or write a table element. The linker's --wrap option, in CMakeLists.txt, redirects the calls
-// here. A state is consistent between API calls, so it can be closed while one is suspended.
+// here; with shared libraries, installed/lua_interposition.cc does. A state is consistent between
+// API calls, so it can be closed while one is suspended.
 #include "scripting/lua_libraries.h"
 
 namespace {
