@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <utility>
 
 #include "io/combinators.h"
@@ -30,6 +31,18 @@ bool IsTokenRejected(const Error& error) {
       std::array{"invalid auth token", "revision of auth store is old", "revision in header is old",
                  "user name is empty", "permission denied"},
       [&](const char* text) { return error.message.contains(text); });
+}
+
+// Each revision of etcd has an event, so a gap is a lost event or a write outside the prefix. A
+// later response with several revisions was read from the history, which a compaction may have cut
+// within a revision. Only the first response of a watch is checked against the compacted revision
+// with a margin. See journal/etcd-watch-loss.md.
+bool MayLackEvents(std::span<const MetadataEntry> entries, Revision revision,
+                   bool is_first_response) {
+  if (!is_first_response) return entries.back().revision != revision + 1;
+  return std::ranges::any_of(entries, [&](const MetadataEntry& entry) {
+    return entry.revision > std::exchange(revision, entry.revision) + 1;
+  });
 }
 
 }  // namespace
@@ -120,8 +133,9 @@ Task<Result<UnixMillis>> EtcdClient::FetchServerTime(std::set<std::string> exclu
 
 Task<Error> EtcdClient::Watch(std::string prefix, Revision revision,
                               std::function<void(std::vector<MetadataEntry>)> deliver) {
+  Revision rejected_revision = 0;
   while (true) {
-    const Status status = co_await StreamChanges(prefix, revision, deliver);
+    const Status status = co_await StreamChanges(prefix, revision, rejected_revision, deliver);
     if (!status) co_return status.error();
   }
 }
@@ -233,7 +247,7 @@ Task<Result<Revision>> EtcdClient::ReadCurrentRevision(std::string key) {
 // A dead connection and an idle cluster are both silent. A read of etcd's current revision
 // distinguishes them. If a write outside `prefix` raised that revision, reopening is harmless.
 Task<Status> EtcdClient::StreamChanges(
-    const std::string& prefix, Revision& revision,
+    const std::string& prefix, Revision& revision, Revision& rejected_revision,
     const std::function<void(std::vector<MetadataEntry>)>& deliver) {
   CO_ASSIGN_OR_RETURN(const std::string token, co_await AcquireToken());
   CO_ASSIGN_OR_RETURN(const auto connection, co_await AcquireConnection());
@@ -242,6 +256,7 @@ Task<Status> EtcdClient::StreamChanges(
   connection->SendPost("/v3/watch", EncodeWatchRequest(prefix, std::max<Revision>(revision, 1)),
                        token);
   Revision probed_revision = revision;
+  bool is_first_response = true;
   while (true) {
     const auto line =
         co_await WithTimeout(runtime_, timeouts_.watch_silence, connection->ReceiveLine());
@@ -264,6 +279,13 @@ Task<Status> EtcdClient::StreamChanges(
     if (!entries) co_return std::unexpected(RecordFailure(connection->endpoint(), entries.error()));
     std::erase_if(*entries, [&](const MetadataEntry& entry) { return entry.revision <= revision; });
     if (entries->empty()) continue;
+    // A new watch replays the same revisions, or reports that they are compacted.
+    if (rejected_revision <= revision && MayLackEvents(*entries, revision, is_first_response)) {
+      rejected_revision = entries->back().revision;
+      co_return {};
+    }
+    is_first_response = false;
+    rejected_revision = 0;
     revision = entries->back().revision;
     deliver(std::move(*entries));
   }

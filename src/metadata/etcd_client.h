@@ -80,7 +80,9 @@ class EtcdClient final : public MetadataStore {
   Task<Result<MetadataSnapshot>> ProbeMembers(std::string key);
   Task<Result<Revision>> ReadCurrentRevision(std::string key);
   // Watches on one connection, advancing `revision`. Succeeds if the watch should be reopened.
+  // `rejected_revision` is the last one of a response that may have lacked events.
   Task<Status> StreamChanges(const std::string& prefix, Revision& revision,
+                             Revision& rejected_revision,
                              const std::function<void(std::vector<MetadataEntry>)>& deliver);
   // Stops using `endpoint`, and returns the error for the caller.
   Error RecordFailure(const Endpoint& endpoint, const Error& cause);

@@ -75,6 +75,14 @@ Task<Status> HttpConnection::ReceiveAndParse() {
     }
   }
   const auto& response = parser_->get();
+  // The gateway's own errors are JSON objects.
+  if (parser_->is_done() && response.result() == http::status::not_found &&
+      !response.body().starts_with('{')) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "HTTP status 404: the JSON gateway is off; run etcd 3.4 or later with "
+                        "--enable-grpc-gateway, or `enable-grpc-gateway: true` in its "
+                        "configuration file");
+  }
   if (parser_->is_done() && response.result() != http::status::ok) {
     co_return MakeError(ErrorCode::kUnavailable, "HTTP status {}: {:?}", response.result_int(),
                         response.body().substr(0, kMaxQuotedBytes));

@@ -16,6 +16,16 @@ std::string MakeResponse(std::string_view body) {
   return fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
 }
 
+// One response of a watch, with an event at each of `revisions`.
+std::string MakeEventChunk(std::initializer_list<Revision> revisions) {
+  std::vector<std::string> events;
+  for (const Revision revision : revisions) {
+    events.push_back(fmt::format(R"({{"kv":{{"key":"YQ==","mod_revision":"{}"}}}})", revision));
+  }
+  const std::string line = fmt::format(R"({{"result":{{"events":[{}]}}}})", fmt::join(events, ","));
+  return fmt::format("{:x}\r\n{}\n\r\n", line.size() + 1, line);
+}
+
 class EtcdFaultsTest : public testing::Test {
  protected:
   EtcdFaultsTest() {
@@ -126,6 +136,26 @@ TEST_F(EtcdFaultsTest, ASilentWatchIsReopenedOnlyAfterItMissedARevision) {
   revision = 2;
   ASSERT_TRUE(simulation_.RunUntil([&] { return watch.is_finished(); }, 6s));
   EXPECT_THAT(watch.TakeResult().message, HasSubstr("fell from 6 to 2"));
+}
+
+TEST_F(EtcdFaultsTest, AWatchReplaysAResponseThatMayLackEvents) {
+  const std::vector<std::string> streams = {
+      MakeEventChunk({6}) + MakeEventChunk({8}),         // Lacks revision 7.
+      MakeEventChunk({7, 8}) + MakeEventChunk({9, 10}),  // Lacks one of the events of revision 9.
+      MakeEventChunk({9, 9, 10}) + MakeEventChunk({12}),
+      MakeEventChunk({12}) + MakeEventChunk({13})};  // Revision 11 is outside the prefix.
+  size_t watch_count = 0;
+  respond_ = [&](const std::string& request) {
+    if (!request.contains("/v3/watch")) return MakeResponse(R"({"header":{"revision":"13"}})");
+    return std::string(kStreamHeader) + streams.at(watch_count++);
+  };
+  std::vector<Revision> revisions;
+  const SpawnedTask<Error> watch(machine_, client_.Watch("a", 5, [&](const auto& entries) {
+    for (const MetadataEntry& entry : entries) revisions.push_back(entry.revision);
+  }));
+  simulation_.RunFor(60s);
+  EXPECT_THAT(revisions, testing::ElementsAre(6, 7, 8, 9, 9, 10, 12, 13));
+  EXPECT_EQ(watch_count, streams.size());
 }
 
 TEST_F(EtcdFaultsTest, ResendsATransactionOnlyAfterItsTokenWasRejected) {
