@@ -39,6 +39,18 @@ authorities would delay requests.
 
 Other settings take the same path through a `SettingHandler`, which gets the validated configuration. `log-level` is the first.
 
+## Limits
+
+`Node::ApplyLimits` sets the memory limit, the lease cap and both transfer rates, at the start and at a reload, so there is one code path.
+
+| Limit | Design | Rejected |
+| --- | --- | --- |
+| Transfer rates | Waiting steps recompute their start every 10 ms anyway. A relay slept for its whole delay, 100 s for 1 MB at 10 KB/s, so it now wakes each second. | Restarting the transfers |
+| Lease cap | The path that reacts to a shrinking disk also reacts to the cap. A closed copy's leases cannot be revoked, and the first design stayed above the cap while one was closed; the open copies now make room for them. | Keeping the old cap until the leases end: an operator lowers it because the disk is needed now |
+| Memory | The balancer reads the limit in each round | Refusing a limit below the indexes. A start accepts it too, and the next reload undoes it. |
+
+Each thread's free lists, at most 8 MiB, keep the bound that `memory` gave them at the start. The balancer counts them as overhead.
+
 ## etcd's password
 
 etcd has one password per user, so no order of "change etcd" and "change the file" is without a gap in which a failover cannot

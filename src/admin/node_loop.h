@@ -33,7 +33,7 @@ struct NodeState {
     std::weak_ptr<NodeLoop> loop;  // Locked only on that loop's thread.
   };
 
-  NodeOptions options;
+  NodeOptions options;  // As at the start. See Node::ApplyLimits.
   NodeInfo info;
   NodeCounters counters;
   ConditionRegistry conditions;

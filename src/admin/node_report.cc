@@ -91,7 +91,7 @@ Task<NodeReport> CollectNodeReport(NodeLoop& loop) {
                     .data_dir = node.info.data_directory,
                     .revision = loop.cluster.view()->revision,
                     .lease_bytes = node.lease_budget.GetPinnedBytes(),
-                    .lease_cap_bytes = node.lease_budget.cap_bytes(),
+                    .lease_cap_bytes = node.lease_budget.GetCapBytes(),
                     .leases_revoked = node.lease_budget.GetRevokedCount(),
                     .connection_count = node.counters.open_connection_count,
                     .free_disk_bytes = node.free_disk_bytes,

@@ -14,14 +14,14 @@ class MemoryQuota {
   explicit MemoryQuota(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   uint64_t limit_bytes() const { return limit_bytes_; }
-  // Call it before other threads use the quota.
+  // Existing reservations stay, even past a lower limit.
   void set_limit_bytes(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
   uint64_t used_bytes() const { return used_bytes_; }
 
  private:
   friend class MemoryReservation;
 
-  uint64_t limit_bytes_;
+  std::atomic<uint64_t> limit_bytes_;
   std::atomic<uint64_t> used_bytes_ = 0;
 };
 
@@ -59,7 +59,7 @@ class MemoryReservation {
   std::unexpected<Error> MakeRefusal(std::string_view subject) const {
     return MakeError(ErrorCode::kLimitExceeded,
                      "{} does not fit in the node's client memory limit of {} bytes", subject,
-                     quota_.limit_bytes_);
+                     quota_.limit_bytes());
   }
 
  private:

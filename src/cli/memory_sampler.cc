@@ -28,10 +28,12 @@ uint64_t ReadResidentBytes() {
 
 }  // namespace
 
-std::jthread StartMemorySampler(uint64_t trim_threshold_bytes, uint64_t reserve_bytes,
+std::jthread StartMemorySampler(std::function<MemorySamplerLimits()> get_limits,
                                 std::function<void(uint64_t)> report) {
-  return std::jthread([=, report = std::move(report)](const std::stop_token& stop) {
+  return std::jthread([get_limits = std::move(get_limits),
+                       report = std::move(report)](const std::stop_token& stop) {
     for (Duration since_trim = 0s; !stop.stop_requested(); since_trim += kSampleInterval) {
+      const auto [trim_threshold_bytes, reserve_bytes] = get_limits();
       const uint64_t resident_bytes = ReadResidentBytes();
       report(resident_bytes);
       const bool is_nearly_full = resident_bytes > trim_threshold_bytes / 4 * 3;

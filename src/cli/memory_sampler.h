@@ -7,11 +7,15 @@
 
 namespace pinkv {
 
-// Calls `report` with the size in bytes, several times a second. Above `trim_threshold_bytes` it
-// also makes the allocator return free pages, without which a smaller cache would not lower the
-// size. Near that threshold it does so less often. It refills a huge-page reserve of
-// `reserve_bytes`.
-std::jthread StartMemorySampler(uint64_t trim_threshold_bytes, uint64_t reserve_bytes,
+struct MemorySamplerLimits {
+  // Above it the allocator is made to return free pages, without which a smaller cache would not
+  // lower the resident size. Near it that happens less often.
+  uint64_t trim_threshold_bytes = 0;
+  uint64_t reserve_bytes = 0;  // Of the huge-page reserve, which the sampler refills.
+};
+
+// Calls `get_limits`, and `report` with the resident size in bytes, several times a second.
+std::jthread StartMemorySampler(std::function<MemorySamplerLimits()> get_limits,
                                 std::function<void(uint64_t)> report);
 
 }  // namespace pinkv

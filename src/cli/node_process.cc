@@ -71,6 +71,28 @@ std::jthread StartReloadThread(SettingsReloader& reloader) {
 
 void ApplyLogLevel(const NodeConfiguration& configuration) { SetLogLevel(configuration.log_level); }
 
+void WarnIfMemoryIsUnavailable(uint64_t memory_bytes) {
+  const uint64_t available_bytes = GetAvailableMemoryBytes();
+  if (memory_bytes <= available_bytes) return;
+  LogWarning("memory is {}, but the cgroup or the machine safely allows only {}",
+             FormatSize(memory_bytes), FormatSize(available_bytes));
+}
+
+SettingsReloader::SettingHandlers CreateSettingHandlers(Node& node) {
+  const auto apply_limits = [&node](const NodeConfiguration& configuration) {
+    node.ApplyLimits(configuration.node);
+  };
+  const auto apply_memory = [apply_limits](const NodeConfiguration& configuration) {
+    WarnIfMemoryIsUnavailable(configuration.node.memory_bytes);
+    apply_limits(configuration);
+  };
+  return {{"lease-cap", apply_limits},
+          {"log-level", ApplyLogLevel},
+          {"max-transfer-rate", apply_limits},
+          {"memory", apply_memory},
+          {"min-transfer-rate", apply_limits}};
+}
+
 void ConfigureLoopThread(size_t thread_index, uint64_t pool_bytes) {
   pthread_setname_np(pthread_self(), fmt::format("pinkv-loop-{}", thread_index).c_str());
   LimitMemoryPool(std::max(kMinPoolBytes, pool_bytes));
@@ -141,11 +163,7 @@ Status RunNodeProcess(const NodeFlags& flags) {
   RETURN_IF_ERROR(RaiseOpenFileLimit());
 
   NodeOptions& options = configuration.node;
-  if (const uint64_t available_bytes = GetAvailableMemoryBytes();
-      options.memory_bytes > available_bytes) {
-    LogWarning("memory is {}, but the cgroup or the machine safely allows only {}",
-               FormatSize(options.memory_bytes), FormatSize(available_bytes));
-  }
+  WarnIfMemoryIsUnavailable(options.memory_bytes);
   options.process_id = getpid();
   {
     ASSIGN_OR_RETURN(const auto runtime, UringRuntime::Create());
@@ -171,15 +189,19 @@ Status RunNodeProcess(const NodeFlags& flags) {
                                         configuration.etcd_credentials);
   });
   const std::jthread memory_sampler = StartMemorySampler(
-      ComputeResidentTarget(options.memory_bytes),
-      std::min(options.memory_bytes / kPageReserveDivisor,
-               kReservedPageBytesPerLoop * thread_count),
+      [&] {
+        const uint64_t limit_bytes = node.memory_limit_bytes();
+        return MemorySamplerLimits{
+            .trim_threshold_bytes = ComputeResidentTarget(limit_bytes),
+            .reserve_bytes = std::min(limit_bytes / kPageReserveDivisor,
+                                      kReservedPageBytesPerLoop * thread_count)};
+      },
       [&, core_count = std::min(thread_count, CountAvailableCores())](uint64_t bytes) {
         node.ReportResidentMemory(bytes);
         const Duration cpu_time = Duration(1s) / CLOCKS_PER_SEC * std::clock();
         node.ReportCpuTime(cpu_time / static_cast<int64_t>(core_count));
       });
-  SettingsReloader reloader(flags, configuration, std::move(files), {{"log-level", ApplyLogLevel}},
+  SettingsReloader reloader(flags, configuration, std::move(files), CreateSettingHandlers(node),
                             node.GetConditionScope());
   const std::jthread reload_thread = StartReloadThread(reloader);
   RETURN_IF_ERROR(RunThreads(node, *loops, thread_count, stop_signals, options.memory_bytes));

@@ -20,7 +20,7 @@ struct ClientPort;
 // Admits a request and a reply of the largest value at the same time.
 inline constexpr uint64_t kMinClientMemoryBytes = 144 * kMiB;
 
-// Constant while the node runs.
+// Constant while the node runs, except for the atomic member.
 struct NodeInfo {
   std::string name;
   std::string zone;
@@ -28,7 +28,7 @@ struct NodeInfo {
   std::string data_directory;
   int64_t process_id = 0;
   UnixMillis started_at = 0;
-  uint64_t memory_limit_bytes = 0;
+  std::atomic<uint64_t> memory_limit_bytes = 0;
   size_t thread_count = 0;
   NodeSecurity security;
 };
@@ -73,6 +73,8 @@ struct ClientContext {
   AdminHandler execute_admin_command = nullptr;
   // Updates `cluster` if necessary. Fails, with an error reply, if it may be outdated.
   std::function<Task<Status>()> confirm_view = nullptr;
+  // On the seed port: deletes the keys of all shards. The message of an error is the reply.
+  std::function<Task<Status>()> flush_cluster = nullptr;
   // Lists the port while it is served. Null if the port belongs to no node.
   std::vector<const ClientPort*>* open_ports = nullptr;
   const std::atomic<uint64_t>* resident_bytes = nullptr;  // Of the process. May be null.

@@ -1,8 +1,10 @@
-// Commands on all keys of a shard or of a slot. The seed port answers as a node without slots.
+// Commands on all keys of a shard or of a slot. The seed port answers as a node without slots,
+// except that it flushes all shards.
 #include <absl/functional/function_ref.h>
 
 #include <limits>
 
+#include "base/serialization.h"
 #include "client/client_session.h"
 #include "commands/arguments.h"
 #include "commands/glob.h"
@@ -53,10 +55,12 @@ Task<Status> WaitForCurrentData(ServerRequest& request) {
 
 KeyNameCache& GetKeyNameCache(ClientContext& context) {
   std::unique_ptr<KeyNameCache>& names = context.copy->key_names;
+  const uint64_t limit_bytes = context.node.memory_limit_bytes / kKeyNameMemoryDivisor;
   if (!names) {
     names = std::make_unique<KeyNameCache>(context.runtime, context.counters.client_memory,
-                                           context.node.memory_limit_bytes / kKeyNameMemoryDivisor);
+                                           limit_bytes);
   }
+  names->set_limit_bytes(limit_bytes);
   return *names;
 }
 
@@ -194,16 +198,31 @@ Task<Status> WaitForPrimaryRole(Runtime& runtime, const ServedCopy& copy) {
   co_return {};
 }
 
+// Unlike Store::owned_slots, it includes the changes that the primary has not applied yet.
+SlotSet ListAccessibleSlots(const Store& store) {
+  SlotSet slots;
+  uint16_t first = 0;
+  for (uint16_t end = 0; end <= kSlotCount; ++end) {
+    if (end < kSlotCount && store.GetSlotAccess(SlotId{end}) != SlotAccess::kNotOwned) continue;
+    if (first < end) slots = slots | SlotSet(SlotId{first}, SlotId{static_cast<uint16_t>(end - 1)});
+    first = end + 1;
+  }
+  return slots;
+}
+
+// With WITHSLOTS, which FlushCluster sends, the reply is the encoded set of the flushed slots.
 Task<Status> HandleFlush(ServerRequest& request) {
-  const Arguments options = request.arguments.subspan(1);
-  if (options.size() > 1 ||
-      (!options.empty() && !IsKeyword(options[0], "sync") && !IsKeyword(options[0], "async"))) {
+  const ServedCopy* copy = request.context.copy;
+  const std::string_view option = request.arguments.size() > 1 ? request.arguments[1] : "sync";
+  const bool returns_slots = copy != nullptr && IsKeyword(option, "withslots");
+  if (request.arguments.size() > 2 ||
+      !(returns_slots || IsKeyword(option, "sync") || IsKeyword(option, "async"))) {
     co_return MakeUserError(kSyntaxError);
   }
-  const ServedCopy* copy = request.context.copy;
   if (copy == nullptr) {
-    co_return MakeUserError(
-        "ERR the seed port holds no keys; send the command to each primary in CLUSTER SLOTS");
+    CO_RETURN_IF_ERROR(co_await request.context.flush_cluster());
+    request.reply.WriteOk();
+    co_return {};
   }
   Result<LogAddress> address;
   // A handover can interrupt the wait for running transactions. Nothing is deleted then.
@@ -215,7 +234,11 @@ Task<Status> HandleFlush(ServerRequest& request) {
   request.session.last_write_address = *address;
   request.condition = {.barrier = copy->replicator.CreateBarrier(*address, /*has_writes=*/true),
                        .kind = ReplyCondition::kWrite};
-  request.reply.WriteOk();
+  if (returns_slots) {
+    request.reply.WriteBulkString(Encode(ListAccessibleSlots(copy->store)));
+  } else {
+    request.reply.WriteOk();
+  }
   co_return {};
 }
 

@@ -16,7 +16,7 @@ Task<Status> HandleConfigGet(ServerRequest& request) {
       {"cluster-require-full-coverage", "no"},
       {"databases", "1"},
       {"maxclients", fmt::to_string(context.max_connection_count)},
-      {"maxmemory", fmt::to_string(context.node.memory_limit_bytes)},
+      {"maxmemory", fmt::to_string(context.node.memory_limit_bytes.load())},
       {"maxmemory-policy", "noeviction"},
       {"port", fmt::to_string(context.endpoint.port)},
       {"proto-max-bulk-len", fmt::to_string(kMaxBulkBytes)},

@@ -21,6 +21,7 @@ using Seconds = std::chrono::duration<double>;
 constexpr std::array kWeights = {16.0, 8.0, 4.0, 2.0, 1.0};
 // A waiter notices a higher rate after at most this long.
 constexpr Duration kMaxSleepDuration = 10ms;
+constexpr Duration kMaxRelaySleepDuration = 1s;
 // A relay that wakes late may make up for this much time.
 constexpr Duration kMaxRelayCredit = 2ms;
 // A repair counts as running for this long after a step.
@@ -44,17 +45,23 @@ bool IsTransfer(size_t class_index) {
 
 BackgroundScheduler::BackgroundScheduler(uint64_t max_transfer_bytes_per_second,
                                          uint64_t min_transfer_bytes_per_second)
-    : max_transfer_rate_(max_transfer_bytes_per_second == 0
-                             ? RateController::kMaxRate
-                             : static_cast<double>(max_transfer_bytes_per_second)),
-      min_transfer_rate_(static_cast<double>(min_transfer_bytes_per_second)),
-      disk_controller_(kMinDiskRate, 500us),
+    : disk_controller_(kMinDiskRate, 500us),
       disk_quota_(std::make_unique<BandwidthQuota>()),
       link_controller_(kMinLinkRate, 1ms) {
   static_assert(kWeights.size() == kClassCount);
+  SetTransferRates(max_transfer_bytes_per_second, min_transfer_bytes_per_second);
 }
 
 BackgroundScheduler::~BackgroundScheduler() = default;
+
+void BackgroundScheduler::SetTransferRates(uint64_t max_bytes_per_second,
+                                           uint64_t min_bytes_per_second) {
+  const std::lock_guard lock(mutex_);
+  max_transfer_rate_ = max_bytes_per_second == 0 ? RateController::kMaxRate
+                                                 : static_cast<double>(max_bytes_per_second);
+  min_transfer_rate_ = static_cast<double>(min_bytes_per_second);
+  relays_busy_until_ = std::min(relays_busy_until_, served_until_);
+}
 
 Task<> BackgroundScheduler::Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count) {
   const auto class_index = static_cast<size_t>(work_class);
@@ -84,7 +91,7 @@ std::optional<Duration> BackgroundScheduler::TryStartRelayStep(MonotonicTime now
   const std::lock_guard lock(mutex_);
   ServeUntil(now);
   const MonotonicTime start = std::max(relays_busy_until_, transfers_paused_until_);
-  if (now < start) return start - now;
+  if (now < start) return std::min(start - now, kMaxRelaySleepDuration);
   relays_busy_until_ =
       std::max(start, now - kMaxRelayCredit) +
       ComputeDuration(byte_count, std::min(ComputeUnsharedRate(), max_transfer_rate_));

@@ -38,12 +38,15 @@ class BackgroundScheduler {
   // Disks limit operations as well as bytes, so a smaller step takes this much of the disk's rate.
   static constexpr double kBytesPerOperation = 32 * kKiB;
 
-  // `max_transfer_bytes_per_second` limits kRepair plus kRebalance; 0 means no ceiling. Up to that
-  // ceiling, they get `min_transfer_bytes_per_second` whatever the commit latency is. The other
-  // classes together get the same floor.
+  // The arguments are those of SetTransferRates.
   explicit BackgroundScheduler(uint64_t max_transfer_bytes_per_second = 0,
                                uint64_t min_transfer_bytes_per_second = 0);
   ~BackgroundScheduler();
+
+  // `max_bytes_per_second` limits kRepair plus kRebalance; 0 means no ceiling. Up to that ceiling,
+  // they get `min_bytes_per_second` whatever the commit latency is. The other classes together get
+  // the same floor. The rates also apply to the steps that are waiting.
+  void SetTransferRates(uint64_t max_bytes_per_second, uint64_t min_bytes_per_second);
 
   // Waits until the caller may move `byte_count` bytes. Always yields to the event loop.
   Task<> Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
@@ -104,10 +107,10 @@ class BackgroundScheduler {
     return requested_bytes_[class_index] - served_bytes_[class_index];
   }
 
-  const double max_transfer_rate_;
-  const double min_transfer_rate_;
   std::atomic<uint64_t> download_count_ = 0;
   std::mutex mutex_;
+  double max_transfer_rate_ = 0;
+  double min_transfer_rate_ = 0;
   // Limits all classes together.
   RateController disk_controller_;
   const std::unique_ptr<BandwidthQuota> disk_quota_;

@@ -290,14 +290,15 @@ Task<Result<CopyExit>> CopySupervisor::RunCopyOnce(HostedCopy& copy) {
   const CopyOptions options{
       .identity = copy.identity,
       .cluster_id = cluster_.cluster_id,
-      .store = {.directory = directory_.GetCopyPath(copy.identity),
-                .hash_seed = cluster_.hash_seed,
-                .segment_size_bytes = node.segment_size_bytes,
-                .checkpoint_interval = node.checkpoint_interval,
-                .memory_budget_bytes =
-                    ComputeMemoryShare(node.memory_bytes, 0, copies_.size()).share_bytes,
-                .group_commit = node.group_commit,
-                .conditions = loop_.node.conditions.GetCopyScope(copy.identity.shard)}};
+      .store = {
+          .directory = directory_.GetCopyPath(copy.identity),
+          .hash_seed = cluster_.hash_seed,
+          .segment_size_bytes = node.segment_size_bytes,
+          .checkpoint_interval = node.checkpoint_interval,
+          .memory_budget_bytes =
+              ComputeMemoryShare(loop_.node.info.memory_limit_bytes, 0, copies_.size()).share_bytes,
+          .group_commit = node.group_commit,
+          .conditions = loop_.node.conditions.GetCopyScope(copy.identity.shard)}};
   co_return co_await loop_.CallOnLoop<Result<CopyExit>>(
       copy.loop_index, [options](NodeLoop& loop) { return RunCopy(loop, options); });
 }

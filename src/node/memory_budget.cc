@@ -232,10 +232,11 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
   DebouncedCondition memory_full(scope, "memory_full", Severity::kUnhealthy);
   DebouncedCondition client_memory_full(scope, "client_memory_full", Severity::kWarning,
                                         kHighClientMemoryDelay);
-  const uint64_t limit_bytes = node.options.memory_bytes;
-  CachePool pool(limit_bytes);
+  CachePool pool(node.info.memory_limit_bytes);
   RequestRates request_rates;
   while (true) {
+    const uint64_t limit_bytes = node.info.memory_limit_bytes;
+    pool.set_limit_bytes(limit_bytes);
     const Duration interval =
         node.resident_bytes > limit_bytes / 2 ? kShortBalanceInterval : kBalanceInterval;
     co_await control_loop.runtime.Sleep(interval);

@@ -33,6 +33,8 @@ class CachePool {
  public:
   explicit CachePool(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
+  // Takes effect at the next Update.
+  void set_limit_bytes(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
   // `usage` is the sum over all copies. `resident_bytes` is 0 if it is unknown.
   void Update(Duration elapsed, const MemoryUsage& usage, uint64_t client_bytes,
               uint64_t resident_bytes);
@@ -41,7 +43,7 @@ class CachePool {
   uint64_t deficit_bytes() const { return deficit_bytes_; }
 
  private:
-  const uint64_t limit_bytes_;
+  uint64_t limit_bytes_;
   // Resident memory that no budget counts. It follows a rise at once and a fall slowly, because
   // evicted values return only through disk reads.
   uint64_t overhead_bytes_ = 0;

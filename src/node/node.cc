@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "admin/admin_commands.h"
+#include "admin/cluster_flush.h"
 #include "admin/etcd_health.h"
 #include "admin/host_sharing_monitor.h"
 #include "admin/monitoring_server.h"
@@ -57,13 +58,11 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
                       .data_directory = options.data_directory,
                       .process_id = options.process_id,
                       .started_at = runtimes[kControlLoopIndex]->GetUnixTime(),
-                      .memory_limit_bytes = options.memory_bytes,
                       .thread_count = runtimes.size(),
                       .security = options.security}},
       directory_(*runtimes[kControlLoopIndex], options.data_directory, options.name),
       saved_metadata_(*runtimes[kControlLoopIndex], options.data_directory) {
-  state_.counters.client_memory.set_limit_bytes(
-      std::max(kMinClientMemoryBytes, options.memory_bytes / 8));
+  ApplyLimits(options);
   for (Runtime* runtime : runtimes) {
     loops_.push_back(std::make_shared<NodeLoop>(
         state_, *runtime, CreateFencedMetadata(create_metadata_store(*runtime), fence_)));
@@ -86,11 +85,21 @@ Task<Status> Node::Run() {
                       co_await ListenWithRetry(loop.runtime, monitoring_endpoint));
   LogInfo("node {} listens on {}", state_.options.name, state_.info.seed_endpoint.ToString());
   ClientContext client_context = MakeClientContext(loop, state_.options.port, nullptr);
+  client_context.flush_cluster = std::bind_front(FlushCluster, std::ref(loop));
   TaskScope scope(loop.runtime);
   scope.Spawn(ServeClients(client_context, *listener));
   scope.Spawn(ServeMonitoring(loop, *monitoring_listener));
   scope.Spawn(MonitorEtcdHealth(loop));
   co_return co_await Race(loop.runtime, RegisterAndRunCopies(contents), WaitForShutdown());
+}
+
+void Node::ApplyLimits(const NodeOptions& options) {
+  state_.info.memory_limit_bytes = options.memory_bytes;
+  state_.counters.client_memory.set_limit_bytes(
+      std::max(kMinClientMemoryBytes, options.memory_bytes / 8));
+  state_.lease_budget.SetCapBytes(options.lease_cap_bytes);
+  state_.scheduler.SetTransferRates(options.max_transfer_bytes_per_second,
+                                    options.min_transfer_bytes_per_second);
 }
 
 void Node::RequestShutdown() {

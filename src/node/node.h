@@ -31,6 +31,11 @@ class Node {
   // Makes Run hand over the primary roles, drain the client connections, and return. Thread-safe.
   void RequestShutdown();
 
+  // Applies the memory limit, the lease cap and the transfer rates of `options`. Thread-safe.
+  void ApplyLimits(const NodeOptions& options);
+  // Thread-safe.
+  uint64_t memory_limit_bytes() const { return state_.info.memory_limit_bytes; }
+
   // Lets the node shrink its caches when the process nears the memory limit. Thread-safe.
   void ReportResidentMemory(uint64_t bytes) { state_.resident_bytes = bytes; }
 

@@ -120,9 +120,25 @@ void LeaseBudget::Account::ReportDiskSpace(uint64_t available_bytes, uint64_t re
     reserved_bytes = std::max(reserved_bytes, account->reserved_disk_bytes_);
   }
   const uint64_t room_bytes = available_bytes - std::min(available_bytes, reserved_bytes);
-  budget_.limit_bytes_ = std::min(budget_.cap_bytes_, room_bytes / 100 * kLeasedDiskPercent);
-  budget_.is_over_limit_ = budget_.SumOpenCharges() > budget_.limit_bytes_;
-  if (budget_.is_over_limit_) budget_.WakeAccountsWithSpace();
+  budget_.disk_limit_bytes_ = room_bytes / 100 * kLeasedDiskPercent;
+  budget_.UpdateLimit();
+}
+
+uint64_t LeaseBudget::GetCapBytes() const {
+  const std::scoped_lock lock(mutex_);
+  return cap_bytes_;
+}
+
+void LeaseBudget::SetCapBytes(uint64_t cap_bytes) {
+  const std::scoped_lock lock(mutex_);
+  cap_bytes_ = cap_bytes;
+  UpdateLimit();
+}
+
+void LeaseBudget::UpdateLimit() {
+  limit_bytes_ = std::min(cap_bytes_, disk_limit_bytes_);
+  is_over_limit_ = SumOpenCharges() > limit_bytes_;
+  if (is_over_limit_) WakeAccountsWithSpace();
 }
 
 uint64_t LeaseBudget::GetRevocableBytes() const {
@@ -223,6 +239,11 @@ LeaseBudget::Victim LeaseBudget::SelectVictim() const {
         victim = {account, &claim};
       }
     }
+  }
+  // The leases of a closed copy cannot be revoked, so the others make room for them in a lower cap.
+  const uint64_t charged_bytes = SumCharges();
+  if (charged_bytes > cap_bytes_ && pinned_bytes + charged_bytes - SumOpenCharges() > cap_bytes_) {
+    return victim;
   }
   return pinned_bytes > (is_over_limit_ ? limit_bytes_ : cap_bytes_) ? victim : Victim{};
 }

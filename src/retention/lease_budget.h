@@ -3,7 +3,8 @@
 // cap, that room is the limit.
 //
 // Invariant: the sum of the charges and the reservations for spare log segments is never raised
-// past the cap, except by leases that were restored from disk.
+// past the cap, except by leases that were restored from disk. After SetCapBytes has lowered the
+// cap below that sum, the sum only falls until it fits.
 #pragma once
 
 #include <atomic>
@@ -108,9 +109,11 @@ class LeaseBudget {
   };
 
   explicit LeaseBudget(uint64_t cap_bytes, LeaseTimeouts timeouts = {})
-      : cap_bytes_(cap_bytes), timeouts_(timeouts) {}
+      : timeouts_(timeouts), cap_bytes_(cap_bytes) {}
 
-  uint64_t cap_bytes() const { return cap_bytes_; }
+  uint64_t GetCapBytes() const;
+  // Starts revocations if the leases pin more than `cap_bytes`.
+  void SetCapBytes(uint64_t cap_bytes);
   const LeaseTimeouts& timeouts() const { return timeouts_; }
   uint64_t GetPinnedBytes() const;
   // The part of it on open copies.
@@ -144,6 +147,7 @@ class LeaseBudget {
   };
 
   // These require mutex_.
+  void UpdateLimit();
   std::string FormatLimit() const;
   void WakeAccountsWithSpace() const;
   uint64_t SumOpenCharges() const;
@@ -151,7 +155,6 @@ class LeaseBudget {
   uint64_t SumChargesAndReservations() const;
   Victim SelectVictim() const;
 
-  const uint64_t cap_bytes_;
   const LeaseTimeouts timeouts_;
   std::atomic<uint64_t> revoked_count_ = 0;
   mutable std::mutex mutex_;  // Guards the members below and the accounts' members.
@@ -159,7 +162,9 @@ class LeaseBudget {
   std::map<std::string, uint64_t> closed_copy_charges_;
   std::set<std::string> expected_copies_;
   uint64_t staging_bytes_ = 0;
-  uint64_t limit_bytes_ = cap_bytes_;
+  uint64_t cap_bytes_;
+  uint64_t disk_limit_bytes_ = UINT64_MAX;
+  uint64_t limit_bytes_ = cap_bytes_;  // The lower of the two above.
   // Whether the charges exceeded limit_bytes_ at the last report. Bytes that a publication is about
   // to pin take no further disk space, so until then only the cap causes revocations.
   bool is_over_limit_ = false;

@@ -23,6 +23,9 @@ class KeyNameCache {
   KeyNameCache(Runtime& runtime, MemoryQuota& quota, uint64_t limit_bytes);
   ~KeyNameCache();
 
+  // Applies to the windows that are read from now on.
+  void set_limit_bytes(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
+
   // Valid until the caller suspends.
   std::optional<std::string_view> FindName(const KeyHasher& hasher, SlotId slot,
                                            const KeyDigest& digest) const;

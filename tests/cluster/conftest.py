@@ -35,6 +35,7 @@ def run_checked_cluster(build, node_count=3, shard_count=2, spare_node_count=2, 
     node_flags = itertools.chain.from_iterable(
         (f"--{name.replace('_', '-')}", value)
         for name, value in (DEFAULT_NODE_SETTINGS | node_settings).items()
+        if value is not None
     )
     with LocalCluster(build, node_count, shard_count, [*node_flags], spare_node_count) as cluster:
         yield cluster

@@ -1,15 +1,21 @@
-"""SIGHUP, and secrets and certificates that change under a running node."""
+"""SIGHUP, and limits, secrets and certificates that change under a running node."""
 
 import os
+import random
+import re
 import signal
 import ssl
 import subprocess
+import time
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 import pytest
 
 from harness import Connection, ReplyError, reserve_ports, wait_until
 from harness.credentials import Credentials
+
+MIB = 2**20
 
 
 def list_conditions(cluster, name):
@@ -28,6 +34,120 @@ def fetch_certificates(cluster):
     """Returns the distinct certificates that the seed ports present."""
     addresses = (seed.split(":") for seed in cluster.get_seeds())
     return {ssl.get_server_certificate((host, int(port))) for host, port in addresses}
+
+
+def reload_configuration(cluster, path, text):
+    def count_reloads():
+        return [cluster.read_log(name).count("the reload has finished") for name in names]
+
+    names = [*filter(cluster.is_running, cluster.node_names)]
+    expected_counts = [count + 1 for count in count_reloads()]
+    path.write_text(text)
+    for name in names:
+        os.kill(cluster.get_pid(name), signal.SIGHUP)
+    wait_until(lambda: count_reloads() == expected_counts, "every node has reloaded")
+
+
+def write_values(connection, size_bytes):
+    values = random.Random(1)
+    for index in range(size_bytes // MIB):
+        commands = [("SET", f"{index}:{part}", values.randbytes(2048)) for part in range(512)]
+        assert set(connection.execute_pipeline(commands)) == {"OK"}
+
+
+def test_transfer_rates_apply_to_a_running_sync(start_cluster, tmp_path):
+    path = tmp_path / "pinkv.toml"
+    path.write_text("")
+    cluster = start_cluster(shard_count=1, config=path)
+    connection = cluster.connect_to_primary("key")
+    write_values(connection, 8 * MIB)
+    checkpoint_count = cluster.get_primary(0)["checkpoint_count"]
+
+    def has_checkpointed():
+        connection.execute_command("INCR", "key")
+        return cluster.get_primary(0)["checkpoint_count"] > checkpoint_count + 1
+
+    def list_syncs():
+        return [item for item in cluster.get_status()["operations"] if item["type"] == "sync"]
+
+    wait_until(has_checkpointed, "the values are in a checkpoint")
+    receiver = cluster.add_node()
+    # At this rate the sync would take 14 minutes.
+    reload_configuration(cluster, path, "max-transfer-rate = '10KB'\n")
+    cluster.run_admin_command("replace-node", "n1", receiver)
+    wait_until(lambda: any(sync["bytes_total"] for sync in list_syncs()), "the sync starts")
+    time.sleep(3)
+    assert [sync["bytes_done"] < 4 * MIB for sync in list_syncs()] == [True]
+
+    reload_configuration(cluster, path, "min-transfer-rate = '50MB'\n")
+    assert not list_conditions(cluster, "restart_required")
+    wait_until(
+        lambda: "n1" not in [copy["node"] for copy in cluster.get_copies(0)], "n1 is replaced"
+    )
+    cluster.wait_until_healthy()
+    cluster.run_admin_command("verify")
+
+
+def test_lower_lease_cap_revokes_unless_the_file_is_invalid(start_cluster, tmp_path):
+    path = tmp_path / "pinkv.toml"
+    path.write_text("")
+    cluster = start_cluster(shard_count=1, config=path)
+    replica = cluster.get_copies(0, "replica")[0]["node"]
+    cluster.kill_node(replica)
+    connection = cluster.connect_to_primary("key")
+    write_values(connection, 16 * MIB)
+
+    def list_node_values(field):
+        return [node[field] for node in cluster.get_status()["nodes"] if node["up"]]
+
+    def has_log_lease():
+        connection.execute_command("INCR", "key")
+        leases = cluster.get_status()["leases"]
+        return any(item["holder"] == replica and item["pinned_bytes"] > 8 * MIB for item in leases)
+
+    wait_until(has_log_lease, "the stopped replica pins 8 MiB")
+    reload_configuration(cluster, path, "lease-cap = '2MiB'\nmemory = 'much'\n")
+    wait_until(lambda: len(list_conditions(cluster, "reload_failed")) == 2, "the file is refused")
+    assert set(list_node_values("lease_cap_bytes")) <= {10240 * MIB}
+    wait_until(has_log_lease, "the lease is still there")
+
+    reload_configuration(cluster, path, "lease-cap = '2MiB'\n")
+    wait_until(lambda: list_node_values("lease_cap_bytes") == [2 * MIB] * 2, "the cap is lower")
+    wait_until(lambda: max(list_node_values("lease_bytes")) <= 2 * MIB, "the leases fit")
+    wait_until(lambda: any(list_node_values("leases_revoked")), "the revocation is counted")
+    for _ in range(5):
+        write_values(connection, 4 * MIB)
+        assert max(list_node_values("lease_bytes")) <= 2 * MIB
+    cluster.start_node(replica)
+    cluster.wait_until_healthy()
+    cluster.run_admin_command("verify")
+
+
+def test_memory_limit_falls_and_rises(start_cluster, tmp_path):
+    path = tmp_path / "pinkv.toml"
+    path.write_text("memory = '1GiB'\n")
+    cluster = start_cluster(shard_count=1, config=path, memory=None)
+    connection = cluster.connect_to_primary("key")
+    status_path = Path(f"/proc/{cluster.get_pid(cluster.get_primary(0)['node'])}/status")
+
+    def read_resident_bytes():
+        return int(re.search(r"VmRSS:\s+(\d+)", status_path.read_text())[1]) * 1024
+
+    write_values(connection, 128 * MIB)
+    assert read_resident_bytes() > 128 * MIB
+    reload_configuration(cluster, path, "memory = '128MiB'\n")
+    assert b"maxmemory:%d\r" % (128 * MIB) in connection.execute_command("INFO", "memory")
+    if cluster.build.directory.name == "release":  # A sanitizer multiplies the resident size.
+        wait_until(lambda: read_resident_bytes() < 128 * MIB, "the caches have shrunk")
+
+    for batch in range(500):
+        keys = (f"{{a}}{batch}:{index}" for index in range(1000))
+        connection.execute_command("MSET", *(part for key in keys for part in (key, 1)))
+    reload_configuration(cluster, path, "memory = '32MiB'\n")
+    wait_for_condition(cluster, "memory_full", f"memory is {32 * MIB}")
+    reload_configuration(cluster, path, "memory = '1GiB'\n")
+    wait_until(lambda: not list_conditions(cluster, "memory_full"), "the indexes fit")
+    wait_until(lambda: connection.execute_pipeline([("SET", "key", 1)]) == ["OK"], "writes work")
 
 
 def test_sighup_during_startup_is_handled_afterwards(build, tmp_path):

@@ -96,7 +96,9 @@ TEST_F(ServerCommandsTest, KeylessReadsSeePipelinedWrites) {
                                {"GET b", "nil"},
                                {"RANDOMKEY", "nil"}});
   EXPECT_THAT(Connect(GetReplica()).Call("FLUSHALL"), StartsWith("READONLY"));
-  EXPECT_THAT(Connect({"n1", 7000}).Call("FLUSHALL"), HasSubstr("seed port"));
+  ExpectReplies(GetPrimary(), {{"SET b 1", "OK"}});
+  EXPECT_EQ(Connect({"n1", 7000}).Call("FLUSHALL"), "OK");
+  ExpectReplies(GetPrimary(), {{"GET b", "nil"}});
 }
 
 TEST_F(ServerCommandsTest, CountsOnlyReplicasThatHaveTheWrite) {

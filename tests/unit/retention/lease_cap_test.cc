@@ -33,6 +33,32 @@ TEST_F(LeaseCapTest, YoungestLeaseIsOffTheDiskBeforeAnotherCopyPublishes) {
   EXPECT_EQ(budget_.GetPinnedBytes(), kCapBytes);
 }
 
+TEST_F(LeaseCapTest, LowerCapRevokesOnlyWhatDoesNotFitAndHigherCapAdmitsMore) {
+  const CheckpointLease older = Unwrap(Acquire(MakeRequest(1), 0));
+  const CheckpointLease younger = Unwrap(Acquire(MakeRequest(2), 1));
+  ReplaceFiles(3, 0);
+  ReplaceFiles(3, 1);
+  budget_.SetCapBytes(4 * kTestFileBytes);
+  simulation_.RunFor(100ms);
+  EXPECT_TRUE(older.CheckValid());
+  EXPECT_FALSE(younger.CheckValid());
+  EXPECT_EQ(CountExtraFiles(), 3);
+
+  budget_.SetCapBytes(kFileCount * kTestFileBytes);
+  ReplaceFiles(kFileCount, 0);
+  EXPECT_TRUE(older.CheckValid());
+  EXPECT_EQ(CountExtraFilesAfterCollection(), kFileCount);
+}
+
+TEST_F(LeaseCapTest, LowerCapCountsTheLeasesOfAClosedCopy) {
+  const CheckpointLease lease = Unwrap(Acquire(MakeRequest(1)));
+  ReplaceFiles(3);
+  LeaseBudget::Account(budget_, [] {}).Restore("/closed", 3 * kTestFileBytes);
+  budget_.SetCapBytes(4 * kTestFileBytes);
+  EXPECT_EQ(CountExtraFilesAfterCollection(), 0);
+  EXPECT_EQ(budget_.GetPinnedBytes(), 3 * kTestFileBytes);
+}
+
 TEST_F(LeaseCapTest, StalledLeaseIsRevokedBeforeYoungerOne) {
   const CheckpointLease stalled = Unwrap(Acquire(MakeRequest(1), 1));
   CheckpointLease younger = Unwrap(Acquire(MakeRequest(2), 0));
