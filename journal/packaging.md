@@ -1,7 +1,7 @@
 # Shared libraries, and commands without io_uring
 
 The package linked OpenSSL and Lua statically, so Debian's security updates never reached it. `pinkv status` failed under Docker's default
-seccomp profile, while `node --check` passed. The options are reasoned; none was timed.
+seccomp profile, while `node --check` passed. The options are reasoned.
 
 ## Two links from one compilation
 
@@ -23,6 +23,9 @@ liblua5.1 calls all four through its PLT, as cjson does, so a definition in the 
 | Blocking sockets for the simple commands | Leaves backup and restore, which run from cron containers, and races between seeds |
 | Emulate the ring | Multishot receives and provided buffers are most of the work |
 | **A small `Runtime` on poll(2) and worker threads, always** | Chosen. It shares name resolution, listening and the path operations with the node's loop, and passes the same contract tests. |
+
+As a check for a gross slowdown, a backup of 500 MiB over loopback ran alternately with both loops on the overloaded development machine. Two rounds took
+2.7 and 3.1 s with io_uring and 6.2 and 4.1 s with poll; four later ones took 2.0 to 2.2 s and 1.9 to 2.2 s. A fast link and disk are unmeasured.
 
 ## FLUSHALL on a seed port
 
