@@ -364,6 +364,73 @@ The same model read every change to an existing test, check or mutation of this 
 | Tests that expected a discarded copy or a shared future time | They encoded the faults. Their replacements require the repair, or the true time. |
 | The fixed seeds | New kinds of fault change each seed's plan, so only the mutations show what they still catch |
 
+## The fourth full check: the faster paths
+
+Since dc1e1e0 the server has gained staged requests, a delayed feed of the third copy, deferred applying, cold reads from other copies, movable event loops, worker threads
+and a cheaper sync. A model that wrote none of the server read those changes for lost writes, stale answers, refusals of executed writes, object lifetimes,
+unverified bytes and compatibility with 0.2.0, and found no fault. It then repeated the third check at e990f73, in one run of a fixed schedule.
+
+Five servers had 3 cores, two event loops, 256 MiB, 3,000 IOPS, 150 MiB/s and 500 Mbit/s each, with TLS, five shards and a lease cap of 256 MiB.
+Two closed loops used 900 MB of plain data and 300 MB of carts and sessions. An open loop sent 15,000 requests/s to hot keys, and a closed loop added 16 bursts.
+A replica that is read gets no delayed feed and defers nothing, so the recorder read only primaries for half of the time. The throttles were removed for the read-back.
+
+| Load | `pinkv-bench` writes, reads | Recorded writes, reads | Migrations, failovers, replacements, rebalances, backups | Result |
+| --- | --- | --- | --- | --- |
+| 972 s | 9,351,162; 12,744,757 | 231,002; 705,263 | 293, 292, 20, 8, 24 | No violation in the history, no loss or wrong answer, no crash. The final `verify` passed. **11 of 996 file samples were above the cap**; see below. |
+
+A sync ran in 84% of the status samples and a migration in 79%. Of ten `verify` runs under load and faults, one passed,
+five lost the connection to a node or a copy, and four exceeded the script's timeout of 60 s.
+
+| Fault | Count |
+| --- | --- |
+| Power loss of one node; of all, once with etcd | 4; 2 |
+| Pause of a node for 4, 6 and 20 s; of etcd for 10 s | 3; 1 |
+| Partition of 6 to 14 s, with a one-way partition and a half isolation | 5 |
+| Empty disk; old disk; full disk; disk with 10 to 30 IOPS | 1; 1; 2; 4 |
+| One clock off by ±90 days; all clocks off by 30 s or ±90 days | 4; 3 |
+| Bit flips in value and range files, on all nodes at once | 264 in 4 rounds |
+| Renewed certificates with SIGHUP; SIGTERM | 1 each |
+
+### Findings at e990f73
+
+| Finding | Afterwards |
+| --- | --- |
+| For 50 s one node kept up to 419 MB of obsolete files. Leases pinned at most 183 MB of them. The rest was unleased, and had grown since a `pinkv verify` of that shard, which the script killed 100 s before the files went. The node that runs `VERIFY` continues to poll the copies after its client has gone, because `CancelAbandonedReads` treats every `PINKV` command as a write. So the copy kept its checkpoint. The cause is inferred from the times and the code, and was not reproduced. | Not fixed, and as at dc1e1e0. P5 excludes those files, but its text said that they go 5 s after the command. It now states the behavior. |
+| Two retained copies had an empty log segment after a power loss, and were closed as damaged. The script had copied their files for the old disk without `fsync`, and the VMs write dirty pages back after 600 s. The copies that the server had opened in between were intact. | An error of the script. Nothing was lost. |
+| In a trial without faults, a planned handover stalled a shard for 0.6 to 1.1 s when 90 clients reconnected with TLS. The event loop was computing P-384 key exchanges, which the machine's OpenSSL policy selects. | Unchanged. **The run used 28 connections, and 16 more in a burst**, so it did not show this stall. |
+
+### Stalls at e990f73
+
+Every stall above 1 s began with a fault.
+
+| Cause | Longest |
+| --- | --- |
+| A power loss of all nodes and etcd for 3 s; of all nodes for 2 s | 6.0 s; 4.8 s |
+| A partition of 6 s in two halves. New primaries served after 1.5 s; the probe spent the rest in timeouts on the cut-off side (inferred). | 4.0 s |
+| An isolated; a paused; a powerless primary | 1.9 s; 1.6 s; 1.1 s |
+| The primary's disk filled. Its writes waited, and ended with `MOVED`. | 1.7 s |
+| The primary's disk fell to 20 or 10 IOPS | 1.6 s |
+| A clock jump, a paused etcd, or bit flips | None above 1 s |
+
+Not covered: a missing sync, a destroyed machine, drains, zones, the error hints with stock clients, and `RESTORE` of compact encodings, which was only read.
+The logs show deferred applying, and a profile of the trial shows reads from other copies. Nothing recorded whether the input tick or the send threads were active.
+
+### Upgrade from 0.2.0
+
+Four nodes on one machine, with 128 MiB each and 300 MB of data, were upgraded in turn at 8,000 requests/s, with replacements from old to new nodes and back.
+At e990f73, 2,162,196 writes and 1,442,285 reads of `pinkv-bench`, and 222,762 and 664,204 of the recorder, had no violation, through 576 migrations and 262 failovers.
+Both versions' `verify` passed. The longest stall was 4.6 s, on a disk that other jobs saturated. The run had no TLS, and no copy deferred applying.
+
+### Tests changed since dc1e1e0
+
+| Test | Judgement |
+| --- | --- |
+| `PrefetchTest` | Weakened: nothing checked any longer that a repeated key is read once and a blind write reads nothing. `RequestStagerTest` now does. |
+| `MemoryShareScenario` | Its ratios fell from 5 to 4 and from 3 to 2. That is looser, but follows from the weights, and equal shares still fail. |
+| `NodesThatReturnTogetherKeepTheirCopies` | Stricter: it waits for events, not for a time. |
+| Tests of `CLUSTER NODES`, `RESTORE` and the memory budget | They require the new behavior. |
+| The other tests and the mutations | As strict as before. The seed list is unchanged, but every fifth seed now has 4 MiB and a slow disk. |
+
 ## Writes that outlive SIGKILL
 
 A C program locked a directory, submitted 32 direct writes of 1 MiB and killed itself. Its parent took
