@@ -5,7 +5,7 @@
 At the user's rate of 8,300 writes/s per shard, three nodes with four shards used 2.9 to 3.1 cores on one VM: over 50 µs per request. Each copy had a thread, and paid for its own wakeups,
 system calls and disk submissions. A copy was also tied to its thread for life, so on two cores two primaries could share one while the other ran only replicas.
 
-With the [input tick](input-tick.md), `--threads=1` used 1.40 and 1.69 cores where the default used 2.26 and 2.27. So one thread is worth a third, but a hot shard needs a core of its own within milliseconds.
+With a draft of the [input tick](input-tick.md), `--threads=1` used 1.40 and 1.69 cores where the default used 2.26 and 2.27. So one thread is worth a third, but a hot shard needs a core of its own within milliseconds.
 
 ## Options
 
@@ -42,7 +42,31 @@ receive is cancelled when it next delivers, and starts again on the new ring. Th
 
 ## Results
 
-RESULTS
+`bench/fleet local` at 8,300 writes/s per shard on one 8-core VM, 30 s each, in this order three times. "A thread per copy" is the same build with the balancer disabled. In parentheses: the cores that the hypervisor withheld.
+
+| Writes/s per core | First | Second | Third |
+| --- | --- | --- | --- |
+| Packed | 30,950 (0) | 26,440 (0.01) | 23,930 (0.3) |
+| 0.2.0 | 11,160 (0) | 11,360 (1.0) | 11,410 (1.0) |
+| A thread per copy | 24,560 (0) | 21,500 (0.09) | 25,750 (0) |
+
+Packing alone gains 26% and 23% in the first two rounds. The third shows a loss of 7%, but its packed run had a busy host and the other did not. Two pairs on an earlier build gave 26% and 18%, the first with a busier host for the unpacked run.
+The worst shard's p99 was 8.5 and 9.7 ms packed, against 8.5 and 9.6. The guess from the early `--threads=1` runs, a third of the CPU time, was too high: the delayed feed and the longer tick had since removed some of the same wakeups.
+
+All changes together give 2.1 to 2.8 times 0.2.0, short of the 3 that needs 0.98 cores. Version 0.2.0 costs the same on a busy host, because it batches more when it is late; a loop that already batches per tick only gets slower.
+
+What remains, from a profile at 1.3 cores:
+
+| Part | Share |
+| --- | --- |
+| The kernel | 50% |
+| Of it: returning from sleep, 1,200 to 1,400 times per second and node | 7.5% |
+| Of it: `_raw_spin_unlock_irqrestore`, in an earlier profile mostly the wakeup of a loopback receiver | 6.3% |
+| Of it: notifying the virtual disk | 3.3% |
+| pinkv; no function has more than 2.3% | 45% |
+| The memory sampler's thread | 1.6% |
+
+A thread wakes about three times per tick, for a chain of input, disk and acknowledgement. Fewer wakeups need a longer tick, and the p99 is already within 1.5 ms of its limit.
 
 Packing does not slow clients that wait for each reply. Writes/s per shard in memory, two runs each, on a noisy VM:
 
@@ -55,4 +79,4 @@ Packing does not slow clients that wait for each reply. Writes/s per shard in me
 ## Defaults within a cgroup
 
 `threads` already followed the affinity mask. It now also follows the CPU quota, rounded up, of the cgroup and all its ancestors. `memory` is at most 85% of their lowest limit, because a cgroup also counts socket buffers and page tables. A larger limit does not raise
-the default of 2 GiB, since other processes may share the cgroup. `pinkv local` divides the limit among its nodes.
+the default of 2 GiB, since other processes may share the cgroup. `pinkv local` divides the limit among its nodes. The tests use directory trees in the kernel's formats; no node was run inside a cgroup with a limit.
