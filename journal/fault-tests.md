@@ -395,7 +395,7 @@ five lost the connection to a node or a copy, and four exceeded the script's tim
 
 | Finding | Afterwards |
 | --- | --- |
-| For 50 s one node kept up to 419 MB of obsolete files. Leases pinned at most 183 MB of them. The rest was unleased, and had grown since a `pinkv verify` of that shard, which the script killed 100 s before the files went. The node that runs `VERIFY` continues to poll the copies after its client has gone, because `CancelAbandonedReads` treats every `PINKV` command as a write. So the copy kept its checkpoint. The cause is inferred from the times and the code, and was not reproduced. | Not fixed, and as at dc1e1e0. P5 excludes those files, but its text said that they go 5 s after the command. It now states the behavior. |
+| For 50 s one node kept up to 419 MB of obsolete files. Leases pinned at most 183 MB of them. The rest was unleased, and had grown since a `pinkv verify` of that shard, which the script killed 100 s before the files went. The node that runs `VERIFY` continues to poll the copies after its client has gone, because `CancelAbandonedReads` treats every `PINKV` command as a write. So the copy kept its checkpoint. The cause is inferred from the times and the code, and was not reproduced. | As at dc1e1e0. Fixed after the check: `VERIFY` now counts as a read, and `VerificationEndsWhenItsClientHasLeft` tests that. The VM run was not repeated. |
 | Two retained copies had an empty log segment after a power loss, and were closed as damaged. The script had copied their files for the old disk without `fsync`, and the VMs write dirty pages back after 600 s. The copies that the server had opened in between were intact. | An error of the script. Nothing was lost. |
 | In a trial without faults, a planned handover stalled a shard for 0.6 to 1.1 s when 90 clients reconnected with TLS. The event loop was computing P-384 key exchanges, which the machine's OpenSSL policy selects. | Unchanged. **The run used 28 connections, and 16 more in a burst**, so it did not show this stall. |
 

@@ -113,7 +113,7 @@ struct ClientSession {
   std::function<void()> restart_request;
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
   const Command* last_command = nullptr;
-  bool has_writes_in_exec = false;  // Of the last EXEC.
+  bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
   LogAddress last_write_address;
   MonotonicTime last_input_time = port.context.runtime.Now();
 

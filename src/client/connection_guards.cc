@@ -11,8 +11,8 @@ constexpr Duration kHttpLogInterval = 1min;
 
 bool MayWrite(const ClientSession& session) {
   const Command& command = *session.last_command;
-  return (command.flags & CommandFlag::kWrite) != 0 || command.name == "pinkv" ||
-         (command.name == "exec" && session.has_writes_in_exec);
+  return (command.flags & CommandFlag::kWrite) != 0 ||
+         ((command.name == "exec" || command.name == "pinkv") && session.may_request_write);
 }
 
 }  // namespace

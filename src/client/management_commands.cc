@@ -90,6 +90,8 @@ Task<Status> HandleTime(ServerRequest& request) {
 }
 
 Task<Status> HandleAdministration(ServerRequest& request) {
+  // A verification keeps files open on every copy, so it ends when its client has left.
+  request.session.may_request_write = !IsKeyword(request.arguments[1], "verify");
   std::vector<std::string> arguments(request.arguments.begin() + 1, request.arguments.end());
   const auto json = co_await request.context.execute_admin_command(std::move(arguments));
   if (!json) co_return MakeUserError("ERR " + json.error().message);

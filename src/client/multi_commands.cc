@@ -82,7 +82,7 @@ Task<Status> HandleExec(ServerRequest& request) {
   if (!session.multi) co_return MakeUserError("ERR EXEC without MULTI");
   const std::unique_ptr<MultiBlock> block = std::move(session.multi);
   const std::unique_ptr<KeyWatch> watch = std::move(session.watch);
-  session.has_writes_in_exec = block->has_write_command;
+  session.may_request_write = block->has_write_command;
   if (block->has_rejected_command) {
     co_return MakeError(ErrorCode::kAborted,
                         "EXECABORT Transaction discarded because of previous errors.");

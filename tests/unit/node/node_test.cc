@@ -307,6 +307,19 @@ TEST_F(NodeTest, ADataDirectoryIsBoundToItsNodeAndCluster) {
   EXPECT_EQ(CallPrimary({"GET", "1"}), MakeValue(1));
 }
 
+TEST_F(NodeTest, VerificationEndsWhenItsClientHasLeft) {
+  machines_["n3"]->Pause();
+  const auto reply =
+      simulation_.RunTask(client_, CallAdminCommand(client_, {"n4", 7000}, {"verify", "0"}, 200ms));
+  ASSERT_EQ(reply.error().code, ErrorCode::kTimeout);
+  simulation_.RunFor(1500ms);
+  EXPECT_TRUE(simulation_.probe_counts().contains("client.abandoned_read_cancelled"));
+
+  machines_["n3"]->Resume();
+  ASSERT_TRUE(WaitUntilHealthy());
+  ExpectIntactData();
+}
+
 TEST_F(NodeTest, OnlyOneProcessKeepsAName) {
   machines_["spare"] = &simulation_.AddMachine("spare");
   StartNode("spare", "n2");
