@@ -3,7 +3,7 @@
 ## Problem
 
 The figure was 5,900, at 20,000 requests/s: 100 µs of CPU time per request over all copies, against 10 µs in memory. We expected an order of magnitude from cold reads.
-That was wrong. The result is 14,800, and the [roofline](../docs/performance.md#writes-per-core-on-a-moving-shard) about 32,000.
+That was wrong. 0.2.0 reached 14,800 with tuned settings. With default settings the figure is now [17,000 to 18,600](#the-closing-measurement), which misses its target.
 
 ## Where the time went
 
@@ -117,7 +117,7 @@ At its lowest rate, pinkv did 0.32 times Valkey's writes per core without a move
   must meet the gates. Including the verification in the window was rejected: it uses less CPU per second than the transfer, so it would have raised the figure.
 - **A migration** of half of the slots goes to a shard on three other nodes, and all six count. On shared nodes it would have measured two copies per loop.
 
-The script has run only on small shards and a busy machine. The figures below come from one sync per run with its node settings.
+The next section's figures predate the script's first run at full size. They come from one sync per run with its node settings.
 
 ## Four small changes, each alone
 
@@ -149,3 +149,65 @@ that leaves 35,000 receives a second, against 44,000 with today's turns of 1 ms:
 
 Caching the replies to CLUSTER SHARDS, SLOTS and COMMAND would still leave 9,000 × 230 KB to copy and send ahead of established clients, for 240 shards (estimated). These commands now run in a
 scheduling group of their own instead. The effect was not measured.
+
+## The closing measurement
+
+    # In each checkout, after make and ulimit -n 20000; NEW is that of cf30957, after tools/install-peers
+    NEW/bench/moving-shard --build-dir build/release --generator-dir NEW/build/release --shard-size 1300MB --members 5000000 \
+      --rate 24000 30000 36000 --migration-rate 20000 --peers valkey                   # 82409a0
+    NEW/bench/moving-shard --build-dir build/release --generator-dir NEW/build/release --shard-size 1300MB --members 5000000 \
+      --rate 30000 36000 42000 48000 --migration-rate 24000 30000 42000 --peers redis  # cf30957
+
+**The target of twice the best durable peer at rest is missed: the ratio is 0.56 to 0.57 in a sync and 0.35 in a migration.** `cf30957` met the gates in a sync in two of
+three runs, and in a migration in one. `82409a0` (0.2.0) met them in no trial. At an equal 30,000 requests/s in a sync, `cf30957` does 1.7 times its writes per core, and at 36,000, 1.5 times.
+
+Three alternating rounds ran on one idle VM (32 AMD EPYC cores, one virtual disk), with default settings and the data at four times the memory. Each cell lists the rounds in order.
+Bold marks the trials within all gates. The rates are a fixed list, so a run that passed nowhere might have passed at a lower rate. Later commits, which add request metrics, were not timed.
+
+| Move | Commit | Requests/s | Writes/s per core | Write p99, ms | Read p99, ms | Higher p99.9, ms | MB/s | Compacted, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Sync | `82409a0` | 24,000 | 7,956 †; 7,917; 7,785 | 11.5; 13.5; 13.7 | 10.0; 12.2; 12.2 | 58; 23; 21 | 172; 174; 171 | 0; 0; 0 |
+| | | 30,000 | 9,622; 9,689; 9,188 | 16.8; 12.2; 24.3 | 15.0; 10.9; 22.4 | 24; 16; 40 | 171; 174; 170 | 0; 0; 331 |
+| | | 36,000 | 11,247; 11,436; 11,064 | 19.3; 28.8; 26.8 | 17.9; 26.8; 25.5 | 28; 42; 40 | 173; 173; 169 | 250; 0; 0 |
+| | `cf30957` | 30,000 | 15,247; **16,380**; **16,202** | 12.9; 9.0; 8.4 | 12.5; 8.3; 8.2 | 23; 13; 13 | 173; 177; 170 | 33; 30; 316 |
+| | | 36,000 | 17,274; **18,615**; **17,135** | 11.3; 9.2; 9.9 | 10.7; 8.8; 9.3 | 16; 13; 12 | 173; 173; 173 | 35; 32; 37 |
+| | | 42,000 | 18,865; 19,995; 20,712 | 14.4; 12.2; 10.6 | 14.0; 11.8; 10.1 | 28; 36; 14 | 173; 174; 171 | 46; 45; 50 |
+| | | 48,000 | 18,308; 19,716; 23,673 | 23.2; 19.6; 10.9 | 23.2; 19.7; 10.4 | 35; 29; 24 | 169; 169; 173 | 248; 255; 254 |
+| Migration | `82409a0` | 20,000 | 4,893; 5,052; 4,838 | 11.2; 13.0; 13.6 | 9.0; 10.4; 11.4 | 39; 26; 25 | 88; 89; 89 | 157; 417; 319 |
+| | `cf30957` | 24,000 | 7,168; 8,062; **9,190** | 20.4; 10.7; 7.6 | 20.6; 9.7; 6.5 | 36; 19; 12 | 173; 175; 177 | 144; 177; 186 |
+| | | 30,000 | 9,015; 9,866; **10,794** | 18.3; 11.6; 9.1 | 17.2; 10.9; 8.3 | 25; 21; 14 | 175; 176; 179 | 1,037; 526; 1,011 |
+| | | 42,000 | 10,491; 12,049; 13,780 | 27.4; 20.4; 11.5 | 27.1; 19.6; 11.3 | 37; 30; 22 | 171; 174; 176 | 247; 551; 775 |
+
+† The trial's second sync. Its first had 8,287 writes/s per core and a p99 of 7.0 ms, and met every gate except that no compaction ran.
+
+| Closed loop without a move | Writes/s per core | Thousand writes/s | Write p99, ms |
+| --- | --- | --- | --- |
+| `82409a0` | 41,978; 39,345; 38,433 | 63; 59; 62 | 26; 27; 25 |
+| `cf30957` | 44,309; 52,570; 54,742 | 79; 70; 75 | 15; 16; 15 |
+| Durable Valkey 9.1, all data in RAM | 28,411; 32,574; 30,111 | 47; 54; 51 | 27; 23; 25 |
+| Durable Redis 8.8, all data in RAM | 25,543; 30,942; 30,825 | 45; 53; 54 | 28; 24; 24 |
+
+The ratios use the better peer of the same round. The peers have one thread, because `io-threads` [triples their CPU time per request](throughput-profile.md#the-closing-comparison). Kvrocks cannot serve the ranks.
+
+No run had a wrong answer, a lost write or a client error, and each passed the read-back and `pinkv verify`. The peak resident size was 291 to 295 of 310 MiB, against 268 to 272 for `82409a0`.
+In each run's reported trial, the longest stall of a slot was 34, 17 and 15 ms in the sync and 43, 27 and 19 ms in the migration. For `82409a0` it was 74, 30 and 30 ms, and 75, 41 and 52 ms.
+
+### The remaining distance
+
+The target is about 62,000 on this VM. At rest and without a latency gate, pinkv does 1.7 times the peers' figure, so it would miss the target even if a sync were free.
+Median cores in a sync at 36,000 requests/s:
+
+| Node | `82409a0` | `cf30957` | Floor, estimated from probes |
+| --- | --- | --- | --- |
+| Primary | 0.95 | 0.75: 21 µs per request | 0.23, at the [6.4 µs](input-tick.md#what-remains) that only a much higher rate allows |
+| Both replicas, one of which is the source | 0.55 | 0.27 | 0.18, of which 0.10 sends the files |
+| Receiver | 0.42 | 0.21 | 0.06, without index loading |
+
+The other copies halved their cost, and the primary saved a fifth. Its p99 is already 8 to 9 ms at 30,000 requests/s, so the gate ends the search while the primary is three quarters busy.
+The same trial differs by up to 2.7 times in p99 between rounds, although the host delayed the virtual CPUs by at most 2.5 s per run. We did not isolate the cause.
+
+### A rehearsal
+
+One run of `90032bc` on another such VM gave 15,121 writes/s per core in a sync at 30,000 requests/s (p99 8.8 ms), 21,343 at 45,000 (11.2 ms), and 10,026 in a migration at 30,000 (10.4 ms).
+Valkey did 33,308 and Redis 33,919. **Its migration at 45,000 requests/s had a p99 of 4.6 s**, at 128 MB/s. Commit `e990f73` then changed the pacing of a migration's tail, and the three trials
+at 42,000 above had no such stall. We did not repeat 45,000, so it is not shown that this was the cause.

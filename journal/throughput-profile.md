@@ -147,3 +147,56 @@ runs on a slower VM showed no consistent difference:
 | `set` | 43 (38-47) | 41 (38-43) |
 | `set-pipelined` | 286 (222-345) | 317 (209-356) |
 | `cart` | 41 (37-71) | 45 (39-50) |
+
+## The closing comparison
+
+    # In the checkout of cf30957, after make, tools/install-peers and ulimit -n 20000; OLD is that of 82409a0
+    compare() { bench/throughput --duration 2 --system OLD/build/release --system pinkv "$@"; }
+    compare set cart session --system valkey --system redis --system 'valkey --io-threads=4' --system 'redis --io-threads=4'
+    compare 1-client --repeats 5
+    compare set-pipelined --system valkey-volatile --system 'valkey-volatile --io-threads=2' --system 'valkey-volatile --io-threads=4'
+    compare zincrby zrevrank top100 --system valkey-volatile --system 'valkey-volatile --io-threads=4'
+    compare overwrite; compare cold-rank
+
+Alternating runs of 2 s on one idle VM with 32 AMD EPYC cores, with pinkv's default settings and one generator. Cells are thousands of requests per second in each run, and then the median CPU µs per request
+of the primary / of all copies. Bold marks the best peer, and a ratio divides the medians.
+
+| Durable | `set` | `cart` | `session` |
+| --- | --- | --- | --- |
+| `82409a0` | 79, 82, 79; 11.9 / 14.8 | 86, 75, 84; 11.7 / 14.3 | 86, 83, 75; 12.0 / 14.2 |
+| `cf30957` | 135, 124, 119; 16.4 / 19.0 | 157, 161, 139; 14.0 / 15.9 | 144, 143, 161; 15.1 / 16.9 |
+| Valkey | 18, 31, 24; 32 / 48 | 28, 33, 27; 24 / 32 | 29, 35, 35; 23 / 30 |
+| Valkey, `io-threads 4` | **30, 34, 45**; 94 / 163 | **35, 32, 42**; 97 / 167 | **47, 52, 47**; 77 / 130 |
+| Redis | 24, 26, 25; 30 / 44 | 31, 31, 29; 25 / 33 | 36, 31, 36; 20 / 27 |
+| Redis, `io-threads 4` | 12, 17, 18; 130 / 183 | 31, 28, 28; 105 / 116 | 34, 37, 36; 79 / 98 |
+| Median p99 of `82409a0`; of `cf30957`, ms | 11.5; 9.4 | 10.9; 6.2 | 10.9; 7.4 |
+| Ratio to the best peer; target 3× | 3.6×: met | 4.5×: met | 3.0×: at the limit |
+
+| Valkey without persistence | `set-pipelined` | `zincrby` | `zrevrank` | `top100` |
+| --- | --- | --- | --- | --- |
+| `82409a0` | 392, 395, 427; 2.35 / 4.64 | 256, 251, 262; 3.84 / 7.11 | 309, 349, 250; 3.21 / 3.49 | 131, 140, 125; 7.33 / 7.87 |
+| `cf30957` | 293, 390, 407; 2.80 / 4.84 | 222, 212, 283; 4.85 / 7.45 | 349, 341, 242; 3.41 / 3.63 | 117, 168, 144; 8.03 / 8.38 |
+| Valkey | 322, 408, 422; 2.43 / 7.14 | 106, 115, 124; 8.69 / 23.1 | 205, 170, 193; 5.14 / 5.16 | **77, 84, 70**; 12.8 / 12.9 |
+| Valkey, `io-threads 2` | **600, 461, 577**; 3.46 / 10.4 | | | |
+| Valkey, `io-threads 4` | 497, 589, 499; 7.99 / 16.0 | **125, 139, 133**; 28.6 / 56.6 | **241, 193, 229**; 16.6 / 20.6 | 83, 72, 76; 48.3 / 48.3 |
+| Median p99 of `82409a0`; of `cf30957`, ms | 5.3; 8.5 | 6.3; 9.0 | 5.4; 6.2 | 13.3; 13.2 |
+| Ratio to the best peer; target | 0.68×; 2×: missed | 1.7×; 3×: missed | 1.5×; as for `82409a0` (1.3×): met | 1.9×; as for `82409a0` (1.7×): met |
+
+| Other figures | `82409a0` | `cf30957` |
+| --- | --- | --- |
+| One serial client, requests/s | 2,235; 2,223; 1,991; 2,280; 2,161 | 2,098; 1,755; 2,083; 2,215; 1,964 |
+| Its median p50, p99 and p99.9, ms; CPU µs of all copies | 0.44, 0.69, 0.98; 329 | 0.46, 0.71, **2.13**; 367 |
+| Index bytes per key; per member (one run from here on) | 36.2; 2.36 | 36.0; 2.38 |
+| Peak disk use over live data; write amplification | 2.04; 2.98 | 1.79; 2.78 |
+| Uniform GET on one connection: disk reads; k/s; p99, ms | 0.94; 39.3; 0.54 | 0.94; 36.7; 0.72 |
+| Uniform SET: median k/s of 15 steps; CPU µs; p99.9, ms | 299; 3.25 / 7.52; 50 | 287; 3.87 / 8.33; 9.5 |
+| Uniform cold ZREVRANK: disk reads; k/s | 5.51, with background I/O still running; 15.5 | 2.81; 32.0 |
+| After removing a million members, CPU µs: ZREVRANK; top 100 (Valkey: 4.10; 20.3) | 3.62; 8.77 | **5.66**; 7.83 |
+
+**Worse than `82409a0`**, with no cause isolated:
+
+- ZINCRBY's median rate is 13% lower, although its best run is the highest. The primary takes 26% more CPU time, and the disks write 137 instead of 69 MB/s.
+- The p99 of pipelined SET and ZINCRBY is 1.6 and 1.4 times as high, and the p99.9 of pipelined SET is 17.7 instead of 6.6 ms.
+- A serial client's p50 and p99 are within the limit of 10%, at 5% and 3%. Its p99.9, which four requests of a run decide, has doubled.
+- ZREVRANK after the removal takes 56% more CPU time. An earlier build once had the same 5.6 µs, so the figure may depend on the state of the merges.
+- The unpipelined rates are 1.6 to 1.9 times as high, but each request costs 11 to 28% more CPU time. The [send threads](send-threads.md) now start by themselves.
