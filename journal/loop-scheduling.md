@@ -91,3 +91,9 @@ Our `neighbour` case never stalled 0.2.0 for more than 0.2 s in 25 s; the 9 s st
 Three COPY commands of 60 MiB in one transaction blocked the loop for 260 to 430 ms on a busy machine, around the 400 ms after which replicas suspect their primary. Three quarters of the copy into the log's memory were
 page faults. With `MADV_HUGEPAGE` on that memory, a single SET took longer and the transaction lost its connection. The faults are now taken in steps before the commit, and before a replica appends: 140 to 290 ms, four
 times without an election. The copy, the checksum and each command's own copy of its value are still single steps.
+
+## The saturation test on a shared disk
+
+`test_saturating_reads_depose_no_primary_and_stop_no_checkpoint` failed once while two test suites shared the disk: 37,400 writes/s against 81,400 reads/s. Alone, the writer has 1.5 times the readers' rate.
+Six copies of the test at once each stayed at 38,000 to 43,000 writes/s, with or without send threads, and also with a high floor for background work, which was our first guess. With values of 64 bytes
+instead of 64 to 1,024 they reached 107,000, so the disk's bandwidth had limited the writer. The test now uses those values. They raise the ratio to 1.9, so its bound rose from a half to two thirds.

@@ -22,7 +22,8 @@ def test_saturating_reads_depose_no_primary_and_stop_no_checkpoint(start_cluster
     loads = [
         cluster.start_load(*flags.split(), *case.split())
         for case in (
-            "--workload=set --slots=8192-16383 --connections=16 --pipeline=64",
+            # With larger values, a shared disk would limit the writer before the loop does.
+            "--workload=set --slots=8192-16383 --connections=16 --pipeline=64 --value-size=64",
             "--workload=top100 --slots=0-8191 --connections=900 --key-prefix=other",
         )
     ]
@@ -37,7 +38,7 @@ def test_saturating_reads_depose_no_primary_and_stop_no_checkpoint(start_cluster
         load.end_measurement()
     writer, reader = reports = [load.wait_for_report() for load in loads]
     # The ports get equal time, and a SET takes a fraction of the time of a top 100.
-    assert writer["total"]["writes"]["per_second"] > reader["total"]["reads"]["per_second"] / 2
+    assert writer["total"]["writes"]["per_second"] > reader["total"]["reads"]["per_second"] * 2 / 3
     for report in reports:
         assert report["errors"] == report["refusals"] == report["unknown_outcomes"] == 0
     assert [shard["epoch"] for shard in cluster.get_status()["shards"]] == epochs
