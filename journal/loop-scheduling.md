@@ -97,3 +97,6 @@ times without an election. The copy, the checksum and each command's own copy of
 `test_saturating_reads_depose_no_primary_and_stop_no_checkpoint` failed once while two test suites shared the disk: 37,400 writes/s against 81,400 reads/s. Alone, the writer has 1.5 times the readers' rate.
 Six copies of the test at once each stayed at 38,000 to 43,000 writes/s, with or without send threads, and also with a high floor for background work, which was our first guess. With values of 64 bytes
 instead of 64 to 1,024 they reached 107,000, so the disk's bandwidth had limited the writer. The test now uses those values. They raise the ratio to 1.9, so its bound rose from a half to two thirds.
+
+A review found that as strict for a starved port, but weaker for starved checkpoints, which pace writers by bytes. So the old values stay as a second case, with a bound of a third, which the
+shared disk met. That is still looser than the old half, and neither case was run against a loop that starves its background work.

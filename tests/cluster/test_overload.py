@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from harness import wait_until
 from harness.resp import Connection
 
@@ -12,7 +14,12 @@ def get_checkpoint_count(cluster, node, shard_id):
     return next(copy["store"]["checkpoint_count"] for copy in copies if copy["shard"] == shard_id)
 
 
-def test_saturating_reads_depose_no_primary_and_stop_no_checkpoint(start_cluster):
+# Small values test the port's share. Large ones test the checkpoints', but a shared disk can limit
+# their writer too.
+@pytest.mark.parametrize(("value_size", "min_write_ratio"), [("64", 2 / 3), ("64-1024", 1 / 3)])
+def test_saturating_reads_depose_no_primary_and_stop_no_checkpoint(
+    start_cluster, value_size, min_write_ratio
+):
     cluster = start_cluster(threads=1, segment_size="1MiB", memory="1GiB", checkpoint_interval="1h")
     node = cluster.get_primary(0)["node"]
     if cluster.get_primary(1)["node"] != node:
@@ -22,8 +29,8 @@ def test_saturating_reads_depose_no_primary_and_stop_no_checkpoint(start_cluster
     loads = [
         cluster.start_load(*flags.split(), *case.split())
         for case in (
-            # With larger values, a shared disk would limit the writer before the loop does.
-            "--workload=set --slots=8192-16383 --connections=16 --pipeline=64 --value-size=64",
+            "--workload=set --slots=8192-16383 --connections=16 --pipeline=64 "
+            f"--value-size={value_size}",
             "--workload=top100 --slots=0-8191 --connections=900 --key-prefix=other",
         )
     ]
@@ -38,7 +45,8 @@ def test_saturating_reads_depose_no_primary_and_stop_no_checkpoint(start_cluster
         load.end_measurement()
     writer, reader = reports = [load.wait_for_report() for load in loads]
     # The ports get equal time, and a SET takes a fraction of the time of a top 100.
-    assert writer["total"]["writes"]["per_second"] > reader["total"]["reads"]["per_second"] * 2 / 3
+    read_rate = reader["total"]["reads"]["per_second"]
+    assert writer["total"]["writes"]["per_second"] > min_write_ratio * read_rate
     for report in reports:
         assert report["errors"] == report["refusals"] == report["unknown_outcomes"] == 0
     assert [shard["epoch"] for shard in cluster.get_status()["shards"]] == epochs
