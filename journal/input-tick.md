@@ -21,7 +21,7 @@ same VM varied by 25% between minutes, so shares of a profile resolve more than 
 | Option | Result |
 | --- | --- |
 | One ring; sleep for a fixed time ([wakeup-interval.md](wakeup-interval.md)) | Every step of a request waits for the interval, and any system call runs all receives |
-| A second ring for client receives, with an eventfd for wakeups at low load | Built: `experiments/input-ring.patch`. The kernel defers that eventfd's signal through RCU, by 15 to 30 ms. A serial client fell from 1,700 to 500 requests/s. A unit test that counts round trips in both modes found it. |
+| A second ring for client receives, with an eventfd for wakeups at low load | Built: `experiments/input-ring.patch`, which applies to commit `d8e854b`. The kernel defers that eventfd's signal through RCU, by 15 to 30 ms. A serial client fell from 1,700 to 500 requests/s. A unit test that counts round trips in both modes found it. |
 | Moving each socket between two rings at a mode change | Reasoned: 9,000 idle connections would have to move for every trial |
 | **One edge-triggered epoll set, `recv` into one shared buffer** | Chosen. The ring polls the set only while the tick is off. Receiving is 4 to 8% of the profile, as before, and a serial client is unchanged (1,700/s). |
 

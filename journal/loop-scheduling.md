@@ -100,3 +100,8 @@ instead of 64 to 1,024 they reached 107,000, so the disk's bandwidth had limited
 
 A review found that as strict for a starved port, but weaker for starved checkpoints, which pace writers by bytes. So the old values stay as a second case, with a bound of a third, which the
 shared disk met. That is still looser than the old half, and neither case was run against a loop that starves its background work.
+
+## With the input tick
+
+`bench/overload --cases set neighbour --seconds 20` ran three times at d42f7e0, after the [tick](input-tick.md) had lowered the least share of background work. The longest write took 565, 34 and 38 ms in `set`,
+and 460, 38 and 26 ms in `neighbour`, with no election. Before the tick it took 56 to 76 and 55 to 110 ms. The first run began seconds after a full build on the same disk, whose writeback may explain it. We did not confirm that.
