@@ -32,7 +32,8 @@ struct ClusterRecord {
 // A data format is written only once every node has the level that introduced it.
 inline constexpr uint32_t kPagedStringFormatLevel = 2;
 inline constexpr uint32_t kVersion03FormatLevel = 3;  // Every format that version 0.3 adds.
-inline constexpr uint32_t kFormatLevel = kVersion03FormatLevel;
+inline constexpr uint32_t kVersion04FormatLevel = 4;  // Every format that version 0.4 adds.
+inline constexpr uint32_t kFormatLevel = kVersion04FormatLevel;
 
 struct NodeRecord {
   std::string name;

@@ -13,7 +13,7 @@ from released_data import (
     write_version,
 )
 
-pytestmark = pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+pytestmark = pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 
 
 def extract_archive(version, directory):
