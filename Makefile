@@ -3,20 +3,21 @@ PRESET ?= release
 JOBS ?= $(shell nproc)
 # Each cluster test runs etcd, several nodes and a client.
 CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 6) / 4 )))
+KNOWN_BUG_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 PYTEST_FLAGS ?=
 
 # Debian's Python packages need Debian's interpreter.
 PYTHON := /usr/bin/python3
 PYTEST = -m pytest tests/cluster --build-dir=build/$(PRESET) \
            --numprocesses=$(CLUSTER_JOBS) $(PYTEST_FLAGS)
-CXX_FILES = $(shell find src bench tests -name '*.cc' -o -name '*.h' | grep -v node_modules)
+CXX_FILES = $(shell find src bench tests -name '*.cc' -o -name '*.c' -o -name '*.h' | grep -v node_modules)
 NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json,\
                   $(wildcard tests/cluster/*/package-lock.json))
 CONDA := build/conda
 CONDA_PACKAGES := python=3.11 redis-py=7 ruff=0.16 valkey-server=9.1
 
 .PHONY: all configure demo package test unit-test cluster-test compatibility-test race-test fuzz \
-  lint format clean
+  known-bug-test lint format clean
 .NOTPARALLEL:
 
 all: configure
@@ -50,6 +51,12 @@ compatibility-test: all $(NODE_MODULES) $(CONDA)/installed
 	PATH="$(CURDIR)/$(CONDA)/bin:$$PATH" \
 	  PYTHONPATH="$(CURDIR)/$(CONDA)/lib/python3.11/site-packages" \
 	  $(PYTHON) $(PYTEST) -k 'conda or test_stock_clients'
+
+# The README's known issues, as expected failures. They skip without root.
+known-bug-test: all $(NODE_MODULES) $(CONDA)/installed
+	tools/install-packages test faults
+	PINKV_BUILD_DIR=build/$(PRESET) $(PYTHON) -m pytest tests/known_bugs -rfsX \
+	  --numprocesses=$(KNOWN_BUG_JOBS) $(PYTEST_FLAGS)
 
 race-test:
 	tools/install-packages test

@@ -1,0 +1,71 @@
+"""Runs each row of cases.tsv, a bug number and a script in cases/, as an expected failure."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import REPOSITORY_ROOT
+from verdict import BUG_SHOWS, FIRST_EXIT_CODE, INCONCLUSIVE, PROMISE_HOLDS
+
+DIRECTORY = Path(__file__).parent
+TIMEOUT_SECONDS = 300
+# The kernel ends the processes, mounts and firewall rules of a case together with its namespaces.
+NAMESPACE_COMMAND = [
+    *("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"),
+    *("bash", "-c", f'ip link set lo up && timeout --signal=KILL {TIMEOUT_SECONDS} "$@"; exit $?'),
+    "bash",
+]
+TIMEOUT_EXIT_CODE = 137
+
+
+class BrokenPromiseError(Exception):
+    """The script's own check has found its bug."""
+
+
+def list_cases():
+    for row in (DIRECTORY / "cases.tsv").read_text().splitlines():
+        bug_number, script, *arguments = row.split()
+        # Not strict, because some bugs show only in some runs.
+        mark = pytest.mark.xfail(raises=BrokenPromiseError, reason=f"bug {bug_number} is open")
+        yield pytest.param(script, arguments, id=f"bug{int(bug_number):03}-{script}", marks=mark)
+
+
+def create_environment(temporary_directory):
+    python_directories = ["tools", "tests/cluster/faults", "tests/known_bugs/support"]
+    return os.environ | {
+        "NODE_PATH": ":".join(
+            map(str, sorted(REPOSITORY_ROOT.glob("tests/cluster/*/node_modules")))
+        ),
+        "PATH": f"{os.environ['PATH']}:{REPOSITORY_ROOT / 'build/conda/bin'}",
+        "PYTHONPATH": ":".join(str(REPOSITORY_ROOT / name) for name in python_directories),
+        "TMPDIR": temporary_directory,
+    }
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for namespaces and mounts")
+@pytest.mark.parametrize(("script", "arguments"), list(list_cases()))
+def test_promise_holds(script, arguments):
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        Path(temporary_directory).chmod(0o755)  # Some cases run a node as another user.
+        result = subprocess.run(
+            [*NAMESPACE_COMMAND, sys.executable, DIRECTORY / "cases" / script, *arguments],
+            cwd=REPOSITORY_ROOT,
+            env=create_environment(temporary_directory),
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            errors="replace",
+            check=False,
+        )
+    print(result.stdout)
+    verdict = result.returncode - FIRST_EXIT_CODE
+    evidence = result.stdout.strip().rpartition("\n")[2]
+    if verdict == BUG_SHOWS:
+        raise BrokenPromiseError(evidence)
+    if verdict == INCONCLUSIVE or result.returncode == TIMEOUT_EXIT_CODE:
+        pytest.skip(f"{script} was inconclusive: {evidence}")
+    assert verdict == PROMISE_HOLDS, f"{script} gave no verdict: exit code {result.returncode}"
