@@ -21,6 +21,10 @@ constexpr std::u32string_view kSpaces =
 constexpr std::u32string_view kZeroWidthCharacters =
     U"\u00ad\u200b\u200c\u200d\u200e\u200f\u2028\u2029\u202a\u202b\u202c\u202d\u202e\u2060\ufeff";
 constexpr std::u32string_view kQuotes = U"\"'`\u2018\u2019\u201a\u201c\u201d\u201e\u00ab\u00bb";
+// A shorter fragment could be guessed, so it is refused after a line of any width from this one.
+constexpr size_t kMinWrapWidth = 16;
+// Of xxd, openssl, ssh-keygen, mailers, base64 and basenc, and fold.
+constexpr size_t kCommonWrapWidths[] = {60, 64, 70, 72, 76, 80};
 
 struct Line {
   size_t number;
@@ -54,16 +58,15 @@ bool IsAssignment(const std::string& line) {
           (name.ends_with("password") || name.ends_with("secret")));
 }
 
-// openssl wraps Base64 at 64 columns and base64(1) at 76, and the last line can be short enough to
-// guess. 64 hexadecimal digits are the documented form of a whole value.
-bool IsWrappedBase64(const std::string& previous_line, const std::string& line) {
-  const auto is_base64 = [](char byte) {
-    return absl::ascii_isalnum(byte) || std::string_view("+/=").contains(byte);
-  };
-  return (previous_line.size() == 64 || previous_line.size() == 76) &&
-         !previous_line.ends_with('=') && line.size() < previous_line.size() &&
-         line.size() % 4 == 0 && std::ranges::all_of(previous_line + line, is_base64) &&
-         !std::ranges::all_of(previous_line, absl::ascii_isxdigit);
+// Whether `line` may be the rest of a value that a generator, a mailer or an editor has wrapped.
+bool IsContinuation(const std::string& previous_line, const std::string& line) {
+  const size_t width = previous_line.size();
+  // Padding ends a Base64 value.
+  if (width < kMinWrapWidth || line.size() > width || previous_line.ends_with('=')) return false;
+  if (line.size() < kMinWrapWidth) return true;
+  // 64 hexadecimal digits are the documented form of a whole value.
+  if (width == 64 && std::ranges::all_of(previous_line, absl::ascii_isxdigit)) return false;
+  return std::ranges::count(kCommonWrapWidths, width) > 0;
 }
 
 // Why `line` may not be the value that its author intended.
@@ -98,8 +101,8 @@ std::optional<std::string_view> FindAmbiguityAmongLines(const std::string& previ
   if (line.contains(' ') || line.contains('\t') || std::ranges::all_of(line, absl::ascii_ispunct)) {
     return "looks like a title or a comment, but every line is a secret; remove the line";
   }
-  if (IsWrappedBase64(previous_line, line)) {
-    return "seems to continue wrapped Base64, but every line is a secret; join the lines";
+  if (IsContinuation(previous_line, line)) {
+    return "seems to continue a wrapped value, but every line is a secret; join the lines";
   }
   return std::nullopt;
 }

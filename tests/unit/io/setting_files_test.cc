@@ -41,7 +41,37 @@ TEST(SecretFileTest, AcceptsPunctuationPassphrasesAndUnicode) {
                             "c2VjcmV0==", "//A+base64", "pässwörd", "密码", "a=b:c"}) {
     EXPECT_THAT(ParseValues(value), ElementsAre(value));
   }
-  EXPECT_EQ(ParseValues(std::string(64, 'a') + "\nabcd").size(), 2);
+}
+
+TEST(SecretFileTest, RefusesAShortFragmentAfterALineOfAnyWidth) {
+  for (const char symbol : {'a', 'z', '_'}) {
+    for (size_t width = 16; width <= 200; ++width) {
+      for (size_t size = 1; size < 16; ++size) {
+        const std::string text = "1" + std::string(width - 1, symbol) + "\n";
+        ASSERT_FALSE(Secret::Parse(text + std::string(size, '1'))) << width << " + " << size;
+        ASSERT_EQ(ParseValues(text + "#literal:" + std::string(size, '1')).size(), 2);
+      }
+    }
+  }
+}
+
+TEST(SecretFileTest, RefusesAFragmentOfAnySizeAtTheWidthsOfGenerators) {
+  for (const auto& [width, symbol] : {std::pair{60U, 'a'}, {64U, 'z'}, {76U, 'z'}, {76U, 'a'}}) {
+    for (size_t size = 1; size <= width; ++size) {
+      ASSERT_FALSE(Secret::Parse(std::string(width, symbol) + "\r\n" + std::string(size, symbol)))
+          << width << " + " << size;
+    }
+  }
+}
+
+TEST(SecretFileTest, AcceptsARotationBetweenGeneratedValues) {
+  const std::string values[] = {std::string(64, 'a'), std::string(32, 'b'), std::string(20, 'z'),
+                                std::string(43, 'z') + "="};
+  for (const std::string& first : values) {
+    for (const std::string& second : values) {
+      EXPECT_THAT(ParseValues(fmt::format("{}\n{}\n", first, second)), ElementsAre(first, second));
+    }
+  }
 }
 
 TEST(SecretFileTest, RefusesAnAmbiguousLineWithoutQuotingIt) {
@@ -71,7 +101,7 @@ TEST(SecretFileTest, RefusesAnAmbiguousLineWithoutQuotingIt) {
       {EncodeUtf16("hunter2", ""), "UTF-16"},
       {"export PINKV_PASSWORD=hunter2", "name of a setting"},
       {"password: hunter2", "name of a setting"},
-      {std::string(57, 'z') + "hunter2\nZg==\n", "line 2 seems to continue wrapped Base64"},
+      {std::string(57, 'z') + "hunter2\nZg==\n", "line 2 seems to continue a wrapped value"},
       {" \n\t\n", "is empty"},
       {"#literal:", "must have 1 to 512 bytes"},
   };
