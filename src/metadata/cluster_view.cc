@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <set>
 #include <utility>
 
 #include "base/logging.h"
@@ -102,19 +103,46 @@ class ViewPublisher {
   TaskScope scope_;
 };
 
+// Returns up to `max_count` nodes below `format_level` that have a copy or may get one.
+std::set<std::string_view> FindOlderNodes(const ClusterView& view, uint32_t format_level,
+                                          size_t max_count) {
+  std::set<std::string_view> names;
+  for (const auto& [name, node] : view.nodes) {
+    if (!node.record.is_retired && node.record.format_level < format_level) names.insert(name);
+    if (names.size() == max_count) return names;
+  }
+  for (const auto& [id, shard] : view.shards) {
+    for (const Member& member : shard.record.members) {
+      const auto node = view.nodes.find(member.node);
+      if (node == view.nodes.end() || node->second.record.format_level < format_level) {
+        names.insert(member.node);
+      }
+      if (names.size() == max_count) return names;
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 bool ClusterView::SupportsFormatLevel(uint32_t format_level) const {
-  const auto is_supported_by = [&](const Member& member) {
-    const auto node = nodes.find(member.node);
-    return node != nodes.end() && node->second.record.format_level >= format_level;
-  };
-  for (const auto& [name, node] : nodes) {
-    if (!node.record.is_retired && node.record.format_level < format_level) return false;
+  return !nodes.empty() && FindOlderNodes(*this, format_level, 1).empty();
+}
+
+Status ClusterView::CheckFormatLevel(uint32_t format_level) const {
+  constexpr size_t kMaxListedCount = 10;
+  if (nodes.empty()) return MakeError(ErrorCode::kUnavailable, "no node is known yet");
+  std::vector<std::string> names;
+  for (const std::string_view name : FindOlderNodes(*this, format_level, kMaxListedCount + 1)) {
+    const bool is_down = HasNodeFlag(std::string(name), &NodeRecord::is_down);
+    names.push_back(fmt::format("{}{}", name, is_down ? " (down)" : ""));
   }
-  return !nodes.empty() && std::ranges::all_of(shards, [&](const auto& shard) {
-    return std::ranges::all_of(shard.second.record.members, is_supported_by);
-  });
+  if (names.empty()) return {};
+  if (names.size() > kMaxListedCount) names.back() = "and others";
+  return MakeError(ErrorCode::kUnavailable,
+                   "these nodes are below format level {}: {}; upgrade each, or run `pinkv "
+                   "drain-node NAME` for one that will not return",
+                   format_level, fmt::join(names, ", "));
 }
 
 Duration ClusterView::GetObservedAge(OperationId id, MonotonicTime now) const {

@@ -11,6 +11,7 @@
 #include "admin/node_conditions.h"
 #include "admin/node_probe.h"
 #include "admin/overload_monitor.h"
+#include "admin/upgrade_monitor.h"
 #include "admin/view_confirmer.h"
 #include "admin/watch_relay.h"
 #include "base/logging.h"
@@ -152,6 +153,7 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   scope.Spawn(RepairUnreachableCopies(liveness));
   scope.Spawn(ClearOwnDownFlags(liveness));
   scope.Spawn(MonitorHostSharing(loop));
+  scope.Spawn(MonitorUpgrade(loop));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(BalanceMemory(loop));
   scope.Spawn(MonitorOverload(loop));

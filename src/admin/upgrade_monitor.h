@@ -1,0 +1,11 @@
+// Raises the condition `upgrade_incomplete`.
+#pragma once
+
+#include "admin/node_loop.h"
+
+namespace pinkv {
+
+// Reports the nodes that keep the cluster below this build's format level. Never returns.
+Task<> MonitorUpgrade(NodeLoop& control_loop);
+
+}  // namespace pinkv
