@@ -19,6 +19,7 @@ constexpr uint64_t kKeysPerStep = 32;
 constexpr uint64_t kMaxScanKeyCount = 1024;
 // Of the node's memory. The caches shrink by as much as scans use.
 constexpr uint64_t kKeyNameMemoryDivisor = 32;
+constexpr int kMaxScanAttemptCount = 16;
 constexpr uint64_t kAllKeyCount = std::numeric_limits<uint64_t>::max();
 
 std::unexpected<Error> MakeStoreError(const Error& error) {
@@ -75,14 +76,22 @@ Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, ui
 }
 
 // Calls `visit` with the matching names among about options.count keys from `cursor`, until it
-// returns false. Returns the next cursor, or 0 at the end.
+// returns false. Returns the next cursor, or 0 at the end. Fails with kConflict if the shard's
+// slots change meanwhile, because the visited keys may then cover only a part of a slot.
 Task<Result<uint64_t>> VisitKeys(ServerRequest& request, SlotSet slots, uint64_t cursor,
                                  ScanOptions options,
                                  absl::FunctionRef<bool(std::string_view)> visit) {
+  const Store* store = request.session.port.FindStore();
+  const uint64_t ownership_version = store != nullptr ? store->ownership_version() : 0;
   do {
     const uint64_t count = std::min(options.count, kKeysPerStep);
     options.count -= count;
     CO_ASSIGN_OR_RETURN(const ScanPage page, co_await ReadPage(request, slots, cursor, count));
+    if (store != nullptr && store->ownership_version() != ownership_version) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "ERR the slots of shard {} kept changing while its keys were listed",
+                          request.context.copy->shard);
+    }
     for (const ScannedKey& key : page.keys) {
       if (options.type_name && options.type_name != GetTypeName(key.type)) continue;
       std::optional<bool> is_match = TryMatchGlob(options.pattern, key.name);
@@ -98,6 +107,21 @@ Task<Result<uint64_t>> VisitKeys(ServerRequest& request, SlotSet slots, uint64_t
   co_return cursor;
 }
 
+// VisitKeys, which calls `reset` and starts again at `cursor` when the shard's slots change.
+Task<Result<uint64_t>> VisitKeysOfWholeSlots(ServerRequest& request, SlotSet slots, uint64_t cursor,
+                                             ScanOptions options, absl::FunctionRef<void()> reset,
+                                             absl::FunctionRef<bool(std::string_view)> visit) {
+  for (int attempt = 1;; ++attempt) {
+    Result<uint64_t> next_cursor = co_await VisitKeys(request, slots, cursor, options, visit);
+    if (next_cursor || next_cursor.error().code != ErrorCode::kConflict ||
+        attempt == kMaxScanAttemptCount) {
+      co_return next_cursor;
+    }
+    reset();
+    CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  }
+}
+
 // Writes an array of up to `max_count` keys. With a `cursor`, it is the reply of SCAN.
 Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOptions options,
                                std::optional<uint64_t> cursor, uint64_t max_count = kAllKeyCount) {
@@ -110,8 +134,13 @@ Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOption
     reply.WriteBulkString(name);
     return ++key_count < max_count;
   };
+  const auto discard_names = [&] {
+    reply.Truncate(offset);
+    key_count = 0;
+  };
   CO_ASSIGN_OR_RETURN(const uint64_t next_cursor,
-                      co_await VisitKeys(request, slots, cursor.value_or(0), options, write_name));
+                      co_await VisitKeysOfWholeSlots(request, slots, cursor.value_or(0), options,
+                                                     discard_names, write_name));
   const size_t header_offset = reply.size();
   if (cursor) {
     reply.WriteArrayHeader(2);
@@ -177,7 +206,9 @@ Task<Status> HandleRandomKey(ServerRequest& request) {
       names.emplace_back(name);
       return names.size() < kSampleSize;
     };
-    CO_RETURN_IF_ERROR(co_await VisitKeys(request, slots, 0, {.count = kAllKeyCount}, add_name));
+    const auto discard_names = [&] { names.clear(); };
+    CO_RETURN_IF_ERROR(co_await VisitKeysOfWholeSlots(request, slots, 0, {.count = kAllKeyCount},
+                                                      discard_names, add_name));
     if (names.empty()) continue;
     request.reply.WriteBulkString(names[runtime.GetRandom() % names.size()]);
     co_return {};

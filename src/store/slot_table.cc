@@ -14,6 +14,7 @@ void SetBits(std::bitset<kSlotCount>& bits, const SlotSet& slots) {
 }  // namespace
 
 void SlotTable::SetOwnedSlots(SlotSet slots) {
+  if (slots != owned_slots_) ++ownership_version_;
   owned_slots_ = std::move(slots);
   UpdateOwnedSlots();
 }

@@ -17,6 +17,8 @@ class SlotTable {
   explicit SlotTable(Notifier& changed) : changed_(changed) {}
 
   const SlotSet& owned_slots() const { return owned_slots_; }
+  // Rises with every change of owned_slots(), also with one that restores an earlier set.
+  uint64_t ownership_version() const { return ownership_version_; }
   // Includes the pending slots, as GetAccess does.
   SlotSet GetAccessibleSlots() const { return owned_slots_ | pending_slots_; }
   SlotAccess GetAccess(SlotId slot) const {
@@ -39,6 +41,7 @@ class SlotTable {
 
   Notifier& changed_;
   SlotSet owned_slots_;
+  uint64_t ownership_version_ = 0;
   SlotSet pending_slots_;
   std::vector<SlotSet> holds_;
   std::bitset<kSlotCount> is_owned_;

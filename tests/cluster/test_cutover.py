@@ -1,12 +1,13 @@
 """The runbook in docs/cutover.md."""
 
 import random
+import runpy
 import subprocess
 import time
 
 import pytest
 
-from harness import REPOSITORY_ROOT, Connection, reserve_ports, wait_until
+from harness import REPOSITORY_ROOT, Connection, compute_slot, reserve_ports, wait_until
 
 pytestmark = pytest.mark.conda
 
@@ -112,3 +113,62 @@ def test_redis_cli_imports_a_shop(cluster, standalone_valkey):
     for key, (content, deadline) in read_shop(cluster.create_client(), keys).items():
         assert content == expected[key][0], key
         assert abs(deadline - expected[key][1]) <= max_shift_ms, key
+
+
+@pytest.mark.parametrize("field_count", [3, 25_000])
+def test_hash_with_a_field_ttl_is_named_and_not_copied(cluster, standalone_valkey, field_count):
+    fields = [part for index in range(field_count) for part in (f"token{index}", "user")]
+    with Connection(standalone_valkey) as source:
+        source.execute_command("HSET", "expiring", *fields)
+        source.execute_command("HEXPIRE", "expiring", 3600, "FIELDS", 1, "token2")
+        source.execute_command("HSET", "plain", *fields)
+        client = cluster.create_client()
+        client.execute_command("SET", "expiring", "earlier value")
+        result = copy_keys(standalone_valkey, cluster.get_seeds()[0])
+        assert (result.returncode, result.stdout) == (1, "copied 1 keys; 1 failed\n")
+        assert "b'expiring'" in result.stderr
+        assert client.execute_command("GET", "expiring") == b"earlier value"
+
+        source.execute_command("FLUSHALL")
+        assert copy_keys(cluster.get_seeds()[0], standalone_valkey).returncode == 0
+        assert source.execute_command("HLEN", "plain") == field_count
+
+
+def test_keys_of_another_database_are_reported_until_one_is_selected(cluster, standalone_valkey):
+    with Connection(standalone_valkey) as source:
+        source.execute_pipeline([("SET", "cart", 1), ("SELECT", 3), ("SET", "session", 2)])
+    seed = cluster.get_seeds()[0]
+    result = copy_keys(standalone_valkey, seed)
+    assert (result.returncode, result.stdout) == (1, "copied 1 keys; 1 failed\n")
+    assert "db3" in result.stderr
+    assert copy_keys(f"{standalone_valkey}/0", seed).returncode == 0
+    assert copy_keys(f"{standalone_valkey}/3", seed).returncode == 0
+    assert cluster.create_client().execute_command("GET", "session") == b"2"
+
+
+@pytest.mark.parametrize("does_slot_return", [False, True])
+def test_copy_fails_if_a_slot_is_away_when_the_scan_passes_it(
+    start_cluster, standalone_valkey, does_slot_return
+):
+    cluster = start_cluster(shard_count=3)
+    # The neighbours of these slots stay on shard 0, so no range boundary changes later.
+    tags = sorted((f"{{{index}}}" for index in range(100)), key=compute_slot)[:3]
+    client = cluster.create_client()
+    for tag, key_count in zip(tags, [3000, 1, 3000], strict=True):
+        cluster.migrate_slots(compute_slot(tag), 1)
+        pairs = ((f"{tag}{index}", 1) for index in range(key_count))
+        client.execute_command("MSET", *(part for pair in pairs for part in pair))
+    run_copy = runpy.run_path(str(REPOSITORY_ROOT / "tools/copy-keys"))["copy_keys"]
+    copy_page = run_copy.__globals__["copy_page"]
+    moves = {tags[0]: 2, tags[2]: 1} if does_slot_return else {tags[0]: 2}
+
+    def copy_page_and_migrate(server, target, keys):
+        if shard_id := moves.pop(keys[-1].decode().rstrip("0123456789"), None):
+            cluster.migrate_slots(compute_slot(tags[1]), shard_id)
+        return copy_page(server, target, keys)
+
+    run_copy.__globals__["copy_page"] = copy_page_and_migrate
+    with pytest.raises(ValueError, match="slots of the source have moved"):
+        run_copy(f"redis://{cluster.get_seeds()[0]}", f"redis://{standalone_valkey}")
+    result = copy_keys(cluster.get_seeds()[0], standalone_valkey)
+    assert (result.returncode, result.stdout) == (0, "copied 6001 keys; 0 failed\n")

@@ -1,6 +1,8 @@
-"""SCAN on data that is larger than memory."""
+"""SCAN and KEYS across failovers and migrations."""
 
-from harness import Connection
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Connection, compute_slot
 
 KEY_COUNT = 100_000
 KEYS_PER_COMMAND = 500
@@ -34,3 +36,17 @@ def test_scan_returns_each_key_once_across_a_failover(start_cluster):
         assert page_sizes[0] < 200 < max(page_sizes)
         assert sorted(scanned_names) == sorted(names)
         assert sorted(connection.execute_command("KEYS", "*")) == sorted(names)
+
+
+def test_keys_lists_all_or_nothing_of_a_slot_that_leaves_and_returns(cluster):
+    names = {b"{cart}%04d" % index + b"a" * 4000 + b"b" for index in range(600)}
+    cluster.create_client().execute_command("MSET", *(part for key in names for part in (key, 1)))
+    slot = compute_slot("cart")
+    shard_id = cluster.find_shard(slot)
+    with cluster.connect_to_primary("cart") as connection, ThreadPoolExecutor() as executor:
+        # Each name takes millions of comparisons, so the command spans the migrations.
+        reply = executor.submit(connection.execute_command, "KEYS", "*" + "a?" * 500 + "b")
+        cluster.migrate_slots(slot, 1 - shard_id)
+        cluster.migrate_slots(slot, shard_id)
+        assert len(reply.result()) in (0, len(names))
+        assert set(connection.execute_command("KEYS", "*")) == names
