@@ -30,7 +30,9 @@ Durable 256-byte SETs on one shard with three copies, loopback, one shared disk,
 | 64 × 16 | 40,135, 55,984, 78,778 | 16.2, 14.3, 6.9 |
 
 Merging a batch's barriers into one would save those entries. It was rejected because a failed read can be replaced by a
-redirect while a failed write must close the connection, and a merged barrier cannot tell them apart.
+redirect while a failed write must close the connection, and a merged barrier cannot tell them apart. A failed read is redirected
+only if no write follows it ([bug 5](bug-005-former-primary-reorders-pipeline.md)), and a refusal covers the rest of its
+slot's pipeline ([bug 8](bug-008-pipeline-runs-after-refusal.md)).
 
 ## Routing
 

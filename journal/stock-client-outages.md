@@ -10,10 +10,12 @@ and node-redis and GLIDE beyond it.
 
 | Option | Verdict |
 | --- | --- |
-| Client timeouts | They work for three clients, and are documented. GLIDE has none that helps: with `periodicChecks` at 1 s, its log shows the check waiting for the frozen node without a timeout, and then a rate limit of 15 s on the refresh. |
+| **Client timeouts** | Chosen. They work for three clients, and are documented. GLIDE has none that helps: with `periodicChecks` at 1 s, its log shows the check waiting for the frozen node without a timeout, and then a rate limit of 15 s on the refresh. |
 | A watchdog process that resets the frozen one's sockets | Rejected (reasoned). It freezes with the machine, and a partition stops its resets. |
 | Healthy nodes close idle connections | Rejected (reasoned). A write in flight would get an unknown outcome, on a shard without a fault. |
-| **Healthy shards send the `MOVED` that the frozen one cannot** | Chosen |
+| Healthy shards send the `MOVED` that the frozen one cannot | Shipped in 0.3.0, then removed: it reordered requests ([bug 6](bug-006-failover-hint-reorders-requests.md)). |
+
+The rest of this section describes 0.3.0. Today's behavior is that of the 0.2.0 columns.
 
 After an election that demoted its predecessor, the copies of the next three shards answer one request per connection with `MOVED`, a slot of the failed shard and its new primary. The client updates that slot or reads the
 topology, drops the frozen node, and sends the request again.
@@ -22,14 +24,14 @@ topology, drops the frozen node, and sends the request again.
 - Only libraries on which it was measured get it, by their `CLIENT SETINFO` name. Other programs never see a redirect that they did not cause.
 - Three shards bound the topology reads per client. With a hint from every shard, 240 connections would cause up to 240.
 
-| Client | 0.2.0, default | 0.2.0, with timeouts | Now, default | Now, with timeouts |
+| Client | 0.2.0, default | 0.2.0, with timeouts | 0.3.0, default | 0.3.0, with timeouts |
 | --- | --- | --- | --- | --- |
 | ioredis | The whole freeze | 1.04 s | 0.65, 0.63 s | 0.67, 0.66 s |
 | node-redis | Beyond it | 0.69 s | 0.67, 0.65 s | 0.66, 0.64 s |
 | GLIDE | Beyond it | None helps | 0.65, 0.65 s | |
 | redis-py | The whole freeze | 0.95 s | The whole freeze | 0.64, 0.63 s |
 
-The freeze lasted 12 s for 0.2.0, and 10 and 29 s now. All runs shared a busy machine. node-redis and GLIDE fail the 32 writes that they had sent to the frozen primary; ioredis sends them again.
+The freeze lasted 12 s for 0.2.0, and 10 and 29 s for 0.3.0. All runs shared a busy machine. node-redis and GLIDE fail the 32 writes that they had sent to the frozen primary; ioredis sends them again.
 
 A hint needs traffic to one of those shards. A blocking client, or a fixed pool of workers that all wait for the frozen primary, sends none, so the timeouts are still needed there.
 

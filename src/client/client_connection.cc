@@ -27,15 +27,6 @@ Task<ReplyCondition> RefuseRequest(ClientSession& session, const Request& reques
   co_return {};
 }
 
-Task<ReplyCondition> SendHintOrExecute(ClientSession& session, const Request& request,
-                                       ReplyWriter& reply) {
-  const std::optional<std::string> hint =
-      session.port.hints.TakeHint(session.next_hint_number, session.library_name);
-  if (!hint) co_return co_await ExecuteRequest(session, request, reply);
-  reply.WriteError(*hint);
-  co_return {};
-}
-
 class RequestPipeline {
  public:
   explicit RequestPipeline(ClientSession& session)
@@ -92,12 +83,15 @@ class RequestPipeline {
       batch_.ReleaseStorage(port_.request_lists);
       const bool is_large_request = socket.input().size() > kMaxUnchargedBytes;
       if (!is_large_request) input_reservation_.Resize(0);
+      session_.replies.BeginReceive();
       if (!co_await (is_restricted      ? ReceiveBeforeLoginDeadline()
                      : is_large_request ? ReceiveLargeRequest()
                                         : socket.Receive()))
         break;
       has_new_input = true;
-      session_.routing = {};
+      session_.replies.EndReceive();
+      session_.routing.replica_read = ReplicaRead::kBeforeReadIndex;
+      if (!session_.replies.is_draining_input()) session_.routing.deadline = kNoDeadline;
       session_.last_input_time = runtime_.Now();
     }
     session_.replies.Close();
@@ -155,8 +149,6 @@ class RequestPipeline {
           sample_weight > 0 ? runtime_.ReadPreciseTime() : start_time;
       ReplyWriter reply = replies.CreateWriter(session_.protocol);
       auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
-      if (port_.hints.HasHint(session_.next_hint_number) && IsHintable(request)) [[unlikely]]
-        execute = SendHintOrExecute;
       // The only permission check: every request passes it before it is executed or queued.
       if (!session_.access.Permits(*request.command)) [[unlikely]]
         execute = RefuseRequest;
@@ -186,13 +178,6 @@ class RequestPipeline {
       if (session_.multi) session_.multi->has_rejected_command = true;
       if (rejection->is_protocol_error) replies.Close();
     }
-  }
-
-  // The client sends the request again, so it must be a read that no other one depends on.
-  bool IsHintable(const Request& request) const {
-    return batch_.requests().size() == 1 && session_.socket.input().empty() && !session_.multi &&
-           !session_.watch && !request.keys.empty() &&
-           (request.command->flags & CommandFlag::kReadOnly) != 0;
   }
 
   // Receives more of a request that is charged to the node's client memory.

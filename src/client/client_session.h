@@ -9,7 +9,6 @@
 #include <string>
 
 #include "client/access_control.h"
-#include "client/failover_hints.h"
 #include "client/reply_queue.h"
 #include "client/request_batch.h"
 #include "client/request_router.h"
@@ -36,7 +35,6 @@ struct ClientPort {
   ClientContext& context;
   const ServerCommandTable commands;
   RequestRouter router;
-  FailoverHints hints{context, router};
   // Set if the copy had its data when the port opened, so that clients may have known it before.
   const std::optional<MonotonicTime> reopening_time =
       FindStore() != nullptr && FindStore()->state() == StoreState::kComplete
@@ -83,7 +81,8 @@ struct MultiBlock {
 // Applies to the requests that have been received so far, and is reset when more arrive.
 struct RoutingState {
   ReplicaRead replica_read = ReplicaRead::kBeforeReadIndex;  // kForbidden once a read index fails.
-  // Shared by consecutive requests, so that a pipeline fails after one timeout.
+  // Shared by consecutive requests, so that a pipeline fails after one timeout. It is kept while
+  // the input of a refused pipeline drains.
   MonotonicTime deadline = kNoDeadline;
 };
 
@@ -108,7 +107,6 @@ struct ClientSession {
   bool is_write_admitted = false;
   AccessControl access{port.context.node.security, port.context.runtime.Now()};
   RoutingState routing;
-  uint64_t next_hint_number = port.hints.count();
   // Cancels the running request, if that is safe, and routes it again.
   std::function<void()> restart_request;
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.

@@ -83,15 +83,16 @@ Task<Status> HandleExec(ServerRequest& request) {
   const std::unique_ptr<MultiBlock> block = std::move(session.multi);
   const std::unique_ptr<KeyWatch> watch = std::move(session.watch);
   session.may_request_write = block->has_write_command;
+  // The reply queue must not refuse an earlier read while it lacks this block's committed write.
+  const bool suspends_after_commit = block->requests.arguments().size() > kMaxCopiedArgumentCount;
+  if (suspends_after_commit) co_await session.replies.WaitUntilEmpty();
   if (block->has_rejected_command) {
     co_return MakeError(ErrorCode::kAborted,
                         "EXECABORT Transaction discarded because of previous errors.");
   }
   if (block->has_several_slots) co_return MakeError(ErrorCode::kInvalidArgument, kCrossSlotError);
   request.condition = co_await ExecuteMultiBlock(session, *block, watch.get(), request.reply);
-  if (block->requests.arguments().size() > kMaxCopiedArgumentCount) {
-    co_await block->requests.ClearInSteps(request.context.runtime);
-  }
+  if (suspends_after_commit) co_await block->requests.ClearInSteps(request.context.runtime);
   co_return {};
 }
 

@@ -36,7 +36,13 @@ void ReplyQueue::FinishReply(const ReplyCondition& condition) {
   replies_.push_back({condition, static_cast<uint32_t>(bytes_.size() - finished_size_)});
   finished_size_ = bytes_.size();
   has_writer_ = false;
+  is_execution_blocked_ = false;
   ++finished_reply_count_;
+  if (condition.kind != ReplyCondition::kNone) {
+    barrier_end_number_ = finished_reply_count_;
+    last_barrier_epoch_ = condition.barrier.epoch;
+    if (condition.kind == ReplyCondition::kWrite) write_end_number_ = finished_reply_count_;
+  }
   writer_reservation_.Resize(0);
   ChargeOutput();
   if (sent_reply_count_ > 0) DiscardSentReplies();
@@ -55,14 +61,32 @@ void ReplyQueue::RecordLatencies(size_t count) {
   if (samples_.empty() && samples_.capacity() > kMaxRetainedSampleCount) samples_.shrink_to_fit();
 }
 
+void ReplyQueue::RecordRefusal(std::optional<SlotId> slot, std::string message,
+                               bool starts_draining) {
+  // A seed port executes no request on a slot.
+  if (context_.copy == nullptr) return;
+  refusals_.AddRefusal(slot, std::move(message), finished_reply_count_, starts_draining);
+}
+
+void ReplyQueue::BeginReceive() {
+  refusals_.BeginReceive(/*has_partial_request=*/!socket_.input().empty());
+  if (refusals_.is_draining()) finished_.NotifyAll();
+}
+
 void ReplyQueue::DiscardRunningReply() {
   bytes_.resize(finished_size_);
   has_writer_ = false;
   writer_reservation_.Resize(0);
 }
 
+Waiter ReplyQueue::WaitForSentReply() {
+  is_execution_blocked_ = true;
+  if (refusals_.is_draining()) finished_.NotifyAll();
+  return sent_.Wait();
+}
+
 Task<> ReplyQueue::WaitForCapacity() {
-  while (IsFull()) co_await sent_.Wait();
+  while (IsFull()) co_await WaitForSentReply();
 }
 
 size_t ReplyQueue::GetUnreadOutputLimit() const {
@@ -71,7 +95,7 @@ size_t ReplyQueue::GetUnreadOutputLimit() const {
 }
 
 Task<> ReplyQueue::WaitUntilEmpty() {
-  while (reply_count() > 0) co_await sent_.Wait();
+  while (reply_count() > 0) co_await WaitForSentReply();
 }
 
 void ReplyQueue::Close() {
@@ -81,13 +105,17 @@ void ReplyQueue::Close() {
 
 Task<> ReplyQueue::SendUntilClosed() {
   while (true) {
+    if (refusals_.is_draining()) [[unlikely]]
+      co_await WaitUntilInputIsDrained();
     SendPassedReplies();
     if (reply_count() == 0) {
       if (is_closed_) co_return;
       routing_deadline_ = kNoDeadline;
       ChargeOutput();
-      co_await finished_.Wait(
-          output_reservation_.empty() ? kNoDeadline : context_.runtime.Now() + kOutputPollInterval);
+      refusals_.RecordSentReplies(CountSentReplies());
+      const bool holds_memory = !output_reservation_.empty() || !refusals_.empty();
+      co_await finished_.Wait(holds_memory ? context_.runtime.Now() + kOutputPollInterval
+                                           : kNoDeadline);
       continue;
     }
     const HeldReply reply = replies_[sent_reply_count_];
@@ -100,9 +128,7 @@ Task<> ReplyQueue::SendUntilClosed() {
       if (reply.size <= kMaxHeldBytes) continue;
       if (reply.is_sampled) RecordLatencies(1);
       if (!co_await SendLargeReply(reply.size)) co_return Close();
-    } else if (reply.condition.kind == ReplyCondition::kRead) {
-      co_await RedirectFailedRead(reply);
-    } else {
+    } else if (reply.condition.kind == ReplyCondition::kWrite || !co_await ResolveFailedRead()) {
       context_.runtime.ReachProbe("client.write_outcome_unknown");
       statistics_.CountError(kUnknownOutcomeCode);
       RecordLatencies(samples_.size());
@@ -150,15 +176,48 @@ Task<Status> ReplyQueue::SendLargeReply(size_t size) {
   co_return {};
 }
 
-Task<> ReplyQueue::RedirectFailedRead(HeldReply reply) {
+Task<> ReplyQueue::WaitUntilInputIsDrained() {
+  while (refusals_.is_draining() && !is_execution_blocked_ && !is_closed_) {
+    const MonotonicTime deadline = refusals_.GetDrainDeadline();
+    if (context_.runtime.Now() >= deadline) co_return refusals_.FinishDraining();
+    co_await finished_.Wait(deadline);
+  }
+}
+
+Task<bool> ReplyQueue::ResolveFailedRead() {
   context_.runtime.ReachProbe("client.read_unconfirmed");
   routing_deadline_ = std::min(routing_deadline_, context_.runtime.Now() + kRoutingTimeout);
-  const SlotId slot = reply.condition.slot;
-  const auto find_route = [&] { return router_.FindRoute(slot); };
-  while (!find_route().IsKnown() && context_.runtime.Now() < routing_deadline_) {
+  const SlotId slot = replies_[sent_reply_count_].condition.slot;
+  while (write_end_number_ <= CountSentReplies()) {
+    const Route route = router_.FindRoute(slot);
+    if (route.IsKnown() || context_.runtime.Now() >= routing_deadline_) {
+      std::string message = FormatRouteError(route, slot);
+      // Also stops a running write of `slot` at its commit.
+      refusals_.AddRefusal(slot, message, CountSentReplies(), /*starts_draining=*/false);
+      co_await RefuseFirstReply(std::move(message));
+      co_return true;
+    }
     co_await router_.changed().Wait(routing_deadline_);
   }
-  const std::string message = FormatRouteError(find_route(), slot);
+  // The write is of the read's epoch (see HasBarrierBefore). If it is committed, no record of a
+  // later epoch precedes it, so the reads before it saw the shard's current state.
+  const auto get_condition = [this](size_t offset) -> ReplyCondition& {
+    return replies_[sent_reply_count_ + offset].condition;
+  };
+  size_t write_offset = 0;
+  while (get_condition(write_offset).kind != ReplyCondition::kWrite) ++write_offset;
+  const ReplyBarrier barrier = get_condition(write_offset).barrier;
+  if (barrier.epoch != get_condition(0).barrier.epoch ||
+      co_await context_.copy->replicator.WaitForBarrier(barrier) != BarrierState::kPassed) {
+    co_return false;
+  }
+  for (size_t offset = 0; offset <= write_offset; ++offset) get_condition(offset) = {};
+  co_return true;
+}
+
+Task<> ReplyQueue::RefuseFirstReply(std::string message) {
+  co_await WaitUntilInputIsDrained();
+  const HeldReply reply = replies_[sent_reply_count_];
   statistics_.CountError(message);
   if (reply.is_sampled) RecordLatencies(1);
   socket_.Send(fmt::format("-{}\r\n", message));
@@ -170,6 +229,7 @@ Task<> ReplyQueue::RedirectFailedRead(HeldReply reply) {
 // Moves no more than was sent, which keeps the total cost linear.
 void ReplyQueue::DiscardSentReplies() {
   sent_.NotifyAll();
+  refusals_.RecordSentReplies(CountSentReplies());
   if (has_writer_) return;
   if (2 * sent_size_ >= bytes_.size()) {
     bytes_.erase(0, sent_size_);

@@ -3,12 +3,14 @@
 // Invariants:
 //   - Replies reach the socket in request order, each only after its barrier has passed.
 //   - Nothing is sent for a write whose barrier failed, or for any later request.
+//   - A read whose barrier failed gets a retryable error only if no later request has written.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "client/pipeline_refusals.h"
 #include "client/request_router.h"
 #include "client/request_statistics.h"
 #include "io/network.h"
@@ -48,6 +50,21 @@ class ReplyQueue {
   void FinishReply(const ReplyCondition& condition = {});
   // Records the latency of the last finished reply once it is sent. Call it before suspending.
   void AddLatencySample(const LatencySample& sample);
+
+  // Records that the running request gets the retryable error `message`. See PipelineRefusals.
+  void RecordRefusal(std::optional<SlotId> slot, std::string message, bool starts_draining = false);
+  // The error that the running request must get because an earlier one was refused, or null.
+  const std::string* FindRefusal(std::optional<SlotId> slot, ServingRole role) const {
+    return refusals_.empty() ? nullptr : refusals_.FindRefusal(slot, role);
+  }
+  bool is_draining_input() const { return refusals_.is_draining(); }
+  // Called around each wait for input.
+  void BeginReceive();
+  void EndReceive() { refusals_.EndReceive(); }
+  // While true, the connection executes nothing in `epoch`: an earlier request may yet be refused.
+  bool HasBarrierBefore(Epoch epoch) const {
+    return last_barrier_epoch_ < epoch && CountSentReplies() < barrier_end_number_;
+  }
 
   // For a request whose task has been cancelled. Has no effect between requests.
   void DiscardRunningReply();
@@ -97,7 +114,13 @@ class ReplyQueue {
   void ChargeOutput() {
     output_reservation_.Resize(finished_size_ + socket_.queued_output_bytes());
   }
-  Task<> RedirectFailedRead(HeldReply reply);
+  uint64_t CountSentReplies() const { return finished_reply_count_ - reply_count(); }
+  [[nodiscard]] Waiter WaitForSentReply();
+  Task<> WaitUntilInputIsDrained();
+  // For the first reply, a read whose barrier failed. Removes its condition if a later write
+  // confirms it, or else refuses it. Returns false if that write's outcome is unknown.
+  Task<bool> ResolveFailedRead();
+  Task<> RefuseFirstReply(std::string message);
   // Takes the first `count` elements of `samples_`.
   void RecordLatencies(size_t count);
   void DiscardSentReplies();
@@ -112,11 +135,18 @@ class ReplyQueue {
   std::vector<HeldReply> replies_;
   size_t sent_reply_count_ = 0;
   uint64_t finished_reply_count_ = 0;
+  // One past the numbers of the last reply with a barrier, and of the last write.
+  uint64_t barrier_end_number_ = 0;
+  uint64_t write_end_number_ = 0;
+  Epoch last_barrier_epoch_;
   // For the reply being written, and for the finished ones until the client has read them.
   MemoryReservation writer_reservation_{context_.counters.client_memory};
   MemoryReservation output_reservation_{context_.counters.client_memory};
   bool has_writer_ = false;
   bool is_closed_ = false;
+  // Execution waits for replies to be sent, so they are not held while the input drains.
+  bool is_execution_blocked_ = false;
+  PipelineRefusals refusals_{context_.runtime, context_.counters.client_memory};
   // Shared by consecutive failed reads.
   MonotonicTime routing_deadline_ = kNoDeadline;
   Notifier finished_{context_.runtime};

@@ -19,10 +19,30 @@ bool MustWaitToWrite(const ClientSession& session) {
   return session.is_write_admitted ? throttle.IsOverloaded() : throttle.IsAdmissionDelayed();
 }
 
-// The usual result of WaitForRoute, without a coroutine.
+bool HasReplyOfEarlierEpoch(const ClientSession& session) {
+  return session.replies.HasBarrierBefore(session.port.context.copy->replicator.epoch());
+}
+
+// The usual result of RequireLocalRoute, without a coroutine.
 bool IsReadyAsPrimary(const ClientSession& session, SlotId slot, bool is_write) {
   return session.port.router.FindRoute(slot).kind == Route::kPrimary &&
-         !(is_write && MustWaitToWrite(session));
+         !(is_write && MustWaitToWrite(session)) && !HasReplyOfEarlierEpoch(session) &&
+         session.replies.FindRefusal(slot, ServingRole::kPrimary) == nullptr;
+}
+
+// Every retryable error of a request that has not executed is made here.
+std::unexpected<Error> MakeRefusal(ClientSession& session, std::optional<SlotId> slot,
+                                   std::string message, bool starts_draining = false) {
+  session.replies.RecordRefusal(slot, message, starts_draining);
+  return std::unexpected(Error{ErrorCode::kUnavailable, std::move(message)});
+}
+
+Status CheckEarlierRefusals(ClientSession& session, std::optional<SlotId> slot, ServingRole role) {
+  const std::string* message = session.replies.FindRefusal(slot, role);
+  if (message == nullptr) return {};
+  session.port.context.runtime.ReachProbe("client.refusal_repeated");
+  // The retry of a replica read goes to the primary, so it need not be told from its pipeline.
+  return MakeRefusal(session, slot, *message, /*starts_draining=*/role == ServingRole::kPrimary);
 }
 
 Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& transaction,
@@ -31,6 +51,10 @@ Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& tr
   // A primary that hands over has already chosen the last write that it waits for.
   if (replicator.role() != routed_role) [[unlikely]] {
     return MakeError(ErrorCode::kUnavailable, "the role of the copy changed");
+  }
+  if (HasReplyOfEarlierEpoch(session) || session.replies.FindRefusal(slot, routed_role) != nullptr)
+      [[unlikely]] {
+    return MakeError(ErrorCode::kUnavailable, "an earlier read of the pipeline is unconfirmed");
   }
   ASSIGN_OR_RETURN(const TransactionOutcome outcome, transaction.Commit());
   session.routing.deadline = kNoDeadline;
@@ -90,12 +114,12 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
   while (true) {
     ServingRole role = ServingRole::kPrimary;
     if (!IsReadyAsPrimary(session, slot, is_write)) {
-      const Route route = co_await WaitForRoute(session, slot, is_write);
-      if (!route.IsLocal()) {
-        reply.WriteError(FormatRouteError(route, slot));
+      const Result<ServingRole> routed_role = co_await RequireLocalRoute(session, slot, is_write);
+      if (!routed_role) {
+        reply.WriteError(routed_role.error().message);
         co_return {};
       }
-      if (route.kind == Route::kReplica) role = ServingRole::kReplica;
+      role = *routed_role;
     }
     Status status;
     {
@@ -117,12 +141,29 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
     const bool is_retryable = status.error().code == ErrorCode::kUnavailable;
     if (!is_retryable) co_return WriteFailure(session, slot, status.error(), reply);
     if (!HasRoutingTime(session)) {
-      reply.WriteError("TRYAGAIN " + status.error().message);
+      const auto refusal = MakeRefusal(session, slot, "TRYAGAIN " + status.error().message);
+      reply.WriteError(refusal.error().message);
       co_return {};
     }
     session.port.context.runtime.ReachProbe("client.transaction_retried");
     co_await session.port.context.runtime.Sleep(kRetryDelay);
   }
+}
+
+// FLUSHALL and SCAN are examples. A script without keys accesses none.
+bool AccessesWholeShard(const Command& command) {
+  return (command.flags & (CommandFlag::kWrite | CommandFlag::kReadOnly)) != 0 &&
+         (command.categories & AclCategory::kKeyspace) != 0;
+}
+
+// Orders the command like a request on every slot.
+Task<Status> ExecuteShardCommand(ServerRequest& request) {
+  ClientSession& session = request.session;
+  co_await session.replies.WaitUntilEmpty();
+  CO_RETURN_IF_ERROR(CheckEarlierRefusals(session, std::nullopt, ServingRole::kPrimary));
+  const Status status = co_await session.port.commands.Execute(request);
+  if (status || !status.error().message.starts_with("TRYAGAIN ")) co_return status;
+  co_return MakeRefusal(session, std::nullopt, status.error().message);
 }
 
 Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request& request,
@@ -132,7 +173,10 @@ Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request&
   ClientPort& port = session.port;
   port.blocked_connection_count += blocked_count;
   const absl::Cleanup unblock = [&] { port.blocked_connection_count -= blocked_count; };
-  const Status status = co_await port.commands.Execute(server_request);
+  const bool is_shard_command =
+      port.context.copy != nullptr && AccessesWholeShard(*request.command);
+  const Status status = co_await (is_shard_command ? ExecuteShardCommand(server_request)
+                                                   : port.commands.Execute(server_request));
   if (!status) reply.WriteError(status.error().message);
   co_return server_request.condition;
 }
@@ -171,8 +215,6 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
   co_return {};
 }
 
-}  // namespace
-
 Task<Route> WaitForRoute(ClientSession& session, SlotId slot, bool is_write) {
   ClientPort& port = session.port;
   RoutingState& state = session.routing;
@@ -180,7 +222,9 @@ Task<Route> WaitForRoute(ClientSession& session, SlotId slot, bool is_write) {
     const bool allows_replica = session.allows_replica_reads && !is_write;
     const Route route =
         port.router.FindRoute(slot, allows_replica ? state.replica_read : ReplicaRead::kForbidden);
-    if (route.kind == Route::kPrimary && is_write && MustWaitToWrite(session)) {
+    if (route.IsLocal() && HasReplyOfEarlierEpoch(session)) {
+      co_await session.replies.WaitUntilEmpty();
+    } else if (route.kind == Route::kPrimary && is_write && MustWaitToWrite(session)) {
       co_await port.FindStore()->throttle().WaitForAdmission();
       session.is_write_admitted = true;
     } else if (route.kind == Route::kNeedsReadIndex) {
@@ -196,10 +240,15 @@ Task<Route> WaitForRoute(ClientSession& session, SlotId slot, bool is_write) {
   }
 }
 
-Task<Status> RequireLocalRoute(ClientSession& session, SlotId slot, bool is_write) {
+}  // namespace
+
+Task<Result<ServingRole>> RequireLocalRoute(ClientSession& session, SlotId slot, bool is_write) {
   const Route route = co_await WaitForRoute(session, slot, is_write);
-  if (route.IsLocal()) co_return {};
-  co_return std::unexpected(Error{ErrorCode::kUnavailable, FormatRouteError(route, slot)});
+  if (!route.IsLocal()) co_return MakeRefusal(session, slot, FormatRouteError(route, slot));
+  const ServingRole role =
+      route.kind == Route::kReplica ? ServingRole::kReplica : ServingRole::kPrimary;
+  CO_RETURN_IF_ERROR(CheckEarlierRefusals(session, slot, role));
+  co_return role;
 }
 
 Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& request,

@@ -7,10 +7,10 @@
 namespace pinkv {
 
 // Waits, at most until the session's routing deadline, for a route that is known. A local route
-// may be used at once: the store accepts writes if `is_write`, and a replica has its read index.
-Task<Route> WaitForRoute(ClientSession& session, SlotId slot, bool is_write);
-// The same, but any other route is an error whose message is the reply.
-Task<Status> RequireLocalRoute(ClientSession& session, SlotId slot, bool is_write);
+// may be used at once, in the returned role: the store accepts writes if `is_write`, a replica has
+// its read index, and no earlier request of the pipeline on `slot` was refused. Otherwise the
+// request is recorded as refused, and the message of the error is its reply.
+Task<Result<ServingRole>> RequireLocalRoute(ClientSession& session, SlotId slot, bool is_write);
 
 // Executes a data command or a server command outside MULTI. `request` outlives the task.
 Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& request,

@@ -9,7 +9,8 @@ std::string FormatRouteError(const Route& route, SlotId slot) {
     case Route::kSlotInTransit:
       return fmt::format("TRYAGAIN Slot {} is being handed to another shard", slot);
     case Route::kNoPrimary:
-      return fmt::format("CLUSTERDOWN Slot {} has no reachable primary", slot);
+      // On CLUSTERDOWN, redis-py repeats the parts of a pipeline that other shards have executed.
+      return fmt::format("TRYAGAIN Slot {} has no reachable primary", slot);
     case Route::kPrimary:
     case Route::kReplica:
     case Route::kNeedsReadIndex:

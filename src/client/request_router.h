@@ -14,7 +14,7 @@
 
 namespace pinkv {
 
-// How long a request waits for a route before it gets CLUSTERDOWN or TRYAGAIN.
+// How long a request waits for a route before it gets TRYAGAIN.
 inline constexpr Duration kRoutingTimeout = 8s;
 
 struct Route {

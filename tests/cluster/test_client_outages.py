@@ -1,4 +1,4 @@
-"""Stock clients get past a primary that stays frozen. bench/client-outages measures how soon."""
+"""Stock clients with timeouts get past a frozen primary. bench/client-outages measures how soon."""
 
 import time
 from contextlib import ExitStack
@@ -13,22 +13,13 @@ KEYS = ("b", "c", "a")
 
 
 @pytest.mark.parametrize(
-    ("name", "settings", "keys"),
-    [
-        ("ioredis", "default", KEYS),
-        ("node-redis", "default", KEYS),
-        ("glide", "default", KEYS),
-        # No other shard is used, so none can give a hint.
-        ("ioredis", "tuned", KEYS[:1]),
-        ("node-redis", "tuned", KEYS[:1]),
-        pytest.param("redis-py", "tuned", KEYS[:1], marks=pytest.mark.conda),
-    ],
+    "name", ["ioredis", "node-redis", pytest.param("redis-py", marks=pytest.mark.conda)]
 )
-def test_writes_resume_while_the_old_primary_is_frozen(start_cluster, name, settings, keys):
+def test_writes_resume_while_the_old_primary_is_frozen(start_cluster, name):
     cluster = start_cluster(shard_count=len(KEYS))
     node = cluster.get_primary(0)["node"]
     with ExitStack() as stack:
-        client = stack.enter_context(StockClient(name, settings, cluster.get_seeds(), keys))
+        client = stack.enter_context(StockClient(name, "tuned", cluster.get_seeds(), KEYS[:1]))
         wait_until(lambda: client.has_written_since(0), "the client has written every key")
         cluster.pause_node(node)
         stack.callback(cluster.resume_node, node)

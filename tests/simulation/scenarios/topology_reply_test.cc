@@ -113,7 +113,7 @@ class LibraryClient {
   std::unique_ptr<Socket> socket_;
 };
 
-TEST(TopologyReplyScenario, HealthyShardRedirectsOneReadAfterAPrimaryHasFrozen) {
+TEST(TopologyReplyScenario, HealthyShardRedirectsNothingAfterAnotherPrimaryHasFrozen) {
   Scenario scenario("failover hint");
   // "b" is in shard 0, and "a" in shard 1.
   LibraryClient client(scenario, {0}, "ioredis");
@@ -132,8 +132,6 @@ TEST(TopologyReplyScenario, HealthyShardRedirectsOneReadAfterAPrimaryHasFrozen) 
   scenario.InjectFault(FaultKind::kPause, scenario.GetPrimaryNode({1}), 1h);
   scenario.RunFor(1s);
   EXPECT_EQ(client.Call({"SET", "b", "2"}), "OK");
-  EXPECT_THAT(client.Call({"GET", "b"}),
-              HasSubstr("MOVED 8192 " + scenario.GetPrimaryNode({1}).name()));
   EXPECT_EQ(client.Call({"GET", "b"}), "2");
   EXPECT_EQ(other_client.Call({"GET", "b"}), "2");
   EXPECT_EQ(LibraryClient(scenario, {0}, "ioredis").Call({"GET", "b"}), "2");

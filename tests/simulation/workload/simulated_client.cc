@@ -1,6 +1,7 @@
 #include "simulation/workload/simulated_client.h"
 
 #include "base/logging.h"
+#include "client/server_command.h"
 
 namespace pinkv {
 namespace {
@@ -11,6 +12,8 @@ constexpr Duration kFaultFreeTimeout = 5s;
 constexpr size_t kMaxRedirectCount = 16;
 constexpr auto kRejectionPrefixes =
     std::to_array<std::string_view>({"TRYAGAIN ", "CLUSTERDOWN ", "LOADING ", "OOM ", "ERR "});
+constexpr auto kRetryablePrefixes =
+    std::to_array<std::string_view>({"MOVED ", "TRYAGAIN ", "CLUSTERDOWN "});
 // ARGV has each command's argument count, followed by its arguments.
 constexpr const char* kCommandListScript =
     "local replies, index = {}, 1 while index <= #ARGV do local last = index + ARGV[index] "
@@ -19,6 +22,12 @@ constexpr const char* kCommandListScript =
 
 void EncodeCommand(const std::vector<std::string>& arguments, std::string& output) {
   AppendRequest(output, std::vector<std::string_view>(arguments.begin(), arguments.end()));
+}
+
+bool IsWriteCommand(const std::vector<std::string>& arguments) {
+  static const ServerCommandTable kCommands;
+  const std::vector<std::string_view> views(arguments.begin(), arguments.end());
+  return (kCommands.Resolve(views).value()->flags & CommandFlag::kWrite) != 0;
 }
 
 }  // namespace
@@ -54,6 +63,7 @@ Task<bool> SimulatedClient::Exchange(std::vector<ClientRequest> requests) {
   for (const ClientRequest& request : requests) EncodeRequest(request, output);
   connections_.at(endpoint_).socket->Send(output);
   has_rejection_ = false;
+  refused_slots_.clear();
   std::span<const ClientRequest> remaining = requests;
   const Status status = co_await WithTimeout(machine_, timeout_, CompleteRequests(remaining));
   if (!status) HandleConnectionError(status.error());
@@ -166,10 +176,13 @@ Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& r
     const bool is_multi = completions.size() > 1 && !request.is_script;
     for (size_t index = 0; is_multi && index <= completions.size(); ++index) {
       CO_ASSIGN_OR_RETURN(const ReplyView queued, co_await ReceiveNextReply());
-      if (queued.type() == ReplyType::kError) HandleErrorReply(queued.text());
+      if (queued.type() != ReplyType::kError) continue;
+      CheckReplyOrder(request, queued);
+      HandleErrorReply(queued.text());
     }
     CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveNextReply());
     traffic_.cluster().AddToTrace(reply.text());
+    CheckReplyOrder(request, reply);
     const bool is_error = reply.type() == ReplyType::kError;
     if (is_error && (!has_rejection_ || !reply.text().starts_with("EXECABORT "))) {
       HandleErrorReply(reply.text());
@@ -190,6 +203,22 @@ Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& r
     }
   }
   co_return {};
+}
+
+void SimulatedClient::CheckReplyOrder(const ClientRequest& request, ReplyView reply) {
+  const std::vector<std::string>& command = request.commands.front();
+  if (command.size() < 2) return;
+  const SlotId slot = ComputeSlot(command[1]);
+  if (reply.type() == ReplyType::kError) {
+    const auto is_prefix = [&](std::string_view code) { return reply.text().starts_with(code); };
+    if (std::ranges::any_of(kRetryablePrefixes, is_prefix)) refused_slots_.insert(slot);
+    return;
+  }
+  // A replica serves a read that arrives after it has sent the redirect.
+  PINKV_CHECK(!refused_slots_.contains(slot) ||
+                  (uses_replicas_ && std::ranges::none_of(request.commands, IsWriteCommand)),
+              "{} executed {} after it refused an earlier request of the pipeline on slot {}",
+              endpoint_.ToString(), command.front(), slot);
 }
 
 void SimulatedClient::HandleErrorReply(std::string_view text) {

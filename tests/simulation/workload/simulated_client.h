@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "resp/reply_parser.h"
 #include "simulation/checks/key_history.h"
@@ -55,6 +56,8 @@ class SimulatedClient {
   void EncodeRequest(const ClientRequest& request, std::string& output);
   Task<Result<ReplyView>> ReceiveNextReply();
   Task<Status> CompleteRequests(std::span<const ClientRequest>& remaining);
+  // Aborts if `request` was executed although an earlier one of its slot got a retryable error.
+  void CheckReplyOrder(const ClientRequest& request, ReplyView reply);
   void HandleErrorReply(std::string_view text);
   void HandleConnectionError(const Error& error);
   void ReportError(std::string_view message);
@@ -74,6 +77,7 @@ class SimulatedClient {
   bool is_read_only_ = false;
   bool is_on_replica_ = false;
   bool has_rejection_ = false;
+  std::set<SlotId> refused_slots_;
   std::optional<Endpoint> redirect_;
   size_t redirect_count_ = 0;
 };

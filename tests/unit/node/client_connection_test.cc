@@ -171,7 +171,7 @@ TEST(ClientServerTest, LimitsConnectionsAndSharesOneRoutingTimeout) {
   {
     TestClient first(simulation, machine, context.endpoint);
     const MonotonicTime start_time = machine.Now();
-    EXPECT_THAT(first.CallPipeline({10, "GET b"}), testing::Each(StartsWith("CLUSTERDOWN")));
+    EXPECT_THAT(first.CallPipeline({10, "GET b"}), testing::Each(StartsWith("TRYAGAIN")));
     EXPECT_EQ((machine.Now() - start_time) / kRoutingTimeout, 1);
     EXPECT_THAT(TestClient(simulation, machine, context.endpoint).CallPipeline({2, "PING"}),
                 ElementsAre("ERR max number of clients reached", kClosed));

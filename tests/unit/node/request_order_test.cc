@@ -1,0 +1,126 @@
+// No request of a pipeline executes after an earlier one of its slot got a retryable error.
+#include "client/request_router.h"
+#include "client_fixture.h"
+
+namespace pinkv {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::StartsWith;
+
+class RequestOrderTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    primary_ = GetPrimary();
+  }
+
+  // The primary's records still reach the replicas, which elect a successor.
+  void BlockAcknowledgements() {
+    for (const char* host : {"n1", "n2", "n3", "etcd"}) {
+      if (host != primary_.host) simulation_.network().BlockLink(host, primary_.host);
+    }
+  }
+
+  // Only the client can still reach `host`.
+  void IsolateNode(const std::string& host) {
+    simulation_.network().IsolateHost(host);
+    simulation_.network().UnblockLink(host, "client");
+    simulation_.network().UnblockLink("client", host);
+  }
+
+  void BeginOutage() {
+    for (const auto& [host, machine] : node_machines_) IsolateNode(host);
+    simulation_.RunFor(3s);
+  }
+
+  void MovePrimary(const Endpoint& target) {
+    TestClient administrator = Connect({target.host, 7000});
+    administrator.Send("PINKV FAILOVER 0 " + target.host);
+    for (int attempt = 0; GetPrimary() != target; ++attempt) {
+      ASSERT_LT(attempt, 10'000);
+      simulation_.RunFor(1ms);
+    }
+  }
+
+  static Replies ReceiveReplies(TestClient& client, size_t count) {
+    Replies replies(count);
+    for (std::string& reply : replies) reply = client.Receive();
+    return replies;
+  }
+
+  Endpoint primary_;
+};
+
+TEST_F(RequestOrderTest, CommittedWriteConfirmsTheEarlierReadsOfAFormerPrimary) {
+  TestClient client = Connect(primary_);
+  ASSERT_EQ(client.Call("SET c 1"), "OK");
+  simulation_.RunFor(1s);
+  BlockAcknowledgements();
+  client.socket().Send("DEL b\r\nGET c\r\nHSET b sku 1\r\nHLEN b\r\n");
+  simulation_.RunFor(3s);
+  ASSERT_NE(GetPrimary(), primary_);
+  ASSERT_EQ(Connect(GetPrimary()).Call("HLEN b"), "1");
+  simulation_.network().HealLinks();
+  EXPECT_THAT(ReceiveReplies(client, 4), ElementsAre("0", "1", "1", StartsWith("MOVED")));
+}
+
+TEST_F(RequestOrderTest, ReadIsNotRefusedBeforeAWriteWithAnUnknownOutcome) {
+  TestClient client = Connect(primary_);
+  BlockAcknowledgements();
+  EXPECT_THAT(client.CallPipeline({"DEL b", "HSET b sku 1"}), Each(kClosed));
+  EXPECT_EQ(Connect(GetPrimary()).Call("HLEN b"), "1");
+}
+
+TEST_F(RequestOrderTest, RoutingTimeoutRefusesTheWholePipelineButNotItsRetry) {
+  // Exceeds the socket buffers and the reply queue.
+  constexpr size_t kRequestCount = 50'000;
+  TestClient client = Connect(primary_);
+  BeginOutage();
+  for (size_t index = 0; index < kRequestCount; ++index) client.Send("INCR b");
+  simulation_.RunFor(kRoutingTimeout + 1s);
+  simulation_.network().HealLinks();
+  const Replies replies = ReceiveReplies(client, kRequestCount);
+  // On CLUSTERDOWN, redis-py repeats the parts of a pipeline that other shards have executed.
+  EXPECT_THAT(replies.front(), StartsWith("TRYAGAIN"));
+  EXPECT_EQ(std::ranges::count(replies, replies.front()), kRequestCount);
+  simulation_.RunFor(10s);
+  MovePrimary(primary_);
+  EXPECT_EQ(client.Call("INCR b"), "1");
+}
+
+TEST_F(RequestOrderTest, RedirectCoversThePipelineAfterTheCopyBecomesPrimary) {
+  const Endpoint replica = GetReplica();
+  TestClient client = Connect(replica);
+  client.socket().Send("DEL b\r\nSET b");
+  simulation_.RunFor(1s);
+  MovePrimary(replica);
+  client.socket().Send(" 1\r\nFLUSHALL\r\n");
+  const std::string redirect = "MOVED 3300 " + primary_.ToString();
+  EXPECT_THAT(ReceiveReplies(client, 3), ElementsAre(redirect, redirect, StartsWith("TRYAGAIN")));
+  EXPECT_EQ(client.Call("INCR b"), "1");
+}
+
+TEST_F(RequestOrderTest, RedirectIsSentAtOnceAndExpiresOnABusyConnection) {
+  const Endpoint replica = GetReplica();
+  TestClient client = Connect(replica);
+  const MonotonicTime start_time = machine_.Now();
+  EXPECT_THAT(client.Call("INCR b"), StartsWith("MOVED"));
+  EXPECT_LT(machine_.Now() - start_time, 5ms);
+  while (machine_.Now() < start_time + 1s) ASSERT_EQ(client.Call("PING"), "PONG");
+  MovePrimary(replica);
+  EXPECT_EQ(client.Call("INCR b"), "1");
+}
+
+TEST_F(RequestOrderTest, ReplicaReadDoesNotOvertakeARedirectedWrite) {
+  TestClient client = Connect(GetReplica());
+  ASSERT_EQ(client.Call("READONLY"), "OK");
+  simulation_.network().options().fragmentation_probability = 0;
+  EXPECT_THAT(client.CallPipeline({"SET b 1", "GET b", "GET c"}),
+              ElementsAre(StartsWith("MOVED"), StartsWith("MOVED"), "nil"));
+  EXPECT_EQ(client.Call("GET b"), "nil");
+}
+
+}  // namespace
+}  // namespace pinkv
