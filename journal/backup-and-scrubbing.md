@@ -24,6 +24,11 @@ them as they are. That was overlooked when the seed was made cluster-wide.
 | Replay the backup as client commands | Rejected. A large sorted set would be visible half restored, and each member would pass through three logs. | Reasoned |
 | The command rewrites value segments under the target's seed, and the primaries import files | Chosen. Range runs do not depend on the seed and are sent unchanged. The cost is scratch space for one run. | Reasoned |
 
+## Retrying a restore
+
+Until 0.3.0 a restore was retried like a backup, on the wrong guess that importing the same files twice is harmless. It now commits in a
+second step, and asks for the outcome before any retry. [Bug 18](bug-018-restore-repeats-import.md) has the options.
+
 ## Repairing what the scrubber finds
 
 Fetching only the damaged file is impossible, since no other copy has that file. Re-importing only its

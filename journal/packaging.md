@@ -35,4 +35,5 @@ A seed port reports the role of a primary, and refused FLUSHALL.
 | --- | --- |
 | Answer OK, like a Redis primary without slots | `redis-cli -p 7000 FLUSHALL` would answer OK and delete nothing |
 | Forward it to each primary once | Misses a slot that moves from an unflushed shard to a flushed one |
-| **Each primary returns the slots that it flushed; repeat until all are covered** | Chosen. A stale view, a failover and a handoff only cause another round. |
+| Each primary returns the slots that it flushed; repeat until all are covered | Chosen for 0.3.0, and wrong: "another round" deleted later writes ([bug 10](bug-010-seed-flush-runs-again.md), [bug 11](bug-011-seed-flush-repeats-shard.md)). |
+| **Prepare, commit, and ask for the outcome if the reply is missing** | Chosen. Each slot is flushed once. A stale view, a failover and a handoff only cause another round. |

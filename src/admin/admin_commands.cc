@@ -105,6 +105,13 @@ Reply HandleLayout(AdminContext& context, Parameters /*parameters*/) {
   co_return Encode(layout);
 }
 
+Reply HandleCheckFormatLevel(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const uint64_t level, ParseNumber("LEVEL", parameters[0]));
+  CO_RETURN_IF_ERROR(
+      context.loop.cluster.view()->CheckFormatLevel(std::min<uint64_t>(level, UINT32_MAX)));
+  co_return FormatJson(true);
+}
+
 Reply HandleChanges(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const uint64_t cluster_id, ParseNumber("CLUSTER_ID", parameters[0]));
   CO_ASSIGN_OR_RETURN(const uint64_t revision, ParseNumber("REVISION", parameters[1]));
@@ -265,6 +272,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"probe", "PROBE NODE [NODE [NODE]]", 1, kMaxProbePathLength, HandleProbe},
     {"topology", "TOPOLOGY", 0, 0, HandleTopology},
     {"layout", "LAYOUT", 0, 0, HandleLayout},
+    {"check-format-level", "CHECK-FORMAT-LEVEL LEVEL", 1, 1, HandleCheckFormatLevel},
     {"changes", "CHANGES CLUSTER_ID REVISION", 2, 2, HandleChanges},
     {"view", "VIEW CLUSTER_ID REVISION", 2, 2, HandleView},
     {"operation", "OPERATION OPERATION_ID", 1, 1, HandleOperation},

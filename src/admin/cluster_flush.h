@@ -5,9 +5,9 @@
 
 namespace pinkv {
 
-// Flushes shards until each slot has been flushed by the primary that owned it at that moment, so
-// a migration cannot make it miss a slot. The message of an error is the reply, and names the slots
-// that may still have keys.
+// Has each slot flushed exactly once, by the primary that owns it at that moment, so a migration
+// cannot make it miss a slot. The message of an error is the reply. It names the slots that may
+// still have keys, and those among them whose flush has an unknown outcome.
 Task<Status> FlushCluster(NodeLoop& loop);
 
 }  // namespace pinkv

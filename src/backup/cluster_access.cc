@@ -3,9 +3,6 @@
 namespace pinkv {
 namespace {
 
-constexpr Duration kRetryDelay = 200ms;
-constexpr Duration kRetryTimeout = 1min;
-
 bool IsTransient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout ||
          error.code == ErrorCode::kAborted || error.code == ErrorCode::kConflict ||
@@ -63,7 +60,7 @@ Result<ClusterLayout> DescribeLayout(const ClusterView& view) {
     for (const Member& member : record.members) {
       if (member.is_voter && &member != primary) shard.voters.push_back(member.GetPeerAddress());
     }
-    if (!shard.slots.empty()) layout.shards.push_back(std::move(shard));
+    layout.shards.push_back(std::move(shard));
   }
   return layout;
 }
@@ -84,12 +81,12 @@ Task<Status> ProcessSlotsByOwner(const ClusterAccess& cluster, SlotSet slots, si
     const Status status = co_await RunRound(cluster, slots, concurrency, step);
     if (slots.empty() || (!status && !IsTransient(status.error()))) co_return status;
     if (!deadline || slots.size() < previous_count)
-      deadline = cluster.runtime.Now() + kRetryTimeout;
+      deadline = cluster.runtime.Now() + kShardRetryTimeout;
     if (cluster.runtime.Now() >= *deadline) {
       CO_RETURN_IF_ERROR(status);
       co_return MakeError(ErrorCode::kUnavailable, "no shard serves slots {}", slots.ToString());
     }
-    co_await cluster.runtime.Sleep(kRetryDelay);
+    co_await cluster.runtime.Sleep(kShardRetryDelay);
   }
 }
 

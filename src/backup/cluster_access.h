@@ -19,7 +19,7 @@ struct ClusterLayout {
 
   uint64_t cluster_id = 0;
   std::string hash_seed;
-  std::vector<Shard> shards;  // Those that have a primary and slots.
+  std::vector<Shard> shards;  // Those that have a primary.
 };
 
 // Fails with kUnavailable before the cluster is initialized.
@@ -32,6 +32,10 @@ struct ClusterAccess {
   // An address of this machine at which the nodes can connect to it. Only a restore needs one.
   std::string host = "127.0.0.1";
 };
+
+// How long a backup or restore retries without progress, and its delay between two attempts.
+inline constexpr Duration kShardRetryTimeout = 1min;
+inline constexpr Duration kShardRetryDelay = 200ms;
 
 // A peer port of this process, on a free port.
 struct LocalPeer {

@@ -1,7 +1,7 @@
 #include "backup/restore.h"
 
 #include "keys/rehash.h"
-#include "migration/messages.h"
+#include "migration/change_requests.h"
 #include "retention/file_removal.h"
 #include "store/manifest.h"
 #include "transfer/transfer_service.h"
@@ -44,7 +44,7 @@ class RestoreRun {
                           co_await OpenCheckpoint(part->files(), stored.checkpoint));
       progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, ~options_.slots));
       const auto step = [&](ClusterLayout::Shard shard, SlotSet slots) {
-        return RestoreSlots(*part, checkpoint, std::move(shard.voters.front()), std::move(slots));
+        return RestoreSlots(*part, checkpoint, std::move(shard), std::move(slots));
       };
       CO_RETURN_IF_ERROR(
           co_await ProcessSlotsByOwner(cluster_, stored.slots & options_.slots, 1, step));
@@ -52,29 +52,32 @@ class RestoreRun {
     co_return {};
   }
 
+  const RestoreReport& report() const { return report_; }
+
  private:
-  Task<Result<SlotSet>> RestoreSlots(BackupPart& part, Checkpoint checkpoint, PeerAddress primary,
-                                     SlotSet slots) {
+  Task<Result<SlotSet>> RestoreSlots(BackupPart& part, Checkpoint checkpoint,
+                                     ClusterLayout::Shard shard, SlotSet slots) {
     checkpoint.files = SelectSlots(checkpoint.files, slots);
     while (slots.size() > 1 && CountBytes(checkpoint.files) > kTargetRunBytes) {
       slots = slots & SlotSet(SlotId{0}, slots.ToVector()[slots.size() / 2 - 1]);
       checkpoint.files = SelectSlots(checkpoint.files, slots);
     }
     const uint64_t previous_bytes = progress_.bytes_done;
-    const Status status = co_await ServeCheckpoint(part, checkpoint, std::move(primary), slots);
+    const Status status = co_await ServeCheckpoint(part, checkpoint, shard, slots);
     progress_.bytes_done = previous_bytes + (status ? CountBytes(checkpoint.files) : 0);
     if (status) restored_slots_ = restored_slots_ | slots;
     co_await runtime_.file_system().WaitForCancelledOperations();
     const Status removed =
         co_await RemoveCopyDirectory(runtime_, environment_.scheduler, options_.scratch_directory);
     CO_RETURN_IF_ERROR(status);
-    CO_RETURN_IF_ERROR(removed);
+    // With a transient code, the committed slots would be restored again.
+    if (!removed) co_return MakeError(ErrorCode::kIo, "{}", removed.error());
     co_return slots;
   }
 
   // Range runs do not depend on the hash seed, so they are served from the backup itself.
-  Task<Status> ServeCheckpoint(BackupPart& part, const Checkpoint& checkpoint, PeerAddress primary,
-                               const SlotSet& slots) {
+  Task<Status> ServeCheckpoint(BackupPart& part, const Checkpoint& checkpoint,
+                               const ClusterLayout::Shard& shard, const SlotSet& slots) {
     CO_ASSIGN_OR_RETURN(
         const auto scratch,
         co_await BackupPart::Open(environment_, options_.scratch_directory, layout_.hash_seed));
@@ -90,23 +93,59 @@ class RestoreRun {
                                         std::move(contents), scratch->context().hasher)));
     CO_ASSIGN_OR_RETURN(const LocalPeer peer, OpenLocalPeer(cluster_, layout_.cluster_id));
     const TransferService transfers(std::move(store), *peer.network);
-    const Status status = co_await RequestImport(peer, std::move(primary), slots);
-    co_return local_failure && !status ? std::unexpected(*local_failure) : status;
+    const Status status = co_await RequestImport(peer, shard, slots);
+    co_return local_failure && !status && report_.unknown_slots.empty()
+        ? std::unexpected(*local_failure)
+        : status;
   }
 
-  Task<Status> RequestImport(const LocalPeer& peer, PeerAddress primary, const SlotSet& slots) {
+  Task<Status> RequestImport(const LocalPeer& peer, const ClusterLayout::Shard& shard,
+                             const SlotSet& slots) {
     CO_ASSIGN_OR_RETURN(
         const auto connection,
         co_await WithTimeout(runtime_, kSilenceTimeout,
-                             peer.network->Connect(std::move(primary), PeerService::kMigration)));
-    connection->Send(MigrationRequest(RestoreRequest{peer.address, slots, options_.replaces_keys}));
+                             peer.network->Connect(shard.voters.front(), PeerService::kMigration)));
+    connection->Send(
+        MigrationRequest(PrepareRestoreRequest{{peer.address, slots, options_.replaces_keys}}));
     const uint64_t previous_bytes = progress_.bytes_done;
-    for (RestoreProgress reported; !reported.is_committed;) {
+    for (RestoreProgress reported; !reported.is_staged;) {
       CO_ASSIGN_OR_RETURN(reported, co_await WithTimeout(runtime_, kSilenceTimeout,
                                                          connection->Receive<RestoreProgress>()));
       progress_.bytes_done = previous_bytes + reported.bytes_done;
     }
-    co_return {};
+    CO_ASSIGN_OR_RETURN(
+        const PreparedChange change,
+        co_await WithTimeout(runtime_, kSilenceTimeout, connection->Receive<PreparedChange>()));
+    const Status status = co_await CommitPreparedChange(runtime_, *connection, kSilenceTimeout);
+    if (status) co_return {};
+    const Result<ChangeOutcome> outcome = co_await WaitForOutcome(*peer.network, shard.id, change);
+    if (outcome) co_return outcome->is_committed ? Status() : status;
+    report_.unknown_slots = slots;
+    // ProcessSlotsByOwner does not retry after this code.
+    co_return MakeError(ErrorCode::kLimitExceeded,
+                        "{}; cannot determine whether the import committed: {}", status.error(),
+                        outcome.error());
+  }
+
+  Task<Result<ChangeOutcome>> WaitForOutcome(PeerNetwork& network, ShardId shard_id,
+                                             const PreparedChange& change) {
+    const auto fetch_outcome = [&]() -> Task<Result<ChangeOutcome>> {
+      CO_ASSIGN_OR_RETURN(const ClusterLayout layout, co_await cluster_.fetch_layout());
+      const auto shard = std::ranges::find(layout.shards, shard_id, &ClusterLayout::Shard::id);
+      if (shard == layout.shards.end()) {
+        co_return MakeError(ErrorCode::kUnavailable, "shard {} has no primary", shard_id);
+      }
+      co_return co_await FetchChangeOutcome(network, shard->voters.front(), change,
+                                            kSilenceTimeout);
+    };
+    const MonotonicTime deadline = runtime_.Now() + kShardRetryTimeout;
+    while (true) {
+      const bool is_last_attempt = runtime_.Now() >= deadline;
+      const Result<ChangeOutcome> outcome = co_await fetch_outcome();
+      if (outcome || outcome.error().code == ErrorCode::kLimitExceeded || is_last_attempt)
+        co_return outcome;
+      co_await runtime_.Sleep(kShardRetryDelay);
+    }
   }
 
   const ClusterAccess& cluster_;
@@ -116,14 +155,18 @@ class RestoreRun {
   ClusterLayout layout_;
   BackupProgress& progress_;
   SlotSet& restored_slots_;
+  RestoreReport report_;
 };
 
 }  // namespace
 
 Task<Status> RestoreBackup(const ClusterAccess& cluster, RestoreOptions options,
-                           BackupProgress& progress, SlotSet& restored_slots) {
+                           BackupProgress& progress, SlotSet& restored_slots,
+                           RestoreReport* report) {
   RestoreRun run(cluster, std::move(options), progress, restored_slots);
-  co_return co_await run.Run();
+  const Status status = co_await run.Run();
+  if (report != nullptr) *report = run.report();
+  co_return status;
 }
 
 }  // namespace pinkv

@@ -13,8 +13,15 @@ struct RestoreOptions {
   bool replaces_keys = false;  // Otherwise a slot with keys fails the restore with kAlreadyExists.
 };
 
-// Each slot is restored atomically. `restored_slots` grows as they commit.
+// Slots that are not in `restored_slots`, and that another restore must not simply repeat.
+struct RestoreReport {
+  SlotSet unknown_slots;  // Their import may have committed, or may still commit.
+};
+
+// Each slot is restored atomically, and at most once. `restored_slots` grows as they commit. Every
+// other slot stays unchanged, unless it is in `report->unknown_slots`.
 Task<Status> RestoreBackup(const ClusterAccess& cluster, RestoreOptions options,
-                           BackupProgress& progress, SlotSet& restored_slots);
+                           BackupProgress& progress, SlotSet& restored_slots,
+                           RestoreReport* report = nullptr);
 
 }  // namespace pinkv

@@ -14,13 +14,46 @@ namespace {
 constexpr Duration kCallTimeout = 5s;
 constexpr int kMaxRecordAttempts = 3;
 
+// `command` must change nothing.
+Task<Result<std::string>> QueryAnyNode(ClusterClient& client, std::vector<std::string> command) {
+  if (auto reply = co_await client.Call(command, kCallTimeout)) co_return reply;
+  CO_RETURN_IF_ERROR(co_await client.SelectOtherNode());
+  co_return co_await client.Call(command, kCallTimeout);
+}
+
 Task<Result<ClusterLayout>> FetchLayout(ClusterClient& client) {
-  Result<std::string> reply = co_await client.Call({"layout"}, kCallTimeout);
-  if (!reply) {
-    CO_RETURN_IF_ERROR(co_await client.SelectOtherNode());
-    CO_ASSIGN_OR_RETURN(reply, co_await client.Call({"layout"}, kCallTimeout));
+  CO_ASSIGN_OR_RETURN(const std::string reply, co_await QueryAnyNode(client, {"layout"}));
+  co_return Decode<ClusterLayout>(reply);
+}
+
+// The primaries check this too, but one of version 0.3 would only close the connection.
+Task<Status> CheckNodeVersions(ClusterClient& client) {
+  const auto reply =
+      co_await QueryAnyNode(client, {"check-format-level", std::to_string(kVersion04FormatLevel)});
+  if (reply) co_return {};
+  if (reply.error().code != ErrorCode::kAborted) co_return std::unexpected(reply.error());
+  co_return MakeError(ErrorCode::kUnsupportedVersion,
+                      "a restore requires version 0.4 on every node: {}",
+                      reply.error().message.contains("unknown PINKV subcommand")
+                          ? "upgrade the seed nodes, and all others"
+                          : reply.error().message);
+}
+
+Error DescribeRestoreFailure(Error error, const SlotSet& remaining_slots,
+                             const RestoreReport& report) {
+  if (!report.unknown_slots.empty()) {
+    error.message += fmt::format(
+        "\nUnknown outcome: slots {} may have been restored, or may be once their shard is "
+        "reachable. Check their keys before you restore them again.",
+        report.unknown_slots.ToString());
   }
-  co_return Decode<ClusterLayout>(*reply);
+  if (const SlotSet slots = remaining_slots - report.unknown_slots; !slots.empty()) {
+    error.message += fmt::format("\nNot restored: --slots {}", slots.ToString());
+  }
+  if (error.code == ErrorCode::kAlreadyExists) {
+    error.message += "\nAdd --replace to discard the keys in those slots.";
+  }
+  return error;
 }
 
 Result<ClusterAccess> MakeClusterAccess(ClusterClient& client, const PeerOptions& peer) {
@@ -97,17 +130,16 @@ Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions 
                       ResolvePath(fmt::format("{}/pinkv-restore-{:016x}", options.scratch_directory,
                                               cluster.runtime.GetRandom())));
   CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(options.directory, 0s));
+  CO_RETURN_IF_ERROR(co_await CheckNodeVersions(client));
   BackupProgress progress;
   SlotSet restored_slots;
-  const Status status = co_await RunWithProgress(
-      cluster.runtime, progress, RestoreBackup(cluster, options, progress, restored_slots));
+  RestoreReport report;
+  const Status status =
+      co_await RunWithProgress(cluster.runtime, progress,
+                               RestoreBackup(cluster, options, progress, restored_slots, &report));
   if (!status) {
-    const ErrorCode code = status.error().code;
-    co_return MakeError(code, "{}\nNot restored: --slots {}{}", status.error(),
-                        (options.slots - restored_slots).ToString(),
-                        code == ErrorCode::kAlreadyExists
-                            ? "\nAdd --replace to discard the keys in those slots."
-                            : "");
+    co_return std::unexpected(
+        DescribeRestoreFailure(status.error(), options.slots - restored_slots, report));
   }
   PrintText(stdout, "Restored {} slots: {}.\n", restored_slots.size(),
             FormatSize(progress.bytes_done));

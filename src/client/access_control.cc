@@ -51,7 +51,7 @@ bool AccessControl::EvaluateRules(const Command& command) const {
     case User::kUnauthenticated:
       return false;
     case User::kNode:
-      return command.name == "pinkv" || command.name == "time" || command.name == "flushall";
+      return command.name == "pinkv" || command.name == "time";
     case User::kReadOnly:
       return !CanWrite(command) && !RequiresAdministrator(command);
     case User::kApplication:

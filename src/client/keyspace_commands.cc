@@ -4,7 +4,6 @@
 
 #include <limits>
 
-#include "base/serialization.h"
 #include "client/client_session.h"
 #include "commands/arguments.h"
 #include "commands/glob.h"
@@ -28,7 +27,7 @@ std::unexpected<Error> MakeStoreError(const Error& error) {
 }
 
 std::unexpected<Error> MakeShardDownError(const ServedCopy& copy) {
-  return MakeError(ErrorCode::kUnavailable, "CLUSTERDOWN This copy of shard {} is not serving",
+  return MakeError(ErrorCode::kUnavailable, "TRYAGAIN This copy of shard {} is not serving",
                    copy.shard);
 }
 
@@ -229,25 +228,14 @@ Task<Status> WaitForPrimaryRole(Runtime& runtime, const ServedCopy& copy) {
   co_return {};
 }
 
-// Unlike Store::owned_slots, it includes the changes that the primary has not applied yet.
-SlotSet ListAccessibleSlots(const Store& store) {
-  SlotSet slots;
-  uint16_t first = 0;
-  for (uint16_t end = 0; end <= kSlotCount; ++end) {
-    if (end < kSlotCount && store.GetSlotAccess(SlotId{end}) != SlotAccess::kNotOwned) continue;
-    if (first < end) slots = slots | SlotSet(SlotId{first}, SlotId{static_cast<uint16_t>(end - 1)});
-    first = end + 1;
-  }
-  return slots;
-}
-
-// With WITHSLOTS, which FlushCluster sends, the reply is the encoded set of the flushed slots.
 Task<Status> HandleFlush(ServerRequest& request) {
   const ServedCopy* copy = request.context.copy;
   const std::string_view option = request.arguments.size() > 1 ? request.arguments[1] : "sync";
-  const bool returns_slots = copy != nullptr && IsKeyword(option, "withslots");
-  if (request.arguments.size() > 2 ||
-      !(returns_slots || IsKeyword(option, "sync") || IsKeyword(option, "async"))) {
+  // The seed port of version 0.3 sends this. It names no cluster, and may arrive at any time.
+  if (copy != nullptr && IsKeyword(option, "withslots")) {
+    co_return MakeUserError("ERR upgrade the seed's node to version 0.4 to flush this shard");
+  }
+  if (request.arguments.size() > 2 || !(IsKeyword(option, "sync") || IsKeyword(option, "async"))) {
     co_return MakeUserError(kSyntaxError);
   }
   if (copy == nullptr) {
@@ -265,11 +253,7 @@ Task<Status> HandleFlush(ServerRequest& request) {
   request.session.last_write_address = *address;
   request.condition = {.barrier = copy->replicator.CreateBarrier(*address, /*has_writes=*/true),
                        .kind = ReplyCondition::kWrite};
-  if (returns_slots) {
-    request.reply.WriteBulkString(Encode(ListAccessibleSlots(copy->store)));
-  } else {
-    request.reply.WriteOk();
-  }
+  request.reply.WriteOk();
   co_return {};
 }
 

@@ -19,29 +19,29 @@ Task<> BackupService::Answer(BackupCutRequest /*request*/,
   co_await connection->Reply(co_await ConfirmCut());
 }
 
-Task<> BackupService::Answer(RestoreRequest request, std::unique_ptr<PeerConnection> connection) {
-  Runtime& runtime = log_.context().runtime;
-  TransferProgress progress;
-  const auto report_progress = [&]() -> Task<Status> {
-    while (true) {
-      connection->Send(
-          RestoreProgress{.bytes_done = progress.bytes_done, .bytes_total = progress.bytes_total});
-      CO_RETURN_IF_ERROR(co_await connection->WaitForOutput(0));
-      co_await runtime.Sleep(kProgressInterval);
-    }
-  };
-  const Status status = co_await Race(runtime, Restore(request, progress), report_progress());
-  Result<RestoreProgress> last = RestoreProgress{progress.bytes_done, progress.bytes_total, true};
-  if (!status) last = std::unexpected(status.error());
-  co_await connection->Reply(std::move(last));
+Task<> BackupService::Answer(RestoreRequest /*request*/,
+                             std::unique_ptr<PeerConnection> connection) {
+  co_await connection->Reply<RestoreProgress>(
+      MakeError(ErrorCode::kUnsupportedVersion,
+                "this node requires `pinkv restore` of version 0.4 or later"));
+}
+
+Task<> BackupService::Answer(PrepareRestoreRequest request,
+                             std::unique_ptr<PeerConnection> connection) {
+  co_await connection->Reply(co_await Restore(request.restore, *connection));
+}
+
+Task<> BackupService::Answer(PrepareFlushRequest request,
+                             std::unique_ptr<PeerConnection> connection) {
+  co_await connection->Reply(co_await FlushSlots(request.slots, *connection));
+}
+
+Task<> BackupService::Answer(ChangeOutcomeRequest request,
+                             std::unique_ptr<PeerConnection> connection) {
+  co_await connection->Reply(co_await committer_.ResolveChange(std::move(request.change)));
 }
 
 Status BackupService::CheckRestorable(const RestoreRequest& request) const {
-  RETURN_IF_ERROR(log_.CheckPrimary());
-  if (const SlotSet foreign = request.slots - log_.pending().owned_slots; !foreign.empty()) {
-    return MakeError(ErrorCode::kUnavailable, "shard {} does not own slots {}",
-                     log_.context().shard, foreign.ToString());
-  }
   for (const SlotId slot : request.slots.ToVector()) {
     const uint64_t key_count = log_.context().store.CountKeys(slot);
     if (key_count > 0 && !request.replaces_keys) {
@@ -52,27 +52,36 @@ Status BackupService::CheckRestorable(const RestoreRequest& request) const {
   return {};
 }
 
-Task<Status> BackupService::Restore(const RestoreRequest& request, TransferProgress& progress) {
+Task<Result<CommitProgress>> BackupService::Restore(const RestoreRequest& request,
+                                                    PeerConnection& connection) {
+  CO_RETURN_IF_ERROR(committer_.CheckReplaceable(request.slots));
   CO_RETURN_IF_ERROR(CheckRestorable(request));
-  const ImportId id{log_.context().runtime.GetRandom()};
+  Runtime& runtime = log_.context().runtime;
+  TransferProgress progress;
+  const auto report_progress = [&]() -> Task<Result<LogAddress>> {
+    while (true) {
+      connection.Send(RestoreProgress{progress.bytes_done, progress.bytes_total});
+      CO_RETURN_IF_ERROR(co_await connection.WaitForOutput(0));
+      co_await runtime.Sleep(kProgressInterval);
+    }
+  };
+  const ImportId id{runtime.GetRandom()};
   StagedImport staged(log_.context(), active_imports_, id);
   const CheckpointLeaseRequest lease{.slots = request.slots};
-  CO_RETURN_IF_ERROR(co_await staged.Download(request.source, lease, progress));
-  CO_RETURN_IF_ERROR(co_await CommitImport(request, id));
-  co_return {};
+  CO_RETURN_IF_ERROR(
+      co_await Race(runtime, staged.Download(request.source, lease, progress), report_progress()));
+  connection.Send(RestoreProgress{progress.bytes_done, progress.bytes_total, /*is_staged=*/true});
+  CO_RETURN_IF_ERROR(co_await committer_.ReplaceSlots(connection, request.slots, id,
+                                                      [&] { return CheckRestorable(request); }));
+  co_return CommitProgress{.is_committed = true};
 }
 
-// The hold lets the check for existing keys see every write that precedes the import.
-Task<Status> BackupService::CommitImport(const RestoreRequest& request, ImportId id) {
-  Store& store = log_.context().store;
-  CO_RETURN_IF_ERROR(log_.CheckPrimary());
-  const SlotHold hold(log_, request.slots);
-  co_await store.WaitForTransactions(request.slots);
-  CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
-  CO_RETURN_IF_ERROR(CheckRestorable(request));
-  CO_RETURN_IF_ERROR(
-      log_.Append([&](Ownership& ownership) { return ownership.RestoreSlots(id, request.slots); }));
-  co_return co_await log_.WaitForCommit();
+Task<Result<CommitProgress>> BackupService::FlushSlots(const SlotSet& slots,
+                                                       PeerConnection& connection) {
+  const SlotSet owned_slots = slots & log_.pending().owned_slots;
+  CO_RETURN_IF_ERROR(committer_.CheckReplaceable(owned_slots.empty() ? slots : owned_slots));
+  CO_RETURN_IF_ERROR(co_await committer_.ReplaceSlots(connection, owned_slots, std::nullopt));
+  co_return CommitProgress{.is_committed = true};
 }
 
 }  // namespace pinkv

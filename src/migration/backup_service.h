@@ -1,17 +1,19 @@
-// A primary's part in backups and restores.
+// A primary's part in backups, restores and FLUSHALL on a seed port.
 #pragma once
 
 #include <set>
 
-#include "migration/messages.h"
-#include "migration/ownership_log.h"
+#include "migration/change_committer.h"
 
 namespace pinkv {
 
 class BackupService {
  public:
   BackupService(OwnershipLog& log, std::multiset<ImportId>& active_imports)
-      : log_(log), active_imports_(active_imports), scope_(log.context().runtime) {}
+      : log_(log),
+        active_imports_(active_imports),
+        committer_(log),
+        scope_(log.context().runtime) {}
 
   template <typename Request>
   void Accept(Request request, std::unique_ptr<PeerConnection> connection) {
@@ -20,14 +22,18 @@ class BackupService {
 
  private:
   Task<> Answer(BackupCutRequest request, std::unique_ptr<PeerConnection> connection);
-  Task<> Answer(RestoreRequest request, std::unique_ptr<PeerConnection> connection);
+  static Task<> Answer(RestoreRequest request, std::unique_ptr<PeerConnection> connection);
+  Task<> Answer(PrepareRestoreRequest request, std::unique_ptr<PeerConnection> connection);
+  Task<> Answer(PrepareFlushRequest request, std::unique_ptr<PeerConnection> connection);
+  Task<> Answer(ChangeOutcomeRequest request, std::unique_ptr<PeerConnection> connection);
   Task<Result<LogAddress>> ConfirmCut();
   Status CheckRestorable(const RestoreRequest& request) const;
-  Task<Status> Restore(const RestoreRequest& request, TransferProgress& progress);
-  Task<Status> CommitImport(const RestoreRequest& request, ImportId id);
+  Task<Result<CommitProgress>> Restore(const RestoreRequest& request, PeerConnection& connection);
+  Task<Result<CommitProgress>> FlushSlots(const SlotSet& slots, PeerConnection& connection);
 
   OwnershipLog& log_;
   std::multiset<ImportId>& active_imports_;
+  ChangeCommitter committer_;
   TaskScope scope_;
 };
 

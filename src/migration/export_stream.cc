@@ -96,7 +96,7 @@ class ExportStream {
     CO_RETURN_IF_ERROR(log_.CheckPrimary());
     const MonotonicTime start = runtime_.Now();
     const uint64_t held_generation = log_.pending().state.GetGeneration(request_.slots);
-    const uint64_t restore_count = log_.pending().restore_count;
+    const uint64_t change_count = log_.pending().state.CountChanges();
     const SlotHold hold(log_, request_.slots);
     runtime_.ReachProbe("migration.holding");
     const Status prepared = co_await WithTimeout(runtime_, hold_timeout, Prepare());
@@ -106,8 +106,8 @@ class ExportStream {
               request_.slots.ToString(), (prepare_end_time - start) / 1us, prepared.error());
       co_return prepared;
     }
-    // A hold stops every change to the slots except a restore and another stream's handoff.
-    if (!may_hand_off_() || log_.pending().restore_count != restore_count ||
+    // A hold stops every change to the slots except ChangeCommitter's and another stream's handoff.
+    if (!may_hand_off_() || log_.pending().state.CountChanges() != change_count ||
         log_.pending().state.GetGeneration(request_.slots) != held_generation ||
         !(request_.slots - log_.pending().owned_slots).empty()) {
       co_return MakeError(ErrorCode::kConflict, "the handoff of slots {} was superseded",

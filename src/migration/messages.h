@@ -80,13 +80,13 @@ struct UpdateLeaseRequest {
   std::optional<LogAddress> address;  // The first one that is still needed. Absent ends the lease.
 };
 
-// ---- Requests of `pinkv backup` and `pinkv restore`, to a primary.
+// ---- Requests of `pinkv backup`, `pinkv restore` and FLUSHALL on a seed port, to a primary.
 
 // Answered by the LogAddress of a cut that includes every acknowledged write.
 struct BackupCutRequest {};
 
-// Replaces the data of owned slots by the checkpoint that `source` serves. Answered by a stream of
-// RestoreProgress, the last of which is committed.
+// Replaces the data of owned slots by the checkpoint that `source` serves. Version 0.3 sends it
+// without PrepareRestoreRequest, which is refused.
 struct RestoreRequest {
   PeerAddress source;
   SlotSet slots;
@@ -96,6 +96,39 @@ struct RestoreRequest {
 struct RestoreProgress {
   uint64_t bytes_done = 0;
   uint64_t bytes_total = 0;
+  bool is_staged = false;
+};
+
+// Answered by a stream of RestoreProgress, the last of which is staged, and then by PreparedChange.
+struct PrepareRestoreRequest {
+  RestoreRequest restore;
+};
+
+// Answered by a PreparedChange that deletes the keys in those of `slots` that the shard owns.
+struct PrepareFlushRequest {
+  SlotSet slots;
+};
+
+// Nothing changes unless the requester then sends CommitChange on the same connection.
+struct PreparedChange {
+  uint64_t id = 0;
+  uint64_t preceding_change_count = 0;
+  SlotSet slots;
+};
+
+// Answered by a stream of CommitProgress, the last of which is committed.
+struct CommitChange {};
+
+struct CommitProgress {
+  bool is_committed = false;
+};
+
+// To any later or the same primary of the shard. Answered by ChangeOutcome, which is final.
+struct ChangeOutcomeRequest {
+  PreparedChange change;
+};
+
+struct ChangeOutcome {
   bool is_committed = false;
 };
 
@@ -113,7 +146,8 @@ struct ImportState {
 using MigrationRequest =
     std::variant<PlanExportRequest, StageRequest, TailRequest, DecisionRequest, BackupCutRequest,
                  RestoreRequest, RelayedStageRequest, OverlappedTailRequest, CheckExporterRequest,
-                 CatchUpRequest, UpdateLeaseRequest, ImportStateRequest>;
+                 CatchUpRequest, UpdateLeaseRequest, ImportStateRequest, PrepareRestoreRequest,
+                 PrepareFlushRequest, ChangeOutcomeRequest>;
 
 // ---- The tail stream
 

@@ -4,9 +4,12 @@
 
 #include "base/check.h"
 #include "base/serialization.h"
+#include "base/trimmed_encoding.h"
 
 namespace pinkv {
 namespace {
+
+constexpr size_t kMaxRecentChangeCount = 128;
 
 void AddGeneration(MigrationState& state, const SlotClaim& added) {
   if (added.generation == 0) return;
@@ -24,6 +27,19 @@ void RemoveGenerations(MigrationState& state, const SlotSet& slots) {
 }
 
 }  // namespace
+
+void MigrationState::EncodeTo(std::string& output) const { EncodeTrimmed<3>(output, *this); }
+
+Result<bool> MigrationState::IsChangeLogged(uint64_t change_id,
+                                            uint64_t preceding_change_count) const {
+  if (!changes) return false;
+  if (std::ranges::count(changes->recent_ids, change_id) > 0) return true;
+  if (changes->count <= preceding_change_count + changes->recent_ids.size()) return false;
+  return MakeError(
+      ErrorCode::kLimitExceeded,
+      "the shard has logged {} flushes or restores since, and keeps only the last {} ids",
+      changes->count - preceding_change_count, changes->recent_ids.size());
+}
 
 const Handoff* MigrationState::FindHandoff(ImportId id) const {
   const auto handoff = std::ranges::find(handoffs, id, &Handoff::id);
@@ -98,10 +114,16 @@ ShardChange Ownership::FinishHandoff(ImportId id) {
   return {.dropped_slots = std::move(slots), .migration_state = Encode(state)};
 }
 
-ShardChange Ownership::RestoreSlots(ImportId id, const SlotSet& slots) {
+ShardChange Ownership::ReplaceSlots(uint64_t change_id, const SlotSet& slots,
+                                    std::optional<ImportId> import) {
   PINKV_CHECK((slots - owned_slots).empty());
-  ++restore_count;
-  return {.import = id, .imported_slots = slots};
+  LoggedChanges& changes = state.changes ? *state.changes : state.changes.emplace();
+  ++changes.count;
+  if (changes.recent_ids.size() >= kMaxRecentChangeCount)
+    changes.recent_ids.erase(changes.recent_ids.begin());
+  changes.recent_ids.push_back(change_id);
+  if (!import) return {.dropped_slots = slots, .migration_state = Encode(state)};
+  return {.import = import, .imported_slots = slots, .migration_state = Encode(state)};
 }
 
 ShardChange Ownership::DropSlots(const SlotSet& slots) {

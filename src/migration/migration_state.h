@@ -25,12 +25,25 @@ struct Handoff {
   uint64_t generation = 0;
 };
 
+// The flushes and restores of ChangeCommitter.
+struct LoggedChanges {
+  uint64_t count = 0;
+  std::vector<uint64_t> recent_ids;  // Oldest first.
+};
+
 struct MigrationState {
   // The generations of owned and handed-off slots. Slots of generation 0 are omitted.
   std::vector<SlotClaim> generations;
   std::optional<IncomingSlots> incoming;
   std::vector<Handoff> handoffs;
+  std::optional<LoggedChanges> changes{};  // Requires kVersion04FormatLevel.
 
+  void EncodeTo(std::string& output) const;
+
+  uint64_t CountChanges() const { return changes ? changes->count : 0; }
+  // `preceding_change_count` was CountChanges() when `change_id` was drawn. Fails with
+  // kLimitExceeded if the id may have been evicted since.
+  Result<bool> IsChangeLogged(uint64_t change_id, uint64_t preceding_change_count) const;
   const Handoff* FindHandoff(ImportId id) const;
   SlotSet GetHandedOffSlots() const;
   // The highest generation among `slots`.
@@ -46,7 +59,6 @@ Result<MigrationState> DecodeMigrationState(std::string_view encoded);
 struct Ownership {
   SlotSet owned_slots;
   MigrationState state;
-  uint64_t restore_count = 0;  // Not logged. Lets a handoff notice a restore during its hold.
 
   ShardChange BeginImport(IncomingSlots incoming);
   ShardChange PrepareImport();
@@ -54,7 +66,9 @@ struct Ownership {
   ShardChange AbortImport();
   ShardChange HandOff(ImportId id, ShardId target, const SlotSet& slots);
   ShardChange FinishHandoff(ImportId id);
-  ShardChange RestoreSlots(ImportId id, const SlotSet& slots);
+  // Without `import` it deletes the keys of `slots`.
+  ShardChange ReplaceSlots(uint64_t change_id, const SlotSet& slots,
+                           std::optional<ImportId> import);
 
   // See ownership_repair.h.
   ShardChange DropSlots(const SlotSet& slots);

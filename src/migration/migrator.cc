@@ -91,6 +91,9 @@ Task<> Migrator::DispatchRequest(Request request, std::unique_ptr<PeerConnection
     co_await connection->Reply<Decision>(
         MakeError(ErrorCode::kUnavailable, "{} is not the primary", context_.GetName()));
   } else if constexpr (std::is_same_v<Request, RestoreRequest> ||
+                       std::is_same_v<Request, PrepareRestoreRequest> ||
+                       std::is_same_v<Request, PrepareFlushRequest> ||
+                       std::is_same_v<Request, ChangeOutcomeRequest> ||
                        std::is_same_v<Request, BackupCutRequest>) {
     primary_tasks_->backups.Accept(std::move(request), std::move(connection));
   } else {

@@ -76,7 +76,7 @@ PeerNetwork::PeerNetwork(Runtime& runtime, std::unique_ptr<Listener> listener, u
       connection_admitted_(runtime),
       handshake_permits_(runtime, kMaxPendingConnections),
       scope_(runtime) {
-  scope_.Spawn(AcceptConnections());
+  if (listener_) scope_.Spawn(AcceptConnections());
 }
 
 Task<Result<std::unique_ptr<PeerConnection>>> PeerNetwork::Connect(PeerAddress address,

@@ -38,7 +38,7 @@ class PeerNetwork {
   using Handler = std::function<Task<>(std::unique_ptr<PeerConnection>)>;
 
   // Accepts only connections that name `cluster_id` and `copy`, so a peer never reaches another
-  // incarnation that took over the port.
+  // incarnation that took over the port. With a null `listener` it only opens connections.
   PeerNetwork(Runtime& runtime, std::unique_ptr<Listener> listener, uint64_t cluster_id,
               CopyId copy, PeerSecurity security = {});
 

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Connection, ReplyError
+from harness import ClusterClient, Connection, ReplyError, wait_until
 from harness.credentials import Credentials
 
 KEYS = [f"key{index}" for index in range(20)]
@@ -46,3 +46,26 @@ def test_flush_waits_for_a_failover_and_fails_without_a_majority(cluster):
         cluster.kill_node(other)
         with pytest.raises(ReplyError, match="slots 0-16383 may not be flushed"):
             connection.execute_command("FLUSHALL")
+
+
+def test_flush_spares_another_cluster_on_the_same_ports(start_cluster, build, tmp_path):
+    cluster = start_cluster(shard_count=1)
+    replaced_nodes = list(cluster.node_names)
+    cluster.add_node()
+    cluster.wait_until_healthy()
+    *reused_seeds, leftover_seed = cluster.get_seeds()
+    with Connection(leftover_seed) as connection:
+        wait_until(lambda: connection.execute_command("CLUSTER", "SLOTS"), "the node has a view")
+        for name in ("etcd", *replaced_nodes):
+            cluster.kill_node(name)
+        try:
+            layout = ("--nodes=3", "--shards=1", f"--port={cluster.ports[0]}")
+            node_flags = ("--threads=1", "--memory=256MiB")
+            build.run_pinkv("local", "up", "--dir", tmp_path, *layout, "--", *node_flags)
+            with ClusterClient(reused_seeds) as client:
+                client.execute_command("SET", "key", 1)
+                with pytest.raises(ReplyError, match="does not belong to copy"):
+                    connection.execute_command("FLUSHALL")
+                assert client.execute_command("EXISTS", "key")
+        finally:
+            build.run_pinkv("local", "down", "--dir", tmp_path)

@@ -81,5 +81,25 @@ TEST(TailFilterTest, RejectsFlushAndLossOfOwnership) {
   }
 }
 
+TEST(MigrationStateTest, EvictedChangeHasAnUnknownOutcome) {
+  constexpr uint64_t kFirstId = 1000;
+  constexpr uint64_t kUnloggedId = 1;
+  Ownership ownership{.owned_slots = SlotSet::All()};
+  std::string encoded;
+  for (uint64_t index = 0; index < 129; ++index) {
+    EXPECT_EQ(ownership.state.IsChangeLogged(kUnloggedId, 0), false);
+    EXPECT_EQ(ownership.state.IsChangeLogged(kFirstId, 0), index > 0);
+    encoded = *ownership.ReplaceSlots(kFirstId + index, SlotSet::All(), {}).migration_state;
+  }
+  const MigrationState state = DecodeMigrationState(encoded).value();
+  EXPECT_FALSE(state.IsChangeLogged(kFirstId, 0).has_value());
+  EXPECT_EQ(state.IsChangeLogged(kFirstId + 1, 1), true);
+  EXPECT_EQ(state.IsChangeLogged(kUnloggedId, 1), false);
+}
+
+TEST(MigrationStateTest, StateWithoutChangesHasTheEncodingOfVersion03) {
+  EXPECT_EQ(Encode(MigrationState{}), std::string("\3\0\0\0", 4));
+}
+
 }  // namespace
 }  // namespace pinkv

@@ -1,0 +1,141 @@
+// What a backup or a restore may delete or replace, and what it repeats after a fault.
+#include "backup/backup.h"
+
+#include <gmock/gmock.h>
+
+#include "backup/restore.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+// The faults begin at each multiple of the step, which is shorter than a commit.
+constexpr Duration kFaultDelayStep = 200us;
+
+// The backup has the counter at 0, and the cluster at 1000.
+class CounterBackup : public Scenario {
+ public:
+  explicit CounterBackup(std::string_view name, ClusterOptions options = {.shard_count = 1})
+      : Scenario(name, std::move(options)) {
+    CallPrimary({"SET", counter_key_, "0"});
+    EXPECT_TRUE(RunBackup());
+    CallPrimary({"SET", counter_key_, "1000"});
+  }
+
+  Status RunBackup() {
+    return simulation().RunTask(client_machine(), CreateBackup(access_, "/backup", progress_));
+  }
+  // Returns `delay` after the primary has the files: false if the restore has finished by then.
+  bool StartRestore(Duration delay, bool replaces_keys = true) {
+    scope_.Spawn(Restore(replaces_keys));
+    RunUntilProbe("migration.copied", [](auto&) {});
+    RunFor(delay);
+    return !status;
+  }
+  void BlockReplies() { network().BlockLink(primary().name(), client_machine().host()); }
+  void IncrementFor(Duration duration) {
+    for (const Duration end = GetElapsedTime() + duration; GetElapsedTime() < end; RunFor(200ms)) {
+      const ShardRecord shard = GetShard(GetOwner());
+      const Result<std::string> reply = simulation().RunTask(
+          application_,
+          SendCommand(application_, shard.FindMember(shard.primary)->GetClientEndpoint(),
+                      {"INCR", counter_key_}));
+      if (reply.value() == "1") ++import_count;
+    }
+  }
+  void ExpectOneImport() {
+    EXPECT_EQ(status, std::optional(Status()));
+    EXPECT_EQ(import_count, 1);
+  }
+  SimulatedNode& primary() { return GetPrimaryNode(source_shard()); }
+  SimulatedNetwork& network() { return simulation().network(); }
+
+  std::optional<Status> status;
+  SlotSet restored_slots;
+  RestoreReport report;
+  size_t import_count = 0;
+
+ private:
+  Task<> Restore(bool replaces_keys) {
+    const RestoreOptions options{.directory = "/backup",
+                                 .scratch_directory = "/scratch",
+                                 .slots = SlotSet(slot()),
+                                 .replaces_keys = replaces_keys};
+    status = co_await RestoreBackup(access_, options, progress_, restored_slots, &report);
+  }
+
+  const std::string counter_key_ = MakeKey("counter");
+  const ClusterAccess access_ = MakeClusterAccess(*this);
+  SimulatedMachine& application_ = simulation().AddMachine("application");
+  BackupProgress progress_;
+  TaskScope scope_{client_machine()};
+};
+
+TEST(RestoreScenario, LostReplyCausesNoSecondImport) {
+  for (Duration delay = 0s;; delay += kFaultDelayStep) {
+    CounterBackup scenario("lost reply");
+    if (!scenario.StartRestore(delay)) break;
+    scenario.BlockReplies();
+    scenario.IncrementFor(12s);
+    scenario.network().HealLinks();
+    scenario.IncrementFor(3s);
+    scenario.ExpectOneImport();
+  }
+}
+
+TEST(RestoreScenario, NextOwnerOfTheSlotGetsNoSecondImport) {
+  for (Duration delay = 0s;; delay += kFaultDelayStep) {
+    CounterBackup scenario("lost reply and migration", {.node_count = 6});
+    if (!scenario.StartRestore(delay)) break;
+    scenario.network().ResetConnections(scenario.primary().name(),
+                                        scenario.client_machine().host());
+    const ShardRecord shard = scenario.GetShard(scenario.source_shard());
+    scenario.network().BlockPorts(scenario.client_machine().host(), scenario.primary().name(),
+                                  {shard.FindMember(shard.primary)->GetPeerAddress().endpoint.port},
+                                  /*is_silent=*/true);
+    scenario.IncrementFor(1s);
+    // The shard that knows the outcome is left without slots.
+    scenario.SubmitAdminCommand(
+        {"migrate", "0-16383", std::to_string(scenario.target_shard().value)});
+    scenario.IncrementFor(2s);
+    scenario.network().HealLinks();
+    scenario.IncrementFor(12s);
+    scenario.ExpectOneImport();
+  }
+}
+
+TEST(RestoreScenario, FailoverDoesNotMakeTheRestoredKeysLookLikeExistingOnes) {
+  for (Duration delay = 0s;; delay += kFaultDelayStep) {
+    CounterBackup scenario("failover");
+    scenario.CallPrimary({"DEL", scenario.MakeKey("counter")});
+    if (!scenario.StartRestore(delay, /*replaces_keys=*/false)) break;
+    scenario.InjectFault(FaultKind::kCrash, scenario.primary(), 1min);
+    scenario.RunFor(15s);
+    scenario.IncrementFor(1s);
+    scenario.ExpectOneImport();
+  }
+}
+
+TEST(RestoreScenario, SlotThatIsReportedAsNotRestoredKeepsItsKeys) {
+  size_t unknown_count = 0;
+  for (Duration delay = 0s;; delay += 2 * kFaultDelayStep) {
+    CounterBackup scenario("lasting partition", {.node_count = 3, .shard_count = 1});
+    if (!scenario.StartRestore(delay)) break;
+    scenario.network().IsolateHost(scenario.client_machine().host());
+    scenario.WaitUntil("the restore ends", [&] { return scenario.status.has_value(); });
+    scenario.network().HealLinks();
+    scenario.IncrementFor(1s);
+    if (scenario.report.unknown_slots.empty()) {
+      EXPECT_EQ(scenario.import_count, scenario.restored_slots.size());
+    } else {
+      EXPECT_GT(delay, 0s) << "no commit message was sent, so the outcome is known";
+      EXPECT_FALSE(*scenario.status);
+      EXPECT_LE(scenario.import_count, 1);
+      ++unknown_count;
+    }
+  }
+  EXPECT_GT(unknown_count, 0);
+}
+
+}  // namespace
+}  // namespace pinkv
