@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/log_end_cache.h"
 #include "admin/node_options.h"
 #include "base/condition_registry.h"
 #include "client/client_context.h"
@@ -116,6 +117,7 @@ class NodeLoop {
   std::set<uint16_t> open_peer_ports;  // Probes connect to these.
   // On the control loop: for each copy of the node, what to report while it is not open.
   std::map<ShardId, std::string> closed_copy_details;
+  LogEndCache retained_log_ends{runtime, node.scheduler};  // On the control loop.
 
   bool is_stopping = false;
   size_t unresigned_copy_count = 0;

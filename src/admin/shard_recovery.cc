@@ -18,6 +18,9 @@ namespace {
 
 // It is shorter than the timeout of the command line.
 constexpr Duration kListingTimeout = 10s;
+// Most logs are read within one request.
+constexpr Duration kMaxLogScanWait = 2s;
+constexpr Duration kLogScanPollInterval = 10ms;
 // The successors of damaged copies register at about the same time.
 constexpr int kMaxAttemptCount = 5;
 constexpr Duration kRetryDelay = 200ms;
@@ -79,6 +82,9 @@ Task<Status> AddRetainedCandidates(NodeLoop& loop, const ClusterView& view, Shar
     const auto reply = co_await CallAdminCommand(loop.runtime, nodes[index]->seed_endpoint,
                                                  {"retained-copies", std::to_string(shard.value)},
                                                  kListingTimeout, loop.GetNodeCredentials());
+    if (!reply && reply.error().message.contains(kLogScanPendingText)) {
+      co_return std::unexpected(reply.error());
+    }
     if (!reply) {
       co_return MakeError(ErrorCode::kUnavailable,
                           "cannot list the retained copies on {}; try again or stop that node: {}",
@@ -160,20 +166,32 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
   co_return description;
 }
 
-}  // namespace
-
-Task<Result<std::string>> DescribeRetainedCopies(NodeLoop& loop, ShardId shard) {
+Task<Result<std::string>> DescribeCopiesOnControlLoop(NodeLoop& loop, ShardId shard) {
   const auto view = loop.cluster.view();
   if (!view->cluster) co_return MakeError(ErrorCode::kUnavailable, "etcd has not answered yet");
   const NodeOptions& node = loop.node.options;
   CO_ASSIGN_OR_RETURN(const auto directories,
                       co_await ListRetainedCopies(loop.runtime, node.data_directory, shard));
+  const auto poll_end = [&](const CopyDirectory& directory) {
+    return loop.retained_log_ends.PollEnd(directory.GetPath(), view->cluster->hash_seed);
+  };
+  const MonotonicTime deadline = loop.runtime.Now() + kMaxLogScanWait;
+  while (true) {
+    const auto pending = std::ranges::find_if(
+        directories, [&](const CopyDirectory& directory) { return !poll_end(directory); });
+    if (pending == directories.end()) break;
+    if (loop.runtime.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "{} {} {}", node.name, kLogScanPendingText,
+                          pending->GetPath());
+    }
+    co_await loop.runtime.Sleep(kLogScanPollInterval);
+  }
   std::vector<Candidate> copies;
   for (const CopyDirectory& directory : directories) {
     const std::string path = directory.GetPath();
-    const auto end =
-        co_await FindReadableEnd(loop.runtime, loop.node.scheduler, path, view->cluster->hash_seed);
+    const Result<LogPosition> end = poll_end(directory).value();
     if (!end) {
+      loop.retained_log_ends.InvalidateEnd(path);
       LogWarning("shard {}: recover-shard cannot use {}: {}", shard, path, end.error());
       continue;
     }
@@ -181,6 +199,14 @@ Task<Result<std::string>> DescribeRetainedCopies(NodeLoop& loop, ShardId shard) 
                       directory.kind == CopyDirectoryKind::kDamaged, path});
   }
   co_return FormatJson(copies);
+}
+
+}  // namespace
+
+Task<Result<std::string>> DescribeRetainedCopies(NodeLoop& loop, ShardId shard) {
+  return loop.CallOnLoop<Result<std::string>>(kControlLoopIndex, [shard](NodeLoop& control_loop) {
+    return DescribeCopiesOnControlLoop(control_loop, shard);
+  });
 }
 
 Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardRecoveryRequest request) {

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "admin/shard_recovery.h"
 #include "cli/output.h"
 #include "cli/progress_meter.h"
 #include "cli/quantities.h"
@@ -73,22 +74,42 @@ Task<Result<OperationProgress>> CallOperationCommand(ClusterClient& client,
   });
 }
 
-Task<Result<OperationProgress>> PollOperation(ClusterClient& client, std::string id,
-                                              ProgressLine& line) {
+// Repeats `call` on whichever node answers, until it succeeds or fails with kNotFound.
+template <typename T>
+Task<Result<T>> PollAnyNode(ClusterClient& client, std::string subject, ProgressLine& line,
+                            std::function<Task<Result<T>>()> call) {
   Runtime& runtime = client.runtime();
   MonotonicTime last_answer_time = runtime.Now();
   while (true) {
     co_await runtime.Sleep(kPollInterval);
-    auto progress = co_await CallOperationCommand(client, {"operation", id}, kPollTimeout);
-    if (progress || progress.error().code == ErrorCode::kNotFound) co_return progress;
-    line.Show(progress.error().message);
+    Result<T> result = co_await call();
+    if (result || result.error().code == ErrorCode::kNotFound) co_return result;
+    line.Show(result.error().message);
     const Status status = co_await client.SelectOtherNode();
     if (status) last_answer_time = runtime.Now();
     if (runtime.Now() - last_answer_time > kUnreachableTimeout) {
       co_return MakeError(ErrorCode::kUnavailable,
-                          "stopped waiting for operation {}, which is not cancelled: {}", id,
+                          "stopped waiting for {}, which is not cancelled: {}", subject,
                           status.error());
     }
+  }
+}
+
+Task<Result<OperationProgress>> PollOperation(ClusterClient& client, const std::string& id,
+                                              ProgressLine& line) {
+  return PollAnyNode<OperationProgress>(client, "operation " + id, line, [&client, id] {
+    return CallOperationCommand(client, {"operation", id}, kPollTimeout);
+  });
+}
+
+Task<Result<std::string>> RequestShardRecovery(ClusterClient& client,
+                                               std::vector<std::string> command) {
+  ProgressLine line(client.runtime());
+  while (true) {
+    Result<std::string> reply = co_await client.Call(command, kCommandTimeout);
+    if (reply || !reply.error().message.contains(kLogScanPendingText)) co_return reply;
+    line.Show(reply.error().message);
+    co_await client.runtime().Sleep(kPollInterval);
   }
 }
 
@@ -169,7 +190,7 @@ Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts
   std::vector<std::string> command = {"recover-shard", std::to_string(shard.value)};
   if (!source_node.empty()) command.insert(command.end(), {"from-node", std::move(source_node)});
   if (accepts_data_loss) command.emplace_back("accept-data-loss");
-  CO_ASSIGN_OR_RETURN(std::string reply, co_await client.Call(std::move(command), kCommandTimeout));
+  CO_ASSIGN_OR_RETURN(std::string reply, co_await RequestShardRecovery(client, std::move(command)));
   CO_ASSIGN_OR_RETURN(const std::string description, ParseJson<std::string>(reply));
   PrintText(stdout, "Recovery started: {}.\n", description);
   ProgressLine line(client.runtime());
@@ -181,9 +202,11 @@ Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts
     }
     return MakeError(ErrorCode::kNotFound, "shard {} was removed", shard);
   };
+  const auto fetch_status = [&] { return client.Call({"status"}, kCommandTimeout); };
   while (waits) {
     co_await client.runtime().Sleep(kStatusPollInterval);
-    CO_ASSIGN_OR_RETURN(reply, co_await client.Call({"status"}, kCommandTimeout));
+    CO_ASSIGN_OR_RETURN(
+        reply, co_await PollAnyNode<std::string>(client, "the recovery", line, fetch_status));
     CO_ASSIGN_OR_RETURN(waits, ParseJson<bool>(reply, is_recovering));
   }
   co_return {};

@@ -47,8 +47,8 @@ Task<Status> RecoverEtcd(Runtime& runtime, MetadataStore& etcd, std::string inpu
     CO_ASSIGN_OR_RETURN(NodeExport node, Decode<NodeExport>(bytes.value_or("")));
     exports.push_back(std::move(node));
   }
-  CO_ASSIGN_OR_RETURN(const auto writes,
-                      RebuildMetadata(exports, missing_nodes, accepts_data_loss));
+  CO_ASSIGN_OR_RETURN(const auto writes, RebuildMetadata(exports, missing_nodes, accepts_data_loss,
+                                                         runtime.GetRandom() | 1));
   CO_ASSIGN_OR_RETURN(const auto existing, co_await etcd.List(std::string(kMetadataPrefix)));
   if (!existing.entries.empty()) {
     co_return MakeError(

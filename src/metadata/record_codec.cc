@@ -44,10 +44,12 @@ void from_json(const Json& input, OperationState& state) {
   state = ParseEnum<OperationState>(input, kOperationStateNames);
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoverySource, recovery_id, revision, missing_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemovedRecovery, shard, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, cluster_id, hash_seed,
                                                 initial_shard_count, created_shard_count,
                                                 initial_node_count, removed_shards, recovery_count,
-                                                last_backup_at)
+                                                last_backup_at, recovery_source, removed_recoveries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint, zone, is_retired,
                                                 is_down, is_lost, format_level, is_stopping,
@@ -80,7 +82,16 @@ void from_json(const Json& nlohmann_json_j, PlacementRecord& nlohmann_json_t) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotClaim, slots, generation)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoutingRecord, id, claims, address)
+
+void to_json(Json& nlohmann_json_j, const RoutingRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, id, claims, address)
+  if (!nlohmann_json_t.saved_claims.empty()) NLOHMANN_JSON_TO(saved_claims)
+}
+void from_json(const Json& nlohmann_json_j, RoutingRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, id, claims, address)
+  nlohmann_json_t.saved_claims = nlohmann_json_j.value("saved_claims", std::vector<SlotClaim>{});
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotMove, source, target, slots, bytes, migration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyMove, shard, source_node, target_node, bytes, is_started)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state, shard, slots,

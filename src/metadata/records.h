@@ -15,6 +15,19 @@ namespace pinkv {
 // The number of copies that a placement names.
 inline constexpr size_t kCopiesPerShard = 3;
 
+// The input of the last `pinkv recover-etcd`, by which a node detects outdated exports.
+struct RecoverySource {
+  uint64_t recovery_id = 0;  // Random. 0 if unknown, because a release before 0.4 wrote the record.
+  int64_t revision = 0;      // The newest one in the exports, in the etcd that was lost.
+  std::vector<std::string> missing_nodes;
+};
+
+// The ShardRecord::recovery_epoch of a removed shard.
+struct RemovedRecovery {
+  ShardId shard;
+  Epoch epoch;
+};
+
 // Written by `pinkv init`.
 struct ClusterRecord {
   uint64_t cluster_id = 0;
@@ -27,6 +40,8 @@ struct ClusterRecord {
   // How often `pinkv recover-etcd` has run. Revisions are comparable only at equal counts.
   uint32_t recovery_count = 0;
   UnixMillis last_backup_at = 0;  // The start of the last complete backup; 0 if there is none.
+  RecoverySource recovery_source;
+  std::vector<RemovedRecovery> removed_recoveries;
 };
 
 // A data format is written only once every node has the level that introduced it.
@@ -78,7 +93,7 @@ struct ShardRecord {
   std::vector<Member> members;
   Epoch reserved_epoch;
   CopyId reserved_by;
-  Epoch recovery_epoch;  // Of the last `pinkv recover-shard`. Older copies may hold lost writes.
+  Epoch recovery_epoch;  // Of the last accepted data loss. Older copies may hold the lost writes.
 
   bool operator==(const ShardRecord&) const = default;
   const Member* FindMember(CopyId copy) const {
@@ -124,6 +139,11 @@ struct RoutingRecord {
   ShardId id;
   std::vector<SlotClaim> claims;
   LogAddress address;  // The claims are the state at this address, which never decreases.
+  // What the shard claimed before `pinkv recover-etcd`, until those slots are claimed again. They
+  // route nothing, because they may be outdated. See migration/ownership_repair.h.
+  std::vector<SlotClaim> saved_claims;
+
+  bool IsPublished() const { return !claims.empty() || address != LogAddress{}; }
 };
 
 using OperationId = Identifier<struct OperationIdTag, uint64_t>;

@@ -23,8 +23,8 @@ Task<> MigrationRunner::Run() {
     co_await SettleImport();
     std::optional<OperationRecord> next;
     while (true) {
-      // The view that shows an orphaned claim may be late. A failure is retried at the next change.
-      (void)co_await AdoptOrphanedSlots(log_);
+      // The view that shows an orphaned claim may be late.
+      while (!co_await AdoptOrphanedSlots(log_)) co_await context_.runtime.Sleep(kMinRetryDelay);
       co_await RunShardRemoval(log_);
       next = FindNextOperation();
       if (next) break;

@@ -13,13 +13,33 @@ namespace {
 SlotSet FindSupersededSlots(const ClusterView& view, ShardId shard, const SlotClaim& claim) {
   SlotSet slots;
   for (const auto& [id, route] : view.routes) {
-    for (const SlotClaim& other : route.record.claims) {
-      if (id != shard && other.generation > claim.generation) {
-        slots = slots | (other.slots & claim.slots);
+    if (id == shard) continue;
+    for (const auto* others : {&route.record.claims, &route.record.saved_claims}) {
+      for (const SlotClaim& other : *others) {
+        if (other.generation > claim.generation) slots = slots | (other.slots & claim.slots);
       }
     }
   }
   return slots;
+}
+
+// The parts of `candidates` that are neither in `claims` nor superseded.
+std::vector<SlotClaim> SelectOrphans(const ClusterView& view, ShardId shard,
+                                     std::vector<SlotClaim> candidates,
+                                     const std::vector<SlotClaim>& claims) {
+  SlotSet claimed_slots;
+  for (const SlotClaim& claim : claims) claimed_slots = claimed_slots | claim.slots;
+  for (SlotClaim& claim : candidates) {
+    claim.slots = claim.slots - claimed_slots;
+    if (!claim.slots.empty()) claim.slots = claim.slots - FindSupersededSlots(view, shard, claim);
+  }
+  std::erase_if(candidates, [](const SlotClaim& claim) { return claim.slots.empty(); });
+  return candidates;
+}
+
+bool AreAllRoutesPublished(const ClusterView& view) {
+  return std::ranges::all_of(view.routes,
+                             [](const auto& route) { return route.second.record.IsPublished(); });
 }
 
 // A view with only the routes, as etcd holds them now. The barrier detects a deposed etcd leader.
@@ -40,6 +60,39 @@ std::vector<SlotClaim> GetPendingClaims(const OwnershipLog& log) {
   return log.pending().state.GetClaims(log.pending().owned_slots);
 }
 
+Status AdoptClaims(OwnershipLog& log, const std::vector<SlotClaim>& claims) {
+  for (const SlotClaim& claim : claims) {
+    RETURN_IF_ERROR(log.Append([&](Ownership& ownership) { return ownership.AdoptSlots(claim); }));
+    LogWarning("{}: takes slots {}, whose activation its log lacks; their keys may be incomplete",
+               log.context().GetName(), claim.slots.ToString());
+  }
+  return {};
+}
+
+// A saved claim may have been passed on, which only the new owner's published route shows. A source
+// claims its slots until the target does, so the published routes together have no other gap.
+Task<Status> AdoptSavedClaims(OwnershipLog& log) {
+  CopyContext& context = log.context();
+  const std::vector<SlotClaim> claims = GetPendingClaims(log);
+  const auto orphans = FindOrphanedSavedClaims(*context.cluster.view(), context.shard, claims);
+  if (orphans.empty()) co_return {};
+  if (!AreAllRoutesPublished(*context.cluster.view())) {
+    // The source has forgotten a finished handoff, so asking it would abort that import.
+    const auto& incoming = log.pending().state.incoming;
+    if (!incoming || std::ranges::all_of(orphans, [&](const SlotClaim& claim) {
+          return (claim.slots & incoming->slots).empty();
+        })) {
+      co_return {};
+    }
+  } else {
+    CO_ASSIGN_OR_RETURN(const ClusterView routes, co_await FetchRoutes(context));
+    if (AreAllRoutesPublished(routes)) {
+      co_return AdoptClaims(log, FindOrphanedSavedClaims(routes, context.shard, claims));
+    }
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "not every shard has published its slots yet");
+}
+
 }  // namespace
 
 bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff) {
@@ -52,16 +105,24 @@ bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff) {
 
 std::vector<SlotClaim> FindOrphanedClaims(const ClusterView& view, ShardId shard,
                                           const std::vector<SlotClaim>& claims) {
-  std::vector<SlotClaim> orphans;
-  if (!view.routes.contains(shard)) return orphans;
-  SlotSet claimed_slots;
-  for (const SlotClaim& claim : claims) claimed_slots = claimed_slots | claim.slots;
-  for (SlotClaim claim : view.routes.at(shard).record.claims) {
-    claim.slots = claim.slots - claimed_slots;
-    if (!claim.slots.empty()) claim.slots = claim.slots - FindSupersededSlots(view, shard, claim);
-    if (!claim.slots.empty()) orphans.push_back(std::move(claim));
+  if (!view.routes.contains(shard)) return {};
+  return SelectOrphans(view, shard, view.routes.at(shard).record.claims, claims);
+}
+
+std::vector<SlotClaim> FindOrphanedSavedClaims(const ClusterView& view, ShardId shard,
+                                               const std::vector<SlotClaim>& claims) {
+  if (!view.routes.contains(shard)) return {};
+  std::vector<SlotClaim> candidates = view.routes.at(shard).record.saved_claims;
+  // A slot that no export showed as claimed has generation 0, which its owner may have too.
+  for (SlotClaim& candidate : candidates) {
+    for (const auto& [id, route] : view.routes) {
+      for (const SlotClaim& other : route.record.claims) {
+        if (other.generation == candidate.generation)
+          candidate.slots = candidate.slots - other.slots;
+      }
+    }
   }
-  return orphans;
+  return SelectOrphans(view, shard, std::move(candidates), claims);
 }
 
 void DropSupersededSlots(OwnershipLog& log) {
@@ -79,6 +140,7 @@ void DropSupersededSlots(OwnershipLog& log) {
 }
 
 Task<Status> AdoptOrphanedSlots(OwnershipLog& log) {
+  CO_RETURN_IF_ERROR(co_await AdoptSavedClaims(log));
   CopyContext& context = log.context();
   const std::vector<SlotClaim> claims = GetPendingClaims(log);
   if (FindOrphanedClaims(*context.cluster.view(), context.shard, claims).empty()) co_return {};
@@ -87,13 +149,7 @@ Task<Status> AdoptOrphanedSlots(OwnershipLog& log) {
   // Otherwise the log is complete, and the routes are behind it.
   if (shard.record.recovery_epoch == Epoch{}) co_return {};
   CO_ASSIGN_OR_RETURN(const ClusterView routes, co_await FetchRoutes(context));
-  for (const SlotClaim& claim : FindOrphanedClaims(routes, context.shard, claims)) {
-    CO_RETURN_IF_ERROR(
-        log.Append([&](Ownership& ownership) { return ownership.AdoptSlots(claim); }));
-    LogWarning("{}: takes slots {}, whose activation its log lacks; their keys may be incomplete",
-               context.GetName(), claim.slots.ToString());
-  }
-  co_return {};
+  co_return AdoptClaims(log, FindOrphanedClaims(routes, context.shard, claims));
 }
 
 // A target that has passed the slots on knows nothing of them either, but then a later generation

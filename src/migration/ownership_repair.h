@@ -1,5 +1,5 @@
-// `pinkv recover-shard` may cut a slot handoff from the log of its source or its target. These
-// steps give each slot exactly one owner again. They have no effect on a log that has lost nothing.
+// A recovery that accepts data loss may cut a slot handoff from the log of its source or target.
+// These steps give each slot one owner again. They have no effect on a log that has lost nothing.
 #pragma once
 
 #include <vector>
@@ -16,7 +16,12 @@ bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff);
 std::vector<SlotClaim> FindOrphanedClaims(const ClusterView& view, ShardId shard,
                                           const std::vector<SlotClaim>& claims);
 
-// The source has lost a handoff: drops the slots that another shard claims in a later generation.
+// The same for its saved claims. They are final only once every route is published.
+std::vector<SlotClaim> FindOrphanedSavedClaims(const ClusterView& view, ShardId shard,
+                                               const std::vector<SlotClaim>& claims);
+
+// The source has lost a handoff: drops the slots that another shard claims, or claimed before
+// `pinkv recover-etcd`, in a later generation.
 void DropSupersededSlots(OwnershipLog& log);
 
 // The target has lost an activation that it had published: takes the slots, with whatever data its

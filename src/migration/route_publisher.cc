@@ -26,9 +26,16 @@ Task<> RoutePublisher::PublishRoutes() {
     const Result<MigrationState> state = DecodeMigrationState(store.migration_state());
     if (state && published != view->routes.end()) {
       const auto& [current, revision] = published->second;
-      const RoutingRecord next{context_.shard, state->GetClaims(store.owned_slots()),
-                               store.applied().address};
-      if (next.claims != current.claims && next.address > current.address &&
+      RoutingRecord next{.id = context_.shard,
+                         .claims = state->GetClaims(store.owned_slots()),
+                         .address = store.applied().address};
+      next.saved_claims = FindOrphanedSavedClaims(*view, context_.shard, next.claims);
+      // After `pinkv recover-etcd`, other shards may wait to learn that this one has no slots.
+      const bool is_awaited =
+          !current.IsPublished() && view->cluster && view->cluster->recovery_count > 0;
+      const bool has_changed =
+          next.claims != current.claims || next.saved_claims != current.saved_claims;
+      if ((has_changed || is_awaited) && next.address >= current.address &&
           FindOrphanedClaims(*view, context_.shard, next.claims).empty()) {
         context_.runtime.ReachProbe("migration.publishing_route");
         // The next pass compares with the view again, whatever the outcome is.

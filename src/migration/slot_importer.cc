@@ -52,6 +52,7 @@ Task<Status> SlotImporter::Import(ShardId source_id, SlotSet slots, std::string&
     co_return MakeError(ErrorCode::kConflict, "an earlier handoff of these slots is not finished");
   }
   const SourceShard source(context_, source_id);
+  const Epoch recovery_epoch = source.GetRecord().recovery_epoch;
   CO_ASSIGN_OR_RETURN(const ExportPlan plan,
                       co_await source.CallPrimary<ExportPlan>(PlanExportRequest{slots}));
   // A staged file is reused only if it has every slot of the run.
@@ -73,7 +74,7 @@ Task<Status> SlotImporter::Import(ShardId source_id, SlotSet slots, std::string&
   CO_RETURN_IF_ERROR(cut);
 
   const MonotonicTime import_time = context_.runtime.Now();
-  TailReceiver tail(log_, *cut);
+  TailReceiver tail(log_, *cut, recovery_epoch);
   CO_ASSIGN_OR_RETURN(const Decision decision,
                       co_await Race(context_.runtime, ImportTail(incoming, exporter, tail),
                                     AdvanceLease(incoming, exporter, tail)));

@@ -5,11 +5,12 @@ namespace pinkv {
 // A smaller message is quick to append, and may be one for which a handoff waits.
 constexpr size_t kMinYieldedBytes = 32 * kKiB;
 
-TailReceiver::TailReceiver(OwnershipLog& log, LogAddress cut)
+TailReceiver::TailReceiver(OwnershipLog& log, LogAddress cut, Epoch recovery_epoch)
     : log_(log),
       context_(log.context()),
       incoming_(log.pending().state.incoming.value()),
       source_(context_, incoming_.source),
+      recovery_epoch_(recovery_epoch),
       address_(cut),
       committed_address_(cut) {}
 
@@ -45,8 +46,16 @@ Task<Result<Decision>> TailReceiver::FollowPrimary() {
   co_return MakeError(ErrorCode::kInvalidArgument, "unexpected decision in the tail stream");
 }
 
+Status TailReceiver::CheckSourceHistory(const ShardRecord& source) const {
+  if (source.recovery_epoch == recovery_epoch_) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "shard {} was recovered in epoch {}, after the cut was taken", incoming_.source,
+                   source.recovery_epoch);
+}
+
 Task<Result<std::unique_ptr<PeerConnection>>> TailReceiver::OpenStream(PeerAddress copy,
                                                                        MigrationRequest request) {
+  CO_RETURN_IF_ERROR(CheckSourceHistory(source_.GetRecord()));
   CO_ASSIGN_OR_RETURN(
       auto connection,
       co_await WithTimeout(context_.runtime, kPeerTimeout,
@@ -83,10 +92,16 @@ Task<Result<TailMessage>> TailReceiver::ReceiveRecords(PeerConnection& connectio
 }
 
 Task<Result<TailMessage>> TailReceiver::AnswerRounds(PeerConnection& connection) {
-  while (true) {
+  for (bool is_first_round = true;; is_first_round = false) {
     CO_ASSIGN_OR_RETURN(const TailMessage message, co_await ReceiveRecords(connection));
     const auto* commit = std::get_if<CommitTail>(&message);
     if (commit == nullptr) co_return message;
+    if (is_first_round) {
+      // The view may lag. A stream belongs to one epoch, which began before this read.
+      CO_ASSIGN_OR_RETURN(const auto source,
+                          co_await FetchRecord<ShardRecord>(context_.metadata, incoming_.source));
+      CO_RETURN_IF_ERROR(CheckSourceHistory(source.record));
+    }
     if (commit->prepares) {
       CO_RETURN_IF_ERROR(log_.Append(std::mem_fn(&Ownership::PrepareImport)));
       context_.runtime.ReachProbe("migration.preparing");

@@ -12,8 +12,9 @@ namespace pinkv {
 
 class TailReceiver {
  public:
-  // Requires a pending import, whose files end at `cut`.
-  TailReceiver(OwnershipLog& log, LogAddress cut);
+  // Requires a pending import, whose files end at `cut`. `recovery_epoch` is that of the source's
+  // record from before the files were leased.
+  TailReceiver(OwnershipLog& log, LogAddress cut, Epoch recovery_epoch);
 
   // The end of the received part of the source's log that is known to be committed.
   LogAddress committed_address() const { return committed_address_; }
@@ -24,6 +25,8 @@ class TailReceiver {
   Task<Result<Decision>> FollowPrimary();
 
  private:
+  // `pinkv recover-shard` discards committed records, and reuses their addresses.
+  Status CheckSourceHistory(const ShardRecord& source) const;
   Task<Result<std::unique_ptr<PeerConnection>>> OpenStream(PeerAddress copy,
                                                            MigrationRequest request);
   // Appends records until another kind of message arrives, and returns that.
@@ -37,6 +40,7 @@ class TailReceiver {
   CopyContext& context_;
   IncomingSlots incoming_;
   SourceShard source_;
+  Epoch recovery_epoch_;
   LogAddress address_;
   LogAddress committed_address_;
   // Set if the source had not committed the records before address_ when it sent them.

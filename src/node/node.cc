@@ -135,9 +135,17 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   CO_ASSIGN_OR_RETURN(const Revision revision,
                       co_await RegisterNode(loop, directory_.cluster_id()));
   RelayedMetadata relayed_metadata(loop);
+  // Outdated records could elect a stale copy, and make this node's current ones look redundant.
+  Status recovery_status;
+  const auto check_and_publish_view = [&](const std::shared_ptr<const ClusterView>& view) {
+    if (view->cluster && fence_.cluster_id == 0 && !contents.copies.empty()) {
+      recovery_status = saved_metadata_.CheckRecoverySource(*view->cluster, state_.options.name);
+    }
+    if (recovery_status) return PublishView(view);
+    loop.cluster.changed().NotifyAll();
+  };
   TaskScope scope(loop.runtime);
-  scope.Spawn(WatchCluster(loop.runtime, relayed_metadata,
-                           [this](const auto& view) { PublishView(view); }));
+  scope.Spawn(WatchCluster(loop.runtime, relayed_metadata, check_and_publish_view));
   const NodeOptions& options = state_.options;
   scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, options.name,
                          options.primary_spread_delay));
@@ -160,7 +168,10 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
 
   const auto run_copies = [&]() -> Task<Status> {
-    while (!loop.cluster.view()->cluster) co_await loop.cluster.changed().Wait();
+    while (!loop.cluster.view()->cluster) {
+      CO_RETURN_IF_ERROR(recovery_status);
+      co_await loop.cluster.changed().Wait();
+    }
     const ClusterRecord cluster = *loop.cluster.view()->cluster;
     if (directory_.cluster_id() == 0) {
       CO_RETURN_IF_ERROR(co_await directory_.BindToCluster(cluster.cluster_id));

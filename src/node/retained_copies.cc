@@ -30,6 +30,23 @@ bool HasData(const std::vector<DirectoryEntry>& files) {
   });
 }
 
+// Fails if a copy whose checkpoint is of `epoch` predates an accepted data loss of `shard`.
+Status CheckNotAbandoned(const ClusterView& view, ShardId shard, Epoch epoch) {
+  Epoch recovery_epoch;
+  if (const auto entry = view.shards.find(shard); entry != view.shards.end()) {
+    recovery_epoch = entry->second.record.recovery_epoch;
+  } else if (view.cluster) {
+    for (const RemovedRecovery& recovery : view.cluster->removed_recoveries) {
+      if (recovery.shard == shard) recovery_epoch = recovery.epoch;
+    }
+  }
+  if (epoch >= recovery_epoch) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "it may hold writes that recover-shard or recover-etcd abandoned in epoch {}; "
+                   "salvage it if they are needed, and then delete it",
+                   recovery_epoch);
+}
+
 Task<Result<bool>> PollVoter(NodeLoop& loop, Member voter, uint64_t request_id) {
   CO_ASSIGN_OR_RETURN(
       const std::string reply,
@@ -47,6 +64,7 @@ RetainedCopies::RetainedCopies(NodeLoop& loop, std::string_view hash_seed)
 
 void RetainedCopies::Add(CopyDirectory directory, bool is_outdated) {
   const CopyId id = directory.id;
+  loop_.retained_log_ends.InvalidateEnd(directory.GetPath());
   entries_[id] = std::make_shared<Entry>(
       Entry{std::move(directory), is_outdated, loop_.runtime.GetRandom(), {}});
   scope_.Spawn(DeleteWhenRedundant(entries_[id]));
@@ -118,6 +136,8 @@ Task<Result<bool>> RetainedCopies::IsRedundant(Entry& entry) {
   }
 
   const auto view = loop_.cluster.view();
+  const Epoch epoch = entry.manifest ? entry.manifest->metadata.cut.position.epoch : Epoch{};
+  CO_RETURN_IF_ERROR(CheckNotAbandoned(*view, entry.directory.shard, epoch));
   std::set<ShardId> shards;
   if (!view->IsShardRemoved(entry.directory.shard)) shards.insert(entry.directory.shard);
   if (entry.manifest) {
@@ -132,6 +152,8 @@ Task<Result<bool>> RetainedCopies::IsRedundant(Entry& entry) {
                         co_await HasVerifiedVoters(entry, shard, needs_space));
     is_redundant &= is_verified;
   }
+  // A recovery may have run while the voters were polled.
+  CO_RETURN_IF_ERROR(CheckNotAbandoned(*loop_.cluster.view(), entry.directory.shard, epoch));
   co_return is_redundant;
 }
 
@@ -142,13 +164,6 @@ Task<Result<bool>> RetainedCopies::HasVerifiedVoters(const Entry& entry, ShardId
     co_return MakeError(ErrorCode::kNotFound, "etcd has no records of shard {}", shard);
   }
   const auto& [record, revision] = view->shards.at(shard);
-  const Epoch epoch = entry.manifest ? entry.manifest->metadata.cut.position.epoch : Epoch{};
-  if (shard == entry.directory.shard && epoch < record.recovery_epoch) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "it may hold writes that recover-shard abandoned in epoch {}; salvage it "
-                        "if they are needed, and then delete it",
-                        record.recovery_epoch);
-  }
   const size_t required_count = needs_space
                                     ? kMinVerifiedVoterCount
                                     : std::clamp(view->placements.at(shard).record.nodes.size(),

@@ -86,7 +86,27 @@ Status SavedMetadata::CheckNoRollback(const ClusterView& view) {
   return rollback_status_;
 }
 
+Status SavedMetadata::CheckRecoverySource(const ClusterRecord& cluster,
+                                          std::string_view node_name) const {
+  const RecoverySource& source = cluster.recovery_source;
+  const bool is_known_recovery = cluster.recovery_count == recovery_count_ &&
+                                 (recovery_id_ == 0 || recovery_id_ == source.recovery_id);
+  if (source.recovery_id == 0 || is_known_recovery ||
+      std::ranges::count(source.missing_nodes, node_name) > 0 ||
+      std::pair(recovery_count_, revision_) <=
+          std::pair(cluster.recovery_count - 1, source.revision)) {
+    return {};
+  }
+  return MakeError(
+      ErrorCode::kConflict,
+      "`pinkv recover-etcd` used outdated exports: they end at revision {} of recovery "
+      "{}, but this node has seen revision {} of recovery {}; stop all nodes, export "
+      "each of them again, and repeat the recovery",
+      source.revision, cluster.recovery_count - 1, revision_, recovery_count_);
+}
+
 void SavedMetadata::RememberRevisions(const ClusterView& view) {
+  recovery_id_ = view.cluster ? view.cluster->recovery_source.recovery_id : 0;
   recovery_count_ = view.cluster ? view.cluster->recovery_count : 0;
   revision_ = view.revision;
   for (const auto& [id, shard] : view.shards) shard_revisions_[id] = shard.revision;

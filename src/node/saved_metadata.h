@@ -21,6 +21,10 @@ class SavedMetadata {
   // that passed before. Every later call then fails too, because a restored etcd reuses revisions.
   Status CheckNoRollback(const ClusterView& view);
 
+  // Fails if `pinkv recover-etcd` built `cluster` from older records than the loaded ones, unless
+  // the operator has declared this node as missing. Call it before the first CheckNoRollback.
+  Status CheckRecoverySource(const ClusterRecord& cluster, std::string_view node_name) const;
+
   // Saves the view whenever a record other than an operation has changed. Never returns.
   Task<> SaveChanges(ClusterViewCache& cluster);
 
@@ -30,6 +34,7 @@ class SavedMetadata {
   Runtime& runtime_;
   StateFile file_;
   uint32_t recovery_count_ = 0;
+  uint64_t recovery_id_ = 0;
   Revision revision_ = 0;
   // Other writes can carry a restored etcd past `revision_`.
   std::map<ShardId, Revision> shard_revisions_;

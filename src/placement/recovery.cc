@@ -11,6 +11,8 @@ namespace {
 
 // Far more than the epochs that a shard can reserve after the last save of the records.
 constexpr uint64_t kEpochGap = 1'000'000;
+// Each recovery starts a new range of operation ids, because a command may still await an old one.
+constexpr uint64_t kOperationIdGap = 1'000'000'000;
 
 Result<ClusterView> FindNewestView(std::span<const NodeExport> exports) {
   ClusterView newest;
@@ -36,13 +38,12 @@ Result<ClusterView> FindNewestView(std::span<const NodeExport> exports) {
 
 Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
                               std::span<const NodeExport> exports,
-                              std::span<const std::string> missing_nodes, bool accepts_data_loss) {
+                              std::span<const std::string> missing_nodes) {
   std::set<std::string> nodes;
   for (const Member& member : shard.members) nodes.insert(member.node);
   if (const auto placement = view.placements.find(shard.id); placement != view.placements.end()) {
     nodes.insert(placement->second.record.nodes.begin(), placement->second.record.nodes.end());
   }
-  std::vector<std::string> nodes_without_copy;
   for (const std::string& name : nodes) {
     const auto node = std::ranges::find(exports, name, &NodeExport::name);
     if (node == exports.end() && std::ranges::count(missing_nodes, name) == 0) {
@@ -51,18 +52,61 @@ Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
                        "--missing-node {0}",
                        name, shard.id);
     }
-    if (shard.HasVoterOn(name) &&
-        (node == exports.end() ||
-         std::ranges::count(node->copies, shard.id, &NodeExport::Copy::shard) == 0)) {
-      nodes_without_copy.push_back(name);
+  }
+  return {};
+}
+
+// The empty successor of a wiped copy is on the same node, so members are matched by copy id. The
+// saved records may be stale, so a learner or a node that is only placed may have become a voter.
+Status CheckNoWriteIsMissing(const ClusterView& view, const ShardRecord& shard,
+                             std::span<const NodeExport> exports) {
+  if (shard.epoch == Epoch{}) return {};
+  const auto has_copy = [&](const std::string& name, std::optional<CopyId> id) {
+    const auto node = std::ranges::find(exports, name, &NodeExport::name);
+    return node != exports.end() &&
+           std::ranges::any_of(node->copies, [&](const NodeExport::Copy& copy) {
+             return copy.shard == shard.id && copy.id == id.value_or(copy.id);
+           });
+  };
+  bool has_voter = false;
+  std::set<std::string> nodes_without_copy;
+  for (const Member& member : shard.members) {
+    if (has_copy(member.node, member.copy)) {
+      has_voter |= member.is_voter;
+    } else {
+      nodes_without_copy.insert(member.node);
     }
   }
-  if (nodes_without_copy.size() < 2 || accepts_data_loss) return {};
+  if (const auto placement = view.placements.find(shard.id); placement != view.placements.end()) {
+    for (const std::string& name : placement->second.record.nodes) {
+      if (!has_copy(name, std::nullopt)) nodes_without_copy.insert(name);
+    }
+  }
+  if (has_voter && nodes_without_copy.size() < 2) return {};
   return MakeError(
       ErrorCode::kUnavailable,
       "the copies of shard {} on {} are missing, and only they may hold some acknowledged writes; "
       "--accept-data-loss continues without them",
       shard.id, fmt::join(nodes_without_copy, " and "));
+}
+
+// Routes without claims, whose saved claims cover every slot.
+std::map<ShardId, RoutingRecord> RebuildRoutes(const ClusterView& view,
+                                               const std::map<ShardId, ShardRecord>& shards) {
+  std::map<ShardId, RoutingRecord> routes;
+  SlotSet unclaimed_slots = SlotSet::All();
+  for (const auto& [id, shard] : shards) {
+    std::vector<SlotClaim>& claims = (routes[id] = {.id = id}).saved_claims;
+    if (!view.routes.contains(id)) continue;
+    const RoutingRecord& saved = view.routes.at(id).record;
+    claims = saved.claims;
+    claims.insert(claims.end(), saved.saved_claims.begin(), saved.saved_claims.end());
+    for (const SlotClaim& claim : claims) unclaimed_slots = unclaimed_slots - claim.slots;
+  }
+  if (!unclaimed_slots.empty() && !routes.empty()) {
+    routes.begin()->second.saved_claims.push_back({.slots = unclaimed_slots});
+  }
+  return routes;
 }
 
 }  // namespace
@@ -113,12 +157,16 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
 
 Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     std::span<const NodeExport> exports, std::span<const std::string> missing_nodes,
-    bool accepts_data_loss) {
+    bool accepts_data_loss, uint64_t recovery_id) {
   ASSIGN_OR_RETURN(const ClusterView view, FindNewestView(exports));
   std::map<ShardId, ShardRecord> shards;
+  std::set<ShardId> incomplete_shards;
   for (const auto& [id, shard] : view.shards) {
-    RETURN_IF_ERROR(
-        CheckExportsCoverShard(view, shard.record, exports, missing_nodes, accepts_data_loss));
+    RETURN_IF_ERROR(CheckExportsCoverShard(view, shard.record, exports, missing_nodes));
+    if (const Status status = CheckNoWriteIsMissing(view, shard.record, exports); !status) {
+      if (!accepts_data_loss) return std::unexpected(status.error());
+      incomplete_shards.insert(id);
+    }
     (shards[id] = shard.record).members.clear();
   }
   for (const NodeExport& node : exports) {
@@ -137,15 +185,19 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     writes.push_back({GetRecordKey(record), EncodeRecord(record)});
   };
   for (const auto& [name, node] : view.nodes) add_record(node.record);
+  const std::map<ShardId, RoutingRecord> routes = RebuildRoutes(view, shards);
   for (auto& [id, shard] : shards) {
     shard.id = id;
     if (!shard.members.empty()) {
       shard.primary = shard.reserved_by = shard.members.front().copy;
       shard.epoch = shard.reserved_epoch = {shard.reserved_epoch.value + kEpochGap};
+    } else if (incomplete_shards.contains(id)) {
+      // It starts like an added shard, and then adopts its saved claims.
+      shard = {.id = id, .reserved_epoch = {shard.reserved_epoch.value + kEpochGap}};
     }
+    if (incomplete_shards.contains(id)) shard.recovery_epoch = shard.reserved_epoch;
     add_record(shard);
-    // The saved claims may be outdated, and a shard could take them for proof of a lost handoff.
-    add_record(RoutingRecord{.id = id});
+    add_record(routes.at(id));
     PlacementRecord placement{.id = id};
     for (const Member& member : shard.members) placement.nodes.push_back(member.node);
     if (view.placements.contains(id)) placement.nodes = view.placements.at(id).record.nodes;
@@ -153,6 +205,9 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   }
   ClusterRecord cluster = *view.cluster;
   ++cluster.recovery_count;
+  cluster.recovery_source = {
+      recovery_id, view.revision, {missing_nodes.begin(), missing_nodes.end()}};
+  add_record(OperationCounterRecord{{cluster.recovery_count * kOperationIdGap}});
   add_record(cluster);
   return writes;
 }

@@ -39,9 +39,9 @@ struct NodeExport {
 // so the first election hears from all of them and recovers the highest log, however stale the
 // saved records are. Fails unless each node with a copy is in `exports` or in `missing_nodes`, and
 // if the missing nodes could hold the only two copies of a write, unless `accepts_data_loss` is
-// set.
+// set. `recovery_id` is random and not 0.
 Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     std::span<const NodeExport> exports, std::span<const std::string> missing_nodes,
-    bool accepts_data_loss = false);
+    bool accepts_data_loss = false, uint64_t recovery_id = 1);
 
 }  // namespace pinkv

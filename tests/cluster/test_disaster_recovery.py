@@ -3,6 +3,8 @@
 import os
 import shutil
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -146,3 +148,73 @@ def test_etcd_is_rebuilt_without_losing_a_write(start_loaded_cluster, has_snapsh
     assert cluster.find_shard(0) == 1
     cluster.migrate_slots("0-100", 0)
     cluster.run_admin_command("verify")
+
+
+def test_nodes_refuse_records_that_were_rebuilt_from_outdated_exports(cluster):
+    def export_metadata(exports):
+        cluster.stop_cluster()
+        for name in cluster.node_names:
+            flags = ("--name", name, "--data-dir", directory / name, "--output-dir", exports)
+            cluster.build.run_pinkv("export-metadata", *flags)
+
+    def recover_etcd(exports):
+        with run_etcd_alone(cluster) as (url, run_etcdctl):
+            assert run_etcdctl("del", "--prefix", "/pinkv/")
+            cluster.build.run_pinkv("recover-etcd", "--etcd", url, "--input-dir", exports)
+
+    def assert_nodes_refuse():
+        counts = [cluster.read_log(name).count("outdated exports") for name in cluster.node_names]
+        result = cluster.build.run_pinkv("local", "up", "--dir", directory, check=False)
+        assert result.returncode != 0
+        assert sum(
+            cluster.read_log(name).count("outdated exports") for name in cluster.node_names
+        ) > sum(counts)
+
+    def migrate_and_save(slots):
+        cluster.migrate_slots(slots, 1)
+        encoded_range = f"[{slots.replace('-', ',')}]".encode()
+        paths = [directory / name / "metadata" for name in cluster.node_names]
+        wait_until(
+            lambda: all(encoded_range in path.read_bytes() for path in paths),
+            "every node has saved the new route",
+        )
+
+    directory = cluster.directory
+    export_metadata(directory / "outdated")
+    cluster.start_cluster()
+    write_data(cluster)
+    migrate_and_save("0-100")
+    export_metadata(directory / "current")
+    recover_etcd(directory / "outdated")
+    assert_nodes_refuse()
+
+    recover_etcd(directory / "current")
+    cluster.start_cluster()
+    check_data(cluster)
+    migrate_and_save("200-300")
+    cluster.stop_cluster()
+    # Once the cluster has run on them, the same exports are outdated too.
+    recover_etcd(directory / "current")
+    assert_nodes_refuse()
+
+
+def test_waiting_for_a_recovery_outlives_its_seed(start_cluster):
+    cluster = start_cluster(shard_count=1, max_transfer_rate="1MB")
+    cluster.create_client().execute_command("SET", "large", os.urandom(4_000_000))
+    cluster.run_admin_command("verify")
+    lost_nodes = [cluster.get_copies(0, "replica")[0]["node"], cluster.get_primary(0)["node"]]
+    cluster.add_node()
+    seed_node = cluster.add_node()
+    cluster.run_admin_command("drain-node", seed_node, "--wait")
+    seed = cluster.get_seeds()[-1]
+    for name in lost_nodes:
+        cluster.kill_node(name)
+    command = ("recover-shard", 0, "--accept-data-loss", "--wait", "--seed", seed)
+    with ThreadPoolExecutor() as executor:
+        recovery = executor.submit(cluster.build.run_pinkv, *command)
+        wait_until(lambda: "restarts from" in cluster.read_log(seed_node), "the recovery starts")
+        # The node logs that before it replies.
+        time.sleep(1)
+        cluster.kill_node(seed_node)
+        recovery.result()
+    assert cluster.create_client().execute_command("STRLEN", "large") == 4_000_000

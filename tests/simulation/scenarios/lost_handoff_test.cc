@@ -1,9 +1,10 @@
-// `recover-shard` from a copy whose log lacks a part of a slot handoff. That loses committed
-// records, so these tests run without the continuous checks.
+// `recover-shard` and `recover-etcd` with a copy whose log lacks a part of a migration. That loses
+// committed records, so these tests run without the continuous checks.
 #include <gtest/gtest.h>
 
 #include "base/logging.h"
-#include "simulation/scenarios/scenario.h"
+#include "placement/recovery.h"
+#include "simulation/scenarios/damage_scenario.h"
 
 namespace pinkv {
 namespace {
@@ -65,6 +66,45 @@ class LostHandoffScenario : public testing::Test {
     cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
   }
 
+  // Stops all nodes, and rebuilds etcd without the copies of `shard` other than a saved disk.
+  // Returns the nodes that it has declared as missing.
+  std::vector<std::string> RebuildEtcd(ShardId shard) {
+    const auto records = cluster_.metadata().List(std::string(kMetadataPrefix)).entries;
+    std::vector<NodeExport> exports;
+    std::vector<std::string> missing_nodes;
+    for (SimulatedNode& node : cluster_.nodes()) {
+      if (&node != survivor_ && node.FindCopy(shard) != nullptr) {
+        missing_nodes.push_back(node.name());
+      } else {
+        NodeExport& exported = exports.emplace_back(NodeExport{node.name(), {}, records});
+        node.VisitCopies([&](const ServedCopy& copy) {
+          const Member& member = *cluster_.GetShard(copy.shard).FindMember(copy.id);
+          exported.copies.push_back({copy.shard, copy.id, member.client_port, member.peer_port});
+        });
+      }
+      node.LosePower();
+    }
+    if (survivor_ != nullptr) survivor_->disk().RestoreSnapshot(snapshot_.value());
+    for (const MetadataEntry& record : records) {
+      EXPECT_TRUE(cluster_.metadata().Commit({.writes = {{record.key, std::nullopt}}}));
+    }
+    const auto writes = RebuildMetadata(exports, missing_nodes, /*accepts_data_loss=*/true).value();
+    for (const auto& write : writes) EXPECT_TRUE(cluster_.metadata().Commit({.writes = {write}}));
+    return missing_nodes;
+  }
+
+  void StartNodes(std::optional<ShardId> excluded_shard = {}) {
+    for (SimulatedNode& node : cluster_.nodes()) {
+      if (!excluded_shard || !cluster_.GetShard(*excluded_shard).HasVoterOn(node.name())) {
+        node.Start();
+      }
+    }
+    cluster_.simulation().RunFor(20s);
+    if (!excluded_shard) {
+      cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
+    }
+  }
+
   // Only `owner` serves the key, and the slot can migrate again.
   void ExpectSingleOwner(ShardId owner, int expected_length) {
     const ShardId other{1 - owner.value};
@@ -118,6 +158,90 @@ TEST_F(LostHandoffScenario, SourceTakesBackAnUnpublishedHandoffThatTheTargetHasL
                      [&] { return cluster_.GetView().FindSlotOwner(slot_) == target_; });
   cluster_.simulation().RunFor(2s);
   ExpectSingleOwner(target_, 3);
+}
+
+TEST_F(LostHandoffScenario, MigrationStartsAgainIfTheSourceHasLostItsCut) {
+  SaveReplicaDisk(source_);
+  ASSERT_EQ(CallPrimary(source_, {"APPEND", kKey, std::string(2000, 'x')}), "2003");
+  SimulatedNode* importer = nullptr;
+  faults_.RunAtProbe("migration.importing", [&](SimulatedNode& node) {
+    importer = &node;
+    StopCopies(source_);
+    for (const Member& member : cluster_.GetShard(target_).members) {
+      cluster_.GetNode(member.node).machine().Pause();
+    }
+  });
+  RequestMigration(target_);
+  cluster_.WaitUntil("the target has the files", [&] { return importer != nullptr; });
+  survivor_->disk().RestoreSnapshot(snapshot_.value());
+  survivor_->Start();
+  cluster_.simulation().RunFor(3s);
+  SimulatedMachine& machine = cluster_.client_machine();
+  const std::string shard = std::to_string(source_.value);
+  ASSERT_TRUE(cluster_.simulation().RunTask(
+      machine, SendCommand(machine, survivor_->GetSeedEndpoint(),
+                           {"PINKV", "recover-shard", shard, "accept-data-loss"})));
+  cluster_.simulation().RunFor(5s);
+  ASSERT_EQ(CallPrimary(source_, {"APPEND", kKey, "new"}), "6");
+  for (const Member& member : cluster_.GetShard(target_).members) {
+    cluster_.GetNode(member.node).machine().Resume();
+  }
+  cluster_.WaitUntil("the slot has migrated",
+                     [&] { return cluster_.GetView().FindSlotOwner(slot_) == target_; });
+  cluster_.simulation().RunFor(2s);
+  ExpectSingleOwner(target_, 6);
+}
+
+TEST_F(LostHandoffScenario, RebuiltEtcdGivesALostImportAnOwnerAndResyncsReturningNodes) {
+  SaveReplicaDisk(target_);
+  MigrateSlot(target_);
+  const std::vector<std::string> missing_nodes = RebuildEtcd(target_);
+  StartNodes();
+  ExpectSingleOwner(target_, 0);
+  const std::string shard = std::to_string(target_.value);
+  const auto expect_abandoned_copies = [&] {
+    for (const std::string& name : missing_nodes) {
+      EXPECT_FALSE(ListFiles(cluster_.GetNode(name), ".retained/manifest").empty()) << name;
+    }
+  };
+  expect_abandoned_copies();
+  cluster_.WaitUntilSettled();
+  cluster_.RunAdminCommand({"remove-shard", shard});
+  cluster_.WaitUntil("the shard is removed",
+                     [&] { return cluster_.GetView().IsShardRemoved(target_); });
+  cluster_.simulation().RunFor(30s);
+  expect_abandoned_copies();
+}
+
+TEST_F(LostHandoffScenario, RebuiltEtcdKeepsTheImportedKeysOfALostActivation) {
+  faults_.RunAtProbe("migration.activating", [&](SimulatedNode&) { SaveReplicaDisk(target_); });
+  MigrateSlot(target_);
+  RebuildEtcd(target_);
+  StartNodes(/*excluded_shard=*/source_);
+  EXPECT_FALSE(cluster_.GetView().FindSlotOwner(slot_));
+  StartNodes();
+  ExpectSingleOwner(target_, 3);
+}
+
+TEST_F(LostHandoffScenario, RebuiltEtcdStopsAFormerOwnerBeforeTheNewOneIsUp) {
+  SaveReplicaDisk(source_);
+  MigrateSlot(target_);
+  ASSERT_EQ(CallPrimary(target_, {"APPEND", kKey, "new"}), "6");
+  RebuildEtcd(source_);
+  StartNodes(/*excluded_shard=*/target_);
+  const ServedCopy& copy = *cluster_.GetPrimaryNode(source_).FindCopy(source_);
+  ASSERT_EQ(copy.replicator.role(), ServingRole::kPrimary);
+  EXPECT_FALSE(copy.store.owned_slots().Contains(slot_));
+  StartNodes();
+  ExpectSingleOwner(target_, 6);
+}
+
+TEST_F(LostHandoffScenario, RebuiltEtcdRestartsAShardWithoutAnyCopyEmpty) {
+  MigrateSlot(target_);
+  const std::vector<std::string> missing_nodes = RebuildEtcd(target_);
+  for (const std::string& name : missing_nodes) cluster_.GetNode(name).disk().Wipe();
+  StartNodes();
+  ExpectSingleOwner(target_, 0);
 }
 
 }  // namespace

@@ -24,14 +24,15 @@ MetadataEntry MakeEntry(const Record& record, Revision revision) {
 
 TEST(RecordCodecTest, PreservesEveryField) {
   const SlotSet slots = SlotSet({0}, {9}) | SlotSet(SlotId{16383});
-  ExpectRoundTrip(ClusterRecord{UINT64_MAX, "seed", 3, 2, 4, {{5}}, 6});
+  ExpectRoundTrip(
+      ClusterRecord{UINT64_MAX, "seed", 3, 2, 4, {{5}}, 6, 7, {8, 9, {"n1"}}, {{{5}, {10}}}});
   ExpectRoundTrip(NodeRecord{
       "n1", {"host", 7000}, "zone", true, true, true, 7, true, true, true, "proof", true});
   ExpectRoundTrip(ShardRecord{
       {1}, slots, {2}, {UINT64_MAX - 1}, {{{7}, "n1", "host", 10, 11, true}}, {3}, {4}, {2}});
   ExpectRoundTrip(PlacementRecord{{1}, {"a", "b"}, PrimaryRequest{"b", {5}}, 7, {3}});
   ExpectRoundTrip(PlacementRecord{.id = {1}, .nodes = {"a"}});
-  ExpectRoundTrip(RoutingRecord{{1}, {{slots, 2}}, {99}});
+  ExpectRoundTrip(RoutingRecord{{1}, {{slots, 2}}, {99}, {{slots, 1}}});
   ExpectRoundTrip(OperationRecord{{1},
                                   OperationType::kFailover,
                                   OperationState::kCancelled,
@@ -84,9 +85,9 @@ TEST(RecordCodecTest, ChecksTheVersionTheKeyAndTheContent) {
 TEST(ClusterViewTest, RoutesASlotToTheHighestGeneration) {
   ClusterView view;
   EXPECT_EQ(view.FindSlotOwner({0}), std::nullopt);
-  const RoutingRecord second{{1}, {{SlotSet({10}, {19}), 0}, {SlotSet(SlotId{5}), 1}}, {}};
+  const RoutingRecord second{{1}, {{SlotSet({10}, {19}), 0}, {SlotSet(SlotId{5}), 1}}, {}, {}};
   view.ApplyChanges(std::array{
-      MakeEntry(RoutingRecord{{0}, {{SlotSet({0}, {9}), 0}, {SlotSet(SlotId{15}), 1}}, {}}, 2),
+      MakeEntry(RoutingRecord{{0}, {{SlotSet({0}, {9}), 0}, {SlotSet(SlotId{15}), 1}}, {}, {}}, 2),
       MakeEntry(second, 3)});
   EXPECT_EQ(view.revision, 3);
   EXPECT_EQ(view.FindSlotOwner({4}), ShardId{0});

@@ -246,13 +246,31 @@ TEST_F(BalancingTest, RebuiltRecordsNameEveryCopyOnDiskAndTolerateOneMissingVote
   EXPECT_THAT(RebuildMetadata(exports, {}).error().message, HasSubstr("--missing-node n1"));
   EXPECT_THAT(RebuildMetadata(exports, missing_nodes).error().message, HasSubstr("n1 and n2"));
   EXPECT_TRUE(RebuildMetadata(exports, missing_nodes, /*accepts_data_loss=*/true));
-  exports.push_back({"n1", {{.id = {2}}}, {}});
+  // The successor of a wiped voter does not stand in for it.
+  exports.push_back({"n1", {{.id = {77}}}, {}});
+  EXPECT_FALSE(RebuildMetadata(exports, missing_nodes));
+  exports.back().copies.front().id = {2};
   ApplyWrites(RebuildMetadata(exports, missing_nodes).value());
   const ShardRecord& rebuilt = view_.shards.at({0}).record;
   EXPECT_TRUE(rebuilt.HasVoterOn("unlisted"));
   EXPECT_FALSE(rebuilt.HasVoterOn("n2"));
   EXPECT_GT(rebuilt.reserved_epoch.value, shard.epoch.value + 1000);
   EXPECT_EQ(view_.cluster.value().recovery_count, 1);
+  EXPECT_GT(view_.operation_counter.record.last_id.value, 1'000'000);
+}
+
+TEST_F(BalancingTest, RebuildRefusesTwoMissingCopiesAlthoughOneWasALearner) {
+  CreateCluster(3, 1);
+  ShardRecord shard = view_.shards.at({0}).record;
+  shard.members.back().is_voter = false;
+  const std::vector<NodeExport> exports = {
+      {"n0",
+       {{.id = {1}}},
+       {{GetRecordKey(ClusterRecord{}), EncodeRecord(ClusterRecord{}), 1},
+        {GetRecordKey(shard), EncodeRecord(shard), 2}}}};
+  const std::vector<std::string> missing_nodes = {"n1", "n2"};
+  EXPECT_FALSE(RebuildMetadata(exports, missing_nodes));
+  EXPECT_TRUE(RebuildMetadata(exports, missing_nodes, /*accepts_data_loss=*/true));
 }
 
 }  // namespace

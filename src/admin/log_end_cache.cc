@@ -1,0 +1,19 @@
+#include "admin/log_end_cache.h"
+
+#include "salvage/salvage.h"
+
+namespace pinkv {
+
+std::optional<Result<LogPosition>> LogEndCache::PollEnd(const std::string& path,
+                                                        const std::string& hash_seed) {
+  const auto [position, is_new] = entries_.try_emplace(path, runtime_);
+  Entry& entry = position->second;
+  if (is_new) entry.scope.Spawn(ReadEnd(path, hash_seed, entry));
+  return entry.end;
+}
+
+Task<> LogEndCache::ReadEnd(std::string path, std::string hash_seed, Entry& entry) {
+  entry.end = co_await FindReadableEnd(runtime_, scheduler_, std::move(path), std::move(hash_seed));
+}
+
+}  // namespace pinkv
