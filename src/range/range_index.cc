@@ -38,16 +38,20 @@ RangeIndex::RangeIndex(StorageContext& context, LivenessCheck is_live)
 
 Task<Result<std::unique_ptr<RangeIndex>>> RangeIndex::Open(StorageContext& context, FileSet files,
                                                            LivenessCheck is_live) {
-  CO_ASSIGN_OR_RETURN(const auto runs, co_await range::LoadRuns(context.runtime, files));
-  CO_ASSIGN_OR_RETURN(auto lost, co_await range::LostRanges::Load(context, runs));
+  CO_ASSIGN_OR_RETURN(RangeImport loaded, co_await PrepareRangeImport(context, files));
+  co_return Create(context, std::move(files), std::move(loaded), std::move(is_live));
+}
+
+std::unique_ptr<RangeIndex> RangeIndex::Create(StorageContext& context, FileSet files,
+                                               RangeImport loaded, LivenessCheck is_live) {
   const auto is_needed = [is_live = std::move(is_live)](CollectionKey collection) {
     return collection.id == range::kLostRangeCollection || is_live(collection);
   };
   std::unique_ptr<RangeIndex> index(new RangeIndex(context, is_needed));
-  index->lost_ = std::move(lost);
+  index->lost_ = std::move(loaded.lost);
   index->checkpoint_files_ = std::move(files);
-  index->runs_.Import(runs);
-  co_return index;
+  index->runs_.Import(loaded.runs);
+  return index;
 }
 
 range::RunRepair::Hooks RangeIndex::CreateRepairHooks(LivenessCheck is_live) {

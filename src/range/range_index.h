@@ -69,6 +69,10 @@ class RangeIndex {
   // `files` are the kRangeRun files of a checkpoint.
   static Task<Result<std::unique_ptr<RangeIndex>>> Open(StorageContext& context, FileSet files,
                                                         LivenessCheck is_live);
+  // The second step of Open; `loaded` is the result of PrepareRangeImport for `files`. Merges start
+  // at once, so `is_live` must already be exact: a dead collection's runs may be inconsistent.
+  static std::unique_ptr<RangeIndex> Create(StorageContext& context, FileSet files,
+                                            RangeImport loaded, LivenessCheck is_live);
 
   // Overlaps the CPU cache misses of the queries that follow. Reads no disk.
   void PrefetchMembers(CollectionKey collection, const MemberLookups& lookups);

@@ -215,15 +215,14 @@ Task<Status> Store::AdoptCheckpoint(const Checkpoint& checkpoint, const Checkpoi
 Task<Status> Store::OpenIndexes(const CheckpointParts& parts, Task<Status> open_log) {
   // A collection that was once reported dead must stay so: merges may have dropped parts of it.
   const auto is_live = [this](CollectionKey collection) {
-    return !core_.keys || core_.keys->IsCollectionLive(collection.slot, collection.id) ||
+    return core_.keys->IsCollectionLive(collection.slot, collection.id) ||
            core_.partial_batch_collections.contains(
                ObjectId::ForCollection(collection.slot, collection.id));
   };
-  std::unique_ptr<RangeIndex> ranges;
+  RangeImport ranges;
   const auto open_log_and_ranges = [&]() -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await open_log);
-    CO_ASSIGN_OR_RETURN(ranges,
-                        co_await RangeIndex::Open(core_.context, parts.range_files, is_live));
+    CO_ASSIGN_OR_RETURN(ranges, co_await PrepareRangeImport(core_.context, parts.range_files));
     co_return Status{};
   };
   // Both run to their end, so that the reported error does not depend on timing.
@@ -239,7 +238,7 @@ Task<Status> Store::OpenIndexes(const CheckpointParts& parts, Task<Status> open_
   CO_ASSIGN_OR_RETURN(std::unique_ptr<KeySpace> space, std::move(keys));
   core_.keys =
       std::make_unique<KeyIndex>(std::move(space), *core_.log, parts.metadata.cut.position.address);
-  core_.ranges = std::move(ranges);
+  core_.ranges = RangeIndex::Create(core_.context, parts.range_files, std::move(ranges), is_live);
   co_return Status{};
 }
 
