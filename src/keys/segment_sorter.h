@@ -2,14 +2,16 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "keys/segment_set.h"
 #include "keys/value_segment.h"
 
 namespace pinkv {
 
-// Collects records in any slot order, and writes one value segment each time it is full.
+// Collects records in any slot order, and writes value segments each time it is full.
 class SegmentSorter {
  public:
   explicit SegmentSorter(StorageContext& target) : target_(target) {}
@@ -32,18 +34,10 @@ class SegmentSorter {
   Task<Status> WriteSegment(uint64_t minimum_bytes) {
     if (stored_records_.size() < minimum_bytes) co_return {};
     std::ranges::sort(entries_, {}, &Entry::slot);
-    CO_ASSIGN_OR_RETURN(auto file,
-                        co_await SectionFileWriter::Create(target_.files, FileKind::kValueSegment,
-                                                           WorkClass::kCompaction));
-    ValueSegmentWriter writer(std::move(file));
-    for (const Entry& entry : entries_) {
-      writer.Add(entry.slot, entry.index,
-                 std::string_view(stored_records_)
-                     .substr(entry.offset, kRecordChecksumBytes + entry.index.record_size));
-      if (writer.NeedsFlush()) CO_RETURN_IF_ERROR(co_await writer.Flush());
+    for (std::span<const Entry> remaining = entries_; !remaining.empty();) {
+      CO_ASSIGN_OR_RETURN(const size_t entry_count, co_await WriteFile(remaining));
+      remaining = remaining.subspan(entry_count);
     }
-    CO_ASSIGN_OR_RETURN(SectionFileRef finished, co_await writer.Finish());
-    files_.push_back({.file = std::move(finished)});
     entries_.clear();
     stored_records_.clear();
     co_return {};
@@ -57,6 +51,28 @@ class SegmentSorter {
     size_t offset = 0;
     IndexEntry index;
   };
+
+  // Writes as many of `entries` as the limits of one value segment permit, and returns their count.
+  Task<Result<size_t>> WriteFile(std::span<const Entry> entries) {
+    CO_ASSIGN_OR_RETURN(auto file,
+                        co_await SectionFileWriter::Create(target_.files, FileKind::kValueSegment,
+                                                           WorkClass::kCompaction));
+    ValueSegmentWriter writer(std::move(file));
+    const size_t max_count = std::min(entries.size(), kMaxSegmentEntries);
+    size_t entry_count = 0;
+    // Add may first end the open section, whose index has at most this size.
+    constexpr uint64_t kMaxIndexBytes = kMaxSegmentEntries * sizeof(IndexEntry);
+    while (entry_count < max_count && writer.size() + kMaxIndexBytes <= ValueLocation::kMaxOffset) {
+      const Entry& entry = entries[entry_count++];
+      writer.Add(entry.slot, entry.index,
+                 std::string_view(stored_records_)
+                     .substr(entry.offset, kRecordChecksumBytes + entry.index.record_size));
+      if (writer.NeedsFlush()) CO_RETURN_IF_ERROR(co_await writer.Flush());
+    }
+    CO_ASSIGN_OR_RETURN(SectionFileRef finished, co_await writer.Finish());
+    files_.push_back({.file = std::move(finished)});
+    co_return entry_count;
+  }
 
   StorageContext& target_;
   std::string encoded_;

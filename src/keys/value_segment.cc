@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace pinkv {
 namespace {
 
@@ -80,6 +82,8 @@ uint64_t ValueSegmentWriter::Add(SlotId slot, const IndexEntry& entry,
     open_slot_ = slot;
   }
   const uint64_t offset = file_->size();
+  PINKV_CHECK(stored_record.empty() || offset <= ValueLocation::kMaxOffset,
+              "record offset {} exceeds the limit of a value segment", offset);
   file_->Append(stored_record);
   AppendIndexEntry(open_block_, entry);
   if (open_block_.size() >= kIndexBlockBytes) EndIndexBlock();
