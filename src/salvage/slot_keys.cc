@@ -26,6 +26,7 @@ IndexEntry DescribePut(const KeyHasher& hasher, const PutRecord& record) {
 
 Task<> KeyReader::LoadSlot(const SlotHistory& history) {
   versions_.clear();
+  collection_owners_.clear();
   last_sequence_ = final_sequence_ = 0;
   for (const SourceFile* file : history.files) {
     if (file->may_hold_keys) co_await LoadFile(*file, history.slot);
@@ -156,7 +157,21 @@ void KeyReader::ApplyRecord(const Record& record) {
   }
 }
 
+void KeyReader::SetCollectionOwner(CollectionId collection, const KeyDigest& digest) {
+  KeyDigest& owner = collection_owners_.try_emplace(collection, digest).first->second;
+  if (owner == digest) return;
+  IndexEntry& previous = versions_.at(std::exchange(owner, digest)).entry;
+  if (previous.info.collection == collection) {
+    previous = {.digest = previous.digest, .kind = IndexEntryKind::kTombstone};
+  }
+}
+
 void KeyReader::ApplyVersion(KeyVersion version) {
+  if (const IndexEntry& entry = version.entry; entry.kind == IndexEntryKind::kPut &&
+                                               entry.info.collection != CollectionId{} &&
+                                               !entry.info.IsAnchor()) {
+    SetCollectionOwner(entry.info.collection, entry.digest);
+  }
   if (version.entry.kind != IndexEntryKind::kExpiry) {
     version.sequence = ++last_sequence_;
     versions_[version.entry.digest] = version;

@@ -47,11 +47,15 @@ class KeyReader {
   Task<EntriesBySlot> ScanRecords(const SectionFile& file, uint64_t offset, uint64_t size);
   void ApplyRecord(const Record& record);
   void ApplyVersion(KeyVersion version);
+  // Only a rename gives `collection` to another key, so the previous owner was deleted, even if
+  // its tombstone is unreadable.
+  void SetCollectionOwner(CollectionId collection, const KeyDigest& digest);
   void MarkEarlierVersionsUncertain() { final_sequence_ = last_sequence_ + 1; }
 
   StorageContext& context_;
   SalvageReport& report_;
   absl::flat_hash_map<KeyDigest, KeyVersion> versions_;
+  std::map<CollectionId, KeyDigest> collection_owners_;
   uint64_t last_sequence_ = 0;
   uint64_t final_sequence_ = 0;
   std::map<const SourceFile*, EntriesBySlot> scanned_files_;  // Those without a directory.

@@ -61,6 +61,7 @@ SlotMerger::SlotMerger(std::span<const SourceCopy> sources, const MergedLog& log
 
 Task<Status> SlotMerger::MergeSlot(SlotId slot) {
   slot_ = slot;
+  collection_keys_.clear();
   size_t key_count = 0;
   for (size_t index = 0; index < sources_.size(); ++index) {
     const KeyReader& keys = *co_await LoadKeys(index);
@@ -137,6 +138,14 @@ Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
   const KeyInfo info{record.type, record.expiry, record.collection};
   if (info.IsAnchor()) co_return {};
   if (record.collection != CollectionId{}) {
+    // Different sources may show the names before and after a rename.
+    if (const auto owner = collection_keys_.find(record.collection);
+        owner != collection_keys_.end()) {
+      ReportLoss(DescribeKey(record.key),
+                 fmt::format("is omitted: it was renamed to or from {}, which has its members",
+                             DescribeKey(owner->second)));
+      co_return {};
+    }
     const MemberReader& members = *co_await LoadMembers(first_source_index);
     const uint64_t interval_count = members.EstimateBytes(record.collection) / kIntervalBytes + 1;
     uint64_t member_count = 0;
@@ -149,6 +158,7 @@ Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
       ReportLoss(DescribeKey(record.key), "is lost");
       co_return {};
     }
+    collection_keys_.emplace(record.collection, record.key);
     if (!is_complete) {
       ReportLoss(DescribeKey(record.key),
                  fmt::format("has {} members; some may be missing or outdated", member_count));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "keys/segment_sorter.h"
 #include "range/range_index.h"
@@ -49,7 +50,8 @@ class SlotMerger {
   SegmentSorter sorter_;
   std::deque<Source> sources_;
   SlotId slot_;
-  SlotSet uncertain_slots_;  // No source has their whole index.
+  std::map<CollectionId, std::string> collection_keys_;  // Those written for `slot_`.
+  SlotSet uncertain_slots_;                              // No source has their whole index.
 };
 
 }  // namespace pinkv::salvage
