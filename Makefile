@@ -15,6 +15,7 @@ NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json
                   $(wildcard tests/cluster/*/package-lock.json))
 CONDA := build/conda
 CONDA_PACKAGES := python=3.11 redis-py=7 ruff=0.16 valkey-server=9.1
+REDIS_8_SERVER := build/redis/bin/redis-server
 
 .PHONY: all configure demo package test unit-test cluster-test compatibility-test race-test fuzz \
   known-bug-test lint format clean
@@ -53,10 +54,10 @@ compatibility-test: all $(NODE_MODULES) $(CONDA)/installed
 	  $(PYTHON) $(PYTEST) -k 'conda or test_stock_clients'
 
 # The README's known issues, as expected failures. They skip without root.
-known-bug-test: all $(NODE_MODULES) $(CONDA)/installed
+known-bug-test: all $(NODE_MODULES) $(CONDA)/installed $(REDIS_8_SERVER)
 	tools/install-packages test faults
-	PINKV_BUILD_DIR=build/$(PRESET) $(PYTHON) -m pytest tests/known_bugs -rfsX \
-	  --numprocesses=$(KNOWN_BUG_JOBS) $(PYTEST_FLAGS)
+	PINKV_BUILD_DIR=build/$(PRESET) REDIS_8_SERVER=$(CURDIR)/$(REDIS_8_SERVER) \
+	  $(PYTHON) -m pytest tests/known_bugs -rfsX --numprocesses=$(KNOWN_BUG_JOBS) $(PYTEST_FLAGS)
 
 race-test:
 	tools/install-packages test
@@ -94,3 +95,6 @@ $(CONDA)/installed:
 	rm -rf $(CONDA)
 	micromamba create --yes --quiet --prefix "$(CURDIR)/$(CONDA)" -c conda-forge $(CONDA_PACKAGES)
 	touch $@
+
+$(REDIS_8_SERVER):
+	micromamba create --yes --quiet --prefix "$(CURDIR)/build/redis" -c conda-forge redis-server=8.8

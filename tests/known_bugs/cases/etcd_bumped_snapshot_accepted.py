@@ -1,7 +1,7 @@
 """Running nodes accept an old etcd snapshot that was restored with --bump-revision.
 
 Promises: O26 (with an older etcd, running nodes keep serving, ignoring it), M5 (`etcd_mismatch`).
-Requires etcd 3.5.10 or later: PINKV_ETCD and PINKV_ETCDUTL name the programs.
+etcd 3.4 lacks that option, so the script raises the revision by writes while the nodes are paused.
 Trigger: snapshot; `add-shard`; `migrate` to the new shard; etcd loses its disk and is restored as
 its manual describes: `etcdutl snapshot restore --bump-revision 1000000000 --mark-compacted`.
 The snapshot is older than the saved records of every node.
@@ -11,16 +11,15 @@ its slots get no reply or an error.
 --control restores the same snapshot without --bump-revision.
 """
 
-import os
 import shutil
-import subprocess
+import signal
 import time
 
 from contracts_cluster import ETCD_PEER_PORT, run_scenario
 from harness.resp import ClusterClient, ReplyError
 from verdict import IS_CONTROL
 
-ETCDUTL = os.environ.get("PINKV_ETCDUTL", "etcdutl")
+REVISION_BUMP = 150
 KEYS = [f"cart{index}" for index in range(40)]
 
 
@@ -56,26 +55,19 @@ def check_restored_snapshot(cluster):
     cluster.kill_process("e1")
     shutil.rmtree(directory / "e1")
     peer_url = f"http://127.1.1.1:{ETCD_PEER_PORT}"
-    subprocess.run(
-        [
-            ETCDUTL,
-            "snapshot",
-            "restore",
-            directory / "snapshot.db",
-            "--name",
-            "e1",
-            "--data-dir",
-            directory / "e1",
-            "--initial-cluster",
-            f"e1={peer_url}",
-            "--initial-advertise-peer-urls",
-            peer_url,
-            *([] if IS_CONTROL else ["--bump-revision", "1000000000", "--mark-compacted"]),
-        ],
-        check=True,
-        capture_output=True,
-    )
+    flags = ["--name", "e1", "--data-dir", directory / "e1", "--initial-cluster", f"e1={peer_url}"]
+    flags += ["--initial-advertise-peer-urls", peer_url]
+    cluster.run_etcdctl("snapshot", "restore", directory / "snapshot.db", *flags)
+    nodes = [process for name, process in cluster.processes.items() if name.startswith("n")]
+    for node in nodes:
+        node.send_signal(signal.SIGSTOP)
     cluster.start_etcd()
+    if not IS_CONTROL:
+        for _ in range(REVISION_BUMP):
+            cluster.run_etcdctl("put", "unrelated", "value")
+        cluster.run_etcdctl("compact", REVISION_BUMP)
+    for node in nodes:
+        node.send_signal(signal.SIGCONT)
     time.sleep(15)
     errors = find_unreadable_keys(cluster)
     print(cluster.run_admin_command("status").stdout)

@@ -52,6 +52,12 @@ def run_scenario():
             lambda: cluster.run_admin_command("replace-node", "n3", "n4").returncode == 0,
             "replace-node starts",
         )
+        wait_until(
+            lambda: any(
+                entry["type"] == "sync" for entry in cluster.get_status("n1")["operations"]
+            ),
+            "the sync starts",
+        )
         wait_until(lambda: get_sync(cluster)["bytes_done"] > 12e6, "the sync has copied 12 MB")
         if get_sync(cluster)["source_node"] != "n2":
             raise RuntimeError(f"unexpected source: {get_sync(cluster)}")
