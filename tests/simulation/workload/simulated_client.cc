@@ -24,10 +24,21 @@ void EncodeCommand(const std::vector<std::string>& arguments, std::string& outpu
   AppendRequest(output, std::vector<std::string_view>(arguments.begin(), arguments.end()));
 }
 
-bool IsWriteCommand(const std::vector<std::string>& arguments) {
+const Command& ResolveCommand(const std::vector<std::string>& arguments) {
   static const ServerCommandTable kCommands;
   const std::vector<std::string_view> views(arguments.begin(), arguments.end());
-  return (kCommands.Resolve(views).value()->flags & CommandFlag::kWrite) != 0;
+  return *kCommands.Resolve(views).value();
+}
+
+bool IsWriteCommand(const std::vector<std::string>& arguments) {
+  return (ResolveCommand(arguments).flags & CommandFlag::kWrite) != 0;
+}
+
+// Returns nullopt for a command without keys.
+std::optional<SlotId> FindCommandSlot(const std::vector<std::string>& arguments) {
+  const std::vector<std::string_view> views(arguments.begin(), arguments.end());
+  const KeyNames names = KeyNames::Find(ResolveCommand(arguments), views).value();
+  return names.size() > 0 ? std::optional(ComputeSlot(names[0])) : std::nullopt;
 }
 
 }  // namespace
@@ -207,18 +218,19 @@ Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& r
 
 void SimulatedClient::CheckReplyOrder(const ClientRequest& request, ReplyView reply) {
   const std::vector<std::string>& command = request.commands.front();
-  if (command.size() < 2) return;
-  const SlotId slot = ComputeSlot(command[1]);
+  if (refused_slots_.empty() && reply.type() != ReplyType::kError) return;
+  const std::optional<SlotId> slot = FindCommandSlot(command);
+  if (!slot) return;
   if (reply.type() == ReplyType::kError) {
     const auto is_prefix = [&](std::string_view code) { return reply.text().starts_with(code); };
-    if (std::ranges::any_of(kRetryablePrefixes, is_prefix)) refused_slots_.insert(slot);
+    if (std::ranges::any_of(kRetryablePrefixes, is_prefix)) refused_slots_.insert(*slot);
     return;
   }
   // A replica serves a read that arrives after it has sent the redirect.
-  PINKV_CHECK(!refused_slots_.contains(slot) ||
+  PINKV_CHECK(!refused_slots_.contains(*slot) ||
                   (uses_replicas_ && std::ranges::none_of(request.commands, IsWriteCommand)),
               "{} executed {} after it refused an earlier request of the pipeline on slot {}",
-              endpoint_.ToString(), command.front(), slot);
+              endpoint_.ToString(), command.front(), *slot);
 }
 
 void SimulatedClient::HandleErrorReply(std::string_view text) {
