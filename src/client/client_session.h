@@ -110,6 +110,8 @@ struct ClientSession {
   // Cancels the running request, if that is safe, and routes it again.
   std::function<void()> restart_request;
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
+  // That of the running EXEC, or null.
+  const Transaction* exec_transaction = nullptr;
   const Command* last_command = nullptr;
   bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
   LogAddress last_write_address;

@@ -16,6 +16,7 @@ constexpr size_t kLargeReplyPartBytes = 256 * kKiB;
 constexpr size_t kMinReleasedReplyBytes = 4 * kMiB;
 // How often an idle connection returns the memory of output that the client has read.
 constexpr Duration kOutputPollInterval = 20ms;
+constexpr uint64_t kUnreachableRound = UINT64_MAX;
 
 Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_queued_bytes) {
   while (socket.queued_output_bytes() > max_queued_bytes) {
@@ -128,7 +129,12 @@ Task<> ReplyQueue::SendUntilClosed() {
       if (reply.size <= kMaxHeldBytes) continue;
       if (reply.is_sampled) RecordLatencies(1);
       if (!co_await SendLargeReply(reply.size)) co_return Close();
-    } else if (reply.condition.kind == ReplyCondition::kWrite || !co_await ResolveFailedRead()) {
+      continue;
+    }
+    const bool is_outcome_known = reply.condition.kind == ReplyCondition::kRead
+                                      ? co_await ResolveFailedRead()
+                                      : state == BarrierState::kDiscarded && DiscardWrites(0);
+    if (!is_outcome_known) {
       context_.runtime.ReachProbe("client.write_outcome_unknown");
       statistics_.CountError(kUnknownOutcomeCode);
       RecordLatencies(samples_.size());
@@ -207,12 +213,28 @@ Task<bool> ReplyQueue::ResolveFailedRead() {
   size_t write_offset = 0;
   while (get_condition(write_offset).kind != ReplyCondition::kWrite) ++write_offset;
   const ReplyBarrier barrier = get_condition(write_offset).barrier;
-  if (barrier.epoch != get_condition(0).barrier.epoch ||
-      co_await context_.copy->replicator.WaitForBarrier(barrier) != BarrierState::kPassed) {
-    co_return false;
+  if (barrier.epoch != get_condition(0).barrier.epoch) co_return false;
+  const BarrierState state = co_await context_.copy->replicator.WaitForBarrier(barrier);
+  if (state != BarrierState::kPassed) {
+    co_return state == BarrierState::kDiscarded ? DiscardWrites(write_offset) : false;
   }
   for (size_t offset = 0; offset <= write_offset; ++offset) get_condition(offset) = {};
   co_return true;
+}
+
+bool ReplyQueue::DiscardWrites(size_t offset) {
+  const std::span replies = std::span(replies_).subspan(sent_reply_count_ + offset);
+  const ReplyCondition& first = replies.front().condition;
+  // The later writes of its epoch have higher addresses, so they are discarded too.
+  if (!first.has_slot || first.barrier.epoch != last_barrier_epoch_) return false;
+  context_.runtime.ReachProbe("client.write_discarded");
+  for (HeldReply& reply : replies) {
+    if (reply.condition.kind == ReplyCondition::kNone) continue;
+    reply.condition.kind = ReplyCondition::kRead;
+    reply.condition.barrier.round = kUnreachableRound;
+  }
+  write_end_number_ = 0;
+  return true;
 }
 
 Task<> ReplyQueue::RefuseFirstReply(std::string message) {

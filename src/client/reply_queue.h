@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - Replies reach the socket in request order, each only after its barrier has passed.
-//   - Nothing is sent for a write whose barrier failed, or for any later request.
+//   - Nothing is sent for a write whose outcome is unknown, or for any later request.
 //   - A read whose barrier failed gets a retryable error only if no later request has written.
 #pragma once
 
@@ -34,6 +34,7 @@ struct ReplyCondition {
   ReplyBarrier barrier;
   SlotId slot;
   Kind kind = kNone;
+  bool has_slot = true;  // False for a request on the whole shard, which has no redirect.
 };
 
 class ReplyQueue {
@@ -120,6 +121,9 @@ class ReplyQueue {
   // For the first reply, a read whose barrier failed. Removes its condition if a later write
   // confirms it, or else refuses it. Returns false if that write's outcome is unknown.
   Task<bool> ResolveFailedRead();
+  // For the write `offset` replies after the first, whose barrier is kDiscarded. Turns it and all
+  // later replies with barriers into failed reads. Returns false if the write has no slot.
+  bool DiscardWrites(size_t offset);
   Task<> RefuseFirstReply(std::string message);
   // Takes the first `count` elements of `samples_`.
   void RecordLatencies(size_t count);

@@ -162,6 +162,7 @@ Task<Status> ExecuteShardCommand(ServerRequest& request) {
   co_await session.replies.WaitUntilEmpty();
   CO_RETURN_IF_ERROR(CheckEarlierRefusals(session, std::nullopt, ServingRole::kPrimary));
   const Status status = co_await session.port.commands.Execute(request);
+  request.condition.has_slot = false;
   if (status || !status.error().message.starts_with("TRYAGAIN ")) co_return status;
   co_return MakeRefusal(session, std::nullopt, status.error().message);
 }
@@ -193,6 +194,8 @@ Task<ReplyCondition> RunScriptTransaction(ClientSession& session, const Request&
 Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& block,
                                    Transaction* transaction, ReplyWriter& reply) {
   if (transaction != nullptr && block.has_script) transaction->ExpectUndeclaredKeys();
+  session.exec_transaction = transaction;
+  const absl::Cleanup reset_transaction = [&] { session.exec_transaction = nullptr; };
   reply.WriteArrayHeader(block.requests.size());
   for (size_t index = 0; index < block.requests.size(); ++index) {
     const Request request = block.requests.GetRequest(index);
@@ -204,8 +207,8 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
     } else {
       CommandContext context{*transaction, request.arguments, request.keys, reply};
       CO_RETURN_IF_ERROR(co_await ExecuteCommand(*request.command, context));
-      CO_RETURN_IF_ERROR(transaction->CheckSize());
     }
+    if (transaction != nullptr) CO_RETURN_IF_ERROR(transaction->CheckSize());
     Runtime& runtime = session.port.context.runtime;
     if ((index + 1) % kQueuedRequestsPerYield == 0 ||
         ((index + 1) % kQueuedRequestsPerClockCheck == 0 && runtime.IsTimeSliceOver())) {

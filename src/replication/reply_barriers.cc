@@ -51,7 +51,7 @@ BarrierState ReplyBarriers::GetState(const ReplyBarrier& barrier) const {
   const auto& starts = store_.log().history().starts;
   const auto next = std::ranges::upper_bound(starts, barrier.epoch, {}, &EpochStart::epoch);
   if (next != starts.end() && next->address < std::min(barrier.address, committed)) {
-    return BarrierState::kFailed;
+    return BarrierState::kDiscarded;
   }
   return barrier.address <= committed ? BarrierState::kPassed : BarrierState::kPending;
 }
@@ -70,8 +70,8 @@ Task<BarrierState> ReplyBarriers::Wait(ReplyBarrier barrier, Duration timeout) {
     co_await waiter;
     wait_times_.Add(executor_.Now() - start);
   }
-  co_return GetState(barrier) == BarrierState::kPassed ? BarrierState::kPassed
-                                                       : BarrierState::kFailed;
+  const BarrierState state = GetState(barrier);
+  co_return state == BarrierState::kPending ? BarrierState::kFailed : state;
 }
 
 Task<> ReplyBarriers::WatchAppliedAddress() {

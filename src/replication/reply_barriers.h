@@ -22,6 +22,8 @@ enum class BarrierState {
   // The copy lost the primary role or its quorum. A write's outcome is unknown: close the
   // connection without a reply. A request without writes may be redirected.
   kFailed,
+  // A committed later epoch starts before the address, so a write that ends there never commits.
+  kDiscarded,
 };
 
 class ReplyBarriers {
@@ -34,7 +36,7 @@ class ReplyBarriers {
   void EndEpoch();
 
   BarrierState GetState(const ReplyBarrier& barrier) const;
-  // Returns kPassed, or kFailed at the latest after `timeout`.
+  // Never returns kPending: after `timeout` the barrier counts as kFailed.
   Task<BarrierState> Wait(ReplyBarrier barrier, Duration timeout);
   bool has_waiters() const { return !waiters_.empty(); }
   const LatencyHistogram& wait_times() const { return wait_times_; }

@@ -73,6 +73,21 @@ TEST_F(RequestOrderTest, ReadIsNotRefusedBeforeAWriteWithAnUnknownOutcome) {
   EXPECT_EQ(Connect(GetPrimary()).Call("HLEN b"), "1");
 }
 
+TEST_F(RequestOrderTest, WritesThatTheSuccessorDiscardedAreRedirected) {
+  TestClient client = Connect(primary_);
+  TestClient flushing_client = Connect(primary_);
+  IsolateNode(primary_.host);
+  client.socket().Send("GET b\r\nINCR b\r\nPING\r\nINCR b\r\n");
+  simulation_.RunFor(10ms);
+  flushing_client.Send("FLUSHALL");
+  simulation_.RunFor(3s);
+  simulation_.network().HealLinks();
+  const std::string redirect = "MOVED 3300 " + GetPrimary().ToString();
+  EXPECT_THAT(ReceiveReplies(client, 4), ElementsAre(redirect, redirect, "PONG", redirect));
+  EXPECT_EQ(flushing_client.Receive(), kClosed);
+  EXPECT_EQ(Connect(GetPrimary()).Call("INCR b"), "1");
+}
+
 TEST_F(RequestOrderTest, RoutingTimeoutRefusesTheWholePipelineButNotItsRetry) {
   // Exceeds the socket buffers and the reply queue.
   constexpr size_t kRequestCount = 50'000;
