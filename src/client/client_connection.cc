@@ -254,6 +254,15 @@ class RequestPipeline {
   TaskScope scope_{runtime_, &port_.request_group};
 };
 
+// The session's reservation ends with it, but its unread replies remain.
+Task<> ChargeUnreadOutput(ClientContext& context, const Socket& socket,
+                          MemoryReservation& reservation) {
+  while (!reservation.empty()) {
+    co_await context.runtime.Sleep(kLingerIdleTimeout);
+    reservation.Resize(socket.queued_output_bytes());
+  }
+}
+
 }  // namespace
 
 Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id) {
@@ -265,6 +274,10 @@ Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id) {
     scope.Spawn(CancelAbandonedReads(session));
     co_await session.replies.SendUntilClosed();
   }
+  MemoryReservation reservation(port.context.counters.client_memory);
+  reservation.Resize(socket.queued_output_bytes());
+  TaskScope scope(runtime);
+  scope.Spawn(ChargeUnreadOutput(port.context, socket, reservation));
   co_await FinishOutput(runtime, socket);
 }
 

@@ -73,7 +73,7 @@ Status ApplyHelloArguments(ClientSession& session, Arguments arguments) {
       name = options[1];
       options = options.subspan(2);
     } else {
-      return MakeUserError(fmt::format("ERR Syntax error in HELLO option '{}'", options[0]));
+      return MakeUserError(fmt::format("ERR Syntax error in HELLO option '{:.128}'", options[0]));
     }
   }
   if (!credentials.empty()) RETURN_IF_ERROR(session.access.LogIn(credentials[0], credentials[1]));

@@ -1,0 +1,36 @@
+// The unread replies of a connection that executes no more requests.
+#include "client_fixture.h"
+
+namespace pinkv {
+namespace {
+
+class ClosingConnectionTest : public ClientTest {
+ protected:
+  static uint64_t GetChargedBytes(TestClient& client) {
+    constexpr std::string_view kField = "mem_clients_normal:";
+    const std::string info = client.Call("INFO memory");
+    return std::stoull(info.substr(info.find(kField) + kField.size()));
+  }
+};
+
+TEST_F(ClosingConnectionTest, UnreadRepliesStayChargedAfterQuit) {
+  constexpr size_t kReplyCount = 20;
+  TestClient observer = Connect(GetPrimary());
+  ASSERT_EQ(observer.Call("SET b " + std::string(kMiB, 'v')), "OK");
+  TestClient client = Connect(GetPrimary());
+  for (size_t index = 0; index < kReplyCount; ++index) client.Send("GET b");
+  client.Send("QUIT");
+  simulation_.RunFor(1s);
+  EXPECT_GT(GetChargedBytes(observer), (kReplyCount - 2) * kMiB);
+  for (size_t index = 0; index < kReplyCount; ++index) ASSERT_EQ(client.Receive().size(), kMiB);
+  EXPECT_EQ(client.Receive(), "OK");
+  EXPECT_EQ(client.Receive(), kClosed);
+  EXPECT_LT(GetChargedBytes(observer), kMiB);
+}
+
+TEST_F(ClosingConnectionTest, HelloQuotesOnlyTheStartOfAnInvalidOption) {
+  EXPECT_LT(Connect(GetPrimary()).Call("HELLO 3 " + std::string(16'000, 'x')).size(), 200);
+}
+
+}  // namespace
+}  // namespace pinkv
