@@ -45,6 +45,7 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
     return ExecuteServerCommandForScript(session, command, arguments, command_reply);
   };
   const ScriptContext context{.transaction = transaction,
+                              .exec_transaction = session.exec_transaction,
                               .key_names = request.arguments.subspan(3, request.keys.size()),
                               .arguments = request.arguments.subspan(3 + request.keys.size()),
                               .is_read_only = !(request.command->flags & CommandFlag::kWrite),

@@ -1,6 +1,8 @@
 // The description of a command, and the execution of a data command in a transaction.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -95,6 +97,8 @@ struct CommandContext {
   std::span<const Key> keys;  // One per name from AppendKeyNames, in order, duplicates included.
   ReplyWriter& reply;
   LoopPacer pacer{reply};  // For PaceLoop.
+  // If set, PaceLoop fails with its error. It lets a script's limits end a long command.
+  const absl::FunctionRef<Status()>* check_abort = nullptr;
 };
 
 // Call it through ExecuteCommand.

@@ -29,6 +29,7 @@ Task<Status> WriteLongValue(CommandContext& context, const Key& key, std::string
 
 ReadyOrTask<Status> PaceLoop(CommandContext& context, uint64_t iteration_count) {
   RETURN_IF_ERROR(context.reply.CheckSize());
+  if (context.check_abort != nullptr) RETURN_IF_ERROR((*context.check_abort)());
   if (context.pacer.AddIterations(iteration_count)) return YieldToEventLoop(context.transaction);
   return context.transaction.CheckSize();
 }

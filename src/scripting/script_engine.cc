@@ -87,6 +87,14 @@ Task<Status> ScriptEngine::RunToCompletion(ScriptRun& run, const ScriptContext* 
     --running_count_;
     ReleaseInterpreter(std::move(interpreter));
   };
+  const auto check_abort = [&]() -> Status {
+    if (kill_count_ != initial_kill_count) {
+      return MakeError(ErrorCode::kAborted, "Script killed by user with SCRIPT KILL");
+    }
+    if (runtime_.Now() < deadline) return {};
+    return MakeError(ErrorCode::kLimitExceeded, "script exceeds the time limit of {} s",
+                     kScriptTimeout / 1s);
+  };
   std::string command_output;
   MemoryReservation output_reservation(quota_);
   ReplyParser parser;
@@ -96,24 +104,24 @@ Task<Status> ScriptEngine::RunToCompletion(ScriptRun& run, const ScriptContext* 
     if (run.reply != nullptr) CO_RETURN_IF_ERROR(run.reply->CheckSize());
     if (event == kFinished) co_return {};
     if (event == kPreempted) co_await runtime_.Yield();
+    // It precedes every other failure, because the caller starts the script again on kUnavailable.
+    CO_RETURN_IF_ERROR(check_abort());
     if (context != nullptr && context->transaction != nullptr) {
       CO_RETURN_IF_ERROR(context->transaction->CheckSize());
-    }
-    if (kill_count_ != initial_kill_count) {
-      co_return MakeError(ErrorCode::kAborted, "Script killed by user with SCRIPT KILL");
-    }
-    if (runtime_.Now() >= deadline) {
-      co_return MakeError(ErrorCode::kLimitExceeded, "script exceeds the time limit of {} s",
-                          kScriptTimeout / 1s);
+    } else if (context != nullptr && context->exec_transaction != nullptr) {
+      CO_RETURN_IF_ERROR(context->exec_transaction->CheckSize());
     }
     if (event != kCommand) continue;
     command_output.clear();
     ReplyWriter reply(command_output, run.command_protocol, &output_reservation);
-    CO_RETURN_IF_ERROR(
-        co_await CommandExecution(ExecuteScriptCommand(*context, run.command, reply), reply));
+    const Status status = co_await CommandExecution(
+        ExecuteScriptCommand(*context, run.command, reply, check_abort), reply);
+    CO_RETURN_IF_ERROR(check_abort());
+    CO_RETURN_IF_ERROR(status);
     if (command_output.size() > kParsedBytesPerStep && !command_output.starts_with('$')) {
       CO_ASSIGN_OR_RETURN(run.command_reply,
                           co_await ParseLongReply(parser, command_output, parser_reservation));
+      CO_RETURN_IF_ERROR(check_abort());
     } else {
       CO_ASSIGN_OR_RETURN(run.command_reply, parser.Parse(command_output));
     }
@@ -142,7 +150,8 @@ Task<Result<ReplyView>> ScriptEngine::ParseLongReply(ReplyParser& parser, std::s
 }
 
 Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Arguments arguments,
-                                                ReplyWriter& reply) {
+                                                ReplyWriter& reply,
+                                                absl::FunctionRef<Status()> check_abort) {
   const Result<const Command*> resolved = commands_.Resolve(arguments);
   if (!resolved) {
     co_return MakeUserError(resolved.error().code == ErrorCode::kNotFound
@@ -159,6 +168,7 @@ Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Ar
   }
   CO_ASSIGN_OR_RETURN(const auto keys, AddKeys(context.transaction, command, arguments));
   CommandContext command_context{*context.transaction, arguments, keys, reply};
+  command_context.check_abort = &check_abort;
   co_return co_await ExecuteCommand(command, command_context);
 }
 

@@ -22,6 +22,8 @@ struct ScriptRun;
 
 struct ScriptContext {
   Transaction* transaction = nullptr;  // Null if the script may use no key.
+  // That of an enclosing MULTI block. Its abort also ends a script without keys.
+  const Transaction* exec_transaction = nullptr;
   Arguments key_names;
   Arguments arguments;
   bool is_read_only = false;
@@ -49,7 +51,7 @@ class ScriptEngine {
   Task<Status> RunToCompletion(ScriptRun& run, const ScriptContext* context);
   // Fails with a user error if the command is refused.
   Task<Status> ExecuteScriptCommand(const ScriptContext& context, Arguments arguments,
-                                    ReplyWriter& reply);
+                                    ReplyWriter& reply, absl::FunctionRef<Status()> check_abort);
   // Parses `output` in steps, and charges the result to `reservation`.
   Task<Result<ReplyView>> ParseLongReply(ReplyParser& parser, std::string_view output,
                                          MemoryReservation& reservation);

@@ -54,6 +54,7 @@ void Applier::Stop() {
 }
 
 void Applier::HandleCommit() {
+  if (wait_reason_ == WaitReason::kTransactions) AbortReadsBeforeNewEpoch();
   if (wait_reason_ != WaitReason::kCommit && wait_reason_ != WaitReason::kDurability) return;
   wait_reason_ = RunStep();
   if (wait_reason_ != WaitReason::kCommit) committed_.NotifyAll();
@@ -196,7 +197,13 @@ std::optional<Applier::WaitReason> Applier::CheckPreconditions() {
   if (transactions_.running().empty() || !ConflictsWithTransactions()) return std::nullopt;
   // New transactions would delay the batch indefinitely.
   transactions_.SetAdmissionPaused(true);
+  AbortReadsBeforeNewEpoch();
   return WaitReason::kTransactions;
+}
+
+// A new primary serves only once it has applied its epoch record.
+void Applier::AbortReadsBeforeNewEpoch() {
+  if (core_.applied.epoch < core_.log->end().epoch) transactions_.AbortTransactions(SlotSet::All());
 }
 
 bool Applier::ConflictsWithTransactions() {

@@ -69,6 +69,7 @@ class Applier {
   std::optional<WaitReason> LoadNextBatch();
   std::optional<WaitReason> CheckPreconditions();
   bool ConflictsWithTransactions();
+  void AbortReadsBeforeNewEpoch();
   // Applies a whole small batch or one step of a large one, and returns the cost in records.
   size_t ApplyRecords();
   // Decodes the next record of the current batch, and reports a failure.
