@@ -25,7 +25,7 @@ The seed repeats only what is known to be uncommitted. After 20 s its error name
 
 **Test.** `SeedFlushScenario` begins each fault at every 100 us of the exchange: a blocked request, a blocked reply, a request that its retry
 overtakes, and a failover. Before the fix 15 of those 120 runs deleted the counter twice. The testers' scripts block the client port, which the
-flush no longer uses, so they were also run against the peer port.
+flush no longer uses, so one of them was also run with the peer port blocked.
 
 **Cost.** Format level 4: until every node has it, a seed port refuses FLUSHALL and names the nodes. A primary refuses the request of a 0.3.0 seed.
 A shard's flush takes one more round trip to the seed and two confirmations of its epoch, one of them while its slots are held. The migration

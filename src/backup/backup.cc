@@ -1,6 +1,7 @@
 // Invariant: a file is deleted only after a durable manifest that omits it.
 #include "backup/backup.h"
 
+#include <filesystem>
 #include <map>
 
 #include "base/checksum.h"
@@ -16,6 +17,19 @@ namespace {
 constexpr size_t kConcurrentShardCount = 4;
 constexpr Duration kCallTimeout = 5s;
 constexpr std::string_view kPartPrefix = "shard-";
+
+// The manifest lists neither the parts of an interrupted run nor those of an interrupted removal.
+Task<Result<bool>> IsPartDirectory(Runtime& runtime, std::string directory, std::string name) {
+  const std::filesystem::path path(name);
+  if (!ParsePartName(path.extension() == ".removed" ? path.stem().native() : name)) co_return false;
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await runtime.file_system().ListDirectory(directory + "/" + name));
+  co_return std::ranges::all_of(entries, [](const DirectoryEntry& entry) {
+    const std::filesystem::path file(entry.name);
+    return !entry.is_directory && (file.extension() == ".values" || file.extension() == ".range" ||
+                                   file.stem() == "staging" || file.stem() == "leases");
+  });
+}
 
 class BackupRun {
  public:
@@ -34,7 +48,8 @@ class BackupRun {
     CO_RETURN_IF_ERROR(
         co_await Race(runtime_,
                       ProcessSlotsByOwner(cluster_, SlotSet::All(), kConcurrentShardCount,
-                                          std::bind_front(&BackupRun::CopyPart, this)),
+                                          std::bind_front(&BackupRun::CopyPart, this),
+                                          [this] { return advance_count_; }),
                       TrackProgress()));
     UpdateProgress();
     CO_RETURN_IF_ERROR(co_await WriteBackupManifest(runtime_, directory_, manifest_));
@@ -45,7 +60,7 @@ class BackupRun {
   // A shard gets another part if it gains slots after its first one was cut.
   std::string ChoosePartName(ShardId shard) const {
     for (size_t index = 0;; ++index) {
-      std::string name = fmt::format("{}{}.{}", kPartPrefix, shard, index);
+      std::string name = FormatPartName(shard, index);
       if (std::ranges::count(manifest_.parts, name, &BackupManifest::Part::name) == 0) return name;
     }
   }
@@ -76,7 +91,7 @@ class BackupRun {
                   .slots = slots,
                   .minimum_cut = minimum_cut}};
     CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
-                        co_await transfers.DownloadCheckpoint(request, transfers_[name]));
+                        co_await DownloadAndRecordAdvance(transfers, request, transfers_[name]));
 
     // The checkpoint, not the routing map, says which slots the shard owned at its cut.
     CO_ASSIGN_OR_RETURN(const auto contents, SplitCheckpoint(checkpoint, part->context().hasher));
@@ -89,6 +104,24 @@ class BackupRun {
           {name, slots, request.source.copy, DescribeCheckpoint(checkpoint), size_bytes});
     }
     co_return slots;
+  }
+
+  // A failed download advances if it leaves fewer bytes than any before it from that source.
+  // Received bytes would not do: a download that always restarts would be retried indefinitely.
+  Task<Result<Checkpoint>> DownloadAndRecordAdvance(TransferService& transfers,
+                                                    const DownloadRequest& request,
+                                                    TransferProgress& progress) {
+    const uint64_t received_bytes = progress.bytes_received;
+    Result<Checkpoint> checkpoint = co_await transfers.DownloadCheckpoint(request, progress);
+    if (!checkpoint && progress.bytes_received > received_bytes) {
+      const uint64_t missing_bytes = progress.bytes_total - progress.bytes_done;
+      uint64_t& minimum =
+          min_missing_bytes_.try_emplace({request.lease.id, request.source.copy}, UINT64_MAX)
+              .first->second;
+      if (missing_bytes < minimum) ++advance_count_;
+      minimum = std::min(minimum, missing_bytes);
+    }
+    co_return checkpoint;
   }
 
   // Returns their size. A damaged file is unstaged, so that the retry downloads it again.
@@ -119,6 +152,9 @@ class BackupRun {
       const auto stored =
           std::ranges::find(manifest_.parts, entry.name, &BackupManifest::Part::name);
       if (stored == manifest_.parts.end()) {
+        CO_ASSIGN_OR_RETURN(const bool is_part,
+                            co_await IsPartDirectory(runtime_, directory_, entry.name));
+        if (!is_part) continue;
         CO_RETURN_IF_ERROR(co_await RemoveCopyDirectory(runtime_, environment_.scheduler,
                                                         directory_ + "/" + entry.name));
         continue;
@@ -162,6 +198,8 @@ class BackupRun {
   std::vector<BackupManifest::Part> previous_parts_;
   std::map<std::string, size_t> attempt_counts_;
   std::map<std::string, TransferProgress> transfers_;
+  std::map<std::pair<LeaseId, CopyId>, uint64_t> min_missing_bytes_;
+  uint64_t advance_count_ = 0;
   BackupProgress& progress_;
 };
 

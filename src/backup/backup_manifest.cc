@@ -1,5 +1,7 @@
 #include "backup/backup_manifest.h"
 
+#include <charconv>
+
 #include "base/serialization.h"
 #include "io/state_file.h"
 
@@ -10,6 +12,18 @@ constexpr uint32_t kBackupFormatVersion = 1;
 constexpr const char* kManifestName = "backup-manifest";
 
 }  // namespace
+
+std::string FormatPartName(ShardId shard, size_t index) {
+  return fmt::format("shard-{}.{}", shard, index);
+}
+
+std::optional<ShardId> ParsePartName(std::string_view name) {
+  ShardId shard;
+  size_t index = 0;
+  std::from_chars(name.begin() + (name.find('-') + 1), name.end(), shard.value);
+  std::from_chars(name.begin() + (name.find('.') + 1), name.end(), index);
+  return name == FormatPartName(shard, index) ? std::optional(shard) : std::nullopt;
+}
 
 Task<Result<std::optional<BackupManifest>>> ReadBackupManifest(Runtime& runtime,
                                                                std::string directory) {

@@ -18,6 +18,9 @@ struct BackupManifest {
     CopyId source;  // Another backup from the same copy finds most files unchanged.
     StoredCheckpoint checkpoint;
     uint64_t size_bytes = 0;
+
+    // `pinkv salvage` sets no source.
+    bool IsSalvaged() const { return source == CopyId{}; }
   };
 
   uint64_t backup_id = 0;
@@ -26,6 +29,10 @@ struct BackupManifest {
   UnixMillis started_at = 0;
   std::vector<Part> parts;  // Empty until the first backup has finished.
 };
+
+std::string FormatPartName(ShardId shard, size_t index);
+// Returns the shard, or nullopt unless `name` is a result of FormatPartName.
+std::optional<ShardId> ParsePartName(std::string_view name);
 
 // Bytes of a running backup, verification or restore.
 struct BackupProgress {

@@ -74,13 +74,16 @@ Result<LocalPeer> OpenLocalPeer(const ClusterAccess& cluster, uint64_t cluster_i
 }
 
 Task<Status> ProcessSlotsByOwner(const ClusterAccess& cluster, SlotSet slots, size_t concurrency,
-                                 ShardStep step) {
+                                 ShardStep step, std::function<uint64_t()> count_advances) {
   std::optional<MonotonicTime> deadline;
+  uint64_t advance_count = 0;
   while (true) {
     const size_t previous_count = slots.size();
     const Status status = co_await RunRound(cluster, slots, concurrency, step);
     if (slots.empty() || (!status && !IsTransient(status.error()))) co_return status;
-    if (!deadline || slots.size() < previous_count)
+    const uint64_t previous_advance_count = advance_count;
+    if (count_advances) advance_count = count_advances();
+    if (!deadline || advance_count > previous_advance_count || slots.size() < previous_count)
       deadline = cluster.runtime.Now() + kShardRetryTimeout;
     if (cluster.runtime.Now() >= *deadline) {
       CO_RETURN_IF_ERROR(status);

@@ -50,8 +50,9 @@ using ShardStep = std::function<Task<Result<SlotSet>>(ClusterLayout::Shard shard
 
 // Runs `step` on the owner of each slot in `slots`, on `concurrency` shards at a time, until all
 // are finished. Follows slots that migrate and retries through failovers; fails once nothing has
-// finished for a minute of retries.
+// finished, and the result of `count_advances` has not grown, for a minute of retries.
 Task<Status> ProcessSlotsByOwner(const ClusterAccess& cluster, SlotSet slots, size_t concurrency,
-                                 ShardStep step);
+                                 ShardStep step,
+                                 std::function<uint64_t()> count_advances = nullptr);
 
 }  // namespace pinkv

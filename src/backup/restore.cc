@@ -43,11 +43,24 @@ class RestoreRun {
       CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                           co_await OpenCheckpoint(part->files(), stored.checkpoint));
       progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, ~options_.slots));
-      const auto step = [&](ClusterLayout::Shard shard, SlotSet slots) {
-        return RestoreSlots(*part, checkpoint, std::move(shard), std::move(slots));
+      // A salvaged copy may be older than a migration out of its shard.
+      const bool is_limited_to_shard =
+          stored.IsSalvaged() && manifest.cluster_id == layout_.cluster_id;
+      const auto step = [&](ClusterLayout::Shard shard, SlotSet slots) -> Task<Result<SlotSet>> {
+        if (is_limited_to_shard && shard.id != ParsePartName(stored.name)) {
+          report_.skipped_slots = report_.skipped_slots | slots;
+          progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, slots));
+          co_return slots;
+        }
+        co_return co_await RestoreSlots(*part, checkpoint, std::move(shard), std::move(slots));
       };
       CO_RETURN_IF_ERROR(
           co_await ProcessSlotsByOwner(cluster_, stored.slots & options_.slots, 1, step));
+    }
+    if (!report_.skipped_slots.empty() &&
+        (restored_slots_.empty() || options_.slots != SlotSet::All())) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "a salvage replaces only the slots that its shard owns now");
     }
     co_return {};
   }

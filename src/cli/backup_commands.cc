@@ -39,6 +39,13 @@ Task<Status> CheckNodeVersions(ClusterClient& client) {
                           : reply.error().message);
 }
 
+std::string DescribeSkippedSlots(const SlotSet& slots) {
+  return fmt::format(
+      "Skipped slots {}: they have left the salvaged shard. To read their salvaged "
+      "keys, restore into another cluster.",
+      slots.ToString());
+}
+
 Error DescribeRestoreFailure(Error error, const SlotSet& remaining_slots,
                              const RestoreReport& report) {
   if (!report.unknown_slots.empty()) {
@@ -47,7 +54,10 @@ Error DescribeRestoreFailure(Error error, const SlotSet& remaining_slots,
         "reachable. Check their keys before you restore them again.",
         report.unknown_slots.ToString());
   }
-  if (const SlotSet slots = remaining_slots - report.unknown_slots; !slots.empty()) {
+  if (!report.skipped_slots.empty())
+    error.message += "\n" + DescribeSkippedSlots(report.skipped_slots);
+  if (const SlotSet slots = remaining_slots - report.unknown_slots - report.skipped_slots;
+      !slots.empty()) {
     error.message += fmt::format("\nNot restored: --slots {}", slots.ToString());
   }
   if (error.code == ErrorCode::kAlreadyExists) {
@@ -141,6 +151,8 @@ Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions 
     co_return std::unexpected(
         DescribeRestoreFailure(status.error(), options.slots - restored_slots, report));
   }
+  if (!report.skipped_slots.empty())
+    PrintText(stdout, "{}\n", DescribeSkippedSlots(report.skipped_slots));
   PrintText(stdout, "Restored {} slots: {}.\n", restored_slots.size(),
             FormatSize(progress.bytes_done));
   co_return {};

@@ -22,18 +22,21 @@ size_t GetReadAlignment(const struct statx& status) {
   return (status.stx_mask & STATX_DIOALIGN) != 0 && alignment > 0 ? alignment : kBlockSize;
 }
 
-Result<OpenedFile> OpenBlocking(const std::string& path, OpenMode mode) {
+Result<OpenedFile> OpenBlocking(const std::string& path, OpenMode mode, bool is_direct) {
+  const int cache_flags = is_direct ? O_DIRECT : 0;
   const int access_flags = mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR;
   const int creation_flags = mode == OpenMode::kCreateNew ? O_CREAT | O_EXCL : 0;
-  FileDescriptor descriptor(
-      open(path.c_str(), access_flags | O_DIRECT | O_CLOEXEC | creation_flags, S_IRUSR | S_IWUSR));
+  FileDescriptor descriptor(open(
+      path.c_str(), access_flags | cache_flags | O_CLOEXEC | creation_flags, S_IRUSR | S_IWUSR));
   struct statx status{};
   if (!descriptor.is_valid() ||
       statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_SIZE | STATX_DIOALIGN, &status) != 0) {
-    return MakeFileError(errno, errno == EINVAL ? "open with O_DIRECT" : "open", path);
+    return MakeFileError(errno, is_direct && errno == EINVAL ? "open with O_DIRECT" : "open", path);
   }
   // Saves a cache miss in each read. It fails, harmlessly, on another user's file.
-  fcntl(descriptor.get(), F_SETFL, O_DIRECT | O_NOATIME);
+  fcntl(descriptor.get(), F_SETFL, cache_flags | O_NOATIME);
+  // A verification must read the disk, and not what an earlier command left in the page cache.
+  if (!is_direct) posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
   // A submitted write outlives a killed process, and keeps this lock until it completes. The next
   // process waits for that in WaitForWritesOfExitedProcesses.
   if (flock(descriptor.get(), LOCK_SH | LOCK_NB) != 0) return MakeFileError(errno, "lock", path);
@@ -53,10 +56,14 @@ Status RemoveBlocking(const std::string& path) {
 
 Status SyncDirectoryBlocking(const std::string& path) {
   const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!descriptor.is_valid() || fsync(descriptor.get()) != 0) {
-    return MakeFileError(errno, "sync directory", path);
-  }
-  return {};
+  if (descriptor.is_valid() && fsync(descriptor.get()) == 0) return {};
+  const int error_number = errno;
+  // A file system that cannot be written, such as SquashFS, has no fsync.
+  struct statvfs status{};
+  if (error_number == EINVAL && fstatvfs(descriptor.get(), &status) == 0 &&
+      (status.f_flag & ST_RDONLY) != 0)
+    return {};
+  return MakeFileError(error_number, "sync directory", path);
 }
 
 Status CreateDirectoriesBlocking(const std::string& path) {
@@ -145,7 +152,8 @@ PosixFileSystem::PosixFileSystem(Runtime& runtime)
       shield_(runtime) {}
 
 Task<Result<std::unique_ptr<File>>> PosixFileSystem::OpenFile(std::string path, OpenMode mode) {
-  CO_ASSIGN_OR_RETURN(OpenedFile opened, co_await RunOnWorker(OpenBlocking, std::move(path), mode));
+  CO_ASSIGN_OR_RETURN(OpenedFile opened,
+                      co_await RunOnWorker(OpenBlocking, std::move(path), mode, UsesDirectIo()));
   co_return MakeFile(std::move(opened));
 }
 

@@ -10,7 +10,7 @@ namespace pinkv {
 
 struct OpenedFile {
   std::string path;           // For error messages.
-  FileDescriptor descriptor;  // Has O_DIRECT.
+  FileDescriptor descriptor;  // Has O_DIRECT if its file system uses direct I/O.
   uint64_t size;
   size_t read_alignment;  // Reads are extended to multiples of it.
 };
@@ -45,6 +45,7 @@ class PosixFileSystem : public FileSystem {
 
  private:
   virtual std::unique_ptr<File> MakeFile(OpenedFile file) = 0;
+  virtual bool UsesDirectIo() const { return true; }
 
   template <typename Function, typename... Args>
   auto RunOnWorker(Function function, Args... arguments) {

@@ -39,15 +39,16 @@ Status WriteBlocking(uint64_t offset, const Buffer& data, WriteMode mode, const 
 }
 
 Status AllocateBlocking(uint64_t size, const OpenedFile& file) {
-  const auto length = static_cast<off_t>(size);
-  if (size == 0 || TEMP_FAILURE_RETRY(fallocate(file.descriptor.get(), 0, 0, length)) == 0)
-    return {};
-  return MakeFileError(errno, "allocate", file.path);
+  const off_t end = lseek(file.descriptor.get(), 0, SEEK_END);
+  if (end < 0) return MakeFileError(errno, "seek", file.path);
+  return std::cmp_less(end, size) ? TruncateOpenedFile(file, size) : Status();
 }
 
 Status SyncBlocking(const OpenedFile& file) {
-  if (fdatasync(file.descriptor.get()) == 0) return {};
-  return MakeFileError(errno, "sync", file.path);
+  if (fdatasync(file.descriptor.get()) != 0) return MakeFileError(errno, "sync", file.path);
+  // A backup then reads its files back from the disk.
+  posix_fadvise(file.descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return {};
 }
 
 class ThreadedFile final : public File {

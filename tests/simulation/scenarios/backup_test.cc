@@ -23,7 +23,8 @@ class CounterBackup : public Scenario {
   }
 
   Status RunBackup() {
-    return simulation().RunTask(client_machine(), CreateBackup(access_, "/backup", progress_));
+    return simulation().RunTask(client_machine(), CreateBackup(access_, "/backup", progress_),
+                                10min);
   }
   // Returns `delay` after the primary has the files: false if the restore has finished by then.
   bool StartRestore(Duration delay, bool replaces_keys = true) {
@@ -135,6 +136,29 @@ TEST(RestoreScenario, SlotThatIsReportedAsNotRestoredKeepsItsKeys) {
     }
   }
   EXPECT_GT(unknown_count, 0);
+}
+
+TEST(BackupScenario, LongDownloadSurvivesInterruptionsOverAMinuteApart) {
+  ClusterOptions options{.node_count = 3, .shard_count = 1};
+  options.node.max_transfer_bytes_per_second = 128 * kKiB;
+  CounterBackup scenario("two interruptions", options);
+  for (int index = 0; index < 300; ++index) {
+    scenario.CallPrimary({"SET", std::to_string(index), std::string(40'000, 'x')});
+  }
+  size_t interruption_count = 0;
+  const auto interrupt_download = [&]() -> Task<> {
+    for (const Duration delay : {5s, 65s}) {
+      co_await scenario.client_machine().Sleep(delay);
+      for (const SimulatedNode& node : scenario.nodes()) {
+        scenario.network().ResetConnections(node.name(), scenario.client_machine().host());
+      }
+      ++interruption_count;
+    }
+  };
+  TaskScope scope(scenario.client_machine());
+  scope.Spawn(interrupt_download());
+  EXPECT_EQ(scenario.RunBackup(), Status());
+  EXPECT_EQ(interruption_count, 2);
 }
 
 }  // namespace
