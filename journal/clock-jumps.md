@@ -34,29 +34,29 @@ all clocks excuses only the deadlines sent before it ended, and the restored clu
 A request reads the wall clock, as before, and adds a correction that is 0 while the own clock is within 100 ms of the median. A poll alone
 would be up to 200 ms late, which is enough to lose every cart. So whenever the wall clock has ticked, it is compared with the monotonic
 clock. After a step of over 50 ms, or a gap of over 600 ms, there is no agreed time, and requests wait one round trip for a new vote.
-The gap rule covers a jump of both clocks.
+A gap may be a jump of both clocks, so it also discards the correction ([bug 13](bug-013-clock-confirms-its-own-jump.md)).
 
-One wrong clock moves the time by at most the tolerance (100 ms), an unnoticed step (50 ms) and a round trip (300 ms, or the reading is
-discarded). A relative TTL set at one extreme and judged at the other ends 900 ms early.
+One wrong clock moves the time by at most the tolerance (100 ms), an unnoticed step (50 ms) and the reading's uncertainty, 450 ms in all
+([bug 17](bug-017-slow-links-stop-the-shard.md)). A relative TTL set at one extreme and judged at the other ends 900 ms early.
 
 Details that each came from a counterexample:
 
 - **A host has one vote.** Two copies on one machine would outvote the third.
 - **Samples must overlap in time.** If one replica's clock returns and the other's then jumps, an old and a new sample agree on the
   wrong time. A sample that differs from its source's last one discards all others.
-- **Two voters that disagree** follow the clock that continues the last agreed time by either machine's monotonic clock, and ask two other
+- **Two voters that disagree** follow the clock that continues the last agreed time by both machines' monotonic clocks ([bug 14](bug-014-replica-clock-moves-the-time.md)), and ask two other
   nodes. After both have restarted in a three-node cluster, neither exists. The only third machine is then etcd, whose HTTP `Date` has whole
   seconds; polling until the second changes narrows it to 300 ms. Taking the earlier clock instead never deletes an existing key, but shortens
-  new TTLs if that clock is the wrong one. With no evidence at all, requests get `TRYAGAIN`.
+  new TTLs if that clock is the wrong one. With no evidence at all, requests that depend on the time get `TRYAGAIN`.
 - **A node of 0.2.0 with a cluster secret refuses `TIME` to other nodes.** The first version would have blocked a primary with two such
   replicas for the whole upgrade. Until every node is upgraded, a copy that nobody can answer trusts its own continuous clock.
 
 An outvoted primary keeps serving with the corrected time, and hands over after 400 ms. The delay keeps a jump of all clocks, which never
 happens at one instant, from causing handovers.
 
-A jump of all clocks is believed at once. Waiting would make a short one harmless, but a resumed laptop or a corrected time server is the same
-event, and clients that send absolute deadlines have usually jumped too. Deadlines are absolute, so one that is set during such a jump
-stays what it was.
+0.3.0 believed a jump of most clocks at once, because a resumed laptop or a corrected time server is the same event. One second of it then
+deleted every cart. The step must now last first ([bug 15](bug-015-short-jump-of-most-clocks.md)), and while a return is likely, each new deadline
+gets its own vote ([bug 16](bug-016-deadlines-after-clocks-return.md)). Deadlines are absolute, so one that is set during a followed jump stays what it was.
 
 ## Going back
 

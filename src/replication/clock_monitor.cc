@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "replication/clock_vote.h"
+#include "replication/etcd_clock.h"
 #include "replication/timeouts.h"
 
 namespace pinkv {
 namespace {
 
-// A reading is uncertain by its round trip, so a slower one is discarded.
-constexpr UnixMillis kMaxRoundTripMillis = 300;
 constexpr Duration kUnconfirmedPollInterval = 50ms;
 constexpr Duration kPrimaryPollInterval = 200ms;
 constexpr Duration kReplicaPollInterval = 1s;
@@ -18,21 +16,19 @@ constexpr Duration kReplicaPollInterval = 1s;
 constexpr int kWitnessIntervalFactor = 5;
 constexpr size_t kWitnessCount = 2;
 constexpr Duration kWitnessReplacementInterval = 5s;
-// etcd reports whole seconds, so it is asked until the answers have located the start of one.
-constexpr Duration kEtcdPollInterval = 100ms;
-constexpr int kMaxEtcdPollCount = 30;
 constexpr Duration kEtcdDelay = 3 * ShardClock::kCheckInterval;
+constexpr Duration kConfirmedEtcdDelay = 2s;
+// Bounds the drift that goes unnoticed. It exceeds a poll interval plus kPeerTimeout.
+constexpr Duration kMaxEvidenceAge = 4s;
 constexpr Duration kIdleConnectionTimeout = 10s;
 // Clocks that all jump do so at slightly different times, which is no reason for a handover.
 constexpr Duration kWrongClockDelay = 400ms;
 constexpr Duration kUnconfirmedClockDelay = 3s;
 // Less than kMaxClockErrorMillis, so that a successor does not hand over in turn.
 constexpr int64_t kMaxSuccessorErrorMillis = 400;
-// Keeps the arithmetic on a peer's numbers from overflowing.
-constexpr int64_t kMaxReadingMillis = int64_t{1} << 56;
 
 int64_t ClampReading(int64_t millis) {
-  return std::clamp(millis, -kMaxReadingMillis, kMaxReadingMillis);
+  return std::clamp(millis, -kMaxClockReadingMillis, kMaxClockReadingMillis);
 }
 
 }  // namespace
@@ -46,6 +42,7 @@ ClockMonitor::ClockMonitor(CopyContext& context, WitnessQuery query_witness)
       unconfirmed_clock_(context.store.conditions(), "unconfirmed_clock", Severity::kUnhealthy),
       round_started_(runtime_),
       confirmation_time_(runtime_.Now()),
+      step_filter_(runtime_),
       scope_(runtime_) {
   clock_.RequireAgreement();
   scope_.Spawn(Run());
@@ -86,7 +83,8 @@ Task<> ClockMonitor::AnswerRequests(std::unique_ptr<PeerConnection> connection) 
 void ClockMonitor::UpdateMembers() {
   const ClusterView& view = *context_.cluster.view();
   has_single_host_ = std::ranges::all_of(view.nodes, [&](const auto& node) {
-    return node.second.record.seed_endpoint.host == context_.self.host;
+    const NodeRecord& record = node.second.record;
+    return record.seed_endpoint.host == context_.self.host || (record.is_retired && record.is_down);
   });
   has_older_nodes_ = has_older_nodes_ && !view.SupportsFormatLevel(kVersion03FormatLevel);
   const auto shard = view.shards.find(context_.shard);
@@ -142,15 +140,20 @@ void ClockMonitor::AddSource(const std::string& node, const PeerAddress& address
 Task<> ClockMonitor::PollSource(Source& source) {
   while (true) {
     const uint64_t round = UpdateRound();
+    const uint64_t vote = clock_.requested_vote();
     const UnixMillis request_time = runtime_.GetUnixTime();
     const auto reading = co_await WithTimeout(runtime_, kPeerTimeout, QuerySource(source));
     if (!reading) source.connection.reset();
     if (UpdateRound() != round) continue;
     source.sample.reset();
-    source.has_failed = !reading || runtime_.GetUnixTime() - request_time > kMaxRoundTripMillis;
-    if (!source.has_failed) RecordReading(source, *reading, request_time);
+    source.has_failed = !reading;
+    if (reading) RecordReading(source, *reading, request_time, vote);
     DecideCorrection();
-    co_await round_started_.WaitFor(GetPollInterval(source));
+    if (source.IsWitness() || source.has_failed) {
+      co_await round_started_.WaitFor(GetPollInterval(source));
+    } else if (vote == clock_.requested_vote()) {
+      co_await clock_.vote_requested().WaitFor(GetPollInterval(source));
+    }
   }
 }
 
@@ -169,57 +172,59 @@ Task<Result<ClockReading>> ClockMonitor::QuerySource(Source& source) {
 }
 
 void ClockMonitor::RecordReading(Source& source, const ClockReading& reading,
-                                 UnixMillis request_time) {
-  // The clock was read between the request and now. Of those offsets, the smallest is assumed.
+                                 UnixMillis request_time, uint64_t vote) {
   const UnixMillis wall_time = ClampReading(reading.wall_time);
   const UnixMillis reply_time = std::max(request_time, runtime_.GetUnixTime());
-  Sample sample{.offset_ms =
-                    std::clamp<int64_t>(0, wall_time - reply_time, wall_time - request_time)};
+  const OffsetRange offset{wall_time - reply_time, wall_time - request_time};
+  Sample sample{.wall_offset = offset, .vote = vote};
   if (reading.correction_ms) {
-    sample.agreed_offset_ms = sample.offset_ms + ClampReading(*reading.correction_ms);
+    const int64_t correction_ms = ClampReading(*reading.correction_ms);
+    sample.extrapolation = {offset.min_ms + correction_ms, offset.max_ms + correction_ms};
   }
-  const int64_t previous_offset_ms = std::exchange(source.previous_offset_ms, sample.offset_ms);
-  if (std::abs(sample.offset_ms - previous_offset_ms) > kMaxClockErrorMillis) StartRound();
+  const OffsetRange previous_offset = std::exchange(source.previous_offset, offset);
+  if (offset.GetDistance(previous_offset) > kMaxClockErrorMillis) StartRound();
   source.sample = sample;
 }
 
 Task<> ClockMonitor::ConsultEtcd() {
   while (true) {
-    while (clock_.is_confirmed()) co_await clock_.changed().Wait();
-    co_await runtime_.Sleep(kEtcdDelay);
-    if (clock_.is_confirmed() || !MayHaveQuorum()) continue;
+    while (!NeedsEtcd()) co_await clock_.changed().WaitFor(kEtcdDelay);
+    if (!clock_.is_confirmed()) co_await runtime_.Sleep(kEtcdDelay);
+    if (!NeedsEtcd()) continue;
     const uint64_t round = UpdateRound();
-    const Result<int64_t> offset_ms = co_await MeasureEtcdOffset();
-    is_etcd_on_own_hosts_ = !offset_ms && offset_ms.error().code == ErrorCode::kNotFound;
-    if (!offset_ms || UpdateRound() != round || clock_.is_confirmed()) continue;
-    runtime_.ReachProbe("clock.etcd_answered");
-    DecideCorrection(*offset_ms);
+    const std::set<std::string> hosts = CollectVotingHosts();
+    const Result<OffsetRange> offset =
+        co_await MeasureEtcdOffset(runtime_, context_.metadata, hosts);
+    is_etcd_on_own_hosts_ = !offset && offset.error().code == ErrorCode::kNotFound;
+    if (UpdateRound() != round) continue;
+    if (offset && NeedsEtcd()) runtime_.ReachProbe("clock.etcd_answered");
+    etcd_sample_ = {offset ? EstimateOffset(*offset) : std::nullopt, hosts, runtime_.Now()};
+    DecideCorrection();
+    if (clock_.is_confirmed()) co_await clock_.changed().WaitFor(kConfirmedEtcdDelay);
   }
 }
 
-Task<Result<int64_t>> ClockMonitor::MeasureEtcdOffset() {
-  std::set<std::string> used_hosts;
-  if (!has_single_host_) {
-    used_hosts = {context_.self.host, "localhost", "127.0.0.1", "::1"};
-    for (const auto& [key, source] : sources_) {
-      if (source.sample) used_hosts.insert(source.address.endpoint.host);
+bool ClockMonitor::NeedsEtcd() const {
+  const std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
+  if (FindMajorityCorrection(offsets_ms) || IsMemberPending() || !MayHaveQuorum()) return false;
+  return offsets_ms.empty() || std::abs(offsets_ms.front()) > kMaxSuccessorErrorMillis;
+}
+
+std::set<std::string> ClockMonitor::CollectVotingHosts() const {
+  if (has_single_host_) return {};
+  std::set<std::string> hosts = {context_.self.host, "localhost", "127.0.0.1", "::1"};
+  for (const auto& [key, source] : sources_) {
+    if (source.sample && EstimateOffset(source.sample->wall_offset)) {
+      hosts.insert(source.address.endpoint.host);
     }
   }
-  int64_t min_offset_ms = -kMaxReadingMillis;
-  int64_t max_offset_ms = kMaxReadingMillis;
-  for (int count = 0; count < kMaxEtcdPollCount; ++count) {
-    const UnixMillis request_time = runtime_.GetUnixTime();
-    CO_ASSIGN_OR_RETURN(const UnixMillis time,
-                        co_await context_.metadata.FetchServerTime(used_hosts));
-    min_offset_ms = std::max(min_offset_ms, time - runtime_.GetUnixTime());
-    max_offset_ms = std::min(max_offset_ms, time + 1000 - request_time);
-    if (min_offset_ms > max_offset_ms) break;
-    if (max_offset_ms - min_offset_ms <= kMaxRoundTripMillis) {
-      co_return std::clamp<int64_t>(0, min_offset_ms, max_offset_ms);
-    }
-    co_await runtime_.Sleep(kEtcdPollInterval);
-  }
-  co_return MakeError(ErrorCode::kUnavailable, "etcd's answers are too slow or inconsistent");
+  return hosts;
+}
+
+const ClockMonitor::EtcdSample* ClockMonitor::FindEtcdSample() const {
+  const bool is_current = etcd_sample_ && runtime_.Now() - etcd_sample_->time < kMaxEvidenceAge &&
+                          etcd_sample_->excluded_hosts == CollectVotingHosts();
+  return is_current ? &*etcd_sample_ : nullptr;
 }
 
 Duration ClockMonitor::GetPollInterval(const Source& source) const {
@@ -240,8 +245,11 @@ uint64_t ClockMonitor::UpdateRound() {
 
 void ClockMonitor::StartRound() {
   ++round_;
+  round_start_time_ = runtime_.Now();
   for (auto& [key, source] : sources_) source.sample.reset();
+  etcd_sample_.reset();
   round_started_.NotifyAll();
+  clock_.vote_requested().NotifyAll();
 }
 
 std::string_view ClockMonitor::GetMachine(std::string_view node, std::string_view host) const {
@@ -252,9 +260,10 @@ std::vector<int64_t> ClockMonitor::CollectOffsets(bool includes_witnesses) const
   std::set<std::string_view> machines = {GetMachine(context_.self.node, context_.self.host)};
   std::vector<int64_t> offsets_ms;
   for (const auto& [key, source] : sources_) {
-    if (source.sample && (includes_witnesses || !source.IsWitness()) &&
-        machines.insert(GetMachine(key.first, source.address.endpoint.host)).second) {
-      offsets_ms.push_back(source.sample->offset_ms);
+    if (!source.sample || (source.IsWitness() && !includes_witnesses)) continue;
+    const std::optional<int64_t> offset_ms = EstimateOffset(source.sample->wall_offset);
+    if (offset_ms && machines.insert(GetMachine(key.first, source.address.endpoint.host)).second) {
+      offsets_ms.push_back(*offset_ms);
     }
   }
   return offsets_ms;
@@ -272,55 +281,163 @@ bool ClockMonitor::HasSample() const {
                              [](const auto& entry) { return entry.second.sample.has_value(); });
 }
 
-// A monotonic clock may have stopped for a while, so the latest extrapolation is the best.
-std::optional<int64_t> ClockMonitor::ExtrapolateAgreedOffset() const {
-  std::optional<int64_t> offset_ms = clock_.correction_ms();
+bool ClockMonitor::IsMemberPending() const {
+  return std::ranges::any_of(sources_, [](const auto& entry) {
+    return !entry.second.IsWitness() && !entry.second.sample && !entry.second.has_failed;
+  });
+}
+
+std::vector<ClockMonitor::Sample> ClockMonitor::CollectOtherMachinesSamples() const {
+  const std::string_view own_machine = GetMachine(context_.self.node, context_.self.host);
+  std::vector<Sample> samples;
   for (const auto& [key, source] : sources_) {
-    if (source.sample) offset_ms = std::max(offset_ms, source.sample->agreed_offset_ms);
+    if (source.sample && GetMachine(key.first, source.address.endpoint.host) != own_machine) {
+      samples.push_back(*source.sample);
+    }
+  }
+  return samples;
+}
+
+std::vector<OffsetRange> ClockMonitor::CollectExtrapolations() const {
+  std::vector<OffsetRange> extrapolations;
+  if (const auto own_ms = clock_.correction_ms()) extrapolations.push_back({*own_ms, *own_ms});
+  for (const auto& [key, source] : sources_) {
+    if (source.sample && source.sample->extrapolation) {
+      extrapolations.push_back(*source.sample->extrapolation);
+    }
+  }
+  return extrapolations;
+}
+
+void ClockMonitor::DecideCorrection() {
+  const MonotonicTime now = runtime_.Now();
+  std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
+  const EtcdSample* etcd = FindMajorityCorrection(offsets_ms) ? nullptr : FindEtcdSample();
+  if (etcd != nullptr && etcd->offset_ms) offsets_ms.push_back(*etcd->offset_ms);
+  if (const std::optional<int64_t> correction_ms = FindMajorityCorrection(offsets_ms)) {
+    const bool is_outvoted = std::abs(*correction_ms) > kMaxClockErrorMillis;
+    outvoted_since_ = is_outvoted ? std::min(outvoted_since_, now) : kNoDeadline;
+    // The pending member may have the only monotonic clock that can reveal a step.
+    if (!IsMemberPending() || !CollectExtrapolations().empty()) ProposeCorrection(*correction_ms);
+  } else if (!IsMemberPending()) {
+    offsets_ms.empty() ? DecideWithoutVotes() : DecideTie(offsets_ms.front());
+  }
+  if (now - evidence_time_ >= kMaxEvidenceAge) clock_.RevokeConfirmation();
+  PublishVote();
+  ReportUnconfirmedClock();
+  ReportWrongClocks();
+}
+
+void ClockMonitor::DecideTie(int64_t offset_ms) {
+  std::vector<OffsetRange> extrapolations = CollectExtrapolations();
+  // A witness and etcd report no extrapolation, and nothing shows that their clock has jumped.
+  if (CollectOffsets(/*includes_witnesses=*/false).empty() &&
+      FindCommonExtrapolation(extrapolations)) {
+    extrapolations.push_back({offset_ms, offset_ms});
+  }
+  const bool has_two_extrapolations =
+      clock_.correction_ms() &&
+      std::ranges::any_of(CollectOtherMachinesSamples(),
+                          [](const Sample& sample) { return sample.extrapolation.has_value(); });
+  // One machine's clocks may have drifted unobserved, so they decide only after etcd has failed to.
+  if (!has_two_extrapolations && !clock_.is_confirmed() && FindEtcdSample() == nullptr) {
+    extrapolations.clear();
+  }
+  const std::optional<int64_t> correction_ms =
+      BreakClockTie(offset_ms, FindCommonExtrapolation(extrapolations));
+  if (!correction_ms) return clock_.RevokeConfirmation();
+  const bool would_follow_drift = *correction_ms == offset_ms && clock_.is_confirmed();
+  ProposeCorrection(would_follow_drift ? *clock_.correction_ms() : *correction_ms);
+}
+
+// The machines that answer are too slow for a vote, have this host's clock, or are too old to
+// report theirs.
+void ClockMonitor::DecideWithoutVotes() {
+  const std::optional<int64_t> extrapolated_ms = FindCommonExtrapolation(CollectExtrapolations());
+  const std::vector<Sample> samples = CollectOtherMachinesSamples();
+  for (const Sample& sample : samples) {
+    if (!clock_.correction_ms()) return;
+    if (const auto correction_ms =
+            VerifyExtrapolation(sample.wall_offset, *clock_.correction_ms())) {
+      return ProposeCorrection(*correction_ms);
+    }
+  }
+  if (!samples.empty() || !MayHaveQuorum()) return;
+  const bool has_asked_etcd = FindEtcdSample() != nullptr;
+  if (!extrapolated_ms) {
+    if (has_older_nodes_ && has_asked_etcd) ProposeCorrection(0);
+  } else if (std::abs(*extrapolated_ms) <= kClockToleranceMillis) {
+    ProposeCorrection(0);
+  } else if (clock_.is_confirmed() || (has_asked_etcd && is_etcd_on_own_hosts_)) {
+    ProposeCorrection(*extrapolated_ms);
+  }
+}
+
+void ClockMonitor::ProposeCorrection(int64_t correction_ms) {
+  if (!step_filter_.AcceptCorrection(correction_ms, CollectExtrapolations())) {
+    return clock_.RevokeConfirmation();
+  }
+  clock_.Confirm(correction_ms);
+  evidence_time_ = runtime_.Now();
+}
+
+void ClockMonitor::PublishVote() {
+  clock_.set_max_offset_ms(FindMaxOffset());
+  clock_.set_provisional(step_filter_.MayClocksReturn() ||
+                         std::abs(clock_.correction_ms().value_or(0)) > kMaxClockErrorMillis);
+  if (IsMemberPending() || !MayHaveQuorum()) return;
+  uint64_t vote = clock_.requested_vote();
+  for (const auto& [key, source] : sources_) {
+    if (!source.IsWitness() && source.sample) vote = std::min(vote, source.sample->vote);
+  }
+  clock_.CompleteVote(vote);
+}
+
+std::optional<int64_t> ClockMonitor::FindMaxOffset() const {
+  if (clock_.is_confirmed()) return std::nullopt;
+  const bool is_member_pending = IsMemberPending();
+  if (is_member_pending && runtime_.Now() - round_start_time_ < ShardClock::kCheckInterval) {
+    return std::nullopt;
+  }
+  const std::vector<Sample> samples = CollectOtherMachinesSamples();
+  if (is_member_pending || samples.empty()) return kMaxClockReadingMillis;
+  int64_t offset_ms = 0;
+  for (const Sample& sample : samples) offset_ms = std::max(offset_ms, sample.wall_offset.max_ms);
+  for (const OffsetRange& range : CollectExtrapolations()) {
+    offset_ms = std::max(offset_ms, range.max_ms);
   }
   return offset_ms;
 }
 
-// The members that answer have this host's clock, or are too old to report theirs.
-std::optional<int64_t> ClockMonitor::DecideWithoutOtherMachines() const {
-  const std::optional<int64_t> extrapolated_ms = ExtrapolateAgreedOffset();
-  const bool is_plausible =
-      extrapolated_ms ? std::abs(*extrapolated_ms) <= kClockToleranceMillis : !HasSample();
-  if (is_plausible) return 0;
-  return is_etcd_on_own_hosts_ ? std::optional(extrapolated_ms.value_or(0)) : std::nullopt;
-}
-
-void ClockMonitor::DecideCorrection(std::optional<int64_t> etcd_offset_ms) {
-  const MonotonicTime now = runtime_.Now();
-  std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
-  if (etcd_offset_ms) offsets_ms.push_back(*etcd_offset_ms);
-  std::optional<int64_t> correction_ms = FindMajorityCorrection(offsets_ms);
-  if (correction_ms) {
-    const bool is_outvoted = std::abs(*correction_ms) > kMaxClockErrorMillis;
-    outvoted_since_ = is_outvoted ? std::min(outvoted_since_, now) : kNoDeadline;
-  } else if (!offsets_ms.empty()) {
-    correction_ms = BreakClockTie(offsets_ms.front(), ExtrapolateAgreedOffset());
-  } else if (!clock_.is_confirmed() && MayHaveQuorum()) {
-    correction_ms = DecideWithoutOtherMachines();
-  }
-  if (correction_ms) clock_.Confirm(*correction_ms);
-  if (clock_.is_confirmed()) confirmation_time_ = now;
-  if (now - confirmation_time_ >= kUnconfirmedClockDelay && MayHaveQuorum()) {
+void ClockMonitor::ReportUnconfirmedClock() {
+  if (clock_.is_confirmed()) confirmation_time_ = runtime_.Now();
+  if (runtime_.Now() - confirmation_time_ < kUnconfirmedClockDelay || !MayHaveQuorum()) {
+    unconfirmed_clock_.Clear();
+  } else if (const int64_t step_ms = step_filter_.GetPendingStepMillis(); step_ms != 0) {
+    unconfirmed_clock_.Raise(fmt::format(
+        "most clocks have stepped by {} ms; the shard follows within a minute unless they return",
+        step_ms));
+  } else if (CollectOffsets(/*includes_witnesses=*/true).empty() &&
+             !CollectOtherMachinesSamples().empty()) {
+    unconfirmed_clock_.Raise(
+        "the round trips to the other machines are too long to compare clocks");
+  } else {
     unconfirmed_clock_.Raise(
         "no other machine that answers agrees with this clock, and no third one can decide");
-  } else {
-    unconfirmed_clock_.Clear();
   }
-  ReportWrongClocks();
 }
 
 void ClockMonitor::ReportWrongClocks() {
-  if (!clock_.is_confirmed()) return;
+  if (!clock_.is_confirmed()) {
+    context_.wrong_clocks.erase(context_.self.copy);
+    return;
+  }
   const int64_t correction_ms = *clock_.correction_ms();
   context_.wrong_clocks.clear();
   for (const auto& [key, source] : sources_) {
     if (!source.IsWitness() && !source.has_failed &&
-        std::abs(source.previous_offset_ms - correction_ms) > kMaxSuccessorErrorMillis) {
+        std::abs(source.previous_offset.FindNearest(correction_ms) - correction_ms) >
+            kMaxSuccessorErrorMillis) {
       context_.wrong_clocks.insert(source.address.copy);
     }
   }

@@ -1,9 +1,12 @@
 // Compares a copy's wall clock with those of the shard's other members, and confirms the store's
 // ShardClock. It asks witnesses, which are any other nodes, while the members have no majority,
-// and etcd if requests would otherwise have to wait. See journal/clock-jumps.md.
+// and etcd if they have none either. See journal/clock-jumps.md.
 //
-// Invariant: the samples that vote together were all requested after the last jump that any of
-// their clocks has shown, so two jumps in succession are not taken for two wrong clocks.
+// Invariants:
+//   - The samples that vote together were all requested after the last jump that any of their
+//     clocks has shown, so two jumps in succession are not taken for two wrong clocks.
+//   - Only a majority is acted on before every member has answered or failed.
+//   - In a tie, no copy follows the drift of another's clock, so drift shows as a disagreement.
 #pragma once
 
 #include <functional>
@@ -14,6 +17,8 @@
 #include <string>
 
 #include "base/condition.h"
+#include "replication/clock_step_filter.h"
+#include "replication/clock_vote.h"
 #include "replication/copy_context.h"
 
 namespace pinkv {
@@ -38,8 +43,15 @@ class ClockMonitor {
  private:
   // Offsets are relative to the own wall clock.
   struct Sample {
-    int64_t offset_ms = 0;
-    std::optional<int64_t> agreed_offset_ms;
+    OffsetRange wall_offset;
+    std::optional<OffsetRange> extrapolation;
+    uint64_t vote = 0;  // ShardClock::requested_vote at the request.
+  };
+
+  struct EtcdSample {
+    std::optional<int64_t> offset_ms;  // Nullopt if the measurement failed.
+    std::set<std::string> excluded_hosts;
+    MonotonicTime time;
   };
 
   struct Source {
@@ -49,7 +61,7 @@ class ClockMonitor {
     const PeerAddress address;  // A witness has no copy id, and the endpoint of its seed port.
     std::unique_ptr<PeerConnection> connection;
     std::optional<Sample> sample;  // Of the current round.
-    int64_t previous_offset_ms = 0;
+    OffsetRange previous_offset;
     bool has_failed = false;
     TaskScope scope;
   };
@@ -63,9 +75,14 @@ class ClockMonitor {
 
   Task<> PollSource(Source& source);
   Task<Result<ClockReading>> QuerySource(Source& source);
-  void RecordReading(Source& source, const ClockReading& reading, UnixMillis request_time);
+  void RecordReading(Source& source, const ClockReading& reading, UnixMillis request_time,
+                     uint64_t vote);
   Task<> ConsultEtcd();
-  Task<Result<int64_t>> MeasureEtcdOffset();
+  bool NeedsEtcd() const;
+  // The hosts whose clocks have a vote already.
+  std::set<std::string> CollectVotingHosts() const;
+  // Null if there is none, or if it is outdated.
+  const EtcdSample* FindEtcdSample() const;
   Duration GetPollInterval(const Source& source) const;
   // Starts a round if the own clock has had a discontinuity. Returns the current one.
   uint64_t UpdateRound();
@@ -78,9 +95,20 @@ class ClockMonitor {
   // Whether the members may commit, although they may be unable to settle the time.
   bool MayHaveQuorum() const;
   bool HasSample() const;
-  std::optional<int64_t> ExtrapolateAgreedOffset() const;
-  std::optional<int64_t> DecideWithoutOtherMachines() const;
-  void DecideCorrection(std::optional<int64_t> etcd_offset_ms = {});
+  bool IsMemberPending() const;
+  // Also those that are too slow for a vote.
+  std::vector<Sample> CollectOtherMachinesSamples() const;
+  // Where the agreed time has advanced to by each copy's monotonic clock. The own one comes first.
+  std::vector<OffsetRange> CollectExtrapolations() const;
+
+  void DecideCorrection();
+  void DecideTie(int64_t offset_ms);
+  void DecideWithoutVotes();
+  // Revokes the confirmation instead while `correction_ms` is a step that must first last.
+  void ProposeCorrection(int64_t correction_ms);
+  void PublishVote();
+  std::optional<int64_t> FindMaxOffset() const;
+  void ReportUnconfirmedClock();
   void ReportWrongClocks();
 
   CopyContext& context_;
@@ -93,11 +121,15 @@ class ClockMonitor {
   bool has_older_nodes_ = true;  // Version 0.2 has no clock service.
   bool is_etcd_on_own_hosts_ = false;
   uint64_t round_ = 0;
+  MonotonicTime round_start_time_;
   uint64_t discontinuity_count_ = 0;
   Notifier round_started_;
   MonotonicTime confirmation_time_;  // When the clock was last seen to be confirmed.
+  MonotonicTime evidence_time_;      // When the confirmation was last renewed.
   MonotonicTime witness_replacement_time_;
   MonotonicTime outvoted_since_ = kNoDeadline;
+  std::optional<EtcdSample> etcd_sample_;  // Of the current round.
+  ClockStepFilter step_filter_;
   std::map<SourceKey, Source> sources_;
   TaskScope scope_;
 };

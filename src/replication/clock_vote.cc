@@ -2,8 +2,51 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <numeric>
 
 namespace pinkv {
+namespace {
+
+// A relative TTL may start and end with opposite errors, each also with an unnoticed step of 50 ms,
+// and must be right within a second.
+constexpr int64_t kMaxVoteErrorMillis = 400;
+// A time that continues by the monotonic clock has about the same error at both ends of a TTL.
+constexpr int64_t kMaxExtrapolationErrorMillis = 900;
+
+}  // namespace
+
+std::optional<int64_t> EstimateOffset(const OffsetRange& range) {
+  // A link may be slow in one direction only, so clocks that may be right get the smallest offset.
+  int64_t offset_ms = range.FindNearest(0);
+  if (std::abs(offset_ms) > kMaxClockErrorMillis) {
+    offset_ms = std::midpoint(range.min_ms, range.max_ms);
+  }
+  const int64_t correction_ms = std::abs(offset_ms) <= kClockToleranceMillis ? 0 : offset_ms;
+  if (range.GetMaxError(correction_ms) > kMaxVoteErrorMillis) return std::nullopt;
+  return offset_ms;
+}
+
+std::optional<int64_t> VerifyExtrapolation(const OffsetRange& range, int64_t extrapolated_ms) {
+  for (const int64_t correction_ms : {int64_t{0}, extrapolated_ms}) {
+    if (std::abs(correction_ms - extrapolated_ms) <= kMaxClockErrorMillis &&
+        std::abs(correction_ms - range.FindNearest(correction_ms)) <= kClockToleranceMillis &&
+        range.GetMaxError(correction_ms) <= kMaxExtrapolationErrorMillis) {
+      return correction_ms;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<int64_t> FindCommonExtrapolation(std::span<const OffsetRange> extrapolations) {
+  std::optional<int64_t> offset_ms;
+  for (const OffsetRange& first : extrapolations) {
+    if (!offset_ms) offset_ms = EstimateOffset(first);
+    for (const OffsetRange& second : extrapolations) {
+      if (first.GetDistance(second) > kMaxVoteErrorMillis) return std::nullopt;
+    }
+  }
+  return offset_ms;
+}
 
 std::optional<int64_t> FindMajorityCorrection(std::vector<int64_t> offsets_ms) {
   if (offsets_ms.empty()) return std::nullopt;

@@ -113,6 +113,9 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
     // A lost node may keep its quorum through one replica, but not reach the copy that replaces it.
     const ClusterView& view = *context.cluster.view();
     const bool is_lost = view.HasNodeFlag(context.self.node, &NodeRecord::is_lost);
+    // A voter that is no suitable successor still counts towards a complete shard.
+    const bool should_leave =
+        is_lost || IsPrimarySurplus(metadata.record(), metadata.placement(), health);
     if (!must_leave) {
       for (const CopyId copy : context.wrong_clocks) health.erase(copy);
       for (const Member& member : metadata.record().members) {
@@ -120,9 +123,9 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
           health.erase(member.copy);
       }
     }
-    const Member* chosen =
-        ChooseSuccessor(metadata.record(), metadata.placement(), health,
-                        must_leave || is_lost || context.wrong_clocks.contains(context.self.copy));
+    const Member* chosen = ChooseSuccessor(
+        metadata.record(), metadata.placement(), health,
+        must_leave || should_leave || context.wrong_clocks.contains(context.self.copy));
     if (chosen == nullptr) {
       if (runtime.Now() - 2 * kMaxPlannedDelay > due_time) due_time = kNoDeadline;
       continue;

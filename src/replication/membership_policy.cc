@@ -65,6 +65,13 @@ ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& plac
   return record;
 }
 
+bool IsPrimarySurplus(const ShardRecord& record, const PlacementRecord& placement,
+                      const MemberHealthMap& health) {
+  const Member* primary = record.FindMember(record.primary);
+  return primary != nullptr && !IsPlaced(placement, primary->node) &&
+         CountCaughtUpReplicas(record, health) >= placement.nodes.size();
+}
+
 const Member* ChooseSuccessor(const ShardRecord& record, const PlacementRecord& placement,
                               const MemberHealthMap& health, bool must_leave) {
   const auto& request = placement.primary_request;
@@ -78,10 +85,7 @@ const Member* ChooseSuccessor(const ShardRecord& record, const PlacementRecord& 
     if (request && request->epoch == record.epoch && request->node == member.node) return &member;
     if (successor == nullptr || IsPlaced(placement, member.node)) successor = &member;
   }
-  const Member* primary = record.FindMember(record.primary);
-  const bool is_surplus = primary != nullptr && !IsPlaced(placement, primary->node) &&
-                          CountCaughtUpReplicas(record, health) >= placement.nodes.size();
-  return must_leave || is_surplus ? successor : nullptr;
+  return must_leave || IsPrimarySurplus(record, placement, health) ? successor : nullptr;
 }
 
 }  // namespace pinkv

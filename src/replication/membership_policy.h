@@ -24,6 +24,10 @@ std::set<CopyId> GetReplicaVoters(const ShardRecord& record);
 ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& placement,
                                  const MemberHealthMap& health);
 
+// Whether the placement excludes the primary, and the shard has enough voters without it.
+bool IsPrimarySurplus(const ShardRecord& record, const PlacementRecord& placement,
+                      const MemberHealthMap& health);
+
 // The voter to which the primary should hand its role now, or null. With `must_leave`, any voter
 // that is caught up qualifies; otherwise only the placement causes a handover.
 const Member* ChooseSuccessor(const ShardRecord& record, const PlacementRecord& placement,

@@ -29,10 +29,7 @@ Task<Status> LogWriter::WaitForAgreedTime() {
   const MonotonicTime deadline = core_.runtime.Now() + kAgreementTimeout;
   while (!UpdateTime()) {
     core_.runtime.ReachProbe("store.waits_for_agreed_time");
-    if (!co_await core_.clock.changed().Wait(deadline)) {
-      co_return MakeError(ErrorCode::kUnavailable,
-                          "no other machine has confirmed the clock of the shard's primary");
-    }
+    if (!co_await core_.clock.changed().Wait(deadline)) co_return MakeUnconfirmedClockError();
   }
   co_return {};
 }

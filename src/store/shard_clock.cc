@@ -8,10 +8,9 @@ namespace {
 
 // The two clocks are not read at the same instant.
 constexpr int64_t kMaxUnnoticedStepMillis = 50;
-// A pause cannot be told from a jump of both clocks. After the first of these the correction needs
-// a confirmation, and after the second it is no evidence either.
 constexpr Duration kMaxUnnoticedPause = 3 * ShardClock::kCheckInterval;
-constexpr Duration kMaxExtrapolatedPause = 5s;
+// Covers a running poll and the next one, each with its timeout.
+constexpr Duration kVoteTimeout = 4s;
 
 }  // namespace
 
@@ -36,15 +35,44 @@ void ShardClock::CheckContinuity() {
   if (std::abs(step_ms) <= kMaxUnnoticedStepMillis && pause <= kMaxUnnoticedPause) return;
   wall_offset_ms_ += step_ms;
   if (correction_ms_) *correction_ms_ -= step_ms;
-  if (pause > kMaxExtrapolatedPause) correction_ms_.reset();
+  if (pause > kMaxUnnoticedPause) correction_ms_.reset();
+  max_offset_ms_.reset();
   is_confirmed_ = false;
   ++discontinuity_count_;
   changed_.NotifyAll();
 }
 
 void ShardClock::Confirm(int64_t correction_ms) {
+  if (!correction_ms_ || std::abs(correction_ms - *correction_ms_) > kMaxAdjustmentMillis) {
+    ++step_count_;
+  }
   correction_ms_ = correction_ms;
   if (!std::exchange(is_confirmed_, true)) changed_.NotifyAll();
+}
+
+void ShardClock::RevokeConfirmation() {
+  if (std::exchange(is_confirmed_, false)) changed_.NotifyAll();
+}
+
+std::optional<UnixMillis> ShardClock::GetMaxTime() const {
+  if (is_confirmed_ || !max_offset_ms_) return std::nullopt;
+  return checked_wall_time_ + *max_offset_ms_;
+}
+
+Task<bool> ShardClock::WaitForVote() {
+  const uint64_t vote = ++requested_vote_;
+  const MonotonicTime deadline = runtime_.Now() + kVoteTimeout;
+  vote_requested_.NotifyAll();
+  while (completed_vote_ < vote) {
+    if (!co_await vote_completed_.Wait(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+void ShardClock::CompleteVote(uint64_t vote) {
+  if (vote <= completed_vote_) return;
+  completed_vote_ = vote;
+  vote_completed_.NotifyAll();
 }
 
 }  // namespace pinkv

@@ -1,8 +1,9 @@
 // The time that a copy's machine and its peers agree on. See journal/clock-jumps.md.
 //
 // It is the wall clock plus a correction, which replication/clock_monitor.h measures. A step of the
-// wall clock against the monotonic one, or a long pause, is a discontinuity: the correction is then
-// only an extrapolation, and there is no agreed time until it is confirmed again.
+// wall clock against the monotonic one, or a long pause, is a discontinuity: there is no agreed
+// time until it is confirmed again. After a step the correction remains as an extrapolation. A
+// pause cannot be told from a jump of both clocks, so it leaves none.
 #pragma once
 
 #include <optional>
@@ -12,12 +13,20 @@
 
 namespace pinkv {
 
+inline std::unexpected<Error> MakeUnconfirmedClockError() {
+  return MakeError(ErrorCode::kUnavailable,
+                   "no other machine has confirmed the clock of the shard's primary");
+}
+
 class ShardClock {
  public:
   // After RequireAgreement, CheckContinuity is called at least this often.
   static constexpr Duration kCheckInterval = 200ms;
+  // A larger change of the agreed time is a step.
+  static constexpr int64_t kMaxAdjustmentMillis = 1000;
 
-  explicit ShardClock(Runtime& runtime) : runtime_(runtime), changed_(runtime) {}
+  explicit ShardClock(Runtime& runtime)
+      : runtime_(runtime), changed_(runtime), vote_requested_(runtime), vote_completed_(runtime) {}
 
   // Until this call the wall clock is the agreed time.
   void RequireAgreement();
@@ -36,12 +45,33 @@ class ShardClock {
   void CheckContinuity();
   // `correction_ms` was measured since the last discontinuity.
   void Confirm(int64_t correction_ms);
+  // Ends the agreed time. The correction remains as an extrapolation.
+  void RevokeConfirmation();
   bool is_confirmed() const { return is_confirmed_; }
   // Nullopt if there is nothing to extrapolate from.
   std::optional<int64_t> correction_ms() const { return correction_ms_; }
   uint64_t discontinuity_count() const { return discontinuity_count_; }
   // Notified when is_confirmed() or discontinuity_count() changes.
   Notifier& changed() { return changed_; }
+
+  // Without an agreed time, the latest time that any clock shows: a later deadline has not passed.
+  // Nullopt while a vote is running, whose result requests should wait for.
+  std::optional<UnixMillis> GetMaxTime() const;
+  // Valid until the next discontinuity.
+  void set_max_offset_ms(std::optional<int64_t> offset_ms) { max_offset_ms_ = offset_ms; }
+
+  // Whether the other machines' clocks are likely to step without a sign on this one. A new
+  // deadline then needs a vote of its own, because the periodic one may be outdated.
+  bool is_provisional() const { return is_provisional_; }
+  void set_provisional(bool is_provisional) { is_provisional_ = is_provisional; }
+  // Counts the confirmations that may have been a step of the agreed time.
+  uint64_t step_count() const { return step_count_; }
+  // Waits for a vote on readings that were requested after this call. False after a timeout.
+  Task<bool> WaitForVote();
+  // For the monitor. Votes are numbered from 1.
+  uint64_t requested_vote() const { return requested_vote_; }
+  Notifier& vote_requested() { return vote_requested_; }
+  void CompleteVote(uint64_t vote);
 
  private:
   Runtime& runtime_;
@@ -52,7 +82,14 @@ class ShardClock {
   MonotonicTime check_time_;
   int64_t wall_offset_ms_ = 0;  // Wall minus monotonic time, at the last discontinuity.
   uint64_t discontinuity_count_ = 0;
+  std::optional<int64_t> max_offset_ms_;
+  bool is_provisional_ = false;
+  uint64_t step_count_ = 0;
+  uint64_t requested_vote_ = 0;
+  uint64_t completed_vote_ = 0;
   Notifier changed_;
+  Notifier vote_requested_;
+  Notifier vote_completed_;
 };
 
 }  // namespace pinkv

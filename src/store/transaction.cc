@@ -1,6 +1,7 @@
 #include "store/transaction.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "store/paged_string.h"
 
@@ -30,8 +31,7 @@ Transaction::~Transaction() {
 }
 
 bool Transaction::TryBegin() {
-  if (!store_.writer_.UpdateTime() ||
-      !store_.transactions_.CanStart(entry_.slot, entry_.keys, entry_.mode)) {
+  if (!UpdateTime() || !store_.transactions_.CanStart(entry_.slot, entry_.keys, entry_.mode)) {
     return false;
   }
   Start();
@@ -42,14 +42,24 @@ Task<Status> Transaction::Begin() {
   if (TryBegin()) co_return Status{};
   LogWriter& writer = store_.writer_;
   do {
-    CO_RETURN_IF_ERROR(co_await writer.WaitForAgreedTime());
+    if (!UpdateTime()) CO_RETURN_IF_ERROR(co_await writer.WaitForAgreedTime());
     CO_RETURN_IF_ERROR(co_await store_.transactions_.WaitForAdmission(entry_));
-  } while (!writer.UpdateTime() || writer.IsTimeResetPending());
+  } while (!UpdateTime() || writer.IsTimeResetPending());
   Start();
   co_return Status{};
 }
 
 Task<> Transaction::PrepareLargeCommit() {
+  if (NeedsTimeConfirmation()) {
+    ShardClock& clock = store_.clock();
+    const bool is_confirmed = time_state_ == TimeState::kProvisional &&
+                              co_await clock.WaitForVote() && clock.is_confirmed() &&
+                              clock.step_count() == clock_step_count_;
+    time_state_ = is_confirmed ? TimeState::kConfirmed : TimeState::kRejected;
+    // Commit will fail. The wait keeps the caller from repeating the request in a busy loop.
+    if (!is_confirmed) std::ignore = co_await store_.writer_.WaitForAgreedTime();
+  }
+  if (!NeedsBatchMemory()) co_return;
   batch_memory_ =
       co_await PrefaultBatchMemory(runtime(), kBatchHeaderBytes + writes_->records().size());
 }
@@ -57,6 +67,9 @@ Task<> Transaction::PrepareLargeCommit() {
 Result<TransactionOutcome> Transaction::Commit() {
   PINKV_CHECK(entry_.is_linked(), "the transaction is not running");
   Status status = CheckSize();
+  if (status && depends_on_time_ && time_state_ != TimeState::kConfirmed) [[unlikely]] {
+    status = MakeUnconfirmedClockError();
+  }
   if (status && writes_) status = store_.resources_.CheckWrite(adds_data_);
   if (!status) [[unlikely]] {
     End();
@@ -117,6 +130,7 @@ bool Transaction::ConflictsByExpiry(const Key& key, const KeyInfo& info) {
 }
 
 bool Transaction::IsModified(const KeyWatch& watch) {
+  depends_on_time_ |= watch.first_expiry_ <= max_time_;
   if (!watch.IsModified(entry_.now)) return false;
   // The modification may be uncommitted.
   if (store_.is_writing()) required_address_ = store_.GetPendingEnd();
@@ -134,6 +148,7 @@ std::optional<KeyInfo> Transaction::Find(const Key& key) {
       info.reset();
     } else {
       info->expiry = GetDeadline(info->expiry);
+      depends_on_time_ |= info->expiry <= max_time_;
     }
   }
   if (entry_.mode == TransactionMode::kReadOnly) {
@@ -287,6 +302,15 @@ Status Transaction::CheckSize() const {
 void Transaction::Start() {
   entry_.now = store_.writer_.time();
   store_.transactions_.Start(entry_);
+  if (!store_.is_writing()) return;
+  const ShardClock& clock = store_.clock();
+  if (!clock.is_confirmed()) [[unlikely]] {
+    time_state_ = TimeState::kUnconfirmed;
+    max_time_ = clock.GetMaxTime().value_or(kMaxUnixMillis);
+  } else if (clock.is_provisional()) [[unlikely]] {
+    time_state_ = TimeState::kProvisional;
+    clock_step_count_ = clock.step_count();
+  }
 }
 
 // Rolls back the writes that Commit has not taken.

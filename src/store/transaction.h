@@ -8,6 +8,7 @@
 // meanwhile. A role change, a store failure, the loss of its slot or a reset of the shard's time
 // aborts a suspended transaction. It can still be used safely, but its results are meaningless, and
 // ReadValue, CheckSize and Commit fail.
+// Without an agreed time it can run, but commits only if its result does not depend on the time.
 // A running transaction can delay a replica's log, so it must never wait for a client.
 #pragma once
 
@@ -55,21 +56,20 @@ class Transaction {
   Transaction& operator=(const Transaction&) = delete;
   ~Transaction();
 
-  // Starts unless the slot is not kOwned, a key is locked or there is no agreed time.
+  // Starts unless the slot is not kOwned, a key is locked or a vote on the time is running.
   bool TryBegin();
   // Waits for locks and holds, in arrival order. Fails with kUnavailable if the slot is not owned
-  // or there is still no agreed time.
+  // or the vote is still running.
   Task<Status> Begin();
 
   // Adds the writes to the open batch and ends the transaction. After an error nothing was
-  // executed: kUnavailable if it was aborted or wrote on a store that is not writing,
-  // kLimitExceeded past kMaxTransactionBytes or the memory limit, kNoSpace if the disk is full.
+  // executed: kUnavailable if it was aborted, used an unconfirmed time or wrote on a store that is
+  // not writing, kLimitExceeded past kMaxTransactionBytes or the memory limit, kNoSpace if the disk
+  // is full.
   Result<TransactionOutcome> Commit();
-  // True if the writes are so large that Commit would be a long step without PrepareLargeCommit.
-  bool NeedsCommitPreparation() const {
-    return writes_ &&
-           writes_->records().size() >= std::max(kMinPrefaultedBytes, batch_memory_.size());
-  }
+  // True if the writes are so large that Commit would be a long step without PrepareLargeCommit, or
+  // if the result depends on a time that the other machines must first confirm.
+  bool NeedsCommitPreparation() const { return NeedsBatchMemory() || NeedsTimeConfirmation(); }
   Task<> PrepareLargeCommit();
 
   SlotId slot() const { return entry_.slot; }
@@ -82,8 +82,12 @@ class Transaction {
   // True if it failed on a replica, and only the primary can tell whether its keys have expired.
   bool needs_primary() const { return needs_primary_; }
 
-  // Fixed at the start: the time that the primary would log, or a replica's logged time.
-  UnixMillis now() const { return entry_.now; }
+  // Fixed at the start: the time that the primary would log, or a replica's logged time. A call
+  // makes the result depend on the time.
+  UnixMillis now() {
+    depends_on_time_ = true;
+    return entry_.now;
+  }
   Runtime& runtime() const { return store_.core_.runtime; }
   // True if a key of `watch` was written or has expired since it was added, or if the copy's role
   // or the key's slot changed. Only the keys of this transaction stay unmodified until Commit.
@@ -129,6 +133,19 @@ class Transaction {
   Status CheckSize() const;
 
  private:
+  // Of entry_.now. See ShardClock.
+  enum class TimeState : uint8_t { kConfirmed, kProvisional, kUnconfirmed, kRejected };
+
+  bool NeedsBatchMemory() const {
+    return writes_ &&
+           writes_->records().size() >= std::max(kMinPrefaultedBytes, batch_memory_.size());
+  }
+  bool NeedsTimeConfirmation() const {
+    return depends_on_time_ &&
+           (time_state_ == TimeState::kUnconfirmed || time_state_ == TimeState::kProvisional);
+  }
+  // Returns false if there is neither an agreed time nor an upper bound for it.
+  bool UpdateTime() { return store_.writer_.UpdateTime() || store_.clock().GetMaxTime(); }
   bool ConflictsByExpiry(const Key& key, const KeyInfo& info);
   void RecordExpiredKey(const Key& key, UnixMillis stored_expiry);
   void Start();
@@ -154,6 +171,10 @@ class Transaction {
   std::unique_ptr<WriteSet> writes_;  // Null until the first write.
   bool adds_data_ = false;
   bool needs_primary_ = false;
+  bool depends_on_time_ = false;
+  TimeState time_state_ = TimeState::kConfirmed;
+  UnixMillis max_time_ = 0;           // If unconfirmed: no later deadline had passed at the start.
+  uint64_t clock_step_count_ = 0;     // If provisional: ShardClock::step_count at the start.
   CollectionId anchored_collection_;  // The last one that was spilled.
   LogAddress spill_end_;
   LogAddress required_address_;

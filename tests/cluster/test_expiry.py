@@ -12,6 +12,8 @@ from harness.resp import compute_slot
 
 DAY_SECONDS = 86400
 JUMP_SECONDS = 90 * DAY_SECONDS
+# How long a step of most clocks must last before a shard follows it.
+STEP_DELAY_SECONDS = 60
 RENEWAL_SCRIPT = """
 local function get_millis()
     local time = redis.call('TIME')
@@ -117,6 +119,19 @@ def test_two_voters_that_start_with_different_clocks_ask_etcd(start_cluster):
     check_new_deadlines(client)
 
 
+def test_short_jump_of_all_clocks_expires_nothing(start_cluster):
+    cluster = start_cluster(shard_count=1)
+    clocks = ShiftedClocks(cluster)
+    client = cluster.create_client()
+    client.execute_command("SET", "cart", "items", "EX", 30 * DAY_SECONDS)
+    for offset_seconds in (JUMP_SECONDS, 0):
+        for name in cluster.node_names:
+            clocks.set_offset(name, offset_seconds)
+        time.sleep(1)
+    assert client.execute_command("GET", "cart") == b"items"
+    check_new_deadlines(client)
+
+
 def test_deadlines_work_again_after_all_clocks_have_jumped_and_returned(cluster):
     clocks = ShiftedClocks(cluster)
     client = cluster.create_client()
@@ -124,6 +139,7 @@ def test_deadlines_work_again_after_all_clocks_have_jumped_and_returned(cluster)
     client.execute_command("SET", "{cart}year", "1", "EX", 365 * DAY_SECONDS)
     for name in cluster.node_names:
         clocks.set_offset(name, JUMP_SECONDS)
+    time.sleep(STEP_DELAY_SECONDS)
     wait_until(lambda: client.execute_command("GET", "cart") is None, "the cart expires")
     for name in cluster.node_names:
         clocks.set_offset(name, 0)

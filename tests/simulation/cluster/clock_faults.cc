@@ -6,6 +6,9 @@ namespace pinkv {
 namespace {
 
 constexpr int64_t kMaxToleranceMillis = 1000;
+// A host's forward jump up to this size moves its monotonic clock too, as a VM's clock source does.
+constexpr Duration kMaxMonotonicJump = 2s;
+constexpr Duration kMaxStepDelay = 60s;
 // How far a replica's view of expiry may lag its primary's clock.
 constexpr UnixMillis kMaxExpiryLagMillis = 10;
 
@@ -15,6 +18,11 @@ std::function<void()> ClockFaults::JumpHostClock(const SimulatedNode& node, Dura
   if (is_jump_active_) return nullptr;
   const std::string& host = node.options().advertised_host;
   MoveClocks(host, change);
+  if (change > 0s && change <= kMaxMonotonicJump) {
+    for (SimulatedNode& other : cluster_.nodes()) {
+      if (other.options().advertised_host == host) other.machine().JumpMonotonicClock(change);
+    }
+  }
   return [this, host, change] { MoveClocks(host, -change); };
 }
 
@@ -23,6 +31,12 @@ std::function<void()> ClockFaults::JumpAllClocks(Duration change) {
   MoveClocks("", change);
   cluster_jumps_.push_back({change / 1ms, kMaxUnixMillis});
   return [this, change] {
+    // To a shard whose copies all started during the jump, the return is a step of most clocks.
+    if (HasCopyAdoptedJump(change)) {
+      const Duration delay = std::min(std::chrono::abs(change), kMaxStepDelay);
+      delayed_effect_end_ =
+          std::max(delayed_effect_end_, cluster_.simulation().clock().now() + delay);
+    }
     MoveClocks("", -change);
     cluster_jumps_.back().end_time = cluster_.client_machine().GetUnixTime();
   };
@@ -32,6 +46,22 @@ Duration ClockFaults::DrawChange() {
   SeededRandom& random = cluster_.random();
   const auto size = random.DrawOneOf<Duration>({20ms, 80ms, 300ms, 2s, 1h, 90 * 24h});
   return size * random.DrawOneOf({-1, 1});
+}
+
+bool ClockFaults::HasDelayedEffects() const {
+  return cluster_.simulation().clock().now() < delayed_effect_end_;
+}
+
+bool ClockFaults::HasCopyAdoptedJump(Duration change) const {
+  if (std::abs(change / 1ms) <= kMaxToleranceMillis) return false;
+  for (SimulatedNode& node : cluster_.nodes()) {
+    if (!node.is_running()) continue;
+    for (const auto& [shard, record] : cluster_.GetView().shards) {
+      ServedCopy* copy = node.FindCopy(shard);
+      if (copy != nullptr && copy->store.clock().correction_ms() == 0) return true;
+    }
+  }
+  return false;
 }
 
 void ClockFaults::MoveClocks(const std::string& host, Duration change) {

@@ -1,4 +1,4 @@
-// Jumps of the nodes' wall clocks, and the errors of expiry that they excuse.
+// Jumps of the nodes' clocks, and the errors of expiry that they excuse.
 //
 // The clients' clock is the true time. The bounds follow from the injected faults alone, never from
 // a time that a server reports. One wrong machine excuses at most a second, however far it is off.
@@ -20,6 +20,8 @@ class ClockFaults {
   std::function<void()> JumpHostClock(const SimulatedNode& node, Duration change);
   std::function<void()> JumpAllClocks(Duration change);
   Duration DrawChange();
+  // Whether a shard that adopted a jump of all clocks may still be delaying their return.
+  bool HasDelayedEffects() const;
 
   // The earliest time by which a command that began at `start_time` may judge a key.
   UnixMillis GetMinTime(UnixMillis start_time) const;
@@ -34,8 +36,10 @@ class ClockFaults {
 
   // Moves the clocks of the nodes on `host`, or of all nodes if it is empty.
   void MoveClocks(const std::string& host, Duration change);
+  bool HasCopyAdoptedJump(Duration change) const;
 
   SimulatedCluster& cluster_;
+  MonotonicTime delayed_effect_end_;
   bool is_jump_active_ = false;
   int64_t tolerance_ms_ = 0;
   std::vector<ClusterJump> cluster_jumps_;

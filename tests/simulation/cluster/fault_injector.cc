@@ -74,7 +74,7 @@ bool FaultInjector::HasDelayedEffects() const {
   const auto is_restarting = [](const SimulatedNode& node) {
     return !node.is_running() || node.is_stopping();
   };
-  return cluster_.simulation().clock().now() < delayed_effect_end_ ||
+  return cluster_.simulation().clock().now() < delayed_effect_end_ || clocks_.HasDelayedEffects() ||
          cluster_.metadata().has_pending_transactions() ||
          std::ranges::any_of(cluster_.nodes(), is_restarting);
 }

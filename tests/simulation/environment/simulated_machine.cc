@@ -68,6 +68,12 @@ void SimulatedMachine::Resume() {
   ScheduleTurn();
 }
 
+void SimulatedMachine::JumpMonotonicClock(Duration offset) {
+  PINKV_CHECK(offset >= 0s, "a monotonic clock cannot jump by {} ms", offset / 1ms);
+  stopped_duration_ -= offset;
+  ScheduleTurn();
+}
+
 void SimulatedMachine::ScheduleTurn() {
   if (std::exchange(is_turn_scheduled_, true)) return;
   clock_.ScheduleAfter(simulation_.random().DrawDuration(kMinTurnDuration, kMaxTurnDuration),
@@ -76,7 +82,7 @@ void SimulatedMachine::ScheduleTurn() {
 
 void SimulatedMachine::ScheduleTimer() {
   const MonotonicTime deadline = GetNextDeadline();
-  if (deadline >= timer_event_time_ - stopped_duration_) return;
+  if (deadline == kNoDeadline || deadline + stopped_duration_ >= timer_event_time_) return;
   timer_event_time_ = deadline + stopped_duration_;
   clock_.ScheduleAt(timer_event_time_, [this, time = timer_event_time_] {
     if (time != timer_event_time_) return;

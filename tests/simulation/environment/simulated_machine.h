@@ -51,6 +51,8 @@ class SimulatedMachine final : public Runtime {
 
   // `offset` may be negative.
   void JumpWallClock(Duration offset) { wall_clock_offset_ += offset; }
+  // Leaves the wall clock alone. `offset` is not negative. The timers that it passes fire.
+  void JumpMonotonicClock(Duration offset);
 
   // Called after each turn, outside of every task and before the turn's output is sent.
   void SetTurnObserver(std::function<void()> observer) { turn_observer_ = std::move(observer); }
@@ -74,7 +76,7 @@ class SimulatedMachine final : public Runtime {
   MonotonicTime stopwatch_;
   bool is_paused_ = false;
   std::optional<MonotonicTime> clock_stop_time_;
-  Duration stopped_duration_ = 0s;
+  Duration stopped_duration_ = 0s;  // Less the jumps of the monotonic clock.
   Duration wall_clock_offset_ = 1'800'000'000s;
   std::vector<std::move_only_function<void()>> posted_;
   std::function<void()> turn_observer_;

@@ -137,7 +137,15 @@ TEST(FileShippingScenario, ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate)
     scenario.faults().RunAtProbe(
         step, [&](auto& node) { scenario.InjectFault(FaultKind::kPowerLoss, node, 100ms); });
     scenario.WriteUntilProbe(step);
+    const uint64_t sent_bytes = scenario.remaining->machine().sent_bytes();
+    const uint64_t download_count = scenario.GetProbeCount("sync.downloaded");
     scenario.RunFor(kDownloadTime / 2);
+    EXPECT_EQ(scenario.GetProbeCount("sync.downloaded"), download_count + 1);
+    // The number of further updates varies, but they too must fit the bytes of that interval.
+    scenario.WaitUntil("the sync ends",
+                       [&] { return scenario.GetProbeCount("sync.installed") > 0; });
+    EXPECT_LT(scenario.remaining->machine().sent_bytes() - sent_bytes,
+              scenario.options().node.max_transfer_bytes_per_second * (kDownloadTime / 2s));
     EXPECT_EQ(scenario.GetProbeCount("sync.installed"), 1);
     scenario.HealAndCheckConvergence();
   }

@@ -33,5 +33,27 @@ TEST(ClockVoteTest, TieGoesToTheClockThatContinuesTheAgreedTime) {
   EXPECT_EQ(BreakClockTie(300, std::nullopt), 150);
 }
 
+TEST(ClockVoteTest, ReadingVotesOnlyIfBothEndsAreNearItsOffset) {
+  EXPECT_EQ(EstimateOffset({-350, 350}), 0);
+  EXPECT_EQ(EstimateOffset({200, 500}), 200);
+  EXPECT_EQ(EstimateOffset({kHourMillis - 350, kHourMillis + 350}), kHourMillis);
+  EXPECT_EQ(EstimateOffset({-1500, 100}), std::nullopt);
+  EXPECT_EQ(EstimateOffset({90, 480}), std::nullopt);
+}
+
+TEST(ClockVoteTest, SlowReadingVerifiesOnlyAnExtrapolationThatItContains) {
+  EXPECT_EQ(VerifyExtrapolation({-680, 520}, -80), 0);
+  EXPECT_EQ(VerifyExtrapolation({kHourMillis - 600, kHourMillis + 600}, kHourMillis), kHourMillis);
+  EXPECT_EQ(VerifyExtrapolation({-600, 600}, -3000), std::nullopt);
+  EXPECT_EQ(VerifyExtrapolation({-1500, 100}, 0), std::nullopt);
+}
+
+TEST(ClockVoteTest, ExtrapolationsMustAgreeAndOneMustBeNarrow) {
+  using Ranges = std::vector<OffsetRange>;
+  EXPECT_EQ(FindCommonExtrapolation(Ranges{{0, 0}, {300, 310}}), 0);
+  EXPECT_EQ(FindCommonExtrapolation(Ranges{{0, 0}, {600, 610}}), std::nullopt);
+  EXPECT_EQ(FindCommonExtrapolation(Ranges{{-1500, 100}}), std::nullopt);
+}
+
 }  // namespace
 }  // namespace pinkv

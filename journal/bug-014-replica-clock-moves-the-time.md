@@ -1,0 +1,27 @@
+# Bug 14: with one node down, one clock moved the shard's time without bound
+
+**Found by** an independent tester (model), history.
+
+**Symptom.** With one of three nodes down, five jumps of 4 s of the replica's clocks expired a key with `EX 40` after 20 s. A clock that ran 8% fast
+did the same gradually. `wrong_clock` named the correct node.
+
+**Cause.** A tie went to the latest extrapolation. The copy then adopted the other's wall clock at each poll, so the extrapolations never diverged. An
+undecided tie left the clock confirmed, and etcd was asked only by an unconfirmed one.
+
+**Fix.**
+
+- Extrapolations decide a tie only if they agree within 400 ms. A copy keeps its correction during a tie, so drift makes them diverge.
+- An undecided tie revokes the confirmation, and so do 4 s without evidence.
+- etcd is asked for as long as a tie lasts, also by a confirmed copy. An unconfirmed copy accepts a single machine's extrapolation only after etcd has failed.
+
+**Tests.** `ClockConfirmationScenario`: `OneOfTwoMachinesJumpsRepeatedly`, `OneOfTwoMachinesDrifts`, `RestartedCopyDoesNotAdoptAClockThatDriftedAlone`.
+
+**Cost.** Without a third machine, drift ends in `TRYAGAIN` for requests that depend on the time. During a tie, each copy measures etcd's clock every few seconds.
+
+**Rejected.** Preferring the copy without a gap misses drift, which has none. Preferring the own extrapolation lets a drifting primary confirm itself.
+
+**Limit.** If a host drifts while no other machine answers, not even etcd, nothing can measure that. Its copies, and a restarted peer, then follow it.
+
+**Two unrelated scenarios** failed once the new polls had changed their traces. `SyncLeavesASourceThatHasLostItsDisk` had its three offers, but subtracted
+one for a priority raised before any offer; it now also counts the running downloads. `ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate` kept its files,
+but a third update ended 70 ms after its limit; the limit now covers the resumed download, and the updates must fit the same number of bytes.

@@ -1,0 +1,19 @@
+# Bug 16: deadlines were wrong for 200 ms after most clocks returned
+
+**Found by** an independent tester (model), migration.
+
+**Symptom.** All clocks jumped by 90 days and returned, the primary's first. `SET EXAT now+3600` then answered OK and stored nothing, and `PX 500` lasted 90 days.
+
+**Cause.** The primary learns of its peers' steps by polling, every 200 ms.
+
+**Fix.** A short jump is [no longer followed](bug-015-short-jump-of-most-clocks.md). After a followed one, and while the primary's own clock is wrong, the
+time is provisional: a transaction that uses it waits before its commit for a vote on readings requested after its start, and runs again if the time has stepped.
+
+**Test.** `ClockConfirmationScenario.DeadlinesWorkAsSoonAsMostClocksHaveReturned`, with both directions, and the primary returning first or not at all.
+
+**Cost.** One more round trip for each command that sets or reports a TTL, also within a pipeline, for 60 times the step's size and at most an hour.
+
+**Rejected.** A step counter in acknowledgements arrives after the write is in the log. An announcement by the peer only shortens the window. A vote
+for every TTL at all times would slow the main workload for good.
+
+**Limit.** If the jump lasted over an hour or the primary started during it, and the others return before it does, the primary acts as if they had returned up to 200 ms later.

@@ -1,0 +1,42 @@
+// Delays a step of most wall clocks that no monotonic clock supports, so that a short one expires
+// no key. See journal/clock-jumps.md.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "io/runtime.h"
+#include "replication/clock_vote.h"
+
+namespace pinkv {
+
+class ClockStepFilter {
+ public:
+  explicit ClockStepFilter(Runtime& runtime) : runtime_(runtime) {}
+
+  // Records the result of a vote, and returns whether the shard's time may follow it. A step away
+  // from all `extrapolations` must first last as long as it is large, or a minute. A return from
+  // the last accepted step is accepted at once.
+  bool AcceptCorrection(int64_t correction_ms, std::span<const OffsetRange> extrapolations);
+  // The size of the step for which AcceptCorrection last returned false, or zero.
+  int64_t GetPendingStepMillis() const { return pending_step_ ? pending_step_->size_ms : 0; }
+  // Whether a step was accepted so recently that the clocks are expected to return from it.
+  bool MayClocksReturn() const { return runtime_.Now() < return_deadline_; }
+
+ private:
+  // An origin is the Unix time at which the own monotonic clock was zero.
+  struct Step {
+    UnixMillis origin = 0;
+    int64_t size_ms = 0;
+    MonotonicTime start_time;
+
+    Duration GetDelay() const;
+  };
+
+  Runtime& runtime_;
+  std::optional<Step> pending_step_;
+  UnixMillis previous_origin_ = 0;  // Before the last accepted step.
+  MonotonicTime return_deadline_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,219 @@
+// What may confirm a shard's time: jumps of monotonic clocks, drift, slow links and steps of most
+// clocks. Every expectation is in the clients' time, which is the true one.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/clock_scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+class ClockConfirmationScenario : public ClockScenario {
+ public:
+  explicit ClockConfirmationScenario(std::string_view name)
+      : ClockScenario(name, {.node_count = 3, .shard_count = 1}) {}
+
+  // Returns the primary or the replica that remains.
+  SimulatedNode& CrashOneReplica(bool returns_primary) {
+    const std::vector<SimulatedNode*> replicas = FindReplicaNodes();
+    replicas[0]->Crash();
+    RunFor(5s);
+    return returns_primary ? GetPrimary() : *replicas[1];
+  }
+  void SetRoundTrip(Duration round_trip) {
+    for (const SimulatedNode& from : nodes()) {
+      for (const SimulatedNode& to : nodes()) {
+        if (&from == &to) continue;
+        simulation().network().SetLinkDelay(from.name(), to.name(), round_trip / 2);
+      }
+    }
+  }
+  // Runs for `duration`, and returns the largest error of any copy's agreed time.
+  int64_t MeasureMaxErrorMillis(Duration duration) {
+    int64_t error_ms = 0;
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 1ms, RunFor(1ms)) {
+      for (SimulatedNode& node : nodes()) {
+        ServedCopy* copy = node.is_running() ? node.FindCopy(source_shard()) : nullptr;
+        if (copy == nullptr) continue;
+        const UnixMillis time = copy->store.clock().ReadAgreedTime().value_or(GetTime());
+        error_ms = std::max(error_ms, std::abs(time - GetTime()));
+      }
+    }
+    return error_ms;
+  }
+  // Both clocks of `node` run 8% fast for `duration`.
+  int64_t MeasureMaxErrorMillisUnderDrift(SimulatedNode& node, Duration duration) {
+    int64_t error_ms = 0;
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 100ms) {
+      JumpBothClocks(node, 8ms);
+      error_ms = std::max(error_ms, MeasureMaxErrorMillis(100ms));
+    }
+    return error_ms;
+  }
+  void ExpectTimeDependentRequestsToFail() {
+    EXPECT_THAT(Call({"SET", MakeKey("plain"), "1"}), HasSubstr("OK"));
+    EXPECT_THAT(Call({"GET", MakeKey("cart")}), HasSubstr("TRYAGAIN"));
+    EXPECT_THAT(Call({"SET", MakeKey("lock"), "1", "PX", "500"}), HasSubstr("TRYAGAIN"));
+    EXPECT_THAT(RunAdminCommand({"status"}), HasSubstr("unconfirmed_clock"));
+  }
+};
+
+TEST(ClockConfirmationScenario, JumpOfBothClocksDoesNotConfirmItself) {
+  for (const Duration change : {1500ms, 4000ms, 20'000ms}) {
+    ClockConfirmationScenario scenario(fmt::format("both clocks jump by {} ms", change / 1ms));
+    SimulatedNode& primary = scenario.GetPrimary();
+    // One replica's reading arrives well before the other's.
+    scenario.simulation().network().SetLinkDelay(scenario.FindReplicaNodes()[0]->name(),
+                                                 primary.name(), 20ms);
+    ClockScenario::JumpBothClocks(primary, change);
+    EXPECT_LE(scenario.MeasureMaxErrorMillis(3s), 100);
+    scenario.ExpectCartAndWorkingDeadlines();
+  }
+}
+
+TEST(ClockConfirmationScenario, OneOfTwoMachinesJumpsRepeatedly) {
+  for (const bool is_primary_wrong : {true, false}) {
+    ClockConfirmationScenario scenario(fmt::format("repeated jumps, {}", is_primary_wrong));
+    SimulatedNode& node = scenario.CrashOneReplica(is_primary_wrong);
+    for (int count = 0; count < 3; ++count) {
+      ClockScenario::JumpBothClocks(node, 4s);
+      EXPECT_LE(scenario.MeasureMaxErrorMillis(5s), 500);
+    }
+    scenario.ExpectCartAndWorkingDeadlines();
+  }
+}
+
+TEST(ClockConfirmationScenario, OneOfTwoMachinesDrifts) {
+  for (const bool has_etcd : {true, false}) {
+    for (const bool is_primary_wrong : {true, false}) {
+      ClockConfirmationScenario scenario(fmt::format("drift, {}, {}", has_etcd, is_primary_wrong));
+      SimulatedNode& node = scenario.CrashOneReplica(is_primary_wrong);
+      scenario.metadata().SetAvailable(has_etcd);
+      EXPECT_LE(scenario.MeasureMaxErrorMillisUnderDrift(node, 40s), 1000);
+      EXPECT_THAT(scenario.Call({"SET", scenario.MakeKey("lock"), "1", "PX", "500"}),
+                  HasSubstr(has_etcd ? "OK" : "TRYAGAIN"));
+      EXPECT_TRUE(scenario.HasCart());
+    }
+  }
+}
+
+TEST(ClockConfirmationScenario, RestartedCopyDoesNotAdoptAClockThatDriftedAlone) {
+  ClockConfirmationScenario scenario("drift without peers");
+  SimulatedNode& replica = scenario.CrashOneReplica(/*returns_primary=*/false);
+  replica.Crash();
+  EXPECT_LE(scenario.MeasureMaxErrorMillisUnderDrift(scenario.GetPrimary(), 30s), 1000);
+  replica.Start();
+  EXPECT_LE(scenario.MeasureMaxErrorMillis(15s), 500);
+  scenario.ExpectCartAndWorkingDeadlines();
+}
+
+TEST(ClockConfirmationScenario, SlowLinksConfirmASmallStep) {
+  for (const Duration round_trip : {340ms, 700ms, 1200ms}) {
+    ClockConfirmationScenario scenario(fmt::format("a step at {} ms", round_trip / 1ms));
+    // A sudden delay would cause an election.
+    for (int step = 1; step <= 4; ++step, scenario.RunFor(2s)) {
+      scenario.SetRoundTrip(round_trip * step / 4);
+    }
+    scenario.GetPrimary().machine().JumpWallClock(80ms);
+    EXPECT_THAT(scenario.Call({"SET", scenario.MakeKey("lock"), "1", "EX", "10"}), HasSubstr("OK"));
+  }
+}
+
+TEST(ClockConfirmationScenario, SlowLinksConfirmARestartedCopy) {
+  ClockConfirmationScenario scenario("a restart with slow links");
+  scenario.SetRoundTrip(600ms);
+  SimulatedNode& replica = *scenario.FindReplicaNodes()[0];
+  scenario.RestartNodes({&replica});
+  scenario.RunFor(10s);
+  EXPECT_EQ(replica.FindCopy(scenario.GetOwner())->store.clock().ReadAgreedTime(),
+            scenario.GetTime());
+}
+
+TEST(ClockConfirmationScenario, SlowRequestsDoNotHideAJumpOfBothClocks) {
+  ClockConfirmationScenario scenario("a jump within the round trip");
+  SimulatedNode& primary = scenario.GetPrimary();
+  for (const SimulatedNode* replica : scenario.FindReplicaNodes()) {
+    scenario.simulation().network().SetLinkDelay(primary.name(), replica->name(), 1600ms);
+  }
+  ClockScenario::JumpBothClocks(primary, 1500ms);
+  EXPECT_LE(scenario.MeasureMaxErrorMillis(10s), 500);
+}
+
+TEST(ClockConfirmationScenario, ShortJumpOfMostClocksExpiresNothing) {
+  // The bits select the primary and the two replicas.
+  for (const unsigned node_mask : {0b110U, 0b011U, 0b111U}) {
+    for (const Duration duration : {1s, 50s}) {
+      ClockConfirmationScenario scenario(fmt::format("{:b} for {} s", node_mask, duration / 1s));
+      std::vector<SimulatedNode*> members = scenario.FindReplicaNodes();
+      members.insert(members.begin(), &scenario.GetPrimary());
+      for (const Duration change : {kJump, -kJump}) {
+        for (size_t index = 0; index < members.size(); ++index) {
+          if ((node_mask >> index & 1) != 0) members[index]->machine().JumpWallClock(change);
+        }
+        EXPECT_LE(scenario.MeasureMaxErrorMillis(change == kJump ? duration : 10ms), 100);
+      }
+      scenario.ExpectCartAndWorkingDeadlines();
+    }
+  }
+}
+
+TEST(ClockConfirmationScenario, TwoCopiesThatRestartWithWrongClocksExpireNothing) {
+  ClockConfirmationScenario scenario("two restarts with wrong clocks");
+  const std::vector<SimulatedNode*> replicas = scenario.FindReplicaNodes();
+  for (SimulatedNode* replica : replicas) replica->machine().JumpWallClock(kJump);
+  scenario.RestartNodes(replicas);
+  EXPECT_LE(scenario.MeasureMaxErrorMillis(5s), 100);
+  for (SimulatedNode* replica : replicas) replica->machine().JumpWallClock(-kJump);
+  scenario.ExpectCartAndWorkingDeadlines();
+}
+
+TEST(ClockConfirmationScenario, LastingStepIsFollowedAndNoDeadlineIsJudgedBefore) {
+  ClockConfirmationScenario scenario("a lasting step");
+  const std::string yearly = scenario.MakeKey("yearly");
+  scenario.Call({"SET", yearly, "1", "EX", std::to_string(365 * 24h / 1s)});
+  scenario.JumpAllClocks(kJump);
+  scenario.ExpectTimeDependentRequestsToFail();
+  EXPECT_EQ(scenario.Call({"EXISTS", yearly}), "1");
+  scenario.RunFor(kStepAcceptanceDelay);
+  EXPECT_FALSE(scenario.HasCart());
+}
+
+TEST(ClockConfirmationScenario, DeadlinesWorkAsSoonAsMostClocksHaveReturned) {
+  for (const Duration change : {kJump, -kJump}) {
+    for (const bool is_primary_first : {true, false}) {
+      ClockConfirmationScenario scenario(
+          fmt::format("a return from {} s, {}", change / 1s, is_primary_first));
+      scenario.JumpAllClocks(change);
+      scenario.RunFor(kStepAcceptanceDelay + 2s);
+      if (is_primary_first) scenario.GetPrimary().machine().JumpWallClock(-change);
+      scenario.RunFor(250ms);
+      for (SimulatedNode* node : scenario.FindReplicaNodes())
+        node->machine().JumpWallClock(-change);
+      const std::string lock = scenario.MakeKey("lock");
+      const UnixMillis expected_deadline = scenario.GetTime() + 10'000;
+      EXPECT_THAT(scenario.Call({"SET", lock, "1", "EX", "10"}), HasSubstr("OK"));
+      scenario.RunFor(2s);
+      EXPECT_LE(std::abs(std::stoll(scenario.Call({"PEXPIRETIME", lock})) - expected_deadline),
+                400);
+    }
+  }
+}
+
+TEST(ClockConfirmationScenario, PrimaryIsReplacedWhileAReplicaHasAWrongClock) {
+  ClockScenario scenario("a replacement with a wrong clock", {.node_count = 4, .shard_count = 1});
+  SimulatedNode& replica = *scenario.FindReplicaNodes()[0];
+  replica.machine().JumpWallClock(450ms);
+  scenario.RunFor(2s);
+  const std::string replaced = scenario.GetPrimary().name();
+  scenario.SubmitAdminCommand({"replace-node", replaced, scenario.FindSpareNode().name()});
+  scenario.RunFor(5s);
+  for (const auto& [id, operation] : scenario.GetView().operations) {
+    EXPECT_EQ(operation.record.state, OperationState::kSucceeded);
+  }
+  EXPECT_NE(scenario.GetPrimary().name(), replaced);
+  EXPECT_NE(&scenario.GetPrimary(), &replica);
+}
+
+}  // namespace
+}  // namespace pinkv
