@@ -54,16 +54,17 @@ Placement alone leaves two-host clusters, and hours of convergence, exposed.
 | Option | Verdict (reasoned) |
 | --- | --- |
 | Count only the voters on other hosts, and drop the local pair from the seal rule | The last copy could then recover unaided. But the seal rule would depend on addresses that change within an epoch, and on the old primary's version; promotions would need a wait of their own. The model covers none of that. |
-| Never demote the last remote voter | A two-host cluster would stop whenever either host does. |
+| Never demote the last remote voter | A two-host cluster stops whenever either host does. Rejected at first, and added for [bug 31](bug-031-writes-on-one-host.md), because the demotion lost writes. |
 | Keep the quorum, and also wait for any remote voter | Chosen. It only delays commits, so the model's proof stands. |
 
-The price: if the only remote voter fails, writes wait for its demotion, which needs etcd. That
-demotion comes after 1 s instead of 3 s. After the loss of the host with two copies the survivor has
+The price: if the only remote voter fails, writes wait until it returns or is drained. Promotions
+needed a wait of their own after all ([bug 30](bug-030-remote-voter-promoted-early.md)).
+After the loss of the host with two copies the survivor has
 every acknowledged write, but the operator must still run `recover-shard`.
 
 Two details were found by reading. Activation commits the epoch record, and with it the old
-primary's last writes, so a candidate waits 1 s for a remote holder and otherwise demotes the remote
-voters in the same swap. And "caught up" limited a replica's unapplied log to 16 MiB, including the
+primary's last writes, so a candidate waits for a remote holder. Only if the placement is on one host
+does it demote the remote voters after 1 s, in the same swap. And "caught up" limited a replica's unapplied log to 16 MiB, including the
 uncommitted part: with commits blocked, the local replica could have lost that state, and the dead
 voter could then never have been demoted.
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "metadata/failure_domains.h"
 #include "placement/host_spread.h"
 #include "placement/node_selection.h"
 
@@ -60,7 +61,7 @@ class MoveScheduler {
     for (const auto& [shard, placement] : view_.placements) {
       for (const std::string& node : placement.record.nodes) {
         if (view_.nodes.contains(node) && NeedsRepair(view_.nodes.at(node).record)) {
-          TryEvacuate(selector, shard, node);
+          TryRepair(selector, shard, node);
         }
       }
     }
@@ -69,7 +70,7 @@ class MoveScheduler {
   void ScheduleRepair(ShardId shard, const std::string& source,
                       const std::vector<std::string>& excluded_nodes) {
     NodeSelector selector(view_, excluded_nodes);
-    if (CheckRepairAllowed(view_)) TryEvacuate(selector, shard, source);
+    if (CheckRepairAllowed(view_)) TryRepair(selector, shard, source);
   }
 
   void ScheduleOperations(OperationType type) {
@@ -152,11 +153,27 @@ class MoveScheduler {
     }
   }
 
-  // If the best node is at its limit, the move waits for it, so that hosts and zones stay distinct.
-  bool TryEvacuate(NodeSelector& selector, ShardId shard, const std::string& source) {
+  std::vector<std::string> ListPeers(ShardId shard, const std::string& source) const {
     std::vector<std::string> peers = GetPlacement(shard).nodes;
     std::erase(peers, source);
-    const std::optional<std::string> target = selector.SelectNode(peers);
+    return peers;
+  }
+
+  // Only an operator may reduce a placement to one host, because commits then need only that host.
+  void TryRepair(NodeSelector& selector, ShardId shard, const std::string& source) {
+    std::vector<std::string> nodes = ListPeers(shard, source);
+    const std::optional<std::string> target = selector.SelectNode(nodes);
+    if (!target) return;
+    nodes.push_back(*target);
+    if (CountFailureDomains(view_, nodes).host_count > 1 ||
+        CountFailureDomains(view_, GetPlacement(shard).nodes).host_count == 1) {
+      TryMove(shard, source, *target);
+    }
+  }
+
+  // If the best node is at its limit, the move waits for it, so that hosts and zones stay distinct.
+  bool TryEvacuate(NodeSelector& selector, ShardId shard, const std::string& source) {
+    const std::optional<std::string> target = selector.SelectNode(ListPeers(shard, source));
     return target && TryMove(shard, source, *target);
   }
 

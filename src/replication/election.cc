@@ -189,15 +189,32 @@ class Election {
     return MakeActivatedRecord(metadata_.record(), epoch_, self_, GetSealedMembers(), holders);
   }
 
+  ShardRecord PlanActivationWithDemotions(const std::set<CopyId>& holders) const {
+    ShardRecord activated = PlanActivation(holders);
+    const std::set<CopyId> demoted_voters = FindAwaitedRemoteVoters(activated, holders);
+    for (Member& member : activated.members) {
+      if (demoted_voters.contains(member.copy)) member.is_voter = false;
+    }
+    return activated;
+  }
+
+  bool CanActivate(const std::set<CopyId>& holders, bool may_demote_remote_voters) const {
+    return !holders.empty() &&
+           (may_demote_remote_voters ||
+            FindAwaitedRemoteVoters(PlanActivation(holders), holders).empty()) &&
+           !ReducesVotersToOneHost(*context_.cluster.view(), metadata_.placement(),
+                                   metadata_.record(), PlanActivationWithDemotions(holders));
+  }
+
   // Waits as long as some member responds, since that member may need a full sync first.
+  // If the voters must span two hosts, that includes the wait for a holder on another host.
   Task<Result<std::set<CopyId>>> WaitForEpochRecordHolders(Primary& primary) {
     MonotonicTime deadline = context_.runtime.Now() + kPeerTimeout;
     const MonotonicTime remote_deadline = context_.runtime.Now() + kRemoteDemotionLag;
     while (context_.runtime.Now() < deadline && metadata_.record().reserved_epoch == epoch_ &&
            !primary.IsLocalDiskLagging()) {
-      if (auto holders = primary.FindEpochRecordHolders();
-          !holders.empty() && (context_.runtime.Now() >= remote_deadline ||
-                               FindAwaitedRemoteVoters(PlanActivation(holders), holders).empty())) {
+      if (auto holders = primary.FindEpochRecordHolders(); CanActivate(
+              holders, /*may_demote_remote_voters=*/context_.runtime.Now() >= remote_deadline)) {
         co_return holders;
       }
       if (primary.HasRecentAck(/*from_counted_voter=*/false)) {
@@ -220,12 +237,7 @@ class Election {
         co_return MakeError(ErrorCode::kConflict, "epoch {} superseded epoch {}",
                             record.reserved_epoch, epoch_);
       }
-      ShardRecord activated = PlanActivation(holders);
-      const std::set<CopyId> demoted_voters = FindAwaitedRemoteVoters(activated, holders);
-      for (Member& member : activated.members) {
-        if (demoted_voters.contains(member.copy)) member.is_voter = false;
-      }
-      swapped = co_await metadata_.Swap(std::move(activated), revision);
+      swapped = co_await metadata_.Swap(PlanActivationWithDemotions(holders), revision);
       if (!swapped) CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
     }
     participant_.ActivatePrimary(GetReplicaVoters(metadata_.record()));

@@ -2,7 +2,20 @@
 
 #include <algorithm>
 
+#include "metadata/failure_domains.h"
+
 namespace pinkv {
+namespace {
+
+size_t CountVoterHosts(const ShardRecord& record) {
+  std::set<std::string_view> hosts;
+  for (const Member& member : record.members) {
+    if (member.is_voter) hosts.insert(member.host);
+  }
+  return hosts.size();
+}
+
+}  // namespace
 
 std::set<CopyId> GetRemoteVoters(const ShardRecord& record, std::string_view host) {
   std::set<CopyId> voters;
@@ -18,6 +31,14 @@ std::set<CopyId> FindAwaitedRemoteVoters(const ShardRecord& activated,
       GetRemoteVoters(activated, activated.FindMember(activated.primary)->host);
   if (std::ranges::any_of(voters, [&](CopyId copy) { return holders.contains(copy); })) return {};
   return voters;
+}
+
+bool ReducesVotersToOneHost(const ClusterView& view, const PlacementRecord& placement,
+                            const ShardRecord& current, const ShardRecord& next) {
+  const bool commits_on_one_host = CountVoterHosts(current) == 1 &&
+                                   std::ranges::count_if(current.members, &Member::is_voter) > 1;
+  return !commits_on_one_host && CountVoterHosts(next) == 1 &&
+         CountFailureDomains(view, placement.nodes).host_count > 1;
 }
 
 }  // namespace pinkv

@@ -1,11 +1,12 @@
 // One host is one failure domain: while a shard's voters span two hosts, so does every commit.
+// Voters that span two hosts keep doing so while the placement does.
 // The rule only delays commits, so the seal rule does not depend on it.
 #pragma once
 
 #include <set>
 #include <string_view>
 
-#include "metadata/records.h"
+#include "metadata/cluster_view.h"
 
 namespace pinkv {
 
@@ -21,5 +22,10 @@ inline bool CanCommitAlone(CopyId copy, const std::set<CopyId>& remote_voters) {
 // among that record's `holders`: the candidate must wait for one, or demote them all.
 std::set<CopyId> FindAwaitedRemoteVoters(const ShardRecord& activated,
                                          const std::set<CopyId>& holders);
+
+// Whether `next` has all its voters on one host although `placement` spans several. False if the
+// shard already commits on one host in `current`: it serves while its first remote copy syncs.
+bool ReducesVotersToOneHost(const ClusterView& view, const PlacementRecord& placement,
+                            const ShardRecord& current, const ShardRecord& next);
 
 }  // namespace pinkv

@@ -1,8 +1,10 @@
 #include "replication/membership_manager.h"
 
 #include "base/logging.h"
+#include "metadata/failure_domains.h"
 #include "replication/handover.h"
 #include "replication/heartbeat_schedule.h"
+#include "replication/host_rule.h"
 #include "replication/seal_rule.h"
 #include "replication/timeouts.h"
 
@@ -46,10 +48,16 @@ std::optional<ShardRecord> MembershipManager::PlanChange() const {
   const ShardRecord& record = metadata_.record();
   if (record.epoch != primary_.epoch() || record.reserved_epoch != primary_.epoch()) return {};
   // After an unknown outcome, rewriting the record unchanged fences the earlier swap.
-  if (GetReplicaVoters(record) != primary_.quorum().counted_voters()) return record;
+  if (GetReplicaVoters(record) != primary_.quorum().counted_voters() ||
+      primary_.has_pending_remote_voters()) {
+    return record;
+  }
   ShardRecord next =
       PlanMembershipChange(record, metadata_.placement(), primary_.GetMemberHealth());
   if (next == record || RemovesVoterTooEarly(next)) return {};
+  if (ReducesVotersToOneHost(*context_.cluster.view(), metadata_.placement(), record, next)) {
+    return {};
+  }
   return next;
 }
 
@@ -71,13 +79,18 @@ Task<Status> MembershipManager::ChangeMembers() {
   const Revision revision = metadata_.versioned_record().revision;
   const std::set<CopyId> previous_voters = primary_.quorum().counted_voters();
   const std::set<CopyId> next_voters = GetReplicaVoters(*next);
+  const std::set<CopyId> pending_remote_voters = FindPendingRemoteVoters(*next);
 
   std::set<CopyId> remaining_voters = previous_voters;
-  if (std::erase_if(remaining_voters, [&](CopyId copy) { return !next_voters.contains(copy); })) {
-    const LogAddress commit_address = context_.store.commit_address();
+  const bool is_demotion =
+      std::erase_if(remaining_voters, [&](CopyId copy) { return !next_voters.contains(copy); }) > 0;
+  if (is_demotion || !pending_remote_voters.empty()) {
+    primary_.SetPendingRemoteVoters(pending_remote_voters);
     primary_.SetCountedVoters(remaining_voters);
-    context_.runtime.ReachProbe("membership.demoting");
-    if (const Status status = co_await WaitForCountedVoter(commit_address); !status) {
+    if (is_demotion) context_.runtime.ReachProbe("membership.demoting");
+    if (const Status status = co_await WaitForCountedVoter(context_.store.commit_address());
+        !status) {
+      primary_.SetPendingRemoteVoters({});
       primary_.SetCountedVoters(previous_voters);
       co_return status;
     }
@@ -86,6 +99,8 @@ Task<Status> MembershipManager::ChangeMembers() {
   context_.runtime.ReachProbe("membership.swapping");
   const Status status = co_await metadata_.Swap(*next, revision);
   if (status) {
+    // Not after a conflict, whose cause may be an earlier swap with an unknown outcome.
+    primary_.SetPendingRemoteVoters({});
     primary_.SetCountedVoters(next_voters);
     LogInfo("{}: the members are {}", context_.GetName(), DescribeMembers(*next));
     context_.runtime.ReachProbe("membership.changed");
@@ -95,9 +110,24 @@ Task<Status> MembershipManager::ChangeMembers() {
   co_return status;
 }
 
+std::set<CopyId> MembershipManager::FindPendingRemoteVoters(const ShardRecord& next) const {
+  const std::set<CopyId> current_voters = GetRemoteVoters(metadata_.record(), context_.self.host);
+  std::set<CopyId> next_voters = GetRemoteVoters(next, context_.self.host);
+  if (!current_voters.empty() && std::ranges::includes(next_voters, current_voters)) return {};
+  // Failed voters that were all drained would otherwise block each other's demotion.
+  MemberHealthMap health = primary_.GetMemberHealth();
+  const bool is_placed_on_one_host =
+      CountFailureDomains(*context_.cluster.view(), metadata_.placement().nodes).host_count == 1;
+  const auto is_failing = [&](CopyId copy) { return health[copy] == MemberHealth::kFailing; };
+  if (is_placed_on_one_host && std::ranges::all_of(next_voters, is_failing)) return {};
+  return next_voters;
+}
+
 Task<Status> MembershipManager::WaitForCountedVoter(LogAddress address) {
   const MonotonicTime deadline = context_.runtime.Now() + 2 * kCaughtUpLag;
-  while (primary_.quorum().GetReplicatedAddress() < address) {
+  const Quorum& quorum = primary_.quorum();
+  while ((primary_.has_pending_remote_voters() ? quorum.GetCommittableAddress()
+                                               : quorum.GetReplicatedAddress()) < address) {
     if (!co_await primary_.quorum_changed().Wait(deadline)) {
       co_return MakeError(ErrorCode::kTimeout, "no remaining voter holds address {}", address);
     }

@@ -1,7 +1,7 @@
 // A primary's changes to its shard's voters, and the handover of its role.
 //
 // Invariant: every counted voter is a voter in each version of the ShardRecord that etcd holds or
-// may still come to hold in this epoch.
+// may still come to hold in this epoch. If such a version has remote voters, one has every commit.
 #pragma once
 
 #include "replication/primary.h"
@@ -20,6 +20,9 @@ class MembershipManager {
   std::optional<ShardRecord> PlanChange() const;
   bool RemovesVoterTooEarly(const ShardRecord& next) const;
   Task<Status> ChangeMembers();
+  // The remote voters of `next`, if one of them must store the commit address before the swap.
+  std::set<CopyId> FindPendingRemoteVoters(const ShardRecord& next) const;
+  // Also waits for a pending remote voter, if there is one.
   Task<Status> WaitForCountedVoter(LogAddress address);
 
   CopyContext& context_;

@@ -61,6 +61,12 @@ void Primary::SetCountedVoters(std::set<CopyId> voters) {
   AdvanceCommit();
 }
 
+void Primary::SetPendingRemoteVoters(std::set<CopyId> voters) {
+  pending_remote_voters_ = std::move(voters);
+  remote_voters_revision_ = 0;
+  AdvanceCommit();
+}
+
 void Primary::StopServing() {
   has_stopped_serving_ = true;
   FlushFeeds(kDrainTimeout);
@@ -129,7 +135,14 @@ MemberHealthMap Primary::GetMemberHealth() const {
 uint64_t Primary::GetLagBytes(CopyId copy) const {
   const auto lease = std::ranges::find(state_.log_leases, copy, &LogLease::member);
   const LogAddress leased = lease == state_.log_leases.end() ? LogAddress{} : lease->address;
-  return store_.log().end().address - peers_.at(copy).sender->needed_address().value_or(leased);
+  const Peer& peer = peers_.at(copy);
+  LogAddress address = peer.sender->needed_address().value_or(leased);
+  // A stream resumes at the end of the replica's log, which may be only in its memory.
+  if (const Member* member = metadata_.record().FindMember(copy);
+      member != nullptr && member->is_voter) {
+    address = std::min(address, epoch_record_end_);
+  }
+  return store_.log().end().address - peer.durable_address.value_or(address);
 }
 
 bool Primary::IsLocalDiskLagging() const { return local_lag_.lag() >= kDemotionLag; }
@@ -171,6 +184,10 @@ Task<> Primary::RunTicks() {
 
 void Primary::AdvanceCommit() {
   quorum_changed_.NotifyAll();
+  for (auto& [copy, peer] : peers_) {
+    if (const StreamAck* ack = state_.quorum.FindAck(copy))
+      peer.durable_address = ack->durable_address;
+  }
   if (!state_.is_activated || store_.failure()) return;
   UpdateRemoteVoters();
   UpdateFeedCandidates();
@@ -183,15 +200,18 @@ void Primary::AdvanceCommit() {
     store_.StartWriting();
     state_.context.runtime.ReachProbe("failover.serving");
   }
-  const bool can_serve =
-      store_.is_writing() && !has_stopped_serving_ && state_.quorum.HasConnectedVoter();
+  const bool can_serve = store_.is_writing() && !has_stopped_serving_ &&
+                         state_.quorum.HasConnectedVoter() &&
+                         !state_.quorum.AreRemoteVotersDisconnected();
   if (std::exchange(is_serving_, can_serve) != can_serve) role_changed_.NotifyAll();
 }
 
 void Primary::UpdateRemoteVoters() {
   const auto& [record, revision] = metadata_.versioned_record();
   if (std::exchange(remote_voters_revision_, revision) == revision) return;
-  state_.quorum.SetRemoteVoters(GetRemoteVoters(record, state_.context.self.host));
+  state_.quorum.SetRemoteVoters(has_pending_remote_voters()
+                                    ? pending_remote_voters_
+                                    : GetRemoteVoters(record, state_.context.self.host));
 }
 
 void Primary::UpdateFeedCandidates() {
@@ -249,6 +269,7 @@ void Primary::ProtectDiskReserves() {
     if (view.HasNodeFlag(metadata_.record().FindMember(copy)->node, &NodeRecord::is_disk_full)) {
       full_senders.push_back(peer.sender.get());
     } else if (state_.quorum.counted_voters().contains(copy) &&
+               CanCommitAlone(copy, state_.quorum.remote_voters()) &&
                state_.quorum.FindAck(copy) != nullptr && peer.lag.lag() <= kCaughtUpLag) {
       has_voter_with_space = true;
     }

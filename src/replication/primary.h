@@ -39,6 +39,10 @@ class Primary {
   // Called once etcd holds this epoch as active, with its other voters.
   void Activate(std::set<CopyId> voters);
   void SetCountedVoters(std::set<CopyId> voters);
+  // Unless `voters` is empty, commits wait for one of them instead of the record's remote voters.
+  // They are those of a record that etcd may come to hold. This makes no copy a counted voter.
+  void SetPendingRemoteVoters(std::set<CopyId> voters);
+  bool has_pending_remote_voters() const { return !pending_remote_voters_.empty(); }
   // Stops accepting client requests, permanently.
   void StopServing();
   // Sends every replica its backlog, and delays no feed for `duration`.
@@ -51,6 +55,7 @@ class Primary {
   // Whether a member acknowledged within kSuspicionTimeout.
   bool HasRecentAck(bool from_counted_voter) const;
   MemberHealthMap GetMemberHealth() const;
+  // For a voter, the log that it has not acknowledged as durable. WAIT relies on that.
   uint64_t GetLagBytes(CopyId copy) const;
   bool IsLocalDiskLagging() const;
 
@@ -58,6 +63,7 @@ class Primary {
   struct Peer {
     std::unique_ptr<LogSender> sender;
     LagMeter lag;
+    std::optional<LogAddress> durable_address;  // Of its last acknowledgement as a complete copy.
   };
 
   Task<> WatchStore();
@@ -81,6 +87,7 @@ class Primary {
   Notifier round_requested_;
   LogAddress epoch_record_end_;
   Revision remote_voters_revision_ = 0;
+  std::set<CopyId> pending_remote_voters_;
   // Of the last UpdatePreferredVoter that had an effect.
   Revision assignment_revision_ = 0;
   MonotonicTime assignment_time_;

@@ -41,6 +41,9 @@ class Quorum {
   }
   uint64_t GetConfirmedRound() const { return GetMaximum(&StreamAck::round, counted_voters_); }
   bool HasConnectedVoter() const { return GetMaximum(&StreamAck::is_complete, counted_voters_); }
+  bool AreRemoteVotersDisconnected() const {
+    return !remote_voters_.empty() && !GetMaximum(&StreamAck::is_complete, remote_voters_);
+  }
 
   // The replicas, counted or not, that have the whole shard on disk through `address`.
   std::set<CopyId> FindHolders(LogAddress address) const {

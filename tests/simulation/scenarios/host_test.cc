@@ -131,20 +131,82 @@ TEST(HostScenario, WriteThatTwoCopiesOnOneHostHoldIsNotAcknowledged) {
   EXPECT_EQ(scenario.CallPrimary({"STRLEN", "key"}), "5");
 }
 
-TEST(HostScenario, ShardGoesOnWithOneHostOnlyAfterADemotion) {
-  for (const FaultKind kind : {FaultKind::kPowerLoss, FaultKind::kDiskStall}) {
+TEST(HostScenario, WritesWaitForTheOnlyRemoteVoter) {
+  for (const FaultKind kind :
+       {FaultKind::kPowerLoss, FaultKind::kDiskStall, FaultKind::kEmptyDisk}) {
     TwoHostScenario scenario(fmt::format("{} of the only remote voter", GetName(kind)));
     scenario.StartLoad();
-    scenario.InjectFault(kind, scenario.GetNode("n2"), 10s);
+    scenario.InjectFault(kind, scenario.GetNode("n2"), 5s);
     const Duration start_time = scenario.GetElapsedTime();
     EXPECT_EQ(scenario.CallPrimary({"SET", "key", "value"}), R"("OK")");
-    EXPECT_LT(scenario.GetElapsedTime() - start_time, 1500ms);
-    EXPECT_THAT(ListVoterNodes(scenario, "h1"), testing::IsEmpty());
+    EXPECT_GE(scenario.GetElapsedTime() - start_time, 5s);
+    EXPECT_THAT(ListVoterNodes(scenario, "h1"), testing::Not(testing::IsEmpty()));
     scenario.HealAndCheckConvergence();
   }
 }
 
-TEST(HostScenario, NewEpochStartsOnTwoHostsOrDemotesTheRemoteVoter) {
+// Five nodes: n0, n1 and n2 on h0, and n3 and n4 on h1.
+TEST(HostScenario, OnlyADrainReducesAShardToOneHost) {
+  for (const bool loses_primary : {false, true}) {
+    ClusterOptions options{.node_count = 5, .shard_count = 1, .host_count = 2};
+    options.node.repair_delay = 2s;
+    Scenario scenario(fmt::format("loss of the second host, primary {}", loses_primary), options);
+    ASSERT_EQ(ListVoterNodes(scenario, "h1").size(), 1);
+    SimulatedNode& remote = *ListVoterNodes(scenario, "h1").front();
+    if (loses_primary) scenario.RunAdminCommand({"failover", "0", remote.name()});
+    scenario.WaitUntilSettled();
+    scenario.InjectFault(FaultKind::kHostPowerLoss, remote, 1h);
+    scenario.RunFor(20s);
+    EXPECT_THAT(ListHostCounts(scenario), Each(2));
+    EXPECT_TRUE(scenario.GetShard(kShard).HasVoterOn(remote.name()));
+    scenario.SubmitAdminCommand({"drain-node", remote.name()});
+    scenario.RunFor(10s);
+    EXPECT_EQ(scenario.CallPrimary({"SET", "key", "value"}), R"("OK")");
+  }
+}
+
+TEST(HostScenario, FirstRemoteVoterHasEveryCommitAtItsPromotion) {
+  Scenario scenario("first remote voter", {.node_count = 5, .shard_count = 1, .host_count = 2});
+  for (const char* node : {"n4", "n3"}) {
+    scenario.RunAdminCommand({"drain-node", node});
+    scenario.WaitUntil("the drain", [&] { return !scenario.GetNode(node).FindCopy(kShard); });
+    scenario.RunFor(5s);
+  }
+  const Member primary = *scenario.GetShard(kShard).FindMember(scenario.GetShard(kShard).primary);
+  scenario.SubmitAdminCommand({"replace-node", scenario.FindReplicaNode().name(), "n3"});
+  // The outcome of the promotion is unknown, so etcd may list n3 as a voter.
+  scenario.RunUntilProbe("membership.swapping", [&](SimulatedNode& node) {
+    scenario.InjectFault(FaultKind::kEtcdUnreachable, node, 2s);
+    scenario.InjectFault(FaultKind::kDiskStall, scenario.GetNode("n3"), 400ms);
+  });
+  const Duration start_time = scenario.GetElapsedTime();
+  EXPECT_EQ(scenario.CallCopy(scenario.GetNode(primary.node), kShard, {"SET", "key", "value"}),
+            R"("OK")");
+  EXPECT_GE(scenario.GetElapsedTime() - start_time, 390ms);
+}
+
+TEST(HostScenario, WaitCountsNoReconnectedReplicaWithAStalledDisk) {
+  Scenario scenario("WAIT after a reconnection", {.node_count = 3, .shard_count = 1});
+  SimulatedNode& replica = scenario.FindReplicaNode();
+  const auto get_lag_bytes = [&] {
+    const Json status = GetStatus(scenario);
+    for (const Json& copy : status["shards"][0]["copies"]) {
+      if (copy["node"] == replica.name()) return copy["lag_bytes"].get<uint64_t>();
+    }
+    return uint64_t{0};
+  };
+  scenario.InjectFault(FaultKind::kDiskStall, replica, 2s);
+  EXPECT_EQ(scenario.CallPrimary({"SET", "key", "value"}), R"("OK")");
+  scenario.RunFor(100ms);
+  const uint64_t lag_bytes = get_lag_bytes();
+  ASSERT_GT(lag_bytes, 0);
+  scenario.InjectFault(FaultKind::kConnectionReset, replica, 1ms);
+  scenario.RunFor(200ms);
+  // WAIT derives each replica's durable address from this lag.
+  EXPECT_GE(get_lag_bytes(), lag_bytes);
+}
+
+TEST(HostScenario, NewEpochStartsOnTwoHosts) {
   for (const Duration stall : {300ms, 5000ms}) {
     TwoHostScenario scenario(fmt::format("handover within a host, stall of {} ms", stall / 1ms));
     scenario.StartLoad();
@@ -154,8 +216,8 @@ TEST(HostScenario, NewEpochStartsOnTwoHostsOrDemotesTheRemoteVoter) {
     });
     const Duration start_time = scenario.GetElapsedTime();
     scenario.RunUntilProbe("failover.activated", [](auto&) {});
-    EXPECT_GE(scenario.GetElapsedTime() - start_time, 300ms);
-    EXPECT_EQ(scenario.GetShard(kShard).HasVoterOn("n2"), stall < 1s);
+    EXPECT_GE(scenario.GetElapsedTime() - start_time, stall);
+    EXPECT_TRUE(scenario.GetShard(kShard).HasVoterOn("n2"));
     scenario.HealAndCheckConvergence();
   }
 }
