@@ -54,5 +54,5 @@ and disk marks on a full disk; the limit of 65,536 files; certificates that are 
 | Flushing or scanning the shards in turn misses a migrating slot | The client runs that loop, and each shard's answer is right when it is given. Redis Cluster has the same gap. |
 | A backup saves each shard at another moment | No transaction spans shards, and it has every write from before its start. |
 | A Lua error keeps the earlier writes | Scripts that are written for Valkey rely on it. |
-| Two keys have the same 96-bit digest, or damage passes a checksum | The digest is keyed with a secret, so only chance remains. |
+| Two keys have the same 96-bit digest, or damage passes a checksum | The digest is keyed with a secret. That only chance remains was wrong for XXH3: see bug-003-digest-collision.md. |
 | Release 0.1.0 or 0.2.0 is started on newer data | A released binary cannot be changed. |

@@ -24,14 +24,31 @@ struct KeyDigest {
   }
 };
 
+// A hash seed without this prefix, as in a cluster that version 0.3 or older created, selects XXH3
+// for all keys.
+inline constexpr std::string_view kSipHashSeedPrefix = "siphash-";
+
 // Computes key digests under the cluster-wide secret seed.
 class KeyHasher {
  public:
   explicit KeyHasher(std::string_view seed);
 
   KeyDigest ComputeDigest(std::string_view key) const;
+  // True if a match of ComputeDigest does not identify `key`, so that names must be compared.
+  bool IsDigestAmbiguous(std::string_view key) const {
+    return !uses_siphash_ && HasXxh3Collisions(key);
+  }
+  // Identifies `key` under every seed. It equals ComputeDigest unless that is ambiguous.
+  KeyDigest ComputeUniqueDigest(std::string_view key) const;
 
  private:
+  // Whether inputs of the form of `key` are known to collide in XXH3 regardless of its secret.
+  static bool HasXxh3Collisions(std::string_view key);
+  KeyDigest ComputeXxh3(std::string_view key) const;
+  KeyDigest ComputeSipHash(std::string_view key) const;
+
+  bool uses_siphash_;
+  std::array<unsigned char, 16> siphash_key_{};
   std::array<char, 192> secret_{};
 };
 

@@ -8,10 +8,14 @@
 
 #include "metadata/json.h"
 
+#include "base/checksum.h"
+
 namespace pinkv {
 namespace {
 
 constexpr int kRecordFormatVersion = 1;
+// Version 0.3 would compute wrong key digests in such a cluster, so it must reject the record.
+constexpr int kSipHashClusterFormatVersion = 2;
 
 constexpr auto kOperationTypeNames =
     std::to_array<std::string_view>({"sync", "migration", "replace-node", "failover", "drain-node",
@@ -102,12 +106,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state
 
 template <typename Record>
 std::string EncodeRecord(const Record& record) {
+  if constexpr (std::is_same_v<Record, ClusterRecord>) {
+    if (record.hash_seed.starts_with(kSipHashSeedPrefix)) {
+      return FormatVersionedJson(record, kSipHashClusterFormatVersion);
+    }
+  }
   return FormatVersionedJson(record, kRecordFormatVersion);
 }
 
 template <typename Record>
 Result<Record> DecodeRecord(std::string_view key, std::string_view value) {
   auto record = ParseVersionedJson<Record>(value, kRecordFormatVersion);
+  if (std::is_same_v<Record, ClusterRecord> && !record &&
+      record.error().code == ErrorCode::kUnsupportedVersion) {
+    record = ParseVersionedJson<Record>(value, kSipHashClusterFormatVersion);
+  }
   if (!record) return MakeError(record.error().code, "etcd key {:?}: {}", key, record.error());
   if (GetRecordKey(*record) != key) {
     return MakeError(ErrorCode::kMalformed, "etcd key {:?} holds the record of {:?}", key,

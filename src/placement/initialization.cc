@@ -5,6 +5,8 @@
 
 #include "placement/node_selection.h"
 
+#include "base/checksum.h"
+
 namespace pinkv {
 namespace {
 
@@ -71,6 +73,7 @@ Task<Result<Initialization>> InitializeCluster(Runtime& runtime, MetadataStore& 
   while (new_cluster.hash_seed.size() < 32) {
     new_cluster.hash_seed += fmt::format("{:016x}", runtime.GetRandom());
   }
+  new_cluster.hash_seed.insert(0, kSipHashSeedPrefix);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(metadata, new_cluster));
     if (cluster.record.initial_shard_count != shard_count) {

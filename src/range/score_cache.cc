@@ -55,7 +55,7 @@ void ScoreCache::Table::Insert(const CachedScore& entry, size_t index) {
 KeyDigest ScoreCache::ComputeDigest(CollectionKey collection, std::string_view member) const {
   const uint32_t generation =
       slot_generations_.empty() ? 0 : slot_generations_[collection.slot.value];
-  KeyDigest digest = hasher_.ComputeDigest(member);
+  KeyDigest digest = hasher_.ComputeUniqueDigest(member);
   digest.words[0] ^= static_cast<uint32_t>(collection.id.value);
   digest.words[1] ^= static_cast<uint32_t>(collection.id.value >> 32);
   digest.words[2] ^= generation << 16 | collection.slot.value;

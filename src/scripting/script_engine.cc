@@ -167,6 +167,9 @@ Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Ar
     co_return MakeUserError("ERR Write commands are not allowed from read-only scripts.");
   }
   CO_ASSIGN_OR_RETURN(const auto keys, AddKeys(context.transaction, command, arguments));
+  if (context.transaction->HasAmbiguousDigest(keys)) {
+    CO_RETURN_IF_ERROR(co_await context.transaction->VerifyKeyNames(keys));
+  }
   CommandContext command_context{*context.transaction, arguments, keys, reply};
   command_context.check_abort = &check_abort;
   co_return co_await ExecuteCommand(command, command_context);

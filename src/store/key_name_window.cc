@@ -174,7 +174,8 @@ std::optional<std::string_view> KeyNameWindow::FindName(const KeyHasher& hasher,
     const std::string_view chunk = name_chunks_[entry->name_offset / kNameChunkBytes];
     const std::string_view name =
         chunk.substr(entry->name_offset % kNameChunkBytes, entry->name_size);
-    if (hasher.ComputeDigest(name) == digest) return name;
+    // Since the window was read, another key may have taken over an ambiguous digest.
+    if (hasher.ComputeDigest(name) == digest && !hasher.IsDigestAmbiguous(name)) return name;
   }
   return std::nullopt;
 }

@@ -12,6 +12,15 @@ constexpr size_t kSpillBytes = 32 * kKiB;
 constexpr uint64_t kMaxUnappliedBytesBeforeSpill = 4 * kSpillBytes;
 // The range index has no notification for the end of an overload.
 constexpr Duration kSpillPollInterval = 1ms;
+constexpr size_t kVerifiedNameBytesPerStep = 64 * kKiB;
+
+namespace {
+
+std::unexpected<Error> MakeDigestCollisionError(SlotId slot) {
+  return MakeError(ErrorCode::kConflict, "another key in slot {} has the same digest", slot);
+}
+
+}  // namespace
 
 Status CheckMemberChangeCount(uint64_t member_count) {
   if (member_count <= kMaxTransactionMemberCount) return {};
@@ -31,6 +40,7 @@ Transaction::~Transaction() {
 }
 
 bool Transaction::TryBegin() {
+  if (HasAmbiguousDigest(entry_.keys)) return false;
   if (!UpdateTime() || !store_.transactions_.CanStart(entry_.slot, entry_.keys, entry_.mode)) {
     return false;
   }
@@ -46,6 +56,50 @@ Task<Status> Transaction::Begin() {
     CO_RETURN_IF_ERROR(co_await store_.transactions_.WaitForAdmission(entry_));
   } while (!UpdateTime() || writer.IsTimeResetPending());
   Start();
+  co_return co_await VerifyKeyNames(entry_.keys);
+}
+
+bool Transaction::HasAmbiguousDigest(std::span<const Key> keys) const {
+  return std::ranges::any_of(
+      keys, [&](const Key& key) { return store_.core_.hasher.IsDigestAmbiguous(key.name); });
+}
+
+Task<Status> Transaction::VerifyKeyNames(std::span<const Key> keys) {
+  const KeyHasher& hasher = store_.core_.hasher;
+  size_t step_bytes = 0;
+  for (const Key& key : keys) {
+    if (!hasher.IsDigestAmbiguous(key.name)) continue;
+    const KeyDigest unique_digest = hasher.ComputeUniqueDigest(key.name);
+    if (!verified_digests_.contains(key.digest)) CO_RETURN_IF_ERROR(co_await VerifyStoredName(key));
+    if (verified_digests_.try_emplace(key.digest, unique_digest).first->second != unique_digest) {
+      co_return MakeDigestCollisionError(entry_.slot);
+    }
+    step_bytes += key.name.size();
+    if (step_bytes < kVerifiedNameBytesPerStep) continue;
+    step_bytes = 0;
+    co_await runtime().Yield();
+  }
+  co_return Status{};
+}
+
+Task<Status> Transaction::VerifyStoredName(const Key& key) {
+  CO_RETURN_IF_ERROR(CheckSize());
+  if (!FindState(key.digest)) co_return Status{};
+  Buffer storage;
+  std::optional<std::string_view> name;
+  if (const std::optional<PutRecord> cached = FindCachedRecord(key.digest)) {
+    name = cached->key;
+  } else {
+    const Result<PutRecord> record =
+        co_await store_.core_.keys->Read(entry_.slot, key.digest, storage);
+    CO_RETURN_IF_ERROR(CheckSize());
+    // A key whose name is lost with its value must remain deletable and replaceable.
+    if (!record && record.error().code != ErrorCode::kDataLoss) {
+      co_return std::unexpected(record.error());
+    }
+    name = record ? record->key : FindKeyName(storage.view(), store_.core_.hasher, key.digest);
+  }
+  if (name && *name != key.name) co_return MakeDigestCollisionError(entry_.slot);
   co_return Status{};
 }
 
@@ -181,10 +235,7 @@ Task<Result<std::string_view>> Transaction::ReadValue(const Key& key) {
   }
   CO_ASSIGN_OR_RETURN(const PutRecord record,
                       co_await store_.core_.keys->Read(entry_.slot, key.digest, read_storage_));
-  if (record.key != key.name) {
-    co_return MakeError(ErrorCode::kConflict, "another key in slot {} has the same digest",
-                        entry_.slot);
-  }
+  if (record.key != key.name) co_return MakeDigestCollisionError(entry_.slot);
   CO_RETURN_IF_ERROR(CheckSize());
   co_return TrackRead(key, record.value);
 }

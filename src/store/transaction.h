@@ -57,9 +57,11 @@ class Transaction {
   ~Transaction();
 
   // Starts unless the slot is not kOwned, a key is locked or a vote on the time is running.
+  // It also leaves keys that need VerifyKeyNames to Begin.
   bool TryBegin();
   // Waits for locks and holds, in arrival order. Fails with kUnavailable if the slot is not owned
   // or the vote is still running.
+  // Then it calls VerifyKeyNames for the declared keys.
   Task<Status> Begin();
 
   // Adds the writes to the open batch and ends the transaction. After an error nothing was
@@ -78,6 +80,12 @@ class Transaction {
   // Permits the use of `name`, a key of slot() that outlives the result. Fails with kUnavailable if
   // it conflicts with another transaction, or if one has seen it expire; the caller starts again.
   Result<Key> AddKey(std::string_view name);
+  // Whether one of `keys` has an ambiguous digest. Such a result of AddKey must pass VerifyKeyNames
+  // before its use.
+  bool HasAmbiguousDigest(std::span<const Key> keys) const;
+  // Fails with kConflict if a stored key, or another one of the transaction, has the digest of one
+  // of `keys`.
+  Task<Status> VerifyKeyNames(std::span<const Key> keys);
 
   // True if it failed on a replica, and only the primary can tell whether its keys have expired.
   bool needs_primary() const { return needs_primary_; }
@@ -148,6 +156,7 @@ class Transaction {
   bool UpdateTime() { return store_.writer_.UpdateTime() || store_.clock().GetMaxTime(); }
   bool ConflictsByExpiry(const Key& key, const KeyInfo& info);
   void RecordExpiredKey(const Key& key, UnixMillis stored_expiry);
+  Task<Status> VerifyStoredName(const Key& key);
   void Start();
   void End();
   bool IsTooLarge() const {
@@ -183,6 +192,8 @@ class Transaction {
   KeyDigest read_digest_;
   size_t read_size_ = 0;
   Buffer read_storage_;
+  // For each verified ambiguous digest, the unique digest of the only key that may use it.
+  absl::flat_hash_map<KeyDigest, KeyDigest> verified_digests_;
 };
 
 struct ScannedKey {
