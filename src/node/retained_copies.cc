@@ -42,7 +42,7 @@ Status CheckNotAbandoned(const ClusterView& view, ShardId shard, Epoch epoch) {
   }
   if (epoch >= recovery_epoch) return {};
   return MakeError(ErrorCode::kConflict,
-                   "it may hold writes that recover-shard or recover-etcd abandoned in epoch {}; "
+                   "it may hold writes that recover-etcd or recover-shard abandoned in epoch {}; "
                    "salvage it if they are needed, and then delete it",
                    recovery_epoch);
 }
