@@ -1,5 +1,7 @@
 #include "range/page_reader.h"
 
+#include "range/bit_correction.h"
+
 namespace pinkv::range {
 namespace {
 
@@ -7,7 +9,6 @@ constexpr uint64_t kMaxBytesPerLayer = 128 * kKiB;
 constexpr size_t kMaxBufferCount = 16;
 // The search for a flipped bit takes time quadratic in the size.
 constexpr size_t kMaxCorrectedBytes = 2 * kTargetBlockBytes;
-constexpr size_t kCorrectedBytesPerStep = 32;
 
 // Layers are added from newest to oldest.
 void AddEntry(LayerPage& page, const Entry& entry) {
@@ -32,16 +33,9 @@ void AddMemtableEntries(LayerPage& page, const MemtableSlice& slice) {
 Task<bool> CorrectFlippedBit(Executor& executor, BlockPosition position, std::string& bytes) {
   const uint64_t seed = ComputeBlockSeed(
       position.extent->collection, position.group().offset_in_section + position.info().offset);
-  for (size_t index = 0; index < bytes.size(); ++index) {
-    if (index % kCorrectedBytesPerStep == 0) co_await executor.Yield();
-    const char stored = bytes[index];
-    for (int bit = 0; bit < 8; ++bit) {
-      bytes[index] = static_cast<char>(stored ^ (1 << bit));
-      if (Block::Verify(bytes, seed, position.extent->ordering)) co_return true;
-    }
-    bytes[index] = stored;
-  }
-  co_return false;
+  co_return co_await range::CorrectFlippedBit(executor, std::span(bytes), [&] {
+    return Block::Verify(bytes, seed, position.extent->ordering);
+  });
 }
 
 }  // namespace

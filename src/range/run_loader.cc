@@ -3,6 +3,7 @@
 #include <map>
 
 #include "io/combinators.h"
+#include "range/bit_correction.h"
 
 namespace pinkv::range {
 namespace {
@@ -19,25 +20,39 @@ struct LoadedSection {
   }
 };
 
+Task<Result<GroupIndex>> ReadGroupIndex(Executor& executor, RepairSource* repair,
+                                        const LoadedSection& loaded, uint64_t begin, uint64_t end) {
+  const FileRef& file = loaded.file->data_file();
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await file->file().Read(loaded.section.offset + begin, end - begin));
+  Result<GroupIndex> index = DecodeGroupIndex(bytes.view());
+  if (index) co_return index;
+  const auto error = loaded.DescribeError(index.error().code, index.error().message);
+  if (repair == nullptr || index.error().code != ErrorCode::kCorruption) co_return error;
+  const Result<std::string> corrected =
+      co_await ReadCorrectedBytes(executor, loaded.file, loaded.section, begin, end);
+  if (corrected) index = DecodeGroupIndex(*corrected);
+  if (!index) co_return error;
+  repair->ReportDamage(file, error.error());
+  co_return index;
+}
+
 // Follows the chain of indexes from the section's last group to its first.
-Task<Status> LoadIndexes(LoadedSection& loaded) {
+Task<Status> LoadIndexes(Executor& executor, RepairSource* repair, LoadedSection& loaded) {
   const Section& section = loaded.section;
   uint64_t index_offset = section.tag;
   uint64_t end_offset = section.size;
   while (index_offset < end_offset) {
-    CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                        co_await loaded.file->data_file()->file().Read(
-                            section.offset + index_offset, end_offset - index_offset));
-    Result<GroupIndex> index = DecodeGroupIndex(bytes.view());
-    if (!index) co_return loaded.DescribeError(index.error().code, index.error().message);
-    BlockGroup& group = *index->group;
+    CO_ASSIGN_OR_RETURN(GroupIndex index, co_await ReadGroupIndex(executor, repair, loaded,
+                                                                  index_offset, end_offset));
+    BlockGroup& group = *index.group;
     if (group.GetDataSize() > index_offset) break;
     end_offset = index_offset - group.GetDataSize();
-    index_offset = end_offset - index->previous_index_size;
+    index_offset = end_offset - index.previous_index_size;
     group.file = loaded.file;
     group.offset_in_section = end_offset;
     group.file_offset = section.offset + end_offset;
-    loaded.indexes.push_back(std::move(*index));
+    loaded.indexes.push_back(std::move(index));
   }
   if (end_offset != 0) {
     co_return loaded.DescribeError(ErrorCode::kCorruption, "block groups do not fill the section");
@@ -46,7 +61,8 @@ Task<Status> LoadIndexes(LoadedSection& loaded) {
   co_return {};
 }
 
-Task<Result<RunRef>> LoadRun(Executor& executor, std::span<const FileSetEntry> files) {
+Task<Result<RunRef>> LoadRun(Executor& executor, RepairSource* repair,
+                             std::span<const FileSetEntry> files) {
   std::vector<LoadedSection> sections;
   for (const FileSetEntry& entry : files) {
     for (const Section& section : entry.file->sections()) {
@@ -54,9 +70,9 @@ Task<Result<RunRef>> LoadRun(Executor& executor, std::span<const FileSetEntry> f
         sections.push_back({entry.file, section, {}});
     }
   }
-  CO_RETURN_IF_ERROR(
-      co_await RunConcurrently(executor, sections.size(), kConcurrentReadCount,
-                               [&](size_t index) { return LoadIndexes(sections[index]); }));
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(
+      executor, sections.size(), kConcurrentReadCount,
+      [&](size_t index) { return LoadIndexes(executor, repair, sections[index]); }));
 
   std::map<SlotId, std::shared_ptr<SlotRun>> parts_by_slot;
   for (const LoadedSection& loaded : sections) {
@@ -79,12 +95,13 @@ Task<Result<RunRef>> LoadRun(Executor& executor, std::span<const FileSetEntry> f
 
 }  // namespace
 
-Task<Result<std::vector<RunRef>>> LoadRuns(Executor& executor, FileSet files) {
+Task<Result<std::vector<RunRef>>> LoadRuns(Executor& executor, FileSet files,
+                                           RepairSource* repair) {
   std::vector<RunRef> runs;
   for (auto first = files.begin(); first != files.end();) {
     const auto end = std::find_if(
         first, files.end(), [&](const FileSetEntry& entry) { return entry.tag != first->tag; });
-    CO_ASSIGN_OR_RETURN(RunRef run, co_await LoadRun(executor, {first, end}));
+    CO_ASSIGN_OR_RETURN(RunRef run, co_await LoadRun(executor, repair, {first, end}));
     if (!run->parts().empty()) runs.push_back(std::move(run));
     first = end;
   }
