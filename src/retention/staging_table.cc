@@ -32,7 +32,10 @@ Task<Status> StagingTable::Load() {
   for (auto& [download, staged_files] : *stored) {
     missing_count +=
         std::erase_if(staged_files, [&](const StagedFile& file) { return !files_.Find(file.id); });
-    for (StagedFile& file : staged_files) Put(download, std::move(file));
+    for (StagedFile& file : staged_files) {
+      unverified_ids_.insert(file.id);
+      Put(download, std::move(file));
+    }
   }
   durable_version_ = version_;
   if (missing_count > 0) {

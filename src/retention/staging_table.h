@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "retention/lease.h"
@@ -32,6 +33,9 @@ class StagingTable {
   std::vector<LeaseId> ListDownloads() const;
   // FileRegistry::Find succeeds for each of them.
   std::vector<StagedFile> ListFiles(LeaseId download) const;
+  // False for a file that Load has restored, until MarkVerified.
+  bool IsVerified(FileId id) const { return !unverified_ids_.contains(id); }
+  void MarkVerified(FileId id) { unverified_ids_.erase(id); }
 
   // Changes become durable in the background, several in one write. Put adds or replaces the entry
   // of a file to which the caller holds a reference.
@@ -54,6 +58,7 @@ class StagingTable {
   ReferenceTable table_;
   std::map<LeaseId, std::map<FileId, StagedFile>> downloads_;
   std::map<FileId, FileRef> references_;
+  std::set<FileId> unverified_ids_;
   std::vector<FileRef> removed_files_;  // The table on disk may still name them.
   uint64_t version_ = 0;
   uint64_t durable_version_ = 0;

@@ -228,7 +228,7 @@ class Download {
         CO_ASSIGN_OR_RETURN(reused_files_[index].file,
                             co_await SectionFile::Open(file, staged.checksum));
       }
-      if (MustVerifyReusedFiles(request_)) {
+      if (MustVerifyReusedFiles(request_) || !staging_.IsVerified(staged.id)) {
         const Status status = co_await VerifyFile(context_.files, reused_files_[index],
                                                   &pipeline_.completed_io_count);
         if (!status && IsMediaError(status.error())) {
@@ -238,6 +238,7 @@ class Download {
           co_return {};
         }
         CO_RETURN_IF_ERROR(status);
+        staging_.MarkVerified(staged.id);
       }
       offered.live_bytes = CountLiveBytes(reused_files_[index]);
       offered.is_released = false;

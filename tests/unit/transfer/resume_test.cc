@@ -75,6 +75,12 @@ TEST_F(ResumeTest, MigrationDoesNotReuseADamagedFile) {
   EXPECT_EQ(receiver_.progress.bytes_received, 5 * kFileBytes);
 }
 
+TEST_F(ResumeTest, SyncDoesNotReuseAFileThatWasDamagedAcrossARestart) {
+  InterruptDownload();
+  receiver_.machine.disk().FlipBit(GetStagedPath(0), 0);
+  EXPECT_EQ(receiver_.ComputeDigest(receiver_.Download(request_)), ComputeSourceDigest());
+}
+
 TEST_F(ResumeTest, DoesNotReuseFileThatLacksSections) {
   ReplaceSourceFiles(0, 2);
   request_.lease.slots = SlotSet(SlotId{1});
@@ -148,7 +154,7 @@ TEST_F(ResumeTest, PartialFileBecomesDurableAlthoughAnEarlierSyncFailed) {
       ComputeSourceDigest());
 }
 
-constexpr int kMaxReadCount = 16;
+constexpr int kMaxReadCount = 24;
 
 // The parameter is the index of the resumed download's read that returns a wrong byte.
 class CorruptReadTest : public testing::WithParamInterface<int>, public ResumeTest {};
