@@ -6,6 +6,7 @@
 
 #include "range/page_reader.h"
 #include "replication/replicator.h"
+#include "replication/seal_rule.h"
 
 namespace pinkv {
 namespace {
@@ -48,6 +49,13 @@ Task<Result<RepairReply>> ReceiveReply(Runtime& runtime, PeerConnection& connect
       co_return reply;
     }
   }
+}
+
+// True once the operator or the repair delay has given the node up.
+bool IsNodeAbandoned(const ClusterView& view, const std::string& node) {
+  return view.HasNodeFlag(node, &NodeRecord::is_lost) ||
+         (view.HasNodeFlag(node, &NodeRecord::is_down) &&
+          view.HasNodeFlag(node, &NodeRecord::is_retired));
 }
 
 // Keeps the shortest interval, and an error that may be transient.
@@ -134,7 +142,9 @@ std::vector<Member> RepairService::ListPeers() const {
   if (shard == view->shards.end()) return {};
   const ShardRecord& record = shard->second.record;
   std::vector<Member> peers = record.members;
-  std::erase_if(peers, [&](const Member& member) { return member.copy == context_->self.copy; });
+  std::erase_if(peers, [&](const Member& member) {
+    return member.copy == context_->self.copy || IsSuperseded(record, member);
+  });
   std::ranges::sort(peers, {}, [&](const Member& member) {
     return std::tuple(!member.is_voter, member.copy != last_source_, member.copy == record.primary,
                       member.copy);
@@ -148,20 +158,49 @@ Task<Result<RepairReply>> RepairService::AskPeers(Subject subject) {
                               std::move(subject)};
   std::optional<RepairReply> damage;
   std::optional<Error> voter_error;
-  for (const Member& peer : ListPeers()) {
+  std::vector<Member> peers = ListPeers();
+  if (const auto* batches = std::get_if<BatchRequest>(&request.subject)) {
+    // A peer that lacks the batches waits for them, and may be waiting for this copy.
+    const std::vector<LogLease> leases = context_->store.leases().GetLogLeases();
+    std::ranges::partition(peers, [&](const Member& peer) {
+      const auto lease = std::ranges::find(leases, peer.copy, &LogLease::member);
+      return lease != leases.end() && lease->address > batches->address;
+    });
+  }
+  for (const Member& peer : peers) {
     Result<RepairReply> reply = co_await AskPeer(peer, request);
     if (reply && !reply->damage) co_return reply;
+    CO_RETURN_IF_ERROR(CheckRunning());
     if (reply) {
       CombineDamage(damage, std::move(*reply));
-    } else if (peer.is_voter) {
+    } else if (peer.is_voter && !IsNodeAbandoned(*context_->cluster.view(), peer.node)) {
       const bool is_miss = reply.error().code == ErrorCode::kNotFound;
       voter_error = Error{is_miss ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                           fmt::format("{} cannot supply the data: {}", peer.node, reply.error())};
     }
   }
   if (voter_error) co_return std::unexpected(std::move(*voter_error));
-  if (!damage) co_return MakeError(ErrorCode::kUnavailable, "the shard has no other voter");
+  if (!damage) co_return MakeSoleVoterReply(request.subject);
   co_return std::move(*damage);
+}
+
+// Another voter appears only after a sync from this copy, which waits for the repair.
+Result<RepairReply> RepairService::MakeSoleVoterReply(const Subject& subject) const {
+  const auto view = context_->cluster.view();
+  const auto shard = view->shards.find(context_->shard);
+  const Member* self =
+      shard == view->shards.end() ? nullptr : shard->second.record.FindMember(context_->self.copy);
+  if (self == nullptr || !self->is_voter) {
+    return MakeError(ErrorCode::kUnavailable, "no voter of the shard is reachable");
+  }
+  const bool has_read_error = std::ranges::any_of(
+      damaged_files_, [](const auto& entry) { return entry.second.error.code == ErrorCode::kIo; });
+  RepairReply reply{.damage = Error{has_read_error ? ErrorCode::kIo : ErrorCode::kDataLoss,
+                                    "the shard has no other voter"}};
+  if (const auto* members = std::get_if<MemberRequest>(&subject)) {
+    reply.members.page.interval = members->interval;
+  }
+  return reply;
 }
 
 Task<Result<RepairReply>> RepairService::AskPeer(Member peer, const RepairRequest& request) {

@@ -36,10 +36,11 @@ class RepairService final : public RepairSource {
 
   bool CanMarkLoss() const override;
   Status CheckRunning() const;
-  // The other members that have this service, in the order in which to ask them.
+  // The other members that are not superseded, in the order in which to ask them.
   std::vector<Member> ListPeers() const;
   // Returns the first reply with data, or else the damage that all voters have reported.
   Task<Result<RepairReply>> AskPeers(Subject subject);
+  Result<RepairReply> MakeSoleVoterReply(const Subject& subject) const;
   Task<Result<RepairReply>> AskPeer(Member peer, const RepairRequest& request);
   Task<> ServeConnection(std::unique_ptr<PeerConnection> connection);
   Task<Result<RepairReply>> Answer(RepairRequest request);
