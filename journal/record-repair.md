@@ -128,7 +128,8 @@ version of the test that repairs under writes restored nothing, because the writ
 
 ## What it does not repair
 
-- Damage that prevents a copy from opening, and a damaged file of a retained import that another copy
-  requests. These still replace the whole copy, whose files are kept.
+- Damage that prevents a copy from opening and that the scrubber has not found yet, and a damaged file of an import
+  that is not applied. These still replace the whole copy, whose files are kept. Leased log and imports, block indexes
+  and a sole voter were at first not covered either: see the files of bugs 35, 36 and 38 to 41.
 - Two copies whose blocks have more than one wrong bit and overlap in keys, with no third copy. The overlap counts as lost. For a
   sorted set the other ordering still holds those members, and stays readable.

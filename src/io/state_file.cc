@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "base/encoding.h"
+#include "base/logging.h"
 
 namespace pinkv {
 namespace {
@@ -52,6 +53,22 @@ StateFile::StateFile(Runtime& runtime, std::string directory, std::string name,
       writer_(runtime) {}
 
 Task<Result<std::optional<std::string>>> StateFile::Read() {
+  const uint64_t update_count = update_count_;
+  auto content = co_await ReadContent();
+  if (content && update_count == update_count_) durable_content_ = *content;
+  co_return content;
+}
+
+Task<> StateFile::RewriteIfDamaged(const std::optional<std::string>& content) {
+  const auto stored = co_await ReadContent();
+  // A running write has newer content, and replaces the file anyway.
+  if ((stored && *stored) || !writer_.empty() || !content) co_return;
+  LogWarning("rewriting {}: {}", path_, stored ? "it is missing" : stored.error().message);
+  const Status status = co_await Write(*content);
+  if (!status) LogError("cannot rewrite {}: {}", path_, status.error());
+}
+
+Task<Result<std::optional<std::string>>> StateFile::ReadContent() {
   co_await file_system_.WaitForCancelledOperations();
   auto file = co_await file_system_.OpenFile(path_, OpenMode::kReadOnly);
   if (!file && file.error().code != ErrorCode::kNotFound) co_return std::unexpected(file.error());
@@ -77,6 +94,13 @@ Task<> StateFile::WriteUpdates() {
   co_await file_system_.WaitForCancelledOperations();
   while (const std::shared_ptr<Update> update = std::exchange(next_update_, nullptr)) {
     update->status = co_await ReplaceFile(EncodeFile(format_version_, update->content));
+    ++update_count_;
+    if (*update->status) {
+      durable_content_ = std::move(update->content);
+    } else if (update->status->error().code != ErrorCode::kNoSpace &&
+               durable_content_ != update->content) {
+      durable_content_.reset();
+    }
     update_finished_.NotifyAll();
   }
 }

@@ -26,6 +26,11 @@ class StateFile {
   // either the old or the new content; kNoSpace means the old.
   Task<Status> Write(std::string content);
 
+  // What was last read or written. Absent while that is unknown.
+  const std::optional<std::string>& durable_content() const { return durable_content_; }
+  // If the file is missing or damaged, writes the value that `content` has by then, if any.
+  Task<> RewriteIfDamaged(const std::optional<std::string>& content);
+
  private:
   // One replacement of the file, shared by the calls that it satisfies.
   struct Update {
@@ -33,6 +38,7 @@ class StateFile {
     std::optional<Status> status;
   };
 
+  Task<Result<std::optional<std::string>>> ReadContent();
   Task<> WriteUpdates();
   Task<Status> ReplaceFile(Buffer bytes);
 
@@ -40,6 +46,8 @@ class StateFile {
   std::string directory_;
   std::string path_;
   uint32_t format_version_;
+  std::optional<std::string> durable_content_;  // Absent while it is unknown.
+  uint64_t update_count_ = 0;
   std::shared_ptr<Update> next_update_;
   Notifier update_finished_;
   TaskScope writer_;

@@ -110,6 +110,10 @@ size_t PeekBatchSize(std::string_view input) {
   return kBatchHeaderBytes + ByteReader(input).ReadFixed<BatchHeader>().records_size;
 }
 
+LogAddress PeekBatchAddress(std::string_view input) {
+  return {LoadFixed<BatchHeader>(input.data()).address};
+}
+
 size_t MeasureWholeBatches(std::string_view input, size_t max_bytes) {
   size_t size = 0;
   while (true) {

@@ -50,6 +50,8 @@ std::optional<Batch> ReadIntactBatch(std::string_view input);
 
 // The size that the first batch of `input` declares; kBatchHeaderBytes if its header is incomplete.
 size_t PeekBatchSize(std::string_view input);
+// The address that the first batch of `input` declares. Requires a complete header.
+LogAddress PeekBatchAddress(std::string_view input);
 // The size of the whole batches at the start of `input` that fit in `max_bytes`. The first batch
 // counts even if it is larger.
 size_t MeasureWholeBatches(std::string_view input, size_t max_bytes);

@@ -137,7 +137,7 @@ Task<Result<RecoveredLog>> RecoverLog(FileRegistry& files, uint64_t log_id, LogO
     return {};
   };
   for (const LogSegmentRef& segment : log.segments) {
-    if (segment->end() > cut) CO_RETURN_IF_ERROR(co_await segment->Scan(verify_batches));
+    if (segment->end() > cut) CO_RETURN_IF_ERROR(co_await segment->Scan(cut, verify_batches));
   }
   if (newest.end() < cut) {
     co_return MakeError(ErrorCode::kCorruption,

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/serialization.h"
+#include "log/batch.h"
 
 namespace pinkv {
 namespace {
@@ -143,21 +144,34 @@ Task<Result<bool>> LogSegment::IsSealed() const {
   co_return ParseBlock(block.data(), seed_, index).has_value();
 }
 
-Task<Status> LogSegment::Scan(PayloadVisitor visit) {
+Task<Status> LogSegment::Scan(LogAddress first_required, PayloadVisitor visit) {
   std::vector<uint32_t> block_ends{0};
   LogAddress address = begin();
+  uint64_t write_begin_index = 0;
   Buffer buffer;
-  for (uint64_t index = 1; index < GetSealIndex() && address < end_; ++index) {
-    const uint64_t index_in_step = (index - 1) % kScanStepBlocks;
-    if (index_in_step == 0) {
+  uint64_t buffer_index = 0;
+  while (block_ends.size() < GetSealIndex() && address < end_) {
+    const uint64_t index = block_ends.size();
+    if (index >= buffer_index + buffer.size() / kBlockSize) {
       const uint64_t step_end = std::min(index + kScanStepBlocks, GetSealIndex());
       CO_ASSIGN_OR_RETURN(buffer, co_await ReadBlocks(index, step_end));
+      buffer_index = index;
     }
-    const auto block = ParseBlock(buffer.data() + index_in_step * kBlockSize, seed_, index);
-    if (!block) break;
-    if (visit) CO_RETURN_IF_ERROR(visit(address, block->payload.substr(0, end_ - address)));
-    address = address + block->payload.size();
-    block_ends.push_back(address - begin());
+    const char* bytes = buffer.data() + (index - buffer_index) * kBlockSize;
+    if (const auto block = ParseBlock(bytes, seed_, index)) {
+      if (visit) CO_RETURN_IF_ERROR(visit(address, block->payload.substr(0, end_ - address)));
+      address = address + block->payload.size();
+      block_ends.push_back(address - begin());
+      write_begin_index = block->write_begin_index;
+      continue;
+    }
+    if (address >= first_required) break;
+    CO_ASSIGN_OR_RETURN(auto next,
+                        co_await FindPositionAfterDamage({index, address}, write_begin_index));
+    if (!next && end_ != kUnknownEnd) next = {index + 1, end_};
+    if (!next || next->address <= address || next->address > first_required) break;
+    address = next->address;
+    block_ends.resize(next->index, address - begin());
   }
   if (end_ == kUnknownEnd) {
     CO_RETURN_IF_ERROR(co_await CheckTornWrite(block_ends.size(), GetSealIndex()));
@@ -168,8 +182,46 @@ Task<Status> LogSegment::Scan(PayloadVisitor visit) {
   co_return Status{};
 }
 
+Task<Result<std::optional<LogSegment::BlockPosition>>> LogSegment::FindPositionAfterDamage(
+    BlockPosition damaged, uint64_t write_begin_index) const {
+  for (uint64_t index = damaged.index + 1; index < GetSealIndex();) {
+    const uint64_t step_end = std::min(index + kScanStepBlocks, GetSealIndex());
+    CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await ReadBlocks(index, step_end));
+    for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize, ++index) {
+      const auto block = ParseBlock(buffer.data() + offset, seed_, index);
+      if (!block) continue;
+      // A write fills all of its blocks but the last.
+      if (block->write_begin_index <= damaged.index) {
+        co_return BlockPosition{index,
+                                damaged.address + (index - damaged.index) * kBlockPayloadBytes};
+      }
+      // Only a write of the maximum size can end inside a batch.
+      if (block->write_begin_index == index && index - write_begin_index < kMaxWriteBlocks - 1 &&
+          block->payload.size() >= kBatchHeaderBytes) {
+        co_return BlockPosition{index, PeekBatchAddress(block->payload)};
+      }
+      write_begin_index = block->write_begin_index;
+    }
+  }
+  co_return std::nullopt;
+}
+
+Task<Status> LogSegment::Verify(FileRegistry& files) const {
+  const uint64_t end_index = std::max<uint64_t>(block_ends_.size(), 1);
+  for (uint64_t index = 0; index < end_index;) {
+    const uint64_t step_end = std::min(index + kBackgroundStepBytes / kBlockSize, end_index);
+    co_await files.scheduler().Acquire(files.runtime(), WorkClass::kMaintenance,
+                                       (step_end - index) * kBlockSize);
+    CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await ReadBlocks(index, step_end));
+    for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize, ++index) {
+      if (!ParseBlock(buffer.data() + offset, seed_, index)) co_return MakeDamageError(index);
+    }
+  }
+  co_return Status{};
+}
+
 Task<Status> LogSegment::Read(LogAddress address, size_t size, char* output) {
-  if (block_ends_.empty()) CO_RETURN_IF_ERROR(co_await Scan(nullptr));
+  if (block_ends_.empty()) CO_RETURN_IF_ERROR(co_await Scan(end_, nullptr));
   uint64_t offset = address - begin();
   const uint64_t end_offset = offset + size;
   PINKV_CHECK(address >= begin() && end_offset <= block_ends_.back());
@@ -179,7 +231,10 @@ Task<Status> LogSegment::Read(LogAddress address, size_t size, char* output) {
   CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await ReadBlocks(first_index, last_index + 1));
   for (uint64_t index = first_index; index <= last_index; ++index) {
     const auto block = ParseBlock(buffer.data() + (index - first_index) * kBlockSize, seed_, index);
-    if (!block) co_return MakeDamageError(index);
+    // A block that Scan has skipped may be valid in this read, but its extent is unknown.
+    if (!block || block->payload.size() != block_ends_[index] - block_ends_[index - 1]) {
+      co_return MakeDamageError(index);
+    }
     const size_t count =
         block->payload.copy(output, end_offset - offset, offset - block_ends_[index - 1]);
     output += count;

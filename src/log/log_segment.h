@@ -9,6 +9,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -60,8 +61,11 @@ class LogSegment {
   Task<Result<bool>> IsSealed() const;
 
   // Visits the content in order. Unless SetEnd was called, also finds end(): the first invalid
-  // block, which must belong to the last write.
-  Task<Status> Scan(PayloadVisitor visit);
+  // block, which must belong to the last write. Skips damaged blocks that provably end at or before
+  // `first_required`.
+  Task<Status> Scan(LogAddress first_required, PayloadVisitor visit);
+  // Checks the header and the written blocks on disk, at the lowest priority.
+  Task<Status> Verify(FileRegistry& files) const;
   // Copies verified content to `output`. After Append or Scan this takes one disk read.
   Task<Status> Read(LogAddress address, size_t size, char* output);
   // For a salvage: appends the payload of each intact data block in `content`, which is the whole
@@ -71,6 +75,15 @@ class LogSegment {
  private:
   static constexpr LogAddress kUnknownEnd{UINT64_MAX};
 
+  struct BlockPosition {
+    uint64_t index = 0;
+    LogAddress address;  // Of the block's first byte.
+  };
+
+  // The first position after the block `damaged` whose address is certain, or nullopt. The write of
+  // the preceding block began at `write_begin_index`.
+  Task<Result<std::optional<BlockPosition>>> FindPositionAfterDamage(
+      BlockPosition damaged, uint64_t write_begin_index) const;
   uint64_t GetSealIndex() const { return file_->file().size() / kBlockSize - 1; }
   // Fails if one of the blocks before `end_index` was written after block `invalid_index`.
   Task<Status> CheckTornWrite(uint64_t invalid_index, uint64_t end_index) const;

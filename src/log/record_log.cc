@@ -205,6 +205,19 @@ uint64_t RecordLog::CountBytesBefore(LogAddress address) const {
   return byte_count;
 }
 
+std::vector<LogSegmentRef> RecordLog::ListRecoverySegments(LogAddress cut) const {
+  std::vector<LogSegmentRef> segments(
+      std::ranges::upper_bound(segments_, cut, {}, &LogSegment::end), segments_.end());
+  segments.insert(segments.end(), abandoned_segments_.begin(), abandoned_segments_.end());
+  if (segments.empty() && !segments_.empty()) segments.push_back(segments_.back());
+  return segments;
+}
+
+void RecordLog::RequestNewSegment() {
+  is_new_segment_requested_ = true;
+  appended_.NotifyAll();
+}
+
 void RecordLog::SetCacheCapacity(uint64_t capacity_bytes) {
   cache_capacity_bytes_ = capacity_bytes;
   tail_.Evict(durable_address_, capacity_bytes);
@@ -213,8 +226,10 @@ void RecordLog::SetCacheCapacity(uint64_t capacity_bytes) {
 // ---- Group commit
 
 Task<> RecordLog::RunWriter() {
+  // On a full disk, the rest of the active segment is needed for deletions.
+  const auto is_new_segment_due = [this] { return is_new_segment_requested_ && spare_file_; };
   while (!failure_) {
-    while (pending_batch_ends_.empty()) co_await appended_.Wait();
+    while (pending_batch_ends_.empty() && !is_new_segment_due()) co_await appended_.Wait();
     // A large backlog gains nothing from a delay, which would limit the log's bandwidth.
     if (!context_.is_seeding && end().address - written_address_ < kBackgroundStepBytes) {
       const Duration delay = context_.scheduler.ReserveLogWrite(context_.runtime);
@@ -225,7 +240,8 @@ Task<> RecordLog::RunWriter() {
     }
     co_await context_.runtime.WaitForEndOfTurn();
     const Semaphore::Permit permit = co_await write_mutex_.Acquire();
-    if (failure_ || pending_batch_ends_.empty()) continue;
+    if (failure_ || (pending_batch_ends_.empty() && !is_new_segment_due())) continue;
+    if (is_new_segment_due()) is_last_segment_writable_ = false;
     if (const Status status = co_await WriteGroup(); !status) Fail(status.error());
   }
 }
@@ -291,6 +307,7 @@ void RecordLog::ActivateSegment(LogSegmentRef segment) {
   abandoned_segments_.clear();
   segments_.push_back(std::move(segment));
   is_last_segment_writable_ = true;
+  is_new_segment_requested_ = false;
   context_.runtime.ReachProbe("log.segment_activated");
 }
 
@@ -307,6 +324,7 @@ Task<> RecordLog::PrepareSpareFile() {
     spare_changed_.NotifyAll();
     if (file) {
       spare_file_ = std::move(*file);
+      if (is_new_segment_requested_) appended_.NotifyAll();
       co_return;
     }
     if (file.error().code != ErrorCode::kNoSpace) co_return Fail(file.error());

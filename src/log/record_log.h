@@ -7,6 +7,7 @@
 //     Truncated and abandoned batches never reappear.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -38,6 +39,15 @@ class RecordLog {
                                            LogOrigin origin, Notifier& changed);
 
   LogAddress first_address() const { return first_address_; }
+  // Other copies get no batch before this address, which is first_address() unless a later batch or
+  // its import is unreadable or dropped. It is not stored: after a restart, a read raises it again.
+  LogAddress first_streamable_address() const {
+    return std::max(first_address_, min_streamable_address_);
+  }
+  // `address` need not be a boundary, and is at most the published checkpoint's cut.
+  void RaiseFirstStreamableAddress(LogAddress address) {
+    min_streamable_address_ = std::max(min_streamable_address_, address);
+  }
   LogAddress durable_address() const { return durable_address_; }
   const LogPosition& end() const { return end_.position; }
   const EpochHistory& history() const { return end_.history; }
@@ -71,6 +81,13 @@ class RecordLog {
   // Disk bytes of the segments that ReleaseBefore(address) drops.
   uint64_t CountBytesBefore(LogAddress address) const;
 
+  // The segments that a recovery from `cut` depends on.
+  std::vector<LogSegmentRef> ListRecoverySegments(LogAddress cut) const;
+  // Continues the log in a new segment, even if nothing is appended. A recovery from that segment's
+  // first address depends on no earlier one.
+  void RequestNewSegment();
+  bool is_new_segment_requested() const { return is_new_segment_requested_; }
+
   // Bounds the in-memory tail, apart from batches that are not durable yet.
   void SetCacheCapacity(uint64_t capacity_bytes);
 
@@ -103,6 +120,7 @@ class RecordLog {
 
   LogOrigin end_;
   LogAddress first_address_;
+  LogAddress min_streamable_address_;
   LogAddress durable_address_;
   LogAddress written_address_;                 // Durable too, but possibly inside a batch.
   std::deque<LogAddress> pending_batch_ends_;  // Those after written_address_.
@@ -112,6 +130,7 @@ class RecordLog {
 
   std::deque<LogSegmentRef> segments_;  // Contiguous, through written_address_.
   bool is_last_segment_writable_ = false;
+  bool is_new_segment_requested_ = false;
   // They follow segments_ on disk, so recovery needs them until a newer header is durable.
   std::deque<LogSegmentRef> abandoned_segments_;
   FileRef spare_file_;

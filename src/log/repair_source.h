@@ -11,15 +11,11 @@
 #include <optional>
 #include <string>
 
+#include "io/media_error.h"
 #include "log/storage_context.h"
 #include "retention/checkpoint.h"
 
 namespace pinkv {
-
-// True for the errors with which reading a damaged file fails.
-inline bool IsMediaError(const Error& error) {
-  return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kIo;
-}
 
 // True if a Fetch method has failed because no copy can read the data now.
 inline bool IsUnreadableEverywhere(const Error& error) {

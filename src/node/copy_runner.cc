@@ -115,6 +115,9 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(RunPeerReadServer(context, node.read_load));
   scope.Spawn(WarmValueCache(context));
   scope.Spawn(ScrubCopy(*store, repair, node.options.scrub_interval));
+  scope.Spawn(DataDirectory::ScrubCopyIdentity(runtime, options.store.directory, node.options.name,
+                                               options.cluster_id, identity,
+                                               node.options.scrub_interval));
   scope.Spawn(ServeClients(client_context, *client_listener));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
           identity.client_port, (runtime.Now() - start_time) / 1ms);

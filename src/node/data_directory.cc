@@ -63,6 +63,17 @@ Task<Status> DataDirectory::BindToCluster(uint64_t cluster_id) {
   co_return {};
 }
 
+Task<> DataDirectory::ScrubCopyIdentity(Runtime& runtime, std::string copy_path,
+                                        std::string node_name, uint64_t cluster_id,
+                                        CopyIdentity copy, Duration interval) {
+  StateFile file(runtime, std::move(copy_path), kIdentityFileName, kIdentityFormatVersion);
+  const std::optional content = Encode(CopyFile{{std::move(node_name), cluster_id}, copy});
+  while (true) {
+    co_await runtime.Sleep(interval);
+    co_await file.RewriteIfDamaged(content);
+  }
+}
+
 Task<Status> DataDirectory::SaveCopy(CopyIdentity copy) {
   CO_RETURN_IF_ERROR(co_await runtime_.file_system().CreateDirectories(GetCopyPath(copy)));
   co_return co_await WriteIdentityFile(runtime_, GetCopyPath(copy), Encode(CopyFile{owner_, copy}));

@@ -32,12 +32,24 @@ Task<> ScrubAllFiles(Store& store, RepairService& repair) {
   }
 }
 
+Task<> ScrubLogAndStateFiles(Store& store, Duration interval) {
+  Runtime& runtime = store.context().runtime;
+  StoreRepair repair(store);
+  while (true) {
+    co_await runtime.Sleep(interval);
+    co_await repair.ScrubStateFiles();
+    co_await repair.ScrubLog();
+  }
+}
+
 }  // namespace
 
 // Files are visited in the cyclic order of their checksums. That order is stable while files come
 // and go, and its random start lets a node that restarts often still cover every file.
 Task<> ScrubCopy(Store& store, RepairService& repair, Duration interval) {
   Runtime& runtime = store.context().runtime;
+  TaskScope scope(runtime);
+  scope.Spawn(ScrubLogAndStateFiles(store, interval));
   uint64_t cursor = runtime.GetRandom();
   while (true) {
     if (repair.is_scrub_requested()) {

@@ -5,8 +5,8 @@
 
 namespace pinkv {
 
-// Verifies each file of the copy about once per `interval`, and all of them at once on request.
-// Hands the damaged ones to `repair`.
+// Verifies each file that the copy needs to open about once per `interval`, and all files of its
+// checkpoint at once on request. Starts the repair of the damaged ones.
 Task<> ScrubCopy(Store& store, RepairService& repair, Duration interval);
 
 }  // namespace pinkv

@@ -73,7 +73,7 @@ Task<Result<LogAddress>> LogSender::OpenStream(std::unique_ptr<PeerConnection>& 
   const RecordLog& log = store_.log();
   if (accept.history) {
     const LogAddress common = FindCommonPrefix(log.history(), *accept.history);
-    if (common >= log.first_address()) {
+    if (common >= log.first_streamable_address()) {
       connection->Send(StreamStart{common, log.end().address});
       co_return common;
     }
@@ -116,7 +116,7 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     if (next_address >= flush_address_) flush_address_ = store_.log().end().address;
     std::optional<Buffer> batches = Buffer();
     // Reading a truncated address fails, which makes a paused replica discard its stale data.
-    const bool is_paused = is_paused_ && next_address >= store_.log().first_address();
+    const bool is_paused = is_paused_ && next_address >= store_.log().first_streamable_address();
     const bool is_batch_due = runtime_.Now() >= next_batch_time_;
     if (next_address < flush_address_ && !is_paused && is_batch_due) {
       const size_t max_bytes = IsCatchUpPaced(next_address) ? kPacedChunkBytes : kLogChunkBytes;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "io/media_error.h"
 
 namespace pinkv {
 namespace {
@@ -72,10 +73,19 @@ Task<Result<std::unique_ptr<LeaseRegistry>>> LeaseRegistry::Open(FileRegistry& f
     CO_RETURN_IF_ERROR(co_await registry->table_.Replace(Encode(table.emplace())));
   }
   CO_ASSIGN_OR_RETURN(StoredLeases stored, std::move(table));
+  bool has_unreadable_lease = false;
   for (StoredCheckpointLease& lease : stored.checkpoint_leases) {
-    CO_RETURN_IF_ERROR(co_await registry->RestoreLease(std::move(lease)));
+    const LeaseId id = lease.id;
+    const Status status = co_await registry->RestoreLease(std::move(lease));
+    if (status) continue;
+    if (!IsMediaError(status.error())) co_return std::unexpected(status.error());
+    LogWarning("revoking lease {:016x}: {}", id, status.error());
+    has_unreadable_lease = true;
   }
   registry->SetLogLeases(std::move(stored.log_leases));
+  if (has_unreadable_lease) {
+    CO_RETURN_IF_ERROR(co_await registry->table_.Replace(Encode(registry->leases_.TakeSnapshot())));
+  }
   log.ReleaseBefore(std::min(registry->held_address_, registry->current_checkpoint().cut_address));
   registry->account_.Restore(files.directory(), registry->ComputeUsage().disk_bytes);
   registry->account_.TryCharge(registry->ComputeUsage());

@@ -181,6 +181,8 @@ void LeaseSet::ExpireIdleLeases(const ObsoleteData& obsolete) {
     const CheckpointLeaseState& lease = *(next++)->second;
     if (now - lease.progress_time >= budget_.timeouts().checkpoint_lease_expiry) {
       EndCheckpointLease(lease.stored.id, record_expiry(lease.progress_time));
+    } else if (lease.stored.log_address < log_.GetFirstAddress()) {
+      EndCheckpointLease(lease.stored.id, "was revoked: its log is unreadable");
     }
   }
   for (auto& [member, state] : log_leases_) {

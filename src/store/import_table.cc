@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "base/serialization.h"
+#include "log/repair_source.h"
 #include "store/shard_change.h"
 #include "store/stored_imports.h"
 
@@ -30,19 +32,42 @@ ImportTable::ImportTable(StoreCore& core)
 Task<Status> ImportTable::Load(uint64_t log_id, const Checkpoint& current) {
   log_id_ = log_id;
   recorded_end_ = current.cut_address;
+  const Status read_status = co_await ReadTable();
+  if (read_status ? imports_.empty() : !IsMediaError(read_status.error())) co_return read_status;
+  co_await UpdateUnsharedBytes(current);
+  const Status log_status = co_await FindRecordsInLog(current.cut_address);
+  if (read_status || (!log_status && log_status.error().code != ErrorCode::kCorruption)) {
+    co_return log_status;
+  }
+  if (!log_status) co_return read_status;
+  LogWarning("dropping unreadable imports that the log after address {} does not need: {}",
+             current.cut_address, read_status.error());
+  const Status save_status = co_await Save();
+  has_unsaved_records_ = !save_status;
+  co_return core_.CheckHealthy();
+}
+
+Task<Status> ImportTable::ReadTable() {
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> content, co_await file_.Read());
   if (!content) co_return Status{};
   CO_ASSIGN_OR_RETURN(const auto table, Decode<StoredImportTable>(*content));
-  if (table.log_id != log_id || table.imports.empty()) co_return Status{};
+  if (table.log_id != log_id_) co_return Status{};
+  Status status;
   for (const StoredImport& stored : table.imports) {
+    Result<Checkpoint> files = co_await OpenCheckpoint(*core_.files, stored.files);
+    if (!files) {
+      if (!IsMediaError(files.error())) co_return std::unexpected(files.error());
+      // A read error takes precedence, because a later attempt to open the copy may succeed.
+      if (status || files.error().code == ErrorCode::kIo) status = std::unexpected(files.error());
+      continue;
+    }
     Import& import = imports_[stored.id];
-    CO_ASSIGN_OR_RETURN(import.files, co_await OpenCheckpoint(*core_.files, stored.files));
+    import.files = std::move(*files);
     CO_ASSIGN_OR_RETURN(import.parts, SplitCheckpoint(import.files, core_.hasher));
     import.record_addresses.insert(stored.record_addresses.begin(), stored.record_addresses.end());
     import.is_durable = true;
   }
-  co_await UpdateUnsharedBytes(current);
-  co_return co_await FindRecordsInLog(current.cut_address);
+  co_return status;
 }
 
 void ImportTable::Reset(uint64_t log_id) {
@@ -136,13 +161,20 @@ void ImportTable::TruncateRecords(LogAddress address) {
   }
 }
 
-void ImportTable::DropReleasedImports() {
+void ImportTable::DropImportsBefore(LogAddress address) {
   for (auto entry = imports_.begin(); entry != imports_.end();) {
-    const std::set<LogAddress>& addresses = entry->second.record_addresses;
-    const bool is_released = !addresses.empty() && *addresses.rbegin() < core_.log->first_address();
-    entry = is_released ? Remove(entry) : std::next(entry);
+    const std::optional<LogAddress> last_record = FindLastRecord(entry->first);
+    const bool is_dropped = last_record && *last_record < address;
+    if (is_dropped) core_.log->RaiseFirstStreamableAddress(*last_record + 1);
+    entry = is_dropped ? Remove(entry) : std::next(entry);
   }
   if (!removed_.empty() && scope_.empty()) scope_.Spawn(SaveUntilDurable());
+}
+
+std::optional<LogAddress> ImportTable::FindLastRecord(ImportId id) const {
+  const auto entry = imports_.find(id);
+  if (entry == imports_.end() || entry->second.record_addresses.empty()) return std::nullopt;
+  return *entry->second.record_addresses.rbegin();
 }
 
 Task<Status> ImportTable::PrepareForCheckpoint(const Checkpoint& next) {
@@ -160,11 +192,8 @@ Task<Status> ImportTable::PrepareForCheckpoint(const Checkpoint& next) {
 uint64_t ImportTable::CountPinnedBytes(LogAddress leased, LogAddress cut) const {
   uint64_t pinned_bytes = 0;
   for (const auto& [id, import] : imports_) {
-    if (import.record_addresses.empty()) continue;
-    // A release removes the record exactly if it frees more than the segments before the record.
-    const uint64_t earlier_bytes = core_.log->CountBytesBefore(*import.record_addresses.rbegin());
-    if (core_.log->CountBytesBefore(leased) <= earlier_bytes &&
-        core_.log->CountBytesBefore(cut) > earlier_bytes) {
+    const std::optional<LogAddress> last_record = FindLastRecord(id);
+    if (last_record && *last_record >= leased && *last_record < cut) {
       pinned_bytes += import.unshared_bytes;
     }
   }

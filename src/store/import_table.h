@@ -1,7 +1,8 @@
 // Other shards' files that this copy retains for import records.
 //
 // Invariants:
-//   - Every import that a record in the log names is in the durable table.
+//   - Every import that a record from the checkpoint's cut on names is in the durable table. An
+//     earlier one is kept only for other copies: while a lease needs it, and unless it is damaged.
 //   - The table holds the addresses of the import records before the checkpoint's cut. Recovery
 //     finds the later ones in the log.
 #pragma once
@@ -54,8 +55,11 @@ class ImportTable {
 
   // The log no longer holds the records from `address` on.
   void TruncateRecords(LogAddress address);
-  // Drops the imports whose records all precede the log's first address.
-  void DropReleasedImports();
+  // Drops the imports whose records all precede `address`, which is at most the published cut.
+  void DropImportsBefore(LogAddress address);
+  // The address of the last batch that names the import, or nullopt.
+  std::optional<LogAddress> FindLastRecord(ImportId id) const;
+  Task<> ScrubFile() { return file_.RewriteIfDamaged(file_.durable_content()); }
   // Must succeed before `next` is published.
   Task<Status> PrepareForCheckpoint(const Checkpoint& next);
   // The imports' share of RetainedLog::CountPinnedBytes.
@@ -72,6 +76,8 @@ class ImportTable {
   };
   using ImportMap = std::map<ImportId, Import>;
 
+  // Omits what it cannot read, and then fails with one of those errors.
+  Task<Status> ReadTable();
   Task<Status> FindRecordsInLog(LogAddress address);
   Task<Result<RangeImport>> LoadIndexes(ImportId id, CheckpointParts parts);
   ImportMap::iterator Remove(ImportMap::iterator entry);

@@ -59,6 +59,13 @@ Task<Status> ManifestPublisher::PublishSeedingOrigin(const LogOrigin& origin) {
   co_return co_await Publish(manifest, checkpoint);
 }
 
+Task<> ManifestPublisher::ScrubFiles() {
+  co_await file_.RewriteIfDamaged(file_.durable_content());
+  // An empty store has no duplicate yet.
+  if (core_.state != StoreState::kEmpty)
+    co_await duplicate_.RewriteIfDamaged(file_.durable_content());
+}
+
 Task<Status> ManifestPublisher::Publish(const Manifest& manifest, Checkpoint checkpoint) {
   const auto write_manifest = [&]() -> Task<Status> {
     CO_RETURN_IF_ERROR(core_.CheckHealthy());

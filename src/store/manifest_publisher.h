@@ -18,6 +18,8 @@ class ManifestPublisher {
   Task<Status> PublishCheckpoint(const Checkpoint& checkpoint);
   // Makes the store kSeeding on disk, with a new, empty log.
   Task<Status> PublishSeedingOrigin(const LogOrigin& origin);
+  // Rewrites the manifest and its duplicate if they are damaged. May overlap a publication.
+  Task<> ScrubFiles();
 
   uint64_t log_id() const { return log_id_; }
 

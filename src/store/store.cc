@@ -4,12 +4,16 @@
 #include <limits>
 
 #include "base/logging.h"
+#include "io/combinators.h"
+#include "log/repair_source.h"
 
 namespace pinkv {
 namespace {
 
 // How far a replica's view of expiry may lag the primary's clock. Each refresh costs one commit.
 constexpr UnixMillis kMaxLoggedTimeLagMillis = 10;
+// A log stream sends no heartbeat while it waits for a peer's batches.
+constexpr Duration kBatchFetchTimeout = 1s;
 
 }  // namespace
 
@@ -43,13 +47,60 @@ uint64_t Store::CountKeys(SlotId slot) const {
 
 Task<Result<Buffer>> Store::ReadBatches(LogAddress address, size_t max_bytes) {
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
-  if (is_replacing_log_ || address >= log().end().address) {
+  if (is_replacing_log_ || address < log().first_streamable_address() ||
+      address >= log().end().address) {
     co_return MakeError(ErrorCode::kNotFound, "the log has no batch at address {}", address);
   }
   const ActivityCount::Guard guard = readers_.AddOperation();
   Result<Buffer> batches = co_await core_.log->ReadBatches(address, max_bytes);
-  if (!batches) core_.ReportIfFatal(batches.error());
+  if (!batches && IsMediaError(batches.error())) {
+    batches = co_await FetchDamagedBatches(address, max_bytes, batches.error());
+  }
+  const LogAddress cut = leases().current_checkpoint().cut_address;
+  if (!batches) {
+    if (address < cut && IsMediaError(batches.error())) {
+      co_return StopStreamingThrough(address, batches.error().message);
+    }
+    core_.ReportIfFatal(batches.error());
+  } else if (address < cut) {
+    CO_ASSIGN_OR_RETURN(const auto records, FindImportRecords(batches->view()));
+    for (const ImportRecord& record : records) {
+      if (record.address >= cut || imports_.Find(record.id) != nullptr) continue;
+      co_return StopStreamingThrough(record.address,
+                                     fmt::format("import {} was dropped", record.id));
+    }
+  }
   co_return batches;
+}
+
+Task<Result<Buffer>> Store::FetchDamagedBatches(LogAddress address, size_t max_bytes,
+                                                Error damage) {
+  RepairSource* const repair = core_.context.repair;
+  if (repair == nullptr || address >= applied().address) co_return std::unexpected(damage);
+  Result<Buffer> batches = co_await WithTimeout(
+      core_.runtime, kBatchFetchTimeout,
+      repair->FetchBatches(address, std::min(max_bytes, applied().address - address)));
+  if (!batches) co_return std::unexpected(damage);
+  LogWarning("streaming log address {} from another copy: {}", address, damage);
+  co_return batches;
+}
+
+std::unexpected<Error> Store::StopStreamingThrough(LogAddress address, std::string_view cause) {
+  core_.log->RaiseFirstStreamableAddress(address + 1);
+  const auto error = MakeError(ErrorCode::kNotFound, "{} cannot stream log address {}: {}",
+                               core_.options.directory, address, cause);
+  LogWarning("{}; a copy that needs it gets a full sync", error.error().message);
+  return error;
+}
+
+bool Store::DropDamagedImport(ImportId id) {
+  const std::optional<LogAddress> last_record = imports_.FindLastRecord(id);
+  if (!last_record || !core_.IsReadable() || *last_record >= applied().address) return false;
+  const auto drop_imports = [](Store& store, LogAddress end) -> Task<> {
+    if (co_await store.WaitForCheckpoint(end)) store.imports_.DropImportsBefore(end);
+  };
+  scope_.Spawn(drop_imports(*this, *last_record + 1));
+  return true;
 }
 
 Result<std::optional<ImportId>> Store::FindMissingImport(std::string_view batches) const {
@@ -172,7 +223,7 @@ Task<Result<ContentDigest>> Store::GetDigest(LogAddress address) {
   return digests_.WaitForDigest(address);
 }
 
-LogAddress Store::GetFirstAddress() const { return log().first_address(); }
+LogAddress Store::GetFirstAddress() const { return log().first_streamable_address(); }
 
 // A reset first closes the indexes. Until then a checkpoint may be published over the old log.
 bool Store::IsLogDiscarded() const { return is_replacing_log_ && !core_.keys; }
@@ -186,7 +237,7 @@ uint64_t Store::CountPinnedBytes(LogAddress leased, LogAddress cut) const {
 void Store::ReleaseBefore(LogAddress address) {
   if (IsLogDiscarded() || core_.failure) return;
   core_.log->ReleaseBefore(address);
-  imports_.DropReleasedImports();
+  imports_.DropImportsBefore(address);
 }
 
 void Store::HandleFailure(const Error& error) {

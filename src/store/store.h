@@ -95,7 +95,9 @@ class Store : private RetainedLog {
 
   // For reading. BeginSeeding replaces the object, so keep no reference across a suspension.
   const RecordLog& log() const { return *core_.log; }
-  // RecordLog::ReadBatches, safe against BeginSeeding.
+  // RecordLog::ReadBatches for another copy or shard, safe against BeginSeeding. Damaged batches
+  // come from a peer. Before the cut, damage that no peer covers and a dropped import raise
+  // log().first_streamable_address(), below which this fails with kNotFound.
   Task<Result<Buffer>> ReadBatches(LogAddress address, size_t max_bytes);
   // The first import in `batches` whose files are absent. AppendBatches refuses such batches.
   Result<std::optional<ImportId>> FindMissingImport(std::string_view batches) const;
@@ -193,7 +195,8 @@ class Store : private RetainedLog {
   Task<Result<ContentDigest>> GetDigest(LogAddress address);
 
   // Durably retains another shard's files, already in context().files, for an import record. They
-  // stay as long as the log holds that record, so that other copies can fetch them.
+  // stay until the cut and every lease have passed that record, so that other copies can fetch
+  // them.
   Task<Status> AddImport(ImportId id, Checkpoint files);
   const Checkpoint* FindImport(ImportId id) const { return imports_.Find(id); }
   // Fails with kConflict if the present import `id` needs a floor that the log cannot hold yet.
@@ -204,6 +207,9 @@ class Store : private RetainedLog {
   std::vector<ImportId> ListUnusedImports() const { return imports_.ListUnused(); }
   // Has no effect if a record in the log names the import.
   Task<Status> DiscardImport(ImportId id);
+  // Takes a checkpoint after the import's record and then drops the import, in the background.
+  // Returns false, without an effect, unless that record is applied.
+  bool DropDamagedImport(ImportId id);
 
  private:
   friend class KeyWatch;
@@ -220,6 +226,9 @@ class Store : private RetainedLog {
   uint64_t CountPinnedBytes(LogAddress leased, LogAddress cut) const override;
   void ReleaseBefore(LogAddress address) override;
 
+  Task<Result<Buffer>> FetchDamagedBatches(LogAddress address, size_t max_bytes, Error damage);
+  // Ends the streams that need the batch at `address`, which precedes the cut.
+  std::unexpected<Error> StopStreamingThrough(LogAddress address, std::string_view cause);
   bool IsLogDiscarded() const;
   void HandleFailure(const Error& error);
   // Ends the primary role and every transaction, and wakes whatever waits for the store.

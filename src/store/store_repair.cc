@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
+#include "io/combinators.h"
 #include "keys/value_reader.h"
 
 namespace pinkv {
 namespace {
+
+// A shard without a quorum or a full disk must not stop the scrubber. Its next pass tries again.
+constexpr Duration kLogRepairTimeout = 1min;
 
 std::string EncodeWithoutExpiry(PutRecord record) {
   record.expiry = kNoExpiry;
@@ -184,6 +189,39 @@ Task<uint64_t> StoreRepair::AuditLosses() {
   const ActivityCount::Guard guard = store_.readers_.AddOperation();
   const uint64_t record_count = co_await core_.keys->AuditLostRecords();
   co_return record_count + co_await core_.ranges->repair().AuditLostRanges();
+}
+
+Task<> StoreRepair::ScrubStateFiles() {
+  co_await store_.publisher_.ScrubFiles();
+  co_await store_.imports_.ScrubFile();
+}
+
+Task<> StoreRepair::ScrubLog() {
+  if (!core_.IsReadable()) co_return;
+  std::vector<LogSegmentRef> segments =
+      core_.log->ListRecoverySegments(core_.leases->current_checkpoint().cut_address);
+  // Weak references let a checkpoint release the segments meanwhile.
+  const std::vector<std::weak_ptr<LogSegment>> references(segments.begin(), segments.end());
+  segments.clear();
+  Status status;
+  for (const std::weak_ptr<LogSegment>& reference : references) {
+    const LogSegmentRef segment = reference.lock();
+    if (segment && status) status = co_await segment->Verify(*core_.files);
+  }
+  if (status) co_return;
+  LogWarning("taking a checkpoint in a new log segment: {}", status.error());
+  status = co_await WithTimeout(core_.runtime, kLogRepairTimeout, MoveCutToNewSegment());
+  if (!status) {
+    LogError("{} still depends on a damaged log segment: {}", core_.options.directory,
+             status.error());
+  }
+}
+
+Task<Status> StoreRepair::MoveCutToNewSegment() {
+  CO_RETURN_IF_ERROR(core_.CheckReadable());
+  core_.log->RequestNewSegment();
+  while (core_.log->is_new_segment_requested()) co_await core_.progress.Wait();
+  co_return co_await store_.WaitForCheckpoint(core_.log->durable_address());
 }
 
 Task<Status> StoreRepair::WaitUntilApplied(LogAddress address) {

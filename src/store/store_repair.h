@@ -78,10 +78,15 @@ class StoreRepair {
   bool StartRepairs();
   // Returns the number of lost records and member intervals, and restores what it can.
   Task<uint64_t> AuditLosses();
+  // Rewrites a damaged manifest or import table from memory.
+  Task<> ScrubStateFiles();
+  // If the log that a recovery reads is damaged, moves the cut into a new segment.
+  Task<> ScrubLog();
 
  private:
   // Also waits for the end of a partial batch.
   Task<Status> WaitUntilApplied(LogAddress address);
+  Task<Status> MoveCutToNewSegment();
 
   Store& store_;
   StoreCore& core_;

@@ -114,9 +114,11 @@ class ImportSource final : public FileSource {
   Status ReleaseFile(size_t /*file_index*/) override { return RecordProgress(); }
   FinishReply Finish(bool /*is_abandoned*/) override { return {}; }
 
-  // Every copy needs exactly the files of a retained import, so they cannot be rewritten.
+  // Every copy needs exactly the files of a retained import, so they cannot be rewritten. Once the
+  // source has dropped the import, the receiver gets a full sync instead.
   Error HandleReadError(const FileRef& file, Error error) override {
-    if (store_.FindImport(id_) != nullptr || !IsMediaError(error)) return error;
+    if (!IsMediaError(error)) return error;
+    if (store_.FindImport(id_) != nullptr && !store_.DropDamagedImport(id_)) return error;
     ReportRepairableDamage(store_.context(), file, error);
     return {ErrorCode::kUnavailable, fmt::format("the source cannot read the import: {}", error)};
   }

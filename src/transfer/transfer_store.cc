@@ -35,6 +35,8 @@ class StoreAdapter final : public TransferStore {
     return store_.AddImport(id, std::move(files));
   }
 
+  bool DropDamagedImport(ImportId id) override { return store_.DropDamagedImport(id); }
+
  private:
   Task<Status> DetectStalledApply(LogAddress minimum_cut) {
     while (true) {

@@ -20,6 +20,7 @@ class TransferStore {
   virtual Task<Status> WaitForCheckpoint(LogAddress minimum_cut) = 0;
   virtual const Checkpoint* FindImport(ImportId id) const = 0;
   virtual Task<Status> AddImport(ImportId id, Checkpoint files) = 0;
+  virtual bool DropDamagedImport(ImportId /*id*/) { return false; }
 
   // Stops the copy for a storage failure. A peer's errors never arrive with those codes, but what a
   // peer sent may be malformed.

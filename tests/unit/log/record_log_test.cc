@@ -292,6 +292,35 @@ TEST_F(RecordLogTest, ReadDetectsLaterDamage) {
   EXPECT_EQ(GetErrorCode(RunTask(log->ReadBytes({60}, 10))), ErrorCode::kCorruption);
 }
 
+TEST(RecordLogRecoveryTest, SkipsExactlyTheDamagedBlocksBeforeTheCut) {
+  constexpr size_t kBatchCount = 6;
+  for (size_t cut_index = 0; cut_index <= kBatchCount; ++cut_index) {
+    // Damage in the last block is a torn tail.
+    for (size_t block = 1; block < kBatchCount; ++block) {
+      LogModel model;
+      model.AppendDurableBatches(kBatchCount);
+      model.cut_index = cut_index;
+      model.machine.disk().FlipBit(model.GetSegmentPath(0), block * kBlockSize + 100);
+      const Status status = model.Restart();
+      ASSERT_EQ(status.has_value(), block <= cut_index) << cut_index << " " << block;
+      if (status) EXPECT_EQ(model.log->end(), model.boundaries.back().position);
+    }
+  }
+}
+
+TEST(RecordLogRecoveryTest, SkipsADamagedBlockInsideAWrite) {
+  LogModel model;
+  model.Append(10'000);
+  model.Append(10'000);
+  model.WaitUntilDurable();
+  model.cut_index = 1;
+  model.machine.disk().FlipBit(model.GetSegmentPath(0), kBlockSize + 8);
+  Unwrap(model.Restart());
+  EXPECT_EQ(model.log->end(), model.boundaries.back().position);
+  EXPECT_TRUE(model.RunTask(model.log->ReadBatches(model.GetCut(), 0)));
+  EXPECT_EQ(GetErrorCode(model.RunTask(model.log->ReadBatches({}, 0))), ErrorCode::kCorruption);
+}
+
 TEST(RecordLogPacingTest, PeriodicStallsDelaySmallWritesOnly) {
   LogModel model;
   model.segment_size_bytes = 16 * kMiB;

@@ -1,0 +1,28 @@
+# Bug 38: the log and the manifest were never scrubbed
+
+**Found by.** Independent tester (model), storage.
+
+**Symptom.** One flipped bit per copy, in the manifest or in checkpointed log, stayed unnoticed until a
+restart closed all copies.
+
+**Cause.** The scrubber read only checkpoint files, and recovery required every block of the cut's segment.
+
+**Fix.** The scrubber rewrites the manifest, its duplicate, the import table and the copy identity from
+memory. For a damaged log it starts a new segment and takes a checkpoint in it. Recovery skips damaged blocks
+if a later block proves that they end by the cut: a write fills all its blocks but the last, and begins with a
+batch header unless the previous write had the maximum size.
+
+**Rejected.** Storing the cut's block in the manifest: it changes the format and does not help existing data.
+Trusting the size field of a damaged last block if it ends at the cut: this was built, and removed because
+nothing verifies that field. Opening from `manifest-duplicate`: it may be outdated.
+
+**Test.** `RecoveryDamageScenario.LogDamageBeforeTheCutIsSkipped`, `ScrubberRepairsLogHeadersAndStateFiles`,
+and `RecordLogRecoveryTest.Skips*`.
+
+**Remaining.** Until the next scrub, a restart still fails on damage in the manifest, in the header or last
+block of the cut's segment, or on a read error in that segment. `verify` reads none of these.
+
+**Side finding.** A first version read the identity file at each start. That one read shifted the simulator's
+schedules, and seeds 276 (order in a pipeline) and 499 (a closed copy was deleted while a stopped voter had a
+damaged manifest) and `OneBlockedPeerPortMovesOnlyItsCopy` failed. No repair code ran in the two seeds, so they
+are leads to other bugs.

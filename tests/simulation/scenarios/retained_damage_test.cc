@@ -1,0 +1,221 @@
+// Damage in bytes that a copy keeps for others, in what it needs to open, and on a sole voter.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/damage_scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+void RestartNodes(Scenario& scenario, const std::vector<SimulatedNode*>& nodes) {
+  for (SimulatedNode* node : nodes) node->Crash();
+  for (SimulatedNode* node : nodes) node->Start();
+  scenario.RunFor(5s);
+}
+
+void ExpectNoDamagedCopy(Scenario& scenario) {
+  for (const SimulatedNode& node : scenario.nodes()) {
+    ASSERT_EQ(CountDirectories(node, ".damaged"), 0) << node.name();
+  }
+}
+
+ClusterOptions MakeOptions(Duration scrub_interval = 1000h) {
+  ClusterOptions options;
+  options.node.checkpoint_interval = 1s;
+  options.node.scrub_interval = scrub_interval;
+  options.node.segment_size_bytes = kMiB;
+  return options;
+}
+
+void WriteMarkers(Scenario& scenario) {
+  for (int index = 0; index < 10; ++index) {
+    scenario.CallPrimary(
+        {"SET", scenario.MakeKey(std::to_string(index)), fmt::format("<marker {}>", index)});
+    scenario.RunFor(200ms);
+  }
+  scenario.RunFor(4s);
+}
+
+void ExpectMarkers(Scenario& scenario) {
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKey(std::to_string(index))}),
+                HasSubstr(fmt::format("<marker {}>", index)));
+  }
+}
+
+std::vector<SimulatedNode*> ListMemberNodes(Scenario& scenario, ShardId shard) {
+  std::vector<SimulatedNode*> nodes;
+  for (const Member& member : scenario.GetShard(shard).members) {
+    nodes.push_back(&scenario.GetNode(member.node));
+  }
+  return nodes;
+}
+
+void MigrateSlot(Scenario& scenario) {
+  scenario.RequestMigration();
+  scenario.WaitUntil("the slot has moved",
+                     [&] { return scenario.GetOwner() == scenario.target_shard(); });
+  scenario.RunFor(5s);
+}
+
+std::string FindImportedFile(Scenario& scenario, SimulatedNode& node) {
+  const FileSet& files =
+      node.FindCopy(scenario.target_shard())->store.leases().current_checkpoint().files;
+  return files.at(0).file->data_file()->path();
+}
+
+TEST(RetainedDataScenario, QuietShardDeletesImportedFiles) {
+  Scenario scenario("quiet import", MakeOptions());
+  WriteMarkers(scenario);
+  MigrateSlot(scenario);
+  SimulatedNode& node = scenario.GetPrimaryNode(scenario.target_shard());
+  const std::string path = FindImportedFile(scenario, node);
+  scenario.CallCopy(node, scenario.target_shard(), {"FLUSHALL"});
+  scenario.RunFor(10s);
+  EXPECT_FALSE(node.disk().Exists(path));
+}
+
+TEST(RetainedDataScenario, DamagedLeasedLogClosesNoCopy) {
+  for (const int damaged_count : {1, 2}) {
+    DamageScenario scenario(fmt::format("{} damaged leased logs", damaged_count), MakeOptions());
+    SimulatedNode& lagging = scenario.FindReplicaNode();
+    lagging.Crash();
+    WriteMarkers(scenario);
+    const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+    RestartNodes(scenario, voters);
+    for (SimulatedNode* node : voters) {
+      if (damaged_count == 2 || node == &scenario.GetPrimaryNode(kShard)) {
+        DamageText(*node, ".log", "<marker 3>");
+      }
+    }
+    const uint64_t sync_count = scenario.GetProbeCount("sync.installed");
+    lagging.Start();
+    scenario.RunFor(20s);
+    ASSERT_NO_FATAL_FAILURE(ExpectNoDamagedCopy(scenario));
+    EXPECT_EQ(scenario.GetProbeCount("sync.installed") - sync_count, damaged_count - 1);
+    scenario.HealAndCheckData();
+    ExpectMarkers(scenario);
+  }
+}
+
+TEST(RetainedDataScenario, DamagedLeasedImportClosesNoCopy) {
+  for (const bool is_in_directory : {false, true}) {
+    Scenario scenario(fmt::format("damaged import, is_in_directory={}", is_in_directory),
+                      MakeOptions(/*scrub_interval=*/1s));
+    WriteMarkers(scenario);
+    std::vector<SimulatedNode*> nodes = ListMemberNodes(scenario, scenario.target_shard());
+    SimulatedNode& lagging = *nodes.back();
+    nodes.pop_back();
+    lagging.Crash();
+    scenario.RunFor(10s);
+    MigrateSlot(scenario);
+    for (int index = 0; SimulatedNode* node : nodes) {
+      const std::string path = FindImportedFile(scenario, *node);
+      const std::string content = node->disk().ReadFile(path).value();
+      const size_t marker_offset = content.find(fmt::format("<marker {}>", ++index));
+      node->FlipBit(path, is_in_directory ? content.size() - 4 : marker_offset, 0);
+    }
+    scenario.RunFor(10s);
+    if (is_in_directory) RestartNodes(scenario, nodes);
+    lagging.Start();
+    scenario.RunFor(20s);
+    ASSERT_NO_FATAL_FAILURE(ExpectNoDamagedCopy(scenario));
+    scenario.HealAndCheckConvergence();
+    ExpectMarkers(scenario);
+  }
+}
+
+TEST(RecoveryDamageScenario, LogDamageBeforeTheCutIsSkipped) {
+  DamageScenario scenario("unscrubbed log damage", MakeOptions());
+  WriteMarkers(scenario);
+  const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+  for (int index = 0; SimulatedNode* node : voters) {
+    DamageText(*node, ".log", fmt::format("<marker {}>", index += 3));
+  }
+  RestartNodes(scenario, voters);
+  ASSERT_NO_FATAL_FAILURE(ExpectNoDamagedCopy(scenario));
+  scenario.HealAndCheckData();
+  ExpectMarkers(scenario);
+}
+
+TEST(RecoveryDamageScenario, ScrubberRepairsLogHeadersAndStateFiles) {
+  for (const char* suffix : {".log", "/manifest", "/identity"}) {
+    DamageScenario scenario(fmt::format("scrubbed {}", suffix), MakeOptions(/*scrub_interval=*/1s));
+    WriteMarkers(scenario);
+    const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+    for (SimulatedNode* node : voters) {
+      for (const std::string& path : ListFiles(*node, suffix)) node->FlipBit(path, 1, 0);
+    }
+    scenario.RunFor(5s);
+    RestartNodes(scenario, voters);
+    for (SimulatedNode* node : voters) {
+      ASSERT_NE(node->FindCopy(kShard), nullptr);
+      ASSERT_EQ(node->FindCopy(kShard)->store.state(), StoreState::kComplete);
+    }
+    scenario.HealAndCheckData();
+    ExpectMarkers(scenario);
+  }
+}
+
+TEST(RecoveryDamageScenario, FlippedBitInABlockIndexIsCorrected) {
+  DamageScenario scenario("flipped index bits", MakeOptions());
+  const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+  std::vector<std::pair<SimulatedNode*, std::string>> damaged_files;
+  for (SimulatedNode* node : voters) {
+    for (const auto& entry : node->FindCopy(kShard)->store.leases().current_checkpoint().files) {
+      const DataFile& file = *entry.file->data_file();
+      if (file.kind() != FileKind::kRangeRun) continue;
+      node->FlipBit(file.path(), entry.file->sections().data_end() - 20, 3);
+      damaged_files.emplace_back(node, file.path());
+    }
+  }
+  ASSERT_GE(damaged_files.size(), voters.size());
+  RestartNodes(scenario, voters);
+  ASSERT_NO_FATAL_FAILURE(ExpectNoDamagedCopy(scenario));
+  scenario.RunFor(5s);
+  for (const auto& [node, path] : damaged_files) EXPECT_FALSE(node->disk().Exists(path));
+  scenario.HealAndCheckData();
+}
+
+void ExpectOneLostKey(DamageScenario& scenario, int lost_index) {
+  scenario.RunFor(30s);
+  ASSERT_EQ(scenario.GetProbeCount("repair.file_released"), 1);
+  scenario.ExpectData(lost_index);
+  EXPECT_THAT(scenario.CallPrimary({"GET", DamageScenario::MakeKeyName(lost_index)}),
+              HasSubstr("data loss"));
+}
+
+TEST(SoleVoterScenario, RepairDoesNotWaitForASupersededVoter) {
+  DamageScenario scenario("superseded voters", MakeOptions());
+  const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+  RestartNodes(scenario, voters);
+  scenario.WaitUntilSettled();
+  SimulatedNode& primary = scenario.GetPrimaryNode(kShard);
+  DamageScenario::DamageValue(primary, 7);
+  for (SimulatedNode* node : voters) {
+    if (node == &primary) continue;
+    node->Crash();
+    node->disk().Wipe();
+    node->Start();
+  }
+  ExpectOneLostKey(scenario, 7);
+}
+
+TEST(SoleVoterScenario, RecoverShardFinishesDespiteADamagedValue) {
+  DamageScenario scenario("damaged survivor", MakeOptions());
+  const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+  SimulatedNode& survivor = scenario.FindReplicaNode();
+  DamageScenario::DamageValue(survivor, 7);
+  for (SimulatedNode* node : voters) {
+    node->Crash();
+    if (node != &survivor) node->disk().Wipe();
+    node->Start();
+  }
+  scenario.RunFor(5s);
+  scenario.AcceptDataLoss();
+  ExpectOneLostKey(scenario, 7);
+}
+
+}  // namespace
+}  // namespace pinkv
