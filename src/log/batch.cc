@@ -111,7 +111,7 @@ size_t PeekBatchSize(std::string_view input) {
 }
 
 LogAddress PeekBatchAddress(std::string_view input) {
-  return {LoadFixed<BatchHeader>(input.data()).address};
+  return {ByteReader(input).ReadFixed<BatchHeader>().address};
 }
 
 size_t MeasureWholeBatches(std::string_view input, size_t max_bytes) {

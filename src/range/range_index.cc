@@ -21,7 +21,8 @@ constexpr size_t kMaxRunCount = 24;
 }  // namespace
 
 Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files) {
-  CO_ASSIGN_OR_RETURN(auto runs, co_await range::LoadRuns(context.runtime, std::move(files)));
+  CO_ASSIGN_OR_RETURN(auto runs,
+                      co_await range::LoadRuns(context.runtime, std::move(files), context.repair));
   CO_ASSIGN_OR_RETURN(auto lost, co_await range::LostRanges::Load(context, runs));
   co_return RangeImport{std::move(runs), std::move(lost)};
 }

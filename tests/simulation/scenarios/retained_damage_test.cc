@@ -105,6 +105,8 @@ TEST(RetainedDataScenario, DamagedLeasedImportClosesNoCopy) {
                       MakeOptions(/*scrub_interval=*/1s));
     WriteMarkers(scenario);
     std::vector<SimulatedNode*> nodes = ListMemberNodes(scenario, scenario.target_shard());
+    // The first node receives the administrative commands.
+    std::ranges::sort(nodes, {}, &SimulatedNode::name);
     SimulatedNode& lagging = *nodes.back();
     nodes.pop_back();
     lagging.Crash();
