@@ -172,3 +172,60 @@ def test_copy_fails_if_a_slot_is_away_when_the_scan_passes_it(
         run_copy(f"redis://{cluster.get_seeds()[0]}", f"redis://{standalone_valkey}")
     result = copy_keys(cluster.get_seeds()[0], standalone_valkey)
     assert (result.returncode, result.stdout) == (0, "copied 6001 keys; 0 failed\n")
+
+
+def test_copy_to_the_source_itself_is_refused(cluster, standalone_valkey):
+    client = cluster.create_client()
+    client.execute_command("SADD", "tokens", *range(25_000))
+    for source, target in (cluster.get_seeds()[:2], [standalone_valkey] * 2):
+        result = copy_keys(source, target)
+        assert client.execute_command("SCARD", "tokens") == 25_000
+        assert result.returncode == 2
+        assert "the same server or cluster" in result.stderr
+    assert copy_keys(f"{standalone_valkey}/1", standalone_valkey).returncode == 0
+
+
+def test_large_collections_move_between_two_clusters(start_cluster):
+    source, target = start_cluster(shard_count=2), start_cluster(shard_count=2)
+    keys = ["plain", "{tag}key", "open{brace", "{}empty}"]
+    for key in keys:
+        source.create_client().execute_command("SADD", key, *range(20_001))
+    result = copy_keys(source.get_seeds()[0], target.get_seeds()[0])
+    assert result.returncode == 0, result.stderr
+    client = target.create_client()
+    for key in keys:
+        assert client.execute_command("SCARD", key) == 20_001
+        assert client.execute_command("TTL", key) == -1
+
+
+@pytest.mark.parametrize("fault", ["interrupt", "read_error", "source_expiry", "temporary_expiry"])
+def test_incomplete_copy_leaves_the_target_key_unchanged(cluster, standalone_valkey, fault):
+    run_copy = runpy.run_path(str(REPOSITORY_ROOT / "tools/copy-keys"))["copy_keys"]
+    scan_pages = run_copy.__globals__["scan_pages"]
+    target = cluster.connect_to_primary("tokens")
+    target.execute_command("SET", "tokens", "earlier value")
+
+    def scan_pages_with_fault(server, *command):
+        for index, page in enumerate(scan_pages(server, *command)):
+            if index == 2:
+                (temporary_key,) = target.execute_command("KEYS", "copy-keys:*")
+                assert target.execute_command("TTL", temporary_key) > 0
+                if fault == "source_expiry":
+                    server.execute_command("PEXPIREAT", "tokens", 1)
+                elif fault == "temporary_expiry":
+                    target.execute_command("PEXPIREAT", temporary_key, 1)
+                else:
+                    raise KeyboardInterrupt if fault == "interrupt" else ValueError("data loss")
+            yield page
+
+    run_copy.__globals__["scan_pages"] = scan_pages_with_fault
+    with Connection(standalone_valkey) as source:
+        source.execute_command("SADD", "tokens", *range(25_000))
+    urls = f"redis://{standalone_valkey}", f"redis://{cluster.get_seeds()[0]}"
+    if fault == "interrupt":
+        with pytest.raises(KeyboardInterrupt):
+            run_copy(*urls)
+    else:
+        assert run_copy(*urls) == (0 if fault == "source_expiry" else 1)
+    assert target.execute_command("GET", "tokens") == b"earlier value"
+    assert target.execute_command("KEYS", "copy-keys:*") == []
