@@ -71,16 +71,19 @@ Task<Result<std::optional<KeyInfo>>> FindUnexpiredKey(StoreCore& core, LogWriter
   const MonotonicTime deadline = core.runtime.Now() + kDecisionTimeout;
   while (core.runtime.Now() < deadline) {
     CO_RETURN_IF_ERROR(core.CheckReadable());
-    const std::optional<KeyInfo> info = core.keys->Find(slot, digest);
-    if (!info) co_return std::nullopt;
-    if (RequestExpiryDecision(core, writer, slot, info->expiry)) {
-      const bool is_expired = core.expiry_state.IsExpired(slot, info->expiry, core.logged_time);
-      co_return is_expired ? std::nullopt : info;
+    // The rest of a partial batch may recreate or extend the key.
+    if (!core.has_partial_batch) {
+      const std::optional<KeyInfo> info = core.keys->Find(slot, digest);
+      if (!info) co_return std::nullopt;
+      if (RequestExpiryDecision(core, writer, slot, info->expiry)) {
+        const bool is_expired = core.expiry_state.IsExpired(slot, info->expiry, core.logged_time);
+        co_return is_expired ? std::nullopt : info;
+      }
     }
     co_await core.progress.WaitFor(kHoldPollInterval);
   }
   co_return MakeError(ErrorCode::kUnavailable,
-                      "the expiry of a key in slot {} was not committed within {} s", slot,
+                      "the expiry or write of a key in slot {} was not applied within {} s", slot,
                       kDecisionTimeout / 1s);
 }
 
@@ -112,10 +115,14 @@ Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, const KeyNameCach
   auto name = FindNameInMemory(core, names, candidate);
   if (!name) {
     candidate.needs_disk_read = true;
+    const LogAddress applied_address = core.applied.address;
     const auto stored = co_await core.keys->Read(candidate.slot, candidate.digest, storage,
                                                  ReadScope::kAnyCopy, CachePolicy::kBypass);
-    // A scan locks no key, so one may be deleted while its read waits.
-    if (!stored && stored.error().code == ErrorCode::kNotFound) co_return core.CheckReadable();
+    // A scan locks no key, so one may be deleted, and then recreated, while its read waits.
+    if (!stored && stored.error().code == ErrorCode::kNotFound &&
+        (!core.IsReadable() || core.has_partial_batch || core.applied.address != applied_address)) {
+      co_return co_await ReadCandidate(core, writer, names, candidate);
+    }
     if (stored) {
       name = stored->key;
     } else if (stored.error().code == ErrorCode::kDataLoss) {
