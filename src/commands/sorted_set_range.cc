@@ -19,6 +19,16 @@ RankRange ClampRanks(int64_t first, int64_t last, int64_t member_count) {
   return {static_cast<uint64_t>(first), static_cast<uint64_t>(last) + 1};
 }
 
+Task<Result<double>> ReadLowestScore(Collection& set) {
+  double score = 0;
+  const auto take_score = [&](const CollectionMember& member) {
+    score = member.score;
+    return false;
+  };
+  CO_RETURN_IF_ERROR(co_await set.ScanRanks({0, 1}, Direction::kAscending, take_score));
+  co_return score;
+}
+
 }  // namespace
 
 Result<SortedSetRange> SortedSetRange::Parse(RangeKind kind, Direction direction,
@@ -70,7 +80,13 @@ Task<Result<RankRange>> SortedSetRange::Resolve(Collection& set) const {
 
 Task<Result<uint64_t>> SortedSetRange::CountUpTo(Collection& set, Bound bound,
                                                  bool includes_equal) const {
-  const bool is_name = kind_ == RangeKind::kName;
+  bool is_name = kind_ == RangeKind::kName;
+  // A member with a higher score may have a name below minimum_, so "+" ends at the lowest score.
+  if (is_name && bound.score == kInfinity && std::isfinite(minimum_.score)) {
+    CO_ASSIGN_OR_RETURN(bound.score, co_await ReadLowestScore(set));
+    is_name = false;
+    includes_equal = true;
+  }
   if (bound.score == -kInfinity && (is_name || !includes_equal)) co_return 0;
   if (bound.score == kInfinity && (is_name || includes_equal)) {
     co_return co_await set.CountMembers();
@@ -78,11 +94,7 @@ Task<Result<uint64_t>> SortedSetRange::CountUpTo(Collection& set, Bound bound,
   // Members up to and including a bound are the members below its successor.
   std::string name(bound.name);
   if (is_name) {
-    const auto take_score = [&](const CollectionMember& member) {
-      bound.score = member.score;
-      return false;
-    };
-    CO_RETURN_IF_ERROR(co_await set.ScanRanks({0, 1}, Direction::kAscending, take_score));
+    CO_ASSIGN_OR_RETURN(bound.score, co_await ReadLowestScore(set));
     if (includes_equal) name.push_back('\0');
   } else if (includes_equal) {
     bound.score = std::nextafter(bound.score, kInfinity);

@@ -63,6 +63,23 @@ TEST_P(ScriptTest, SortedSetRangesByName) {
   )");
 }
 
+TEST_P(ScriptTest, SortedSetRangeByNameExcludesOtherNamesIfScoresDiffer) {
+  CheckScript(R"(
+    zadd z 1 c 1 x 2 a inf b => :4
+    zlexcount z [zzz + => :0
+    zrangebylex z [d + => [x]
+    zrevrangebylex z + [c => [x c]
+    zrangebylex z - + => [c x a b]
+    zremrangebylex z [zzz + => :0
+    zremrangebylex z (c + => :1
+    zrange z 0 -1 => [c a b]
+    zadd low -inf c -inf x 0 a => :3
+    zrangebylex low [d + => [x]
+    zadd high inf c inf x => :2
+    zrangebylex high [d + => [x]
+  )");
+}
+
 TEST_P(ScriptTest, SortedSetPopsFromBothEnds) {
   CheckScript(R"(
     zadd z 1 a 2 b 3 c 4 d 5 e => :5
