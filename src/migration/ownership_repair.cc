@@ -9,14 +9,15 @@
 namespace pinkv {
 namespace {
 
-// The slots of `claim` that a shard other than `shard` claims in a later generation.
-SlotSet FindSupersededSlots(const ClusterView& view, ShardId shard, const SlotClaim& claim) {
+// The slots of `claim` that a shard other than `shard` has in a later generation in `claim_list`.
+SlotSet FindSupersededSlots(
+    const ClusterView& view, ShardId shard, const SlotClaim& claim,
+    std::vector<SlotClaim> RoutingRecord::* claim_list = &RoutingRecord::claims) {
   SlotSet slots;
   for (const auto& [id, route] : view.routes) {
-    if (id == shard) continue;
-    for (const auto* others : {&route.record.claims, &route.record.saved_claims}) {
-      for (const SlotClaim& other : *others) {
-        if (other.generation > claim.generation) slots = slots | (other.slots & claim.slots);
+    for (const SlotClaim& other : route.record.*claim_list) {
+      if (id != shard && other.generation > claim.generation) {
+        slots = slots | (other.slots & claim.slots);
       }
     }
   }
@@ -31,7 +32,9 @@ std::vector<SlotClaim> SelectOrphans(const ClusterView& view, ShardId shard,
   for (const SlotClaim& claim : claims) claimed_slots = claimed_slots | claim.slots;
   for (SlotClaim& claim : candidates) {
     claim.slots = claim.slots - claimed_slots;
-    if (!claim.slots.empty()) claim.slots = claim.slots - FindSupersededSlots(view, shard, claim);
+    if (claim.slots.empty()) continue;
+    claim.slots = claim.slots - FindSupersededSlots(view, shard, claim) -
+                  FindSupersededSlots(view, shard, claim, &RoutingRecord::saved_claims);
   }
   std::erase_if(candidates, [](const SlotClaim& claim) { return claim.slots.empty(); });
   return candidates;
@@ -113,12 +116,11 @@ std::vector<SlotClaim> FindOrphanedSavedClaims(const ClusterView& view, ShardId 
                                                const std::vector<SlotClaim>& claims) {
   if (!view.routes.contains(shard)) return {};
   std::vector<SlotClaim> candidates = view.routes.at(shard).record.saved_claims;
-  // A slot that no export showed as claimed has generation 0, which its owner may have too.
+  // A claim of any generation comes with data, which is better than an empty slot.
   for (SlotClaim& candidate : candidates) {
     for (const auto& [id, route] : view.routes) {
       for (const SlotClaim& other : route.record.claims) {
-        if (other.generation == candidate.generation)
-          candidate.slots = candidate.slots - other.slots;
+        candidate.slots = candidate.slots - other.slots;
       }
     }
   }
@@ -136,6 +138,26 @@ void DropSupersededSlots(OwnershipLog& log) {
       log.Append([&](Ownership& ownership) { return ownership.DropSlots(slots); })) {
     LogWarning("{}: drops slots {}, whose handoff its log lacks", context.GetName(),
                slots.ToString());
+  }
+}
+
+void HandOffToSavedOwners(OwnershipLog& log) {
+  CopyContext& context = log.context();
+  const ClusterView& view = *context.cluster.view();
+  for (const auto& [target, route] : view.routes) {
+    if (target == context.shard) continue;
+    for (const SlotClaim& saved : SelectOrphans(view, target, route.record.saved_claims, {})) {
+      for (const SlotClaim& own : GetPendingClaims(log)) {
+        const SlotSet slots = own.slots & saved.slots & log.pending().owned_slots;
+        if (own.generation >= saved.generation || slots.empty()) continue;
+        const ImportId id{context.runtime.GetRandom()};
+        if (log.Append(
+                [&](Ownership& ownership) { return ownership.HandOff(id, target, slots); })) {
+          LogWarning("{}: stops serving slots {}, whose handoff to shard {} its log lacks",
+                     context.GetName(), slots.ToString(), target);
+        }
+      }
+    }
   }
 }
 
@@ -163,6 +185,9 @@ Task<Status> RevertAbandonedHandoff(OwnershipLog& log, Handoff handoff) {
                           .CallPrimary<ImportState>(ImportStateRequest{handoff.id, handoff.slots}));
   if (state.is_known) co_return {};
   CO_ASSIGN_OR_RETURN(const ClusterView routes, co_await FetchRoutes(context));
+  // After `pinkv recover-etcd`, a later owner has to publish its claim again.
+  const auto& cluster = context.cluster.view()->cluster;
+  if (cluster && cluster->recovery_count > 0 && !AreAllRoutesPublished(routes)) co_return {};
   if (IsHandoffConfirmed(routes, handoff) ||
       log.pending().state.FindHandoff(handoff.id) == nullptr) {
     co_return {};

@@ -20,9 +20,12 @@ std::vector<SlotClaim> FindOrphanedClaims(const ClusterView& view, ShardId shard
 std::vector<SlotClaim> FindOrphanedSavedClaims(const ClusterView& view, ShardId shard,
                                                const std::vector<SlotClaim>& claims);
 
-// The source has lost a handoff: drops the slots that another shard claims, or claimed before
-// `pinkv recover-etcd`, in a later generation.
+// The source has lost a handoff: drops the slots that another shard claims in a later generation.
 void DropSupersededSlots(OwnershipLog& log);
+
+// The same where only a saved claim shows the later generation. Its shard may have lost the import
+// too, so this logs a handoff, which keeps the data until it is confirmed or reverted.
+void HandOffToSavedOwners(OwnershipLog& log);
 
 // The target has lost an activation that it had published: takes the slots, with whatever data its
 // log has imported. No import may run meanwhile.

@@ -12,7 +12,9 @@ constexpr Duration kUnconfirmedHandoffDelay = 2s;
 
 RoutePublisher::RoutePublisher(OwnershipLog& log)
     : log_(log), context_(log.context()), scope_(context_.runtime) {
-  DropSupersededSlots(log_);  // Before the first request is served.
+  // Before the first request is served.
+  DropSupersededSlots(log_);
+  HandOffToSavedOwners(log_);
   scope_.Spawn(PublishRoutes());
   scope_.Spawn(FinishHandoffs());
   scope_.Spawn(RevertAbandonedHandoffs());

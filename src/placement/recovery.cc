@@ -60,7 +60,6 @@ Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
 // saved records may be stale, so a learner or a node that is only placed may have become a voter.
 Status CheckNoWriteIsMissing(const ClusterView& view, const ShardRecord& shard,
                              std::span<const NodeExport> exports) {
-  if (shard.epoch == Epoch{}) return {};
   const auto has_copy = [&](const std::string& name, std::optional<CopyId> id) {
     const auto node = std::ranges::find(exports, name, &NodeExport::name);
     return node != exports.end() &&
@@ -68,7 +67,7 @@ Status CheckNoWriteIsMissing(const ClusterView& view, const ShardRecord& shard,
              return copy.shard == shard.id && copy.id == id.value_or(copy.id);
            });
   };
-  bool has_voter = false;
+  bool has_voter = shard.epoch == Epoch{};  // Such a record has none to miss.
   std::set<std::string> nodes_without_copy;
   for (const Member& member : shard.members) {
     if (has_copy(member.node, member.copy)) {
@@ -156,8 +155,12 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
 }
 
 Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
-    std::span<const NodeExport> exports, std::span<const std::string> missing_nodes,
+    std::vector<NodeExport> exports, std::span<const std::string> missing_nodes,
     bool accepts_data_loss, uint64_t recovery_id) {
+  // An export may be older than the loss of its disk.
+  for (NodeExport& node : exports) {
+    if (std::ranges::count(missing_nodes, node.name) > 0) node.copies.clear();
+  }
   ASSIGN_OR_RETURN(const ClusterView view, FindNewestView(exports));
   std::map<ShardId, ShardRecord> shards;
   std::set<ShardId> incomplete_shards;
@@ -191,11 +194,8 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     if (!shard.members.empty()) {
       shard.primary = shard.reserved_by = shard.members.front().copy;
       shard.epoch = shard.reserved_epoch = {shard.reserved_epoch.value + kEpochGap};
-    } else if (incomplete_shards.contains(id)) {
-      // It starts like an added shard, and then adopts its saved claims.
-      shard = {.id = id, .reserved_epoch = {shard.reserved_epoch.value + kEpochGap}};
+      if (incomplete_shards.contains(id)) shard.recovery_epoch = shard.epoch;
     }
-    if (incomplete_shards.contains(id)) shard.recovery_epoch = shard.reserved_epoch;
     add_record(shard);
     add_record(routes.at(id));
     PlacementRecord placement{.id = id};

@@ -41,7 +41,7 @@ struct NodeExport {
 // if the missing nodes could hold the only two copies of a write, unless `accepts_data_loss` is
 // set. `recovery_id` is random and not 0.
 Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
-    std::span<const NodeExport> exports, std::span<const std::string> missing_nodes,
+    std::vector<NodeExport> exports, std::span<const std::string> missing_nodes,
     bool accepts_data_loss = false, uint64_t recovery_id = 1);
 
 }  // namespace pinkv

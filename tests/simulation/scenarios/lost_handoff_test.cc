@@ -68,10 +68,9 @@ class LostHandoffScenario : public testing::Test {
 
   // Stops all nodes, and rebuilds etcd without the copies of `shard` other than a saved disk.
   // Returns the nodes that it has declared as missing.
-  std::vector<std::string> RebuildEtcd(ShardId shard) {
+  std::vector<std::string> RebuildEtcd(ShardId shard, std::vector<std::string> missing_nodes = {}) {
     const auto records = cluster_.metadata().List(std::string(kMetadataPrefix)).entries;
     std::vector<NodeExport> exports;
-    std::vector<std::string> missing_nodes;
     for (SimulatedNode& node : cluster_.nodes()) {
       if (&node != survivor_ && node.FindCopy(shard) != nullptr) {
         missing_nodes.push_back(node.name());
@@ -84,7 +83,7 @@ class LostHandoffScenario : public testing::Test {
       }
       node.LosePower();
     }
-    if (survivor_ != nullptr) survivor_->disk().RestoreSnapshot(snapshot_.value());
+    survivor_->disk().RestoreSnapshot(snapshot_.value());
     for (const MetadataEntry& record : records) {
       EXPECT_TRUE(cluster_.metadata().Commit({.writes = {{record.key, std::nullopt}}}));
     }
@@ -236,12 +235,20 @@ TEST_F(LostHandoffScenario, RebuiltEtcdStopsAFormerOwnerBeforeTheNewOneIsUp) {
   ExpectSingleOwner(target_, 6);
 }
 
-TEST_F(LostHandoffScenario, RebuiltEtcdRestartsAShardWithoutAnyCopyEmpty) {
+TEST_F(LostHandoffScenario, RebuiltEtcdKeepsTheSourcesKeysIfBothShardsHaveLostTheMigration) {
+  SaveReplicaDisk(source_);
+  SimulatedNode* source_survivor = survivor_;
+  const std::optional<DiskSnapshot> source_snapshot = snapshot_;
+  SaveReplicaDisk(target_);
   MigrateSlot(target_);
-  const std::vector<std::string> missing_nodes = RebuildEtcd(target_);
-  for (const std::string& name : missing_nodes) cluster_.GetNode(name).disk().Wipe();
+  std::vector<std::string> missing_nodes;
+  for (const Member& member : cluster_.GetShard(source_).members) {
+    if (member.node != source_survivor->name()) missing_nodes.push_back(member.node);
+  }
+  RebuildEtcd(target_, missing_nodes);
+  source_survivor->disk().RestoreSnapshot(source_snapshot.value());
   StartNodes();
-  ExpectSingleOwner(target_, 0);
+  ExpectSingleOwner(source_, 3);
 }
 
 }  // namespace

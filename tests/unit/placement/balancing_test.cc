@@ -250,7 +250,9 @@ TEST_F(BalancingTest, RebuiltRecordsNameEveryCopyOnDiskAndTolerateOneMissingVote
   exports.push_back({"n1", {{.id = {77}}}, {}});
   EXPECT_FALSE(RebuildMetadata(exports, missing_nodes));
   exports.back().copies.front().id = {2};
-  ApplyWrites(RebuildMetadata(exports, missing_nodes).value());
+  // Nor does the export of a disk that was lost afterwards.
+  EXPECT_FALSE(RebuildMetadata(exports, missing_nodes));
+  ApplyWrites(RebuildMetadata(exports, std::span(missing_nodes).last(1)).value());
   const ShardRecord& rebuilt = view_.shards.at({0}).record;
   EXPECT_TRUE(rebuilt.HasVoterOn("unlisted"));
   EXPECT_FALSE(rebuilt.HasVoterOn("n2"));
