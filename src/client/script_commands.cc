@@ -42,6 +42,8 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
   }
   const auto execute_server_command = [&](const Command& command, Arguments arguments,
                                           ReplyWriter& command_reply) {
+    // What the script does with the time may commit only if that time is confirmed.
+    if (transaction != nullptr && command.name == "time") transaction->now();
     return ExecuteServerCommandForScript(session, command, arguments, command_reply);
   };
   const ScriptContext context{.transaction = transaction,

@@ -1,6 +1,7 @@
 #include "migration/slot_importer.h"
 
 #include "base/logging.h"
+#include "replication/seal_rule.h"
 
 namespace pinkv {
 namespace {
@@ -9,6 +10,7 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kDownloadRetryDelay = 200ms;
 // How long a broken tail stream is retried without progress before the run is given up.
 constexpr Duration kTailRetryTimeout = 15s;
+constexpr int kMaxBlockedRenewalCount = 5s / transfer::kHeartbeatInterval;
 
 bool IsTransient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
@@ -18,15 +20,32 @@ Task<> SendLeaseUpdate(SourceShard source, PeerAddress copy, UpdateLeaseRequest 
   (void)co_await source.CallCopy<Confirmation>(std::move(copy), request);
 }
 
+// Returns `address`, or nullopt, which ends the lease, once consecutive calls have found a lost
+// voter in the target shard. A shard that cannot remove such a voter may commit nothing until a
+// sync ends, and that sync may be queued behind this lease. The run continues while the log is
+// there.
+std::optional<LogAddress> SelectLeasedAddress(const CopyContext& context, LogAddress address,
+                                              int& blocked_count) {
+  const ShardRecord& record = GetShardRecord(*context.cluster.view(), context.shard);
+  const bool has_lost_voter = std::ranges::any_of(record.members, [&](const Member& member) {
+    return member.is_voter && IsSuperseded(record, member);
+  });
+  blocked_count = has_lost_voter ? blocked_count + 1 : 0;
+  return blocked_count > kMaxBlockedRenewalCount ? std::nullopt : std::optional(address);
+}
+
 // After the download nothing else renews the lease until the tail starts, although other members
 // may take minutes longer to stage a large import.
 Task<> RenewLeaseAfterDownload(CopyContext& context, const StagedImport& staged,
                                IncomingSlots incoming, PeerAddress exporter) {
+  int blocked_count = 0;
   while (true) {
     co_await context.runtime.Sleep(transfer::kHeartbeatInterval);
     if (!staged.has_final_files()) continue;
     // An address below the cut releases nothing.
-    co_await SendLeaseUpdate({context, incoming.source}, exporter, {incoming.id, LogAddress{}});
+    co_await SendLeaseUpdate(
+        {context, incoming.source}, exporter,
+        {incoming.id, SelectLeasedAddress(context, LogAddress{}, blocked_count)});
   }
 }
 
@@ -161,10 +180,12 @@ Task<Result<Decision>> SlotImporter::ImportTail(IncomingSlots incoming, PeerAddr
 
 Task<Result<Decision>> SlotImporter::AdvanceLease(IncomingSlots incoming, PeerAddress exporter,
                                                   const TailReceiver& tail) {
+  int blocked_count = 0;
   while (true) {
     co_await context_.runtime.Sleep(transfer::kHeartbeatInterval);
-    co_await SendLeaseUpdate({context_, incoming.source}, exporter,
-                             {incoming.id, tail.committed_address()});
+    co_await SendLeaseUpdate(
+        {context_, incoming.source}, exporter,
+        {incoming.id, SelectLeasedAddress(context_, tail.committed_address(), blocked_count)});
   }
 }
 

@@ -55,6 +55,9 @@ class ClockConfirmationScenario : public ClockScenario {
     EXPECT_THAT(Call({"SET", MakeKey("plain"), "1"}), HasSubstr("OK"));
     EXPECT_THAT(Call({"GET", MakeKey("cart")}), HasSubstr("TRYAGAIN"));
     EXPECT_THAT(Call({"SET", MakeKey("lock"), "1", "PX", "500"}), HasSubstr("TRYAGAIN"));
+    EXPECT_THAT(Call({"EVAL", "return redis.call('SET', KEYS[1], redis.call('TIME')[1])", "1",
+                      MakeKey("plain")}),
+                HasSubstr("TRYAGAIN"));
     EXPECT_THAT(RunAdminCommand({"status"}), HasSubstr("unconfirmed_clock"));
   }
 };
