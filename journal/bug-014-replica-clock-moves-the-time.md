@@ -25,3 +25,5 @@ undecided tie left the clock confirmed, and etcd was asked only by an unconfirme
 **Two unrelated scenarios** failed once the new polls had changed their traces. `SyncLeavesASourceThatHasLostItsDisk` had its three offers, but subtracted
 one for a priority raised before any offer; it now also counts the running downloads. `ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate` kept its files,
 but a third update ended 70 ms after its limit; the limit now covers the resumed download, and the updates must fit the same number of bytes.
+
+**Still open in part.** An independent tester (model), clocks, showed that with one node down and no vote from etcd, a 0.8 s pause of the primary discards its extrapolation, and `DecideTie` then trusts the drifted one. A key expired 4.7 s early. The same tester found that the fix let a script commit with an unconfirmed TIME; that call now makes its transaction depend on the time.

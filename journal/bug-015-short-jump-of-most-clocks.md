@@ -28,3 +28,5 @@ started during a jump, so its end was a new step to them. The simulator now coun
 
 **Limit.** A jump that lasts over a minute, or during which every reachable copy restarts or stalls, cannot be told from a correction. A copy of 0.3.0
 follows at once, and its peers follow it.
+
+**Still open in part.** An independent tester (model), clocks, showed that with one node down, two successive 0.8 s pauses during the jump discard both extrapolations, and `AcceptCorrection` then ignores `pending_step_`. A 30-day key was deleted. The tester also judged the simulator's new liveness wait too loose: `HasCopyAdoptedJump` should require a whole shard, not any copy.

@@ -17,3 +17,5 @@ time is provisional: a transaction that uses it waits before its commit for a vo
 for every TTL at all times would slow the main workload for good.
 
 **Limit.** If the jump lasted over an hour or the primary started during it, and the others return before it does, the primary acts as if they had returned up to 200 ms later.
+
+**Still open in part.** An independent tester (model), clocks, showed that a primary that restarted during an accepted jump has no `return_deadline_`, so the 200 ms remain.

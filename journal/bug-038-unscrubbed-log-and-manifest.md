@@ -26,3 +26,5 @@ block of the cut's segment, or on a read error in that segment. `verify` reads n
 schedules, and seeds 276 (order in a pipeline) and 499 (a closed copy was deleted while a stopped voter had a
 damaged manifest) and `OneBlockedPeerPortMovesOnlyItsCopy` failed. No repair code ran in the two seeds, so they
 are leads to other bugs.
+
+**Still open in part.** An independent tester (model), damage, showed that a flipped bit in an idle shard's last log block still closes the copy at a restart.

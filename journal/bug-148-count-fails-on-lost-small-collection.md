@@ -1,0 +1,9 @@
+# Bug 148: count fails on lost small collection
+
+Found by an independent tester (model), clients and commands. Open; no fix has been tried.
+
+**How it shows.** HLEN, SCARD and ZCARD fail on a small collection whose data is lost.
+
+**Cause, from the tester's report.** The count is stored only in the inline value.
+
+**Test.** `tests/known_bugs/cases/count_fails_on_lost_small_collection.py`, an expected failure.
