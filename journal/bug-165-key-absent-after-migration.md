@@ -8,4 +8,7 @@ read of it with null. It was the only violation in a run with 34 migrations, 9 f
 **Cause.** Unknown, and so is whether 0.3.0 has it. The test passed once at 2fe2fe0. The later commits include b7a64a3, which drops imports
 earlier, and 1e114b9, which redirects discarded writes.
 
+**Best guess, by reading.** `LogWriter::AppendControlRecord` opens new slots early once `imported_records_end_` is applied. Tail records advance
+that address, but the import record does not. A slot without tail records may therefore be served before its files are applied. 0.3.0 has the same code.
+
 **Test.** No test shows it reliably yet.
