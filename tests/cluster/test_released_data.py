@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from harness.ports import DEFAULT_PORTS
 from released_data import (
     ARCHIVE_DIRECTORY,
     BACKUP_DIRECTORY_NAME,
@@ -32,6 +33,9 @@ def test_released_data_directories_open_and_move(cluster, version):
         shutil.rmtree(cluster.directory / name)
     extract_archive(version, cluster.directory)
     cluster.start_cluster()
+    # Otherwise a copy could answer the clients of a concurrent test whose node is down.
+    for _, _, *copies in cluster.create_client().execute_command("CLUSTER", "SLOTS"):
+        assert all(port in cluster.ports or port not in DEFAULT_PORTS for _, port, *_ in copies)
     assert_release_data(cluster, version)
     cluster.run_admin_command("verify")
 

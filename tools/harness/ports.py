@@ -17,8 +17,9 @@ from harness.polling import wait_until
 
 LOOPBACK_HOST = "127.0.0.1"
 _BLOCK_SIZE = 50
-# The archived clusters in tests/cluster/released have registered ports from 24000 and from 28000.
-_DEFAULT_RANGE = "19000-23999"
+# The archived clusters in tests/cluster/released listen on their registered ports, above this range.
+DEFAULT_PORTS = range(19000, 24000)
+_DEFAULT_RANGE = f"{DEFAULT_PORTS[0]}-{DEFAULT_PORTS[-1]}"
 
 
 def _lock_ports(ports: range) -> ExitStack | None:
