@@ -1,9 +1,17 @@
-# Bug 147: aborted exec has effects
+# Bug 147: an aborted EXEC had run its server commands
 
-Found by an independent tester (model), clients and commands. Open; no fix has been tried.
+Found by an independent tester (model), clients and commands. Fixed.
 
-**How it shows.** An EXEC that returns null may have run its server commands, such as SCRIPT FLUSH.
+**How it showed.** A watched key changed while a long block ran. EXEC returned null, but its CLIENT SETNAME and SCRIPT FLUSH had taken effect.
 
-**Cause, from the tester's report.** They run at once, and the second check of the watched keys rolls back only data.
+**Cause.** Server commands ran at once, and a rollback undid only data. The same held for a block that a failover or a handoff redirected.
 
-**Test.** `tests/known_bugs/cases/aborted_exec_has_effects.py`, an expected failure.
+**Fix.** `ExecEffects` belongs to one attempt of an EXEC. It restores the connection's own settings and user on a rollback. It keeps loaded scripts to the block, and defers
+SCRIPT FLUSH, SCRIPT KILL, CLIENT KILL and SLOWLOG RESET until the transaction's barrier has passed.
+
+**Rejected.** Refusing these commands in MULTI breaks programs that work with Valkey. Running them after the data commands changes the replies of a later EVALSHA in the block.
+Undoing SCRIPT FLUSH afterwards would let other connections see it meanwhile.
+
+**Test.** Both cases of `ExecEffectsTest`.
+
+**Cost.** A block with a server command waits for the connection's earlier replies, and later requests wait for its commit. EVAL in an aborted block still caches its script.

@@ -34,6 +34,7 @@ class AccessControl {
   }
 
   bool is_authenticated() const { return user_ != User::kUnauthenticated; }
+  User user() const { return user_; }
   std::string_view GetUserName() const;
 
   bool Permits(const Command& command) const {
@@ -48,6 +49,8 @@ class AccessControl {
   Result<std::string> StartNodeLogin(const Endpoint& own_endpoint, std::string_view client_nonce);
   Status FinishNodeLogin(std::string_view proof);
   void LogOut(MonotonicTime now);
+  // Undoes the LogIn calls since user() returned `user`.
+  void RestoreUser(User user) { user_ = user; }
 
   // These two apply while !is_authenticated().
   MonotonicTime login_deadline() const { return login_deadline_; }

@@ -44,7 +44,9 @@ size_t CloseMatchingClients(ClientSession& caller, const ClientFilter& filter) {
   size_t count = 0;
   for (const auto& [id, session] : caller.port.sessions) {
     if (session->replies.is_closed() || !filter.Matches(*session, caller)) continue;
-    session->replies.Close();
+    ApplyOnCommit(caller, [&sessions = caller.port.sessions, id] {
+      if (sessions.contains(id)) sessions.at(id)->replies.Close();
+    });
     ++count;
   }
   return count;

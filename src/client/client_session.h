@@ -9,6 +9,7 @@
 #include <string>
 
 #include "client/access_control.h"
+#include "client/exec_effects.h"
 #include "client/reply_queue.h"
 #include "client/request_batch.h"
 #include "client/request_router.h"
@@ -74,6 +75,7 @@ struct MultiBlock {
   std::optional<SlotId> slot;
   bool has_write_command = false;
   bool has_script = false;  // With keys.
+  bool has_server_command = false;
   bool has_several_slots = false;
   bool has_rejected_command = false;
 };
@@ -112,6 +114,8 @@ struct ClientSession {
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
   // That of the running EXEC, or null.
   const Transaction* exec_transaction = nullptr;
+  // Set while that EXEC has server commands and an outcome that is not final.
+  ExecEffects* exec_effects = nullptr;
   const Command* last_command = nullptr;
   bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
   LogAddress last_write_address;

@@ -74,7 +74,7 @@ Task<Status> HandleSlowLogLength(ServerRequest& request) {
 }
 
 Task<Status> HandleSlowLogReset(ServerRequest& request) {
-  request.session.port.slow_log.Clear();
+  ApplyOnCommit(request.session, [&port = request.session.port] { port.slow_log.Clear(); });
   return HandleNoOperation(request);
 }
 

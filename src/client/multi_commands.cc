@@ -68,6 +68,7 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
     block.has_several_slots |= block.slot && block.slot != request.slot;
     block.slot = request.slot;
   }
+  block.has_server_command |= request.command->handler == nullptr && !IsScriptWithKeys(request);
   if (block.has_rejected_command) co_return {};
   co_return co_await StoreRequest(session, request);
 }
@@ -84,15 +85,15 @@ Task<Status> HandleExec(ServerRequest& request) {
   const std::unique_ptr<KeyWatch> watch = std::move(session.watch);
   session.may_request_write = block->has_write_command;
   // The reply queue must not refuse an earlier read while it lacks this block's committed write.
-  const bool suspends_after_commit = block->requests.arguments().size() > kMaxCopiedArgumentCount;
-  if (suspends_after_commit) co_await session.replies.WaitUntilEmpty();
+  const bool is_large = block->requests.arguments().size() > kMaxCopiedArgumentCount;
+  if (is_large || block->has_server_command) co_await session.replies.WaitUntilEmpty();
   if (block->has_rejected_command) {
     co_return MakeError(ErrorCode::kAborted,
                         "EXECABORT Transaction discarded because of previous errors.");
   }
   if (block->has_several_slots) co_return MakeError(ErrorCode::kInvalidArgument, kCrossSlotError);
   request.condition = co_await ExecuteMultiBlock(session, *block, watch.get(), request.reply);
-  if (suspends_after_commit) co_await block->requests.ClearInSteps(request.context.runtime);
+  if (is_large) co_await block->requests.ClearInSteps(request.context.runtime);
   co_return {};
 }
 

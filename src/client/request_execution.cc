@@ -275,7 +275,10 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     reply.WriteError("ERR " + status.error().message);
     co_return {};
   }
+  std::optional<ExecEffects> effects;
+  const absl::Cleanup reset_effects = [&] { session.exec_effects = nullptr; };
   const auto execute = [&](CommandContext& context) -> Task<Status> {
+    effects.reset();
     const auto is_modified = [&] {
       return watch != nullptr && context.transaction.IsModified(*watch);
     };
@@ -283,6 +286,7 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
       reply.WriteNullArray();
       co_return {};
     }
+    if (block.has_server_command) session.exec_effects = &effects.emplace(session);
     CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
     // Nothing may suspend between the next check and the commit.
     if (context.transaction.NeedsCommitPreparation())
@@ -293,7 +297,23 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
   };
   const Request request{.keys = block.requests.keys(),
                         .slot = block.slot.value_or(session.watched_slot)};
-  co_return co_await RunTransaction(session, request, block.has_write_command, reply, execute);
+  const ReplyCondition condition =
+      co_await RunTransaction(session, request, block.has_write_command, reply, execute);
+  if (!effects || reply.GetBytesFrom(0).starts_with('-')) co_return condition;
+  const BarrierState state =
+      condition.kind == ReplyCondition::kNone
+          ? BarrierState::kPassed
+          : co_await session.port.context.copy->replicator.WaitForBarrier(condition.barrier);
+  if (state != BarrierState::kPassed && condition.kind == ReplyCondition::kRead) {
+    reply.Truncate(0);
+    reply.WriteError(MakeRefusal(session, request.slot, "TRYAGAIN no replica confirmed the read")
+                         .error()
+                         .message);
+    co_return {};
+  }
+  // The reply queue refuses a discarded write, and closes the connection after an unknown outcome.
+  if (state != BarrierState::kDiscarded) effects->Commit();
+  co_return condition;
 }
 
 }  // namespace pinkv

@@ -10,9 +10,19 @@ namespace {
 // The other server commands depend on the user's permissions, suspend, or change the connection.
 constexpr std::string_view kPermittedServerCommands[] = {"ping", "echo", "time", "cluster|keyslot"};
 
+ScriptCache& GetScriptCache(ClientSession& session) {
+  ExecEffects* effects = session.exec_effects;
+  return effects != nullptr && effects->has_flushed_scripts() ? effects->loaded_scripts()
+                                                              : session.port.scripts.cache();
+}
+
 std::shared_ptr<const Script> FindScript(ClientSession& session, std::string_view digest) {
   if (digest.size() != sizeof(ScriptDigest)) return nullptr;
-  return session.port.scripts.cache().Find(absl::AsciiStrToLower(std::string(digest)));
+  const std::string lower_case_digest = absl::AsciiStrToLower(std::string(digest));
+  if (session.exec_effects != nullptr) {
+    if (auto script = session.exec_effects->loaded_scripts().Find(lower_case_digest)) return script;
+  }
+  return GetScriptCache(session).Find(lower_case_digest);
 }
 
 Task<> ExecuteServerCommandForScript(ClientSession& session, const Command& command,
@@ -34,7 +44,8 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
   if (request.command->name.starts_with("evalsha")) {
     script = FindScript(session, request.arguments[1]);
   } else {
-    CO_ASSIGN_OR_RETURN(script, co_await engine.Load(request.arguments[1]));
+    CO_ASSIGN_OR_RETURN(script,
+                        co_await engine.Load(request.arguments[1], GetScriptCache(session)));
   }
   if (!script) {
     reply.WriteError("NOSCRIPT No matching script.");
@@ -68,7 +79,10 @@ Task<Status> HandleScriptWithoutKeys(ServerRequest& request) {
 }
 
 Task<Status> HandleScriptLoad(ServerRequest& request) {
-  const auto script = co_await request.session.port.scripts.Load(request.arguments[2]);
+  ScriptEngine& engine = request.session.port.scripts;
+  ExecEffects* effects = request.session.exec_effects;
+  const auto script = co_await engine.Load(
+      request.arguments[2], effects != nullptr ? effects->loaded_scripts() : engine.cache());
   if (!script) co_return ConvertToReply(script.error());
   request.reply.WriteBulkString((*script)->digest);
   co_return {};
@@ -88,15 +102,21 @@ Task<Status> HandleScriptFlush(ServerRequest& request) {
       (options.size() == 1 && !IsKeyword(options[0], "sync") && !IsKeyword(options[0], "async"))) {
     co_return MakeUserError("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
   }
-  request.session.port.scripts.cache() = {};
+  if (ExecEffects* effects = request.session.exec_effects) {
+    effects->FlushScripts();
+  } else {
+    request.session.port.scripts.cache() = {};
+  }
   request.reply.WriteOk();
   co_return {};
 }
 
 Task<Status> HandleScriptKill(ServerRequest& request) {
-  if (!request.session.port.scripts.KillRunningScripts()) {
+  ScriptEngine& engine = request.session.port.scripts;
+  if (!engine.has_running_script()) {
     co_return MakeError(ErrorCode::kNotFound, "NOTBUSY No scripts in execution right now.");
   }
+  ApplyOnCommit(request.session, [&engine] { engine.KillRunningScripts(); });
   request.reply.WriteOk();
   co_return {};
 }

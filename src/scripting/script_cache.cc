@@ -99,4 +99,8 @@ std::shared_ptr<const Script> ScriptCache::Add(Script script) {
   return scripts_.back();
 }
 
+void ScriptCache::AddAll(const ScriptCache& other) {
+  for (const std::shared_ptr<const Script>& script : other.scripts_) Add(*script);
+}
+
 }  // namespace pinkv

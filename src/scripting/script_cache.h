@@ -39,6 +39,7 @@ class ScriptCache {
   // Null if the script is absent.
   std::shared_ptr<const Script> Find(std::string_view digest);
   std::shared_ptr<const Script> Add(Script script);
+  void AddAll(const ScriptCache& other);
 
  private:
   using ScriptList = std::list<std::shared_ptr<const Script>>;

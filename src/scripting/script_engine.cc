@@ -44,15 +44,16 @@ ScriptEngine::ScriptEngine(Runtime& runtime, const CommandTable& commands, Memor
 
 ScriptEngine::~ScriptEngine() = default;
 
-Task<Result<std::shared_ptr<const Script>>> ScriptEngine::Load(std::string_view source) {
+Task<Result<std::shared_ptr<const Script>>> ScriptEngine::Load(std::string_view source,
+                                                               ScriptCache& cache) {
   CO_ASSIGN_OR_RETURN(Script script, ParseScript(source));
-  if (auto cached = cache_.Find(script.digest)) co_return cached;
+  if (auto cached = cache.Find(script.digest)) co_return cached;
   ScriptRun run{.digest = script.digest,
                 .code = script.code,
                 .random = std::minstd_rand(runtime_.GetRandom())};
   CO_RETURN_IF_ERROR(co_await RunToCompletion(run, nullptr));
   if (run.error_reply) co_return MakeUserError(*run.error_reply);
-  co_return cache_.Add(std::move(script));
+  co_return cache.Add(std::move(script));
 }
 
 Task<Status> ScriptEngine::Execute(const Script& script, ScriptContext context) {
@@ -69,11 +70,6 @@ Task<Status> ScriptEngine::Execute(const Script& script, ScriptContext context) 
   if (!status || run.error_reply) reply.Truncate(reply_offset);
   if (status && run.error_reply) reply.WriteError(*run.error_reply);
   co_return status;
-}
-
-bool ScriptEngine::KillRunningScripts() {
-  ++kill_count_;
-  return running_count_ > 0;
 }
 
 Task<Status> ScriptEngine::RunToCompletion(ScriptRun& run, const ScriptContext* context) {

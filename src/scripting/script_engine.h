@@ -38,13 +38,13 @@ class ScriptEngine {
   ~ScriptEngine();
 
   ScriptCache& cache() { return cache_; }
-  // Compiles and caches `source`. Invalid source is a user error.
-  Task<Result<std::shared_ptr<const Script>>> Load(std::string_view source);
+  // Compiles `source` and adds it to `cache`. Invalid source is a user error.
+  Task<Result<std::shared_ptr<const Script>>> Load(std::string_view source, ScriptCache& cache);
   // Has the contract of ExecuteCommand. A Lua error is a reply, and keeps the earlier writes. A
   // limit or KillRunningScripts is a failure, which pcall cannot catch.
   Task<Status> Execute(const Script& script, ScriptContext context);
-  // Returns false if no script is running.
-  bool KillRunningScripts();
+  bool has_running_script() const { return running_count_ > 0; }
+  void KillRunningScripts() { ++kill_count_; }
 
  private:
   // `context` is null if `run` only compiles.

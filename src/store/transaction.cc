@@ -185,12 +185,12 @@ bool Transaction::ConflictsByExpiry(const Key& key, const KeyInfo& info) {
 
 bool Transaction::IsModified(const KeyWatch& watch) {
   depends_on_time_ |= watch.first_expiry_ <= max_time_;
-  if (!watch.IsModified(entry_.now)) return false;
+  // Watched keys are neither locked nor held, so others may have seen them expire since the start.
+  const UnixMillis time = std::max(entry_.now, store_.writer_.time());
+  if (!watch.IsModified(time)) return false;
   // The modification may be uncommitted.
   if (store_.is_writing()) required_address_ = store_.GetPendingEnd();
-  if (watch.first_expiry_ <= entry_.now) {
-    required_time_ = std::max(required_time_, watch.first_expiry_);
-  }
+  if (watch.first_expiry_ <= time) required_time_ = std::max(required_time_, watch.first_expiry_);
   return true;
 }
 
@@ -219,6 +219,8 @@ void Transaction::RecordExpiredKey(const Key& key, UnixMillis stored_expiry) {
   required_time_ = std::max(required_time_, deadline);
   if (store_.is_writing()) {
     store_.transactions_.RecordExpiredKey(ObjectId::ForKey(entry_.slot, key.digest), deadline);
+    // The holder saw the key alive, so its writes must be visible everywhere before this reply.
+    if (state.IsHeld(entry_.slot, stored_expiry)) required_address_ = store_.GetPendingEnd();
   } else if (state.IsHeld(entry_.slot, stored_expiry)) {
     runtime().ReachProbe("store.held_key_read_on_replica");
     needs_primary_ = entry_.is_aborted = true;
