@@ -17,7 +17,7 @@ from harness.polling import wait_until
 
 LOOPBACK_HOST = "127.0.0.1"
 _BLOCK_SIZE = 50
-# The archived clusters in tests/cluster/released listen on their registered ports, above this range.
+# The archived clusters in tests/cluster/released keep their ports, which are above this range.
 DEFAULT_PORTS = range(19000, 24000)
 _DEFAULT_RANGE = f"{DEFAULT_PORTS[0]}-{DEFAULT_PORTS[-1]}"
 
