@@ -1,9 +1,12 @@
-# Bug 53: uncounted voter after failed demotion
+# Bug 53: a voter stayed uncounted after etcd refused its demotion
 
-Found by an independent tester (model), replication. Open; no fix has been tried.
-
-**How it shows.** If etcd refuses a demotion, a healthy voter stays uncounted.
-
-**Cause, from the tester's report.** The voter is uncounted before the swap, and restored only after a conflict.
-
-**Test.** `tests/known_bugs/cases/uncounted_voter_after_failed_demotion.py`, an expected failure.
+- **Found by** two independent testers (models), history and replication.
+- **Symptom.** Under etcd's NOSPACE alarm, one replica was away and returned. When the other failed later, the shard stopped.
+- **Cause.** A voter is uncounted before the swap that demotes it, and counted again only after a conflict or a later successful swap.
+- **Fix.** Each membership change starts with `ProbeEtcdWrite`, so nothing is uncounted while etcd refuses writes.
+- **Rejected** (reasoned). Counting the voter again after a refusal loses writes: etcd can apply a transaction and still answer NOSPACE.
+  `ConfirmRecords` could prove the old revision, but a full etcd may refuse it too.
+- **Remaining.** If etcd starts failing between the probe and the swap, the outcome is unknown, and that voter stays uncounted until etcd accepts a write.
+- **Model.** The counting is unchanged.
+- **Test.** `VoterChangeScenario.VoterStaysCountedIfEtcdRefusesItsDemotion`.
+- **Cost.** One more etcd transaction per membership change. It creates no revision.

@@ -7,6 +7,7 @@
 
 #include "admin/etcd_health.h"
 #include "admin/node_loop.h"
+#include "metadata/write_probe.h"
 #include "placement/copy_moves.h"
 #include "placement/host_spread.h"
 #include "placement/initialization.h"

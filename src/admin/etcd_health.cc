@@ -2,10 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include <limits>
-
 #include "admin/node_loop.h"
 #include "base/debounced_condition.h"
+#include "metadata/write_probe.h"
 
 namespace pinkv {
 namespace {
@@ -36,17 +35,6 @@ Task<Status> CheckEtcdAcceptsWrites(NodeLoop& loop) {
 
 Task<Status> ProbeEtcdRead(MetadataStore& metadata) {
   CO_RETURN_IF_ERROR(co_await metadata.Get(GetRecordKey(ClusterRecord{})));
-  co_return {};
-}
-
-Task<Status> ProbeEtcdWrite(MetadataStore& metadata) {
-  const std::string key = fmt::format("{}probe", kMetadataPrefix);
-  MetadataTransaction transaction{.conditions = {{key, std::numeric_limits<Revision>::max()}},
-                                  .writes = {{key, ""}}};
-  const Result<Revision> revision = co_await metadata.Commit(std::move(transaction));
-  if (!revision && revision.error().code != ErrorCode::kConflict) {
-    co_return std::unexpected(revision.error());
-  }
   co_return {};
 }
 

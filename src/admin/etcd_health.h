@@ -10,9 +10,6 @@ class NodeLoop;
 
 // Succeeds if etcd answers a linearizable read, which requires a quorum.
 Task<Status> ProbeEtcdRead(MetadataStore& metadata);
-// Succeeds if etcd evaluates a transaction that would write a record. Its condition is false, so
-// it changes no key and no revision, but etcd appends it to its Raft log.
-Task<Status> ProbeEtcdWrite(MetadataStore& metadata);
 
 // Maintains the conditions etcd_unavailable and etcd_refuses_writes. It sends ProbeEtcdWrite only
 // after a sign of trouble. Runs on the control loop and never returns.

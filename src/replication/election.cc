@@ -206,20 +206,31 @@ class Election {
                                    metadata_.record(), PlanActivationWithDemotions(holders));
   }
 
-  // Waits as long as some member responds, since that member may need a full sync first.
-  // If the voters must span two hosts, that includes the wait for a holder on another host.
+  // Activation promotes its holders, so one that would share this copy's host or zone is used only
+  // as the last resort.
+  std::set<CopyId> FindPreferredHolders(const Primary& primary) const {
+    std::set<CopyId> holders = primary.FindEpochRecordHolders();
+    if (holders.empty()) return holders;
+    const ShardRecord activated = PlanActivation(holders);
+    for (const Member& member : metadata_.record().members) {
+      if (!member.is_voter && ReplacesPrimaryInItsDomain(activated, metadata_.placement(),
+                                                         *context_.cluster.view(), member)) {
+        holders.erase(member.copy);
+      }
+    }
+    return holders;
+  }
+
+  // Waits for silent members too: a later election might not seal, because a voter may have
+  // replaced its copy since. Meanwhile this copy vetoes no rival. If the voters must span two
+  // hosts, the wait includes that for a holder on another host.
   Task<Result<std::set<CopyId>>> WaitForEpochRecordHolders(Primary& primary) {
-    MonotonicTime deadline = context_.runtime.Now() + kPeerTimeout;
     const MonotonicTime remote_deadline = context_.runtime.Now() + kRemoteDemotionLag;
-    while (context_.runtime.Now() < deadline && metadata_.record().reserved_epoch == epoch_ &&
-           !primary.IsLocalDiskLagging()) {
-      if (auto holders = primary.FindEpochRecordHolders(); CanActivate(
-              holders, /*may_demote_remote_voters=*/context_.runtime.Now() >= remote_deadline)) {
-        co_return holders;
-      }
-      if (primary.HasRecentAck(/*from_counted_voter=*/false)) {
-        deadline = context_.runtime.Now() + kPeerTimeout;
-      }
+    while (metadata_.record().reserved_epoch == epoch_ && !primary.IsLocalDiskLagging()) {
+      const bool is_late = context_.runtime.Now() >= remote_deadline;
+      std::set<CopyId> holders =
+          is_late ? primary.FindEpochRecordHolders() : FindPreferredHolders(primary);
+      if (CanActivate(holders, /*may_demote_remote_voters=*/is_late)) co_return holders;
       co_await primary.quorum_changed().WaitFor(kHeartbeatInterval);
     }
     co_return MakeError(ErrorCode::kUnavailable, "two copies did not store the record of epoch {}",

@@ -115,12 +115,17 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
     const bool is_lost = view.HasNodeFlag(context.self.node, &NodeRecord::is_lost);
     // A voter that is no suitable successor still counts towards a complete shard.
     const bool should_leave =
-        is_lost || IsPrimarySurplus(metadata.record(), metadata.placement(), health);
+        is_lost || IsHandoverDue(metadata.record(), metadata.placement(), health, view);
     if (!must_leave) {
       for (const CopyId copy : context.wrong_clocks) health.erase(copy);
       for (const Member& member : metadata.record().members) {
         if (is_lost && view.HasNodeFlag(member.node, &NodeRecord::is_down))
           health.erase(member.copy);
+      }
+      if (should_leave && !is_lost) {
+        for (const CopyId copy : FindVotersWithSharedDomains(metadata.record(), health, view)) {
+          health.erase(copy);
+        }
       }
     }
     const Member* chosen = ChooseSuccessor(

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "metadata/failure_domains.h"
+#include "metadata/write_probe.h"
 #include "replication/handover.h"
 #include "replication/heartbeat_schedule.h"
 #include "replication/host_rule.h"
@@ -52,8 +53,8 @@ std::optional<ShardRecord> MembershipManager::PlanChange() const {
       primary_.has_pending_remote_voters()) {
     return record;
   }
-  ShardRecord next =
-      PlanMembershipChange(record, metadata_.placement(), primary_.GetMemberHealth());
+  ShardRecord next = PlanMembershipChange(record, metadata_.placement(), primary_.GetMemberHealth(),
+                                          *context_.cluster.view());
   if (next == record || RemovesVoterTooEarly(next)) return {};
   if (ReducesVotersToOneHost(*context_.cluster.view(), metadata_.placement(), record, next)) {
     return {};
@@ -73,6 +74,9 @@ bool MembershipManager::RemovesVoterTooEarly(const ShardRecord& next) const {
 }
 
 Task<Status> MembershipManager::ChangeMembers() {
+  // Even a swap that etcd refuses may have been applied, so a voter that it would demote stays
+  // uncounted until a later swap succeeds.
+  CO_RETURN_IF_ERROR(co_await ProbeEtcdWrite(context_.metadata));
   CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
   const std::optional<ShardRecord> next = PlanChange();
   if (!next) co_return {};

@@ -16,6 +16,9 @@ Participant::Participant(CopyContext& context)
 void Participant::RaisePromise(Epoch epoch) {
   if (epoch <= promised_epoch_) return;
   promised_epoch_ = epoch;
+  // The candidate that was refused has lost its seal, and the next seal may need this copy.
+  standing_.refusal_time.reset();
+  standing_.is_outdated = false;
   if (reserved_epoch_ < epoch) election_scope_.CancelAll();
   StepDown();
   ReplaceReplica(nullptr);

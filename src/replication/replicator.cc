@@ -267,6 +267,7 @@ bool Replicator::IsEligible() const {
   const Member* self = record.FindMember(context_.self.copy);
   return self != nullptr && context_.store.state() == StoreState::kComplete &&
          !context_.store.failure() && !participant_->is_resigning() &&
+         !(participant_->is_outdated() && participant_->is_refusing_log()) &&
          (record.epoch == Epoch{} ? IsBootstrapDue() : self->is_voter);
 }
 

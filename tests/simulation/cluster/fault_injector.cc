@@ -27,8 +27,9 @@ std::string_view GetName(FaultKind kind) {
                                                                   "disk stall",
                                                                   "etcd outage",
                                                                   "etcd unreachable",
-                                                                  "etcd unreliable"});
-  static_assert(kNames.size() == kFaultKindCount);
+                                                                  "etcd unreliable",
+                                                                  "hung disk"});
+  static_assert(kNames.size() == std::to_underlying(FaultKind::kHungDisk) + 1);
   return kNames.at(std::to_underlying(kind));
 }
 
@@ -131,6 +132,9 @@ FaultInjector::Repair FaultInjector::StartFault(FaultKind kind, SimulatedNode& n
       node.disk().Stall(duration);
       RecordDelayedEffect(duration);
       return [] {};
+    case FaultKind::kHungDisk:
+      node.disk().Hang();
+      return [&node] { node.disk().Resume(); };
     case FaultKind::kEtcdOutage:
       metadata.SetAvailable(false);
       return [&metadata] { metadata.SetAvailable(true); };

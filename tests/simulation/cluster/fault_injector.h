@@ -39,7 +39,9 @@ enum class FaultKind {
   kEtcdOutage,
   kEtcdUnreachable,
   kEtcdUnreliable,  // Unknown outcomes, late writes and broken watches.
+  kHungDisk,        // No operation completes until the fault ends. Only scenarios inject it.
 };
+// The kinds from which random seeds draw.
 inline constexpr size_t kFaultKindCount = std::to_underlying(FaultKind::kEtcdUnreliable) + 1;
 
 std::string_view GetName(FaultKind kind);

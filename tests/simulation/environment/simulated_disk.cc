@@ -139,7 +139,10 @@ void SimulatedDisk::Submit(uint64_t byte_count, PendingOperation operation) {
   weighted_operation_count_ += WeighDiskOperation(byte_count);
   const uint64_t id = next_operation_id_++;
   pending_.emplace_hint(pending_.end(), id, std::move(operation));
-  clock_.ScheduleAt(std::max(start, busy_until_) + latency, [this, id] { Complete(id); });
+  clock_.ScheduleAt(std::max(start, busy_until_) + latency, [this, id] {
+    if (is_hung_) return hung_operation_ids_.push_back(id);
+    Complete(id);
+  });
 }
 
 void SimulatedDisk::Complete(uint64_t operation_id) {
@@ -150,6 +153,11 @@ void SimulatedDisk::Complete(uint64_t operation_id) {
 }
 
 void SimulatedDisk::Stall(Duration duration) { stalled_until_ = clock_.now() + duration; }
+
+void SimulatedDisk::Resume() {
+  is_hung_ = false;
+  for (const uint64_t id : std::exchange(hung_operation_ids_, {})) Complete(id);
+}
 
 void SimulatedDisk::FlipBit(std::string_view path, uint64_t offset, int bit_index) {
   const std::shared_ptr<Inode> inode = FindInode(path);

@@ -73,7 +73,10 @@ class SimulatedDisk final : public FileSystem {
   DiskOptions& options() { return options_; }
   // Operations that are submitted during the next `duration` start only after it.
   void Stall(Duration duration);
-  bool IsStalled() const { return clock_.now() < stalled_until_; }
+  bool IsStalled() const { return is_hung_ || clock_.now() < stalled_until_; }
+  // No operation completes between Hang and Resume, not even one that was submitted earlier.
+  void Hang() { is_hung_ = true; }
+  void Resume();
   // Syncs the file and durably inverts one bit. The file must contain `offset`.
   void FlipBit(std::string_view path, uint64_t offset, int bit_index = 0);
   // Every later read that overlaps the bytes [begin, end) of the file fails with kIo.
@@ -157,6 +160,8 @@ class SimulatedDisk final : public FileSystem {
   Notifier operation_completed_;
   MonotonicTime busy_until_;
   MonotonicTime stalled_until_;
+  bool is_hung_ = false;
+  std::vector<uint64_t> hung_operation_ids_;
   // While set, completing operations make nothing durable.
   bool is_losing_power_ = false;
 };
