@@ -1,9 +1,15 @@
-# Bug 48: replica refetches imports forever
+# Bug 48: a replica that missed several imports downloads them in turn for ever
 
-Found by an independent tester (model), scale. Open; no fix has been tried.
+Found by an independent tester (model), scale.
 
-**How it shows.** A replica that missed a migration above 4 GiB never catches up.
+**How it showed.** A replica was down during a migration above 4 GiB. It then downloaded import 1, 2, 1 and so on, and never became a voter.
 
-**Cause, from the tester's report.** It appends a message only when all its imports are present, and drops one while it fetches the next.
+**Cause.** It appended a log message only once all its imports were present. Until then no record named a fetched import, so the sweep
+for abandoned imports deleted it while the next one was fetched. An election's log fetch used the same loop.
 
-**Test.** `tests/known_bugs/cases/replica_refetches_imports_forever.py`, an expected failure.
+**Fix.** The batches before a missing import are appended before that import is fetched. The sweep also counted a running download as unused,
+so it could discard the files at the moment when the download ended or was interrupted. It now skips running downloads.
+
+**Test.** `MissedImportScenario.ReplicaFetchesEachSlowImportOnce` never settles without the fix.
+
+**Cost.** None known.

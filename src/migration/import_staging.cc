@@ -200,7 +200,9 @@ Task<> ImportStagingService::DiscardAbandonedImports() {
     for (const LeaseId download : ListStagedImports(context_)) {
       unused.insert(ImportId{download.value});
     }
-    std::erase_if(unused, [&](ImportId id) { return active_imports_.contains(id); });
+    std::erase_if(unused, [&](ImportId id) {
+      return active_imports_.contains(id) || context_.transfers.IsDownloading(LeaseId{id.value});
+    });
     for (const ImportId id : std::exchange(previously_unused, unused)) {
       if (!unused.contains(id) || active_imports_.contains(id)) continue;
       // A failure leaves the import for the next sweep.

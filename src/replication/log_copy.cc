@@ -1,5 +1,7 @@
 #include "replication/log_copy.h"
 
+#include <algorithm>
+
 #include "replication/timeouts.h"
 
 namespace pinkv {
@@ -18,6 +20,13 @@ Task<Status> ReceiveLogChunk(Runtime& runtime, PeerConnection& connection) {
   }
 }
 
+// The size of the batches that precede the first record of import `id`.
+Result<size_t> CountBytesBeforeImport(std::string_view batches, ImportId id) {
+  ASSIGN_OR_RETURN(const auto records, FindImportRecords(batches));
+  ASSIGN_OR_RETURN(const Batch first_batch, ReadBatch(batches));
+  return std::ranges::find(records, id, &ImportRecord::id)->address - first_batch.address;
+}
+
 }  // namespace
 
 Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& source,
@@ -31,6 +40,14 @@ Task<Status> AppendReceivedBatches(CopyContext& context, const PeerAddress& sour
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto missing_import, store.FindMissingImport(batches));
     if (!missing_import) co_return store.AppendBatches(batches, std::move(memory));
+    // An import that no record names is discarded within seconds, so the records of the earlier
+    // ones cannot wait for this download.
+    CO_ASSIGN_OR_RETURN(const size_t byte_count, CountBytesBeforeImport(batches, *missing_import));
+    if (byte_count > 0 && byte_count < batches.size()) {
+      CO_RETURN_IF_ERROR(store.AppendBatches(batches.substr(0, byte_count)));
+      batches.remove_prefix(byte_count);
+      memory = {};
+    }
     context.runtime.ReachProbe("replication.missing_import");
     context.transfers.AdoptStagedFiles(*missing_import, context.self.copy);
     CO_RETURN_IF_ERROR(co_await context.transfers.FetchImport(source, *missing_import));

@@ -58,6 +58,7 @@ class TransferService {
   // attempt.
   Task<Status> DiscardStagedFiles(LeaseId id);
   std::vector<LeaseId> ListStagedDownloads() const;
+  bool IsDownloading(LeaseId id) const { return downloads_.contains(id); }
 
  private:
   Task<Status> DownloadImport(PeerAddress source, PeerAddress relay, ImportId id, bool is_staging);
