@@ -24,3 +24,8 @@ running node that window is about half a second; for a node that was down it is 
 survivors as voters would let a trusted one with a shorter log seal alone and lose more than necessary.
 The first version inferred trust from whether a copy was serving, and so warned of a loss for a primary that had only lost its replicas.
 Copies now report their trust.
+
+## Two exceptions to "every copy is a voter"
+
+A copy that an accepted loss has abandoned becomes a learner ([bug 157](bug-157-recover-etcd-exports-abandoned-history.md)). The first election
+tolerates one absent copy in total, whether it was missing at the rebuild or lost afterwards ([bug 150](bug-150-recover-etcd-elects-stale-learner.md)).

@@ -19,6 +19,7 @@
 #include "admin/view_confirmer.h"
 #include "admin/watch_relay.h"
 #include "backup/cluster_access.h"
+#include "salvage/held_slots.h"
 
 namespace pinkv {
 namespace {
@@ -222,6 +223,12 @@ Reply HandleRetainedCopies(AdminContext& context, Parameters parameters) {
   co_return co_await DescribeRetainedCopies(context.loop, shard);
 }
 
+Reply HandleHeldSlots(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const auto* copy, FindCopy(context, parameters[0]));
+  CO_ASSIGN_OR_RETURN(const SlotSet slots, co_await FindHeldSlots(copy->store));
+  co_return FormatJson(slots);
+}
+
 Reply HandlePollVerification(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const auto* copy, FindCopy(context, parameters[0]));
   CO_ASSIGN_OR_RETURN(const uint64_t request_id, ParseNumber("REQUEST_ID", parameters[1]));
@@ -288,6 +295,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"recover-shard", "RECOVER-SHARD SHARD [FROM-NODE NAME] [ACCEPT-DATA-LOSS]", 1, 4,
      HandleRecoverShard},
     {"retained-copies", "RETAINED-COPIES SHARD", 1, 1, HandleRetainedCopies},
+    {"held-slots", "HELD-SLOTS COPY_ID", 1, 1, HandleHeldSlots},
     {"poll-verification", "POLL-VERIFICATION COPY_ID REQUEST_ID", 2, 2, HandlePollVerification},
     {"slot-load", "SLOT-LOAD COPY_ID", 1, 1, HandleSlotLoad},
     {"verify", "VERIFY SHARD", 1, 1, HandleVerify},

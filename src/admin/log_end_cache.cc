@@ -1,10 +1,8 @@
 #include "admin/log_end_cache.h"
 
-#include "salvage/salvage.h"
-
 namespace pinkv {
 
-std::optional<Result<LogPosition>> LogEndCache::PollEnd(const std::string& path,
+std::optional<Result<ReadableEnd>> LogEndCache::PollEnd(const std::string& path,
                                                         const std::string& hash_seed) {
   const auto [position, is_new] = entries_.try_emplace(path, runtime_);
   Entry& entry = position->second;

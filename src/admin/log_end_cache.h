@@ -8,7 +8,7 @@
 
 #include "io/background_scheduler.h"
 #include "io/task_scope.h"
-#include "log/batch.h"
+#include "salvage/salvage.h"
 
 namespace pinkv {
 
@@ -18,14 +18,14 @@ class LogEndCache {
       : runtime_(runtime), scheduler_(scheduler) {}
 
   // Returns nullopt until the log in `path` has been read. The first call starts that.
-  std::optional<Result<LogPosition>> PollEnd(const std::string& path, const std::string& hash_seed);
+  std::optional<Result<ReadableEnd>> PollEnd(const std::string& path, const std::string& hash_seed);
   // Discards the result, or cancels the read.
   void InvalidateEnd(const std::string& path) { entries_.erase(path); }
 
  private:
   struct Entry {
     explicit Entry(Runtime& runtime) : scope(runtime) {}
-    std::optional<Result<LogPosition>> end;
+    std::optional<Result<ReadableEnd>> end;
     TaskScope scope;
   };
 

@@ -18,6 +18,7 @@ namespace {
 
 // It is shorter than the timeout of the command line.
 constexpr Duration kListingTimeout = 10s;
+constexpr Duration kHeldSlotsTimeout = 3s;
 // Most logs are read within one request.
 constexpr Duration kMaxLogScanWait = 2s;
 constexpr Duration kLogScanPollInterval = 10ms;
@@ -32,10 +33,12 @@ struct Candidate {
   Epoch end_epoch;
   LogAddress end_address;
   bool is_damaged = false;
-  std::string path;  // Empty if the copy is open.
+  std::string path;                     // Empty if the copy is open.
+  std::optional<SlotSet> held_slots{};  // Unknown to version 0.3, and if the log is slow to read.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Candidate, node, id, end_epoch, end_address, is_damaged, path)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Candidate, node, id, end_epoch, end_address,
+                                                is_damaged, path, held_slots)
 
 // Null unless the member's copy is open.
 const CopyReport* FindMemberReport(const NodeReports& reports, const Member& member) {
@@ -125,6 +128,66 @@ std::string DescribeLoss(const ShardRecord& shard, const NodeReports& reports,
   return text;
 }
 
+Task<std::optional<SlotSet>> FetchHeldSlots(NodeLoop& loop, Member member) {
+  const auto reply = co_await CallAdminCommand(loop.runtime, member.GetClientEndpoint(),
+                                               {"held-slots", fmt::format("{:016x}", member.copy)},
+                                               kHeldSlotsTimeout, loop.GetNodeCredentials());
+  if (!reply) co_return std::nullopt;
+  const Result<SlotSet> slots = ParseJson<SlotSet>(*reply);
+  co_return slots ? std::optional(*slots) : std::nullopt;
+}
+
+std::set<ShardId> ListServingShards(const NodeReports& reports) {
+  std::set<ShardId> shards;
+  for (const auto& [name, report] : reports) {
+    if (!report) continue;
+    for (const CopyReport& copy : report->copies) {
+      if (copy.is_primary) shards.insert(copy.shard);
+    }
+  }
+  return shards;
+}
+
+std::string DescribeMigrationLoss(const ClusterView& view, ShardId shard, const Candidate& survivor,
+                                  const SlotSet& endangered_slots) {
+  std::string text;
+  const SlotSet missed_slots =
+      FindMissedSlots(view, shard, survivor.held_slots.value_or(SlotSet::All()));
+  if (!missed_slots.empty()) {
+    text += fmt::format(
+        ". That copy has missed the migration of slots {}, so their keys may be lost, including "
+        "those from before the migration",
+        missed_slots.ToString());
+  }
+  if (!endangered_slots.empty()) {
+    text += fmt::format(
+        ". It may hold the last instance of slots {}, which have migrated to a shard that may lose "
+        "them, so {} writes a new copy from it and keeps its directory for `pinkv salvage`",
+        endangered_slots.ToString(), survivor.node);
+  }
+  return text;
+}
+
+// The operator has accepted the loss that the last dry run described. Its copy may be silent now.
+Status CheckChoice(const std::optional<RecoveryChoice>& named, const Candidate& survivor,
+                   const ShardRecord& shard, const ShardRecoveryRequest& request) {
+  if (!named || named->shard_epoch != shard.epoch ||
+      request.source_node.value_or(named->node) != named->node) {
+    return {};
+  }
+  if (std::pair(survivor.end_epoch, survivor.end_address) >=
+          std::pair(named->end_epoch, named->end_address) &&
+      (!survivor.is_damaged || (named->is_damaged && survivor.node == named->node))) {
+    return {};
+  }
+  return MakeError(ErrorCode::kAborted,
+                   "nothing was changed: the last dry run named the copy on {}, whose log ends at "
+                   "address {} of epoch {}, but the choice is now the {}. Try again once {} "
+                   "answers, or repeat the dry run to see the new loss",
+                   named->node, named->end_address, named->end_epoch, DescribeCandidate(survivor),
+                   named->node);
+}
+
 // Returns nullopt if a record has changed meanwhile.
 Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
                                                          ShardRecoveryRequest request) {
@@ -149,19 +212,48 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
     co_return MakeError(ErrorCode::kUnavailable, "no complete copy of shard {} is reachable{}",
                         shard.id, request.source_node ? " on " + *request.source_node : "");
   }
-  const Candidate& survivor = candidates.front();
-  const CopyId id = survivor.is_damaged ? CopyId{loop.runtime.GetRandom() | 1} : survivor.id;
-  CO_ASSIGN_OR_RETURN(PlanStep step,
-                      PlanShardRecovery(*view, shard.id, {id, survivor.node, survivor.path.empty()},
-                                        ListUnreachableNodes(reports)));
-  const std::string description = DescribeLoss(shard, reports, candidates);
+  Candidate& survivor = candidates.front();
+  if (survivor.path.empty()) {
+    survivor.held_slots = co_await FetchHeldSlots(loop, *shard.FindMember(survivor.id));
+  }
+  SlotSet endangered_slots;
+  if (view->nodes.at(survivor.node).record.format_level >= kVersion03FormatLevel) {
+    endangered_slots =
+        FindEndangeredSlots(*view, shard.id, survivor.held_slots, ListServingShards(reports));
+  }
+  // Under a new id the node salvages the copy, and retains the original.
+  const bool is_salvaged = survivor.is_damaged || !endangered_slots.empty();
+  const CopyId id = is_salvaged ? CopyId{loop.runtime.GetRandom() | 1} : survivor.id;
+  CO_ASSIGN_OR_RETURN(
+      PlanStep step,
+      PlanShardRecovery(*view, shard.id, {id, survivor.node, survivor.path.empty() && !is_salvaged},
+                        ListUnreachableNodes(reports)));
+  const std::string description =
+      DescribeLoss(shard, reports, candidates) +
+      DescribeMigrationLoss(*view, shard.id, survivor, endangered_slots);
+  CO_ASSIGN_OR_RETURN(auto recovery,
+                      co_await FetchRecordOr(*loop.metadata, RecoveryRecord{.id = shard.id}));
+  if (request.accepts_data_loss) {
+    CO_RETURN_IF_ERROR(CheckChoice(recovery.record.choice, survivor, shard, request));
+    RequireUnchanged(step.transaction, recovery);
+  } else {
+    recovery.record.choice = {shard.epoch, survivor.node, survivor.end_epoch, survivor.end_address,
+                              survivor.is_damaged};
+    step.transaction = {};
+    AddSwap(step.transaction, recovery.record, recovery.revision);
+  }
+  const auto committed = co_await loop.metadata->Commit(std::move(step.transaction));
+  if (!committed && committed.error().code == ErrorCode::kConflict) co_return std::nullopt;
+  if (!committed && request.accepts_data_loss) {
+    co_return MakeError(committed.error().code,
+                        "the recovery may or may not have started; check `pinkv status`: {}",
+                        committed.error());
+  }
+  CO_RETURN_IF_ERROR(committed);
   if (!request.accepts_data_loss) {
     co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}",
                         description);
   }
-  const auto committed = co_await loop.metadata->Commit(std::move(step.transaction));
-  if (!committed && committed.error().code == ErrorCode::kConflict) co_return std::nullopt;
-  CO_RETURN_IF_ERROR(committed);
   LogWarning("{}; {}", description, step.description);
   co_return description;
 }
@@ -189,14 +281,14 @@ Task<Result<std::string>> DescribeCopiesOnControlLoop(NodeLoop& loop, ShardId sh
   std::vector<Candidate> copies;
   for (const CopyDirectory& directory : directories) {
     const std::string path = directory.GetPath();
-    const Result<LogPosition> end = poll_end(directory).value();
+    const Result<ReadableEnd> end = poll_end(directory).value();
     if (!end) {
       loop.retained_log_ends.InvalidateEnd(path);
       LogWarning("shard {}: recover-shard cannot use {}: {}", shard, path, end.error());
       continue;
     }
-    copies.push_back({node.name, directory.id, end->epoch, end->address,
-                      directory.kind == CopyDirectoryKind::kDamaged, path});
+    copies.push_back({node.name, directory.id, end->position.epoch, end->position.address,
+                      directory.kind == CopyDirectoryKind::kDamaged, path, end->held_slots});
   }
   co_return FormatJson(copies);
 }

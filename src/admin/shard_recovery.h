@@ -23,7 +23,8 @@ struct ShardRecoveryRequest {
 };
 
 // Restarts a shard that cannot seal from its best reachable copy, and returns a description. Unless
-// `accepts_data_loss` is set, it changes nothing and fails with a message that names the loss.
+// `accepts_data_loss` is set, it only records its choice and fails with a message that names the
+// loss. It then refuses a worse copy, unless `source_node` names another node.
 Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardRecoveryRequest request);
 
 }  // namespace pinkv

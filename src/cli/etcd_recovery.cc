@@ -8,6 +8,7 @@
 #include "node/data_directory.h"
 #include "node/saved_metadata.h"
 #include "placement/recovery.h"
+#include "salvage/salvage.h"
 
 namespace pinkv {
 namespace {
@@ -25,8 +26,16 @@ Task<Status> ExportNodeMetadata(Runtime& runtime, std::string node_name, std::st
   SavedMetadata saved_metadata(runtime, data_directory);
   NodeExport node{.name = node_name};
   CO_ASSIGN_OR_RETURN(node.records, co_await saved_metadata.Load());
-  for (const auto& [shard, copy] : contents.copies)
+  ClusterView view;
+  view.ApplyChanges(node.records);
+  BackgroundScheduler scheduler;
+  for (const auto& [shard, copy] : contents.copies) {
     node.copies.push_back({shard, copy.id, copy.client_port, copy.peer_port()});
+    if (!view.cluster) continue;
+    const auto end = co_await FindReadableEnd(runtime, scheduler, directory.GetCopyPath(copy),
+                                              view.cluster->hash_seed);
+    if (end) node.copies.back().end_epoch = end->position.epoch;
+  }
   CO_RETURN_IF_ERROR(co_await runtime.file_system().CreateDirectories(output_directory));
   StateFile file(runtime, output_directory, node_name + kExportSuffix, kExportFormatVersion);
   CO_RETURN_IF_ERROR(co_await file.Write(Encode(node)));

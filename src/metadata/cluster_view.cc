@@ -166,10 +166,18 @@ void ClusterView::ApplyChanges(std::span<const MetadataEntry> entries) {
     ApplyChange(nodes, &NodeRecord::name, entry);
     ApplyChange(shards, &ShardRecord::id, entry);
     ApplyChange(placements, &PlacementRecord::id, entry);
+    ApplyChange(recoveries, &RecoveryRecord::id, entry);
     ApplyChange(operations, &OperationRecord::id, entry);
     routes_changed |= ApplyChange(routes, &RoutingRecord::id, entry);
   }
   if (routes_changed) RebuildSlotOwners();
+  // Version 0.2 omits the field when it rewrites a ShardRecord.
+  for (const auto& [id, recovery] : recoveries) {
+    if (const auto shard = shards.find(id); shard != shards.end()) {
+      Epoch& epoch = shard->second.record.recovery_epoch;
+      epoch = std::max(epoch, recovery.record.recovery_epoch);
+    }
+  }
 }
 
 void ClusterView::RebuildSlotOwners() {

@@ -29,6 +29,7 @@ struct ClusterView {
   std::map<ShardId, Versioned<ShardRecord>> shards;
   std::map<ShardId, Versioned<PlacementRecord>> placements;
   std::map<ShardId, Versioned<RoutingRecord>> routes;
+  std::map<ShardId, Versioned<RecoveryRecord>> recoveries;
   std::map<OperationId, Versioned<OperationRecord>> operations;
   std::map<OperationId, OperationObservation> operation_observations;  // Set by WatchCluster.
   Versioned<OperationCounterRecord> operation_counter;

@@ -61,16 +61,24 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint,
                                                 is_disk_failed, is_overloaded)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
 
-// Only `recovery_epoch` may be absent, as it is in the records of version 0.2.
+// The other fields are absent in the records of older versions.
 #define PINKV_REQUIRED_SHARD_FIELDS \
   id, initial_slots, epoch, primary, members, reserved_epoch, reserved_by
 void to_json(Json& nlohmann_json_j, const ShardRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_REQUIRED_SHARD_FIELDS, recovery_epoch)
+  if (nlohmann_json_t.rebuilt_epoch == Epoch{}) return;
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, rebuilt_epoch, missing_copy_count)
 }
 void from_json(const Json& nlohmann_json_j, ShardRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, PINKV_REQUIRED_SHARD_FIELDS)
   nlohmann_json_t.recovery_epoch = nlohmann_json_j.value("recovery_epoch", Epoch{});
+  nlohmann_json_t.rebuilt_epoch = nlohmann_json_j.value("rebuilt_epoch", Epoch{});
+  nlohmann_json_t.missing_copy_count = nlohmann_json_j.value("missing_copy_count", uint32_t{0});
 }
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryChoice, shard_epoch, node, end_epoch, end_address,
+                                   is_damaged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryRecord, id, recovery_epoch, choice)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
 
@@ -141,6 +149,7 @@ PINKV_INSTANTIATE_CODEC(NodeRecord);
 PINKV_INSTANTIATE_CODEC(ShardRecord);
 PINKV_INSTANTIATE_CODEC(PlacementRecord);
 PINKV_INSTANTIATE_CODEC(RoutingRecord);
+PINKV_INSTANTIATE_CODEC(RecoveryRecord);
 PINKV_INSTANTIATE_CODEC(OperationRecord);
 
 }  // namespace pinkv

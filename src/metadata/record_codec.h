@@ -32,6 +32,8 @@ inline constexpr std::string_view kKeyPrefix<PlacementRecord> = "/pinkv/placemen
 template <>
 inline constexpr std::string_view kKeyPrefix<RoutingRecord> = "/pinkv/routes/";
 template <>
+inline constexpr std::string_view kKeyPrefix<RecoveryRecord> = "/pinkv/recoveries/";
+template <>
 inline constexpr std::string_view kKeyPrefix<OperationRecord> = "/pinkv/operations/";
 
 template <typename Record>

@@ -94,6 +94,9 @@ struct ShardRecord {
   Epoch reserved_epoch;
   CopyId reserved_by;
   Epoch recovery_epoch;  // Of the last accepted data loss. Older copies may hold the lost writes.
+  // The epoch that `pinkv recover-etcd` wrote, and how many of the shard's copies it had to omit.
+  Epoch rebuilt_epoch;
+  uint32_t missing_copy_count = 0;
 
   bool operator==(const ShardRecord&) const = default;
   const Member* FindMember(CopyId copy) const {
@@ -104,6 +107,22 @@ struct ShardRecord {
     return std::ranges::any_of(
         members, [&](const Member& member) { return member.is_voter && member.node == node; });
   }
+};
+
+// The copy that a dry run of `pinkv recover-shard` has named. Void in any other `shard_epoch`.
+struct RecoveryChoice {
+  Epoch shard_epoch;
+  std::string node;
+  Epoch end_epoch;
+  LogAddress end_address;
+  bool is_damaged = false;
+};
+
+// Written only by the recovery commands, so a node of an older version cannot erase its fields.
+struct RecoveryRecord {
+  ShardId id;
+  Epoch recovery_epoch;  // A view raises ShardRecord::recovery_epoch to it.
+  std::optional<RecoveryChoice> choice{};
 };
 
 // Asks the primary of `epoch` to hand its role to the voter on `node`. Void in any other epoch.

@@ -169,7 +169,10 @@ Task<Status> AdoptOrphanedSlots(OwnershipLog& log) {
   CO_ASSIGN_OR_RETURN(const auto shard,
                       co_await FetchRecord<ShardRecord>(context.metadata, context.shard));
   // Otherwise the log is complete, and the routes are behind it.
-  if (shard.record.recovery_epoch == Epoch{}) co_return {};
+  if (shard.record.recovery_epoch == Epoch{} &&
+      GetShardRecord(*context.cluster.view(), context.shard).recovery_epoch == Epoch{}) {
+    co_return {};
+  }
   CO_ASSIGN_OR_RETURN(const ClusterView routes, co_await FetchRoutes(context));
   co_return AdoptClaims(log, FindOrphanedClaims(routes, context.shard, claims));
 }

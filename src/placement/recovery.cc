@@ -56,10 +56,15 @@ Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
   return {};
 }
 
+struct MissingCopies {
+  std::set<std::string> nodes;
+  bool may_lose_writes = false;
+};
+
 // The empty successor of a wiped copy is on the same node, so members are matched by copy id. The
 // saved records may be stale, so a learner or a node that is only placed may have become a voter.
-Status CheckNoWriteIsMissing(const ClusterView& view, const ShardRecord& shard,
-                             std::span<const NodeExport> exports) {
+MissingCopies FindMissingCopies(const ClusterView& view, const ShardRecord& shard,
+                                std::span<const NodeExport> exports) {
   const auto has_copy = [&](const std::string& name, std::optional<CopyId> id) {
     const auto node = std::ranges::find(exports, name, &NodeExport::name);
     return node != exports.end() &&
@@ -81,12 +86,32 @@ Status CheckNoWriteIsMissing(const ClusterView& view, const ShardRecord& shard,
       if (!has_copy(name, std::nullopt)) nodes_without_copy.insert(name);
     }
   }
-  if (has_voter && nodes_without_copy.size() < 2) return {};
-  return MakeError(
-      ErrorCode::kUnavailable,
-      "the copies of shard {} on {} are missing, and only they may hold some acknowledged writes; "
-      "--accept-data-loss continues without them",
-      shard.id, fmt::join(nodes_without_copy, " and "));
+  return {nodes_without_copy, !has_voter || nodes_without_copy.size() >= 2};
+}
+
+// Such a copy has stored nothing since the accepted loss, and its checkpoint may hold the abandoned
+// writes, which a voter would supply to backups, migrations and repairs.
+bool IsAbandoned(const ClusterView& view, const NodeExport::Copy& copy) {
+  if (!copy.end_epoch || !view.shards.contains(copy.shard)) return false;
+  const ShardRecord& shard = view.shards.at(copy.shard).record;
+  const Member* member = shard.FindMember(copy.id);
+  return *copy.end_epoch < shard.recovery_epoch && (member == nullptr || !member->is_voter);
+}
+
+// The slots that are routed to `shard` and that a migration has moved at some time.
+SlotSet FindMigratedSlots(const ClusterView& view, ShardId shard) {
+  if (!view.routes.contains(shard)) return {};
+  const RoutingRecord& route = view.routes.at(shard).record;
+  SlotSet slots;
+  for (const auto* claims : {&route.claims, &route.saved_claims}) {
+    for (const SlotClaim& claim : *claims) {
+      if (claim.generation > 0) slots = slots | claim.slots;
+    }
+  }
+  for (const SlotId slot : slots.ToVector()) {
+    if (view.FindSlotOwner(slot).value_or(shard) != shard) slots = slots - SlotSet(slot);
+  }
+  return slots;
 }
 
 // Routes without claims, whose saved claims cover every slot.
@@ -145,6 +170,8 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
   PlanStep step{.description = fmt::format("shard {} is placed on {}", id, fmt::join(nodes, ", "))};
   AddSwap(step.transaction, shard.record, shard.revision);
   AddSwap(step.transaction, placement.record, placement.revision);
+  const RecoveryRecord recovery{id, shard.record.recovery_epoch};
+  step.transaction.writes.push_back({GetRecordKey(recovery), EncodeRecord(recovery)});
   // The log may get shorter, and a primary publishes only claims above the stored address.
   if (const auto route = view.routes.find(id); route != view.routes.end()) {
     RoutingRecord record = route->second.record;
@@ -152,6 +179,28 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
     AddSwap(step.transaction, record, route->second.revision);
   }
   return step;
+}
+
+SlotSet FindEndangeredSlots(const ClusterView& view, ShardId id,
+                            const std::optional<SlotSet>& held_slots,
+                            const std::set<ShardId>& serving_shards) {
+  // The slots may have passed through any other shard.
+  const bool has_other_recovery =
+      (view.cluster && !view.cluster->removed_recoveries.empty()) ||
+      std::ranges::any_of(view.shards, [&](const auto& entry) {
+        return entry.first != id && entry.second.record.recovery_epoch != Epoch{};
+      });
+  SlotSet slots;
+  for (const auto& [owner, route] : view.routes) {
+    if (owner != id && (has_other_recovery || !serving_shards.contains(owner))) {
+      slots = slots | FindMigratedSlots(view, owner);
+    }
+  }
+  return slots & held_slots.value_or(SlotSet::All());
+}
+
+SlotSet FindMissedSlots(const ClusterView& view, ShardId id, const SlotSet& held_slots) {
+  return FindMigratedSlots(view, id) - held_slots;
 }
 
 Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
@@ -166,11 +215,19 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   std::set<ShardId> incomplete_shards;
   for (const auto& [id, shard] : view.shards) {
     RETURN_IF_ERROR(CheckExportsCoverShard(view, shard.record, exports, missing_nodes));
-    if (const Status status = CheckNoWriteIsMissing(view, shard.record, exports); !status) {
-      if (!accepts_data_loss) return std::unexpected(status.error());
-      incomplete_shards.insert(id);
+    const MissingCopies missing = FindMissingCopies(view, shard.record, exports);
+    if (missing.may_lose_writes && !accepts_data_loss) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "the copies of shard {} on {} are missing, and only they may hold some "
+                       "acknowledged writes; --accept-data-loss continues without them",
+                       id, fmt::join(missing.nodes, " and "));
     }
+    if (missing.may_lose_writes) incomplete_shards.insert(id);
     (shards[id] = shard.record).members.clear();
+    // The records of an earlier rebuild omit the copies that it lacked.
+    if (shard.record.epoch != shard.record.rebuilt_epoch) shards[id].missing_copy_count = 0;
+    shards[id].missing_copy_count =
+        std::max<size_t>(shards[id].missing_copy_count, missing.nodes.size());
   }
   for (const NodeExport& node : exports) {
     // A copy corrects its own address when it starts.
@@ -178,8 +235,8 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
         view.nodes.contains(node.name) ? view.nodes.at(node.name).record.seed_endpoint.host : "";
     for (const NodeExport::Copy& copy : node.copies) {
       if (view.IsShardRemoved(copy.shard)) continue;
-      shards[copy.shard].members.push_back(
-          {copy.id, node.name, host, copy.client_port, copy.peer_port, /*is_voter=*/true});
+      shards[copy.shard].members.push_back({copy.id, node.name, host, copy.client_port,
+                                            copy.peer_port, /*is_voter=*/!IsAbandoned(view, copy)});
     }
   }
 
@@ -191,12 +248,15 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   const std::map<ShardId, RoutingRecord> routes = RebuildRoutes(view, shards);
   for (auto& [id, shard] : shards) {
     shard.id = id;
-    if (!shard.members.empty()) {
-      shard.primary = shard.reserved_by = shard.members.front().copy;
+    if (const auto voter = std::ranges::find_if(shard.members, &Member::is_voter);
+        voter != shard.members.end()) {
+      shard.primary = shard.reserved_by = voter->copy;
       shard.epoch = shard.reserved_epoch = {shard.reserved_epoch.value + kEpochGap};
+      shard.rebuilt_epoch = shard.epoch;
       if (incomplete_shards.contains(id)) shard.recovery_epoch = shard.epoch;
     }
     add_record(shard);
+    if (shard.recovery_epoch != Epoch{}) add_record(RecoveryRecord{id, shard.recovery_epoch});
     add_record(routes.at(id));
     PlacementRecord placement{.id = id};
     for (const Member& member : shard.members) placement.nodes.push_back(member.node);

@@ -1,6 +1,8 @@
 // The decisions of `pinkv recover-shard` and `pinkv recover-etcd`.
 #pragma once
 
+#include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,6 +23,15 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
                                    const RecoverySurvivor& survivor,
                                    std::span<const std::string> unreachable_nodes);
 
+// The slots that a survivor with `held_slots` would drop because they are routed to another shard,
+// although that shard may have lost them too. `serving_shards` have a serving primary.
+SlotSet FindEndangeredSlots(const ClusterView& view, ShardId id,
+                            const std::optional<SlotSet>& held_slots,
+                            const std::set<ShardId>& serving_shards);
+
+// The slots that migrations have moved to shard `id` and that `held_slots` lacks.
+SlotSet FindMissedSlots(const ClusterView& view, ShardId id, const SlotSet& held_slots);
+
 // What the data directory of a stopped node holds.
 struct NodeExport {
   struct Copy {
@@ -28,6 +39,7 @@ struct NodeExport {
     CopyId id;
     uint16_t client_port = 0;
     uint16_t peer_port = 0;
+    std::optional<Epoch> end_epoch{};  // Of its log, if that is readable.
   };
 
   std::string name;
@@ -37,9 +49,10 @@ struct NodeExport {
 
 // The records for an empty etcd, with the ClusterRecord last. Every copy on disk becomes a voter,
 // so the first election hears from all of them and recovers the highest log, however stale the
-// saved records are. Fails unless each node with a copy is in `exports` or in `missing_nodes`, and
-// if the missing nodes could hold the only two copies of a write, unless `accepts_data_loss` is
-// set. `recovery_id` is random and not 0.
+// saved records are. Only a copy that an accepted loss has abandoned becomes a learner. Fails
+// unless each node with a copy is in `exports` or in `missing_nodes`, and if the missing nodes
+// could hold the only two copies of a write, unless `accepts_data_loss` is set. `recovery_id` is
+// random and not 0.
 Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     std::vector<NodeExport> exports, std::span<const std::string> missing_nodes,
     bool accepts_data_loss = false, uint64_t recovery_id = 1);

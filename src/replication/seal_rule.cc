@@ -3,6 +3,29 @@
 #include "base/check.h"
 
 namespace pinkv {
+namespace {
+
+// After `pinkv recover-etcd` any two copies may be the only ones with a write, so at most one may
+// be missing. A trusted member has the log of a candidate that has met this rule.
+Status CheckRebuiltMembers(const ShardRecord& record, const SealedMembers& sealed) {
+  if (record.epoch != record.rebuilt_epoch ||
+      std::ranges::any_of(sealed, &SealedMembers::value_type::second)) {
+    return {};
+  }
+  std::vector<std::string_view> nodes;
+  for (const Member& member : record.members) {
+    if (member.is_voter && !sealed.contains(member.copy) && IsSuperseded(record, member)) {
+      nodes.push_back(member.node);
+    }
+  }
+  if (nodes.empty() || nodes.size() + record.missing_copy_count < 2) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "cannot seal epoch {}: the copies on {} were lost after recover-etcd, which "
+                   "already lacked {}",
+                   record.epoch, fmt::join(nodes, " and "), record.missing_copy_count);
+}
+
+}  // namespace
 
 bool IsSuperseded(const ShardRecord& record, const Member& member) {
   const auto newest =
@@ -44,7 +67,7 @@ Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed) {
                        record.epoch, primary->node, voter.node);
     }
   }
-  return {};
+  return CheckRebuiltMembers(record, sealed);
 }
 
 ShardRecord MakeActivatedRecord(ShardRecord record, Epoch epoch, CopyId primary,

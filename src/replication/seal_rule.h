@@ -24,8 +24,9 @@ const Member* FindUnopenedMember(const ShardRecord& record, std::string_view nod
 
 // Succeeds if `sealed` prevents further commits in the active epoch and includes a log with every
 // committed record: for each pair of the primary and another voter, a trusted member or both have
-// replied. A superseded member counts as an untrusted, empty reply beside a real one. The error
-// names the members that are missing.
+// replied. A superseded member counts as an untrusted, empty reply beside a real one. In the
+// epoch of `pinkv recover-etcd`, every two copies are such a pair. The error names the members that
+// are missing.
 Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed);
 
 // The configuration that activates `epoch`. `holders` are the other complete copies that have its

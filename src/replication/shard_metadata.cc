@@ -10,6 +10,13 @@ void KeepNewer(Versioned<Record>& known, const Versioned<Record>& observed) {
   if (observed.revision > known.revision) known = observed;
 }
 
+// A record that is read directly lacks the recovery epoch if version 0.2 has written it.
+void KeepNewer(Versioned<ShardRecord>& known, const Versioned<ShardRecord>& observed) {
+  const Epoch epoch = std::max(known.record.recovery_epoch, observed.record.recovery_epoch);
+  KeepNewer<ShardRecord>(known, observed);
+  known.record.recovery_epoch = epoch;
+}
+
 }  // namespace
 
 // etcd treats a transaction without a write as a read.
@@ -34,6 +41,7 @@ Task<Status> ShardMetadata::Refresh() {
   CO_ASSIGN_OR_RETURN(const auto placement,
                       co_await FetchRecord<PlacementRecord>(context_.metadata, context_.shard));
   KeepNewer(record_, record);
+  if (context_.cluster.view()->recoveries.contains(context_.shard)) MergeClusterView();
   KeepNewer(placement_, placement);
   co_return {};
 }

@@ -6,6 +6,7 @@
 #include "base/serialization.h"
 #include "io/combinators.h"
 #include "io/state_file.h"
+#include "salvage/held_slots.h"
 #include "salvage/slot_merger.h"
 
 namespace pinkv {
@@ -147,7 +148,7 @@ Task<Result<SalvageReport>> SalvageIntoCopy(SalvageInput input, std::string dire
   co_return std::move(run.report());
 }
 
-Task<Result<LogPosition>> FindReadableEnd(Runtime& runtime, BackgroundScheduler& scheduler,
+Task<Result<ReadableEnd>> FindReadableEnd(Runtime& runtime, BackgroundScheduler& scheduler,
                                           std::string path, std::string hash_seed) {
   const KeyHasher hasher(hash_seed);
   CO_ASSIGN_OR_RETURN(const SourceCopy source,
@@ -157,11 +158,18 @@ Task<Result<LogPosition>> FindReadableEnd(Runtime& runtime, BackgroundScheduler&
   }
   LogPosition end = source.cut();
   SalvageReport report;
-  co_await salvage::VisitIntactBatches(
-      source, end.address,
-      [&](const Batch& batch, std::string_view /*encoded*/) { end = std::max(end, batch.end); },
-      report);
-  co_return end;
+  const CheckpointMetadata& metadata = source.manifest.metadata;
+  HeldSlotTracker tracker(metadata.owned_slots, metadata.migration_state);
+  Status status;
+  const auto visit_batch = [&](const Batch& batch, std::string_view /*encoded*/) {
+    if (batch.end <= end || !status) return;
+    end = batch.end;
+    status = tracker.ApplyBatch(batch);
+  };
+  co_await salvage::VisitIntactBatches(source, end.address, visit_batch, report);
+  CO_RETURN_IF_ERROR(status);
+  CO_ASSIGN_OR_RETURN(SlotSet held_slots, tracker.GetHeldSlots());
+  co_return ReadableEnd{end, std::move(held_slots)};
 }
 
 }  // namespace pinkv

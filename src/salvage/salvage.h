@@ -27,8 +27,13 @@ Task<Result<SalvageReport>> SalvageIntoBackup(SalvageInput input, std::string di
 // `epoch`, which no log contains, so no other copy can continue from it.
 Task<Result<SalvageReport>> SalvageIntoCopy(SalvageInput input, std::string directory, Epoch epoch);
 
+struct ReadableEnd {
+  LogPosition position;
+  SlotSet held_slots;  // See HeldSlotTracker.
+};
+
 // The end of the readable log of the copy in `path`. Fails unless it has a checkpoint.
-Task<Result<LogPosition>> FindReadableEnd(Runtime& runtime, BackgroundScheduler& scheduler,
+Task<Result<ReadableEnd>> FindReadableEnd(Runtime& runtime, BackgroundScheduler& scheduler,
                                           std::string path, std::string hash_seed);
 
 }  // namespace pinkv

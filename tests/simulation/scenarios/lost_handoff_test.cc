@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "placement/recovery.h"
+#include "salvage/salvage.h"
 #include "simulation/scenarios/damage_scenario.h"
 
 namespace pinkv {
@@ -57,13 +58,16 @@ class LostHandoffScenario : public testing::Test {
     }
   }
 
-  void RecoverFromSavedDisk(ShardId shard) {
+  // Returns the description of the loss.
+  std::string RecoverFromSavedDisk(ShardId shard) {
     StopCopies(shard);
     survivor_->disk().RestoreSnapshot(snapshot_.value());
     survivor_->Start();
     cluster_.simulation().RunFor(3s);
-    cluster_.RunAdminCommand({"recover-shard", std::to_string(shard.value), "accept-data-loss"});
+    std::string description = cluster_.RunAdminCommand(
+        {"recover-shard", std::to_string(shard.value), "accept-data-loss"});
     cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
+    return description;
   }
 
   // Stops all nodes, and rebuilds etcd without the copies of `shard` other than a saved disk.
@@ -129,7 +133,44 @@ TEST_F(LostHandoffScenario, SourceWithoutItsHandoffDropsTheSlot) {
   MigrateSlot(target_);
   ASSERT_EQ(CallPrimary(target_, {"APPEND", kKey, "new"}), "6");
   RecoverFromSavedDisk(source_);
+  EXPECT_EQ(CountDirectories(*survivor_, ".retained"), 0);
   ExpectSingleOwner(target_, 6);
+}
+
+TEST_F(LostHandoffScenario, SourceKeepsTheLastInstanceOfSlotsThatBothShardsHaveLost) {
+  SaveReplicaDisk(source_);
+  std::map<ShardId, std::pair<SimulatedNode*, DiskSnapshot>> disks;
+  disks.emplace(source_, std::pair(survivor_, snapshot_.value()));
+  SaveReplicaDisk(target_);
+  disks.emplace(target_, std::pair(survivor_, snapshot_.value()));
+  MigrateSlot(target_);
+  for (const auto& [shard, disk] : disks) {
+    StopCopies(shard);
+    disk.first->disk().RestoreSnapshot(disk.second);
+    disk.first->Start();
+  }
+  cluster_.simulation().RunFor(3s);
+  for (const ShardId shard : {source_, target_}) {
+    cluster_.RunAdminCommand({"recover-shard", std::to_string(shard.value), "accept-data-loss"});
+    cluster_.simulation().RunFor(10s);
+  }
+  cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
+  cluster_.simulation().RunFor(1min);
+
+  SimulatedNode& node = *disks.at(source_).first;
+  const std::vector<std::string> manifests = ListFiles(node, ".retained/manifest");
+  ASSERT_EQ(manifests.size(), 1);
+  BackgroundScheduler scheduler;
+  const SalvageInput input{node.machine(),
+                           scheduler,
+                           *cluster_.GetView().cluster,
+                           source_,
+                           {manifests[0].substr(0, manifests[0].rfind('/'))}};
+  const SalvageReport report =
+      cluster_.simulation().RunTask(node.machine(), SalvageIntoBackup(input, "/salvaged")).value();
+  EXPECT_EQ(report.key_count, 1);
+  EXPECT_TRUE(report.owned_slots.Contains(slot_));
+  ExpectSingleOwner(target_, 0);
 }
 
 TEST_F(LostHandoffScenario, TargetWithoutItsActivationKeepsTheImportedKeys) {
@@ -142,7 +183,7 @@ TEST_F(LostHandoffScenario, TargetWithoutItsActivationKeepsTheImportedKeys) {
 TEST_F(LostHandoffScenario, TargetWithoutItsImportOwnsAnEmptySlot) {
   SaveReplicaDisk(target_);
   MigrateSlot(target_);
-  RecoverFromSavedDisk(target_);
+  EXPECT_TRUE(RecoverFromSavedDisk(target_).contains(fmt::format("slots {}, so their", slot_)));
   ExpectSingleOwner(target_, 0);
 }
 

@@ -261,6 +261,27 @@ TEST_F(BalancingTest, RebuiltRecordsNameEveryCopyOnDiskAndTolerateOneMissingVote
   EXPECT_GT(view_.operation_counter.record.last_id.value, 1'000'000);
 }
 
+TEST_F(BalancingTest, RebuildMakesNoVoterOfACopyThatARecoveryHasAbandoned) {
+  CreateCluster(3, 1);
+  ShardRecord shard = view_.shards.at({0}).record;
+  shard.epoch = shard.recovery_epoch = {5};
+  std::vector<NodeExport> exports = {{"abandoned", {{.id = {8}, .end_epoch = Epoch{4}}}, {}},
+                                     {"unlisted", {{.id = {9}, .end_epoch = Epoch{6}}}, {}}};
+  for (const Member& member : shard.members) {
+    exports.push_back({member.node,
+                       {{.id = member.copy, .end_epoch = Epoch{4}}},
+                       {{GetRecordKey(ClusterRecord{}), EncodeRecord(ClusterRecord{}), 1},
+                        {GetRecordKey(shard), EncodeRecord(shard), 2}}});
+  }
+  ApplyWrites(RebuildMetadata(exports, {}).value());
+  const ShardRecord& rebuilt = view_.shards.at({0}).record;
+  for (const NodeExport& node : exports) {
+    EXPECT_EQ(rebuilt.HasVoterOn(node.name), node.name != "abandoned") << node.name;
+  }
+  EXPECT_TRUE(rebuilt.FindMember(rebuilt.primary)->is_voter);
+  EXPECT_EQ(view_.recoveries.at({0}).record.recovery_epoch, Epoch{5});
+}
+
 TEST_F(BalancingTest, RebuildRefusesTwoMissingCopiesAlthoughOneWasALearner) {
   CreateCluster(3, 1);
   ShardRecord shard = view_.shards.at({0}).record;

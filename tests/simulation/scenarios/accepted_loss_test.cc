@@ -1,0 +1,146 @@
+// `recover-shard` and `recover-etcd` lose only what the operator has accepted.
+#include <gmock/gmock.h>
+
+#include "placement/recovery.h"
+#include "simulation/scenarios/damage_scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+// One replica is a stopped learner, and only the primary and the other replica have the key "late".
+class StaleLearnerScenario : public DamageScenario {
+ public:
+  explicit StaleLearnerScenario(std::string_view name) : DamageScenario(name, {.node_count = 5}) {
+    primary = &GetPrimaryNode(kShard);
+    std::vector<SimulatedNode*> replicas = ListVoterNodes();
+    std::erase(replicas, primary);
+    voter = replicas[0];
+    learner = replicas[1];
+    for (SimulatedNode& node : nodes()) node.machine().SetTurnObserver([] {});
+    learner->Crash();
+    CallPrimary({"SET", "late", "acknowledged value"});
+    WaitUntil("the replica is demoted",
+              [&] { return !GetShard(kShard).HasVoterOn(learner->name()); });
+    RunFor(1s);
+  }
+
+  // Returns the reply or the error.
+  std::string RequestRecovery(SimulatedNode& seed, std::vector<std::string_view> options = {}) {
+    options.insert(options.begin(), {"PINKV", "recover-shard", "0"});
+    SimulatedMachine& machine = client_machine();
+    return simulation()
+        .RunTask(machine, SendCommand(machine, seed.GetSeedEndpoint(), std::move(options)))
+        .value();
+  }
+
+  // Stops all nodes, and rebuilds etcd without the primary's disk.
+  void RebuildEtcdWithoutPrimary() {
+    const auto records = metadata().List(std::string(kMetadataPrefix)).entries;
+    std::vector<NodeExport> exports;
+    for (const Member& member : GetShard(kShard).members) {
+      if (member.node == primary->name()) continue;
+      exports.push_back(
+          {member.node, {{kShard, member.copy, member.client_port, member.peer_port}}, records});
+    }
+    for (SimulatedNode& node : nodes()) {
+      if (node.is_running()) node.Crash();
+    }
+    primary->disk().Wipe();
+    for (const MetadataEntry& record : records) {
+      ASSERT_TRUE(metadata().Commit({.writes = {{record.key, std::nullopt}}}));
+    }
+    const auto writes = RebuildMetadata(exports, std::vector{primary->name()}).value();
+    for (const auto& write : writes) ASSERT_TRUE(metadata().Commit({.writes = {write}}));
+  }
+
+  SimulatedNode* primary;
+  SimulatedNode* voter;
+  SimulatedNode* learner;
+};
+
+TEST(AcceptedLossScenario, RecoveryRefusesAnOlderCopyThanItsDryRunNamed) {
+  for (const bool overrides_choice : {false, true}) {
+    StaleLearnerScenario scenario(fmt::format("paused survivor, override {}", overrides_choice));
+    scenario.primary->Crash();
+    scenario.voter->Crash();
+    scenario.voter->Start();
+    scenario.learner->Start();
+    scenario.RunFor(3s);
+    const std::string named_copy = "its copy on " + scenario.voter->name();
+    ASSERT_THAT(scenario.RequestRecovery(*scenario.voter), HasSubstr(named_copy));
+
+    scenario.voter->machine().Pause();
+    const Epoch epoch = scenario.GetShard(kShard).epoch;
+    ASSERT_THAT(scenario.RequestRecovery(*scenario.learner, {"accept-data-loss"}),
+                HasSubstr("the last dry run named"));
+    EXPECT_EQ(scenario.GetShard(kShard).epoch, epoch);
+    if (overrides_choice) {
+      EXPECT_THAT(scenario.RequestRecovery(*scenario.learner, {"accept-data-loss", "from-node",
+                                                               scenario.learner->name()}),
+                  Not(HasSubstr("nothing was changed")));
+    } else {
+      scenario.voter->machine().Resume();
+      EXPECT_THAT(scenario.RequestRecovery(*scenario.learner, {"accept-data-loss"}),
+                  HasSubstr(named_copy));
+    }
+    scenario.RunFor(10s);
+    EXPECT_EQ(scenario.CallPrimary({"EXISTS", "late"}), overrides_choice ? "0" : "1");
+  }
+}
+
+TEST(AcceptedLossScenario, AbandonedCopiesStayAfterAnOldNodeHasRewrittenTheShardRecord) {
+  StaleLearnerScenario scenario("erased recovery epoch");
+  scenario.primary->Crash();
+  scenario.voter->Crash();
+  scenario.learner->Start();
+  scenario.RunFor(3s);
+  scenario.AcceptDataLoss();
+  scenario.WaitUntil("the shard is healthy", [&] { return scenario.IsHealthy(); });
+  // Version 0.2 does not know the field.
+  ShardRecord record = scenario.GetShard(kShard);
+  record.recovery_epoch = {};
+  ASSERT_TRUE(
+      scenario.metadata().Commit({.writes = {{GetRecordKey(record), EncodeRecord(record)}}}));
+  scenario.primary->Start();
+  scenario.voter->Start();
+  scenario.RunFor(1min);
+  EXPECT_THAT(ListFiles(*scenario.primary, ".retained/manifest"), Not(IsEmpty()));
+  EXPECT_THAT(ListFiles(*scenario.voter, ".retained/manifest"), Not(IsEmpty()));
+}
+
+TEST(AcceptedLossScenario, RebuiltEtcdElectsNoStaleCopyIfOneIsMissingAndOneIsDamaged) {
+  StaleLearnerScenario scenario("missing primary and damaged voter");
+  scenario.RebuildEtcdWithoutPrimary();
+  for (const std::string& path : ListFiles(*scenario.voter, ".values")) {
+    scenario.voter->FlipBit(path, scenario.voter->disk().GetUsedBytes(path) - 1, 0);
+  }
+  const Epoch epoch = scenario.GetShard(kShard).epoch;
+  for (SimulatedNode& node : scenario.nodes()) node.Start();
+  scenario.RunFor(30s);
+  ASSERT_EQ(scenario.GetShard(kShard).epoch, epoch);
+  scenario.RequestRecovery(*scenario.voter,
+                           {"accept-data-loss", "from-node", scenario.voter->name()});
+  scenario.WaitUntil("the shard is healthy", [&] { return scenario.IsHealthy(); });
+  EXPECT_EQ(scenario.CallPrimary({"EXISTS", "late"}), "1");
+}
+
+TEST(AcceptedLossScenario, RebuiltEtcdToleratesOneMissingCopyBesideAStaleOne) {
+  StaleLearnerScenario scenario("missing primary");
+  // The learner then needs a full sync.
+  for (int index = 0; index < 200; ++index) {
+    scenario.CallPrimary({"SET", "filler", std::string(8 * kKiB, 'x')});
+  }
+  scenario.RunFor(1min);
+  scenario.RebuildEtcdWithoutPrimary();
+  for (SimulatedNode& node : scenario.nodes()) node.Start();
+  scenario.RunFor(1s);
+  scenario.WaitUntil("the shard is healthy", [&] { return scenario.IsHealthy(); });
+  EXPECT_EQ(scenario.CallPrimary({"EXISTS", "late"}), "1");
+}
+
+}  // namespace
+}  // namespace pinkv
