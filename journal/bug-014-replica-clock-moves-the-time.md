@@ -26,4 +26,12 @@ undecided tie left the clock confirmed, and etcd was asked only by an unconfirme
 one for a priority raised before any offer; it now also counts the running downloads. `ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate` kept its files,
 but a third update ended 70 ms after its limit; the limit now covers the resumed download, and the updates must fit the same number of bytes.
 
-**Still open in part.** An independent tester (model), clocks, showed that with one node down and no vote from etcd, a 0.8 s pause of the primary discards its extrapolation, and `DecideTie` then trusts the drifted one. A key expired 4.7 s early. The same tester found that the fix let a script commit with an unconfirmed TIME; that call now makes its transaction depend on the time.
+**The first fix was incomplete.** An independent tester (model), clocks, paused the primary for 0.8 s while one node was down and etcd had no vote. That discarded its
+extrapolation, `DecideTie` trusted the drifted one, and a key expired 4.7 s early. The same tester found that a script could commit with an unconfirmed TIME; that call now
+makes its transaction depend on the time.
+
+**Second fix.** Both copies remember that their extrapolations disagreed. Neither then breaks the tie with a single one, and each discards its own once the other's is gone,
+so a restart settles nothing either. After a pause, a copy that the other confirms within 500 ms keeps its own earlier time, so repeated pauses cannot adopt drift piece by piece.
+Tests: `PauseOrRestartDoesNotDecideForADriftedClock` and `RepeatedPausesDoNotHideDrift`. They first passed without the fix, because the simulator's default pause stops the monotonic clock.
+
+Discarding the extrapolation as soon as the disagreement is seen was rejected: the copy that sees it first would leave the other's undisputed.

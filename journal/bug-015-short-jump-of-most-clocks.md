@@ -26,7 +26,12 @@ some clock has passed. A return to the previous time is followed at once, for 60
 **Wrong guess.** That the random simulation would pass unchanged. Seed 278, and 5 of 1,500 new seeds, failed the liveness check: all copies of a shard
 started during a jump, so its end was a new step to them. The simulator now counts that delay as a delayed effect of the fault, if a copy has adopted the jump.
 
-**Limit.** A jump that lasts over a minute, or during which every reachable copy restarts or stalls, cannot be told from a correction. A copy of 0.3.0
+**Limit.** A jump that lasts over a minute, or during which every reachable copy restarts, cannot be told from a correction. A copy of 0.3.0
 follows at once, and its peers follow it.
 
-**Still open in part.** An independent tester (model), clocks, showed that with one node down, two successive 0.8 s pauses during the jump discard both extrapolations, and `AcceptCorrection` then ignores `pending_step_`. A 30-day key was deleted. The tester also judged the simulator's new liveness wait too loose: `HasCopyAdoptedJump` should require a whole shard, not any copy.
+**The first fix was incomplete.** An independent tester (model), clocks, paused the two remaining copies in turn during the jump. That discarded both extrapolations, and a
+30-day key was deleted.
+
+**Second fix.** A copy keeps its last correction through a pause, and sends it to its peers at format level 4. If no copy has an uninterrupted extrapolation, these can still
+delay a step; they never confirm one. Test: `PausesDoNotConfirmAShortJump`. Honouring only the pending step was rejected, because a restarted peer has none and would accept the jump for both.
+The simulator's liveness wait, which the same tester judged too loose, now applies only if every running copy of a shard has adopted the jump.

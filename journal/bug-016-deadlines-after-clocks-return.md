@@ -16,6 +16,9 @@ time is provisional: a transaction that uses it waits before its commit for a vo
 **Rejected.** A step counter in acknowledgements arrives after the write is in the log. An announcement by the peer only shortens the window. A vote
 for every TTL at all times would slow the main workload for good.
 
-**Limit.** If the jump lasted over an hour or the primary started during it, and the others return before it does, the primary acts as if they had returned up to 200 ms later.
+**Limit.** If the jump lasted over an hour or all copies started together during it, and the others return before it does, the primary acts as if they had returned up to 200 ms later.
 
-**Still open in part.** An independent tester (model), clocks, showed that a primary that restarted during an accepted jump has no `return_deadline_`, so the 200 ms remain.
+**The first fix was incomplete.** An independent tester (model), clocks, restarted the primary during an accepted jump, after which it expected no return.
+
+**Second fix.** At format level 4 a clock reading carries the time before the step and the remaining timeout, and a copy without an expectation adopts them. A flag alone was
+rejected: it would not survive a rolling restart, or else never end. Test: `RestartedCopiesExpectTheReturnOfMostClocks`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/trimmed_encoding.h"
 #include "replication/etcd_clock.h"
 #include "replication/timeouts.h"
 
@@ -32,6 +33,8 @@ int64_t ClampReading(int64_t millis) {
 }
 
 }  // namespace
+
+void ClockReading::EncodeTo(std::string& output) const { EncodeTrimmed<2>(output, *this); }
 
 ClockMonitor::ClockMonitor(CopyContext& context, WitnessQuery query_witness)
     : context_(context),
@@ -75,8 +78,12 @@ Task<> ClockMonitor::AnswerRequests(std::unique_ptr<PeerConnection> connection) 
   while (
       co_await WithTimeout(runtime_, kIdleConnectionTimeout, connection->Receive<ClockRequest>())) {
     clock_.CheckContinuity();
-    co_await connection->Reply<ClockReading>(
-        ClockReading{runtime_.GetUnixTime(), clock_.correction_ms()});
+    ClockReading reading{runtime_.GetUnixTime(), clock_.correction_ms()};
+    if (has_format_level_4_) {
+      reading.last_correction_ms = clock_.last_correction_ms();
+      reading.expected_return = step_filter_.GetExpectedReturn();
+    }
+    co_await connection->Reply<ClockReading>(reading);
   }
 }
 
@@ -87,6 +94,7 @@ void ClockMonitor::UpdateMembers() {
     return record.seed_endpoint.host == context_.self.host || (record.is_retired && record.is_down);
   });
   has_older_nodes_ = has_older_nodes_ && !view.SupportsFormatLevel(kVersion03FormatLevel);
+  has_format_level_4_ = view.SupportsFormatLevel(kVersion04FormatLevel);
   const auto shard = view.shards.find(context_.shard);
   if (shard == view.shards.end()) return;
   const ShardRecord& record = shard->second.record;
@@ -177,9 +185,17 @@ void ClockMonitor::RecordReading(Source& source, const ClockReading& reading,
   const UnixMillis reply_time = std::max(request_time, runtime_.GetUnixTime());
   const OffsetRange offset{wall_time - reply_time, wall_time - request_time};
   Sample sample{.wall_offset = offset, .vote = vote};
-  if (reading.correction_ms) {
-    const int64_t correction_ms = ClampReading(*reading.correction_ms);
-    sample.extrapolation = {offset.min_ms + correction_ms, offset.max_ms + correction_ms};
+  const auto convert_correction = [&](int64_t correction_ms) {
+    return OffsetRange{offset.min_ms + ClampReading(correction_ms),
+                       offset.max_ms + ClampReading(correction_ms)};
+  };
+  if (reading.correction_ms) sample.extrapolation = convert_correction(*reading.correction_ms);
+  if (reading.last_correction_ms) {
+    sample.last_extrapolation = convert_correction(*reading.last_correction_ms);
+  }
+  if (const std::optional<ExpectedReturn>& expected = reading.expected_return) {
+    sample.expected_return = {convert_correction(expected->correction_ms).min_ms,
+                              expected->timeout_ms};
   }
   const OffsetRange previous_offset = std::exchange(source.previous_offset, offset);
   if (offset.GetDistance(previous_offset) > kMaxClockErrorMillis) StartRound();
@@ -309,6 +325,24 @@ std::vector<OffsetRange> ClockMonitor::CollectExtrapolations() const {
   return extrapolations;
 }
 
+std::vector<OffsetRange> ClockMonitor::CollectLastExtrapolations() const {
+  std::vector<OffsetRange> extrapolations = CollectExtrapolations();
+  if (!extrapolations.empty()) return extrapolations;
+  if (const auto own_ms = clock_.last_correction_ms()) extrapolations.push_back({*own_ms, *own_ms});
+  for (const auto& [key, source] : sources_) {
+    if (source.sample && source.sample->last_extrapolation) {
+      extrapolations.push_back(*source.sample->last_extrapolation);
+    }
+  }
+  return extrapolations;
+}
+
+bool ClockMonitor::HasTwoExtrapolations() const {
+  return clock_.correction_ms() &&
+         std::ranges::any_of(CollectOtherMachinesSamples(),
+                             [](const Sample& sample) { return sample.extrapolation.has_value(); });
+}
+
 void ClockMonitor::DecideCorrection() {
   const MonotonicTime now = runtime_.Now();
   std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
@@ -320,6 +354,8 @@ void ClockMonitor::DecideCorrection() {
     // The pending member may have the only monotonic clock that can reveal a step.
     if (!IsMemberPending() || !CollectExtrapolations().empty()) ProposeCorrection(*correction_ms);
   } else if (!IsMemberPending()) {
+    // Otherwise the other copy, after its pause or restart, would take this one as undisputed.
+    if (is_disputed_ && !HasTwoExtrapolations()) clock_.DiscardExtrapolation();
     offsets_ms.empty() ? DecideWithoutVotes() : DecideTie(offsets_ms.front());
   }
   if (now - evidence_time_ >= kMaxEvidenceAge) clock_.RevokeConfirmation();
@@ -335,19 +371,22 @@ void ClockMonitor::DecideTie(int64_t offset_ms) {
       FindCommonExtrapolation(extrapolations)) {
     extrapolations.push_back({offset_ms, offset_ms});
   }
-  const bool has_two_extrapolations =
-      clock_.correction_ms() &&
-      std::ranges::any_of(CollectOtherMachinesSamples(),
-                          [](const Sample& sample) { return sample.extrapolation.has_value(); });
   // One machine's clocks may have drifted unobserved, so they decide only after etcd has failed to.
-  if (!has_two_extrapolations && !clock_.is_confirmed() && FindEtcdSample() == nullptr) {
+  if (!HasTwoExtrapolations() &&
+      (is_disputed_ || (!clock_.is_confirmed() && FindEtcdSample() == nullptr))) {
     extrapolations.clear();
   }
   const std::optional<int64_t> correction_ms =
       BreakClockTie(offset_ms, FindCommonExtrapolation(extrapolations));
-  if (!correction_ms) return clock_.RevokeConfirmation();
-  const bool would_follow_drift = *correction_ms == offset_ms && clock_.is_confirmed();
-  ProposeCorrection(would_follow_drift ? *clock_.correction_ms() : *correction_ms);
+  if (!correction_ms) {
+    is_disputed_ |= HasTwoExtrapolations() && !FindCommonExtrapolation(extrapolations);
+    return clock_.RevokeConfirmation();
+  }
+  const std::optional<int64_t> last_ms = clock_.last_correction_ms();
+  const bool would_follow_drift =
+      *correction_ms == offset_ms && last_ms &&
+      (clock_.is_confirmed() || std::abs(*last_ms - offset_ms) <= kMaxClockErrorMillis);
+  ProposeCorrection(would_follow_drift ? *last_ms : *correction_ms);
 }
 
 // The machines that answer are too slow for a vote, have this host's clock, or are too old to
@@ -374,11 +413,17 @@ void ClockMonitor::DecideWithoutVotes() {
 }
 
 void ClockMonitor::ProposeCorrection(int64_t correction_ms) {
-  if (!step_filter_.AcceptCorrection(correction_ms, CollectExtrapolations())) {
+  if (!step_filter_.AcceptCorrection(correction_ms, CollectLastExtrapolations())) {
     return clock_.RevokeConfirmation();
   }
   clock_.Confirm(correction_ms);
   evidence_time_ = runtime_.Now();
+  is_disputed_ = false;
+  for (const auto& [key, source] : sources_) {
+    if (source.sample && source.sample->expected_return) {
+      step_filter_.AdoptExpectedReturn(*source.sample->expected_return, correction_ms);
+    }
+  }
 }
 
 void ClockMonitor::PublishVote() {
@@ -403,7 +448,7 @@ std::optional<int64_t> ClockMonitor::FindMaxOffset() const {
   if (is_member_pending || samples.empty()) return kMaxClockReadingMillis;
   int64_t offset_ms = 0;
   for (const Sample& sample : samples) offset_ms = std::max(offset_ms, sample.wall_offset.max_ms);
-  for (const OffsetRange& range : CollectExtrapolations()) {
+  for (const OffsetRange& range : CollectLastExtrapolations()) {
     offset_ms = std::max(offset_ms, range.max_ms);
   }
   return offset_ms;

@@ -7,6 +7,7 @@
 //     clocks has shown, so two jumps in succession are not taken for two wrong clocks.
 //   - Only a majority is acted on before every member has answered or failed.
 //   - In a tie, no copy follows the drift of another's clock, so drift shows as a disagreement.
+//   - A pause or a restart of one copy does not settle a disagreement in favor of the other.
 #pragma once
 
 #include <functional>
@@ -30,6 +31,11 @@ struct ClockRequest {};
 struct ClockReading {
   UnixMillis wall_time = 0;
   std::optional<int64_t> correction_ms;  // ShardClock::correction_ms of the answering copy.
+  // These require kVersion04FormatLevel.
+  std::optional<int64_t> last_correction_ms{};
+  std::optional<ExpectedReturn> expected_return{};
+
+  void EncodeTo(std::string& output) const;
 };
 
 class ClockMonitor {
@@ -45,6 +51,8 @@ class ClockMonitor {
   struct Sample {
     OffsetRange wall_offset;
     std::optional<OffsetRange> extrapolation;
+    std::optional<OffsetRange> last_extrapolation;
+    std::optional<ExpectedReturn> expected_return;
     uint64_t vote = 0;  // ShardClock::requested_vote at the request.
   };
 
@@ -100,6 +108,10 @@ class ClockMonitor {
   std::vector<Sample> CollectOtherMachinesSamples() const;
   // Where the agreed time has advanced to by each copy's monotonic clock. The own one comes first.
   std::vector<OffsetRange> CollectExtrapolations() const;
+  // The same or, if there is none, those that a pause has interrupted.
+  std::vector<OffsetRange> CollectLastExtrapolations() const;
+  // Whether this and another machine both have one.
+  bool HasTwoExtrapolations() const;
 
   void DecideCorrection();
   void DecideTie(int64_t offset_ms);
@@ -119,7 +131,10 @@ class ClockMonitor {
   Condition unconfirmed_clock_;
   bool has_single_host_ = false;
   bool has_older_nodes_ = true;  // Version 0.2 has no clock service.
+  bool has_format_level_4_ = false;
   bool is_etcd_on_own_hosts_ = false;
+  // Another machine's extrapolation has contradicted the own one since the last confirmation.
+  bool is_disputed_ = false;
   uint64_t round_ = 0;
   MonotonicTime round_start_time_;
   uint64_t discontinuity_count_ = 0;

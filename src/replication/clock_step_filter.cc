@@ -11,6 +11,7 @@ namespace {
 constexpr int64_t kMaxDelayMillis = 60'000;
 // A return is expected for this multiple of the step's delay.
 constexpr int kReturnTimeoutFactor = 60;
+constexpr int64_t kAdoptionMarginMillis = 4000;
 
 bool IsStep(int64_t change_ms) { return std::abs(change_ms) > ShardClock::kMaxAdjustmentMillis; }
 
@@ -23,7 +24,7 @@ Duration ClockStepFilter::Step::GetDelay() const {
 bool ClockStepFilter::AcceptCorrection(int64_t correction_ms,
                                        std::span<const OffsetRange> extrapolations) {
   const MonotonicTime now = runtime_.Now();
-  const UnixMillis origin = runtime_.GetUnixTime() + correction_ms - now.time_since_epoch() / 1ms;
+  const UnixMillis origin = ComputeOrigin(correction_ms);
   if (pending_step_ && IsStep(origin - pending_step_->origin)) pending_step_.reset();
   if (MayClocksReturn() && !IsStep(origin - previous_origin_)) {
     return_deadline_ = {};
@@ -47,6 +48,26 @@ bool ClockStepFilter::AcceptCorrection(int64_t correction_ms,
   }
   pending_step_.reset();
   return true;
+}
+
+std::optional<ExpectedReturn> ClockStepFilter::GetExpectedReturn() const {
+  if (!MayClocksReturn()) return std::nullopt;
+  return ExpectedReturn{previous_origin_ - ComputeOrigin(0),
+                        (return_deadline_ - runtime_.Now()) / 1ms};
+}
+
+void ClockStepFilter::AdoptExpectedReturn(const ExpectedReturn& expected, int64_t correction_ms) {
+  // The margin exceeds a reading's age, so two copies cannot renew each other's expectation.
+  const int64_t timeout_ms =
+      std::clamp<int64_t>(expected.timeout_ms, 0, kReturnTimeoutFactor * kMaxDelayMillis) -
+      kAdoptionMarginMillis;
+  if (MayClocksReturn() || !IsStep(expected.correction_ms - correction_ms)) return;
+  previous_origin_ = ComputeOrigin(expected.correction_ms);
+  return_deadline_ = runtime_.Now() + 1ms * timeout_ms;
+}
+
+UnixMillis ClockStepFilter::ComputeOrigin(int64_t correction_ms) const {
+  return runtime_.GetUnixTime() + correction_ms - runtime_.Now().time_since_epoch() / 1ms;
 }
 
 }  // namespace pinkv

@@ -10,6 +10,12 @@
 
 namespace pinkv {
 
+// An accepted step, from which the clocks are expected to return.
+struct ExpectedReturn {
+  int64_t correction_ms = 0;  // The correction that gives the time before the step.
+  int64_t timeout_ms = 0;
+};
+
 class ClockStepFilter {
  public:
   explicit ClockStepFilter(Runtime& runtime) : runtime_(runtime) {}
@@ -22,6 +28,10 @@ class ClockStepFilter {
   int64_t GetPendingStepMillis() const { return pending_step_ ? pending_step_->size_ms : 0; }
   // Whether a step was accepted so recently that the clocks are expected to return from it.
   bool MayClocksReturn() const { return runtime_.Now() < return_deadline_; }
+  std::optional<ExpectedReturn> GetExpectedReturn() const;
+  // Takes over another copy's expectation, unless the agreed time, at `correction_ms`, has
+  // returned.
+  void AdoptExpectedReturn(const ExpectedReturn& expected, int64_t correction_ms);
 
  private:
   // An origin is the Unix time at which the own monotonic clock was zero.
@@ -32,6 +42,8 @@ class ClockStepFilter {
 
     Duration GetDelay() const;
   };
+
+  UnixMillis ComputeOrigin(int64_t correction_ms) const;
 
   Runtime& runtime_;
   std::optional<Step> pending_step_;

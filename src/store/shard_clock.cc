@@ -35,6 +35,7 @@ void ShardClock::CheckContinuity() {
   if (std::abs(step_ms) <= kMaxUnnoticedStepMillis && pause <= kMaxUnnoticedPause) return;
   wall_offset_ms_ += step_ms;
   if (correction_ms_) *correction_ms_ -= step_ms;
+  if (last_correction_ms_) *last_correction_ms_ -= step_ms;
   if (pause > kMaxUnnoticedPause) correction_ms_.reset();
   max_offset_ms_.reset();
   is_confirmed_ = false;
@@ -46,12 +47,17 @@ void ShardClock::Confirm(int64_t correction_ms) {
   if (!correction_ms_ || std::abs(correction_ms - *correction_ms_) > kMaxAdjustmentMillis) {
     ++step_count_;
   }
-  correction_ms_ = correction_ms;
+  last_correction_ms_ = correction_ms_ = correction_ms;
   if (!std::exchange(is_confirmed_, true)) changed_.NotifyAll();
 }
 
 void ShardClock::RevokeConfirmation() {
   if (std::exchange(is_confirmed_, false)) changed_.NotifyAll();
+}
+
+void ShardClock::DiscardExtrapolation() {
+  correction_ms_.reset();
+  RevokeConfirmation();
 }
 
 std::optional<UnixMillis> ShardClock::GetMaxTime() const {

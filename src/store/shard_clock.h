@@ -3,7 +3,7 @@
 // It is the wall clock plus a correction, which replication/clock_monitor.h measures. A step of the
 // wall clock against the monotonic one, or a long pause, is a discontinuity: there is no agreed
 // time until it is confirmed again. After a step the correction remains as an extrapolation. A
-// pause cannot be told from a jump of both clocks, so it leaves none.
+// pause cannot be told from a jump of both clocks, so it leaves none that could confirm a time.
 #pragma once
 
 #include <optional>
@@ -47,9 +47,13 @@ class ShardClock {
   void Confirm(int64_t correction_ms);
   // Ends the agreed time. The correction remains as an extrapolation.
   void RevokeConfirmation();
+  // Also ends the extrapolation, as a pause does.
+  void DiscardExtrapolation();
   bool is_confirmed() const { return is_confirmed_; }
   // Nullopt if there is nothing to extrapolate from.
   std::optional<int64_t> correction_ms() const { return correction_ms_; }
+  // The same, but kept through a pause. It can contradict a time, and never confirms one alone.
+  std::optional<int64_t> last_correction_ms() const { return last_correction_ms_; }
   uint64_t discontinuity_count() const { return discontinuity_count_; }
   // Notified when is_confirmed() or discontinuity_count() changes.
   Notifier& changed() { return changed_; }
@@ -79,6 +83,7 @@ class ShardClock {
   bool requires_agreement_ = false;
   bool is_confirmed_ = true;
   std::optional<int64_t> correction_ms_ = 0;
+  std::optional<int64_t> last_correction_ms_;
   MonotonicTime check_time_;
   int64_t wall_offset_ms_ = 0;  // Wall minus monotonic time, at the last discontinuity.
   uint64_t discontinuity_count_ = 0;

@@ -32,7 +32,7 @@ std::function<void()> ClockFaults::JumpAllClocks(Duration change) {
   cluster_jumps_.push_back({change / 1ms, kMaxUnixMillis});
   return [this, change] {
     // To a shard whose copies all started during the jump, the return is a step of most clocks.
-    if (HasCopyAdoptedJump(change)) {
+    if (HasShardAdoptedJump(change)) {
       const Duration delay = std::min(std::chrono::abs(change), kMaxStepDelay);
       delayed_effect_end_ =
           std::max(delayed_effect_end_, cluster_.simulation().clock().now() + delay);
@@ -52,14 +52,19 @@ bool ClockFaults::HasDelayedEffects() const {
   return cluster_.simulation().clock().now() < delayed_effect_end_;
 }
 
-bool ClockFaults::HasCopyAdoptedJump(Duration change) const {
+bool ClockFaults::HasShardAdoptedJump(Duration change) const {
   if (std::abs(change / 1ms) <= kMaxToleranceMillis) return false;
-  for (SimulatedNode& node : cluster_.nodes()) {
-    if (!node.is_running()) continue;
-    for (const auto& [shard, record] : cluster_.GetView().shards) {
-      ServedCopy* copy = node.FindCopy(shard);
-      if (copy != nullptr && copy->store.clock().correction_ms() == 0) return true;
+  for (const auto& [shard, record] : cluster_.GetView().shards) {
+    std::vector<int64_t> corrections_ms;
+    for (SimulatedNode& node : cluster_.nodes()) {
+      ServedCopy* copy = node.is_running() ? node.FindCopy(shard) : nullptr;
+      if (copy != nullptr && copy->store.clock().last_correction_ms()) {
+        corrections_ms.push_back(*copy->store.clock().last_correction_ms());
+      }
     }
+    const auto has_adopted_jump = [](int64_t correction_ms) { return correction_ms == 0; };
+    if (!corrections_ms.empty() && std::ranges::all_of(corrections_ms, has_adopted_jump))
+      return true;
   }
   return false;
 }

@@ -36,7 +36,7 @@ class ClockFaults {
 
   // Moves the clocks of the nodes on `host`, or of all nodes if it is empty.
   void MoveClocks(const std::string& host, Duration change);
-  bool HasCopyAdoptedJump(Duration change) const;
+  bool HasShardAdoptedJump(Duration change) const;
 
   SimulatedCluster& cluster_;
   MonotonicTime delayed_effect_end_;

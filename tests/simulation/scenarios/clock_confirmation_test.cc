@@ -21,6 +21,10 @@ class ClockConfirmationScenario : public ClockScenario {
     RunFor(5s);
     return returns_primary ? GetPrimary() : *replicas[1];
   }
+  SimulatedNode& FindOtherRunningNode(const SimulatedNode& node) {
+    return *std::ranges::find_if(
+        nodes(), [&](const SimulatedNode& other) { return &other != &node && other.is_running(); });
+  }
   void SetRoundTrip(Duration round_trip) {
     for (const SimulatedNode& from : nodes()) {
       for (const SimulatedNode& to : nodes()) {
@@ -50,6 +54,12 @@ class ClockConfirmationScenario : public ClockScenario {
       error_ms = std::max(error_ms, MeasureMaxErrorMillis(100ms));
     }
     return error_ms;
+  }
+  // Too short for an election, and long enough to discard the extrapolation.
+  void PauseBriefly(SimulatedNode& node) {
+    node.machine().Pause(/*stop_clock=*/false);
+    RunFor(620ms);
+    node.machine().Resume();
   }
   void ExpectTimeDependentRequestsToFail() {
     EXPECT_THAT(Call({"SET", MakeKey("plain"), "1"}), HasSubstr("OK"));
@@ -98,6 +108,37 @@ TEST(ClockConfirmationScenario, OneOfTwoMachinesDrifts) {
                   HasSubstr(has_etcd ? "OK" : "TRYAGAIN"));
       EXPECT_TRUE(scenario.HasCart());
     }
+  }
+}
+
+TEST(ClockConfirmationScenario, PauseOrRestartDoesNotDecideForADriftedClock) {
+  for (const bool restarts : {false, true}) {
+    for (const bool is_primary_wrong : {true, false}) {
+      ClockConfirmationScenario scenario(
+          fmt::format("dispute, {}, {}", restarts, is_primary_wrong));
+      SimulatedNode& wrong_node = scenario.CrashOneReplica(is_primary_wrong);
+      SimulatedNode& other_node = scenario.FindOtherRunningNode(wrong_node);
+      scenario.metadata().SetAvailable(false);
+      scenario.MeasureMaxErrorMillisUnderDrift(wrong_node, 30s);
+      if (restarts) {
+        other_node.Crash();
+        other_node.Start();
+      } else {
+        scenario.PauseBriefly(other_node);
+      }
+      EXPECT_LE(scenario.MeasureMaxErrorMillis(10s), 1000);
+    }
+  }
+}
+
+TEST(ClockConfirmationScenario, RepeatedPausesDoNotHideDrift) {
+  ClockConfirmationScenario scenario("drift between pauses");
+  SimulatedNode& replica = scenario.CrashOneReplica(/*returns_primary=*/false);
+  SimulatedNode& primary = scenario.GetPrimary();
+  scenario.metadata().SetAvailable(false);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_LE(scenario.MeasureMaxErrorMillisUnderDrift(replica, 3s), 1000);
+    scenario.PauseBriefly(primary);
   }
 }
 
@@ -161,6 +202,21 @@ TEST(ClockConfirmationScenario, ShortJumpOfMostClocksExpiresNothing) {
   }
 }
 
+TEST(ClockConfirmationScenario, PausesDoNotConfirmAShortJump) {
+  for (const bool restarts : {false, true}) {
+    ClockConfirmationScenario scenario(fmt::format("pauses in a short jump, {}", restarts));
+    SimulatedNode& replica = scenario.CrashOneReplica(/*returns_primary=*/false);
+    SimulatedNode& primary = scenario.GetPrimary();
+    scenario.JumpAllClocks(kJump);
+    scenario.PauseBriefly(primary);
+    scenario.RunFor(1s);
+    restarts ? scenario.RestartNodes({&replica}) : scenario.PauseBriefly(replica);
+    EXPECT_LE(scenario.MeasureMaxErrorMillis(5s), 100);
+    scenario.JumpAllClocks(-kJump);
+    scenario.ExpectCartAndWorkingDeadlines();
+  }
+}
+
 TEST(ClockConfirmationScenario, TwoCopiesThatRestartWithWrongClocksExpireNothing) {
   ClockConfirmationScenario scenario("two restarts with wrong clocks");
   const std::vector<SimulatedNode*> replicas = scenario.FindReplicaNodes();
@@ -201,6 +257,22 @@ TEST(ClockConfirmationScenario, DeadlinesWorkAsSoonAsMostClocksHaveReturned) {
                 400);
     }
   }
+}
+
+TEST(ClockConfirmationScenario, RestartedCopiesExpectTheReturnOfMostClocks) {
+  ClockConfirmationScenario scenario("a return after a rolling restart");
+  scenario.JumpAllClocks(kJump);
+  scenario.RunFor(kStepAcceptanceDelay + 2s);
+  for (SimulatedNode& node : scenario.nodes()) {
+    scenario.RestartNodes({&node});
+    scenario.RunFor(5s);
+  }
+  for (SimulatedNode* node : scenario.FindReplicaNodes()) node->machine().JumpWallClock(-kJump);
+  const std::string lock = scenario.MakeKey("lock");
+  const std::string deadline = std::to_string(scenario.GetTime() + 10'000);
+  EXPECT_THAT(scenario.Call({"SET", lock, "1", "PXAT", deadline}), HasSubstr("OK"));
+  scenario.RunFor(2s);
+  EXPECT_EQ(scenario.Call({"PEXPIRETIME", lock}), deadline);
 }
 
 TEST(ClockConfirmationScenario, PrimaryIsReplacedWhileAReplicaHasAWrongClock) {
