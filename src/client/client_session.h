@@ -118,7 +118,6 @@ struct ClientSession {
   ExecEffects* exec_effects = nullptr;
   const Command* last_command = nullptr;
   bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
-  LogAddress last_write_address;
   MonotonicTime last_input_time = port.context.runtime.Now();
 
   std::unique_ptr<KeyWatch> watch;

@@ -250,7 +250,7 @@ Task<Status> HandleFlush(ServerRequest& request) {
     address = co_await copy->store.DeleteAllKeys();
   } while (!address && copy->replicator.role() != ServingRole::kPrimary);
   if (!address) co_return MakeStoreError(address.error());
-  request.session.last_write_address = *address;
+  request.session.replies.set_last_write_address(*address);
   request.condition = {.barrier = copy->replicator.CreateBarrier(*address, /*has_writes=*/true),
                        .kind = ReplyCondition::kWrite};
   request.reply.WriteOk();

@@ -53,14 +53,14 @@ Task<Result<int64_t>> WaitForReplicas(ServerRequest& request, Arguments argument
   if (timeout_ms == 0 || timeout_ms > kMaxWaitTimeout / 1ms) timeout_ms = kMaxWaitTimeout / 1ms;
 
   const ClientContext& context = request.context;
-  const LogAddress address = request.session.last_write_address;
+  const MonotonicTime deadline = context.runtime.Now() + timeout_ms * 1ms;
+  co_await request.session.replies.WaitUntilEmpty();
+  const LogAddress address = request.session.replies.last_write_address();
   const bool has_written = address != LogAddress{};
   if (!has_written && !IsReportedAsPrimary(context)) {
     co_return MakeUserError(
         fmt::format("ERR {} cannot be used with replica instances.", request.arguments[0]));
   }
-  const MonotonicTime deadline = context.runtime.Now() + timeout_ms * 1ms;
-  co_await request.session.replies.WaitUntilEmpty();
   for (Duration delay = kMinPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
     int64_t count = std::ranges::count_if(ListReplicas(context), [&](const auto& replica) {
       return replica.durable_address >= address;

@@ -234,6 +234,7 @@ bool ReplyQueue::DiscardWrites(size_t offset) {
     reply.condition.barrier.round = kUnreachableRound;
   }
   write_end_number_ = 0;
+  last_write_address_ = {};
   return true;
 }
 

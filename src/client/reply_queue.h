@@ -91,6 +91,10 @@ class ReplyQueue {
   // Includes sent replies, which are not discarded while a request executes.
   size_t buffered_bytes() const { return finished_size_; }
 
+  // Of the connection's last write. Zero if there is none, or if a successor has discarded it.
+  LogAddress last_write_address() const { return last_write_address_; }
+  void set_last_write_address(LogAddress address) { last_write_address_ = address; }
+
   // Stops the execution of requests. The finished replies are still sent.
   void Close();
   bool is_closed() const { return is_closed_; }
@@ -147,6 +151,7 @@ class ReplyQueue {
   MemoryReservation writer_reservation_{context_.counters.client_memory};
   MemoryReservation output_reservation_{context_.counters.client_memory};
   bool has_writer_ = false;
+  LogAddress last_write_address_;
   bool is_closed_ = false;
   // Execution waits for replies to be sent, so they are not held while the input drains.
   bool is_execution_blocked_ = false;

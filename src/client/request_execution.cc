@@ -61,7 +61,7 @@ Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& tr
   if (routed_role == ServingRole::kReplica) return ReplyCondition{};
   session.routing.replica_read = ReplicaRead::kBeforeReadIndex;
   if (outcome.has_writes) {
-    session.last_write_address = outcome.required_address;
+    session.replies.set_last_write_address(outcome.required_address);
     ++session.port.context.copy->slot_write_counts[slot.value];
   }
   return ReplyCondition{replicator.CreateBarrier(outcome.required_address, outcome.has_writes),

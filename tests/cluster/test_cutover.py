@@ -4,6 +4,7 @@ import random
 import runpy
 import subprocess
 import time
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
@@ -15,18 +16,24 @@ PAYLOAD_LIMIT_BYTES = 64 << 20
 DEADLINE = round(1000 * time.time()) + 86_400_000
 
 
-@pytest.fixture
-def standalone_valkey(tmp_path):
-    log_file = tmp_path / "standalone.log"
+@contextmanager
+def run_valkey(directory, *extra_flags):
+    log_file = directory / "standalone.log"
     log_file.touch()
     with reserve_ports(1) as (port,):
         flags = ["--bind", "127.0.0.1", "--port", str(port), "--save", "", "--logfile", log_file]
-        with subprocess.Popen(["valkey-server", *flags], cwd=tmp_path) as server:
+        with subprocess.Popen(["valkey-server", *flags, *extra_flags], cwd=directory) as server:
             try:
                 wait_until(lambda: "Ready to accept" in log_file.read_text(), "Valkey listens")
                 yield f"127.0.0.1:{port}"
             finally:
                 server.kill()
+
+
+@pytest.fixture
+def standalone_valkey(tmp_path):
+    with run_valkey(tmp_path) as address:
+        yield address
 
 
 def write_shop(connection, leaderboard_bytes):
@@ -144,6 +151,50 @@ def test_keys_of_another_database_are_reported_until_one_is_selected(cluster, st
     assert copy_keys(f"{standalone_valkey}/0", seed).returncode == 0
     assert copy_keys(f"{standalone_valkey}/3", seed).returncode == 0
     assert cluster.create_client().execute_command("GET", "session") == b"2"
+
+
+def test_other_databases_of_every_primary_are_reported(cluster, tmp_path):
+    with ExitStack() as resources:
+        bus_ports = resources.enter_context(reserve_ports(2))
+        addresses = []
+        for bus_port in bus_ports:
+            flags = f"--cluster-enabled yes --cluster-databases 2 --cluster-port {bus_port}".split()
+            (directory := tmp_path / str(bus_port)).mkdir()
+            addresses.append(resources.enter_context(run_valkey(directory, *flags)))
+        first, second = (resources.enter_context(Connection(address)) for address in addresses)
+        first.execute_command("CLUSTER", "ADDSLOTS", 0)
+        second.execute_command("CLUSTER", "ADDSLOTSRANGE", 1, 16383)
+        first.execute_command("CLUSTER", "MEET", *addresses[1].split(":"), bus_ports[1])
+        wait_until(
+            lambda: all(
+                b"state:ok" in server.execute_command("CLUSTER", "INFO")
+                for server in (first, second)
+            ),
+            "both servers serve",
+        )
+        second.execute_pipeline([("SELECT", 1), ("SET", "session", 2)])
+        result = copy_keys(addresses[0], cluster.get_seeds()[0])
+    assert (result.returncode, result.stdout) == (1, "copied 0 keys; 1 failed\n")
+    assert "db1" in result.stderr
+
+
+def test_large_collection_is_copied_through_a_failover_of_the_target(cluster, standalone_valkey):
+    run_copy = runpy.run_path(str(REPOSITORY_ROOT / "tools/copy-keys"))["copy_keys"]
+    execute_all = run_copy.__globals__["execute_all"]
+    pending_shards = [cluster.find_shard(compute_slot("tokens"))]
+
+    def execute_after_failover(client, commands, *, is_transaction=False):
+        if is_transaction and pending_shards:
+            shard_id = pending_shards.pop()
+            node = cluster.get_copies(shard_id, "replica")[0]["node"]
+            cluster.run_admin_command("failover", "--shard", shard_id, "--to-node", node, "--wait")
+        return execute_all(client, commands, is_transaction=is_transaction)
+
+    run_copy.__globals__["execute_all"] = execute_after_failover
+    with Connection(standalone_valkey) as source:
+        source.execute_command("SADD", "tokens", *range(25_000))
+    assert run_copy(f"redis://{standalone_valkey}", f"redis://{cluster.get_seeds()[0]}") == 0
+    assert cluster.create_client().execute_command("SCARD", "tokens") == 25_000
 
 
 @pytest.mark.parametrize("does_slot_return", [False, True])

@@ -88,6 +88,16 @@ TEST_F(RequestOrderTest, WritesThatTheSuccessorDiscardedAreRedirected) {
   EXPECT_EQ(Connect(GetPrimary()).Call("INCR b"), "1");
 }
 
+TEST_F(RequestOrderTest, WaitDoesNotCountADiscardedWrite) {
+  TestClient client = Connect(primary_);
+  IsolateNode(primary_.host);
+  client.socket().Send("INCR b\r\nWAIT 1 100\r\nWAITAOF 1 1 100\r\n");
+  simulation_.RunFor(3s);
+  simulation_.network().HealLinks();
+  EXPECT_THAT(ReceiveReplies(client, 3),
+              ElementsAre(StartsWith("MOVED"), StartsWith("ERR"), StartsWith("ERR")));
+}
+
 TEST_F(RequestOrderTest, RoutingTimeoutRefusesTheWholePipelineButNotItsRetry) {
   // Exceeds the socket buffers and the reply queue.
   constexpr size_t kRequestCount = 50'000;
