@@ -4,6 +4,7 @@
 #include <boost/beast/http/parser.hpp>
 
 #include "admin/metrics.h"
+#include "io/pending_connections.h"
 
 namespace pinkv {
 namespace {
@@ -77,7 +78,8 @@ Task<Response> CheckHealth(NodeLoop& loop, bool includes_conditions) {
   co_return Response{"503 Service Unavailable", problems + warnings};
 }
 
-Task<Result<Response>> AnswerRequest(NodeLoop& loop, Socket& socket) {
+Task<Result<Response>> AnswerRequest(NodeLoop& loop, Socket& socket,
+                                     PendingConnections::Predicate& is_identified) {
   http::request_parser<http::empty_body> parser;  // Limits the header to 8 KiB.
   while (!parser.is_header_done()) {
     CO_RETURN_IF_ERROR(co_await socket.Receive());
@@ -86,6 +88,7 @@ Task<Result<Response>> AnswerRequest(NodeLoop& loop, Socket& socket) {
     if (error && error != http::error::need_more)
       co_return Response{"400 Bad Request", error.message() + "\n"};
   }
+  is_identified = [] { return true; };
   const std::string_view target = parser.get().target();
   const std::string_view path = target.substr(0, target.find('?'));
   if (parser.get().method() == http::verb::get) {
@@ -96,8 +99,9 @@ Task<Result<Response>> AnswerRequest(NodeLoop& loop, Socket& socket) {
   co_return Response{"404 Not Found", "expected GET /metrics, /health or /ready\n"};
 }
 
-Task<Status> ServeRequest(NodeLoop& loop, Socket& socket) {
-  CO_ASSIGN_OR_RETURN(const Response response, co_await AnswerRequest(loop, socket));
+Task<Status> ServeRequest(NodeLoop& loop, Socket& socket,
+                          PendingConnections::Predicate& is_identified) {
+  CO_ASSIGN_OR_RETURN(const Response response, co_await AnswerRequest(loop, socket, is_identified));
   socket.Send(
       fmt::format("HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; "
                   "charset=utf-8\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{}",
@@ -106,19 +110,20 @@ Task<Status> ServeRequest(NodeLoop& loop, Socket& socket) {
 }
 
 Task<> ServeConnection(NodeLoop& loop, std::unique_ptr<Socket> socket,
-                       Semaphore::Permit /*permit*/) {
-  (void)co_await WithTimeout(loop.runtime, kRequestTimeout, ServeRequest(loop, *socket));
+                       PendingConnections::Predicate& is_identified) {
+  (void)co_await WithTimeout(loop.runtime, kRequestTimeout,
+                             ServeRequest(loop, *socket, is_identified));
 }
 
 }  // namespace
 
 Task<> ServeMonitoring(NodeLoop& loop, Listener& listener) {
-  Semaphore permits(loop.runtime, kMaxConnections);
-  TaskScope connections(loop.runtime);
+  PendingConnections connections(loop.runtime, kMaxConnections);
   while (true) {
-    Semaphore::Permit permit = co_await permits.Acquire();
     if (auto socket = co_await listener.Accept()) {
-      connections.Spawn(ServeConnection(loop, std::move(*socket), std::move(permit)));
+      co_await connections.Add([&](PendingConnections::Predicate& is_identified) {
+        return ServeConnection(loop, std::move(*socket), is_identified);
+      });
     } else {
       co_await loop.runtime.Sleep(100ms);
     }

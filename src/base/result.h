@@ -29,12 +29,15 @@ enum class ErrorCode : uint8_t {
   kMalformed,  // A reply, message or record arrived intact, but cannot be parsed.
   kInternal,   // An invariant does not hold, although every checksum matches.
   kDataLoss,   // No copy of the shard can read the requested data.
+  // The process lacks descriptors, threads or kernel memory. It says nothing about a file or disk.
+  kResourceExhausted,
 };
 
 // True if `code`, from an operation on a store's own files, means that the store must stop.
 constexpr bool IsStorageFailure(ErrorCode code) {
   return code == ErrorCode::kIo || code == ErrorCode::kCorruption ||
-         code == ErrorCode::kMalformed || code == ErrorCode::kInternal;
+         code == ErrorCode::kMalformed || code == ErrorCode::kInternal ||
+         code == ErrorCode::kResourceExhausted;
 }
 
 struct Error {

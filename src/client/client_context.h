@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/condition.h"
 #include "base/memory_quota.h"
 #include "client/node_security.h"
 #include "migration/migrator.h"
@@ -79,6 +80,7 @@ struct ClientContext {
   std::vector<const ClientPort*>* open_ports = nullptr;
   const std::atomic<uint64_t>* resident_bytes = nullptr;  // Of the process. May be null.
   size_t max_connection_count = 10000;                    // Of this port.
+  ConditionScope conditions{};                            // On the seed port.
 };
 
 }  // namespace pinkv

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "client/client_session.h"
+#include "io/combinators.h"
 
 namespace pinkv {
 namespace {
@@ -62,17 +63,11 @@ ReadyOrTask<Status> PaceLoop(ServerRequest& request, uint64_t iteration_count) {
 Task<Status> RunInDiscoveryGroup(ServerRequest& request, ServerHandler handler) {
   if (IsWithinExec(request)) co_return co_await handler(request);
   Runtime& runtime = request.context.runtime;
-  Status status;
-  Notifier finished(runtime);
-  const auto run = [&]() -> Task<> {
+  const auto run = [&]() -> Task<Status> {
     if (runtime.IsYieldDue()) co_await runtime.Yield();
-    status = co_await handler(request);
-    finished.NotifyAll();
+    co_return co_await handler(request);
   };
-  TaskScope scope(runtime, &request.session.port.discovery_group);
-  scope.Spawn(run());
-  co_await finished.Wait();
-  co_return status;
+  co_return co_await RunInGroup(runtime, request.session.port.discovery_group, run());
 }
 
 Task<Status> WriteCachedReply(ServerRequest& request, CachedReply kind, ServerHandler handler) {

@@ -30,6 +30,21 @@ Task<T> Race(Executor& executor, Task<T> first, Task<T> second) {
   co_return std::move(*result);
 }
 
+// Runs `task` in `group` instead of the caller's.
+template <typename T>
+Task<T> RunInGroup(Executor& executor, SchedulingGroup& group, Task<T> task) {
+  std::optional<T> result;
+  Notifier finished(executor);
+  const auto run = [&]() -> Task<> {
+    result.emplace(co_await task);
+    finished.NotifyAll();
+  };
+  TaskScope scope(executor, &group);
+  scope.Spawn(run());
+  co_await finished.Wait();
+  co_return std::move(*result);
+}
+
 // Cancels `task` and fails with kTimeout if it has not finished after `timeout`.
 template <typename T>
 Task<Result<T>> WithTimeout(Executor& executor, Duration timeout, Task<Result<T>> task) {

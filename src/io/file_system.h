@@ -3,10 +3,10 @@
 // All file I/O is direct, so the page cache holds no data. After a power loss, each block written
 // since the last sync holds old, new or arbitrary bytes, and each creation, rename or removal since
 // the directory's last sync may be undone. An operation whose task was cancelled may still take
-// effect. Errors name the path: kNotFound, kAlreadyExists, kNoSpace, otherwise kIo.
+// effect. Errors name the path: kNotFound, kAlreadyExists, kNoSpace, kResourceExhausted,
+// otherwise kIo.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -14,6 +14,7 @@
 
 #include "base/result.h"
 #include "io/buffer.h"
+#include "io/descriptor_budget.h"
 #include "io/task.h"
 
 namespace pinkv {
@@ -57,13 +58,6 @@ struct DirectoryEntry {
   std::string name;
   bool is_directory = false;
   uint64_t size_bytes = 0;
-};
-
-// The descriptors that the immutable data files of a process may use. Shared by its event loops.
-struct DescriptorBudget {
-  std::atomic<size_t> limit = SIZE_MAX;
-  std::atomic<size_t> open_count = 0;
-  std::atomic<size_t> cache_count = 0;  // Of the DescriptorCaches that share it.
 };
 
 // A large transfer counts as several operations.

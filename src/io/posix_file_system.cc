@@ -112,10 +112,9 @@ Result<uint64_t> GetFreeBytesBlocking(const std::string& path) {
   return status.f_bavail * status.f_frsize;
 }
 
-// The other half of RLIMIT_NOFILE is for sockets and log segments.
 std::shared_ptr<DescriptorBudget> GetProcessDescriptorBudget() {
   static const auto kBudget = std::make_shared<DescriptorBudget>();
-  kBudget->limit = sysconf(_SC_OPEN_MAX) / 2;
+  kBudget->SetProcessLimit(sysconf(_SC_OPEN_MAX));
   return kBudget;
 }
 

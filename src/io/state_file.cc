@@ -117,7 +117,7 @@ Task<Status> StateFile::ReplaceFile(Buffer bytes) {
   CO_RETURN_IF_ERROR(co_await file_system_.Rename(temporary_path, path_));
   Status synced = co_await file_system_.SyncDirectory(directory_);
   // The new content is visible now, so the error must not be kNoSpace.
-  if (!synced) synced.error().code = ErrorCode::kIo;
+  if (!synced && !IsStorageFailure(synced.error().code)) synced.error().code = ErrorCode::kIo;
   co_return synced;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "metadata/record_access.h"
 #include "node/listen_retry.h"
 #include "node/memory_budget.h"
 #include "replication/seal_rule.h"
@@ -31,6 +32,23 @@ Task<> AcceptProbes(NodeLoop& loop, std::unique_ptr<Listener> listener) {
   loop.open_peer_ports.insert(listener->port());
   const absl::Cleanup unregister = [&] { loop.open_peer_ports.erase(listener->port()); };
   while (true) (void)co_await listener->Accept();
+}
+
+// An election may be waiting for `voter`, and the seal rule can do without one lost disk. Voters
+// that fail in step must not all conclude that, so each first registers a learner in its place by
+// compare-and-swap. The node's next copy supersedes that learner, as does `voter` if it reopens.
+Task<bool> SupersedeVoter(NodeLoop& loop, Versioned<ShardRecord> shard, Member voter) {
+  ShardRecord& record = shard.record;
+  if (std::ranges::any_of(record.members, [&](const Member& member) {
+        return member.is_voter && member.copy != voter.copy && IsSuperseded(record, member);
+      })) {
+    co_return false;
+  }
+  if (IsSuperseded(record, voter)) co_return true;
+  Member& successor = record.members.emplace_back(std::move(voter));
+  successor.copy = CopyId{loop.runtime.GetRandom() | 1};
+  successor.is_voter = false;
+  co_return (co_await SwapRecord(*loop.metadata, record, shard.revision)).has_value();
 }
 
 }  // namespace
@@ -193,26 +211,27 @@ Task<std::optional<CopyDirectoryKind>> CopySupervisor::HandleFailure(HostedCopy&
   if (!is_needed || (unopened != nullptr && unopened->copy != copy.identity.id)) {
     co_return CopyDirectoryKind::kRetained;
   }
-  if (!is_installed || !ShouldRebuildUnreadableCopy(copy, shard, error)) co_return std::nullopt;
+  if (!is_installed || !co_await ShouldRebuildUnreadableCopy(copy, error)) co_return std::nullopt;
   disk_.RecordRebuild(id);
   loop_.runtime.ReachProbe("node.copy_unreadable");
   co_return CopyDirectoryKind::kDamaged;
 }
 
-bool CopySupervisor::ShouldRebuildUnreadableCopy(const HostedCopy& copy, const ShardRecord& shard,
-                                                 const Error& error) {
-  if (error.code != ErrorCode::kIo || copy.io_failure_count < kMaxIoFailuresOfLearner) return false;
-  const Member* self = shard.FindMember(copy.identity.id);
-  if (self != nullptr && self->is_voter) {
-    // An election may be waiting for this voter. The seal rule can do without one lost disk.
-    return copy.io_failure_count >= kMaxIoFailuresOfVoter &&
-           std::ranges::none_of(shard.members, [&](const Member& member) {
-             return member.is_voter && IsSuperseded(shard, member);
-           });
+Task<bool> CopySupervisor::ShouldRebuildUnreadableCopy(const HostedCopy& copy, Error error) {
+  if (error.code != ErrorCode::kIo || copy.io_failure_count < kMaxIoFailuresOfLearner) {
+    co_return false;
   }
-  if (!disk_.WasRebuiltRecently(shard.id)) return true;
+  // The view may show a voter as a learner.
+  const auto shard = co_await FetchRecord<ShardRecord>(*loop_.metadata, copy.identity.shard);
+  if (!shard) co_return false;
+  const Member* self = shard->record.FindMember(copy.identity.id);
+  if (self != nullptr && self->is_voter) {
+    co_return copy.io_failure_count >=
+        kMaxIoFailuresOfVoter&& co_await SupersedeVoter(loop_, *shard, *self);
+  }
+  if (!disk_.WasRebuiltRecently(copy.identity.shard)) co_return true;
   disk_.QuarantineDisk(error);
-  return false;
+  co_return false;
 }
 
 Task<> CopySupervisor::RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind,

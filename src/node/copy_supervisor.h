@@ -51,8 +51,8 @@ class CopySupervisor {
   Task<Status> AssignPorts(HostedCopy& copy);
   // Nullopt if the copy should be opened again.
   Task<std::optional<CopyDirectoryKind>> HandleFailure(HostedCopy& copy, Error error);
-  bool ShouldRebuildUnreadableCopy(const HostedCopy& copy, const ShardRecord& shard,
-                                   const Error& error);
+  // A voter for which it returns true is superseded in etcd.
+  Task<bool> ShouldRebuildUnreadableCopy(const HostedCopy& copy, Error error);
   Task<> RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind, bool is_outdated);
 
   NodeLoop& loop_;

@@ -36,7 +36,8 @@ Task<Result<DataDirectoryContents>> DataDirectory::Open() {
   const Result<Owner> stored = co_await ReadIdentityFile<Owner>(runtime_, path_);
   if (stored) {
     CO_RETURN_IF_ERROR(AdoptOwner(*stored, path_));
-  } else if (stored.error().code == ErrorCode::kUnsupportedVersion) {
+  } else if (stored.error().code == ErrorCode::kUnsupportedVersion ||
+             stored.error().code == ErrorCode::kResourceExhausted) {
     co_return std::unexpected(stored.error());
   }
   DataDirectoryContents contents;

@@ -50,6 +50,7 @@ Task<> DiskTester::RepeatTest() {
     co_await loop_.runtime.Sleep(kTestInterval);
     const Status status = co_await WriteAndReadFile();
     if (status) break;
+    if (status.error().code == ErrorCode::kResourceExhausted) break;
     if (loop_.runtime.Now() < deadline) continue;
     failed_test_.Raise(status.error().message);
     PublishState();

@@ -86,6 +86,7 @@ Task<Status> Node::Run() {
                       co_await ListenWithRetry(loop.runtime, monitoring_endpoint));
   LogInfo("node {} listens on {}", state_.options.name, state_.info.seed_endpoint.ToString());
   ClientContext client_context = MakeClientContext(loop, state_.options.port, nullptr);
+  client_context.conditions = state_.conditions.GetNodeScope();
   client_context.flush_cluster = std::bind_front(FlushCluster, std::ref(loop));
   TaskScope scope(loop.runtime);
   scope.Spawn(ServeClients(client_context, *listener));

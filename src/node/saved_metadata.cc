@@ -45,7 +45,8 @@ Task<Result<std::vector<MetadataEntry>>> SavedMetadata::Load() {
   const auto bytes = co_await file_.Read();
   if (bytes && !*bytes) co_return Entries();
   Result<Entries> entries = bytes ? Decode<Entries>(**bytes) : std::unexpected(bytes.error());
-  if (!entries && IsStorageFailure(entries.error().code)) {
+  if (!entries && IsStorageFailure(entries.error().code) &&
+      entries.error().code != ErrorCode::kResourceExhausted) {
     LogWarning("ignoring the saved copy of etcd's records: {}", entries.error());
     co_return Entries();
   }

@@ -17,10 +17,11 @@ DescriptorCache::DescriptorCache(Runtime& runtime)
 }
 
 // Another copy may hold the whole budget, and closes files only when it opens one. Each copy may
-// therefore keep half of an equal share in any case.
+// therefore keep half of an equal share, unless that takes from the reserve.
 void DescriptorCache::CloseExcessFiles() {
   const size_t guaranteed_count = budget_->limit / 2 / budget_->cache_count;
-  while (budget_->open_count >= budget_->limit && open_count_ >= guaranteed_count &&
+  while (((budget_->open_count >= budget_->limit && open_count_ >= guaranteed_count) ||
+          budget_->IsSharedLimitReached()) &&
          !closable_files_.empty()) {
     CachedFile& file = closable_files_.front();
     if (std::exchange(file.was_read_, false)) {

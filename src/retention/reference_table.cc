@@ -16,7 +16,8 @@ Task<Result<ReferenceTable::Outcome>> ReferenceTable::Replace(std::string conten
     }
     if (status) co_return Outcome::kRemoved;
   }
-  const Error error{ErrorCode::kIo, status.error().message};
+  Error error = status.error();
+  if (error.code != ErrorCode::kResourceExhausted) error.code = ErrorCode::kIo;
   files_.ReportFailure(error);
   co_return std::unexpected(error);
 }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "io/pending_connections.h"
 #include "io/tls_socket.h"
 
 namespace pinkv {
@@ -74,7 +75,6 @@ PeerNetwork::PeerNetwork(Runtime& runtime, std::unique_ptr<Listener> listener, u
       copy_(copy),
       security_(std::move(security)),
       connection_admitted_(runtime),
-      handshake_permits_(runtime, kMaxPendingConnections),
       scope_(runtime) {
   if (listener_) scope_.Spawn(AcceptConnections());
 }
@@ -132,10 +132,10 @@ Task<> PeerNetwork::Serve(PeerService service, Handler handler) {
 }
 
 Task<> PeerNetwork::AcceptConnections() {
+  PendingConnections handshakes(runtime_, kMaxPendingConnections);
   while (true) {
-    Semaphore::Permit permit = co_await handshake_permits_.Acquire();
     if (auto socket = co_await listener_->Accept()) {
-      scope_.Spawn(AdmitConnection(std::move(*socket), std::move(permit)));
+      co_await handshakes.Add([&](auto&) { return AdmitConnection(std::move(*socket)); });
     } else {
       LogWarning("cannot accept on peer port {}: {}", listener_->port(), socket.error());
       co_await runtime_.Sleep(100ms);
@@ -143,7 +143,7 @@ Task<> PeerNetwork::AcceptConnections() {
   }
 }
 
-Task<> PeerNetwork::AdmitConnection(std::unique_ptr<Socket> socket, Semaphore::Permit /*permit*/) {
+Task<> PeerNetwork::AdmitConnection(std::unique_ptr<Socket> socket) {
   if (security_.tls) {
     auto secured = co_await WithTimeout(
         runtime_, kHelloTimeout, SecureAcceptedSocket(runtime_, std::move(socket), security_.tls));

@@ -77,7 +77,7 @@ class PeerNetwork {
                                                                PeerService service);
   Task<> CloseExpiredConnections(MonotonicTime expiry_time);
   Task<> AcceptConnections();
-  Task<> AdmitConnection(std::unique_ptr<Socket> socket, Semaphore::Permit permit);
+  Task<> AdmitConnection(std::unique_ptr<Socket> socket);
   Task<Result<PeerService>> ReceiveHello(PeerConnection& connection);
   void LogAuthenticationFailure(const Error& error);
 
@@ -90,7 +90,6 @@ class PeerNetwork {
   std::array<std::deque<std::unique_ptr<PeerConnection>>, kPeerServiceCount> admitted_;
   std::vector<PreparedConnection> prepared_;
   Notifier connection_admitted_;
-  Semaphore handshake_permits_;
   TaskScope scope_;
 };
 

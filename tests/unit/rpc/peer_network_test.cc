@@ -78,6 +78,14 @@ TEST_F(PeerNetworkTest, RemoteCorruptionIsNotLocalCorruption) {
             (Error{ErrorCode::kUnavailable, "empty request"}));
 }
 
+TEST_F(PeerNetworkTest, IdleConnectionsDoNotKeepAPeerWaiting) {
+  std::vector<std::unique_ptr<Socket>> idle_sockets(2000);
+  for (auto& socket : idle_sockets) {
+    socket = simulation_.RunTask(machine_, machine_.network().Connect({"host", kPort})).value();
+  }
+  EXPECT_EQ(Call(CopyId{1}, PeerService::kTransfer, "x"), "x");
+}
+
 TEST_F(PeerNetworkTest, UnservedServiceTimesOut) {
   EXPECT_EQ(Call(CopyId{1}, PeerService::kMigration, "x").error().code, ErrorCode::kTimeout);
 }
