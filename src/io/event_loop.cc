@@ -74,6 +74,7 @@ void EventLoop::RequestInputWakeup() {
 }
 
 void EventLoop::TakeInput(Duration unix_time) {
+  sockets_.StartTurn();
   if (tick_.StartTurn(Now(), unix_time)) input_.DispatchInput();
   if (!has_posted_) return;
   const std::lock_guard lock(mutex_);

@@ -100,8 +100,10 @@ MonotonicTime LoopThread::GetNextDeadline() const {
 
 size_t LoopThread::WaitForCompletions() {
   for (EventLoop* loop : loops_) loop->RequestInputWakeup();
-  if (mailbox_.is_signaled() ||
-      std::ranges::any_of(loops_, [](EventLoop* loop) { return loop->HasReadyTasks(); })) {
+  const auto has_work = [](EventLoop* loop) {
+    return loop->HasReadyTasks() || loop->sockets().has_skipped_input();
+  };
+  if (mailbox_.is_signaled() || std::ranges::any_of(loops_, has_work)) {
     return ring_->Poll(0s);
   }
   const MonotonicTime now = MonotonicTime::clock::now();

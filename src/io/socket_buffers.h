@@ -57,6 +57,8 @@ class InputBuffer {
     has_views_ = true;
     return {bytes_.view().begin() + consumed_size_, published_size_ - consumed_size_};
   }
+  // The size of view(), without making a view.
+  size_t published_size() const { return published_size_ - consumed_size_; }
   size_t unpublished_size() const { return bytes_.size() - published_size_ + overflow_size_; }
 
   void Consume(size_t size);

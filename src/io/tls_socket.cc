@@ -65,6 +65,8 @@ class TlsSocket final : public Socket {
 
   Task<Status> PerformHandshake() {
     while (true) {
+      // A step takes up to a few milliseconds, and thousands of peers may be ready for one.
+      if (executor_.IsTimeSliceOver()) co_await executor_.Yield();
       ERR_clear_error();
       const int result = SSL_do_handshake(session_.get());
       if (result == 1) break;
@@ -221,6 +223,7 @@ Task<Result<std::unique_ptr<Socket>>> SecureAcceptedSocket(Executor& executor,
                                                            std::unique_ptr<Socket> socket,
                                                            SharedTlsContext context) {
   if (!context) co_return socket;
+  if (executor.IsTimeSliceOver()) co_await executor.Yield();
   co_return co_await StartTls(executor, std::move(socket), context->CreateServerSession());
 }
 

@@ -16,13 +16,19 @@ namespace pinkv {
 
 // Receiving pauses while more bytes than this wait for a call of Receive.
 constexpr size_t kMaxUnpublishedBytes = 512 * kKiB;
+// Bounds the time for which the input of polled sockets can delay tasks.
+constexpr size_t kMaxPolledBytesPerTurn = 4 * kMiB;
+// While the polled sockets of a loop buffer more than this, each reads only kMinReadAheadBytes
+// ahead, and the kernel's flow control slows the senders.
+constexpr size_t kMaxPolledInputBytes = 16 * kMiB;
+constexpr size_t kMinReadAheadBytes = 4 * kKiB;
 // Waking a send thread, and then the loop, costs about as much as four sends.
 constexpr size_t kMinOffloadedSocketCount = 8;
 constexpr size_t kSendsPerJob = 40;
 // Beyond this backlog the loop sends too.
 constexpr size_t kMaxBacklogPerSendThread = 128;
 
-class UringConnection final : private InputHandler {
+class UringConnection final : private InputHandler, private SkippedSocket {
  public:
   UringConnection(UringSocketGroup& group, FileDescriptor descriptor, Endpoint peer)
       : group_(group),
@@ -79,12 +85,30 @@ class UringConnection final : private InputHandler {
   // A short read has emptied the kernel's buffer, except for the end of the stream.
   void ReceiveAvailable() {
     std::vector<char>& buffer = group_.receive_buffer_;
-    while (has_unread_input_ && !IsInputFull()) {
-      const ssize_t count = recv(descriptor_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    while (has_unread_input_ && input_.unpublished_size() < GetReadAheadLimit()) {
+      if (group_.turn_input_bytes_ >= kMaxPolledBytesPerTurn) return group_.SkipSocket(*this);
+      const size_t size = std::min(buffer.size(), GetReadAheadLimit());
+      const ssize_t count = recv(descriptor_.get(), buffer.data(), size, MSG_DONTWAIT);
       if (count == 0 || (count < 0 && errno != EAGAIN)) return FinishInput(count == 0 ? 0 : errno);
-      has_unread_input_ = count == std::ssize(buffer) || (count > 0 && is_peer_closing_);
-      if (count > 0) AddInput({buffer.data(), static_cast<size_t>(count)});
+      has_unread_input_ = std::cmp_equal(count, size) || (count > 0 && is_peer_closing_);
+      if (count < 0) return;
+      AddInput({buffer.data(), static_cast<size_t>(count)});
+      group_.turn_input_bytes_ += count;
+      CountPolledInput(counted_input_bytes_ + count);
     }
+  }
+
+  // The limit grows with an incomplete request, which its reader charges to a memory limit.
+  size_t GetReadAheadLimit() const {
+    if (group_.polled_input_bytes_ < kMaxPolledInputBytes) return kMaxUnpublishedBytes;
+    return std::clamp(input_.published_size(), kMinReadAheadBytes, kMaxUnpublishedBytes);
+  }
+
+  // One large request does not reduce the read-ahead of the other sockets.
+  void CountPolledInput(size_t byte_count) {
+    group_.polled_input_bytes_ -= counted_input_bytes_;
+    counted_input_bytes_ = std::min(byte_count, 2 * kMaxUnpublishedBytes);
+    group_.polled_input_bytes_ += counted_input_bytes_;
   }
 
   void AddInput(std::string_view bytes) {
@@ -96,12 +120,16 @@ class UringConnection final : private InputHandler {
     if (direct_output_ == nullptr) input_changed_.NotifyAll();
   }
 
+  // Consumed input is counted until this call, because it stays valid until then.
   void ResumeReceiving() {
+    if (is_polled_) CountPolledInput(input_.published_size() + input_.unpublished_size());
     if (is_polled_ ? has_unread_input_ : !is_receiving_) MarkChanged();
   }
 
   void Close() {
     if (is_polled_) group_.poller_.RemoveSocket(descriptor_.get());
+    SkippedSocket::unlink();
+    CountPolledInput(0);
     is_closed_ = true;
     --group_.socket_count_;
     MarkChanged();
@@ -229,6 +257,7 @@ class UringConnection final : private InputHandler {
   bool has_unread_input_ = false;
   bool is_peer_closing_ = false;
   int low_watermark_ = 1;
+  size_t counted_input_bytes_ = 0;  // Its part of the group's `polled_input_bytes_`.
   Handler<&UringConnection::HandleReceive> receive_handler_{*this};
   Handler<&UringConnection::HandleSend> send_handler_{*this};
   InputBuffer input_;
@@ -322,6 +351,19 @@ std::unique_ptr<Socket> UringSocketGroup::MakeSocket(FileDescriptor descriptor, 
   ++socket_count_;
   return std::make_unique<UringSocket>(
       *new UringConnection(*this, std::move(descriptor), std::move(peer)));
+}
+
+void UringSocketGroup::StartTurn() {
+  turn_input_bytes_ = 0;
+  while (!skipped_.empty() && turn_input_bytes_ < kMaxPolledBytesPerTurn) {
+    auto& connection = static_cast<UringConnection&>(skipped_.front());
+    skipped_.pop_front();
+    connection.HandleInput(/*is_closing=*/false);
+  }
+}
+
+void UringSocketGroup::SkipSocket(SkippedSocket& socket) {
+  if (!socket.is_linked()) skipped_.push_back(socket);
 }
 
 size_t UringSocketGroup::PrepareOperations(size_t max_socket_count, bool may_offload) {

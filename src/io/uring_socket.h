@@ -12,6 +12,8 @@
 namespace pinkv {
 
 class UringConnection;
+// A polled socket whose input did not fit in a turn. The InputPoller does not report it again.
+struct SkippedSocket : IntrusiveListHook {};
 
 // The sockets of one event loop. They prepare their operations together, at the end of a turn.
 class UringSocketGroup {
@@ -25,6 +27,10 @@ class UringSocketGroup {
 
   std::unique_ptr<Socket> MakeSocket(FileDescriptor descriptor, Endpoint peer);
   size_t socket_count() const { return socket_count_; }
+
+  // Renews the turn's budget for the input of polled sockets, and gives it to the skipped ones.
+  void StartTurn();
+  bool has_skipped_input() const { return !skipped_.empty(); }
 
   // Prepares the operations of up to `max_socket_count` sockets, latest request first: replication
   // batches are queued at the end of a turn, and should not wait for that turn's client replies.
@@ -44,6 +50,7 @@ class UringSocketGroup {
     int result = 0;  // As in a completion.
   };
 
+  void SkipSocket(SkippedSocket& socket);
   void OffloadSends();
   void SubmitSends(std::vector<OffloadedSend> sends);
 
@@ -55,6 +62,9 @@ class UringSocketGroup {
   std::vector<UringConnection*> changed_;
   size_t socket_count_ = 0;
   std::vector<char> receive_buffer_ = std::vector<char>(64 * kKiB);  // For polled sockets.
+  size_t turn_input_bytes_ = 0;
+  size_t polled_input_bytes_ = 0;  // In the buffers of the polled sockets.
+  IntrusiveList<SkippedSocket> skipped_;
   std::vector<OffloadedSend> new_sends_;
   WorkerPool send_threads_;
 };

@@ -66,6 +66,44 @@ class TlsSocketTest : public RuntimeContractTest {
   std::unique_ptr<Socket> server_;
 };
 
+// Counts handshakes per turn, so that the machine's speed and load do not matter.
+TEST_P(TlsSocketTest, BurstOfHandshakesIsSpreadOverTurns) {
+  if (GetParam() != RuntimeKind::kUring) GTEST_SKIP() << "only a node's loop has time slices";
+  constexpr size_t kConnectionCount = 200;
+  SettingFiles files;
+  const auto context = TlsContext::Load(files, options_).value();
+  const auto listener = runtime().network().Listen({"127.0.0.1", 0}).value();
+  const Endpoint endpoint{"127.0.0.1", listener->port()};
+  const SpawnedTask client(runtime(), ConnectSocket(runtime(), endpoint, context));
+  const auto recorder = RunTask(listener->Accept()).value();
+  ASSERT_TRUE(RunTask(recorder->Receive()));
+  const std::string client_hello(recorder->input());
+
+  std::vector<std::unique_ptr<Socket>> senders;
+  std::vector<std::unique_ptr<Socket>> receivers;
+  for (size_t index = 0; index < kConnectionCount; ++index) {
+    senders.push_back(RunTask(runtime().network().Connect(endpoint)).value());
+    senders.back()->Send(client_hello);
+    receivers.push_back(RunTask(listener->Accept()).value());
+    ASSERT_TRUE(RunTask(receivers.back()->Receive()));
+  }
+  std::vector<const Socket*> transports;
+  TaskScope scope(runtime());
+  const auto accept = [&](std::unique_ptr<Socket> socket) -> Task<> {
+    (void)co_await SecureAcceptedSocket(runtime(), std::move(socket), context);
+  };
+  for (auto& receiver : receivers) {
+    transports.push_back(receiver.get());
+    scope.Spawn(accept(std::move(receiver)));
+  }
+  const auto count_started = [&] {
+    return std::ranges::count_if(transports, [](auto* socket) { return socket->input().empty(); });
+  };
+  RunTask([]() -> Task<> { co_return; }());
+  EXPECT_LT(count_started(), kConnectionCount / 2);
+  while (std::cmp_less(count_started(), kConnectionCount)) RunFor(1ms);
+}
+
 TEST_P(TlsSocketTest, DeliversAllOutputInOrderUnderBackpressure) {
   ASSERT_EQ(ConnectPair({.ca_file = options_.ca_file}, options_), "");
   const std::string block = MakeRandomBytes(12 * kMiB);

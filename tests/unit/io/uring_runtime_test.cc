@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <map>
 #include <thread>
 
 #include "io/combinators.h"
@@ -34,6 +35,46 @@ TEST(UringRuntimeTest, RunsPostedFunctionsInOrderBeforeStopping) {
   runtime->Stop();
   loop.join();
   for (const int count : counts) EXPECT_EQ(count, kPostCount);
+}
+
+TEST(UringRuntimeTest, DeferredInputIsBoundedPerTurnAndInMemory) {
+  constexpr size_t kSocketCount = 256;
+  const Buffer message = Buffer::CopyPadded(std::string(512 * kKiB, 'x'));
+  const auto runtime = UringRuntime::Create().value();
+  const auto listener = runtime->network().Listen({"127.0.0.1", 0}).value();
+  std::vector<std::unique_ptr<Socket>> senders;
+  std::vector<std::unique_ptr<Socket>> receivers;
+  for (size_t index = 0; index < kSocketCount; ++index) {
+    senders.push_back(
+        runtime->RunTask(runtime->network().Connect({"127.0.0.1", listener->port()})).value());
+    senders.back()->SendBuffer(message);
+    receivers.push_back(runtime->RunTask(listener->Accept()).value());
+  }
+  std::map<MonotonicTime, size_t> bytes_by_turn;
+  size_t first_input_bytes = 0;
+  const auto receive_once = [&](size_t index) -> Task<Status> {
+    receivers[index]->DeferInputToTick();
+    CO_RETURN_IF_ERROR(co_await receivers[index]->Receive());
+    bytes_by_turn[runtime->Now()] += receivers[index]->input().size();
+    first_input_bytes += receivers[index]->input().size();
+    co_return {};
+  };
+  ASSERT_TRUE(
+      runtime->RunTask(RunConcurrently(*runtime, kSocketCount, kSocketCount, receive_once)));
+  for (const auto& [time, byte_count] : bytes_by_turn) EXPECT_LE(byte_count, 9 * kMiB);
+  EXPECT_LE(first_input_bytes, 18 * kMiB);
+
+  const auto receive_rest = [&](size_t index) -> Task<Status> {
+    Socket& socket = *receivers[index];
+    for (size_t size = socket.input().size(); size < message.size();) {
+      socket.Consume(socket.input().size());
+      CO_RETURN_IF_ERROR(co_await socket.Receive());
+      size += socket.input().size();
+    }
+    co_return {};
+  };
+  EXPECT_TRUE(runtime->RunTask(WithTimeout(
+      *runtime, 120s, RunConcurrently(*runtime, kSocketCount, kSocketCount, receive_rest))));
 }
 
 // A lost wakeup of the InputPoller would stop the echo until the timeout.
