@@ -2,19 +2,30 @@
 
 #include <spdlog/logger.h>
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 
 #include <array>
 #include <memory>
+#include <mutex>
 #include <utility>
 
 #include "base/log_clock.h"
+#include "base/standard_error.h"
 
 namespace pinkv {
 namespace {
 
+class StandardErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    WriteToStandardError({line.data(), line.size()});
+  }
+  void flush_() override {}
+};
+
 spdlog::logger& GetLogger() {
-  static spdlog::logger logger("", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  static spdlog::logger logger("", std::make_shared<StandardErrorSink>());
   return logger;
 }
 

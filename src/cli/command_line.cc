@@ -4,8 +4,8 @@
 #include <span>
 #include <system_error>
 
+#include "base/standard_error.h"
 #include "cli/files.h"
-#include "cli/output.h"
 #include "cli/subcommands.h"
 
 namespace pinkv {
@@ -69,7 +69,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   if (status && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0))
     status = MakeError(ErrorCode::kIo, "cannot write to standard output");
   if (status) return 0;
-  PrintText(stderr, "pinkv: error: {}\n", status.error());
+  WriteToStandardError(fmt::format("pinkv: error: {}\n", status.error()));
   return status.error().code == ErrorCode::kInvalidArgument ? kUsageExitCode : kFailureExitCode;
 }
 

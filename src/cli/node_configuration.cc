@@ -1,6 +1,9 @@
 #include "cli/node_configuration.h"
 
 #define TOML_EXCEPTIONS 0
+// Some assertions of toml++ 3.3 fail on invalid input that the parser then reports. NDEBUG would
+// turn them into assumptions.
+#define TOML_ASSERT(expression) static_assert(true)
 #include <absl/strings/ascii.h>
 #include <toml++/toml.h>
 
@@ -198,6 +201,11 @@ Result<std::vector<Assignment>> ReadConfigurationFile(SettingFiles& files,
   const Result<std::string>& text = files.Read(path);
   const Status status = text ? CheckByteEncoding(*text) : std::unexpected(text.error());
   if (!status) return MakeLoadError("settings", path, status.error().message);
+  // toml++ recurses for each part of a dotted key, without a limit.
+  constexpr ptrdiff_t kMaxDotCount = 5000;
+  if (std::ranges::count(*text, '.') > kMaxDotCount) {
+    return MakeLoadError("settings", path, fmt::format("it has more than {} dots", kMaxDotCount));
+  }
   const toml::parse_result document = toml::parse(*text);
   if (!document) {
     return MakeError(ErrorCode::kInvalidArgument,

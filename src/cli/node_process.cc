@@ -6,20 +6,26 @@
 #include <chrono>
 #include <csignal>
 #include <ctime>
+#include <future>
 #include <memory>
 #include <optional>
 #include <random>
+#include <system_error>
 #include <thread>
 #include <vector>
 
+#include "base/debounced_condition.h"
+#include "base/standard_error.h"
 #include "cli/files.h"
 #include "cli/memory_sampler.h"
 #include "cli/quantities.h"
 #include "cli/resource_limits.h"
 #include "cli/settings_reloader.h"
 #include "io/huge_page_buffers.h"
+#include "io/job_queue.h"
 #include "io/loop_pool.h"
 #include "io/memory_pool_capacity.h"
+#include "io/posix_network.h"
 #include "io/uring_runtime.h"
 #include "metadata/etcd_client.h"
 #include "node/memory_budget.h"
@@ -50,13 +56,15 @@ sigset_t BlockSignals(std::initializer_list<int> numbers) {
 }
 
 // A thread of its own, so that a slow file system delays neither a request nor a handover.
-std::jthread StartReloadThread(SettingsReloader& reloader) {
-  return std::jthread([&reloader](const std::stop_token& stop) {
+std::jthread StartReloadThread(SettingsReloader& reloader, ConditionScope conditions) {
+  return std::jthread([&reloader, conditions](const std::stop_token& stop) {
     const pthread_t thread = pthread_self();
     pthread_setname_np(thread, "pinkv-reload");
     const sigset_t signals = BlockSignals({SIGHUP});
     const std::stop_callback interrupt_wait(stop, [thread] { pthread_kill(thread, SIGHUP); });
+    DebouncedCondition log_blocked(conditions, "log_blocked", Severity::kWarning);
     while (true) {
+      log_blocked.AddSample(MonotonicTime::clock::now(), CheckStandardError());
       reloader.CheckCertificateExpiry(std::chrono::system_clock::now().time_since_epoch() / 1ms);
       const int signal = sigtimedwait(&signals, nullptr, &kReloadPollInterval);
       if (stop.stop_requested()) return;
@@ -120,16 +128,26 @@ Status RunThreads(Node& node, LoopPool& loops, size_t thread_count, const sigset
   };
   Runtime& control = *loops.runtimes()[kControlLoopIndex];
   std::optional<SpawnedTask<void>> node_task;
-  control.Post([&] { node_task.emplace(control, run_node()); });
 
+  // Stopping the loops takes every thread, so none runs them until all have started.
+  std::promise<bool> all_started;
+  const std::shared_future<bool> may_run = all_started.get_future();
   std::vector<std::jthread> threads;
   threads.reserve(thread_count);
-  for (size_t index = 0; index < thread_count; ++index) {
-    threads.emplace_back([&, index] {
-      ConfigureLoopThread(index, memory_bytes / kPoolMemoryDivisor / thread_count);
-      loops.RunThread(index);
-    });
+  try {
+    for (size_t index = 0; index < thread_count; ++index) {
+      threads.emplace_back([&, may_run, index] {
+        if (!may_run.get()) return;
+        ConfigureLoopThread(index, memory_bytes / kPoolMemoryDivisor / thread_count);
+        loops.RunThread(index);
+      });
+    }
+  } catch (const std::system_error&) {
+    all_started.set_value(false);
+    throw;
   }
+  control.Post([&] { node_task.emplace(control, run_node()); });
+  all_started.set_value(true);
   std::jthread move_thread;
   if (__has_feature(thread_sanitizer)) move_thread = StartRandomLoopMoves(loops, thread_count);
   int signal = 0;
@@ -147,22 +165,29 @@ Status RunThreads(Node& node, LoopPool& loops, size_t thread_count, const sigset
   return status;
 }
 
-}  // namespace
+// The loops listen whenever a copy opens, and must not wait for a name server then.
+Result<NodeOptions> ResolveBindAddresses(NodeOptions options) {
+  ASSIGN_OR_RETURN(options.bind_address, ResolveListenAddress(options.bind_address));
+  ASSIGN_OR_RETURN(options.metrics_bind_address,
+                   ResolveListenAddress(options.metrics_bind_address));
+  return options;
+}
 
-void BlockReloadSignal() { BlockSignals({SIGHUP}); }
-
-Status RunNodeProcess(const NodeFlags& flags) {
+// Throws std::system_error if a thread cannot start.
+Status StartAndRunNode(const NodeFlags& flags) {
   SettingFiles files;
   ASSIGN_OR_RETURN(NodeConfiguration configuration, LoadNodeConfiguration(flags, files));
   ApplyLogLevel(configuration);
+  ASSIGN_OR_RETURN(NodeOptions options, ResolveBindAddresses(configuration.node));
   const sigset_t stop_signals = BlockSignals({SIGTERM, SIGINT, SIGQUIT});
   // A write to a closed log pipe, or beyond RLIMIT_FSIZE, fails instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   // Every data file and every connection has a descriptor.
   RETURN_IF_ERROR(RaiseOpenFileLimit());
+  StartStandardErrorThread();
+  JobQueue::StartFallbackThread();
 
-  NodeOptions& options = configuration.node;
   WarnIfMemoryIsUnavailable(options.memory_bytes);
   options.process_id = getpid();
   {
@@ -203,10 +228,25 @@ Status RunNodeProcess(const NodeFlags& flags) {
       });
   SettingsReloader reloader(flags, configuration, std::move(files), CreateSettingHandlers(node),
                             node.GetConditionScope());
-  const std::jthread reload_thread = StartReloadThread(reloader);
+  const std::jthread reload_thread = StartReloadThread(reloader, node.GetConditionScope());
   RETURN_IF_ERROR(RunThreads(node, *loops, thread_count, stop_signals, options.memory_bytes));
   LogInfo("node {} stopped", options.name);
   return {};
+}
+
+}  // namespace
+
+void BlockReloadSignal() { BlockSignals({SIGHUP}); }
+
+Status RunNodeProcess(const NodeFlags& flags) {
+  try {
+    return StartAndRunNode(flags);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::resource_unavailable_try_again) throw;
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "cannot start the node's threads; raise the task limit or lower `threads`: {}",
+                     error.what());
+  }
 }
 
 }  // namespace pinkv

@@ -92,6 +92,11 @@ std::unexpected<Error> MakeConnectionError(int error_number, const Endpoint& pee
   return MakeSystemError(ErrorCode::kUnavailable, error_number, "connection to", peer.ToString());
 }
 
+Result<std::string> ResolveListenAddress(const std::string& host) {
+  ASSIGN_OR_RETURN(const auto addresses, ResolveEndpoint({host, 0}, 0));
+  return addresses.front().ToEndpoint().host;
+}
+
 class PosixListener final : public Listener {
  public:
   PosixListener(PosixNetwork& network, FileDescriptor descriptor)
@@ -140,8 +145,9 @@ Result<std::unique_ptr<Listener>> PosixNetwork::Listen(const Endpoint& endpoint)
   if (!descriptor.is_valid() || bind(descriptor.get(), address.get(), address.size) != 0 ||
       listen(descriptor.get(), SOMAXCONN) != 0) {
     const int error = errno;
-    return MakeSystemError(error == EADDRINUSE ? ErrorCode::kAlreadyExists : ErrorCode::kIo, error,
-                           "listen on", endpoint.ToString());
+    return MakeSystemError(
+        error == EADDRINUSE ? ErrorCode::kAlreadyExists : ErrorCode::kUnavailable, error,
+        "listen on", endpoint.ToString());
   }
   return std::make_unique<PosixListener>(*this, std::move(descriptor));
 }

@@ -13,6 +13,9 @@ struct SocketAddress;
 // The error of a Socket. `error_number` is 0 if `peer` has closed the connection.
 std::unexpected<Error> MakeConnectionError(int error_number, const Endpoint& peer);
 
+// The numeric address that Listen uses for `host`. It blocks.
+Result<std::string> ResolveListenAddress(const std::string& host);
+
 class PosixNetwork : public Network {
  public:
   explicit PosixNetwork(Runtime& runtime);

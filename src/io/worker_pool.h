@@ -1,15 +1,12 @@
 // Threads for blocking calls and long computations.
 #pragma once
 
-#include <condition_variable>
-#include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
-#include <thread>
-#include <vector>
+#include <stop_token>
 
+#include "io/job_queue.h"
 #include "io/runtime.h"
 #include "io/synchronization.h"
 
@@ -19,7 +16,7 @@ namespace pinkv {
 class WorkerPool {
  public:
   WorkerPool(Runtime& runtime, size_t max_thread_count)
-      : runtime_(runtime), max_thread_count_(max_thread_count) {}
+      : runtime_(runtime), jobs_(max_thread_count) {}
 
   // Returns the result of calling `function` on a worker thread. It owns its captures, because
   // cancelling the task does not interrupt it. It is skipped if it has not started by then.
@@ -44,18 +41,11 @@ class WorkerPool {
   // Implements Runtime::RunOnWorker.
   Task<> RunComputation(std::function<void(const std::stop_token&)> function);
   // Calls `job` on a worker thread.
-  void Submit(std::move_only_function<void()> job);
+  void Submit(std::move_only_function<void()> job) { jobs_.Submit(std::move(job)); }
 
  private:
-  void RunJobs(const std::stop_token& stop_token);
-
   Runtime& runtime_;
-  const size_t max_thread_count_;
-  std::mutex mutex_;
-  std::condition_variable_any job_submitted_;
-  std::deque<std::move_only_function<void()>> jobs_;
-  size_t running_job_count_ = 0;
-  std::vector<std::jthread> threads_;
+  JobQueue jobs_;
 };
 
 }  // namespace pinkv

@@ -45,6 +45,27 @@ TEST(QuantitiesTest, ParsesLimitsAndRates) {
   EXPECT_EQ(ParseDuration("7d"), 168h);
 }
 
+TEST(NodeConfigurationTest, NoTypoInTheFileEndsTheProcess) {
+  const std::string text =
+      "etcd = [\"http://a:1\",]\n[t.u]\n[[v]]\nw = {x = 1.5e3, y = 0x1f}\n"
+      "z = 2027-01-09T05:00:00Z\ns = ''"
+      "'a''"
+      "'\n";
+  for (size_t index = 0; index < text.size(); ++index) {
+    for (const char typo : std::string_view("{}[],=.'\"#\\\n -+:_0T\x01\xc3")) {
+      std::string changed = text;
+      changed[index] = typo;
+      EXPECT_FALSE(LoadFile(changed)) << changed;
+    }
+    EXPECT_FALSE(LoadFile(text.substr(0, index))) << index;
+  }
+  EXPECT_THAT(LoadFile("etcd = [\"http://a:1\",}\n").error().message, HasSubstr("invalid TOML"));
+  EXPECT_FALSE(LoadFile("etcd = " + std::string(100'000, '[')));
+  std::string dotted_key;
+  for (int count = 0; count < 500'000; ++count) dotted_key += "a.";
+  EXPECT_FALSE(LoadFile(dotted_key + "a = 1"));
+}
+
 TEST(NodeConfigurationTest, RefusesAnAmbiguousValueInTheFileAndAsAFlag) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"lease-cap", "10", "has no unit"},
