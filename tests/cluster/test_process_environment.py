@@ -88,6 +88,9 @@ def test_bind_name_is_resolved_only_at_the_start(build, start_cluster, tmp_path)
         hosts_file.write_text("")
         cluster.run_admin_command("replace-node", "n1", "extra")
         wait_until(
-            lambda: any(copy["node"] == "extra" for copy in cluster.get_copies(0, "replica")),
+            lambda: any(
+                copy["node"] == "extra" and copy["role"] in ("primary", "replica")
+                for copy in cluster.get_copies(0)
+            ),
             "the node opens a copy",
         )
