@@ -113,6 +113,10 @@ class ExportStream {
       co_return MakeError(ErrorCode::kConflict, "the handoff of slots {} was superseded",
                           request_.slots.ToString());
     }
+    if (log_.tail_revocation_count() != tail_revocation_count_) {
+      co_return MakeError(ErrorCode::kUnavailable, "the tail stream of slots {} was revoked",
+                          request_.slots.ToString());
+    }
     // From here the store holds the slots itself, until the record is applied or the epoch ends.
     CO_RETURN_IF_ERROR(log_.Append([&](Ownership& ownership) {
       return ownership.HandOff(request_.id, request_.target, request_.slots);
@@ -136,6 +140,7 @@ class ExportStream {
   bool accepts_uncommitted_;
   std::function<bool()> may_hand_off_;
   TailSender sender_;
+  const uint64_t tail_revocation_count_ = log_.tail_revocation_count();
   uint64_t sequence_ = 0;
   uint64_t generation_ = 0;
   std::optional<MonotonicTime> drain_end_time_;  // Of the transactions, in the last hold.

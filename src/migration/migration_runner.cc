@@ -67,6 +67,8 @@ Task<> MigrationRunner::SettleImport() {
 }
 
 Task<Status> MigrationRunner::ImportAllSlots() {
+  // A cancelled migration may be about to take the slots that this shard still owns.
+  if (!(operation_.slots & log_.pending().owned_slots).empty()) log_.RevokeTailStreams();
   Duration retry_delay = kMinRetryDelay;
   while (!(operation_.slots - log_.pending().owned_slots).empty()) {
     if (retry_delay != kMinRetryDelay || operation_.bytes_done == 0) ++operation_.attempt;
@@ -104,7 +106,8 @@ Task<Status> MigrationRunner::ImportFromOneSource(const SlotSet& missing_slots) 
     co_return MakeError(ErrorCode::kUnavailable, "the routing map lacks the owner of slot {}",
                         first);
   }
-  co_return co_await importer_.Import(*source, missing_slots, operation_.source_node, progress_);
+  co_return co_await importer_.Import(operation_.id, *source, missing_slots, operation_.source_node,
+                                      progress_);
 }
 
 Task<Status> MigrationRunner::ReportProgress() {

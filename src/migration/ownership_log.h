@@ -29,6 +29,10 @@ class OwnershipLog {
   // The same right after Append, whose record confirms the epoch without a separate round.
   Task<Status> WaitForLastAppend() { return WaitForPendingEnd(/*has_writes=*/true); }
 
+  // No tail stream that is open now can hand off. Its target has to open another one.
+  void RevokeTailStreams() { ++tail_revocation_count_; }
+  uint64_t tail_revocation_count() const { return tail_revocation_count_; }
+
  private:
   Task<Status> WaitForPendingEnd(bool has_writes);
 
@@ -36,6 +40,7 @@ class OwnershipLog {
   Replicator& replicator_;
   Epoch epoch_;
   Ownership pending_;
+  uint64_t tail_revocation_count_ = 0;
 };
 
 // Holds slots while it exists. Create it only while the log is current.

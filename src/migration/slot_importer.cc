@@ -65,8 +65,8 @@ Task<Result<LogAddress>> DetectDemotionBeforeOffer(CopyContext& context, ShardId
 
 }  // namespace
 
-Task<Status> SlotImporter::Import(ShardId source_id, SlotSet slots, std::string& exporter_node,
-                                  TransferProgress& progress) {
+Task<Status> SlotImporter::Import(OperationId operation, ShardId source_id, SlotSet slots,
+                                  std::string& exporter_node, TransferProgress& progress) {
   if (!(slots & log_.pending().state.GetHandedOffSlots()).empty()) {
     co_return MakeError(ErrorCode::kConflict, "an earlier handoff of these slots is not finished");
   }
@@ -93,7 +93,7 @@ Task<Status> SlotImporter::Import(ShardId source_id, SlotSet slots, std::string&
   CO_RETURN_IF_ERROR(cut);
 
   const MonotonicTime import_time = context_.runtime.Now();
-  TailReceiver tail(log_, *cut, recovery_epoch);
+  TailReceiver tail(log_, operation, *cut, recovery_epoch);
   CO_ASSIGN_OR_RETURN(const Decision decision,
                       co_await Race(context_.runtime, ImportTail(incoming, exporter, tail),
                                     AdvanceLease(incoming, exporter, tail)));

@@ -22,8 +22,8 @@ class SlotImporter {
   // Moves some or all of `slots` from `source_id` to this shard. After an error or cancellation,
   // call ResolvePendingImport until it succeeds. Copies have different files, so it prefers the one
   // on `exporter_node`, and stores the node of its choice there.
-  Task<Status> Import(ShardId source_id, SlotSet slots, std::string& exporter_node,
-                      TransferProgress& progress);
+  Task<Status> Import(OperationId operation, ShardId source_id, SlotSet slots,
+                      std::string& exporter_node, TransferProgress& progress);
   // Finishes or aborts an interrupted run, of this epoch or an earlier one.
   Task<Status> ResolvePendingImport();
 

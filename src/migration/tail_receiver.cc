@@ -4,10 +4,14 @@ namespace pinkv {
 
 // A smaller message is quick to append, and may be one for which a handoff waits.
 constexpr size_t kMinYieldedBytes = 32 * kKiB;
+// Bounds how long a target without etcd goes on with a migration that may have been cancelled.
+constexpr Duration kMaxConfirmationAge = 1s;
 
-TailReceiver::TailReceiver(OwnershipLog& log, LogAddress cut, Epoch recovery_epoch)
+TailReceiver::TailReceiver(OwnershipLog& log, OperationId operation, LogAddress cut,
+                           Epoch recovery_epoch)
     : log_(log),
       context_(log.context()),
+      operation_(operation),
       incoming_(log.pending().state.incoming.value()),
       source_(context_, incoming_.source),
       recovery_epoch_(recovery_epoch),
@@ -53,6 +57,14 @@ Status TailReceiver::CheckSourceHistory(const ShardRecord& source) const {
                    source.recovery_epoch);
 }
 
+Task<Status> TailReceiver::ConfirmMigration() {
+  CO_ASSIGN_OR_RETURN(const auto source,
+                      co_await FetchRecord<ShardRecord>(context_.metadata, incoming_.source));
+  CO_RETURN_IF_ERROR(CheckSourceHistory(source.record));
+  // Without a modification, this only reads the record and fails if it is finished.
+  co_return co_await UpdateOperation(context_.metadata, operation_, [](OperationRecord&) {});
+}
+
 Task<Result<std::unique_ptr<PeerConnection>>> TailReceiver::OpenStream(PeerAddress copy,
                                                                        MigrationRequest request) {
   CO_RETURN_IF_ERROR(CheckSourceHistory(source_.GetRecord()));
@@ -92,15 +104,17 @@ Task<Result<TailMessage>> TailReceiver::ReceiveRecords(PeerConnection& connectio
 }
 
 Task<Result<TailMessage>> TailReceiver::AnswerRounds(PeerConnection& connection) {
-  for (bool is_first_round = true;; is_first_round = false) {
+  std::optional<MonotonicTime> confirmation_time;
+  while (true) {
     CO_ASSIGN_OR_RETURN(const TailMessage message, co_await ReceiveRecords(connection));
     const auto* commit = std::get_if<CommitTail>(&message);
     if (commit == nullptr) co_return message;
-    if (is_first_round) {
-      // The view may lag. A stream belongs to one epoch, which began before this read.
-      CO_ASSIGN_OR_RETURN(const auto source,
-                          co_await FetchRecord<ShardRecord>(context_.metadata, incoming_.source));
-      CO_RETURN_IF_ERROR(CheckSourceHistory(source.record));
+    // The view may lag. A stream belongs to one epoch, which began before this read. The round that
+    // prepares directly follows another one, and the source holds its slots meanwhile.
+    if (!confirmation_time ||
+        (!commit->prepares && context_.runtime.Now() - *confirmation_time >= kMaxConfirmationAge)) {
+      CO_RETURN_IF_ERROR(co_await ConfirmMigration());
+      confirmation_time = context_.runtime.Now();
     }
     if (commit->prepares) {
       CO_RETURN_IF_ERROR(log_.Append(std::mem_fn(&Ownership::PrepareImport)));

@@ -14,7 +14,7 @@ class TailReceiver {
  public:
   // Requires a pending import, whose files end at `cut`. `recovery_epoch` is that of the source's
   // record from before the files were leased.
-  TailReceiver(OwnershipLog& log, LogAddress cut, Epoch recovery_epoch);
+  TailReceiver(OwnershipLog& log, OperationId operation, LogAddress cut, Epoch recovery_epoch);
 
   // The end of the received part of the source's log that is known to be committed.
   LogAddress committed_address() const { return committed_address_; }
@@ -27,6 +27,8 @@ class TailReceiver {
  private:
   // `pinkv recover-shard` discards committed records, and reuses their addresses.
   Status CheckSourceHistory(const ShardRecord& source) const;
+  // Fails unless etcd shows that history, and the operation as unfinished.
+  Task<Status> ConfirmMigration();
   Task<Result<std::unique_ptr<PeerConnection>>> OpenStream(PeerAddress copy,
                                                            MigrationRequest request);
   // Appends records until another kind of message arrives, and returns that.
@@ -38,6 +40,7 @@ class TailReceiver {
 
   OwnershipLog& log_;
   CopyContext& context_;
+  OperationId operation_;
   IncomingSlots incoming_;
   SourceShard source_;
   Epoch recovery_epoch_;
