@@ -1,9 +1,17 @@
 # Bug 130: operation written to foreign etcd
 
-Found by an independent tester (model), operator tools. Open; no fix has been tried.
+Found by an independent tester (model), operator tools. Fixed.
 
-**How it shows.** A node can write an operation into a foreign etcd.
+**How it showed.** A paused node wrote an operation into an etcd that meanwhile held another cluster.
 
-**Cause, from the tester's report.** That transaction has no condition on the cluster record.
+**Cause.** Only the watch closed the fence, and it may be late. That transaction required only that a key be absent, and revisions can
+coincide in two clusters too.
 
-**Test.** `tests/known_bugs/cases/operation_written_to_foreign_etcd.py`, an expected failure.
+**Fix.** Every transaction of a node also requires the exact value of the cluster record. After a conflict the node reads that record, and
+repeats the transaction if only another field has changed. A node's report from another cluster now counts as no answer.
+
+**Rejected.** Reading the cluster record first leaves the same gap. Its revision is equal in two new clusters.
+
+**Test.** `ForeignEtcdScenario.NoWriteReachesAnotherClusterBeforeTheWatchReportsIt` and `NodeOfAnotherClusterCountsAsUnreachable`.
+
+**Cost.** The cluster record in each transaction, one read after each conflict, and 127 operations per transaction instead of 128.

@@ -1,9 +1,15 @@
 # Bug 131: etcd bumped snapshot accepted
 
-Found by an independent tester (model), external contracts. Open; no fix has been tried.
+Found by an independent tester (model), external contracts. Fixed.
 
-**How it shows.** An old etcd snapshot with a bumped revision is accepted, and keys become unreachable.
+**How it showed.** An old etcd snapshot with a bumped revision was accepted, and keys became unreachable.
 
-**Cause, from the tester's report.** The rollback check compares only the header's revision and the shard records that still exist.
+**Cause.** The rollback check compared only the header's revision and the shard records that still existed.
 
-**Test.** `tests/known_bugs/cases/etcd_bumped_snapshot_accepted.py`, an expected failure.
+**Fix.** A node keeps the last view that it accepted, and refuses one in which the cluster record or any node, shard, placement or route has
+a lower revision, a shard is missing without having been removed, or a reserved epoch has fallen. The last catches a restored record that a
+stale node has rewritten.
+
+**Test.** `ForeignEtcdScenario.RestoredEtcdIsDetectedByAnyOlderOrMissingRecord`, which failed before the change.
+
+**Cost.** One lookup per record for each new view; not measured.

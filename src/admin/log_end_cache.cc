@@ -10,6 +10,13 @@ std::optional<Result<ReadableEnd>> LogEndCache::PollEnd(const std::string& path,
   return entry.end;
 }
 
+void LogEndCache::InvalidateUnreliableEnds() {
+  std::erase_if(entries_, [](const auto& entry) {
+    const std::optional<Result<ReadableEnd>>& end = entry.second.end;
+    return end && *end && (*end)->has_io_error;
+  });
+}
+
 Task<> LogEndCache::ReadEnd(std::string path, std::string hash_seed, Entry& entry) {
   entry.end = co_await FindReadableEnd(runtime_, scheduler_, std::move(path), std::move(hash_seed));
 }

@@ -21,6 +21,8 @@ class LogEndCache {
   std::optional<Result<ReadableEnd>> PollEnd(const std::string& path, const std::string& hash_seed);
   // Discards the result, or cancels the read.
   void InvalidateEnd(const std::string& path) { entries_.erase(path); }
+  // Discards the results that I/O errors may have shortened.
+  void InvalidateUnreliableEnds();
 
  private:
   struct Entry {

@@ -88,7 +88,11 @@ class NodeLoop {
     co_return results;
   }
 
-  AdminCredentials GetNodeCredentials() const { return node.options.security.GetNodeCredentials(); }
+  AdminCredentials GetNodeCredentials() const {
+    AdminCredentials credentials = node.options.security.GetNodeCredentials();
+    if (const auto& record = cluster.view()->cluster) credentials.cluster_id = record->cluster_id;
+    return credentials;
+  }
 
   Endpoint GetBindEndpoint(uint16_t port) const { return {node.options.bind_address, port}; }
   Result<std::unique_ptr<Listener>> ListenOnPort(uint16_t port) {

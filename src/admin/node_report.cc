@@ -104,11 +104,16 @@ Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node,
                                          AdminCredentials credentials) {
   CO_ASSIGN_OR_RETURN(const std::string reply,
                       co_await CallAdminCommand(runtime, node.seed_endpoint, {"node-status"},
-                                                kNodeReportTimeout, std::move(credentials)));
+                                                kNodeReportTimeout, credentials));
   CO_ASSIGN_OR_RETURN(NodeReport report, ParseJson<NodeReport>(reply));
   if (report.name != node.name) {
     co_return MakeError(ErrorCode::kNotFound, "{} now belongs to node {:?}",
                         node.seed_endpoint.ToString(), report.name);
+  }
+  if (report.cluster_id != 0 && credentials.cluster_id != 0 &&
+      report.cluster_id != credentials.cluster_id) {
+    co_return MakeError(ErrorCode::kNotFound, "{} now belongs to a node of cluster {}",
+                        node.seed_endpoint.ToString(), report.cluster_id);
   }
   co_return report;
 }

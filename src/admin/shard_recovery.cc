@@ -35,10 +35,11 @@ struct Candidate {
   bool is_damaged = false;
   std::string path;                     // Empty if the copy is open.
   std::optional<SlotSet> held_slots{};  // Unknown to version 0.3, and if the log is slow to read.
+  bool has_io_error = false;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Candidate, node, id, end_epoch, end_address,
-                                                is_damaged, path, held_slots)
+                                                is_damaged, path, held_slots, has_io_error)
 
 // Null unless the member's copy is open.
 const CopyReport* FindMemberReport(const NodeReports& reports, const Member& member) {
@@ -97,14 +98,20 @@ Task<Status> AddRetainedCandidates(NodeLoop& loop, const ClusterView& view, Shar
     candidates.insert(candidates.end(), copies.begin(), copies.end());
     co_return {};
   };
-  co_return co_await RunConcurrently(loop.runtime, nodes.size(), nodes.size(), fetch_copies);
+  CO_RETURN_IF_ERROR(
+      co_await RunConcurrently(loop.runtime, nodes.size(), nodes.size(), fetch_copies));
+  co_return {};
 }
 
 std::string DescribeCandidate(const Candidate& copy) {
   const std::string_view state = copy.is_damaged ? "damaged " : "retained ";
-  return fmt::format("{}copy on {}{}{}, whose log ends at address {} of epoch {}",
-                     copy.path.empty() ? "" : state, copy.node, copy.path.empty() ? "" : " in ",
-                     copy.path, copy.end_address, copy.end_epoch);
+  return fmt::format(
+      "{}copy on {}{}{}, whose log ends at address {} of epoch {}{}",
+      copy.path.empty() ? "" : state, copy.node, copy.path.empty() ? "" : " in ", copy.path,
+      copy.end_address, copy.end_epoch,
+      copy.has_io_error
+          ? " (it had read errors, so it may end later; check the disk and repeat this)"
+          : "");
 }
 
 // The first of `candidates` is the survivor.
@@ -285,10 +292,18 @@ Task<Result<std::string>> DescribeCopiesOnControlLoop(NodeLoop& loop, ShardId sh
     if (!end) {
       loop.retained_log_ends.InvalidateEnd(path);
       LogWarning("shard {}: recover-shard cannot use {}: {}", shard, path, end.error());
+      if (end.error().code == ErrorCode::kIo) {
+        copies.push_back({.node = node.name,
+                          .id = directory.id,
+                          .is_damaged = true,
+                          .path = path,
+                          .has_io_error = true});
+      }
       continue;
     }
     copies.push_back({node.name, directory.id, end->position.epoch, end->position.address,
-                      directory.kind == CopyDirectoryKind::kDamaged, path, end->held_slots});
+                      directory.kind == CopyDirectoryKind::kDamaged, path, end->held_slots,
+                      end->has_io_error});
   }
   co_return FormatJson(copies);
 }

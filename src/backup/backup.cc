@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 
+#include "backup/lost_keys.h"
 #include "base/checksum.h"
 #include "migration/messages.h"
 #include "retention/file_removal.h"
@@ -52,6 +53,8 @@ class BackupRun {
                                           [this] { return advance_count_; }),
                       TrackProgress()));
     UpdateProgress();
+    progress_.lost_slots = GetSlots(lost_keys_);
+    CO_RETURN_IF_ERROR(co_await CheckNoNewLoss());
     CO_RETURN_IF_ERROR(co_await WriteBackupManifest(runtime_, directory_, manifest_));
     co_return co_await RemoveObsoleteFiles();
   }
@@ -99,6 +102,8 @@ class BackupRun {
     checkpoint.files = SelectSlots(checkpoint.files, slots);
     CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
                         co_await VerifyStagedFiles(*part, request.lease.id, checkpoint.files));
+    CO_ASSIGN_OR_RETURN(LostKeys lost_keys, co_await FindLostKeys(*part, checkpoint, slots));
+    lost_keys_.merge(lost_keys);
     if (!slots.empty()) {
       manifest_.parts.push_back(
           {name, slots, request.source.copy, DescribeCheckpoint(checkpoint), size_bytes});
@@ -142,6 +147,32 @@ class BackupRun {
 
   Task<Result<std::unique_ptr<BackupPart>>> OpenPart(const std::string& name) {
     return BackupPart::Open(environment_, directory_ + "/" + name, manifest_.hash_seed);
+  }
+
+  // The previous backup may hold the last instance of what the cluster has lost.
+  Task<Status> CheckNoNewLoss() {
+    if (lost_keys_.empty() || previous_parts_.empty()) co_return {};
+    LostKeys previous_keys;
+    for (const BackupManifest::Part& stored : previous_parts_) {
+      const SlotSet slots = stored.slots & progress_.lost_slots;
+      if (slots.empty()) continue;
+      // A part that is unreadable may still be the operator's best source.
+      if (auto keys = co_await ReadLostKeys(stored, slots)) previous_keys.merge(*keys);
+    }
+    const SlotSet slots = FindNewLosses(previous_keys, lost_keys_);
+    if (slots.empty()) co_return {};
+    co_return MakeError(ErrorCode::kDataLoss,
+                        "data loss: the cluster has lost keys in slots {} since the backup in {}, "
+                        "which is kept because it may still have them. Restore those slots or "
+                        "rewrite the keys; until then, back up into another directory",
+                        slots.ToString(), directory_);
+  }
+
+  Task<Result<LostKeys>> ReadLostKeys(const BackupManifest::Part& stored, SlotSet slots) {
+    CO_ASSIGN_OR_RETURN(const auto part, co_await OpenPart(stored.name));
+    CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                        co_await OpenCheckpoint(part->files(), stored.checkpoint));
+    co_return co_await FindLostKeys(*part, std::move(checkpoint), std::move(slots));
   }
 
   Task<Status> RemoveObsoleteFiles() {
@@ -199,6 +230,7 @@ class BackupRun {
   std::map<std::string, size_t> attempt_counts_;
   std::map<std::string, TransferProgress> transfers_;
   std::map<std::pair<LeaseId, CopyId>, uint64_t> min_missing_bytes_;
+  LostKeys lost_keys_;
   uint64_t advance_count_ = 0;
   BackupProgress& progress_;
 };

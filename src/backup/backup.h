@@ -8,7 +8,7 @@ namespace pinkv {
 
 // Afterwards `directory` holds every write acknowledged before the call. An earlier backup in it
 // stays valid until the new one is complete and verified, and supplies the files that are
-// unchanged.
+// unchanged. Fails with kDataLoss, and keeps it, if the cluster has lost data since.
 Task<Status> CreateBackup(const ClusterAccess& cluster, std::string directory,
                           BackupProgress& progress);
 

@@ -39,6 +39,7 @@ struct BackupProgress {
   uint64_t bytes_done = 0;
   uint64_t bytes_total = 0;
   uint64_t bytes_received = 0;
+  SlotSet lost_slots{};  // The backup has keys in them that the cluster had lost.
 };
 
 // Nullopt if `directory` has no manifest.

@@ -1,5 +1,6 @@
 #include "backup/backup_verification.h"
 
+#include "backup/lost_keys.h"
 #include "transfer/file_verification.h"
 
 namespace pinkv {
@@ -19,6 +20,9 @@ Task<Status> VerifyBackup(Runtime& runtime, std::string directory, BackupProgres
       CO_RETURN_IF_ERROR(co_await VerifyFile(part->files(), entry));
       progress.bytes_done += CountLiveBytes(entry);
     }
+    CO_ASSIGN_OR_RETURN(const auto lost_keys,
+                        co_await FindLostKeys(*part, checkpoint, stored.slots));
+    progress.lost_slots = progress.lost_slots | GetSlots(lost_keys);
   }
   co_return {};
 }

@@ -1,7 +1,9 @@
 #include "backup/restore.h"
 
+#include "backup/lost_keys.h"
 #include "keys/rehash.h"
 #include "migration/change_requests.h"
+#include "migration/migration_state.h"
 #include "retention/file_removal.h"
 #include "store/manifest.h"
 #include "transfer/transfer_service.h"
@@ -43,14 +45,24 @@ class RestoreRun {
       CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                           co_await OpenCheckpoint(part->files(), stored.checkpoint));
       progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, ~options_.slots));
-      // A salvaged copy may be older than a migration out of its shard.
-      const bool is_limited_to_shard =
-          stored.IsSalvaged() && manifest.cluster_id == layout_.cluster_id;
+      CO_ASSIGN_OR_RETURN(const LostKeys lost_keys,
+                          co_await FindLostKeys(*part, checkpoint, stored.slots & options_.slots));
+      progress_.lost_slots = progress_.lost_slots | GetSlots(lost_keys);
+      salvaged_generations_.reset();
+      if (stored.IsSalvaged() && manifest.cluster_id == layout_.cluster_id) {
+        CO_ASSIGN_OR_RETURN(const auto contents,
+                            SplitCheckpoint(checkpoint, part->context().hasher));
+        CO_ASSIGN_OR_RETURN(const auto state,
+                            DecodeMigrationState(contents.metadata.migration_state));
+        salvaged_generations_ = state.generations;
+      }
       const auto step = [&](ClusterLayout::Shard shard, SlotSet slots) -> Task<Result<SlotSet>> {
-        if (is_limited_to_shard && shard.id != ParsePartName(stored.name)) {
-          report_.skipped_slots = report_.skipped_slots | slots;
-          progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, slots));
-          co_return slots;
+        CO_ASSIGN_OR_RETURN(SlotSet skipped_slots, co_await FindMigratedSlots(stored, shard));
+        skipped_slots = skipped_slots & slots;
+        if (!skipped_slots.empty()) {
+          report_.skipped_slots = report_.skipped_slots | skipped_slots;
+          progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, skipped_slots));
+          co_return skipped_slots;
         }
         co_return co_await RestoreSlots(*part, checkpoint, std::move(shard), std::move(slots));
       };
@@ -60,7 +72,7 @@ class RestoreRun {
     if (!report_.skipped_slots.empty() &&
         (restored_slots_.empty() || options_.slots != SlotSet::All())) {
       co_return MakeError(ErrorCode::kInvalidArgument,
-                          "a salvage replaces only the slots that its shard owns now");
+                          "a salvage replaces only the slots that have stayed in its shard");
     }
     co_return {};
   }
@@ -68,6 +80,17 @@ class RestoreRun {
   const RestoreReport& report() const { return report_; }
 
  private:
+  // A salvaged copy may be older than a migration out of its shard, and than one back into it.
+  Task<Result<SlotSet>> FindMigratedSlots(const BackupManifest::Part& stored,
+                                          const ClusterLayout::Shard& shard) {
+    if (!salvaged_generations_) co_return SlotSet();
+    if (shard.id != ParsePartName(stored.name)) co_return SlotSet::All();
+    CO_ASSIGN_OR_RETURN(const LocalPeer peer, OpenLocalPeer(cluster_, layout_.cluster_id));
+    co_return co_await peer.network->Call<SlotSet>(
+        shard.voters.front(), PeerService::kMigration,
+        MigrationRequest(MigratedSlotsRequest{*salvaged_generations_}), kSilenceTimeout);
+  }
+
   Task<Result<SlotSet>> RestoreSlots(BackupPart& part, Checkpoint checkpoint,
                                      ClusterLayout::Shard shard, SlotSet slots) {
     checkpoint.files = SelectSlots(checkpoint.files, slots);
@@ -118,8 +141,8 @@ class RestoreRun {
         const auto connection,
         co_await WithTimeout(runtime_, kSilenceTimeout,
                              peer.network->Connect(shard.voters.front(), PeerService::kMigration)));
-    connection->Send(
-        MigrationRequest(PrepareRestoreRequest{{peer.address, slots, options_.replaces_keys}}));
+    connection->Send(MigrationRequest(PrepareRestoreRequest{
+        {peer.address, slots, options_.replaces_keys}, salvaged_generations_}));
     const uint64_t previous_bytes = progress_.bytes_done;
     for (RestoreProgress reported; !reported.is_staged;) {
       CO_ASSIGN_OR_RETURN(reported, co_await WithTimeout(runtime_, kSilenceTimeout,
@@ -169,6 +192,8 @@ class RestoreRun {
   BackupProgress& progress_;
   SlotSet& restored_slots_;
   RestoreReport report_;
+  // Of the current part, if it is a salvage from the target cluster.
+  std::optional<std::vector<SlotClaim>> salvaged_generations_;
 };
 
 }  // namespace

@@ -16,7 +16,7 @@ struct RestoreOptions {
 // Slots that are not in `restored_slots`, and that another restore must not simply repeat.
 struct RestoreReport {
   SlotSet unknown_slots;  // Their import may have committed, or may still commit.
-  SlotSet skipped_slots;  // Of a salvaged shard, but another shard of its cluster owns them now.
+  SlotSet skipped_slots;  // Of a salvaged shard, but they have migrated since.
 };
 
 // Each slot is restored atomically, and at most once. `restored_slots` grows as they commit. Every

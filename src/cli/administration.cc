@@ -55,6 +55,18 @@ class ProgressLine {
   bool is_terminal_ = isatty(STDERR_FILENO) != 0;
 };
 
+// The node may have executed a command that it did not answer, and may still do so.
+template <typename T>
+Result<T> MarkUnknownOutcome(Result<T> result) {
+  if (!result && (result.error().code == ErrorCode::kTimeout ||
+                  result.error().code == ErrorCode::kUnavailable)) {
+    result.error().message +=
+        "; the outcome is unknown: the command may have taken effect, or still may. Check `pinkv "
+        "status` before you repeat it";
+  }
+  return result;
+}
+
 Task<Result<OperationProgress>> CallOperationCommand(ClusterClient& client,
                                                      std::vector<std::string> command,
                                                      Duration timeout) {
@@ -146,7 +158,8 @@ Task<Status> PrintStatus(ClusterClient& client, StatusFormat format) {
 Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> command, bool waits) {
   const MonotonicTime start_time = client.runtime().Now();
   CO_ASSIGN_OR_RETURN(OperationProgress progress,
-                      co_await CallOperationCommand(client, std::move(command), kCommandTimeout));
+                      MarkUnknownOutcome(co_await CallOperationCommand(client, std::move(command),
+                                                                       kCommandTimeout)));
   PrintText(stdout, "Started {}.\n", progress.title);
   if (!waits) co_return {};
   CO_ASSIGN_OR_RETURN(progress, co_await WaitForOperation(client, progress));
@@ -179,8 +192,8 @@ Task<Status> PrintRebalancePlan(ClusterClient& client) {
 }
 
 Task<Status> RunCancellation(ClusterClient& client, std::string operation_id) {
-  CO_ASSIGN_OR_RETURN(const auto progress, co_await CallOperationCommand(
-                                               client, {"cancel", operation_id}, kCommandTimeout));
+  CO_ASSIGN_OR_RETURN(const auto progress, MarkUnknownOutcome(co_await CallOperationCommand(
+                                               client, {"cancel", operation_id}, kCommandTimeout)));
   PrintText(stdout, "Cancelled {}.\n", progress.title);
   co_return {};
 }
@@ -190,7 +203,8 @@ Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts
   std::vector<std::string> command = {"recover-shard", std::to_string(shard.value)};
   if (!source_node.empty()) command.insert(command.end(), {"from-node", std::move(source_node)});
   if (accepts_data_loss) command.emplace_back("accept-data-loss");
-  CO_ASSIGN_OR_RETURN(std::string reply, co_await RequestShardRecovery(client, std::move(command)));
+  Result<std::string> outcome = co_await RequestShardRecovery(client, std::move(command));
+  CO_ASSIGN_OR_RETURN(std::string reply, accepts_data_loss ? MarkUnknownOutcome(outcome) : outcome);
   CO_ASSIGN_OR_RETURN(const std::string description, ParseJson<std::string>(reply));
   PrintText(stdout, "Recovery started: {}.\n", description);
   ProgressLine line(client.runtime());

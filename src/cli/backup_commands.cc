@@ -41,7 +41,7 @@ Task<Status> CheckNodeVersions(ClusterClient& client) {
 
 std::string DescribeSkippedSlots(const SlotSet& slots) {
   return fmt::format(
-      "Skipped slots {}: they have left the salvaged shard. To read their salvaged "
+      "Skipped slots {}: they have migrated since the salvaged state. To read their salvaged "
       "keys, restore into another cluster.",
       slots.ToString());
 }
@@ -86,7 +86,14 @@ Task<Status> RunWithProgress(Runtime& runtime, const BackupProgress& progress, T
                 meter.AddSample(runtime.Now(), progress.bytes_done, progress.bytes_total));
     }
   };
-  co_return co_await Race(runtime, std::move(work), print_progress());
+  CO_RETURN_IF_ERROR(co_await Race(runtime, std::move(work), print_progress()));
+  if (!progress.lost_slots.empty()) {
+    PrintText(stderr,
+              "pinkv: warning: DATA LOSS: the backup lacks keys in slots {}, which the cluster had "
+              "lost before; they are restored as errors\n",
+              progress.lost_slots.ToString());
+  }
+  co_return {};
 }
 
 // The backup is complete whether or not this succeeds.

@@ -14,6 +14,7 @@ inline constexpr std::string_view kAdministratorName = "admin";
 struct AdminCredentials {
   ClientCredentials client;
   Secret cluster_secret;
+  uint64_t cluster_id = 0;  // Of the calling node, if it is known.
 };
 
 // By default nothing is authenticated or encrypted.

@@ -102,17 +102,23 @@ Task<Result<Revision>> EtcdClient::Commit(MetadataTransaction transaction) {
   co_return *revision;
 }
 
-// A member answers this from its memory, whereas /v3/maintenance/alarm appends to the Raft log.
-Task<Result<std::vector<std::string>>> EtcdClient::ListAlarms() {
+template <typename Response>
+Task<Result<Response>> EtcdClient::FetchStatus(Result<Response> (*decode)(std::string_view)) {
   // Each denial would cost an authentication.
   CO_RETURN_IF_ERROR(status_permission_);
-  auto alarms =
-      co_await SendRequest("/v3/maintenance/status", "{}", DecodeStatusAlarms, endpoints_.size());
-  if (!alarms && alarms.error().message.contains("permission denied")) {
-    status_permission_ = std::unexpected(alarms.error());
+  auto response = co_await SendRequest("/v3/maintenance/status", "{}", decode, endpoints_.size());
+  if (!response && response.error().message.contains("permission denied")) {
+    status_permission_ = std::unexpected(response.error());
   }
-  co_return alarms;
+  co_return response;
 }
+
+// A member answers this from its memory, whereas /v3/maintenance/alarm appends to the Raft log.
+Task<Result<std::vector<std::string>>> EtcdClient::ListAlarms() {
+  return FetchStatus(DecodeStatusAlarms);
+}
+
+Task<Result<int64_t>> EtcdClient::FetchLogSurplus() { return FetchStatus(DecodeStatusLogSurplus); }
 
 Task<Result<UnixMillis>> EtcdClient::FetchServerTime(std::set<std::string> excluded_hosts) {
   Result<UnixMillis> time = MakeError(ErrorCode::kNotFound, "etcd has no member on another host");

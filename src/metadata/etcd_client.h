@@ -56,6 +56,7 @@ class EtcdClient final : public MetadataStore {
   Task<Error> Watch(std::string prefix, Revision revision,
                     std::function<void(std::vector<MetadataEntry>)> deliver) override;
   Task<Result<std::vector<std::string>>> ListAlarms() override;
+  Task<Result<int64_t>> FetchLogSurplus() override;
   Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> excluded_hosts) override;
   bool has_unconfirmed_commit() const override { return has_unconfirmed_commit_; }
 
@@ -74,6 +75,8 @@ class EtcdClient final : public MetadataStore {
   Task<Result<Response>> SendRequest(std::string_view path, std::string_view request,
                                      Result<Response> (*decode)(std::string_view),
                                      size_t max_attempt_count);
+  template <typename Response>
+  Task<Result<Response>> FetchStatus(Result<Response> (*decode)(std::string_view));
   Task<Result<MetadataSnapshot>> ReadRange(std::string request);
   // Reads `key` from the members in turn, with the probe timeout, for about as long as etcd takes
   // to elect a leader. After a success, the endpoint in use has a leader.

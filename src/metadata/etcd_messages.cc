@@ -63,6 +63,12 @@ std::string EncodeTransactionRequest(const MetadataTransaction& transaction) {
                            {"result", "EQUAL"},
                            {"mod_revision", std::to_string(expected_revision)}});
   }
+  if (const auto& entry = transaction.required_entry) {
+    comparisons.push_back({{"key", EncodeBytes(entry->first)},
+                           {"target", "VALUE"},
+                           {"result", "EQUAL"},
+                           {"value", EncodeBytes(entry->second)}});
+  }
   Json writes = Json::array();
   for (const auto& [key, value] : transaction.writes) {
     Json& write = writes.emplace_back()[value ? "request_put" : "request_delete_range"];
@@ -107,6 +113,12 @@ Result<std::vector<std::string>> DecodeStatusAlarms(std::string_view body) {
     std::erase_if(alarms, [](const std::string& error) { return !error.contains("alarm:"); });
     for (std::string& alarm : alarms) absl::StripTrailingAsciiWhitespace(&alarm);
     return alarms;
+  });
+}
+
+Result<int64_t> DecodeStatusLogSurplus(std::string_view body) {
+  return ParseJson<int64_t>(body, [](const Json& response) {
+    return DecodeRevision(response.at("raftAppliedIndex")) - DecodeHeaderRevision(response);
   });
 }
 

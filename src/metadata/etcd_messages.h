@@ -24,6 +24,8 @@ Result<MetadataSnapshot> DecodeRangeResponse(std::string_view body);
 Result<std::optional<Revision>> DecodeTransactionResponse(std::string_view body);
 // The alarms among the errors in a member's status, each like "memberID:7 alarm:NOSPACE".
 Result<std::vector<std::string>> DecodeStatusAlarms(std::string_view body);
+// See MetadataStore::FetchLogSurplus.
+Result<int64_t> DecodeStatusLogSurplus(std::string_view body);
 // One line of a watch stream. Fails with kUnavailable if the line ends the watch.
 Result<std::vector<MetadataEntry>> DecodeWatchResponse(std::string_view line);
 

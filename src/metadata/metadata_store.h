@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -29,8 +30,9 @@ struct MetadataSnapshot {
 };
 
 struct MetadataTransaction {
-  // etcd's default limit on the conditions, and on the writes, of one transaction.
-  static constexpr size_t kMaxOperations = 128;
+  // etcd's default limit on the conditions, and on the writes, of one transaction, less one
+  // for `required_entry`.
+  static constexpr size_t kMaxOperations = 127;
 
   struct Condition {
     std::string key;
@@ -45,6 +47,8 @@ struct MetadataTransaction {
 
   std::vector<Condition> conditions;
   std::vector<Write> writes;
+  // A further condition: this key has exactly this value. Revisions may coincide in another etcd.
+  std::optional<std::pair<std::string, std::string>> required_entry{};
 };
 
 // Reads are linearizable. Calls may overlap, and each except Watch ends within a few seconds.
@@ -67,6 +71,11 @@ class MetadataStore {
 
   // etcd's active alarms, such as NOSPACE, under which it refuses writes.
   virtual Task<Result<std::vector<std::string>>> ListAlarms() = 0;
+  // The entries that a member has applied from etcd's log, minus its revision. An entry creates at
+  // most one revision, so this never falls, unless a snapshot is restored: that restarts the log.
+  virtual Task<Result<int64_t>> FetchLogSurplus() {
+    co_return MakeError(ErrorCode::kNotFound, "this metadata store has no log");
+  }
   // The wall clock of an etcd member, rounded down to a second. Fails with kNotFound if every
   // member is on one of `excluded_hosts`.
   virtual Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> excluded_hosts) = 0;

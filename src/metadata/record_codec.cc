@@ -14,7 +14,8 @@ namespace pinkv {
 namespace {
 
 constexpr int kRecordFormatVersion = 1;
-// Version 0.3 would compute wrong key digests in such a cluster, so it must reject the record.
+// Version 0.3 would compute wrong key digests in such a cluster, so it must reject the record. The
+// same holds with `removed_recoveries`, whose copies a drained node of that version would delete.
 constexpr int kSipHashClusterFormatVersion = 2;
 
 constexpr auto kOperationTypeNames =
@@ -48,7 +49,9 @@ void from_json(const Json& input, OperationState& state) {
   state = ParseEnum<OperationState>(input, kOperationStateNames);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoverySource, recovery_id, revision, missing_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoverySource, recovery_id, revision,
+                                                missing_nodes, recovery_count,
+                                                discarded_recovery_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemovedRecovery, shard, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, cluster_id, hash_seed,
                                                 initial_shard_count, created_shard_count,
@@ -78,7 +81,8 @@ void from_json(const Json& nlohmann_json_j, ShardRecord& nlohmann_json_t) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryChoice, shard_epoch, node, end_epoch, end_address,
                                    is_damaged)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryRecord, id, recovery_epoch, choice)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoveryRecord, id, recovery_epoch, choice,
+                                                absent_nodes)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
 
@@ -115,7 +119,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state
 template <typename Record>
 std::string EncodeRecord(const Record& record) {
   if constexpr (std::is_same_v<Record, ClusterRecord>) {
-    if (record.hash_seed.starts_with(kSipHashSeedPrefix)) {
+    if (record.hash_seed.starts_with(kSipHashSeedPrefix) || !record.removed_recoveries.empty()) {
       return FormatVersionedJson(record, kSipHashClusterFormatVersion);
     }
   }

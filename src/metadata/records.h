@@ -20,6 +20,9 @@ struct RecoverySource {
   uint64_t recovery_id = 0;  // Random. 0 if unknown, because a release before 0.4 wrote the record.
   int64_t revision = 0;      // The newest one in the exports, in the etcd that was lost.
   std::vector<std::string> missing_nodes;
+  std::optional<uint32_t> recovery_count{};  // Of that etcd. By default, one below the cluster's.
+  // Earlier recoveries from outdated exports, whose records some nodes have saved.
+  std::vector<uint64_t> discarded_recovery_ids{};
 };
 
 // The ShardRecord::recovery_epoch of a removed shard.
@@ -95,7 +98,7 @@ struct ShardRecord {
   CopyId reserved_by;
   Epoch recovery_epoch;  // Of the last accepted data loss. Older copies may hold the lost writes.
   // The epoch that `pinkv recover-etcd` wrote, and how many of the shard's copies it had to omit.
-  Epoch rebuilt_epoch;
+  Epoch rebuilt_epoch{};
   uint32_t missing_copy_count = 0;
 
   bool operator==(const ShardRecord&) const = default;
@@ -123,6 +126,7 @@ struct RecoveryRecord {
   ShardId id;
   Epoch recovery_epoch;  // A view raises ShardRecord::recovery_epoch to it.
   std::optional<RecoveryChoice> choice{};
+  std::vector<std::string> absent_nodes{};  // The first election does not wait for their hosts.
 };
 
 // Asks the primary of `epoch` to hand its role to the voter on `node`. Void in any other epoch.

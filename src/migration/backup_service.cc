@@ -28,7 +28,7 @@ Task<> BackupService::Answer(RestoreRequest /*request*/,
 
 Task<> BackupService::Answer(PrepareRestoreRequest request,
                              std::unique_ptr<PeerConnection> connection) {
-  co_await connection->Reply(co_await Restore(request.restore, *connection));
+  co_await connection->Reply(co_await Restore(request, *connection));
 }
 
 Task<> BackupService::Answer(PrepareFlushRequest request,
@@ -41,7 +41,31 @@ Task<> BackupService::Answer(ChangeOutcomeRequest request,
   co_await connection->Reply(co_await committer_.ResolveChange(std::move(request.change)));
 }
 
-Status BackupService::CheckRestorable(const RestoreRequest& request) const {
+Task<> BackupService::Answer(MigratedSlotsRequest request,
+                             std::unique_ptr<PeerConnection> connection) {
+  co_await connection->Reply<SlotSet>(FindMigratedSlots(request.generations));
+}
+
+SlotSet BackupService::FindMigratedSlots(const std::vector<SlotClaim>& earlier_generations) const {
+  SlotSet migrated_slots;
+  for (SlotClaim current : log_.pending().state.generations) {
+    for (const SlotClaim& earlier : earlier_generations) {
+      if (earlier.generation >= current.generation) current.slots = current.slots - earlier.slots;
+    }
+    migrated_slots = migrated_slots | current.slots;
+  }
+  return migrated_slots;
+}
+
+Status BackupService::CheckRestorable(const PrepareRestoreRequest& prepare) const {
+  const RestoreRequest& request = prepare.restore;
+  if (prepare.generations) {
+    if (const SlotSet slots = FindMigratedSlots(*prepare.generations) & request.slots;
+        !slots.empty()) {
+      return MakeError(ErrorCode::kConflict, "slots {} have migrated since the salvaged state",
+                       slots.ToString());
+    }
+  }
   for (const SlotId slot : request.slots.ToVector()) {
     const uint64_t key_count = log_.context().store.CountKeys(slot);
     if (key_count > 0 && !request.replaces_keys) {
@@ -52,10 +76,11 @@ Status BackupService::CheckRestorable(const RestoreRequest& request) const {
   return {};
 }
 
-Task<Result<CommitProgress>> BackupService::Restore(const RestoreRequest& request,
+Task<Result<CommitProgress>> BackupService::Restore(const PrepareRestoreRequest& prepare,
                                                     PeerConnection& connection) {
+  const RestoreRequest& request = prepare.restore;
   CO_RETURN_IF_ERROR(committer_.CheckReplaceable(request.slots));
-  CO_RETURN_IF_ERROR(CheckRestorable(request));
+  CO_RETURN_IF_ERROR(CheckRestorable(prepare));
   Runtime& runtime = log_.context().runtime;
   TransferProgress progress;
   const auto report_progress = [&]() -> Task<Result<LogAddress>> {
@@ -72,7 +97,7 @@ Task<Result<CommitProgress>> BackupService::Restore(const RestoreRequest& reques
       co_await Race(runtime, staged.Download(request.source, lease, progress), report_progress()));
   connection.Send(RestoreProgress{progress.bytes_done, progress.bytes_total, /*is_staged=*/true});
   CO_RETURN_IF_ERROR(co_await committer_.ReplaceSlots(connection, request.slots, id,
-                                                      [&] { return CheckRestorable(request); }));
+                                                      [&] { return CheckRestorable(prepare); }));
   co_return CommitProgress{.is_committed = true};
 }
 

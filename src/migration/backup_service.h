@@ -26,9 +26,12 @@ class BackupService {
   Task<> Answer(PrepareRestoreRequest request, std::unique_ptr<PeerConnection> connection);
   Task<> Answer(PrepareFlushRequest request, std::unique_ptr<PeerConnection> connection);
   Task<> Answer(ChangeOutcomeRequest request, std::unique_ptr<PeerConnection> connection);
+  Task<> Answer(MigratedSlotsRequest request, std::unique_ptr<PeerConnection> connection);
   Task<Result<LogAddress>> ConfirmCut();
-  Status CheckRestorable(const RestoreRequest& request) const;
-  Task<Result<CommitProgress>> Restore(const RestoreRequest& request, PeerConnection& connection);
+  SlotSet FindMigratedSlots(const std::vector<SlotClaim>& earlier_generations) const;
+  Status CheckRestorable(const PrepareRestoreRequest& prepare) const;
+  Task<Result<CommitProgress>> Restore(const PrepareRestoreRequest& prepare,
+                                       PeerConnection& connection);
   Task<Result<CommitProgress>> FlushSlots(const SlotSet& slots, PeerConnection& connection);
 
   OwnershipLog& log_;

@@ -8,6 +8,7 @@
 #include "base/slots.h"
 #include "base/trimmed_encoding.h"
 #include "base/units.h"
+#include "metadata/records.h"
 #include "rpc/peer_network.h"
 #include "store/expiry_state.h"
 
@@ -102,6 +103,13 @@ struct RestoreProgress {
 // Answered by a stream of RestoreProgress, the last of which is staged, and then by PreparedChange.
 struct PrepareRestoreRequest {
   RestoreRequest restore;
+  // Those of a salvaged copy. It fails with kConflict if a slot has migrated since.
+  std::optional<std::vector<SlotClaim>> generations{};
+};
+
+// Answered by a SlotSet: the slots whose generation in the shard is above that in `generations`.
+struct MigratedSlotsRequest {
+  std::vector<SlotClaim> generations;
 };
 
 // Answered by a PreparedChange that deletes the keys in those of `slots` that the shard owns.
@@ -147,7 +155,7 @@ using MigrationRequest =
     std::variant<PlanExportRequest, StageRequest, TailRequest, DecisionRequest, BackupCutRequest,
                  RestoreRequest, RelayedStageRequest, OverlappedTailRequest, CheckExporterRequest,
                  CatchUpRequest, UpdateLeaseRequest, ImportStateRequest, PrepareRestoreRequest,
-                 PrepareFlushRequest, ChangeOutcomeRequest>;
+                 PrepareFlushRequest, ChangeOutcomeRequest, MigratedSlotsRequest>;
 
 // ---- The tail stream
 

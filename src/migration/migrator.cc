@@ -94,6 +94,7 @@ Task<> Migrator::DispatchRequest(Request request, std::unique_ptr<PeerConnection
                        std::is_same_v<Request, PrepareRestoreRequest> ||
                        std::is_same_v<Request, PrepareFlushRequest> ||
                        std::is_same_v<Request, ChangeOutcomeRequest> ||
+                       std::is_same_v<Request, MigratedSlotsRequest> ||
                        std::is_same_v<Request, BackupCutRequest>) {
     primary_tasks_->backups.Accept(std::move(request), std::move(connection));
   } else {

@@ -29,7 +29,18 @@ class FencedMetadata final : public MetadataStore {
 
   Task<Result<Revision>> Commit(MetadataTransaction transaction) override {
     CO_RETURN_IF_ERROR(CheckFence());
-    co_return co_await metadata_->Commit(std::move(transaction));
+    if (fence_.cluster_id == 0) co_return co_await metadata_->Commit(std::move(transaction));
+    if (cluster_value_.empty()) CO_RETURN_IF_ERROR(co_await ConfirmClusterId());
+    while (true) {
+      CO_RETURN_IF_ERROR(CheckFence());
+      transaction.required_entry.emplace(kKeyPrefix<ClusterRecord>, cluster_value_);
+      Result<Revision> revision = co_await metadata_->Commit(transaction);
+      if (revision || revision.error().code != ErrorCode::kConflict) co_return revision;
+      // The cause may be another field of the cluster record, such as the time of a backup.
+      if (!co_await ConfirmClusterId() || cluster_value_ == transaction.required_entry->second) {
+        co_return revision;
+      }
+    }
   }
 
   Task<Error> Watch(std::string prefix, Revision revision,
@@ -38,6 +49,7 @@ class FencedMetadata final : public MetadataStore {
   }
 
   Task<Result<std::vector<std::string>>> ListAlarms() override { return metadata_->ListAlarms(); }
+  Task<Result<int64_t>> FetchLogSurplus() override { return metadata_->FetchLogSurplus(); }
   Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> excluded_hosts) override {
     return metadata_->FetchServerTime(std::move(excluded_hosts));
   }
@@ -54,13 +66,21 @@ class FencedMetadata final : public MetadataStore {
   Task<Status> ConfirmClusterId() {
     const uint64_t expected_id = fence_.cluster_id;
     if (expected_id == 0) co_return {};
-    CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(*metadata_, ClusterRecord{}));
-    if (cluster.record.cluster_id == expected_id) co_return {};
+    CO_ASSIGN_OR_RETURN(const MetadataEntry entry,
+                        co_await metadata_->Get(std::string(kKeyPrefix<ClusterRecord>)));
+    if (entry.value) {
+      CO_ASSIGN_OR_RETURN(const auto cluster, DecodeRecord<ClusterRecord>(entry.key, *entry.value));
+      if (cluster.cluster_id == expected_id) {
+        cluster_value_ = *entry.value;
+        co_return {};
+      }
+    }
     co_return MakeError(ErrorCode::kUnavailable, "etcd no longer holds cluster {}", expected_id);
   }
 
   const std::unique_ptr<MetadataStore> metadata_;
   const MetadataFence& fence_;
+  std::string cluster_value_;  // The cluster record that was last confirmed, if any.
 };
 
 }  // namespace

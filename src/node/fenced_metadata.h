@@ -16,7 +16,9 @@ struct MetadataFence {
 };
 
 // While `fence` is closed, Commit fails with kUnavailable, and so does Get except for the cluster
-// record. List and Watch always pass, because their results are checked as views.
+// record. List and Watch always pass, because their results are checked as views. The watch
+// that closes it may be late, so each Commit also requires the cluster record of
+// `fence.cluster_id`.
 std::unique_ptr<MetadataStore> CreateFencedMetadata(std::unique_ptr<MetadataStore> metadata,
                                                     const MetadataFence& fence);
 

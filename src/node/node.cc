@@ -17,6 +17,7 @@
 #include "base/logging.h"
 #include "client/client_server.h"
 #include "node/copy_supervisor.h"
+#include "node/etcd_restore_check.h"
 #include "node/listen_retry.h"
 #include "node/memory_budget.h"
 #include "node/node_registration.h"
@@ -114,7 +115,7 @@ void Node::RequestShutdown() {
 // If etcd loses its data or holds another cluster, the copies keep serving from the last view.
 void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
   Status status = CheckClusterId(directory_.cluster_id(), view->cluster);
-  if (status) status = saved_metadata_.CheckNoRollback(*view);
+  if (status) status = saved_metadata_.CheckNoRollback(view);
   fence_.is_closed = !status;
   if (!status) {
     LogError("ignoring revision {} of etcd: {}", view->revision, status.error());
@@ -135,11 +136,14 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   NodeLoop& loop = control_loop();
   CO_ASSIGN_OR_RETURN(const Revision revision,
                       co_await RegisterNode(loop, directory_.cluster_id()));
+  CO_RETURN_IF_ERROR(co_await CheckEtcdNotRestored(
+      loop.runtime, *loop.metadata, state_.options.data_directory, directory_.cluster_id() != 0));
   RelayedMetadata relayed_metadata(loop);
   // Outdated records could elect a stale copy, and make this node's current ones look redundant.
+  // A node without copies would answer for those that it had as a lost disk.
   Status recovery_status;
   const auto check_and_publish_view = [&](const std::shared_ptr<const ClusterView>& view) {
-    if (view->cluster && fence_.cluster_id == 0 && !contents.copies.empty()) {
+    if (view->cluster && fence_.cluster_id == 0) {
       recovery_status = saved_metadata_.CheckRecoverySource(*view->cluster, state_.options.name);
     }
     if (recovery_status) return PublishView(view);

@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "base/serialization.h"
+#include "placement/export_selection.h"
 
 namespace pinkv {
 namespace {
@@ -34,6 +35,39 @@ Revision FindLastConfigurationChange(const ClusterView& view) {
   return revision;
 }
 
+// Other writes, or `etcdutl snapshot restore --bump-revision`, can carry a restored etcd past the
+// revision of `seen`. Its records keep their own revisions.
+std::optional<std::string> FindOlderRecord(const ClusterView& view, const ClusterView& seen) {
+  std::optional<std::string> evidence;
+  const auto compare_records = [&](std::string_view kind, auto records) {
+    for (const auto& [id, earlier] : seen.*records) {
+      const auto entry = (view.*records).find(id);
+      if (entry == (view.*records).end() || entry->second.revision >= earlier.revision) continue;
+      evidence = fmt::format("its {} {} has revision {}, but this node has seen revision {}", kind,
+                             id, entry->second.revision, earlier.revision);
+    }
+  };
+  compare_records("record of node", &ClusterView::nodes);
+  compare_records("placement of shard", &ClusterView::placements);
+  compare_records("route of shard", &ClusterView::routes);
+  compare_records("record of shard", &ClusterView::shards);
+  if (evidence) return evidence;
+  if (view.cluster_revision < seen.cluster_revision) {
+    return fmt::format("its cluster record has revision {}, but this node has seen revision {}",
+                       view.cluster_revision, seen.cluster_revision);
+  }
+  for (const auto& [id, earlier] : seen.shards) {
+    const auto shard = view.shards.find(id);
+    if (shard == view.shards.end()) {
+      if (!view.IsShardRemoved(id)) return fmt::format("it has no record of shard {}", id);
+    } else if (shard->second.record.reserved_epoch < earlier.record.reserved_epoch) {
+      return fmt::format("shard {} has reserved epoch {}, but this node has seen epoch {}", id,
+                         shard->second.record.reserved_epoch, earlier.record.reserved_epoch);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 SavedMetadata::SavedMetadata(Runtime& runtime, std::string data_directory)
@@ -51,66 +85,41 @@ Task<Result<std::vector<MetadataEntry>>> SavedMetadata::Load() {
     co_return Entries();
   }
   CO_RETURN_IF_ERROR(entries);
-  ClusterView view;
-  view.ApplyChanges(*entries);
-  RememberRevisions(view);
+  auto view = std::make_shared<ClusterView>();
+  view->ApplyChanges(*entries);
+  seen_ = std::move(view);
   co_return entries;
 }
 
-Status SavedMetadata::CheckNoRollback(const ClusterView& view) {
-  if (!rollback_status_ || !view.cluster) return rollback_status_;
-  const uint32_t recovery_count = view.cluster->recovery_count;
-  const auto stale_shard = std::ranges::find_if(view.shards, [&](const auto& entry) {
-    const auto seen = shard_revisions_.find(entry.first);
-    return seen != shard_revisions_.end() && entry.second.revision < seen->second;
-  });
-  if (std::pair(recovery_count, view.revision) < std::pair(recovery_count_, revision_)) {
-    rollback_status_ = MakeError(ErrorCode::kInternal,
-                                 "etcd has lost writes: it is at revision {} of recovery {}, but "
-                                 "this node has seen revision {} "
-                                 "of recovery {}; stop all nodes and use `pinkv recover-etcd`",
-                                 view.revision, recovery_count, revision_, recovery_count_);
-  } else if (recovery_count == recovery_count_ && stale_shard != view.shards.end()) {
-    const auto& [id, shard] = *stale_shard;
-    rollback_status_ =
-        MakeError(ErrorCode::kInternal,
-                  "etcd has lost writes: its record of shard {} has revision {}, but "
-                  "this node has seen revision {}; stop all nodes and use `pinkv "
-                  "recover-etcd`",
-                  id, shard.revision, shard_revisions_.at(id));
-  } else if (has_accepted_view_ && recovery_count != recovery_count_) {
+Status SavedMetadata::CheckNoRollback(std::shared_ptr<const ClusterView> view) {
+  if (!rollback_status_ || !view->cluster) return rollback_status_;
+  const RecordVersion current = GetRecordVersion(*view);
+  const RecordVersion seen = GetRecordVersion(*seen_);
+  std::optional<std::string> evidence;
+  if (std::pair(current.recovery_count, current.revision) <
+      std::pair(seen.recovery_count, seen.revision)) {
+    evidence = fmt::format(
+        "it is at revision {} of recovery {}, but this node has seen revision {} of recovery {}",
+        current.revision, current.recovery_count, seen.revision, seen.recovery_count);
+  } else if (current.recovery_count == seen.recovery_count) {
+    evidence = FindOlderRecord(*view, *seen_);
+  } else if (has_accepted_view_) {
     rollback_status_ =
         MakeError(ErrorCode::kConflict, "`pinkv recover-etcd` has run; restart this node");
   }
+  if (evidence) {
+    rollback_status_ = MakeError(
+        ErrorCode::kInternal,
+        "etcd has lost writes: {}; stop all nodes and use `pinkv recover-etcd`", *evidence);
+  }
   has_accepted_view_ = true;
-  RememberRevisions(view);
+  seen_ = std::move(view);
   return rollback_status_;
 }
 
 Status SavedMetadata::CheckRecoverySource(const ClusterRecord& cluster,
                                           std::string_view node_name) const {
-  const RecoverySource& source = cluster.recovery_source;
-  const bool is_known_recovery = cluster.recovery_count == recovery_count_ &&
-                                 (recovery_id_ == 0 || recovery_id_ == source.recovery_id);
-  if (source.recovery_id == 0 || is_known_recovery ||
-      std::ranges::count(source.missing_nodes, node_name) > 0 ||
-      std::pair(recovery_count_, revision_) <=
-          std::pair(cluster.recovery_count - 1, source.revision)) {
-    return {};
-  }
-  return MakeError(
-      ErrorCode::kConflict,
-      "`pinkv recover-etcd` used outdated exports: they end at revision {} of recovery "
-      "{}, but this node has seen revision {} of recovery {}; stop all nodes, export "
-      "each of them again, and repeat the recovery",
-      source.revision, cluster.recovery_count - 1, revision_, recovery_count_);
-}
-
-void SavedMetadata::RememberRevisions(const ClusterView& view) {
-  recovery_id_ = view.cluster ? view.cluster->recovery_source.recovery_id : 0;
-  recovery_count_ = view.cluster ? view.cluster->recovery_count : 0;
-  revision_ = view.revision;
-  for (const auto& [id, shard] : view.shards) shard_revisions_[id] = shard.revision;
+  return pinkv::CheckRecoverySource(cluster, node_name, GetRecordVersion(*seen_));
 }
 
 Task<> SavedMetadata::SaveChanges(ClusterViewCache& cluster) {

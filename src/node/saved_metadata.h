@@ -2,7 +2,7 @@
 // input of `pinkv recover-etcd`. It may lag behind etcd.
 #pragma once
 
-#include <map>
+#include <memory>
 #include <string>
 
 #include "io/state_file.h"
@@ -17,9 +17,9 @@ class SavedMetadata {
   // The saved records, without operations. There are none if the file is missing or damaged.
   Task<Result<std::vector<MetadataEntry>>> Load();
 
-  // Fails if `view`, or one of its shard records, is older than the loaded records or than a view
-  // that passed before. Every later call then fails too, because a restored etcd reuses revisions.
-  Status CheckNoRollback(const ClusterView& view);
+  // Fails if `view`, or one of its records, is older than the loaded records or than a view that
+  // passed before. Every later call then fails too, because a restored etcd reuses revisions.
+  Status CheckNoRollback(std::shared_ptr<const ClusterView> view);
 
   // Fails if `pinkv recover-etcd` built `cluster` from older records than the loaded ones, unless
   // the operator has declared this node as missing. Call it before the first CheckNoRollback.
@@ -29,15 +29,9 @@ class SavedMetadata {
   Task<> SaveChanges(ClusterViewCache& cluster);
 
  private:
-  void RememberRevisions(const ClusterView& view);
-
   Runtime& runtime_;
   StateFile file_;
-  uint32_t recovery_count_ = 0;
-  uint64_t recovery_id_ = 0;
-  Revision revision_ = 0;
-  // Other writes can carry a restored etcd past `revision_`.
-  std::map<ShardId, Revision> shard_revisions_;
+  std::shared_ptr<const ClusterView> seen_ = std::make_shared<ClusterView>();
   bool has_accepted_view_ = false;
   Status rollback_status_;
 };

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "placement/export_selection.h"
 #include "placement/node_selection.h"
 
 namespace pinkv {
@@ -13,28 +14,6 @@ namespace {
 constexpr uint64_t kEpochGap = 1'000'000;
 // Each recovery starts a new range of operation ids, because a command may still await an old one.
 constexpr uint64_t kOperationIdGap = 1'000'000'000;
-
-Result<ClusterView> FindNewestView(std::span<const NodeExport> exports) {
-  ClusterView newest;
-  for (const NodeExport& node : exports) {
-    ClusterView view;
-    view.ApplyChanges(node.records);
-    if (!view.cluster) continue;
-    if (newest.cluster && newest.cluster->cluster_id != view.cluster->cluster_id) {
-      return MakeError(ErrorCode::kConflict,
-                       "node {} belongs to cluster {}, but others to cluster {}", node.name,
-                       view.cluster->cluster_id, newest.cluster->cluster_id);
-    }
-    if (!newest.cluster || std::pair(view.cluster->recovery_count, view.revision) >
-                               std::pair(newest.cluster->recovery_count, newest.revision)) {
-      newest = std::move(view);
-    }
-  }
-  if (!newest.cluster)
-    return MakeError(ErrorCode::kNotFound, "none of the {} exports holds the cluster's records",
-                     exports.size());
-  return newest;
-}
 
 Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
                               std::span<const NodeExport> exports,
@@ -96,6 +75,64 @@ bool IsAbandoned(const ClusterView& view, const NodeExport::Copy& copy) {
   const ShardRecord& shard = view.shards.at(copy.shard).record;
   const Member* member = shard.FindMember(copy.id);
   return *copy.end_epoch < shard.recovery_epoch && (member == nullptr || !member->is_voter);
+}
+
+// The nodes whose copies of `shard` have served after a discarded recovery without some of its
+// voters. Their logs have higher epochs, but may lack acknowledged writes.
+std::set<std::string> FindDivergedNodes(const SelectedRecords& records, const ShardRecord& shard,
+                                        std::span<const NodeExport> exports) {
+  std::set<std::string> names;
+  for (const DiscardedRecovery& recovery : records.discarded) {
+    if (!recovery.view.shards.contains(shard.id)) continue;
+    const ShardRecord& other = recovery.view.shards.at(shard.id).record;
+    if (std::ranges::all_of(shard.members, [&](const Member& member) {
+          return !member.is_voter || other.FindMember(member.copy) != nullptr;
+        })) {
+      continue;
+    }
+    for (const NodeExport& node : exports) {
+      const auto copy = std::ranges::find(node.copies, shard.id, &NodeExport::Copy::shard);
+      if (recovery.nodes.contains(node.name) && copy != node.copies.end() &&
+          copy->end_epoch.value_or(other.epoch) > other.rebuilt_epoch) {
+        names.insert(node.name);
+      }
+    }
+  }
+  return names;
+}
+
+// The highest epoch that the exports show for `shard`.
+Epoch FindHighestEpoch(const SelectedRecords& records, const ShardRecord& shard,
+                       std::span<const NodeExport> exports) {
+  Epoch epoch = shard.reserved_epoch;
+  for (const DiscardedRecovery& recovery : records.discarded) {
+    if (const auto other = recovery.view.shards.find(shard.id);
+        other != recovery.view.shards.end()) {
+      epoch = std::max(epoch, other->second.record.reserved_epoch);
+    }
+  }
+  for (const NodeExport& node : exports) {
+    for (const NodeExport::Copy& copy : node.copies) {
+      if (copy.shard == shard.id) epoch = std::max(epoch, copy.end_epoch.value_or(epoch));
+    }
+  }
+  return epoch;
+}
+
+ClusterRecord RebuildClusterRecord(const SelectedRecords& records, uint64_t recovery_id,
+                                   std::span<const std::string> missing_nodes) {
+  ClusterRecord cluster = records.view.cluster.value();
+  cluster.recovery_source = {recovery_id,
+                             records.view.revision,
+                             {missing_nodes.begin(), missing_nodes.end()},
+                             cluster.recovery_count};
+  for (const DiscardedRecovery& recovery : records.discarded) {
+    const RecordVersion version = GetRecordVersion(recovery.view);
+    cluster.recovery_count = std::max(cluster.recovery_count, version.recovery_count);
+    cluster.recovery_source.discarded_recovery_ids.push_back(version.recovery_id);
+  }
+  ++cluster.recovery_count;
+  return cluster;
 }
 
 // The slots that are routed to `shard` and that a migration has moved at some time.
@@ -170,7 +207,10 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
   PlanStep step{.description = fmt::format("shard {} is placed on {}", id, fmt::join(nodes, ", "))};
   AddSwap(step.transaction, shard.record, shard.revision);
   AddSwap(step.transaction, placement.record, placement.revision);
-  const RecoveryRecord recovery{id, shard.record.recovery_epoch};
+  const RecoveryRecord recovery{
+      .id = id,
+      .recovery_epoch = shard.record.recovery_epoch,
+      .absent_nodes = {unreachable_nodes.begin(), unreachable_nodes.end()}};
   step.transaction.writes.push_back({GetRecordKey(recovery), EncodeRecord(recovery)});
   // The log may get shorter, and a primary publishes only claims above the stored address.
   if (const auto route = view.routes.find(id); route != view.routes.end()) {
@@ -210,7 +250,9 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   for (NodeExport& node : exports) {
     if (std::ranges::count(missing_nodes, node.name) > 0) node.copies.clear();
   }
-  ASSIGN_OR_RETURN(const ClusterView view, FindNewestView(exports));
+  ASSIGN_OR_RETURN(const SelectedRecords records, SelectRecords(exports, missing_nodes));
+  const ClusterView& view = records.view;
+  std::map<ShardId, std::set<std::string>> diverged_nodes;
   std::map<ShardId, ShardRecord> shards;
   std::set<ShardId> incomplete_shards;
   for (const auto& [id, shard] : view.shards) {
@@ -222,7 +264,17 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
                        "acknowledged writes; --accept-data-loss continues without them",
                        id, fmt::join(missing.nodes, " and "));
     }
-    if (missing.may_lose_writes) incomplete_shards.insert(id);
+    diverged_nodes[id] = FindDivergedNodes(records, shard.record, exports);
+    if (!diverged_nodes[id].empty() && !accepts_data_loss) {
+      return MakeError(
+          ErrorCode::kConflict,
+          "the copies of shard {} on {} have served since a recovery from outdated "
+          "exports, and may lack earlier writes; --accept-data-loss abandons their "
+          "writes and returns to the records of recovery {}. If those are the obsolete "
+          "ones, pass --missing-node for each node that exits with `outdated exports`",
+          id, fmt::join(diverged_nodes[id], " and "), view.cluster.value().recovery_count);
+    }
+    if (missing.may_lose_writes || !diverged_nodes[id].empty()) incomplete_shards.insert(id);
     (shards[id] = shard.record).members.clear();
     // The records of an earlier rebuild omit the copies that it lacked.
     if (shard.record.epoch != shard.record.rebuilt_epoch) shards[id].missing_copy_count = 0;
@@ -236,7 +288,9 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     for (const NodeExport::Copy& copy : node.copies) {
       if (view.IsShardRemoved(copy.shard)) continue;
       shards[copy.shard].members.push_back({copy.id, node.name, host, copy.client_port,
-                                            copy.peer_port, /*is_voter=*/!IsAbandoned(view, copy)});
+                                            copy.peer_port,
+                                            /*is_voter=*/!IsAbandoned(view, copy) &&
+                                                !diverged_nodes[copy.shard].contains(node.name)});
     }
   }
 
@@ -248,25 +302,27 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   const std::map<ShardId, RoutingRecord> routes = RebuildRoutes(view, shards);
   for (auto& [id, shard] : shards) {
     shard.id = id;
+    // Also without a voter, so that a later `pinkv recover-shard` reuses no epoch.
+    shard.reserved_epoch = {FindHighestEpoch(records, shard, exports).value + kEpochGap};
     if (const auto voter = std::ranges::find_if(shard.members, &Member::is_voter);
         voter != shard.members.end()) {
       shard.primary = shard.reserved_by = voter->copy;
-      shard.epoch = shard.reserved_epoch = {shard.reserved_epoch.value + kEpochGap};
-      shard.rebuilt_epoch = shard.epoch;
+      shard.epoch = shard.rebuilt_epoch = shard.reserved_epoch;
       if (incomplete_shards.contains(id)) shard.recovery_epoch = shard.epoch;
     }
     add_record(shard);
-    if (shard.recovery_epoch != Epoch{}) add_record(RecoveryRecord{id, shard.recovery_epoch});
+    if (shard.recovery_epoch != Epoch{} || shard.missing_copy_count > 0) {
+      add_record(RecoveryRecord{.id = id,
+                                .recovery_epoch = shard.recovery_epoch,
+                                .absent_nodes = {missing_nodes.begin(), missing_nodes.end()}});
+    }
     add_record(routes.at(id));
     PlacementRecord placement{.id = id};
     for (const Member& member : shard.members) placement.nodes.push_back(member.node);
     if (view.placements.contains(id)) placement.nodes = view.placements.at(id).record.nodes;
     if (!placement.nodes.empty()) add_record(placement);
   }
-  ClusterRecord cluster = *view.cluster;
-  ++cluster.recovery_count;
-  cluster.recovery_source = {
-      recovery_id, view.revision, {missing_nodes.begin(), missing_nodes.end()}};
+  const ClusterRecord cluster = RebuildClusterRecord(records, recovery_id, missing_nodes);
   add_record(OperationCounterRecord{{cluster.recovery_count * kOperationIdGap}});
   add_record(cluster);
   return writes;

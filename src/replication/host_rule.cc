@@ -15,6 +15,18 @@ size_t CountVoterHosts(const ShardRecord& record) {
   return hosts.size();
 }
 
+// A recovery leaves an absent node in the placement if there is no spare one.
+std::vector<std::string> ListAwaitedNodes(const ClusterView& view, const PlacementRecord& placement,
+                                          const ShardRecord& record) {
+  std::vector<std::string> nodes = placement.nodes;
+  const auto recovery = view.recoveries.find(record.id);
+  if (recovery != view.recoveries.end() &&
+      (record.epoch == record.recovery_epoch || record.epoch == record.rebuilt_epoch)) {
+    for (const std::string& node : recovery->second.record.absent_nodes) std::erase(nodes, node);
+  }
+  return nodes;
+}
+
 }  // namespace
 
 std::set<CopyId> GetRemoteVoters(const ShardRecord& record, std::string_view host) {
@@ -38,7 +50,7 @@ bool ReducesVotersToOneHost(const ClusterView& view, const PlacementRecord& plac
   const bool commits_on_one_host = CountVoterHosts(current) == 1 &&
                                    std::ranges::count_if(current.members, &Member::is_voter) > 1;
   return !commits_on_one_host && CountVoterHosts(next) == 1 &&
-         CountFailureDomains(view, placement.nodes).host_count > 1;
+         CountFailureDomains(view, ListAwaitedNodes(view, placement, current)).host_count > 1;
 }
 
 }  // namespace pinkv

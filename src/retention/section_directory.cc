@@ -25,10 +25,7 @@ uint64_t GetTrailerSize(uint64_t directory_size) {
   return AlignUp(directory_size + sizeof(Footer), kBlockSize);
 }
 
-}  // namespace
-
-Result<SectionDirectory> SectionDirectory::Decode(std::string_view encoded) {
-  ByteReader reader(encoded);
+SectionDirectory ParseDirectory(ByteReader& reader) {
   SectionDirectory directory;
   const uint64_t section_count = reader.ReadVarint();
   directory.sections.reserve(std::min<uint64_t>(section_count, kSlotCount));
@@ -46,6 +43,20 @@ Result<SectionDirectory> SectionDirectory::Decode(std::string_view encoded) {
       directory.chunk_checksums.push_back(reader.ReadFixed<uint64_t>());
     }
   }
+  return directory;
+}
+
+}  // namespace
+
+std::optional<size_t> SectionDirectory::MeasureEncoding(std::string_view bytes) {
+  ByteReader reader(bytes);
+  ParseDirectory(reader);
+  return reader.ok() ? std::optional(bytes.size() - reader.remaining().size()) : std::nullopt;
+}
+
+Result<SectionDirectory> SectionDirectory::Decode(std::string_view encoded) {
+  ByteReader reader(encoded);
+  SectionDirectory directory = ParseDirectory(reader);
   if (!reader.ok() || !reader.empty()) {
     return MakeError(ErrorCode::kCorruption, "malformed section directory of {} bytes",
                      encoded.size());
@@ -127,6 +138,14 @@ SectionDirectory SectionDirectory::DropSlots(const SlotSet& slots) const {
     checksums = checksums_end;
   }
   return remaining;
+}
+
+std::optional<DirectoryLocation> LocateDirectory(std::string_view tail) {
+  if (tail.size() < sizeof(Footer)) return std::nullopt;
+  const auto footer = LoadFixed<Footer>(tail.data() + tail.size() - sizeof(Footer));
+  const uint64_t trailer_size = GetTrailerSize(footer.directory_size);
+  if (footer.magic != kMagic || trailer_size > tail.size()) return std::nullopt;
+  return DirectoryLocation{tail.size() - trailer_size, footer.directory_size};
 }
 
 Buffer BuildSectionFileTrailer(std::string_view encoded_directory, bool has_index_copy) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,8 @@ static_assert(sizeof(Section) == 24);
 struct SectionDirectory {
   // Fails with kCorruption unless `encoded` is a result of Encode.
   static Result<SectionDirectory> Decode(std::string_view encoded);
+  // The size of the result of Encode at the start of `bytes`, or nullopt if there is none.
+  static std::optional<size_t> MeasureEncoding(std::string_view bytes);
   // Fails with kCorruption unless the checksum of the encoded directory is `expected_checksum`.
   static Task<Result<SectionDirectory>> Read(FileRef file, uint64_t expected_checksum);
 
@@ -51,6 +54,14 @@ struct SectionDirectory {
   std::vector<uint64_t> chunk_checksums;  // Of all sections, in order.
   bool has_index_copy = false;            // See section_indexes.h. Stored in the footer.
 };
+
+struct DirectoryLocation {
+  size_t offset = 0;
+  size_t size = 0;
+};
+
+// Where the footer at the end of `tail` says that the directory is in `tail`.
+std::optional<DirectoryLocation> LocateDirectory(std::string_view tail);
 
 // The last blocks of a section file.
 Buffer BuildSectionFileTrailer(std::string_view encoded_directory, bool has_index_copy);

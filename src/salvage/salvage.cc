@@ -169,7 +169,7 @@ Task<Result<ReadableEnd>> FindReadableEnd(Runtime& runtime, BackgroundScheduler&
   co_await salvage::VisitIntactBatches(source, end.address, visit_batch, report);
   CO_RETURN_IF_ERROR(status);
   CO_ASSIGN_OR_RETURN(SlotSet held_slots, tracker.GetHeldSlots());
-  co_return ReadableEnd{end, std::move(held_slots)};
+  co_return ReadableEnd{end, std::move(held_slots), report.has_io_error};
 }
 
 }  // namespace pinkv

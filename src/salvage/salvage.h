@@ -29,7 +29,8 @@ Task<Result<SalvageReport>> SalvageIntoCopy(SalvageInput input, std::string dire
 
 struct ReadableEnd {
   LogPosition position;
-  SlotSet held_slots;  // See HeldSlotTracker.
+  SlotSet held_slots;         // See HeldSlotTracker.
+  bool has_io_error = false;  // The log may then end later.
 };
 
 // The end of the readable log of the copy in `path`. Fails unless it has a checkpoint.

@@ -16,6 +16,7 @@ struct SalvageReport {
   uint64_t key_count = 0;
   // The damage that was met. Another copy may have made up for it.
   std::set<std::string> read_errors;
+  bool has_io_error = false;  // Unlike a wrong checksum, it may be transient.
   // One sentence for each difference between the result and the shard's state.
   std::vector<std::string> losses;
 };

@@ -5,6 +5,7 @@
 #include "base/serialization.h"
 #include "io/state_file.h"
 #include "log/log_segment.h"
+#include "salvage/directory_recovery.h"
 #include "store/stored_imports.h"
 
 namespace pinkv::salvage {
@@ -18,8 +19,14 @@ Task<std::vector<SourceFile>> OpenFiles(FileRegistry& registry, const StoredChec
   for (const StoredCheckpoint::Entry& entry : stored.files) {
     SourceFile file{.entry = {nullptr, entry.dropped_slots, entry.tag}};
     if (const Result<FileRef> data_file = registry.Find(entry.id)) {
-      const auto opened = co_await SectionFile::Open(*data_file, entry.checksum);
-      if (!opened) report.read_errors.insert(opened.error().message);
+      auto opened = co_await SectionFile::Open(*data_file, entry.checksum);
+      if (!opened) {
+        report.read_errors.insert(opened.error().message);
+        if (const auto directory = co_await RecoverDirectory(registry.runtime(), **data_file,
+                                                             entry.checksum, report)) {
+          opened = std::make_shared<const SectionFile>(*data_file, entry.checksum, *directory);
+        }
+      }
       file.has_directory = opened.has_value();
       file.entry.file =
           opened ? *opened : std::make_shared<SectionFile>(*data_file, 0, SectionDirectory{});
@@ -123,6 +130,7 @@ Task<std::string> ReadAvailableBytes(const DataFile& file, uint64_t offset, uint
       report.read_errors.insert(step.error().message);
       continue;
     } else {
+      report.has_io_error = true;
       bytes.append(step_end - offset, '\0');
     }
     offset = step_end;

@@ -42,6 +42,29 @@ def test_restore_of_a_salvage_spares_slots_that_left_its_shard(start_cluster, bu
     assert [client.execute_command("GET", key) for key in keys] == [b"salvaged"] * 2
 
 
+def test_restore_of_a_salvage_spares_slots_that_left_and_returned(start_cluster, build, tmp_path):
+    cluster = start_cluster(shard_count=1)
+    keys = ("returned", "unmigrated")
+    for key in keys:
+        cluster.create_client().execute_command("SET", key, "salvaged")
+    name = cluster.get_primary(0)["node"]
+    cluster.kill_node(name)
+    [copy_directory] = (cluster.directory / name).glob("shard-0-*")
+    build.run_pinkv("salvage", "--output-dir", tmp_path, copy_directory)
+    cluster.start_node(name)
+    cluster.wait_until_healthy()
+    cluster.run_admin_command("add-shard", "--wait")
+    cluster.migrate_slots(compute_slot("returned"), 1)
+    for key in keys:
+        cluster.create_client().execute_command("SET", key, "current")
+    cluster.migrate_slots(compute_slot("returned"), 0)
+
+    output = cluster.run_admin_command("restore", "--input-dir", tmp_path, "--replace").stdout
+    client = cluster.create_client()
+    assert [client.execute_command("GET", key) for key in keys] == [b"current", b"salvaged"]
+    assert f"Skipped slots {compute_slot('returned')}" in output
+
+
 def test_repeated_backup_deletes_only_its_own_parts(cluster, tmp_path):
     cluster.create_client().execute_command("SET", "b", 1)
     cluster.run_admin_command("backup", "--output-dir", tmp_path)

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -45,6 +46,23 @@ def run_etcd_alone(cluster):
             yield url, run_etcdctl
         finally:
             etcd.terminate()
+
+
+def export_all_nodes(cluster):
+    cluster.stop_cluster()
+    for name in cluster.node_names:
+        flags = ("--name", name, "--data-dir", cluster.directory / name)
+        cluster.build.run_pinkv(
+            "export-metadata", *flags, "--output-dir", cluster.directory / "exports"
+        )
+
+
+def recover_from_exports(cluster):
+    with run_etcd_alone(cluster) as (url, run_etcdctl):
+        assert run_etcdctl("del", "--prefix", "/pinkv/")
+        cluster.build.run_pinkv(
+            "recover-etcd", "--etcd", url, "--input-dir", cluster.directory / "exports"
+        )
 
 
 def test_shard_is_recovered_from_one_restarted_copy(start_cluster):
@@ -218,3 +236,71 @@ def test_waiting_for_a_recovery_outlives_its_seed(start_cluster):
         cluster.kill_node(seed_node)
         recovery.result()
     assert cluster.create_client().execute_command("STRLEN", "large") == 4_000_000
+
+
+def test_node_without_copies_refuses_outdated_exports(start_cluster):
+    cluster = start_cluster(shard_count=1, node_count=4)
+    [spare_node] = set(cluster.node_names) - {copy["node"] for copy in cluster.get_copies(0)}
+    export_all_nodes(cluster)
+    cluster.start_cluster()
+    cluster.run_admin_command("add-shard", "--wait")
+    cluster.run_admin_command("remove-shard", 1, "--wait")
+    spare_directory = cluster.directory / spare_node
+    wait_until(lambda: not any(spare_directory.glob("shard-*")), "the spare node has no copy")
+    wait_until(
+        lambda: b'"removed_shards":[1]' in (spare_directory / "metadata").read_bytes(),
+        "the spare node has saved the removal",
+    )
+    cluster.stop_cluster()
+    recover_from_exports(cluster)
+    cluster.build.run_pinkv("local", "up", "--dir", cluster.directory, check=False)
+    wait_until(lambda: "outdated exports" in cluster.read_log(spare_node), "the spare node refuses")
+
+
+def test_nodes_refuse_a_restored_snapshot_that_is_newer_than_their_records(start_cluster):
+    cluster = start_cluster(shard_count=1)
+    cluster.create_client().execute_command("SET", "key", "saved")
+    cluster.stop_cluster()
+    snapshot = cluster.directory / "snapshot.db"
+    with run_etcd_alone(cluster) as (_, run_etcdctl):
+        for _ in range(20):
+            assert run_etcdctl("put", "unrelated", "value")
+        assert run_etcdctl("snapshot", "save", snapshot)
+    shutil.rmtree(cluster.directory / "etcd")
+    peer_url = f"http://127.0.0.1:{cluster.ports[2]}"
+    flags = [f"--data-dir={cluster.directory / 'etcd'}", f"--initial-cluster=default={peer_url}"]
+    assert run_etcdctl(
+        "snapshot", "restore", snapshot, *flags, f"--initial-advertise-peer-urls={peer_url}"
+    )
+    assert cluster.build.run_pinkv(
+        "local", "up", "--dir", cluster.directory, check=False
+    ).returncode
+    for name in cluster.node_names:
+        wait_until(lambda name=name: "restored from a snapshot" in cluster.read_log(name), name)
+
+    export_all_nodes(cluster)
+    recover_from_exports(cluster)
+    for _ in range(2):
+        cluster.start_cluster()
+        assert cluster.create_client().execute_command("GET", "key") == b"saved"
+        cluster.stop_cluster()
+
+
+@pytest.mark.parametrize(
+    "command",
+    [("migrate", "--slots", 0, "--to-shard", 0), ("recover-shard", 0, "--accept-data-loss")],
+)
+def test_unanswered_command_reports_an_unknown_outcome(build, command):
+    def answer_only_topology(listener):
+        topology = b'{"revision":1,"seeds":[],"shards":[0]}'
+        for reply in (b"$%d\r\n%b\r\n" % (len(topology), topology), b""):
+            with listener.accept()[0] as connection:
+                connection.recv(4096)
+                connection.sendall(reply)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+        listener.settimeout(60)
+        executor.submit(answer_only_topology, listener)
+        seed = f"127.0.0.1:{listener.getsockname()[1]}"
+        result = build.run_pinkv(*command, "--seed", seed, check=False)
+    assert "the outcome is unknown" in result.stderr

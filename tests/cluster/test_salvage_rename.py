@@ -20,7 +20,7 @@ def test_salvage_keeps_a_renamed_collection_under_its_new_name(start_cluster, tm
     ]
     assert segments
     for path in segments:
-        path.write_bytes(path.read_bytes()[:-1] + b"\0")
+        path.write_bytes(path.read_bytes()[:-4096] + bytes(4096))
 
     backup_directory = tmp_path / "salvaged"
     cluster.build.run_pinkv("salvage", "--output-dir", backup_directory, copy_directory)

@@ -153,6 +153,10 @@ Result<Revision> SimulatedMetadata::Commit(const MetadataTransaction& transactio
                        expected_revision);
     }
   }
+  if (const auto& entry = transaction.required_entry;
+      entry && Get(entry->first).value != entry->second) {
+    return MakeError(ErrorCode::kConflict, "key {:?} has another value", entry->first);
+  }
   const auto has_effect = [&](const MetadataTransaction::Write& write) {
     return write.value || entries_.contains(write.key);
   };

@@ -1,6 +1,9 @@
 // `recover-shard` and `recover-etcd` lose only what the operator has accepted.
 #include <gmock/gmock.h>
 
+#include <filesystem>
+
+#include "admin/admin_client.h"
 #include "placement/recovery.h"
 #include "simulation/scenarios/damage_scenario.h"
 
@@ -29,12 +32,18 @@ class StaleLearnerScenario : public DamageScenario {
   }
 
   // Returns the reply or the error.
-  std::string RequestRecovery(SimulatedNode& seed, std::vector<std::string_view> options = {}) {
-    options.insert(options.begin(), {"PINKV", "recover-shard", "0"});
+  std::string RequestRecovery(SimulatedNode& seed, std::vector<std::string> options = {}) {
+    options.insert(options.begin(), {"recover-shard", "0"});
     SimulatedMachine& machine = client_machine();
-    return simulation()
-        .RunTask(machine, SendCommand(machine, seed.GetSeedEndpoint(), std::move(options)))
-        .value();
+    const Result<std::string> reply = simulation().RunTask(
+        machine, CallAdminCommand(machine, seed.GetSeedEndpoint(), std::move(options), 20s));
+    return reply ? *reply : reply.error().message;
+  }
+
+  void DamageVoter() const {
+    for (const std::string& path : ListFiles(*voter, ".values")) {
+      voter->FlipBit(path, voter->disk().GetUsedBytes(path) - 1, 0);
+    }
   }
 
   // Stops all nodes, and rebuilds etcd without the primary's disk.
@@ -92,6 +101,26 @@ TEST(AcceptedLossScenario, RecoveryRefusesAnOlderCopyThanItsDryRunNamed) {
   }
 }
 
+TEST(AcceptedLossScenario, RecoveredShardDoesNotWaitForItsDestroyedHost) {
+  DamageScenario scenario("two hosts", {.node_count = 4, .host_count = 2});
+  const std::vector<Member> members = scenario.GetShard(kShard).members;
+  const auto survivor = std::ranges::find_if(members, [&](const Member& member) {
+    return std::ranges::count(members, member.host, &Member::host) == 1;
+  });
+  for (SimulatedNode& node : scenario.nodes()) {
+    if (node.options().advertised_host != survivor->host || node.name() == survivor->node) {
+      node.Crash();
+    }
+  }
+  scenario.GetNode(survivor->node).Start();
+  scenario.RunFor(3s);
+  scenario.AcceptDataLoss();
+  scenario.RunFor(20s);
+  const ShardRecord& shard = scenario.GetShard(kShard);
+  ASSERT_GT(shard.epoch, shard.recovery_epoch);
+  scenario.ExpectData();
+}
+
 TEST(AcceptedLossScenario, AbandonedCopiesStayAfterAnOldNodeHasRewrittenTheShardRecord) {
   StaleLearnerScenario scenario("erased recovery epoch");
   scenario.primary->Crash();
@@ -115,9 +144,7 @@ TEST(AcceptedLossScenario, AbandonedCopiesStayAfterAnOldNodeHasRewrittenTheShard
 TEST(AcceptedLossScenario, RebuiltEtcdElectsNoStaleCopyIfOneIsMissingAndOneIsDamaged) {
   StaleLearnerScenario scenario("missing primary and damaged voter");
   scenario.RebuildEtcdWithoutPrimary();
-  for (const std::string& path : ListFiles(*scenario.voter, ".values")) {
-    scenario.voter->FlipBit(path, scenario.voter->disk().GetUsedBytes(path) - 1, 0);
-  }
+  scenario.DamageVoter();
   const Epoch epoch = scenario.GetShard(kShard).epoch;
   for (SimulatedNode& node : scenario.nodes()) node.Start();
   scenario.RunFor(30s);

@@ -1,6 +1,8 @@
 // An etcd that no longer holds the records of the running cluster.
 #include <gtest/gtest.h>
 
+#include "admin/node_report.h"
+#include "node/fenced_metadata.h"
 #include "node/saved_metadata.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -37,17 +39,82 @@ TEST(ForeignEtcdScenario, CopiesNeitherJoinAnotherClusterNorDeleteTheirData) {
   }
 }
 
+TEST(ForeignEtcdScenario, NoWriteReachesAnotherClusterBeforeTheWatchReportsIt) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.AddMachine("node");
+  SimulatedMetadata etcd(machine, /*seed=*/1);
+  const auto write_cluster = [&](const ClusterRecord& cluster) {
+    return etcd.Commit({.writes = {{GetRecordKey(cluster), EncodeRecord(cluster)}}}).value();
+  };
+  const MetadataFence fence{.cluster_id = 1};
+  const auto metadata = CreateFencedMetadata(etcd.CreateClient(machine), fence);
+  const auto write_node = [&](std::string name) {
+    return simulation.RunTask(machine,
+                              SwapRecord(*metadata, NodeRecord{.name = std::move(name)}, 0));
+  };
+  write_cluster({.cluster_id = 1});
+  EXPECT_TRUE(write_node("first"));
+  write_cluster({.cluster_id = 1, .last_backup_at = 5});
+  EXPECT_TRUE(write_node("second"));
+  const Revision revision = write_cluster({.cluster_id = 2});
+  EXPECT_FALSE(write_node("third"));
+  EXPECT_EQ(etcd.history().back().revision, revision);
+}
+
+TEST(ForeignEtcdScenario, NodeOfAnotherClusterCountsAsUnreachable) {
+  Scenario scenario("report of another cluster", {.node_count = 3, .shard_count = 1});
+  SimulatedMachine& client = scenario.client_machine();
+  const auto fetch_report = [&](uint64_t cluster_id) {
+    return scenario.simulation().RunTask(
+        client, FetchNodeReport(client, scenario.GetView().nodes.at("n0").record,
+                                {.cluster_id = cluster_id}));
+  };
+  const uint64_t cluster_id = scenario.GetView().cluster.value().cluster_id;
+  EXPECT_TRUE(fetch_report(cluster_id));
+  EXPECT_FALSE(fetch_report(cluster_id + 1));
+}
+
 TEST(ForeignEtcdScenario, RestoredEtcdIsDetectedAfterItsRevisionHasCaughtUp) {
   Simulation simulation(1);
   SavedMetadata saved(simulation.AddMachine("node"), "/data");
   ClusterView view{.revision = 20, .cluster = ClusterRecord{.cluster_id = 1}};
   view.shards[kShard].revision = 15;
-  ASSERT_TRUE(saved.CheckNoRollback(view));
+  ASSERT_TRUE(saved.CheckNoRollback(std::make_shared<ClusterView>(view)));
   view.revision = 1000;
   view.shards[kShard].revision = 10;
-  const Status status = saved.CheckNoRollback(view);
+  const Status status = saved.CheckNoRollback(std::make_shared<ClusterView>(view));
   ASSERT_FALSE(status);
   EXPECT_TRUE(status.error().message.contains("record of shard 0 has revision 10"));
+}
+
+TEST(ForeignEtcdScenario, RestoredEtcdIsDetectedByAnyOlderOrMissingRecord) {
+  ClusterView current{.revision = 20, .cluster = ClusterRecord{}, .cluster_revision = 15};
+  current.shards[kShard] = {{.reserved_epoch = {3}}, 15};
+  current.placements[kShard].revision = current.routes[kShard].revision = 15;
+  current.nodes["n0"].revision = 15;
+  const auto check_after = [&](const std::function<void(ClusterView&)>& change) {
+    Simulation simulation(1);
+    SavedMetadata saved(simulation.AddMachine("node"), "/data");
+    EXPECT_TRUE(saved.CheckNoRollback(std::make_shared<ClusterView>(current)));
+    ClusterView view = current;
+    view.revision = 1'000'000;
+    change(view);
+    return saved.CheckNoRollback(std::make_shared<ClusterView>(view));
+  };
+  EXPECT_FALSE(check_after([](ClusterView& view) { view.shards.clear(); }));
+  EXPECT_FALSE(check_after([](ClusterView& view) { view.cluster_revision = 10; }));
+  EXPECT_FALSE(check_after([](ClusterView& view) { view.routes[kShard].revision = 10; }));
+  EXPECT_FALSE(check_after([](ClusterView& view) { view.placements[kShard].revision = 10; }));
+  EXPECT_FALSE(check_after([](ClusterView& view) { view.nodes["n0"].revision = 10; }));
+  // A stale node has written the restored record.
+  EXPECT_FALSE(check_after(
+      [](ClusterView& view) { view.shards[kShard] = {{.reserved_epoch = {2}}, view.revision}; }));
+  EXPECT_TRUE(check_after([](ClusterView& view) {
+    view.shards.clear();
+    view.placements.clear();
+    view.routes.clear();
+    view.cluster.value().removed_shards = {kShard};
+  }));
 }
 
 }  // namespace

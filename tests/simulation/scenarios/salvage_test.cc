@@ -84,7 +84,7 @@ class SalvageScenario : public DamageScenario {
 
 void DamageDirectories(SimulatedNode& node, std::string_view suffix) {
   for (const std::string& path : ListFiles(node, suffix)) {
-    node.FlipBit(path, node.disk().GetUsedBytes(path) - 1, 0);
+    node.FailReads(path, node.disk().GetUsedBytes(path) - kBlockSize);
   }
 }
 
@@ -155,6 +155,23 @@ TEST(SalvageScenario, FindsTheRecordsOfAFileWithoutADirectory) {
   scenario.Recover("its copy on n0");
   scenario.ExpectData();
   scenario.ExpectLoggedChanges();
+}
+
+TEST(SalvageScenario, FlippedBitInAFooterOrADirectoryLosesNothing) {
+  // The magic number, version, size and checksum in the footer, and the start of the last block.
+  for (const uint64_t distance : {1, 12, 13, 16, 24, 4096}) {
+    SalvageScenario scenario(fmt::format("flipped bit {} bytes before the end", distance));
+    SimulatedNode& node = scenario.nodes().front();
+    for (const char* suffix : {".values", ".range"}) {
+      for (const std::string& path : ListFiles(node, suffix)) {
+        node.FlipBit(path, node.disk().GetUsedBytes(path) - distance, 0);
+      }
+    }
+    ASSERT_THAT(scenario.Salvage(1).losses, IsEmpty());
+    scenario.Recover("its copy on n0");
+    scenario.ExpectData();
+    scenario.ExpectLoggedChanges();
+  }
 }
 
 TEST(SalvageScenario, RecoverShardUsesADamagedCopyAndKeepsTheOthers) {

@@ -1,0 +1,98 @@
+// `recover-etcd` after an earlier run that used outdated exports.
+#include "placement/export_selection.h"
+
+#include <gmock/gmock.h>
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr ShardId kShard{0};
+
+// Each of `nodes` has a voter, whose copy id is the node's first letter.
+std::vector<MetadataEntry> MakeRecords(const std::vector<std::string>& nodes, Revision revision) {
+  ShardRecord shard{.id = kShard, .epoch = {5}, .reserved_epoch = {5}};
+  for (const std::string& node : nodes) {
+    shard.members.push_back(
+        {.copy = {static_cast<uint64_t>(node[0])}, .node = node, .is_voter = true});
+  }
+  return {{GetRecordKey(ClusterRecord{}), EncodeRecord(ClusterRecord{}), 1},
+          {GetRecordKey(shard), EncodeRecord(shard), revision}};
+}
+
+NodeExport MakeExport(const std::string& node, std::vector<MetadataEntry> records, uint64_t epoch) {
+  return {node,
+          {{.id = {static_cast<uint64_t>(node[0])}, .end_epoch = Epoch{epoch}}},
+          std::move(records)};
+}
+
+std::vector<MetadataEntry> ConvertWrites(const std::vector<MetadataTransaction::Write>& writes) {
+  std::vector<MetadataEntry> entries;
+  entries.reserve(writes.size());
+  for (const auto& [key, value] : writes) entries.push_back({key, value, 1000});
+  return entries;
+}
+
+ClusterView MakeView(const std::vector<MetadataEntry>& entries) {
+  ClusterView view;
+  view.ApplyChanges(entries);
+  return view;
+}
+
+// The shard has moved from a and b to x and y. Only a and b have accepted the first recovery.
+class RepeatedRecoveryTest : public testing::Test {
+ protected:
+  std::vector<NodeExport> MakeExports(uint64_t stale_end_epoch) const {
+    return {MakeExport("a", first_recovery_, stale_end_epoch),
+            MakeExport("b", first_recovery_, stale_end_epoch), MakeExport("x", current_, 5),
+            MakeExport("y", current_, 5)};
+  }
+
+  const std::vector<MetadataEntry> outdated_ = MakeRecords({"a", "b"}, 10);
+  const std::vector<MetadataEntry> current_ = MakeRecords({"x", "y"}, 20);
+  const std::vector<MetadataEntry> first_recovery_ = ConvertWrites(
+      RebuildMetadata({MakeExport("a", outdated_, 5), MakeExport("b", outdated_, 5)}, {}, false, 7)
+          .value());
+};
+
+TEST_F(RepeatedRecoveryTest, BuildsOnTheRecordsThatTheFirstOneMissed) {
+  const ClusterView view = MakeView(ConvertWrites(RebuildMetadata(MakeExports(5), {}).value()));
+  const ClusterRecord& cluster = view.cluster.value();
+  EXPECT_EQ(cluster.recovery_source.revision, 20);
+  EXPECT_EQ(cluster.recovery_count, 2);
+  EXPECT_TRUE(CheckRecoverySource(cluster, "a", GetRecordVersion(MakeView(first_recovery_))));
+  EXPECT_TRUE(CheckRecoverySource(cluster, "x", {.revision = 20}));
+  EXPECT_FALSE(CheckRecoverySource(cluster, "x", {.revision = 21}));
+}
+
+TEST_F(RepeatedRecoveryTest, StaleCopiesThatHaveServedAreAbandonedOnlyOnRequest) {
+  const uint64_t stale_epoch = MakeView(first_recovery_).shards.at(kShard).record.epoch.value + 1;
+  const auto refused = RebuildMetadata(MakeExports(stale_epoch), {});
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("on a and b have served"));
+
+  const ClusterView view = MakeView(ConvertWrites(
+      RebuildMetadata(MakeExports(stale_epoch), {}, /*accepts_data_loss=*/true).value()));
+  const ShardRecord& shard = view.shards.at(kShard).record;
+  EXPECT_FALSE(shard.HasVoterOn("a") || shard.HasVoterOn("b"));
+  EXPECT_TRUE(shard.HasVoterOn("x") && shard.HasVoterOn("y"));
+  EXPECT_GT(shard.recovery_epoch.value, stale_epoch);
+}
+
+TEST(RebuildTest, ShardWithoutAnExportedCopyGetsTheEpochGap) {
+  const std::vector<NodeExport> exports = {{"spare", {}, MakeRecords({"a", "b"}, 10)}};
+  const std::vector<std::string> missing_nodes = {"a", "b"};
+  const ClusterView view = MakeView(
+      ConvertWrites(RebuildMetadata(exports, missing_nodes, /*accepts_data_loss=*/true).value()));
+  EXPECT_GT(view.shards.at(kShard).record.reserved_epoch.value, 1'000'000);
+}
+
+TEST(RebuildTest, OlderVersionsRejectAClusterThatHasRemovedARecoveredShard) {
+  EXPECT_THAT(EncodeRecord(ClusterRecord{}), HasSubstr(R"("version":1)"));
+  EXPECT_THAT(EncodeRecord(ClusterRecord{.removed_recoveries = {{kShard, {3}}}}),
+              HasSubstr(R"("version":2)"));
+}
+
+}  // namespace
+}  // namespace pinkv
