@@ -1,9 +1,18 @@
-# Bug 50: verify stalls replicas
+# Bug 50: `verify` stops the replicas' appliers
 
-Found by an independent tester (model), scale. Open; no fix has been tried.
+Found by an independent tester (model), scale.
 
-**How it shows.** `verify` can fail on a healthy shard, and delay a failover by 17 s.
+**How it showed.** `verify` failed on a healthy shard, and a failover during it took 17 s instead of 0.4 s.
 
-**Cause, from the tester's report.** The applier stops at the digest record until a running checkpoint ends.
+**Cause.** A replica's applier waited at the digest record until its running checkpoint ended.
 
-**Test.** `tests/known_bugs/cases/verify_stalls_replicas.py`, an expected failure.
+**Fix.** The applier never waits: it skips the digest, and `verify` starts again, up to five times. So that this is rare, `verify` first sends
+`PREPARE-DIGEST` until no copy runs a checkpoint; see [content digests](content-digest.md). A node of 0.3.0 refuses that command, which is ignored.
+
+**Rejected, by reasoning.** Skipping alone need not converge under load. Waiting only until an election or a read needs the applier would
+skip the digest whenever clients read from replicas.
+
+**Test.** `VerificationScenario.SucceedsIfReplicasRunSlowCheckpoints` and `DigestRecordDoesNotStopAReplicaThatRunsACheckpoint` fail without the fix.
+
+**Cost.** `verify` waits for the slowest copy's checkpoint, and 8 s longer for a copy that does not answer. If checkpoints limit the write rate, it
+can hold them up for about a second per round, and can fail with "it was writing another checkpoint".

@@ -1,9 +1,15 @@
-# Bug 98: verify hangs on full replica
+# Bug 98: `verify` hangs if a replica's disk fills
 
-Found by an independent tester (model), operator tools. Open; no fix has been tried.
+Found by an independent tester (model), operator tools.
 
-**How it shows.** `verify` hangs if a replica's disk fills.
+**How it showed.** `verify` neither ended nor printed anything in 100 s.
 
-**Cause, from the tester's report.** The digest waits for a checkpoint that cannot be written.
+**Cause.** The digest waited for a checkpoint that could not be written, and the poll detected only a stopped applier.
 
-**Test.** `tests/known_bugs/cases/verify_hangs_on_full_replica.py`, an expected failure.
+**Fix.** The digest fails when its checkpoint runs out of space. A disk that stopped after the record was applied hung `verify` in the same way, so a poll now
+fails if the node has started no disk operation during its 5 s. A sync or migration also waited without limit for a checkpoint of a full source.
+It now gets an error within 10 s, and tries another copy.
+
+**Test.** `VerificationScenario.FailsIfAReplicaHasNoSpaceForTheCheckpoint` and `FailsIfAReplicaDiskStopsDuringTheDigest` time out without the fix.
+
+**Cost.** A disk that pauses for 5 s fails `verify`.

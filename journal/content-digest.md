@@ -24,8 +24,9 @@ The record may reach a copy while an earlier checkpoint is being flushed.
 - Waiting stops apply, which on the primary stops replies.
 
 So the primary logs the record only when it has no checkpoint running, and starts none until the record is applied.
-A replica waits. It keeps writing and acknowledging the log, so commits continue, but its reads are redirected for the rest of
-that flush. A copy whose checkpoint is out of disk space skips the digest, since that wait has no bound.
+At first a replica waited at the record. That stopped its applier, and with it [elections](bug-050-verify-stalls-replicas.md). Now it skips the digest.
+To make retries converge, `verify` first asks every copy to postpone its checkpoints, and orders the record once all are idle together.
+The postponement ends with the record or after 10 s. A sync overrides it at once, and writes that need a checkpoint after 0.5 s.
 
 ## Digests that nobody asks for
 
@@ -38,4 +39,4 @@ those files meanwhile, which [probably](fault-tests.md) took obsolete files 22% 
 | Skip records whose logged time is old | It depends on clocks, and a slow copy may be awaited for any time |
 | Compute only while someone polls | Chosen. `verify` polls without a gap, so 5 s without a poll abandons the request, even during the computation |
 
-Such a record still starts an incremental checkpoint, which stays pinned for at most those 5 s.
+Such a record still starts an incremental checkpoint, which stays pinned for at most those 5 s, [under a lease](bug-084-verify-exceeds-cap.md).

@@ -249,6 +249,12 @@ Reply HandleVerify(AdminContext& context, Parameters parameters) {
   co_return FormatJson(verification);
 }
 
+Reply HandlePrepareDigest(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(auto* copy, FindCopy(context, parameters[0]));
+  CO_ASSIGN_OR_RETURN(const bool is_prepared, co_await PrepareDigest(context.loop, *copy));
+  co_return FormatJson(is_prepared);
+}
+
 Reply HandleOrderDigest(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(auto* copy, FindCopy(context, parameters[0]));
   CO_ASSIGN_OR_RETURN(const LogAddress address, co_await OrderDigest(*copy));
@@ -299,6 +305,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"poll-verification", "POLL-VERIFICATION COPY_ID REQUEST_ID", 2, 2, HandlePollVerification},
     {"slot-load", "SLOT-LOAD COPY_ID", 1, 1, HandleSlotLoad},
     {"verify", "VERIFY SHARD", 1, 1, HandleVerify},
+    {"prepare-digest", "PREPARE-DIGEST COPY_ID", 1, 1, HandlePrepareDigest},
     {"order-digest", "ORDER-DIGEST COPY_ID", 1, 1, HandleOrderDigest},
     {"poll-digest", "POLL-DIGEST COPY_ID ADDRESS", 2, 2, HandlePollDigest},
 });

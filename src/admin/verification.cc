@@ -19,10 +19,41 @@ constexpr Duration kMemberChangeTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
 // A disk that damages every new file must not keep a verification running.
 constexpr int kMaxRepairRounds = 5;
+constexpr int kMaxAbortedRounds = 5;
+
+std::unexpected<Error> MakeStalledDiskError() {
+  return MakeError(ErrorCode::kUnavailable, "its disk has performed no operation for {} s",
+                   kPollDuration / 1s);
+}
+
+// Returns once no member runs a checkpoint, or after kOrderTimeout. It ignores a member that fails,
+// such as one of version 0.3: the poll for its digest shows whether that matters.
+Task<> PrepareMembers(NodeLoop& loop, std::vector<Member> members) {
+  const MonotonicTime deadline = loop.runtime.Now() + kOrderTimeout;
+  for (bool is_prepared = false; !is_prepared && loop.runtime.Now() < deadline;) {
+    is_prepared = true;
+    std::vector<Member> responsive_members;
+    const auto prepare_member = [&](size_t index) -> Task<Status> {
+      const Member& member = members[index];
+      const auto reply =
+          co_await CallAdminCommand(loop.runtime, member.GetClientEndpoint(),
+                                    {"prepare-digest", fmt::format("{:016x}", member.copy)},
+                                    kCallTimeout, loop.GetNodeCredentials());
+      if (reply) responsive_members.push_back(member);
+      // The others may have begun a checkpoint during a timeout.
+      is_prepared &= reply ? ParseJson<bool>(*reply).value_or(true)
+                           : reply.error().code != ErrorCode::kTimeout;
+      co_return {};
+    };
+    (void)co_await RunConcurrently(loop.runtime, members.size(), members.size(), prepare_member);
+    members = std::move(responsive_members);
+  }
+}
 
 Task<Result<LogAddress>> CallOrderDigest(NodeLoop& loop, ShardRecord shard) {
   const Member* primary = shard.FindMember(shard.primary);
   if (primary == nullptr) co_return MakeError(ErrorCode::kUnavailable, "the shard has no primary");
+  co_await PrepareMembers(loop, shard.members);
   CO_ASSIGN_OR_RETURN(
       const std::string reply,
       co_await CallAdminCommand(loop.runtime, primary->GetClientEndpoint(),
@@ -93,10 +124,12 @@ Task<bool> WaitForMemberChange(NodeLoop& loop, const ShardRecord& previous) {
 
 // A lagging voter can begin a full sync at any time. It then skips the digest, or computes it
 // later.
-Task<Result<ContentDigest>> WaitForSyncAndDigest(Store& store, LogAddress address) {
+Task<Result<ContentDigest>> WaitForSyncAndDigest(Store& store, LogAddress address,
+                                                 bool& is_repairing) {
   while (true) {
     Result<ContentDigest> digest = co_await store.GetDigest(address);
     if (!digest && IsMediaError(digest.error()) && !store.failure()) {
+      is_repairing = true;
       CO_RETURN_IF_ERROR(co_await WaitForRepair(store));
     }
     if (digest || store.failure() || store.state() == StoreState::kComplete) co_return digest;
@@ -111,6 +144,18 @@ bool ShardVerification::IsConsistent() const {
     return !copy.digest.empty() && copy.digest == copies.front().digest &&
            copy.key_count == copies.front().key_count;
   });
+}
+
+Task<Result<bool>> PrepareDigest(NodeLoop& loop, ServedCopy& copy) {
+  const uint64_t operation_count = loop.runtime.file_system().CountDiskOperations();
+  const auto prepare = [&]() -> Task<Result<bool>> {
+    co_return co_await copy.store.PrepareDigest();
+  };
+  const Result<bool> is_prepared = co_await WithTimeout(loop.runtime, kPollDuration, prepare());
+  if (!is_prepared && loop.runtime.file_system().CountDiskOperations() == operation_count) {
+    co_return MakeStalledDiskError();
+  }
+  co_return is_prepared.value_or(false);
 }
 
 Task<Result<LogAddress>> OrderDigest(ServedCopy& copy) {
@@ -128,8 +173,10 @@ Task<Result<LogAddress>> OrderDigest(ServedCopy& copy) {
 Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress address) {
   Store& store = copy.store;
   const LogAddress applied_before = store.applied().address;
-  const auto digest =
-      co_await WithTimeout(loop.runtime, kPollDuration, WaitForSyncAndDigest(store, address));
+  const uint64_t operation_count = loop.runtime.file_system().CountDiskOperations();
+  bool is_repairing = false;
+  const auto digest = co_await WithTimeout(loop.runtime, kPollDuration,
+                                           WaitForSyncAndDigest(store, address, is_repairing));
   const std::string& node = loop.node.info.name;
   if (digest)
     co_return CopyDigest{.node = node,
@@ -139,16 +186,22 @@ Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress
   if (IsMediaError(digest.error()) && !store.failure()) {
     co_return CopyDigest{.node = node, .error = digest.error().message, .was_repaired = true};
   }
-  if (digest.error().code == ErrorCode::kNotFound) {
-    co_return CopyDigest{.node = node, .error = digest.error().message};
+  if (const ErrorCode code = digest.error().code;
+      code == ErrorCode::kNotFound || code == ErrorCode::kNoSpace || code == ErrorCode::kAborted) {
+    co_return CopyDigest{
+        .node = node, .error = digest.error().message, .was_aborted = code == ErrorCode::kAborted};
   }
   if (digest.error().code != ErrorCode::kTimeout) co_return std::unexpected(digest.error());
   if (store.state() != StoreState::kComplete) {
     co_return MakeError(ErrorCode::kUnavailable, "its full sync has not finished");
   }
   if (applied_before < address && store.applied().address == applied_before) {
-    co_return MakeError(ErrorCode::kUnavailable, "it has stopped at address {}, before {}",
-                        applied_before, address);
+    const bool is_full = store.log().is_out_of_space() || store.is_checkpoint_out_of_space();
+    co_return MakeError(ErrorCode::kUnavailable, "it has stopped at address {}, before {}{}",
+                        applied_before, address, is_full ? "; its disk has no space" : "");
+  }
+  if (!is_repairing && loop.runtime.file_system().CountDiskOperations() == operation_count) {
+    co_return MakeStalledDiskError();
   }
   co_return CopyDigest{.node = node};
 }
@@ -157,6 +210,7 @@ Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard) {
   MonotonicTime deadline = loop.runtime.Now() + kPrimaryTimeout;
   std::set<std::string> repaired_nodes;
   int repair_round_count = 0;
+  int aborted_round_count = 0;
   while (loop.cluster.view()->shards.contains(shard)) {
     const auto view = loop.cluster.view();
     const ShardRecord& record = view->shards.at(shard).record;
@@ -170,6 +224,10 @@ Task<Result<ShardVerification>> VerifyShard(NodeLoop& loop, ShardId shard) {
       }
       if (std::ranges::any_of(verification.copies, &CopyDigest::was_repaired) &&
           ++repair_round_count <= kMaxRepairRounds) {
+        deadline = loop.runtime.Now() + kPrimaryTimeout;
+      }
+      if (std::ranges::any_of(verification.copies, &CopyDigest::was_aborted) &&
+          ++aborted_round_count <= kMaxAbortedRounds) {
         deadline = loop.runtime.Now() + kPrimaryTimeout;
       }
       for (CopyDigest& copy : verification.copies) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/logging.h"
 #include "io/media_error.h"
 
@@ -143,6 +144,19 @@ Task<Result<CheckpointLease>> LeaseRegistry::AcquireCheckpointLease(
   CO_RETURN_IF_ERROR(co_await WaitForMaintenance());
   CO_RETURN_IF_ERROR(lease.CheckValid());
   co_return lease;
+}
+
+CheckpointLease LeaseRegistry::AcquireLocalLease(std::string holder) {
+  PINKV_CHECK(!next_);
+  const auto state = leases_.Insert({.id = LeaseId{runtime_.GetRandom()},
+                                     .holder = std::move(holder),
+                                     .slots = SlotSet::All(),
+                                     .start_time = runtime_.GetUnixTime(),
+                                     .checkpoint = DescribeCheckpoint(current_.checkpoint)},
+                                    current_.checkpoint);
+  state->is_local = true;
+  HoldLeasedData(state->checkpoint);
+  return CheckpointLease(state);
 }
 
 void LeaseRegistry::SetLogLeases(std::vector<LogLease> leases) {

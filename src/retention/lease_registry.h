@@ -45,6 +45,9 @@ class LeaseRegistry {
   // kLimitExceeded, naming the cap that it needs, while admission queues the request. A queued
   // holder repeats the request within LeaseTimeouts::stall to keep younger requests waiting.
   Task<Result<CheckpointLease>> AcquireCheckpointLease(CheckpointLeaseRequest request);
+  // Pins the current checkpoint for a reader in this process. It is not stored, and ranks as a
+  // stalled lease: it delays no transfer and is revoked first. Requires that no Publish runs.
+  CheckpointLease AcquireLocalLease(std::string holder);
   // CheckpointLease::AdvanceLog and Release without a handle. They invalidate no handle of a lease
   // that continues. An unchanged address counts as progress. kAborted says why the lease has ended.
   Status AdvanceLeasedLog(LeaseId id, LogAddress address) {

@@ -210,6 +210,9 @@ void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
   if (!key.is_checkpoint_lease) {
     return RevokeLogLease(log_leases_.at(CopyId{key.id}), obsolete.cut, cause);
   }
+  if (checkpoint_leases_.at(LeaseId{key.id})->is_local) {
+    return EndCheckpointLease(LeaseId{key.id}, cause);
+  }
   RequestHistory& history = UpdateHistory(LeaseId{key.id});
   history.minimum_projected_bytes = std::max(history.minimum_projected_bytes, pinned_bytes);
   // A transfer that does not fit even alone must not block the queue forever.
@@ -229,7 +232,7 @@ StoredLeases LeaseSet::TakeSnapshot() {
   is_dirty_ = false;
   StoredLeases stored;
   for (const auto& [id, lease] : checkpoint_leases_) {
-    stored.checkpoint_leases.push_back(lease->stored);
+    if (!lease->is_local) stored.checkpoint_leases.push_back(lease->stored);
   }
   for (const auto& [member, state] : log_leases_) {
     if (GetPinnedAddress(state) != kNoLeasedAddress) stored.log_leases.push_back(state.lease);
@@ -260,7 +263,7 @@ std::vector<LeaseClaim> LeaseSet::BuildClaims(const ObsoleteData& obsolete) cons
   claims.reserve(checkpoint_leases_.size() + log_leases_.size());
   for (const auto& [id, lease] : checkpoint_leases_) {
     claims.push_back({.key = {true, id.value},
-                      .is_stalled = lease->progress_time <= stall_time,
+                      .is_stalled = lease->is_local || lease->progress_time <= stall_time,
                       .start_time = lease->stored.start_time,
                       .projected_bytes = lease->stored.projected_bytes});
   }

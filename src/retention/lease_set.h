@@ -42,6 +42,7 @@ struct CheckpointLeaseState {
   Notifier invalidated;
   uint64_t generation = 0;  // Of the only valid handle.
   uint64_t published_checkpoint_count = 0;
+  bool is_local = false;  // See LeaseRegistry::AcquireLocalLease.
   std::string end_message;
 };
 

@@ -27,13 +27,11 @@ ObjectId Applier::DecodedRecord::GetObjectId() const {
 }
 
 Applier::Applier(StoreCore& core, TransactionTable& transactions, WatchTable& watches,
-                 ImportTable& imports, DigestTable& digests, Checkpointer& checkpointer,
-                 LogWriter& writer)
+                 ImportTable& imports, Checkpointer& checkpointer, LogWriter& writer)
     : core_(core),
       transactions_(transactions),
       watches_(watches),
       imports_(imports),
-      digests_(digests),
       checkpointer_(checkpointer),
       writer_(writer),
       read_ahead_finished_(core.runtime),
@@ -87,10 +85,6 @@ Task<Status> Applier::Wait(WaitReason reason) {
       break;
     case WaitReason::kRangeIndex:
       co_await core_.runtime.Sleep(kOverloadPollInterval);
-      break;
-    case WaitReason::kCheckpoint:
-      core_.runtime.ReachProbe("store.digest_waits_for_checkpoint");
-      co_await checkpointer_.changed().Wait();
       break;
     case WaitReason::kImport: {
       const ImportId id = *current_->change->import;
@@ -185,9 +179,6 @@ std::optional<Applier::WaitReason> Applier::CheckPreconditions() {
     if (change->import &&
         (imports_.Find(*change->import) == nullptr || !imports_.IsPrepared(*change->import))) {
       return WaitReason::kImport;
-    }
-    if (change->computes_digest && checkpointer_.is_running() && !checkpointer_.is_out_of_space()) {
-      return WaitReason::kCheckpoint;
     }
   } else if (!core_.is_writing && !current_->batch.records.empty() &&
              core_.ranges->IsOverloaded()) {
@@ -364,10 +355,7 @@ void Applier::FinishBatch() {
   transactions_.SetAdmissionPaused(false);
   writer_.HandleAppliedBatch(core_.applied.address);
   core_.progress.NotifyAll();
-  if (computes_digest && !checkpointer_.is_running()) {
-    digests_.AddRequest(core_.applied.address);
-    checkpointer_.Begin();
-  }
+  if (computes_digest) checkpointer_.HandleDigestRecord();
   checkpointer_.HandleAppliedBatch();
 }
 

@@ -19,8 +19,7 @@ namespace pinkv {
 class Applier {
  public:
   Applier(StoreCore& core, TransactionTable& transactions, WatchTable& watches,
-          ImportTable& imports, DigestTable& digests, Checkpointer& checkpointer,
-          LogWriter& writer);
+          ImportTable& imports, Checkpointer& checkpointer, LogWriter& writer);
 
   // Requires a complete store.
   void Start();
@@ -38,7 +37,6 @@ class Applier {
     kLogRead,
     kTransactions,
     kRangeIndex,
-    kCheckpoint,
     kImport,
   };
 
@@ -88,7 +86,6 @@ class Applier {
   TransactionTable& transactions_;
   WatchTable& watches_;
   ImportTable& imports_;
-  DigestTable& digests_;
   Checkpointer& checkpointer_;
   LogWriter& writer_;
 

@@ -23,9 +23,15 @@ constexpr uint64_t kMinRecordThreshold = 1 << 20;
 constexpr uint64_t kBatchesPerDiskCheck = 64;
 constexpr size_t kMaxMovedRecordCount = 8192;
 constexpr Duration kMaxFreezeDelay = 2s;
+constexpr Duration kDigestRecordTimeout = 10s;
+constexpr Duration kMaxUrgentPostponement = 500ms;
 
 uint64_t GetUsedBytes(const FileSetEntry& entry) {
   return HasLiveSection(entry) ? entry.file->data_file()->file().size() : 0;
+}
+
+Error MakeDigestSpaceError() {
+  return {ErrorCode::kNoSpace, "its disk has no space for the digest's checkpoint"};
 }
 
 }  // namespace
@@ -52,7 +58,7 @@ Task<> Checkpointer::Stop() {
   flushed_.reset();
   flushed_ranges_.reset();
   is_requested_ = is_out_of_space_ = false;
-  requested_cut_ = deferred_until_ = {};
+  requested_cut_ = {};
   changed_.NotifyAll();
 }
 
@@ -67,15 +73,39 @@ void Checkpointer::Begin() {
   previous_log_bytes_ = CountReleasableLogBytes();
   core_.keys->Freeze(cut);
   core_.ranges->Freeze();
-  freeze_deadline_ = kNoDeadline;
-  is_requested_ = false;
+  freeze_deadline_ = postponement_deadline_ = kNoDeadline;
+  is_requested_ = is_space_needed_ = false;
   changed_.NotifyAll();
   core_.runtime.ReachProbe("store.checkpoint_begun");
 }
 
+void Checkpointer::ExpectDigestRecord() {
+  digest_record_deadline_ = core_.runtime.Now() + kDigestRecordTimeout;
+}
+
+void Checkpointer::HandleDigestRecord() {
+  digest_record_deadline_ = {};
+  digests_.AddRequest(core_.applied.address);
+  if (!frozen_) return Begin();
+  core_.runtime.ReachProbe("store.digest_skipped");
+  digests_.FailRequest(core_.applied.address,
+                       is_out_of_space_
+                           ? MakeDigestSpaceError()
+                           : Error{ErrorCode::kAborted, "it was writing another checkpoint"});
+}
+
+bool Checkpointer::IsPostponedForDigest() {
+  const MonotonicTime now = core_.runtime.Now();
+  if (now >= digest_record_deadline_) return false;
+  if (is_space_needed_ || CountUnfrozenBytes() > GetUnfrozenLimit() / 2) {
+    postponement_deadline_ = std::min(postponement_deadline_, now + kMaxUrgentPostponement);
+  }
+  return now < postponement_deadline_;
+}
+
 void Checkpointer::BeginIfDue() {
-  if (frozen_ || core_.has_partial_batch || IsDeferred()) return;
-  if (!is_requested_ && requested_cut_ <= cut_) return;
+  if (frozen_ || core_.has_partial_batch) return;
+  if (requested_cut_ <= cut_ && (!is_requested_ || IsPostponedForDigest())) return;
   // Freezing moves every staged record in one step, so it gives a large transaction time to end.
   freeze_deadline_ = std::min(freeze_deadline_, core_.runtime.Now() + kMaxFreezeDelay);
   if (core_.ranges->CountStagedRecords() <= kMaxMovedRecordCount ||
@@ -101,6 +131,7 @@ void Checkpointer::RequestToFreeSpace() {
   const bool has_changes = core_.applied.address > cut_ || obsolete_bytes > 0;
   is_requested_ |= CountReleasableLogBytes() + obsolete_bytes >= core_.options.segment_size_bytes ||
                    (has_changes && core_.runtime.Now() >= publication_time_ + kFullDiskInterval);
+  is_space_needed_ = is_requested_;
   BeginIfDue();
 }
 
@@ -139,8 +170,9 @@ Task<> Checkpointer::Run() {
     }
     if (!status && !is_out_of_space_) LogWarning("checkpoint is delayed: {}", status.error());
     is_out_of_space_ = !status;
+    if (!status) digests_.FailRequest(frozen_->cut.position.address, MakeDigestSpaceError());
     changed_.NotifyAll();
-    // Suspending also lets a digest that waits for this checkpoint begin the next one.
+    // Suspending also lets Store::OrderDigest run before the next checkpoint begins.
     co_await core_.runtime.Sleep(status ? 0ms : kOutOfSpaceRetryInterval);
   }
 }
@@ -168,7 +200,7 @@ Task<Status> Checkpointer::FlushAndPublish() {
   flushed_ranges_.reset();
   ++published_count_;
   UpdateSchedule(data_bytes);
-  digests_.HandleCheckpoint(checkpoint);
+  digests_.HandleCheckpoint();
   scope_.Spawn(ReleaseFileSet(core_.runtime, std::move(checkpoint.files)));
   co_return Status{};
 }

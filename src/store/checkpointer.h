@@ -35,19 +35,22 @@ class Checkpointer {
   // The size of the log segments that a checkpoint releases. Requires a complete store.
   uint64_t EstimateLogBytesPerCheckpoint() const;
 
-  // Freezes the indexes at the applied address. Requires !is_running() and no partial batch.
-  void Begin();
   // Begins a checkpoint if one is due.
   void HandleAppliedBatch();
   // Called repeatedly while the disk is nearly full. Begins a checkpoint if that may free space.
   void RequestToFreeSpace();
   Task<Status> WaitForCheckpoint(LogAddress minimum_cut);
 
-  // No checkpoint becomes due until `address` is applied.
-  void DeferUntil(LogAddress address) { deferred_until_ = address; }
-  bool IsDeferred() const { return core_.applied.address < deferred_until_; }
+  // Postpones checkpoints until the next digest record, for at most 10 s. One that writes or the
+  // disk space need is postponed only briefly, and one for WaitForCheckpoint not at all.
+  void ExpectDigestRecord();
+  // Begins the checkpoint for the record just applied. If one is running, the digest fails instead.
+  void HandleDigestRecord();
 
  private:
+  // Freezes the indexes at the applied address. Requires !is_running() and no partial batch.
+  void Begin();
+  bool IsPostponedForDigest();
   void BeginIfDue();
   Task<> Run();
   Task<Status> FlushAndPublish();
@@ -71,7 +74,9 @@ class Checkpointer {
   uint64_t batch_count_ = 0;
   bool is_requested_ = false;
   LogAddress requested_cut_;
-  LogAddress deferred_until_;
+  bool is_space_needed_ = false;
+  MonotonicTime digest_record_deadline_;
+  MonotonicTime postponement_deadline_ = kNoDeadline;
   MonotonicTime freeze_deadline_ = kNoDeadline;
 
   // The running checkpoint. A part that is flushed stays while another waits for disk space.

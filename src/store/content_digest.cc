@@ -59,17 +59,28 @@ Task<Result<ContentDigest>> ComputeDigest(StorageContext& context, Checkpoint ch
 
 }  // namespace
 
+void DigestTable::Request::ReleaseLease() {
+  if (lease) lease->Release();
+}
+
 void DigestTable::AddRequest(LogAddress address) {
   Request& request = requests_.try_emplace(address, core_.runtime).first->second;
   request.scope.Spawn(RunRequest(request));
   if (requests_.size() > kMaxRequestCount) requests_.erase(requests_.begin());
 }
 
-void DigestTable::HandleCheckpoint(const Checkpoint& checkpoint) {
-  const auto entry = requests_.find(checkpoint.cut_address);
-  if (entry == requests_.end() || entry->second.checkpoint || entry->second.result) return;
-  entry->second.checkpoint = checkpoint;
+void DigestTable::HandleCheckpoint() {
+  const auto entry = requests_.find(core_.leases->current_checkpoint().cut_address);
+  if (entry == requests_.end() || entry->second.lease || entry->second.result) return;
+  entry->second.lease = core_.leases->AcquireLocalLease("verify");
   request_changed_.NotifyAll();
+}
+
+void DigestTable::FailRequest(LogAddress address, Error error) {
+  const auto entry = requests_.find(address);
+  if (entry == requests_.end() || entry->second.lease || entry->second.result) return;
+  entry->second.scope.CancelAll();
+  FinishRequest(entry->second, std::unexpected(std::move(error)));
 }
 
 Task<Result<ContentDigest>> DigestTable::WaitForDigest(LogAddress address) {
@@ -79,6 +90,8 @@ Task<Result<ContentDigest>> DigestTable::WaitForDigest(LogAddress address) {
       Request& request = entry->second;
       if (request.result) co_return *request.result;
       request.last_wait_time = core_.runtime.Now();
+      // FailOnceRevoked reports an error.
+      if (request.lease) (void)request.lease->RecordProgress();
       if (!std::exchange(request.was_awaited, true)) request_changed_.NotifyAll();
     } else if (core_.applied.address >= address) {
       co_return MakeError(ErrorCode::kNotFound, "this copy has no digest at address {}", address);
@@ -88,18 +101,24 @@ Task<Result<ContentDigest>> DigestTable::WaitForDigest(LogAddress address) {
 }
 
 Task<> DigestTable::RunRequest(Request& request) {
-  request.result =
-      co_await Race(core_.runtime, ComputeOnceAwaited(request), FailOnceAbandoned(request));
-  request.checkpoint.reset();
+  FinishRequest(request, co_await Race(core_.runtime, ComputeOnceAwaited(request),
+                                       Race(core_.runtime, FailOnceAbandoned(request),
+                                            FailOnceRevoked(request))));
+}
+
+void DigestTable::FinishRequest(Request& request, Result<ContentDigest> result) {
+  request.result = std::move(result);
+  request.ReleaseLease();
   core_.progress.NotifyAll();
 }
 
 Task<Result<ContentDigest>> DigestTable::ComputeOnceAwaited(const Request& request) {
-  while (!request.checkpoint || !request.was_awaited) co_await request_changed_.Wait();
+  while (!request.lease || !request.was_awaited) co_await request_changed_.Wait();
   const Semaphore::Permit permit = co_await computation_mutex_.Acquire();
   CO_RETURN_IF_ERROR(core_.CheckReadable());
+  CO_RETURN_IF_ERROR(request.lease->CheckValid());
   core_.runtime.ReachProbe("store.digest_begun");
-  Result<ContentDigest> result = co_await ComputeDigest(core_.context, *request.checkpoint);
+  Result<ContentDigest> result = co_await ComputeDigest(core_.context, request.lease->checkpoint());
   if (!result && core_.context.repair != nullptr && IsMediaError(result.error())) {
     core_.context.repair->RequestScrub();
   } else if (!result) {
@@ -115,6 +134,11 @@ Task<Result<ContentDigest>> DigestTable::FailOnceAbandoned(const Request& reques
   co_return MakeError(ErrorCode::kNotFound,
                       "this copy abandoned the digest after {} s without a poll",
                       kWaiterTimeout / 1s);
+}
+
+Task<Result<ContentDigest>> DigestTable::FailOnceRevoked(const Request& request) {
+  while (!request.lease) co_await request_changed_.Wait();
+  co_return std::unexpected((co_await request.lease->WaitUntilInvalid()).error());
 }
 
 }  // namespace pinkv

@@ -195,12 +195,23 @@ Task<Result<LogAddress>> Store::OrderDigest() {
     if (checkpointer_.is_out_of_space()) {
       co_return MakeError(ErrorCode::kNoSpace, "the disk has no space for a digest's checkpoint");
     }
-    if (!checkpointer_.is_running() && !checkpointer_.IsDeferred()) break;
+    checkpointer_.ExpectDigestRecord();
+    if (!checkpointer_.is_running() && applied().address >= ordered_digest_address_) break;
     co_await (checkpointer_.is_running() ? checkpointer_.changed() : core_.progress).Wait();
   }
-  const LogAddress address = writer_.AppendShardChange({.computes_digest = true});
-  checkpointer_.DeferUntil(address);
-  co_return address;
+  ordered_digest_address_ = writer_.AppendShardChange({.computes_digest = true});
+  co_return ordered_digest_address_;
+}
+
+Task<bool> Store::PrepareDigest() {
+  RequestApply();
+  for (bool is_immediate = true;; is_immediate = false) {
+    checkpointer_.ExpectDigestRecord();
+    if (core_.failure || !checkpointer_.is_running() || checkpointer_.is_out_of_space()) {
+      co_return is_immediate;
+    }
+    co_await checkpointer_.changed().Wait();
+  }
 }
 
 void Store::HoldSlots(const SlotSet& slots) {
@@ -220,6 +231,7 @@ Task<Status> Store::WaitForCheckpoint(LogAddress minimum_cut) {
 
 Task<Result<ContentDigest>> Store::GetDigest(LogAddress address) {
   RequestApply();
+  if (applied().address < address) checkpointer_.ExpectDigestRecord();
   return digests_.WaitForDigest(address);
 }
 
@@ -252,7 +264,7 @@ void Store::StopServing() {
   writer_.Stop();
   watches_.MarkAllModified();
   // The record that orders a digest may be truncated now.
-  checkpointer_.DeferUntil({});
+  ordered_digest_address_ = {};
   checkpointer_.changed().NotifyAll();
   core_.progress.NotifyAll();
   core_.state_changed.NotifyAll();

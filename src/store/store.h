@@ -161,8 +161,8 @@ class Store : private RetainedLog {
   // Drops the data of all owned slots, after their holds and running transactions have ended.
   Task<Result<LogAddress>> DeleteAllKeys() { return writer_.DeleteAllKeys(); }
   // Makes every copy compute a digest at the returned address. It first waits for the primary's
-  // running checkpoint, so commits never wait for one. A replica that reaches the record during a
-  // checkpoint of its own keeps appending, but applies nothing until that checkpoint is published.
+  // running checkpoint. A copy that reaches the record during a checkpoint skips the digest, which
+  // PrepareDigest makes unlikely.
   Task<Result<LogAddress>> OrderDigest();
 
   // ---- Slots, as of applied()
@@ -190,8 +190,14 @@ class Store : private RetainedLog {
   // Waits until a checkpoint with a cut of at least `minimum_cut` is current, starting one as soon
   // as that address is applied.
   Task<Status> WaitForCheckpoint(LogAddress minimum_cut);
+  // True while the running checkpoint waits for disk space.
+  bool is_checkpoint_out_of_space() const { return checkpointer_.is_out_of_space(); }
+  // Postpones checkpoints for the next digest record, and waits for the running one unless that
+  // lacks disk space. Returns false if it had to wait.
+  Task<bool> PrepareDigest();
   // The digest ordered by the ShardChange that ends at `address`. Waits for the computation. Fails
-  // with kNotFound if this copy was seeded, restarted or out of disk space at that point.
+  // with kNotFound if this copy was seeded or restarted at that point, with kNoSpace if its disk was
+  // full, and with kAborted if it was writing another checkpoint or the lease cap is too low.
   Task<Result<ContentDigest>> GetDigest(LogAddress address);
 
   // Durably retains another shard's files, already in context().files, for an import record. They
@@ -258,7 +264,7 @@ class Store : private RetainedLog {
   DigestTable digests_{core_};
   Checkpointer checkpointer_{core_, publisher_, digests_};
   LogWriter writer_{core_, transactions_, imports_};
-  Applier applier_{core_, transactions_, watches_, imports_, digests_, checkpointer_, writer_};
+  Applier applier_{core_, transactions_, watches_, imports_, checkpointer_, writer_};
   ResourceMonitor resources_{core_, checkpointer_, writer_};
   ActiveExpiry expiry_{core_, transactions_, writer_, resources_};
 
@@ -269,6 +275,7 @@ class Store : private RetainedLog {
   ActivityCount readers_{core_.runtime};
   // True while BeginSeeding runs. log() is then the old log, which no new reader may use.
   bool is_replacing_log_ = false;
+  LogAddress ordered_digest_address_;  // Of the last digest record of this term as primary.
   Notifier operation_finished_{core_.runtime};
   TaskScope scope_{core_.runtime};
 };

@@ -42,6 +42,11 @@ class StoreAdapter final : public TransferStore {
     while (true) {
       const LogAddress applied = store_.applied().address;
       co_await context().runtime.Sleep(kApplyTimeout);
+      if (store_.is_checkpoint_out_of_space()) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            "the source has no disk space for a checkpoint at minimum_cut {}",
+                            minimum_cut);
+      }
       if (applied < minimum_cut && applied == store_.applied().address) {
         co_return MakeError(ErrorCode::kUnavailable,
                             "the source has stopped applying at address {}, below minimum_cut {}",

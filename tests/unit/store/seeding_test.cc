@@ -121,7 +121,7 @@ TEST_F(SeedingTest, DigestIsNotLoggedDuringThePrimarysCheckpoint) {
   EXPECT_EQ(store.leases().current_checkpoint().cut_address, cut);
   SetAndApply("later", "1");
   EXPECT_EQ(primary().RunOrDie(store.GetDigest(address)).key_count, 1);
-  EXPECT_FALSE(simulation().probe_counts().contains("store.digest_waits_for_checkpoint"));
+  EXPECT_FALSE(simulation().probe_counts().contains("store.digest_skipped"));
 }
 
 TEST_F(SeedingTest, ReplayedDigestRecordIsAbandonedWithoutAWaiter) {
@@ -135,9 +135,12 @@ TEST_F(SeedingTest, ReplayedDigestRecordIsAbandonedWithoutAWaiter) {
   simulation().RunFor(1s);
   const SectionFileRef file = replica().store().leases().current_checkpoint().files.at(0).file;
   const auto reference_count = file.use_count();
+  EXPECT_EQ(replica().store().leases().GetStatus().size(), 1);
 
   simulation().RunFor(6s);
-  EXPECT_EQ(file.use_count(), reference_count - 1);
+  // The lease and its registry each had a reference.
+  EXPECT_EQ(file.use_count(), reference_count - 2);
+  EXPECT_TRUE(replica().store().leases().GetStatus().empty());
   EXPECT_EQ(GetErrorCode(replica().Run(replica().store().GetDigest(address))),
             ErrorCode::kNotFound);
   EXPECT_FALSE(simulation().probe_counts().contains("store.digest_begun"));

@@ -212,6 +212,7 @@ void StorePair::FinishSeeding() {
 }
 
 std::pair<ContentDigest, ContentDigest> StorePair::ComputeDigests() {
+  replica_->Run(replica_->store().PrepareDigest());
   const LogAddress address = primary_->RunOrDie(primary_->store().OrderDigest());
   Replicate();
   return {primary_->RunOrDie(primary_->store().GetDigest(address)),
