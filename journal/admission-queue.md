@@ -30,3 +30,7 @@ that serves 50,000 requests/s in a closed loop. Cells are the medians, over 27 i
 
 Rejected. It lowers the median under overload by a third or more, but near a p99 of 10 ms it changes nothing, so the highest rate within the gates stays the same. It also costs up to 6% more CPU time over
 all copies, probably because short turns commit more often. The limit is the primary's 10 µs or so of kernel time per receive and send, which no order of work removes.
+
+## Repairs
+
+Age alone was the wrong order: a migration can wait for the voter that a younger sync replaces. [Repairs now rank first](bug-051-migration-blocks-repair-sync.md).

@@ -1,9 +1,13 @@
-# Bug 87: revoked migration loses age
+# Bug 87: a revoked migration loses its age
 
-Found by an independent tester (model), migrations. Open; no fix has been tried.
+Found by an independent tester (model), migrations.
 
-**How it shows.** A migration whose lease is revoked loses its priority.
+**How it showed.** The retry's lease had a later `start_time`, so it was the first to be revoked again.
 
-**Cause, from the tester's report.** Each attempt has a new id, by which the lease's age is kept.
+**Cause.** The source keeps a lease's age and projection by its id, and each attempt must have a new import id.
 
-**Test.** `tests/known_bugs/cases/revoked_migration_loses_age.py`, an expected failure.
+**Fix.** A migration's new id inherits the history of the same holder's last unreleased request for any of its slots. No id is reused.
+
+**Test.** `LeasePriorityTest.NextAttemptOfARevokedMigrationKeepsItsAge`.
+
+**Cost.** None known. The age is still lost if the target's primary or the exporter changes, or the exporter restarts between attempts.

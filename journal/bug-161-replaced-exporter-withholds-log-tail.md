@@ -1,9 +1,14 @@
-# Bug 161: replaced exporter withholds log tail
+# Bug 161: an exporter that is being replaced withholds the log tail
 
-Found by an independent tester (model), replication and migrations. Open; no fix has been tried.
+Found by an independent tester (model), replication and migrations.
 
-**How it shows.** A migration starts again if the node that exports it is being replaced.
+**How it showed.** A migration discarded its complete import and started again, if `replace-node` of its exporter began meanwhile.
 
-**Cause, from the tester's report.** The exporter defers applying its log, and sends only applied records.
+**Cause.** A replaced replica defers applying its log, and the exporter sent only applied records. The source's primary had truncated what followed.
 
-**Test.** `tests/known_bugs/cases/replaced_exporter_withholds_log_tail.py`, an expected failure.
+**Fix.** The request for the tail ends the deferral, and the exporter sends at least what was committed when the request arrived. `RequestApply` alone
+is not enough, because the stream could end before the applier had read the backlog.
+
+**Test.** `SyncLimitsScenario.ExporterThatDefersItsLogSendsTheWholeTail`.
+
+**Cost.** That replica replays its log although it is about to be removed.

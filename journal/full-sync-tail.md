@@ -23,3 +23,8 @@ different files and another source would start from zero.
 
 A source that has delivered nothing is left as soon as the primary demotes it, after about 3 s, instead of at the download's timeout of 10 s.
 A shorter timeout would do the same, but would also restart downloads on a lossy link (reasoned).
+
+## When the receiver's disk is too small for the tail
+
+The receiver then [drops its log and keeps its files](bug-082-sync-log-fills-receiver-disk.md). The lease cap is deliberately not the limit: the tail of
+a large sync exceeds it, and each restart needs a newer checkpoint.

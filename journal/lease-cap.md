@@ -62,3 +62,8 @@ The fixed factors would also queue syncs on nodes whose cap is never reached.
   dereferenced its moved file object. Found while testing the store's seeding.
 - Cancelling a creation or a rename left a name that the collector did not know until a restart. Both
   now run in the registry's own task scope.
+
+## What the cap missed
+
+The first accounting counted only obsolete files under stored leases. It missed [the checkpoint that `verify` reads](bug-084-verify-exceeds-cap.md) and
+[the garbage that compaction leaves in leased files](bug-083-sync-defers-compaction-beyond-cap.md). Those entries have the options.

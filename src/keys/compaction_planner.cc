@@ -20,7 +20,7 @@ Task<CompactionPlanner::Choice> CompactionPlanner::ChooseInputs(uint64_t max_sec
       SegmentUsage usage = segments[handle].usage;
       // Markers of dropped slots are garbage too.
       if (usage.live_bytes == 0 && !HasLiveSection(content)) usage.marker_bytes = 0;
-      candidates.push_back({usage, content.file->data_file()->is_leased(),
+      candidates.push_back({usage, content.file->data_file()->defers_rewrite(),
                             content.file->sections().size(),
                             content.dropped_slots.ranges().size()});
     }
@@ -30,6 +30,11 @@ Task<CompactionPlanner::Choice> CompactionPlanner::ChooseInputs(uint64_t max_sec
                      .max_section_count = max_section_count,
                      .may_merge_leased = leased_freeze_count_ != segments.freeze_count()});
     Choice choice{.worker_count = plan.worker_count};
+    const std::vector<uint64_t> deferred_bytes = ComputeDeferredBytes(candidates);
+    for (size_t index = 0; index < handles.size(); ++index) {
+      segments[handles[index]].content.file->data_file()->set_deferred_bytes(deferred_bytes[index]);
+      choice.has_deferred_garbage |= deferred_bytes[index] > 0;
+    }
     for (const size_t index : plan.input_indexes) {
       choice.inputs.push_back(handles[index]);
       if (candidates[index].is_leased) leased_freeze_count_ = segments.freeze_count();

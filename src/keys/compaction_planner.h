@@ -12,11 +12,13 @@ class CompactionPlanner {
   struct Choice {
     std::vector<SegmentHandle> inputs;  // In sequence order. Empty if nothing needs compaction.
     size_t worker_count = 1;
+    bool has_deferred_garbage = false;  // The end of a lease can then change the choice.
   };
 
   explicit CompactionPlanner(KeySpace& space) : space_(space) {}
 
   // No listed segment may be closed meanwhile. An empty choice reflects every earlier change.
+  // Updates DataFile::deferred_bytes.
   Task<Choice> ChooseInputs(uint64_t max_section_count);
 
  private:

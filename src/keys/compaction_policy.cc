@@ -194,6 +194,30 @@ std::vector<size_t> SelectFragmentedSegments(std::span<const CompactionCandidate
 
 }  // namespace
 
+std::vector<uint64_t> ComputeDeferredBytes(std::span<const CompactionCandidate> segments) {
+  const auto count_excess_bytes = [](const SegmentUsage& usage) {
+    const uint64_t max_bytes = usage.live_bytes + usage.live_bytes * kMaxOverheadPercent / 100;
+    return usage.total_bytes() - std::min(usage.total_bytes(), max_bytes);
+  };
+  // The excess of the unleased segments is a backlog that no lease causes.
+  uint64_t excess_bytes = count_excess_bytes(SumUsage(segments, /*includes_leased=*/true));
+  excess_bytes -=
+      std::min(excess_bytes, count_excess_bytes(SumUsage(segments, /*includes_leased=*/false)));
+  std::vector<uint64_t> deferred_bytes(segments.size());
+  if (excess_bytes == 0) return deferred_bytes;
+  std::vector<size_t> indexes = FindSegments(segments, [](const CompactionCandidate& segment) {
+    return segment.is_leased && segment.garbage_bytes() > 0;
+  });
+  std::ranges::sort(indexes, {}, [&](size_t index) {
+    return std::pair(-ComputeGarbageRatio(segments[index]), index);
+  });
+  for (const size_t index : indexes) {
+    deferred_bytes[index] = std::min(excess_bytes, segments[index].garbage_bytes());
+    excess_bytes -= deferred_bytes[index];
+  }
+  return deferred_bytes;
+}
+
 CompactionPlan PlanCompaction(std::span<const CompactionCandidate> segments,
                               const CompactionLimits& limits) {
   const uint64_t target_segment_bytes = limits.target_segment_bytes;

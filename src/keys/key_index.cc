@@ -20,6 +20,7 @@ constexpr uint64_t kMemoryBytesPerSection = 5;
 // In units of one examined cell.
 constexpr size_t kExpiryStepCost = 8192;
 constexpr size_t kExpiredKeyCost = 32;
+constexpr Duration kLeasePollInterval = 1s;
 // A failed compaction fills the disk for a moment, so it is not repeated often.
 constexpr Duration kCompactionRetryInterval = 10 * kOutOfSpaceRetryInterval;
 // VisitSnapshotKeys loads about this much index at a time, or one slot if that is more.
@@ -309,10 +310,12 @@ Task<> KeyIndex::RunCompactions() {
   CompactionPlanner planner(space_);
   while (true) {
     co_await context_.runtime.Yield();
-    auto [inputs, worker_count] = co_await planner.ChooseInputs(max_section_count_);
+    auto [inputs, worker_count, has_deferred_garbage] =
+        co_await planner.ChooseInputs(max_section_count_);
     inputs = SelectInputsAroundDamage(space_, std::move(inputs));
     if (inputs.empty()) {
-      co_await segments_changed_.Wait();
+      co_await segments_changed_.Wait(
+          has_deferred_garbage ? context_.runtime.Now() + kLeasePollInterval : kNoDeadline);
       continue;
     }
     compaction_ = std::make_unique<Compaction>(space_, inputs);

@@ -2,8 +2,18 @@
 
 #include "migration/tail_sender.h"
 #include "replication/log_copy.h"
+#include "replication/timeouts.h"
 
 namespace pinkv {
+namespace {
+
+Task<Status> WaitForApply(Store& store) {
+  const LogAddress applied = store.applied().address;
+  while (store.applied().address == applied) co_await store.progress().Wait();
+  co_return {};
+}
+
+}  // namespace
 
 Task<> FileExporter::Answer(CheckExporterRequest /*request*/, PeerConnection& connection) {
   Result<Confirmation> reply;
@@ -32,10 +42,18 @@ Task<Result<TailMessage>> FileExporter::SendAppliedRecords(CatchUpRequest reques
                                                            PeerConnection& connection) {
   Store& store = context_.store;
   TailSender sender(store, connection, std::move(request.slots), request.from);
+  // The source's primary may have truncated the log that a replaced copy has not applied yet.
+  const LogAddress committed = store.commit_address();
   do {
+    store.RequestApply();
+    while (store.applied().address < committed &&
+           store.applied().address <= sender.sent_address()) {
+      CO_RETURN_IF_ERROR(co_await WithTimeout(context_.runtime, kPeerTimeout, WaitForApply(store)));
+    }
     sender.set_paced(store.applied().address > sender.sent_address() + kLogChunkBytes);
     CO_RETURN_IF_ERROR(co_await sender.SendCommittedRecords(store.applied().address));
-  } while (store.applied().address > sender.sent_address() + kLogChunkBytes);
+  } while (sender.sent_address() < committed ||
+           store.applied().address > sender.sent_address() + kLogChunkBytes);
   co_return CommitTail{};
 }
 

@@ -214,7 +214,7 @@ Task<Status> RunSet::WaitForRepairRequest(uint64_t merge_id) {
 
 Task<Status> RunSet::RunMergeSteps(uint64_t merge_id) {
   for (RunPosition cursor; cursor != RunPosition::GetEnd();) {
-    while (IsMergeDeferred(merge_id)) co_await context_.runtime.Sleep(kLeasePollInterval);
+    if (IsMergeDeferred(merge_id)) co_await WaitWhileDeferred(merge_id);
     Result<RunPosition> next_cursor = co_await RunMergeStep(merge_id, cursor);
     if (next_cursor) {
       cursor = std::move(*next_cursor);
@@ -236,10 +236,39 @@ bool RunSet::IsMergeDeferred(uint64_t merge_id) {
   for (const LiveRun& live : FindInputs(merge_id)) {
     for (const FileSetEntry& entry : live.run->files()) {
       const DataFile& file = *entry.file->data_file();
-      if (file.is_leased()) leased_bytes += file.file().size();
+      if (file.defers_rewrite()) leased_bytes += file.file().size();
     }
   }
   return leased_bytes > GetStepBytes();
+}
+
+// Without the lease, the merge would have made room for the runs that are written meanwhile. It can
+// free at most its dead bytes, and one older entry for each of a newer run.
+Task<> RunSet::WaitWhileDeferred(uint64_t merge_id) {
+  const uint64_t initial_bytes = GetDiskBytes();
+  while (IsMergeDeferred(merge_id)) {
+    uint64_t reclaimable_bytes = 0;
+    bool is_oldest = true;
+    for (const RunSummary& run : Summarize()) {
+      if (run.merge_id != merge_id) continue;
+      reclaimable_bytes += run.dead_bytes + (std::exchange(is_oldest, false) ? 0 : run.live_bytes);
+    }
+    const uint64_t growth_bytes = std::max(GetDiskBytes(), initial_bytes) - initial_bytes;
+    SetDeferredBytes(merge_id, std::min(growth_bytes, reclaimable_bytes));
+    co_await context_.runtime.Sleep(kLeasePollInterval);
+  }
+  SetDeferredBytes(merge_id, 0);
+}
+
+void RunSet::SetDeferredBytes(uint64_t merge_id, uint64_t byte_count) {
+  std::vector<DataFile*> files;
+  for (const LiveRun& live : FindInputs(merge_id)) {
+    for (const FileSetEntry& entry : live.run->files()) {
+      DataFile* const file = entry.file->data_file().get();
+      if (file->defers_rewrite()) files.push_back(file);
+    }
+  }
+  for (DataFile* file : files) file->set_deferred_bytes(byte_count / files.size());
 }
 
 Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cursor) {

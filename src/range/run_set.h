@@ -70,6 +70,9 @@ class RunSet {
   bool HasInputAwaitingRepair(uint64_t merge_id);
   Task<Status> WaitForRepairRequest(uint64_t merge_id);
   bool IsMergeDeferred(uint64_t merge_id);
+  Task<> WaitWhileDeferred(uint64_t merge_id);
+  // Divides `byte_count` among the leased files of the merge's inputs.
+  void SetDeferredBytes(uint64_t merge_id, uint64_t byte_count);
   // Writes and installs one step. Returns where the next one starts.
   Task<Result<RunPosition>> RunMergeStep(uint64_t merge_id, RunPosition cursor);
   Task<> WaitForDiskSpace(uint64_t merge_id, uint64_t step_bytes);

@@ -18,8 +18,13 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kReportInterval = 500ms;
 
-WorkClass ChooseWorkClass(const ShardMetadata& metadata) {
-  const size_t voter_count = std::ranges::count_if(metadata.record().members, &Member::is_voter);
+// A lost or dead voter may stay in the record until this sync has ended, so it does not count.
+WorkClass ChooseWorkClass(const CopyContext& context, const ShardMetadata& metadata) {
+  const ShardRecord& record = metadata.record();
+  const size_t voter_count = std::ranges::count_if(record.members, [&](const Member& member) {
+    return member.is_voter && member.copy != context.self.copy && !IsSuperseded(record, member) &&
+           !context.cluster.view()->HasNodeFlag(member.node, &NodeRecord::is_down);
+  });
   return voter_count < metadata.placement().nodes.size() ? WorkClass::kRepair
                                                          : WorkClass::kRebalance;
 }
@@ -65,6 +70,7 @@ Task<> FullSync::Seed() {
   }
   MonotonicTime source_deadline = runtime.Now() + (progress_.bytes_done > 0) * kSourceChangeDelay;
   Duration retry_delay = kMinRetryDelay;
+  int aborted_attempt_count = 0;
   while (context_.store.state() == StoreState::kSeeding && !context_.store.failure()) {
     const uint64_t bytes_received = progress_.bytes_received;
     const MonotonicTime start_time = runtime.Now();
@@ -76,6 +82,11 @@ Task<> FullSync::Seed() {
       last_error_ = status ? "" : status.error().message;
       bytes_received_at_error_ = progress_.bytes_received;
       if (status) co_return;
+      aborted_attempt_count =
+          status.error().code == ErrorCode::kAborted ? aborted_attempt_count + 1 : 0;
+      // Received data does not show that a repeated revocation is overcome.
+      if (aborted_attempt_count > 1) bytes_received_at_error_ = UINT64_MAX;
+      if (status.error().code == ErrorCode::kNoSpace) context_.store.ReportDownloadSpaceShortage();
       LogWarning("{}: attempt {} of the full sync from {} failed: {}", context_.GetName(), attempt_,
                  source_node_, last_error_);
       // That copy has lost its files, so there is nothing to resume.
@@ -123,7 +134,7 @@ Task<Result<Checkpoint>> FullSync::MonitorDownload(DownloadRequest& request,
                           "the source was demoted before it sent any data");
     }
     if (request.work_class != WorkClass::kRepair &&
-        ChooseWorkClass(metadata_) == WorkClass::kRepair &&
+        ChooseWorkClass(context_, metadata_) == WorkClass::kRepair &&
         IsEligibleSource(metadata_.record(), request.source.copy)) {
       request.work_class = WorkClass::kRepair;
       co_return MakeError(ErrorCode::kAborted, "the shard has lost a voter");
@@ -132,10 +143,11 @@ Task<Result<Checkpoint>> FullSync::MonitorDownload(DownloadRequest& request,
   }
   // A copy that loses its log stream for longer than its lease lasts gets a new, later log. A
   // checkpoint from before that cannot be installed.
-  co_return MakeError(ErrorCode::kConflict,
-                      "the primary no longer had the log that this copy needed, so it requires a "
-                      "checkpoint after address {}",
-                      store.log().first_address());
+  co_return MakeError(
+      ErrorCode::kConflict,
+      "the primary no longer had the log that this copy needed, or this disk had no "
+      "room for it, so the copy requires a checkpoint after address {}",
+      store.log().first_address());
 }
 
 // A download is resumed with a higher priority once the shard has lost a voter.
@@ -159,7 +171,7 @@ Task<Status> FullSync::DownloadAndInstall(PeerAddress source, bool keeps_source)
                                     .holder = context_.self.node,
                                     .slots = SlotSet::All(),
                                     .minimum_cut = store.log().first_address()},
-                          .work_class = ChooseWorkClass(metadata_)};
+                          .work_class = ChooseWorkClass(context_, metadata_)};
   context_.runtime.ReachProbe("sync.downloading");
   const MonotonicTime start_time = context_.runtime.Now();
   const uint64_t earlier_bytes = progress_.bytes_received;
@@ -170,12 +182,25 @@ Task<Status> FullSync::DownloadAndInstall(PeerAddress source, bool keeps_source)
   checkpoint = co_await UpdateCheckpoint(context_, std::move(request), std::move(checkpoint),
                                          bytes_per_second);
   const LogAddress cut = checkpoint.cut_address;
-  while (store.log().durable_address() < cut) co_await store.progress().Wait();
+  co_await WaitForLog(cut);
   CO_RETURN_IF_ERROR(co_await store.InstallCheckpoint(std::move(checkpoint)));
   LogInfo("{}: installed the checkpoint at address {} from {}", context_.GetName(), cut,
           source_node_);
   context_.runtime.ReachProbe("sync.installed");
   co_return {};
+}
+
+// Also returns once the log has been replaced by a later one, whose origin is durable.
+Task<> FullSync::WaitForLog(LogAddress cut) {
+  Store& store = context_.store;
+  while (store.log().durable_address() < cut) {
+    if (context_.cluster.view()->HasNodeFlag(context_.self.node, &NodeRecord::is_disk_full)) {
+      last_error_ = fmt::format("the disk of {} is too full to receive the log up to address {}",
+                                context_.self.node, cut);
+      bytes_received_at_error_ = progress_.bytes_received;
+    }
+    co_await store.progress().WaitFor(kReportInterval);
+  }
 }
 
 const OperationRecord* FullSync::FindUnfinishedOperation() const {

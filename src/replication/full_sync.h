@@ -15,7 +15,8 @@ class FullSync {
  public:
   FullSync(CopyContext& context, const ShardMetadata& metadata);
 
-  // Why the sync is queued, or its last error until a later attempt has received data.
+  // Why the sync is queued, or its last error until a later attempt has received data. A repeated
+  // revocation stays until the next attempt has ended.
   std::string DescribeDelay() const;
 
  private:
@@ -24,6 +25,7 @@ class FullSync {
   Task<Result<Checkpoint>> MonitorDownload(DownloadRequest& request, bool keeps_source) const;
   Task<Result<Checkpoint>> Download(DownloadRequest& request, bool keeps_source);
   Task<Status> DownloadAndInstall(PeerAddress source, bool keeps_source);
+  Task<> WaitForLog(LogAddress cut);
   const Member* ChooseSource(bool keeps_source) const;
   Task<> ReportProgress();
   Task<Status> WriteOperation(OperationState state);

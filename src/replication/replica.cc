@@ -51,7 +51,10 @@ uint64_t Replica::RequestReadIndex() {
 Task<> Replica::Run() {
   co_await store_.WaitForLogMutations();
   StreamAccept accept;
-  if (store_.state() != StoreState::kEmpty) accept.history = store_.log().history();
+  has_withheld_history_ = ShouldRestartLog();
+  if (store_.state() != StoreState::kEmpty && !has_withheld_history_) {
+    accept.history = store_.log().history();
+  }
   connection_->Send(accept);
 
   const Status status = co_await Race(context_.runtime, ReceiveLog(), SendAcks());
@@ -68,6 +71,10 @@ Task<Status> Replica::ReceiveLog() {
   while (true) {
     CO_ASSIGN_OR_RETURN(StreamAppend message, co_await connection_->Receive<StreamAppend>());
     MeasureSilence();
+    if (ShouldRestartLog()) {
+      context_.runtime.ReachProbe("sync.log_too_large");
+      co_return MakeError(ErrorCode::kNoSpace, "the disk has no room for the log of the full sync");
+    }
     round_trips_.RecordTimestamps(message.timestamps,
                                   !connection_->payload().empty() || message.round > round_);
     if (!connection_->payload().empty()) {
@@ -75,6 +82,15 @@ Task<Status> Replica::ReceiveLog() {
     }
     HandleAppend(message);
   }
+}
+
+// Only the installation of a checkpoint releases the log of a full sync. No commit counts on that
+// log, so a learner whose disk runs short reconnects without its history and gets a later origin.
+// Its staged files stay.
+bool Replica::ShouldRestartLog() const {
+  if (store_.state() != StoreState::kSeeding || !store_.IsSeedingLogTooLarge()) return false;
+  const Member* self = metadata_.record().FindMember(context_.self.copy);
+  return self != nullptr && !self->is_voter;
 }
 
 bool Replica::WouldDiscardData(const StreamStart& start) const {
@@ -97,7 +113,8 @@ void Replica::RecordRefusal() {
 
 Task<Status> Replica::MatchLog(StreamStart start) {
   if (WouldDiscardData(start)) {
-    RecordRefusal();
+    // Otherwise it has installed a checkpoint meanwhile, and the next stream continues its log.
+    if (!has_withheld_history_) RecordRefusal();
     co_return MakeError(ErrorCode::kAborted, "it does not continue the local log at address {}",
                         store_.log().end().address);
   }

@@ -44,6 +44,7 @@ class Replica {
  private:
   Task<> Run();
   Task<Status> ReceiveLog();
+  bool ShouldRestartLog() const;
   bool WouldDiscardData(const StreamStart& start) const;
   void RecordRefusal();
   Task<Status> MatchLog(StreamStart start);
@@ -61,6 +62,7 @@ class Replica {
   StreamOpen open_;
   std::unique_ptr<PeerConnection> connection_;
   std::optional<LogAddress> trust_address_;  // Set once the log matches the primary's.
+  bool has_withheld_history_ = false;
   bool is_primary_activated_ = false;
   bool has_unanswered_heartbeat_ = false;
   LogAddress primary_commit_address_;

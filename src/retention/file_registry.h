@@ -14,6 +14,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -46,7 +47,19 @@ class DataFile {
   File& file() const { return *file_; }
   // Rewriting a leased file frees no space and adds its size to the leases' charge.
   bool is_leased() const { return is_leased_; }
-  void set_leased(bool is_leased) { is_leased_ = is_leased; }
+  void set_leased(bool is_leased) {
+    is_leased_ = is_leased;
+    if (!is_leased) deferred_bytes_ = 0;
+  }
+  // Whether compaction should avoid rewriting it.
+  bool defers_rewrite() const { return is_leased_ && !has_deferral_ended_; }
+  // The garbage that stays on disk only because of that. The file's leases are charged for it.
+  uint64_t deferred_bytes() const { return deferred_bytes_; }
+  void set_deferred_bytes(uint64_t byte_count) {
+    deferred_bytes_ = defers_rewrite() ? byte_count : 0;
+  }
+  // Called when a lease exceeds the cap. Its retry must not keep the same garbage again.
+  void EndDeferral() { has_deferral_ended_ |= std::exchange(deferred_bytes_, 0) > 0; }
 
  private:
   friend class FileRegistry;
@@ -56,6 +69,8 @@ class DataFile {
   std::string path_;
   std::unique_ptr<File> file_;
   bool is_leased_ = false;
+  bool has_deferral_ended_ = false;
+  uint64_t deferred_bytes_ = 0;
 };
 
 // Keeps a file on disk. A reader holds one across each read. It may outlive the registry.

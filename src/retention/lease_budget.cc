@@ -19,8 +19,9 @@ uint64_t SumPinnedBytes(const LeaseUsage& usage) {
 }  // namespace
 
 bool LeaseClaim::HasPriorityOver(const LeaseClaim& other) const {
-  return std::tuple(!is_voter, is_stalled, start_time, key) <
-         std::tuple(!other.is_voter, other.is_stalled, other.start_time, other.key);
+  return std::tuple(!is_voter, is_stalled, !is_repair, start_time, key) <
+         std::tuple(!other.is_voter, other.is_stalled, !other.is_repair, other.start_time,
+                    other.key);
 }
 
 LeaseBudget::Account::Account(LeaseBudget& budget, std::function<void()> wake)
@@ -81,6 +82,8 @@ Status LeaseBudget::Account::TryAdmit(LeaseClaim claim) {
   for (const Account* account : budget_.accounts_) {
     for (const LeaseClaim& other : account->usage_.claims) {
       if (other.is_stalled || (other.is_queued && !other.HasPriorityOver(claim))) continue;
+      // A migration can wait for the voter that this repair replaces.
+      if (claim.is_repair && !other.is_repair) continue;
       required_bytes += std::max(other.pinned_bytes, other.projected_bytes);
       if (other.key.is_checkpoint_lease) ++predecessor_count;
     }
@@ -116,10 +119,8 @@ void LeaseBudget::Account::LowerSpareReservation(uint64_t byte_count) {
 void LeaseBudget::Account::ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes) {
   const std::scoped_lock lock(budget_.mutex_);
   reserved_disk_bytes_ = reserved_bytes;
-  for (const Account* account : budget_.accounts_) {
-    reserved_bytes = std::max(reserved_bytes, account->reserved_disk_bytes_);
-  }
-  const uint64_t room_bytes = available_bytes - std::min(available_bytes, reserved_bytes);
+  const uint64_t room_bytes =
+      available_bytes - std::min(available_bytes, budget_.FindMaxDiskReserve());
   budget_.disk_limit_bytes_ = room_bytes / 100 * kLeasedDiskPercent;
   budget_.UpdateLimit();
 }
@@ -149,6 +150,11 @@ uint64_t LeaseBudget::GetRevocableBytes() const {
 uint64_t LeaseBudget::GetLimitBytes() const {
   const std::scoped_lock lock(mutex_);
   return limit_bytes_;
+}
+
+uint64_t LeaseBudget::GetReservedDiskBytes() const {
+  const std::scoped_lock lock(mutex_);
+  return FindMaxDiskReserve();
 }
 
 std::string LeaseBudget::DescribeLimit() const {
@@ -208,6 +214,14 @@ Status LeaseBudget::ReserveStagingBytes(uint64_t byte_count, uint64_t available_
 void LeaseBudget::ReleaseStagingBytes(uint64_t byte_count) {
   const std::scoped_lock lock(mutex_);
   staging_bytes_ -= byte_count;
+}
+
+uint64_t LeaseBudget::FindMaxDiskReserve() const {
+  uint64_t reserved_bytes = 0;
+  for (const Account* account : accounts_) {
+    reserved_bytes = std::max(reserved_bytes, account->reserved_disk_bytes_);
+  }
+  return reserved_bytes;
 }
 
 uint64_t LeaseBudget::SumOpenCharges() const {

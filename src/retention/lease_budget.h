@@ -39,7 +39,7 @@ struct LeaseKey {
 
 // What the budget knows of one lease, or of one request that waits for admission.
 struct LeaseClaim {
-  // Voters come first, then leases that make progress, then older leases.
+  // Voters come first, then leases that make progress, then repairs, then older leases.
   bool HasPriorityOver(const LeaseClaim& other) const;
 
   LeaseKey key;
@@ -49,6 +49,7 @@ struct LeaseClaim {
   UnixMillis start_time = 0;  // Of the holder's first attempt.
   uint64_t pinned_bytes = 0;  // Without the bytes that a lease of higher priority pins too.
   uint64_t projected_bytes = 0;
+  bool is_repair = false;  // A member's log lease, or the sync of a shard that lacks a voter.
 };
 
 struct LeaseUsage {
@@ -82,7 +83,7 @@ class LeaseBudget {
     std::optional<LeaseKey> FindVictim() const;
     // Adds `claim` to this account. Fails with kLimitExceeded, and adds it as queued, if its
     // projected bytes do not fit beside those of running transfers and older requests. A request
-    // that has neither ahead of it is always admitted.
+    // that has neither ahead of it is always admitted. A repair waits only for other repairs.
     Status TryAdmit(LeaseClaim claim);
     // Returns how much of `byte_count` the copy may keep as extra spare log segments: what the
     // node's leases and other copies leave of half the cap. It never lowers the reservation.
@@ -120,6 +121,8 @@ class LeaseBudget {
   uint64_t GetRevocableBytes() const;
   // The cap, or less if the disk has no room for it.
   uint64_t GetLimitBytes() const;
+  // The largest disk reserve that an open copy has reported.
+  uint64_t GetReservedDiskBytes() const;
   // Names the current limit and its cause, for messages.
   std::string DescribeLimit() const;
   // Leases that expired or were revoked for the limit.
@@ -150,6 +153,7 @@ class LeaseBudget {
   void UpdateLimit();
   std::string FormatLimit() const;
   void WakeAccountsWithSpace() const;
+  uint64_t FindMaxDiskReserve() const;
   uint64_t SumOpenCharges() const;
   uint64_t SumCharges() const;
   uint64_t SumChargesAndReservations() const;

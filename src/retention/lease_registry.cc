@@ -130,14 +130,14 @@ Task<Status> LeaseRegistry::Publish(Checkpoint next, std::function<Task<Status>(
   co_return {};
 }
 
-Task<Result<CheckpointLease>> LeaseRegistry::AcquireCheckpointLease(
-    CheckpointLeaseRequest request) {
+Task<Result<CheckpointLease>> LeaseRegistry::AcquireCheckpointLease(CheckpointLeaseRequest request,
+                                                                    bool is_repair) {
   Semaphore::Permit permit = co_await publication_mutex_.Acquire();
   CO_RETURN_IF_ERROR(maintenance_status_);
   account_.TryCharge(ComputeUsage());
-  CO_ASSIGN_OR_RETURN(
-      CheckpointLease lease,
-      leases_.Acquire(request, current_.checkpoint, file_churn_bytes_, log_churn_bytes_, account_));
+  CO_ASSIGN_OR_RETURN(CheckpointLease lease,
+                      leases_.Acquire(request, is_repair, current_.checkpoint, file_churn_bytes_,
+                                      log_churn_bytes_, account_));
   HoldLeasedData(lease.checkpoint());
   permit.reset();
   runtime_.ReachProbe("lease.pinned");
@@ -203,6 +203,8 @@ ObsoleteData LeaseRegistry::FindObsoleteData() const {
   for (const auto& [id, file] : held_files_) {
     if (!current_.files.contains(id) || (next_ && !next_->files.contains(id))) {
       obsolete.file_bytes.emplace(id, GetDiskBytes(file));
+    } else if (const uint64_t deferred_bytes = file->data_file()->deferred_bytes()) {
+      obsolete.file_bytes.emplace(id, deferred_bytes);
     }
   }
   return obsolete;

@@ -6,6 +6,8 @@
 //   - Publishing a checkpoint is the only step that raises the bytes that only leases keep alive,
 //     and it is checked against the cap beforehand. Those bytes stay charged until they are
 //     deleted.
+//   - Garbage that compaction leaves in leased files is charged too, at each publication and once a
+//     second.
 //
 // On a full disk the table is removed instead of replaced. Leases then keep working, but a restart
 // before the next successful write ends them.
@@ -44,7 +46,9 @@ class LeaseRegistry {
   // lease is durable. Fails with kUnavailable if its cut is below request.minimum_cut, and with
   // kLimitExceeded, naming the cap that it needs, while admission queues the request. A queued
   // holder repeats the request within LeaseTimeouts::stall to keep younger requests waiting.
-  Task<Result<CheckpointLease>> AcquireCheckpointLease(CheckpointLeaseRequest request);
+  // For `is_repair`, see LeaseClaim.
+  Task<Result<CheckpointLease>> AcquireCheckpointLease(CheckpointLeaseRequest request,
+                                                       bool is_repair = false);
   // Pins the current checkpoint for a reader in this process. It is not stored, and ranks as a
   // stalled lease: it delays no transfer and is revoked first. Requires that no Publish runs.
   CheckpointLease AcquireLocalLease(std::string holder);

@@ -8,6 +8,7 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kHistoryExpiry = 10min;
+constexpr uint64_t kMaxRepeatedRevocationCount = 3;
 
 bool CanResume(const StoredCheckpointLease& lease, const CheckpointLeaseRequest& request) {
   const LogAddress cut = lease.checkpoint.cut_address;
@@ -17,7 +18,9 @@ bool CanResume(const StoredCheckpointLease& lease, const CheckpointLeaseRequest&
 
 uint64_t CountDiskBytes(const FileSet& files) {
   uint64_t disk_bytes = 0;
-  for (const FileSetEntry& entry : files) disk_bytes += entry.file->data_file()->file().size();
+  for (const FileSetEntry& entry : files) {
+    if (entry.file) disk_bytes += entry.file->data_file()->file().size();
+  }
   return disk_bytes;
 }
 
@@ -43,10 +46,13 @@ LeaseSet::~LeaseSet() {
   for (const auto& [id, lease] : checkpoint_leases_) Invalidate(*lease, "is on a closed copy");
 }
 
-Result<CheckpointLease> LeaseSet::Acquire(const CheckpointLeaseRequest& request,
+Result<CheckpointLease> LeaseSet::Acquire(const CheckpointLeaseRequest& request, bool is_repair,
                                           const Checkpoint& current, uint64_t file_churn_bytes,
                                           uint64_t log_churn_bytes, LeaseBudget::Account& account) {
+  if (request.pins_log && !histories_.contains(request.id)) InheritHistory(request);
   RequestHistory& history = UpdateHistory(request.id);
+  history.holder = request.holder;
+  history.migrated_slots = request.pins_log ? request.slots : SlotSet();
   if (request.holder_incarnation == history.holder_incarnation &&
       request.attempt < history.attempt) {
     return MakeError(ErrorCode::kConflict, "attempt {} of lease {:016x} arrived after attempt {}",
@@ -58,6 +64,7 @@ Result<CheckpointLease> LeaseSet::Acquire(const CheckpointLeaseRequest& request,
   const auto existing = checkpoint_leases_.find(request.id);
   if (existing != checkpoint_leases_.end() && CanResume(existing->second->stored, request)) {
     runtime_.ReachProbe("lease.resumed");
+    existing->second->is_repair = is_repair;
     return CheckpointLease(existing->second);
   }
   if (current.cut_address < request.minimum_cut) {
@@ -77,7 +84,8 @@ Result<CheckpointLease> LeaseSet::Acquire(const CheckpointLeaseRequest& request,
   const LeaseClaim claim{.key = {true, request.id.value},
                          .is_queued = true,
                          .start_time = history.start_time,
-                         .projected_bytes = std::max(churn_bytes, history.minimum_projected_bytes)};
+                         .projected_bytes = std::max(churn_bytes, history.minimum_projected_bytes),
+                         .is_repair = is_repair};
   if (const Status admitted = account.TryAdmit(claim); !admitted) {
     history.queued_claim = claim;
     runtime_.ReachProbe("lease.queued");
@@ -96,7 +104,22 @@ Result<CheckpointLease> LeaseSet::Acquire(const CheckpointLeaseRequest& request,
       .projected_bytes = claim.projected_bytes,
       .log_address = request.pins_log ? current.cut_address : kNoLeasedAddress,
       .checkpoint = DescribeCheckpoint(checkpoint)};
-  return CheckpointLease(Insert(std::move(stored), std::move(checkpoint)));
+  const auto state = Insert(std::move(stored), std::move(checkpoint));
+  state->is_repair = is_repair;
+  return CheckpointLease(state);
+}
+
+void LeaseSet::InheritHistory(const CheckpointLeaseRequest& request) {
+  const auto previous = std::ranges::find_if(histories_, [&](const auto& entry) {
+    return entry.second.holder == request.holder && !checkpoint_leases_.contains(entry.first) &&
+           !(entry.second.migrated_slots & request.slots).empty();
+  });
+  if (previous == histories_.end()) return;
+  RequestHistory& history = histories_[request.id] = previous->second;
+  history.attempt = 0;
+  history.end_message.clear();
+  previous->second.migrated_slots = {};
+  previous->second.queued_claim.reset();
 }
 
 std::shared_ptr<CheckpointLeaseState> LeaseSet::Insert(StoredCheckpointLease stored,
@@ -108,7 +131,8 @@ std::shared_ptr<CheckpointLeaseState> LeaseSet::Insert(StoredCheckpointLease sto
                                   .stored = std::move(stored),
                                   .checkpoint = std::move(checkpoint),
                                   .progress_time = runtime_.Now(),
-                                  .invalidated = Notifier(runtime_)});
+                                  .invalidated = Notifier(runtime_),
+                                  .creation_time = runtime_.Now()});
 }
 
 Status LeaseSet::ReleaseFile(CheckpointLeaseState& lease, size_t file_index) {
@@ -139,7 +163,9 @@ Status LeaseSet::AdvanceLog(LeaseId id, LogAddress address) {
 }
 
 void LeaseSet::Release(LeaseId id) {
-  if (checkpoint_leases_.contains(id)) EndCheckpointLease(id, "was released");
+  if (!checkpoint_leases_.contains(id)) return;
+  EndCheckpointLease(id, "was released");
+  histories_.at(id).migrated_slots = {};
 }
 
 void LeaseSet::CountPublication() {
@@ -210,14 +236,34 @@ void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
   if (!key.is_checkpoint_lease) {
     return RevokeLogLease(log_leases_.at(CopyId{key.id}), obsolete.cut, cause);
   }
-  if (checkpoint_leases_.at(LeaseId{key.id})->is_local) {
-    return EndCheckpointLease(LeaseId{key.id}, cause);
+  const CheckpointLeaseState& lease = *checkpoint_leases_.at(LeaseId{key.id});
+  for (const FileSetEntry& entry : lease.checkpoint.files) {
+    if (entry.file) entry.file->data_file()->EndDeferral();
   }
+  if (lease.is_local) return EndCheckpointLease(LeaseId{key.id}, cause);
   RequestHistory& history = UpdateHistory(LeaseId{key.id});
   history.minimum_projected_bytes = std::max(history.minimum_projected_bytes, pinned_bytes);
   // A transfer that does not fit even alone must not block the queue forever.
   if (!fits_alone) history.start_time = runtime_.GetUnixTime();
-  EndCheckpointLease(LeaseId{key.id}, cause);
+  EndCheckpointLease(LeaseId{key.id}, cause + RecordRemainingBytes(lease, pinned_bytes));
+}
+
+std::string LeaseSet::RecordRemainingBytes(const CheckpointLeaseState& lease,
+                                           uint64_t pinned_bytes) {
+  RequestHistory& history = UpdateHistory(lease.stored.id);
+  const uint64_t remaining_bytes = CountDiskBytes(lease.checkpoint.files);
+  if (remaining_bytes < history.min_remaining_bytes / 10 * 9) {
+    history.min_remaining_bytes = remaining_bytes;
+    history.repeated_revocation_count = 0;
+  }
+  if (++history.repeated_revocation_count < kMaxRepeatedRevocationCount) return {};
+  const double seconds = ToFractionalSeconds(runtime_.Now() - lease.creation_time + 1ms);
+  return fmt::format(
+      ". The transfer cannot finish at this write rate: {} revocations in a row have undone its "
+      "progress. It needs fewer writes, a lease-cap of about {} bytes, or a transfer rate of about "
+      "{:.0f} bytes/s",
+      history.repeated_revocation_count, pinned_bytes + remaining_bytes,
+      static_cast<double>(pinned_bytes + remaining_bytes) / seconds);
 }
 
 void LeaseSet::RevokeAll() {
@@ -265,13 +311,15 @@ std::vector<LeaseClaim> LeaseSet::BuildClaims(const ObsoleteData& obsolete) cons
     claims.push_back({.key = {true, id.value},
                       .is_stalled = lease->is_local || lease->progress_time <= stall_time,
                       .start_time = lease->stored.start_time,
-                      .projected_bytes = lease->stored.projected_bytes});
+                      .projected_bytes = lease->stored.projected_bytes,
+                      .is_repair = lease->is_repair});
   }
   for (const auto& [member, state] : log_leases_) {
     claims.push_back({.key = {false, member.value},
                       .is_voter = state.lease.is_voter,
                       .is_stalled = state.progress_time <= stall_time,
-                      .start_time = state.start_time});
+                      .start_time = state.start_time,
+                      .is_repair = true});
   }
   for (const auto& [id, history] : histories_) {
     if (history.queued_claim && history.update_time > stall_time) {

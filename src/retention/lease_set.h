@@ -43,13 +43,16 @@ struct CheckpointLeaseState {
   uint64_t generation = 0;  // Of the only valid handle.
   uint64_t published_checkpoint_count = 0;
   bool is_local = false;  // See LeaseRegistry::AcquireLocalLease.
+  bool is_repair = false;
+  MonotonicTime creation_time;
   std::string end_message;
 };
 
 // What a copy would delete if it had no leases.
 struct ObsoleteData {
-  LogAddress cut;                                    // The log before this address.
-  absl::flat_hash_map<FileId, uint64_t> file_bytes;  // These files, with their sizes.
+  LogAddress cut;  // The log before this address.
+  // These files, with their sizes. For a file that is still current: DataFile::deferred_bytes.
+  absl::flat_hash_map<FileId, uint64_t> file_bytes;
 };
 
 class LeaseSet {
@@ -63,9 +66,9 @@ class LeaseSet {
 
   // Resumes the lease request.id, or creates it on `current` if `account` admits it. A publication
   // is expected to make `file_churn_bytes` of files and `log_churn_bytes` of log obsolete.
-  Result<CheckpointLease> Acquire(const CheckpointLeaseRequest& request, const Checkpoint& current,
-                                  uint64_t file_churn_bytes, uint64_t log_churn_bytes,
-                                  LeaseBudget::Account& account);
+  Result<CheckpointLease> Acquire(const CheckpointLeaseRequest& request, bool is_repair,
+                                  const Checkpoint& current, uint64_t file_churn_bytes,
+                                  uint64_t log_churn_bytes, LeaseBudget::Account& account);
   std::shared_ptr<CheckpointLeaseState> Insert(StoredCheckpointLease stored, Checkpoint checkpoint);
   void RecordProgress(CheckpointLeaseState& lease) { lease.progress_time = runtime_.Now(); }
   Status ReleaseFile(CheckpointLeaseState& lease, size_t file_index);
@@ -110,9 +113,19 @@ class LeaseSet {
     uint64_t minimum_projected_bytes = 0;
     std::optional<LeaseClaim> queued_claim;
     std::string end_message;
+    // Of an unfinished migration, each of whose attempts has another id. Otherwise no slots.
+    std::string holder;
+    SlotSet migrated_slots;
+    // The fewest bytes that were left to transfer at a revocation, and the revocations since then.
+    uint64_t min_remaining_bytes = UINT64_MAX;
+    uint64_t repeated_revocation_count = 0;
   };
 
   RequestHistory& UpdateHistory(LeaseId id);
+  // Gives the first request of a migration's attempt the history of the previous attempt.
+  void InheritHistory(const CheckpointLeaseRequest& request);
+  // Returns what the transfer needs, if revocations keep undoing its progress, or an empty string.
+  std::string RecordRemainingBytes(const CheckpointLeaseState& lease, uint64_t pinned_bytes);
   void EndCheckpointLease(LeaseId id, std::string_view cause);
   void RevokeLogLease(LogLeaseState& state, LogAddress cut, std::string_view cause);
   LogAddress GetPinnedAddress(const LogLeaseState& state) const;

@@ -20,6 +20,9 @@ constexpr uint64_t kReservedSizeDivisor = 8;
 constexpr uint64_t kUnflushedLogDivisor = 32;
 // Below this multiple of the reserve, a copy frees what it can, well before writes are refused.
 constexpr uint64_t kLowSpaceFactor = 4;
+// A seeding copy gives up its log below this percentage of the reserve. It exceeds the 125 at which
+// a node's `disk-full` mark clears.
+constexpr uint64_t kMinSeedingSpacePercent = 150;
 
 }  // namespace
 
@@ -68,6 +71,17 @@ uint64_t DiskMonitor::ComputeReserve() const {
          (end - std::min(end, core_.leases->current_checkpoint().cut_address));
 }
 
+bool DiskMonitor::IsSeedingLogTooLarge() const {
+  const RecordLog& log = *core_.log;
+  // A complete copy keeps this much log too.
+  if (log.CountBytesBefore(log.end().address) <
+      kReservedSegmentCount * core_.options.segment_size_bytes) {
+    return false;
+  }
+  return short_log_origin_ == log.first_address() ||
+         free_bytes_ + revocable_bytes_ < node_reserved_bytes_ / 100 * kMinSeedingSpacePercent;
+}
+
 uint64_t DiskMonitor::CountUnflushedBytes() const {
   const LogAddress cut = core_.leases->current_checkpoint().cut_address;
   return core_.IsReadable() ? core_.applied.address - std::min(cut, core_.applied.address) : 0;
@@ -113,6 +127,7 @@ Task<> DiskMonitor::MeasureFreeSpace() {
     // A quota or a lack of inodes fails allocations although blocks are free.
     core_.leases->ReportDiskSpace((HasFailedAllocation() ? 0 : free_bytes_) + revocable_bytes_,
                                   reserved_bytes_);
+    node_reserved_bytes_ = budget.GetReservedDiskBytes();
   } else {
     core_.ReportIfFatal(free_bytes.error());
   }

@@ -30,6 +30,12 @@ class DiskMonitor {
   uint64_t CountUnflushedBytes() const;
   uint64_t GetUnflushedLimit() const;
 
+  // True if the log of a seeding copy is large and leaves the node's reserve or the download too
+  // little space.
+  bool IsSeedingLogTooLarge() const;
+  // The download lacked space. It counts until the log is replaced.
+  void ReportDownloadSpaceShortage() { short_log_origin_ = core_.log->first_address(); }
+
   // True while the reserve is in use but revoking leases may restore it. Writes wait meanwhile.
   bool IsReclaiming() const { return IsSpaceExhausted() && CanReclaim(); }
   // True while the reserve is in use and no lease is left to revoke.
@@ -70,10 +76,12 @@ class DiskMonitor {
   uint64_t free_bytes_ = 0;
   uint64_t revocable_bytes_ = 0;  // On any copy of the node.
   uint64_t reserved_bytes_ = 0;
+  uint64_t node_reserved_bytes_ = 0;  // The largest reserve of any copy on the node.
   LogAddress measured_end_;
   bool was_exhausted_ = false;
   MonotonicTime last_write_time_;
   std::optional<Reclamation> reclamation_;
+  std::optional<LogAddress> short_log_origin_;  // At the last ReportDownloadSpaceShortage.
 };
 
 }  // namespace pinkv

@@ -90,6 +90,9 @@ class Store : private RetainedLog {
   // context().files. Fails with kConflict unless the durable log contains its cut. Appends and
   // commits may continue meanwhile. Raises commit_address() to the cut.
   Task<Status> InstallCheckpoint(Checkpoint checkpoint);
+  // See DiskMonitor.
+  bool IsSeedingLogTooLarge() const { return resources_.disk().IsSeedingLogTooLarge(); }
+  void ReportDownloadSpaceShortage() { resources_.disk().ReportDownloadSpaceShortage(); }
 
   // ---- Log
 
@@ -196,8 +199,8 @@ class Store : private RetainedLog {
   // lacks disk space. Returns false if it had to wait.
   Task<bool> PrepareDigest();
   // The digest ordered by the ShardChange that ends at `address`. Waits for the computation. Fails
-  // with kNotFound if this copy was seeded or restarted at that point, with kNoSpace if its disk was
-  // full, and with kAborted if it was writing another checkpoint or the lease cap is too low.
+  // with kNotFound if this copy was seeded or restarted at that point, with kNoSpace if its disk
+  // was full, and with kAborted if it was writing another checkpoint or the lease cap is too low.
   Task<Result<ContentDigest>> GetDigest(LogAddress address);
 
   // Durably retains another shard's files, already in context().files, for an import record. They

@@ -153,7 +153,7 @@ std::shared_ptr<DownloadState> MakeCompletedState(Executor& executor, const Chec
 }  // namespace
 
 Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
-    TransferStore& store, CheckpointLeaseRequest request,
+    TransferStore& store, CheckpointLeaseRequest request, bool is_repair,
     std::function<void(const Error&)> on_queued) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await store.WaitForCheckpoint(request.minimum_cut));
@@ -164,7 +164,8 @@ Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
       CO_RETURN_IF_ERROR(co_await repair->WaitUntilIntact(files));
       continue;
     }
-    Result<CheckpointLease> lease = co_await store.leases().AcquireCheckpointLease(request);
+    Result<CheckpointLease> lease =
+        co_await store.leases().AcquireCheckpointLease(request, is_repair);
     if (lease) {
       // The acquisition may have waited for the empty checkpoint of a copy that began seeding.
       const Status is_complete = co_await store.WaitForCheckpoint(LogAddress{});

@@ -31,7 +31,7 @@ class FileSource {
 
 // Waits for a suitable checkpoint and for admission. Calls `on_queued` with each refusal.
 Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
-    TransferStore& store, CheckpointLeaseRequest request,
+    TransferStore& store, CheckpointLeaseRequest request, bool is_repair,
     std::function<void(const Error&)> on_queued);
 
 // Fails with kNotFound if the copy neither has the import nor is obtaining it from its origin.

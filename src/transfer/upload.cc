@@ -105,6 +105,7 @@ class Upload {
       return OpenImportSource(store_, downloads_, *import);
     }
     return OpenCheckpointSource(store_, std::get<CheckpointRequest>(request_.subject).lease,
+                                request_.work_class == WorkClass::kRepair,
                                 [this](const Error& refusal) {
                                   queue_reason_ = refusal.message;
                                   SendHeartbeat();

@@ -1,0 +1,138 @@
+// Syncs and migrations at the limits of the lease cap and of the receiver's disk.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/scenarios/scenario.h"
+#include "unit/retention/test_copy.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kValueBytes = 16 * kKiB;
+constexpr uint64_t kKeyCount = 256;
+constexpr uint64_t kDataBytes = kKeyCount * kValueBytes;
+
+// The scenario's slot has kDataBytes, whose transfer takes 20 s.
+class SlowTransfer : public Scenario {
+ public:
+  SlowTransfer(std::string_view name, ClusterOptions options) : Scenario(name, LimitRate(options)) {
+    for (uint64_t index = 0; index < kKeyCount; ++index) WriteValue(index);
+    RunFor(3s);
+  }
+
+  void WriteValue(uint64_t index) {
+    CallPrimary(
+        {"SET", MakeKey(std::to_string(index)), MakeRandomBytes(++write_count_, kValueBytes)});
+  }
+
+  // Overwrites random keys among the first `key_count` at 800 KiB/s. Returns false after a minute.
+  bool OverwriteUntil(uint64_t key_count, const std::function<bool()>& condition) {
+    for (const Duration deadline = GetElapsedTime() + 1min; GetElapsedTime() < deadline;) {
+      if (condition()) return true;
+      WriteValue(random().DrawBelow(key_count));
+      RunFor(20ms);
+    }
+    return false;
+  }
+
+  OperationRecord FindOperation(OperationType type) {
+    for (const auto& [id, operation] : GetView().operations) {
+      if (operation.record.type == type) return operation.record;
+    }
+    return {};
+  }
+
+  void ReplaceReplica() {
+    SubmitAdminCommand({"replace-node", FindReplicaNode().name(), FindSpareNode().name()});
+  }
+
+ private:
+  static ClusterOptions LimitRate(ClusterOptions options) {
+    options.node.min_transfer_bytes_per_second = kDataBytes / 20;
+    options.node.max_transfer_bytes_per_second = kDataBytes / 20;
+    return options;
+  }
+
+  uint64_t write_count_ = 0;
+};
+
+ClusterOptions MakeSmallCapOptions() {
+  ClusterOptions options{.shard_count = 1};
+  options.node.lease_cap_bytes = kDataBytes / 8;
+  return options;
+}
+
+TEST(SyncLimitsScenario, LogOfASlowSyncDoesNotFillTheReceiverDisk) {
+  SlowTransfer scenario("slow sync to a small disk", {.shard_count = 1});
+  SimulatedNode& receiver = scenario.FindSpareNode();
+  receiver.disk().options().capacity_bytes = 3 * kDataBytes;
+  scenario.ReplaceReplica();
+  bool was_disk_full = false;
+  EXPECT_TRUE(scenario.OverwriteUntil(/*key_count=*/2, [&] {
+    was_disk_full |= scenario.GetView().HasNodeFlag(receiver.name(), &NodeRecord::is_disk_full);
+    return scenario.FindOperation(OperationType::kSync).IsFinished();
+  }));
+  EXPECT_FALSE(was_disk_full);
+  EXPECT_GT(scenario.GetProbeCount("sync.begin_seeding"), 1);
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(SyncLimitsScenario, GarbageInLeasedFilesCountsAgainstTheCap) {
+  ClusterOptions options = MakeSmallCapOptions();
+  SlowTransfer scenario("overwrites during a slow sync", options);
+  scenario.ReplaceReplica();
+  scenario.RunFor(1s);
+  SimulatedNode& source =
+      scenario.GetNode(scenario.FindOperation(OperationType::kSync).source_node);
+  SimulatedNode& primary = scenario.GetPrimaryNode(ShardId{0});
+  ASSERT_NE(&source, &primary);
+  std::map<SimulatedNode*, uint64_t> max_checkpoint_bytes;
+  scenario.OverwriteUntil(kKeyCount, [&] {
+    for (SimulatedNode* node : {&source, &primary}) {
+      uint64_t byte_count = 0;
+      Store& store = node->FindCopy(ShardId{0})->store;
+      for (const FileSetEntry& entry : store.leases().current_checkpoint().files) {
+        byte_count += CountLiveBytes(entry);
+      }
+      max_checkpoint_bytes[node] = std::max(max_checkpoint_bytes[node], byte_count);
+    }
+    return false;
+  });
+  // The checkpoint whose publication revokes the lease still has the garbage of its own flush.
+  const uint64_t flush_bytes = 4 * options.node.segment_size_bytes;
+  EXPECT_LE(max_checkpoint_bytes[&source],
+            max_checkpoint_bytes[&primary] + options.node.lease_cap_bytes + flush_bytes);
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(SyncLimitsScenario, SyncThatWritesOutrunReportsWhatItNeeds) {
+  SlowTransfer scenario("writes that outrun a sync", MakeSmallCapOptions());
+  scenario.ReplaceReplica();
+  const auto get_detail = [&] { return scenario.FindOperation(OperationType::kSync).detail; };
+  ASSERT_TRUE(
+      scenario.OverwriteUntil(kKeyCount, [&] { return get_detail().contains("cannot finish"); }));
+  EXPECT_THAT(get_detail(), testing::AllOf(HasSubstr("a lease-cap of about"),
+                                           HasSubstr("a transfer rate of about")));
+  EXPECT_FALSE(scenario.OverwriteUntil(kKeyCount, [&] { return get_detail().empty(); }));
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(SyncLimitsScenario, ExporterThatDefersItsLogSendsTheWholeTail) {
+  SlowTransfer scenario("exporter that defers its log", {.node_count = 6});
+  scenario.RequestMigration();
+  scenario.RunUntilProbe("transfer.offered", [](auto&) {});
+  scenario.RunFor(1s);
+  const std::string exporter = scenario.FindOperation(OperationType::kMigration).source_node;
+  scenario.GetNode(exporter).FindCopy(scenario.source_shard())->store.DeferApply();
+  ASSERT_TRUE(scenario.OverwriteUntil(/*key_count=*/2, [&] {
+    return scenario.FindOperation(OperationType::kMigration).bytes_done > kDataBytes / 4;
+  }));
+  scenario.WaitUntilSettled();
+  EXPECT_EQ(scenario.FindOperation(OperationType::kMigration).attempt, 1);
+  scenario.HealAndCheckConvergence();
+}
+
+}  // namespace
+}  // namespace pinkv
