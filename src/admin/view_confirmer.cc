@@ -186,6 +186,13 @@ bool ViewConfirmer::IsRecent(const std::optional<MonotonicTime>& time, Duration 
 }
 
 Task<Status> ConfirmClientView(NodeLoop& loop) {
+  // Until the first listing, the view looks like that of a cluster without slots.
+  const MonotonicTime deadline = loop.runtime.Now() + kEtcdWaitTime;
+  while (loop.client_cluster.view()->revision == 0) {
+    if (co_await loop.client_cluster.changed().Wait(deadline)) continue;
+    co_return MakeError(ErrorCode::kUnavailable, "CLUSTERDOWN Node {} has not read etcd yet",
+                        loop.node.options.name);
+  }
   // Version 0.2 does not answer `PINKV VIEW`.
   if (loop.runtime.Now() < loop.next_view_confirmation_time || !loop.cluster.view()->cluster ||
       !loop.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {

@@ -95,6 +95,10 @@ size_t ReplyQueue::GetUnreadOutputLimit() const {
   return quota.used_bytes() < quota.limit_bytes() / 2 ? kMaxUnreadOutputBytes : kMaxUnchargedBytes;
 }
 
+bool ReplyQueue::MustSendBeforeExecuting() const {
+  return held_bytes() > 0 && GetUnreadOutputLimit() == kMaxUnchargedBytes;
+}
+
 Task<> ReplyQueue::WaitUntilEmpty() {
   while (reply_count() > 0) co_await WaitForSentReply();
 }
@@ -264,7 +268,9 @@ void ReplyQueue::DiscardSentReplies() {
     replies_.erase(replies_.begin(), replies_.begin() + count);
   }
   if (!replies_.empty()) return;
-  if (bytes_.capacity() > kMaxRetainedBytes) bytes_.shrink_to_fit();
+  const bool is_paused =
+      !output_reservation_.empty() && GetUnreadOutputLimit() == kMaxUnchargedBytes;
+  if (bytes_.capacity() > kMaxRetainedBytes || is_paused) bytes_.shrink_to_fit();
   if (replies_.capacity() * sizeof(HeldReply) > kMaxRetainedBytes) replies_.shrink_to_fit();
 }
 

@@ -72,7 +72,8 @@ class ReplyQueue {
 
   // While true, the connection executes no request.
   bool IsFull() const {
-    return reply_count() >= kMaxHeldReplyCount || held_bytes() >= kMaxHeldBytes;
+    return reply_count() >= kMaxHeldReplyCount || held_bytes() >= kMaxHeldBytes ||
+           (!output_reservation_.empty() && MustSendBeforeExecuting());
   }
   Task<> WaitForCapacity();
   size_t GetUnreadOutputLimit() const;
@@ -113,6 +114,8 @@ class ReplyQueue {
   static constexpr size_t kMaxHeldReplyCount = 8192;
   static constexpr size_t kMaxHeldBytes = kMiB;
 
+  // True if the connection holds replies while client memory is scarce.
+  bool MustSendBeforeExecuting() const;
   // Stops at a reply of more than kMaxHeldBytes, which SendLargeReply sends in parts.
   void SendPassedReplies();
   Task<Status> SendLargeReply(size_t size);

@@ -11,7 +11,7 @@ namespace pinkv {
 
 // Shared by the event loops of a process.
 struct DescriptorBudget {
-  // Reserves a part of `process_limit` for peers, etcd, log segments and state files.
+  // Reserves a part of `process_limit` for peers, etcd and state files.
   void SetProcessLimit(size_t process_limit) {
     constexpr size_t kMaxReservedCount = 2048;
     const size_t reserved_count = std::min(process_limit / 4, kMaxReservedCount);
@@ -21,18 +21,21 @@ struct DescriptorBudget {
   }
 
   // Data files open on demand, so clients may take the part of `limit` that no file uses, down to
-  // a quarter of it.
+  // half of it. The log grows into that half.
   bool CanAdmitClient() const {
-    return client_count + std::max<size_t>(open_count, limit / 4) < shared_limit;
+    return client_count + std::max<size_t>(open_count + segment_count, limit / 2) < shared_limit;
   }
-  bool IsSharedLimitReached() const { return open_count + client_count >= shared_limit; }
+  bool IsSharedLimitReached() const {
+    return open_count + segment_count + client_count >= shared_limit;
+  }
 
   // Immutable data files.
   std::atomic<size_t> limit = SIZE_MAX;
   std::atomic<size_t> open_count = 0;
   std::atomic<size_t> cache_count = 0;  // Of the DescriptorCaches that share it.
 
-  std::atomic<size_t> shared_limit = SIZE_MAX;  // For `open_count` plus `client_count`.
+  std::atomic<size_t> shared_limit = SIZE_MAX;  // For the sum of `open_count` and the next two.
+  std::atomic<size_t> segment_count = 0;        // Log segments, which stay open.
   std::atomic<size_t> client_count = 0;
 
   // The connections in every PendingConnections, which are part of the reserve.

@@ -59,7 +59,10 @@ FileRegistry::FileRegistry(Runtime& runtime, BackgroundScheduler& scheduler, std
       changed_(runtime),
       scope_(runtime) {}
 
-FileRegistry::~FileRegistry() { *self_ = nullptr; }
+FileRegistry::~FileRegistry() {
+  *self_ = nullptr;
+  runtime_.file_system().descriptor_budget()->segment_count -= segment_ids_.size();
+}
 
 Task<Result<std::unique_ptr<FileRegistry>>> FileRegistry::Open(Runtime& runtime,
                                                                BackgroundScheduler& scheduler,
@@ -255,13 +258,15 @@ FileRef FileRegistry::Register(FileId id, FileKind kind, std::unique_ptr<File> f
     owner.reset();  // The deleter itself lives as long as any weak_ptr.
   });
   entries_.emplace(id, Entry{std::move(owner), reference});
-  if (!IsSectionFile(kind)) segment_ids_.insert(id);
+  if (!IsSectionFile(kind) && segment_ids_.insert(id).second) {
+    ++runtime_.file_system().descriptor_budget()->segment_count;
+  }
   return reference;
 }
 
 void FileRegistry::Unregister(FileId id) {
   entries_.erase(id);
-  segment_ids_.erase(id);
+  runtime_.file_system().descriptor_budget()->segment_count -= segment_ids_.erase(id);
 }
 
 void FileRegistry::QueueForCollection(FileId id) {

@@ -1,9 +1,11 @@
-"""Nodes whose data files outnumber their descriptors."""
+"""Nodes whose data files or clients outnumber their descriptors."""
 
 import random
 import shlex
+import socket
+from contextlib import ExitStack
 
-from harness import Build
+from harness import Build, wait_until
 
 DESCRIPTOR_LIMIT = 200
 KEY_COUNT = 600
@@ -42,3 +44,23 @@ def test_node_serves_more_files_than_it_has_descriptors(start_cluster, tmp_path)
     wrong_keys = [key for key in values if client.execute_command("GET", key) != values[key]]
     assert wrong_keys == []
     cluster.run_admin_command("verify")
+
+
+def test_idle_clients_leave_descriptors_for_files_and_nodes(start_cluster, tmp_path):
+    cluster = start_cluster(shard_count=1, segment_size="64KiB")
+    cluster.build = create_limited_build(cluster.build, tmp_path)
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    with ExitStack() as resources:
+        client = resources.enter_context(cluster.create_client())
+        client.execute_command("SET", "key", "value")
+        primary = cluster.get_primary(0)
+        host, port = primary["address"].split(":")
+        for _ in range(DESCRIPTOR_LIMIT + 50):
+            resources.enter_context(socket.create_connection((host, int(port))))
+        wait_until(
+            lambda: "refuses new clients" in cluster.read_log(primary["node"]), "the condition"
+        )
+        for number in range(50):
+            assert client.execute_command("SET", f"{{key}}{number}", "v" * 32 * 1024) == "OK"
+        assert "Too many open files" not in cluster.read_log(primary["node"])

@@ -45,7 +45,7 @@ def fetch_health(port):
 
 def test_node_answers_and_exits_while_standard_error_is_blocked(build, tmp_path):
     read_descriptor, write_descriptor = os.pipe()
-    with open(read_descriptor, "rb"), open(write_descriptor, "wb", buffering=0) as pipe:
+    with os.fdopen(read_descriptor, "rb"), os.fdopen(write_descriptor, "wb", buffering=0) as pipe:
         pipe.write(b"\n" * fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ))
         with run_node(build, tmp_path, stderr=pipe) as (process, port):
             wait_until(lambda: "log_blocked" in fetch_health(port), "/health names the cause")

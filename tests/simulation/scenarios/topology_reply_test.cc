@@ -59,6 +59,21 @@ TEST(TopologyReplyScenario, NodeWithoutEtcdLearnsOfAFailoverFromOtherNodes) {
   EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", "INFO"}), HasSubstr("cluster_known_nodes:3"));
 }
 
+TEST(TopologyReplyScenario, NodeThatHasNotReadEtcdDescribesNoTopology) {
+  TopologyScenario scenario("starting seed");
+  SimulatedNode& seed = scenario.FindSpareNode();
+  seed.Crash();
+  scenario.metadata().SetAvailable(false);
+  seed.Start();
+  scenario.RunFor(1s);
+  for (const char* subcommand : {"SLOTS", "SHARDS", "NODES"}) {
+    EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", subcommand}), HasSubstr("CLUSTERDOWN"));
+  }
+  scenario.metadata().SetAvailable(true);
+  scenario.HealAndCheckConvergence();
+  EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", "NODES"}), HasSubstr(scenario.DescribePrimary()));
+}
+
 TEST(TopologyReplyScenario, NodeThatReachesNobodyDescribesNoTopology) {
   TopologyScenario scenario("isolated seed");
   SimulatedNode& node = scenario.GetPrimaryNode({0});

@@ -28,6 +28,19 @@ TEST_F(ClosingConnectionTest, UnreadRepliesStayChargedAfterQuit) {
   EXPECT_LT(GetChargedBytes(observer), kMiB);
 }
 
+TEST_F(ClosingConnectionTest, SmallUnreadRepliesStayWithinTheClientMemory) {
+  TestClient observer = Connect(GetPrimary());
+  ASSERT_EQ(observer.Call("SET b " + std::string(60'000, 'v')), "OK");
+  std::deque<TestClient> clients;
+  for (int count = 0; count < 200; ++count) {
+    clients.push_back(Connect(GetPrimary()));
+    for (int index = 0; index < 150; ++index) clients.back().Send("GET b");
+    simulation_.RunFor(50ms);
+  }
+  EXPECT_LT(GetChargedBytes(observer), kMinClientMemoryBytes);
+  for (int index = 0; index < 150; ++index) ASSERT_EQ(clients.back().Receive().size(), 60'000);
+}
+
 TEST_F(ClosingConnectionTest, HelloQuotesOnlyTheStartOfAnInvalidOption) {
   EXPECT_LT(Connect(GetPrimary()).Call("HELLO 3 " + std::string(16'000, 'x')).size(), 200);
 }
