@@ -13,15 +13,22 @@ namespace {
 constexpr uint32_t kBaselineFormatVersion = 1;
 // A member does not read its revision and its log index atomically. That never makes the surplus
 // of an unrestored etcd negative, because its log begins with entries without a revision.
-constexpr int64_t kSurplusTolerance = 8;
-// A member that is installing a snapshot from its leader reports a low surplus for a moment.
-constexpr int kReadingCount = 4;
-constexpr Duration kReadingInterval = 500ms;
+constexpr int64_t kSurplusTolerance = 64;
+constexpr int kMaxAttemptCount = 4;
+constexpr Duration kRetryDelay = 500ms;
 
 struct Baseline {
   uint32_t recovery_count = 0;
   uint64_t recovery_id = 0;
   int64_t min_surplus = 0;  // Negative only if etcd had been restored before.
+};
+
+// The surplus of a restored etcd grows again, for example with each `pinkv status`.
+constexpr int64_t kRestoreDetected = INT64_MAX;
+
+struct Reading {
+  ClusterRecord cluster;
+  int64_t surplus = 0;
 };
 
 Task<std::optional<Baseline>> ReadBaseline(StateFile& file) {
@@ -34,64 +41,66 @@ Task<std::optional<Baseline>> ReadBaseline(StateFile& file) {
   co_return std::nullopt;
 }
 
-// Returns the first reading of at least `expected`, or else the highest one.
-Task<Result<int64_t>> MeasureSurplus(Runtime& runtime, MetadataStore& metadata, int64_t expected) {
-  Result<int64_t> highest = co_await metadata.FetchLogSurplus();
-  for (int count = 1; count < kReadingCount; ++count) {
-    if (highest ? *highest >= expected
-                : highest.error().code == ErrorCode::kNotFound ||
-                      highest.error().message.contains("permission denied")) {
-      break;
+// The linearizable read waits for a member that is installing a snapshot from its leader, and would
+// report a low surplus meanwhile.
+Task<Result<Reading>> TryReadSurplus(MetadataStore& metadata) {
+  CO_ASSIGN_OR_RETURN(auto cluster, co_await FetchRecordOr(metadata, ClusterRecord{}));
+  CO_ASSIGN_OR_RETURN(const int64_t surplus, co_await metadata.FetchLogSurplus());
+  co_return Reading{std::move(cluster.record), surplus};
+}
+
+Task<Result<Reading>> ReadSurplus(Runtime& runtime, MetadataStore& metadata) {
+  for (int attempt = 1;; ++attempt) {
+    Result<Reading> reading = co_await TryReadSurplus(metadata);
+    if (reading || attempt == kMaxAttemptCount ||
+        reading.error().message.contains("permission denied")) {
+      co_return reading;
     }
-    co_await runtime.Sleep(kReadingInterval);
-    const Result<int64_t> surplus = co_await metadata.FetchLogSurplus();
-    if (!highest || (surplus && *surplus > *highest)) highest = surplus;
+    co_await runtime.Sleep(kRetryDelay);
   }
-  co_return highest;
+}
+
+Baseline MakeBaseline(const Reading& reading) {
+  const int64_t min_surplus = reading.surplus - kSurplusTolerance;
+  return {reading.cluster.recovery_count, reading.cluster.recovery_source.recovery_id,
+          reading.surplus >= 0 ? std::max<int64_t>(min_surplus, 0) : min_surplus};
 }
 
 }  // namespace
 
 Task<Status> CheckEtcdNotRestored(Runtime& runtime, MetadataStore& metadata,
                                   std::string data_directory, bool is_bound) {
-  Result<int64_t> surplus = co_await MeasureSurplus(runtime, metadata, INT64_MIN);
-  if (!surplus) {
-    if (surplus.error().code != ErrorCode::kNotFound) {
-      LogInfo("cannot check whether etcd was restored from a snapshot: {}", surplus.error());
-    }
+  if (const auto surplus = co_await metadata.FetchLogSurplus();
+      !surplus && surplus.error().code == ErrorCode::kNotFound) {
     co_return {};
   }
-  auto cluster = co_await FetchRecordOr(metadata, ClusterRecord{});
-  while (!cluster) {
-    LogWarning("cannot read the cluster record, retrying: {}", cluster.error());
-    co_await runtime.Sleep(kReadingInterval);
-    cluster = co_await FetchRecordOr(metadata, ClusterRecord{});
+  const Result<Reading> reading = co_await ReadSurplus(runtime, metadata);
+  if (!reading) {
+    LogInfo("cannot check whether etcd was restored from a snapshot: {}", reading.error());
+    co_return {};
   }
-  const Baseline current{cluster->record.recovery_count,
-                         cluster->record.recovery_source.recovery_id,
-                         *surplus >= 0 ? 0 : *surplus - kSurplusTolerance};
   StateFile file(runtime, std::move(data_directory), "etcd-baseline", kBaselineFormatVersion);
   const std::optional<Baseline> saved = co_await ReadBaseline(file);
+  Baseline baseline = MakeBaseline(*reading);
   // Version 0.3 erases the id when it rewrites the cluster record.
-  const bool is_new_recovery =
-      saved && (current.recovery_count > saved->recovery_count ||
-                (current.recovery_id != 0 && current.recovery_id != saved->recovery_id));
-  if (!is_bound || !saved || is_new_recovery) {
-    if (const Status status = co_await file.Write(Encode(current)); !status) {
-      LogWarning("cannot save the position of etcd's log: {}", status.error());
+  if (is_bound && saved && baseline.recovery_count <= saved->recovery_count &&
+      (baseline.recovery_id == 0 || baseline.recovery_id == saved->recovery_id)) {
+    baseline = {saved->recovery_count, saved->recovery_id,
+                std::max(baseline.min_surplus, saved->min_surplus)};
+    if (reading->surplus < saved->min_surplus &&
+        (co_await ReadSurplus(runtime, metadata)).value_or(*reading).surplus < saved->min_surplus) {
+      baseline.min_surplus = kRestoreDetected;
     }
-    co_return {};
   }
-  const int64_t expected = saved->min_surplus;
-  if (*surplus < expected) {
-    surplus = (co_await MeasureSurplus(runtime, metadata, expected)).value_or(*surplus);
+  if (const Status status = co_await file.Write(Encode(baseline)); !status) {
+    LogWarning("cannot save the position of etcd's log: {}", status.error());
   }
-  if (*surplus >= expected) co_return {};
-  co_return MakeError(ErrorCode::kInvalidArgument,
-                      "etcd has lost writes, or may have: it was restored from a snapshot, because "
-                      "its revision exceeds its log index by {}; stop all nodes and use `pinkv "
-                      "recover-etcd`",
-                      -*surplus);
+  if (baseline.min_surplus != kRestoreDetected) co_return {};
+  co_return MakeError(
+      ErrorCode::kInvalidArgument,
+      "etcd has lost writes, or may have: its log has restarted, so it was restored "
+      "from a snapshot; stop all nodes and use `pinkv recover-etcd`. If the original "
+      "etcd is back, delete the file etcd-baseline in the data directory instead");
 }
 
 }  // namespace pinkv

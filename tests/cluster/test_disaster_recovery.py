@@ -57,6 +57,18 @@ def export_all_nodes(cluster):
         )
 
 
+def run_refusing_node(cluster, name):
+    """Returns the error with which the node exits."""
+    with run_etcd_alone(cluster) as (url, _):
+        flags = ("--name", name, "--data-dir", cluster.directory / name, "--etcd", url)
+        limits = ("--threads", 1, "--memory", "128MiB")
+        result = cluster.build.run_pinkv(
+            "node", *flags, *limits, "--port", cluster.ports[0], check=False
+        )
+    assert result.returncode != 0
+    return result.stderr
+
+
 def recover_from_exports(cluster):
     with run_etcd_alone(cluster) as (url, run_etcdctl):
         assert run_etcdctl("del", "--prefix", "/pinkv/")
@@ -253,8 +265,7 @@ def test_node_without_copies_refuses_outdated_exports(start_cluster):
     )
     cluster.stop_cluster()
     recover_from_exports(cluster)
-    cluster.build.run_pinkv("local", "up", "--dir", cluster.directory, check=False)
-    wait_until(lambda: "outdated exports" in cluster.read_log(spare_node), "the spare node refuses")
+    assert "outdated exports" in run_refusing_node(cluster, spare_node)
 
 
 def test_nodes_refuse_a_restored_snapshot_that_is_newer_than_their_records(start_cluster):
@@ -272,11 +283,12 @@ def test_nodes_refuse_a_restored_snapshot_that_is_newer_than_their_records(start
     assert run_etcdctl(
         "snapshot", "restore", snapshot, *flags, f"--initial-advertise-peer-urls={peer_url}"
     )
-    assert cluster.build.run_pinkv(
-        "local", "up", "--dir", cluster.directory, check=False
-    ).returncode
-    for name in cluster.node_names:
-        wait_until(lambda name=name: "restored from a snapshot" in cluster.read_log(name), name)
+    assert "restored from a snapshot" in run_refusing_node(cluster, "n1")
+    # Entries without a revision make the restored log look old enough.
+    with run_etcd_alone(cluster):
+        for _ in range(60):
+            assert run_etcdctl("del", "absent")
+    assert "restored from a snapshot" in run_refusing_node(cluster, "n1")
 
     export_all_nodes(cluster)
     recover_from_exports(cluster)
