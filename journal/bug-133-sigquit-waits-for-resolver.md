@@ -1,9 +1,15 @@
 # Bug 133: sigquit waits for resolver
 
-Found by an independent tester (model), external contracts. Open; no fix has been tried.
+Found by an independent tester (model), external contracts.
 
 **How it shows.** SIGQUIT waits up to 19 s for the resolver.
 
-**Cause, from the tester's report.** Exiting waits for the thread that is resolving a name.
+**Cause.** Each event loop had a pool of resolver threads, whose destructor joined those that were in `getaddrinfo`.
 
-**Test.** `tests/known_bugs/cases/sigquit_waits_for_resolver.py`, an expected failure.
+**Fix.** Lookups run on one queue that is never destroyed, and touch no event loop. See [bug
+64](bug-064-first-name-server-down.md).
+
+**Test.** `HostCacheTest.DestructionDoesNotWaitForALookup`. The class is new, so the failure before the change is that
+of the tester's script.
+
+**Cost.** None.

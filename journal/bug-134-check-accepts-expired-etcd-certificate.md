@@ -1,9 +1,14 @@
 # Bug 134: check accepts expired etcd certificate
 
-Found by an independent tester (model), external contracts. Open; no fix has been tried.
+Found by an independent tester (model), external contracts.
 
 **How it shows.** `--check` accepts an expired etcd client certificate.
 
-**Cause, from the tester's report.** That certificate's validity is not checked.
+**Cause.** Only the reload checked the dates of the client certificate for etcd.
 
-**Test.** `tests/known_bugs/cases/check_accepts_expired_etcd_certificate.py`, an expected failure.
+**Fix.** The function that loads it checks them, so `--check`, the start of a node and the commands that use etcd refuse
+the same files as a reload.
+
+**Test.** `SettingsReloaderTest.TheConfigurationCheckRejectsAnExpiredEtcdCertificate`.
+
+**Cost.** A node no longer starts with such a certificate, even if etcd would not ask for it.

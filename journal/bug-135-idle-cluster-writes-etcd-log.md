@@ -1,9 +1,17 @@
 # Bug 135: idle cluster writes etcd log
 
-Found by an independent tester (model), external contracts. Open; no fix has been tried.
+Found by an independent tester (model), external contracts. Open until the change below has run against etcd 3.5.30.
 
 **How it shows.** Idle nodes append to the log of an authenticated etcd 3.5.
 
-**Cause, from the tester's report.** The health check falls back to a write transaction.
+**Cause.** Some releases of etcd show a member's status, and with it the alarms, only to root. The health check then
+sent a transaction instead, every 4 s, and each one is an entry in etcd's log.
 
-**Test.** `tests/known_bugs/cases/idle_cluster_writes_etcd_log.py`, an expected failure.
+**Fix.** After that denial it reads the alarms from `GET /health`, which needs no permission and appends nothing. The
+transaction remains for when that page fails too.
+
+**Test.** `EtcdLoginTest.ListsAlarmsWithoutPermissionForTheMemberStatus`, which failed before the change.
+It uses a scripted gateway whose replies follow etcd's source. No affected release was at hand for
+`tests/known_bugs/cases/idle_cluster_writes_etcd_log.py`. With `--enable-v2`, etcd answers `/health` through its log.
+
+**Cost.** Only the first alarm is named, without its member.

@@ -46,8 +46,9 @@ Raft entry.
 | A transaction with a false condition and a put | Alarms, an exceeded quota, a missing permission, a stalled disk | Yes, but no revision | By `status`, and after any failed transaction until one succeeds |
 
 Some releases of etcd 3.5 and 3.6 show the member status only to root
-([etcd#21663](https://github.com/etcd-io/etcd/issues/21663)). There, the transaction replaces it. That path has not
-been run against such a release. With 3.4.23, a test checks that the Raft index of an idle cluster stays constant.
+([etcd#21663](https://github.com/etcd-io/etcd/issues/21663)). There, `GET /health` replaces it: it needs no permission, and names the first
+alarm. If that fails too, the transaction is used. No connection is reused after 10 s, because a failover needs new ones
+([bug 65](bug-065-etcd-certificate-expiry-unreported.md)). With 3.4.23, a test checks that the Raft index of an idle cluster stays constant.
 
 ## The link between two replicas
 

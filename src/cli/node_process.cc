@@ -206,6 +206,8 @@ Status StartAndRunNode(const NodeFlags& flags) {
       .core_count = CountAvailableCores()};
   const size_t loop_count = thread_count == 1 ? 1 : std::max(thread_count, kMinLoopCount);
   ASSIGN_OR_RETURN(const auto loops, LoopPool::Create(loop_count, thread_count, loop_options));
+  // A failover may need a member that the node has not used yet.
+  for (const Endpoint& member : configuration.etcd_endpoints) PrefetchHostAddresses(member.host);
   Node node(options, loops->runtimes(), [&](Runtime& runtime) {
     // Otherwise the first member would serve the watches of all nodes.
     std::vector<Endpoint> endpoints = configuration.etcd_endpoints;

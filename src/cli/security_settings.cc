@@ -90,9 +90,19 @@ Status LoadCertificates(const SecuritySettings& settings, const std::string& adv
 
 Result<SharedTlsContext> LoadEtcdCertificates(const SecuritySettings& settings,
                                               SettingFiles& files) {
-  return TlsContext::Load(files, {.ca_file = settings.etcd_ca_file,
-                                  .certificate_file = settings.etcd_cert_file,
-                                  .key_file = settings.etcd_key_file});
+  ASSIGN_OR_RETURN(SharedTlsContext context,
+                   TlsContext::Load(files, {.ca_file = settings.etcd_ca_file,
+                                            .certificate_file = settings.etcd_cert_file,
+                                            .key_file = settings.etcd_key_file}));
+  // Only etcd has the authority of the client certificate, so only its dates can be checked.
+  const CertificateValidity first = context->ListValidities().front();
+  const UnixMillis now = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const bool is_early = now < first.start_time && !settings.etcd_cert_file.empty();
+  if (is_early || now >= first.expiry_time) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} {}", first.description,
+                     is_early ? "is not yet valid" : "has expired");
+  }
+  return context;
 }
 
 Status ReloadSecret(const SecuritySettings& settings, SecretSource source, Secret secret,
@@ -114,14 +124,6 @@ Status ReloadCertificates(const SecuritySettings& settings, const NodeOptions& n
 Status ReloadEtcdCertificates(const SecuritySettings& settings, const SharedTlsContext& context,
                               SettingFiles& files) {
   ASSIGN_OR_RETURN(const SharedTlsContext loaded, LoadEtcdCertificates(settings, files));
-  // Only etcd has the authority of the client certificate, so only its dates can be checked.
-  const CertificateValidity first = loaded->ListValidities().front();
-  const UnixMillis now = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  const bool is_early = now < first.start_time && !settings.etcd_cert_file.empty();
-  if (is_early || now >= first.expiry_time) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} {}", first.description,
-                     is_early ? "is not yet valid" : "has expired");
-  }
   context->ReplaceCertificates(*loaded);
   return {};
 }

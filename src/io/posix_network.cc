@@ -10,6 +10,8 @@
 #include <array>
 #include <cstring>
 
+#include "io/host_cache.h"
+
 namespace pinkv {
 
 struct SocketAddress {
@@ -29,18 +31,19 @@ struct SocketAddress {
 
 namespace {
 
-constexpr size_t kMaxResolverCount = 4;
 constexpr size_t kMaxAcceptsPerTurn = 16;
 constexpr Duration kAcceptErrorDelay = 10ms;
 
-// On success the result is not empty, and IPv4 addresses come first.
-Result<std::vector<SocketAddress>> ResolveEndpoint(const Endpoint& endpoint, int flags) {
+// On success the result is not empty, and IPv4 addresses come first. `missing_code` is the error
+// code for a name that does not exist.
+Result<std::vector<SocketAddress>> ResolveEndpoint(
+    const Endpoint& endpoint, int flags, ErrorCode missing_code = ErrorCode::kUnavailable) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   const std::string port = std::to_string(endpoint.port);
   if (const int error = getaddrinfo(endpoint.host.c_str(), port.c_str(), &hints, &list)) {
-    return MakeError(ErrorCode::kUnavailable, "resolve {:?}: {}", endpoint.host,
-                     gai_strerror(error));
+    return MakeError(error == EAI_NONAME ? missing_code : ErrorCode::kUnavailable,
+                     "resolve {:?}: {}", endpoint.host, gai_strerror(error));
   }
   std::vector<SocketAddress> addresses;
   for (const int family : {AF_INET, AF_INET6}) {
@@ -52,6 +55,30 @@ Result<std::vector<SocketAddress>> ResolveEndpoint(const Endpoint& endpoint, int
   }
   freeaddrinfo(list);
   return addresses;
+}
+
+Result<HostCache::Addresses> LookUpHost(const std::string& host) {
+  ASSIGN_OR_RETURN(const auto addresses, ResolveEndpoint({host, 0}, 0, ErrorCode::kNotFound));
+  HostCache::Addresses numeric_hosts;
+  for (const SocketAddress& address : addresses) numeric_hosts.push_back(address.ToEndpoint().host);
+  return numeric_hosts;
+}
+
+HostCache& GetHostCache() {
+  static HostCache cache(LookUpHost);
+  return cache;
+}
+
+Task<Result<std::vector<SocketAddress>>> ResolveWithCache(Executor& executor, Endpoint endpoint) {
+  if (auto addresses = ResolveEndpoint(endpoint, AI_NUMERICHOST)) co_return addresses;
+  CO_ASSIGN_OR_RETURN(const auto hosts,
+                      co_await GetHostCache().ResolveHost(executor, endpoint.host));
+  std::vector<SocketAddress> addresses;
+  for (const std::string& host : hosts) {
+    CO_ASSIGN_OR_RETURN(const auto parsed, ResolveEndpoint({host, endpoint.port}, AI_NUMERICHOST));
+    addresses.push_back(parsed.front());
+  }
+  co_return addresses;
 }
 
 // Sets errno on failure. Accepted sockets inherit the options from their listener.
@@ -97,6 +124,10 @@ Result<std::string> ResolveListenAddress(const std::string& host) {
   return addresses.front().ToEndpoint().host;
 }
 
+void PrefetchHostAddresses(const std::string& host) {
+  if (!ResolveEndpoint({host, 0}, AI_NUMERICHOST)) GetHostCache().PrefetchHost(host);
+}
+
 class PosixListener final : public Listener {
  public:
   PosixListener(PosixNetwork& network, FileDescriptor descriptor)
@@ -135,8 +166,7 @@ class PosixListener final : public Listener {
   size_t accept_count_ = 0;
 };
 
-PosixNetwork::PosixNetwork(Runtime& runtime)
-    : executor_(runtime), resolvers_(runtime, kMaxResolverCount) {}
+PosixNetwork::PosixNetwork(Runtime& runtime) : executor_(runtime) {}
 
 Result<std::unique_ptr<Listener>> PosixNetwork::Listen(const Endpoint& endpoint) {
   ASSIGN_OR_RETURN(const auto addresses, ResolveEndpoint(endpoint, 0));
@@ -153,13 +183,9 @@ Result<std::unique_ptr<Listener>> PosixNetwork::Listen(const Endpoint& endpoint)
 }
 
 Task<Result<std::unique_ptr<Socket>>> PosixNetwork::Connect(Endpoint endpoint) {
-  auto addresses = ResolveEndpoint(endpoint, AI_NUMERICHOST);
-  if (!addresses) {
-    addresses = co_await resolvers_.RunBlocking(std::bind_front(ResolveEndpoint, endpoint, 0));
-    if (!addresses) co_return std::unexpected(addresses.error());
-  }
+  CO_ASSIGN_OR_RETURN(const auto addresses, co_await ResolveWithCache(executor_, endpoint));
   int error = 0;
-  for (const SocketAddress& address : *addresses) {
+  for (const SocketAddress& address : addresses) {
     FileDescriptor descriptor = CreateSocket(address);
     error = descriptor.is_valid() ? co_await ConnectDescriptor(descriptor.get(), address) : errno;
     if (error == 0) co_return MakeSocket(std::move(descriptor), address.ToEndpoint());

@@ -4,7 +4,8 @@
 #include <memory>
 
 #include "io/posix.h"
-#include "io/worker_pool.h"
+#include "io/runtime.h"
+#include "io/synchronization.h"
 
 namespace pinkv {
 
@@ -15,6 +16,9 @@ std::unexpected<Error> MakeConnectionError(int error_number, const Endpoint& pee
 
 // The numeric address that Listen uses for `host`. It blocks.
 Result<std::string> ResolveListenAddress(const std::string& host);
+
+// Starts to resolve `host` in the background, for a later Connect of any event loop.
+void PrefetchHostAddresses(const std::string& host);
 
 class PosixNetwork : public Network {
  public:
@@ -40,7 +44,6 @@ class PosixNetwork : public Network {
   Task<int> ConnectDescriptor(int descriptor, const SocketAddress& address);
 
   Executor& executor_;
-  WorkerPool resolvers_;
 };
 
 }  // namespace pinkv

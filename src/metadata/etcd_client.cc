@@ -5,7 +5,6 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <array>
 #include <span>
 #include <utility>
 
@@ -18,20 +17,11 @@ namespace pinkv {
 namespace {
 
 constexpr size_t kMaxIdleConnections = 4;
-// A firewall may drop an idle connection silently, which would delay a failover by a timeout.
-constexpr Duration kMaxIdleTime = 30s;
+// A failover opens new connections, so health checks must too: an old one outlives the expiry of a
+// certificate. A firewall may also drop an idle one silently, which would cost a timeout.
+constexpr Duration kMaxConnectionAge = 10s;
 // With its default settings, etcd replaces a silent leader in 1 to 2 s.
 constexpr int kMaxProbeCount = 8;
-
-// The token has expired, or predates a change of the users or the enabling of authentication. The
-// status codes of these errors differ between versions of etcd. Version 3.4 reports a missing
-// permission for a watch with an expired token, and for a client certificate without a token.
-bool IsTokenRejected(const Error& error) {
-  return std::ranges::any_of(
-      std::array{"invalid auth token", "revision of auth store is old", "revision in header is old",
-                 "user name is empty", "permission denied"},
-      [&](const char* text) { return error.message.contains(text); });
-}
 
 // Each revision of etcd has an event, so a gap is a lost event or a write outside the prefix. A
 // later response with several revisions was read from the history, which a compaction may have cut
@@ -115,7 +105,22 @@ Task<Result<Response>> EtcdClient::FetchStatus(Result<Response> (*decode)(std::s
 
 // A member answers this from its memory, whereas /v3/maintenance/alarm appends to the Raft log.
 Task<Result<std::vector<std::string>>> EtcdClient::ListAlarms() {
-  return FetchStatus(DecodeStatusAlarms);
+  auto alarms = co_await FetchStatus(DecodeStatusAlarms);
+  if (!status_permission_) co_return co_await FetchHealthAlarms();
+  co_return alarms;
+}
+
+Task<Result<std::vector<std::string>>> EtcdClient::FetchHealthAlarms() {
+  CO_ASSIGN_OR_RETURN(const auto connection, co_await AcquireConnection());
+  connection->SendGet("/health");
+  const auto body = co_await WithTimeout(runtime_, timeouts_.request, connection->ReceiveBody());
+  if (body) co_return std::vector<std::string>();
+  for (const std::string_view alarm : {"NOSPACE", "CORRUPT"}) {
+    if (body.error().message.contains(fmt::format("ALARM {}", alarm))) {
+      co_return std::vector{fmt::format("alarm:{}", alarm)};
+    }
+  }
+  co_return std::unexpected(MakeEtcdError(connection->endpoint(), body.error()));
 }
 
 Task<Result<int64_t>> EtcdClient::FetchLogSurplus() { return FetchStatus(DecodeStatusLogSurplus); }
@@ -147,9 +152,10 @@ Task<Error> EtcdClient::Watch(std::string prefix, Revision revision,
 }
 
 Task<Result<std::unique_ptr<HttpConnection>>> EtcdClient::AcquireConnection() {
-  const bool is_expired = runtime_.Now() - last_response_time_ > kMaxIdleTime;
-  std::erase_if(idle_connections_,
-                [&](const auto& connection) { return is_expired || !connection->is_reusable(); });
+  std::erase_if(idle_connections_, [&](const auto& connection) {
+    return runtime_.Now() - connection->open_time() > kMaxConnectionAge ||
+           !connection->is_reusable();
+  });
   if (!idle_connections_.empty()) {
     auto connection = std::move(idle_connections_.back());
     idle_connections_.pop_back();
@@ -182,42 +188,17 @@ Task<Result<Response>> EtcdClient::ExchangeMessages(std::unique_ptr<HttpConnecti
   co_return response;
 }
 
-Task<Result<std::string>> EtcdClient::AcquireToken() {
-  if (credentials_.user.empty()) co_return "";
-  // Each authentication costs etcd a bcrypt hash, so concurrent requests share one.
-  const Semaphore::Permit permit = co_await authentication_mutex_.Acquire();
-  // etcd has one password per user, so during a rotation any line may be the valid one.
-  const std::vector<std::string> passwords = credentials_.password.RevealAllValues();
-  for (size_t attempt = 1, password_index = 0; !token_;) {
-    const std::string request =
-        EncodeAuthenticationRequest(credentials_.user, passwords.at(password_index));
-    CO_ASSIGN_OR_RETURN(auto connection, co_await AcquireConnection());
-    auto token = co_await ExchangeMessages(std::move(connection), "/v3/auth/authenticate", request,
-                                           /*token=*/"", DecodeAuthenticationResponse);
-    // Nodes get their credentials before an operator enables authentication in a running etcd.
-    if (token || token.error().message.contains("authentication is not enabled")) {
-      token_ = token.value_or("");
-    } else if (token.error().message.contains("authentication failed") &&
-               password_index + 1 < passwords.size()) {
-      ++password_index;
-    } else if (attempt++ == endpoints_.size()) {
-      co_return token;
-    }
-  }
-  co_return *token_;
-}
-
 template <typename Response>
 Task<Result<Response>> EtcdClient::SendRequest(std::string_view path, std::string_view request,
                                                Result<Response> (*decode)(std::string_view),
                                                size_t max_attempt_count) {
   bool was_token_rejected = false;
   for (size_t attempt = 1;; ++attempt) {
-    CO_ASSIGN_OR_RETURN(const std::string token, co_await AcquireToken());
+    CO_ASSIGN_OR_RETURN(const std::string token, co_await login_.AcquireToken());
     CO_ASSIGN_OR_RETURN(auto connection, co_await AcquireConnection());
     auto response = co_await ExchangeMessages(std::move(connection), path, request, token, decode);
     if (!response && IsTokenRejected(response.error())) {
-      if (token_ == token) token_.reset();
+      login_.DiscardToken(token);
       if (!std::exchange(was_token_rejected, true)) ++max_attempt_count;
     }
     if (response || attempt == max_attempt_count) co_return response;
@@ -236,7 +217,7 @@ Task<Result<MetadataSnapshot>> EtcdClient::ProbeMembers(std::string key) {
         runtime_, timeouts_.probe,
         SendRequest("/v3/kv/range", request, DecodeRangeResponse, /*max_attempt_count=*/1));
     // Authentication may take longer than the probe timeout.
-    if (snapshot || (!credentials_.user.empty() && !token_)) co_return snapshot;
+    if (snapshot || !login_.FindToken()) co_return snapshot;
     const Error error = RecordFailure(endpoint, snapshot.error());
     if (attempt == kMaxProbeCount) co_return std::unexpected(error);
   }
@@ -255,7 +236,7 @@ Task<Result<Revision>> EtcdClient::ReadCurrentRevision(std::string key) {
 Task<Status> EtcdClient::StreamChanges(
     const std::string& prefix, Revision& revision, Revision& rejected_revision,
     const std::function<void(std::vector<MetadataEntry>)>& deliver) {
-  CO_ASSIGN_OR_RETURN(const std::string token, co_await AcquireToken());
+  CO_ASSIGN_OR_RETURN(const std::string token, co_await login_.AcquireToken());
   CO_ASSIGN_OR_RETURN(const auto connection, co_await AcquireConnection());
   // etcd 3.4 accepts a watch from exactly the compacted revision, but omits a deletion at it. So
   // the watch starts at the revision that was already delivered.
@@ -280,7 +261,7 @@ Task<Status> EtcdClient::StreamChanges(
     if (!entries && IsTokenRejected(entries.error())) {
       // A read renews the token.
       CO_RETURN_IF_ERROR(co_await ReadRange(EncodeGetRequest(prefix)));
-      if (token_ != token) co_return {};
+      if (login_.FindToken() != token) co_return {};
     }
     if (!entries) co_return std::unexpected(RecordFailure(connection->endpoint(), entries.error()));
     std::erase_if(*entries, [&](const MetadataEntry& entry) { return entry.revision <= revision; });
@@ -300,8 +281,7 @@ Task<Status> EtcdClient::StreamChanges(
 Error EtcdClient::RecordFailure(const Endpoint& endpoint, const Error& cause) {
   idle_connections_.clear();
   if (endpoint == endpoints_.front()) std::ranges::rotate(endpoints_, endpoints_.begin() + 1);
-  return {cause.code == ErrorCode::kTimeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
-          fmt::format("etcd at {}: {}", endpoint.ToString(), cause)};
+  return MakeEtcdError(endpoint, cause);
 }
 
 }  // namespace pinkv

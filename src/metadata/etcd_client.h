@@ -12,9 +12,7 @@
 #include <vector>
 
 #include "io/runtime.h"
-#include "io/secret.h"
-#include "io/synchronization.h"
-#include "io/tls_context.h"
+#include "metadata/etcd_login.h"
 #include "metadata/metadata_store.h"
 
 namespace pinkv {
@@ -25,22 +23,6 @@ class HttpConnection;
 // all of the URLs.
 Result<std::vector<Endpoint>> ParseEtcdUrls(std::string_view urls);
 inline bool HasHttpsScheme(std::string_view urls) { return urls.contains("https://"); }
-
-struct EtcdCredentials {
-  SharedTlsContext tls;
-  std::string user;  // If empty, requests carry no token.
-  Secret password;
-};
-
-struct EtcdTimeouts {
-  Duration connect = 1s;
-  Duration request = 2s;
-  // After this long without an event, a watch checks whether it has missed one.
-  Duration watch_silence = 2s;
-  // Limits each read that looks for a working member. A transaction is preceded by such a read if
-  // the last response is older than this, which holds whenever a failover starts.
-  Duration probe = 300ms;
-};
 
 // Uses one endpoint until it fails, then the next.
 class EtcdClient final : public MetadataStore {
@@ -68,8 +50,6 @@ class EtcdClient final : public MetadataStore {
                                           std::string_view path, std::string_view request,
                                           std::string_view token,
                                           Result<Response> (*decode)(std::string_view));
-  // Returns `token_`, and authenticates first if it has no value.
-  Task<Result<std::string>> AcquireToken();
   // Tries up to `max_attempt_count` endpoints. The first rejection of the token does not count.
   template <typename Response>
   Task<Result<Response>> SendRequest(std::string_view path, std::string_view request,
@@ -81,6 +61,8 @@ class EtcdClient final : public MetadataStore {
   // Reads `key` from the members in turn, with the probe timeout, for about as long as etcd takes
   // to elect a leader. After a success, the endpoint in use has a leader.
   Task<Result<MetadataSnapshot>> ProbeMembers(std::string key);
+  // The first alarm on the health page, which needs no permission.
+  Task<Result<std::vector<std::string>>> FetchHealthAlarms();
   Task<Result<Revision>> ReadCurrentRevision(std::string key);
   // Watches on one connection, advancing `revision`. Succeeds if the watch should be reopened.
   // `rejected_revision` is the last one of a response that may have lacked events.
@@ -94,8 +76,7 @@ class EtcdClient final : public MetadataStore {
   std::vector<Endpoint> endpoints_;  // The first one is in use.
   EtcdTimeouts timeouts_;
   EtcdCredentials credentials_;
-  std::optional<std::string> token_;  // An empty string if none is needed.
-  Semaphore authentication_mutex_{runtime_, 1};
+  EtcdLogin login_{runtime_, endpoints_, timeouts_, credentials_};
   std::vector<std::unique_ptr<HttpConnection>> idle_connections_;
   MonotonicTime last_response_time_;
   bool has_unconfirmed_commit_ = false;

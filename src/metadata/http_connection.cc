@@ -15,8 +15,8 @@ constexpr size_t kMaxQuotedBytes = 200;
 
 }  // namespace
 
-void HttpConnection::SendPost(std::string_view path, std::string_view body,
-                              std::string_view token) {
+void HttpConnection::SendRequest(std::string_view method, std::string_view path,
+                                 std::string_view body, std::string_view token) {
   idle_scope_.CancelAll();
   // A stream has no total limit; ReceiveAndParse bounds what is buffered.
   parser_.emplace().body_limit(std::numeric_limits<uint64_t>::max());
@@ -24,9 +24,9 @@ void HttpConnection::SendPost(std::string_view path, std::string_view body,
       token.empty() ? "" : fmt::format("Authorization: {}\r\n", token);
   // With Hasleader, a member without a leader rejects requests and ends watches instead of hanging.
   socket_->Send(
-      fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
+      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
                   "Grpc-Metadata-Hasleader: true\r\n{}Content-Length: {}\r\n\r\n{}",
-                  path, endpoint_.ToString(), authorization, body.size(), body));
+                  method, path, endpoint_.ToString(), authorization, body.size(), body));
 }
 
 Task<Result<std::string>> HttpConnection::ReceiveBody() {

@@ -113,6 +113,13 @@ TEST_F(SettingsReloaderTest, IgnoresAFileThatIsStillBeingWritten) {
   EXPECT_THAT(GetAdminPasswords(), ElementsAre("new"));
 }
 
+TEST_F(SettingsReloaderTest, TheConfigurationCheckRejectsAnExpiredEtcdCertificate) {
+  WriteCertificate("etcd", {.common_name = "expired", .expiry_offset = -1h});
+  const auto configuration = LoadNodeConfiguration({{kConfigFlag, GetPath("node.toml")}});
+  ASSERT_FALSE(configuration);
+  EXPECT_THAT(configuration.error().message, HasSubstr("/etcd.crt has expired"));
+}
+
 TEST_F(SettingsReloaderTest, KeepsTheValueOfABadFileAndReloadsTheOthers) {
   StartReloader();
   WriteFile("admin", "#\nnew\n");

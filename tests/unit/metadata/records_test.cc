@@ -29,7 +29,7 @@ TEST(RecordCodecTest, PreservesEveryField) {
   ExpectRoundTrip(NodeRecord{
       "n1", {"host", 7000}, "zone", true, true, true, 7, true, true, true, "proof", true});
   ExpectRoundTrip(ShardRecord{
-      {1}, slots, {2}, {UINT64_MAX - 1}, {{{7}, "n1", "host", 10, 11, true}}, {3}, {4}, {2}});
+      {1}, slots, {2}, {UINT64_MAX - 1}, {{{7}, "n1", "host", 10, 11, true}}, {3}, {4}, {2}, {1}});
   ExpectRoundTrip(PlacementRecord{{1}, {"a", "b"}, PrimaryRequest{"b", {5}}, 7, {3}});
   ExpectRoundTrip(PlacementRecord{.id = {1}, .nodes = {"a"}});
   ExpectRoundTrip(RoutingRecord{{1}, {{slots, 2}}, {99}, {{slots, 1}}});
