@@ -14,5 +14,17 @@
   for the current record's remote voters lets the departing voter satisfy or block the wait.
 - **Model.** The counted voters are unchanged and commits are only delayed, so
   `reconfiguration.pml` is unchanged.
-- **Test.** `HostScenario.FirstRemoteVoterHasEveryCommitAtItsPromotion`.
+- **Tests.** `HostScenario.FirstRemoteVoterHasEveryCommitAtItsPromotion` and
+  `VoterChangeScenario.FirstRemoteVoterBehindASlowLinkHasEveryCommit`. Both fail with the mutation
+  `promote-lagging-remote-voter.patch`.
+- **Real processes.** The first script demoted the only remote voter, which the fix of bug 31 rules
+  out, so writes stop at its pause. Its replacement moves the first copy off a shared host over a
+  slow link. In one run each, 0.3.0 lost 20 acknowledged writes and this version none.
+- **Leads that need no change** (reasoned).
+  - A stalled pending remote voter blocks commits for at most 1 s per attempt. After an unknown
+    outcome it blocks them until etcd answers, because it may be the only remote voter.
+  - A second remote voter may lag at its promotion. The first has every commit, and leaves only
+    once a remaining one has the commit address.
+  - A partition between the only two hosts stops writes until it ends or the operator drains one.
+    That is the decision of bug 31.
 - **Cost.** Writes wait for the learner's lag, at most 1 s per attempt.

@@ -1,9 +1,10 @@
-# Bug 59: replica read hangs on hung disk
+# Bug 59: a replica's read hung with its disk
 
-Found by an independent tester (model), replication. Open; no fix has been tried.
-
-**How it shows.** A replica's read of a large collection hangs with its disk.
-
-**Cause, from the tester's report.** Members are loaded before routing, without a deadline.
-
-**Test.** `tests/known_bugs/cases/replica_read_hangs_on_hung_disk.py`, an expected failure.
+- **Found by** an independent tester (model), replication.
+- **Symptom.** ZSCORE on a READONLY connection got no reply, even after the replica's demotion.
+- **Cause.** Members were loaded before routing, and no read on a replica had a deadline.
+- **Fix.** Only a serving replica loads before routing. A request that has waited for 1 s, while a disk operation has too, is restarted and redirected.
+  The second condition keeps long reads on a working disk running.
+- **Remaining.** Commands on the whole keyspace, such as SCAN, cannot be restarted.
+- **Test.** `HungDiskScenario.ReplicaRedirectsAReadThatNeedsItsDisk`.
+- **Cost.** One timer per copy, every 250 ms.

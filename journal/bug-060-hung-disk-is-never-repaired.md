@@ -1,9 +1,9 @@
-# Bug 60: hung disk is never repaired
+# Bug 60: a node with a hung disk was never repaired
 
-Found by an independent tester (model), replication. Open; no fix has been tried.
-
-**How it shows.** A node with a hung disk is never repaired, and `/health` is 200.
-
-**Cause, from the tester's report.** The disk test starts only after an error, and has no timeout.
-
-**Test.** `tests/known_bugs/cases/hung_disk_is_never_repaired.py`, an expected failure.
+- **Found by** an independent tester (model), replication.
+- **Symptom.** The shard stayed at two voters beside a spare node, and `/health` was 200.
+- **Cause.** The disk test started only after an error and had no timeout. Publishing the node's flags also waited for `statvfs`.
+- **Fix.** An operation that is pending for 10 s raises the unhealthy condition `disk_stalled` and counts as a failed test, so `disk_failed` follows after `repair-delay`.
+  The test and `statvfs` have timeouts.
+- **Test.** `HungDiskScenario.CopyMovesAfterTheRepairDelay`.
+- **Cost.** One call to each event loop per second.

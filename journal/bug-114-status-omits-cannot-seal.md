@@ -1,9 +1,9 @@
-# Bug 114: status omits cannot seal
+# Bug 114: `status` omitted `cannot seal`
 
-Found by an independent tester (model), simulator seeds. Open; no fix has been tried.
-
-**How it shows.** After a silent loss of two copies, `status` says "catching up", and `/ready` is 200.
-
-**Cause, from the tester's report.** A replica never closes a silent log stream.
-
-**Test.** `tests/known_bugs/cases/status_omits_cannot_seal.py`, an expected failure.
+- **Found by** an independent tester (model), simulator seeds.
+- **Symptom.** After a silent loss of the primary and one replica, `status` said "catching up", and `/ready` was 200.
+- **Cause.** A replica believed in its primary for as long as the connection was open.
+- **Fix.** After waiting 2 s for a byte, it no longer knows a primary, so it stops serving and reports its election's error.
+- **Rejected** (reasoned). Closing the stream would restart a primary's slow log read for ever.
+- **Test.** `LostStreamScenario.StatusExplainsASilentLossOfTwoCopies`.
+- **Cost.** None.

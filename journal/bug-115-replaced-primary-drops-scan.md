@@ -1,9 +1,8 @@
-# Bug 115: replaced primary drops scan
+# Bug 115: a replaced primary dropped SCAN
 
-Found by an independent tester (model), replication. Open; no fix has been tried.
-
-**How it shows.** During `replace-node`, SCAN and the requests behind it can get no reply.
-
-**Cause, from the tester's report.** The removed copy closes while the request waits for a role.
-
-**Test.** `tests/known_bugs/cases/replaced_primary_drops_scan.py`, an expected failure.
+- **Found by** an independent tester (model), replication.
+- **Symptom.** During `replace-node`, SCAN and the requests behind it got no reply.
+- **Cause.** SCAN waited up to 8 s for a role, and the removed copy closed after 2 s.
+- **Fix.** On a removed or outdated copy, SCAN, KEYS, DBSIZE and RANDOMKEY get TRYAGAIN at once.
+- **Test.** `LostStreamScenario.RemovedCopyRefusesAScanBeforeItCloses`.
+- **Cost.** None.

@@ -7,6 +7,7 @@
 #include "admin/node_report.h"
 #include "admin/secret_proof.h"
 #include "base/debounced_condition.h"
+#include "io/combinators.h"
 #include "placement/copy_moves.h"
 
 namespace pinkv {
@@ -67,6 +68,16 @@ Status CheckDiskFlag(const NodeRecord& node, uint64_t free_bytes, DiskDemand dem
       demand.reserved_bytes);
 }
 
+// A hung disk must not keep the node from publishing is_disk_failed.
+Task<Result<uint64_t>> MeasureFreeBytes(NodeLoop& loop) {
+  FileSystem& file_system = loop.runtime.file_system();
+  if (file_system.MeasureOldestOperation() >= kDiskStallTimeout) {
+    co_return MakeError(ErrorCode::kTimeout, "the disk is stalled");
+  }
+  co_return co_await WithTimeout(loop.runtime, kDiskStallTimeout,
+                                 file_system.GetFreeBytes(loop.node.options.data_directory));
+}
+
 // Returns the time until the next call.
 Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stopping,
                                DebouncedCondition& disk_full) {
@@ -75,8 +86,7 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stoppi
     demand = CombineDemands(demand, other);
   // Leases are revoked before the reserve is in use, so what they pin counts as free.
   uint64_t leased_bytes = node.lease_budget.GetRevocableBytes();
-  const auto free_bytes =
-      co_await loop.runtime.file_system().GetFreeBytes(node.options.data_directory);
+  const Result<uint64_t> free_bytes = co_await MeasureFreeBytes(loop);
   leased_bytes = std::max(leased_bytes, node.lease_budget.GetRevocableBytes());
   if (free_bytes) node.free_disk_bytes = *free_bytes;
 

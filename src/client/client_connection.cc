@@ -38,8 +38,9 @@ class RequestPipeline {
  private:
   // A data command or a script has no effect before its commit, after which it does not suspend.
   void RestartRequest() {
-    if (!request_index_ || batch_.has_large_request() || session_.multi) return;
-    if (session_.replies.GetRunningRequestNumber()) {
+    if (!request_index_ || batch_.has_large_request()) return;
+    if (session_.replies.GetRunningRequestNumber() && !session_.is_exec_restartable) {
+      if (session_.multi) return;
       const Request request = batch_.requests().GetRequest(*request_index_);
       if (request.command->handler == nullptr && !IsScriptWithKeys(request)) return;
     }
@@ -121,7 +122,7 @@ class RequestPipeline {
     if (store != nullptr) store->commit_group().RecordArrival(commit_group_client_);
     // A request that is only redirected must not wait for the disk, which may have failed.
     if (store != nullptr && !lookups.empty() && first_index == 0 &&
-        (store->is_writing() || session_.allows_replica_reads)) {
+        (store->is_writing() || MayReadAsReplica())) {
       if (tick_ != nullptr) tick_->RecordRequests(batch_.requests().size());
       for (const KeyLookup& lookup : lookups) {
         __builtin_prefetch(&port_.context.copy->slot_write_counts[lookup.slot.value]);
@@ -198,6 +199,12 @@ class RequestPipeline {
       if (!co_await WithTimeout(runtime_, kMaxLingerTime, socket.Receive())) break;
     }
     co_return refusal;
+  }
+
+  bool MayReadAsReplica() const {
+    return session_.allows_replica_reads &&
+           session_.routing.replica_read != ReplicaRead::kForbidden &&
+           port_.context.copy->replicator.role() == ServingRole::kReplica;
   }
 
   bool IsOutputFull() const {

@@ -40,6 +40,7 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
   TaskScope guards(context.runtime);
   if (context.copy != nullptr) {
     guards.Spawn(RestartRequestsAfterHandover(port));
+    guards.Spawn(RedirectStalledReplicaReads(port));
     guards.Spawn(ProbeDiskWhileReadsStall(port));
   }
   ConnectionAdmission admission(port);

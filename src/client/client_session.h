@@ -116,6 +116,7 @@ struct ClientSession {
   const Transaction* exec_transaction = nullptr;
   // Set while that EXEC has server commands and an outcome that is not final.
   ExecEffects* exec_effects = nullptr;
+  bool is_exec_restartable = false;  // The running EXEC has not committed its transaction yet.
   const Command* last_command = nullptr;
   bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
   MonotonicTime last_input_time = port.context.runtime.Now();

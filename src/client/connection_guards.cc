@@ -1,12 +1,14 @@
 #include "client/connection_guards.h"
 
 #include "base/logging.h"
+#include "replication/timeouts.h"
 
 namespace pinkv {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kDiskProbeInterval = 100ms;
+constexpr Duration kStalledReadPollInterval = 250ms;
 constexpr Duration kHttpLogInterval = 1min;
 
 bool MayWrite(const ClientSession& session) {
@@ -41,12 +43,30 @@ Task<> RestartRequestsAfterHandover(ClientPort& port) {
   const Replicator& replicator = port.context.copy->replicator;
   while (true) {
     while (!store.is_writing()) co_await port.router.changed().Wait();
-    while (store.is_writing() || replicator.FindPrimary() == nullptr) {
+    while (store.is_writing() || replicator.FindRedirectTarget() == nullptr) {
       co_await port.router.changed().Wait();
     }
     co_await port.context.runtime.Sleep(kPollInterval);
     if (store.is_writing()) continue;
     for (const auto& [id, session] : port.sessions) session->restart_request();
+  }
+}
+
+Task<> RedirectStalledReplicaReads(ClientPort& port) {
+  Runtime& runtime = port.context.runtime;
+  while (true) {
+    co_await runtime.Sleep(kStalledReadPollInterval);
+    if (port.context.copy->store.is_writing() ||
+        runtime.file_system().MeasureOldestOperation() < kReadIndexTimeout) {
+      continue;
+    }
+    for (const auto& [id, session] : port.sessions) {
+      if (runtime.Now() - session->last_input_time >= kReadIndexTimeout &&
+          std::exchange(session->routing.replica_read, ReplicaRead::kForbidden) !=
+              ReplicaRead::kForbidden) {
+        session->restart_request();
+      }
+    }
   }
 }
 

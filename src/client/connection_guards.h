@@ -18,6 +18,10 @@ void DropHttpConnection(ClientSession& session);
 // that they are redirected. Never returns.
 Task<> RestartRequestsAfterHandover(ClientPort& port);
 
+// Restarts and redirects the requests that have waited for kReadIndexTimeout on a replica whose
+// disk has had an operation pending for that long. Never returns.
+Task<> RedirectStalledReplicaReads(ClientPort& port);
+
 // A primary judges its disk by its log writes, and has none while all its clients wait for cold
 // reads. This appends records without an effect meanwhile. Never returns.
 Task<> ProbeDiskWhileReadsStall(ClientPort& port);

@@ -39,7 +39,7 @@ Task<Status> WaitForCurrentData(ServerRequest& request) {
   co_await request.session.replies.WaitUntilEmpty();
   Replicator& replicator = copy->replicator;
   const MonotonicTime deadline = request.context.runtime.Now() + kRoutingTimeout;
-  while (request.context.runtime.Now() < deadline) {
+  while (request.context.runtime.Now() < deadline && !replicator.is_closing()) {
     if (replicator.role() == ServingRole::kPrimary) {
       copy->store.RefreshLoggedTime();
       const ReplyBarrier barrier =

@@ -1,5 +1,7 @@
 #include "client/multi_commands.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "client/request_execution.h"
@@ -81,8 +83,13 @@ Task<Status> HandleMulti(ServerRequest& request) {
 Task<Status> HandleExec(ServerRequest& request) {
   ClientSession& session = request.session;
   if (!session.multi) co_return MakeUserError("ERR EXEC without MULTI");
-  const std::unique_ptr<MultiBlock> block = std::move(session.multi);
-  const std::unique_ptr<KeyWatch> watch = std::move(session.watch);
+  std::unique_ptr<MultiBlock> block = std::move(session.multi);
+  std::unique_ptr<KeyWatch> watch = std::move(session.watch);
+  const absl::Cleanup restore_for_restart = [&] {
+    if (!std::exchange(session.is_exec_restartable, false)) return;
+    session.multi = std::move(block);
+    session.watch = std::move(watch);
+  };
   session.may_request_write = block->has_write_command;
   // The reply queue must not refuse an earlier read while it lacks this block's committed write.
   const bool is_large = block->requests.arguments().size() > kMaxCopiedArgumentCount;

@@ -297,8 +297,10 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
   };
   const Request request{.keys = block.requests.keys(),
                         .slot = block.slot.value_or(session.watched_slot)};
+  session.is_exec_restartable = true;
   const ReplyCondition condition =
       co_await RunTransaction(session, request, block.has_write_command, reply, execute);
+  session.is_exec_restartable = false;
   if (!effects || reply.GetBytesFrom(0).starts_with('-')) co_return condition;
   const BarrierState state =
       condition.kind == ReplyCondition::kNone

@@ -49,7 +49,7 @@ Route RequestRouter::FindRoute(SlotId slot, ReplicaRead replica_read) const {
     if (owner != copy->shard) return RouteToShard(owner);
   }
   if (role == ServingRole::kPrimary) return {Route::kSlotInTransit};
-  return RouteToMember(copy->replicator.FindPrimary());
+  return RouteToMember(copy->replicator.FindRedirectTarget());
 }
 
 const Topology& RequestRouter::GetTopology() {

@@ -15,6 +15,14 @@ namespace pinkv {
 
 class CancellationShield {
  public:
+  // Counts in MeasureOldestOperation while it exists.
+  struct TrackedOperation : IntrusiveListHook {
+    explicit TrackedOperation(CancellationShield& shield) : start_time(shield.executor_.Now()) {
+      shield.operations_.push_back(*this);
+    }
+    MonotonicTime start_time;
+  };
+
   explicit CancellationShield(Executor& executor)
       : executor_(executor), abandoned_task_finished_(executor), scope_(executor) {}
 
@@ -41,6 +49,11 @@ class CancellationShield {
     }
   }
 
+  // The age of the oldest running task or TrackedOperation; 0 without any.
+  Duration MeasureOldestOperation() const {
+    return operations_.empty() ? Duration{} : executor_.Now() - operations_.front().start_time;
+  }
+
   // Must be true at destruction.
   bool empty() const { return scope_.empty(); }
 
@@ -55,12 +68,14 @@ class CancellationShield {
 
   template <typename T>
   Task<> StoreResult(std::shared_ptr<Call<T>> call, Task<T> task) {
+    const TrackedOperation operation(*this);
     call->result.emplace(co_await task);
     call->finished.NotifyAll();
     if (abandoned_ids_.erase(call->abandonment_id) > 0) abandoned_task_finished_.NotifyAll();
   }
 
   Executor& executor_;
+  IntrusiveList<TrackedOperation> operations_;  // Oldest first.
   uint64_t abandonment_count_ = 0;
   std::set<uint64_t> abandoned_ids_;
   Notifier abandoned_task_finished_;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "io/buffer.h"
 #include "io/descriptor_budget.h"
 #include "io/task.h"
@@ -60,6 +61,9 @@ struct DirectoryEntry {
   uint64_t size_bytes = 0;
 };
 
+// A disk counts as stalled while an operation has been pending for this long.
+inline constexpr Duration kDiskStallTimeout = 10s;
+
 // A large transfer counts as several operations.
 constexpr uint64_t WeighDiskOperation(uint64_t byte_count) { return 1 + (byte_count >> 18); }
 
@@ -84,6 +88,8 @@ class FileSystem {
   virtual Task<> WaitForCancelledOperations() = 0;
   // The file operations that all event loops of the process have started, by WeighDiskOperation.
   virtual uint64_t CountDiskOperations() const = 0;
+  // The age of this event loop's oldest unfinished operation, even a cancelled one; 0 without any.
+  virtual Duration MeasureOldestOperation() const = 0;
 
   const std::shared_ptr<DescriptorBudget>& descriptor_budget() const { return descriptor_budget_; }
 

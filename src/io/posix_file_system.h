@@ -36,6 +36,7 @@ class PosixFileSystem : public FileSystem {
   Task<Result<uint64_t>> GetFreeBytes(std::string path) final;
   Task<> WaitForCancelledOperations() final;
   uint64_t CountDiskOperations() const final { return DiskOperationCounter::Read(); }
+  Duration MeasureOldestOperation() const final { return shield_.MeasureOldestOperation(); }
 
   bool has_pending_operations() const { return !shield_.empty(); }
 

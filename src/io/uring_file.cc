@@ -81,6 +81,7 @@ struct ReadOperation final : CompletionHandler, PoolAllocated {
   std::shared_ptr<OpenFile> file;
   Buffer buffer;
   Notifier completed;
+  CancellationShield::TrackedOperation tracking{file->context.shield};
   std::optional<int> result;
   bool is_released = false;
 };

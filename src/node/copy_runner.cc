@@ -26,12 +26,22 @@ Task<Result<CopyExit>> WaitForFailure(Store& store) {
   co_return std::unexpected(*store.failure());
 }
 
+// The lease of a running upload keeps a removed copy open, unless the node has to reopen it.
+bool MustFinishUploads(const CopyContext& context) {
+  const ClusterView& view = *context.cluster.view();
+  const auto placement = view.placements.find(context.shard);
+  return context.transfers.has_uploads() && placement != view.placements.end() &&
+         !placement->second.record.HasNode(context.self.node);
+}
+
 Task<Result<CopyExit>> WaitForRemoval(CopyContext& context, Replicator& replicator) {
   while (!replicator.is_removed() && !context.cluster.view()->IsShardRemoved(context.shard)) {
     if (replicator.is_outdated()) co_return CopyExit::kOutdated;
     co_await replicator.role_changed().WaitFor(kRemovalGracePeriod);
   }
-  co_await context.runtime.Sleep(kRemovalGracePeriod);
+  do {
+    co_await context.runtime.Sleep(kRemovalGracePeriod);
+  } while (MustFinishUploads(context));
   co_return CopyExit::kRemoved;
 }
 

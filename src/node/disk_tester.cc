@@ -1,5 +1,10 @@
 #include "node/disk_tester.h"
 
+#include <algorithm>
+
+#include "base/debounced_condition.h"
+#include "io/combinators.h"
+
 namespace pinkv {
 namespace {
 
@@ -7,6 +12,13 @@ constexpr const char* kTestFileName = "disk-test";
 constexpr uint32_t kTestFileFormatVersion = 1;
 constexpr Duration kTestInterval = 500ms;
 constexpr Duration kQuarantineDuration = 24h;
+constexpr Duration kStallSampleInterval = 1s;
+// A disk has recovered after passing its tests for this long, or for a shorter repair delay.
+constexpr Duration kRecoveryDuration = 30s;
+
+Task<Duration> MeasureOldestOperation(NodeLoop& loop) {
+  co_return loop.runtime.file_system().MeasureOldestOperation();
+}
 
 }  // namespace
 
@@ -16,7 +28,10 @@ DiskTester::DiskTester(NodeLoop& loop)
       failed_test_(loop.node.conditions.GetNodeScope(), "disk_failed", Severity::kWarning),
       quarantine_(loop.node.conditions.GetNodeScope(), "disk_failed", Severity::kWarning),
       test_scope_(loop.runtime),
-      quarantine_scope_(loop.runtime) {}
+      quarantine_scope_(loop.runtime),
+      monitor_scope_(loop.runtime) {
+  monitor_scope_.Spawn(MonitorStalls());
+}
 
 Task<bool> DiskTester::TestDisk() {
   if (co_await WriteAndReadFile()) co_return true;
@@ -44,13 +59,35 @@ Task<Status> DiskTester::WriteAndReadFile() {
   co_return {};
 }
 
+Task<> DiskTester::MonitorStalls() {
+  DebouncedCondition stalled(loop_.node.conditions.GetNodeScope(), "disk_stalled",
+                             Severity::kUnhealthy, kStallSampleInterval / 2);
+  while (true) {
+    co_await loop_.runtime.Sleep(kStallSampleInterval);
+    const Duration age =
+        std::ranges::max(co_await loop_.CallOnAllLoops<Duration>(MeasureOldestOperation));
+    stall_ = {};
+    if (age >= kDiskStallTimeout) {
+      stall_ = MakeError(ErrorCode::kTimeout, "a disk operation has not completed within {} s",
+                         kDiskStallTimeout / 1s);
+      if (test_scope_.empty()) test_scope_.Spawn(RepeatTest());
+    }
+    stalled.AddSample(loop_.runtime.Now(), stall_);
+  }
+}
+
 Task<> DiskTester::RepeatTest() {
   const MonotonicTime deadline = loop_.runtime.Now() + loop_.node.options.repair_delay;
-  while (true) {
+  const Duration recovery_duration = std::min(kRecoveryDuration, loop_.node.options.repair_delay);
+  for (Duration passed_duration{}; passed_duration < std::max(recovery_duration, kTestInterval);) {
     co_await loop_.runtime.Sleep(kTestInterval);
-    const Status status = co_await WriteAndReadFile();
-    if (status) break;
-    if (status.error().code == ErrorCode::kResourceExhausted) break;
+    Status status = stall_;
+    if (status) status = co_await WithTimeout(loop_.runtime, kDiskStallTimeout, WriteAndReadFile());
+    if (status || status.error().code == ErrorCode::kResourceExhausted) {
+      passed_duration += kTestInterval;
+      continue;
+    }
+    passed_duration = {};
     if (loop_.runtime.Now() < deadline) continue;
     failed_test_.Raise(status.error().message);
     PublishState();

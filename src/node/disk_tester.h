@@ -1,5 +1,6 @@
 // Tells a failed disk from a failed file, and sets NodeState::is_disk_failed, which makes the
-// planner move the node's copies. Runs on the control loop, and uses the disk only after an error.
+// planner move the node's copies. Runs on the control loop, and uses the disk only after an error
+// or a stall.
 #pragma once
 
 #include <map>
@@ -13,8 +14,8 @@ class DiskTester {
  public:
   explicit DiskTester(NodeLoop& loop);
 
-  // Writes and reads a small file. After a failure that is repeated until it succeeds, and the disk
-  // counts as failed from the repair delay on.
+  // Writes and reads a small file. After a failure that is repeated until it keeps succeeding,
+  // and the disk counts as failed from its first failure after the repair delay on.
   Task<bool> TestDisk();
 
   // The copy of `shard` is rebuilt because of I/O errors.
@@ -25,6 +26,7 @@ class DiskTester {
 
  private:
   Task<Status> WriteAndReadFile();
+  Task<> MonitorStalls();
   Task<> RepeatTest();
   Task<> EndQuarantine();
   void PublishState();
@@ -32,10 +34,12 @@ class DiskTester {
   NodeLoop& loop_;
   StateFile file_;
   std::map<ShardId, MonotonicTime> rebuild_times_;
+  Status stall_;  // An error while an operation of any event loop is older than kDiskStallTimeout.
   Condition failed_test_;
   Condition quarantine_;
   TaskScope test_scope_;
   TaskScope quarantine_scope_;
+  TaskScope monitor_scope_;
 };
 
 }  // namespace pinkv

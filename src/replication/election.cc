@@ -75,9 +75,9 @@ class Election {
     if (kind_ == ElectionKind::kFailover) CO_RETURN_IF_ERROR(co_await PollMembers());
     CO_RETURN_IF_ERROR(co_await ReserveEpoch());
     context_.runtime.ReachProbe("failover.reserved");
-    CO_RETURN_IF_ERROR(co_await SealVoters());
+    CO_RETURN_IF_ERROR(co_await RunUnlessLogStalls(SealVoters()));
     context_.runtime.ReachProbe("failover.sealed");
-    CO_RETURN_IF_ERROR(co_await RecoverHighestLog());
+    CO_RETURN_IF_ERROR(co_await RunUnlessLogStalls(RecoverHighestLog()));
     Primary& primary = participant_.BeginLeading();
     context_.runtime.ReachProbe("failover.recovered");
     const Status activated = co_await Activate(primary);
@@ -86,6 +86,16 @@ class Election {
   }
 
  private:
+  // A candidate vetoes every other one, so it must not wait for a hung disk.
+  Task<Status> RunUnlessLogStalls(Task<Status> step) {
+    const auto detect_stall = [&]() -> Task<Status> {
+      while (!participant_.is_log_stalled()) co_await participant_.role_changed().Wait();
+      co_return MakeError(ErrorCode::kTimeout, "the local log has not become durable for {} ms",
+                          kLogStallTimeout / 1ms);
+    };
+    co_return co_await Race(context_.runtime, std::move(step), detect_stall());
+  }
+
   // Succeeds if the members that would accept a new primary could complete an election.
   Status CountVotes(const std::map<CopyId, PollReply>& replies) const {
     SealedMembers granted = {{self_, participant_.is_trusted()}};
@@ -111,6 +121,12 @@ class Election {
     const MonotonicTime veto_deadline = context_.runtime.Now() + kVetoTimeout;
     while (true) {
       const Status result = CountVotes(poll.replies());
+      if (!poll.replies().empty() || poll.is_finished()) {
+        participant_.set_suspicion_shared(
+            !poll.replies().empty() && std::ranges::all_of(poll.replies(), [](const auto& entry) {
+              return entry.second.vote == Vote::kGrant;
+            }));
+      }
       const bool is_decided = result ? context_.runtime.Now() >= veto_deadline
                                      : result.error().code == ErrorCode::kConflict ||
                                            HasDenial(poll.replies(), veto_deadline);

@@ -24,6 +24,20 @@ void Participant::RaisePromise(Epoch epoch) {
   ReplaceReplica(nullptr);
 }
 
+void Participant::SampleLogProgress() {
+  const Store& store = context_.store;
+  const MonotonicTime now = context_.runtime.Now();
+  // A longer interval means that the process did not run.
+  const Duration step =
+      std::min(now - std::exchange(log_sample_time_, now), 2 * kHeartbeatInterval);
+  const LogAddress durable = store.log().durable_address();
+  const bool is_waiting = std::exchange(sampled_durable_address_, durable) == durable &&
+                          (durable < store.log().end().address || store.has_log_mutations());
+  log_stall_duration_ = is_waiting ? log_stall_duration_ + step : Duration{};
+  const bool is_stalled = log_stall_duration_ >= kLogStallTimeout;
+  if (std::exchange(standing_.is_stalled, is_stalled) != is_stalled) role_changed_.NotifyAll();
+}
+
 Status Participant::CheckEpoch(Epoch epoch) const {
   if (const auto& failure = context_.store.failure()) return std::unexpected(*failure);
   if (epoch >= promised_epoch_) return {};
@@ -67,6 +81,7 @@ Status Participant::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& con
   }
   RaisePromise(open.epoch);
   candidate_deadline_ = {};
+  is_suspicion_shared_ = false;
   ReplaceReplica(std::make_unique<Replica>(context_, metadata_, standing_, role_changed_,
                                            std::move(open), std::move(connection)));
   return {};

@@ -30,6 +30,9 @@ class Participant {
   bool is_trusted() const { return standing_.is_trusted; }
   bool is_refusing_log() const { return standing_.refusal_time.has_value(); }
   bool is_outdated() const { return standing_.is_outdated; }
+  bool is_log_stalled() const { return standing_.is_stalled; }
+  // Updates is_log_stalled(), and notifies role_changed() of it. Call it at every heartbeat.
+  void SampleLogProgress();
   // Any suspension may destroy these.
   Primary* primary() const { return primary_.get(); }
   Replica* replica() const { return replica_.get(); }
@@ -52,6 +55,9 @@ class Participant {
   // True if neither a primary nor a candidate has been heard recently.
   bool SuspectsPrimary();
   PollReply AnswerPoll();
+  // Whether another member agreed in this copy's last poll that the primary has failed.
+  bool is_suspicion_shared() const { return is_suspicion_shared_; }
+  void set_suspicion_shared(bool is_shared) { is_suspicion_shared_ = is_shared; }
 
   // Runs `election` until it ends or a higher epoch is promised.
   void StartElection(Task<> election);
@@ -78,6 +84,10 @@ class Participant {
   MonotonicTime candidate_deadline_;  // Until then, the copy expects its sealer's log stream.
   MonotonicTime successor_deadline_;
   LogStanding standing_;
+  LogAddress sampled_durable_address_;
+  MonotonicTime log_sample_time_;
+  Duration log_stall_duration_{};
+  bool is_suspicion_shared_ = false;
   bool is_resigning_ = false;
   uint64_t replica_generation_ = 0;
   std::unique_ptr<Replica> replica_;

@@ -69,19 +69,46 @@ Task<Status> Replica::ReceiveLog() {
   CO_RETURN_IF_ERROR(co_await MatchLog(std::move(start)));
   const PeerAddress source = open_.primary.GetPeerAddress();
   while (true) {
+    receive_start_time_ = context_.runtime.Now();
     CO_ASSIGN_OR_RETURN(StreamAppend message, co_await connection_->Receive<StreamAppend>());
+    receive_start_time_ = kNoDeadline;
     MeasureSilence();
+    UpdatePrimarySilence();
     if (ShouldRestartLog()) {
       context_.runtime.ReachProbe("sync.log_too_large");
       co_return MakeError(ErrorCode::kNoSpace, "the disk has no room for the log of the full sync");
     }
     round_trips_.RecordTimestamps(message.timestamps,
                                   !connection_->payload().empty() || message.round > round_);
-    if (!connection_->payload().empty()) {
-      CO_RETURN_IF_ERROR(co_await AppendReceivedBatches(context_, source, connection_->payload()));
+    if (!connection_->payload().empty() && !is_discarding_batches_) {
+      Task<Status> append = AppendReceivedBatches(context_, source, connection_->payload());
+      if (store_.throttle().IsOverloaded()) {
+        CO_RETURN_IF_ERROR(
+            co_await Race(context_.runtime, std::move(append), DiscardBatchesOnceStalled()));
+      } else {
+        CO_RETURN_IF_ERROR(co_await append);
+      }
     }
     HandleAppend(message);
+    if (is_discarding_batches_ && !standing_.is_stalled) {
+      co_return MakeError(ErrorCode::kAborted, "batches were discarded while the log was stalled");
+    }
   }
+}
+
+// The messages still tell a former primary the outcome of its last writes, and who succeeds it.
+Task<Status> Replica::DiscardBatchesOnceStalled() {
+  while (!standing_.is_stalled) co_await role_changed_.Wait();
+  is_discarding_batches_ = true;
+  context_.runtime.ReachProbe("replication.batches_discarded");
+  co_return {};
+}
+
+// The stream stays open, because its primary may only be waiting for a slow read.
+void Replica::UpdatePrimarySilence() {
+  const bool is_silent = receive_start_time_ <= context_.runtime.Now() - kPeerTimeout &&
+                         MeasureSilence() >= kPeerTimeout;
+  if (std::exchange(is_primary_silent_, is_silent) != is_silent) role_changed_.NotifyAll();
 }
 
 // Only the installation of a checkpoint releases the log of a full sync. No commit counts on that
@@ -139,7 +166,7 @@ void Replica::HandleAppend(StreamAppend& message) {
   const bool is_heartbeat = connection_->payload().empty() && message.round == round_ && !is_answer;
   has_unanswered_heartbeat_ |= is_heartbeat;
   primary_commit_address_ = message.commit_address;
-  if (is_answer || is_heartbeat) {
+  if (is_answer || is_heartbeat || standing_.is_stalled) {
     store_.Commit(std::min(primary_commit_address_, store_.log().end().address));
   }
   has_output_.NotifyAll();
@@ -188,6 +215,7 @@ Task<Status> Replica::SendAcks() {
       co_await runtime.WaitForEndOfTurn();
       continue;
     }
+    UpdatePrimarySilence();
     sent = ack;
     has_unanswered_heartbeat_ = false;
     send_deadline = runtime.Now() + kMaxAckInterval;

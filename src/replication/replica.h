@@ -15,11 +15,12 @@
 
 namespace pinkv {
 
-// What a copy has learned about its log from its primaries.
+// What a copy has learned about its log from its primaries and its disk.
 struct LogStanding {
   bool is_trusted = false;   // It is durable through a primary's append end.
   bool is_outdated = false;  // The shard's log does not continue it. The copy must be replaced.
   std::optional<MonotonicTime> refusal_time;  // Since when it has refused to discard its data.
+  bool is_stalled = false;  // Its disk has made no progress on the log for kLogStallTimeout.
 };
 
 class Replica {
@@ -31,7 +32,10 @@ class Replica {
   Epoch epoch() const { return open_.epoch; }
   const Member& primary() const { return open_.primary; }
   bool is_connected() const { return connection_ != nullptr; }
-  bool is_primary_activated() const { return is_connected() && is_primary_activated_; }
+  // False again while the primary has been silent for kPeerTimeout.
+  bool is_primary_activated() const {
+    return is_connected() && is_primary_activated_ && !is_primary_silent_;
+  }
   // Time since the primary's last byte. Call it periodically: it notices partial messages.
   Duration MeasureSilence();
 
@@ -48,6 +52,8 @@ class Replica {
   bool WouldDiscardData(const StreamStart& start) const;
   void RecordRefusal();
   Task<Status> MatchLog(StreamStart start);
+  Task<Status> DiscardBatchesOnceStalled();
+  void UpdatePrimarySilence();
   void HandleAppend(StreamAppend& message);
   Task<Status> SendAcks();
   Task<> WatchStore();
@@ -64,6 +70,9 @@ class Replica {
   std::optional<LogAddress> trust_address_;  // Set once the log matches the primary's.
   bool has_withheld_history_ = false;
   bool is_primary_activated_ = false;
+  bool is_primary_silent_ = false;
+  MonotonicTime receive_start_time_ = kNoDeadline;  // Set while it waits for a message.
+  bool is_discarding_batches_ = false;  // The local log stays a prefix of the primary's.
   bool has_unanswered_heartbeat_ = false;
   LogAddress primary_commit_address_;
   uint64_t round_ = 0;

@@ -79,6 +79,29 @@ const Member* Replicator::FindPrimary() const {
                                                           : nullptr;
 }
 
+const Member* Replicator::FindRedirectTarget() const {
+  if (const Member* primary = FindPrimary()) return primary;
+  const ShardRecord& record = participant_->metadata().record();
+  return redirects_to_recorded_primary_ && record.primary != context_.self.copy
+             ? record.FindMember(record.primary)
+             : nullptr;
+}
+
+void Replicator::UpdateRedirectTarget() {
+  const MonotonicTime now = context_.runtime.Now();
+  if (participant_->primary() != nullptr || FindPrimary() != nullptr) primary_known_time_ = now;
+  const ShardRecord& record = participant_->metadata().record();
+  const Member* primary = record.FindMember(record.primary);
+  const bool is_failover_expected = record.epoch < std::max(record.reserved_epoch, epoch()) ||
+                                    (IsEligible() && participant_->is_suspicion_shared());
+  const bool redirects = now - primary_known_time_ >= kReadIndexTimeout && !is_failover_expected &&
+                         primary != nullptr &&
+                         !context_.cluster.view()->HasNodeFlag(primary->node, &NodeRecord::is_down);
+  if (std::exchange(redirects_to_recorded_primary_, redirects) != redirects) {
+    role_changed().NotifyAll();
+  }
+}
+
 Notifier& Replicator::role_changed() { return participant_->role_changed(); }
 
 ReplyBarrier Replicator::CreateBarrier(LogAddress required_address, bool has_writes) {
@@ -185,7 +208,7 @@ Task<> Replicator::MaintainRegistration() {
 void Replicator::StartParticipating() {
   participant_->RaisePromise(
       std::max(participant_->metadata().record().reserved_epoch, context_.store.log().end().epoch));
-  start_time_ = context_.runtime.Now();
+  start_time_ = primary_known_time_ = context_.runtime.Now();
   last_error_ = "waiting for a primary";
   full_sync_ = std::make_unique<FullSync>(context_, participant_->metadata());
   scope_.Spawn(context_.peers.Serve(PeerService::kLogStream,
@@ -205,6 +228,8 @@ Task<> Replicator::DetectFailures() {
     } else if (!outdated_time_) {
       outdated_time_ = context_.runtime.Now();
     }
+    participant_->SampleLogProgress();
+    UpdateRedirectTarget();
     if (participant_->is_electing()) continue;
     if (participant_->primary() != nullptr) SupervisePrimary();
     if (participant_->is_electing() || !participant_->SuspectsPrimary() || !IsEligible()) {
@@ -267,6 +292,7 @@ bool Replicator::IsEligible() const {
   const Member* self = record.FindMember(context_.self.copy);
   return self != nullptr && context_.store.state() == StoreState::kComplete &&
          !context_.store.failure() && !participant_->is_resigning() &&
+         !participant_->is_log_stalled() &&
          !(participant_->is_outdated() && participant_->is_refusing_log()) &&
          (record.epoch == Epoch{} ? IsBootstrapDue() : self->is_voter);
 }

@@ -48,7 +48,10 @@ class Replicator {
   Epoch epoch() const;
   // Another copy that is known to serve as primary now; null during a failover or a handover.
   const Member* FindPrimary() const;
-  // Notified when role(), epoch(), FindPrimary(), is_removed() or is_outdated() changes.
+  // FindPrimary(), or after kReadIndexTimeout without one, the other copy that etcd names as
+  // primary, unless that is known to have failed.
+  const Member* FindRedirectTarget() const;
+  // Notified when role(), epoch(), one of these two, is_removed() or is_outdated() changes.
   Notifier& role_changed();
 
   // Requires Store::is_writing(). Call it right after Transaction::Commit, with its outcome.
@@ -73,6 +76,8 @@ class Replicator {
   bool is_removed() const;
   // True shortly after a primary has asked it to discard data. A new copy must take its place.
   bool is_outdated() const;
+  // True once the copy is about to close for one of these two reasons.
+  bool is_closing() const { return is_removed_ || outdated_time_; }
   ReplicationStatus GetStatus() const;
 
  private:
@@ -86,6 +91,7 @@ class Replicator {
   // How long this copy waits, once it suspects its primary, for a better successor.
   Duration ComputeCandidacyDelay() const;
   void SupervisePrimary();
+  void UpdateRedirectTarget();
   bool IsEligible() const;
   bool IsBootstrapDue() const;
   Task<> Elect(ElectionKind kind);
@@ -102,6 +108,8 @@ class Replicator {
   std::optional<MonotonicTime> suspicion_time_;  // Since when it has been a possible candidate.
   std::optional<MonotonicTime> rival_reservation_time_;
   std::optional<MonotonicTime> outdated_time_;
+  MonotonicTime primary_known_time_;  // When the copy last was a primary, or knew one.
+  bool redirects_to_recorded_primary_ = false;
   int refused_takeover_count_ = 0;  // Since the last accepted one.
   std::string last_error_;
   bool is_removed_ = false;

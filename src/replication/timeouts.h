@@ -24,6 +24,8 @@ inline constexpr uint64_t kMaxUnappliedBytes = 16 * kMiB;
 inline constexpr Duration kDemotionLag = 3s;
 // The same for the voters on other hosts, while a voter on the primary's host could commit instead.
 inline constexpr Duration kRemoteDemotionLag = 1s;
+// A copy whose log has not become more durable for this long takes no further log, and cannot lead.
+inline constexpr Duration kLogStallTimeout = 1s;
 // How long a reply waits for its barrier before its outcome counts as unknown.
 inline constexpr Duration kBarrierTimeout = 30s;
 inline constexpr Duration kReadIndexTimeout = 1s;

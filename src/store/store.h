@@ -111,6 +111,7 @@ class Store : private RetainedLog {
   Task<Status> TruncateTail(LogAddress address);
   // Waits for Initialize, BeginSeeding and TruncateTail calls whose callers were cancelled.
   Task<> WaitForLogMutations();
+  bool has_log_mutations() const { return !log_mutations_.is_idle(); }
   // Appends the first batch of `epoch`.
   void AppendEpochRecord(Epoch epoch);
   // Declares the log committed through the boundary `address` <= log().end(). Never regresses.

@@ -2,8 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "transfer/upload.h"
-
 namespace pinkv {
 namespace {
 
@@ -30,7 +28,7 @@ TransferService::TransferService(std::unique_ptr<TransferStore> store, PeerNetwo
       peers_(peers),
       incarnation_(runtime_.GetRandom()),
       scope_(runtime_) {
-  scope_.Spawn(transfer::ServeUploads(*store_, downloads_, peers));
+  scope_.Spawn(transfer::ServeUploads(*store_, downloads_, uploads_, peers));
   scope_.Spawn(DiscardAbandonedDownloads());
 }
 

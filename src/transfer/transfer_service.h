@@ -11,6 +11,7 @@
 #include "rpc/peer_network.h"
 #include "store/store.h"
 #include "transfer/download.h"
+#include "transfer/upload.h"
 
 namespace pinkv {
 
@@ -58,6 +59,9 @@ class TransferService {
   // attempt.
   Task<Status> DiscardStagedFiles(LeaseId id);
   std::vector<LeaseId> ListStagedDownloads() const;
+
+  // An upload ends with its connection, or when its lease expires or is revoked.
+  bool has_uploads() const { return !uploads_.empty(); }
   bool IsDownloading(LeaseId id) const { return downloads_.contains(id); }
 
  private:
@@ -74,6 +78,7 @@ class TransferService {
   uint64_t incarnation_;
   uint64_t attempt_count_ = 0;
   transfer::RunningDownloads downloads_;
+  transfer::RunningUploads uploads_;
   std::vector<LeaseId> idle_downloads_;  // Without an attempt since the last search for them.
   TaskScope scope_;
 };

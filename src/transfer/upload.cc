@@ -32,9 +32,8 @@ class Upload {
       co_return MakeError(ErrorCode::kInvalidArgument, "work_class {} is not one of a transfer",
                           std::to_underlying(request_.work_class));
     }
-    TaskScope scope(runtime_);
-    scope.Spawn(SendHeartbeats());
-    const Status status = co_await Race(runtime_, ReceiveMessages(), ServeFiles());
+    const Status status =
+        co_await Race(runtime_, SendHeartbeats(), Race(runtime_, ReceiveMessages(), ServeFiles()));
     if (sent_bytes_ > 0) {
       LogInfo("{}: an upload sent {} bytes", store_.context().files.directory(), sent_bytes_);
     }
@@ -53,9 +52,17 @@ class Upload {
     std::vector<Chunk> chunks;
   };
 
-  Task<> SendHeartbeats() {
-    while (true) {
+  // Returns only an error. The heartbeats would keep the receiver waiting for a hung disk.
+  Task<Status> SendHeartbeats() {
+    for (Duration idle_duration{};;) {
+      const uint64_t sent_bytes = sent_bytes_;
       co_await runtime_.Sleep(kHeartbeatInterval);
+      idle_duration = sent_bytes_ == sent_bytes ? idle_duration + kHeartbeatInterval : Duration{};
+      if (std::min(idle_duration, runtime_.file_system().MeasureOldestOperation()) >=
+          kDiskStallTimeout) {
+        co_return MakeError(ErrorCode::kTimeout, "the source's disk has been stalled for {} s",
+                            kDiskStallTimeout / 1s);
+      }
       SendHeartbeat();
     }
   }
@@ -222,9 +229,6 @@ Task<Status> WaitForClose(PeerConnection& connection) {
   co_return co_await connection.WaitForOutput(0);
 }
 
-// By the token in their offers.
-using RunningUploads = std::map<std::string, StripedConnection*>;
-
 Task<> ServeConnection(TransferStore& store, const RunningDownloads& downloads,
                        RunningUploads& uploads, std::unique_ptr<PeerConnection> stripe) {
   Runtime& runtime = store.context().runtime;
@@ -259,8 +263,8 @@ Task<> ServeConnection(TransferStore& store, const RunningDownloads& downloads,
 
 }  // namespace
 
-Task<> ServeUploads(TransferStore& store, const RunningDownloads& downloads, PeerNetwork& peers) {
-  RunningUploads uploads;
+Task<> ServeUploads(TransferStore& store, const RunningDownloads& downloads,
+                    RunningUploads& uploads, PeerNetwork& peers) {
   co_await peers.Serve(PeerService::kTransfer, [&](std::unique_ptr<PeerConnection> connection) {
     return ServeConnection(store, downloads, uploads, std::move(connection));
   });

@@ -70,6 +70,10 @@ class SimulatedDisk final : public FileSystem {
   uint64_t CountDiskOperations() const override { return weighted_operation_count_; }
 
   // Faults. The options may be changed at any time.
+  Duration MeasureOldestOperation() const override {
+    return pending_.empty() ? Duration{} : clock_.now() - pending_.begin()->second.start_time;
+  }
+
   DiskOptions& options() { return options_; }
   // Operations that are submitted during the next `duration` start only after it.
   void Stall(Duration duration);
@@ -114,6 +118,7 @@ class SimulatedDisk final : public FileSystem {
     std::move_only_function<void()> complete;
     // Expires when the task is cancelled.
     std::weak_ptr<void> caller;
+    MonotonicTime start_time;
   };
 
   // Calls `effect` after the latency of an operation on `byte_count` bytes. It owns its captures.
@@ -132,7 +137,7 @@ class SimulatedDisk final : public FileSystem {
         live_caller->completed.NotifyAll();
       }
     };
-    Submit(byte_count, {std::move(complete), caller});
+    Submit(byte_count, {std::move(complete), caller, clock_.now()});
     co_await caller->completed.Wait();
     co_return std::move(*caller->result);
   }

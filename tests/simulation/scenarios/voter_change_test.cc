@@ -17,6 +17,37 @@ std::vector<SimulatedNode*> ListReplicaNodes(Scenario& scenario) {
   return nodes;
 }
 
+OperationRecord GetSyncOperation(Scenario& scenario, std::string_view target_node) {
+  for (const auto& [id, operation] : scenario.GetView().operations) {
+    const OperationRecord& record = operation.record;
+    if (record.type == OperationType::kSync && record.target_node == target_node) return record;
+  }
+  return {};
+}
+
+TEST(VoterChangeScenario, RemovedCopyFinishesItsUpload) {
+  ClusterOptions options{.node_count = 5, .shard_count = 1};
+  options.node.max_transfer_bytes_per_second = 20 * kKiB;
+  Scenario scenario("removal of a sync's source", options);
+  scenario.CallPrimary({"SET", "large", std::string(600 * kKiB, 'x')});
+  std::vector<std::string> spare_nodes;
+  for (const SimulatedNode& node : scenario.nodes()) {
+    if (node.FindCopy(kShard) == nullptr) spare_nodes.push_back(node.name());
+  }
+  // Each sync reads from the replica that the other one replaces.
+  const std::vector<SimulatedNode*> replicas = ListReplicaNodes(scenario);
+  scenario.SubmitAdminCommand({"replace-node", replicas[0]->name(), spare_nodes[0]});
+  scenario.RunFor(15s);
+  scenario.SubmitAdminCommand({"replace-node", replicas[1]->name(), spare_nodes[1]});
+  scenario.RunFor(2s);
+  const std::string source_node = GetSyncOperation(scenario, spare_nodes[1]).source_node;
+  scenario.WaitUntil("the source is removed",
+                     [&] { return !scenario.GetShard(kShard).HasVoterOn(source_node); });
+  ASSERT_FALSE(GetSyncOperation(scenario, spare_nodes[1]).IsFinished());
+  scenario.HealAndCheckConvergence();
+  EXPECT_EQ(GetSyncOperation(scenario, spare_nodes[1]).attempt, 1);
+}
+
 // Five nodes: n0, n1 and n2 on h0, and n3 and n4 on h1.
 TEST(VoterChangeScenario, FirstRemoteVoterBehindASlowLinkHasEveryCommit) {
   Scenario scenario("promotion behind a slow link",
