@@ -7,4 +7,12 @@ migration was cancelled.
 
 **Cause.** Staging waited for the dead voter, which stays until its successor is synced. That sync was queued behind the migration's lease.
 
-**Fix, test and cost.** Those of [bug 51](bug-051-migration-blocks-repair-sync.md): the sync is a repair, because a voter's node is down, and a repair never waits for a migration.
+**Failed attempt.** [Ranking repairs first](bug-051-migration-blocks-repair-sync.md), with a voter on a node that is marked down as the sign of a repair. The tester's script still
+showed the bug: the dead node was not marked within its 75 s.
+
+**Fix.** A lease that has only been renewed for 5 s delays no admission, whatever its holder waits for. It keeps its rank for revocations, so a
+migration whose replicas stage slowly is not revoked for the transfers that this admits.
+
+**Test.** `LeasePriorityTest.LeaseThatIsOnlyRenewedDelaysNoAdmission`.
+
+**Cost.** A transfer that is admitted beside such a lease may be revoked when that migration goes on.

@@ -81,7 +81,8 @@ Status LeaseBudget::Account::TryAdmit(LeaseClaim claim) {
   size_t predecessor_count = 0;
   for (const Account* account : budget_.accounts_) {
     for (const LeaseClaim& other : account->usage_.claims) {
-      if (other.is_stalled || (other.is_queued && !other.HasPriorityOver(claim))) continue;
+      if (other.is_stalled || other.is_idle || (other.is_queued && !other.HasPriorityOver(claim)))
+        continue;
       // A migration can wait for the voter that this repair replaces.
       if (claim.is_repair && !other.is_repair) continue;
       required_bytes += std::max(other.pinned_bytes, other.projected_bytes);

@@ -50,6 +50,9 @@ struct LeaseClaim {
   uint64_t pinned_bytes = 0;  // Without the bytes that a lease of higher priority pins too.
   uint64_t projected_bytes = 0;
   bool is_repair = false;  // A member's log lease, or the sync of a shard that lacks a voter.
+  // Its holder only renews it. It keeps its priority but delays no admission, because the holder
+  // may be waiting for a queued sync.
+  bool is_idle = false;
 };
 
 struct LeaseUsage {

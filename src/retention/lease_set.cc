@@ -132,7 +132,8 @@ std::shared_ptr<CheckpointLeaseState> LeaseSet::Insert(StoredCheckpointLease sto
                                   .checkpoint = std::move(checkpoint),
                                   .progress_time = runtime_.Now(),
                                   .invalidated = Notifier(runtime_),
-                                  .creation_time = runtime_.Now()});
+                                  .creation_time = runtime_.Now(),
+                                  .transfer_time = runtime_.Now()});
 }
 
 Status LeaseSet::ReleaseFile(CheckpointLeaseState& lease, size_t file_index) {
@@ -157,7 +158,8 @@ Status LeaseSet::AdvanceLog(LeaseId id, LogAddress address) {
     return MakeError(ErrorCode::kAborted, "{}", history->second.end_message);
   }
   CheckpointLeaseState& lease = *found->second;
-  RecordProgress(lease);
+  lease.progress_time = runtime_.Now();
+  if (address > lease.stored.log_address) RecordProgress(lease);
   lease.stored.log_address = std::max(lease.stored.log_address, address);
   return {};
 }
@@ -312,7 +314,8 @@ std::vector<LeaseClaim> LeaseSet::BuildClaims(const ObsoleteData& obsolete) cons
                       .is_stalled = lease->is_local || lease->progress_time <= stall_time,
                       .start_time = lease->stored.start_time,
                       .projected_bytes = lease->stored.projected_bytes,
-                      .is_repair = lease->is_repair});
+                      .is_repair = lease->is_repair,
+                      .is_idle = lease->transfer_time <= stall_time});
   }
   for (const auto& [member, state] : log_leases_) {
     claims.push_back({.key = {false, member.value},

@@ -45,6 +45,7 @@ struct CheckpointLeaseState {
   bool is_local = false;  // See LeaseRegistry::AcquireLocalLease.
   bool is_repair = false;
   MonotonicTime creation_time;
+  MonotonicTime transfer_time;  // Of the last progress other than a renewal.
   std::string end_message;
 };
 
@@ -70,7 +71,9 @@ class LeaseSet {
                                   const Checkpoint& current, uint64_t file_churn_bytes,
                                   uint64_t log_churn_bytes, LeaseBudget::Account& account);
   std::shared_ptr<CheckpointLeaseState> Insert(StoredCheckpointLease stored, Checkpoint checkpoint);
-  void RecordProgress(CheckpointLeaseState& lease) { lease.progress_time = runtime_.Now(); }
+  void RecordProgress(CheckpointLeaseState& lease) {
+    lease.progress_time = lease.transfer_time = runtime_.Now();
+  }
   Status ReleaseFile(CheckpointLeaseState& lease, size_t file_index);
   Status AdvanceLog(LeaseId id, LogAddress address);
   void Release(LeaseId id);

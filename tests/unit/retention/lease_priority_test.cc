@@ -30,6 +30,19 @@ TEST_F(LeasePriorityTest, OlderMigrationIsRevokedBeforeARepair) {
   EXPECT_TRUE(repair.CheckValid());
 }
 
+TEST_F(LeasePriorityTest, LeaseThatIsOnlyRenewedDelaysNoAdmission) {
+  ReplaceFiles(kFileCount, 0);  // The projection exceeds the cap.
+  ReplaceFiles(1, 1);
+  CheckpointLease migration = Unwrap(Acquire(MakeRequest(1, /*pins_log=*/true), 0));
+  EXPECT_FALSE(Acquire(MakeRequest(2), 1));
+  for (int second = 0; second < 7; ++second) {
+    Unwrap(migration.AdvanceLog(LogAddress{}));
+    simulation_.RunFor(1s);
+  }
+  EXPECT_TRUE(Acquire(MakeRequest(2), 1));
+  EXPECT_TRUE(migration.CheckValid());
+}
+
 TEST_F(LeasePriorityTest, NextAttemptOfARevokedMigrationKeepsItsAge) {
   CheckpointLease oldest = Unwrap(Acquire(MakeRequest(1), 0));
   const CheckpointLease first_attempt = Unwrap(Acquire(MakeRequest(2, /*pins_log=*/true), 1));
