@@ -1,9 +1,18 @@
-# Bug 86: full disk lease table
+# Bug 86: on a full disk, a restart ends every lease
 
-Found by an independent tester (model), stress. Open; no fix has been tried.
+Found by an independent tester (model), stress.
 
-**How it shows.** On a full disk, a restart ends every lease.
+**How it showed.** Another program filled a sync's source. Its lease table disappeared, and after a restart so did the lease.
 
-**Cause, from the tester's report.** The lease table is removed when it cannot be replaced.
+**Cause.** Replacing a state file needs a new block. A table must be able to shrink so that files can be deleted, so it was removed instead.
 
-**Test.** `tests/known_bugs/cases/full_disk_lease_table.py`, an expected failure.
+**Fix.** Each lease table and staging table has a preallocated reserve file. On a full disk the content is written there, and three renames swap the two files.
+No block is allocated or freed, so another writer cannot take the space. The lease table is padded so that one more checkpoint lease fits.
+
+**Rejected, by reasoning.** Overwriting the table in place: a torn write would lose it. Renaming the reserve over the table: that frees blocks, which the
+program that fills the disk can take before the next reserve is written.
+
+**Test.** `FullDiskTableTest`, with a power loss at each step.
+
+**Cost.** Two more small files per copy, and 32 bytes of padding per checkpoint file in each write of the lease table. The format is unchanged: its checksum always covered the padding.
+The table is still removed if it outgrows the reserve, or on a file system that needs free space to overwrite or rename.

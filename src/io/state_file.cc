@@ -11,16 +11,6 @@ namespace {
 constexpr std::string_view kMagic = "PINKVST1";
 constexpr size_t kChecksumEnd = kMagic.size() + sizeof(uint64_t);
 
-Buffer EncodeFile(uint32_t format_version, std::string_view content) {
-  std::string bytes(kMagic);
-  bytes.resize(kChecksumEnd);
-  AppendFixed(bytes, format_version);
-  AppendLengthPrefixed(bytes, content);
-  Buffer buffer = Buffer::CopyPadded(bytes);
-  StoreFixed(buffer.data() + kMagic.size(), ComputeChecksum(buffer.view().substr(kChecksumEnd)));
-  return buffer;
-}
-
 Result<std::string> DecodeFile(std::string_view path, uint32_t format_version,
                                std::string_view bytes) {
   ByteReader reader(bytes);
@@ -42,6 +32,17 @@ Result<std::string> DecodeFile(std::string_view path, uint32_t format_version,
 }
 
 }  // namespace
+
+Buffer EncodeStateFile(uint32_t format_version, std::string_view content, uint64_t min_file_bytes) {
+  std::string bytes(kMagic);
+  bytes.resize(kChecksumEnd);
+  AppendFixed(bytes, format_version);
+  AppendLengthPrefixed(bytes, content);
+  if (bytes.size() < min_file_bytes) bytes.resize(min_file_bytes);
+  Buffer buffer = Buffer::CopyPadded(bytes);
+  StoreFixed(buffer.data() + kMagic.size(), ComputeChecksum(buffer.view().substr(kChecksumEnd)));
+  return buffer;
+}
 
 StateFile::StateFile(Runtime& runtime, std::string directory, std::string name,
                      uint32_t format_version)
@@ -80,10 +81,11 @@ Task<Result<std::optional<std::string>>> StateFile::ReadContent() {
   co_return DecodeFile(path_, format_version_, bytes.view());
 }
 
-Task<Status> StateFile::Write(std::string content) {
+Task<Status> StateFile::Write(std::string content, uint64_t min_file_bytes) {
   if (!next_update_) next_update_ = std::make_shared<Update>();
   const std::shared_ptr<Update> update = next_update_;
   update->content = std::move(content);
+  update->min_file_bytes = min_file_bytes;
   if (writer_.empty()) writer_.Spawn(WriteUpdates());
   while (!update->status) co_await update_finished_.Wait();
   co_return *update->status;
@@ -93,7 +95,8 @@ Task<> StateFile::WriteUpdates() {
   // A destroyed predecessor's pending rename would publish this object's incomplete temporary file.
   co_await file_system_.WaitForCancelledOperations();
   while (const std::shared_ptr<Update> update = std::exchange(next_update_, nullptr)) {
-    update->status = co_await ReplaceFile(EncodeFile(format_version_, update->content));
+    update->status = co_await ReplaceFile(
+        EncodeStateFile(format_version_, update->content, update->min_file_bytes));
     ++update_count_;
     if (*update->status) {
       durable_content_ = std::move(update->content);

@@ -12,6 +12,9 @@
 
 namespace pinkv {
 
+// The bytes of a state file, padded with zeros to whole blocks and to at least `min_file_bytes`.
+Buffer EncodeStateFile(uint32_t format_version, std::string_view content, uint64_t min_file_bytes);
+
 // The content is stored with a format version and a checksum. Temporary files are `name` + ".tmp".
 class StateFile {
  public:
@@ -24,7 +27,7 @@ class StateFile {
   // Returns once `content`, or that of a later call, is durable. Calls may overlap and take effect
   // in call order. Cancelling the caller does not cancel the write. After an error the file holds
   // either the old or the new content; kNoSpace means the old.
-  Task<Status> Write(std::string content);
+  Task<Status> Write(std::string content, uint64_t min_file_bytes = 0);
 
   // What was last read or written. Absent while that is unknown.
   const std::optional<std::string>& durable_content() const { return durable_content_; }
@@ -35,6 +38,7 @@ class StateFile {
   // One replacement of the file, shared by the calls that it satisfies.
   struct Update {
     std::string content;
+    uint64_t min_file_bytes = 0;
     std::optional<Status> status;
   };
 

@@ -12,6 +12,8 @@ namespace pinkv {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
+// About the encoded size of a StoredCheckpoint::Entry with a few dropped ranges.
+constexpr uint64_t kStoredFileBytes = 32;
 // Bounds the rate of table writes for leases that shrink.
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kChargeRetryDelay = 2ms;
@@ -312,7 +314,11 @@ Task<Status> LeaseRegistry::WriteTableAndRelease() {
   absl::flat_hash_set<FileId> leased_ids;
   leases_.CollectFileIds(leased_ids);
   const LogAddress written_address = leases_.GetLowestAddress();
-  CO_ASSIGN_OR_RETURN(const auto outcome, co_await table_.Replace(Encode(leases_.TakeSnapshot())));
+  // A full disk must be able to store the lease of the sync that relieves it.
+  const uint64_t growth_bytes =
+      current_.checkpoint.metadata.size() + current_.checkpoint.files.size() * kStoredFileBytes;
+  CO_ASSIGN_OR_RETURN(const auto outcome,
+                      co_await table_.Replace(Encode(leases_.TakeSnapshot()), growth_bytes));
   is_table_removed_ = outcome == ReferenceTable::Outcome::kRemoved;
   runtime_.ReachProbe("lease.table_written");
 

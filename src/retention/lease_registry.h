@@ -9,8 +9,8 @@
 //   - Garbage that compaction leaves in leased files is charged too, at each publication and once a
 //     second.
 //
-// On a full disk the table is removed instead of replaced. Leases then keep working, but a restart
-// before the next successful write ends them.
+// On a full disk the table is written to its reserve file. If that fails too, it is removed. Leases
+// then keep working, but a restart before the next successful write ends them.
 #pragma once
 
 #include <functional>
