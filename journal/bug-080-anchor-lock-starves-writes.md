@@ -1,9 +1,13 @@
-# Bug 80: anchor lock starves writes
+# Bug 80: APPEND and COPY starved beside requests of over 8,192 keys
 
-Found by an independent tester (model), commands. Open; no fix has been tried.
+Found by an independent tester (model), commands. Fixed.
 
-**How it shows.** APPEND and COPY starve beside requests of over 8,192 keys.
+**How it showed.** They failed with TRYAGAIN after 8 s while other clients repeated a large EXISTS in the slot.
 
-**Cause, from the tester's report.** Their internal lock is unavailable while any request waits for the slot.
+**Cause.** Locking the internal anchor key asked for the slot's intent lock again. That is unavailable while a request waits for the slot, although the transaction already holds it.
 
-**Test.** `tests/known_bugs/cases/anchor_lock_starves_writes.py`, an expected failure.
+**Fix.** An added key checks only its own queue.
+
+**Test.** `UndeclaredKeyTest.WaitingSlotLockDoesNotRestartARunningScript`.
+
+**Cost.** None.

@@ -1,9 +1,15 @@
-# Bug 81: hash scan is quadratic
+# Bug 81: HKEYS of a hash with large values read a hundred times its size
 
-Found by an independent tester (model), indexes. Open; no fix has been tried.
+Found by an independent tester (model), indexes. Fixed.
 
-**How it shows.** HKEYS of a hash with large values reads a hundred times its size.
+**How it showed.** HKEYS of 300 fields of 300 KiB read over 10 GiB under the key's lock.
 
-**Cause, from the tester's report.** The scan starts again by rank after each 256 KiB.
+**Cause.** Each step of 256 KiB starts a new scan by rank. The scanner seeks only past 512 entries, whatever their size, so every step read all earlier values again.
 
-**Test.** `tests/known_bugs/cases/hash_scan_is_quadratic.py`, an expected failure.
+**Fix.** Each step passes its last key to the next. For HRANDFIELD and other accesses by rank, the scanner also seeks once it has skipped 128 KiB.
+
+**Wrong guess.** The test counted 13 times the hash with the seek alone, and 11 with both, which was blamed on the seeks. Most of it came from merges after the restart, which the test now awaits.
+
+**Test.** `LargeCollectionTest.ScanOfLargeValuesReadsThemAFewTimes`.
+
+**Cost.** None for small members. HKEYS of the 87 MiB hash now reads 87 MiB.

@@ -1,9 +1,17 @@
-# Bug 120: exempt commands exceed member limit
+# Bug 120: COPY, RESTORE and *STORE counted against the limit on changed members
 
-Found by an independent tester (model), commands. Open; no fix has been tried.
+Found by an independent tester (model), commands. Fixed.
 
-**How it shows.** COPY, RESTORE and *STORE count against the limit on changed members.
+**How it showed.** A MULTI block with 200 copies of a set of 1,000 members was rolled back.
 
-**Cause, from the tester's report.** Only runs of 32 KiB are spilled, and each remainder is counted.
+**Cause.** These commands spill their members in runs of 32 KiB. The rest of each stayed staged, and the rests added up.
 
-**Test.** `tests/known_bugs/cases/exempt_commands_exceed_member_limit.py`, an expected failure.
+**Fix.** A command that follows other member writes spills its rest too.
+
+**Rejected.** Not counting those records: the limit bounds their memory, and the one step that rolls them back.
+
+**Limit.** The rest of a transaction's first such command, under 32 KiB, still counts.
+
+**Test.** `LargeCollectionTest.CopiesAreExemptFromTheMemberLimit`.
+
+**Cost.** Such a command may wait for earlier writes to be applied.

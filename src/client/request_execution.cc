@@ -111,6 +111,7 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
   const absl::Cleanup count_finished_write = [written_copy] {
     if (written_copy != nullptr) ++written_copy->finished_write_count;
   };
+  std::vector<Key> required_keys;  // Replace those of `request` once an attempt has needed more.
   while (true) {
     ServingRole role = ServingRole::kPrimary;
     if (!IsReadyAsPrimary(session, slot, is_write)) {
@@ -123,8 +124,10 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
     }
     Status status;
     {
-      Transaction transaction(*session.port.FindStore(), slot, request.keys,
-                              is_write ? TransactionMode::kReadWrite : TransactionMode::kReadOnly);
+      Transaction transaction(
+          *session.port.FindStore(), slot,
+          required_keys.empty() ? request.keys : std::span<const Key>(required_keys),
+          is_write ? TransactionMode::kReadWrite : TransactionMode::kReadOnly);
       CommandContext context{transaction, request.arguments, request.keys, reply};
       if (!transaction.TryBegin())
         status = co_await PrefetchAndBegin(session, request, transaction);
@@ -135,6 +138,8 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
         if (condition) co_return *condition;
         status = std::unexpected(std::move(condition).error());
       }
+      if (auto keys = transaction.ListRequiredKeys(); !keys.empty())
+        required_keys = std::move(keys);
       if (transaction.needs_primary()) session.routing.replica_read = ReplicaRead::kForbidden;
     }
     reply.Truncate(0);

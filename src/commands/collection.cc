@@ -143,11 +143,20 @@ void Collection::ScanInlineRanks(RankRange range, Direction direction, Visitor v
 Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, Visitor visit) {
   RangeIndex& index = transaction_.range_index();
   const bool is_ascending = direction == Direction::kAscending;
+  const bool uses_scores = is_sorted() && !uses_field_order_;
   ScanStep step;
+  range::RankedKey next_hint;
   const auto visit_member = [&](const CollectionMember& member) {
     is_ascending ? ++range.begin : --range.end;
+    const bool has_room = step.AddMember(member);
+    if (!has_room) {
+      next_hint.key = uses_scores ? range::ScoreKey(member.score, member.name).view()
+                                  : range::FieldKey(member.name).view();
+      if (is_ascending) next_hint.key.push_back('\0');
+      next_hint.rank = is_ascending ? range.begin : range.end;
+    }
     if (!visit(member)) range = {};
-    return range.size() > 0 && step.AddMember(member);
+    return range.size() > 0 && has_room;
   };
   const auto visit_score = [&](std::string_view name, double score) {
     return visit_member({.name = name, .score = score});
@@ -155,12 +164,11 @@ Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, 
   const auto visit_field = [&](std::string_view name, std::string_view value) {
     return visit_member(DecodeField(name, value));
   };
-  const std::vector<range::RankedKey> hints = std::exchange(scan_hints_, {});
-  for (;; step = {}) {
+  for (auto hints = std::exchange(scan_hints_, {});; step = {}, hints = {next_hint}) {
     const uint64_t rank = is_ascending ? range.begin : range.end - 1;
-    Task<Status> scan = is_sorted() && !uses_field_order_
+    Task<Status> scan = uses_scores
                             ? index.ScanScores(index_key_, rank, direction, visit_score, hints)
-                            : index.ScanFields(index_key_, rank, direction, visit_field);
+                            : index.ScanFields(index_key_, rank, direction, visit_field, hints);
     CO_RETURN_IF_ERROR(co_await scan);
     if (range.size() == 0) co_return {};
     co_await transaction_.runtime().Yield();
@@ -265,6 +273,7 @@ void Collection::Remove(const CollectionMember& current) {
 }
 
 ReadyOrTask<Status> Collection::SpillMembers() {
+  is_spillable_ = true;
   if (!is_indexed() || !transaction_.IsSpillDue(info_.collection)) return Status();
   return transaction_.SpillNewCollection(info_.collection);
 }
@@ -277,6 +286,10 @@ void Collection::Clear() {
 }
 
 ReadyOrTask<Status> Collection::Save() {
+  // Otherwise the unspilled rests of many commands would add up to the limit on changed members.
+  if (std::exchange(is_spillable_, false) && transaction_.IsFinalSpillDue(info_.collection)) {
+    return SpillAndSave();
+  }
   if (is_key_modified_ && exists()) {
     transaction_.Put(key_, info_, is_indexed() ? std::string_view() : inline_members_.encoded());
   } else if (is_key_modified_) {
@@ -284,6 +297,11 @@ ReadyOrTask<Status> Collection::Save() {
   }
   if (has_indexed_removals_) return DeleteIfEmpty();
   return Status();
+}
+
+Task<Status> Collection::SpillAndSave() {
+  CO_RETURN_IF_ERROR(co_await transaction_.SpillNewCollection(info_.collection));
+  co_return co_await Save();
 }
 
 Task<Status> Collection::DeleteIfEmpty() {

@@ -99,6 +99,7 @@ class Collection {
   Task<Status> ScanIndexedRanks(RankRange range, Direction direction, Visitor visit);
   void WriteIndexed(const std::optional<CollectionMember>& current,
                     const CollectionMember& updated);
+  Task<Status> SpillAndSave();
   Task<Status> DeleteIfEmpty();
 
   Transaction& transaction_;
@@ -107,6 +108,7 @@ class Collection {
   CollectionKey index_key_;
   bool is_key_modified_ = true;
   bool has_indexed_removals_ = false;
+  bool is_spillable_ = false;
   bool uses_field_order_ = false;
   std::string found_value_;
   std::vector<range::RankedKey> scan_hints_;

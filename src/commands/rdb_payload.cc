@@ -14,9 +14,6 @@ namespace {
 
 // Redis 5 and every later Redis and Valkey accept it.
 constexpr uint16_t kWrittenVersion = 9;
-// Later versions only add types. Valkey 9 continues the numbering at 80.
-constexpr uint16_t kMaxRedisVersion = 13;
-constexpr uint16_t kValkeyVersion = 80;
 
 // The first byte of a length. Below kTwoByteLength it is the length.
 constexpr uint8_t kTwoByteLength = 0x40;
@@ -228,11 +225,8 @@ void WriteRdbVersion(ReplyWriter& reply) { WriteFixed(reply, kWrittenVersion); }
 
 Result<DumpPayload> ParseRdbPayload(std::string_view content) {
   if (content.size() < sizeof(kWrittenVersion)) return MakeUserError(kPayloadChecksumError);
+  // A later version only adds types, so the type decides whether the payload is readable.
   content.remove_suffix(sizeof(kWrittenVersion));
-  const auto version = LoadFixed<uint16_t>(content.end());
-  if (version > kMaxRedisVersion && version != kValkeyVersion) {
-    return MakeUserError(kPayloadChecksumError);
-  }
   if (content.empty()) return MakeUserError(kBadPayloadError);
   const auto id = static_cast<uint8_t>(content.front());
   const RdbEncoding* encoding = std::ranges::find(kEncodings, id, &RdbEncoding::id);

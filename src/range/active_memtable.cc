@@ -54,7 +54,9 @@ void ActiveMemtable::Unstage(CollectionKey collection, size_t record_count) {
   UndoQueue& queue = found->second;
   for (; record_count > 0; --record_count, --staged_count_) {
     PINKV_CHECK(!queue.elements().empty(), "record_count is {} too high", record_count);
-    queue.bytes.resize(queue.bytes.size() - UndoLastElement(queue.elements(), *memtable_));
+    const size_t element_bytes = UndoLastElement(queue.elements(), *memtable_);
+    queue.bytes.resize(queue.bytes.size() - element_bytes);
+    staged_bytes_ -= element_bytes;
   }
   if (queue.elements().empty()) queues_.erase(found);
 }
@@ -99,8 +101,9 @@ std::unique_ptr<Memtable> ActiveMemtable::Rotate() {
 
 bool ActiveMemtable::IsRotationCheap() const {
   constexpr size_t kPipelineRecordCount = 4096;
-  return staged_count_ <=
-         std::max(std::min(committed_count_, kPipelineRecordCount), committed_count_ / 32);
+  return staged_bytes_ <= GetMemoryBytes() / 2 &&
+         staged_count_ <=
+             std::max(std::min(committed_count_, kPipelineRecordCount), committed_count_ / 32);
 }
 
 Memtable& ActiveMemtable::GetOrCreateMemtable() {
@@ -124,13 +127,16 @@ void ActiveMemtable::Enqueue(CollectionKey collection, const Record& record,
   StoreFixed(&bytes[offset], size);
   AppendFixed(bytes, size);
   ++staged_count_;
+  staged_bytes_ += size;
 }
 
 bool ActiveMemtable::CommitOldest(CollectionKey collection) {
   const auto found = queues_.find(collection);
   if (found == queues_.end()) return false;
   UndoQueue& queue = found->second;
-  queue.head_offset += LoadFixed<ElementSize>(&queue.bytes[queue.head_offset]);
+  const auto element_bytes = LoadFixed<ElementSize>(&queue.bytes[queue.head_offset]);
+  queue.head_offset += element_bytes;
+  staged_bytes_ -= element_bytes;
   --staged_count_;
   if (queue.elements().empty()) {
     queues_.erase(found);
@@ -146,7 +152,7 @@ void ActiveMemtable::UndoStagedRecords() {
       elements.remove_suffix(UndoLastElement(elements, *memtable_));
     }
   }
-  staged_count_ = 0;
+  staged_count_ = staged_bytes_ = 0;
 }
 
 }  // namespace pinkv::range

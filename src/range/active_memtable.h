@@ -43,7 +43,7 @@ class ActiveMemtable {
 
   // Returns the committed records, or null if there are none. Staged ones move to a new memtable.
   std::unique_ptr<Memtable> Rotate();
-  // False while Rotate would move too many staged records for the committed ones that it returns.
+  // False while Rotate would move too many staged records or bytes for those that it returns.
   bool IsRotationCheap() const;
   size_t staged_count() const { return staged_count_; }
 
@@ -74,6 +74,7 @@ class ActiveMemtable {
   std::unique_ptr<Memtable> memtable_;
   absl::btree_map<CollectionKey, UndoQueue> queues_;  // No queue is empty.
   size_t staged_count_ = 0;
+  size_t staged_bytes_ = 0;
   size_t committed_count_ = 0;
   std::array<size_t, 2> writes_since_query_{kInitialWriteCount,
                                             kInitialWriteCount};  // By Ordering.

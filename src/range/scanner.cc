@@ -5,6 +5,8 @@ namespace {
 
 // An offset query costs about as much as passing this many entries.
 constexpr int64_t kSeekWork = 512;
+// Skipping this many bytes of large entries reads more than an offset query does.
+constexpr uint64_t kSeekBytes = 128 * kKiB;
 constexpr uint64_t kWorkPerStep = 4096;
 constexpr uint64_t kEdgeThreshold = 16;
 
@@ -37,7 +39,8 @@ void Scanner::ApplyHint(const RankedKey& hint) {
 }
 
 bool Scanner::NeedsSeek() const {
-  return next_offset_ - boundary_offset_ > kSeekWork || consecutive_cancelled_count_ >= kSeekWork;
+  return next_offset_ - boundary_offset_ > kSeekWork || skipped_bytes_ >= kSeekBytes ||
+         consecutive_cancelled_count_ >= kSeekWork;
 }
 
 Scanner::Outcome Scanner::RunAttempt(const Slices& slices, BlockLoader& blocks, Edge* edge,
@@ -60,6 +63,11 @@ Scanner::Outcome Scanner::RunAttempt(const Slices& slices, BlockLoader& blocks, 
         const VisitResult result = visit(entry);
         if (result == VisitResult::kStop || ++next_offset_ == key_count_) return Outcome::kFinished;
         is_interrupted |= result == VisitResult::kSeekAgain;
+      } else if (boundary_offset_ < next_offset_) {
+        skipped_bytes_ += entry.key.size() + entry.value.size();
+        is_interrupted |= skipped_bytes_ >= kSeekBytes;
+      } else {
+        skipped_bytes_ = 0;
       }
     }
     if (is_interrupted) {
@@ -85,6 +93,7 @@ bool Scanner::SeekByRank(const Slices& slices, BlockLoader& blocks) {
   if (!key) return false;
   SetBoundary(*key, !is_ascending);
   boundary_offset_ = next_offset_;
+  skipped_bytes_ = 0;
   work_since_yield_ += kSeekWork;
   if (std::exchange(consecutive_cancelled_count_, 0) > 0) wasted_work_ += kSeekWork;
   return true;

@@ -59,6 +59,7 @@ class Scanner {
   bool starts_near_end_;
   std::optional<std::string> boundary_;
   uint64_t consecutive_cancelled_count_ = 0;
+  uint64_t skipped_bytes_ = 0;  // Of the live entries before next_offset_.
   uint64_t entry_count_ = 0;
   uint64_t wasted_work_ = 0;
   uint64_t work_since_yield_ = 0;

@@ -19,6 +19,9 @@ struct lua_State;
 
 namespace pinkv {
 
+// The generator of POSIX lrand48, so that a seed gives the same numbers as in Valkey.
+using Rand48 = std::linear_congruential_engine<uint64_t, 0x5deece66d, 0xb, uint64_t{1} << 48>;
+
 inline constexpr uint64_t kMaxScriptMemoryBytes = 64 * kMiB;
 
 // The inputs of one execution, and what the script and its caller exchange during it.
@@ -28,7 +31,7 @@ struct ScriptRun {
   std::span<const std::string_view> keys;
   std::span<const std::string_view> arguments;
   ReplyWriter* reply = nullptr;  // Null to compile only.
-  std::minstd_rand random;
+  Rand48 random;
 
   Protocol command_protocol = Protocol::kResp2;
   std::vector<std::string_view> command;

@@ -27,22 +27,24 @@ void CheckTextSize(lua_State* state, size_t size) {
 
 // Lua's own generator is the C library's, which the whole process shares.
 int GenerateRandomNumber(lua_State* state) {
-  std::minstd_rand& random = LuaInterpreter::FromState(state).run().random;
+  const uint64_t high_bits = LuaInterpreter::FromState(state).run().random() >> 17;
+  const double fraction = static_cast<double>(high_bits % INT32_MAX) / INT32_MAX;
   const int argument_count = lua_gettop(state);
   if (argument_count == 0) {
-    lua_pushnumber(state, std::uniform_real_distribution()(random));
+    lua_pushnumber(state, fraction);
     return 1;
   }
   if (argument_count > 2) return luaL_error(state, "wrong number of arguments");
   const int minimum = argument_count == 2 ? luaL_checkint(state, 1) : 1;
   const int maximum = luaL_checkint(state, argument_count);
   luaL_argcheck(state, minimum <= maximum, argument_count, "interval is empty");
-  lua_pushinteger(state, std::uniform_int_distribution(minimum, maximum)(random));
+  lua_pushnumber(state, minimum + std::floor(fraction * (1.0 + maximum - minimum)));
   return 1;
 }
 
 int SetRandomSeed(lua_State* state) {
-  LuaInterpreter::FromState(state).run().random.seed(luaL_checkint(state, 1));
+  const uint64_t seed = static_cast<uint32_t>(luaL_checkint(state, 1));
+  LuaInterpreter::FromState(state).run().random.seed(seed << 16 | 0x330e);  // As srand48 does.
   return 0;
 }
 

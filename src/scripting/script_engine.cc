@@ -48,9 +48,8 @@ Task<Result<std::shared_ptr<const Script>>> ScriptEngine::Load(std::string_view 
                                                                ScriptCache& cache) {
   CO_ASSIGN_OR_RETURN(Script script, ParseScript(source));
   if (auto cached = cache.Find(script.digest)) co_return cached;
-  ScriptRun run{.digest = script.digest,
-                .code = script.code,
-                .random = std::minstd_rand(runtime_.GetRandom())};
+  ScriptRun run{
+      .digest = script.digest, .code = script.code, .random = Rand48(runtime_.GetRandom())};
   CO_RETURN_IF_ERROR(co_await RunToCompletion(run, nullptr));
   if (run.error_reply) co_return MakeUserError(*run.error_reply);
   co_return cache.Add(std::move(script));
@@ -65,7 +64,7 @@ Task<Status> ScriptEngine::Execute(const Script& script, ScriptContext context) 
                 .keys = context.key_names,
                 .arguments = context.arguments,
                 .reply = &reply,
-                .random = std::minstd_rand(runtime_.GetRandom())};
+                .random = Rand48(runtime_.GetRandom())};
   const Status status = co_await RunToCompletion(run, &context);
   if (!status || run.error_reply) reply.Truncate(reply_offset);
   if (status && run.error_reply) reply.WriteError(*run.error_reply);

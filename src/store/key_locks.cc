@@ -35,9 +35,12 @@ bool KeyLockTable::IsGrantable(ObjectId id, ClaimMode mode) const {
 
 bool KeyLockTable::IsAvailable(SlotId slot, std::span<const Key> keys, LockMode mode) const {
   if (!IsGrantable(GetSlotId(slot), GetClaimMode(mode, !CoversSlot(keys)))) return false;
-  return CoversSlot(keys) || std::ranges::all_of(keys, [&](const Key& key) {
-           return IsGrantable(ObjectId::ForKey(slot, key.digest), GetClaimMode(mode, false));
-         });
+  return CoversSlot(keys) ||
+         std::ranges::all_of(keys, [&](const Key& key) { return IsKeyAvailable(slot, key, mode); });
+}
+
+bool KeyLockTable::IsKeyAvailable(SlotId slot, const Key& key, LockMode mode) const {
+  return IsGrantable(ObjectId::ForKey(slot, key.digest), GetClaimMode(mode, /*is_intent=*/false));
 }
 
 void KeyLockTable::AddClaim(Claim& claim) {

@@ -30,6 +30,8 @@ class KeyLockTable {
   bool empty() const { return queues_.empty(); }
   // True if a new request would be granted at once.
   bool IsAvailable(SlotId slot, std::span<const Key> keys, LockMode mode) const;
+  // The same for one more key of a request that has its announcement in the slot's queue already.
+  bool IsKeyAvailable(SlotId slot, const Key& key, LockMode mode) const;
 
  private:
   friend class KeyLock;

@@ -133,7 +133,7 @@ void LogWriter::ResetTime(UnixMillis time) {
 
 UnixMillis LogWriter::GetTimeLimit(TransactionEntry& entry) const {
   if (!entry.time_limit) {
-    entry.time_limit = kMaxUnixMillis;
+    entry.time_limit = entry.added_time_limit;
     for (const Key& key : entry.keys) {
       const KeyInfo info = FindNewestState(entry.slot, key.digest).value_or(KeyInfo{});
       entry.LowerTimeLimit(GetDeadline(info.expiry));

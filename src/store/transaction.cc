@@ -146,7 +146,7 @@ Result<TransactionOutcome> Transaction::Commit() {
 
 Result<Key> Transaction::AddKey(std::string_view name) {
   const Key key = PrepareKey(store_, entry_.slot, name);
-  if (entry_.HasKey(key.digest)) return key;
+  if (entry_.HasKey(key.digest) || (writes_ && writes_->FindKeyWrite(key.digest))) return key;
   store_.writer_.UpdateTime();
   RETURN_IF_ERROR(CheckSize());
   const KeyInfo info = FindState(key.digest).value_or(KeyInfo{});
@@ -161,6 +161,11 @@ Result<Key> Transaction::AddKey(std::string_view name) {
   }
   entry_.LowerTimeLimit(GetDeadline(info.expiry));
   return key;
+}
+
+std::vector<Key> Transaction::ListRequiredKeys() const {
+  const AddedKeys* added = entry_.added_keys.get();
+  return added != nullptr && added->lacks_lock ? added->keys : std::vector<Key>();
 }
 
 bool Transaction::ConflictsByExpiry(const Key& key, const KeyInfo& info) {
@@ -300,6 +305,11 @@ bool Transaction::IsSpillDue(CollectionId collection) const {
   if (!writes_ || writes_->staged_runs().empty()) return false;
   const StagedRun& run = writes_->staged_runs().back();
   return run.collection == collection && writes_->records().size() - run.offset >= kSpillBytes;
+}
+
+bool Transaction::IsFinalSpillDue(CollectionId collection) const {
+  return writes_ && writes_->staged_runs().size() > 1 &&
+         writes_->staged_runs().back().collection == collection;
 }
 
 Task<Status> Transaction::SpillNewCollection(CollectionId collection) {

@@ -80,6 +80,8 @@ class Transaction {
   // Permits the use of `name`, a key of slot() that outlives the result. Fails with kUnavailable if
   // it conflicts with another transaction, or if one has seen it expire; the caller starts again.
   Result<Key> AddKey(std::string_view name);
+  // If AddKey has failed for lack of a lock, the keys to declare in the next attempt. Else empty.
+  std::vector<Key> ListRequiredKeys() const;
   // Whether one of `keys` has an ambiguous digest. Such a result of AddKey must pass VerifyKeyNames
   // before its use.
   bool HasAmbiguousDigest(std::span<const Key> keys) const;
@@ -133,6 +135,8 @@ class Transaction {
                   std::optional<double> new_score);
   // Whether the latest writes are to `collection` and fill a batch.
   bool IsSpillDue(CollectionId collection) const;
+  // Whether they are to `collection`, and follow the member writes of an earlier command.
+  bool IsFinalSpillDue(CollectionId collection) const;
   // Logs those writes ahead of Commit. No key refers to `collection` yet, so nobody can see them,
   // and they are discarded unless the transaction commits. See journal/huge-collections.md.
   Task<Status> SpillNewCollection(CollectionId collection);

@@ -4,9 +4,23 @@
 
 namespace pinkv {
 
-bool TransactionEntry::HasKey(const KeyDigest& digest) const {
-  if (added_keys) return added_keys->ids.contains(ObjectId::ForKey(slot, digest));
+constexpr size_t kMaxUnindexedKeyCount = 32;
+
+bool TransactionEntry::HasKey(const KeyDigest& digest) {
+  if (CoversSlot(keys)) return false;
+  if (added_keys || keys.size() > kMaxUnindexedKeyCount) {
+    return IndexKeys().ids.contains(ObjectId::ForKey(slot, digest));
+  }
   return std::ranges::find(keys, digest, &Key::digest) != keys.end();
+}
+
+AddedKeys& TransactionEntry::IndexKeys() {
+  if (!added_keys) {
+    added_keys = std::make_unique<AddedKeys>();
+    added_keys->keys.assign(keys.begin(), keys.end());
+    for (const Key& key : keys) added_keys->ids.insert(ObjectId::ForKey(slot, key.digest));
+  }
+  return *added_keys;
 }
 
 Task<Status> TransactionTable::WaitForAdmission(TransactionEntry& entry) {
@@ -34,23 +48,18 @@ Task<Status> TransactionTable::WaitForAdmission(TransactionEntry& entry) {
 
 bool TransactionTable::TryAddKey(TransactionEntry& entry, const KeyDigest& digest) {
   LockSuspendedTransaction();
+  if (entry.lock->covers_slot()) return true;
   const Key key{.digest = digest};
   const LockMode mode = entry.lock->mode();
-  const bool needs_lock = !entry.lock->covers_slot();
-  if (needs_lock && !locks_.IsAvailable(entry.slot, {&key, 1}, mode)) return false;
-  if (!entry.added_keys) {
-    entry.added_keys = std::make_unique<AddedKeys>();
-    entry.added_keys->keys.assign(entry.keys.begin(), entry.keys.end());
-    for (const Key& initial_key : entry.keys) {
-      entry.added_keys->ids.insert(ObjectId::ForKey(entry.slot, initial_key.digest));
-    }
-  }
-  AddedKeys& added = *entry.added_keys;
+  AddedKeys& added = entry.IndexKeys();
   added.keys.push_back(key);
-  added.ids.insert(ObjectId::ForKey(entry.slot, digest));
-  if (needs_lock)
-    added.locks.emplace_back(core_.runtime, locks_, entry.slot, std::span(&key, 1), mode);
   entry.keys = added.keys;
+  if (CoversSlot(added.keys) || !locks_.IsKeyAvailable(entry.slot, key, mode)) {
+    added.lacks_lock = entry.is_aborted = true;
+    return false;
+  }
+  added.ids.insert(ObjectId::ForKey(entry.slot, digest));
+  added.locks.emplace_back(core_.runtime, locks_, entry.slot, std::span(&key, 1), mode);
   return true;
 }
 

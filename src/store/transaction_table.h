@@ -19,11 +19,12 @@ namespace pinkv {
 
 enum class TransactionMode { kReadWrite, kReadOnly };
 
-// Exists once a running transaction has added a key.
+// Exists once a running transaction has added a key or searched many, unless it locks its slot.
 struct AddedKeys {
   std::vector<Key> keys;  // The initial keys, and then the added ones, which have no name.
   ObjectSet ids;          // Of `keys`.
   std::list<KeyLock> locks;
+  bool lacks_lock = false;  // That of the last key.
 };
 
 // What a transaction that may add any key of its slot needs to know of the others.
@@ -41,10 +42,14 @@ struct TransactionEntry : IntrusiveListHook {
   TransactionEntry(SlotId slot, std::span<const Key> keys, TransactionMode mode)
       : slot(slot), mode(mode), keys(keys) {}
 
-  bool HasKey(const KeyDigest& digest) const;
-  // Accounts for a key with `deadline` in `time_limit`, if that is known.
+  // False for every key if the slot is locked: indexing so many keys would be a long step.
+  bool HasKey(const KeyDigest& digest);
+  AddedKeys& IndexKeys();
+  // Accounts for an added key with `deadline`.
   void LowerTimeLimit(UnixMillis deadline) {
-    if (time_limit && deadline > now) time_limit = std::min(*time_limit, deadline - 1);
+    if (deadline <= now) return;
+    added_time_limit = std::min(added_time_limit, deadline - 1);
+    if (time_limit) time_limit = std::min(*time_limit, deadline - 1);
   }
 
   SlotId slot;
@@ -54,6 +59,7 @@ struct TransactionEntry : IntrusiveListHook {
   UnixMillis now = 0;
   // Cache of the last time at which none of its unexpired keys has expired.
   std::optional<UnixMillis> time_limit;
+  UnixMillis added_time_limit = kMaxUnixMillis;  // The same for the added keys alone.
   std::optional<KeyLock> lock;
   std::unique_ptr<AddedKeys> added_keys;
   std::unique_ptr<ScriptState> script;
@@ -79,8 +85,8 @@ class TransactionTable {
   Task<Status> WaitForAdmission(TransactionEntry& entry);
   // Follows CanStart or WaitForAdmission without a suspension.
   void Start(TransactionEntry& entry) { running_.push_back(entry); }
-  // Makes `digest` a key of the running `entry`. Returns false if another transaction has locked
-  // it: waiting could deadlock.
+  // Makes `digest` a key of the running `entry`. Aborts it and returns false if another
+  // transaction has locked the key, or if it now needs the slot's lock: waiting could deadlock.
   bool TryAddKey(TransactionEntry& entry, const KeyDigest& digest);
   void End(TransactionEntry& entry);
 

@@ -57,6 +57,12 @@ TEST_F(DumpTest, RestoresIntegerStrings) {
   EXPECT_EQ(Execute("hgetall a"), "[-32768 2147483647]");
 }
 
+TEST_F(DumpTest, RestoresAKnownTypeOfAnyVersion) {
+  for (const uint16_t version : {14, 79, 81}) {
+    EXPECT_EQ(Restore(AppendRdbTrailer("\x00\x01x"s, version)), "+OK") << version;
+  }
+}
+
 TEST_F(DumpTest, RestoresCollectionsOfEarlierReleases) {
   for (auto [payload, request, expected] :
        {std::tuple("\x01\x01\x01x\x01y\x01x\x01z"s, "hgetall a", "[x z]"),
@@ -154,7 +160,7 @@ TEST_F(DumpTest, RefusesAnInvalidPayloadWithoutWriting) {
   const auto duplicate =
       ExecuteAll({{"restore", "a", "0", AppendRdbTrailer("\x02\x02\x01x\x01x"), "replace"}});
   EXPECT_EQ(duplicate.error().message, "Bad data format");
-  EXPECT_THAT(Restore(AppendRdbTrailer("\x00\x01x"s, 81)), testing::HasSubstr("version"));
+  EXPECT_THAT(Restore(AppendRdbTrailer("\x70\x01x"s, 81)), testing::HasSubstr("RDB type 112"));
   EXPECT_THAT(Restore("y" + AppendRdbTrailer("\x00\x01x"s)), testing::HasSubstr("checksum"));
   EXPECT_EQ(Execute("get a"), "old");
 }

@@ -1,0 +1,84 @@
+// Keys that a transaction locks after its start: those of scripts, and the anchors of spills.
+#include <ctime>
+
+#include "unit/node/client_fixture.h"
+
+namespace pinkv {
+namespace {
+
+using testing::Each;
+
+class UndeclaredKeyTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    ASSERT_EQ(Connect(GetPrimary()).Call("SET {b}large " + std::string(8 * kMiB, 'v')), "OK");
+    simulation_.RunFor(5s);
+  }
+
+  static std::string ListKeys(int key_count) {
+    std::string names;
+    for (int index = 0; index < key_count; ++index) names += fmt::format(" {{b}}{}", index);
+    return names;
+  }
+
+  // Lua code that suspends its script for some disk reads.
+  const std::string slow_read_ = "for\ti=1,50\tdo\tredis.call('GETRANGE','{b}large',0,0)end\t";
+};
+
+// Each script suspends while it holds its declared key, so the queue of that key is never empty.
+TEST_F(UndeclaredKeyTest, OpposedScriptsProceed) {
+  ASSERT_EQ(Connect(GetPrimary()).Call("SET {b}other " + std::string(8 * kMiB, 'v')), "OK");
+  simulation_.RunFor(5s);
+  std::deque<TestClient> clients;
+  for (int index = 0; index < 8; ++index) {
+    clients.emplace_back(simulation_, machine_, GetPrimary())
+        .Send(fmt::format("EVAL for\ti=1,10\tdo\tredis.call('GETRANGE',KEYS[1],0,0)end\t"
+                          "return(redis.call('EXISTS',ARGV[1])) 1 {}",
+                          index % 2 == 0 ? "{b}large {b}other" : "{b}other {b}large"));
+  }
+  Replies replies;
+  for (TestClient& client : clients) replies.push_back(client.Receive());
+  EXPECT_THAT(replies, Each("1"));
+}
+
+TEST_F(UndeclaredKeyTest, WaitingSlotLockDoesNotRestartARunningScript) {
+  TestClient writer = Connect(GetPrimary());
+  TestClient reader = Connect(GetPrimary());
+  const std::string slow_code = "for\tj=1,20\tdo\t" + slow_read_ + "end\t";
+  writer.Send("EVAL " + slow_code + "return(redis.call('INCR','{b}0')) 1 {b}large");
+  simulation_.RunFor(1ms);
+  EXPECT_EQ(reader.Call("EXISTS" + ListKeys(kMaxLockedKeyCount + 1)), "1");
+  EXPECT_EQ(writer.Receive(), "1");
+}
+
+TEST_F(UndeclaredKeyTest, ScriptWithManyUndeclaredKeysLocksTheirSlot) {
+  TestClient writer = Connect(GetPrimary());
+  TestClient reader = Connect(GetPrimary());
+  writer.Send("EVAL for\ti=1,9000\tdo\tredis.call('INCR','{b}'..i)end\tfor\tj=1,20\tdo\t" +
+              slow_read_ + "end\tredis.call('SET','{b}last','written') 1 b");
+  simulation_.RunFor(100ms);
+  EXPECT_EQ(reader.Call("MGET {b}last"), "[written]");
+  EXPECT_EQ(writer.Receive(), "nil");
+  EXPECT_EQ(reader.Call("MGET {b}1 {b}9000"), "[1 1]");
+}
+
+TEST_F(UndeclaredKeyTest, UsingEveryDeclaredKeyTakesLinearTime) {
+  constexpr int kKeyCount = 100'000;
+  TestClient client = Connect(GetPrimary());
+  const auto measure_script = [&](std::string_view table, int declared_count) {
+    const std::clock_t start = std::clock();
+    EXPECT_EQ(client.Call(fmt::format(
+                  "EVAL for\ti=1,#{0},1000\tdo\tredis.call('EXISTS',unpack({0},i,i+999))end {1}{2}",
+                  table, declared_count, ListKeys(2 * kKeyCount))),
+              "nil");
+    return std::clock() - start;
+  };
+  // Both scripts lock the slot and use the same number of keys, but the first finds no declared
+  // one.
+  const std::clock_t unit = measure_script("ARGV", kMaxLockedKeyCount + 1808);
+  EXPECT_LT(measure_script("KEYS", 2 * kKeyCount), 8 * unit);
+}
+
+}  // namespace
+}  // namespace pinkv
