@@ -15,4 +15,6 @@ its loop threads exits with an error that names the task limit. An operation tha
 
 **Test.** `WorkerPoolTest.RunsEveryJobWhenNoThreadCanStart`, which aborted before.
 
+**Limit.** A copy whose thread has no io_uring worker, and cannot start one, closes and reopens until the limit is raised.
+
 **Cost.** One idle thread. At the limit, blocking calls run one after another.

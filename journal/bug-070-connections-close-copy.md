@@ -11,6 +11,10 @@ share the rest, and at least a quarter of the limit stays with the files. Data f
 that is refused like one beyond the port's limit. Refused connections, peer handshakes and monitoring connections are in bounded sets (bug 74), which
 shrink with the reserve.
 
+**A brief shortage.** The budget knows neither a limit that is lowered at run time nor the machine's file table. In 1 of 12 runs of
+`test_health_reports_a_port_that_cannot_accept_clients`, a checkpoint met the shortage and closed the copy before the condition was sampled. A node now
+retries an open for 3 s on a worker thread before it fails (`test_copy_stays_open_through_a_brief_lack_of_descriptors`, which failed before). Both then passed 24 of 24 runs.
+
 **Rejected.** The first version left files an eighth, and took log segments from the reserve. It passed the tester's script, but with a limit of 200
 and segments of 64 KiB the copy still closed. A fixed half for clients, less the reserve, would not admit 10,000 clients at a limit of 20,000.
 

@@ -14,3 +14,4 @@ keeps no empty reply buffer then.
 **Test.** `ClosingConnectionTest.SmallUnreadRepliesStayWithinTheClientMemory`, which fails without the change.
 
 **Cost.** Under memory pressure a pipeline waits for a barrier after every 64 KiB of replies. Each such connection can still hold 64 KiB and one small reply.
+The same 1,000 clients now give 298 MiB resident, which is still above `memory`: the client memory is at least 144 MiB, whatever that setting.

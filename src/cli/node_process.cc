@@ -21,6 +21,7 @@
 #include "cli/quantities.h"
 #include "cli/resource_limits.h"
 #include "cli/settings_reloader.h"
+#include "io/descriptor_wait.h"
 #include "io/huge_page_buffers.h"
 #include "io/job_queue.h"
 #include "io/loop_pool.h"
@@ -42,6 +43,8 @@ constexpr uint64_t kMinPoolBytes = kMiB;
 // A killed process holds its lock until the kernel has released its memory.
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kPendingWriteTimeout = 60s;
+// A file that cannot be opened closes its copy, which a brief shortage is not worth.
+constexpr Duration kDescriptorTimeout = 3s;
 constexpr timespec kReloadPollInterval = {.tv_sec = 1};
 // A loop is the unit that moves between threads, so each copy should have its own.
 constexpr size_t kMinLoopCount = 8;
@@ -185,6 +188,7 @@ Status StartAndRunNode(const NodeFlags& flags) {
   std::signal(SIGXFSZ, SIG_IGN);
   // Every data file and every connection has a descriptor.
   RETURN_IF_ERROR(RaiseOpenFileLimit());
+  SetDescriptorTimeout(kDescriptorTimeout);
   StartStandardErrorThread();
   JobQueue::StartFallbackThread();
 

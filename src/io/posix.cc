@@ -26,8 +26,12 @@ std::unexpected<Error> MakeFileError(int error_number, std::string_view operatio
   if (error_number == ENOENT) code = ErrorCode::kNotFound;
   if (error_number == EEXIST) code = ErrorCode::kAlreadyExists;
   if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::kNoSpace;
-  // io_uring cancels an operation for which it cannot start a kernel thread.
-  for (const int shortage : {EMFILE, ENFILE, ENOMEM, ENOBUFS, ENOLCK, EAGAIN, ECANCELED}) {
+  if (error_number == ECANCELED) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "{} {}: io_uring cannot start a worker thread; raise the task limit",
+                     operation, path);
+  }
+  for (const int shortage : {EMFILE, ENFILE, ENOMEM, ENOBUFS, ENOLCK, EAGAIN}) {
     if (error_number == shortage) code = ErrorCode::kResourceExhausted;
   }
   return MakeSystemError(code, error_number, operation, path);

@@ -10,6 +10,8 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "io/descriptor_wait.h"
+
 namespace pinkv {
 namespace {
 
@@ -22,12 +24,21 @@ size_t GetReadAlignment(const struct statx& status) {
   return (status.stx_mask & STATX_DIOALIGN) != 0 && alignment > 0 ? alignment : kBlockSize;
 }
 
+// Sets errno on failure.
+FileDescriptor OpenDescriptor(const std::string& path, int flags) {
+  int descriptor = -1;
+  errno = RetryWhileOutOfDescriptors([&] {
+    descriptor = open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    return descriptor >= 0 ? 0 : errno;
+  });
+  return FileDescriptor(descriptor);
+}
+
 Result<OpenedFile> OpenBlocking(const std::string& path, OpenMode mode, bool is_direct) {
   const int cache_flags = is_direct ? O_DIRECT : 0;
   const int access_flags = mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR;
   const int creation_flags = mode == OpenMode::kCreateNew ? O_CREAT | O_EXCL : 0;
-  FileDescriptor descriptor(open(
-      path.c_str(), access_flags | cache_flags | O_CLOEXEC | creation_flags, S_IRUSR | S_IWUSR));
+  FileDescriptor descriptor = OpenDescriptor(path, access_flags | cache_flags | creation_flags);
   struct statx status{};
   if (!descriptor.is_valid() ||
       statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_SIZE | STATX_DIOALIGN, &status) != 0) {
@@ -55,7 +66,7 @@ Status RemoveBlocking(const std::string& path) {
 }
 
 Status SyncDirectoryBlocking(const std::string& path) {
-  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const FileDescriptor descriptor = OpenDescriptor(path, O_RDONLY | O_DIRECTORY);
   if (descriptor.is_valid() && fsync(descriptor.get()) == 0) return {};
   const int error_number = errno;
   // A file system that cannot be written, such as SquashFS, has no fsync.
@@ -90,8 +101,12 @@ Status CreateDirectoriesBlocking(const std::string& path) {
 Result<std::vector<DirectoryEntry>> ListDirectoryBlocking(const std::string& path) {
   std::vector<DirectoryEntry> entries;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-       entry.increment(error)) {
+  std::filesystem::directory_iterator entry;
+  RetryWhileOutOfDescriptors([&] {
+    entry = std::filesystem::directory_iterator(path, error);
+    return error.value();
+  });
+  for (; !error && entry != end(entry); entry.increment(error)) {
     struct stat status{};
     if (stat(entry->path().c_str(), &status) != 0) {
       if (errno == ENOENT) continue;  // Removed concurrently.

@@ -1,11 +1,14 @@
 """Nodes whose data files or clients outnumber their descriptors."""
 
 import random
+import resource
 import shlex
 import socket
+import time
 from contextlib import ExitStack
 
 from harness import Build, wait_until
+from harness.resp import encode_request
 
 DESCRIPTOR_LIMIT = 200
 KEY_COUNT = 600
@@ -64,3 +67,20 @@ def test_idle_clients_leave_descriptors_for_files_and_nodes(start_cluster, tmp_p
         for number in range(50):
             assert client.execute_command("SET", f"{{key}}{number}", "v" * 32 * 1024) == "OK"
         assert "Too many open files" not in cluster.read_log(primary["node"])
+
+
+def test_copy_stays_open_through_a_brief_lack_of_descriptors(start_cluster):
+    cluster = start_cluster(shard_count=1, segment_size="64KiB")
+    node = cluster.get_primary(0)["node"]
+    pid = cluster.get_pid(node)
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    with cluster.connect_to_primary("key") as connection:
+        connection.execute_command("PING")
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (0, limits[1]))
+        # These need more log segments than the copy has prepared.
+        connection.socket.sendall(encode_request("SET", "key", "v" * 32 * 1024) * 16)
+        time.sleep(0.2)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+        connection.read_reply()
+    cluster.wait_until_healthy()
+    assert "has stopped" not in cluster.read_log(node)

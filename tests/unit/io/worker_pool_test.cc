@@ -33,9 +33,9 @@ class ThreadCreationFailure {
 };
 
 TEST(WorkerPoolTest, RunsEveryJobWhenNoThreadCanStart) {
-  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer)) {
-    GTEST_SKIP() << "the sanitizers intercept pthread_create";
-  }
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "the sanitizers intercept pthread_create";
+#endif
   const auto runtime = UringRuntime::Create().value();
   WorkerPool started_pool(*runtime, 8);
   WorkerPool empty_pool(*runtime, 8);
