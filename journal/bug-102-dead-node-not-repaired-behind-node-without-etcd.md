@@ -1,9 +1,19 @@
 # Bug 102: dead node not repaired behind node without etcd
 
-Found by an independent tester (model), replication. Open; no fix has been tried.
+Found by an independent tester (model), replication.
 
 **How it shows.** A dead node is never repaired while the node before it by name cannot reach etcd.
 
-**Cause, from the tester's report.** Probing stops at the first node that answers, although that one cannot write its marks.
+**Cause.** A node probed its successors by name only up to the first that answered, and left the rest to that one, even
+if it could not write to etcd.
 
-**Test.** `tests/known_bugs/cases/dead_node_not_repaired_behind_node_without_etcd.py`, an expected failure.
+**Fix.** It also reads that node's conditions, and goes on past one that cannot use etcd. Versions from 0.3 report them,
+so no message changes.
+
+**Rejected.** Probing a fixed number of further nodes: a whole zone can lack etcd, and its nodes' names are often
+adjacent.
+
+**Test.** `EtcdAccessScenario.ADeadNodeIsLostAlthoughItsPredecessorsLackEtcd`, which failed before the change. In the
+tester's script the copy was rebuilt after 15 s.
+
+**Cost.** Each node requests one node report per twentieth of `repair-delay`.

@@ -10,6 +10,7 @@
 #include "base/logging.h"
 #include "client/client_server.h"
 #include "node/copy_health.h"
+#include "node/primary_takeover.h"
 #include "node/scrubber.h"
 #include "node/time_keeping.h"
 #include "replication/load_publisher.h"
@@ -120,6 +121,8 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(PublishPrimaryLoad(context, *replicator, copy.request_count));
   scope.Spawn(MonitorWrites(runtime, copy));
   scope.Spawn(MonitorOtherReplicas(context, *replicator));
+  scope.Spawn(ReplaceUnreachablePrimary(context, *replicator,
+                                        /*uses_tls=*/node.options.security.peers.tls != nullptr));
   scope.Spawn(repair.Run(context, *replicator));
   scope.Spawn(RunPeerReadClient(context, node.read_load));
   scope.Spawn(RunPeerReadServer(context, node.read_load));

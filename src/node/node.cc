@@ -154,14 +154,16 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   const NodeOptions& options = state_.options;
   scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, options.name,
                          options.primary_spread_delay));
-  const LivenessContext liveness{.runtime = loop.runtime,
-                                 .metadata = *loop.metadata,
-                                 .cluster = loop.cluster,
-                                 .node_name = options.name,
-                                 .repair_delay = options.repair_delay,
-                                 .probe_path = std::bind_front(ProbePath, std::ref(loop)),
-                                 .probe_copy = std::bind_front(ProbeCopy, std::ref(loop)),
-                                 .conditions = state_.conditions.GetNodeScope()};
+  const LivenessContext liveness{
+      .runtime = loop.runtime,
+      .metadata = *loop.metadata,
+      .cluster = loop.cluster,
+      .node_name = options.name,
+      .repair_delay = options.repair_delay,
+      .probe_path = std::bind_front(ProbePath, std::ref(loop)),
+      .probe_copy = std::bind_front(ProbeCopy, std::ref(loop)),
+      .can_delegate_writes = std::bind_front(CanDelegateEtcdWrites, std::ref(loop)),
+      .conditions = state_.conditions.GetNodeScope()};
   scope.Spawn(MonitorSuccessors(liveness));
   scope.Spawn(RepairUnreachableCopies(liveness));
   scope.Spawn(ClearOwnDownFlags(liveness));

@@ -215,7 +215,10 @@ Task<> MonitorSuccessors(LivenessContext context) {
     for (const auto* node : ListSuccessors(*view, own_name)) {
       const NodeRecord& record = node->record;
       if (record.is_lost) continue;
-      if (!record.is_down && co_await context.probe_path({record.name, own_name})) break;
+      if (!record.is_down && co_await context.probe_path({record.name, own_name})) {
+        if (co_await context.can_delegate_writes(record.name)) break;
+        continue;
+      }
       const std::pair key(record.name, node->revision);
       first_failure_times[key] = previous_times.emplace(key, runtime.Now()).first->second;
       const Duration duration = runtime.Now() - first_failure_times[key];

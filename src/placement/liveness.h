@@ -28,12 +28,14 @@ struct LivenessContext {
   Duration repair_delay;
   PathProbe probe_path;
   CopyProbe probe_copy;
+  // Whether the node, which answers probes, may be left to set the flags of its own successors.
+  std::function<Task<bool>(std::string name)> can_delegate_writes;
   ConditionScope conditions;
 };
 
-// Probes the nodes that follow this one in cyclic name order, up to the first that is up and
-// answers. It sets `is_down` after half of `repair_delay`, and `is_lost` if that flag stays for the
-// other half. Never returns.
+// Probes the nodes that follow this one in cyclic name order, up to the first that is up, answers
+// and can use etcd. It sets `is_down` after half of `repair_delay`, and `is_lost` if that flag
+// stays for the other half. Never returns.
 Task<> MonitorSuccessors(LivenessContext context);
 
 // Probes the placed learners of the shards whose primary is on this node. If one fails for

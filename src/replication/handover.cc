@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "base/condition_registry.h"
 #include "base/logging.h"
 #include "keys/peer_value_source.h"
 #include "replication/heartbeat_schedule.h"
@@ -24,6 +25,15 @@ constexpr Duration kMaxResignationDelay = 1s;
 // whose stalls then hit them at slightly different times.
 constexpr Duration kSlowDiskTimeout = 700ms;
 constexpr Duration kSharedHostSlowDiskTimeout = 1300ms;
+
+constexpr Duration kEtcdCheckInterval = 1s;
+
+bool DoesEtcdFailLocally(const CopyContext& context) {
+  const ConditionRegistry* registry = context.store.conditions().registry;
+  return registry != nullptr &&
+         std::ranges::count(registry->ListRaised(), kLocalEtcdFailureCondition,
+                            &ConditionReport::name) > 0;
+}
 
 bool SampleLocalDisk(const CopyContext& context, const ShardRecord& record, const Primary& primary,
                      SlowDiskDetector& detector) {
@@ -101,6 +111,8 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
   MonotonicTime due_time = kNoDeadline;
   SlowDiskDetector slow_disk_detector;
   PresenceTimes presence_times;
+  bool lacks_etcd = false;
+  MonotonicTime next_etcd_check_time;
   while (true) {
     co_await runtime.SleepUntil(GetNextHeartbeatTime(runtime.Now()));
     MemberHealthMap health = primary.GetMemberHealth();
@@ -108,21 +120,25 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
     const bool is_disk_slow =
         SampleLocalDisk(context, metadata.record(), primary, slow_disk_detector);
     UpdatePresenceTimes(metadata.record(), primary, runtime.Now(), presence_times);
+    if (runtime.Now() >= next_etcd_check_time) {
+      lacks_etcd = DoesEtcdFailLocally(context);
+      next_etcd_check_time = runtime.Now() + kEtcdCheckInterval;
+    }
     // A wrong clock is corrected, so it is no reason to refuse an urgent handover.
     const bool must_leave = is_resigning || is_disk_slow;
     // A lost node may keep its quorum through one replica, but not reach the copy that replaces it.
     const ClusterView& view = *context.cluster.view();
     const bool is_lost = view.HasNodeFlag(context.self.node, &NodeRecord::is_lost);
     // A voter that is no suitable successor still counts towards a complete shard.
-    const bool should_leave =
-        is_lost || IsHandoverDue(metadata.record(), metadata.placement(), health, view);
+    const bool should_leave = is_lost || lacks_etcd ||
+                              IsHandoverDue(metadata.record(), metadata.placement(), health, view);
     if (!must_leave) {
       for (const CopyId copy : context.wrong_clocks) health.erase(copy);
       for (const Member& member : metadata.record().members) {
         if (is_lost && view.HasNodeFlag(member.node, &NodeRecord::is_down))
           health.erase(member.copy);
       }
-      if (should_leave && !is_lost) {
+      if (should_leave && !is_lost && !lacks_etcd) {
         for (const CopyId copy : FindVotersWithSharedDomains(metadata.record(), health, view)) {
           health.erase(copy);
         }
