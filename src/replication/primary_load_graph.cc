@@ -1,6 +1,7 @@
 #include "replication/primary_load_graph.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -12,6 +13,8 @@ constexpr size_t kMaxPathLength = 4;
 constexpr int64_t kMinGainPercent = 60;
 // A path can pick the shards whose loads are measured most favourably, so its end needs this more.
 constexpr int64_t kPathMarginPercent = 15;
+// Bounds the time of choosing successors, which runs on an event loop during a failover.
+constexpr size_t kMaxRefinementCount = 16;
 // Keeps sums of the numbers from etcd from overflowing.
 constexpr uint64_t kMaxShardLoad = uint64_t{1} << 40;
 
@@ -29,6 +32,44 @@ std::vector<size_t> EvacuateNode(PrimaryLoadGraph& graph, size_t source_index) {
     if (!voters.empty()) graph.ApplyMove({shard_index, std::ranges::min(voters, {}, get_rank)});
   }
   return shard_indexes;
+}
+
+using SuccessorMap = std::map<ShardId, std::string>;
+
+// For `shard` and the other shards whose primary is on the same node.
+SuccessorMap ChooseSuccessors(const ClusterView& view, ShardId shard) {
+  PrimaryLoadGraph graph(view);
+  const auto entry = std::ranges::find(graph.shards(), shard,
+                                       [](const auto& candidate) { return candidate.record->id; });
+  if (entry == graph.shards().end()) return {{shard, ""}};
+  const size_t source_index = entry->node_index;
+  const std::vector<size_t> moved_shards = EvacuateNode(graph, source_index);
+  std::vector<bool> is_moved(graph.shards().size());
+  for (const size_t shard_index : moved_shards) is_moved[shard_index] = true;
+  // An early choice may have taken the only good successor of a later shard.
+  const auto is_allowed = [&](const PrimaryLoadGraph::Move& move, bool /*is_last*/) {
+    return move.target_index != source_index && is_moved[move.shard_index] &&
+           AcceptsPrimaries(*graph.nodes()[move.target_index].record);
+  };
+  std::set<size_t> settled_nodes;  // A search has found no move off them since the last change.
+  size_t search_count = 0;
+  for (const size_t shard_index : moved_shards) {
+    const size_t node_index = graph.shards()[shard_index].node_index;
+    if (!settled_nodes.insert(node_index).second) continue;
+    if (++search_count > kMaxRefinementCount) break;
+    const auto get_limit = std::bind_front(&PrimaryLoadGraph::ComputeLoadLimit, &graph, node_index);
+    for (const auto& move : graph.FindMoves(node_index, get_limit, is_allowed)) {
+      graph.ApplyMove(move);
+      settled_nodes.clear();
+    }
+  }
+  SuccessorMap successors;
+  for (const size_t shard_index : moved_shards) {
+    const PrimaryLoadGraph::Shard& moved = graph.shards()[shard_index];
+    successors[moved.record->id] =
+        moved.node_index == source_index ? "" : graph.nodes()[moved.node_index].record->name;
+  }
+  return successors;
 }
 
 }  // namespace
@@ -135,26 +176,18 @@ bool AcceptsPrimaries(const NodeRecord& node) {
 }
 
 std::string FindPreferredSuccessor(const ClusterView& view, ShardId shard) {
-  PrimaryLoadGraph graph(view);
-  const auto entry = std::ranges::find(graph.shards(), shard,
-                                       [](const auto& candidate) { return candidate.record->id; });
-  if (entry == graph.shards().end()) return {};
-  const size_t source_index = entry->node_index;
-  const std::vector<size_t> moved_shards = EvacuateNode(graph, source_index);
-  // An early choice may have taken the only good successor of a later shard.
-  const auto is_allowed = [&](const PrimaryLoadGraph::Move& move, bool /*is_last*/) {
-    return move.target_index != source_index &&
-           std::ranges::count(moved_shards, move.shard_index) > 0 &&
-           AcceptsPrimaries(*graph.nodes()[move.target_index].record);
-  };
-  for (const size_t shard_index : moved_shards) {
-    const size_t node_index = graph.shards()[shard_index].node_index;
-    const auto get_limit = std::bind_front(&PrimaryLoadGraph::ComputeLoadLimit, &graph, node_index);
-    for (const auto& move : graph.FindMoves(node_index, get_limit, is_allowed)) {
-      graph.ApplyMove(move);
-    }
+  return ChooseSuccessors(view, shard).at(shard);
+}
+
+std::string FindPreferredSuccessor(const std::shared_ptr<const ClusterView>& view, ShardId shard) {
+  thread_local std::weak_ptr<const ClusterView> cached_view;
+  thread_local SuccessorMap successors;
+  if (cached_view.lock() != view) {
+    cached_view = view;
+    successors.clear();
   }
-  return entry->node_index == source_index ? "" : graph.nodes()[entry->node_index].record->name;
+  if (!successors.contains(shard)) successors.merge(ChooseSuccessors(*view, shard));
+  return successors.at(shard);
 }
 
 }  // namespace pinkv

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -69,5 +70,8 @@ bool AcceptsPrimaries(const NodeRecord& node);
 // The node that should succeed the primary of `shard` if the primary's node fails or stops. The
 // successors of that node's primaries are chosen together. Empty if there is no other placed voter.
 std::string FindPreferredSuccessor(const ClusterView& view, ShardId shard);
+// The same. The calls of one thread share the work for one view, since every copy of a failed
+// node's shards asks at once.
+std::string FindPreferredSuccessor(const std::shared_ptr<const ClusterView>& view, ShardId shard);
 
 }  // namespace pinkv

@@ -266,7 +266,7 @@ Duration Replicator::ComputeCandidacyDelay() const {
     return kPeerTimeout;
   }
   if (metadata.record().primary == context_.self.copy) return {};
-  const std::string successor = FindPreferredSuccessor(*context_.cluster.view(), context_.shard);
+  const std::string successor = FindPreferredSuccessor(context_.cluster.view(), context_.shard);
   return successor.empty() || successor == context_.self.node ? Duration{} : kCandidacyDelay;
 }
 

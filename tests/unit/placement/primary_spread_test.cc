@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <random>
 
 #include "replication/load_publisher.h"
@@ -160,6 +161,22 @@ TEST_F(PrimarySpreadTest, SuccessorsOfOneNodeAreChosenTogether) {
   EXPECT_EQ(FindPreferredSuccessor(view_, {1}), "d");
   GetPlacement(1).nodes = {"a"};
   EXPECT_EQ(FindPreferredSuccessor(view_, {1}), "");
+}
+
+// Heartbeats wait meanwhile.
+TEST_F(PrimarySpreadTest, SuccessorsOfAThousandPrimariesTakeLittleCpuTime) {
+  std::vector<std::string> layout;
+  for (size_t index = 0; index < 4096; ++index)
+    layout.emplace_back(std::string("abcdabc"), index % 4, 3);
+  CreateShards(layout);
+  const auto view = std::make_shared<const ClusterView>(view_);
+  std::map<std::string, int> counts;
+  const std::clock_t start_time = std::clock();
+  for (uint32_t index = 0; index < layout.size(); index += 4) {
+    ++counts[FindPreferredSuccessor(view, {index})];
+    ASSERT_LT(std::clock() - start_time, CLOCKS_PER_SEC) << index;
+  }
+  EXPECT_THAT(counts, ElementsAre(testing::Pair("b", 512), testing::Pair("c", 512)));
 }
 
 // Returns the loads that it publishes. Three quarters of each sample are cold reads.
