@@ -16,5 +16,6 @@ be synced from. Charging without ending the deferral: the retry leases the same 
 
 **Test.** `SyncLimitsScenario.GarbageInLeasedFilesCountsAgainstTheCap` and `DeferredMergeTest`.
 
-**Cost.** A sync under overwrites needs a larger cap than before, which hid up to half of the live data. The garbage of a revoked lease
-is no longer charged while compaction removes it.
+**Cost.** A sync under overwrites needs a larger cap than before, which hid up to half of the live data. Syncing 100 MB at 4 MB/s under 2 MB/s of
+uniform overwrites and a cap of 8 MiB took 61 s with three revocations, against 45 s with none in 0.3.0 (one run each, on a busy machine).
+The garbage of a revoked lease is no longer charged while compaction removes it.

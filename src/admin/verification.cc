@@ -200,8 +200,10 @@ Task<Result<CopyDigest>> PollDigest(NodeLoop& loop, ServedCopy& copy, LogAddress
     co_return MakeError(ErrorCode::kUnavailable, "it has stopped at address {}, before {}{}",
                         applied_before, address, is_full ? "; its disk has no space" : "");
   }
+  // A disk that has stopped for good fails the next round, in which the copy applies nothing.
   if (!is_repairing && loop.runtime.file_system().CountDiskOperations() == operation_count) {
-    co_return MakeStalledDiskError();
+    co_return CopyDigest{
+        .node = node, .error = MakeStalledDiskError().error().message, .was_aborted = true};
   }
   co_return CopyDigest{.node = node};
 }

@@ -17,7 +17,8 @@ constexpr uint64_t kDataBytes = kKeyCount * kValueBytes;
 // The scenario's slot has kDataBytes, whose transfer takes 20 s.
 class SlowTransfer : public Scenario {
  public:
-  SlowTransfer(std::string_view name, ClusterOptions options) : Scenario(name, LimitRate(options)) {
+  SlowTransfer(std::string_view name, ClusterOptions options)
+      : Scenario(name, LimitRate(std::move(options))) {
     for (uint64_t index = 0; index < kKeyCount; ++index) WriteValue(index);
     RunFor(3s);
   }
@@ -125,10 +126,15 @@ TEST(SyncLimitsScenario, ExporterThatDefersItsLogSendsTheWholeTail) {
   scenario.RunUntilProbe("transfer.offered", [](auto&) {});
   scenario.RunFor(1s);
   const std::string exporter = scenario.FindOperation(OperationType::kMigration).source_node;
-  scenario.GetNode(exporter).FindCopy(scenario.source_shard())->store.DeferApply();
+  const ShardId shard = scenario.source_shard();
+  Store& store = scenario.GetNode(exporter).FindCopy(shard)->store;
+  const Store& primary_store = scenario.GetPrimaryNode(shard).FindCopy(shard)->store;
+  store.DeferApply();
   ASSERT_TRUE(scenario.OverwriteUntil(/*key_count=*/2, [&] {
-    return scenario.FindOperation(OperationType::kMigration).bytes_done > kDataBytes / 4;
+    // The primary's log cache must not have the tail either.
+    return primary_store.log().first_address() > store.applied().address + 2 * kDataBytes;
   }));
+  ASSERT_TRUE(store.is_apply_deferred());
   scenario.WaitUntilSettled();
   EXPECT_EQ(scenario.FindOperation(OperationType::kMigration).attempt, 1);
   scenario.HealAndCheckConvergence();

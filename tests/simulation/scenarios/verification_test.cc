@@ -111,7 +111,20 @@ TEST(VerificationScenario, FailsIfAReplicaDiskStopsDuringTheDigest) {
   scenario.AddProbeObserver([&](SimulatedNode& node, std::string_view name) {
     if (&node == &replica && name == "store.digest_begun") node.disk().Stall(1h);
   });
-  EXPECT_THAT(RunVerifyAndJoinErrors(scenario), testing::HasSubstr("its disk"));
+  EXPECT_THAT(RunVerifyAndJoinErrors(scenario), testing::HasSubstr("it has stopped"));
+}
+
+TEST(VerificationScenario, StartsAgainIfAReplicaDiskPausesDuringTheDigest) {
+  Scenario scenario("paused disk after the digest record", MakeOptions());
+  WriteValues(scenario, 8);
+  SimulatedNode& replica = scenario.FindReplicaNode();
+  bool has_paused = false;
+  scenario.AddProbeObserver([&](SimulatedNode& node, std::string_view name) {
+    if (&node == &replica && name == "store.digest_begun" && !std::exchange(has_paused, true)) {
+      node.disk().Stall(12s);
+    }
+  });
+  EXPECT_TRUE(RunVerify(scenario).IsConsistent());
 }
 
 }  // namespace
