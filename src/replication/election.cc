@@ -1,6 +1,7 @@
 #include "replication/election.h"
 
 #include "base/logging.h"
+#include "replication/handover.h"
 #include "replication/host_rule.h"
 #include "replication/log_copy.h"
 #include "replication/seal_rule.h"
@@ -10,6 +11,9 @@ namespace pinkv {
 namespace {
 
 constexpr int kMaxActivationAttempts = 4;
+// How long clients wait for the activation before the candidate serves provisionally.
+constexpr Duration kProvisionalDelay = 200ms;
+constexpr Duration kActivationRetryDelay = 500ms;
 
 // Concurrent requests to members, and their replies so far.
 template <typename Reply>
@@ -253,9 +257,47 @@ class Election {
                         epoch_);
   }
 
-  Task<Status> Activate(Primary& primary) {
-    CO_ASSIGN_OR_RETURN(const auto holders, co_await WaitForEpochRecordHolders(primary));
-    context_.runtime.ReachProbe("failover.activating");
+  std::set<CopyId> FindKeptProvisionalVoters() const {
+    std::set<CopyId> voters = FindProvisionalVoters(base_.record, self_);
+    std::erase_if(voters, [&](CopyId copy) { return !kept_voters_.contains(copy); });
+    return voters;
+  }
+
+  // Serves before the activation is known, with commits that are valid under the base record and
+  // under every record that was sent to etcd. See journal/bug-139-etcd-outage-during-handover.md.
+  void TryServeProvisionally(Primary& primary) {
+    if (primary.is_activated()) return;
+    const std::set<CopyId> holders = primary.FindEpochRecordHolders();
+    std::set<CopyId> voters = FindKeptProvisionalVoters();
+    std::erase_if(voters, [&](CopyId copy) { return !holders.contains(copy); });
+    std::set<CopyId> remote_voters = GetRemoteVoters(base_.record, context_.self.host);
+    if (remote_voters.empty()) {
+      remote_voters = GetRemoteVoters(PlanActivationWithDemotions(holders_), context_.self.host);
+    } else if (!std::ranges::includes(kept_voters_, remote_voters)) {
+      return;
+    }
+    const auto is_holder = [&](CopyId copy) { return holders.contains(copy); };
+    if (voters.empty() ||
+        (!remote_voters.empty() && std::ranges::none_of(remote_voters, is_holder))) {
+      return;
+    }
+    // No later attempt demotes a holder.
+    holders_.insert(kept_voters_.begin(), kept_voters_.end());
+    LogWarning("{}: serves epoch {} before etcd has activated it", context_.GetName(), epoch_);
+    primary.SetPendingRemoteVoters(std::move(remote_voters));
+    primary.Activate(std::move(voters));
+    context_.runtime.ReachProbe("failover.serving_provisionally");
+  }
+
+  Task<> ServeIfActivationIsSlow(Primary& primary) {
+    co_await context_.runtime.Sleep(kProvisionalDelay);
+    while (metadata_.record().reserved_epoch == epoch_ && !primary.is_activated()) {
+      TryServeProvisionally(primary);
+      co_await context_.runtime.Sleep(kHeartbeatInterval);
+    }
+  }
+
+  Task<Status> SwapActivatedRecord() {
     Status swapped;
     for (int attempt = 0; metadata_.record().epoch != epoch_; ++attempt) {
       if (attempt == kMaxActivationAttempts && !swapped) co_return swapped;
@@ -264,9 +306,34 @@ class Election {
         co_return MakeError(ErrorCode::kConflict, "epoch {} superseded epoch {}",
                             record.reserved_epoch, epoch_);
       }
-      swapped = co_await metadata_.Swap(PlanActivationWithDemotions(holders), revision);
+      ShardRecord activated = PlanActivationWithDemotions(holders_);
+      const std::set<CopyId> voters = GetReplicaVoters(activated);
+      std::erase_if(kept_voters_, [&](CopyId copy) { return !voters.contains(copy); });
+      swapped = co_await metadata_.Swap(std::move(activated), revision);
       if (!swapped) CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
     }
+    co_return {};
+  }
+
+  Task<Status> Activate(Primary& primary) {
+    CO_ASSIGN_OR_RETURN(holders_, co_await WaitForEpochRecordHolders(primary));
+    context_.runtime.ReachProbe("failover.activating");
+    for (const Member& member : base_.record.members) {
+      if (member.is_voter && member.copy != self_) kept_voters_.insert(member.copy);
+    }
+    TaskScope scope(context_.runtime);
+    scope.Spawn(ServeIfActivationIsSlow(primary));
+    while (true) {
+      const Status status = co_await SwapActivatedRecord();
+      if (status) break;
+      if (metadata_.record().reserved_epoch != epoch_ || FindKeptProvisionalVoters().empty()) {
+        co_return status;
+      }
+      co_await context_.runtime.Sleep(kActivationRetryDelay);
+      // Otherwise a voter that reaches etcd should try.
+      if (!primary.is_activated() || DoesEtcdFailLocally(context_)) co_return status;
+    }
+    primary.SetPendingRemoteVoters({});
     participant_.ActivatePrimary(GetReplicaVoters(metadata_.record()));
     LogInfo("{}: primary of epoch {}", context_.GetName(), epoch_);
     context_.runtime.ReachProbe("failover.activated");
@@ -281,6 +348,9 @@ class Election {
   Versioned<ShardRecord> base_;
   Epoch epoch_;
   std::map<CopyId, SealReply> seal_replies_;
+  std::set<CopyId> holders_;  // The members that the activation makes or keeps voters.
+  // The other voters of `base_` that no attempt at the activation has demoted.
+  std::set<CopyId> kept_voters_;
 };
 
 }  // namespace

@@ -28,13 +28,6 @@ constexpr Duration kSharedHostSlowDiskTimeout = 1300ms;
 
 constexpr Duration kEtcdCheckInterval = 1s;
 
-bool DoesEtcdFailLocally(const CopyContext& context) {
-  const ConditionRegistry* registry = context.store.conditions().registry;
-  return registry != nullptr &&
-         std::ranges::count(registry->ListRaised(), kLocalEtcdFailureCondition,
-                            &ConditionReport::name) > 0;
-}
-
 bool SampleLocalDisk(const CopyContext& context, const ShardRecord& record, const Primary& primary,
                      SlowDiskDetector& detector) {
   detector.AddSample({.time = context.runtime.Now(),
@@ -71,7 +64,7 @@ Member RefineSuccessor(const CopyContext& context, const ShardMetadata& metadata
       !IsPlaced(metadata.placement(), context.self.node)) {
     return chosen;
   }
-  const std::string least_loaded = FindPreferredSuccessor(*context.cluster.view(), context.shard);
+  const std::string least_loaded = FindPreferredSuccessor(context.cluster.view(), context.shard);
   const MonotonicTime now = context.runtime.Now();
   const auto get_rank = [&](const Member& member) {
     const auto entry = health.find(member.copy);
@@ -102,6 +95,13 @@ Task<bool> WaitUntilLogIsApplied(CopyContext& context, Primary& primary, CopyId 
 }
 
 }  // namespace
+
+bool DoesEtcdFailLocally(const CopyContext& context) {
+  const ConditionRegistry* registry = context.store.conditions().registry;
+  return registry != nullptr &&
+         std::ranges::count(registry->ListRaised(), kLocalEtcdFailureCondition,
+                            &ConditionReport::name) > 0;
+}
 
 Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Primary& primary,
                         const bool& is_resigning) {

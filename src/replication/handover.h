@@ -8,6 +8,7 @@ namespace pinkv {
 // While a node has this condition its primaries hand over, because they would follow no change of a
 // placement and could change no voter.
 inline constexpr const char* kLocalEtcdFailureCondition = "etcd_fails_locally";
+bool DoesEtcdFailLocally(const CopyContext& context);
 
 // Stock clients back off from a closed port for up to 4 s. A handover to a copy that has just
 // restarted would make their requests time out.

@@ -4,7 +4,7 @@
 //   - An address commits only when this copy and a counted voter have it on disk, and only at or
 //     after the epoch record.
 //   - If the shard has a voter on another host, such a voter has it on disk too.
-//   - No voter is counted before the epoch is activated.
+//   - Until etcd has activated the epoch, only provisional voters are counted. See seal_rule.h.
 #pragma once
 
 #include <map>
@@ -36,7 +36,8 @@ class Primary {
 
   // The other complete copies that have the epoch record on disk. Empty until this copy has too.
   std::set<CopyId> FindEpochRecordHolders() const;
-  // Called once etcd holds this epoch as active, with its other voters.
+  // Called once etcd holds this epoch as active, with its other voters. It may be called before
+  // that too, with provisional voters that have the epoch record.
   void Activate(std::set<CopyId> voters);
   void SetCountedVoters(std::set<CopyId> voters);
   // Unless `voters` is empty, commits wait for one of them instead of the record's remote voters.

@@ -70,6 +70,19 @@ Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed) {
   return CheckRebuiltMembers(record, sealed);
 }
 
+std::set<CopyId> FindProvisionalVoters(const ShardRecord& record, CopyId candidate) {
+  // A new or rebuilt record has no primary whose log decides.
+  if (record.epoch <= record.rebuilt_epoch) return {};
+  std::set<CopyId> voters;
+  for (const Member& member : record.members) {
+    if (member.is_voter && member.copy != candidate &&
+        (member.copy == record.primary || candidate == record.primary)) {
+      voters.insert(member.copy);
+    }
+  }
+  return voters;
+}
+
 ShardRecord MakeActivatedRecord(ShardRecord record, Epoch epoch, CopyId primary,
                                 const SealedMembers& sealed, const std::set<CopyId>& holders) {
   PINKV_CHECK(!holders.empty() && !holders.contains(primary));

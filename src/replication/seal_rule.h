@@ -29,6 +29,10 @@ const Member* FindUnopenedMember(const ShardRecord& record, std::string_view nod
 // are missing.
 Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed);
 
+// The voters with which `candidate` may commit before etcd has activated its epoch. Each write is
+// then on a pair that CheckSealRule covers for `record`, on which any rival bases its election.
+std::set<CopyId> FindProvisionalVoters(const ShardRecord& record, CopyId candidate);
+
 // The configuration that activates `epoch`. `holders` are the other complete copies that have its
 // epoch record on disk; there is at least one.
 ShardRecord MakeActivatedRecord(ShardRecord record, Epoch epoch, CopyId primary,

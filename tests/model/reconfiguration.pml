@@ -42,8 +42,10 @@ typedef Copy {
   byte candidate_epoch, base_primary, base_voters;
   byte replies, trusted_replies, highest_log;
 
-  /* As the primary of epoch `promise`. It is activated if it counts a voter. */
+  /* As the primary of epoch `promise`. It serves if it counts a voter. */
   bool is_primary;
+  /* Until it knows that the epoch is active: the voters that it may count meanwhile. */
+  byte provisional_voters;
   byte counted_voters, epoch_record_holders, write_holders;
 }
 Copy copies[COPIES];
@@ -73,9 +75,11 @@ hidden byte cursor, missing_entries;
 #endif
 
 #define HOLDS_RESERVATION (self.is_primary && reserved_epoch == self.promise)
-#define IS_PRIMARY (HOLDS_RESERVATION && self.counted_voters != 0)
+#define IS_ACTIVATED (self.counted_voters != 0 && self.provisional_voters == 0)
+#define IS_PRIMARY (HOLDS_RESERVATION && IS_ACTIVATED)
 #define REPLICA_VOTERS (voters & ~BIT(_pid))
 #define MAY_CHANGE_VOTERS (IS_PRIMARY && voter_changes > 0 && self.counted_voters == REPLICA_VOTERS)
+#define IS_WRITE_APPENDED ((self.log & WRITE_RECORD(self.promise)) != 0)
 #define IS_WRITE_COMMITTED ((committed_log & WRITE_RECORD(self.promise)) != 0)
 
 #ifdef WEAKEN_DEMOTE_WITHOUT_WAITING
@@ -93,6 +97,13 @@ hidden byte cursor, missing_entries;
 #else
 #define ACTIVATION_HOLDERS self.epoch_record_holders
 #endif
+/* Every write is then on a pair that the seal rule of the previous configuration covers. */
+#ifdef WEAKEN_SERVE_ON_RESERVATION
+#define PROVISIONAL_VOTERS (self.base_voters & ~BIT(_pid))
+#else
+#define PROVISIONAL_VOTERS (self.base_primary == _pid -> self.base_voters & ~BIT(_pid) : \
+    BIT(self.base_primary))
+#endif
 #ifdef WEAKEN_ALLOW_TWO_DAMAGED_DISKS
 #define MAY_DAMAGE_DISK (disk_faults > 0)
 #else
@@ -105,7 +116,7 @@ inline end_election(copy) {
 }
 
 inline end_role(copy) {
-  copy.is_primary = false; copy.counted_voters = 0;
+  copy.is_primary = false; copy.counted_voters = 0; copy.provisional_voters = 0;
   copy.epoch_record_holders = 0; copy.write_holders = 0; copy.trust_log = 0
 }
 
@@ -151,16 +162,16 @@ inline swap_voters(next_voters) {
   if
   :: apply_swap(next_voters);
     if
-    :: self.counted_voters != 0 -> self.counted_voters = REPLICA_VOTERS
+    :: IS_ACTIVATED -> self.counted_voters = REPLICA_VOTERS
     :: else
     fi
   :: unknown_swaps > 0 ->
     unknown_swaps--;
     late_swaps = late_swaps | BIT(next_voters);
 #if defined(WEAKEN_COUNT_AFTER_UNKNOWN_DEMOTION)
-    self.counted_voters = (self.counted_voters != 0 -> REPLICA_VOTERS : 0)
+    self.counted_voters = (IS_ACTIVATED -> REPLICA_VOTERS : self.counted_voters)
 #elif defined(WEAKEN_COUNT_AFTER_UNKNOWN_PROMOTION)
-    self.counted_voters = (self.counted_voters != 0 -> (next_voters) & ~BIT(_pid) : 0)
+    self.counted_voters = (IS_ACTIVATED -> (next_voters) & ~BIT(_pid) : self.counted_voters)
 #endif
   fi
 }
@@ -198,7 +209,7 @@ inline stream_log(replica, index) {
                               (((replica.log & EPOCH_RECORD(self.promise)) != 0) << index);
   self.write_holders = self.write_holders & ~BIT(index) |
                        (((replica.log & WRITE_RECORD(self.promise)) != 0) << index);
-  assert(!HAS(self.counted_voters, index) || active_epoch == self.promise)
+  assert(!HAS(self.counted_voters, index) || active_epoch <= self.promise)
 }
 
 inline restart_copy() {
@@ -264,6 +275,7 @@ active [COPIES] proctype run_copy() {
 #endif
       if
       :: self.log == self.highest_log ->
+        self.provisional_voters = PROVISIONAL_VOTERS;
         end_election(self);
         self.is_primary = true; self.is_trusted = true;
         self.log = self.log | EPOCH_RECORD(self.promise)
@@ -282,12 +294,28 @@ active [COPIES] proctype run_copy() {
       :: wiped_copies != 0 -> choice = choice & ~wiped_copies
       :: true
       fi;
-      swap_voters(choice | BIT(_pid) | ACTIVATION_HOLDERS);
+      choice = choice | BIT(_pid) | ACTIVATION_HOLDERS | self.counted_voters;
+      if
+      :: self.counted_voters == 0 -> self.provisional_voters = self.provisional_voters & choice
+      :: else
+      fi;
+      swap_voters(choice);
       choice = 0 }
 
   /* Learn that the epoch is active. */
-  :: d_step { self.is_primary && self.counted_voters == 0 && active_epoch == self.promise ->
+  :: d_step { self.is_primary && !IS_ACTIVATED && active_epoch == self.promise ->
+      self.provisional_voters = 0;
       self.counted_voters = REPLICA_VOTERS;
+      if
+      :: IS_WRITE_APPENDED
+      :: else -> commit_log()
+      fi }
+
+  /* Serve while etcd does not answer, whatever has become of the reservation. */
+  :: d_step { self.counted_voters == 0 && IS_LOG_DURABLE &&
+              (self.provisional_voters & self.epoch_record_holders) != 0 ->
+      self.provisional_voters = self.provisional_voters & self.epoch_record_holders;
+      self.counted_voters = self.provisional_voters;
       commit_log() }
 
   /* After an unknown outcome, rewrite the record unchanged. */

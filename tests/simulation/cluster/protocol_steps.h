@@ -65,6 +65,7 @@ inline constexpr auto kRareSteps = std::to_array<std::string_view>({
 inline constexpr auto kStorageSteps = std::to_array<std::string_view>({
     "collector.file_deleted",
     "collector.segment_recycled",
+    "failover.serving_provisionally",
     "handover.postponed",
     "handover.refused",
     "key_index.compacted",
