@@ -7,3 +7,5 @@
 - **Rejected** (reasoned). Closing the stream would restart a primary's slow log read for ever.
 - **Test.** `LostStreamScenario.StatusExplainsASilentLossOfTwoCopies`.
 - **Cost.** None.
+- **Wrong lead.** The script showed the bug twice after the fix, both times when its launching shell exited during the pause. That orphans the process group,
+  which presumably resumed the stopped primary: it had demoted the other replica. The three other runs held.

@@ -8,3 +8,5 @@
 - **Rejected** (reasoned). `FindPrimary` also decides the role and the end of a resignation, so only routing uses the fallback.
 - **Tests.** `LostStreamScenario.ReplicaRedirectsToTheRecordedPrimary`, and `ReplicaHoldsRequestsWhileAFailoverWaitsForEtcd` for the exception.
 - **Cost.** A learner, or a voter that reaches nobody, may redirect to a dead primary until that node is marked as down, as a seed port does.
+- **Changed test.** `ClientConnectionTest.RevealsNothingUncommittedOnAnIsolatedPrimary` expected TRYAGAIN from a deposed primary that still reaches etcd.
+  It now requires MOVED to the successor, and still that no reply reveals the uncommitted write.

@@ -122,11 +122,18 @@ TEST_F(ClientConnectionTest, HidesAMigration) { ExpectInvisibleMove("PINKV MIGRA
 TEST_F(ClientConnectionTest, RevealsNothingUncommittedOnAnIsolatedPrimary) {
   TestClient writer = Connect(GetPrimary());
   TestClient reader = Connect(GetPrimary());
-  IsolateFromCluster(GetPrimary().host);
+  const std::string isolated_host = GetPrimary().host;
+  IsolateFromCluster(isolated_host);
   writer.socket().Send("PING\r\nSET b uncommitted\r\nPING\r\n");
   simulation_.RunFor(5ms);
-  EXPECT_THAT(reader.CallPipeline({"GET b", "HGET b field", "SETNX b 1", "GET c", "DBSIZE"}),
-              testing::Each(testing::ContainsRegex("^(CLUSTERDOWN|TRYAGAIN) ")));
+  const auto replies =
+      reader.CallPipeline({"GET b", "HGET b field", "SETNX b 1", "GET c", "DBSIZE"});
+  // The isolated copy learns of its successor from etcd.
+  ASSERT_NE(GetPrimary().host, isolated_host);
+  const auto is_redirect =
+      testing::AllOf(StartsWith("MOVED "), testing::EndsWith(" " + GetPrimary().ToString()));
+  EXPECT_THAT(replies, testing::ElementsAre(is_redirect, is_redirect, is_redirect, is_redirect,
+                                            StartsWith("TRYAGAIN ")));
   EXPECT_EQ(writer.Receive(), "PONG");
   EXPECT_EQ(writer.Receive(), kClosed);
   EXPECT_EQ(Connect(GetPrimary()).Call("GET b"), "nil");
