@@ -1,9 +1,14 @@
 # Bug 95: full replica blocks rebalance
 
-Found by an independent tester (model), replication. Open; no fix has been tried.
+Found by an independent tester (model), replication. Fixed.
 
-**How it shows.** One full node blocks every copy move of `rebalance`.
+**How it showed.** With one full node, `rebalance` started no copy move.
 
-**Cause, from the tester's report.** Its demoted replicas count as a running repair.
+**Cause.** Its demoted replicas counted as a running repair, and their shards as unsettled, although they cannot catch up.
 
-**Test.** `tests/known_bugs/cases/full_replica_blocks_rebalance.py`, an expected failure.
+**Fix.** They count as no repair. The plan first moves each of them to the node with the fewest copies, and such a move may start while the
+other copies are voters. A shard whose demoted copy has no destination gets no move, because none could finish.
+
+**Test.** `BalancingTest.RebalanceMovesTheDemotedCopiesOfAFullNode`, which failed before the change.
+
+**Cost.** The full node may end with fewer copies than the others.

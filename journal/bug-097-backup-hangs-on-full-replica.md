@@ -1,9 +1,14 @@
 # Bug 97: backup hangs on full replica
 
-Found by an independent tester (model), operator tools. Open; no fix has been tried.
+Found by an independent tester (model), operator tools. Fixed.
 
-**How it shows.** `backup` hangs if its source's disk fills.
+**How it showed.** `backup` hung if its source's disk filled.
 
-**Cause, from the tester's report.** Only a stalled applier is detected, not a stalled checkpoint.
+**Cause.** Only a stalled applier was detected, not a checkpoint without space.
 
-**Test.** `tests/known_bugs/cases/backup_hangs_on_full_replica.py`, an expected failure.
+**Fix.** The source fails a request whose checkpoint has no space. That change came with the fixes of the syncs and of `verify`. The backup
+then moves to another voter, as after any transient error.
+
+**Test.** `BackupScenario.SourceWithoutSpaceForACheckpointIsReplaced`.
+
+**Cost.** None.

@@ -1,9 +1,15 @@
 # Bug 111: second rebalance unbalances
 
-Found by an independent tester (model), migrations. Open; no fix has been tried.
+Found by an independent tester (model), migrations. Fixed.
 
-**How it shows.** A second `rebalance` unbalances the cluster.
+**How it showed.** A second `rebalance` moved a third of the data again, and unbalanced the cluster.
 
-**Cause, from the tester's report.** Weights come from the last checkpoint, in which imported slots are missing.
+**Cause.** Weights came from the last checkpoint, in which imported slots were missing.
 
-**Test.** `tests/known_bugs/cases/second_rebalance_unbalances.py`, an expected failure.
+**Fix.** A primary whose migration state has changed since its checkpoint takes a new one before it measures its slots. That covers restores
+too.
+
+**Test.** `RebalanceScenario.ImportedSlotsHaveTheirWeightBeforeTheNextCheckpoint`.
+
+**Cost.** A `rebalance`, `remove-shard` or dry run soon after a migration causes a checkpoint, and fails if that takes more than about 9 s;
+repeat it then.

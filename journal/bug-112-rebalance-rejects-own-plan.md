@@ -1,9 +1,13 @@
 # Bug 112: rebalance rejects own plan
 
-Found by an independent tester (model), migrations. Open; no fix has been tried.
+Found by an independent tester (model), migrations. Fixed.
 
-**How it shows.** `rebalance` can reject its own plan with four zones.
+**How it showed.** With four zones, `rebalance` failed at once with "can no longer move".
 
-**Cause, from the tester's report.** Moves of one shard depend on each other, but each is checked against the current placement.
+**Cause.** Moves of one shard can depend on each other, but each was checked against the current placement.
 
-**Test.** `tests/known_bugs/cases/rebalance_rejects_own_plan.py`, an expected failure.
+**Fix.** The check applies a shard's earlier moves first, and the scheduler starts them in that order.
+
+**Test.** `BalancingTest.RebalanceRunsMovesThatDependOnEachOther`, which failed before the change.
+
+**Cost.** A shard's later move waits for its earlier one, even if its own target is idle.

@@ -1,9 +1,15 @@
 # Bug 113: failover target loses its other primary
 
-Found by an independent tester (model), replication. Open; no fix has been tried.
+Found by an independent tester (model), replication. Fixed.
 
-**How it shows.** `failover` does not keep the target's other primaries there.
+**How it showed.** After a `failover` in an old cluster, the planner at once moved the target's other primary away.
 
-**Cause, from the tester's report.** The planner measures the age of the shard record, which a pin does not change.
+**Cause.** The planner measured the age of the shard's record, which a pin does not change.
 
-**Test.** `tests/known_bugs/cases/failover_target_loses_its_other_primary.py`, an expected failure.
+**Fix.** It also counts from the last failover to the primary's node, including one that is still running.
+
+**Rejected.** The age of the pin: a second failover to the same node does not change it.
+
+**Test.** `RebalanceScenario.FailoverKeepsTheOtherPrimaryOfItsTarget`.
+
+**Cost.** None.

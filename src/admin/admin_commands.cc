@@ -223,6 +223,14 @@ Reply HandleRetainedCopies(AdminContext& context, Parameters parameters) {
   co_return co_await DescribeRetainedCopies(context.loop, shard);
 }
 
+Reply HandleForgetLogEnds(AdminContext& context, Parameters /*parameters*/) {
+  return context.loop.CallOnLoop<Result<std::string>>(
+      kControlLoopIndex, [](NodeLoop& loop) -> Reply {
+        loop.retained_log_ends.InvalidateUnreliableEnds();
+        co_return FormatJson(true);
+      });
+}
+
 Reply HandleHeldSlots(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const auto* copy, FindCopy(context, parameters[0]));
   CO_ASSIGN_OR_RETURN(const SlotSet slots, co_await FindHeldSlots(copy->store));
@@ -301,6 +309,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"recover-shard", "RECOVER-SHARD SHARD [FROM-NODE NAME] [ACCEPT-DATA-LOSS]", 1, 4,
      HandleRecoverShard},
     {"retained-copies", "RETAINED-COPIES SHARD", 1, 1, HandleRetainedCopies},
+    {"forget-log-ends", "FORGET-LOG-ENDS", 0, 0, HandleForgetLogEnds},
     {"held-slots", "HELD-SLOTS COPY_ID", 1, 1, HandleHeldSlots},
     {"poll-verification", "POLL-VERIFICATION COPY_ID REQUEST_ID", 2, 2, HandlePollVerification},
     {"slot-load", "SLOT-LOAD COPY_ID", 1, 1, HandleSlotLoad},

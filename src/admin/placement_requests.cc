@@ -9,6 +9,7 @@
 #include "base/serialization.h"
 #include "placement/copy_moves.h"
 #include "placement/slot_balance.h"
+#include "store/manifest.h"
 
 namespace pinkv {
 namespace {
@@ -73,6 +74,15 @@ Task<Result<std::vector<SlotLoad>>> FetchSlotLoads(NodeLoop& loop, const Cluster
   co_return loads;
 }
 
+// The sizes come from the checkpoint, in which slots that were imported since would weigh nothing.
+Task<Status> CheckpointImportedSlots(Store& store) {
+  if (store.state() != StoreState::kComplete) co_return {};
+  CO_ASSIGN_OR_RETURN(const CheckpointParts parts,
+                      SplitCheckpoint(store.leases().current_checkpoint(), store.context().hasher));
+  if (parts.metadata.migration_state == store.migration_state()) co_return {};
+  co_return co_await store.WaitForCheckpoint(store.applied().address);
+}
+
 Status CheckNoSlotMoves(const ClusterView& view) {
   for (const auto& [id, operation] : view.operations) {
     using enum OperationType;
@@ -89,7 +99,9 @@ Status CheckNoSlotMoves(const ClusterView& view) {
 
 }  // namespace
 
-Task<std::string> MeasureSlotLoads(Runtime& runtime, const ServedCopy& copy) {
+Task<Result<std::string>> MeasureSlotLoads(Runtime& runtime, const ServedCopy& copy) {
+  CO_RETURN_IF_ERROR(
+      co_await WithTimeout(runtime, kSlotLoadTimeout, CheckpointImportedSlots(copy.store)));
   const std::vector<uint32_t> start_counts = copy.slot_write_counts;
   co_await runtime.Sleep(kWriteSampleTime);
   const std::vector<uint32_t> end_counts = copy.slot_write_counts;

@@ -9,7 +9,7 @@
 namespace pinkv {
 
 // Measures the copy's slots for one second. Returns an encoded std::vector<SlotLoad>.
-Task<std::string> MeasureSlotLoads(Runtime& runtime, const ServedCopy& copy);
+Task<Result<std::string>> MeasureSlotLoads(Runtime& runtime, const ServedCopy& copy);
 
 // The operation that rebalances the cluster, or that removes `removed_shard`. It is not stored.
 Task<Result<OperationRecord>> PrepareResharding(NodeLoop& loop,

@@ -82,6 +82,7 @@ Task<Status> AddRetainedCandidates(NodeLoop& loop, const ClusterView& view, Shar
       nodes.push_back(&node.record);
     }
   }
+  std::vector<const NodeRecord*> unreliable_nodes;
   const auto fetch_copies = [&](size_t index) -> Task<Status> {
     const auto reply = co_await CallAdminCommand(loop.runtime, nodes[index]->seed_endpoint,
                                                  {"retained-copies", std::to_string(shard.value)},
@@ -96,10 +97,18 @@ Task<Status> AddRetainedCandidates(NodeLoop& loop, const ClusterView& view, Shar
     }
     CO_ASSIGN_OR_RETURN(const auto copies, ParseJson<std::vector<Candidate>>(*reply));
     candidates.insert(candidates.end(), copies.begin(), copies.end());
+    if (std::ranges::any_of(copies, &Candidate::has_io_error))
+      unreliable_nodes.push_back(nodes[index]);
     co_return {};
   };
   CO_RETURN_IF_ERROR(
       co_await RunConcurrently(loop.runtime, nodes.size(), nodes.size(), fetch_copies));
+  // Not before every node has answered, or two slow reads could keep restarting in turn.
+  for (const NodeRecord* node : unreliable_nodes) {
+    CO_RETURN_IF_ERROR(co_await CallAdminCommand(loop.runtime, node->seed_endpoint,
+                                                 {"forget-log-ends"}, kListingTimeout,
+                                                 loop.GetNodeCredentials()));
+  }
   co_return {};
 }
 
@@ -165,6 +174,10 @@ std::string DescribeMigrationLoss(const ClusterView& view, ShardId shard, const 
         ". That copy has missed the migration of slots {}, so their keys may be lost, including "
         "those from before the migration",
         missed_slots.ToString());
+  }
+  for (const UncertainHandoff& handoff : FindUncertainHandoffs(view, shard)) {
+    text += fmt::format(". Slots {} are served only once shard {} has said whether it took them",
+                        handoff.slots.ToString(), handoff.target);
   }
   if (!endangered_slots.empty()) {
     text += fmt::format(
@@ -292,7 +305,7 @@ Task<Result<std::string>> DescribeCopiesOnControlLoop(NodeLoop& loop, ShardId sh
     if (!end) {
       loop.retained_log_ends.InvalidateEnd(path);
       LogWarning("shard {}: recover-shard cannot use {}: {}", shard, path, end.error());
-      if (end.error().code == ErrorCode::kIo) {
+      if (end.error().code == ErrorCode::kIo || end.error().code == ErrorCode::kResourceExhausted) {
         copies.push_back({.node = node.name,
                           .id = directory.id,
                           .is_damaged = true,

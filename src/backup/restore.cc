@@ -66,8 +66,8 @@ class RestoreRun {
         }
         co_return co_await RestoreSlots(*part, checkpoint, std::move(shard), std::move(slots));
       };
-      CO_RETURN_IF_ERROR(
-          co_await ProcessSlotsByOwner(cluster_, stored.slots & options_.slots, 1, step));
+      CO_RETURN_IF_ERROR(co_await ProcessSlotsByOwner(cluster_, stored.slots & options_.slots, 1,
+                                                      step, [this] { return advance_count_; }));
     }
     if (!report_.skipped_slots.empty() &&
         (restored_slots_.empty() || options_.slots != SlotSet::All())) {
@@ -100,6 +100,11 @@ class RestoreRun {
     }
     const uint64_t previous_bytes = progress_.bytes_done;
     const Status status = co_await ServeCheckpoint(part, checkpoint, shard, slots);
+    // A failed run advances if it gets further than any before it on that primary.
+    uint64_t& max_bytes = max_bytes_done_[shard.voters.front().copy];
+    if (progress_.bytes_done > std::max(max_bytes, previous_bytes)) ++advance_count_;
+    max_bytes = std::max(max_bytes, progress_.bytes_done);
+    if (status) max_bytes_done_.clear();
     progress_.bytes_done = previous_bytes + (status ? CountBytes(checkpoint.files) : 0);
     if (status) restored_slots_ = restored_slots_ | slots;
     co_await runtime_.file_system().WaitForCancelledOperations();
@@ -192,6 +197,8 @@ class RestoreRun {
   BackupProgress& progress_;
   SlotSet& restored_slots_;
   RestoreReport report_;
+  std::map<CopyId, uint64_t> max_bytes_done_;
+  uint64_t advance_count_ = 0;
   // Of the current part, if it is a salvage from the target cluster.
   std::optional<std::vector<SlotClaim>> salvaged_generations_;
 };

@@ -81,8 +81,9 @@ void from_json(const Json& nlohmann_json_j, ShardRecord& nlohmann_json_t) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryChoice, shard_epoch, node, end_epoch, end_address,
                                    is_damaged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UncertainHandoff, operation_id, target, slots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoveryRecord, id, recovery_epoch, choice,
-                                                absent_nodes)
+                                                absent_nodes, uncertain_handoffs)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
 

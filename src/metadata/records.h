@@ -121,12 +121,20 @@ struct RecoveryChoice {
   bool is_damaged = false;
 };
 
-// Written only by the recovery commands, so a node of an older version cannot erase its fields.
+// Slots that a migration may have handed off in the part of the log that a recovery has lost.
+struct UncertainHandoff {
+  uint64_t operation_id = 0;
+  ShardId target;
+  SlotSet slots;
+};
+
+// Written only by version 0.4 and later, so a node of an older version cannot erase its fields.
 struct RecoveryRecord {
   ShardId id;
   Epoch recovery_epoch;  // A view raises ShardRecord::recovery_epoch to it.
   std::optional<RecoveryChoice> choice{};
   std::vector<std::string> absent_nodes{};  // The first election does not wait for their hosts.
+  std::vector<UncertainHandoff> uncertain_handoffs{};  // The shard's primary resolves them.
 };
 
 // Asks the primary of `epoch` to hand its role to the voter on `node`. Void in any other epoch.

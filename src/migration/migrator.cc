@@ -4,6 +4,7 @@
 #include "migration/migration_runner.h"
 #include "migration/route_publisher.h"
 #include "migration/slot_exporter.h"
+#include "migration/uncertain_handoffs.h"
 #include "replication/timeouts.h"
 
 namespace pinkv {
@@ -14,13 +15,15 @@ struct Migrator::PrimaryTasks {
         exporter(log),
         backups(log, active_imports),
         runner(log, active_imports),
-        publisher(log) {}
+        publisher(log),
+        resolver(log) {}
 
   OwnershipLog log;
   SlotExporter exporter;
   BackupService backups;
   MigrationRunner runner;
   RoutePublisher publisher;
+  UncertainHandoffResolver resolver;
 };
 
 Migrator::Migrator(CopyContext& context, Replicator& replicator)

@@ -45,20 +45,6 @@ bool AreAllRoutesPublished(const ClusterView& view) {
                              [](const auto& route) { return route.second.record.IsPublished(); });
 }
 
-// A view with only the routes, as etcd holds them now. The barrier detects a deposed etcd leader.
-Task<Result<ClusterView>> FetchRoutes(CopyContext& context) {
-  CO_ASSIGN_OR_RETURN(const Revision revision, co_await context.metadata.Commit(MakeReadBarrier()));
-  CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
-                      co_await context.metadata.List(std::string(kKeyPrefix<RoutingRecord>)));
-  if (snapshot.revision < revision) {
-    co_return MakeError(ErrorCode::kUnavailable, "etcd listed revision {} after revision {}",
-                        snapshot.revision, revision);
-  }
-  ClusterView routes;
-  routes.ApplyChanges(snapshot.entries);
-  co_return routes;
-}
-
 std::vector<SlotClaim> GetPendingClaims(const OwnershipLog& log) {
   return log.pending().state.GetClaims(log.pending().owned_slots);
 }
@@ -127,13 +113,32 @@ std::vector<SlotClaim> FindOrphanedSavedClaims(const ClusterView& view, ShardId 
   return SelectOrphans(view, shard, std::move(candidates), claims);
 }
 
-void DropSupersededSlots(OwnershipLog& log) {
-  CopyContext& context = log.context();
+// The barrier detects a deposed etcd leader.
+Task<Result<ClusterView>> FetchRoutes(CopyContext& context) {
+  CO_ASSIGN_OR_RETURN(const Revision revision, co_await context.metadata.Commit(MakeReadBarrier()));
+  CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
+                      co_await context.metadata.List(std::string(kKeyPrefix<RoutingRecord>)));
+  if (snapshot.revision < revision) {
+    co_return MakeError(ErrorCode::kUnavailable, "etcd listed revision {} after revision {}",
+                        snapshot.revision, revision);
+  }
+  ClusterView routes;
+  routes.ApplyChanges(snapshot.entries);
+  co_return routes;
+}
+
+SlotSet FindSupersededSlots(const OwnershipLog& log, const ClusterView& view) {
   SlotSet slots;
   for (const SlotClaim& claim : GetPendingClaims(log)) {
-    slots = slots | FindSupersededSlots(*context.cluster.view(), context.shard, claim);
+    slots = slots | FindSupersededSlots(view, log.context().shard, claim);
   }
-  slots = slots & log.pending().owned_slots;
+  return slots;
+}
+
+void DropSupersededSlots(OwnershipLog& log) {
+  CopyContext& context = log.context();
+  const SlotSet slots =
+      FindSupersededSlots(log, *context.cluster.view()) & log.pending().owned_slots;
   if (!slots.empty() &&
       log.Append([&](Ownership& ownership) { return ownership.DropSlots(slots); })) {
     LogWarning("{}: drops slots {}, whose handoff its log lacks", context.GetName(),
@@ -181,8 +186,10 @@ Task<Status> AdoptOrphanedSlots(OwnershipLog& log) {
 // was published before it answered.
 Task<Status> RevertAbandonedHandoff(OwnershipLog& log, Handoff handoff) {
   CopyContext& context = log.context();
-  if (GetShardRecord(*context.cluster.view(), handoff.target).recovery_epoch == Epoch{})
+  if (GetShardRecord(*context.cluster.view(), handoff.target).recovery_epoch == Epoch{} ||
+      handoff.generation == kUnconfirmableGeneration) {
     co_return {};
+  }
   CO_ASSIGN_OR_RETURN(const ImportState state,
                       co_await SourceShard(context, handoff.target)
                           .CallPrimary<ImportState>(ImportStateRequest{handoff.id, handoff.slots}));

@@ -8,6 +8,9 @@
 
 namespace pinkv {
 
+// The generation of the handoffs that UncertainHandoffResolver logs and reverts.
+inline constexpr uint64_t kUnconfirmableGeneration = UINT64_MAX;
+
 // A shard publishes only committed state, and a slot's generation rises only by a handoff. A claim
 // of the handoff's generation or a later one therefore proves that the target has activated it.
 bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff);
@@ -19,6 +22,12 @@ std::vector<SlotClaim> FindOrphanedClaims(const ClusterView& view, ShardId shard
 // The same for its saved claims. They are final only once every route is published.
 std::vector<SlotClaim> FindOrphanedSavedClaims(const ClusterView& view, ShardId shard,
                                                const std::vector<SlotClaim>& claims);
+
+// A view with only the routes, as etcd holds them now.
+Task<Result<ClusterView>> FetchRoutes(CopyContext& context);
+
+// The owned and handed-off slots that another shard claims in a later generation in `view`.
+SlotSet FindSupersededSlots(const OwnershipLog& log, const ClusterView& view);
 
 // The source has lost a handoff: drops the slots that another shard claims in a later generation.
 void DropSupersededSlots(OwnershipLog& log);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -49,6 +50,16 @@ Task<bool> SupersedeVoter(NodeLoop& loop, Versioned<ShardRecord> shard, Member v
   successor.copy = CopyId{loop.runtime.GetRandom() | 1};
   successor.is_voter = false;
   co_return (co_await SwapRecord(*loop.metadata, record, shard.revision)).has_value();
+}
+
+// The ports without which the nodes on `host` cannot start. They are free while a node is stopped.
+std::set<uint32_t> ListFixedPorts(const ClusterView& view, std::string_view host) {
+  std::set<uint32_t> ports;
+  for (const auto& [name, node] : view.nodes) {
+    const Endpoint& seed = node.record.seed_endpoint;
+    if (seed.host == host) ports.insert({seed.port, uint32_t{seed.port} + kMonitoringPortOffset});
+  }
+  return ports;
 }
 
 }  // namespace
@@ -118,11 +129,13 @@ size_t CopySupervisor::SelectLoop() const {
 // An error other than a port in use is not specific to the port, and RunCopy reports it.
 Result<uint16_t> CopySupervisor::SelectClientPort() {
   const uint32_t first_port = loop_.node.options.port + kCopyPortOffset;
+  const std::set<uint32_t> reserved_ports =
+      ListFixedPorts(*loop_.cluster.view(), loop_.node.options.advertised_host);
   for (uint32_t port = first_port; port < std::numeric_limits<uint16_t>::max(); port += 2) {
     const bool is_assigned = std::ranges::any_of(
         copies_, [&](const auto& entry) { return entry.second.identity.client_port == port; });
-    if (!is_assigned && !IsPortInUse(loop_.ListenOnPort(port)) &&
-        !IsPortInUse(loop_.ListenOnPort(port + 1))) {
+    if (!is_assigned && !reserved_ports.contains(port) && !reserved_ports.contains(port + 1) &&
+        !IsPortInUse(loop_.ListenOnPort(port)) && !IsPortInUse(loop_.ListenOnPort(port + 1))) {
       return port;
     }
   }

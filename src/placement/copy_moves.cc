@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "metadata/failure_domains.h"
@@ -16,13 +17,41 @@ constexpr size_t kDownNodeLimitPercent = 20;
 // Each move writes a placement and at most one operation.
 constexpr size_t kMaxMovesPerStep = MetadataTransaction::kMaxOperations / 2;
 
-// The reachable nodes of `placement` that have no voter yet.
+// The placed node whose copy is demoted and cannot catch up, because its disk is full.
+std::optional<std::string> FindFullLearner(const ClusterView& view, ShardId id) {
+  if (!view.shards.contains(id) || !view.placements.contains(id)) return std::nullopt;
+  for (const std::string& node : view.placements.at(id).record.nodes) {
+    if (view.HasNodeFlag(node, &NodeRecord::is_disk_full) &&
+        !view.shards.at(id).record.HasVoterOn(node)) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+bool CanStartCopyMove(const ClusterView& view, const PlacementRecord& placement,
+                      const CopyMove& move) {
+  return view.nodes.contains(move.source_node) && placement.HasNode(move.source_node) &&
+         !placement.HasNode(move.target_node) && IsNodeAvailable(view, move.target_node) &&
+         DoesMoveKeepSpread(view, placement, move.source_node, move.target_node);
+}
+
+// A shard never has two incomplete copies, so an unsettled one may only replace a full learner.
+bool IsReadyForMove(const ClusterView& view, const CopyMove& move) {
+  if (FindFullLearner(view, move.shard) != move.source_node)
+    return IsShardSettled(view, move.shard);
+  return std::ranges::all_of(view.placements.at(move.shard).record.nodes, [&](const auto& node) {
+    return node == move.source_node || view.shards.at(move.shard).record.HasVoterOn(node);
+  });
+}
+
+// The reachable nodes of `placement` that have no voter yet, and room for one.
 std::vector<std::string> ListReceivers(const ClusterView& view, const PlacementRecord& placement) {
   const auto shard = view.shards.find(placement.id);
   std::vector<std::string> nodes = placement.nodes;
   std::erase_if(nodes, [&](const std::string& node) {
     return shard == view.shards.end() || shard->second.record.HasVoterOn(node) ||
-           IsNodeFailing(view, node);
+           IsNodeFailing(view, node) || view.HasNodeFlag(node, &NodeRecord::is_disk_full);
   });
   return nodes;
 }
@@ -79,12 +108,13 @@ class MoveScheduler {
         continue;
       OperationRecord record = operation.record;
       if (type == OperationType::kDrainNode) ScheduleDrain(record);
+      // The moves of one shard run one at a time and in order, because each may depend on the last.
+      std::set<ShardId> visited_shards;
       for (CopyMove& move : record.copy_moves) {
-        // One move per shard at a time, so that a shard never has two incomplete copies.
-        move.is_started =
-            move.is_started || (IsShardSettled(view_, move.shard) &&
-                                !edited_.contains(move.shard) && CanStartCopyMove(view_, move) &&
-                                TryMove(move.shard, move.source_node, move.target_node));
+        if (move.is_started || !visited_shards.insert(move.shard).second) continue;
+        move.is_started = IsReadyForMove(view_, move) && !edited_.contains(move.shard) &&
+                          CanStartCopyMove(view_, GetPlacement(move.shard), move) &&
+                          TryMove(move.shard, move.source_node, move.target_node);
       }
       if (record != operation.record) AddSwap(transaction_, record, operation.revision);
     }
@@ -204,6 +234,15 @@ struct NodeCopies {
   std::vector<PlacementRecord*> movable_copies;
 };
 
+NodeCopies* SelectEvacuationTarget(const ClusterView& view, const PlacementRecord& placement,
+                                   const std::string& source, std::vector<NodeCopies*> nodes) {
+  std::erase_if(nodes, [&](const NodeCopies* node) {
+    return view.HasNodeFlag(node->name, &NodeRecord::is_disk_low) ||
+           !CanStartCopyMove(view, placement, {placement.id, source, node->name});
+  });
+  return nodes.empty() ? nullptr : std::ranges::min(nodes, {}, &NodeCopies::copy_count);
+}
+
 // `nodes` is sorted by ascending copy count.
 std::optional<CopyMove> MoveOneCopy(const ClusterView& view, std::vector<NodeCopies*>& nodes) {
   for (NodeCopies* target : nodes) {
@@ -254,12 +293,17 @@ bool IsRepairActive(const ClusterView& view) {
          });
 }
 
-bool CanStartCopyMove(const ClusterView& view, const CopyMove& move) {
-  if (!view.placements.contains(move.shard) || !view.nodes.contains(move.source_node)) return false;
-  const PlacementRecord& placement = view.placements.at(move.shard).record;
-  return placement.HasNode(move.source_node) && !placement.HasNode(move.target_node) &&
-         IsNodeAvailable(view, move.target_node) &&
-         DoesMoveKeepSpread(view, placement, move.source_node, move.target_node);
+const CopyMove* FindImpossibleMove(const ClusterView& view, const std::vector<CopyMove>& moves) {
+  std::map<ShardId, PlacementRecord> placements;
+  for (const CopyMove& move : moves) {
+    if (move.is_started) continue;
+    if (!view.placements.contains(move.shard)) return &move;
+    PlacementRecord& placement =
+        placements.try_emplace(move.shard, view.placements.at(move.shard).record).first->second;
+    if (!CanStartCopyMove(view, placement, move)) return &move;
+    std::ranges::replace(placement.nodes, move.source_node, move.target_node);
+  }
+  return nullptr;
 }
 
 std::optional<PlanStep> PlanCopyMoves(const ClusterView& view) {
@@ -346,13 +390,25 @@ std::vector<CopyMove> BalanceCopies(const ClusterView& view,
     }
   }
   auto placements = view.placements;
-  for (auto& [shard, placement] : placements) {
-    for (const std::string& node : placement.record.nodes) {
-      ++copies_by_node[node].copy_count;
-      copies_by_node[node].movable_copies.push_back(&placement.record);
-    }
+  for (const auto& [shard, placement] : placements) {
+    for (const std::string& node : placement.record.nodes) ++copies_by_node[node].copy_count;
   }
   std::vector<CopyMove> moves;
+  for (auto& [shard, placement] : placements) {
+    // No other move of its shard could finish while a full learner is placed.
+    std::string new_node;
+    if (const std::optional<std::string> source = FindFullLearner(view, shard)) {
+      NodeCopies* target = SelectEvacuationTarget(view, placement.record, *source, nodes);
+      if (target == nullptr) continue;
+      std::ranges::replace(placement.record.nodes, *source, new_node = target->name);
+      --copies_by_node[*source].copy_count;
+      ++target->copy_count;
+      moves.push_back({shard, *source, new_node});
+    }
+    for (const std::string& node : placement.record.nodes) {
+      if (node != new_node) copies_by_node[node].movable_copies.push_back(&placement.record);
+    }
+  }
   while (true) {
     std::ranges::sort(
         nodes, {}, [](const NodeCopies* node) { return std::tie(node->copy_count, node->name); });

@@ -19,8 +19,8 @@ Status CheckRepairAllowed(const ClusterView& view);
 // True while a repair can start, or a shard with fewer than three voters is receiving a copy.
 bool IsRepairActive(const ClusterView& view);
 
-// False if the placement or the nodes have changed so that a planned move is impossible or harmful.
-bool CanStartCopyMove(const ClusterView& view, const CopyMove& move);
+// The first unstarted move that cannot start after the earlier ones of its shard, or null.
+const CopyMove* FindImpossibleMove(const ClusterView& view, const std::vector<CopyMove>& moves);
 
 // One step that edits as many placements as the limit per node allows.
 std::optional<PlanStep> PlanCopyMoves(const ClusterView& view);

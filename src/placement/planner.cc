@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <iterator>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -24,11 +25,27 @@ Duration GetTakeoverDelay(const ClusterView& view, const std::string& node_name)
   return kTakeoverDelay * static_cast<int>(std::bit_width(rank));
 }
 
+// Keeps in `times`, by target node, when its last `pinkv failover` ran. The records expire sooner.
+void ObserveFailovers(const ClusterView& view, MonotonicTime now,
+                      std::map<std::string, MonotonicTime>& times) {
+  for (const auto& [id, entry] : view.operations) {
+    const OperationRecord& operation = entry.record;
+    if (operation.type != OperationType::kFailover ||
+        operation.state > OperationState::kSucceeded) {
+      continue;
+    }
+    const MonotonicTime time = operation.IsFinished() ? now - view.GetObservedAge(id, now) : now;
+    MonotonicTime& latest = times.try_emplace(operation.target_node, time).first->second;
+    latest = std::max(latest, time);
+  }
+}
+
 }  // namespace
 
 Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& cluster,
                   std::string node_name, Duration primary_spread_delay) {
   PrimaryHistory history;
+  std::map<std::string, MonotonicTime> failover_times;
   size_t node_count = 0;
   MonotonicTime stable_time = kNoDeadline;
   const auto plan_steps = [&] {
@@ -42,8 +59,15 @@ Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& c
                       .is_node_registry_stable = runtime.Now() >= stable_time,
                       .history = &history};
     history.Observe(view, runtime.Now());
+    ObserveFailovers(view, runtime.Now(), failover_times);
     for (const auto& [id, shard] : view.shards) {
-      if (history.GetRecordAge(id) >= primary_spread_delay) inputs.stable_shards.insert(id);
+      Duration age = history.GetRecordAge(id);
+      // A failover does not change the records of its target's other primaries.
+      const Member* primary = shard.record.FindMember(shard.record.primary);
+      if (primary != nullptr && failover_times.contains(primary->node)) {
+        age = std::min<Duration>(age, runtime.Now() - failover_times.at(primary->node));
+      }
+      if (age >= primary_spread_delay) inputs.stable_shards.insert(id);
     }
     return PlanSteps(inputs);
   };

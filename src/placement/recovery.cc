@@ -210,7 +210,8 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
   const RecoveryRecord recovery{
       .id = id,
       .recovery_epoch = shard.record.recovery_epoch,
-      .absent_nodes = {unreachable_nodes.begin(), unreachable_nodes.end()}};
+      .absent_nodes = {unreachable_nodes.begin(), unreachable_nodes.end()},
+      .uncertain_handoffs = FindUncertainHandoffs(view, id)};
   step.transaction.writes.push_back({GetRecordKey(recovery), EncodeRecord(recovery)});
   // The log may get shorter, and a primary publishes only claims above the stored address.
   if (const auto route = view.routes.find(id); route != view.routes.end()) {
@@ -219,6 +220,26 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
     AddSwap(step.transaction, record, route->second.revision);
   }
   return step;
+}
+
+std::vector<UncertainHandoff> FindUncertainHandoffs(const ClusterView& view, ShardId id) {
+  std::vector<UncertainHandoff> handoffs;
+  if (view.recoveries.contains(id)) handoffs = view.recoveries.at(id).record.uncertain_handoffs;
+  for (const auto& [operation_id, entry] : view.operations) {
+    const OperationRecord& operation = entry.record;
+    // A cancellation may have followed the handoff. Only success proves a publication.
+    if (operation.type != OperationType::kMigration || operation.shard == id ||
+        operation.state == OperationState::kSucceeded || !view.shards.contains(operation.shard) ||
+        std::ranges::count(handoffs, operation_id.value, &UncertainHandoff::operation_id) > 0) {
+      continue;
+    }
+    SlotSet slots = operation.slots;
+    for (const SlotId slot : operation.slots.ToVector()) {
+      if (view.FindSlotOwner(slot).value_or(id) != id) slots = slots - SlotSet(slot);
+    }
+    if (!slots.empty()) handoffs.push_back({operation_id.value, operation.shard, std::move(slots)});
+  }
+  return handoffs;
 }
 
 SlotSet FindEndangeredSlots(const ClusterView& view, ShardId id,

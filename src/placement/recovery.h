@@ -23,6 +23,9 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
                                    const RecoverySurvivor& survivor,
                                    std::span<const std::string> unreachable_nodes);
 
+// The migrations out of shard `id` whose target may have activated slots without publishing them.
+std::vector<UncertainHandoff> FindUncertainHandoffs(const ClusterView& view, ShardId id);
+
 // The slots that a survivor with `held_slots` would drop because they are routed to another shard,
 // although that shard may have lost them too. `serving_shards` have a serving primary.
 SlotSet FindEndangeredSlots(const ClusterView& view, ShardId id,

@@ -37,12 +37,10 @@ Status CheckMoves(const ClusterView& view, const OperationRecord& operation) {
                        GetName(migration->state));
     }
   }
-  for (const CopyMove& move : operation.copy_moves) {
-    if (!move.is_started && !CanStartCopyMove(view, move)) {
-      return MakeError(ErrorCode::kConflict,
-                       "shard {} can no longer move from {} to {}; repeat the command", move.shard,
-                       move.source_node, move.target_node);
-    }
+  if (const CopyMove* move = FindImpossibleMove(view, operation.copy_moves)) {
+    return MakeError(ErrorCode::kConflict,
+                     "shard {} can no longer move from {} to {}; repeat the command", move->shard,
+                     move->source_node, move->target_node);
   }
   return {};
 }

@@ -122,10 +122,11 @@ bool Replica::ShouldRestartLog() const {
 
 bool Replica::WouldDiscardData(const StreamStart& start) const {
   const LogPosition& end = store_.log().end();
-  if (store_.state() != StoreState::kComplete || end.address == LogAddress{}) return false;
+  if (end.address == LogAddress{}) return false;
   const auto* common = std::get_if<LogAddress>(&start.from);
-  return common == nullptr ||
-         (*common < end.address && end.epoch < metadata_.record().recovery_epoch);
+  if (common == nullptr) return store_.state() == StoreState::kComplete;
+  // The log of an unfinished sync may hold abandoned writes too, which it cannot truncate.
+  return *common < end.address && end.epoch < metadata_.record().recovery_epoch;
 }
 
 // A voter that is replaced counts as a lost disk, so the shard could not seal without its primary.

@@ -42,6 +42,7 @@ class SalvageRun {
                           }};
     CO_ASSIGN_OR_RETURN(CheckpointParts parts,
                         co_await Race(input_.runtime, MergeSlots(output), WaitForFailure()));
+    CO_RETURN_IF_ERROR(report_.status);
     co_await files->WaitForUnreferencedFiles();
     files->StopCollecting();
     CO_RETURN_IF_ERROR(co_await files->SyncDirectory());
@@ -58,7 +59,8 @@ class SalvageRun {
       if (source) {
         co_await salvage::OpenSourceFiles(sources_.emplace_back(std::move(*source)), report_);
       } else {
-        report_.read_errors.insert(fmt::format("{} is not used: {}", path, source.error()));
+        report_.AddReadError(
+            {source.error().code, fmt::format("{} is not used: {}", path, source.error())});
       }
     }
     std::ranges::sort(sources_, std::greater{}, [](const SourceCopy& source) {

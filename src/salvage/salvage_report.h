@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "base/slots.h"
 #include "log/batch.h"
 
@@ -19,6 +20,12 @@ struct SalvageReport {
   bool has_io_error = false;  // Unlike a wrong checksum, it may be transient.
   // One sentence for each difference between the result and the shard's state.
   std::vector<std::string> losses;
+  Status status;  // The first error that says nothing about the files, and so voids the result.
+
+  void AddReadError(const Error& error) {
+    read_errors.insert(error.message);
+    if (status && error.code == ErrorCode::kResourceExhausted) status = std::unexpected(error);
+  }
 };
 
 }  // namespace pinkv

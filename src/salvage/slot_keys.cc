@@ -64,7 +64,7 @@ Task<std::optional<PutRecord>> KeyReader::ReadPut(const KeyVersion& version,
     record = bytes ? DecodeStoredRecord(*bytes, *version.file, entry.file_offset)
                    : std::unexpected(bytes.error());
     if (!record) {
-      report_.read_errors.insert(record.error().message);
+      report_.AddReadError(record.error());
       const auto parsed = ParseStoredRecord(bytes.value_or(""));
       if (parsed && context_.hasher.ComputeDigest(parsed->first.key) == entry.digest) {
         key = parsed->first.key;
@@ -87,7 +87,7 @@ Task<> KeyReader::LoadFile(const SourceFile& file, SlotId slot) {
     if (has_index) {
       entries = std::move(*index);
     } else {
-      report_.read_errors.insert(index.error().message);
+      report_.AddReadError(index.error());
       const Section section = content->sections().FindSection(slot).value();
       entries = std::move((co_await ScanRecords(*content, section.offset, section.tag))[slot]);
     }
@@ -120,7 +120,7 @@ Task<Result<std::vector<IndexEntry>>> KeyReader::ReadIndex(const SectionFileRef&
   auto entries = co_await read_at(section.offset + section.tag);
   const std::optional<uint64_t> copy_offset = file->index_copy_offset();
   if (entries || !copy_offset) co_return entries;
-  report_.read_errors.insert(entries.error().message);
+  report_.AddReadError(entries.error());
   co_return co_await read_at(*copy_offset + sections.first.index_offset());
 }
 

@@ -48,7 +48,7 @@ Task<> MemberReader::LoadSlot(const SlotHistory& history) {
     if (runs) {
       runs_.back() = runs->at(0);
     } else {
-      report_.read_errors.insert(runs.error().message);
+      report_.AddReadError(runs.error());
     }
   }
   record_indexes_.clear();
@@ -133,7 +133,7 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
 
     const Result<range::Block> block = co_await ReadBlock(position);
     if (!block) {
-      report_.read_errors.insert(block.error().message);
+      report_.AddReadError(block.error());
       AddGap(members, std::move(covered), layer);
       continue;
     }

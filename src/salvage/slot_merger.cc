@@ -141,9 +141,8 @@ Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
     // Different sources may show the names before and after a rename.
     if (const auto owner = collection_keys_.find(record.collection);
         owner != collection_keys_.end()) {
-      ReportLoss(DescribeKey(record.key),
-                 fmt::format("is omitted: it was renamed to or from {}, which has its members",
-                             DescribeKey(owner->second)));
+      ReportLoss(DescribeKey(record.key), fmt::format("is omitted: it was renamed to or from {}",
+                                                      DescribeKey(owner->second)));
       co_return {};
     }
     const MemberReader& members = *co_await LoadMembers(first_source_index);
@@ -154,11 +153,12 @@ Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
       is_complete &= co_await MergeMembers(record, first_source_index,
                                            MakeInterval(index, interval_count), member_count);
     }
+    // Even if the key is lost: another name must not write the same members again.
+    if (member_count > 0) collection_keys_.emplace(record.collection, record.key);
     if (member_count == 0 || (info.IsPagedString() && !is_complete)) {
       ReportLoss(DescribeKey(record.key), "is lost");
       co_return {};
     }
-    collection_keys_.emplace(record.collection, record.key);
     if (!is_complete) {
       ReportLoss(DescribeKey(record.key),
                  fmt::format("has {} members; some may be missing or outdated", member_count));

@@ -21,7 +21,7 @@ Task<std::vector<SourceFile>> OpenFiles(FileRegistry& registry, const StoredChec
     if (const Result<FileRef> data_file = registry.Find(entry.id)) {
       auto opened = co_await SectionFile::Open(*data_file, entry.checksum);
       if (!opened) {
-        report.read_errors.insert(opened.error().message);
+        report.AddReadError(opened.error());
         if (const auto directory = co_await RecoverDirectory(registry.runtime(), **data_file,
                                                              entry.checksum, report)) {
           opened = std::make_shared<const SectionFile>(*data_file, entry.checksum, *directory);
@@ -33,7 +33,7 @@ Task<std::vector<SourceFile>> OpenFiles(FileRegistry& registry, const StoredChec
       file.may_hold_ranges = (*data_file)->kind() == FileKind::kRangeRun;
       file.may_hold_keys = !file.may_hold_ranges;
     } else {
-      report.read_errors.insert(data_file.error().message);
+      report.AddReadError(data_file.error());
       file.may_hold_keys = files.empty() || files.back().may_hold_keys;
     }
     files.push_back(std::move(file));
@@ -79,10 +79,10 @@ Task<Result<SourceCopy>> OpenSourceCopy(Runtime& runtime, BackgroundScheduler& s
 
 Task<> OpenSourceFiles(SourceCopy& source, SalvageReport& report) {
   const Manifest& manifest = source.manifest.manifest;
-  if (source.manifest.error) report.read_errors.insert(source.manifest.error->message);
+  if (source.manifest.error) report.AddReadError(*source.manifest.error);
   source.files = co_await OpenFiles(*source.registry, manifest.checkpoint, report);
   const Result<StoredImportTable> table = co_await ReadImportTable(*source.registry);
-  if (!table) report.read_errors.insert(table.error().message);
+  if (!table) report.AddReadError(table.error());
   if (!table || table->log_id != manifest.log_id) co_return;
   for (const StoredImport& import : table->imports) {
     source.imports[import.id] = co_await OpenFiles(*source.registry, import.files, report);
@@ -109,7 +109,7 @@ Task<> VisitIntactBatches(const SourceCopy& source, LogAddress from, BatchVisito
     const LogSegment segment(file, log_id, {});
     const Status status = segment.AppendIntactPayloads(
         co_await ReadAvailableBytes(*file, 0, file->file().size(), report), bytes);
-    if (!status) report.read_errors.insert(status.error().message);
+    if (!status) report.AddReadError(status.error());
     // A damaged block may have held some of the bytes before the boundary.
     if (const uint64_t count = std::exchange(skipped_bytes, 0); status) bytes.erase(0, count);
     bytes.erase(0, ExtractBatches(bytes, /*is_final=*/file == files.back(), visit_later));
@@ -127,7 +127,7 @@ Task<std::string> ReadAvailableBytes(const DataFile& file, uint64_t offset, uint
     if (step) {
       bytes.append(step->view());
     } else if (std::exchange(damage_end, std::max(damage_end, step_end)) <= offset) {
-      report.read_errors.insert(step.error().message);
+      report.AddReadError(step.error());
       continue;
     } else {
       report.has_io_error = true;

@@ -29,3 +29,29 @@ def test_salvage_keeps_a_renamed_collection_under_its_new_name(start_cluster, tm
     with target.create_client() as client:
         assert client.execute_command("ZRANGE", "{board}:new", 0, -1) == members
         assert client.execute_command("EXISTS", "{board}:old") == 0
+
+
+def test_salvage_of_two_copies_survives_both_names_of_a_paged_string(start_cluster, tmp_path):
+    cluster = start_cluster(shard_count=1, checkpoint_interval="1h")
+    primary = cluster.get_primary(0)["node"]
+    older_node = cluster.get_copies(0, "replica")[0]["node"]
+    with cluster.connect_to_primary("intact") as client:
+        client.execute_command("SET", "intact", "saved")
+        client.execute_command("SET", "{events}:old", "x" * 5000)
+        client.execute_command("APPEND", "{events}:old", "y")
+        assert client.execute_command("WAIT", 2, 60_000) == 2
+        cluster.kill_node(older_node)
+        client.execute_command("RENAME", "{events}:old", "{events}:new")
+        for index in range(3):
+            client.execute_command("SET", f"{{events}}:{index}", "saved")
+            cluster.run_admin_command("verify", check=False)
+    for name in set(cluster.node_names) - {older_node}:
+        cluster.kill_node(name)
+    copies = [min((cluster.directory / name).glob("shard-0-*")) for name in (older_node, primary)]
+    max(copies[1].glob("*.values")).unlink()
+
+    output = cluster.build.run_pinkv("salvage", "--output-dir", tmp_path, *copies).stdout
+    assert "was renamed to or from" in output
+    target = start_cluster(shard_count=1)
+    target.run_admin_command("restore", "--input-dir", tmp_path)
+    assert target.create_client().execute_command("GET", "intact") == b"saved"

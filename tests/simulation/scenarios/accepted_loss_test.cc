@@ -17,7 +17,8 @@ using testing::Not;
 // One replica is a stopped learner, and only the primary and the other replica have the key "late".
 class StaleLearnerScenario : public DamageScenario {
  public:
-  explicit StaleLearnerScenario(std::string_view name) : DamageScenario(name, {.node_count = 5}) {
+  explicit StaleLearnerScenario(std::string_view name, ClusterOptions options = {.node_count = 5})
+      : DamageScenario(name, std::move(options)) {
     primary = &GetPrimaryNode(kShard);
     std::vector<SimulatedNode*> replicas = ListVoterNodes();
     std::erase(replicas, primary);
@@ -101,6 +102,31 @@ TEST(AcceptedLossScenario, RecoveryRefusesAnOlderCopyThanItsDryRunNamed) {
   }
 }
 
+TEST(AcceptedLossScenario, DryRunReportsAReadErrorAndReadsThatLogAgain) {
+  StaleLearnerScenario scenario("transient read error");
+  SimulatedNode& voter = *scenario.voter;
+  const std::string end =
+      fmt::format("address {} ", voter.FindCopy(kShard)->store.log().end().address);
+  scenario.primary->Crash();
+  voter.Crash();
+  scenario.DamageVoter();
+  voter.Start();
+  scenario.RunFor(3s);
+  std::map<std::filesystem::path, std::shared_ptr<Inode>> intact_segments;
+  for (const std::string& path : ListFiles(voter, ".log")) {
+    if (!path.contains(".damaged/")) continue;
+    intact_segments[path] = voter.disk().FindInode(path)->Clone();
+    voter.FailReads(path);
+  }
+  EXPECT_THAT(scenario.RequestRecovery(voter), HasSubstr("had read errors"));
+
+  for (const auto& [path, inode] : intact_segments) {
+    voter.disk().FindInode(path.parent_path().native())->Relink("", path.filename(), inode);
+  }
+  EXPECT_THAT(scenario.RequestRecovery(voter),
+              testing::AllOf(HasSubstr(end), Not(HasSubstr("had read errors"))));
+}
+
 TEST(AcceptedLossScenario, RecoveredShardDoesNotWaitForItsDestroyedHost) {
   DamageScenario scenario("two hosts", {.node_count = 4, .host_count = 2});
   const std::vector<Member> members = scenario.GetShard(kShard).members;
@@ -118,6 +144,26 @@ TEST(AcceptedLossScenario, RecoveredShardDoesNotWaitForItsDestroyedHost) {
   scenario.RunFor(20s);
   const ShardRecord& shard = scenario.GetShard(kShard);
   ASSERT_GT(shard.epoch, shard.recovery_epoch);
+  scenario.ExpectData();
+}
+
+TEST(AcceptedLossScenario, CopyThatWasSyncingTheAbandonedHistoryStartsAgain) {
+  ClusterOptions options{.node_count = 5};
+  options.node.max_transfer_bytes_per_second = 16 * kKiB;
+  StaleLearnerScenario scenario("sync during the recovery", options);
+  const PlacementRecord placement = scenario.GetView().placements.at(kShard).record;
+  SimulatedNode& spare = *std::ranges::find_if(
+      scenario.nodes(), [&](const SimulatedNode& node) { return !placement.HasNode(node.name()); });
+  scenario.RunAdminCommand({"replace-node", scenario.voter->name(), spare.name()});
+  scenario.RunFor(1500ms);
+  ASSERT_EQ(spare.FindCopy(kShard)->store.state(), StoreState::kSeeding);
+  scenario.primary->Crash();
+  scenario.voter->Crash();
+  scenario.learner->Start();
+  scenario.RunFor(3s);
+  scenario.AcceptDataLoss();
+  scenario.RunFor(2min);
+  EXPECT_TRUE(scenario.GetShard(kShard).HasVoterOn(spare.name()));
   scenario.ExpectData();
 }
 

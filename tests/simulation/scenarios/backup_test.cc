@@ -33,6 +33,12 @@ class CounterBackup : public Scenario {
     RunFor(delay);
     return !status;
   }
+  Status RestoreAllSlots() {
+    const RestoreOptions options{
+        .directory = "/backup", .scratch_directory = "/scratch", .replaces_keys = true};
+    return simulation().RunTask(client_machine(),
+                                RestoreBackup(access_, options, progress_, restored_slots), 20min);
+  }
   void BlockReplies() { network().BlockLink(primary().name(), client_machine().host()); }
   void IncrementFor(Duration duration) {
     for (const Duration end = GetElapsedTime() + duration; GetElapsedTime() < end; RunFor(200ms)) {
@@ -159,6 +165,24 @@ TEST(BackupScenario, LongDownloadSurvivesInterruptionsOverAMinuteApart) {
   scope.Spawn(interrupt_download());
   EXPECT_EQ(scenario.RunBackup(), Status());
   EXPECT_EQ(interruption_count, 2);
+
+  scope.Spawn(interrupt_download());
+  EXPECT_EQ(scenario.RestoreAllSlots(), Status());
+  EXPECT_EQ(interruption_count, 4);
+}
+
+TEST(BackupScenario, SourceWithoutSpaceForACheckpointIsReplaced) {
+  CounterBackup scenario("full source", {.node_count = 3, .shard_count = 1});
+  scenario.RunFor(100ms);
+  for (SimulatedNode& node : scenario.nodes()) {
+    if (&node == &scenario.primary()) continue;
+    node.disk().options().capacity_bytes = node.disk().GetUsedBytes();
+    EXPECT_EQ(scenario.RunBackup(), Status());
+    node.disk().options() = scenario.options().disk;
+    scenario.WaitUntilSettled();
+    scenario.CallPrimary({"SET", node.name(), "changed"});
+    scenario.RunFor(100ms);
+  }
 }
 
 }  // namespace

@@ -222,13 +222,40 @@ TEST_F(LostHandoffScenario, MigrationStartsAgainIfTheSourceHasLostItsCut) {
       machine, SendCommand(machine, survivor_->GetSeedEndpoint(),
                            {"PINKV", "recover-shard", shard, "accept-data-loss"})));
   cluster_.simulation().RunFor(5s);
-  ASSERT_EQ(CallPrimary(source_, {"APPEND", kKey, "new"}), "6");
+  // The silent target may own the slot.
+  ASSERT_TRUE(CallPrimary(source_, {"APPEND", kKey, "new"}).contains("MOVED"));
   for (const Member& member : cluster_.GetShard(target_).members) {
     cluster_.GetNode(member.node).machine().Resume();
   }
   cluster_.WaitUntil("the slot has migrated",
                      [&] { return cluster_.GetView().FindSlotOwner(slot_) == target_; });
   cluster_.simulation().RunFor(2s);
+  ExpectSingleOwner(target_, 3);
+}
+
+TEST_F(LostHandoffScenario, RecoveredSourceServesNoSlotThatItsTargetHasActivatedUnpublished) {
+  SaveReplicaDisk(source_);
+  faults_.RunAtProbe("migration.activating",
+                     [&](SimulatedNode&) { cluster_.metadata().SetWritable(false); });
+  RequestMigration(target_);
+  cluster_.simulation().RunFor(3s);
+  ASSERT_EQ(CallPrimary(target_, {"APPEND", kKey, "new"}), "6");
+  StopCopies(target_);
+  StopCopies(source_);
+  cluster_.metadata().SetWritable(true);
+  survivor_->disk().RestoreSnapshot(snapshot_.value());
+  survivor_->Start();
+  cluster_.simulation().RunFor(3s);
+  ASSERT_EQ(cluster_.GetView().FindSlotOwner(slot_), source_);
+  cluster_.RunAdminCommand({"recover-shard", std::to_string(source_.value), "accept-data-loss"});
+  cluster_.simulation().RunFor(10s);
+  ASSERT_TRUE(CallPrimary(source_, {"APPEND", kKey, "lost"}).contains("MOVED"));
+
+  for (const Member& member : cluster_.GetShard(target_).members) {
+    cluster_.GetNode(member.node).Start();
+  }
+  cluster_.simulation().RunFor(10s);
+  EXPECT_TRUE(cluster_.GetView().recoveries.at(source_).record.uncertain_handoffs.empty());
   ExpectSingleOwner(target_, 6);
 }
 

@@ -8,6 +8,7 @@
 #include "placement/node_selection.h"
 #include "placement/primary_spread.h"
 #include "placement/recovery.h"
+#include "placement/resharding.h"
 #include "placement/slot_balance.h"
 
 namespace pinkv {
@@ -259,6 +260,48 @@ TEST_F(BalancingTest, RebuiltRecordsNameEveryCopyOnDiskAndTolerateOneMissingVote
   EXPECT_GT(rebuilt.reserved_epoch.value, shard.epoch.value + 1000);
   EXPECT_EQ(view_.cluster.value().recovery_count, 1);
   EXPECT_GT(view_.operation_counter.record.last_id.value, 1'000'000);
+}
+
+TEST_F(BalancingTest, RebalanceRunsMovesThatDependOnEachOther) {
+  CreateCluster(3, 8);
+  for (const auto& [name, zone] : {std::pair("n3", "3"), {"n4", "2"}, {"n5", "1"}}) {
+    view_.nodes[name].record = {.name = name, .zone = zone};
+  }
+  // Zone 1 is free for n5 only once n1 has left.
+  view_.operations[{1}].record = {.id = {1},
+                                  .type = OperationType::kRebalance,
+                                  .state = OperationState::kRunning,
+                                  .copy_moves = {{{0}, "n1", "n3"}, {{0}, "n0", "n5"}}};
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_FALSE(PlanSlotMoves({.view = view_}, view_.operations.at({1})));
+    ApplyWrites(PlanCopyMoves(view_).value().transaction.writes);
+    CompleteMoves();
+  }
+  EXPECT_THAT(view_.placements.at({0}).record.nodes,
+              testing::UnorderedElementsAre("n2", "n3", "n5"));
+}
+
+TEST_F(BalancingTest, RebalanceMovesTheDemotedCopiesOfAFullNode) {
+  CreateCluster(3, 4);
+  view_.nodes["new"].record = {.name = "new", .zone = "2"};
+  NodeRecord& full_node = view_.nodes.at("n2").record;
+  full_node.is_disk_low = full_node.is_disk_full = true;
+  const auto demote_full_copies = [&] {
+    for (auto& [id, shard] : view_.shards) {
+      for (Member& member : shard.record.members) member.is_voter = member.node != "n2";
+    }
+  };
+  demote_full_copies();
+  view_.operations[{1}].record = {.id = {1},
+                                  .type = OperationType::kRebalance,
+                                  .state = OperationState::kRunning,
+                                  .copy_moves = BalanceCopies(view_, {})};
+  while (const auto step = PlanCopyMoves(view_)) {
+    ApplyWrites(step->transaction.writes);
+    CompleteMoves();
+    demote_full_copies();
+  }
+  EXPECT_THAT(CountCopies(), testing::ElementsAre(Pair("n0", 4), Pair("n1", 4), Pair("new", 4)));
 }
 
 TEST_F(BalancingTest, RebuildMakesNoVoterOfACopyThatARecoveryHasAbandoned) {

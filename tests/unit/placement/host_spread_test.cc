@@ -82,8 +82,8 @@ TEST_F(HostSpreadTest, DoesNotFillALowDisk) {
 TEST_F(HostSpreadTest, PlannedMoveOntoAUsedHostCannotStart) {
   CreateCluster(/*node_count=*/6, /*nodes_per_host=*/2, /*shard_count=*/1);
   view_.placements.at({0}).record.nodes = {"n000", "n002", "n004"};
-  EXPECT_TRUE(CanStartCopyMove(view_, {{0}, "n000", "n001"}));
-  EXPECT_FALSE(CanStartCopyMove(view_, {{0}, "n000", "n003"}));
+  EXPECT_EQ(FindImpossibleMove(view_, {{{0}, "n000", "n001"}}), nullptr);
+  EXPECT_NE(FindImpossibleMove(view_, {{{0}, "n000", "n003"}}), nullptr);
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+# Bug 180: a returning target erased the writes after its source's recovery
+
+Found by an independent tester (model), core. Fixed.
+
+**How it showed.** A target had activated a slot, but stopped before it published its claim. Its source was recovered from a copy without
+the handoff, and acknowledged 100 writes to the slot. It dropped them when the target returned.
+
+**Cause.** A recovered shard served every slot that no published route claimed in a later generation.
+
+**Fix.** `recover-shard` records the slots of each listed migration that has not succeeded. Before it serves, the new primary logs a handoff
+of them that no claim can confirm. Once the target's primary says that it holds none of those that are still routed to the source, the
+source takes them back, and drops the others.
+
+**Rejected.** Refusing the recovery until the target answers deadlocks if both shards are lost. An ordinary handoff is finished by a claim
+of any of its slots, which would drop the slots of the runs that had not started. A hold in memory would let the replicas answer.
+
+**Limits.** `recover-etcd --accept-data-loss` has no list of operations, so it keeps this window. So does a migration that was cancelled
+after its handoff and whose record has expired. A primary of version 0.3 neither logs nor resolves such a handoff.
+
+**Test.** `LostHandoffScenario.RecoveredSourceServesNoSlotThatItsTargetHasActivatedUnpublished`.
+`MigrationStartsAgainIfTheSourceHasLostItsCut` had expected the source to accept a write while the target was silent, which is this bug; it
+now expects a redirect, and still checks that the lost cut is not imported.
+
+**Cost.** Those slots are unavailable until their target has a primary.

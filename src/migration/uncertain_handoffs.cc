@@ -1,0 +1,112 @@
+#include "migration/uncertain_handoffs.h"
+
+#include "base/logging.h"
+#include "base/serialization.h"
+#include "migration/ownership_repair.h"
+#include "migration/source_shard.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kRetryDelay = 200ms;
+
+const RecoveryRecord* FindRecovery(const CopyContext& context) {
+  const auto& recoveries = context.cluster.view()->recoveries;
+  const auto entry = recoveries.find(context.shard);
+  return entry == recoveries.end() ? nullptr : &entry->second.record;
+}
+
+}  // namespace
+
+UncertainHandoffResolver::UncertainHandoffResolver(OwnershipLog& log)
+    : log_(log), context_(log.context()), scope_(context_.runtime) {
+  HandOffSlots();
+  scope_.Spawn(Run());
+}
+
+// A failure, as while the target has no primary, is retried in the next pass.
+Task<> UncertainHandoffResolver::Run() {
+  while (true) {
+    for (const Handoff& handoff : std::vector(log_.pending().state.handoffs)) {
+      if (handoff.generation == kUnconfirmableGeneration) (void)co_await ResolveHandoff(handoff);
+    }
+    (void)co_await EraseResolvedEntries();
+    const RecoveryRecord* recovery = FindRecovery(context_);
+    const bool is_pending = (recovery != nullptr && !recovery->uncertain_handoffs.empty()) ||
+                            std::ranges::count(log_.pending().state.handoffs,
+                                               kUnconfirmableGeneration, &Handoff::generation) > 0;
+    if (is_pending) {
+      co_await context_.runtime.Sleep(kRetryDelay);
+    } else {
+      co_await context_.cluster.changed().Wait();
+    }
+    HandOffSlots();
+  }
+}
+
+void UncertainHandoffResolver::HandOffSlots() {
+  const RecoveryRecord* recovery = FindRecovery(context_);
+  if (recovery == nullptr) return;
+  for (const UncertainHandoff& entry : recovery->uncertain_handoffs) {
+    const ImportId id{entry.operation_id};
+    const SlotSet slots = FindUncheckedSlots(entry) & log_.pending().owned_slots;
+    if (slots.empty() || log_.pending().state.FindHandoff(id) != nullptr) continue;
+    const auto hand_off = [&](Ownership& ownership) {
+      ShardChange change = ownership.HandOff(id, entry.target, slots);
+      ownership.state.handoffs.back().generation = kUnconfirmableGeneration;
+      change.migration_state = Encode(ownership.state);
+      return change;
+    };
+    if (log_.Append(hand_off)) {
+      LogWarning("{}: stops serving slots {} until shard {} says whether it has taken them",
+                 context_.GetName(), slots.ToString(), entry.target);
+    }
+  }
+}
+
+// A target that has passed slots on knows nothing of them either, but then a later generation was
+// published before it answered.
+Task<Status> UncertainHandoffResolver::ResolveHandoff(Handoff handoff) {
+  const SlotSet slots = handoff.slots - FindSupersededSlots(log_, *context_.cluster.view());
+  if (!slots.empty() && !context_.cluster.view()->IsShardRemoved(handoff.target)) {
+    CO_ASSIGN_OR_RETURN(const ImportState state,
+                        co_await SourceShard(context_, handoff.target)
+                            .CallPrimary<ImportState>(ImportStateRequest{handoff.id, slots}));
+    if (state.is_known) co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const ClusterView routes, co_await FetchRoutes(context_));
+  if (log_.pending().state.FindHandoff(handoff.id) == nullptr) co_return {};
+  const SlotSet taken_slots = handoff.slots & FindSupersededSlots(log_, routes);
+  CO_RETURN_IF_ERROR(log_.Append([&](Ownership& ownership) {
+    ownership.RevertHandoff(handoff.id);
+    return ownership.DropSlots(taken_slots);
+  }));
+  LogWarning("{}: shard {} has taken {} of the slots {}", context_.GetName(), handoff.target,
+             taken_slots.size(), handoff.slots.ToString());
+  checked_slots_[handoff.id.value] = checked_slots_[handoff.id.value] | handoff.slots;
+  HandOffSlots();
+  co_return {};
+}
+
+SlotSet UncertainHandoffResolver::FindUncheckedSlots(const UncertainHandoff& entry) {
+  return (entry.slots - checked_slots_[entry.operation_id]) &
+         (log_.pending().owned_slots | log_.pending().state.GetHandedOffSlots());
+}
+
+Task<Status> UncertainHandoffResolver::EraseResolvedEntries() {
+  const RecoveryRecord* recovery = FindRecovery(context_);
+  if (recovery == nullptr || recovery->uncertain_handoffs.empty()) co_return {};
+  auto [record, revision] = context_.cluster.view()->recoveries.at(context_.shard);
+  // A later recovery has deposed this primary.
+  if (record.recovery_epoch > context_.store.log().end().epoch) co_return {};
+  if (std::erase_if(record.uncertain_handoffs, [&](const UncertainHandoff& entry) {
+        return FindUncheckedSlots(entry).empty();
+      }) == 0) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
+  CO_RETURN_IF_ERROR(co_await SwapRecord(context_.metadata, record, revision));
+  co_return {};
+}
+
+}  // namespace pinkv

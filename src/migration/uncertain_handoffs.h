@@ -1,0 +1,32 @@
+// After `pinkv recover-shard`, a source does not know how far an unfinished migration had come. Its
+// target may own the slots without having published them, so the source must not serve them yet.
+//
+// The source logs a handoff that no claim can confirm, and reverts it once the target's primary has
+// said that it holds none of the slots that the routes still give to the source.
+#pragma once
+
+#include <map>
+
+#include "migration/ownership_log.h"
+
+namespace pinkv {
+
+class UncertainHandoffResolver {
+ public:
+  // Hands off before it returns, so before the first request is served.
+  explicit UncertainHandoffResolver(OwnershipLog& log);
+
+ private:
+  Task<> Run();
+  void HandOffSlots();
+  Task<Status> ResolveHandoff(Handoff handoff);
+  SlotSet FindUncheckedSlots(const UncertainHandoff& entry);
+  Task<Status> EraseResolvedEntries();
+
+  OwnershipLog& log_;
+  CopyContext& context_;
+  std::map<uint64_t, SlotSet> checked_slots_;  // By operation id. Two entries may overlap.
+  TaskScope scope_;
+};
+
+}  // namespace pinkv
