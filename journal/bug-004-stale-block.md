@@ -1,25 +1,38 @@
-# Bug 4: a lost 4 KiB write is served as an old value (open)
+# Bug 4: a lost 4 KiB write was served as an old value
 
-- **Found by:** independent tester (model), storage.
-- **Symptom:** a block of a value segment held the content of an older segment with the same layout. GET returned the old value, the
-  repair kept it, and INCR spread it to the other copies.
-- **Cause:** the checksums of records and index blocks have no seed. Reads, loads, compactions and repairs skip the chunk checksums,
-  which alone are bound to the file.
-- **State:** open. What follows is a design from reading the code. Nothing of it was built or measured.
+**Found by.** Independent tester (model), storage.
 
-Verifying chunks protects existing files at once, whereas seeded checksums need a new file version and a rewrite. It needs all of this:
+**Symptom.** A block of a value segment held the content of an older segment with the same layout. GET returned the old value, the
+repair kept it, and INCR spread it to the other copies.
 
-1. `SectionFile` keeps its chunk checksums in memory. A cold read grows from about 4 KiB to 64 KiB, or more across a chunk boundary.
-2. `ValueReader::ReadFromDisk`, `Compaction` and `RecoverRecord` verify chunks. Otherwise the cache gives the stale value to the repair,
-   or a compaction stores it under new checksums.
-3. One flipped bit then makes every record of its chunk suspect. A copy must still offer such a record as a last resort, or two copies with
-   different damage in one chunk mark intact records as lost. A `RepairReply` can carry both `damage` and `bytes` without a new field.
-   A shard with one voter cannot decide at all.
-4. A stale index block needs a full sync, because `RebuildIndex` trusts the loaded table. Closing a copy for every wrong chunk that holds
-   an index would also close it for a flipped bit in a nearby record.
-5. No checksum binds the index copy to its file. One fits into the padding before the footer, which older readers ignore. Files without it
-   must be loaded from their sections.
-6. Range blocks are seeded only with their collection and offset, and group indexes not at all. `BlockLoader`, `RunMerger`, `PageReader`
-   and `LoadRuns` need the same verification.
+**Cause.** The checksums of records and index blocks have no seed, and those of range blocks only their collection and offset. Reads,
+loads, compactions, merges and repairs skipped the chunk checksums, which alone are bound to the file.
 
-Rejected: verifying each chunk only once misses a later misdirected write. Doing only steps 1 and 2 would turn repairable damage into loss.
+**Fix.** No file format changes, so existing files are protected at once.
+
+1. `SectionFile` keeps 32 bits of each chunk checksum in memory, and every read of a value or block verifies its chunks.
+2. One flipped bit makes its whole chunk suspect, so a copy offers such data as unverified, beside the damage. Two equal records are
+   accepted. A single record, or any page of members, is accepted once every voter has reported damage. A chunk in which no record or
+   block fails its own checksum is certainly outdated, and offers nothing.
+3. A checkpoint stores the checksum of a value segment's indexes in the file's tag, which was unused. A load compares it, so a damaged
+   record beside an index closes no copy. A file without that tag is verified by its chunks once.
+4. A range index in a wrong chunk is accepted only if a damaged block explains the checksum, and a lost write of the index's first 4 KiB
+   could not have damaged that block. Otherwise the copy is replaced.
+
+**Rejected.** Seeded checksums need a new file version and a rewrite of all data; they were not built or measured. Verifying each chunk
+only once misses a later misdirected write. A checksum of the index copy in the footer's padding does not always fit, and cannot be added
+to an old file.
+
+**Failed attempts.** Reading every index twice, and a chunk for each block of a scan, broke the read limits of four tests. A load now keeps
+up to 16 MiB of verified indexes, and a query its last four reads. SCAN needs only names, which their digests verify, so it reads no chunks.
+
+**Test.** `LostWriteScenario.*`.
+
+**Cost.** Not timed. A cold read grows from about 4 KiB to its chunk: the slot's section, up to 64 KiB. A section takes 9 bytes of memory
+instead of 5. A restart reads indexes beyond 16 MiB twice, and the first one after an upgrade reads up to 64 KiB per section, which for
+small sections is all value data. A repair fetches all live data of a chunk. Several wrong bits in the range block that ends within an
+index's first 4 KiB replace a copy that restarts before the scrubber finds them.
+
+**Limits.** Outdated data can still pass if its chunk also has a record or block with a wrong checksum, as a partly outdated one does, and
+one of these holds: no other voter has that data intact; it is a value index at the first start after an upgrade; or it is a range
+index after a loss of more than one 4 KiB block, until the repair that the load starts. `pinkv salvage` and version 0.3 check no chunks.

@@ -12,6 +12,10 @@ namespace pinkv {
 // XXH3-64. Pass the previous checksum as `seed` to chain.
 uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed = 0);
 
+inline uint32_t ComputeShortChecksum(std::string_view bytes) {
+  return static_cast<uint32_t>(ComputeChecksum(bytes));
+}
+
 // 96 uniformly distributed bits that identify a key within its slot.
 struct KeyDigest {
   std::array<uint32_t, 3> words{};

@@ -35,10 +35,6 @@ inline constexpr unsigned kHasCollection = 32;
 inline constexpr unsigned kIsLost = 64;
 }  // namespace index_flags
 
-inline uint32_t ComputeShortChecksum(std::string_view bytes) {
-  return static_cast<uint32_t>(ComputeChecksum(bytes));
-}
-
 void AppendIndexEntry(std::string& output, const IndexEntry& entry);
 
 [[gnu::always_inline]] inline IndexEntry ReadIndexEntry(ByteReader& reader) {

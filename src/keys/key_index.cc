@@ -7,6 +7,7 @@
 #include "base/serialization.h"
 #include "keys/compaction.h"
 #include "keys/compaction_planner.h"
+#include "keys/index_verification.h"
 #include "keys/key_loader.h"
 #include "keys/segment_repair.h"
 #include "keys/value_reader.h"
@@ -16,7 +17,7 @@
 namespace pinkv {
 namespace {
 
-constexpr uint64_t kMemoryBytesPerSection = 5;
+constexpr uint64_t kMemoryBytesPerSection = 9;
 // In units of one examined cell.
 constexpr size_t kExpiryStepCost = 8192;
 constexpr size_t kExpiredKeyCost = 32;
@@ -46,9 +47,10 @@ Task<Result<std::unique_ptr<KeyIndex>>> KeyIndex::Open(StorageContext& context, 
 Task<Result<std::unique_ptr<KeySpace>>> KeyIndex::LoadKeys(StorageContext& context,
                                                            KeyIndexSnapshot snapshot) {
   CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
+  CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes, co_await VerifyIndexes(context, snapshot.files, std::nullopt));
   auto space = std::make_unique<KeySpace>(context);
   KeyLoader loader(*space, std::nullopt);
-  CO_RETURN_IF_ERROR(co_await loader.Load(std::move(snapshot.files)));
+  CO_RETURN_IF_ERROR(co_await loader.Load(std::move(snapshot.files), indexes));
   loader.Install(SlotSet::All());
   co_return space;
 }
@@ -137,8 +139,8 @@ uint64_t KeyIndex::GetUncachedSize(SlotId slot, const KeyDigest& digest) const {
 }
 
 Task<Result<PutRecord>> KeyIndex::Read(SlotId slot, KeyDigest digest, Buffer& storage,
-                                       ReadScope scope, CachePolicy cache_policy) {
-  return values_->Read(slot, digest, storage, scope, cache_policy);
+                                       ReadScope scope) {
+  return values_->Read(slot, digest, storage, scope);
 }
 
 Semaphore& KeyIndex::large_read_mutex() { return values_->large_read_mutex(); }
@@ -268,8 +270,9 @@ Task<Status> KeyIndex::PrepareImport(ImportId id, KeyIndexSnapshot snapshot) {
   const Semaphore::Permit permit = co_await import_mutex_.Acquire();
   if (IsImportPrepared(id)) co_return Status{};
   // The apply loop may be waiting for this, so it has the highest priority.
+  CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes, co_await VerifyIndexes(context_, snapshot.files, WorkClass::kFlush));
   auto loader = std::make_unique<KeyLoader>(space_, WorkClass::kFlush);
-  CO_RETURN_IF_ERROR(co_await loader->Load(std::move(snapshot.files)));
+  CO_RETURN_IF_ERROR(co_await loader->Load(std::move(snapshot.files), indexes));
   imports_[id] = std::move(loader);
   co_return Status{};
 }
@@ -335,6 +338,7 @@ Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& 
                                const std::function<Task<Status>()>& after_visit,
                                const LostKeyVisitor& visit_lost) {
   CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
+  CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes, co_await VerifyIndexes(context, snapshot.files, WorkClass::kMaintenance));
   const SlotPartition partition =
       co_await PartitionSlots(context.runtime, snapshot.files, kVisitedIndexBytes, kSlotCount);
   KeySpace space(context);
@@ -344,7 +348,7 @@ Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& 
     const SlotSet other_slots = ~SlotSet(range.first, range.last);
     for (FileSetEntry& file : files) file.dropped_slots = file.dropped_slots | other_slots;
     KeyLoader loader(space, WorkClass::kMaintenance);
-    CO_RETURN_IF_ERROR(co_await loader.Load(std::move(files)));
+    CO_RETURN_IF_ERROR(co_await loader.Load(std::move(files), indexes));
     CO_RETURN_IF_ERROR(co_await loader.VisitRecords(visit, after_visit, visit_lost));
   }
   co_return Status{};

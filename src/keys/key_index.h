@@ -27,8 +27,15 @@ struct KeyIndexSnapshot {
   std::string metadata;  // The format version of the files. May be empty if there are none.
 };
 
-enum class ReadScope { kThisCopy, kAnyCopy };
-enum class CachePolicy { kStore, kBypass };
+enum class ReadScope {
+  kThisCopy,
+  kAnyCopy,
+  // Like kAnyCopy, but the value may be outdated, so it is never cached. The name matches the digest.
+  kName,
+  // Like kThisCopy, but accepts a record with a valid checksum from a chunk that has a damaged
+  // record or index. Such a record may be outdated, so it is never cached.
+  kUnverified,
+};
 
 class ValueReader;
 
@@ -67,8 +74,7 @@ class KeyIndex {
   // With kAnyCopy a damaged record comes from another copy. That fails with kDataLoss if none can
   // read it, and `storage` then holds what is left of it.
   Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage,
-                               ReadScope scope = ReadScope::kAnyCopy,
-                               CachePolicy cache_policy = CachePolicy::kStore);
+                               ReadScope scope = ReadScope::kAnyCopy);
   // An applied address since which the key has had its present record; nullopt if it is absent.
   std::optional<LogAddress> FindCurrentSince(SlotId slot, const KeyDigest& digest) const;
 

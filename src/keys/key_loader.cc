@@ -6,10 +6,8 @@
 #include <numeric>
 
 #include "base/check.h"
-#include "base/logging.h"
 #include "io/combinators.h"
 #include "keys/index_sorter.h"
-#include "log/repair_source.h"
 
 namespace pinkv {
 namespace {
@@ -87,7 +85,8 @@ KeyLoader::~KeyLoader() {
   for (const SegmentHandle segment : segments_) space_.segments().Close(segment);
 }
 
-Task<Status> KeyLoader::Load(FileSet files) {
+Task<Status> KeyLoader::Load(FileSet files, const VerifiedIndexes& indexes) {
+  verified_indexes_ = &indexes;
   Runtime& runtime = space_.context().runtime;
   for (const FileSetEntry& file : files) {
     CO_ASSIGN_OR_RETURN(const SegmentHandle segment, space_.segments().Open(file));
@@ -156,11 +155,17 @@ Task<Status> KeyLoader::LoadRange(SlotRange slots, IndexSorter& sorter) {
 
 ValueSegmentReader KeyLoader::CreateIndexReader(const SortInput& input) const {
   return {space_.context(), space_.segments()[input.segment].content.file,
-          ValueSegmentReader::Access::kIndexOnly, work_class_};
+          ValueSegmentReader::Access::kUnverified, work_class_};
 }
 
 Task<Status> KeyLoader::ReadInput(SortInput& input) const {
   ValueSegmentReader reader = CreateIndexReader(input);
+  if (const auto kept = verified_indexes_->find(reader.file().data_file()->id());
+      kept != verified_indexes_->end()) {
+    input.indexes =
+        kept->second.substr(input.sections.first.index_offset(), input.sections.CountIndexBytes());
+    co_return Status{};
+  }
   input.is_index_copy = reader.file().index_copy_offset().has_value();
   Result<std::string> indexes =
       co_await (input.is_index_copy ? reader.ReadIndexCopy(input.sections)
@@ -172,10 +177,7 @@ Task<Status> KeyLoader::ReadInput(SortInput& input) const {
 
 Task<Status> KeyLoader::ReplaceIndexCopy(SortInput& input) const {
   ValueSegmentReader reader = CreateIndexReader(input);
-  const FileRef& file = reader.file().data_file();
-  ReportRepairableDamage(space_.context(), file,
-                         {ErrorCode::kCorruption, "its index copy is damaged"});
-  LogWarning("the index copy of {} is damaged; reading its sections instead", file->path());
+  ReportIndexCopyDamage(space_.context(), reader.file());
   CO_ASSIGN_OR_RETURN(input.indexes, co_await reader.ReadSectionIndexes(input.sections));
   input.sorted_bytes = 0;
   input.is_index_copy = false;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "keys/index_verification.h"
 #include "keys/key_space.h"
 
 namespace pinkv {
@@ -35,8 +36,8 @@ class KeyLoader {
   KeyLoader& operator=(const KeyLoader&) = delete;
   ~KeyLoader();
 
-  // Loads the live sections of `files`. Called once.
-  Task<Status> Load(FileSet files);
+  // Loads the live sections of `files`, which have passed VerifyIndexes. Called once.
+  Task<Status> Load(FileSet files, const VerifiedIndexes& indexes);
   // Makes the loaded keys of `slots` live, without I/O. Those slots have no live table.
   void Install(const SlotSet& slots);
   // Reads the record of every loaded key, and visits it with its final expiry.
@@ -64,6 +65,7 @@ class KeyLoader {
   SlotTables tables_;
   std::vector<SegmentHandle> segments_;  // Oldest first.
   SlotPartition partition_;
+  const VerifiedIndexes* verified_indexes_ = nullptr;  // During Load.
   std::vector<uint8_t> table_depths_;  // By slot.
 };
 

@@ -1,5 +1,7 @@
 #include "keys/segment_set.h"
 
+#include "keys/index_verification.h"
+
 namespace pinkv {
 namespace {
 
@@ -19,7 +21,8 @@ Result<SegmentHandle> SegmentSet::Open(FileSetEntry content) {
     return MakeError(ErrorCode::kLimitExceeded,
                      "a shard copy holds at most {} value segments: use more shards", handle);
   }
-  section_memory_bytes_ += content.file->sections().GetMemoryBytes();
+  section_memory_bytes_ += content.file->GetMemoryBytes();
+  content.tag = MakeIndexTag(*content.file);
   segments_[handle] = {.content = std::move(content)};
   return handle;
 }
@@ -36,7 +39,7 @@ void SegmentSet::List(SegmentHandle handle, uint64_t sequence, const SlotSet& dr
 
 void SegmentSet::Close(SegmentHandle handle) {
   FileSetEntry content = std::exchange(segments_[handle].content, {});
-  section_memory_bytes_ -= content.file->sections().GetMemoryBytes();
+  section_memory_bytes_ -= content.file->GetMemoryBytes();
   closed_.push_back(handle);
   if (segments_[handle].sequence == kUnlistedSequence) return;
   listed_.erase(std::ranges::find(listed_, handle));

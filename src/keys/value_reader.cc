@@ -78,7 +78,7 @@ uint64_t ValueReader::GetUncachedSize(SlotId slot, const KeyDigest& digest) cons
 // ---- Cold values
 
 Task<Result<PutRecord>> ValueReader::Read(SlotId slot, KeyDigest digest, Buffer& storage,
-                                          ReadScope scope, CachePolicy cache_policy) {
+                                          ReadScope scope) {
   const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
   Semaphore::Permit large_read_permit;
   if (entry && DecodeSizeClass(entry->size_class) > kMiB) {
@@ -86,26 +86,31 @@ Task<Result<PutRecord>> ValueReader::Read(SlotId slot, KeyDigest digest, Buffer&
     entry = space_.tables().FindEntry(slot, digest);
   }
   if (!entry) co_return MakeAbsentKeyError(slot);
-  const StoredRecord stored = LocateRecord(slot, *entry);
-  if (scope == ReadScope::kAnyCopy) ++context_.cold_read_count;
+  StoredRecord stored = LocateRecord(slot, *entry);
+  stored.verifies_chunk = scope != ReadScope::kName;
+  const bool uses_peers = scope == ReadScope::kAnyCopy || scope == ReadScope::kName;
+  if (uses_peers) ++context_.cold_read_count;
 
   Result<PutRecord> record;
-  if (scope == ReadScope::kAnyCopy && context_.peer_values != nullptr &&
+  if (uses_peers && context_.peer_values != nullptr &&
       context_.peer_values->HasPeers() && hedged_read_count_ < kMaxHedgedReadCount &&
       DecodeSizeClass(entry->size_class) <= kMaxPeerRecordBytes && NeedsDiskRead(stored)) {
     std::optional<Result<PutRecord>> result = co_await ReadFromAnyDisk(stored, storage);
-    if (!result) co_return co_await Read(slot, digest, storage, scope, cache_policy);
+    if (!result) co_return co_await Read(slot, digest, storage, scope);
     record = std::move(*result);
   } else {
     record = co_await ReadFromDisk(stored, storage);
   }
   if (!record) [[unlikely]] {
-    if (scope == ReadScope::kThisCopy || !IsRepairable(record.error())) co_return record;
+    if (scope == ReadScope::kUnverified && stored.file && IsMediaError(record.error())) {
+      co_return co_await ReadFromDamagedChunk(stored, storage);
+    }
+    if (!uses_peers || !IsRepairable(record.error())) co_return record;
     // The other copy may need its own permit to answer, while it waits for this one.
     large_read_permit.reset();
     CO_ASSIGN_OR_RETURN(record, co_await ReadFromOtherCopy(slot, digest, storage));
   }
-  if (cache_policy == CachePolicy::kBypass) co_return record;
+  if (scope == ReadScope::kName) co_return record;
   if (KeyEntry* unchanged = FindUnchangedEntry(stored)) {
     cache_.Store(slot, *unchanged, {record->key, record->value}, ValueCache::Access::kRead);
   }
@@ -146,13 +151,10 @@ Task<Result<PutRecord>> ValueReader::ReadFromDisk(const StoredRecord& stored, Bu
   };
 
   const uint64_t offset = stored.entry.location().offset();
-  File* file = stored.file ? &stored.file->data_file()->file() : nullptr;
-  Result<Buffer> bytes = co_await (
-      file ? file->Read(offset, std::min(kRecordChecksumBytes + max_size, file->size() - offset))
-           : log_.ReadBytes(stored.address, max_size));
-  if (bytes) storage = std::move(*bytes);
-  Result<PutRecord> record =
-      bytes ? DecodeLocalRecord(stored, storage.view()) : std::unexpected(bytes.error());
+  const auto read_record = stored.verifies_chunk ? ReadStoredRecordAt : ReadUnverifiedRecordAt;
+  Result<PutRecord> record = CheckDigest(
+      stored, co_await (stored.file ? read_record(*stored.file, offset, max_size, storage)
+                                    : ReadFromLog(stored, storage)));
   if (record) [[likely]] {
     co_return record;
   }
@@ -164,16 +166,43 @@ Task<Result<PutRecord>> ValueReader::ReadFromDisk(const StoredRecord& stored, Bu
   co_return record;
 }
 
-Result<PutRecord> ValueReader::DecodeLocalRecord(const StoredRecord& stored,
-                                                 std::string_view bytes) const {
-  std::optional<PutRecord> record;
-  if (stored.file) {
-    ASSIGN_OR_RETURN(record,
-                     DecodeStoredRecord(bytes, *stored.file, stored.entry.location().offset()));
-  } else if (record = DecodePutRecord(bytes); !record) {
-    return MakeError(ErrorCode::kCorruption, "no put record at log address {}", stored.address);
+Task<Result<PutRecord>> ValueReader::ReadFromLog(const StoredRecord& stored, Buffer& storage) {
+  CO_ASSIGN_OR_RETURN(
+      storage, co_await log_.ReadBytes(stored.address, DecodeSizeClass(stored.entry.size_class)));
+  if (const std::optional<PutRecord> record = DecodePutRecord(storage.view())) co_return *record;
+  co_return MakeError(ErrorCode::kCorruption, "no put record at log address {}", stored.address);
+}
+
+Task<Result<PutRecord>> ValueReader::ReadFromDamagedChunk(const StoredRecord& stored,
+                                                          Buffer& storage) {
+  const SectionFile& file = *stored.file;
+  const uint64_t offset = stored.entry.location().offset();
+  const uint64_t max_size = DecodeSizeClass(stored.entry.size_class);
+  CO_ASSIGN_OR_RETURN(
+      const PutRecord record,
+      CheckDigest(stored, co_await ReadUnverifiedRecordAt(file, offset, max_size, storage)));
+  // The record may span several chunks, of which a later one is damaged.
+  const uint64_t end = offset + (record.value.end() - storage.view().begin());
+  const Result<Buffer> intact = co_await file.ReadVerified({offset, end}, 0, 1);
+  if (intact && offset + intact->size() >= end) co_return record;
+  const uint64_t chunk_offset = file.FindChunk(offset + (intact ? intact->size() : 0)).begin;
+  const std::pair chunk(file.data_file()->id(), chunk_offset);
+  if (inspected_chunk_ == chunk || (!intact && intact.error().code == ErrorCode::kIo)) {
+    co_return record;
   }
-  if (context_.hasher.ComputeDigest(record->key) == stored.entry.digest) return *record;
+  ValueSegmentReader reader(context_, stored.file, ValueSegmentReader::Access::kUnverified,
+                            std::nullopt);
+  if (!co_await reader.HasVisibleDamage(chunk_offset)) {
+    co_return MakeError(ErrorCode::kCorruption, "the chunk at offset {} of {} has outdated records",
+                        chunk_offset, file.data_file()->path());
+  }
+  inspected_chunk_ = chunk;
+  co_return record;
+}
+
+Result<PutRecord> ValueReader::CheckDigest(const StoredRecord& stored,
+                                           Result<PutRecord> record) const {
+  if (!record || context_.hasher.ComputeDigest(record->key) == stored.entry.digest) return record;
   return std::unexpected(MakeForeignRecordError(
       stored.slot, stored.file ? stored.file->data_file()->path() : "the log"));
 }

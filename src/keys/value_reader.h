@@ -20,8 +20,7 @@ class ValueReader {
   std::optional<PutRecord> ReadCached(SlotId slot, const KeyDigest& digest);
   std::optional<std::string_view> FindCachedName(SlotId slot, const KeyDigest& digest) const;
   uint64_t GetUncachedSize(SlotId slot, const KeyDigest& digest) const;
-  Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage, ReadScope scope,
-                               CachePolicy cache_policy);
+  Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage, ReadScope scope);
   Semaphore& large_read_mutex() { return large_read_mutex_; }
 
   // One of these is called whenever the value of `entry` changes, and before `entry` is erased.
@@ -35,6 +34,7 @@ class ValueReader {
     KeyEntry entry;
     SectionFileRef file;  // Null if the record is in the log.
     LogAddress address;   // Otherwise unused.
+    bool verifies_chunk = true;
   };
   struct HedgedRead;
 
@@ -44,7 +44,11 @@ class ValueReader {
   bool NeedsDiskRead(const StoredRecord& stored) const;
   // Reports an error to the repair source or the store.
   Task<Result<PutRecord>> ReadFromDisk(const StoredRecord& stored, Buffer& storage);
-  Result<PutRecord> DecodeLocalRecord(const StoredRecord& stored, std::string_view bytes) const;
+  Task<Result<PutRecord>> ReadFromLog(const StoredRecord& stored, Buffer& storage);
+  // For ReadScope::kUnverified, after ReadFromDisk has failed.
+  Task<Result<PutRecord>> ReadFromDamagedChunk(const StoredRecord& stored, Buffer& storage);
+  // Fails unless `record` belongs to the key.
+  Result<PutRecord> CheckDigest(const StoredRecord& stored, Result<PutRecord> record) const;
   // Reads from the less busy disk, and from another one too if that read is late. Returns nullopt
   // if the record is replaced or moved before the local read starts.
   Task<std::optional<Result<PutRecord>>> ReadFromAnyDisk(const StoredRecord& stored,
@@ -62,6 +66,8 @@ class ValueReader {
   RecordLog& log_;
   const LogFlusher& flusher_;
   ValueCache cache_;
+  // The last chunk with visible damage. A repair asks for its records one after another.
+  std::optional<std::pair<FileId, uint64_t>> inspected_chunk_;
   size_t hedged_read_count_ = 0;  // The running calls of RunLocalRead.
   Semaphore large_read_mutex_;    // Bounds the memory of concurrent reads.
   TaskScope scope_;

@@ -14,6 +14,11 @@ constexpr uint64_t kReadsPerFlushBuffer = 16;
 // Reading this many unused bytes costs about as much as another read.
 constexpr uint64_t kMaxSkippedBytes = 32 * kKiB;
 
+uint64_t LimitRecordSize(const SectionFile& file, uint64_t offset, uint64_t max_size) {
+  const Section section = *file.sections().FindSectionAt(offset);
+  return std::min(kRecordChecksumBytes + max_size, section.offset + section.size - offset);
+}
+
 }  // namespace
 
 void EncodeStoredRecord(std::string_view record, char* output) {
@@ -47,9 +52,26 @@ Result<PutRecord> DecodeStoredRecord(std::string_view bytes, const SectionFile& 
 
 Task<Result<PutRecord>> ReadStoredRecordAt(const SectionFile& file, uint64_t offset,
                                            uint64_t max_size, Buffer& storage) {
-  const uint64_t size =
-      std::min(kRecordChecksumBytes + max_size, file.sections().data_end() - offset);
-  CO_ASSIGN_OR_RETURN(storage, co_await file.data_file()->file().Read(offset, size));
+  const uint64_t size = LimitRecordSize(file, offset, max_size);
+  // `max_size` may reach into a chunk that the record does not overlap.
+  const Result<Buffer> bytes = co_await file.ReadVerified({offset, offset + size}, 0, 1);
+  if (!bytes) {
+    std::ignore = co_await ReadUnverifiedRecordAt(file, offset, max_size, storage);
+    co_return std::unexpected(bytes.error());
+  }
+  storage = *bytes;
+  if (size < kChunkBytes) {
+    // A pending reply would otherwise keep the whole chunk in memory.
+    storage = Buffer::Allocate(std::min(size, bytes->size()));
+    bytes->view().copy(storage.data(), storage.size());
+  }
+  co_return DecodeStoredRecord(storage.view(), file, offset);
+}
+
+Task<Result<PutRecord>> ReadUnverifiedRecordAt(const SectionFile& file, uint64_t offset,
+                                               uint64_t max_size, Buffer& storage) {
+  CO_ASSIGN_OR_RETURN(storage, co_await file.data_file()->file().Read(
+                                   offset, LimitRecordSize(file, offset, max_size)));
   co_return DecodeStoredRecord(storage.view(), file, offset);
 }
 
@@ -175,6 +197,39 @@ Task<Result<Buffer>> ValueSegmentReader::ReadPaced(uint64_t offset, uint64_t siz
   co_return co_await file_->data_file()->file().Read(offset, size);
 }
 
+Task<Result<Buffer>> ValueSegmentReader::ReadSectionBytes(FileRange range, uint64_t read_ahead_end) {
+  const uint64_t size = std::max(range.end, read_ahead_end) - range.begin;
+  if (access_ == Access::kUnverified) co_return co_await ReadPaced(range.begin, size);
+  if (work_class_) co_await context_.scheduler.Acquire(context_.runtime, *work_class_, size);
+  co_return co_await file_->ReadVerified(range, read_ahead_end);
+}
+
+Task<bool> ValueSegmentReader::HasVisibleDamage(uint64_t offset) {
+  const FileRange chunk = file_->FindChunk(offset);
+  std::vector<IndexEntry> entries;
+  if (!co_await ReadIndex(*file_->sections().FindSectionAt(offset), entries)) co_return true;
+  for (const IndexEntry& entry : entries) {
+    if (entry.kind != IndexEntryKind::kPut || entry.file_offset >= chunk.end ||
+        entry.file_offset + kRecordChecksumBytes + entry.record_size <= chunk.begin) {
+      continue;
+    }
+    const Result<std::string_view> bytes = co_await ReadStoredRecord(entry);
+    if (!bytes) co_return true;
+    const Result<PutRecord> record = DecodeStoredRecord(*bytes, *file_, entry.file_offset);
+    if (!record) {
+      if (record.error().code != ErrorCode::kDataLoss) co_return true;
+      continue;
+    }
+    // No checksum of a restored record covers its padding.
+    const std::string_view padding(record->value.end(), bytes->end());
+    if (context_.hasher.ComputeDigest(record->key) != entry.digest ||
+        padding.find_first_not_of('\0') != std::string_view::npos) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 Task<Result<std::string_view>> ValueSegmentReader::ReadStoredRecord(const IndexEntry& entry) {
   return ReadRange(entry.file_offset, entry.file_offset + kRecordChecksumBytes + entry.record_size);
 }
@@ -182,10 +237,10 @@ Task<Result<std::string_view>> ValueSegmentReader::ReadStoredRecord(const IndexE
 Task<Result<std::string_view>> ValueSegmentReader::ReadRange(uint64_t begin, uint64_t end) {
   if (!FindBufferedBytes(begin, end - begin)) {
     const uint64_t read_end = begin < failed_end_ ? end : std::max(end, FindReadAheadEnd(begin));
-    Result<Buffer> bytes = co_await ReadPaced(begin, read_end - begin);
+    Result<Buffer> bytes = co_await ReadSectionBytes({begin, end}, read_end);
     if (!bytes && read_end > end) {
       failed_end_ = read_end;
-      bytes = co_await ReadPaced(begin, end - begin);
+      bytes = co_await ReadSectionBytes({begin, end}, end);
     }
     CO_RETURN_IF_ERROR(bytes);
     if (retained_buffers_ != nullptr) retained_buffers_->push_back(std::move(buffer_));
@@ -207,7 +262,7 @@ uint64_t ValueSegmentReader::FindReadAheadEnd(uint64_t begin) const {
   for (const Section& next :
        SectionRange{++sections.FindLowerBound(section_.slot), sections.end()}) {
     if (next.offset + next.size > limit) break;
-    if (access_ == Access::kIndexOnly && next.tag > kMaxSkippedBytes) break;
+    if (access_ != Access::kIndexAndRecords && next.tag > kMaxSkippedBytes) break;
     end = next.offset + next.size;
   }
   return std::min(end, limit);

@@ -25,9 +25,13 @@ void EncodeLossMarker(std::string_view record, char* output);
 Result<PutRecord> DecodeStoredRecord(std::string_view bytes, const SectionFile& file,
                                      uint64_t offset);
 
-// Reads a record of at most `max_size` bytes into `storage`, and decodes it.
+// Reads a record of at most `max_size` bytes into `storage`, and decodes it. If its chunk is
+// damaged, it fails and leaves the unverified bytes in `storage`.
 Task<Result<PutRecord>> ReadStoredRecordAt(const SectionFile& file, uint64_t offset,
                                            uint64_t max_size, Buffer& storage);
+// The same without the checksums of its chunks, so the record may be that of an older file.
+Task<Result<PutRecord>> ReadUnverifiedRecordAt(const SectionFile& file, uint64_t offset,
+                                               uint64_t max_size, Buffer& storage);
 // The key in a damaged stored record or a loss marker, if it has `digest`.
 std::optional<std::string_view> FindKeyName(std::string_view bytes, const KeyHasher& hasher,
                                             const KeyDigest& digest);
@@ -63,7 +67,8 @@ class ValueSegmentWriter {
 // Reads the sections of one file in slot order, in large reads.
 class ValueSegmentReader {
  public:
-  enum class Access { kIndexOnly, kIndexAndRecords };
+  // kUnverified is kIndexOnly without the checksums of the chunks.
+  enum class Access { kIndexOnly, kIndexAndRecords, kUnverified };
 
   // Without a `work_class`, reads are not paced.
   ValueSegmentReader(StorageContext& context, SectionFileRef file, Access access,
@@ -74,11 +79,15 @@ class ValueSegmentReader {
 
   // Replaces `entries` by the verified index of `section`, an element of file().sections().
   Task<Status> ReadIndex(const Section& section, std::vector<IndexEntry>& entries);
-  // Both return the concatenated, unverified indexes of `sections`, a part of file().sections().
+  // Both return the concatenated, undecoded indexes of `sections`, a part of file().sections().
   // ReadIndexCopy requires file().index_copy_offset().
   Task<Result<std::string>> ReadIndexCopy(SectionRange sections);
   Task<Result<std::string>> ReadSectionIndexes(SectionRange sections);
-  // The unverified stored record of a kPut entry from the last ReadIndex. Valid until the next
+  // Whether the chunk that contains `offset` has a record, or its section an index block, that is
+  // unreadable or fails its own checksum. If not, a wrong chunk checksum means outdated bytes.
+  // Requires Access::kUnverified.
+  Task<bool> HasVisibleDamage(uint64_t offset);
+  // The undecoded stored record of a kPut entry from the last ReadIndex. Valid until the next
   // call.
   Task<Result<std::string_view>> ReadStoredRecord(const IndexEntry& entry);
   // The `size` bytes at `offset` if the last read has included them. Valid until the next read.
@@ -94,6 +103,8 @@ class ValueSegmentReader {
  private:
   Task<Status> AppendSectionIndex(const Section& section, std::string& indexes);
   Task<Result<Buffer>> ReadPaced(uint64_t offset, uint64_t size);
+  // Returns at least `range`.
+  Task<Result<Buffer>> ReadSectionBytes(FileRange range, uint64_t read_ahead_end);
   Task<Result<std::string_view>> ReadRange(uint64_t begin, uint64_t end);
   // Extends a read over the rest of the current section and over whole later ones.
   uint64_t FindReadAheadEnd(uint64_t begin) const;

@@ -5,9 +5,13 @@
 #include <span>
 #include <string>
 
+#include "range/block.h"
 #include "retention/section_file.h"
 
 namespace pinkv::range {
+
+// The search for a flipped bit in a block takes time quadratic in its size.
+inline constexpr size_t kMaxCorrectedBlockBytes = 2 * kTargetBlockBytes;
 
 // Returns true, with one bit of `bytes` inverted, if that satisfies `is_intact`.
 Task<bool> CorrectFlippedBit(Executor& executor, std::span<char> bytes,

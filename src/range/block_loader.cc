@@ -4,6 +4,11 @@
 #include "log/repair_source.h"
 
 namespace pinkv::range {
+namespace {
+
+constexpr size_t kMaxRecentReadCount = 4;
+
+}  // namespace
 
 std::optional<Block> BlockLoader::Fetch(const RunSlice& /*slice*/, BlockPosition position) {
   const BlockInfo& info = position.info();
@@ -77,8 +82,9 @@ Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t rea
   }
   const uint32_t offset = group.blocks[first].offset;
   const FileRef& file = group.file->data_file();
+  const uint64_t file_offset = group.file_offset + offset;
   const Result<Buffer> buffer =
-      co_await file->file().Read(group.file_offset + offset, get_size(first, last));
+      co_await ReadVerified(group.file, {file_offset, file_offset + get_size(first, last)});
   Status status = buffer ? Status() : std::unexpected(buffer.error());
   for (size_t index = first; status && index <= last; ++index) {
     const BlockInfo& info = group.blocks[index];
@@ -95,6 +101,20 @@ Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t rea
     co_return co_await LoadBlocks(position, /*read_ahead_bytes=*/0, direction);
   }
   co_return status;
+}
+
+Task<Result<Buffer>> BlockLoader::ReadVerified(SectionFileRef file, FileRange range) {
+  for (const VerifiedBytes& read : recent_reads_) {
+    if (read.file == file && range.begin >= read.offset &&
+        range.end <= read.offset + read.bytes.size()) {
+      co_return read.bytes.Slice(range.begin - read.offset, range.size());
+    }
+  }
+  const uint64_t offset = file->FindChunk(range.begin).begin;
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file->ReadVerified({offset, range.end}));
+  if (recent_reads_.size() == kMaxRecentReadCount) recent_reads_.erase(recent_reads_.begin());
+  recent_reads_.push_back({file, offset, bytes});
+  co_return bytes.Slice(range.begin - offset, range.size());
 }
 
 }  // namespace pinkv::range

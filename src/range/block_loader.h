@@ -46,16 +46,26 @@ class BlockLoader final : public BlockSource {
     size_t block_index = 0;
   };
 
+  struct VerifiedBytes {
+    SectionFileRef file;
+    uint64_t offset = 0;
+    Buffer bytes;
+  };
+
   using Positions = absl::InlinedVector<OwnedPosition, 2>;
 
   Task<Status> LoadBlocks(const OwnedPosition& position, uint64_t read_ahead_bytes,
                           Direction direction);
+  // Returns at least `range`, from its start.
+  Task<Result<Buffer>> ReadVerified(SectionFileRef file, FileRange range);
 
   StorageContext& context_;
   BlockCache* cache_;
   bool has_read_disk_ = false;
   Positions missing_;
   Positions pinned_;
+  // A scan often needs another block of the chunks that it has just read.
+  std::vector<VerifiedBytes> recent_reads_;
 };
 
 }  // namespace pinkv::range

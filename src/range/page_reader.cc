@@ -1,14 +1,13 @@
 #include "range/page_reader.h"
 
 #include "range/bit_correction.h"
+#include "range/run_loader.h"
 
 namespace pinkv::range {
 namespace {
 
 constexpr uint64_t kMaxBytesPerLayer = 128 * kKiB;
 constexpr size_t kMaxBufferCount = 16;
-// The search for a flipped bit takes time quadratic in the size.
-constexpr size_t kMaxCorrectedBytes = 2 * kTargetBlockBytes;
 
 // Layers are added from newest to oldest.
 void AddEntry(LayerPage& page, const Entry& entry) {
@@ -108,29 +107,54 @@ Task<Result<std::string>> PageReader::ReadBlock(const PageBlock& block) {
             : std::max<uint64_t>(info.size, std::min(kMaxBytesPerLayer, remaining_bytes));
     // Requests wait for the repair, so it has the highest priority.
     co_await context_.scheduler.Acquire(context_.runtime, WorkClass::kFlush, size);
-    Result<Buffer> bytes = co_await file.data_file()->file().Read(offset, size);
+    Result<Buffer> bytes = co_await file.ReadVerified({offset, offset + info.size}, offset + size);
     if (bytes) {
       buffer.offset = offset;
       buffer.bytes = std::move(*bytes);
-    } else if (size == info.size) {
+    } else if (size > info.size) {
+      buffer.failed_end = offset + size;
+    } else if (check_ == BlockCheck::kChunk) {
       co_return std::unexpected(bytes.error());
     } else {
-      buffer.failed_end = offset + size;
+      context_.repair->ReportDamage(file.data_file(), bytes.error());
+      co_return co_await ReadFromDamagedChunk(block, buffer);
     }
   }
   std::string bytes(buffer.bytes.view().substr(offset - buffer.offset, info.size));
-  const Status status = VerifyBlock(position, bytes);
-  if (status) co_return bytes;
-  // After one failure the following blocks are probably destroyed too.
-  if (offset >= buffer.failed_end && bytes.size() <= kMaxCorrectedBytes) {
-    if (co_await CorrectFlippedBit(context_.runtime, position, bytes)) {
-      context_.repair->ReportDamage(file.data_file(), status.error());
-      context_.runtime.ReachProbe("repair.bit_corrected");
-      co_return bytes;
+  CO_RETURN_IF_ERROR(VerifyBlock(position, bytes));
+  co_return bytes;
+}
+
+Task<Result<std::string>> PageReader::ReadFromDamagedChunk(const PageBlock& block,
+                                                           ReadAhead& buffer) {
+  const BlockPosition position{&block.extent, block.block_index};
+  const SectionFile& file = *block.group->file;
+  const uint64_t offset = block.group->file_offset + position.info().offset;
+  const uint64_t size = position.info().size;
+  CO_ASSIGN_OR_RETURN(const Buffer stored, co_await file.data_file()->file().Read(offset, size));
+  std::string bytes(stored.view());
+  if (const Status status = VerifyBlock(position, bytes); !status) {
+    // After one failure the following blocks are probably destroyed too.
+    if (offset < buffer.uncorrected_end || size > kMaxCorrectedBlockBytes) {
+      co_return std::unexpected(status.error());
     }
-    buffer.failed_end = offset + kMaxBytesPerLayer;
+    if (!co_await CorrectFlippedBit(context_.runtime, position, bytes)) {
+      buffer.uncorrected_end = offset + kMaxBytesPerLayer;
+      co_return std::unexpected(status.error());
+    }
+    context_.runtime.ReachProbe("repair.bit_corrected");
+    co_return bytes;
   }
-  co_return std::unexpected(status.error());
+  const Result<Buffer> intact = co_await file.ReadVerified({offset, offset + size}, 0, 1);
+  if (intact ? intact->size() >= size : intact.error().code == ErrorCode::kIo) co_return bytes;
+  const FileRange chunk = file.FindChunk(offset + (intact ? intact->size() : 0));
+  if (buffer.inspected_chunk_offset != chunk.begin &&
+      !co_await HasVisibleDamage(context_.runtime, block.group->file, chunk)) {
+    co_return MakeError(ErrorCode::kCorruption, "the chunk at offset {} of {} has outdated blocks",
+                        chunk.begin, file.data_file()->path());
+  }
+  buffer.inspected_chunk_offset = chunk.begin;
+  co_return bytes;
 }
 
 }  // namespace pinkv::range

@@ -38,10 +38,18 @@ struct LayerPage {
   std::optional<Error> damage;
 };
 
+enum class BlockCheck {
+  kChunk,
+  // Also accepts a block with a valid checksum, or with one flipped bit, from a chunk with visible
+  // damage. It may be outdated, so this is the last resort.
+  kBlockOnly,
+};
+
 class PageReader {
  public:
   // Reports the damage that it finds. Requires StorageContext::repair.
-  explicit PageReader(StorageContext& context) : context_(context) {}
+  explicit PageReader(StorageContext& context, BlockCheck check = BlockCheck::kChunk)
+      : context_(context), check_(check) {}
 
   // Uses `slices` only during the call, so the page shows their state at that moment.
   Task<LayerPage> Read(const Slices& slices, MemberInterval interval);
@@ -58,13 +66,18 @@ class PageReader {
     uint64_t offset = 0;
     Buffer bytes;
     uint64_t failed_end = 0;  // A larger read up to this offset has failed.
+    uint64_t uncorrected_end = 0;  // No flipped bit is searched before this offset.
+    std::optional<uint64_t> inspected_chunk_offset;  // That chunk has visible damage.
   };
 
   // `blocks` are ordered from the newest run to the oldest. `page` has the memtables' entries.
   Task<LayerPage> ReadBlocks(LayerPage page, std::vector<PageBlock> blocks);
   Task<Result<std::string>> ReadBlock(const PageBlock& block);
+  // Reads the bytes of a block whose chunk has a wrong checksum or is unreadable.
+  Task<Result<std::string>> ReadFromDamagedChunk(const PageBlock& block, ReadAhead& buffer);
 
   StorageContext& context_;
+  BlockCheck check_;
   std::map<FileId, ReadAhead> buffers_;
 };
 

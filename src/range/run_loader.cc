@@ -4,6 +4,7 @@
 
 #include "io/combinators.h"
 #include "range/bit_correction.h"
+#include "range/chunk_inspection.h"
 
 namespace pinkv::range {
 namespace {
@@ -14,6 +15,8 @@ struct LoadedSection {
   SectionFileRef file;
   Section section;
   std::vector<GroupIndex> indexes;
+  // The indexes that have a valid checksum, but overlap a chunk that does not.
+  std::vector<FileRange> unverified_indexes;
 
   std::unexpected<Error> DescribeError(ErrorCode code, std::string_view message) const {
     return MakeError(code, "{}: slot {}: {}", file->data_file()->path(), section.slot, message);
@@ -21,11 +24,15 @@ struct LoadedSection {
 };
 
 Task<Result<GroupIndex>> ReadGroupIndex(Executor& executor, RepairSource* repair,
-                                        const LoadedSection& loaded, uint64_t begin, uint64_t end) {
+                                        LoadedSection& loaded, uint64_t begin, uint64_t end) {
   const FileRef& file = loaded.file->data_file();
-  CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                      co_await file->file().Read(loaded.section.offset + begin, end - begin));
-  Result<GroupIndex> index = DecodeGroupIndex(bytes.view());
+  const FileRange range{loaded.section.offset + begin, loaded.section.offset + end};
+  Result<Buffer> bytes = co_await loaded.file->ReadVerified(range);
+  const bool is_verified = bytes.has_value();
+  if (!is_verified) bytes = co_await file->file().Read(range.begin, range.size());
+  CO_RETURN_IF_ERROR(bytes);
+  Result<GroupIndex> index = DecodeGroupIndex(bytes->view().substr(0, range.size()));
+  if (index && !is_verified) loaded.unverified_indexes.push_back(range);
   if (index) co_return index;
   const auto error = loaded.DescribeError(index.error().code, index.error().message);
   if (repair == nullptr || index.error().code != ErrorCode::kCorruption) co_return error;
@@ -61,18 +68,42 @@ Task<Status> LoadIndexes(Executor& executor, RepairSource* repair, LoadedSection
   co_return {};
 }
 
+// Fails if a lost write may have left the index of an older run in `loaded`.
+Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
+                                    const LoadedSection& loaded) {
+  for (const FileRange index : loaded.unverified_indexes) {
+    const Result<Buffer> intact = co_await loaded.file->ReadVerified(index, 0, 1);
+    if (intact && intact->size() >= index.size()) continue;
+    const FileRange chunk = loaded.file->FindChunk(index.begin + (intact ? intact->size() : 0));
+    const auto error = loaded.DescribeError(
+        ErrorCode::kCorruption,
+        fmt::format("the chunk at offset {}, which has a block index, is damaged", chunk.begin));
+    const ChunkDamage damage =
+        co_await InspectChunk(executor, loaded.indexes, chunk, AlignDown(index.begin, kBlockSize));
+    // Without `repair`, as in a salvage, no other copy replaces this one.
+    if (damage == ChunkDamage::kInvisible || (damage == ChunkDamage::kAtBoundary && repair != nullptr)) {
+      co_return error;
+    }
+    if (repair != nullptr) repair->ReportDamage(loaded.file->data_file(), error.error());
+  }
+  co_return {};
+}
+
 Task<Result<RunRef>> LoadRun(Executor& executor, RepairSource* repair,
                              std::span<const FileSetEntry> files) {
   std::vector<LoadedSection> sections;
   for (const FileSetEntry& entry : files) {
     for (const Section& section : entry.file->sections()) {
       if (!entry.dropped_slots.Contains(section.slot))
-        sections.push_back({entry.file, section, {}});
+        sections.push_back({.file = entry.file, .section = section});
     }
   }
-  CO_RETURN_IF_ERROR(co_await RunConcurrently(
-      executor, sections.size(), kConcurrentReadCount,
-      [&](size_t index) { return LoadIndexes(executor, repair, sections[index]); }));
+  const auto load_section = [&](size_t index) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await LoadIndexes(executor, repair, sections[index]));
+    co_return co_await CheckUnverifiedIndexes(executor, repair, sections[index]);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await RunConcurrently(executor, sections.size(), kConcurrentReadCount, load_section));
 
   std::map<SlotId, std::shared_ptr<SlotRun>> parts_by_slot;
   for (const LoadedSection& loaded : sections) {
@@ -106,6 +137,12 @@ Task<Result<std::vector<RunRef>>> LoadRuns(Executor& executor, FileSet files,
     first = end;
   }
   co_return runs;
+}
+
+Task<bool> HasVisibleDamage(Executor& executor, SectionFileRef file, FileRange chunk) {
+  LoadedSection loaded{.file = file, .section = *file->sections().FindSectionAt(chunk.begin)};
+  if (!co_await LoadIndexes(executor, nullptr, loaded)) co_return true;
+  co_return co_await InspectChunk(executor, loaded.indexes, chunk) != ChunkDamage::kInvisible;
 }
 
 }  // namespace pinkv::range

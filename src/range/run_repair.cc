@@ -23,11 +23,11 @@ bool RunRepair::StartRepairs() {
   return FindDamagedFile(/*must_be_due=*/false) != nullptr;
 }
 
-Task<MemberPage> RunRepair::ReadMembers(MemberInterval interval) {
+Task<MemberPage> RunRepair::ReadMembers(MemberInterval interval, BlockCheck check) {
   if (const Status status = lost_.LimitToReadablePrefix(interval); !status) {
     co_return MemberPage{.interval = std::move(interval), .damage = status.error()};
   }
-  PageReader reader(context_);
+  PageReader reader(context_, check);
   std::optional<Task<LayerPage>> read;
   hooks_.visit_memtables(GetKeySpace(interval), [&](Slices& slices) {
     runs_.AppendSlices(GetKeySpace(interval), slices);

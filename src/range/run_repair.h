@@ -32,7 +32,7 @@ class RunRepair {
   // Starts the next repair that is due. Returns false if no run has a damaged file.
   bool StartRepairs();
   // The committed members in a prefix of `interval`, as of the call.
-  Task<MemberPage> ReadMembers(MemberInterval interval);
+  Task<MemberPage> ReadMembers(MemberInterval interval, BlockCheck check);
   // Counts the lost intervals of live collections. If another copy can read one, it is repaired.
   Task<uint64_t> AuditLostRanges();
 

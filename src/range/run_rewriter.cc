@@ -34,6 +34,7 @@ RunRewriter::RunRewriter(StorageContext& context, BlockCache& cache, Options opt
       cache_(cache),
       options_(std::move(options)),
       reader_(context),
+      unverified_reader_(context, BlockCheck::kBlockOnly),
       writer_(context, cache, WorkClass::kFlush, options_.older_run_bytes,
               options_.inputs.front()->disk_bytes()) {}
 
@@ -80,15 +81,15 @@ Task<Status> RunRewriter::RewriteInterval(MemberInterval remaining) {
     } else {
       page.damage = is_readable.error();
     }
-    if (page.damage) {
-      CO_ASSIGN_OR_RETURN(page.interval.end, co_await PatchPrefix(page.interval, *page.damage));
-    } else {
-      CloseLoss(page.weight_before);
+    const bool is_verified = !page.damage;
+    if (!is_verified && is_readable && options_.has_all_runs) {
+      page = co_await unverified_reader_.Read(slices, page.interval);
     }
-    for (const auto& [key, sum] : page.entries) {
-      if (sum.weight != 0 || (!remaining.is_by_score && !sum.is_removal)) {
-        Write(space, {key, sum.value, sum.weight});
-      }
+    if (!page.damage) CloseLoss(page.weight_before);
+    if (is_verified) {
+      WriteEntries(page);
+    } else {
+      CO_ASSIGN_OR_RETURN(page.interval.end, co_await PatchPrefix(page));
     }
     if (page.interval.end == remaining.end) {
       CloseLoss(slices.GetTotalWeight());
@@ -99,8 +100,8 @@ Task<Status> RunRewriter::RewriteInterval(MemberInterval remaining) {
   co_return {};
 }
 
-Task<Result<std::optional<std::string>>> RunRewriter::PatchPrefix(MemberInterval interval,
-                                                                  Error damage) {
+Task<Result<std::optional<std::string>>> RunRewriter::PatchPrefix(LayerPage page) {
+  const MemberInterval& interval = page.interval;
   const CollectionKey collection{interval.slot, interval.collection};
   const auto conflict = MakeError(ErrorCode::kConflict, "slot {} needs all runs", interval.slot);
   if (!options_.has_all_runs && options_.lost.HasSlot(interval.slot)) co_return conflict;
@@ -114,6 +115,13 @@ Task<Result<std::optional<std::string>>> RunRewriter::PatchPrefix(MemberInterval
   if (!content) co_return MakeError(ErrorCode::kUnavailable, "{}", content.error());
   if (content->damage) {
     if (!options_.has_all_runs) co_return conflict;
+    if (!page.damage) {
+      page.interval = content->interval;
+      WriteEntries(page);
+      context_.runtime.ReachProbe("repair.unverified_block_used");
+      co_return interval.end;
+    }
+    const Error& damage = *page.damage;
     const Error& obstacle = damage.code == ErrorCode::kIo ? damage : *content->damage;
     if (damage.code != ErrorCode::kDataLoss &&
         !context_.repair->ConfirmLoss(options_.damaged_file, obstacle)) {
@@ -162,6 +170,15 @@ Status RunRewriter::WriteDifference(const MemberPage& content, const LayerPage& 
     if (weight != 0 || replaces_value) Write(GetKeySpace(interval), {key, value, weight});
   }
   return {};
+}
+
+void RunRewriter::WriteEntries(const LayerPage& page) {
+  for (const auto& [key, sum] : page.entries) {
+    if (!page.interval.Contains(key)) break;
+    if (sum.weight != 0 || (!page.interval.is_by_score && !sum.is_removal)) {
+      Write(GetKeySpace(page.interval), {key, sum.value, sum.weight});
+    }
+  }
 }
 
 void RunRewriter::Write(const KeySpace& space, const Entry& entry) {

@@ -53,8 +53,10 @@ class RunRewriter {
   };
 
   Task<Status> RewriteInterval(MemberInterval remaining);
-  // Writes a prefix of `interval`, or adds it to the open loss, and returns the prefix's end.
-  Task<Result<std::optional<std::string>>> PatchPrefix(MemberInterval interval, Error damage);
+  // Writes a prefix of the page's interval, or adds it to the open loss, and returns the prefix's
+  // end. A `page` without damage is unverified, and used only if no other copy can read it.
+  Task<Result<std::optional<std::string>>> PatchPrefix(LayerPage page);
+  void WriteEntries(const LayerPage& page);
   Status WriteDifference(const MemberPage& content, const LayerPage& older, const LayerPage& newer);
   void Write(const KeySpace& space, const Entry& entry);
   // `weight_before` is the inputs' total weight below a readable key that follows the open loss.
@@ -65,6 +67,7 @@ class RunRewriter {
   BlockCache& cache_;
   Options options_;
   PageReader reader_;
+  PageReader unverified_reader_;
   RunWriter writer_;
   int64_t written_weight_ = 0;  // In the current key space, including closed losses.
   std::optional<MemberInterval> open_loss_;

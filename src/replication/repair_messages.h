@@ -29,7 +29,9 @@ struct RepairRequest {
 struct RepairReply {
   // Set if the copy has the data but cannot read it. For members, up to the end of their interval.
   std::optional<Error> damage;
-  std::string bytes;  // The record or the batches.
+  // The record or the batches. With `damage`: empty, or the record or an encoded VersionedPage from
+  // a damaged chunk, which may be outdated.
+  std::string bytes;
   VersionedPage members;
 };
 

@@ -51,6 +51,8 @@ Task<Result<RepairReply>> ReceiveReply(Runtime& runtime, PeerConnection& connect
   }
 }
 
+bool IsDamage(const Error& error) { return IsMediaError(error) || error.code == ErrorCode::kDataLoss; }
+
 // True once the operator or the repair delay has given the node up.
 bool IsNodeAbandoned(const ClusterView& view, const std::string& node) {
   return view.HasNodeFlag(node, &NodeRecord::is_lost) ||
@@ -92,15 +94,53 @@ Task<Result<std::string>> RepairService::FetchRecord(SlotId slot, KeyDigest dige
   CO_RETURN_IF_ERROR(CheckRunning());
   CO_ASSIGN_OR_RETURN(const RecordAddress address, store_->LocateRecord(slot, digest));
   if (auto cached = store_->ReadCachedRecord(slot, digest)) co_return std::move(*cached);
-  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(address));
-  if (reply.damage) co_return std::unexpected(std::move(*reply.damage));
-  CO_RETURN_IF_ERROR(CheckRecord(reply.bytes, address, context_->store.context().hasher));
-  co_return std::move(reply.bytes);
+  std::vector<std::string> unverified;
+  Result<RepairReply> reply = co_await AskPeers(address, unverified);
+  std::string record;
+  if (reply && !reply->damage) {
+    record = std::move(reply->bytes);
+  } else {
+    CO_ASSIGN_OR_RETURN(record, co_await ChooseUnverifiedRecord(
+                                    address, std::move(unverified),
+                                    reply ? *reply->damage : reply.error()));
+  }
+  CO_RETURN_IF_ERROR(CheckRunning());
+  CO_RETURN_IF_ERROR(CheckRecord(record, address, context_->store.context().hasher));
+  co_return record;
+}
+
+// At most one disk loses writes, so two equal records are current. A single one is the last resort.
+Task<Result<std::string>> RepairService::ChooseUnverifiedRecord(RecordAddress address,
+                                                                std::vector<std::string> unverified,
+                                                                Error error) {
+  if (unverified.empty() && !IsUnreadableEverywhere(error)) co_return std::unexpected(error);
+  CO_RETURN_IF_ERROR(CheckRunning());
+  Result<std::string> local = co_await store_->ReadRecord(address, ReadScope::kUnverified);
+  if (local) unverified.push_back(std::move(*local));
+  std::ranges::sort(unverified);
+  auto chosen = std::ranges::adjacent_find(unverified);
+  if (chosen == unverified.end()) {
+    if (!local && !IsDamage(local.error())) co_return local;
+    if (!IsUnreadableEverywhere(error)) co_return std::unexpected(error);
+    if (unverified.size() != 1) {
+      co_return std::unexpected(!local && local.error().code == ErrorCode::kIo ? local.error() : error);
+    }
+    chosen = unverified.begin();
+  }
+  runtime_.ReachProbe("repair.unverified_record_used");
+  co_return std::move(*chosen);
 }
 
 Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
   CO_RETURN_IF_ERROR(CheckRunning());
-  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(MemberRequest{interval}));
+  std::vector<std::string> unverified;
+  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(MemberRequest{interval}, unverified));
+  if (!reply.damage) unverified.clear();
+  if (!unverified.empty()) {
+    Result<VersionedPage> page = Decode<VersionedPage>(unverified.front());
+    if (!page) co_return MakeError(ErrorCode::kUnavailable, "another copy sent a malformed page");
+    reply = {.members = std::move(*page)};
+  }
   CO_RETURN_IF_ERROR(CheckPrefix(reply.members.page.interval, interval));
   reply.members.page.damage = std::move(reply.damage);
   if (reply.members.page.damage) co_return std::move(reply.members.page);
@@ -117,7 +157,8 @@ Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
 
 Task<Result<Buffer>> RepairService::FetchBatches(LogAddress address, uint64_t max_bytes) {
   CO_RETURN_IF_ERROR(CheckRunning());
-  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(BatchRequest{address, max_bytes}));
+  std::vector<std::string> unverified;
+  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(BatchRequest{address, max_bytes}, unverified));
   if (reply.damage) co_return std::unexpected(std::move(*reply.damage));
   std::string_view bytes = reply.bytes;
   if (const Result<Batch> first = ReadBatch(bytes); !first || first->address != address) {
@@ -152,7 +193,7 @@ std::vector<Member> RepairService::ListPeers() const {
   return peers;
 }
 
-Task<Result<RepairReply>> RepairService::AskPeers(Subject subject) {
+Task<Result<RepairReply>> RepairService::AskPeers(Subject subject, std::vector<std::string>& unverified) {
   const Store& store = context_->store;
   const RepairRequest request{TruncateHistory(store.log().history(), store.applied().address),
                               std::move(subject)};
@@ -172,6 +213,7 @@ Task<Result<RepairReply>> RepairService::AskPeers(Subject subject) {
     if (reply && !reply->damage) co_return reply;
     CO_RETURN_IF_ERROR(CheckRunning());
     if (reply) {
+      if (!reply->bytes.empty()) unverified.push_back(std::move(reply->bytes));
       CombineDamage(damage, std::move(*reply));
     } else if (peer.is_voter && !IsNodeAbandoned(*context_->cluster.view(), peer.node)) {
       const bool is_miss = reply.error().code == ErrorCode::kNotFound;
@@ -253,24 +295,52 @@ Task<Result<RepairReply>> RepairService::Answer(RepairRequest request) {
   if (store.applied().address < request.history.end) replicator_->FlushFeeds();
   RepairReply reply;
   if (record != nullptr) {
-    Result<std::string> bytes = co_await store_->ReadRecord(*record);
-    if (bytes) {
-      reply.bytes = std::move(*bytes);
-    } else if (IsMediaError(bytes.error()) || bytes.error().code == ErrorCode::kDataLoss) {
-      reply.damage = bytes.error();
-    } else {
-      co_return std::unexpected(bytes.error());
-    }
+    CO_ASSIGN_OR_RETURN(reply, co_await AnswerRecordRequest(*record));
   } else if (members != nullptr) {
-    CO_ASSIGN_OR_RETURN(reply.members,
-                        co_await store_->ReadMembers(members->interval, request.history.end));
-    reply.damage = std::exchange(reply.members.page.damage, std::nullopt);
+    CO_ASSIGN_OR_RETURN(reply, co_await AnswerMemberRequest(members->interval, request.history.end));
   } else {
     const auto [address, max_bytes] = std::get<BatchRequest>(request.subject);
     CO_ASSIGN_OR_RETURN(const Buffer batches, co_await store_->ReadBatches(address, max_bytes));
     reply.bytes = batches.view();
   }
   CO_RETURN_IF_ERROR(store_->CheckSameLog(request.history));
+  co_return reply;
+}
+
+Task<Result<RepairReply>> RepairService::AnswerRecordRequest(RecordAddress address) {
+  RepairReply reply;
+  Result<std::string> bytes = co_await store_->ReadRecord(address);
+  if (!bytes && IsMediaError(bytes.error())) {
+    reply.damage = bytes.error();
+    bytes = co_await store_->ReadRecord(address, ReadScope::kUnverified);
+  }
+  if (bytes) {
+    reply.bytes = std::move(*bytes);
+  } else if (IsDamage(bytes.error())) {
+    reply.damage = bytes.error();
+  } else {
+    co_return std::unexpected(bytes.error());
+  }
+  co_return reply;
+}
+
+Task<Result<RepairReply>> RepairService::AnswerMemberRequest(MemberInterval interval,
+                                                             LogAddress minimum_address) {
+  RepairReply reply;
+  CO_ASSIGN_OR_RETURN(reply.members, co_await store_->ReadMembers(
+                                         interval, minimum_address, range::BlockCheck::kChunk));
+  if (reply.members.page.damage && IsMediaError(*reply.members.page.damage)) {
+    CO_ASSIGN_OR_RETURN(VersionedPage unverified,
+                        co_await store_->ReadMembers(reply.members.page.interval, minimum_address,
+                                                     range::BlockCheck::kBlockOnly));
+    if (unverified.page.damage) {
+      reply.members = std::move(unverified);
+    } else {
+      reply.bytes = Encode(unverified);
+      reply.members.page.interval = std::move(unverified.page.interval);
+    }
+  }
+  reply.damage = std::exchange(reply.members.page.damage, std::nullopt);
   co_return reply;
 }
 

@@ -30,8 +30,59 @@ Task<Result<SectionFileRef>> SectionFile::Open(FileRef file, uint64_t expected_c
 }
 
 SectionFile::SectionFile(FileRef file, uint64_t checksum, const SectionDirectory& directory)
-    : file_(std::move(file)), checksum_(checksum), sections_(directory.sections) {
+    : file_(std::move(file)),
+      checksum_(checksum),
+      sections_(directory.sections),
+      chunk_checksums_(directory.chunk_checksums.begin(), directory.chunk_checksums.end()) {
   if (directory.has_index_copy) index_copy_offset_ = directory.GetIndexCopyOffset();
+}
+
+uint64_t SectionFile::GetMemoryBytes() const {
+  return sections_.GetMemoryBytes() + chunk_checksums_.size() * sizeof(uint32_t);
+}
+
+FileRange SectionFile::FindChunk(uint64_t offset) const {
+  const Section section = *sections_.FindSectionAt(offset);
+  const uint64_t begin = section.offset + AlignDown(offset - section.offset, kChunkBytes);
+  return {begin, std::min(begin + kChunkBytes, section.offset + section.size)};
+}
+
+uint64_t SectionFile::CountIntactBytes(uint64_t offset, std::string_view bytes) const {
+  uint64_t byte_count = 0;
+  for (auto section = sections_.FindSectionAt(offset); section != sections_.end(); ++section) {
+    for (uint64_t position = offset + byte_count - section->offset; position < section->size;
+         position += kChunkBytes) {
+      const uint64_t size = std::min(kChunkBytes, section->size - position);
+      if (size > bytes.size() - byte_count ||
+          ComputeShortChecksum(bytes.substr(byte_count, size)) !=
+              chunk_checksums_[section.chunk_index() + position / kChunkBytes]) {
+        return byte_count;
+      }
+      byte_count += size;
+    }
+  }
+  return byte_count;
+}
+
+Task<Result<Buffer>> SectionFile::ReadVerified(FileRange range, uint64_t read_ahead_end,
+                                               std::optional<uint64_t> min_size) const {
+  if (range.begin >= range.end || range.end > sections_.data_end()) {
+    co_return MakeError(ErrorCode::kCorruption, "{} has no data at the offsets {} to {}",
+                        file_->path(), range.begin, range.end);
+  }
+  FileRange chunks = FindChunk(range.begin);
+  if (range.end > chunks.end) chunks.end = FindChunk(range.end - 1).end;
+  if (read_ahead_end > chunks.end) {
+    chunks.end = read_ahead_end < sections_.data_end() ? FindChunk(read_ahead_end).begin
+                                                       : sections_.data_end();
+  }
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file_->file().Read(chunks.begin, chunks.size()));
+  const uint64_t intact_end = chunks.begin + CountIntactBytes(chunks.begin, bytes.view());
+  if (intact_end < range.begin + min_size.value_or(range.size())) {
+    co_return MakeError(ErrorCode::kCorruption, "the chunk at offset {} of {} is damaged",
+                        intact_end, file_->path());
+  }
+  co_return bytes.Slice(range.begin - chunks.begin, intact_end - range.begin);
 }
 
 Task<Result<std::unique_ptr<SectionFileWriter>>> SectionFileWriter::Create(FileRegistry& files,
@@ -104,6 +155,7 @@ Task<Result<SectionFileRef>> SectionFileWriter::Finish(std::string_view indexes)
   } else {
     encode_directory({});
   }
+  if (!indexes.empty()) finished->set_index_checksum(ComputeShortChecksum(indexes));
   const auto get_padding = [&] { return std::string(AlignUp(size_, kBlockSize) - size_, '\0'); };
   CO_RETURN_IF_ERROR(co_await WriteTrailerBytes(get_padding()));
   if (directory_.has_index_copy) {

@@ -2,8 +2,8 @@
 //
 // A section is self-contained: offsets inside it are relative to its start. Any subset of a file's
 // sections therefore forms a valid file, which is how a migration exports slots without parsing
-// them. The container checksums each section in chunks, for transfers and scrubbing. Formats that
-// read smaller pieces add their own checksums.
+// them. The container checksums each section in chunks. Only those checksums are bound to the file:
+// after a lost write it holds records or blocks of an older file, whose own checksums are valid.
 #pragma once
 
 #include <deque>
@@ -24,6 +24,14 @@ namespace pinkv {
 class SectionFile;
 using SectionFileRef = std::shared_ptr<const SectionFile>;
 
+// The bytes [begin, end) of a file.
+struct FileRange {
+  uint64_t size() const { return end - begin; }
+
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 class SectionFile {
  public:
   // Reads the directory. Fails with kCorruption unless its checksum is `expected_checksum`.
@@ -36,19 +44,37 @@ class SectionFile {
   uint64_t checksum() const { return checksum_; }
   // In increasing slot order.
   const SectionList& sections() const { return sections_; }
-  // Chunk checksums are not kept in memory: this reads them.
+  uint64_t GetMemoryBytes() const;
+  // Only half of each chunk checksum is kept in memory: this reads them.
   Task<Result<SectionDirectory>> ReadDirectory() const {
     return SectionDirectory::Read(file_, checksum_);
   }
 
+  // The chunk that contains the byte at `offset`, which is below sections().data_end().
+  FileRange FindChunk(uint64_t offset) const;
+  // The size of the leading whole chunks of `bytes` that have the expected checksums. `offset` is
+  // the start of a chunk.
+  uint64_t CountIntactBytes(uint64_t offset, std::string_view bytes) const;
+  // Reads the chunks that overlap `range`, and the whole ones up to `read_ahead_end`. Returns the
+  // bytes from range.begin to the end of the intact ones. Fails with kCorruption if fewer than
+  // `min_size` bytes, by default those of `range`, are intact.
+  Task<Result<Buffer>> ReadVerified(FileRange range, uint64_t read_ahead_end = 0,
+                                    std::optional<uint64_t> min_size = std::nullopt) const;
+
   // See section_indexes.h.
   std::optional<uint64_t> index_copy_offset() const { return index_copy_offset_; }
+  void DisableIndexCopy() const { index_copy_offset_.reset(); }
+  // Of the concatenated indexes of a value segment. Known once it is written or verified.
+  std::optional<uint32_t> index_checksum() const { return index_checksum_; }
+  void set_index_checksum(uint32_t checksum) const { index_checksum_ = checksum; }
 
  private:
   FileRef file_;
   uint64_t checksum_;
-  std::optional<uint64_t> index_copy_offset_;
+  mutable std::optional<uint64_t> index_copy_offset_;
+  mutable std::optional<uint32_t> index_checksum_;
   SectionList sections_;
+  std::vector<uint32_t> chunk_checksums_;  // Their low halves.
 };
 
 // Writes one SectionFile sequentially, in paced steps. An unfinished file is collected. A worker

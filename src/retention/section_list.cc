@@ -12,6 +12,7 @@ constexpr size_t kSampleInterval = 64;
 
 SectionIterator& SectionIterator::operator++() {
   index_offset_ += section_.GetIndexSize();
+  chunk_index_ += CountChunks(section_.size);
   section_.offset += section_.size;
   ByteReader reader(remaining_bytes_);
   section_.slot.value += reader.ReadVarint();
@@ -55,6 +56,14 @@ SectionIterator SectionList::FindLowerBound(SlotId slot) const {
 std::optional<Section> SectionList::FindSection(SlotId slot) const {
   const SectionIterator section = FindLowerBound(slot);
   return section != end_ && section->slot == slot ? std::optional(*section) : std::nullopt;
+}
+
+SectionIterator SectionList::FindSectionAt(uint64_t offset) const {
+  if (offset >= data_end()) return end_;
+  SectionIterator section = *std::prev(std::ranges::upper_bound(
+      samples_, offset, {}, [](const SectionIterator& sample) -> uint64_t { return sample->offset; }));
+  while (section->offset + section->size <= offset) ++section;
+  return section;
 }
 
 SectionRange SectionList::SelectSlots(SlotRange slots) const {

@@ -35,6 +35,8 @@ class SectionIterator {
 
   // The total size of the indexes of all earlier sections. See section_indexes.h.
   uint64_t index_offset() const { return index_offset_; }
+  // The number of chunks of all earlier sections.
+  size_t chunk_index() const { return chunk_index_; }
 
  private:
   friend class SectionList;
@@ -42,6 +44,7 @@ class SectionIterator {
   // At the end, an empty section of slot kSlotCount whose offset is the end of the data.
   Section section_;
   uint64_t index_offset_ = 0;
+  size_t chunk_index_ = 0;
   std::string_view remaining_bytes_;
 };
 
@@ -72,6 +75,8 @@ class SectionList {
   // The first section whose slot is at least `slot`.
   SectionIterator FindLowerBound(SlotId slot) const;
   std::optional<Section> FindSection(SlotId slot) const;
+  // The section that contains the byte at `offset`, or end().
+  SectionIterator FindSectionAt(uint64_t offset) const;
   SectionRange SelectSlots(SlotRange slots) const;
   uint64_t GetMemoryBytes() const;
 

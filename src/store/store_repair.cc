@@ -73,7 +73,7 @@ std::optional<std::string> StoreRepair::ReadCachedRecord(SlotId slot, const KeyD
   return record ? std::optional(EncodeWithoutExpiry(*record)) : std::nullopt;
 }
 
-Task<Result<std::string>> StoreRepair::ReadRecord(RecordAddress address) {
+Task<Result<std::string>> StoreRepair::ReadRecord(RecordAddress address, ReadScope scope) {
   store_.RequestApply();
   if (core_.applied.address < address.first) {
     CO_RETURN_IF_ERROR(co_await WaitUntilApplied(address.first));
@@ -91,7 +91,7 @@ Task<Result<std::string>> StoreRepair::ReadRecord(RecordAddress address) {
   const ActivityCount::Guard guard = store_.readers_.AddOperation();
   Buffer storage;
   const Result<PutRecord> record =
-      co_await core_.keys->Read(address.slot, address.digest, storage, ReadScope::kThisCopy);
+      co_await core_.keys->Read(address.slot, address.digest, storage, scope);
   // A large read waits for its turn before it locates the record.
   CO_RETURN_IF_ERROR(check_version());
   CO_RETURN_IF_ERROR(record);
@@ -143,11 +143,11 @@ Status StoreRepair::CheckSameLog(const EpochHistory& history) const {
 }
 
 Task<Result<VersionedPage>> StoreRepair::ReadMembers(MemberInterval interval,
-                                                     LogAddress minimum_address) {
+                                                     LogAddress minimum_address, range::BlockCheck check) {
   CO_RETURN_IF_ERROR(co_await WaitUntilApplied(minimum_address));
   const ActivityCount::Guard guard = store_.readers_.AddOperation();
   const LogAddress address = core_.applied.address;
-  co_return VersionedPage{co_await core_.ranges->repair().ReadMembers(std::move(interval)),
+  co_return VersionedPage{co_await core_.ranges->repair().ReadMembers(std::move(interval), check),
                           address};
 }
 

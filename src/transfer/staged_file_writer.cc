@@ -19,7 +19,7 @@ StagedFileWriter::StagedFileWriter(WritePipeline& pipeline, FileRef file, uint64
       write_finished_(pipeline.files.runtime()),
       writes_(pipeline.files.runtime()) {
   // The sizes come from the network, and only this much is worth reserving before bytes arrive.
-  if (directory_.has_index_copy)
+  if (HasIndexes())
     indexes_.reserve(std::min(CountIndexBytes(directory_.sections), 8 * kMiB));
 }
 
@@ -62,7 +62,7 @@ Task<Status> StagedFileWriter::AppendChunks(std::string_view bytes) {
 
 Task<Status> StagedFileWriter::AppendVerifiedChunks(size_t chunk_count, std::string_view bytes) {
   verified_chunk_count_ += chunk_count;
-  if (directory_.has_index_copy) AppendIndexBytes(directory_.sections, size_, bytes, indexes_);
+  if (HasIndexes()) AppendIndexBytes(directory_.sections, size_, bytes, indexes_);
   const Buffer space = ReserveBytes(bytes.size());
   if (space.data() != bytes.data()) bytes.copy(space.data(), space.size());
   size_ += bytes.size();
@@ -89,7 +89,8 @@ Task<Result<SectionFileRef>> StagedFileWriter::Finish() {
   PINKV_CHECK(GetMissingChunks().empty());
   if (size_ > buffer_offset_) CO_RETURN_IF_ERROR(co_await SubmitBuffer(size_ - buffer_offset_));
   buffer_ = {};
-  for (size_t offset = 0; offset < indexes_.size(); offset += kBackgroundStepBytes) {
+  const size_t index_copy_size = directory_.has_index_copy ? indexes_.size() : 0;
+  for (size_t offset = 0; offset < index_copy_size; offset += kBackgroundStepBytes) {
     const std::string_view step = std::string_view(indexes_).substr(offset, kBackgroundStepBytes);
     CO_RETURN_IF_ERROR(
         co_await SubmitWrite(directory_.GetIndexCopyOffset() + offset, Buffer::CopyPadded(step)));
@@ -97,7 +98,9 @@ Task<Result<SectionFileRef>> StagedFileWriter::Finish() {
   while (!writes_.empty()) co_await write_finished_.Wait();
   CO_RETURN_IF_ERROR(write_status_);
   CO_RETURN_IF_ERROR(co_await file_->file().Sync());
-  co_return std::make_shared<const SectionFile>(file_, checksum_, directory_);
+  auto finished = std::make_shared<const SectionFile>(file_, checksum_, directory_);
+  if (HasIndexes()) finished->set_index_checksum(ComputeShortChecksum(indexes_));
+  co_return finished;
 }
 
 Task<Status> StagedFileWriter::WriteTrailer(std::string encoded_directory) {

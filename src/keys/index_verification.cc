@@ -1,0 +1,121 @@
+#include "keys/index_verification.h"
+
+#include "base/logging.h"
+#include "io/combinators.h"
+#include "keys/value_segment.h"
+#include "log/repair_source.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kFileConcurrency = 8;
+// Keeping all indexes would raise the peak memory of a restart by half.
+constexpr uint64_t kMaxKeptIndexBytes = 16 * kMiB;
+
+// The upper half of a tag names the file, because a transfer of some sections keeps the tag.
+uint64_t GetTagPrefix(const SectionFile& file) { return file.checksum() >> 32 | 1; }
+
+std::optional<uint32_t> FindIndexChecksum(const FileSetEntry& entry) {
+  if (entry.file->index_checksum()) return entry.file->index_checksum();
+  if (entry.tag >> 32 != GetTagPrefix(*entry.file)) return std::nullopt;
+  return static_cast<uint32_t>(entry.tag);
+}
+
+std::optional<uint32_t> ComputeIndexChecksum(const Result<std::string>& indexes) {
+  return indexes ? std::optional(ComputeShortChecksum(*indexes)) : std::nullopt;
+}
+
+// Returns all indexes, or nullopt if that of a dropped section is damaged.
+// `accepts_damaged_records` accepts an index whose chunk has a record with a wrong checksum.
+Task<Result<std::optional<std::string>>> VerifyIndexChunks(StorageContext& context,
+                                                        const FileSetEntry& entry,
+                                                        std::optional<WorkClass> work_class,
+                                                        bool accepts_damaged_records) {
+  const SectionFile& file = *entry.file;
+  ValueSegmentReader reader(context, entry.file, ValueSegmentReader::Access::kIndexOnly,
+                            work_class);
+  ValueSegmentReader unverified_reader(context, entry.file,
+                                       ValueSegmentReader::Access::kUnverified, work_class);
+  std::string indexes;
+  bool is_complete = true;
+  for (const Section& section : file.sections()) {
+    const SectionRange range = file.sections().SelectSlots({section.slot, section.slot});
+    Result<std::string> index = co_await reader.ReadSectionIndexes(range);
+    if (!index && entry.dropped_slots.Contains(section.slot)) {
+      is_complete = false;
+      continue;
+    }
+    if (!index && accepts_damaged_records &&
+        ReportRepairableDamage(context, file.data_file(), index.error()) &&
+        co_await unverified_reader.HasVisibleDamage(section.offset + section.tag)) {
+      index = co_await unverified_reader.ReadSectionIndexes(range);
+    }
+    CO_RETURN_IF_ERROR(index);
+    indexes += *index;
+  }
+  co_return is_complete ? std::optional(std::move(indexes)) : std::nullopt;
+}
+
+Task<Result<std::optional<std::string>>> VerifyFileIndexes(StorageContext& context, const FileSetEntry& entry,
+                               std::optional<WorkClass> work_class) {
+  const SectionFile& file = *entry.file;
+  const SectionRange sections{file.sections().begin(), file.sections().end()};
+  ValueSegmentReader reader(context, entry.file, ValueSegmentReader::Access::kUnverified,
+                            work_class);
+  std::optional<uint32_t> checksum = FindIndexChecksum(entry);
+  if (checksum) file.set_index_checksum(*checksum);
+  std::optional<uint32_t> copy_checksum;
+  if (file.index_copy_offset()) {
+    Result<std::string> copy = co_await reader.ReadIndexCopy(sections);
+    copy_checksum = ComputeIndexChecksum(copy);
+    if (checksum && checksum == copy_checksum) co_return std::move(*copy);
+  }
+  std::optional<std::string> indexes;
+  if (checksum) {
+    Result<std::string> stored = co_await reader.ReadSectionIndexes(sections);
+    if (checksum == ComputeIndexChecksum(stored)) indexes = std::move(*stored);
+  }
+  if (!indexes) {
+    CO_ASSIGN_OR_RETURN(indexes, co_await VerifyIndexChunks(context, entry, work_class,
+                                                   /*accepts_damaged_records=*/!checksum));
+    if (indexes) file.set_index_checksum(checksum.emplace(ComputeShortChecksum(*indexes)));
+  }
+  if (file.index_copy_offset() && (!checksum || checksum != copy_checksum)) {
+    ReportIndexCopyDamage(context, file);
+    file.DisableIndexCopy();
+  }
+  co_return indexes;
+}
+
+}  // namespace
+
+uint64_t MakeIndexTag(const SectionFile& file) {
+  return file.index_checksum() ? GetTagPrefix(file) << 32 | *file.index_checksum() : 0;
+}
+
+Task<Result<VerifiedIndexes>> VerifyIndexes(StorageContext& context, const FileSet& files,
+                           std::optional<WorkClass> work_class) {
+  VerifiedIndexes kept;
+  uint64_t kept_bytes = 0;
+  const auto verify_file = [&](size_t index) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(std::optional<std::string> indexes,
+                        co_await VerifyFileIndexes(context, files[index], work_class));
+    if (indexes && kept_bytes + indexes->size() <= kMaxKeptIndexBytes) {
+      kept_bytes += indexes->size();
+      kept.emplace(files[index].file->data_file()->id(), std::move(*indexes));
+    }
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(
+      co_await RunConcurrently(context.runtime, files.size(), kFileConcurrency, verify_file));
+  co_return kept;
+}
+
+void ReportIndexCopyDamage(StorageContext& context, const SectionFile& file) {
+  ReportRepairableDamage(context, file.data_file(),
+                         {ErrorCode::kCorruption, "its index copy is damaged"});
+  LogWarning("the index copy of {} is damaged; reading its sections instead",
+             file.data_file()->path());
+}
+
+}  // namespace pinkv

@@ -1,0 +1,22 @@
+// Tells why a chunk of a run's file has a wrong checksum.
+//
+// After a lost write a chunk holds blocks of an older run, whose own checksums may be valid.
+#pragma once
+
+#include <span>
+
+#include "range/block_group.h"
+
+namespace pinkv::range {
+
+enum class ChunkDamage {
+  kInvisible,   // Every block has a valid checksum, so some are outdated.
+  kAtBoundary,  // Only the block across `boundary` is damaged, so the bytes after it may be outdated.
+  kVisible,
+};
+
+// `indexes` are those of one section, and `chunk` is one of its chunks.
+Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> indexes,
+                               FileRange chunk, uint64_t boundary = 0);
+
+}  // namespace pinkv::range
