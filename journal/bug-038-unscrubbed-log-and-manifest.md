@@ -19,12 +19,16 @@ nothing verifies that field. Opening from `manifest-duplicate`: it may be outdat
 **Test.** `RecoveryDamageScenario.LogDamageBeforeTheCutIsSkipped`, `ScrubberRepairsLogHeadersAndStateFiles`,
 and `RecordLogRecoveryTest.Skips*`.
 
-**Remaining.** Until the next scrub, a restart still fails on damage in the manifest, in the header or last
-block of the cut's segment, or on a read error in that segment. `verify` reads none of these.
+**Limits.** Until the next scrub, a restart still replaces a copy that has lost both the checksum and the content of its manifest, several bytes
+of the header or both the size and the payload of the last block of the cut's segment, or that meets a read error there.
 
 **Side finding.** A first version read the identity file at each start. That one read shifted the simulator's
 schedules, and seeds 276 (order in a pipeline) and 499 (a closed copy was deleted while a stopped voter had a
 damaged manifest) and `OneBlockedPeerPortMovesOnlyItsCopy` failed. No repair code ran in the two seeds, so they
 are leads to other bugs.
 
-**Still open in part.** An independent tester (model), damage, showed that a flipped bit in an idle shard's last log block still closes the copy at a restart.
+**Second find.** An independent tester (model), damage, showed that a flipped bit in an idle shard's last log block still closed the copy.
+Recovery now skips that block if two things agree that it ends at the cut: its zero padding, and its size field or, with that field replaced, its
+checksum. It corrects one wrong byte of a header by search. It takes a damaged manifest from the duplicate if the stored checksum or the content
+equals the duplicate's, which an outdated one cannot do. Five tests made an unopenable copy with one flipped bit; they now flip two.
+The tests are `SkipsADamagedLastBlockOnlyIfItEndsAtTheCut`, `OneWrongByteOfAHeaderIsCorrected` and `DamagedManifestTest.*`.

@@ -69,7 +69,25 @@ Task<> StateFile::RewriteIfDamaged(const std::optional<std::string>& content) {
   if (!status) LogError("cannot rewrite {}: {}", path_, status.error());
 }
 
+Task<std::optional<std::string>> StateFile::RecoverContent(StateFile& duplicate) {
+  const std::optional<Buffer> damaged = (co_await ReadBytes()).value_or(std::nullopt);
+  std::optional<std::string> content = (co_await duplicate.ReadContent()).value_or(std::nullopt);
+  if (!damaged || damaged->size() < kChecksumEnd || !content) co_return std::nullopt;
+  const Buffer expected = EncodeStateFile(format_version_, *content, damaged->size());
+  const auto is_equal = [&](size_t offset, size_t size) {
+    return damaged->view().substr(offset, size) == expected.view().substr(offset, size);
+  };
+  if (is_equal(kMagic.size(), sizeof(uint64_t)) || is_equal(kChecksumEnd, SIZE_MAX)) co_return content;
+  co_return std::nullopt;
+}
+
 Task<Result<std::optional<std::string>>> StateFile::ReadContent() {
+  CO_ASSIGN_OR_RETURN(const std::optional<Buffer> bytes, co_await ReadBytes());
+  if (!bytes) co_return std::nullopt;
+  co_return DecodeFile(path_, format_version_, bytes->view());
+}
+
+Task<Result<std::optional<Buffer>>> StateFile::ReadBytes() {
   co_await file_system_.WaitForCancelledOperations();
   auto file = co_await file_system_.OpenFile(path_, OpenMode::kReadOnly);
   if (!file && file.error().code != ErrorCode::kNotFound) co_return std::unexpected(file.error());
@@ -77,8 +95,7 @@ Task<Result<std::optional<std::string>>> StateFile::ReadContent() {
   Status synced = co_await file_system_.SyncDirectory(directory_);
   if (!file && (synced || synced.error().code == ErrorCode::kNotFound)) co_return std::nullopt;
   CO_RETURN_IF_ERROR(std::move(synced));
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await (*file)->Read(0, (*file)->size()));
-  co_return DecodeFile(path_, format_version_, bytes.view());
+  co_return co_await (*file)->Read(0, (*file)->size());
 }
 
 Task<Status> StateFile::Write(std::string content, uint64_t min_file_bytes) {

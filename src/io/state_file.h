@@ -33,6 +33,9 @@ class StateFile {
   const std::optional<std::string>& durable_content() const { return durable_content_; }
   // If the file is missing or damaged, writes the value that `content` has by then, if any.
   Task<> RewriteIfDamaged(const std::optional<std::string>& content);
+  // After Read has failed with kCorruption: returns the content of `duplicate`, a file that may be
+  // outdated, if the checksum or the content of this file proves that it is the same.
+  Task<std::optional<std::string>> RecoverContent(StateFile& duplicate);
 
  private:
   // One replacement of the file, shared by the calls that it satisfies.
@@ -43,6 +46,7 @@ class StateFile {
   };
 
   Task<Result<std::optional<std::string>>> ReadContent();
+  Task<Result<std::optional<Buffer>>> ReadBytes();
   Task<> WriteUpdates();
   Task<Status> ReplaceFile(Buffer bytes);
 

@@ -22,6 +22,8 @@ struct [[gnu::packed]] BlockHeader {
 };
 
 constexpr size_t kBlockPayloadBytes = kBlockSize - sizeof(BlockHeader);
+// The version, the field count and three varints.
+constexpr size_t kMaxHeaderPayloadBytes = 32;
 
 struct Block {
   std::string_view payload;
@@ -52,6 +54,35 @@ std::optional<Block> ParseBlock(const char* block, uint64_t seed, uint64_t block
                block_index - header.index_in_write};
 }
 
+// Changes one byte of a segment's first block if that restores its checksum.
+std::optional<Block> CorrectHeaderBlock(char* block, uint64_t seed) {
+  for (char& byte : std::span(block, sizeof(BlockHeader) + kMaxHeaderPayloadBytes)) {
+    const char stored = byte;
+    for (int mask = 1; mask <= UINT8_MAX; ++mask) {
+      byte = static_cast<char>(stored ^ mask);
+      if (LoadFixed<BlockHeader>(block).payload_size > kMaxHeaderPayloadBytes) continue;
+      if (const std::optional<Block> corrected = ParseBlock(block, seed, 0)) return corrected;
+    }
+    byte = stored;
+  }
+  return std::nullopt;
+}
+
+// Whether an invalid block has `payload_size` bytes. Its padding must confirm its size field, or its
+// checksum if that field is the damaged part.
+bool HasPayloadSize(const char* block, uint64_t seed, uint64_t block_index, uint64_t payload_size) {
+  if (payload_size > kBlockPayloadBytes ||
+      std::any_of(block + sizeof(BlockHeader) + payload_size, block + kBlockSize, std::identity())) {
+    return false;
+  }
+  auto header = LoadFixed<BlockHeader>(block);
+  if (header.payload_size == payload_size) return true;
+  std::string corrected(block, kBlockSize);
+  header.payload_size = payload_size;
+  StoreFixed(corrected.data(), header);
+  return ParseBlock(corrected.data(), seed, block_index).has_value();
+}
+
 void EncodeSingleBlock(char* block, uint64_t seed, uint64_t block_index, std::string_view payload) {
   std::ranges::copy(payload, block + sizeof(BlockHeader));
   FinishBlock(block, seed, block_index, payload.size(), /*index_in_write=*/0);
@@ -68,7 +99,8 @@ LogSegment::LogSegment(FileRef file, uint64_t log_id, const LogSegmentHeader& he
 Task<Result<LogSegmentRef>> LogSegment::Open(FileRef file, uint64_t log_id) {
   auto segment = std::make_shared<LogSegment>(std::move(file), log_id, LogSegmentHeader{});
   CO_ASSIGN_OR_RETURN(const Buffer buffer, co_await segment->ReadBlocks(0, 1));
-  const std::optional<Block> block = ParseBlock(buffer.data(), segment->seed_, 0);
+  std::optional<Block> block = ParseBlock(buffer.data(), segment->seed_, 0);
+  if (!block) block = CorrectHeaderBlock(buffer.data(), segment->seed_);
   if (!block) co_return nullptr;
 
   ByteReader reader(block->payload);
@@ -169,6 +201,9 @@ Task<Status> LogSegment::Scan(LogAddress first_required, PayloadVisitor visit) {
     CO_ASSIGN_OR_RETURN(auto next,
                         co_await FindPositionAfterDamage({index, address}, write_begin_index));
     if (!next && end_ != kUnknownEnd) next = {index + 1, end_};
+    if (!next && HasPayloadSize(bytes, seed_, index, first_required - address)) {
+      next = {index + 1, first_required};
+    }
     if (!next || next->address <= address || next->address > first_required) break;
     address = next->address;
     block_ends.resize(next->index, address - begin());

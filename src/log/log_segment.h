@@ -36,7 +36,8 @@ class LogSegment {
 
   // An empty segment in `file`, which comes from AcquireLogSegment. Writes nothing.
   LogSegment(FileRef file, uint64_t log_id, const LogSegmentHeader& header);
-  // Returns null if `file` has no valid header under `log_id`. The caller then calls Scan or
+  // Returns null if `file` has no valid header under `log_id`, even after the correction of one
+  // byte. The caller then calls Scan or
   // SetEnd.
   static Task<Result<LogSegmentRef>> Open(FileRef file, uint64_t log_id);
   // For a file that has no valid header: fails with kCorruption if it once had a durable one.

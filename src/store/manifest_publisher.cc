@@ -1,5 +1,6 @@
 #include "store/manifest_publisher.h"
 
+#include "base/logging.h"
 #include "base/serialization.h"
 #include "store/copy_directory.h"
 
@@ -12,8 +13,20 @@ ManifestPublisher::ManifestPublisher(StoreCore& core, ImportTable& imports)
       duplicate_(core.runtime, core.options.directory, kDuplicateManifestName,
                  kManifestFormatVersion) {}
 
+Task<Result<std::optional<std::string>>> ManifestPublisher::ReadContent() {
+  Result<std::optional<std::string>> stored = co_await file_.Read();
+  if (stored || stored.error().code != ErrorCode::kCorruption) co_return stored;
+  const std::optional<std::string> content = co_await file_.RecoverContent(duplicate_);
+  if (!content) co_return stored;
+  LogWarning("restoring the manifest from its duplicate: {}", stored.error());
+  // On a full disk the damaged file stays, and is recovered again at the next start.
+  const Status status = co_await file_.Write(*content);
+  if (!status && status.error().code != ErrorCode::kNoSpace) co_return std::unexpected(status.error());
+  co_return content;
+}
+
 Task<Result<Manifest>> ManifestPublisher::Load() {
-  CO_ASSIGN_OR_RETURN(std::optional<std::string> content, co_await file_.Read());
+  CO_ASSIGN_OR_RETURN(std::optional<std::string> content, co_await ReadContent());
   if (!content) {
     // The first manifest is durable before any data file is created.
     for (const FileKind kind :

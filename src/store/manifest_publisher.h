@@ -24,6 +24,8 @@ class ManifestPublisher {
   uint64_t log_id() const { return log_id_; }
 
  private:
+  // Takes a damaged manifest from its duplicate if that is provably not outdated.
+  Task<Result<std::optional<std::string>>> ReadContent();
   Task<Status> Publish(const Manifest& manifest, Checkpoint checkpoint);
 
   StoreCore& core_;

@@ -82,7 +82,8 @@ def test_shard_is_recovered_from_a_damaged_copy(start_cluster):
     cluster = start_cluster(shard_count=1, checkpoint_interval="1h")
     directories = write_data_and_kill_nodes(cluster)
     for directory in directories:
-        flip_bit(directory / "manifest", 30)
+        for offset in (8, 30):  # The checksum and the content. Either identifies the duplicate.
+            flip_bit(directory / "manifest", offset)
     for name in cluster.node_names:
         cluster.start_node(name)
     wait_until(

@@ -245,9 +245,23 @@ TEST_F(RecordLogTest, DamageAtTheEndOfAnOlderSegmentIsCorruption) {
   EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
 }
 
+TEST_F(RecordLogTest, OneWrongByteOfAHeaderIsCorrected) {
+  AppendDurableBatches(2);
+  for (uint64_t offset = 0; offset < 20; ++offset) {
+    const auto flip_bits = [&] {
+      for (const int bit_index : {0, 5}) disk.FlipBit(GetSegmentPath(0), offset, bit_index);
+    };
+    flip_bits();
+    Unwrap(Restart());
+    EXPECT_EQ(log->end(), boundaries.back().position);
+    flip_bits();
+  }
+}
+
 TEST_F(RecordLogTest, DamagedHeaderIsCorruption) {
   AppendDurableBatches(2);
   DamageBlock(0, 0);
+  disk.FlipBit(GetSegmentPath(0), 1);
   EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
 }
 
@@ -273,7 +287,27 @@ TEST_F(RecordLogTest, LogThatEndsBeforeTheCutIsCorruption) {
   AppendDurableBatches(5);
   cut_index = 5;
   DamageBlock(0, 5);
+  disk.FlipBit(GetSegmentPath(0), 5 * kBlockSize + 8);  // The size field.
   EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
+}
+
+TEST(RecordLogRecoveryTest, SkipsADamagedLastBlockOnlyIfItEndsAtTheCut) {
+  for (const size_t cut_index : {1, 2}) {
+    // The checksum, the size field and the payload.
+    for (const uint64_t offset : {1, 8, 13}) {
+      LogModel model;
+      model.Append(100);
+      model.Append(100);
+      model.WaitUntilDurable();
+      model.cut_index = cut_index;
+      model.machine.disk().FlipBit(model.GetSegmentPath(0), kBlockSize + offset);
+      ASSERT_EQ(model.Restart().has_value(), cut_index == 2) << offset;
+      if (cut_index == 1) continue;
+      model.AppendDurableBatches(2);
+      Unwrap(model.Restart());
+      EXPECT_EQ(model.log->end(), model.boundaries.back().position);
+    }
+  }
 }
 
 TEST_F(RecordLogTest, GapBeforeTheCutLeavesTheContiguousSuffix) {

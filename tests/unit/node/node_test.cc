@@ -247,7 +247,8 @@ TEST_F(NodeTest, KeepsADamagedCopyUntilTheShardIsWholeWithoutIt) {
     if (lacks_identity) {
       ASSERT_TRUE(simulation_.RunTask(*machines_["n2"], disk.Remove(path + "/identity")));
     } else {
-      disk.FlipBit(path + "/manifest", 30);
+      // The checksum and the content. Either would identify the duplicate.
+      for (const uint64_t offset : {8, 30}) disk.FlipBit(path + "/manifest", offset);
     }
     const uint64_t used_bytes = disk.GetUsedBytes(path);
     StartNode("n2");
