@@ -15,6 +15,8 @@ constexpr Duration kHedgeDelay = 4ms;
 constexpr Duration kMaxHedgeDelay = 1s;
 // Bounds the buffers of local reads that outlive their callers.
 constexpr size_t kMaxHedgedReadCount = 1024;
+// A stored record's checksum, header, expiry, collection id and key size.
+constexpr uint64_t kMaxBytesBeforeName = 32;
 
 std::unexpected<Error> MakeAbsentKeyError(SlotId slot) {
   return MakeError(ErrorCode::kNotFound, "the key does not exist in slot {}", slot);
@@ -115,6 +117,24 @@ Task<Result<PutRecord>> ValueReader::Read(SlotId slot, KeyDigest digest, Buffer&
     cache_.Store(slot, *unchanged, {record->key, record->value}, ValueCache::Access::kRead);
   }
   co_return record;
+}
+
+Task<bool> ValueReader::HasStoredName(SlotId slot, KeyDigest digest, std::string_view name) {
+  const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  if (!entry) co_return false;
+  const StoredRecord stored = LocateRecord(slot, *entry);
+  const uint64_t max_size = kMaxBytesBeforeName + name.size();
+  Buffer storage;
+  if (stored.file) {
+    std::ignore = co_await ReadUnverifiedRecordAt(*stored.file, stored.entry.location().offset(),
+                                                  max_size, storage);
+    co_return FindKeyName(storage.view(), context_.hasher, digest) == name;
+  }
+  storage = (co_await log_.ReadBytes(stored.address, max_size)).value_or(Buffer());
+  ByteReader reader(storage.view());
+  const Record record = ReadRecord(reader);
+  const auto* put = std::get_if<PutRecord>(&record);
+  co_return put != nullptr && put->key == name;
 }
 
 ValueReader::StoredRecord ValueReader::LocateRecord(SlotId slot, const KeyEntry& entry) const {

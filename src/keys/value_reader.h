@@ -21,6 +21,8 @@ class ValueReader {
   std::optional<std::string_view> FindCachedName(SlotId slot, const KeyDigest& digest) const;
   uint64_t GetUncachedSize(SlotId slot, const KeyDigest& digest) const;
   Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage, ReadScope scope);
+  // Reads only the start of the key's record. False if that has another name or cannot be read.
+  Task<bool> HasStoredName(SlotId slot, KeyDigest digest, std::string_view name);
   Semaphore& large_read_mutex() { return large_read_mutex_; }
 
   // One of these is called whenever the value of `entry` changes, and before `entry` is erased.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "keys/value_reader.h"
 #include "store/paged_string.h"
 
 namespace pinkv {
@@ -90,8 +91,14 @@ Task<Status> Transaction::VerifyStoredName(const Key& key) {
   if (const std::optional<PutRecord> cached = FindCachedRecord(key.digest)) {
     name = cached->key;
   } else {
-    const Result<PutRecord> record =
-        co_await store_.core_.keys->Read(entry_.slot, key.digest, storage);
+    KeyIndex& keys = *store_.core_.keys;
+    // A small record costs the same read, and is cached afterwards.
+    if (keys.GetUncachedSize(entry_.slot, key.digest) > key.name.size() + kBlockSize) {
+      const bool has_name = co_await keys.values().HasStoredName(entry_.slot, key.digest, key.name);
+      CO_RETURN_IF_ERROR(CheckSize());
+      if (has_name || !FindState(key.digest)) co_return Status{};
+    }
+    const Result<PutRecord> record = co_await keys.Read(entry_.slot, key.digest, storage);
     CO_RETURN_IF_ERROR(CheckSize());
     // A key whose name is lost with its value must remain deletable and replaceable.
     if (!record && record.error().code != ErrorCode::kDataLoss) {

@@ -54,6 +54,21 @@ TEST_F(DigestCollisionTest, StoredKeyIsNotReadReplacedOrDeletedUnderAnotherName)
   EXPECT_EQ(GetString(fixture, second), "second");
 }
 
+TEST_F(DigestCollisionTest, NameIsComparedWithoutReadingALargeValue) {
+  fixture.RunOrDie(SetString(fixture.store(), first, std::string(kMiB, 'v')));
+  fixture.TakeCheckpoint();
+  fixture.Restart();
+  const auto get_read_bytes = [&] { return fixture.machine().disk().counters().read_bytes; };
+  const uint64_t initial_bytes = get_read_bytes();
+  {
+    const std::array keys{PrepareKey(fixture.store(), slot, first)};
+    Transaction transaction(fixture.store(), slot, keys);
+    fixture.RunOrDie(transaction.Begin());
+  }
+  EXPECT_LT(get_read_bytes() - initial_bytes, 16 * kKiB);
+  EXPECT_TRUE(IsConflict(fixture.Run(DeleteKey(fixture.store(), second))));
+}
+
 TEST_F(DigestCollisionTest, TransactionCannotDeclareBothKeys) {
   Store& store = fixture.store();
   const std::array keys{PrepareKey(store, slot, first), PrepareKey(store, slot, second)};
