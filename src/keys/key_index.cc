@@ -166,7 +166,7 @@ bool KeyIndex::StartRepairs() {
   return has_damage;
 }
 
-Task<uint64_t> KeyIndex::AuditLostRecords() { return pinkv::AuditLostRecords(space_); }
+Task<> KeyIndex::AuditLostRecords(LossAudit& audit) { return pinkv::AuditLostRecords(space_, audit); }
 
 // ---- Scans
 

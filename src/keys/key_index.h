@@ -41,6 +41,7 @@ class ValueReader;
 
 class Compaction;
 class KeyLoader;
+struct LossAudit;
 
 class KeyIndex {
  public:
@@ -80,7 +81,7 @@ class KeyIndex {
 
   // Both require StorageContext::repair. StartRepairs returns false if no segment is damaged.
   bool StartRepairs();
-  Task<uint64_t> AuditLostRecords();
+  Task<> AuditLostRecords(LossAudit& audit);
 
   // The locations of the records, for reading them in disk order.
   const KeySpace& space() const { return space_; }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "log/repair_source.h"
 
 namespace pinkv {
 namespace {
@@ -168,17 +167,16 @@ Task<Result<std::string>> RecoverRecord(KeySpace& space, SegmentHandle segment, 
   co_return EncodePaddedRecord(remainder, entry.record_size, /*is_lost=*/true);
 }
 
-Task<uint64_t> AuditLostRecords(KeySpace& space) {
+Task<> AuditLostRecords(KeySpace& space, LossAudit& audit) {
   StorageContext& context = space.context();
   std::vector<std::pair<SegmentHandle, SectionFileRef>> files;
   for (const SegmentHandle handle : space.segments().listed()) {
     const ValueSegment& segment = space.segments()[handle];
     if (segment.usage.has_loss_markers) files.emplace_back(handle, segment.content.file);
   }
-  uint64_t lost_count = 0;
   std::vector<IndexEntry> entries;
   for (const auto& [handle, file] : files) {
-    const uint64_t previous_count = lost_count;
+    const uint64_t previous_count = audit.lost_count;
     ValueSegmentReader reader(context, file, ValueSegmentReader::Access::kIndexOnly,
                               WorkClass::kMaintenance);
     for (const Section& section : file->sections()) {
@@ -191,19 +189,22 @@ Task<uint64_t> AuditLostRecords(KeySpace& space) {
             !space.tables().FindEntryAt(section.slot, entry.digest, {handle, entry.file_offset})) {
           continue;
         }
-        ++lost_count;
-        if (!context.repair->IsDamaged(*file->data_file()) &&
-            co_await context.repair->FetchRecord(section.slot, entry.digest)) {
-          context.repair->ReportDamage(file->data_file(), MakeRecoverableLossError(section.slot));
+        bool is_confirmed = false;
+        if (!context.repair->IsDamaged(*file->data_file())) {
+          const auto fetched = co_await context.repair->FetchRecord(section.slot, entry.digest);
+          if (fetched) {
+            context.repair->ReportDamage(file->data_file(), MakeRecoverableLossError(section.slot));
+          }
+          is_confirmed = !fetched && IsUnreadableEverywhere(fetched.error());
         }
+        audit.AddLoss(section.slot, is_confirmed);
       }
     }
-    if (lost_count == previous_count && !context.repair->IsDamaged(*file->data_file()) &&
+    if (audit.lost_count == previous_count && !context.repair->IsDamaged(*file->data_file()) &&
         space.segments()[handle].content.file == file) {
       space.segments()[handle].usage.has_loss_markers = false;
     }
   }
-  co_return lost_count;
 }
 
 }  // namespace pinkv

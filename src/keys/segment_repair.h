@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "keys/key_space.h"
+#include "log/repair_source.h"
 
 namespace pinkv {
 
@@ -28,6 +29,6 @@ Task<Result<std::string>> RecoverRecord(KeySpace& space, SegmentHandle segment, 
                                         IndexEntry& entry);
 
 // Counts the live loss markers. Reports a segment as damaged if another copy has one of them.
-Task<uint64_t> AuditLostRecords(KeySpace& space);
+Task<> AuditLostRecords(KeySpace& space, LossAudit& audit);
 
 }  // namespace pinkv

@@ -46,6 +46,22 @@ struct MemberPage {
   std::optional<Error> damage;
 };
 
+// The records and member intervals that a copy holds only as loss markers.
+struct LossAudit {
+  // `is_confirmed` if every other voter has just failed to read it.
+  void AddLoss(SlotId slot, bool is_confirmed) {
+    ++lost_count;
+    if (!slots.Contains(slot)) slots = slots | SlotSet(slot, slot);
+    if (!is_confirmed && !unconfirmed_slots.Contains(slot)) {
+      unconfirmed_slots = unconfirmed_slots | SlotSet(slot, slot);
+    }
+  }
+
+  uint64_t lost_count = 0;
+  SlotSet slots;
+  SlotSet unconfirmed_slots;
+};
+
 class RepairSource {
  public:
   explicit RepairSource(Runtime& runtime) : runtime_(runtime), damage_reported_(runtime) {}
@@ -58,6 +74,9 @@ class RepairSource {
   virtual Task<Result<MemberPage>> FetchMembers(MemberInterval interval) = 0;
   // RecordLog::ReadBatches of applied batches.
   virtual Task<Result<Buffer>> FetchBatches(LogAddress address, uint64_t max_bytes) = 0;
+  // Fails with kUnavailable if `slots` have a loss marker for data that some copy of the placement
+  // may still have. That copy would drop the data when it learns that the slots have moved.
+  virtual Task<Status> CheckLossesAreConfirmed(SlotSet slots) = 0;
 
   // Makes the index that uses `file` rewrite it. The damage ends with the file's last reference.
   void ReportDamage(const FileRef& file, const Error& error);

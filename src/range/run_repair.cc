@@ -36,17 +36,16 @@ Task<MemberPage> RunRepair::ReadMembers(MemberInterval interval, BlockCheck chec
   co_return co_await ExtractMembers(std::move(*read));
 }
 
-Task<uint64_t> RunRepair::AuditLostRanges() {
-  uint64_t lost_count = 0;
+Task<> RunRepair::AuditLostRanges(LossAudit& audit) {
   for (MemberInterval interval : lost_.List()) {
     if (!hooks_.is_live({interval.slot, interval.collection})) continue;
-    ++lost_count;
     // Rewriting the slot for a part of the interval would repeat at every audit.
     Result<MemberPage> page;
     while ((page = co_await context_.repair->FetchMembers(interval)) && !page->damage &&
            page->interval.end != interval.end) {
       interval.begin = *page->interval.end;
     }
+    audit.AddLoss(interval.slot, /*is_confirmed=*/page && page->damage);
     if (!page || page->damage) continue;
     for (const RunRef& run : runs_.GetRuns()) {
       const std::span<const Extent> extents =
@@ -57,7 +56,6 @@ Task<uint64_t> RunRepair::AuditLostRanges() {
                                     MakeRecoverableLossError(interval.slot));
     }
   }
-  co_return lost_count;
 }
 
 SectionFileRef RunRepair::FindDamagedFile(bool must_be_due) const {

@@ -34,7 +34,7 @@ class RunRepair {
   // The committed members in a prefix of `interval`, as of the call.
   Task<MemberPage> ReadMembers(MemberInterval interval, BlockCheck check);
   // Counts the lost intervals of live collections. If another copy can read one, it is repaired.
-  Task<uint64_t> AuditLostRanges();
+  Task<> AuditLostRanges(LossAudit& audit);
 
  private:
   Task<> RepairFiles();

@@ -167,6 +167,33 @@ Task<Result<Buffer>> RepairService::FetchBatches(LogAddress address, uint64_t ma
   co_return Buffer::CopyPadded(reply.bytes).Slice(0, reply.bytes.size());
 }
 
+Task<Status> RepairService::CheckLossesAreConfirmed(SlotSet slots) {
+  CO_RETURN_IF_ERROR(CheckRunning());
+  std::optional<std::string> absent_node = FindAbsentNode();
+  const LossAudit audit = co_await store_->AuditLosses();
+  CO_RETURN_IF_ERROR(CheckRunning());
+  if (!absent_node) absent_node = FindAbsentNode();
+  slots = slots & (absent_node ? audit.slots : audit.unconfirmed_slots);
+  if (slots.empty()) co_return {};
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      "slots {} have data that is marked as lost, but {} may have it; wait for that copy, drain its "
+      "node, or delete the keys",
+      slots.ToString(), absent_node.value_or("another copy"));
+}
+
+std::optional<std::string> RepairService::FindAbsentNode() const {
+  const auto view = context_->cluster.view();
+  const auto shard = view->shards.find(context_->shard);
+  const auto placement = view->placements.find(context_->shard);
+  if (shard == view->shards.end() || placement == view->placements.end()) return std::nullopt;
+  for (const std::string& node : placement->second.record.nodes) {
+    if (view->HasNodeFlag(node, &NodeRecord::is_retired)) continue;
+    if (!IsCurrentVoterOn(shard->second.record, node) || IsNodeAbandoned(*view, node)) return node;
+  }
+  return std::nullopt;
+}
+
 bool RepairService::CanMarkLoss() const {
   return context_ != nullptr &&
          context_->cluster.view()->SupportsFormatLevel(kVersion03FormatLevel);
@@ -378,7 +405,7 @@ Task<> RepairService::DriveRepairs() {
 Task<> RepairService::AuditLosses() {
   while (true) {
     const MonotonicTime start_time = runtime_.Now();
-    lost_count_ = co_await store_->AuditLosses();
+    lost_count_ = (co_await store_->AuditLosses()).lost_count;
     if (lost_count_ == 0) {
       loss_condition_.Clear();
     } else {

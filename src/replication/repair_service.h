@@ -30,12 +30,15 @@ class RepairService final : public RepairSource {
   Task<Result<std::string>> FetchRecord(SlotId slot, KeyDigest digest) override;
   Task<Result<MemberPage>> FetchMembers(MemberInterval interval) override;
   Task<Result<Buffer>> FetchBatches(LogAddress address, uint64_t max_bytes) override;
+  Task<Status> CheckLossesAreConfirmed(SlotSet slots) override;
 
  private:
   using Subject = decltype(RepairRequest::subject);
 
   bool CanMarkLoss() const override;
   Status CheckRunning() const;
+  // A node of the placement that a fetch does not wait for, unless the operator has drained it.
+  std::optional<std::string> FindAbsentNode() const;
   // The other members that are not superseded, in the order in which to ask them.
   std::vector<Member> ListPeers() const;
   // Returns the first reply with data, or else the damage that all voters have reported.

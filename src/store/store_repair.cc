@@ -184,11 +184,13 @@ bool StoreRepair::StartRepairs() {
   return true;
 }
 
-Task<uint64_t> StoreRepair::AuditLosses() {
-  if (!core_.IsReadable()) co_return 0;
+Task<LossAudit> StoreRepair::AuditLosses() {
+  LossAudit audit;
+  if (!core_.IsReadable()) co_return audit;
   const ActivityCount::Guard guard = store_.readers_.AddOperation();
-  const uint64_t record_count = co_await core_.keys->AuditLostRecords();
-  co_return record_count + co_await core_.ranges->repair().AuditLostRanges();
+  co_await core_.keys->AuditLostRecords(audit);
+  co_await core_.ranges->repair().AuditLostRanges(audit);
+  co_return audit;
 }
 
 Task<> StoreRepair::ScrubStateFiles() {

@@ -78,8 +78,8 @@ class StoreRepair {
   // checkpoint that releases the file. Returns false if no repair is left: the damaged files
   // have been replaced, and only a lease, a reader or an import keeps them.
   bool StartRepairs();
-  // Returns the number of lost records and member intervals, and restores what it can.
-  Task<uint64_t> AuditLosses();
+  // Asks the other copies for all lost data, and starts to restore what they have.
+  Task<LossAudit> AuditLosses();
   // Rewrites a damaged manifest or import table from memory.
   Task<> ScrubStateFiles();
   // If the log that a recovery reads is damaged, moves the cut into a new segment.

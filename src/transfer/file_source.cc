@@ -8,6 +8,7 @@ namespace pinkv::transfer {
 namespace {
 
 constexpr Duration kAdmissionRetryDelay = 200ms;
+constexpr Duration kExportRetryDelay = 2s;
 constexpr Duration kImportPollInterval = 2ms;
 // The longest expected time between the end of a download and the end of Store::AddImport.
 constexpr Duration kAddImportTimeout = 2s;
@@ -150,6 +151,21 @@ std::shared_ptr<DownloadState> MakeCompletedState(Executor& executor, const Chec
   return state;
 }
 
+// A migration makes the loss markers of its checkpoint permanent.
+Task<Status> CheckExport(StorageContext& context, const CheckpointLeaseRequest& request,
+                         const CheckpointLease& lease) {
+  if (!request.pins_log || context.repair == nullptr) co_return {};
+  CO_RETURN_IF_ERROR(co_await context.repair->CheckLossesAreConfirmed(request.slots));
+  CO_RETURN_IF_ERROR(lease.CheckValid());
+  // A file counts as damaged from the moment at which one of its markers can be replaced.
+  for (const FileSetEntry& entry : lease.checkpoint().files) {
+    if (entry.file && context.repair->IsDamaged(*entry.file->data_file())) {
+      co_return MakeError(ErrorCode::kUnavailable, "the source is repairing a damaged file");
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
@@ -171,6 +187,12 @@ Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
       const Status is_complete = co_await store.WaitForCheckpoint(LogAddress{});
       if (!is_complete) lease->Release();
       CO_RETURN_IF_ERROR(is_complete);
+      if (const Status status = co_await CheckExport(store.context(), request, *lease); !status) {
+        lease->Release();
+        on_queued(status.error());
+        co_await store.context().runtime.Sleep(kExportRetryDelay);
+        continue;
+      }
       CO_RETURN_IF_ERROR(lease->CheckValid());
       co_return std::make_unique<LeasedSource>(store.context(), std::move(*lease),
                                                request.pins_log);

@@ -528,6 +528,26 @@ TEST(DataLossScenario, EndsWhenTheOnlyIntactCopyReturns) {
   }
 }
 
+TEST(DataLossScenario, MigrationWaitsForTheOnlyIntactCopy) {
+  for (const DataKind kind : {DataKind::kStrings, DataKind::kHash}) {
+    DamageScenario scenario("migration of a premature marker", kind);
+    std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+    // The first node receives the administrative commands.
+    std::ranges::sort(nodes, {}, &SimulatedNode::name);
+    scenario.InjectFault(FaultKind::kCrash, *nodes[2], 30s);
+    scenario.RunFor(10s);
+    scenario.DamageItem(*nodes[0], 9'000);
+    scenario.DamageItem(*nodes[1], 9'000);
+    scenario.RequestMigration();
+    scenario.RunFor(15s);
+    EXPECT_THAT(scenario.CallPrimary(scenario.MakeReadCommand(9'000)), HasSubstr("ERR data loss"));
+    scenario.WaitUntil("the slot has moved",
+                       [&] { return scenario.GetOwner() == scenario.target_shard(); });
+    scenario.RunFor(30s);
+    scenario.ExpectItem(9'000);
+  }
+}
+
 TEST(DataLossScenario, IsNotDeclaredForReadErrorsThatEnd) {
   for (const DataKind kind : {DataKind::kStrings, DataKind::kHash}) {
     DamageScenario scenario("read errors on every copy", kind);
