@@ -56,6 +56,48 @@ std::string EncodePaddedRecord(PutRecord record, uint32_t record_size, bool is_l
   return stored;
 }
 
+// The checksum of the record that `stored` was before it was damaged or marked as lost; 0 if that is
+// unknown. A record with a valid checksum is an outdated or a foreign one.
+uint32_t FindOriginalChecksum(std::string_view stored, const SectionFile& file) {
+  const Result<PutRecord> record = DecodeStoredRecord(stored, file, 0);
+  if (record) return 0;
+  ByteReader reader(stored);
+  const auto checksum = reader.ReadFixed<uint32_t>();
+  if (record.error().code != ErrorCode::kDataLoss) return checksum;
+  ReadRecord(reader);
+  return reader.ReadFixed<uint32_t>();
+}
+
+std::string EncodePaddedMarker(const PutRecord& remainder, uint32_t record_size,
+                               uint32_t original_checksum) {
+  std::string marker = EncodePaddedRecord(remainder, 0, /*is_lost=*/true);
+  const size_t size = std::max(marker.size(), kRecordChecksumBytes + record_size);
+  if (marker.size() + sizeof(original_checksum) <= size) AppendFixed(marker, original_checksum);
+  marker.resize(size);
+  return marker;
+}
+
+std::string EncodeRestoredRecord(std::string_view encoded, uint32_t record_size) {
+  ByteReader reader(encoded);
+  return EncodePaddedRecord(std::get<PutRecord>(ReadRecord(reader)), record_size, /*is_lost=*/false);
+}
+
+// Returns true if no voter and no closed copy of this node has the record of the loss marker `entry`.
+Task<bool> AuditLostRecord(StorageContext& context, const SectionFile& file, SlotId slot,
+                           const IndexEntry& entry, LossAudit& audit) {
+  Buffer stored;
+  std::ignore = co_await ReadUnverifiedRecordAt(file, entry.file_offset, entry.record_size, stored);
+  const LostRecord lost{slot, entry.digest, FindOriginalChecksum(stored.view(), file)};
+  if (lost.checksum != 0) audit.records.insert(lost);
+  if (context.repair->IsDamaged(*file.data_file())) co_return false;
+  if (!context.repair->closed_records().contains(lost)) {
+    const Result<std::string> fetched = co_await context.repair->FetchRecord(slot, entry.digest);
+    if (!fetched) co_return IsUnreadableEverywhere(fetched.error());
+  }
+  context.repair->ReportDamage(file.data_file(), MakeRecoverableLossError(slot));
+  co_return false;
+}
+
 }  // namespace
 
 std::vector<SegmentHandle> SelectInputsAroundDamage(const KeySpace& space,
@@ -139,16 +181,20 @@ Task<Result<std::string>> RecoverRecord(KeySpace& space, SegmentHandle segment, 
     co_return EncodePaddedRecord(record, entry.record_size, /*is_lost=*/false);
   }
 
+  const LostRecord lost{slot, entry.digest, FindOriginalChecksum(stored.view(), *file)};
+  const ClosedRecords& closed_records = context.repair->closed_records();
+  if (const auto closed = closed_records.find(lost); closed != closed_records.end()) {
+    LogInfo("restoring a lost value of slot {} from a closed copy", slot);
+    co_return EncodeRestoredRecord(closed->second, entry.record_size);
+  }
   for (int attempt = 1;; ++attempt) {
     if (!space.tables().FindEntryAt(slot, entry.digest, {segment, entry.file_offset})) {
       co_return std::string();
     }
     const Result<std::string> fetched = co_await context.repair->FetchRecord(slot, entry.digest);
     if (fetched) {
-      ByteReader reader(*fetched);
       context.runtime.ReachProbe("repair.record_restored");
-      co_return EncodePaddedRecord(std::get<PutRecord>(ReadRecord(reader)), entry.record_size,
-                                   /*is_lost=*/false);
+      co_return EncodeRestoredRecord(*fetched, entry.record_size);
     }
     Error obstacle = fetched.error();
     if (obstacle.code == ErrorCode::kDataLoss && damage.code == ErrorCode::kIo) obstacle = damage;
@@ -164,7 +210,7 @@ Task<Result<std::string>> RecoverRecord(KeySpace& space, SegmentHandle segment, 
     context.runtime.ReachProbe("repair.record_lost");
   }
   entry.is_lost = true;
-  co_return EncodePaddedRecord(remainder, entry.record_size, /*is_lost=*/true);
+  co_return EncodePaddedMarker(remainder, entry.record_size, lost.checksum);
 }
 
 Task<> AuditLostRecords(KeySpace& space, LossAudit& audit) {
@@ -189,14 +235,7 @@ Task<> AuditLostRecords(KeySpace& space, LossAudit& audit) {
             !space.tables().FindEntryAt(section.slot, entry.digest, {handle, entry.file_offset})) {
           continue;
         }
-        bool is_confirmed = false;
-        if (!context.repair->IsDamaged(*file->data_file())) {
-          const auto fetched = co_await context.repair->FetchRecord(section.slot, entry.digest);
-          if (fetched) {
-            context.repair->ReportDamage(file->data_file(), MakeRecoverableLossError(section.slot));
-          }
-          is_confirmed = !fetched && IsUnreadableEverywhere(fetched.error());
-        }
+        const bool is_confirmed = co_await AuditLostRecord(context, *file, section.slot, entry, audit);
         audit.AddLoss(section.slot, is_confirmed);
       }
     }

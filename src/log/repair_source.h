@@ -9,6 +9,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "io/media_error.h"
@@ -46,6 +47,18 @@ struct MemberPage {
   std::optional<Error> damage;
 };
 
+// One version of a key that is marked as lost.
+struct LostRecord {
+  SlotId slot;
+  KeyDigest digest;
+  uint32_t checksum = 0;  // Of the stored record that the marker has replaced.
+
+  auto operator<=>(const LostRecord&) const = default;
+};
+
+// The encoded PutRecords that closed copies have.
+using ClosedRecords = std::map<LostRecord, std::string>;
+
 // The records and member intervals that a copy holds only as loss markers.
 struct LossAudit {
   // `is_confirmed` if every other voter has just failed to read it.
@@ -60,6 +73,7 @@ struct LossAudit {
   uint64_t lost_count = 0;
   SlotSet slots;
   SlotSet unconfirmed_slots;
+  std::set<LostRecord> records;  // Those whose checksum is known.
 };
 
 class RepairSource {
@@ -98,6 +112,8 @@ class RepairSource {
   // The records and member intervals that this copy holds only as loss markers, as of the last
   // audit.
   uint64_t lost_count() const { return lost_count_; }
+  // As of the last audit.
+  const ClosedRecords& closed_records() const { return closed_records_; }
 
  protected:
   struct DamagedFile {
@@ -117,6 +133,7 @@ class RepairSource {
   std::map<FileId, DamagedFile> damaged_files_;
   bool is_scrub_requested_ = false;
   uint64_t lost_count_ = 0;
+  ClosedRecords closed_records_;
   Notifier damage_reported_;
 };
 

@@ -12,6 +12,7 @@
 #include "node/copy_health.h"
 #include "node/primary_takeover.h"
 #include "node/scrubber.h"
+#include "salvage/closed_record_finder.h"
 #include "node/time_keeping.h"
 #include "replication/load_publisher.h"
 #include "replication/peer_reads.h"
@@ -75,7 +76,9 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   NodeState& node = loop.node;
   const CopyIdentity& identity = options.identity;
   const MonotonicTime start_time = runtime.Now();
-  RepairService repair(runtime, options.store.conditions);
+  salvage::ClosedRecordFinder finder(node.options.data_directory);
+  RepairService repair(runtime, options.store.conditions,
+                       std::bind_front(&salvage::ClosedRecordFinder::FindRecords, &finder));
   StoreOptions store_options = options.store;
   store_options.repair = &repair;
   CO_ASSIGN_OR_RETURN(const auto store, co_await Store::Open(runtime, node.scheduler,

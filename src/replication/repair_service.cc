@@ -405,7 +405,8 @@ Task<> RepairService::DriveRepairs() {
 Task<> RepairService::AuditLosses() {
   while (true) {
     const MonotonicTime start_time = runtime_.Now();
-    lost_count_ = (co_await store_->AuditLosses()).lost_count;
+    LossAudit audit = co_await store_->AuditLosses();
+    lost_count_ = audit.lost_count;
     if (lost_count_ == 0) {
       loss_condition_.Clear();
     } else {
@@ -414,6 +415,8 @@ Task<> RepairService::AuditLosses() {
           "replaced or deleted",
           lost_count_));
     }
+    closed_records_ =
+        co_await find_closed_records_(context_->store.context(), std::move(audit.records));
     co_await repairs_ended_.WaitFor(
         std::max(kMinAuditInterval, (runtime_.Now() - start_time) * kAuditPauseFactor));
   }

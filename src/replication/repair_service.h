@@ -1,6 +1,7 @@
 // Exchanges logical content with the shard's other copies, and drives this copy's repairs.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -15,8 +16,12 @@ class Replicator;
 // It outlives the store, which may find damage while it opens.
 class RepairService final : public RepairSource {
  public:
-  RepairService(Runtime& runtime, ConditionScope conditions)
+  using ClosedRecordSearch =
+      std::function<Task<ClosedRecords>(StorageContext&, std::set<LostRecord>)>;
+
+  RepairService(Runtime& runtime, ConditionScope conditions, ClosedRecordSearch find_closed_records)
       : RepairSource(runtime),
+        find_closed_records_(std::move(find_closed_records)),
         damage_condition_(conditions, "damaged_file", Severity::kWarning),
         loss_condition_(conditions, "data_loss", Severity::kWarning),
         repairs_ended_(runtime) {}
@@ -56,6 +61,7 @@ class RepairService final : public RepairSource {
   Task<> DriveRepairs();
   Task<> AuditLosses();
 
+  ClosedRecordSearch find_closed_records_;
   CopyContext* context_ = nullptr;
   Replicator* replicator_ = nullptr;
   std::optional<StoreRepair> store_;

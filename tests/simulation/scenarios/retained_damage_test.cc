@@ -204,6 +204,37 @@ TEST(SoleVoterScenario, RepairDoesNotWaitForASupersededVoter) {
   ExpectOneLostKey(scenario, 7);
 }
 
+TEST(SoleVoterScenario, RetainedCopyRestoresOnlyTheSameVersionOfALostValue) {
+  ClusterOptions options = MakeOptions();
+  options.node_count = 3;
+  options.node.lease_cap_bytes = kMiB;
+  DamageScenario scenario("retained copy", options);
+  SimulatedNode& lagging = scenario.FindReplicaNode();
+  lagging.Crash();
+  scenario.RunFor(3s);
+  const std::string new_value = DamageScenario::MakeValue(1000);
+  scenario.CallPrimary({"SET", DamageScenario::MakeKeyName(8), new_value});
+  for (int index = 0; index < 300; ++index) {
+    scenario.CallPrimary({"SET", "filler", std::string(20'000, 'x')});
+    scenario.RunFor(20ms);
+  }
+  std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+  scenario.RunFor(3s);
+  RestartNodes(scenario, voters);
+  SimulatedNode& primary = scenario.GetPrimaryNode(kShard);
+  for (const int index : {7, 1000}) DamageScenario::DamageValue(primary, index);
+  std::erase(voters, &primary);
+  voters.at(0)->Crash();
+  voters.at(0)->disk().Wipe();
+  voters.at(0)->Start();
+  lagging.Start();
+  scenario.RunFor(60s);
+  ASSERT_GT(scenario.GetProbeCount("repair.record_lost"), 1);
+  ASSERT_EQ(CountDirectories(lagging, ".retained"), 1);
+  scenario.ExpectData(/*lost_index=*/8);
+  EXPECT_THAT(scenario.CallPrimary({"GET", DamageScenario::MakeKeyName(8)}), HasSubstr("data loss"));
+}
+
 TEST(SoleVoterScenario, RecoverShardFinishesDespiteADamagedValue) {
   DamageScenario scenario("damaged survivor", MakeOptions());
   const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
