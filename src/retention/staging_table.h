@@ -33,9 +33,10 @@ class StagingTable {
   std::vector<LeaseId> ListDownloads() const;
   // FileRegistry::Find succeeds for each of them.
   std::vector<StagedFile> ListFiles(LeaseId download) const;
-  // False for a file that Load has restored, until MarkVerified.
+  // False for a file that Load has restored or that has passed MarkUnverified, until MarkVerified.
   bool IsVerified(FileId id) const { return !unverified_ids_.contains(id); }
   void MarkVerified(FileId id) { unverified_ids_.erase(id); }
+  void MarkUnverified(FileId id) { unverified_ids_.insert(id); }
 
   // Changes become durable in the background, several in one write. Put adds or replaces the entry
   // of a file to which the caller holds a reference.

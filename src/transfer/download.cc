@@ -509,6 +509,9 @@ Task<Result<DownloadOutcome>> RunDownload(TransferStore& store, PeerNetwork& pee
   if (!outcome && progress.bytes_received > earlier_bytes) {
     LogInfo("{}: downloaded {} bytes before an error", store.context().files.directory(),
             progress.bytes_received - earlier_bytes);
+    // The next attempt may be much later. One without progress keeps what it has verified.
+    StagingTable& staging = store.leases().staging();
+    for (const StagedFile& file : staging.ListFiles(id)) staging.MarkUnverified(file.id);
   }
   progress.is_queued = false;
   if (!outcome) store.ReportIfLocalFailure(outcome.error());
