@@ -1,9 +1,16 @@
-# Bug 164: upgraded cluster reads whole value
+# Bug 164: an upgraded cluster read whole values to compare names
 
-Found by an independent tester (model), keys. Open; no fix has been tried.
+**Found by.** Independent tester (model), keys.
 
-**How it shows.** In a cluster that an earlier release created, EXISTS, TTL, TYPE and EXPIRE read the whole value of a long or non-ASCII key.
+**Symptom.** In a cluster that an earlier release created, EXISTS, TTL, TYPE and EXPIRE read the whole value of a long or non-ASCII key.
+The tester measured 7 s instead of 0.05 s for EXISTS of 50,000 cold keys.
 
-**Cause, from the tester's report.** The fix for bug 3 compares the stored name, and reads the whole record to get it. EXISTS of 50,000 cold keys went from 0.05 s to 7 s.
+**Cause.** The fix for bug 3 compares the stored name, and read the whole record to get it.
 
-**Test.** `tests/known_bugs/cases/upgraded_cluster_reads_whole_value.py`, an expected failure.
+**Fix.** If the value exceeds 4 KiB, only the start of the record is read. The whole record is read only if that has another name or is
+damaged. A smaller record is still read whole, because it is then cached.
+
+**Test.** `DigestCollisionTest.NameIsComparedWithoutReadingALargeValue`.
+
+**Remaining cost.** Such a command still makes one small read for an uncached key. The stored digest does not identify the key, and
+neither the files nor the index of those clusters have another one, so no answer without that read is safe.

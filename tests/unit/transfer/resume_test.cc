@@ -81,6 +81,17 @@ TEST_F(ResumeTest, SyncDoesNotReuseAFileThatWasDamagedAcrossARestart) {
   EXPECT_EQ(receiver_.ComputeDigest(receiver_.Download(request_)), ComputeSourceDigest());
 }
 
+TEST_F(ResumeTest, SyncDoesNotReuseAFileThatWasDamagedAfterAFailedAttempt) {
+  source_.LimitTransferRate(10'000'000);
+  ReplaceSourceFiles(0, 5);
+  receiver_.StartDownload(request_);
+  receiver_.RunDownloadUntil(70);
+  source_.Restart();
+  ASSERT_FALSE(receiver_.FinishDownload());
+  receiver_.machine.disk().FlipBit(GetStagedPath(0), 0);
+  EXPECT_EQ(receiver_.ComputeDigest(receiver_.Download(request_)), ComputeSourceDigest());
+}
+
 TEST_F(ResumeTest, DoesNotReuseFileThatLacksSections) {
   ReplaceSourceFiles(0, 2);
   request_.lease.slots = SlotSet(SlotId{1});
