@@ -17,4 +17,4 @@ be replayed.
 **Test.** `RetainedDataScenario.DamagedLeasedImportClosesNoCopy`.
 
 **Remaining.** Damage in an import that is not applied yet, or that a restart must replay, still replaces that
-copy.
+copy. No fix has been tried; `tests/known_bugs/cases/replayed_import_damage_closes_copies.py` shows it.

@@ -30,5 +30,5 @@ are leads to other bugs.
 **Second find.** An independent tester (model), damage, showed that a flipped bit in an idle shard's last log block still closed the copy.
 Recovery now skips that block if two things agree that it ends at the cut: its zero padding, and its size field or, with that field replaced, its
 checksum. It corrects one wrong byte of a header by search. It takes a damaged manifest from the duplicate if the stored checksum or the content
-equals the duplicate's, which an outdated one cannot do. Five tests made an unopenable copy with one flipped bit; they now flip two.
+equals the duplicate's, which an outdated one cannot do. Six tests made an unopenable copy with one flipped bit; they now flip two.
 The tests are `SkipsADamagedLastBlockOnlyIfItEndsAtTheCut`, `OneWrongByteOfAHeaderIsCorrected` and `DamagedManifestTest.*`.

@@ -15,4 +15,5 @@ hundreds of KiB. Rebuilding the index from the blocks: they have no framing with
 **Test.** `RecoveryDamageScenario.FlippedBitInABlockIndexIsCorrected`.
 
 **Remaining.** More than one wrong bit in that chunk, or damage in the file's directory, still replaces a copy
-that restarts before the scrubber has found it.
+that restarts before the scrubber has found it. No fix has been tried;
+`tests/known_bugs/cases/block_index_damage_closes_copies.py` shows it.

@@ -15,5 +15,4 @@ value that still exists.
 
 **Test.** `SoleVoterScenario.RepairDoesNotWaitForASupersededVoter`.
 
-**Cost.** A closed copy is not asked, so the value is reported as lost even if a `.retained` directory holds
-it.
+**Cost.** The value is reported as lost even if a `.retained` directory holds it, until bug 166's search finds it.

@@ -77,7 +77,8 @@ Task<std::optional<std::string>> StateFile::RecoverContent(StateFile& duplicate)
   const auto is_equal = [&](size_t offset, size_t size) {
     return damaged->view().substr(offset, size) == expected.view().substr(offset, size);
   };
-  if (is_equal(kMagic.size(), sizeof(uint64_t)) || is_equal(kChecksumEnd, SIZE_MAX)) co_return content;
+  if (is_equal(kMagic.size(), sizeof(uint64_t)) || is_equal(kChecksumEnd, SIZE_MAX))
+    co_return content;
   co_return std::nullopt;
 }
 

@@ -28,14 +28,14 @@ std::optional<uint32_t> ComputeIndexChecksum(const Result<std::string>& indexes)
 // Returns all indexes, or nullopt if that of a dropped section is damaged.
 // `accepts_damaged_records` accepts an index whose chunk has a record with a wrong checksum.
 Task<Result<std::optional<std::string>>> VerifyIndexChunks(StorageContext& context,
-                                                        const FileSetEntry& entry,
-                                                        std::optional<WorkClass> work_class,
-                                                        bool accepts_damaged_records) {
+                                                           const FileSetEntry& entry,
+                                                           std::optional<WorkClass> work_class,
+                                                           bool accepts_damaged_records) {
   const SectionFile& file = *entry.file;
   ValueSegmentReader reader(context, entry.file, ValueSegmentReader::Access::kIndexOnly,
                             work_class);
-  ValueSegmentReader unverified_reader(context, entry.file,
-                                       ValueSegmentReader::Access::kUnverified, work_class);
+  ValueSegmentReader unverified_reader(context, entry.file, ValueSegmentReader::Access::kUnverified,
+                                       work_class);
   std::string indexes;
   bool is_complete = true;
   for (const Section& section : file.sections()) {
@@ -56,8 +56,9 @@ Task<Result<std::optional<std::string>>> VerifyIndexChunks(StorageContext& conte
   co_return is_complete ? std::optional(std::move(indexes)) : std::nullopt;
 }
 
-Task<Result<std::optional<std::string>>> VerifyFileIndexes(StorageContext& context, const FileSetEntry& entry,
-                               std::optional<WorkClass> work_class) {
+Task<Result<std::optional<std::string>>> VerifyFileIndexes(StorageContext& context,
+                                                           const FileSetEntry& entry,
+                                                           std::optional<WorkClass> work_class) {
   const SectionFile& file = *entry.file;
   const SectionRange sections{file.sections().begin(), file.sections().end()};
   ValueSegmentReader reader(context, entry.file, ValueSegmentReader::Access::kUnverified,
@@ -77,7 +78,7 @@ Task<Result<std::optional<std::string>>> VerifyFileIndexes(StorageContext& conte
   }
   if (!indexes) {
     CO_ASSIGN_OR_RETURN(indexes, co_await VerifyIndexChunks(context, entry, work_class,
-                                                   /*accepts_damaged_records=*/!checksum));
+                                                            /*accepts_damaged_records=*/!checksum));
     if (indexes) file.set_index_checksum(checksum.emplace(ComputeShortChecksum(*indexes)));
   }
   if (file.index_copy_offset() && (!checksum || checksum != copy_checksum)) {
@@ -94,7 +95,7 @@ uint64_t MakeIndexTag(const SectionFile& file) {
 }
 
 Task<Result<VerifiedIndexes>> VerifyIndexes(StorageContext& context, const FileSet& files,
-                           std::optional<WorkClass> work_class) {
+                                            std::optional<WorkClass> work_class) {
   VerifiedIndexes kept;
   uint64_t kept_bytes = 0;
   const auto verify_file = [&](size_t index) -> Task<Status> {

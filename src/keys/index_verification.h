@@ -22,7 +22,7 @@ using VerifiedIndexes = std::map<FileId, std::string>;
 // Fails if the index of a live section is damaged. Disables a damaged index copy, and sets the
 // index_checksum() of each file. Without a `work_class`, reads are not paced.
 Task<Result<VerifiedIndexes>> VerifyIndexes(StorageContext& context, const FileSet& files,
-                           std::optional<WorkClass> work_class);
+                                            std::optional<WorkClass> work_class);
 
 void ReportIndexCopyDamage(StorageContext& context, const SectionFile& file);
 

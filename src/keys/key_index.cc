@@ -47,7 +47,8 @@ Task<Result<std::unique_ptr<KeyIndex>>> KeyIndex::Open(StorageContext& context, 
 Task<Result<std::unique_ptr<KeySpace>>> KeyIndex::LoadKeys(StorageContext& context,
                                                            KeyIndexSnapshot snapshot) {
   CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
-  CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes, co_await VerifyIndexes(context, snapshot.files, std::nullopt));
+  CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes,
+                      co_await VerifyIndexes(context, snapshot.files, std::nullopt));
   auto space = std::make_unique<KeySpace>(context);
   KeyLoader loader(*space, std::nullopt);
   CO_RETURN_IF_ERROR(co_await loader.Load(std::move(snapshot.files), indexes));
@@ -166,7 +167,9 @@ bool KeyIndex::StartRepairs() {
   return has_damage;
 }
 
-Task<> KeyIndex::AuditLostRecords(LossAudit& audit) { return pinkv::AuditLostRecords(space_, audit); }
+Task<> KeyIndex::AuditLostRecords(LossAudit& audit) {
+  return pinkv::AuditLostRecords(space_, audit);
+}
 
 // ---- Scans
 
@@ -270,7 +273,8 @@ Task<Status> KeyIndex::PrepareImport(ImportId id, KeyIndexSnapshot snapshot) {
   const Semaphore::Permit permit = co_await import_mutex_.Acquire();
   if (IsImportPrepared(id)) co_return Status{};
   // The apply loop may be waiting for this, so it has the highest priority.
-  CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes, co_await VerifyIndexes(context_, snapshot.files, WorkClass::kFlush));
+  CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes,
+                      co_await VerifyIndexes(context_, snapshot.files, WorkClass::kFlush));
   auto loader = std::make_unique<KeyLoader>(space_, WorkClass::kFlush);
   CO_RETURN_IF_ERROR(co_await loader->Load(std::move(snapshot.files), indexes));
   imports_[id] = std::move(loader);
@@ -338,7 +342,8 @@ Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& 
                                const std::function<Task<Status>()>& after_visit,
                                const LostKeyVisitor& visit_lost) {
   CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
-  CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes, co_await VerifyIndexes(context, snapshot.files, WorkClass::kMaintenance));
+  CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes,
+                      co_await VerifyIndexes(context, snapshot.files, WorkClass::kMaintenance));
   const SlotPartition partition =
       co_await PartitionSlots(context.runtime, snapshot.files, kVisitedIndexBytes, kSlotCount);
   KeySpace space(context);

@@ -30,7 +30,8 @@ struct KeyIndexSnapshot {
 enum class ReadScope {
   kThisCopy,
   kAnyCopy,
-  // Like kAnyCopy, but the value may be outdated, so it is never cached. The name matches the digest.
+  // Like kAnyCopy, but the value may be outdated, so it is never cached. The name matches the
+  // digest.
   kName,
   // Like kThisCopy, but accepts a record with a valid checksum from a chunk that has a damaged
   // record or index. Such a record may be outdated, so it is never cached.

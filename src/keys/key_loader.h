@@ -66,7 +66,7 @@ class KeyLoader {
   std::vector<SegmentHandle> segments_;  // Oldest first.
   SlotPartition partition_;
   const VerifiedIndexes* verified_indexes_ = nullptr;  // During Load.
-  std::vector<uint8_t> table_depths_;  // By slot.
+  std::vector<uint8_t> table_depths_;                  // By slot.
 };
 
 }  // namespace pinkv

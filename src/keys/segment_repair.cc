@@ -56,8 +56,8 @@ std::string EncodePaddedRecord(PutRecord record, uint32_t record_size, bool is_l
   return stored;
 }
 
-// The checksum of the record that `stored` was before it was damaged or marked as lost; 0 if that is
-// unknown. A record with a valid checksum is an outdated or a foreign one.
+// The checksum of the record that `stored` was before it was damaged or marked as lost; 0 if that
+// is unknown. A record with a valid checksum is an outdated or a foreign one.
 uint32_t FindOriginalChecksum(std::string_view stored, const SectionFile& file) {
   const Result<PutRecord> record = DecodeStoredRecord(stored, file, 0);
   if (record) return 0;
@@ -79,10 +79,12 @@ std::string EncodePaddedMarker(const PutRecord& remainder, uint32_t record_size,
 
 std::string EncodeRestoredRecord(std::string_view encoded, uint32_t record_size) {
   ByteReader reader(encoded);
-  return EncodePaddedRecord(std::get<PutRecord>(ReadRecord(reader)), record_size, /*is_lost=*/false);
+  return EncodePaddedRecord(std::get<PutRecord>(ReadRecord(reader)), record_size,
+                            /*is_lost=*/false);
 }
 
-// Returns true if no voter and no closed copy of this node has the record of the loss marker `entry`.
+// Returns true if no voter and no closed copy of this node has the record of the loss marker
+// `entry`.
 Task<bool> AuditLostRecord(StorageContext& context, const SectionFile& file, SlotId slot,
                            const IndexEntry& entry, LossAudit& audit) {
   Buffer stored;
@@ -235,7 +237,8 @@ Task<> AuditLostRecords(KeySpace& space, LossAudit& audit) {
             !space.tables().FindEntryAt(section.slot, entry.digest, {handle, entry.file_offset})) {
           continue;
         }
-        const bool is_confirmed = co_await AuditLostRecord(context, *file, section.slot, entry, audit);
+        const bool is_confirmed =
+            co_await AuditLostRecord(context, *file, section.slot, entry, audit);
         audit.AddLoss(section.slot, is_confirmed);
       }
     }

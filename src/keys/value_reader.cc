@@ -94,8 +94,8 @@ Task<Result<PutRecord>> ValueReader::Read(SlotId slot, KeyDigest digest, Buffer&
   if (uses_peers) ++context_.cold_read_count;
 
   Result<PutRecord> record;
-  if (uses_peers && context_.peer_values != nullptr &&
-      context_.peer_values->HasPeers() && hedged_read_count_ < kMaxHedgedReadCount &&
+  if (uses_peers && context_.peer_values != nullptr && context_.peer_values->HasPeers() &&
+      hedged_read_count_ < kMaxHedgedReadCount &&
       DecodeSizeClass(entry->size_class) <= kMaxPeerRecordBytes && NeedsDiskRead(stored)) {
     std::optional<Result<PutRecord>> result = co_await ReadFromAnyDisk(stored, storage);
     if (!result) co_return co_await Read(slot, digest, storage, scope);

@@ -197,7 +197,8 @@ Task<Result<Buffer>> ValueSegmentReader::ReadPaced(uint64_t offset, uint64_t siz
   co_return co_await file_->data_file()->file().Read(offset, size);
 }
 
-Task<Result<Buffer>> ValueSegmentReader::ReadSectionBytes(FileRange range, uint64_t read_ahead_end) {
+Task<Result<Buffer>> ValueSegmentReader::ReadSectionBytes(FileRange range,
+                                                          uint64_t read_ahead_end) {
   const uint64_t size = std::max(range.end, read_ahead_end) - range.begin;
   if (access_ == Access::kUnverified) co_return co_await ReadPaced(range.begin, size);
   if (work_class_) co_await context_.scheduler.Acquire(context_.runtime, *work_class_, size);

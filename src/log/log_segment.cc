@@ -68,11 +68,11 @@ std::optional<Block> CorrectHeaderBlock(char* block, uint64_t seed) {
   return std::nullopt;
 }
 
-// Whether an invalid block has `payload_size` bytes. Its padding must confirm its size field, or its
-// checksum if that field is the damaged part.
+// Whether an invalid block has `payload_size` bytes. Its padding must confirm its size field, or
+// its checksum if that field is the damaged part.
 bool HasPayloadSize(const char* block, uint64_t seed, uint64_t block_index, uint64_t payload_size) {
-  if (payload_size > kBlockPayloadBytes ||
-      std::any_of(block + sizeof(BlockHeader) + payload_size, block + kBlockSize, std::identity())) {
+  if (payload_size > kBlockPayloadBytes || std::any_of(block + sizeof(BlockHeader) + payload_size,
+                                                       block + kBlockSize, std::identity())) {
     return false;
   }
   auto header = LoadFixed<BlockHeader>(block);

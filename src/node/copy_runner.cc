@@ -12,10 +12,10 @@
 #include "node/copy_health.h"
 #include "node/primary_takeover.h"
 #include "node/scrubber.h"
-#include "salvage/closed_record_finder.h"
 #include "node/time_keeping.h"
 #include "replication/load_publisher.h"
 #include "replication/peer_reads.h"
+#include "salvage/closed_record_finder.h"
 
 namespace pinkv {
 namespace {

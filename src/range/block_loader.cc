@@ -6,7 +6,7 @@
 namespace pinkv::range {
 namespace {
 
-constexpr size_t kMaxRecentReadCount = 4;
+constexpr uint64_t kMaxRecentReadBytes = kMiB;
 
 }  // namespace
 
@@ -71,6 +71,10 @@ Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t rea
   };
   size_t first = position.block_index;
   size_t last = first;
+  const uint64_t block_offset = group.file_offset + group.blocks[first].offset;
+  if (FindRecentBytes(*group.file, {block_offset, block_offset + get_size(first, last)})) {
+    read_ahead_bytes = 0;
+  }
   if (direction == Direction::kAscending) {
     while (last < position.extent.last_block && get_size(first, last + 1) <= read_ahead_bytes) {
       ++last;
@@ -103,17 +107,25 @@ Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t rea
   co_return status;
 }
 
-Task<Result<Buffer>> BlockLoader::ReadVerified(SectionFileRef file, FileRange range) {
+std::optional<Buffer> BlockLoader::FindRecentBytes(const SectionFile& file, FileRange range) const {
   for (const VerifiedBytes& read : recent_reads_) {
-    if (read.file == file && range.begin >= read.offset &&
+    if (read.file.get() == &file && range.begin >= read.offset &&
         range.end <= read.offset + read.bytes.size()) {
-      co_return read.bytes.Slice(range.begin - read.offset, range.size());
+      return read.bytes.Slice(range.begin - read.offset, range.size());
     }
   }
+  return std::nullopt;
+}
+
+Task<Result<Buffer>> BlockLoader::ReadVerified(SectionFileRef file, FileRange range) {
+  if (std::optional<Buffer> recent = FindRecentBytes(*file, range)) co_return std::move(*recent);
   const uint64_t offset = file->FindChunk(range.begin).begin;
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file->ReadVerified({offset, range.end}));
-  if (recent_reads_.size() == kMaxRecentReadCount) recent_reads_.erase(recent_reads_.begin());
   recent_reads_.push_back({file, offset, bytes});
+  for (recent_read_bytes_ += bytes.size(); recent_read_bytes_ > kMaxRecentReadBytes;) {
+    recent_read_bytes_ -= recent_reads_.front().bytes.size();
+    recent_reads_.erase(recent_reads_.begin());
+  }
   co_return bytes.Slice(range.begin - offset, range.size());
 }
 

@@ -56,7 +56,7 @@ class BlockLoader final : public BlockSource {
 
   Task<Status> LoadBlocks(const OwnedPosition& position, uint64_t read_ahead_bytes,
                           Direction direction);
-  // Returns at least `range`, from its start.
+  std::optional<Buffer> FindRecentBytes(const SectionFile& file, FileRange range) const;
   Task<Result<Buffer>> ReadVerified(SectionFileRef file, FileRange range);
 
   StorageContext& context_;
@@ -66,6 +66,7 @@ class BlockLoader final : public BlockSource {
   Positions pinned_;
   // A scan often needs another block of the chunks that it has just read.
   std::vector<VerifiedBytes> recent_reads_;
+  uint64_t recent_read_bytes_ = 0;
 };
 
 }  // namespace pinkv::range

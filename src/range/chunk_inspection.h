@@ -11,7 +11,8 @@ namespace pinkv::range {
 
 enum class ChunkDamage {
   kInvisible,   // Every block has a valid checksum, so some are outdated.
-  kAtBoundary,  // Only the block across `boundary` is damaged, so the bytes after it may be outdated.
+  kAtBoundary,  // Only the block across `boundary` is damaged, so the bytes after it may be
+                // outdated.
   kVisible,
 };
 

@@ -65,7 +65,7 @@ class PageReader {
   struct ReadAhead {
     uint64_t offset = 0;
     Buffer bytes;
-    uint64_t failed_end = 0;  // A larger read up to this offset has failed.
+    uint64_t failed_end = 0;       // A larger read up to this offset has failed.
     uint64_t uncorrected_end = 0;  // No flipped bit is searched before this offset.
     std::optional<uint64_t> inspected_chunk_offset;  // That chunk has visible damage.
   };

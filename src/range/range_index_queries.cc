@@ -236,6 +236,8 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
       blocks.UnpinBlocks();
       read_ahead_bytes = std::clamp(2 * read_ahead_bytes, 16 * kKiB, kBackgroundStepBytes);
     }
+    // A seek reads scattered blocks, and ends the sequential reading.
+    if (scanner.NeedsSeek()) read_ahead_bytes = 0;
     if (blocks.has_missing_blocks()) {
       CO_RETURN_IF_ERROR(co_await blocks.LoadMissingBlocks(read_ahead_bytes, direction));
     }

@@ -81,7 +81,8 @@ Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
     const ChunkDamage damage =
         co_await InspectChunk(executor, loaded.indexes, chunk, AlignDown(index.begin, kBlockSize));
     // Without `repair`, as in a salvage, no other copy replaces this one.
-    if (damage == ChunkDamage::kInvisible || (damage == ChunkDamage::kAtBoundary && repair != nullptr)) {
+    if (damage == ChunkDamage::kInvisible ||
+        (damage == ChunkDamage::kAtBoundary && repair != nullptr)) {
       co_return error;
     }
     if (repair != nullptr) repair->ReportDamage(loaded.file->data_file(), error.error());

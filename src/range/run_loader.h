@@ -6,12 +6,13 @@
 
 namespace pinkv::range {
 
-// The inverse of DescribeRuns. Reads only the chunks with indexes. With `repair`, it corrects a flipped bit in an index
-// and reports that file as damaged.
+// The inverse of DescribeRuns. Reads only the chunks with indexes. With `repair`, it corrects a
+// flipped bit in an index and reports that file as damaged.
 Task<Result<std::vector<RunRef>>> LoadRuns(Executor& executor, FileSet files,
                                            RepairSource* repair = nullptr);
 
-// Whether `chunk` has a block, or its section an index, that is unreadable or fails its own checksum.
+// Whether `chunk` has a block, or its section an index, that is unreadable or fails its own
+// checksum.
 Task<bool> HasVisibleDamage(Executor& executor, SectionFileRef file, FileRange chunk);
 
 }  // namespace pinkv::range

@@ -75,7 +75,8 @@ Task<Status> RunMerger::ReadMissingBlocks() {
     const uint64_t size = std::max<uint64_t>(position.info().size,
                                              std::min(kBackgroundStepBytes, end_offset - offset));
     co_await context_.scheduler.Acquire(context_.runtime, work_class_, size);
-    Result<Buffer> bytes = co_await file.ReadVerified({offset, offset + position.info().size}, offset + size);
+    Result<Buffer> bytes =
+        co_await file.ReadVerified({offset, offset + position.info().size}, offset + size);
     if (!bytes) ReportRepairableDamage(context_, file.data_file(), bytes.error());
     CO_ASSIGN_OR_RETURN(input.buffer, std::move(bytes));
     input.buffer_file = &file;

@@ -51,7 +51,9 @@ Task<Result<RepairReply>> ReceiveReply(Runtime& runtime, PeerConnection& connect
   }
 }
 
-bool IsDamage(const Error& error) { return IsMediaError(error) || error.code == ErrorCode::kDataLoss; }
+bool IsDamage(const Error& error) {
+  return IsMediaError(error) || error.code == ErrorCode::kDataLoss;
+}
 
 // True once the operator or the repair delay has given the node up.
 bool IsNodeAbandoned(const ClusterView& view, const std::string& node) {
@@ -100,9 +102,9 @@ Task<Result<std::string>> RepairService::FetchRecord(SlotId slot, KeyDigest dige
   if (reply && !reply->damage) {
     record = std::move(reply->bytes);
   } else {
-    CO_ASSIGN_OR_RETURN(record, co_await ChooseUnverifiedRecord(
-                                    address, std::move(unverified),
-                                    reply ? *reply->damage : reply.error()));
+    CO_ASSIGN_OR_RETURN(record,
+                        co_await ChooseUnverifiedRecord(address, std::move(unverified),
+                                                        reply ? *reply->damage : reply.error()));
   }
   CO_RETURN_IF_ERROR(CheckRunning());
   CO_RETURN_IF_ERROR(CheckRecord(record, address, context_->store.context().hasher));
@@ -123,7 +125,8 @@ Task<Result<std::string>> RepairService::ChooseUnverifiedRecord(RecordAddress ad
     if (!local && !IsDamage(local.error())) co_return local;
     if (!IsUnreadableEverywhere(error)) co_return std::unexpected(error);
     if (unverified.size() != 1) {
-      co_return std::unexpected(!local && local.error().code == ErrorCode::kIo ? local.error() : error);
+      co_return std::unexpected(!local && local.error().code == ErrorCode::kIo ? local.error()
+                                                                               : error);
     }
     chosen = unverified.begin();
   }
@@ -158,7 +161,8 @@ Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
 Task<Result<Buffer>> RepairService::FetchBatches(LogAddress address, uint64_t max_bytes) {
   CO_RETURN_IF_ERROR(CheckRunning());
   std::vector<std::string> unverified;
-  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(BatchRequest{address, max_bytes}, unverified));
+  CO_ASSIGN_OR_RETURN(RepairReply reply,
+                      co_await AskPeers(BatchRequest{address, max_bytes}, unverified));
   if (reply.damage) co_return std::unexpected(std::move(*reply.damage));
   std::string_view bytes = reply.bytes;
   if (const Result<Batch> first = ReadBatch(bytes); !first || first->address != address) {
@@ -175,11 +179,11 @@ Task<Status> RepairService::CheckLossesAreConfirmed(SlotSet slots) {
   if (!absent_node) absent_node = FindAbsentNode();
   slots = slots & (absent_node ? audit.slots : audit.unconfirmed_slots);
   if (slots.empty()) co_return {};
-  co_return MakeError(
-      ErrorCode::kUnavailable,
-      "slots {} have data that is marked as lost, but {} may have it; wait for that copy, drain its "
-      "node, or delete the keys",
-      slots.ToString(), absent_node.value_or("another copy"));
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "slots {} have data that is marked as lost, but {} may have it; wait for "
+                      "that copy, drain its "
+                      "node, or delete the keys",
+                      slots.ToString(), absent_node.value_or("another copy"));
 }
 
 std::optional<std::string> RepairService::FindAbsentNode() const {
@@ -220,7 +224,8 @@ std::vector<Member> RepairService::ListPeers() const {
   return peers;
 }
 
-Task<Result<RepairReply>> RepairService::AskPeers(Subject subject, std::vector<std::string>& unverified) {
+Task<Result<RepairReply>> RepairService::AskPeers(Subject subject,
+                                                  std::vector<std::string>& unverified) {
   const Store& store = context_->store;
   const RepairRequest request{TruncateHistory(store.log().history(), store.applied().address),
                               std::move(subject)};
@@ -324,7 +329,8 @@ Task<Result<RepairReply>> RepairService::Answer(RepairRequest request) {
   if (record != nullptr) {
     CO_ASSIGN_OR_RETURN(reply, co_await AnswerRecordRequest(*record));
   } else if (members != nullptr) {
-    CO_ASSIGN_OR_RETURN(reply, co_await AnswerMemberRequest(members->interval, request.history.end));
+    CO_ASSIGN_OR_RETURN(reply,
+                        co_await AnswerMemberRequest(members->interval, request.history.end));
   } else {
     const auto [address, max_bytes] = std::get<BatchRequest>(request.subject);
     CO_ASSIGN_OR_RETURN(const Buffer batches, co_await store_->ReadBatches(address, max_bytes));
@@ -354,8 +360,8 @@ Task<Result<RepairReply>> RepairService::AnswerRecordRequest(RecordAddress addre
 Task<Result<RepairReply>> RepairService::AnswerMemberRequest(MemberInterval interval,
                                                              LogAddress minimum_address) {
   RepairReply reply;
-  CO_ASSIGN_OR_RETURN(reply.members, co_await store_->ReadMembers(
-                                         interval, minimum_address, range::BlockCheck::kChunk));
+  CO_ASSIGN_OR_RETURN(reply.members, co_await store_->ReadMembers(interval, minimum_address,
+                                                                  range::BlockCheck::kChunk));
   if (reply.members.page.damage && IsMediaError(*reply.members.page.damage)) {
     CO_ASSIGN_OR_RETURN(VersionedPage unverified,
                         co_await store_->ReadMembers(reply.members.page.interval, minimum_address,

@@ -49,15 +49,18 @@ class RepairService final : public RepairSource {
   // Returns the first reply with data, or else the damage that all voters have reported.
   // Appends the `bytes` of the replies with damage to `unverified`.
   Task<Result<RepairReply>> AskPeers(Subject subject, std::vector<std::string>& unverified);
-  // Chooses among the `unverified` records and this copy's, after all peers have failed with `error`.
+  // Chooses among the `unverified` records and this copy's, after all peers have failed with
+  // `error`.
   Task<Result<std::string>> ChooseUnverifiedRecord(RecordAddress address,
-                                                   std::vector<std::string> unverified, Error error);
+                                                   std::vector<std::string> unverified,
+                                                   Error error);
   Result<RepairReply> MakeSoleVoterReply(const Subject& subject) const;
   Task<Result<RepairReply>> AskPeer(Member peer, const RepairRequest& request);
   Task<> ServeConnection(std::unique_ptr<PeerConnection> connection);
   Task<Result<RepairReply>> Answer(RepairRequest request);
   Task<Result<RepairReply>> AnswerRecordRequest(RecordAddress address);
-  Task<Result<RepairReply>> AnswerMemberRequest(MemberInterval interval, LogAddress minimum_address);
+  Task<Result<RepairReply>> AnswerMemberRequest(MemberInterval interval,
+                                                LogAddress minimum_address);
   Task<> DriveRepairs();
   Task<> AuditLosses();
 

@@ -61,7 +61,8 @@ std::optional<Section> SectionList::FindSection(SlotId slot) const {
 SectionIterator SectionList::FindSectionAt(uint64_t offset) const {
   if (offset >= data_end()) return end_;
   SectionIterator section = *std::prev(std::ranges::upper_bound(
-      samples_, offset, {}, [](const SectionIterator& sample) -> uint64_t { return sample->offset; }));
+      samples_, offset, {},
+      [](const SectionIterator& sample) -> uint64_t { return sample->offset; }));
   while (section->offset + section->size <= offset) ++section;
   return section;
 }

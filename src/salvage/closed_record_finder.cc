@@ -55,7 +55,8 @@ class Search {
       if (!HasLostRecord(section.slot, std::nullopt)) continue;
       if (!co_await reader.ReadIndex(section, entries)) continue;
       for (const IndexEntry& entry : entries) {
-        if (entry.kind != IndexEntryKind::kPut || !HasLostRecord(section.slot, entry.digest)) continue;
+        if (entry.kind != IndexEntryKind::kPut || !HasLostRecord(section.slot, entry.digest))
+          continue;
         Buffer storage;
         const Result<PutRecord> record =
             co_await ReadUnverifiedRecordAt(file, entry.file_offset, entry.record_size, storage);

@@ -116,8 +116,8 @@ Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, const KeyNameCach
   if (!name) {
     candidate.needs_disk_read = true;
     const LogAddress applied_address = core.applied.address;
-    const auto stored = co_await core.keys->Read(candidate.slot, candidate.digest, storage,
-                                                 ReadScope::kName);
+    const auto stored =
+        co_await core.keys->Read(candidate.slot, candidate.digest, storage, ReadScope::kName);
     // A scan locks no key, so one may be deleted, and then recreated, while its read waits.
     if (!stored && stored.error().code == ErrorCode::kNotFound &&
         (!core.IsReadable() || core.has_partial_batch || core.applied.address != applied_address)) {

@@ -21,7 +21,8 @@ Task<Result<std::optional<std::string>>> ManifestPublisher::ReadContent() {
   LogWarning("restoring the manifest from its duplicate: {}", stored.error());
   // On a full disk the damaged file stays, and is recovered again at the next start.
   const Status status = co_await file_.Write(*content);
-  if (!status && status.error().code != ErrorCode::kNoSpace) co_return std::unexpected(status.error());
+  if (!status && status.error().code != ErrorCode::kNoSpace)
+    co_return std::unexpected(status.error());
   co_return content;
 }
 

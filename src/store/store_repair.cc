@@ -143,7 +143,8 @@ Status StoreRepair::CheckSameLog(const EpochHistory& history) const {
 }
 
 Task<Result<VersionedPage>> StoreRepair::ReadMembers(MemberInterval interval,
-                                                     LogAddress minimum_address, range::BlockCheck check) {
+                                                     LogAddress minimum_address,
+                                                     range::BlockCheck check) {
   CO_RETURN_IF_ERROR(co_await WaitUntilApplied(minimum_address));
   const ActivityCount::Guard guard = store_.readers_.AddOperation();
   const LogAddress address = core_.applied.address;

@@ -54,7 +54,7 @@ class StoreRepair {
   // Waits until address.first is applied. Fails with kNotFound unless this copy can tell that it
   // has exactly that record, and with a media error or kDataLoss if it cannot read it.
   Task<Result<std::string>> ReadRecord(RecordAddress address,
- ReadScope scope = ReadScope::kThisCopy);
+                                       ReadScope scope = ReadScope::kThisCopy);
 
   // Returns about `max_bytes` of items, none of them larger.
   Task<Result<CachePage>> ReadCachePage(ValueCache::ScanCursor& cursor, size_t max_bytes);
@@ -68,7 +68,7 @@ class StoreRepair {
 
   // Waits until `minimum_address` is applied.
   Task<Result<VersionedPage>> ReadMembers(MemberInterval interval, LogAddress minimum_address,
- range::BlockCheck check);
+                                          range::BlockCheck check);
   // Brings another copy's page to the address that is applied when the task ends.
   Task<Result<MemberPage>> AdvancePage(VersionedPage versioned);
   // Applied batches only. Unlike Store::ReadBatches, an error does not stop the copy.

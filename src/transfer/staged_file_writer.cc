@@ -19,8 +19,7 @@ StagedFileWriter::StagedFileWriter(WritePipeline& pipeline, FileRef file, uint64
       write_finished_(pipeline.files.runtime()),
       writes_(pipeline.files.runtime()) {
   // The sizes come from the network, and only this much is worth reserving before bytes arrive.
-  if (HasIndexes())
-    indexes_.reserve(std::min(CountIndexBytes(directory_.sections), 8 * kMiB));
+  if (HasIndexes()) indexes_.reserve(std::min(CountIndexBytes(directory_.sections), 8 * kMiB));
 }
 
 Task<Result<std::unique_ptr<StagedFileWriter>>> StagedFileWriter::Create(

@@ -138,7 +138,8 @@ TEST(LostWriteScenario, DifferentDamageInOneChunkLosesNothing) {
   // Each of three records is intact on one copy only.
   for (int copy_index = 0; copy_index < 3; ++copy_index) {
     for (int index = 0; index < 3; ++index) {
-      if (index != copy_index) DamageText(*voters[copy_index], ".values", scenario.MakeValue(1, index));
+      if (index != copy_index)
+        DamageText(*voters[copy_index], ".values", scenario.MakeValue(1, index));
     }
   }
   for (SimulatedNode* voter : voters) scenario.ExpectVersion(*voter, 1, /*is_hash=*/false);

@@ -232,7 +232,8 @@ TEST(SoleVoterScenario, RetainedCopyRestoresOnlyTheSameVersionOfALostValue) {
   ASSERT_GT(scenario.GetProbeCount("repair.record_lost"), 1);
   ASSERT_EQ(CountDirectories(lagging, ".retained"), 1);
   scenario.ExpectData(/*lost_index=*/8);
-  EXPECT_THAT(scenario.CallPrimary({"GET", DamageScenario::MakeKeyName(8)}), HasSubstr("data loss"));
+  EXPECT_THAT(scenario.CallPrimary({"GET", DamageScenario::MakeKeyName(8)}),
+              HasSubstr("data loss"));
 }
 
 TEST(SoleVoterScenario, RecoverShardFinishesDespiteADamagedValue) {

@@ -178,7 +178,8 @@ TEST(SalvageScenario, RecoverShardUsesADamagedCopyAndKeepsTheOthers) {
   SalvageScenario scenario("three damaged copies");
   for (SimulatedNode& node : scenario.nodes()) {
     // The checksum and the content. Either would identify the duplicate.
-    for (const uint64_t offset : {8, 30}) node.FlipBit(ListFiles(node, "/manifest").at(0), offset, 0);
+    for (const uint64_t offset : {8, 30})
+      node.FlipBit(ListFiles(node, "/manifest").at(0), offset, 0);
     scenario.DamageValue(node, 7);
   }
   scenario.Recover("its damaged copy on");

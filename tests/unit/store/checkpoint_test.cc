@@ -132,8 +132,12 @@ TEST_F(CheckpointTest, DamagedOrMissingFileIsCorruption) {
   const DiskSnapshot intact = disk.TakeSnapshot();
   const std::map<std::string, std::function<void(const std::string&)>> damages = {
       {"removed", [&](const std::string& path) { RunOrDie(disk.Remove(path)); }},
-      {"flipped bit",
-       [&](const std::string& path) { disk.FlipBit(path, disk.GetUsedBytes(path) - 1); }},
+      {"flipped bits",
+       [&](const std::string& path) {
+         disk.FlipBit(path, disk.GetUsedBytes(path) - 1);
+         // Its checksum would identify the duplicate.
+         if (path == GetManifestPath()) disk.FlipBit(path, 8);
+       }},
       {"short write", [&](const std::string& path) {
          RunOrDie(RunOrDie(disk.OpenFile(path, OpenMode::kExisting))->Truncate(0));
        }}};
