@@ -47,6 +47,12 @@ struct MemberPage {
   std::optional<Error> damage;
 };
 
+// The members of an interval that a copy with damage in it can still prove.
+struct PartialPage {
+  MemberPage page;
+  std::optional<int64_t> member_count;  // Of all members of the interval, if that is known.
+};
+
 // One version of a key that is marked as lost.
 struct LostRecord {
   SlotId slot;

@@ -1,6 +1,7 @@
 #include "range/page_reader.h"
 
 #include "range/bit_correction.h"
+#include "range/bloom_filter.h"
 #include "range/run_loader.h"
 
 namespace pinkv::range {
@@ -59,6 +60,7 @@ Task<LayerPage> PageReader::Read(const Slices& slices, MemberInterval interval) 
       if (!page.interval.Contains(*block.end)) break;
     }
   }
+  if (check_ == BlockCheck::kPartial) return ReadIntactBlocks(std::move(page), std::move(blocks));
   return ReadBlocks(std::move(page), std::move(blocks));
 }
 
@@ -86,6 +88,45 @@ Task<LayerPage> PageReader::ReadBlocks(LayerPage page, std::vector<PageBlock> bl
     for (; index < view.count(); ++index) AddEntry(page, view.GetEntry(index));
   }
   if (interval.end) page.entries.erase(page.entries.lower_bound(*interval.end), page.entries.end());
+  co_return page;
+}
+
+bool PageReader::PageBlock::MayContain(std::string_view key) const {
+  if (key < group->GetSeparator(block_index) || (end && key >= *end)) return false;
+  return extent.ordering == Ordering::kByScore ||
+         range::MayContain(group->filter, ComputeFilterHash(extent.collection, key));
+}
+
+Task<LayerPage> PageReader::ReadIntactBlocks(LayerPage page, std::vector<PageBlock> blocks) {
+  const MemberInterval& interval = page.interval;
+  if (interval.end) page.entries.erase(page.entries.lower_bound(*interval.end), page.entries.end());
+  int64_t weight = 0;
+  for (const auto& [key, sum] : page.entries) weight += sum.weight;
+  bool is_weight_exact = true;
+  std::vector<const PageBlock*> skipped;
+  for (const PageBlock& block : blocks) {
+    const std::string_view separator = block.group->GetSeparator(block.block_index);
+    if (interval.end && separator >= *interval.end) continue;
+    const Result<std::string> bytes = co_await ReadBlock(block);
+    if (!bytes) {
+      skipped.push_back(&block);
+      weight += block.group->blocks[block.block_index].weights.total;
+      is_weight_exact &= separator >= interval.begin &&
+                         (!interval.end || (block.end && *block.end <= *interval.end));
+      continue;
+    }
+    const Block view(*bytes);
+    for (size_t index = view.FindLowerBound(interval.begin); index < view.count(); ++index) {
+      const Entry entry = view.GetEntry(index);
+      if (!interval.Contains(entry.key)) break;
+      weight += entry.weight;
+      const auto may_override = [&](const PageBlock* newer) {
+        return newer->MayContain(entry.key);
+      };
+      if (std::ranges::none_of(skipped, may_override)) AddEntry(page, entry);
+    }
+  }
+  if (is_weight_exact) page.total_weight = weight;
   co_return page;
 }
 

@@ -36,6 +36,8 @@ struct LayerPage {
   int64_t weight_before = 0;  // Of the runs' keys below the interval.
   // If set, the other results are empty and a block that covers `interval` cannot be read.
   std::optional<Error> damage;
+  // For BlockCheck::kPartial: the weight of all keys, unless a skipped block exceeds the interval.
+  std::optional<int64_t> total_weight;
 };
 
 enum class BlockCheck {
@@ -43,6 +45,9 @@ enum class BlockCheck {
   // Also accepts a block with a valid checksum, or with one flipped bit, from a chunk with visible
   // damage. It may be outdated, so this is the last resort.
   kBlockOnly,
+  // Like kBlockOnly, but skips a damaged block, and each older entry that it may override. Only
+  // the newest entry of a key is then meaningful, not its weight.
+  kPartial,
 };
 
 class PageReader {
@@ -56,6 +61,8 @@ class PageReader {
 
  private:
   struct PageBlock {
+    bool MayContain(std::string_view key) const;
+
     std::shared_ptr<const BlockGroup> group;
     Extent extent;
     size_t block_index = 0;
@@ -72,6 +79,7 @@ class PageReader {
 
   // `blocks` are ordered from the newest run to the oldest. `page` has the memtables' entries.
   Task<LayerPage> ReadBlocks(LayerPage page, std::vector<PageBlock> blocks);
+  Task<LayerPage> ReadIntactBlocks(LayerPage page, std::vector<PageBlock> blocks);
   Task<Result<std::string>> ReadBlock(const PageBlock& block);
   // Reads the bytes of a block whose chunk has a wrong checksum or is unreadable.
   Task<Result<std::string>> ReadFromDamagedChunk(const PageBlock& block, ReadAhead& buffer);

@@ -28,12 +28,28 @@ Task<MemberPage> RunRepair::ReadMembers(MemberInterval interval, BlockCheck chec
     co_return MemberPage{.interval = std::move(interval), .damage = status.error()};
   }
   PageReader reader(context_, check);
+  co_return co_await ExtractMembers(ReadAllLayers(reader, interval));
+}
+
+Task<PartialPage> RunRepair::ReadPartialMembers(MemberInterval interval) {
+  if (!lost_.LimitToReadablePrefix(interval))
+    co_return PartialPage{.page = {.interval = std::move(interval)}};
+  PageReader reader(context_, BlockCheck::kPartial);
+  LayerPage page = co_await ReadAllLayers(reader, interval);
+  PartialPage partial{{.interval = std::move(page.interval)}, page.total_weight};
+  for (auto& [key, sum] : page.entries) {
+    if (!sum.is_removal) partial.page.members.emplace(key, std::move(sum.value));
+  }
+  co_return partial;
+}
+
+Task<LayerPage> RunRepair::ReadAllLayers(PageReader& reader, const MemberInterval& interval) {
   std::optional<Task<LayerPage>> read;
   hooks_.visit_memtables(GetKeySpace(interval), [&](Slices& slices) {
     runs_.AppendSlices(GetKeySpace(interval), slices);
     read.emplace(reader.Read(slices, interval));
   });
-  co_return co_await ExtractMembers(std::move(*read));
+  return std::move(*read);
 }
 
 Task<> RunRepair::AuditLostRanges(LossAudit& audit) {

@@ -33,10 +33,13 @@ class RunRepair {
   bool StartRepairs();
   // The committed members in a prefix of `interval`, as of the call.
   Task<MemberPage> ReadMembers(MemberInterval interval, BlockCheck check);
+  Task<PartialPage> ReadPartialMembers(MemberInterval interval);
   // Counts the lost intervals of live collections. If another copy can read one, it is repaired.
   Task<> AuditLostRanges(LossAudit& audit);
 
  private:
+  // Uses the layers only during the call.
+  Task<LayerPage> ReadAllLayers(PageReader& reader, const MemberInterval& interval);
   Task<> RepairFiles();
   SectionFileRef FindDamagedFile(bool must_be_due) const;
   // Sets `slot` to the one that it was working on.

@@ -26,11 +26,15 @@ struct RepairRequest {
   std::variant<RecordAddress, MemberRequest, BatchRequest> subject;
 };
 
+// What a copy knows about an interval with damage: all members, from blocks that may be outdated,
+// or some of them.
+using UnverifiedPage = std::variant<VersionedPage, VersionedPartialPage>;
+
 struct RepairReply {
   // Set if the copy has the data but cannot read it. For members, up to the end of their interval.
   std::optional<Error> damage;
-  // The record or the batches. With `damage`: empty, or the record or an encoded VersionedPage from
-  // a damaged chunk, which may be outdated.
+  // The record or the batches. With `damage`: empty, or the record or an encoded UnverifiedPage
+  // from a damaged chunk, which may be outdated.
   std::string bytes;
   VersionedPage members;
 };

@@ -139,23 +139,40 @@ Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
   std::vector<std::string> unverified;
   CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(MemberRequest{interval}, unverified));
   if (!reply.damage) unverified.clear();
-  if (!unverified.empty()) {
-    Result<VersionedPage> page = Decode<VersionedPage>(unverified.front());
+  std::vector<VersionedPartialPage> partial_pages;
+  for (const std::string& encoded : unverified) {
+    Result<UnverifiedPage> page = Decode<UnverifiedPage>(encoded);
     if (!page) co_return MakeError(ErrorCode::kUnavailable, "another copy sent a malformed page");
-    reply = {.members = std::move(*page)};
+    if (auto* complete = std::get_if<VersionedPage>(&*page)) {
+      reply = {.members = std::move(*complete)};
+    } else {
+      partial_pages.push_back(std::get<VersionedPartialPage>(std::move(*page)));
+    }
   }
   CO_RETURN_IF_ERROR(CheckPrefix(reply.members.page.interval, interval));
   reply.members.page.damage = std::move(reply.damage);
-  if (reply.members.page.damage) co_return std::move(reply.members.page);
-  // The timeout covers only the wait, because its result arrives a turn later.
-  const auto wait_for_page = [&]() -> Task<Status> {
+  if (!reply.members.page.damage) {
+    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(reply.members.address));
+    co_return co_await store_->AdvancePage(std::move(reply.members));
+  }
+  for (VersionedPartialPage& other : partial_pages) {
+    CO_RETURN_IF_ERROR(CheckPrefix(other.partial.page.interval, interval));
+    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(other.address));
+    CO_ASSIGN_OR_RETURN(auto page, co_await store_->CompletePage(std::move(other)));
+    if (page) co_return std::move(*page);
+  }
+  co_return std::move(reply.members.page);
+}
+
+Task<Status> RepairService::WaitUntilApplied(LogAddress address) {
+  CO_RETURN_IF_ERROR(CheckRunning());
+  const auto wait_for_address = [&]() -> Task<Status> {
     Store& store = context_->store;
-    if (store.applied().address < reply.members.address) replicator_->FlushFeeds();
-    while (store.applied().address < reply.members.address) co_await store.progress().Wait();
+    if (store.applied().address < address) replicator_->FlushFeeds();
+    while (store.applied().address < address) co_await store.progress().Wait();
     co_return {};
   };
-  CO_RETURN_IF_ERROR(co_await WithTimeout(runtime_, kApplyTimeout, wait_for_page()));
-  co_return co_await store_->AdvancePage(std::move(reply.members));
+  co_return co_await WithTimeout(runtime_, kApplyTimeout, wait_for_address());
 }
 
 Task<Result<Buffer>> RepairService::FetchBatches(LogAddress address, uint64_t max_bytes) {
@@ -368,8 +385,12 @@ Task<Result<RepairReply>> RepairService::AnswerMemberRequest(MemberInterval inte
                                                      range::BlockCheck::kBlockOnly));
     if (unverified.page.damage) {
       reply.members = std::move(unverified);
+      CO_ASSIGN_OR_RETURN(
+          const UnverifiedPage partial,
+          co_await store_->ReadPartialMembers(reply.members.page.interval, minimum_address));
+      reply.bytes = Encode(partial);
     } else {
-      reply.bytes = Encode(unverified);
+      reply.bytes = Encode(UnverifiedPage(unverified));
       reply.members.page.interval = std::move(unverified.page.interval);
     }
   }

@@ -54,6 +54,8 @@ class RepairService final : public RepairSource {
   Task<Result<std::string>> ChooseUnverifiedRecord(RecordAddress address,
                                                    std::vector<std::string> unverified,
                                                    Error error);
+  // Fails unless `address` is applied soon.
+  Task<Status> WaitUntilApplied(LogAddress address);
   Result<RepairReply> MakeSoleVoterReply(const Subject& subject) const;
   Task<Result<RepairReply>> AskPeer(Member peer, const RepairRequest& request);
   Task<> ServeConnection(std::unique_ptr<PeerConnection> connection);

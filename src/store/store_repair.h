@@ -27,6 +27,11 @@ struct VersionedPage {
   LogAddress address;  // The page shows the state at this applied address.
 };
 
+struct VersionedPartialPage {
+  PartialPage partial;
+  LogAddress address;
+};
+
 // Part of a value cache.
 struct CachePage {
   struct Item {
@@ -71,6 +76,11 @@ class StoreRepair {
                                           range::BlockCheck check);
   // Brings another copy's page to the address that is applied when the task ends.
   Task<Result<MemberPage>> AdvancePage(VersionedPage versioned);
+  Task<Result<VersionedPartialPage>> ReadPartialMembers(MemberInterval interval,
+                                                        LogAddress minimum_address);
+  // Unites another copy's page with this copy's members, at the address that is applied when the
+  // task ends. Returns nullopt unless their number proves that none is missing.
+  Task<Result<std::optional<MemberPage>>> CompletePage(VersionedPartialPage other);
   // Applied batches only. Unlike Store::ReadBatches, an error does not stop the copy.
   Task<Result<Buffer>> ReadBatches(LogAddress address, uint64_t max_bytes);
 
@@ -88,6 +98,8 @@ class StoreRepair {
  private:
   // Also waits for the end of a partial batch.
   Task<Status> WaitUntilApplied(LogAddress address);
+  // Brings `versioned` to the address that is applied when the task ends.
+  Task<Status> AdvancePartialPage(VersionedPartialPage& versioned);
   Task<Status> MoveCutToNewSegment();
 
   Store& store_;

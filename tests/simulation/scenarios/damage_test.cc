@@ -198,6 +198,33 @@ TEST(DamageScenario, TwoDamagedCopiesRestoreALostThird) {
   }
 }
 
+TEST(DamageScenario, OverlappingDamageInRunsOfDifferentAgeLosesNothing) {
+  // Either copy may be the first to repair its run.
+  for (const size_t old_run_index : {0, 1}) {
+    DamageScenario scenario(fmt::format("overlap {}", old_run_index), DataKind::kHash);
+    const std::string key = scenario.MakeItemKey(0);
+    scenario.CallPrimary({"HSET", key, "new", MakeItem(kItemCount), "9000", "replaced"});
+    scenario.CallPrimary({"HDEL", key, "9001"});
+    const std::string digest = scenario.Verify().copies.front().digest;
+    scenario.Restart();
+    const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+    scenario.InjectFault(FaultKind::kCrash, *nodes[2], 1h);
+    scenario.RunFor(10s);
+    scenario.DamageItem(*nodes[old_run_index], 9'000);
+    scenario.DamageItem(*nodes[1 - old_run_index], kItemCount);
+    EXPECT_EQ(scenario.CallPrimary({"HGET", key, "9000"}), Quote("replaced"));
+    EXPECT_EQ(scenario.CallPrimary({"HGET", key, "9001"}), "null");
+    scenario.RunAdminCommand({"drain-node", nodes[2]->name()});
+    scenario.WaitUntil("a new copy has replaced the lost one", [&] {
+      return !scenario.GetShard(scenario.GetOwner()).HasVoterOn(nodes[2]->name()) &&
+             scenario.IsHealthy();
+    });
+    scenario.Verify();
+    EXPECT_EQ(scenario.Verify().copies.front().digest, digest);
+    EXPECT_EQ(scenario.GetProbeCount("repair.range_lost"), 0);
+  }
+}
+
 TEST(DamageScenario, ConditionEndsAlthoughAnImportKeepsTheRepairedFile) {
   DamageScenario scenario("damaged import", DataKind::kStrings);
   scenario.RequestMigration();
