@@ -17,7 +17,7 @@ loads, compactions, merges and repairs skipped the chunk checksums, which alone 
 3. A checkpoint stores the checksum of a value segment's indexes in the file's tag, which was unused. A load compares it, so a damaged
    record beside an index closes no copy. A file without that tag is verified by its chunks once.
 4. A range index in a wrong chunk is accepted only if a damaged block explains the checksum, and a lost write of the index's first 4 KiB
-   could not have damaged that block. Otherwise the copy is replaced.
+   could not have damaged that block, or correcting one of its bytes restores the chunk. Otherwise the copy is replaced.
 
 **Rejected.** Seeded checksums need a new file version and a rewrite of all data; they were not built or measured. Verifying each chunk
 only once misses a later misdirected write. A checksum of the index copy in the footer's padding does not always fit, and cannot be added
@@ -25,12 +25,13 @@ to an old file.
 
 **Failed attempts.** Reading every index twice, and a chunk for each block of a scan, broke the read limits of four tests. A load now keeps
 up to 16 MiB of verified indexes, and a query its last 1 MiB of chunks, and a seek resets its read-ahead. SCAN needs only names, which their digests verify, so it reads no chunks.
+Step 4 first corrected only one bit, and closed a copy in simulator seed 294.
 
 **Test.** `LostWriteScenario.*`.
 
 **Cost.** Not timed. A cold read grows from about 4 KiB to its chunk: the slot's section, up to 64 KiB. A section takes 9 bytes of memory
 instead of 5. A restart reads indexes beyond 16 MiB twice, and the first one after an upgrade reads up to 64 KiB per section, which for
-small sections is all value data. A repair fetches all live data of a chunk. Several wrong bits in the range block that ends within an
+small sections is all value data. A repair fetches all live data of a chunk. Several wrong bytes in the range block that ends within an
 index's first 4 KiB replace a copy that restarts before the scrubber finds them.
 
 **Limits.** Outdated data can still pass if its chunk also has a record or block with a wrong checksum, as a partly outdated one does, and

@@ -9,20 +9,30 @@ namespace {
 
 constexpr size_t kCorrectedBytesPerStep = 32;
 
-}  // namespace
-
-Task<bool> CorrectFlippedBit(Executor& executor, std::span<char> bytes,
-                             std::function<bool()> is_intact) {
+Task<bool> CorrectByte(Executor& executor, std::span<char> bytes, bool is_single_bit,
+                       std::function<bool()> is_intact) {
   for (size_t index = 0; index < bytes.size(); ++index) {
-    if (index % kCorrectedBytesPerStep == 0) co_await executor.Yield();
+    if (!is_single_bit || index % kCorrectedBytesPerStep == 0) co_await executor.Yield();
     const char stored = bytes[index];
-    for (int bit = 0; bit < 8; ++bit) {
-      bytes[index] = static_cast<char>(stored ^ (1 << bit));
+    for (int mask = 1; mask <= UINT8_MAX; mask += is_single_bit ? mask : 1) {
+      bytes[index] = static_cast<char>(stored ^ mask);
       if (is_intact()) co_return true;
     }
     bytes[index] = stored;
   }
   co_return false;
+}
+
+}  // namespace
+
+Task<bool> CorrectFlippedBit(Executor& executor, std::span<char> bytes,
+                             std::function<bool()> is_intact) {
+  return CorrectByte(executor, bytes, /*is_single_bit=*/true, std::move(is_intact));
+}
+
+Task<bool> CorrectWrongByte(Executor& executor, std::span<char> bytes,
+                            std::function<bool()> is_intact) {
+  return CorrectByte(executor, bytes, /*is_single_bit=*/false, std::move(is_intact));
 }
 
 Task<Result<std::string>> ReadCorrectedBytes(Executor& executor, SectionFileRef file,

@@ -16,6 +16,9 @@ inline constexpr size_t kMaxCorrectedBlockBytes = 2 * kTargetBlockBytes;
 // Returns true, with one bit of `bytes` inverted, if that satisfies `is_intact`.
 Task<bool> CorrectFlippedBit(Executor& executor, std::span<char> bytes,
                              std::function<bool()> is_intact);
+// The same for any value of one byte, which takes 32 times as long.
+Task<bool> CorrectWrongByte(Executor& executor, std::span<char> bytes,
+                            std::function<bool()> is_intact);
 
 // The bytes [begin, end) of `section`. Fails with kCorruption unless each chunk that they overlap
 // is intact, or has one flipped bit within them.

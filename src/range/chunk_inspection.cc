@@ -52,7 +52,7 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
       co_return ChunkDamage::kVisible;
     }
     if (stored.size() <= kMaxCorrectedBlockBytes &&
-        co_await CorrectFlippedBit(executor, {stored.data(), stored.size()}, is_intact) &&
+        co_await CorrectWrongByte(executor, {stored.data(), stored.size()}, is_intact) &&
         file.CountIntactBytes(chunk.begin, bytes->view().substr(chunk.begin - begin)) > 0) {
       co_return ChunkDamage::kVisible;
     }
