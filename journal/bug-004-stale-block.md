@@ -24,7 +24,7 @@ only once misses a later misdirected write. A checksum of the index copy in the 
 to an old file.
 
 **Failed attempts.** Reading every index twice, and a chunk for each block of a scan, broke the read limits of four tests. A load now keeps
-up to 16 MiB of verified indexes, and a query its last 1 MiB of chunks, and a seek resets its read-ahead. SCAN needs only names, which their digests verify, so it reads no chunks.
+up to 16 MiB of verified indexes, and a query its last 2 MiB of chunks, and a seek resets its read-ahead and skips blocks that start at the probed key. SCAN needs only names, which their digests verify, so it reads no chunks.
 Step 4 first corrected only one bit, and closed a copy in simulator seed 294.
 
 **Test.** `LostWriteScenario.*`.

@@ -6,7 +6,7 @@
 namespace pinkv::range {
 namespace {
 
-constexpr uint64_t kMaxRecentReadBytes = kMiB;
+constexpr uint64_t kMaxRecentReadBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -118,15 +118,22 @@ std::optional<Buffer> BlockLoader::FindRecentBytes(const SectionFile& file, File
 }
 
 Task<Result<Buffer>> BlockLoader::ReadVerified(SectionFileRef file, FileRange range) {
-  if (std::optional<Buffer> recent = FindRecentBytes(*file, range)) co_return std::move(*recent);
-  const uint64_t offset = file->FindChunk(range.begin).begin;
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file->ReadVerified({offset, range.end}));
-  recent_reads_.push_back({file, offset, bytes});
-  for (recent_read_bytes_ += bytes.size(); recent_read_bytes_ > kMaxRecentReadBytes;) {
-    recent_read_bytes_ -= recent_reads_.front().bytes.size();
-    recent_reads_.erase(recent_reads_.begin());
+  const Buffer result = Buffer::Allocate(range.size());
+  for (uint64_t offset = range.begin; offset < range.end;) {
+    const FileRange chunk = file->FindChunk(offset);
+    std::optional<Buffer> bytes = FindRecentBytes(*file, chunk);
+    if (!bytes) {
+      CO_ASSIGN_OR_RETURN(bytes, co_await file->ReadVerified({chunk.begin, range.end}));
+      recent_reads_.push_back({file, chunk.begin, *bytes});
+      for (recent_read_bytes_ += bytes->size(); recent_read_bytes_ > kMaxRecentReadBytes;) {
+        recent_read_bytes_ -= recent_reads_.front().bytes.size();
+        recent_reads_.erase(recent_reads_.begin());
+      }
+    }
+    offset += bytes->view().copy(result.data() + (offset - range.begin), range.end - offset,
+                                 offset - chunk.begin);
   }
-  co_return bytes.Slice(range.begin - offset, range.size());
+  co_return result;
 }
 
 }  // namespace pinkv::range

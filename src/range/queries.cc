@@ -22,6 +22,19 @@ class RankEstimate {
     }
   }
 
+  // A block has no key below its separator, so it needs no read if that is the key.
+  RankEstimate& OmitBlocksStartingAtKey() {
+    const auto omitted = std::ranges::partition(positions_, [&](const BlockPosition& position) {
+      return position.group().GetSeparator(position.block_index) != key_;
+    });
+    for (const BlockPosition& position : omitted) {
+      min_block_weight_ -= position.info().weights.minimum;
+      max_block_weight_ -= position.info().weights.maximum;
+    }
+    positions_.erase(omitted.begin(), omitted.end());
+    return *this;
+  }
+
   int64_t ComputeRank(BlockLoader& blocks) const {
     absl::InlinedVector<EntryRange, 8> likely_entries;
     for (const BlockPosition& position : positions_)
@@ -126,7 +139,7 @@ std::optional<std::string_view> FindKeyAtRank(const Slices& slices, BlockLoader&
   const auto narrow = [&](std::string_view key) {
     if (key <= low || blocks.has_missing_blocks()) return true;
     if (high && key >= *high) return false;
-    const bool is_low = RankEstimate(slices, key).IsAtMost(rank, blocks);
+    const bool is_low = RankEstimate(slices, key).OmitBlocksStartingAtKey().IsAtMost(rank, blocks);
     (is_low ? low : high.emplace()) = key;
     return is_low;
   };
