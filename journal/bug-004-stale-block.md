@@ -25,7 +25,8 @@ to an old file.
 
 **Failed attempts.** Reading every index twice, and a chunk for each block of a scan, broke the read limits of four tests. A load now keeps
 up to 16 MiB of verified indexes, and a query its last 2 MiB of chunks, and a seek resets its read-ahead and skips blocks that start at the probed key. SCAN needs only names, which their digests verify, so it reads no chunks.
-Step 4 first corrected only one bit, and closed a copy in simulator seed 294.
+Step 4 first corrected only one bit, and closed a copy in simulator seed 294. It also took transient read errors for a wrong
+checksum, in seed 62.
 
 **Test.** `LostWriteScenario.*`.
 

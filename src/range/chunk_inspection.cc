@@ -42,7 +42,11 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
   const uint64_t begin = std::min(chunk.begin, blocks.front().range.begin);
   const uint64_t end = std::max(chunk.end, blocks.back().range.end);
   const Result<Buffer> bytes = co_await file.data_file()->file().Read(begin, end - begin);
-  if (!bytes) co_return ChunkDamage::kVisible;
+  const auto is_chunk_intact = [&] {
+    return file.CountIntactBytes(chunk.begin, bytes->view().substr(chunk.begin - begin)) > 0;
+  };
+  // If the chunk is intact now, the earlier read was wrong.
+  if (!bytes || is_chunk_intact()) co_return ChunkDamage::kVisible;
   ChunkDamage damage = ChunkDamage::kInvisible;
   for (const StoredBlock& block : blocks) {
     const Buffer stored = bytes->Slice(block.range.begin - begin, block.range.size());
@@ -53,7 +57,7 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
     }
     if (stored.size() <= kMaxCorrectedBlockBytes &&
         co_await CorrectWrongByte(executor, {stored.data(), stored.size()}, is_intact) &&
-        file.CountIntactBytes(chunk.begin, bytes->view().substr(chunk.begin - begin)) > 0) {
+        is_chunk_intact()) {
       co_return ChunkDamage::kVisible;
     }
     damage = ChunkDamage::kAtBoundary;

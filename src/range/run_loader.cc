@@ -78,8 +78,12 @@ Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
     const auto error = loaded.DescribeError(
         ErrorCode::kCorruption,
         fmt::format("the chunk at offset {}, which has a block index, is damaged", chunk.begin));
-    const ChunkDamage damage =
-        co_await InspectChunk(executor, loaded.indexes, chunk, AlignDown(index.begin, kBlockSize));
+    ChunkDamage damage = ChunkDamage::kVisible;
+    // A read error says nothing about the checksum.
+    if (intact || intact.error().code != ErrorCode::kIo) {
+      damage = co_await InspectChunk(executor, loaded.indexes, chunk,
+                                     AlignDown(index.begin, kBlockSize));
+    }
     // Without `repair`, as in a salvage, no other copy replaces this one.
     if (damage == ChunkDamage::kInvisible ||
         (damage == ChunkDamage::kAtBoundary && repair != nullptr)) {
