@@ -17,4 +17,4 @@ in their index. The requester advances both sets to one log address and unites t
 
 **Still open in part.** The interval is still marked as lost if a filter has a false positive for one of its members (0.01% or 1% for
 each), if the damaged blocks overlap only partly, so that neither copy knows the count, or if both are in a sorted set's ordering by
-score, which has no filter.
+score, which has no filter. `tests/known_bugs/cases/overlapping_range_damage.py` showed the bug with a hash, which now passes, and shows the last case.
