@@ -1,9 +1,16 @@
-# Bug 54: link failure leaves slots ownerless
+# Bug 54: one failed link at a handoff left slots unserved
 
-Found by an independent tester (model), migrations. Open; no fix has been tried.
+Found by an independent tester (model), migrations. Fixed.
 
-**How it shows.** One failed link at a handoff leaves slots unserved, and `status` says healthy.
+**How it showed.** The link between the two primaries failed right after the source had committed the handoff. The slots got TRYAGAIN until it returned, and `status` said healthy.
 
-**Cause, from the tester's report.** The target asks only the source's primary for the decision.
+**Cause.** The target asked only the source's primary for the decision.
 
-**Test.** `tests/known_bugs/cases/link_failure_leaves_slots_ownerless.py`, an expected failure.
+**Fix.** If that fails, it asks the other members. One that has applied the handoff answers with the decision, its time and its expiry state; the target then checks in etcd that the source was
+not recovered meanwhile. While no copy can tell, the target raises `handoff_unresolved`, once its 15 s of retries on the tail stream have ended.
+
+**Rejected.** Letting a replica answer `DecisionRequest`: one that lags would say "no handoff", and the target would drop slots that the source has given up.
+
+**Tests.** `HandoffProgressScenario`: `TargetLearnsTheDecisionFromAReplica` and `UnknownDecisionIsReported`.
+
+**Cost.** A new peer request, which 0.3.0 refuses.

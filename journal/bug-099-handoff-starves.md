@@ -1,9 +1,16 @@
-# Bug 99: handoff starves
+# Bug 99: overlapping commands starved a handoff
 
-Found by an independent tester (model), migrations. Open; no fix has been tried.
+Found by an independent tester (model), migrations. Fixed.
 
-**How it shows.** Overlapping commands of a second each starve a handoff.
+**How it showed.** Sixteen clients repeated a ZINTERCARD of about a second in a migrating slot. The migration never finished.
 
-**Cause, from the tester's report.** The hold is capped while transactions run, and new ones start between holds.
+**Cause.** A hold ended after about 170 ms if commands still ran, and new ones started before the next.
 
-**Test.** `tests/known_bugs/cases/handoff_starves.py`, an expected failure.
+**Fix.** Once all commands that blocked a hold have ended and others block in their place, the source holds just the slots with running commands. That hold lasts until the handoff, or for twice the time
+that the handoff has waited.
+
+**Rejected.** Doubling every hold: a single command of a minute would stall the other keys of all migrating slots for about as long.
+
+**Test.** `HandoffProgressScenario.OverlappingCommandsDoNotStarveIt`.
+
+**Cost.** Requests on such a slot wait for about one of the long commands.

@@ -13,6 +13,7 @@ constexpr Duration kRoundTimeout = 30s;
 constexpr Duration kShortRound = 2ms;
 constexpr Duration kLongRound = 50ms;
 constexpr Duration kHoldRetryDelay = 100ms;
+constexpr Duration kLongCommandPollInterval = 10 * kLongRound;
 
 class ExportStream {
  public:
@@ -44,8 +45,7 @@ class ExportStream {
         if (status.error().code != ErrorCode::kTimeout) co_return std::unexpected(status.error());
         runtime_.ReachProbe("migration.hold_timed_out");
         if (acceptable_round >= kLongRound && !drain_end_time_) {
-          // A command can run for minutes. Ever longer holds would stall the slots' other keys.
-          co_await runtime_.Sleep(10 * kLongRound);
+          co_await WaitForLongCommands();
           continue;
         }
         co_await runtime_.Sleep(kHoldRetryDelay);
@@ -55,6 +55,35 @@ class ExportStream {
   }
 
  private:
+  // A command can run for minutes, and a hold for that long would stall the other keys of its slot.
+  // So only commands that keep overlapping get one, limited by how long they have delayed the
+  // handoff.
+  Task<> WaitForLongCommands() {
+    const MonotonicTime now = runtime_.Now();
+    const TransactionSummary running = store_.SummarizeTransactions(request_.slots);
+    if (!first_blocked_time_) {
+      first_blocked_time_ = now;
+    } else if (running.oldest_start_time > blocked_shard_time_ && busy_slot_holds_.empty()) {
+      busy_slot_holds_.Spawn(HoldSlotsFor(running.slots, 2 * (now - *first_blocked_time_)));
+    } else if (busy_slot_holds_.empty()) {
+      co_await runtime_.Sleep(kLongCommandPollInterval);
+      co_return;
+    }
+    blocked_shard_time_ = store_.clock().EstimateTime();
+    (void)co_await WithTimeout(runtime_, kLongCommandPollInterval, DrainSlots());
+  }
+
+  Task<> HoldSlotsFor(SlotSet slots, Duration duration) {
+    if (!log_.is_current()) co_return;
+    const SlotHold hold(log_, std::move(slots));
+    co_await runtime_.Sleep(duration);
+  }
+
+  Task<Status> DrainSlots() {
+    co_await store_.WaitForTransactions(request_.slots);
+    co_return {};
+  }
+
   Task<Status> RunCatchUpRound(LogAddress end) {
     CO_RETURN_IF_ERROR(log_.CheckPrimary());
     CO_RETURN_IF_ERROR(co_await sender_.SendCommittedRecords(end));
@@ -143,7 +172,10 @@ class ExportStream {
   const uint64_t tail_revocation_count_ = log_.tail_revocation_count();
   uint64_t sequence_ = 0;
   uint64_t generation_ = 0;
-  std::optional<MonotonicTime> drain_end_time_;  // Of the transactions, in the last hold.
+  std::optional<MonotonicTime> drain_end_time_;      // Of the transactions, in the last hold.
+  std::optional<MonotonicTime> first_blocked_time_;  // By commands that outlast a hold.
+  UnixMillis blocked_shard_time_ = 0;  // A later command is not one of those that blocked then.
+  TaskScope busy_slot_holds_{runtime_};
 };
 
 }  // namespace

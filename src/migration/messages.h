@@ -48,6 +48,12 @@ struct DecisionRequest {
   bool releases_lease = false;
 };
 
+// To any copy of the source. Answered by a Decision with a generation if that copy has applied the
+// handoff, and else by an error: only the primary can rule a handoff out.
+struct AppliedHandoffRequest {
+  ImportId id;
+};
+
 // StageRequest, but the files come from the member `relay` while it is staging them itself.
 struct RelayedStageRequest {
   ImportId id;
@@ -155,7 +161,8 @@ using MigrationRequest =
     std::variant<PlanExportRequest, StageRequest, TailRequest, DecisionRequest, BackupCutRequest,
                  RestoreRequest, RelayedStageRequest, OverlappedTailRequest, CheckExporterRequest,
                  CatchUpRequest, UpdateLeaseRequest, ImportStateRequest, PrepareRestoreRequest,
-                 PrepareFlushRequest, ChangeOutcomeRequest, MigratedSlotsRequest>;
+                 PrepareFlushRequest, ChangeOutcomeRequest, MigratedSlotsRequest,
+                 AppliedHandoffRequest>;
 
 // ---- The tail stream
 

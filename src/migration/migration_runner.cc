@@ -1,5 +1,6 @@
 #include "migration/migration_runner.h"
 
+#include "base/condition.h"
 #include "base/logging.h"
 #include "migration/ownership_repair.h"
 #include "migration/shard_removal.h"
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kReportInterval = 500ms;
+// Longer than a failover of the source.
+constexpr Duration kUnresolvedHandoffDelay = 3s;
 
 }  // namespace
 
@@ -57,11 +60,18 @@ std::optional<OperationRecord> MigrationRunner::FindNextOperation() const {
 }
 
 Task<> MigrationRunner::SettleImport() {
+  Condition unresolved(context_.store.conditions(), "handoff_unresolved", Severity::kUnhealthy);
+  const MonotonicTime report_time = context_.runtime.Now() + kUnresolvedHandoffDelay;
   while (true) {
     Status status = co_await AdoptOrphanedSlots(log_);
     if (status) status = co_await importer_.ResolvePendingImport();
     if (status) co_return;
     operation_.detail = fmt::format("waiting for the source's decision: {}", status.error());
+    if (const auto& incoming = log_.pending().state.incoming;
+        incoming && incoming->is_prepared && context_.runtime.Now() >= report_time) {
+      unresolved.Raise(fmt::format("shard {} may have handed off slots {}, but does not answer: {}",
+                                   incoming->source, incoming->slots.ToString(), status.error()));
+    }
     co_await context_.runtime.Sleep(kMinRetryDelay);
   }
 }

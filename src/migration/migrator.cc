@@ -90,6 +90,13 @@ Task<> Migrator::DispatchRequest(Request request, std::unique_ptr<PeerConnection
     co_await imports_.Answer(std::move(request), *connection);
   } else if constexpr (requires { file_exporter_.Answer(request, *connection); }) {
     co_await file_exporter_.Answer(std::move(request), *connection);
+  } else if constexpr (std::is_same_v<Request, AppliedHandoffRequest>) {
+    Result<Decision> decision = MakeError(ErrorCode::kUnavailable, "{} has not applied handoff {}",
+                                          context_.GetName(), request.id);
+    if (const Handoff* handoff = GetCommittedState().FindHandoff(request.id)) {
+      decision = MakeDecision(context_.store, handoff->generation);
+    }
+    co_await connection->Reply(std::move(decision));
   } else if (!primary_tasks_) {
     co_await connection->Reply<Decision>(
         MakeError(ErrorCode::kUnavailable, "{} is not the primary", context_.GetName()));

@@ -19,11 +19,11 @@ Status CheckRecordsSurvive(const EpochHistory& history, Epoch epoch, LogAddress 
                    epoch);
 }
 
+}  // namespace
+
 Decision MakeDecision(const Store& store, std::optional<uint64_t> generation) {
   return {generation, store.logged_time(), store.expiry_state().ToOptional()};
 }
-
-}  // namespace
 
 Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
   RETURN_IF_ERROR(log_.CheckPrimary());

@@ -8,6 +8,8 @@
 
 namespace pinkv {
 
+Decision MakeDecision(const Store& store, std::optional<uint64_t> generation);
+
 class SlotExporter {
  public:
   explicit SlotExporter(OwnershipLog& log) : log_(log), scope_(log.context().runtime) {}

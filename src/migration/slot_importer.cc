@@ -166,7 +166,7 @@ Task<Result<Decision>> SlotImporter::ImportTail(IncomingSlots incoming, PeerAddr
     if (handoff) co_return handoff;
     context_.runtime.ReachProbe("migration.tail_broken");
     if (log_.pending().state.incoming->is_prepared) {
-      const auto decision = co_await source.CallPrimary<Decision>(DecisionRequest{incoming.id});
+      const auto decision = co_await source.FetchDecision({incoming.id});
       if (decision && decision->generation) co_return decision;
     }
     if (tail.committed_address() > previous_address)
@@ -216,8 +216,7 @@ Task<Status> SlotImporter::ResolvePendingImport() {
   ReleaseLease(*run);
   context_.runtime.ReachProbe("migration.settling");
   const SourceShard source(context_, run->source);
-  const auto decision =
-      co_await source.CallPrimary<Decision>(DecisionRequest{.id = run->id, .releases_lease = true});
+  const auto decision = co_await source.FetchDecision({.id = run->id, .releases_lease = true});
   if (!incoming) co_return {};
   // Without a prepare record there can be no handoff, so the source's answer is not needed.
   // Neither can a removed source have one: it is removed only when all its handoffs are activated.

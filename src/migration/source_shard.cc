@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/shard_metadata.h"
+
 namespace pinkv {
 
 const ShardRecord& SourceShard::GetRecord() const {
@@ -37,6 +39,23 @@ Task<Result<Member>> SourceShard::SelectExporter(std::string previous_node,
     }
   }
   co_return MakeError(ErrorCode::kUnavailable, "no copy of shard {} can export", id_);
+}
+
+Task<Result<Decision>> SourceShard::FetchDecision(DecisionRequest request) const {
+  const Result<Decision> decision = co_await CallPrimary<Decision>(request);
+  if (decision) co_return decision;
+  const ShardRecord record = GetRecord();
+  for (const Member& member : record.members) {
+    if (member.copy == record.primary) continue;
+    const auto applied =
+        co_await CallCopy<Decision>(member.GetPeerAddress(), AppliedHandoffRequest{request.id});
+    if (!applied || !applied->generation) continue;
+    // The view may lag behind `pinkv recover-shard`, which abandons that copy's history.
+    CO_ASSIGN_OR_RETURN(const auto current,
+                        co_await FetchRecord<ShardRecord>(context_.metadata, id_));
+    if (current.record.recovery_epoch == record.recovery_epoch) co_return applied;
+  }
+  co_return decision;
 }
 
 const ShardRecord& GetShardRecord(const ClusterView& view, ShardId shard) {

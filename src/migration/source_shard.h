@@ -22,6 +22,9 @@ class SourceShard {
   // order. A replica that does not answer is passed over.
   Task<Result<Member>> SelectExporter(std::string previous_node, size_t skip_count) const;
 
+  // Asks the primary. If that fails, any other member may know of a committed handoff.
+  Task<Result<Decision>> FetchDecision(DecisionRequest request) const;
+
   template <typename Response>
   Task<Result<Response>> CallCopy(PeerAddress copy, MigrationRequest request) const {
     return context_.peers.Call<Response>(std::move(copy), PeerService::kMigration,

@@ -188,6 +188,9 @@ class Store : private RetainedLog {
   void ReleaseSlots(const SlotSet& slots);
   // Waits for the transactions on `slots` that started before the hold.
   Task<> WaitForTransactions(SlotSet slots);
+  TransactionSummary SummarizeTransactions(const SlotSet& slots) const {
+    return transactions_.SummarizeTransactions(slots);
+  }
 
   // ---- Checkpoints and imports
 

@@ -128,6 +128,16 @@ bool TransactionTable::HasTransactions(const SlotSet& slots) const {
       running_, [&](const TransactionEntry& entry) { return slots.Contains(entry.slot); });
 }
 
+TransactionSummary TransactionTable::SummarizeTransactions(const SlotSet& slots) const {
+  TransactionSummary summary;
+  for (const TransactionEntry& entry : running_) {
+    if (!slots.Contains(entry.slot)) continue;
+    summary.slots = summary.slots | SlotSet(entry.slot);
+    summary.oldest_start_time = std::min(summary.oldest_start_time, entry.now);
+  }
+  return summary;
+}
+
 Task<> TransactionTable::WaitForTransactions(SlotSet slots) {
   while (HasTransactions(slots)) co_await changed_.Wait();
 }

@@ -65,6 +65,12 @@ struct TransactionEntry : IntrusiveListHook {
   std::unique_ptr<ScriptState> script;
 };
 
+// Of the running transactions on some slots.
+struct TransactionSummary {
+  SlotSet slots;
+  UnixMillis oldest_start_time = kMaxUnixMillis;  // In the shard's time.
+};
+
 class TransactionTable {
  public:
   explicit TransactionTable(StoreCore& core) : core_(core), changed_(core.runtime) {}
@@ -105,6 +111,7 @@ class TransactionTable {
   // records are discarded only then, because a suspended query may depend on them.
   void AbortAndDrain();
   bool HasTransactions(const SlotSet& slots) const;
+  TransactionSummary SummarizeTransactions(const SlotSet& slots) const;
   Task<> WaitForTransactions(SlotSet slots);
 
  private:

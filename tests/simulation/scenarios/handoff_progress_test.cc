@@ -1,0 +1,79 @@
+// Handoffs that must finish although a link stays down or the slot is never idle.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+#include "store/transaction.h"
+
+namespace pinkv {
+namespace {
+
+class HandoffProgressScenario : public Scenario {
+ public:
+  explicit HandoffProgressScenario(std::string_view name) : Scenario(name, {.node_count = 6}) {}
+
+  // The target's primary then cannot reach `nodes`, and never gets the decision.
+  void BlockLinksAtDecision(const std::vector<std::string>& nodes) {
+    const std::string target = GetPrimaryNode(target_shard()).name();
+    RequestMigration();
+    RunUntilProbe("migration.deciding", [](auto&) {});
+    for (const std::string& node : nodes) {
+      simulation().network().BlockLink(node, target);
+      simulation().network().BlockLink(target, node);
+    }
+  }
+};
+
+TEST(HandoffProgressScenario, TargetLearnsTheDecisionFromAReplica) {
+  HandoffProgressScenario scenario("the link between the primaries fails");
+  scenario.CallPrimary({"SET", scenario.MakeKey("cart"), "items"});
+  scenario.BlockLinksAtDecision({scenario.GetPrimaryNode(scenario.source_shard()).name()});
+  scenario.RunFor(8s);
+  ASSERT_EQ(scenario.GetOwner(), scenario.target_shard());
+  EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKey("cart")}), testing::HasSubstr("items"));
+}
+
+TEST(HandoffProgressScenario, UnknownDecisionIsReported) {
+  HandoffProgressScenario scenario("the target's primary reaches no copy of the source");
+  std::vector<std::string> source_nodes;
+  for (const Member& member : scenario.GetShard(scenario.source_shard()).members) {
+    source_nodes.push_back(member.node);
+  }
+  scenario.BlockLinksAtDecision(source_nodes);
+  const auto is_reported = [&] {
+    return scenario
+        .CallCopy(scenario.GetPrimaryNode(scenario.target_shard()), scenario.target_shard(),
+                  {"PINKV", "STATUS"})
+        .contains("handoff_unresolved");
+  };
+  scenario.RunFor(30s);
+  EXPECT_TRUE(is_reported());
+  scenario.simulation().network().HealLinks();
+  scenario.RunFor(10s);
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+  EXPECT_FALSE(is_reported());
+}
+
+TEST(HandoffProgressScenario, OverlappingCommandsDoNotStarveIt) {
+  HandoffProgressScenario scenario("overlapping commands of a second");
+  Store& store =
+      scenario.GetPrimaryNode(scenario.source_shard()).FindCopy(scenario.source_shard())->store;
+  Runtime& runtime = store.context().runtime;
+  const auto repeat_command = [&](Duration delay) -> Task<> {
+    co_await runtime.Sleep(delay);
+    while (true) {
+      Transaction transaction(store, scenario.slot(), {}, TransactionMode::kReadOnly);
+      if (!co_await transaction.Begin()) co_return;
+      // Commands of equal duration would fall into phase and end together.
+      co_await runtime.Sleep(1s + 1ms * (runtime.GetRandom() % 1000));
+    }
+  };
+  TaskScope commands(runtime);
+  for (int index = 0; index < 16; ++index) commands.Spawn(repeat_command(index * 60ms));
+  scenario.RunFor(1s);
+  scenario.RequestMigration();
+  scenario.RunFor(15s);
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+}
+
+}  // namespace
+}  // namespace pinkv
