@@ -20,8 +20,6 @@ undecided tie left the clock confirmed, and etcd was asked only by an unconfirme
 
 **Rejected.** Preferring the copy without a gap misses drift, which has none. Preferring the own extrapolation lets a drifting primary confirm itself.
 
-**Limit.** If a host drifts while no other machine answers, not even etcd, nothing can measure that. Its copies, and a restarted peer, then follow it.
-
 **Two unrelated scenarios** failed once the new polls had changed their traces. `SyncLeavesASourceThatHasLostItsDisk` had its three offers, but subtracted
 one for a priority raised before any offer; it now also counts the running downloads. `ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate` kept its files,
 but a third update ended 70 ms after its limit; the limit now covers the resumed download, and the updates must fit the same number of bytes.
@@ -35,3 +33,7 @@ so a restart settles nothing either. After a pause, a copy that the other confir
 Tests: `PauseOrRestartDoesNotDecideForADriftedClock` and `RepeatedPausesDoNotHideDrift`. They first passed without the fix, because the simulator's default pause stops the monotonic clock.
 
 Discarding the extrapolation as soon as the disagreement is seen was rejected: the copy that sees it first would leave the other's undisputed.
+
+**Third fix.** An independent tester (model), voters and clocks, let the replica drift while the primary was paused or down, so that neither ever saw a disagreement. A copy now
+discards its extrapolation after 4 s without evidence. Test: `ClockThatWasUnobservedDoesNotBreakATie`; only its case with a pause failed before. If a node returns with a wrong clock after
+that long, and no third machine answers, requests that depend on the time get `TRYAGAIN`.

@@ -358,7 +358,8 @@ void ClockMonitor::DecideCorrection() {
     if (is_disputed_ && !HasTwoExtrapolations()) clock_.DiscardExtrapolation();
     offsets_ms.empty() ? DecideWithoutVotes() : DecideTie(offsets_ms.front());
   }
-  if (now - evidence_time_ >= kMaxEvidenceAge) clock_.RevokeConfirmation();
+  // An unobserved clock may have drifted, so it must not decide a later tie either.
+  if (now - evidence_time_ >= kMaxEvidenceAge) clock_.DiscardExtrapolation();
   PublishVote();
   ReportUnconfirmedClock();
   ReportWrongClocks();

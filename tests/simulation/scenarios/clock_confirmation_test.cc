@@ -131,6 +131,21 @@ TEST(ClockConfirmationScenario, PauseOrRestartDoesNotDecideForADriftedClock) {
   }
 }
 
+TEST(ClockConfirmationScenario, ClockThatWasUnobservedDoesNotBreakATie) {
+  for (const bool restarts : {false, true}) {
+    ClockConfirmationScenario scenario(fmt::format("unobserved drift, {}", restarts));
+    SimulatedNode& replica = scenario.CrashOneReplica(/*returns_primary=*/false);
+    SimulatedNode& primary = scenario.GetPrimary();
+    scenario.metadata().SetAvailable(false);
+    restarts ? primary.Crash() : primary.machine().Pause(/*stop_clock=*/false);
+    for (int step = 0; step < 300; ++step, scenario.RunFor(100ms)) {
+      ClockScenario::JumpBothClocks(replica, 8ms);
+    }
+    restarts ? primary.Start() : primary.machine().Resume();
+    EXPECT_LE(scenario.MeasureMaxErrorMillis(10s), 1000);
+  }
+}
+
 TEST(ClockConfirmationScenario, RepeatedPausesDoNotHideDrift) {
   ClockConfirmationScenario scenario("drift between pauses");
   SimulatedNode& replica = scenario.CrashOneReplica(/*returns_primary=*/false);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/scenarios/scenario.h"
+#include "simulation/workload/simulated_operator.h"
 #include "store/transaction.h"
 
 namespace pinkv {
@@ -40,13 +41,14 @@ TEST(HandoffProgressScenario, UnknownDecisionIsReported) {
   }
   scenario.BlockLinksAtDecision(source_nodes);
   const auto is_reported = [&] {
-    return scenario
-        .CallCopy(scenario.GetPrimaryNode(scenario.target_shard()), scenario.target_shard(),
-                  {"PINKV", "STATUS"})
-        .contains("handoff_unresolved");
+    Runtime& client = scenario.client_machine();
+    const Endpoint seed = scenario.GetPrimaryNode(scenario.target_shard()).GetSeedEndpoint();
+    const auto status = scenario.simulation().RunTask(
+        scenario.client_machine(), CallAdminCommand(client, seed, {"status"}, 30s));
+    return status.value().contains("handoff_unresolved");
   };
   scenario.RunFor(30s);
-  EXPECT_TRUE(is_reported());
+  EXPECT_TRUE(is_reported()) << scenario.DescribeState();
   scenario.simulation().network().HealLinks();
   scenario.RunFor(10s);
   EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
