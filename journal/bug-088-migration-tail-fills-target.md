@@ -1,9 +1,14 @@
 # Bug 88: migration tail fills target
 
-Found by an independent tester (model), stress. Open; no fix has been tried.
+Found by an independent tester (model), stress.
 
-**How it shows.** A migration can fill the target's disks, and take that shard down.
+**How it showed.** Writes to migrating slots filled all three disks of the target, whose own keys could then be neither read nor written.
 
-**Cause, from the tester's report.** Tail records are appended without a check of the reserve.
+**Cause.** Tail records were appended without a check of the reserve, and downloads left only two segments.
 
-**Test.** `tests/known_bugs/cases/migration_tail_fills_target.py`, an expected failure.
+**Fix.** Each tail message is checked like a write that adds data. A refusal only ends the attempt: `ResolvePendingImport` still asks the source before it aborts.
+The download of an import that is not logged yet leaves 125% of the resulting reserve. Fetching a logged import is never refused for the reserve.
+
+**Test.** `DiskReserveScenario.TailThatDoesNotFitLeavesTheTargetWritable`.
+
+**Cost.** A migration to a nearly full shard retries, with the cause in `detail`, until there is room or it is cancelled. Later migrations to that shard queue behind it.

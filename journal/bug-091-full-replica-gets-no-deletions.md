@@ -1,9 +1,14 @@
 # Bug 91: full replica gets no deletions
 
-Found by an independent tester (model), stress. Open; no fix has been tried.
+Found by an independent tester (model), stress.
 
-**How it shows.** A replica with a full disk stays demoted after FLUSHALL.
+**How it showed.** A replica with a full disk stayed demoted after FLUSHALL.
 
-**Cause, from the tester's report.** Its stream is paused, so it never receives the deletion.
+**Cause.** Its stream is paused, and it cannot skip to the deletion.
 
-**Test.** `tests/known_bugs/cases/full_replica_gets_no_deletions.py`, an expected failure.
+**Fix.** A learner on a full disk compares its size with the primary's. If a new copy would end the `disk-full` mark, or the shard has halved, it closes as outdated and gets a full sync.
+Its files are deleted by the usual rule: only after two other voters have verified theirs.
+
+**Test.** `DiskReserveScenario.FullReplicaReturnsAfterTheShardIsEmptied`.
+
+**Cost.** One full sync. Deletions that the primary has not compacted yet do not count.

@@ -1,9 +1,13 @@
 # Bug 92: migration frees no space
 
-Found by an independent tester (model), migrations. Open; no fix has been tried.
+Found by an independent tester (model), migrations.
 
-**How it shows.** Moving a part of the slots off a full shard frees no space.
+**How it showed.** A quarter of the slots left a full shard, but no file shrank and writes stayed refused.
 
-**Cause, from the tester's report.** Compaction tolerates garbage of half the live bytes, whatever the free space.
+**Cause.** Compaction tolerated garbage of half the live bytes, and merges a quarter, whatever the free space.
 
-**Test.** `tests/known_bugs/cases/migration_frees_no_space.py`, an expected failure.
+**Fix.** Below 150% of the reserve, both rewrite files with more than 4% garbage, in steps that fit. Compaction selects by garbage alone, which every step reduces.
+
+**Test.** `DiskReserveScenario.DeletingAFifthOfTheKeysLetsWritesResume`.
+
+**Cost.** Near a full disk, freeing one byte can take 25 bytes of writes. Not measured.

@@ -1,9 +1,13 @@
 # Bug 93: member removal frees nothing
 
-Found by an independent tester (model), storage. Open; no fix has been tried.
+Found by an independent tester (model), storage.
 
-**How it shows.** HDEL of most fields of large hashes frees no space.
+**How it showed.** HDEL of 98% of the fields left 100 MB of files for 2 MB of data.
 
-**Cause, from the tester's report.** Only deleted collections and slots count as dead bytes.
+**Cause.** Only deleted collections and slots counted as dead bytes. Removal entries are small, so no merge by size reached the old runs.
 
-**Test.** `tests/known_bugs/cases/member_removal_frees_nothing.py`, an expected failure.
+**Fix.** The liveness scan estimates the cancelled bytes of each slot from the runs' member counts. Above a quarter of the live bytes, or 4% near a full disk, all runs are merged.
+
+**Test.** `DiskReserveScenario.RemovingLargeFieldsFreesTheirSpace`.
+
+**Cost.** More full merges for shrinking collections; not measured. The estimate assumes equal member sizes in a slot, and misses removals that insertions in the same slot and run offset, and values that only get shorter.

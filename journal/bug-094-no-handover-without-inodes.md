@@ -1,9 +1,13 @@
 # Bug 94: no handover without inodes
 
-Found by an independent tester (model), storage. Open; no fix has been tried.
+Found by an independent tester (model), storage.
 
-**How it shows.** A primary without free inodes refuses writes, and never hands over.
+**How it showed.** A primary whose file system had no free inodes refused writes, although both replicas had empty disks.
 
-**Cause, from the tester's report.** The handover compares only free bytes.
+**Cause.** The handover and the node's mark compared only free bytes.
 
-**Test.** `tests/known_bugs/cases/no_handover_without_inodes.py`, an expected failure.
+**Fix.** While the log or a checkpoint gets `ENOSPC`, both count the free space as zero. The mark keeps the role from returning, and `disk_full` names inodes and quotas.
+
+**Test.** `DiskReserveScenario.PrimaryWithoutInodesHandsOver`.
+
+**Cost.** None known.

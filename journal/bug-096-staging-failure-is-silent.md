@@ -1,9 +1,16 @@
 # Bug 96: staging failure is silent
 
-Found by an independent tester (model), migrations. Open; no fix has been tried.
+Found by an independent tester (model), migrations.
 
-**How it shows.** A migration or `restore` hangs at 100% if one replica lacks space.
+**How it showed.** A migration or `restore` stayed at 100% without a message if one replica lacked space.
 
-**Cause, from the tester's report.** Staging is retried for ever, and its error is logged only at debug level.
+**Cause.** The primary retried the replica's staging without limit, and logged its error only at debug level.
 
-**Test.** `tests/known_bugs/cases/staging_failure_is_silent.py`, an expected failure.
+**Fix.** After ten consecutive refusals by a voter the attempt fails, with the node and its error. `restore` exits with it. A migration shows it in `detail` and retries under a new import id.
+A voter that is `disk-full` already is not awaited while another replica can commit, because the next record demotes it anyway.
+
+**Failed attempt.** Skipping that voter at first brought the hang back: the other replica waited for it as its relay. It now fetches from the primary.
+
+**Test.** `DiskReserveScenario.MigrationNamesTheVoterWhoseReserveItWouldUse` and `MigrationDoesNotWaitForOneVoterThatIsFullAlready`.
+
+**Cost.** None known. The migration still needs room on every other voter.

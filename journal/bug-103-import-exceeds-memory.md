@@ -1,9 +1,14 @@
 # Bug 103: import exceeds memory
 
-Found by an independent tester (model), migrations. Open; no fix has been tried.
+Found by an independent tester (model), migrations.
 
-**How it shows.** A migration or `restore` can take all three copies far beyond `memory`.
+**How it showed.** A migration or `restore` took all three copies far beyond `memory`, permanently.
 
-**Cause, from the tester's report.** Imports are loaded without a memory check.
+**Cause.** Imports were loaded without a memory check.
 
-**Test.** `tests/known_bugs/cases/import_exceeds_memory.py`, an expected failure.
+**Fix.** Before it loads an import that is not logged yet, each copy estimates the indexes from the files' section directories, and reserves that much of what the node's indexes may still grow by.
+A refusal by a voter fails the attempt. Tail records are refused once the indexes are full. Logged imports are never refused.
+
+**Test.** `ImportMemoryScenario.MigrationThatExceedsTheIndexMemoryLeavesTheTargetWritable`.
+
+**Cost.** Garbage and markers count as keys, so an import that would barely fit can be refused.

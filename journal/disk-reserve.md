@@ -63,6 +63,21 @@ that deletion instead of failing, as long as the free space has risen in the las
 limit on unflushed log and in the node's marks. Otherwise a lease would slow writers, and both replicas would
 look full just before their leases go.
 
+## Writers other than client growth
+
+Only writes that added data respected the reserve, so expiry changes, member removals, large transactions, imports and merges could each take a disk to zero.
+[operations.md](../docs/operations.md#disk-space) lists what each needs now. All verdicts are reasoned.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse member removals like growth | Rejected. They are the only way to shrink one large collection. They get half of the reserve. |
+| Reserve a large write's space on its own node only | Rejected. Primaries on two nodes each admit one, and every node stores both. The check multiplies by the node's copies instead. |
+| Keep retrying a checkpoint at its first cut | Rejected. It has to write what `FLUSHALL` has deleted since. It moves its cut instead. |
+| Restart a checkpoint whose files are complete | Rejected. Only the manifest is missing, and each restart would add files. |
+| Lower the overhead threshold of compaction on a full disk | Rejected. Markers may all survive, so it might never end. Segments are selected by their garbage. |
+| Demote a voter that has no room for an import | Rejected. The shard would keep two voters indefinitely. The attempt fails. |
+| Stream deletions to a paused replica | Impossible. It cannot skip the log before them. A full sync replaces it. |
+
 ## A primary on a full disk
 
 The first version handed over whenever the primary's node was marked full and a replica's was not. On a shared disk

@@ -70,7 +70,8 @@ class FullDiskHandover {
 
   Task<uint64_t> MeasureOwnBytes() {
     co_await RefreshFreeDiskBytes(loop_);
-    co_return loop_.node.free_disk_bytes + loop_.node.lease_budget.GetPinnedBytes();
+    co_return (disk_.HasFailedAllocation() ? 0 : loop_.node.free_disk_bytes.load()) +
+        loop_.node.lease_budget.GetPinnedBytes();
   }
 
   // A replica on the same disk reports no more than this node has before and after the question.

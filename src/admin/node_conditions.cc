@@ -21,7 +21,8 @@ constexpr Duration kRemoteSampleInterval = 30s;
 
 DiskDemand CombineDemands(DiskDemand left, DiskDemand right) {
   return {std::max(left.reserved_bytes, right.reserved_bytes),
-          std::max(left.copy_bytes, right.copy_bytes)};
+          std::max(left.copy_bytes, right.copy_bytes),
+          left.has_failed_allocation || right.has_failed_allocation};
 }
 
 Task<DiskDemand> MeasureLoopDemand(NodeLoop& loop) {
@@ -29,7 +30,8 @@ Task<DiskDemand> MeasureLoopDemand(NodeLoop& loop) {
   for (const auto& [shard, copy] : loop.open_copies) {
     Store& store = copy->store;
     demand =
-        CombineDemands(demand, {store.ComputeDiskReserve(), store.context().files.GetDiskBytes()});
+        CombineDemands(demand, {store.ComputeDiskReserve(), store.context().files.GetDiskBytes(),
+                                store.throttle().disk_monitor().HasFailedAllocation()});
   }
   co_return demand;
 }
@@ -62,6 +64,12 @@ Task<> EstimateCopyBytesWhileEmpty(NodeLoop& loop, uint64_t& copy_bytes) {
 
 Status CheckDiskFlag(const NodeRecord& node, uint64_t free_bytes, DiskDemand demand) {
   if (!node.is_disk_full) return {};
+  if (demand.has_failed_allocation && free_bytes >= demand.reserved_bytes) {
+    return MakeError(ErrorCode::kNoSpace,
+                     "the file system reports no space although {} bytes are free; check its "
+                     "inodes and quotas",
+                     free_bytes);
+  }
   return MakeError(
       ErrorCode::kNoSpace,
       "{} bytes are free and {} are reserved, so the node's copies accept no more data", free_bytes,
@@ -101,7 +109,10 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stoppi
   record.is_overloaded = node.is_overloaded;
   // The secret may have been rotated, and an older build drops the field when it sets a flag.
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
-  if (free_bytes) UpdateDiskFlags(record, *free_bytes + leased_bytes, demand);
+  if (free_bytes) {
+    UpdateDiskFlags(record, (demand.has_failed_allocation ? 0 : *free_bytes) + leased_bytes,
+                    demand);
+  }
   disk_full.AddSample(loop.runtime.Now(), CheckDiskFlag(record, node.free_disk_bytes, demand));
   if (record != stored.record) (void)co_await SwapRecord(*loop.metadata, record, stored.revision);
   const bool is_near_reserve =

@@ -16,6 +16,7 @@ class NodeLoop;
 struct DiskDemand {
   uint64_t reserved_bytes = 0;
   uint64_t copy_bytes = 0;
+  bool has_failed_allocation = false;  // No free byte is usable then.
 };
 
 // Updates `is_disk_full` and `is_disk_low`. A flag clears only with a quarter more than its limit.

@@ -1,12 +1,14 @@
 #include "keys/compaction_planner.h"
 
 #include "keys/compaction_policy.h"
+#include "log/rewrite_space.h"
 
 namespace pinkv {
 
 Task<CompactionPlanner::Choice> CompactionPlanner::ChooseInputs(uint64_t max_section_count) {
   SegmentSet& segments = space_.segments();
-  const StorageContext& context = space_.context();
+  StorageContext& context = space_.context();
+  const uint64_t rewrite_bytes = co_await MeasureRewriteSpace(context);
   while (true) {
     co_await space_.WaitForRetiredTables();
     const uint64_t change_count = segments.change_count();
@@ -28,12 +30,14 @@ Task<CompactionPlanner::Choice> CompactionPlanner::ChooseInputs(uint64_t max_sec
         candidates, {.target_segment_bytes = segments.GetTargetBytes(context),
                      .small_segment_bytes = segments.GetSmallBytes(context),
                      .max_section_count = max_section_count,
-                     .may_merge_leased = leased_freeze_count_ != segments.freeze_count()});
-    Choice choice{.worker_count = plan.worker_count};
+                     .may_merge_leased = leased_freeze_count_ != segments.freeze_count(),
+                     .is_disk_space_scarce = context.is_disk_space_scarce,
+                     .max_written_bytes = rewrite_bytes});
+    Choice choice{.worker_count = plan.worker_count, .needs_polling = plan.lacks_space};
     const std::vector<uint64_t> deferred_bytes = ComputeDeferredBytes(candidates);
     for (size_t index = 0; index < handles.size(); ++index) {
       segments[handles[index]].content.file->data_file()->set_deferred_bytes(deferred_bytes[index]);
-      choice.has_deferred_garbage |= deferred_bytes[index] > 0;
+      choice.needs_polling |= deferred_bytes[index] > 0;
     }
     for (const size_t index : plan.input_indexes) {
       choice.inputs.push_back(handles[index]);

@@ -12,7 +12,7 @@ class CompactionPlanner {
   struct Choice {
     std::vector<SegmentHandle> inputs;  // In sequence order. Empty if nothing needs compaction.
     size_t worker_count = 1;
-    bool has_deferred_garbage = false;  // The end of a lease can then change the choice.
+    bool needs_polling = false;  // The end of a lease or more free space can change the choice.
   };
 
   explicit CompactionPlanner(KeySpace& space) : space_(space) {}

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "log/rewrite_space.h"
+
 namespace pinkv {
 namespace {
 
@@ -109,11 +111,32 @@ SmallSegmentMerge FindSmallSegments(std::span<const CompactionCandidate> segment
   return merge;
 }
 
+void SortByGarbageRatio(std::span<const CompactionCandidate> segments,
+                        std::vector<size_t>& indexes) {
+  std::ranges::sort(indexes, {}, [&](size_t index) {
+    return std::pair(-ComputeGarbageRatio(segments[index]), index);
+  });
+}
+
+// Selects by garbage alone, which every compaction reduces. Markers may all survive.
+std::vector<size_t> FindGarbageForScarceSpace(std::span<const CompactionCandidate> segments,
+                                              uint64_t max_written_bytes) {
+  std::vector<size_t> candidates = FindSegments(segments, [&](const CompactionCandidate& segment) {
+    return !segment.is_leased && segment.retained_bytes() <= max_written_bytes &&
+           segment.garbage_bytes() * 100 > segment.retained_bytes() * kScarceSpaceGarbagePercent;
+  });
+  SortByGarbageRatio(segments, candidates);
+  return candidates;
+}
+
 // In order of decreasing benefit.
 std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments,
                                    const SegmentUsage& total, const CompactionLimits& limits) {
   std::vector<size_t> candidates =
       FindSegments(segments, [](const SegmentUsage& usage) { return usage.retained_bytes() == 0; });
+  if (candidates.empty() && limits.is_disk_space_scarce) {
+    candidates = FindGarbageForScarceSpace(segments, limits.max_written_bytes);
+  }
   if (!candidates.empty()) return candidates;
 
   SmallSegmentMerge small = FindSmallSegments(segments, total, limits);
@@ -123,7 +146,10 @@ std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments
   }
 
   // The markers of the oldest segments have nothing older to modify, so all of them are dropped.
-  if (total.marker_bytes * 100 > total.live_bytes * kMaxMarkerPercent) {
+  const bool needs_marker_space = limits.is_disk_space_scarce &&
+                                  std::ranges::none_of(segments, &CompactionCandidate::is_leased);
+  if (total.marker_bytes * 100 >
+      total.live_bytes * (needs_marker_space ? kScarceSpaceGarbagePercent : kMaxMarkerPercent)) {
     return FindSegments(segments, [](const SegmentUsage&) { return true; });
   }
 
@@ -139,9 +165,7 @@ std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments
       return (includes_leased || !segment.is_leased) &&
              ComputeGarbageRatio(segment) >= ComputeGarbageRatio(eligible);
     });
-    std::ranges::sort(candidates, {}, [&](size_t index) {
-      return std::pair(-ComputeGarbageRatio(segments[index]), index);
-    });
+    SortByGarbageRatio(segments, candidates);
     return candidates;
   }
   if (!small.candidates.empty()) return std::move(small.candidates);
@@ -208,9 +232,7 @@ std::vector<uint64_t> ComputeDeferredBytes(std::span<const CompactionCandidate> 
   std::vector<size_t> indexes = FindSegments(segments, [](const CompactionCandidate& segment) {
     return segment.is_leased && segment.garbage_bytes() > 0;
   });
-  std::ranges::sort(indexes, {}, [&](size_t index) {
-    return std::pair(-ComputeGarbageRatio(segments[index]), index);
-  });
+  SortByGarbageRatio(segments, indexes);
   for (const size_t index : indexes) {
     deferred_bytes[index] = std::min(excess_bytes, segments[index].garbage_bytes());
     excess_bytes -= deferred_bytes[index];
@@ -232,12 +254,21 @@ CompactionPlan PlanCompaction(std::span<const CompactionCandidate> segments,
         segments, std::max(max_output_bytes, total.live_bytes / kSectionMergeDivisor),
         limits.max_section_count);
   }
-  std::ranges::sort(inputs);
   uint64_t output_bytes = 0;
   for (const size_t index : inputs) output_bytes += segments[index].retained_bytes();
+  const bool lacks_space = output_bytes > limits.max_written_bytes;
+  // A part of a plan that removes no garbage would be selected again, without end.
+  while (
+      lacks_space && !inputs.empty() &&
+      (output_bytes > limits.max_written_bytes || segments[inputs.back()].garbage_bytes() == 0)) {
+    output_bytes -= segments[inputs.back()].retained_bytes();
+    inputs.pop_back();
+  }
+  std::ranges::sort(inputs);
   const uint64_t output_count = std::min(output_bytes, max_output_bytes) / target_segment_bytes;
   return {std::move(inputs),
-          ExceedsOverhead(total, kLaggingOverheadPercent) ? std::max<size_t>(output_count, 1) : 1};
+          ExceedsOverhead(total, kLaggingOverheadPercent) ? std::max<size_t>(output_count, 1) : 1,
+          lacks_space};
 }
 
 }  // namespace pinkv

@@ -17,6 +17,7 @@ struct CompactionCandidate : SegmentUsage {
 struct CompactionPlan {
   std::vector<size_t> input_indexes;  // Increasing. Empty if nothing needs compaction.
   size_t worker_count = 1;
+  bool lacks_space = false;  // CompactionLimits::max_written_bytes has excluded a candidate.
 };
 
 struct CompactionLimits {
@@ -25,6 +26,8 @@ struct CompactionLimits {
   uint64_t max_section_count = UINT64_MAX;  // Above this total, small sections are merged.
   // Whether far too many small segments justify merging leased ones.
   bool may_merge_leased = false;
+  bool is_disk_space_scarce = false;
+  uint64_t max_written_bytes = UINT64_MAX;  // The disk space for the outputs.
 };
 
 // `segments` is ordered oldest first. Without new writes, repeated compaction reaches a state in

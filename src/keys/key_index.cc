@@ -12,6 +12,7 @@
 #include "keys/segment_repair.h"
 #include "keys/value_reader.h"
 #include "log/repair_source.h"
+#include "log/rewrite_space.h"
 #include "log/stored_expiry.h"
 
 namespace pinkv {
@@ -317,16 +318,21 @@ Task<> KeyIndex::RunCompactions() {
   CompactionPlanner planner(space_);
   while (true) {
     co_await context_.runtime.Yield();
-    auto [inputs, worker_count, has_deferred_garbage] =
-        co_await planner.ChooseInputs(max_section_count_);
+    auto [inputs, worker_count, needs_polling] = co_await planner.ChooseInputs(max_section_count_);
     inputs = SelectInputsAroundDamage(space_, std::move(inputs));
     if (inputs.empty()) {
-      co_await segments_changed_.Wait(
-          has_deferred_garbage ? context_.runtime.Now() + kLeasePollInterval : kNoDeadline);
+      co_await segments_changed_.Wait(needs_polling ? context_.runtime.Now() + kLeasePollInterval
+                                                    : kNoDeadline);
       continue;
     }
+    uint64_t output_bytes = 0;
+    for (const SegmentHandle input : inputs) {
+      output_bytes += space_.segments()[input].usage.retained_bytes();
+    }
+    std::optional<RewriteReservation> reservation(std::in_place, context_, output_bytes);
     compaction_ = std::make_unique<Compaction>(space_, inputs);
     const Status status = co_await compaction_->Run(worker_count);
+    reservation.reset();
     compaction_.reset();
     // After kUnavailable the repair of an input is deferred, so the next plan omits it.
     if (status || status.error().code == ErrorCode::kUnavailable) continue;

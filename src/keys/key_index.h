@@ -135,6 +135,8 @@ class KeyIndex {
   void SetCacheCapacity(uint64_t capacity_bytes);
   // Compaction merges small sections while their directories take more than about `limit_bytes`.
   void SetSectionMemoryLimit(uint64_t limit_bytes);
+  // Applies the compaction policy again, because the free disk space has changed.
+  void PlanCompactions() { segments_changed_.NotifyAll(); }
 
  private:
   // The progress of ScanExpired. Both times are lower bounds of expiries.

@@ -21,6 +21,7 @@ constexpr uint64_t kMinBatchBytes = kMiB;
 // A worker sorts about this much index at a time, or one slot if that is more.
 constexpr uint64_t kSortedIndexBytes = 2 * kMiB;
 constexpr uint64_t kMinPutEntryBytes = 14;
+constexpr uint64_t kMemoryBytesPerKey = 36;
 constexpr uint64_t kTableBytesPerKey = 34;
 constexpr size_t kCopiedEntriesPerStep = 8 * kEntriesPerStep;
 // In units of one copied entry or visited section.
@@ -46,6 +47,13 @@ std::vector<MemoryBlock> PrefaultHugePages(size_t count, const std::stop_token& 
 }
 
 }  // namespace
+
+Task<uint64_t> EstimateIndexMemoryBytes(Executor& executor, const FileSet& files) {
+  const SlotPartition partition = co_await PartitionSlots(executor, files, 1, 1);
+  const uint64_t index_bytes =
+      std::reduce(partition.index_bytes.begin(), partition.index_bytes.end());
+  co_return index_bytes / kMinPutEntryBytes* kMemoryBytesPerKey;
+}
 
 Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
                                    uint64_t min_index_bytes, size_t max_range_count) {

@@ -21,6 +21,9 @@ void LogFlusher::DropSlots(const SlotSet& slots, LogAddress address) {
 
 void LogFlusher::Freeze(LogAddress cut) {
   PINKV_CHECK(cut >= frozen_cut_ && cut >= needed_end_, "cut {} is not the applied address", cut);
+  for (const LogAddress address : std::exchange(superseded_frozen_records_, {})) {
+    if (address >= flushed_address_) needed_records_.QueueErasure(address);
+  }
   needed_records_.CompleteErasures();
   frozen_cut_ = cut;
   unfrozen_record_count_ = 0;
@@ -47,6 +50,7 @@ Task<Result<FileSet>> LogFlusher::Flush() {
   flushed_address_ = resume_address_ = frozen_cut_;
   needed_records_.ReleaseBefore(frozen_cut_);
   drop_addresses_ = std::vector<LogAddress>();
+  superseded_frozen_records_ = std::vector<LogAddress>();
   co_return std::exchange(frozen_files_, {});
 }
 

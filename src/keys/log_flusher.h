@@ -43,7 +43,12 @@ class LogFlusher {
   bool MarkSuperseded(const KeyEntry& entry) {
     if (!entry.location().is_in_log()) return true;
     const LogAddress address = entry.location().GetAddress(flushed_address_);
-    if (address < frozen_cut_) return true;
+    if (address < frozen_cut_) {
+      if (DecodeSizeClass(entry.size_class) >= kMinTrackedRecordBytes) {
+        superseded_frozen_records_.push_back(address);
+      }
+      return true;
+    }
     needed_records_.QueueErasure(address);
     return entry.replaces_flushed_record;
   }
@@ -56,6 +61,9 @@ class LogFlusher {
   Task<Result<FileSet>> Flush();
 
  private:
+  // Bounds the memory of `superseded_frozen_records_` to 3% of the frozen log.
+  static constexpr uint64_t kMinTrackedRecordBytes = 256;
+
   struct Drop {
     SlotSet slots;
     LogAddress address;
@@ -98,6 +106,8 @@ class LogFlusher {
   LogAddress needed_end_;               // No needed record starts at or after it.
   uint64_t unfrozen_record_count_ = 0;  // Calls of MarkNeeded since Freeze.
   std::vector<Drop> drops_after_cut_;
+  // Needed at the frozen cut, but not at a later one that replaces it.
+  std::vector<LogAddress> superseded_frozen_records_;
   // For each slot, the address of its last drop before the frozen cut. Empty if no unflushed
   // record can be affected.
   std::vector<LogAddress> drop_addresses_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "base/checksum.h"
 #include "io/background_scheduler.h"
@@ -14,6 +15,8 @@ namespace pinkv {
 inline constexpr Duration kOutOfSpaceRetryInterval = 100ms;
 inline constexpr uint64_t kMaxFlushBufferBytes = 32 * kMiB;
 
+class LeaseBudget;
+class MemoryQuota;
 class PeerValueSource;
 class RepairSource;
 
@@ -54,6 +57,16 @@ struct StorageContext {
   // The values that requests did not find in the cache, whichever copy has read them.
   uint64_t cold_read_count = 0;
   StorageCounters counters{};
+  // Accounts for the disk space that the node's downloads and rewrites are about to allocate.
+  LeaseBudget* disk_budget = nullptr;
+  // The part of `free_bytes` that one compaction or merge step may write.
+  std::function<uint64_t(uint64_t free_bytes)> compute_rewrite_limit{};
+  // Set while the free space is near the reserve. Much less garbage is tolerated then.
+  bool is_disk_space_scarce = false;
+  // Set while rewrites cannot get near the reserve before the next measurement.
+  bool is_disk_space_ample = false;
+  // What the node's indexes may still grow by, for imports that can be refused. Null if unlimited.
+  std::shared_ptr<MemoryQuota> import_memory{};
 };
 
 }  // namespace pinkv

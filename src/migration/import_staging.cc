@@ -4,12 +4,38 @@
 
 #include "base/logging.h"
 #include "migration/source_shard.h"
+#include "replication/host_rule.h"
 
 namespace pinkv {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kSweepInterval = 5s;
+// A checkpoint or a compaction can take a member's disk space for a moment.
+constexpr int kMaxRefusalCount = 10;
+
+// A member that is unreachable loses its vote instead. kNotFound precedes the primary's download.
+bool IsRefusal(const Error& error, bool has_final_files) {
+  if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kLimitExceeded) return true;
+  return has_final_files && error.code != ErrorCode::kUnavailable &&
+         error.code != ErrorCode::kTimeout;
+}
+
+// A voter on a `disk-full` node gets no log while another replica can commit, so it loses its vote
+// at the shard's next record whether or not it has the files.
+bool NeedsStagedFiles(const CopyContext& context, const Member& member) {
+  const ClusterView& view = *context.cluster.view();
+  const ShardRecord& record = GetShardRecord(view, context.shard);
+  const auto is_full = [&](const Member& voter) {
+    return view.HasNodeFlag(voter.node, &NodeRecord::is_disk_full);
+  };
+  const auto can_commit_instead = [&](const Member& other) {
+    return other.is_voter && other.copy != context.self.copy && !is_full(other) &&
+           CanCommitAlone(other.copy, GetRemoteVoters(record, context.self.host));
+  };
+  return member.is_voter &&
+         (!is_full(member) || std::ranges::none_of(record.members, can_commit_instead));
+}
 
 Task<Status> WaitForClose(PeerConnection& connection) {
   while (true) CO_RETURN_IF_ERROR(co_await connection.Receive<Staged>());
@@ -60,7 +86,13 @@ Task<Result<LogAddress>> StagedImport::Download(PeerAddress source, CheckpointLe
                                                 TransferProgress& progress) {
   lease.id = LeaseId{id_.value};
   lease.holder = context_.self.node;
-  const DownloadRequest request{.source = std::move(source), .lease = std::move(lease)};
+  DownloadRequest request{.source = std::move(source), .lease = std::move(lease)};
+  co_return co_await Race(context_.runtime, DownloadAndWaitForVoters(std::move(request), progress),
+                          WaitForRefusal());
+}
+
+Task<Result<LogAddress>> StagedImport::DownloadAndWaitForVoters(DownloadRequest request,
+                                                                TransferProgress& progress) {
   CO_ASSIGN_OR_RETURN(Checkpoint files,
                       co_await context_.transfers.DownloadCheckpoint(request, progress));
   const LogAddress cut = files.cut_address;
@@ -80,10 +112,15 @@ const ShardRecord& StagedImport::GetRecord() const {
 
 Task<> StagedImport::WaitForVoters() {
   while (std::ranges::any_of(GetRecord().members, [&](const Member& member) {
-    return member.is_voter && !staged_copies_.contains(member.copy);
+    return NeedsStagedFiles(context_, member) && !staged_copies_.contains(member.copy);
   })) {
     co_await changed_.Wait();
   }
+}
+
+Task<Result<LogAddress>> StagedImport::WaitForRefusal() {
+  while (!refusal_) co_await changed_.Wait();
+  co_return std::unexpected(*refusal_);
 }
 
 Task<> StagedImport::WatchMembers() {
@@ -104,7 +141,7 @@ Task<> StagedImport::WatchMembers() {
 }
 
 Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
-  for (;; relay.reset()) {
+  for (int refusal_count = 0;; relay.reset()) {
     if (const Member* member = GetRecord().FindMember(copy)) {
       const PeerAddress address = member->GetPeerAddress();
       Task<Status> staging =
@@ -114,6 +151,14 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
       const Status status = co_await staging;
       LogDebug("{}: staging on copy {:016x} ended: {}", context_.GetName(), copy, status.error());
       staged_copies_.erase(copy);
+      refusal_count = IsRefusal(status.error(), has_final_files_) ? refusal_count + 1 : 0;
+      member = GetRecord().FindMember(copy);
+      if (refusal_count >= kMaxRefusalCount && member != nullptr &&
+          NeedsStagedFiles(context_, *member)) {
+        refusal_ = Error{status.error().code, fmt::format("{} cannot store the imported files: {}",
+                                                          member->node, status.error().message)};
+        changed_.NotifyAll();
+      }
     }
     co_await context_.runtime.Sleep(kRetryDelay);
   }
@@ -122,8 +167,9 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
 Task<Status> StagedImport::WaitForDemotion(CopyId copy) {
   while (true) {
     const Member* member = GetRecord().FindMember(copy);
-    if (member == nullptr || !member->is_voter) {
-      co_return MakeError(ErrorCode::kUnavailable, "copy {:016x} is no longer a voter", copy);
+    if (member == nullptr || !NeedsStagedFiles(context_, *member)) {
+      co_return MakeError(ErrorCode::kUnavailable, "copy {:016x} is full or no longer a voter",
+                          copy);
     }
     co_await changed_.Wait();
   }

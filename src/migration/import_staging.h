@@ -27,14 +27,17 @@ class StagedImport {
   ~StagedImport();
 
   // Downloads the files under `lease`, whose id and holder it sets, and returns their cut once
-  // every voter has them.
+  // every voter has them. Fails with the error of a voter that keeps refusing them.
   Task<Result<LogAddress>> Download(PeerAddress source, CheckpointLeaseRequest lease,
                                     TransferProgress& progress);
   // True once other members may have added the import, so that its id cannot be downloaded again.
   bool has_final_files() const { return has_final_files_; }
 
  private:
+  Task<Result<LogAddress>> DownloadAndWaitForVoters(DownloadRequest request,
+                                                    TransferProgress& progress);
   Task<> WaitForVoters();
+  Task<Result<LogAddress>> WaitForRefusal();  // Returns only an error.
   Task<> WatchMembers();
   // After one failure the member fetches from the primary instead of `relay`.
   Task<> KeepStaged(CopyId copy, std::optional<CopyId> relay);
@@ -48,6 +51,7 @@ class StagedImport {
   ImportId id_;
   bool has_final_files_ = false;
   std::set<CopyId> staged_copies_;
+  std::optional<Error> refusal_;
   Notifier changed_;
   TaskScope scope_;
 };

@@ -92,6 +92,13 @@ Task<Result<TailMessage>> TailReceiver::ReceiveRecords(PeerConnection& connectio
     }
     co_await store.throttle().Admit();
     CO_RETURN_IF_ERROR(log_.CheckPrimary());
+    // Only ResolvePendingImport ends the import, because the source may have handed off.
+    if (!connection.payload().empty()) {
+      if (const Status status = store.CheckGrowth(connection.payload().size()); !status) {
+        co_return MakeError(status.error().code, "{} cannot store the slots' recent writes: {}",
+                            context_.self.node, status.error().message);
+      }
+    }
     CO_RETURN_IF_ERROR(store.AppendImportedRecords(connection.payload(), records->logged_time));
     address_ = records->end;
     if (uncommitted != nullptr) {

@@ -7,6 +7,7 @@
 #include "admin/admin_commands.h"
 #include "admin/copy_verifier.h"
 #include "admin/full_disk_handover.h"
+#include "admin/full_replica_resync.h"
 #include "base/logging.h"
 #include "client/client_server.h"
 #include "node/copy_health.h"
@@ -45,6 +46,11 @@ Task<Result<CopyExit>> WaitForRemoval(CopyContext& context, Replicator& replicat
     co_await context.runtime.Sleep(kRemovalGracePeriod);
   } while (MustFinishUploads(context));
   co_return CopyExit::kRemoved;
+}
+
+Task<Result<CopyExit>> WaitForResync(NodeLoop& loop, ServedCopy& copy) {
+  co_await WaitUntilResyncFreesDisk(loop, copy);
+  co_return CopyExit::kOutdated;
 }
 
 Task<> ResignAtShutdown(NodeLoop& loop, ServedCopy& copy) {
@@ -137,7 +143,9 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(ServeClients(client_context, *client_listener));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
           identity.client_port, (runtime.Now() - start_time) / 1ms);
-  co_return co_await Race(runtime, WaitForFailure(*store), WaitForRemoval(context, *replicator));
+  co_return co_await Race(
+      runtime, WaitForFailure(*store),
+      Race(runtime, WaitForRemoval(context, *replicator), WaitForResync(loop, copy)));
 }
 
 }  // namespace

@@ -137,10 +137,12 @@ std::vector<double> ComputeCacheWeights(std::span<const CacheDemand> demands) {
 }
 
 Task<Status> ApplyMemoryShare(NodeLoop& loop, MemoryShare share,
-                              std::map<CopyId, uint64_t> cache_bytes) {
+                              std::map<CopyId, uint64_t> cache_bytes,
+                              std::shared_ptr<MemoryQuota> import_memory) {
   for (const auto& [shard, copy] : loop.open_copies) {
     Store& store = copy->store;
     store.SetIndexMemoryExhausted(share.is_exhausted);
+    store.context().import_memory = import_memory;
     if (const auto bytes = cache_bytes.find(copy->id); bytes != cache_bytes.end()) {
       store.SetMemoryBudget(store.GetIndexMemoryBytes() + share.share_bytes, bytes->second);
     }
@@ -161,7 +163,8 @@ MemoryShare ComputeMemoryShare(uint64_t limit_bytes, uint64_t total_index_bytes,
   const uint64_t free_bytes =
       usable_bytes - std::min(total_index_bytes + correction_bytes, max_index_bytes);
   return {.share_bytes = free_bytes / std::max<size_t>(copy_count, 1),
-          .is_exhausted = total_index_bytes >= max_index_bytes};
+          .is_exhausted = total_index_bytes >= max_index_bytes,
+          .index_headroom_bytes = SubtractSaturating(max_index_bytes, total_index_bytes)};
 }
 
 uint64_t ComputeResidentTarget(uint64_t limit_bytes) {
@@ -234,6 +237,7 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
                                         kHighClientMemoryDelay);
   CachePool pool(node.info.memory_limit_bytes);
   RequestRates request_rates;
+  const auto import_memory = std::make_shared<MemoryQuota>(0);
   while (true) {
     const uint64_t limit_bytes = node.info.memory_limit_bytes;
     pool.set_limit_bytes(limit_bytes);
@@ -261,9 +265,11 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
     const MonotonicTime now = control_loop.runtime.Now();
     memory_full.AddSample(now, CheckIndexMemory(share, usage.index_bytes, limit_bytes));
     client_memory_full.AddSample(now, CheckClientMemory(node.counters.client_memory));
-    co_await control_loop.CallOnAllLoops<Status>([share, cache_bytes](NodeLoop& loop) {
-      return ApplyMemoryShare(loop, share, cache_bytes);
-    });
+    import_memory->set_limit_bytes(share.index_headroom_bytes);
+    co_await control_loop.CallOnAllLoops<Status>(
+        [share, cache_bytes, import_memory](NodeLoop& loop) {
+          return ApplyMemoryShare(loop, share, cache_bytes, import_memory);
+        });
   }
 }
 

@@ -18,6 +18,7 @@ class NodeLoop;
 struct MemoryShare {
   uint64_t share_bytes = 0;
   bool is_exhausted = false;  // The indexes must not grow further.
+  uint64_t index_headroom_bytes = 0;
 };
 
 // Part of `limit_bytes` is reserved for connections, transfers, code and allocator overhead.

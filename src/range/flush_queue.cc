@@ -64,7 +64,9 @@ double FlushQueue::EstimateProgress() const {
 
 Task<> FlushQueue::FlushMemtables() {
   while (!queue_.empty()) {
-    const Result<RunRef> run = co_await WriteRun(*queue_.front().memtable);
+    const QueuedMemtable& queued = queue_.front();
+    const Result<RunRef> run = co_await WriteRun(
+        *queued.memtable, queued.snapshot_dropped_slots.value_or(queued.dropped_slots));
     last_attempt_status_ = run ? Status() : std::unexpected(run.error());
     attempt_finished_.NotifyAll();
     if (run) {
@@ -78,7 +80,7 @@ Task<> FlushQueue::FlushMemtables() {
 }
 
 // Deleted collections are written too, because they may have been live at the snapshot.
-Task<Result<RunRef>> FlushQueue::WriteRun(Memtable& memtable) {
+Task<Result<RunRef>> FlushQueue::WriteRun(Memtable& memtable, SlotSet dropped_slots) {
   step_count_ = 0;
   for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
     for (; !memtable.SortWrites(ordering, kSortedEntriesPerStep); ++step_count_) {
@@ -90,6 +92,7 @@ Task<Result<RunRef>> FlushQueue::WriteRun(Memtable& memtable) {
                    memtable.GetMemoryBytes() / kMemoryBytesPerDiskByte);
   int64_t remaining_cost = 0;
   for (const auto& [collection, description] : memtable.collections()) {
+    if (dropped_slots.Contains(collection.slot)) continue;
     for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
       const KeySpace space{collection, ordering};
       const MemtableSlice slice = *memtable.FindSlice(space);

@@ -52,7 +52,7 @@ class FlushQueue {
   };
 
   Task<> FlushMemtables();
-  Task<Result<RunRef>> WriteRun(Memtable& memtable);
+  Task<Result<RunRef>> WriteRun(Memtable& memtable, SlotSet dropped_slots);
   void InstallRun(const RunRef& run);
 
   StorageContext& context_;

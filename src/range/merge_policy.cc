@@ -1,8 +1,11 @@
 #include "range/merge_policy.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
 
+#include "log/rewrite_space.h"
 #include "range/run_layout.h"
 
 namespace pinkv::range {
@@ -26,6 +29,7 @@ constexpr uint64_t kMinStepSegments = 8;
 constexpr uint64_t kMaxStepSegments = 32;
 // A merge is not resumed if the rest of its oldest input exceeds the others by this factor.
 constexpr uint64_t kMaxResumedSizeRatio = 32;
+constexpr size_t kEstimatedPartsPerStep = 2048;
 
 uint64_t SumLiveBytes(std::span<const RunSummary> runs) {
   uint64_t sum = 0;
@@ -96,7 +100,7 @@ std::optional<MergePlan> PlanRunCountMerge(std::span<const RunSummary> runs,
 }  // namespace
 
 std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge,
-                                   uint64_t cached_run_bytes) {
+                                   uint64_t cached_run_bytes, bool is_disk_space_scarce) {
   const size_t merge_count = CountMerges(runs);
   if (merge_count >= kMaxConcurrentMerges) return std::nullopt;
   if (needs_full_merge && merge_count == 0 && runs.size() > 1) return MergePlan{0, runs.size()};
@@ -105,12 +109,45 @@ std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_
   if (merge_count + 1 >= kMaxConcurrentMerges) return std::nullopt;
   for (size_t index = 0; index < runs.size(); ++index) {
     const RunSummary& run = runs[index];
-    if (run.merge_id == 0 &&
-        (run.is_fragmented || run.dead_bytes > run.live_bytes / kLiveToDeadRatio)) {
+    if (run.merge_id == 0 && (run.is_fragmented || IsWorthRewriting(run.live_bytes, run.dead_bytes,
+                                                                    is_disk_space_scarce))) {
       return MergePlan{index, index + 1};
     }
   }
   return std::nullopt;
+}
+
+bool IsWorthRewriting(uint64_t live_bytes, uint64_t dead_bytes, bool is_disk_space_scarce) {
+  return dead_bytes > (is_disk_space_scarce ? live_bytes / 100 * kScarceSpaceGarbagePercent
+                                            : live_bytes / kLiveToDeadRatio);
+}
+
+Task<uint64_t> EstimateCancelledBytes(Executor& executor, std::vector<RunRef> runs) {
+  struct SlotContent {
+    int64_t member_count = 0;
+    uint64_t live_bytes = 0;
+  };
+  absl::flat_hash_map<uint16_t, SlotContent> slots;
+  uint64_t cancelled_bytes = 0;
+  size_t part_count = 0;
+  for (const RunRef& run : runs) {
+    for (const SlotRunRef& part : run->parts()) {
+      SlotContent& slot = slots[part->slot.value];
+      if (part->member_count >= 0) {
+        slot.live_bytes += part->disk_bytes;
+      } else if (slot.member_count > 0) {
+        const double fraction = std::min(
+            1.0, static_cast<double>(-part->member_count) / static_cast<double>(slot.member_count));
+        const auto removed_bytes =
+            static_cast<uint64_t>(static_cast<double>(slot.live_bytes) * fraction);
+        slot.live_bytes -= std::min(slot.live_bytes, removed_bytes);
+        cancelled_bytes += removed_bytes + part->disk_bytes;
+      }
+      slot.member_count += part->member_count;
+      if (++part_count % kEstimatedPartsPerStep == 0) co_await executor.Yield();
+    }
+  }
+  co_return cancelled_bytes;
 }
 
 bool IsFragmented(const Run& run, uint64_t segment_bytes) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "io/runtime.h"
 #include "range/run.h"
 
 namespace pinkv::range {
@@ -37,7 +38,12 @@ struct MergePlan {
 // `needs_full_merge` asks for a merge of all runs, which removes every cancelled entry.
 // The newest runs of at most `cached_run_bytes` are expected to stay in the block cache.
 std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge,
-                                   uint64_t cached_run_bytes);
+                                   uint64_t cached_run_bytes, bool is_disk_space_scarce = false);
+// Whether `dead_bytes` justify rewriting `live_bytes`.
+bool IsWorthRewriting(uint64_t live_bytes, uint64_t dead_bytes, bool is_disk_space_scarce);
+// The bytes that a merge of all `runs` frees, because newer ones remove members of older ones. It
+// assumes that the members of a slot have equal sizes.
+Task<uint64_t> EstimateCancelledBytes(Executor& executor, std::vector<RunRef> runs);
 
 // Whether `run` has so many small files, from imports for example, that they are rewritten.
 bool IsFragmented(const Run& run, uint64_t segment_bytes);

@@ -7,7 +7,8 @@
 namespace pinkv::range {
 namespace {
 
-// A step grows until the sections that it cuts are at most this fraction of those that it ends.
+// A step grows until the sections that it cuts are at most this fraction of those that it ends,
+// unless disk space is scarce.
 constexpr uint64_t kCutSectionDivisor = 4;
 // A cleanup skips the files of which at most this fraction is dead.
 constexpr uint64_t kToleratedDeadDivisor = 16;
@@ -104,8 +105,9 @@ Task<RunPosition> MergeStep::FindEnd(const RunPosition& first_position, uint64_t
     }
     std::erase_if(remaining, std::ranges::empty);
     if (remaining.empty()) co_return RunPosition::GetEnd();
-    if (end > first_position && ended_bytes >= std::max(step_bytes, kCutSectionDivisor * cut_bytes))
-      co_return end;
+    const uint64_t min_bytes =
+        std::max(step_bytes, context_->is_disk_space_scarce ? 0 : kCutSectionDivisor * cut_bytes);
+    if (end > first_position && ended_bytes >= min_bytes) co_return end;
     if (boundary_count % kBoundariesPerStep == 0) co_await context_->runtime.Yield();
   }
 }

@@ -2,6 +2,7 @@
 
 #include "io/combinators.h"
 #include "log/repair_source.h"
+#include "log/rewrite_space.h"
 
 namespace pinkv::range {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 // The merge_id of a run that is idle, but must not be merged before it is repaired.
 constexpr uint64_t kAwaitingRepair = UINT64_MAX;
 constexpr Duration kDiskSpaceTimeout = 5min;
+// A step also rewrites the section that it cuts in each run, so it takes more than its size.
+constexpr uint64_t kSpaceToStepRatio = 6;
 constexpr Duration kLeasePollInterval = 1s;
 // With this many runs, a merge no longer waits for a lease, because more would slow writes.
 constexpr size_t kMaxRunCountUnderLease = 12;
@@ -172,8 +175,8 @@ void RunSet::StartBackgroundWork() {
   std::erase_if(
       runs_, [](const LiveRun& live) { return live.merge_id == 0 && live.run->parts().empty(); });
   if (runs_.size() <= 1) needs_full_merge_ = false;
-  while (const std::optional<MergePlan> plan =
-             PlanMerge(Summarize(), needs_full_merge_, cached_run_bytes_)) {
+  while (const std::optional<MergePlan> plan = PlanMerge(
+             Summarize(), needs_full_merge_, cached_run_bytes_, context_.is_disk_space_scarce)) {
     if (*plan == MergePlan{0, runs_.size()}) needs_full_merge_ = false;
     StartMerge(*plan);
   }
@@ -272,13 +275,19 @@ void RunSet::SetDeferredBytes(uint64_t merge_id, uint64_t byte_count) {
 }
 
 Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cursor) {
+  const MonotonicTime deadline = context_.runtime.Now() + kDiskSpaceTimeout;
+  const uint64_t space_bytes =
+      co_await WaitForDiskSpace(merge_id, context_.segment_size_bytes, deadline);
+  const uint64_t step_bytes = std::min(space_bytes / kSpaceToStepRatio, GetStepBytes());
   SlotSet& dropped_slots = merges_.at(merge_id) = {};
   const std::vector<RunRef> inputs = GetReservedRuns(merge_id);
   const std::optional<MergeStep> step =
       co_await MergeStep::Plan(context_, inputs, std::move(cursor),
-                               FindInputs(merge_id).front().dead_collection_bytes, GetStepBytes());
+                               FindInputs(merge_id).front().dead_collection_bytes, step_bytes);
   if (!step) co_return RunPosition::GetEnd();
-  co_await WaitForDiskSpace(merge_id, step->input_bytes());
+  co_await WaitForDiskSpace(merge_id, step->input_bytes(), deadline);
+  const RewriteReservation reservation(context_,
+                                       std::min(step->input_bytes(), SumInputBytes(merge_id)));
 
   uint64_t older_run_bytes = 0;
   for (size_t index = 0; runs_[index].merge_id != merge_id; ++index) {
@@ -311,14 +320,15 @@ Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cu
 
 // A step that fills the disk makes client writes fail. It is still attempted after a timeout,
 // because cancelled entries can make the output much smaller than the inputs.
-Task<> RunSet::WaitForDiskSpace(uint64_t merge_id, uint64_t step_bytes) {
-  Runtime& runtime = context_.runtime;
-  for (const MonotonicTime deadline = runtime.Now() + kDiskSpaceTimeout;
-       runtime.Now() < deadline;) {
-    const auto free_bytes = co_await runtime.file_system().GetFreeBytes(context_.files.directory());
-    if (!free_bytes || *free_bytes >= std::min(step_bytes, SumInputBytes(merge_id))) break;
-    co_await runtime.Sleep(kOutOfSpaceRetryInterval);
+Task<uint64_t> RunSet::WaitForDiskSpace(uint64_t merge_id, uint64_t min_bytes,
+                                        MonotonicTime deadline) {
+  while (context_.runtime.Now() < deadline) {
+    const uint64_t space_bytes = co_await MeasureRewriteSpace(context_);
+    if (space_bytes >= SumInputBytes(merge_id)) co_return UINT64_MAX;
+    if (space_bytes >= min_bytes) co_return space_bytes;
+    co_await context_.runtime.Sleep(kOutOfSpaceRetryInterval);
   }
+  co_return min_bytes;
 }
 
 RunRef RunSet::DiscardSlots(const RunRef& run, const SlotSet& slots) {
@@ -352,9 +362,21 @@ Task<> RunSet::ScanLiveness() {
       const auto live = std::ranges::find(runs_, run, &LiveRun::run);
       if (live != runs_.end()) live->dead_collection_bytes = std::move(dead_bytes);
     }
+    co_await CheckCancelledEntries();
     StartBackgroundWork();
   }
   is_scanning_liveness_ = false;
+}
+
+// Removal entries are small, so the sizes of the runs never bring them to the entries they cancel.
+Task<> RunSet::CheckCancelledEntries() {
+  if (runs_.size() < 2 || runs_.front().merge_id != 0) co_return;
+  const RunRef oldest = runs_.front().run;
+  const uint64_t total_bytes = GetDiskBytes();
+  const uint64_t cancelled_bytes = co_await EstimateCancelledBytes(context_.runtime, GetRuns());
+  if (runs_.empty() || runs_.front().run != oldest || runs_.front().merge_id != 0) co_return;
+  needs_full_merge_ |= IsWorthRewriting(total_bytes - std::min(total_bytes, cancelled_bytes),
+                                        cancelled_bytes, context_.is_disk_space_scarce);
 }
 
 Task<DeadBytesByFile> RunSet::MeasureDeadCollections(const Run& run) {

@@ -75,11 +75,13 @@ class RunSet {
   void SetDeferredBytes(uint64_t merge_id, uint64_t byte_count);
   // Writes and installs one step. Returns where the next one starts.
   Task<Result<RunPosition>> RunMergeStep(uint64_t merge_id, RunPosition cursor);
-  Task<> WaitForDiskSpace(uint64_t merge_id, uint64_t step_bytes);
+  // Waits until the merge may write `min_bytes` or all of its inputs. Returns what it may write.
+  Task<uint64_t> WaitForDiskSpace(uint64_t merge_id, uint64_t min_bytes, MonotonicTime deadline);
   // Returns `run` without `slots`, and evicts their blocks in the background.
   RunRef DiscardSlots(const RunRef& run, const SlotSet& slots);
   Task<> EvictBlocks(RunRef run, SlotSet slots);
   Task<> ScanLiveness();
+  Task<> CheckCancelledEntries();
   Task<DeadBytesByFile> MeasureDeadCollections(const Run& run);
 
   StorageContext& context_;

@@ -205,7 +205,7 @@ Status LeaseBudget::ReserveStagingBytes(uint64_t byte_count, uint64_t available_
   if (byte_count > available_bytes - std::min(available_bytes, staging_bytes_)) {
     return MakeError(ErrorCode::kNoSpace,
                      "the download needs {} bytes of disk space; {} are available, and other "
-                     "downloads have reserved {}",
+                     "downloads and compactions have reserved {}",
                      byte_count, available_bytes, staging_bytes_);
   }
   staging_bytes_ += byte_count;
@@ -223,6 +223,16 @@ uint64_t LeaseBudget::FindMaxDiskReserve() const {
     reserved_bytes = std::max(reserved_bytes, account->reserved_disk_bytes_);
   }
   return reserved_bytes;
+}
+
+uint64_t LeaseBudget::GetStagingBytes() const {
+  const std::scoped_lock lock(mutex_);
+  return staging_bytes_;
+}
+
+size_t LeaseBudget::CountOpenCopies() const {
+  const std::scoped_lock lock(mutex_);
+  return accounts_.size();
 }
 
 uint64_t LeaseBudget::SumOpenCharges() const {

@@ -141,10 +141,12 @@ class LeaseBudget {
   // or spare segments.
   void RequestSpace();
 
-  // Disk space that the node's running downloads have yet to allocate. Fails with kNoSpace if the
-  // total would exceed `available_bytes`.
+  // Disk space that the node's running downloads and rewrites have yet to allocate. Fails with
+  // kNoSpace if the total would exceed `available_bytes`.
   Status ReserveStagingBytes(uint64_t byte_count, uint64_t available_bytes);
   void ReleaseStagingBytes(uint64_t byte_count);
+  uint64_t GetStagingBytes() const;
+  size_t CountOpenCopies() const;
 
  private:
   struct Victim {

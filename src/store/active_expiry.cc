@@ -40,7 +40,7 @@ Task<> ActiveExpiry::Run() {
 
 Duration ActiveExpiry::RunStep() {
   if (resources_.IsOverloaded()) return kSearchDelay;
-  if (!resources_.CheckWrite(/*adds_data=*/false)) return kIdleDelay;
+  if (!resources_.CheckWrite(WriteKind::kKeyDeletion)) return kIdleDelay;
   writer_.UpdateTime();
   size_t deleted_count = 0;
   const bool may_have_more = core_.keys->ScanExpired(

@@ -181,8 +181,9 @@ std::optional<Applier::WaitReason> Applier::CheckPreconditions() {
       return WaitReason::kImport;
     }
   } else if (!core_.is_writing && !current_->batch.records.empty() &&
-             core_.ranges->IsOverloaded()) {
-    // The primary limits admission instead: its records are in memory already.
+             core_.ranges->IsOverloaded() && !checkpointer_.is_out_of_space()) {
+    // The primary limits admission instead: its records are in memory already. A flush without
+    // disk space may need a later deletion.
     return WaitReason::kRangeIndex;
   }
   if (transactions_.running().empty() || !ConflictsWithTransactions()) return std::nullopt;

@@ -79,6 +79,19 @@ void Checkpointer::Begin() {
   core_.runtime.ReachProbe("store.checkpoint_begun");
 }
 
+// A later cut omits what has been deleted since this one, and may fit although this one never will.
+void Checkpointer::RestartAtAppliedAddress() {
+  if (flushed_ || !core_.IsReadable() || core_.has_partial_batch ||
+      core_.applied.address == frozen_->cut.position.address ||
+      core_.ranges->CountStagedRecords() > kMaxMovedRecordCount) {
+    return;
+  }
+  frozen_.reset();
+  flushed_ranges_.reset();
+  Begin();
+  core_.runtime.ReachProbe("store.checkpoint_restarted");
+}
+
 void Checkpointer::ExpectDigestRecord() {
   digest_record_deadline_ = core_.runtime.Now() + kDigestRecordTimeout;
 }
@@ -174,6 +187,7 @@ Task<> Checkpointer::Run() {
     changed_.NotifyAll();
     // Suspending also lets Store::OrderDigest run before the next checkpoint begins.
     co_await core_.runtime.Sleep(status ? 0ms : kOutOfSpaceRetryInterval);
+    if (!status) RestartAtAppliedAddress();
   }
 }
 

@@ -50,6 +50,7 @@ class Checkpointer {
  private:
   // Freezes the indexes at the applied address. Requires !is_running() and no partial batch.
   void Begin();
+  void RestartAtAppliedAddress();
   bool IsPostponedForDigest();
   void BeginIfDue();
   Task<> Run();

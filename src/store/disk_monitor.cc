@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/rewrite_space.h"
+
 namespace pinkv {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr Duration kSpareSegmentTimeout = 3s;
 constexpr Duration kReclamationTimeout = 3s;
 // A replica with space may only be connecting, as after a handover, or lagging briefly.
 constexpr Duration kReplicaRefusalDelay = 1s;
-// Free space for two log segments and the output of one compaction in each index.
-constexpr uint64_t kReservedSegmentCount = 4;
 // Other copies may share the disk, and each needs room to checkpoint its log. So a copy also
 // reserves this fraction of its size, and keeps its log since the cut within a fraction of the free
 // space.
@@ -23,12 +23,36 @@ constexpr uint64_t kLowSpaceFactor = 4;
 // A seeding copy gives up its log below this percentage of the reserve. It exceeds the 125 at which
 // a node's `disk-full` mark clears.
 constexpr uint64_t kMinSeedingSpacePercent = 150;
+// Below this percentage of the reserve, compactions and merges tolerate little garbage. It exceeds
+// that 125 too.
+constexpr uint64_t kScarceSpacePercent = 150;
+constexpr uint64_t kMaxRewrittenBytesPerPoll = 16 * kGiB;
+// A write takes its size in the log, and again in the checkpoint that releases that log.
+constexpr uint64_t kDiskBytesPerLogByte = 2;
+// The reserved segments cover smaller writes, and a larger one may take this many of them.
+constexpr uint64_t kMinLargeWriteBytes = kMiB;
+constexpr uint64_t kLargeWriteSegmentCount = 2;
 
 }  // namespace
+
+uint64_t ComputeReserveAfterGrowth(uint64_t reserved_bytes, uint64_t added_bytes) {
+  // A `disk-full` mark clears only with a quarter more than the reserve.
+  return (reserved_bytes + added_bytes / kReservedSizeDivisor) / 4 * 5;
+}
+
+DiskMonitor::DiskMonitor(StoreCore& core, Checkpointer& checkpointer)
+    : core_(core), checkpointer_(checkpointer) {
+  core.context.compute_rewrite_limit = std::bind_front(&DiskMonitor::ComputeRewriteLimit, this);
+}
 
 Task<> DiskMonitor::Update(bool is_idle) {
   measured_end_ = core_.log->end().address;
   co_await MeasureFreeSpace();
+  core_.context.is_disk_space_scarce =
+      free_bytes_ + revocable_bytes_ < node_reserved_bytes_ / 100 * kScarceSpacePercent;
+  core_.context.is_disk_space_ample =
+      free_bytes_ >= kLowSpaceFactor * node_reserved_bytes_ + kMaxRewrittenBytesPerPoll;
+  if (core_.IsReadable() && core_.context.is_disk_space_scarce) core_.keys->PlanCompactions();
   const bool is_low = free_bytes_ + revocable_bytes_ < kLowSpaceFactor * reserved_bytes_;
   if (core_.IsReadable() && (is_low || CountUnflushedBytes() > GetUnflushedLimit() / 2)) {
     checkpointer_.RequestToFreeSpace();
@@ -60,6 +84,7 @@ void DiskMonitor::SetReplicaDiskFull(bool is_full) {
     replica_refusal_time_.reset();
   } else if (!replica_refusal_time_) {
     replica_refusal_time_ = core_.runtime.Now() + kReplicaRefusalDelay;
+    replica_refusal_address_ = core_.log->end().address;
   }
 }
 
@@ -93,8 +118,42 @@ uint64_t DiskMonitor::GetUnflushedLimit() const {
                   (free_bytes_ + revocable_bytes_) / kUnflushedLogDivisor);
 }
 
-Status DiskMonitor::CheckWrite(bool adds_data, bool needs_checkpoint) const {
-  if (IsFull() && (adds_data || needs_checkpoint || core_.log->is_out_of_space())) [[unlikely]] {
+uint64_t DiskMonitor::EstimateUnmeasuredBytes(uint64_t byte_count) const {
+  const LogAddress end = core_.log->end().address;
+  return kDiskBytesPerLogByte * (end - std::min(end, allocated_end_) + byte_count);
+}
+
+bool DiskMonitor::FitsInReserve(WriteKind kind, uint64_t byte_count, bool needs_checkpoint) const {
+  if (kind == WriteKind::kGrowth || core_.log->is_out_of_space()) return false;
+  if (kind == WriteKind::kKeyDeletion) return true;
+  return !needs_checkpoint && !HasFailedAllocation() &&
+         free_bytes_ >= reserved_bytes_ / 2 + EstimateUnmeasuredBytes(byte_count);
+}
+
+// The replicas' free space is unknown. They had about this copy's reserve when they became full, so
+// updates get a quarter of that, or what FitsInReserve allows once this disk is full too.
+bool DiskMonitor::FitsOnFullReplicas(WriteKind kind, uint64_t byte_count) const {
+  if (kind != WriteKind::kUpdate) return kind == WriteKind::kKeyDeletion;
+  const LogAddress end = core_.log->end().address;
+  const uint64_t log_bytes = end - std::min(end, replica_refusal_address_) + byte_count;
+  return IsFull() || kDiskBytesPerLogByte * log_bytes <= reserved_bytes_ / 4;
+}
+
+// Each copy on the node may get such a write at the same time, from a primary on another node.
+Status DiskMonitor::CheckLargeWrite(uint64_t byte_count) const {
+  const uint64_t copy_count = core_.leases->budget().CountOpenCopies();
+  const uint64_t needed_bytes = copy_count * EstimateUnmeasuredBytes(byte_count) +
+                                node_reserved_bytes_ -
+                                kLargeWriteSegmentCount * core_.options.segment_size_bytes;
+  if (node_reserved_bytes_ == 0 || needed_bytes <= free_bytes_ + revocable_bytes_) return {};
+  return MakeError(ErrorCode::kNoSpace,
+                   "the disk is nearly full: a write of {} bytes needs {} free bytes, and the "
+                   "node has {}",
+                   byte_count, needed_bytes, free_bytes_ + revocable_bytes_);
+}
+
+Status DiskMonitor::CheckWrite(WriteKind kind, uint64_t byte_count, bool needs_checkpoint) const {
+  if (IsFull() && !FitsInReserve(kind, byte_count, needs_checkpoint)) [[unlikely]] {
     if (is_handover_expected_) {
       return MakeError(ErrorCode::kUnavailable, "the primary hands over because its disk is full");
     }
@@ -102,11 +161,15 @@ Status DiskMonitor::CheckWrite(bool adds_data, bool needs_checkpoint) const {
                      "the disk is nearly full: {} bytes are reserved for checkpoints and deletions",
                      reserved_bytes_);
   }
-  if (adds_data && replica_refusal_time_) [[unlikely]] {
+  if (replica_refusal_time_ && !FitsOnFullReplicas(kind, byte_count)) [[unlikely]] {
     return MakeError(IsAwaitingReplicaWithSpace() ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
                      "the disk is nearly full on every available replica");
   }
-  return {};
+  if (byte_count < kMinLargeWriteBytes ||
+      (kind != WriteKind::kGrowth && FitsInReserve(kind, byte_count, needs_checkpoint))) {
+    return {};
+  }
+  return CheckLargeWrite(byte_count);
 }
 
 bool DiskMonitor::CanReclaim() const {
@@ -114,17 +177,38 @@ bool DiskMonitor::CanReclaim() const {
   return core_.leases->budget().GetRevocableBytes() > 0;
 }
 
+// Only a checkpoint releases the inputs of a rewrite. So rewrites share what is free beyond the
+// reserve, and use up to 3/4 of it one at a time, each after the previous one's checkpoint.
+uint64_t DiskMonitor::ComputeRewriteLimit(uint64_t free_bytes) const {
+  const auto subtract = [](uint64_t left, uint64_t right) { return left - std::min(left, right); };
+  const LeaseBudget& budget = *core_.context.disk_budget;
+  const uint64_t staging_bytes = budget.GetStagingBytes();
+  const uint64_t reserved_bytes = budget.GetReservedDiskBytes();
+  const uint64_t shared_bytes = subtract(free_bytes, staging_bytes + reserved_bytes);
+  if (shared_bytes >= reserved_bytes || staging_bytes > 0 || !core_.IsReadable() ||
+      checkpointer_.is_running() ||
+      core_.keys->GetObsoleteBytes() + core_.ranges->GetObsoleteBytes() > 0) {
+    return shared_bytes;
+  }
+  const uint64_t unneeded_bytes =
+      subtract(free_bytes, kDiskBytesPerLogByte * CountUnflushedBytes());
+  // A compaction cannot divide a segment.
+  return std::max({shared_bytes, subtract(unneeded_bytes, reserved_bytes / 4),
+                   std::min(unneeded_bytes / 2, 2 * core_.options.segment_size_bytes)});
+}
+
 Task<> DiskMonitor::MeasureFreeSpace() {
   LeaseBudget& budget = core_.leases->budget();
   const uint64_t previous_revocable_bytes = budget.GetRevocableBytes();
+  const LogAddress durable_address = core_.log->durable_address();
   const Result<uint64_t> free_bytes =
       co_await core_.runtime.file_system().GetFreeBytes(core_.options.directory);
   if (free_bytes) {
     free_bytes_ = *free_bytes;
+    allocated_end_ = durable_address;
     // A deletion that ended during the measurement may be missing from both of the later figures.
     revocable_bytes_ = std::max(previous_revocable_bytes, budget.GetRevocableBytes());
     reserved_bytes_ = ComputeReserve();
-    // A quota or a lack of inodes fails allocations although blocks are free.
     core_.leases->ReportDiskSpace((HasFailedAllocation() ? 0 : free_bytes_) + revocable_bytes_,
                                   reserved_bytes_);
     node_reserved_bytes_ = budget.GetReservedDiskBytes();

@@ -9,10 +9,21 @@
 
 namespace pinkv {
 
+// In the order in which a filling disk refuses them.
+enum class WriteKind {
+  kGrowth,
+  // Expiry changes, member removals and shorter values. They take space before they free any.
+  kUpdate,
+  kKeyDeletion,
+};
+
+// The free space that a node with `reserved_bytes` needs to accept writes after it has stored
+// `added_bytes` more.
+uint64_t ComputeReserveAfterGrowth(uint64_t reserved_bytes, uint64_t added_bytes);
+
 class DiskMonitor {
  public:
-  DiskMonitor(StoreCore& core, Checkpointer& checkpointer)
-      : core_(core), checkpointer_(checkpointer) {}
+  DiskMonitor(StoreCore& core, Checkpointer& checkpointer);
 
   // Measures the free space and acts on it. `is_idle`: the log has not grown since the last call.
   Task<> Update(bool is_idle);
@@ -44,9 +55,14 @@ class DiskMonitor {
   bool IsHoldingWrites() const {
     return IsReclaiming() || (is_handover_expected_ && IsFull()) || IsAwaitingReplicaWithSpace();
   }
-  // Fails with kNoSpace, or with kUnavailable if the write has to wait.
+  // True while the log or a checkpoint gets kNoSpace. A quota or a lack of inodes causes that
+  // although blocks are free.
+  bool HasFailedAllocation() const {
+    return core_.log->is_out_of_space() || checkpointer_.is_out_of_space();
+  }
+  // Fails with kNoSpace, or with kUnavailable if the write of `byte_count` log bytes has to wait.
   // `needs_checkpoint`: the write could proceed only after a checkpoint or a merge.
-  Status CheckWrite(bool adds_data, bool needs_checkpoint) const;
+  Status CheckWrite(WriteKind kind, uint64_t byte_count, bool needs_checkpoint) const;
 
  private:
   // One period in which writes wait for revoked leases' files to be deleted.
@@ -55,14 +71,17 @@ class DiskMonitor {
     MonotonicTime deadline;  // Postponed whenever `max_free_bytes` rises.
   };
 
-  bool HasFailedAllocation() const {
-    return core_.log->is_out_of_space() || checkpointer_.is_out_of_space();
-  }
   bool IsSpaceExhausted() const { return free_bytes_ < reserved_bytes_ || HasFailedAllocation(); }
   bool IsAwaitingReplicaWithSpace() const {
     return replica_refusal_time_ && core_.runtime.Now() < *replica_refusal_time_;
   }
   bool CanReclaim() const;
+  uint64_t ComputeRewriteLimit(uint64_t free_bytes) const;
+  // The disk space that the log since the last Update and `byte_count` more will take.
+  uint64_t EstimateUnmeasuredBytes(uint64_t byte_count) const;
+  bool FitsInReserve(WriteKind kind, uint64_t byte_count, bool needs_checkpoint) const;
+  bool FitsOnFullReplicas(WriteKind kind, uint64_t byte_count) const;
+  Status CheckLargeWrite(uint64_t byte_count) const;
   Task<> MeasureFreeSpace();
   void UpdateReclamation();
 
@@ -72,12 +91,14 @@ class DiskMonitor {
   bool is_handover_expected_ = false;
   // Set while every available replica has a full disk.
   std::optional<MonotonicTime> replica_refusal_time_;
+  LogAddress replica_refusal_address_;  // The end of the log when that was set.
   // As of the last Update.
   uint64_t free_bytes_ = 0;
   uint64_t revocable_bytes_ = 0;  // On any copy of the node.
   uint64_t reserved_bytes_ = 0;
   uint64_t node_reserved_bytes_ = 0;  // The largest reserve of any copy on the node.
   LogAddress measured_end_;
+  LogAddress allocated_end_;  // The log before it is included in `free_bytes_`.
   bool was_exhausted_ = false;
   MonotonicTime last_write_time_;
   std::optional<Reclamation> reclamation_;

@@ -50,11 +50,11 @@ void ResourceMonitor::ResizeCaches() {
   core_.progress.NotifyAll();
 }
 
-Status ResourceMonitor::CheckWrite(bool adds_data) const {
+Status ResourceMonitor::CheckWrite(WriteKind kind, uint64_t byte_count) const {
   const bool needs_checkpoint =
       disk_.IsFull() && (core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind());
-  RETURN_IF_ERROR(disk_.CheckWrite(adds_data, needs_checkpoint));
-  if (adds_data && is_index_memory_exhausted_) [[unlikely]] {
+  RETURN_IF_ERROR(disk_.CheckWrite(kind, byte_count, needs_checkpoint));
+  if (kind == WriteKind::kGrowth && is_index_memory_exhausted_) [[unlikely]] {
     return MakeError(ErrorCode::kLimitExceeded, "the indexes have reached the node's memory limit");
   }
   return {};

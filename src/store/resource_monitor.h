@@ -26,8 +26,8 @@ class ResourceMonitor {
   void ResizeCaches();
 
   bool IsOverloaded() const { return throttle_.IsOverloaded(); }
-  // The error with which the primary refuses a write now, if any.
-  Status CheckWrite(bool adds_data) const;
+  // The error with which the primary refuses a write of `byte_count` log bytes now, if any.
+  Status CheckWrite(WriteKind kind, uint64_t byte_count = 0) const;
 
  private:
   Task<> MonitorUsage();

@@ -65,7 +65,9 @@ class Store : private RetainedLog {
   void SetReplicaDiskFull(bool is_full) { resources_.disk().SetReplicaDiskFull(is_full); }
   uint64_t ComputeDiskReserve() const { return resources_.disk().ComputeReserve(); }
   // The error with which a transaction that adds data would fail now. Requires is_writing().
-  Status CheckGrowth() const { return resources_.CheckWrite(/*adds_data=*/true); }
+  Status CheckGrowth(uint64_t byte_count = 0) const {
+    return resources_.CheckWrite(WriteKind::kGrowth, byte_count);
+  }
 
   // Overlaps the CPU cache misses of transactions that are about to run.
   void PrefetchKeys(std::span<const KeyLookup> lookups) const;

@@ -54,6 +54,7 @@ Task<Status> Store::DiscardImport(ImportId id) {
 }
 
 Task<Status> Store::Recover(LeaseBudget& lease_budget) {
+  core_.context.disk_budget = &lease_budget;
   CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await publisher_.Load());
   CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                       co_await OpenCheckpoint(*core_.files, manifest.checkpoint));

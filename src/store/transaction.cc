@@ -21,6 +21,15 @@ std::unexpected<Error> MakeDigestCollisionError(SlotId slot) {
   return MakeError(ErrorCode::kConflict, "another key in slot {} has the same digest", slot);
 }
 
+WriteKind ClassifyWrites(const WriteSet& writes, bool adds_data) {
+  if (adds_data) return WriteKind::kGrowth;
+  const bool has_update = writes.member_record_count() > 0 ||
+                          std::ranges::any_of(writes.key_writes(), [](const KeyWrite& write) {
+                            return write.info.has_value();
+                          });
+  return has_update ? WriteKind::kUpdate : WriteKind::kKeyDeletion;
+}
+
 }  // namespace
 
 Status CheckMemberChangeCount(uint64_t member_count) {
@@ -131,7 +140,10 @@ Result<TransactionOutcome> Transaction::Commit() {
   if (status && depends_on_time_ && time_state_ != TimeState::kConfirmed) [[unlikely]] {
     status = MakeUnconfirmedClockError();
   }
-  if (status && writes_) status = store_.resources_.CheckWrite(adds_data_);
+  if (status && writes_) {
+    status = store_.resources_.CheckWrite(ClassifyWrites(*writes_, adds_data_),
+                                          writes_->records().size());
+  }
   if (!status) [[unlikely]] {
     End();
     return std::unexpected(std::move(status).error());
@@ -323,7 +335,7 @@ Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
   // With few batches in flight, other writers neither queue for long nor meet an overload.
   while (true) {
     CO_RETURN_IF_ERROR(CheckSize());
-    CO_RETURN_IF_ERROR(store_.resources_.CheckWrite(/*adds_data=*/true));
+    CO_RETURN_IF_ERROR(store_.CheckGrowth());
     if (store_.applied().address + kMaxUnappliedBytesBeforeSpill >= spill_end_ &&
         !store_.IsOverloaded() && !range_index().IsNearlyOverloaded()) {
       break;

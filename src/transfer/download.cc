@@ -29,7 +29,7 @@ constexpr size_t kMaxFinishingFiles = 8;
 constexpr size_t kOpenConcurrency = 8;
 // A power loss costs at most 1/kSyncsPerDownload of the download, plus what is in flight.
 constexpr uint64_t kSyncsPerDownload = 64;
-// Disk space that a download leaves for the record log.
+// Disk space that a download leaves for the record log, if it may use the reserve.
 constexpr uint64_t kSpareSegmentCount = 2;
 // Every message to this node waits behind what its downloads have in the network. Together they get
 // the larger of these two windows.
@@ -256,6 +256,13 @@ class Download {
     co_return {};
   }
 
+  // A full sync restores a copy, and FetchImport serves a record that may be committed. A backup
+  // has no store, and so no reserve.
+  bool IsUncommittedImport() const {
+    return context_.disk_budget != nullptr && !context_.is_seeding &&
+           request_.work_class == WorkClass::kRebalance;
+  }
+
   Task<Status> ReserveSpace() {
     uint64_t required_bytes = 0;
     for (size_t index = 0; index < offer_.files.size(); ++index) {
@@ -264,9 +271,16 @@ class Download {
     }
     CO_ASSIGN_OR_RETURN(const uint64_t free_bytes,
                         co_await runtime_.file_system().GetFreeBytes(context_.files.directory()));
-    const uint64_t spare_bytes =
-        std::min(free_bytes, kSpareSegmentCount * context_.segment_size_bytes);
-    CO_RETURN_IF_ERROR(budget_.ReserveStagingBytes(required_bytes, free_bytes - spare_bytes));
+    uint64_t spare_bytes = kSpareSegmentCount * context_.segment_size_bytes;
+    if (IsUncommittedImport()) {
+      // Leases are revoked before the reserve is in use.
+      const uint64_t reserved_bytes =
+          ComputeReserveAfterGrowth(budget_.GetReservedDiskBytes(), required_bytes);
+      spare_bytes = std::max(
+          spare_bytes, reserved_bytes - std::min(reserved_bytes, budget_.GetRevocableBytes()));
+    }
+    CO_RETURN_IF_ERROR(budget_.ReserveStagingBytes(required_bytes,
+                                                   free_bytes - std::min(free_bytes, spare_bytes)));
     reserved_bytes_ = required_bytes;
     co_return {};
   }

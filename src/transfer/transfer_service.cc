@@ -2,6 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/memory_quota.h"
+#include "keys/key_loader.h"
+
 namespace pinkv {
 namespace {
 
@@ -18,6 +21,20 @@ std::unexpected<Error> MakeReleasedFileError(const PeerAddress& source) {
   return MakeError(ErrorCode::kInvalidArgument,
                    "{} offered a released file without a resumed lease",
                    source.endpoint.ToString());
+}
+
+// Reserves memory for the indexes of an import that is not logged yet, until they are loaded.
+Task<Status> ReserveIndexMemory(StorageContext& context, const FileSet& files,
+                                std::optional<MemoryReservation>& reservation) {
+  if (!context.import_memory || context.is_seeding) co_return {};
+  const uint64_t needed_bytes = co_await EstimateIndexMemoryBytes(context.runtime, files);
+  MemoryQuota& quota = *context.import_memory;
+  if (reservation.emplace(quota).TryResize(needed_bytes)) co_return {};
+  co_return MakeError(
+      ErrorCode::kLimitExceeded,
+      "the import's indexes need about {} bytes, but the node's `memory` leaves {}, "
+      "of which other imports have reserved {}",
+      needed_bytes, quota.limit_bytes(), quota.used_bytes());
 }
 
 }  // namespace
@@ -66,6 +83,8 @@ Task<Status> TransferService::StageImport(PeerAddress source, std::optional<Peer
 }
 
 Task<Status> TransferService::AddImport(ImportId id, Checkpoint files) {
+  std::optional<MemoryReservation> memory;
+  CO_RETURN_IF_ERROR(co_await ReserveIndexMemory(store_->context(), files.files, memory));
   const LeaseId download_id{id.value};
   while (downloads_.contains(download_id)) co_await downloads_.at(download_id)->changed.Wait();
   BeginDownload(download_id).final_files = &files;
@@ -115,6 +134,10 @@ Task<Status> TransferService::DownloadImport(PeerAddress source, PeerAddress rel
       runtime_.ReachProbe("transfer.import_relayed");
       final_state.update.open_files = state.files;
       continue;
+    }
+    std::optional<MemoryReservation> memory;
+    if (is_staging) {
+      CO_RETURN_IF_ERROR(co_await ReserveIndexMemory(store_->context(), state.files, memory));
     }
     co_return co_await StoreImport(id, BuildCheckpoint(state));
   }

@@ -36,6 +36,9 @@ Task<Result<std::unique_ptr<File>>> SimulatedDisk::OpenFile(std::string path, Op
       if (Exists(path)) return MakeError(ErrorCode::kAlreadyExists, "{}: File exists", path);
       const std::shared_ptr<Inode> parent = FindInode(GetParentPath(path));
       if (!parent || !parent->is_directory()) return MakeNotFoundError(path);
+      if (options_.is_out_of_inodes) {
+        return MakeError(ErrorCode::kNoSpace, "{}: No space left on device", path);
+      }
       parent->Relink("", GetBaseName(path), std::make_shared<Inode>(/*is_directory=*/false));
     }
     ASSIGN_OR_RETURN(auto inode, ResolvePath(path));

@@ -29,6 +29,8 @@ struct DiskOptions {
   Duration burst_duration = 0s;
   // Growing the sum of the file sizes beyond it fails with kNoSpace.
   uint64_t capacity_bytes = 1024 * kGiB;
+  // Creating a file fails with kNoSpace, whatever is free.
+  bool is_out_of_inodes = false;
   // Probabilities of kIo. A failed write may take effect. After a failed file sync, no later sync
   // makes the earlier writes durable.
   double read_error_probability = 0;

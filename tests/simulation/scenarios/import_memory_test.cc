@@ -1,0 +1,38 @@
+// An import whose indexes do not fit into the target's memory.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+TEST(ImportMemoryScenario, MigrationThatExceedsTheIndexMemoryLeavesTheTargetWritable) {
+  ClusterOptions options{.node_count = 6, .shard_count = 2};
+  options.node.memory_bytes = 16 * kMiB;  // Its indexes may take 7.2 MiB.
+  Scenario scenario("import beyond the index memory", options);
+  std::string target_prefix;
+  for (int tag = 0;
+       scenario.GetView().FindSlotOwner(ComputeSlot(target_prefix)) != scenario.target_shard() ||
+       target_prefix.empty();
+       ++tag) {
+    target_prefix = fmt::format("{{{}}}", tag);
+  }
+  for (const std::string& prefix : {scenario.MakeKey(""), target_prefix}) {
+    for (int batch = 0; batch < 130; ++batch) {
+      std::vector<std::string> command = {"MSET"};
+      for (int index = 1000 * batch; index < 1000 * (batch + 1); ++index) {
+        command.insert(command.end(), {prefix + std::to_string(index), "v"});
+      }
+      ASSERT_EQ(scenario.CallPrimary(command), R"("OK")");
+    }
+  }
+  scenario.RequestMigration();
+  scenario.RunFor(10s);
+  EXPECT_EQ(scenario.GetOwner(), scenario.source_shard());
+  EXPECT_THAT(scenario.GetView().operations.rbegin()->second.record.detail,
+              testing::HasSubstr("`memory`"));
+  EXPECT_EQ(scenario.CallPrimary({"SET", target_prefix + "new", "value"}), R"("OK")");
+}
+
+}  // namespace
+}  // namespace pinkv
