@@ -1,8 +1,8 @@
 // Handoffs that must finish although a link stays down or the slot is never idle.
 #include <gmock/gmock.h>
 
+#include "admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
-#include "simulation/workload/simulated_operator.h"
 #include "store/transaction.h"
 
 namespace pinkv {
