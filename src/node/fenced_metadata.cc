@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "metadata/record_access.h"
+#include "node/saved_metadata.h"
 
 namespace pinkv {
 namespace {
@@ -30,6 +31,7 @@ class FencedMetadata final : public MetadataStore {
   Task<Result<Revision>> Commit(MetadataTransaction transaction) override {
     CO_RETURN_IF_ERROR(CheckFence());
     if (fence_.cluster_id == 0) co_return co_await metadata_->Commit(std::move(transaction));
+    if (fence_.is_watch_broken) CO_RETURN_IF_ERROR(co_await ConfirmNewestRecord());
     if (cluster_value_.empty()) CO_RETURN_IF_ERROR(co_await ConfirmClusterId());
     while (true) {
       CO_RETURN_IF_ERROR(CheckFence());
@@ -45,7 +47,10 @@ class FencedMetadata final : public MetadataStore {
 
   Task<Error> Watch(std::string prefix, Revision revision,
                     std::function<void(std::vector<MetadataEntry>)> deliver) override {
-    return metadata_->Watch(std::move(prefix), revision, std::move(deliver));
+    fence_.is_watch_broken = false;
+    Error error = co_await metadata_->Watch(std::move(prefix), revision, std::move(deliver));
+    fence_.is_watch_broken = true;
+    co_return error;
   }
 
   Task<Result<std::vector<std::string>>> ListAlarms() override { return metadata_->ListAlarms(); }
@@ -61,6 +66,16 @@ class FencedMetadata final : public MetadataStore {
     return MakeError(ErrorCode::kUnavailable,
                      "etcd does not hold the current records of cluster {}",
                      fence_.cluster_id.load());
+  }
+
+  // An epoch that is reserved in a restored etcd deposes the primary, and cannot be activated.
+  Task<Status> ConfirmNewestRecord() {
+    const MetadataEntry seen = FindNewestRecord(*fence_.view.Get());
+    CO_ASSIGN_OR_RETURN(const MetadataEntry stored, co_await metadata_->Get(seen.key));
+    if (stored.revision >= seen.revision) co_return {};
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "etcd has revision {} of key {:?}, but this node has seen revision {}",
+                        stored.revision, seen.key, seen.revision);
   }
 
   Task<Status> ConfirmClusterId() {

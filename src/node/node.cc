@@ -123,6 +123,7 @@ void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
     return;
   }
   etcd_mismatch_.Clear();
+  fence_.view.Replace(view);
   if (view->cluster) fence_.cluster_id = view->cluster->cluster_id;
   for (const NodeState::LoopHandle& handle : state_.loops) {
     handle.runtime->Post([target = handle.loop, view] {

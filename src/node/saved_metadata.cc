@@ -23,18 +23,6 @@ Task<> EncodeRecords(Runtime& runtime, const std::map<Id, Versioned<Record>>& re
   }
 }
 
-Revision FindLastConfigurationChange(const ClusterView& view) {
-  Revision revision = view.cluster_revision;
-  const auto visit_records = [&](const auto& records) {
-    for (const auto& [id, entry] : records) revision = std::max(revision, entry.revision);
-  };
-  visit_records(view.nodes);
-  visit_records(view.shards);
-  visit_records(view.placements);
-  visit_records(view.routes);
-  return revision;
-}
-
 // Other writes, or `etcdutl snapshot restore --bump-revision`, can carry a restored etcd past the
 // revision of `seen`. Its records keep their own revisions.
 std::optional<std::string> FindOlderRecord(const ClusterView& view, const ClusterView& seen) {
@@ -69,6 +57,23 @@ std::optional<std::string> FindOlderRecord(const ClusterView& view, const Cluste
 }
 
 }  // namespace
+
+MetadataEntry FindNewestRecord(const ClusterView& view) {
+  MetadataEntry newest{.key = std::string(kKeyPrefix<ClusterRecord>),
+                       .revision = view.cluster_revision};
+  const auto visit_records = [&](const auto& records) {
+    for (const auto& [id, entry] : records) {
+      if (entry.revision > newest.revision) {
+        newest = {.key = GetRecordKey(entry.record), .revision = entry.revision};
+      }
+    }
+  };
+  visit_records(view.nodes);
+  visit_records(view.shards);
+  visit_records(view.placements);
+  visit_records(view.routes);
+  return newest;
+}
 
 SavedMetadata::SavedMetadata(Runtime& runtime, std::string data_directory)
     : runtime_(runtime),
@@ -126,7 +131,7 @@ Task<> SavedMetadata::SaveChanges(ClusterViewCache& cluster) {
   Revision saved_revision = 0;
   while (true) {
     const auto view = cluster.view();
-    const Revision revision = FindLastConfigurationChange(*view);
+    const Revision revision = FindNewestRecord(*view).revision;
     if (!view->cluster || revision == saved_revision) {
       co_await cluster.changed().Wait();
       continue;

@@ -10,6 +10,10 @@
 
 namespace pinkv {
 
+// The key and revision of the record that was written last. Operations expire, so they do not
+// count.
+MetadataEntry FindNewestRecord(const ClusterView& view);
+
 class SavedMetadata {
  public:
   SavedMetadata(Runtime& runtime, std::string data_directory);

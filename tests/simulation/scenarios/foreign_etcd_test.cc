@@ -61,6 +61,26 @@ TEST(ForeignEtcdScenario, NoWriteReachesAnotherClusterBeforeTheWatchReportsIt) {
   EXPECT_EQ(etcd.history().back().revision, revision);
 }
 
+TEST(ForeignEtcdScenario, NoWriteReachesARestoredEtcdBeforeTheNextListing) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.AddMachine("node");
+  SimulatedMetadata etcd(machine, /*seed=*/1);
+  const ClusterRecord cluster{.cluster_id = 1};
+  const Revision revision =
+      etcd.Commit({.writes = {{GetRecordKey(cluster), EncodeRecord(cluster)}}}).value();
+  ClusterView view{.cluster = cluster, .cluster_revision = revision};
+  MetadataFence fence{.cluster_id = 1};
+  fence.view.Replace(std::make_shared<ClusterView>(view));
+  const auto metadata = CreateFencedMetadata(etcd.CreateClient(machine), fence);
+  etcd.faults().broken_watch_probability = 1;
+  simulation.RunTask(machine, metadata->Watch("/", revision - 1, [](const auto&) {}));
+  EXPECT_TRUE(simulation.RunTask(machine, SwapRecord(*metadata, NodeRecord{.name = "first"}, 0)));
+
+  view.routes[kShard].revision = revision + 10;
+  fence.view.Replace(std::make_shared<ClusterView>(view));
+  EXPECT_FALSE(simulation.RunTask(machine, SwapRecord(*metadata, NodeRecord{.name = "second"}, 0)));
+}
+
 TEST(ForeignEtcdScenario, NodeOfAnotherClusterCountsAsUnreachable) {
   Scenario scenario("report of another cluster", {.node_count = 3, .shard_count = 1});
   SimulatedMachine& client = scenario.client_machine();
