@@ -1,9 +1,15 @@
 # Bug 105: memtable exceeds memory
 
-Found by an independent tester (model), storage. Open; no fix has been tried.
+Found by an independent tester (model), storage.
 
-**How it shows.** Concurrent ZADDs of many members take three times `memory`.
+**How it showed.** Concurrent ZADDs of 10,000 members took a primary to 742 MiB with `memory` at 256 MiB.
 
-**Cause, from the tester's report.** The memtable never rotates while many records are staged.
+**Cause.** The memtable rotates only while few records are staged, which overlapping transactions never allowed.
 
-**Test.** `tests/known_bugs/cases/memtable_exceeds_memory.py`, an expected failure.
+**Fix.** While committed records alone fill a memtable that cannot rotate, the write throttle admits no new writer. The running ones finish, and it rotates.
+Counting that as an overload, as the report suggested, would deadlock: a transaction that spills waits for the end of an overload while it holds staged records.
+
+**Test.** `MemoryAdmissionTest.OverlappingMemberWritesLetTheMemtableRotate`: 8 MiB of memtables, and 68 MiB without the fix. Its first version passed without the fix,
+because 64 KiB segments caused checkpoints, which rotate too. The tester's script peaks at 201 MiB.
+
+**Cost.** The shard's new writes, on any key, then wait for the running transactions that have staged members: up to a script's time limit. Throughput was not measured.

@@ -1,9 +1,16 @@
 # Bug 107: memory limit
 
-Found by an independent tester (model), stress. Open; no fix has been tried.
+Found by an independent tester (model), stress.
 
-**How it shows.** Thousands of queued requests of 60 KB hold twice `memory`.
+**How it showed.** 8,000 MULTI blocks of 60 KB held twice `memory`.
 
-**Cause, from the tester's report.** Buffers under 64 KiB are never refused.
+**Cause.** Buffers under 64 KiB were neither charged nor refused.
 
-**Test.** `tests/known_bugs/cases/memory_limit.py`, an expected failure.
+**Fix.** The buffers that a client can hold indefinitely (MULTI blocks, incomplete requests and watched keys) are charged from 4 KiB on.
+Small ones may exceed the limit by an eighth together, so that one large client cannot make every request of a few kilobytes fail.
+
+**Test.** `test_small_queued_and_incomplete_requests_are_limited`. With `memory` at 256 MiB, the tester's script ends at 244 MiB, after a peak of 330 MiB.
+
+**Cost.** Requests of 4 to 64 KiB can be refused, and update a shared counter while they are incomplete. Speed was not measured.
+
+**Not covered.** Up to 64 KiB of unread replies per connection, beyond the kernel's buffer, and the 32 KiB of a client that has not logged in yet.

@@ -1,9 +1,14 @@
 # Bug 109: range removal refused
 
-Found by an independent tester (model), storage. Open; no fix has been tried.
+Found by an independent tester (model), storage.
 
-**How it shows.** A large ZREMRANGEBY* is refused at the memory limit.
+**How it showed.** A ZREMRANGEBY* of more than 114,688 members was refused at the memory limit.
 
-**Cause, from the tester's report.** It rebuilds the set, which counts as adding data.
+**Cause.** It copies the remaining members, which counted as adding data.
 
-**Test.** `tests/known_bugs/cases/range_removal_refused.py`, an expected failure.
+**Fix.** That copy counts as a removal if its index, estimated at 4 bytes per member, fits in the memory that the indexes leave. On a full disk it may use half of the reserve, like other removals.
+Exempting every copy would let the removal of 120,000 of many millions of members exceed both limits.
+
+**Test.** `MemoryLimitTest.LargeRangeRemovalSucceedsWhileTheIndexMemoryIsExhausted`. The full disk was not tested.
+
+**Cost.** None in speed or format. A remainder that does not fit is still refused; ranges of up to 114,688 members are removed in place.

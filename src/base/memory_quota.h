@@ -23,15 +23,21 @@ class MemoryQuota {
 
   std::atomic<uint64_t> limit_bytes_;
   std::atomic<uint64_t> used_bytes_ = 0;
+  std::atomic<uint64_t> small_buffer_bytes_ = 0;  // The part in reservations below kStepBytes.
 };
 
-// One buffer's part of a quota. Sizes are rounded down to kStepBytes, so a small buffer is never
+// One buffer's part of a quota. Sizes are rounded down to a step, so a smaller buffer is never
 // refused and never touches the shared counter.
 class MemoryReservation {
  public:
   static constexpr uint64_t kStepBytes = 64 * kKiB;
+  // For a buffer that every connection can hold indefinitely. Reservations below kStepBytes may
+  // exceed the limit while their sum is an eighth of it at most, so large ones cannot starve them.
+  static constexpr uint64_t kSmallStepBytes = 4 * kKiB;
 
-  explicit MemoryReservation(MemoryQuota& quota) : quota_(quota) {}
+  // `step_bytes` is one of the two above.
+  explicit MemoryReservation(MemoryQuota& quota, uint64_t step_bytes = kStepBytes)
+      : quota_(quota), step_mask_(step_bytes - 1) {}
   MemoryReservation(const MemoryReservation&) = delete;
   MemoryReservation& operator=(const MemoryReservation&) = delete;
   ~MemoryReservation() { Resize(0); }
@@ -41,8 +47,11 @@ class MemoryReservation {
 
   // Accounts for memory that is already in use, even past the limit.
   void Resize(uint64_t size_bytes) {
-    size_bytes -= size_bytes % kStepBytes;
-    if (size_bytes != size_bytes_) quota_.used_bytes_ += size_bytes - size_bytes_;
+    size_bytes &= ~step_mask_;
+    if (size_bytes == size_bytes_) return;
+    quota_.used_bytes_ += size_bytes - size_bytes_;
+    const uint64_t small_change = CountSmallBytes(size_bytes) - CountSmallBytes(size_bytes_);
+    if (small_change != 0) quota_.small_buffer_bytes_ += small_change;
     size_bytes_ = size_bytes;
   }
 
@@ -51,6 +60,8 @@ class MemoryReservation {
     const uint64_t previous_bytes = size_bytes_;
     Resize(size_bytes);
     if (size_bytes_ <= previous_bytes || quota_.used_bytes_ <= quota_.limit_bytes_) return true;
+    if (size_bytes_ < kStepBytes && quota_.small_buffer_bytes_ <= quota_.limit_bytes_ / 8)
+      return true;
     Resize(previous_bytes);
     return false;
   }
@@ -63,7 +74,12 @@ class MemoryReservation {
   }
 
  private:
+  static uint64_t CountSmallBytes(uint64_t size_bytes) {
+    return size_bytes < kStepBytes ? size_bytes : 0;
+  }
+
   MemoryQuota& quota_;
+  uint64_t step_mask_;
   uint64_t size_bytes_ = 0;
 };
 

@@ -82,8 +82,10 @@ class RequestPipeline {
         continue;
       }
       batch_.ReleaseStorage(port_.request_lists);
-      const bool is_large_request = socket.input().size() > kMaxUnchargedBytes;
-      if (!is_large_request) input_reservation_.Resize(0);
+      // A client that has not logged in must not use up the memory of those that have.
+      const size_t charged_bytes = is_restricted ? 0 : socket.input().size();
+      const bool is_large_request =
+          charged_bytes > kMaxUnchargedBytes || !input_reservation_.TryResize(charged_bytes);
       session_.replies.BeginReceive();
       if (!co_await (is_restricted      ? ReceiveBeforeLoginDeadline()
                      : is_large_request ? ReceiveLargeRequest()
@@ -256,7 +258,8 @@ class RequestPipeline {
   CommitGroup::Client commit_group_client_;
   bool is_ahead_of_turn_ = false;
   RequestBatch batch_;
-  MemoryReservation input_reservation_{port_.context.counters.client_memory};
+  MemoryReservation input_reservation_{port_.context.counters.client_memory,
+                                       MemoryReservation::kSmallStepBytes};
   std::optional<size_t> request_index_;  // In `batch_`, while that executes.
   TaskScope scope_{runtime_, &port_.request_group};
 };

@@ -20,6 +20,8 @@ struct ClientPort;
 
 // Admits a request and a reply of the largest value at the same time.
 inline constexpr uint64_t kMinClientMemoryBytes = 144 * kMiB;
+// Admits the largest transaction beside small ones.
+inline constexpr uint64_t kMinWriteMemoryBytes = 256 * kMiB;
 
 // Constant while the node runs, except for the atomic member.
 struct NodeInfo {
@@ -40,6 +42,8 @@ struct NodeCounters {
   std::atomic<uint64_t> accepted_connection_count = 0;
   // Requests, replies, MULTI blocks, intermediate results and Lua heaps.
   MemoryQuota client_memory{kMinClientMemoryBytes};
+  // The writes of running transactions. A request is in `client_memory` meanwhile.
+  MemoryQuota write_memory{kMinWriteMemoryBytes};
 };
 
 // The shard copy behind a client port.

@@ -66,7 +66,8 @@ struct ClientPort {
 
 // The commands between MULTI and EXEC.
 struct MultiBlock {
-  explicit MultiBlock(MemoryQuota& quota) : reservation(quota) {}
+  explicit MultiBlock(MemoryQuota& quota)
+      : reservation(quota, MemoryReservation::kSmallStepBytes) {}
 
   MemoryReservation reservation;
   RequestList requests;

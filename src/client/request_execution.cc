@@ -128,6 +128,7 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
           *session.port.FindStore(), slot,
           required_keys.empty() ? request.keys : std::span<const Key>(required_keys),
           is_write ? TransactionMode::kReadWrite : TransactionMode::kReadOnly);
+      if (is_write) transaction.ChargeWritesTo(session.port.context.counters.write_memory);
       CommandContext context{transaction, request.arguments, request.keys, reply};
       if (!transaction.TryBegin())
         status = co_await PrefetchAndBegin(session, request, transaction);

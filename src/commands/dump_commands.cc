@@ -128,7 +128,7 @@ Task<Result<DumpPayload>> ParsePayload(CommandContext& context, std::string_view
 
 // A client can compute the checksum, so every member is validated before the first write.
 Task<Status> ValidateMembers(CommandContext& context, DumpPayload payload) {
-  const std::unique_ptr<PayloadReader> reader = payload.CreateReader();
+  const std::unique_ptr<PayloadReader> reader = payload.CreateReader(context.reply.quota());
   for (bool is_empty = true;; is_empty = false) {
     CO_ASSIGN_OR_RETURN(const auto member, reader->ReadNextMember());
     if (!member && !is_empty) co_return {};
@@ -141,7 +141,7 @@ Task<Status> ValidateMembers(CommandContext& context, DumpPayload payload) {
 }
 
 Task<Status> RestoreValue(CommandContext& context, DumpPayload payload) {
-  const std::unique_ptr<PayloadReader> reader = payload.CreateReader();
+  const std::unique_ptr<PayloadReader> reader = payload.CreateReader(context.reply.quota());
   if (payload.type == ValueType::kString) {
     CO_ASSIGN_OR_RETURN(const auto string, reader->ReadNextMember());
     context.transaction.Put(context.keys[0], {}, string.value_or(CollectionMember{}).value);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/memory_quota.h"
 #include "base/result.h"
 #include "commands/member.h"
 
@@ -20,13 +21,29 @@ class PayloadReader {
   virtual ~PayloadReader() = default;
 
   // Returns nullopt after the last member. The member is valid until the next call. A failure is a
-  // user error.
+  // user error, or kLimitExceeded if the quota has no room for a decompressed string.
   virtual Result<std::optional<CollectionMember>> ReadNextMember() = 0;
+  void ChargeTo(MemoryQuota& quota) { reservation_.emplace(quota); }
+  // Call it before a buffer that the reader keeps grows by `byte_count`.
+  Status ReserveGrowth(uint64_t byte_count) {
+    buffer_bytes_ += byte_count;
+    if (!reservation_ || reservation_->TryResize(buffer_bytes_)) return {};
+    return reservation_->MakeRefusal("decompressed payload");
+  }
+
+ private:
+  std::optional<MemoryReservation> reservation_;
+  uint64_t buffer_bytes_ = 0;
 };
 
 // A payload with a valid checksum and a supported encoding. Its members are not validated.
 struct DumpPayload {
-  std::unique_ptr<PayloadReader> CreateReader() const { return create_reader(type, body); }
+  // Its buffers are charged to `quota`, unless that is null.
+  std::unique_ptr<PayloadReader> CreateReader(MemoryQuota* quota = nullptr) const {
+    std::unique_ptr<PayloadReader> reader = create_reader(type, body);
+    if (quota != nullptr) reader->ChargeTo(*quota);
+    return reader;
+  }
 
   ValueType type = ValueType::kString;
   std::string_view body;

@@ -1,5 +1,7 @@
 #include "commands/member_list.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "commands/handler_support.h"
 
 namespace pinkv {
@@ -29,6 +31,8 @@ Task<Status> AppendRanks(CommandContext& context, Collection& source, RankRange 
 
 Task<Status> CopyAllExcept(CommandContext& context, Collection& source, RankRange excluded,
                            uint64_t member_count) {
+  context.transaction.BeginRemovalByCopy(member_count - excluded.size());
+  const absl::Cleanup end_removal = [&] { context.transaction.EndRemovalByCopy(); };
   Collection remainder(context.transaction, source.key(), source.type());
   remainder.set_expiry(source.expiry());
   for (const RankRange range : {RankRange{0, excluded.begin}, {excluded.end, member_count}}) {

@@ -60,7 +60,8 @@ uint64_t ReadLength(ByteReader& reader) {
   return 0;
 }
 
-Result<std::string_view> ReadCompressedString(ByteReader& reader, std::string& storage) {
+Result<std::string_view> ReadCompressedString(ByteReader& reader, std::string& storage,
+                                              PayloadReader& owner) {
   reader.ReadBytes(1);
   const uint64_t compressed_size = ReadLength(reader);
   const uint64_t size = ReadLength(reader);
@@ -69,12 +70,18 @@ Result<std::string_view> ReadCompressedString(ByteReader& reader, std::string& s
         "ERR DUMP payload has a compressed string of {} bytes, which exceeds the limit of {}", size,
         kMaxBulkBytes));
   }
+  if (size > storage.capacity()) {
+    RETURN_IF_ERROR(owner.ReserveGrowth(size - storage.capacity()));
+    // A string that grows would double its capacity.
+    std::string().swap(storage);
+  }
   if (!DecompressLzf(reader.ReadBytes(compressed_size), size, storage)) reader.MarkInvalid();
   return storage;
 }
 
-// The result points into the input, or into `storage` if it had to be decoded.
-Result<std::string_view> ReadString(ByteReader& reader, std::string& storage) {
+// The result points into the input, or into `storage` of `owner` if it had to be decoded.
+Result<std::string_view> ReadString(ByteReader& reader, std::string& storage,
+                                    PayloadReader& owner) {
   const auto read_integer = [&]<typename Integer>(Integer) -> std::string_view {
     reader.ReadBytes(1);
     return storage = fmt::to_string(int64_t{reader.ReadFixed<Integer>()});
@@ -87,7 +94,7 @@ Result<std::string_view> ReadString(ByteReader& reader, std::string& storage) {
     case kInt32String:
       return read_integer(int32_t{});
     case kCompressedString:
-      return ReadCompressedString(reader, storage);
+      return ReadCompressedString(reader, storage, owner);
     default:
       return reader.ReadBytes(ReadLength(reader));
   }
@@ -109,10 +116,10 @@ class PlainReader final : public PayloadReader {
     --remaining_count_;
     CollectionMember member;
     if (type_ != ValueType::kString) {
-      ASSIGN_OR_RETURN(member.name, ReadString(reader_, decoded_name_));
+      ASSIGN_OR_RETURN(member.name, ReadString(reader_, decoded_name_, *this));
     }
     if (type_ == ValueType::kString || type_ == ValueType::kHash) {
-      ASSIGN_OR_RETURN(member.value, ReadString(reader_, decoded_value_));
+      ASSIGN_OR_RETURN(member.value, ReadString(reader_, decoded_value_, *this));
     }
     if (type_ == ValueType::kSortedSet) member.score = reader_.ReadFixed<double>();
     if (!reader_.ok()) return MakeUserError(kBadPayloadError);
@@ -139,7 +146,7 @@ class SequenceReader final : public PayloadReader {
 
   Result<std::optional<CollectionMember>> ReadNextMember() override {
     if (!elements_) {
-      ASSIGN_OR_RETURN(const std::string_view bytes, ReadString(body_, decompressed_));
+      ASSIGN_OR_RETURN(const std::string_view bytes, ReadString(body_, decompressed_, *this));
       if (!body_.ok() || !body_.empty()) return MakeUserError(kBadPayloadError);
       elements_.emplace(Encoding, bytes);
     }

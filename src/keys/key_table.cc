@@ -249,6 +249,16 @@ void KeyTable::ClearInfo(const KeyEntry& entry) {
   if (info.collection != CollectionId{} && --side_maps_->reference_counts[info.collection] == 0) {
     side_maps_->reference_counts.erase(info.collection);
   }
+  // Erasures free no memory. The erasures since the peak pay for the rehash.
+  if (side_maps_->infos.size() * 2 >= side_maps_->peak_size) return;
+  if (side_maps_->infos.empty()) {
+    side_maps_.reset();
+  } else {
+    side_maps_->infos.rehash(0);
+    side_maps_->reference_counts.rehash(0);
+    side_maps_->peak_size = side_maps_->infos.size();
+  }
+  AccountMemory();
 }
 
 bool KeyTable::HasCollection(CollectionId collection) const {

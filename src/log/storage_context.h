@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "io/background_scheduler.h"
 #include "io/runtime.h"
+#include "io/synchronization.h"
 #include "retention/file_registry.h"
 
 namespace pinkv {
@@ -57,6 +58,9 @@ struct StorageContext {
   // The values that requests did not find in the cache, whichever copy has read them.
   uint64_t cold_read_count = 0;
   StorageCounters counters{};
+  // Bound the memory of concurrent reads of range blocks above 64 KiB and above 1 MiB.
+  Semaphore medium_block_reads{runtime, 32};
+  Semaphore large_block_reads{runtime, 1};
   // Accounts for the disk space that the node's downloads and rewrites are about to allocate.
   LeaseBudget* disk_budget = nullptr;
   // The part of `free_bytes` that one compaction or merge step may write.

@@ -100,6 +100,8 @@ void Node::ApplyLimits(const NodeOptions& options) {
   state_.info.memory_limit_bytes = options.memory_bytes;
   state_.counters.client_memory.set_limit_bytes(
       std::max(kMinClientMemoryBytes, options.memory_bytes / 8));
+  state_.counters.write_memory.set_limit_bytes(
+      std::max(kMinWriteMemoryBytes, options.memory_bytes / 8));
   state_.lease_budget.SetCapBytes(options.lease_cap_bytes);
   state_.scheduler.SetTransferRates(options.max_transfer_bytes_per_second,
                                     options.min_transfer_bytes_per_second);

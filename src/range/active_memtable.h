@@ -46,6 +46,7 @@ class ActiveMemtable {
   // False while Rotate would move too many staged records or bytes for those that it returns.
   bool IsRotationCheap() const;
   size_t staged_count() const { return staged_count_; }
+  size_t committed_count() const { return committed_count_; }
 
   // Null until the first write.
   Memtable* memtable() const { return memtable_.get(); }

@@ -66,6 +66,19 @@ void BlockLoader::UnpinBlocks() {
 Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t read_ahead_bytes,
                                      Direction direction) {
   const BlockGroup& group = *position.group;
+  Semaphore::Permit permit;
+  if (const BlockInfo& info = group.blocks[position.block_index]; info.size > 64 * kKiB) {
+    Semaphore& reads = info.size > kMiB ? context_.large_block_reads : context_.medium_block_reads;
+    permit = co_await reads.Acquire();
+    // Another query may have read the block meanwhile.
+    if (info.cached.is_cached()) {
+      info.cached.Pin();
+      pinned_.push_back(position);
+      // Each waiter copies the block's value next, which must not add up to one long step.
+      co_await context_.runtime.Yield();
+      co_return {};
+    }
+  }
   const auto get_size = [&](size_t first, size_t last) {
     return group.blocks[last].offset + group.blocks[last].size - group.blocks[first].offset;
   };
@@ -102,6 +115,7 @@ Task<Status> BlockLoader::LoadBlocks(const OwnedPosition& position, uint64_t rea
   }
   if (!status && ReportRepairableDamage(context_, file, status.error()) && first < last) {
     // The query may not need the damaged block.
+    permit.reset();
     co_return co_await LoadBlocks(position, /*read_ahead_bytes=*/0, direction);
   }
   co_return status;

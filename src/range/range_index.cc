@@ -215,6 +215,13 @@ bool RangeIndex::IsNearlyOverloaded() const {
          flush_queue_.GetMemoryBytes() + active_.GetMemoryBytes() >= memtable_limit_bytes_ / 2 * 3;
 }
 
+bool RangeIndex::IsRotationBlocked() const {
+  if (active_.IsRotationCheap()) return false;
+  const uint64_t bytes_per_record =
+      active_.GetMemoryBytes() / (active_.committed_count() + active_.staged_count());
+  return active_.committed_count() * bytes_per_record >= memtable_limit_bytes_;
+}
+
 double RangeIndex::GetWritePressure() const {
   const double merge_pressure =
       runs_.is_merging() ? ComputeWritePressure(runs_.size(), kMaxRunCount - 1, /*progress=*/0.5)

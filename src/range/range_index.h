@@ -143,6 +143,9 @@ class RangeIndex {
   bool IsOverloaded() const;
   // The same with lower thresholds, at which bulk writes pause so that others never have to.
   bool IsNearlyOverloaded() const;
+  // True while committed records fill the memtable, and staged ones prevent its rotation. It ends
+  // when running transactions do, so only a writer that has staged nothing may wait for that.
+  bool IsRotationBlocked() const;
   // See ComputeWritePressure. It approaches 1 before IsOverloaded becomes true.
   double GetWritePressure() const;
   // Filters and block indexes, which the budget does not cover.

@@ -124,6 +124,7 @@ void LuaInterpreter::ChargeNativeBuffer(size_t size_bytes) {
 
 void LuaInterpreter::EndNativeSection() {
   is_in_native_section_ = false;
+  native_input_ = {};
   while (is_closing_) Suspend(Event::kPreempted);
 }
 
@@ -151,6 +152,7 @@ bool LuaInterpreter::AdmitGrowth(size_t old_size, size_t new_size) {
     peak_heap_bytes_ = heap_bytes;
     return true;
   }
+  std::ranges::fill(std::exchange(native_input_, {}), '\0');
   return is_in_native_section_;
 }
 

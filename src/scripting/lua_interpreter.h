@@ -76,7 +76,11 @@ class LuaInterpreter {
   // Between these calls, C code owns memory that lua_close would not free. So the section runs to
   // its end even while is_closing(), when run() is invalid. An allocation past the limit succeeds,
   // and the script fails after its step.
-  void BeginNativeSection() { is_in_native_section_ = true; }
+  // Such an allocation zeroes `input`, so that a parser of it ends with an error of its own.
+  void BeginNativeSection(std::span<char> input = {}) {
+    is_in_native_section_ = true;
+    native_input_ = input;
+  }
   void EndNativeSection();
   bool is_closing() const { return is_closing_; }
 
@@ -98,6 +102,7 @@ class LuaInterpreter {
   size_t native_buffer_bytes_ = 0;
   size_t largest_block_bytes_ = 1;
   bool is_in_native_section_ = false;
+  std::span<char> native_input_;
   bool is_closing_ = false;
   bool is_freeing_heap_ = false;
   Status limit_status_;

@@ -139,13 +139,14 @@ int EncodeJson(lua_State* state) {
 // The original leaks its scratch buffer unless it returns or raises an error of its own.
 int DecodeJson(lua_State* state) {
   luaL_argcheck(state, lua_gettop(state) == 1, 1, "expected 1 argument");
-  const size_t size = CheckString(state, 1).size();
-  CheckTextSize(state, size);
+  const std::string_view text = CheckString(state, 1);
+  CheckTextSize(state, text.size());
   LuaInterpreter& interpreter = LuaInterpreter::FromState(state);
-  interpreter.ChargeNativeBuffer(size);
+  interpreter.ChargeNativeBuffer(text.size());
   lua_pushvalue(state, kOriginalIndex);
   lua_insert(state, 1);
-  interpreter.BeginNativeSection();
+  // `text` is in the Lua heap. It is modified only after a limit, when the heap is discarded.
+  interpreter.BeginNativeSection({const_cast<char*>(text.data()), text.size()});
   const int status = lua_pcall(state, 1, 1, 0);
   interpreter.EndNativeSection();
   if (status == 0) return 1;

@@ -11,7 +11,7 @@ constexpr size_t kBytesPerObject = 72;
 
 KeyWatch::KeyWatch(Store& store, MemoryQuota* quota)
     : store_(store), watcher_(store.watches_.CreateWatcher()) {
-  if (quota != nullptr) watcher_->reservation.emplace(*quota);
+  if (quota != nullptr) watcher_->reservation.emplace(*quota, MemoryReservation::kSmallStepBytes);
 }
 
 KeyWatch::~KeyWatch() { store_.watches_.ReleaseWatcher(store_.core_.runtime, std::move(watcher_)); }

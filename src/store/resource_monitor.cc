@@ -57,7 +57,17 @@ Status ResourceMonitor::CheckWrite(WriteKind kind, uint64_t byte_count) const {
   if (kind == WriteKind::kGrowth && is_index_memory_exhausted_) [[unlikely]] {
     return MakeError(ErrorCode::kLimitExceeded, "the indexes have reached the node's memory limit");
   }
+  if (kind == WriteKind::kGrowth && full_replica_node_) [[unlikely]] {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "the indexes have reached the node's memory limit on {}, which has a replica",
+                     *full_replica_node_);
+  }
   return {};
+}
+
+bool ResourceMonitor::HasMemoryForMembers(uint64_t member_count) const {
+  constexpr uint64_t kIndexBytesPerMember = 4;  // Filters and block indexes.
+  return GetMemoryUsage().index_bytes + member_count * kIndexBytesPerMember <= budget_bytes_;
 }
 
 Task<> ResourceMonitor::MonitorUsage() {

@@ -19,6 +19,9 @@ class ResourceMonitor {
   void SetMemoryBudget(uint64_t budget_bytes, std::optional<uint64_t> cache_bytes);
   MemoryUsage GetMemoryUsage() const;
   void SetIndexMemoryExhausted(bool is_exhausted) { is_index_memory_exhausted_ = is_exhausted; }
+  void SetFullReplicaNode(std::optional<std::string> node) { full_replica_node_ = std::move(node); }
+  // True if a temporary copy of `member_count` members fits in the memory that the indexes leave.
+  bool HasMemoryForMembers(uint64_t member_count) const;
   DiskMonitor& disk() { return disk_; }
   const DiskMonitor& disk() const { return disk_; }
   WriteThrottle& throttle() { return throttle_; }
@@ -42,6 +45,7 @@ class ResourceMonitor {
   std::optional<uint64_t> cache_bytes_;
   MemoryShares shares_;
   bool is_index_memory_exhausted_ = false;
+  std::optional<std::string> full_replica_node_;
   TaskScope scope_;
 };
 

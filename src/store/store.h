@@ -61,6 +61,10 @@ class Store : private RetainedLog {
   void SetIndexMemoryExhausted(bool is_exhausted) {
     resources_.SetIndexMemoryExhausted(is_exhausted);
   }
+  // The same while `node`, which has a replica, is at its limit.
+  void SetFullReplicaNode(std::optional<std::string> node) {
+    resources_.SetFullReplicaNode(std::move(node));
+  }
   // While set, they fail with kNoSpace, as they do when only the reserve is free.
   void SetReplicaDiskFull(bool is_full) { resources_.disk().SetReplicaDiskFull(is_full); }
   uint64_t ComputeDiskReserve() const { return resources_.disk().ComputeReserve(); }

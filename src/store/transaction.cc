@@ -13,6 +13,8 @@ constexpr size_t kSpillBytes = 32 * kKiB;
 constexpr uint64_t kMaxUnappliedBytesBeforeSpill = 4 * kSpillBytes;
 // The range index has no notification for the end of an overload.
 constexpr Duration kSpillPollInterval = 1ms;
+// A KeyWrite and its index entry, or a staged member's entries in the memtable.
+constexpr size_t kBookkeepingBytesPerRecord = 96;
 constexpr size_t kVerifiedNameBytesPerStep = 64 * kKiB;
 
 namespace {
@@ -277,12 +279,12 @@ std::optional<std::string_view> Transaction::ReadCachedValue(const Key& key) {
 }
 
 void Transaction::Put(const Key& key, const KeyInfo& info, std::string_view value) {
+  WriteSet& writes = PrepareWrite(key.name.size() + value.size());
   // The transaction cannot commit, so only the key's existence matters.
   if (IsTooLarge()) value = {};
-  adds_data_ |= value.size() >= read_size_ || key.digest != read_digest_;
+  adds_data_ |= !is_removing_by_copy_ && (value.size() >= read_size_ || key.digest != read_digest_);
   const UnixMillis expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, info.expiry);
-  PrepareWrite().AddPut({entry_.slot, key.name, info.type, expiry, info.collection, value},
-                        key.digest);
+  writes.AddPut({entry_.slot, key.name, info.type, expiry, info.collection, value}, key.digest);
 }
 
 void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
@@ -311,12 +313,13 @@ CollectionKey Transaction::OpenCollection(CollectionId collection) {
 
 void Transaction::WriteField(CollectionId collection, std::string_view field, bool existed,
                              std::optional<std::string_view> value) {
-  WriteMember(FieldRecord{entry_.slot, collection, field, existed, value}, value.has_value());
+  WriteMember(FieldRecord{entry_.slot, collection, field, existed, value},
+              field.size() + value.value_or("").size(), value.has_value());
 }
 
 void Transaction::WriteScore(CollectionId collection, std::string_view member,
                              std::optional<double> old_score, std::optional<double> new_score) {
-  WriteMember(ScoreRecord{entry_.slot, collection, member, old_score, new_score},
+  WriteMember(ScoreRecord{entry_.slot, collection, member, old_score, new_score}, member.size(),
               new_score.has_value());
 }
 
@@ -335,7 +338,8 @@ Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
   // With few batches in flight, other writers neither queue for long nor meet an overload.
   while (true) {
     CO_RETURN_IF_ERROR(CheckSize());
-    CO_RETURN_IF_ERROR(store_.CheckGrowth());
+    CO_RETURN_IF_ERROR(store_.resources_.CheckWrite(is_removing_by_copy_ ? WriteKind::kUpdate
+                                                                         : WriteKind::kGrowth));
     if (store_.applied().address + kMaxUnappliedBytesBeforeSpill >= spill_end_ &&
         !store_.IsOverloaded() && !range_index().IsNearlyOverloaded()) {
       break;
@@ -375,6 +379,11 @@ Status Transaction::CheckSize() const {
   }
   if (IsTooLarge()) [[unlikely]] {
     RETURN_IF_ERROR(CheckMemberChangeCount(writes_->member_record_count()));
+    if (lacks_write_memory_) {
+      return MakeError(ErrorCode::kLimitExceeded,
+                       "the writes of the node's running transactions exceed {} bytes",
+                       write_reservation_->quota().limit_bytes());
+    }
     return MakeError(ErrorCode::kLimitExceeded, "the transaction's writes exceed {} bytes",
                      kMaxTransactionBytes);
   }
@@ -403,6 +412,7 @@ void Transaction::End() {
     }
     store_.writer_.RecycleWriteSet(std::move(writes_));
   }
+  if (write_reservation_) write_reservation_->Resize(0);
   store_.transactions_.End(entry_);
 }
 
@@ -436,22 +446,30 @@ std::string_view Transaction::TrackRead(const Key& key, std::string_view value) 
   return value;
 }
 
-WriteSet& Transaction::PrepareWrite() {
+WriteSet& Transaction::PrepareWrite(size_t payload_bytes) {
   if (!writes_) {
     PINKV_CHECK(entry_.is_linked() && entry_.mode == TransactionMode::kReadWrite,
                 "a write requires a running read-write transaction");
     writes_ = store_.writer_.AcquireWriteSet();
     entry_.is_aborted |= !store_.is_writing();
   }
+  if (write_reservation_ && !IsTooLarge()) {
+    // Past kMaxTransactionBytes the transaction fails with that limit's error.
+    const uint64_t record_bytes =
+        std::min<uint64_t>(writes_->records().size() + payload_bytes, kMaxTransactionBytes);
+    const size_t record_count = writes_->key_writes().size() + writes_->member_record_count();
+    lacks_write_memory_ =
+        !write_reservation_->TryResize(record_bytes + record_count * kBookkeepingBytesPerRecord);
+  }
   return *writes_;
 }
 
 template <typename MemberRecord>
-void Transaction::WriteMember(const MemberRecord& record, bool adds_data) {
-  WriteSet& writes = PrepareWrite();
+void Transaction::WriteMember(const MemberRecord& record, size_t payload_bytes, bool adds_data) {
+  WriteSet& writes = PrepareWrite(payload_bytes);
   // Staged records are shared, and on a replica the transaction holds no exclusive lock.
   if (entry_.is_aborted || IsTooLarge()) return;
-  adds_data_ |= adds_data;
+  adds_data_ |= adds_data && !is_removing_by_copy_;
   // Staging comes first: adding the record invalidates views into the write set.
   range_index().Stage(record);
   writes.AddMemberRecord(record);

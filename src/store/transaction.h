@@ -18,6 +18,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/memory_quota.h"
 #include "keys/key_index.h"
 #include "range/range_index.h"
 #include "store/key_watch.h"
@@ -73,6 +74,10 @@ class Transaction {
   // if the result depends on a time that the other machines must first confirm.
   bool NeedsCommitPreparation() const { return NeedsBatchMemory() || NeedsTimeConfirmation(); }
   Task<> PrepareLargeCommit();
+
+  // From now on the writes are reserved in `quota`. If they do not fit, the transaction fails as it
+  // does past kMaxTransactionBytes.
+  void ChargeWritesTo(MemoryQuota& quota) { write_reservation_.emplace(quota); }
 
   SlotId slot() const { return entry_.slot; }
   // Announces calls of AddKey, so that the slot's keys are kept alive for them.
@@ -140,6 +145,12 @@ class Transaction {
   // Logs those writes ahead of Commit. No key refers to `collection` yet, so nobody can see them,
   // and they are discarded unless the transaction commits. See journal/huge-collections.md.
   Task<Status> SpillNewCollection(CollectionId collection);
+  // The writes between these calls replace a collection with `member_count` of its members. They
+  // count as a removal, which a full node accepts, if there is memory for the temporary copy.
+  void BeginRemovalByCopy(uint64_t member_count) {
+    is_removing_by_copy_ = store_.resources_.HasMemoryForMembers(member_count);
+  }
+  void EndRemovalByCopy() { is_removing_by_copy_ = false; }
   // Fails with kLimitExceeded once the writes exceed a transaction limit, and with kUnavailable
   // once the transaction cannot commit. Long loops must call it: later writes may be ignored.
   Status CheckSize() const;
@@ -164,7 +175,7 @@ class Transaction {
   void Start();
   void End();
   bool IsTooLarge() const {
-    return writes_ && (writes_->records().size() > kMaxTransactionBytes ||
+    return writes_ && (lacks_write_memory_ || writes_->records().size() > kMaxTransactionBytes ||
                        writes_->member_record_count() > kMaxTransactionMemberCount);
   }
   Status MoveFirstRun(CollectionId collection, WriteSet& spilled);
@@ -173,16 +184,20 @@ class Transaction {
   const Overlay::Entry* FindOverlayEntry(const KeyDigest& digest);
   std::optional<PutRecord> FindCachedRecord(const KeyDigest& digest);
   std::string_view TrackRead(const Key& key, std::string_view value);
-  WriteSet& PrepareWrite();
+  // Reserves the memory for one more record with `payload_bytes` of names and values.
+  WriteSet& PrepareWrite(size_t payload_bytes = 0);
   template <typename MemberRecord>
-  void WriteMember(const MemberRecord& record, bool adds_data);
+  void WriteMember(const MemberRecord& record, size_t payload_bytes, bool adds_data);
   void AnnounceWrites();
 
   Store& store_;
   TransactionEntry entry_;
   Buffer batch_memory_;
   std::unique_ptr<WriteSet> writes_;  // Null until the first write.
+  std::optional<MemoryReservation> write_reservation_;
+  bool lacks_write_memory_ = false;
   bool adds_data_ = false;
+  bool is_removing_by_copy_ = false;
   bool needs_primary_ = false;
   bool depends_on_time_ = false;
   TimeState time_state_ = TimeState::kConfirmed;

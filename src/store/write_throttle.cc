@@ -58,6 +58,11 @@ bool WriteThrottle::IsOverloaded() const {
   return core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind() || lacks_checkpoint_space();
 }
 
+bool WriteThrottle::CanAdmitWriter() const {
+  return debt_bytes_ <= 0 && !IsOverloaded() &&
+         !(core_.is_writing && core_.ranges->IsRotationBlocked());
+}
+
 Waiter WriteThrottle::WaitForAdmission() {
   if (waiters_.empty()) core_.progress.NotifyAll();
   return {core_.runtime, &waiters_};
@@ -88,7 +93,7 @@ Task<> WriteThrottle::Run() {
     // Commits never wait for the memory or the replay time of a replica, only for its disk space.
     UpdateDebt(core_.is_writing ? pressure : disk_pressure);
     UpdateCondition();
-    if (!waiters_.empty() && debt_bytes_ <= 0 && !IsOverloaded()) {
+    if (!waiters_.empty() && CanAdmitWriter()) {
       runtime.Wake(waiters_.front());
       // The admitted writer runs first, so that its writes count against the next one.
       co_await (runtime.IsTimeSliceOver() ? runtime.Yield() : runtime.WaitForEndOfTurn());

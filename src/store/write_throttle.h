@@ -24,7 +24,7 @@ class WriteThrottle {
   // merges from reaching theirs unless they stop altogether.
   bool IsOverloaded() const;
   // True if a writer that has not been admitted has to wait.
-  bool IsAdmissionDelayed() const { return debt_bytes_ > 0 || !waiters_.empty() || IsOverloaded(); }
+  bool IsAdmissionDelayed() const { return !waiters_.empty() || !CanAdmitWriter(); }
   // Resumes after the earlier waiters, when a few more writes may start, or at ReleaseWaiters.
   [[nodiscard]] Waiter WaitForAdmission();
   // Waits for admission if it is delayed. IsOverloaded() is false afterwards.
@@ -33,6 +33,7 @@ class WriteThrottle {
   void ReleaseWaiters();
 
  private:
+  bool CanAdmitWriter() const;
   Task<> Run();
   // For these three, see ComputeWritePressure. A budget is below its limit, so that writes can go
   // on at the minimum rate.

@@ -4,6 +4,7 @@ import itertools
 import os
 import random
 import re
+import selectors
 import shutil
 import subprocess
 import time
@@ -77,9 +78,37 @@ def test_incomplete_requests_share_the_client_memory(cluster):
     replies = other.execute_pipeline([("MULTI",), *[("SET", "a", bytes(30_000))] * 1000, ("EXEC",)])
     assert any("transaction does not fit" in str(reply) for reply in replies)
     assert replies[-1].code == "EXECABORT"
-    check_resident_size(cluster, "a")
+    check_resident_size(cluster, "a", excess_bytes=0)
     for sender in senders:
         sender.close()
+    wait_until(lambda: get_client_memory(other) == 0, "the memory is released")
+
+
+@pytest.mark.parametrize("is_queued", [True, False])
+def test_small_queued_and_incomplete_requests_are_limited(cluster, is_queued):
+    other, *senders = (cluster.connect_to_primary("a") for _ in range(3))
+    for sender in senders:
+        sender.execute_pipeline([("MULTI",), *[("SET", "a", bytes(MIB))] * 70])
+    request = encode_request("SET", "a", bytes(60_000))
+    clients = [cluster.connect_to_primary("a") for _ in range(400)]
+    for client in clients:
+        if is_queued:
+            client.execute_command("MULTI")
+        client.socket.sendall(request if is_queued else request[:-10])
+    # Small requests may add an eighth to the limit, which the two large blocks have nearly reached.
+    wait_until(lambda: get_client_memory(other) > 155 * MIB, "the small requests are charged")
+    assert other.execute_command("SET", "a", 1) == "OK"
+    with selectors.DefaultSelector() as selector:
+        for client in clients:
+            selector.register(client.socket, selectors.EVENT_READ, client)
+
+        def has_refusal():
+            replies = [str(key.data.read_reply()) for key, _ in selector.select(0)]
+            return any("does not fit in the node's client memory" in reply for reply in replies)
+
+        wait_until(has_refusal, "a small request is refused")
+    for client in [*senders, *clients]:
+        client.close()
     wait_until(lambda: get_client_memory(other) == 0, "the memory is released")
 
 

@@ -76,5 +76,21 @@ TEST(KeyTableTest, UsesAtMost40BytesPerKeyAndReturnsThem) {
   }
 }
 
+TEST(KeyTableTest, ErasingKeysWithFarDeadlinesReturnsTheirSideMapMemory) {
+  constexpr uint64_t kKeyCount = 400'000;
+  constexpr UnixMillis kFarDeadline = UnixMillis{1} << 45;
+  EntryPool pool;
+  KeyTable table(pool);
+  for (uint64_t number = 0; number < kKeyCount; ++number) {
+    table.SetExpiry(table.FindOrInsert(MakeDigest(number)).first, kFarDeadline);
+  }
+  const uint64_t peak_bytes = pool.memory_bytes();
+  for (uint64_t number = 1; number < kKeyCount; ++number) {
+    table.Erase(*table.Find(MakeDigest(number)));
+  }
+  EXPECT_LT(pool.memory_bytes(), peak_bytes / 4);
+  EXPECT_EQ(table.GetInfo(*table.Find(MakeDigest(0))).expiry, kFarDeadline);
+}
+
 }  // namespace
 }  // namespace pinkv

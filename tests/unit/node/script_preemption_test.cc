@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "io/spawned_task.h"
+#include "scripting/lua_interpreter.h"
 #include "scripting/script_engine.h"
 #include "simulation/environment/simulation.h"
 
@@ -72,6 +73,31 @@ TEST_F(ScriptPreemptionTest, EachLibraryLoopYieldsAndCanBeAbandoned) {
     simulation_.RunFor(1s);
     EXPECT_EQ(quota_.used_bytes(), 0) << call;
   }
+}
+
+TEST_F(ScriptPreemptionTest, JsonDecodingEndsAtTheMemoryLimit) {
+  std::string text = "[";
+  for (int index = 0; index < 500'000; ++index) text += "[[]],";
+  text.back() = ']';
+  const std::string_view arguments[] = {text};
+  std::string output;
+  ReplyWriter reply(output, Protocol::kResp2);
+  ScriptRun run{.digest = "digest",
+                .code = "cjson.decode(ARGV[1])",
+                .arguments = arguments,
+                .reply = &reply,
+                .random = decltype(ScriptRun::random)(machine_.GetRandom())};
+  quota_.set_limit_bytes(8 * kMiB);
+  LuaInterpreter interpreter(machine_, quota_);
+  size_t decoding_step_count = 0;
+  while (const auto event = interpreter.Resume(run)) {
+    ASSERT_EQ(*event, LuaInterpreter::Event::kPreempted);
+    ++decoding_step_count;
+  }
+  // Freeing takes steps in proportion to the heap, which must not have grown further.
+  size_t closing_step_count = 0;
+  while (!interpreter.ContinueClosing()) ++closing_step_count;
+  EXPECT_LT(closing_step_count, 4 * decoding_step_count);
 }
 
 }  // namespace

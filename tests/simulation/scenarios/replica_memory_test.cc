@@ -1,0 +1,34 @@
+// A replica's node that reaches its memory limit before the primary's node does.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+TEST(ReplicaMemoryScenario, FullReplicaStopsTheGrowthOfItsShardUntilKeysAreDeleted) {
+  Scenario scenario("replica at its memory limit", {.node_count = 3, .shard_count = 1});
+  SimulatedNode& replica = scenario.FindReplicaNode();
+  replica.Crash();
+  replica.set_memory_bytes(8 * kMiB);  // Its indexes may take 3.6 MiB.
+  replica.Start();
+  scenario.RunFor(5s);
+  scenario.WaitUntilSettled();
+  std::string reply = R"("OK")";
+  for (int batch = 0; batch < 250 && reply == R"("OK")"; ++batch) {
+    std::vector<std::string> command = {"MSET"};
+    for (int index = 1000 * batch; index < 1000 * (batch + 1); ++index) {
+      command.insert(command.end(), {scenario.MakeKey(std::to_string(index)), "v"});
+    }
+    reply = scenario.CallPrimary(command);
+    scenario.RunFor(20ms);
+  }
+  EXPECT_THAT(reply, testing::HasSubstr("memory limit on " + replica.name()));
+  EXPECT_EQ(scenario.CallPrimary({"DEL", scenario.MakeKey("0")}), "1");
+  EXPECT_EQ(scenario.CallPrimary({"FLUSHALL", "SYNC"}), R"("OK")");
+  scenario.RunFor(5s);
+  EXPECT_EQ(scenario.CallPrimary({"SET", scenario.MakeKey("0"), "v"}), R"("OK")");
+}
+
+}  // namespace
+}  // namespace pinkv

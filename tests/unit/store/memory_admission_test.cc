@@ -1,0 +1,100 @@
+// The memory of memtables, write sets and block reads under concurrent transactions.
+#include <gmock/gmock.h>
+
+#include "unit/store/store_test_support.h"
+
+namespace pinkv {
+namespace {
+
+class MemoryAdmissionTest : public testing::Test, public StoreFixture {
+ protected:
+  MemoryAdmissionTest() : StoreFixture(1, MakeOptions()) {}
+
+  // A checkpoint would rotate the memtable too, so the segments are large.
+  static StoreOptions MakeOptions() {
+    StoreOptions options = MakeTestStoreOptions();
+    options.segment_size_bytes = 64 * kMiB;
+    options.memory_budget_bytes = 32 * kMiB;
+    return options;
+  }
+
+  void TearDown() override { Close(); }
+
+  // Holds 5,000 staged members for 10 ms in each transaction.
+  Task<> AddMembersRepeatedly(int writer_index) {
+    co_await machine().Sleep(writer_index * 3ms);
+    for (int round = 0; round < 20; ++round) {
+      co_await store().throttle().Admit();
+      KeyTransaction writer(store(), fmt::format("{}:{}", writer_index, round));
+      EXPECT_TRUE(co_await writer->Begin());
+      const CollectionId collection = writer->CreateCollection();
+      for (int index = 0; index < 5000; ++index) {
+        writer->WriteScore(collection, fmt::to_string(index), std::nullopt, index);
+      }
+      writer->Put(writer.key, {ValueType::kSortedSet, kNoExpiry, collection}, {});
+      peak_memtable_bytes_ =
+          std::max(peak_memtable_bytes_, writer->range_index().GetStatistics().memtable_bytes);
+      co_await machine().Sleep(10ms);
+      EXPECT_TRUE(writer->Commit());
+    }
+    ++finished_count_;
+  }
+
+  Task<> ReadLargeField(CollectionId collection) {
+    KeyTransaction reader(store(), "hash", TransactionMode::kReadOnly);
+    EXPECT_TRUE(co_await reader->Begin());
+    const auto value =
+        co_await reader->range_index().GetField(reader->OpenCollection(collection), "field");
+    EXPECT_EQ(value.value().value().size(), 2 * kMiB);
+    ++finished_count_;
+  }
+
+  uint64_t peak_memtable_bytes_ = 0;
+  int finished_count_ = 0;
+};
+
+TEST_F(MemoryAdmissionTest, OverlappingMemberWritesLetTheMemtableRotate) {
+  for (int index = 0; index < 4; ++index) scope().Spawn(AddMembersRepeatedly(index));
+  ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 600s));
+  EXPECT_LT(peak_memtable_bytes_, 16 * kMiB);
+}
+
+TEST_F(MemoryAdmissionTest, RunningTransactionsShareTheWriteMemory) {
+  MemoryQuota quota(3 * kMiB);
+  const std::string value(2 * kMiB, 'v');
+  KeyTransaction first(store(), "first");
+  KeyTransaction second(store(), "second");
+  for (KeyTransaction* writer : {&first, &second}) {
+    writer->transaction.ChargeWritesTo(quota);
+    ASSERT_TRUE(writer->transaction.TryBegin());
+    writer->transaction.Put(writer->key, {}, value);
+  }
+  EXPECT_TRUE(first->Commit());
+  const Result<TransactionOutcome> refusal = second->Commit();
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("running transactions exceed"));
+  EXPECT_EQ(quota.used_bytes(), 0);
+  EXPECT_EQ(GetString(*this, "second"), std::nullopt);
+}
+
+TEST_F(MemoryAdmissionTest, ConcurrentQueriesShareTheReadOfALargeBlock) {
+  CollectionId collection;
+  {
+    KeyTransaction writer(store(), "hash");
+    ASSERT_TRUE(writer->TryBegin());
+    collection = writer->CreateCollection();
+    writer->WriteField(collection, "field", /*existed=*/false, std::string(2 * kMiB, 'v'));
+    writer->Put(writer.key, {ValueType::kHash, kNoExpiry, collection}, {});
+    ASSERT_TRUE(writer->Commit());
+  }
+  TakeCheckpoint();
+  Restart();
+  store().SetMemoryBudget(256 * kMiB);
+  const uint64_t initial_bytes = machine().disk().counters().read_bytes;
+  for (int index = 0; index < 20; ++index) scope().Spawn(ReadLargeField(collection));
+  ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 20; }, 60s));
+  EXPECT_LT(machine().disk().counters().read_bytes - initial_bytes, 6 * kMiB);
+}
+
+}  // namespace
+}  // namespace pinkv
