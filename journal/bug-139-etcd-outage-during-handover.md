@@ -36,3 +36,5 @@ primary was sealed.
 
 **Remaining.** Until etcd returns, the shard needs both P and S. So if the handover was for P's shutdown, the shard
 stops when P exits.
+
+The fix caused [bug 191](bug-191-provisional-primary-outlives-its-voter.md).

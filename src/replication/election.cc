@@ -315,6 +315,16 @@ class Election {
     co_return {};
   }
 
+  // Returns false if no counted voter acknowledges within kPeerTimeout.
+  Task<bool> WaitForCountedVoter(const Primary& primary) {
+    const MonotonicTime deadline = context_.runtime.Now() + kPeerTimeout;
+    while (!primary.HasRecentAck(/*from_counted_voter=*/true)) {
+      if (context_.runtime.Now() >= deadline) co_return false;
+      co_await context_.runtime.Sleep(kHeartbeatInterval);
+    }
+    co_return true;
+  }
+
   Task<Status> Activate(Primary& primary) {
     CO_ASSIGN_OR_RETURN(holders_, co_await WaitForEpochRecordHolders(primary));
     context_.runtime.ReachProbe("failover.activating");
@@ -332,6 +342,10 @@ class Election {
       co_await context_.runtime.Sleep(kActivationRetryDelay);
       // Otherwise a voter that reaches etcd should try.
       if (!primary.is_activated() || DoesEtcdFailLocally(context_)) co_return status;
+      // This copy could not commit, and its heartbeats would prevent another voter's election.
+      if (!co_await WaitForCountedVoter(primary) && metadata_.record().epoch != epoch_) {
+        co_return status;
+      }
     }
     primary.SetPendingRemoteVoters({});
     participant_.ActivatePrimary(GetReplicaVoters(metadata_.record()));

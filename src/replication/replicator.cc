@@ -128,8 +128,10 @@ Task<Status> Replicator::Resign() {
   participant_->BeginResigning();
   if (participant_->primary() == nullptr && !participant_->is_electing()) co_return {};
   // The successor may need this copy until it is activated, and clients until they are redirected.
+  // A provisional successor reports itself as activated, but counts only this copy.
   const MonotonicTime deadline = context_.runtime.Now() + kResignTimeout;
   while (FindPrimary() == nullptr || participant_->is_electing() ||
+         participant_->metadata().record().epoch < epoch() ||
          participant_->barriers().has_waiters()) {
     co_await role_changed().WaitFor(kHeartbeatInterval);
     if (context_.runtime.Now() >= deadline) {

@@ -93,5 +93,29 @@ TEST(ProvisionalPrimaryScenario, ASuccessorThatAloneLacksEtcdIsReplaced) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(ProvisionalPrimaryScenario, ASuccessorWithoutEtcdAndWithoutItsVoterStepsDown) {
+  InterruptedHandoverScenario scenario("provisional primary without its voter");
+  scenario.InterruptHandover("failover.sealed", [&] {
+    scenario.metadata().SetReachable(scenario.successor().machine(), false);
+  });
+  ASSERT_THAT(scenario.SetKey("acknowledged"), HasSubstr("OK"));
+  scenario.previous_primary().Crash();
+  scenario.RunFor(10s);
+  ASSERT_EQ(scenario.GetShard({0}).epoch, scenario.GetShard({0}).reserved_epoch);
+  EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKey("interrupted")}),
+              HasSubstr("acknowledged"));
+}
+
+TEST(ProvisionalPrimaryScenario, AStoppingPrimaryWaitsForTheActivation) {
+  InterruptedHandoverScenario scenario("shutdown during a short outage of etcd");
+  scenario.previous_primary().RequestShutdown();
+  scenario.RunUntilProbe("failover.sealed",
+                         [&](SimulatedNode&) { scenario.metadata().SetAvailable(false); });
+  scenario.RunFor(3s);
+  const ServedCopy* copy = scenario.previous_primary().FindCopy({0});
+  ASSERT_NE(copy, nullptr);
+  EXPECT_EQ(copy->replicator.role(), ServingRole::kReplica);
+}
+
 }  // namespace
 }  // namespace pinkv
