@@ -21,3 +21,5 @@ failed connection to the primary: that may concern one link only.
 wrote 7 s after the expiry.
 
 **Cost.** With TLS between peers, each replica opens one more connection every 4 s.
+
+The fix caused [bug 192](bug-192-takeover-stops-two-host-shard.md).

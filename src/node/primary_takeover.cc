@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "replication/host_rule.h"
 #include "replication/messages.h"
 #include "replication/seal_rule.h"
 #include "replication/timeouts.h"
@@ -41,7 +42,13 @@ Task<bool> CanElectWithoutPrimary(CopyContext& context, const ShardRecord& recor
     const auto reply = co_await CallMember<PollReply>(context, member, PollRequest{});
     if (reply && reply->is_trusted) members[member.copy] = true;
   }
-  co_return members.size() >= 2 && CheckSealRule(record, members).has_value();
+  if (members.size() < 2 || !CheckSealRule(record, members)) co_return false;
+  ShardRecord activated = record;
+  for (Member& member : activated.members) member.is_voter = members.contains(member.copy);
+  const ClusterView& view = *context.cluster.view();
+  const auto placement = view.placements.find(context.shard);
+  co_return placement != view.placements.end() &&
+      !ReducesVotersToOneHost(view, placement->second.record, record, activated);
 }
 
 }  // namespace

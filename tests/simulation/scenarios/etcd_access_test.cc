@@ -82,5 +82,24 @@ TEST(LostPrimaryScenario, TheOnlyReplicaKeepsFollowingIt) {
   EXPECT_TRUE(scenario.CallPrimary({"SET", scenario.MakeKey("key"), "value"}).contains("OK"));
 }
 
+TEST(LostPrimaryScenario, ReplicasThatShareAHostKeepFollowingIt) {
+  ClusterOptions options = MakeOptions(3);
+  options.host_count = 2;
+  Scenario scenario("lost primary on its own host", options);
+  SimulatedNode& primary = scenario.GetNode("n2");
+  const auto& members = scenario.GetShard({0}).members;
+  ASSERT_EQ(std::ranges::count(members, primary.options().advertised_host, &Member::host), 1);
+  if (&scenario.GetPrimaryNode({0}) != &primary) {
+    scenario.RunAdminCommand({"failover", "0", primary.name()});
+    scenario.RunFor(2s);
+  }
+  const Epoch epoch = scenario.GetShard({0}).reserved_epoch;
+  RejectNewConnections(scenario, primary.name());
+  scenario.RunFor(4 * kRepairDelay);
+  ASSERT_TRUE(scenario.GetView().HasNodeFlag(primary.name(), &NodeRecord::is_lost));
+  ASSERT_EQ(scenario.GetShard({0}).reserved_epoch, epoch);
+  EXPECT_TRUE(scenario.CallPrimary({"SET", scenario.MakeKey("key"), "value"}).contains("OK"));
+}
+
 }  // namespace
 }  // namespace pinkv
