@@ -13,3 +13,5 @@ too.
 
 **Cost.** A `rebalance`, `remove-shard` or dry run soon after a migration causes a checkpoint, and fails if that takes more than about 9 s;
 repeat it then.
+
+The fix caused [bug 193](bug-193-rebalance-needs-checkpoint.md).

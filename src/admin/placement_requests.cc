@@ -6,6 +6,7 @@
 
 #include "admin/admin_client.h"
 #include "admin/operation_requests.h"
+#include "base/logging.h"
 #include "base/serialization.h"
 #include "placement/copy_moves.h"
 #include "placement/slot_balance.h"
@@ -74,13 +75,21 @@ Task<Result<std::vector<SlotLoad>>> FetchSlotLoads(NodeLoop& loop, const Cluster
   co_return loads;
 }
 
+Task<Status> WaitUntilCheckpointLacksSpace(Runtime& runtime, const Store& store) {
+  while (!store.is_checkpoint_out_of_space()) co_await runtime.Sleep(kSlotLoadRetryDelay);
+  LogWarning("slot sizes come from an outdated checkpoint, because the disk is full");
+  co_return {};
+}
+
 // The sizes come from the checkpoint, in which slots that were imported since would weigh nothing.
-Task<Status> CheckpointImportedSlots(Store& store) {
+// A full disk keeps the old checkpoint, because moving slots may be the only way to free space.
+Task<Status> CheckpointImportedSlots(Runtime& runtime, Store& store) {
   if (store.state() != StoreState::kComplete) co_return {};
   CO_ASSIGN_OR_RETURN(const CheckpointParts parts,
                       SplitCheckpoint(store.leases().current_checkpoint(), store.context().hasher));
   if (parts.metadata.migration_state == store.migration_state()) co_return {};
-  co_return co_await store.WaitForCheckpoint(store.applied().address);
+  co_return co_await Race(runtime, store.WaitForCheckpoint(store.applied().address),
+                          WaitUntilCheckpointLacksSpace(runtime, store));
 }
 
 Status CheckNoSlotMoves(const ClusterView& view) {
@@ -100,8 +109,8 @@ Status CheckNoSlotMoves(const ClusterView& view) {
 }  // namespace
 
 Task<Result<std::string>> MeasureSlotLoads(Runtime& runtime, const ServedCopy& copy) {
-  CO_RETURN_IF_ERROR(
-      co_await WithTimeout(runtime, kSlotLoadTimeout, CheckpointImportedSlots(copy.store)));
+  CO_RETURN_IF_ERROR(co_await WithTimeout(runtime, kSlotLoadTimeout,
+                                          CheckpointImportedSlots(runtime, copy.store)));
   const std::vector<uint32_t> start_counts = copy.slot_write_counts;
   co_await runtime.Sleep(kWriteSampleTime);
   const std::vector<uint32_t> end_counts = copy.slot_write_counts;

@@ -43,5 +43,21 @@ TEST(RebalanceScenario, FailoverKeepsTheOtherPrimaryOfItsTarget) {
   EXPECT_NE(&scenario.GetPrimaryNode({0}), &scenario.GetPrimaryNode({1}));
 }
 
+TEST(RebalanceScenario, FullDisksDoNotPreventAPlanAfterAMigration) {
+  ClusterOptions options{.node_count = 3, .shard_count = 2};
+  options.node.checkpoint_interval = 1h;
+  options.node.segment_size_bytes = 16 * kMiB;
+  Scenario scenario("rebalance on full disks", options);
+  scenario.RequestMigration();
+  scenario.WaitUntilSettled();
+  for (int index = 0; index < 1000; ++index) {
+    scenario.CallPrimary({"SET", std::to_string(index), std::string(1000, 'x')});
+  }
+  for (SimulatedNode& node : scenario.nodes()) {
+    node.disk().options().capacity_bytes = node.disk().GetUsedBytes();
+  }
+  EXPECT_EQ(PlanRebalance(scenario).type, OperationType::kRebalance);
+}
+
 }  // namespace
 }  // namespace pinkv
