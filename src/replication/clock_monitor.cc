@@ -343,6 +343,13 @@ bool ClockMonitor::HasTwoExtrapolations() const {
                              [](const Sample& sample) { return sample.extrapolation.has_value(); });
 }
 
+bool ClockMonitor::MustWaitForMember() const {
+  return IsMemberPending() &&
+         (runtime_.Now() - round_start_time_ < ShardClock::kCheckInterval ||
+          CollectOffsets(/*includes_witnesses=*/false).empty() || !HasTwoExtrapolations() ||
+          !FindCommonExtrapolation(CollectExtrapolations()));
+}
+
 void ClockMonitor::DecideCorrection() {
   const MonotonicTime now = runtime_.Now();
   std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
@@ -353,7 +360,7 @@ void ClockMonitor::DecideCorrection() {
     outvoted_since_ = is_outvoted ? std::min(outvoted_since_, now) : kNoDeadline;
     // The pending member may have the only monotonic clock that can reveal a step.
     if (!IsMemberPending() || !CollectExtrapolations().empty()) ProposeCorrection(*correction_ms);
-  } else if (!IsMemberPending()) {
+  } else if (!MustWaitForMember()) {
     // Otherwise the other copy, after its pause or restart, would take this one as undisputed.
     if (is_disputed_ && !HasTwoExtrapolations()) clock_.DiscardExtrapolation();
     offsets_ms.empty() ? DecideWithoutVotes() : DecideTie(offsets_ms.front());
@@ -431,7 +438,7 @@ void ClockMonitor::PublishVote() {
   clock_.set_max_offset_ms(FindMaxOffset());
   clock_.set_provisional(step_filter_.MayClocksReturn() ||
                          std::abs(clock_.correction_ms().value_or(0)) > kMaxClockErrorMillis);
-  if (IsMemberPending() || !MayHaveQuorum()) return;
+  if (MustWaitForMember() || !MayHaveQuorum()) return;
   uint64_t vote = clock_.requested_vote();
   for (const auto& [key, source] : sources_) {
     if (!source.IsWitness() && source.sample) vote = std::min(vote, source.sample->vote);

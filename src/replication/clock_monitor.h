@@ -5,7 +5,8 @@
 // Invariants:
 //   - The samples that vote together were all requested after the last jump that any of their
 //     clocks has shown, so two jumps in succession are not taken for two wrong clocks.
-//   - Only a majority is acted on before every member has answered or failed.
+//   - Before every member has answered or failed, only a majority or two machines' agreeing
+//     extrapolations are acted on.
 //   - In a tie, no copy follows the drift of another's clock, so drift shows as a disagreement.
 //   - A pause or a restart of one copy does not settle a disagreement in favor of the other.
 #pragma once
@@ -112,6 +113,8 @@ class ClockMonitor {
   std::vector<OffsetRange> CollectLastExtrapolations() const;
   // Whether this and another machine both have one.
   bool HasTwoExtrapolations() const;
+  // A pending member is awaited for only one check interval if two machines' extrapolations agree.
+  bool MustWaitForMember() const;
 
   void DecideCorrection();
   void DecideTie(int64_t offset_ms);

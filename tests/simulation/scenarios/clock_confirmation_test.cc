@@ -305,5 +305,17 @@ TEST(ClockConfirmationScenario, PrimaryIsReplacedWhileAReplicaHasAWrongClock) {
   EXPECT_NE(&scenario.GetPrimary(), &replica);
 }
 
+TEST(ClockConfirmationScenario, AgreeingExtrapolationsDoNotWaitForASilentMember) {
+  ClockConfirmationScenario scenario("jump beside a silent replica");
+  scenario.FindReplicaNodes()[0]->machine().Pause(/*stop_clock=*/false);
+  scenario.RunFor(400ms);
+  scenario.GetPrimary().machine().JumpWallClock(2s);
+  const UnixMillis start_time = scenario.GetTime();
+  const std::string key = scenario.MakeKey("session");
+  EXPECT_THAT(scenario.Call({"SET", key, "1", "PX", "60000"}), HasSubstr("OK"));
+  EXPECT_LE(scenario.GetTime() - start_time, 500);
+  EXPECT_LE(std::abs(std::stoll(scenario.Call({"PEXPIRETIME", key})) - start_time - 60'000), 500);
+}
+
 }  // namespace
 }  // namespace pinkv
