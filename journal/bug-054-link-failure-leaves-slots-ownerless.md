@@ -6,7 +6,7 @@ Found by an independent tester (model), migrations. Fixed.
 
 **Cause.** The target asked only the source's primary for the decision.
 
-**Fix.** If that fails, it asks the other members. One that has applied the handoff answers with the decision, its time and its expiry state; the target then checks in etcd that the source was
+**Fix.** If that fails, it asks the other voters ([not the learners](bug-190-abandoned-copy-confirms-handoff.md)). One that has applied the handoff answers with the decision, its time and its expiry state; the target then checks in etcd that the source was
 not recovered meanwhile. While no copy can tell, the target raises `handoff_unresolved`, once its 15 s of retries on the tail stream have ended.
 
 **Rejected.** Letting a replica answer `DecisionRequest`: one that lags would say "no handoff", and the target would drop slots that the source has given up.

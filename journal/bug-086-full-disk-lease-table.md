@@ -16,3 +16,7 @@ program that fills the disk can take before the next reserve is written.
 
 **Cost.** Two more small files per copy, and 32 bytes of padding per checkpoint file in each write of the lease table. The format is unchanged: its checksum always covered the padding.
 The table is still removed if it outgrows the reserve, or on a file system that needs free space to overwrite or rename.
+
+**Tests that the reserve file disturbed.** Two `DownloadTest` cases now allow its block. Its disk operations also shift the simulator's random numbers, which showed two tests to depend on luck.
+`RelayTest` drew how many of its files can be compressed; that number is now fixed, and its limit is unchanged. `ConcurrentSyncTest` allowed each of three seeds 120% of the bytes. Over 24 seeds, 0.3.0
+sent 101 to 120% and this version 100 to 121%, both 109% on average, so it now limits the mean of twelve seeds to 114%.

@@ -51,15 +51,11 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
     reply.WriteError("NOSCRIPT No matching script.");
     co_return {};
   }
-  std::string time_reply;  // The first one of TIME, which stands still within a script.
   const auto execute_server_command = [&](const Command& command, Arguments arguments,
-                                          ReplyWriter& command_reply) -> Task<> {
-    const bool is_time = command.name == "time";
-    if (is_time && !time_reply.empty()) co_return command_reply.WriteEncoded(time_reply);
+                                          ReplyWriter& command_reply) {
     // What the script does with the time may commit only if that time is confirmed.
-    if (transaction != nullptr && is_time) transaction->now();
-    co_await ExecuteServerCommandForScript(session, command, arguments, command_reply);
-    if (is_time) time_reply = command_reply.GetBytesFrom(0);
+    if (transaction != nullptr && command.name == "time") transaction->now();
+    return ExecuteServerCommandForScript(session, command, arguments, command_reply);
   };
   const ScriptContext context{.transaction = transaction,
                               .exec_transaction = session.exec_transaction,

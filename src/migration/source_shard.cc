@@ -46,14 +46,19 @@ Task<Result<Decision>> SourceShard::FetchDecision(DecisionRequest request) const
   if (decision) co_return decision;
   const ShardRecord record = GetRecord();
   for (const Member& member : record.members) {
-    if (member.copy == record.primary) continue;
+    // A learner may have a history that `pinkv recover-shard` has abandoned.
+    if (member.copy == record.primary || !member.is_voter) continue;
     const auto applied =
         co_await CallCopy<Decision>(member.GetPeerAddress(), AppliedHandoffRequest{request.id});
     if (!applied || !applied->generation) continue;
-    // The view may lag behind `pinkv recover-shard`, which abandons that copy's history.
+    // So may a voter, if the view lags behind that command.
     CO_ASSIGN_OR_RETURN(const auto current,
                         co_await FetchRecord<ShardRecord>(context_.metadata, id_));
-    if (current.record.recovery_epoch == record.recovery_epoch) co_return applied;
+    const Member* current_member = current.record.FindMember(member.copy);
+    if (current.record.recovery_epoch == record.recovery_epoch && current_member != nullptr &&
+        current_member->is_voter) {
+      co_return applied;
+    }
   }
   co_return decision;
 }

@@ -22,7 +22,7 @@ class SourceShard {
   // order. A replica that does not answer is passed over.
   Task<Result<Member>> SelectExporter(std::string previous_node, size_t skip_count) const;
 
-  // Asks the primary. If that fails, any other member may know of a committed handoff.
+  // Asks the primary. If that fails, another voter may know of a committed handoff.
   Task<Result<Decision>> FetchDecision(DecisionRequest request) const;
 
   template <typename Response>

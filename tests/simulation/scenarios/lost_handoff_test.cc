@@ -137,6 +137,32 @@ TEST_F(LostHandoffScenario, SourceWithoutItsHandoffDropsTheSlot) {
   ExpectSingleOwner(target_, 6);
 }
 
+// A copy that returns after `recover-shard` is a learner, and still has the abandoned history.
+TEST_F(LostHandoffScenario, LearnerDoesNotConfirmAHandoff) {
+  const std::string target_node = cluster_.GetPrimaryNode(target_).name();
+  ShardRecord record = cluster_.GetShard(source_);
+  SimulatedNetwork& network = cluster_.simulation().network();
+  cluster_.AddProbeObserver([&](SimulatedNode& /*node*/, std::string_view probe) {
+    if (probe != "migration.deciding") return;
+    for (const Member& member : record.members) network.BlockLink(member.node, target_node);
+  });
+  RequestMigration(target_);
+  cluster_.simulation().RunFor(1s);
+  Member& learner = record.members[record.members[0].copy == record.primary ? 1 : 0];
+  ASSERT_TRUE(cluster_.GetNode(learner.node).FindCopy(source_)->migrator.FindHandoffTarget(slot_));
+  learner.is_voter = false;
+  for (const Member& member : record.members) {
+    if (member.is_voter) cluster_.GetNode(member.node).Crash();
+  }
+  MetadataTransaction transaction;
+  AddSwap(transaction, record, cluster_.GetView().shards.at(source_).revision);
+  ASSERT_TRUE(cluster_.metadata().Commit(transaction));
+  cluster_.simulation().RunFor(5s);  // The tail stream, which has the decision queued, times out.
+  network.HealLinks();
+  cluster_.simulation().RunFor(10s);
+  EXPECT_EQ(cluster_.GetView().FindSlotOwner(slot_), source_);
+}
+
 TEST_F(LostHandoffScenario, SourceKeepsTheLastInstanceOfSlotsThatBothShardsHaveLost) {
   SaveReplicaDisk(source_);
   std::map<ShardId, std::pair<SimulatedNode*, DiskSnapshot>> disks;

@@ -15,15 +15,5 @@ TEST_F(ScriptEnvironmentTest, SeededRandomNumbersMatchValkey) {
       "[42 913 784 655 525 -2 75211875]");
 }
 
-TEST_F(ScriptEnvironmentTest, TimeStandsStillWithinAScript) {
-  TestClient client = Connect(GetPrimary());
-  ASSERT_EQ(client.Call("SET b " + std::string(8 * kMiB, 'v')), "OK");
-  simulation_.RunFor(5s);
-  EXPECT_EQ(
-      client.Call("EVAL local\tstart=redis.call('TIME')for\ti=1,100\tdo\t"
-                  "redis.call('GETRANGE','b',0,0)end\treturn(redis.call('TIME')[2]-start[2]) 1 b"),
-      "0");
-}
-
 }  // namespace
 }  // namespace pinkv

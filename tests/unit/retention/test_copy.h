@@ -25,6 +25,7 @@ struct FileShape {
   uint16_t section_count = 1;  // For slots 0, 1, and so on.
   uint64_t section_bytes = 60 * kKiB;
   uint64_t zero_suffix_bytes = 0;  // Of each section.
+  std::optional<FileKind> kind;    // Random if absent.
 };
 
 // The disk size of a file of the default shape, and of a log segment.
@@ -32,7 +33,8 @@ inline constexpr uint64_t kTestFileBytes = 64 * kKiB;
 
 inline Task<Result<SectionFileRef>> WriteRandomFile(FileRegistry& files, FileShape shape,
                                                     uint64_t seed) {
-  const FileKind kind = seed % 2 == 0 ? FileKind::kValueSegment : FileKind::kRangeRun;
+  const FileKind kind =
+      shape.kind.value_or(seed % 2 == 0 ? FileKind::kValueSegment : FileKind::kRangeRun);
   CO_ASSIGN_OR_RETURN(const auto writer,
                       co_await SectionFileWriter::Create(files, kind, WorkClass::kFlush));
   for (uint16_t slot = 0; slot < shape.section_count; ++slot) {

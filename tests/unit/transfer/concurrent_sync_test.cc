@@ -12,9 +12,15 @@ constexpr size_t kFileCount = 48;
 constexpr uint64_t kCapBytes = 12 * kDiskBytesPerFile;
 constexpr size_t kReceiverCount = 10;
 
-class ConcurrentSyncTest : public testing::WithParamInterface<uint64_t>, public TransferFixture {
- protected:
-  ConcurrentSyncTest() : TransferFixture(GetParam()) {}
+class ConcurrentSyncs : public TransferFixture {
+ public:
+  explicit ConcurrentSyncs(uint64_t seed) : TransferFixture(seed) {}
+
+  // Returns the received bytes, as a percentage of the checkpoints' size.
+  uint64_t RunSyncsWithStalls();
+
+ private:
+  void TestBody() override {}
 
   // Replaces three random files in each checkpoint.
   Task<> PublishCheckpoints() {
@@ -71,7 +77,7 @@ class ConcurrentSyncTest : public testing::WithParamInterface<uint64_t>, public 
   size_t finished_count_ = 0;
 };
 
-TEST_P(ConcurrentSyncTest, AllFinishWithinTheCapDespiteStalls) {
+uint64_t ConcurrentSyncs::RunSyncsWithStalls() {
   source_.options.lease_cap_bytes = kCapBytes;
   source_.LimitTransferRate(kMiB);
   ReplaceSourceFiles(0, kFileCount, kSmallShape);
@@ -104,14 +110,19 @@ TEST_P(ConcurrentSyncTest, AllFinishWithinTheCapDespiteStalls) {
   EXPECT_TRUE(was_queued);
   uint64_t received_bytes = 0;
   for (const TestHost& host : hosts) received_bytes += host.progress.bytes_received;
-  const uint64_t sent_percent =
-      received_bytes * 100 / (kReceiverCount * hosts[0].progress.bytes_total);
-  EXPECT_LE(sent_percent, 120);
-  RecordProperty("sent_percent", std::to_string(sent_percent));
-  RecordProperty("revoked_count", std::to_string(source_.node->budget.GetRevokedCount()));
+  return received_bytes * 100 / (kReceiverCount * hosts[0].progress.bytes_total);
 }
 
-INSTANTIATE_TEST_SUITE_P(, ConcurrentSyncTest, testing::Values(1, 2, 3));
+TEST(ConcurrentSyncTest, AllFinishWithinTheCapDespiteStalls) {
+  constexpr uint64_t kSeedCount = 12;
+  uint64_t percent_sum = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    percent_sum += ConcurrentSyncs(seed).RunSyncsWithStalls();
+  }
+  // One seed has a mean of 109% and a standard deviation of 5%.
+  EXPECT_LE(percent_sum, 114 * kSeedCount);
+}
 
 }  // namespace
 }  // namespace pinkv

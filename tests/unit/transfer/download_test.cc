@@ -31,14 +31,14 @@ TEST_F(DownloadTest, FilesAreDurableAndStayUntilDiscarded) {
 
   Unwrap(receiver_.RunTask(receiver_.node->transfers->DiscardStagedFiles(request_.lease.id)));
   simulation_.RunFor(10s);
-  EXPECT_LE(receiver_.machine.disk().GetUsedBytes(), kBlockSize);
+  EXPECT_LE(receiver_.machine.disk().GetUsedBytes(), 2 * kBlockSize);  // A table and its reserve.
 }
 
 TEST_F(DownloadTest, AbandonedDownloadIsDiscarded) {
   ReplaceSourceFiles(0, 1);
   Unwrap(receiver_.Download(request_));
   simulation_.RunFor(121min);
-  EXPECT_LE(receiver_.machine.disk().GetUsedBytes(), kBlockSize);
+  EXPECT_LE(receiver_.machine.disk().GetUsedBytes(), 2 * kBlockSize);  // A table and its reserve.
 }
 
 TEST_F(DownloadTest, ReadsAndSendsOnlyLiveSectionsOfRequestedSlots) {

@@ -128,8 +128,14 @@ class RelayTest : public ImportTest {
 
   RelayTest() {
     source_.LimitTransferRate(kRate);
-    ReplaceSourceFiles(
-        10, 12, {.section_count = 5, .section_bytes = 1'000'000, .zero_suffix_bytes = 500'000});
+    FileShape shape{.section_count = 5,
+                    .section_bytes = 1'000'000,
+                    .zero_suffix_bytes = 500'000,
+                    .kind = FileKind::kValueSegment};
+    ReplaceSourceFiles(10, 3, shape);
+    // Only these are compressed, so their number must not be random.
+    shape.kind = FileKind::kRangeRun;
+    ReplaceSourceFiles(0, 9, shape);
     request_.lease.slots = SlotSet::All();
     request_.lease.pins_log = true;
   }

@@ -1,0 +1,14 @@
+# Bug 190: an abandoned copy confirmed a handoff
+
+Found by an independent tester (model), etcd and handovers. Fixed. It came with the fix of bug 54; 0.3.0 does not have it.
+
+**How it showed.** `recover-shard` restarted a source from a replica that had missed a handoff, and the source acknowledged writes to those slots. The target could not reach that primary, and asked
+a returning replica instead. It activated the slots, and the writes were lost.
+
+**Cause.** The first fix checked that no recovery had happened since its view, but not that the answering copy had survived an earlier one. Such a copy registers as a learner.
+
+**Fix.** Only voters are asked. A recovery leaves one voter, and every later one has its history.
+
+**Test.** `LostHandoffScenario.LearnerDoesNotConfirmAHandoff`.
+
+**Cost.** None.
