@@ -26,7 +26,8 @@ std::optional<uint32_t> ComputeIndexChecksum(const Result<std::string>& indexes)
 }
 
 // Returns all indexes, or nullopt if that of a dropped section is damaged.
-// `accepts_damaged_records` accepts an index whose chunk has a record with a wrong checksum.
+// `accepts_damaged_records` accepts an index whose chunk has a record with a wrong checksum, and
+// takes an index that fails its own checksum from the index copy.
 Task<Result<std::optional<std::string>>> VerifyIndexChunks(StorageContext& context,
                                                            const FileSetEntry& entry,
                                                            std::optional<WorkClass> work_class,
@@ -44,6 +45,13 @@ Task<Result<std::optional<std::string>>> VerifyIndexChunks(StorageContext& conte
     if (!index && entry.dropped_slots.Contains(section.slot)) {
       is_complete = false;
       continue;
+    }
+    if (std::vector<IndexEntry> entries; !index && accepts_damaged_records &&
+                                         file.index_copy_offset() &&
+                                         !co_await unverified_reader.ReadIndex(section, entries)) {
+      // The caller keeps the index copy only if it also equals the indexes of all other sections.
+      ReportRepairableDamage(context, file.data_file(), index.error());
+      index = co_await unverified_reader.ReadIndexCopy(range);
     }
     if (!index && accepts_damaged_records &&
         ReportRepairableDamage(context, file.data_file(), index.error()) &&

@@ -1,6 +1,7 @@
 #include "range/chunk_inspection.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "range/bit_correction.h"
 
@@ -47,22 +48,41 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
   };
   // If the chunk is intact now, the earlier read was wrong.
   if (!bytes || is_chunk_intact()) co_return ChunkDamage::kVisible;
-  ChunkDamage damage = ChunkDamage::kInvisible;
-  for (const StoredBlock& block : blocks) {
-    const Buffer stored = bytes->Slice(block.range.begin - begin, block.range.size());
+  const auto slice_block = [&](const StoredBlock& block) {
+    return bytes->Slice(block.range.begin - begin, block.range.size());
+  };
+  const auto is_block_intact = [&](const StoredBlock& block) {
+    return Block::Verify(slice_block(block).view(), block.seed, block.ordering);
+  };
+  const auto damaged_count = std::ranges::count_if(blocks, std::not_fn(is_block_intact));
+  if (damaged_count == 0) co_return ChunkDamage::kInvisible;
+  const auto correct_block = [&](const StoredBlock& block) -> Task<bool> {
+    if (block.range.size() > kMaxCorrectedBlockBytes) {
+      const Section section = *file.sections().FindSectionAt(chunk.begin);
+      const Result<std::string> corrected =
+          co_await ReadCorrectedBytes(executor, indexes.front().group->file, section,
+                                      std::max(chunk.begin, block.range.begin) - section.offset,
+                                      std::min(chunk.end, block.range.end) - section.offset);
+      co_return corrected.has_value();
+    }
+    const Buffer stored = slice_block(block);
     const auto is_intact = [&] { return Block::Verify(stored.view(), block.seed, block.ordering); };
-    if (is_intact()) continue;
-    if (boundary <= block.range.begin || boundary >= block.range.end) {
-      co_return ChunkDamage::kVisible;
-    }
-    if (stored.size() <= kMaxCorrectedBlockBytes &&
-        co_await CorrectWrongByte(executor, {stored.data(), stored.size()}, is_intact) &&
-        is_chunk_intact()) {
-      co_return ChunkDamage::kVisible;
-    }
-    damage = ChunkDamage::kAtBoundary;
+    co_return co_await CorrectWrongByte(executor, {stored.data(), stored.size()}, is_intact) &&
+        (damaged_count > 1 || is_chunk_intact());
+  };
+  // Current blocks fail their checksums under an outdated index, so damage is no evidence for the
+  // index. The block across `boundary`, and one that ends before it, must match the index.
+  const auto later = std::ranges::partition_point(
+      blocks, [&](const StoredBlock& block) { return block.range.end <= boundary; });
+  if (later != blocks.begin() && std::none_of(blocks.begin(), later, is_block_intact) &&
+      !co_await correct_block(*std::prev(later))) {
+    co_return ChunkDamage::kAtBoundary;
   }
-  co_return damage;
+  if (later != blocks.end() && later->range.begin < boundary && !is_block_intact(*later) &&
+      !co_await correct_block(*later)) {
+    co_return ChunkDamage::kAtBoundary;
+  }
+  co_return ChunkDamage::kVisible;
 }
 
 }  // namespace pinkv::range

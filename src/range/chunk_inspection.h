@@ -11,8 +11,7 @@ namespace pinkv::range {
 
 enum class ChunkDamage {
   kInvisible,   // Every block has a valid checksum, so some are outdated.
-  kAtBoundary,  // Only the block across `boundary` is damaged, so the bytes after it may be
-                // outdated.
+  kAtBoundary,  // No block before `boundary` shows that the bytes after it are current.
   kVisible,
 };
 

@@ -139,12 +139,14 @@ Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
   std::vector<std::string> unverified;
   CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(MemberRequest{interval}, unverified));
   if (!reply.damage) unverified.clear();
+  std::vector<VersionedPage> complete_pages;
   std::vector<VersionedPartialPage> partial_pages;
   for (const std::string& encoded : unverified) {
     Result<UnverifiedPage> page = Decode<UnverifiedPage>(encoded);
     if (!page) co_return MakeError(ErrorCode::kUnavailable, "another copy sent a malformed page");
     if (auto* complete = std::get_if<VersionedPage>(&*page)) {
-      reply = {.members = std::move(*complete)};
+      CO_RETURN_IF_ERROR(CheckPrefix(complete->page.interval, interval));
+      complete_pages.push_back(std::move(*complete));
     } else {
       partial_pages.push_back(std::get<VersionedPartialPage>(std::move(*page)));
     }
@@ -155,6 +157,9 @@ Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
     CO_RETURN_IF_ERROR(co_await WaitUntilApplied(reply.members.address));
     co_return co_await store_->AdvancePage(std::move(reply.members));
   }
+  if (!complete_pages.empty()) {
+    co_return co_await ChooseUnverifiedPage(reply.members.page.interval, std::move(complete_pages));
+  }
   for (VersionedPartialPage& other : partial_pages) {
     CO_RETURN_IF_ERROR(CheckPrefix(other.partial.page.interval, interval));
     CO_RETURN_IF_ERROR(co_await WaitUntilApplied(other.address));
@@ -162,6 +167,42 @@ Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
     if (page) co_return std::move(*page);
   }
   co_return std::move(reply.members.page);
+}
+
+// The rule of ChooseUnverifiedRecord, for the longest prefix of `interval` that all pages cover.
+Task<Result<MemberPage>> RepairService::ChooseUnverifiedPage(MemberInterval interval,
+                                                             std::vector<VersionedPage> pages) {
+  for (const VersionedPage& other : pages) {
+    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(other.address));
+    range::LimitInterval(interval, other.page.interval.end);
+  }
+  CO_ASSIGN_OR_RETURN(VersionedPage local,
+                      co_await store_->ReadMembers(interval, {}, range::BlockCheck::kBlockOnly));
+  range::LimitInterval(interval, local.page.interval.end);
+  if (!local.page.damage) pages.push_back(std::move(local));
+  do {
+    for (VersionedPage& versioned : pages) {
+      CO_ASSIGN_OR_RETURN(MemberPage page, co_await store_->AdvancePage(std::move(versioned)));
+      CO_RETURN_IF_ERROR(CheckRunning());
+      std::erase_if(page.members,
+                    [&](const auto& entry) { return !interval.Contains(entry.first); });
+      page.interval = interval;
+      versioned = {std::move(page), context_->store.applied().address};
+    }
+  } while (pages.front().address != pages.back().address);
+  for (VersionedPage& candidate : pages) {
+    const auto is_equal = [&](const VersionedPage& other) {
+      return other.page.members == candidate.page.members;
+    };
+    if (pages.size() == 1 || std::ranges::count_if(pages, is_equal) > 1) {
+      co_return std::move(candidate.page);
+    }
+  }
+  // Not reported as damage, because each copy would then keep its own version.
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "{} copies have different unverified members in slot {}; another copy must "
+                      "supply them, or the key must be deleted",
+                      pages.size(), interval.slot);
 }
 
 Task<Status> RepairService::WaitUntilApplied(LogAddress address) {

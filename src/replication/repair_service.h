@@ -54,6 +54,9 @@ class RepairService final : public RepairSource {
   Task<Result<std::string>> ChooseUnverifiedRecord(RecordAddress address,
                                                    std::vector<std::string> unverified,
                                                    Error error);
+  // Chooses among the peers' unverified `pages` and this copy's. Fails if they all differ.
+  Task<Result<MemberPage>> ChooseUnverifiedPage(MemberInterval interval,
+                                                std::vector<VersionedPage> pages);
   // Fails unless `address` is applied soon.
   Task<Status> WaitUntilApplied(LogAddress address);
   Result<RepairReply> MakeSoleVoterReply(const Subject& subject) const;

@@ -130,6 +130,70 @@ TEST(LostWriteScenario, OutdatedIndexIsNotLoaded) {
   }
 }
 
+TEST(LostWriteScenario, OutdatedRangeIndexIsNotLoaded) {
+  // The padding moves the index within its 4 KiB.
+  for (const size_t padding_bytes : {1, 1000, 2000, 3000}) {
+    LostWriteScenario scenario(fmt::format("index after {} more bytes", padding_bytes));
+    SimulatedNode& node = scenario.GetPrimaryNode(kShard);
+    const auto recreate_hash = [&](int version) {
+      scenario.CallPrimary({"DEL", "hash"});
+      scenario.RunAdminCommand({"verify", "0"});
+      scenario.CallPrimary({"HSET", "hash", "padding", std::string(padding_bytes, 'p')});
+      scenario.WriteVersion(version, /*is_hash=*/true);
+      return scenario.FindFile(node, scenario.MakeValue(version, 0));
+    };
+    const std::string old_content = node.disk().ReadFile(recreate_hash(1)).value();
+    const std::string path = recreate_hash(2);
+    ASSERT_EQ(node.disk().ReadFile(path)->size(), old_content.size());
+    const size_t end = old_content.size() - kBlockSize;
+    scenario.RestartNodes(
+        [&] { scenario.RestoreBytes(node, path, old_content, end - kBlockSize, end); });
+    for (SimulatedNode* voter : scenario.ListVoterNodes()) {
+      scenario.ExpectVersion(*voter, 2, /*is_hash=*/true);
+    }
+  }
+}
+
+TEST(LostWriteScenario, FlippedBitInLargeBlockBeforeIndexClosesNoCopy) {
+  LostWriteScenario scenario("large block");
+  SimulatedNode& node = scenario.GetPrimaryNode(kShard);
+  const std::string value(16 * kKiB, 'x');
+  for (int index = 0; index < 22; ++index) {
+    scenario.CallPrimary({"HSET", "hash", std::to_string(index), value});
+  }
+  scenario.RunAdminCommand({"verify", "0"});
+  const std::string path = scenario.FindFile(node, value);
+  const size_t offset = node.disk().ReadFile(path)->rfind(value) + value.size() / 2;
+  scenario.RestartNodes([&] { node.FlipBit(path, offset, 0); });
+  scenario.WaitUntil("the file is rewritten", [&] { return !node.disk().Exists(path); });
+  EXPECT_EQ(CountDirectories(node, ".damaged"), 0);
+  EXPECT_GT(scenario.GetProbeCount("repair.file_released"), 0);
+}
+
+TEST(LostWriteScenario, RepairDoesNotSpreadOutdatedMembers) {
+  for (int outdated_index = 0; outdated_index < 3; ++outdated_index) {
+    LostWriteScenario scenario(fmt::format("outdated voter {}", outdated_index));
+    const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+    SimulatedNode& node = *voters[outdated_index];
+    scenario.WriteVersion(0, /*is_hash=*/true);
+    scenario.WriteVersion(1, /*is_hash=*/true);
+    const std::string old_content =
+        node.disk().ReadFile(scenario.FindFile(node, scenario.MakeValue(1, 0))).value();
+    scenario.WriteVersion(2, /*is_hash=*/true);
+    scenario.RestartNodes();
+    for (SimulatedNode* voter : voters) {
+      const std::string path = scenario.FindFile(*voter, scenario.MakeValue(2, 0));
+      if (voter == &node) {
+        scenario.RestoreBytes(node, path, old_content, 0, 2 * kBlockSize);
+      } else {
+        voter->FlipBit(path, voter->disk().ReadFile(path)->rfind("<version"), 0);
+      }
+    }
+    scenario.RunAdminCommand({"verify", "0"});
+    for (SimulatedNode* voter : voters) scenario.ExpectVersion(*voter, 2, /*is_hash=*/true);
+  }
+}
+
 TEST(LostWriteScenario, DifferentDamageInOneChunkLosesNothing) {
   LostWriteScenario scenario("neighbouring records");
   scenario.WriteVersion(1, /*is_hash=*/false);

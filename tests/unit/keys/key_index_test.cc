@@ -305,6 +305,18 @@ TEST_F(TinySectionTest, RestartReadsTheSectionsIfTheIndexCopyIsDamaged) {
   CheckAllKeys();
 }
 
+TEST_F(TinySectionTest, RestartWithoutIndexChecksumReplacesADamagedIndexByItsCopy) {
+  FileSetEntry& entry = snapshot.files[0];
+  const Section section = *entry.file->sections().begin();
+  DamageFirstFile(section.offset + section.tag + 8);
+  // As in a checkpoint of version 0.3.
+  entry.file = Unwrap(RunTask(SectionFile::Open(entry.file->data_file(), entry.file->checksum())));
+  entry.tag = 0;
+  index = Unwrap(RunTask(KeyIndex::Open(*context, *log, snapshot, manifest.cut_address)));
+  EXPECT_TRUE(entry.file->index_copy_offset());
+  EXPECT_TRUE(entry.file->index_checksum());
+}
+
 TEST_F(TinySectionTest, RestartReadsAFileOfVersionOne) {
   const SectionFileRef source = snapshot.files[0].file;
   const std::string content = disk.ReadFile(source->data_file()->path()).value();
