@@ -81,14 +81,11 @@ Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
     ChunkDamage damage = ChunkDamage::kVisible;
     // A read error says nothing about the checksum.
     if (intact || intact.error().code != ErrorCode::kIo) {
-      damage = co_await InspectChunk(executor, loaded.indexes, chunk,
-                                     AlignDown(index.begin, kBlockSize));
+      // Without `repair`, as in a salvage, no other copy replaces this one.
+      const uint64_t boundary = repair != nullptr ? AlignDown(index.begin, kBlockSize) : 0;
+      damage = co_await InspectChunk(executor, loaded.indexes, chunk, boundary);
     }
-    // Without `repair`, as in a salvage, no other copy replaces this one.
-    if (damage == ChunkDamage::kInvisible ||
-        (damage == ChunkDamage::kAtBoundary && repair != nullptr)) {
-      co_return error;
-    }
+    if (damage != ChunkDamage::kVisible) co_return error;
     if (repair != nullptr) repair->ReportDamage(loaded.file->data_file(), error.error());
   }
   co_return {};
