@@ -1,6 +1,7 @@
 #include "keys/key_loader.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_set.h>
 
 #include <algorithm>
 #include <numeric>
@@ -46,13 +47,71 @@ std::vector<MemoryBlock> PrefaultHugePages(size_t count, const std::stop_token& 
   return pages;
 }
 
+uint64_t ComputeMaxMemoryBytes(uint64_t index_bytes) {
+  return index_bytes / kMinPutEntryBytes * kMemoryBytesPerKey;
+}
+
+// The memory of the live keys of `slots`, or a lower bound of its peak above `available_bytes`.
+// Range sections and unreadable sections count with their upper bound.
+Task<uint64_t> CountLiveKeyMemoryBytes(StorageContext& context, const FileSet& files,
+                                       SlotRange slots, uint64_t available_bytes) {
+  // Unlike a hash table, a tree never blocks the loop to grow.
+  absl::btree_set<KeyDigest> keys;
+  absl::btree_set<KeyDigest> extended_keys;  // Their side map entry takes as much again.
+  uint64_t uncounted_index_bytes = 0;
+  const auto get_memory_bytes = [&] {
+    return (keys.size() + extended_keys.size()) * kMemoryBytesPerKey +
+           ComputeMaxMemoryBytes(uncounted_index_bytes);
+  };
+  std::vector<IndexEntry> entries;
+  size_t entry_count = 0;
+  for (const FileSetEntry& file : files) {
+    co_await context.runtime.Yield();
+    const bool is_range_run = file.file->data_file()->kind() == FileKind::kRangeRun;
+    std::vector<Section> sections;
+    VisitLiveSections(file, slots, [&](SectionRange range) {
+      for (const Section& section : range) sections.push_back(section);
+    });
+    ValueSegmentReader reader(context, file.file, ValueSegmentReader::Access::kIndexOnly,
+                              WorkClass::kFlush);
+    for (const Section& section : sections) {
+      if (is_range_run || !co_await reader.ReadIndex(section, entries)) {
+        uncounted_index_bytes += section.GetIndexSize();
+        continue;
+      }
+      for (const IndexEntry& entry : entries) {
+        if (++entry_count % kEntriesPerStep == 0) co_await context.runtime.Yield();
+        if (entry.kind == IndexEntryKind::kExpiry) continue;
+        extended_keys.erase(entry.digest);
+        if (entry.kind == IndexEntryKind::kTombstone) {
+          keys.erase(entry.digest);
+          continue;
+        }
+        keys.insert(entry.digest);
+        if (!entry.info.FitsInEntry()) extended_keys.insert(entry.digest);
+      }
+      // A tree takes about half of kMemoryBytesPerKey, and later tombstones may shrink it.
+      if (get_memory_bytes() / 2 > available_bytes) co_return get_memory_bytes();
+    }
+  }
+  co_return get_memory_bytes();
+}
+
 }  // namespace
 
-Task<uint64_t> EstimateIndexMemoryBytes(Executor& executor, const FileSet& files) {
-  const SlotPartition partition = co_await PartitionSlots(executor, files, 1, 1);
-  const uint64_t index_bytes =
-      std::reduce(partition.index_bytes.begin(), partition.index_bytes.end());
-  co_return index_bytes / kMinPutEntryBytes* kMemoryBytesPerKey;
+Task<uint64_t> EstimateIndexMemoryBytes(StorageContext& context, const FileSet& files,
+                                        uint64_t available_bytes) {
+  const SlotPartition partition =
+      co_await PartitionSlots(context.runtime, files, kMinBatchBytes, kMaxSlotRangeCount);
+  const uint64_t max_bytes = ComputeMaxMemoryBytes(
+      std::reduce(partition.index_bytes.begin(), partition.index_bytes.end()));
+  if (max_bytes <= available_bytes) co_return max_bytes;
+  uint64_t memory_bytes = 0;
+  for (const SlotRange slots : partition.ranges) {
+    memory_bytes += co_await CountLiveKeyMemoryBytes(context, files, slots, available_bytes);
+    if (memory_bytes > available_bytes) break;
+  }
+  co_return std::min(memory_bytes, max_bytes);
 }
 
 Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,

@@ -26,11 +26,13 @@ struct SlotPartition {
 Task<SlotPartition> PartitionSlots(Executor& executor, const FileSet& files,
                                    uint64_t min_index_bytes, size_t max_range_count);
 
-// The tables stay apart from the live ones until Install. Destruction discards what is left.
-// The memory that the indexes of `files` take once loaded. Garbage and markers count as keys, and
-// the index of a range section expands about as much as that of a value section.
-Task<uint64_t> EstimateIndexMemoryBytes(Executor& executor, const FileSet& files);
+// The memory that the indexes of `files` take once loaded. If the upper bound from their sizes
+// exceeds `available_bytes`, it reads them and counts the live keys, until those exceed it too.
+// The index of a range section expands about as much as that of a value section.
+Task<uint64_t> EstimateIndexMemoryBytes(StorageContext& context, const FileSet& files,
+                                        uint64_t available_bytes);
 
+// The tables stay apart from the live ones until Install. Destruction discards what is left.
 class KeyLoader {
  public:
   // Without a `work_class`, reads are not paced.

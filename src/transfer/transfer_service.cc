@@ -27,12 +27,14 @@ std::unexpected<Error> MakeReleasedFileError(const PeerAddress& source) {
 Task<Status> ReserveIndexMemory(StorageContext& context, const FileSet& files,
                                 std::optional<MemoryReservation>& reservation) {
   if (!context.import_memory || context.is_seeding) co_return {};
-  const uint64_t needed_bytes = co_await EstimateIndexMemoryBytes(context.runtime, files);
   MemoryQuota& quota = *context.import_memory;
+  const uint64_t limit_bytes = quota.limit_bytes();
+  const uint64_t needed_bytes = co_await EstimateIndexMemoryBytes(
+      context, files, limit_bytes - std::min<uint64_t>(limit_bytes, quota.used_bytes()));
   if (reservation.emplace(quota).TryResize(needed_bytes)) co_return {};
   co_return MakeError(
       ErrorCode::kLimitExceeded,
-      "the import's indexes need about {} bytes, but the node's `memory` leaves {}, "
+      "the import's indexes need at least {} bytes, but the node's `memory` leaves {}, "
       "of which other imports have reserved {}",
       needed_bytes, quota.limit_bytes(), quota.used_bytes());
 }

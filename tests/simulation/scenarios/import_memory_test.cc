@@ -34,5 +34,24 @@ TEST(ImportMemoryScenario, MigrationThatExceedsTheIndexMemoryLeavesTheTargetWrit
   EXPECT_EQ(scenario.CallPrimary({"SET", target_prefix + "new", "value"}), R"("OK")");
 }
 
+TEST(ImportMemoryScenario, ExpiryTimesAndOverwrittenKeysDoNotCountAsKeys) {
+  ClusterOptions options{.node_count = 6, .shard_count = 2};
+  options.node.memory_bytes = 16 * kMiB;  // Its indexes may take 7.2 MiB.
+  Scenario scenario("import within the index memory", options);
+  const std::string script =
+      "for index = ARGV[1] * 1000, ARGV[1] * 1000 + 999 do "
+      "redis.call('SET', KEYS[1] .. index, 'v', 'EX', 86400) end return redis.status_reply('OK')";
+  for (int batch = 0; batch < 200; ++batch) {
+    ASSERT_EQ(scenario.CallPrimary(
+                  {"EVAL", script, "1", scenario.MakeKey(""), std::to_string(batch % 160)}),
+              R"("OK")");
+  }
+  scenario.RunFor(10s);
+  scenario.RequestMigration();
+  scenario.RunFor(10s);
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard())
+      << scenario.GetView().operations.rbegin()->second.record.detail;
+}
+
 }  // namespace
 }  // namespace pinkv
