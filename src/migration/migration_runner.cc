@@ -14,6 +14,40 @@ constexpr Duration kReportInterval = 500ms;
 // Longer than a failover of the source.
 constexpr Duration kUnresolvedHandoffDelay = 3s;
 
+// Whether a handoff of `slots` may have reached this shard without the routing map showing it.
+bool MayHoldUnpublishedSlots(const OwnershipLog& log, const SlotSet& slots) {
+  const Ownership& ownership = log.pending();
+  if (ownership.state.incoming) return true;
+  const SlotSet held_slots = ownership.owned_slots | ownership.state.GetHandedOffSlots();
+  return std::ranges::any_of((slots & held_slots).ToVector(), [&](SlotId slot) {
+    return log.context().cluster.view()->FindSlotOwner(slot) != log.context().shard;
+  });
+}
+
+// Sets `epoch` in each cancelled or failed migration to this shard that has left no unpublished
+// handoff, so that a recovery of its source does not depend on this shard. No import may be
+// running: a later one reads the finished record before it prepares.
+Task<Status> MarkSettledMigrations(OwnershipLog& log) {
+  CopyContext& context = log.context();
+  std::vector<Versioned<OperationRecord>> migrations;
+  for (const auto& [id, entry] : context.cluster.view()->operations) {
+    const OperationRecord& record = entry.record;
+    if (record.type == OperationType::kMigration && record.shard == context.shard &&
+        record.state > OperationState::kSucceeded && record.epoch == Epoch{} &&
+        !MayHoldUnpublishedSlots(log, record.slots)) {
+      migrations.push_back(entry);
+    }
+  }
+  if (migrations.empty()) co_return {};
+  // Proves that no later primary had started when the operations finished.
+  CO_RETURN_IF_ERROR(co_await log.WaitForCommit());
+  for (Versioned<OperationRecord>& migration : migrations) {
+    migration.record.epoch = GetShardRecord(*context.cluster.view(), context.shard).epoch;
+    CO_RETURN_IF_ERROR(co_await SwapRecord(context.metadata, migration.record, migration.revision));
+  }
+  co_return {};
+}
+
 }  // namespace
 
 MigrationRunner::MigrationRunner(OwnershipLog& log, std::multiset<ImportId>& active_imports)
@@ -26,6 +60,8 @@ Task<> MigrationRunner::Run() {
     co_await SettleImport();
     std::optional<OperationRecord> next;
     while (true) {
+      // A failure is retried after the next change of the view.
+      (void)co_await MarkSettledMigrations(log_);
       // The view that shows an orphaned claim may be late.
       while (!co_await AdoptOrphanedSlots(log_)) co_await context_.runtime.Sleep(kMinRetryDelay);
       co_await RunShardRemoval(log_);

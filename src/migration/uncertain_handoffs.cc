@@ -1,5 +1,6 @@
 #include "migration/uncertain_handoffs.h"
 
+#include "base/condition.h"
 #include "base/logging.h"
 #include "base/serialization.h"
 #include "migration/ownership_repair.h"
@@ -26,9 +27,20 @@ UncertainHandoffResolver::UncertainHandoffResolver(OwnershipLog& log)
 
 // A failure, as while the target has no primary, is retried in the next pass.
 Task<> UncertainHandoffResolver::Run() {
+  Condition unserved(context_.store.conditions(), "recovered_slots_unserved", Severity::kUnhealthy);
   while (true) {
+    std::string detail;
     for (const Handoff& handoff : std::vector(log_.pending().state.handoffs)) {
-      if (handoff.generation == kUnconfirmableGeneration) (void)co_await ResolveHandoff(handoff);
+      if (handoff.generation != kUnconfirmableGeneration) continue;
+      if (const Status status = co_await ResolveHandoff(handoff); !status) {
+        detail = fmt::format("slots {} wait for shard {} to say whether it has taken them: {}",
+                             handoff.slots.ToString(), handoff.target, status.error());
+      }
+    }
+    if (detail.empty()) {
+      unserved.Clear();
+    } else {
+      unserved.Raise(detail);
     }
     (void)co_await EraseResolvedEntries();
     const RecoveryRecord* recovery = FindRecovery(context_);

@@ -227,7 +227,9 @@ std::vector<UncertainHandoff> FindUncertainHandoffs(const ClusterView& view, Sha
   if (view.recoveries.contains(id)) handoffs = view.recoveries.at(id).record.uncertain_handoffs;
   for (const auto& [operation_id, entry] : view.operations) {
     const OperationRecord& operation = entry.record;
-    // A cancellation may have followed the handoff. Only success proves a publication.
+    // A cancellation may have followed the handoff. Only success proves a publication, or the
+    // `epoch` in which the target has found no unpublished handoff afterwards.
+    if (operation.epoch != Epoch{}) continue;
     if (operation.type != OperationType::kMigration || operation.shard == id ||
         operation.state == OperationState::kSucceeded || !view.shards.contains(operation.shard) ||
         std::ranges::count(handoffs, operation_id.value, &UncertainHandoff::operation_id) > 0) {

@@ -276,6 +276,7 @@ TEST_F(LostHandoffScenario, RecoveredSourceServesNoSlotThatItsTargetHasActivated
   cluster_.RunAdminCommand({"recover-shard", std::to_string(source_.value), "accept-data-loss"});
   cluster_.simulation().RunFor(10s);
   ASSERT_TRUE(CallPrimary(source_, {"APPEND", kKey, "lost"}).contains("MOVED"));
+  EXPECT_TRUE(cluster_.RunAdminCommand({"status"}).contains("recovered_slots_unserved"));
 
   for (const Member& member : cluster_.GetShard(target_).members) {
     cluster_.GetNode(member.node).Start();
@@ -283,6 +284,26 @@ TEST_F(LostHandoffScenario, RecoveredSourceServesNoSlotThatItsTargetHasActivated
   cluster_.simulation().RunFor(10s);
   EXPECT_TRUE(cluster_.GetView().recoveries.at(source_).record.uncertain_handoffs.empty());
   ExpectSingleOwner(target_, 6);
+}
+
+TEST_F(LostHandoffScenario, RecoveredSourceServesTheSlotOfAMigrationCancelledBeforeItsHandoff) {
+  SaveReplicaDisk(source_);
+  faults_.RunAtProbe("migration.copying", [&](SimulatedNode&) {
+    OperationRecord record = cluster_.GetView().operations.rbegin()->second.record;
+    record.state = OperationState::kCancelled;
+    EXPECT_TRUE(
+        cluster_.metadata().Commit({.writes = {{GetRecordKey(record), EncodeRecord(record)}}}));
+  });
+  RequestMigration(target_);
+  cluster_.simulation().RunFor(3s);
+  StopCopies(target_);
+  StopCopies(source_);
+  survivor_->disk().RestoreSnapshot(snapshot_.value());
+  survivor_->Start();
+  cluster_.simulation().RunFor(3s);
+  cluster_.RunAdminCommand({"recover-shard", std::to_string(source_.value), "accept-data-loss"});
+  cluster_.simulation().RunFor(10s);
+  EXPECT_EQ(CallPrimary(source_, {"APPEND", kKey, "new"}), "6");
 }
 
 TEST_F(LostHandoffScenario, RebuiltEtcdGivesALostImportAnOwnerAndResyncsReturningNodes) {
