@@ -53,6 +53,8 @@ That also covers a removed shard.
 - **Disk space.** A node that was down for long needs a full sync of every copy, and may lack the room
   for both generations. Waiting for a third voter would then never end. If the disk is full or a sync
   does not fit, two verified voters suffice: the data still has two good instances.
+  A full replica that closed only to free its space is reopened if its deletion is blocked, and no new
+  copy starts before that is decided ([bug 197](bug-197-voter-fails-during-resync.md)).
 - **Small placements.** `recover-etcd` can leave a placement of two nodes. The count follows the
   placement, but is never below two.
 - **`recover-shard`.** A copy from before the recovery may hold the abandoned writes, and three

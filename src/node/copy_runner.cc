@@ -50,7 +50,7 @@ Task<Result<CopyExit>> WaitForRemoval(CopyContext& context, Replicator& replicat
 
 Task<Result<CopyExit>> WaitForResync(NodeLoop& loop, ServedCopy& copy) {
   co_await WaitUntilResyncFreesDisk(loop, copy);
-  co_return CopyExit::kOutdated;
+  co_return CopyExit::kOversized;
 }
 
 Task<> ResignAtShutdown(NodeLoop& loop, ServedCopy& copy) {

@@ -13,8 +13,8 @@ struct CopyOptions {
   StoreOptions store;
 };
 
-// See Replicator::is_removed and Replicator::is_outdated.
-enum class CopyExit { kRemoved, kOutdated };
+// See Replicator::is_removed, Replicator::is_outdated and WaitUntilResyncFreesDisk.
+enum class CopyExit { kRemoved, kOutdated, kOversized };
 
 // On return the copy's ports are free and it has no disk operation in flight.
 Task<Result<CopyExit>> RunCopy(NodeLoop& loop, CopyOptions options);

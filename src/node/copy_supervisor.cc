@@ -62,6 +62,11 @@ std::set<uint32_t> ListFixedPorts(const ClusterView& view, std::string_view host
   return ports;
 }
 
+ReusePolicy GetReusePolicy(CopyExit exit) {
+  if (exit == CopyExit::kOversized) return ReusePolicy::kIfDeletionIsBlocked;
+  return exit == CopyExit::kOutdated ? ReusePolicy::kForbidden : ReusePolicy::kAllowed;
+}
+
 }  // namespace
 
 CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, ClusterRecord cluster,
@@ -98,6 +103,7 @@ void CopySupervisor::StartMissingCopy(const ShardRecord& shard, const PlacementR
   const std::string& node = loop_.node.options.name;
   if (!placement.HasNode(node) && !IsCurrentVoterOn(shard, node)) return;
   const Member* unopened = FindUnopenedMember(shard, node);
+  if (unopened == nullptr && retained_.IsReplacementPending(shard.id)) return;
   const CopyId id =
       unopened != nullptr
           ? unopened->copy
@@ -168,10 +174,10 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
     const MonotonicTime start_time = loop_.runtime.Now();
     const Result<CopyExit> exit = co_await RunCopyOnce(copy);
     if (exit) {
-      const bool is_outdated = *exit == CopyExit::kOutdated;
+      const bool is_outdated = *exit != CopyExit::kRemoved;
       detail = is_outdated ? "needs a full sync" : "removed from the shard";
       loop_.runtime.ReachProbe(is_outdated ? "node.copy_outdated" : "node.copy_removed");
-      co_await RetainCopy(copy, CopyDirectoryKind::kRetained, is_outdated);
+      co_await RetainCopy(copy, CopyDirectoryKind::kRetained, GetReusePolicy(*exit));
       break;
     }
     LogError("shard {}: copy {} stopped: {}", shard, path, exit.error());
@@ -184,7 +190,7 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
     if (run_time > kMaxRetryDelay) delay = kMinRetryDelay;
     if (run_time > kIoFailureMemory) copy.io_failure_count = 0;
     if (const auto kind = co_await HandleFailure(copy, exit.error())) {
-      co_await RetainCopy(copy, *kind, /*is_outdated=*/false);
+      co_await RetainCopy(copy, *kind, ReusePolicy::kAllowed);
       break;
     }
     // The limits on io_failure_count assume that the delay starts with the count.
@@ -248,7 +254,7 @@ Task<bool> CopySupervisor::ShouldRebuildUnreadableCopy(const HostedCopy& copy, E
 }
 
 Task<> CopySupervisor::RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind,
-                                  bool is_outdated) {
+                                  ReusePolicy reuse_policy) {
   const CopyDirectory retained = directory_.GetCopyDirectory(copy.identity, kind);
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Status status = co_await directory_.RetainCopy(copy.identity, kind);
@@ -259,7 +265,7 @@ Task<> CopySupervisor::RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind
   }
   LogInfo("shard {}: keeping {} until other voters have verified their files", retained.shard,
           retained.GetPath());
-  retained_.Add(retained, is_outdated);
+  retained_.Add(retained, reuse_policy);
 }
 
 Task<Status> CopySupervisor::SalvageRetainedCopies(HostedCopy& copy) {

@@ -53,7 +53,7 @@ class CopySupervisor {
   Task<std::optional<CopyDirectoryKind>> HandleFailure(HostedCopy& copy, Error error);
   // A voter for which it returns true is superseded in etcd.
   Task<bool> ShouldRebuildUnreadableCopy(const HostedCopy& copy, Error error);
-  Task<> RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind, bool is_outdated);
+  Task<> RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind, ReusePolicy reuse_policy);
 
   NodeLoop& loop_;
   DataDirectory& directory_;

@@ -62,11 +62,11 @@ Task<Result<bool>> PollVoter(NodeLoop& loop, Member voter, uint64_t request_id) 
 RetainedCopies::RetainedCopies(NodeLoop& loop, std::string_view hash_seed)
     : loop_(loop), hasher_(hash_seed), scope_(loop.runtime) {}
 
-void RetainedCopies::Add(CopyDirectory directory, bool is_outdated) {
+void RetainedCopies::Add(CopyDirectory directory, ReusePolicy reuse_policy) {
   const CopyId id = directory.id;
   loop_.retained_log_ends.InvalidateEnd(directory.GetPath());
   entries_[id] = std::make_shared<Entry>(
-      Entry{std::move(directory), is_outdated, loop_.runtime.GetRandom(), {}});
+      Entry{std::move(directory), reuse_policy, loop_.runtime.GetRandom(), {}});
   scope_.Spawn(DeleteWhenRedundant(entries_[id]));
 }
 
@@ -82,11 +82,18 @@ const CopyDirectory* RetainedCopies::Find(CopyId id) const {
 std::optional<CopyId> RetainedCopies::FindReusable(ShardId shard) const {
   for (const auto& [id, entry] : entries_) {
     if (entry->directory.shard == shard && entry->directory.kind == CopyDirectoryKind::kRetained &&
-        !entry->is_outdated) {
+        entry->reuse_policy == ReusePolicy::kAllowed) {
       return id;
     }
   }
   return std::nullopt;
+}
+
+bool RetainedCopies::IsReplacementPending(ShardId shard) const {
+  return std::ranges::any_of(entries_, [&](const auto& entry) {
+    return entry.second->directory.shard == shard &&
+           entry.second->reuse_policy == ReusePolicy::kIfDeletionIsBlocked;
+  });
 }
 
 CopyDirectory RetainedCopies::Take(CopyId id) { return entries_.extract(id).mapped()->directory; }
@@ -102,6 +109,12 @@ Task<> RetainedCopies::DeleteWhenRedundant(std::shared_ptr<Entry> entry) {
     const Result<bool> is_redundant = co_await IsRedundant(*entry);
     if (Find(directory.id) != &directory) co_return condition.Clear();
     if (is_redundant.value_or(false)) break;
+    // A voter may have failed, and then the shard needs this copy: a new one would not fit.
+    if (!is_redundant && entry->reuse_policy == ReusePolicy::kIfDeletionIsBlocked) {
+      LogWarning("shard {}: the full sync is postponed, because {} cannot be deleted: {}",
+                 directory.shard, path, is_redundant.error());
+      entry->reuse_policy = ReusePolicy::kAllowed;
+    }
     if (is_damaged || loop_.runtime.Now() - start_time >=
                           (is_redundant ? kVerifyingWarningDelay : kBlockedWarningDelay)) {
       condition.Raise(fmt::format(
@@ -145,7 +158,9 @@ Task<Result<bool>> RetainedCopies::IsRedundant(Entry& entry) {
       if (const auto owner = view->FindSlotOwner(slot)) shards.insert(*owner);
     }
   }
-  const bool needs_space = co_await IsSpaceNeeded();
+  // Closing a copy lowers the reserve, which may clear the `disk-full` mark that caused it.
+  bool needs_space = entry.reuse_policy == ReusePolicy::kIfDeletionIsBlocked;
+  if (!needs_space) needs_space = co_await IsSpaceNeeded();
   bool is_redundant = true;
   for (const ShardId shard : shards) {
     CO_ASSIGN_OR_RETURN(const bool is_verified,

@@ -16,14 +16,21 @@
 
 namespace pinkv {
 
+// Whether the node may rejoin the shard with a retained copy.
+enum class ReusePolicy {
+  kAllowed,
+  kForbidden,  // The shard's log no longer continues the copy's.
+  // It was closed to free its space for a full sync. Becomes kAllowed if its deletion is blocked.
+  kIfDeletionIsBlocked,
+};
+
 // Runs on the control loop.
 class RetainedCopies {
  public:
   RetainedCopies(NodeLoop& loop, std::string_view hash_seed);
 
-  // `directory` is durably retained or damaged. `is_outdated` means that the shard's log no longer
-  // continues the copy's.
-  void Add(CopyDirectory directory, bool is_outdated = false);
+  // `directory` is durably retained or damaged.
+  void Add(CopyDirectory directory, ReusePolicy reuse_policy = ReusePolicy::kAllowed);
   // Deletes a directory whose name ends in ".removed".
   void FinishDeletion(std::string path);
 
@@ -31,13 +38,15 @@ class RetainedCopies {
   const CopyDirectory* Find(CopyId id) const;
   // A copy with which the node could rejoin `shard` without a full sync.
   std::optional<CopyId> FindReusable(ShardId shard) const;
+  // True while a copy of `shard` has kIfDeletionIsBlocked. No new copy may start meanwhile.
+  bool IsReplacementPending(ShardId shard) const;
   // Ends the responsibility for a copy that Find returns. Its directory stays.
   CopyDirectory Take(CopyId id);
 
  private:
   struct Entry {
     CopyDirectory directory;
-    bool is_outdated = false;
+    ReusePolicy reuse_policy = ReusePolicy::kAllowed;
     uint64_t request_id = 0;
     std::optional<CopyManifest> manifest;
   };

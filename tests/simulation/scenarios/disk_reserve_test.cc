@@ -200,6 +200,33 @@ TEST(DiskReserveScenario, FullReplicaReturnsAfterTheShardIsEmptied) {
   scenario.RestoreDisksAndCheck();
 }
 
+TEST(DiskReserveScenario, ShardSurvivesAVoterFailureWhileAFullReplicaIsReplaced) {
+  for (const bool is_victim_primary : {false, true}) {
+    ReserveScenario scenario(fmt::format("resync, is_victim_primary={}", is_victim_primary));
+    SimulatedNode& full_node = scenario.FindReplicaNode();
+    full_node.disk().options().capacity_bytes = 2 * kCapacityBytes;
+    size_t key_count = 0;
+    while (std::ranges::count_if(scenario.GetShard({0}).members, &Member::is_voter) == 3) {
+      ASSERT_EQ(scenario.WriteValue(key_count++), kOk);
+      if (scenario.GetView().HasNodeFlag(full_node.name(), &NodeRecord::is_disk_full)) {
+        scenario.RunFor(1s);
+      }
+    }
+    for (size_t index = 0; index < key_count / 2; ++index) {
+      ASSERT_EQ(scenario.CallPrimary({"DEL", scenario.MakeIndexedKey(index)}), "1");
+    }
+    const SimulatedNode* primary = &scenario.GetPrimaryNode({0});
+    scenario.RunUntilProbe("node.copy_outdated", [](SimulatedNode& /*node*/) {});
+    for (SimulatedNode& node : scenario.nodes()) {
+      if (&node != &full_node && (&node == primary) == is_victim_primary) node.Crash();
+    }
+    scenario.RunFor(20s);
+    EXPECT_EQ(scenario.CallPrimary({"DEL", scenario.MakeIndexedKey(key_count - 1)}), "1");
+    for (SimulatedNode& node : scenario.nodes()) node.Start();
+    scenario.RestoreDisksAndCheck();
+  }
+}
+
 TEST(DiskReserveScenario, PrimaryWithoutInodesHandsOver) {
   ReserveScenario scenario("primary without inodes");
   SimulatedNode& primary = scenario.GetPrimaryNode({0});

@@ -1,0 +1,22 @@
+# Bug 197: voter fails during the resync of a full replica
+
+Found by an independent tester (model), full disks. The fix of [bug 91](bug-091-full-replica-gets-no-deletions.md) caused it.
+
+**How it showed.** A voter died just after a full replica had logged "a full sync replaces the copy". The shard served nothing until that voter returned.
+With the same kill before the resync, it was back in 0.2 s.
+
+**Cause.** The closed copy is kept until two voters have verified their files, so the new copy had no space. The closed one counted as outdated and was never reopened,
+although the shard's log still continued it.
+
+**Fix.** The node starts no new copy while it waits for the verification. If anything blocks the deletion, such as a voter that does not answer, it reopens the closed copy,
+which catches up as a learner. Two verified voters suffice for this deletion even if closing the copy has cleared the `disk-full` mark. No copy is deleted with fewer.
+
+**Rejected.** Deleting the copy after one verification could destroy the last intact instance of acknowledged data.
+
+**Test.** `DiskReserveScenario.ShardSurvivesAVoterFailureWhileAFullReplicaIsReplaced`. In six runs of the tester's script, with either voter killed 0, 0.3 or 2 s after the message, DEL worked within 1.2 s.
+
+**Cost.** The full sync starts only after the verification. A voter failure during it is noticed at the next poll, after at most 5 s plus a call timeout of 2 s.
+While the voters look healthy but cannot be polled, the copy closes and reopens repeatedly.
+
+**Limit, from reading the code.** Reopening helps only while the copy's log lease lasts, which expires after 10 minutes without progress and can be revoked.
+A copy that is behind the log needs a full sync, as before bug 91's fix. If that does not fit and a voter fails before the verification ends, the shard waits for that voter or for disk space.
