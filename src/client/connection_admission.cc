@@ -75,14 +75,29 @@ ConnectionAdmission::ConnectionAdmission(ClientPort& port)
       client_scope_(runtime_) {}
 
 Task<> ConnectionAdmission::AddConnection(std::unique_ptr<Socket> socket) {
+  if (!budget_.CanAdmitClient() && !has_file_wait_timed_out_) co_await WaitForFilesToClose();
   const Status capacity = CheckCapacity();
   if (capacity) {
+    has_file_wait_timed_out_ = false;
     co_return client_scope_.Spawn(ServeClient(std::move(socket), CountDescriptor(client_count_),
                                               CountDescriptor(budget_.client_count)));
   }
   co_await excess_connections_.Add([&](PendingConnections::Predicate& is_identified) {
     return ServeExcessConnection(std::move(socket), capacity.error(), is_identified);
   });
+}
+
+// Each DescriptorCache closes data files periodically on its own thread, down to `pending_limit`.
+Task<> ConnectionAdmission::WaitForFilesToClose() {
+  constexpr Duration kTimeout = 1s;
+  constexpr Duration kPollInterval = 10ms;
+  const MonotonicTime deadline = runtime_.Now() + kTimeout;
+  while (!budget_.CanAdmitClient() && budget_.open_count > budget_.pending_limit &&
+         budget_.client_count + budget_.limit / 2 < budget_.shared_limit) {
+    has_file_wait_timed_out_ = runtime_.Now() >= deadline;
+    if (has_file_wait_timed_out_) break;
+    co_await runtime_.Sleep(kPollInterval);
+  }
 }
 
 Status ConnectionAdmission::CheckCapacity() const {

@@ -21,6 +21,7 @@ class ConnectionAdmission {
   void RecordRefusal(const Error& cause);
 
  private:
+  Task<> WaitForFilesToClose();
   Status CheckCapacity() const;
   Task<> ServeClient(std::unique_ptr<Socket> socket, CountedDescriptor port_slot,
                      CountedDescriptor descriptor);
@@ -35,6 +36,7 @@ class ConnectionAdmission {
   DescriptorBudget& budget_;
   std::atomic<size_t> client_count_ = 0;  // Includes the tasks that have not started.
   Status seed_refusal_;                   // The latest one, until ReportSeedRefusals takes it.
+  bool has_file_wait_timed_out_ = false;  // Until a client is admitted again.
   SchedulingGroup handshake_group_;
   TaskScope refusal_scope_;
   PendingConnections excess_connections_;

@@ -6,6 +6,16 @@ namespace pinkv {
 namespace {
 
 constexpr size_t kMaxOpeningReadCount = 16;
+constexpr Duration kCloseInterval = 200ms;
+
+// True if files beyond their guaranteed part leave fewer than `pending_limit` descriptors for new
+// clients. That many data files may stay open in any case.
+bool AreFilesBlockingClients(const DescriptorBudget& budget) {
+  const size_t file_count = budget.open_count + budget.segment_count;
+  return budget.shared_limit != SIZE_MAX && budget.open_count > budget.pending_limit &&
+         file_count > budget.limit / 2 &&
+         file_count + budget.client_count + budget.pending_limit >= budget.shared_limit;
+}
 
 }  // namespace
 
@@ -21,7 +31,7 @@ DescriptorCache::DescriptorCache(Runtime& runtime)
 void DescriptorCache::CloseExcessFiles() {
   const size_t guaranteed_count = budget_->limit / 2 / budget_->cache_count;
   while (((budget_->open_count >= budget_->limit && open_count_ >= guaranteed_count) ||
-          budget_->IsSharedLimitReached()) &&
+          budget_->IsSharedLimitReached() || AreFilesBlockingClients(*budget_)) &&
          !closable_files_.empty()) {
     CachedFile& file = closable_files_.front();
     if (std::exchange(file.was_read_, false)) {
@@ -30,6 +40,13 @@ void DescriptorCache::CloseExcessFiles() {
     } else {
       file.Close();
     }
+  }
+}
+
+Task<> DescriptorCache::CloseExcessFilesPeriodically(Runtime& runtime) {
+  while (budget_->shared_limit != SIZE_MAX) {
+    co_await runtime.Sleep(kCloseInterval);
+    if (AreFilesBlockingClients(*budget_)) CloseExcessFiles();
   }
 }
 

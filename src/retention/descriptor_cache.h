@@ -69,6 +69,10 @@ class DescriptorCache {
   // The total size of the files, open or not.
   uint64_t total_bytes() const { return total_bytes_; }
 
+  // Closes files as clients and log segments take descriptors. Never returns in a process that has
+  // a descriptor limit.
+  Task<> CloseExcessFilesPeriodically(Runtime& runtime);
+
  private:
   friend class CachedFile;
 

@@ -196,6 +196,7 @@ void FileRegistry::StartCollecting() {
   // Leftovers of a crash may belong to a revoked lease that no cap counts any more.
   scope_.Spawn(WaitForUnreferencedFiles());
   scope_.Spawn(RunCollector());
+  scope_.Spawn(descriptors_->CloseExcessFilesPeriodically(runtime_));
 }
 
 void FileRegistry::StopCollecting() {

@@ -8,7 +8,7 @@ import time
 from contextlib import ExitStack
 
 from harness import Build, wait_until
-from harness.resp import encode_request
+from harness.resp import Connection, encode_request
 
 DESCRIPTOR_LIMIT = 200
 KEY_COUNT = 600
@@ -67,6 +67,26 @@ def test_idle_clients_leave_descriptors_for_files_and_nodes(start_cluster, tmp_p
         for number in range(50):
             assert client.execute_command("SET", f"{{key}}{number}", "v" * 32 * 1024) == "OK"
         assert "Too many open files" not in cluster.read_log(primary["node"])
+
+
+def test_cached_data_files_are_closed_for_new_clients(start_cluster, tmp_path):
+    cluster = start_cluster(shard_count=1, segment_size="64KiB")
+    cluster.build = create_limited_build(cluster.build, tmp_path)
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    generator = random.Random(1)
+    with ExitStack() as resources:
+        connection = resources.enter_context(cluster.connect_to_primary("key"))
+        address = cluster.get_primary(0)["address"]
+        keys = [f"{{key}}{number}" for number in range(KEY_COUNT)]
+        for key in keys:
+            connection.execute_command("SET", key, generator.randbytes(32 * 1024))
+        for key in keys:
+            connection.execute_command("GET", key)
+        # Data files hold 100 of the 150 descriptors that they share with clients.
+        for _ in range(70):
+            client = resources.enter_context(Connection(address))
+            assert client.execute_command("PING") == "PONG"
 
 
 def test_copy_stays_open_through_a_brief_lack_of_descriptors(start_cluster):
