@@ -15,3 +15,5 @@ The staged files stay, and the next attempt reuses them. If the disk is full for
 **Test.** `SyncLimitsScenario.LogOfASlowSyncDoesNotFillTheReceiverDisk`.
 
 **Cost.** Each restart costs the source a checkpoint, and the receiver the files that have changed.
+
+**Later.** Restarts could repeat for ever under uniform overwrites: [bug 184](bug-184-sync-restarts-log-for-ever.md).

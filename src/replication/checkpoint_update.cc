@@ -17,6 +17,7 @@ constexpr double kMinFileToLogRatio = 1;
 constexpr double kMaxFileToLogRatio = 8;
 // Less log than this fraction of a segment is replayed, which spares the source a checkpoint.
 constexpr uint64_t kMinBacklogSegmentDivisor = 2;
+constexpr Duration kSpacePollInterval = 100ms;
 
 // The most file bytes that are worth a download at `bytes_per_second` to skip `log_bytes`.
 uint64_t ComputeMaxUpdateBytes(uint64_t log_bytes, double bytes_per_second) {
@@ -37,6 +38,14 @@ Task<Result<Checkpoint>> DetectStall(Runtime& runtime, const TransferProgress& p
     co_await runtime.Sleep(timeout);
   } while (std::exchange(bytes_received, progress.bytes_received) < progress.bytes_received);
   co_return MakeError(ErrorCode::kTimeout, "the source sent no file data for {} ms", timeout / 1ms);
+}
+
+// Returns only an error. The log grows during an update, and only an installation releases it.
+Task<Result<Checkpoint>> DetectSpaceShortage(CopyContext& context) {
+  while (!context.store.context().is_disk_space_scarce) {
+    co_await context.runtime.Sleep(kSpacePollInterval);
+  }
+  co_return MakeError(ErrorCode::kNoSpace, "the disk is nearly full");
 }
 
 Task<Result<Checkpoint>> DownloadUpdate(CopyContext& context, DownloadRequest request,
@@ -75,7 +84,8 @@ Task<Checkpoint> UpdateCheckpoint(CopyContext& context, DownloadRequest request,
     if (backlog_bytes < min_backlog_bytes || backlog_bytes > max_backlog_bytes) break;
     max_backlog_bytes = backlog_bytes / 4 * 3;
     Result<Checkpoint> newer =
-        co_await DownloadUpdate(context, request, checkpoint, bytes_per_second);
+        co_await Race(context.runtime, DetectSpaceShortage(context),
+                      DownloadUpdate(context, request, checkpoint, bytes_per_second));
     if (!newer) {
       LogInfo("{}: takes no checkpoint after address {}: {}", context.GetName(),
               checkpoint.cut_address, newer.error());

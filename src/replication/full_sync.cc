@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "log/rewrite_space.h"
 #include "replication/apply_deferral.h"
 #include "replication/checkpoint_update.h"
 #include "replication/membership_policy.h"
@@ -17,6 +18,24 @@ constexpr Duration kSourceChangeDelay = 30s;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kReportInterval = 500ms;
+// A download that receives nothing for this long no longer justifies keeping a log that is too
+// large.
+constexpr Duration kDownloadIdleTimeout = 10s;
+// A log restart was useful if the missing bytes fell by this fraction of the bytes received since.
+constexpr uint64_t kMinRetainedBytesDivisor = 4;
+
+uint64_t CountMissingBytes(const TransferProgress& progress) {
+  return progress.bytes_total - std::min(progress.bytes_total, progress.bytes_done);
+}
+
+// True if writes replace the files about as fast as they arrive. `previous` is the progress at the
+// last log restart.
+bool HasRestartUndoneProgress(const TransferProgress& previous, const TransferProgress& current) {
+  const uint64_t received_bytes = current.bytes_received - previous.bytes_received;
+  return received_bytes > 0 &&
+         CountMissingBytes(current) + received_bytes / kMinRetainedBytesDivisor >
+             CountMissingBytes(previous);
+}
 
 // A lost or dead voter may stay in the record until this sync has ended, so it does not count.
 WorkClass ChooseWorkClass(const CopyContext& context, const ShardMetadata& metadata) {
@@ -34,12 +53,24 @@ bool IsEligibleSource(const ShardRecord& record, CopyId copy) {
   return member != nullptr && (member->is_voter || copy == record.reserved_by);
 }
 
+// A complete copy keeps kReservedSegmentCount segments too.
+bool IsLogLarge(Store& store) {
+  return store.log().CountBytesBefore(store.log().end().address) >=
+         kReservedSegmentCount * store.context().segment_size_bytes;
+}
+
 }  // namespace
+
+bool IsSeedingLogShortOfSpace(Store& store) {
+  return store.state() == StoreState::kSeeding && store.context().is_disk_space_scarce &&
+         IsLogLarge(store);
+}
 
 FullSync::FullSync(CopyContext& context, const ShardMetadata& metadata)
     : context_(context), metadata_(metadata), scope_(context.runtime) {
   scope_.Spawn(Run());
   scope_.Spawn(ReportProgress());
+  scope_.Spawn(MonitorLogSpace());
   scope_.Spawn(DeferApplyWhileReplaced(context));
 }
 
@@ -79,6 +110,7 @@ Task<> FullSync::Seed() {
       source_node_ = source->node;
       ++attempt_;
       const Status status = co_await DownloadAndInstall(source->GetPeerAddress(), keeps_source);
+      has_checkpoint_ = false;
       last_error_ = status ? "" : status.error().message;
       bytes_received_at_error_ = progress_.bytes_received;
       if (status) co_return;
@@ -86,7 +118,7 @@ Task<> FullSync::Seed() {
           status.error().code == ErrorCode::kAborted ? aborted_attempt_count + 1 : 0;
       // Received data does not show that a repeated revocation is overcome.
       if (aborted_attempt_count > 1) bytes_received_at_error_ = UINT64_MAX;
-      if (status.error().code == ErrorCode::kNoSpace) context_.store.ReportDownloadSpaceShortage();
+      if (status.error().code == ErrorCode::kNoSpace) RequestLogRestart();
       LogWarning("{}: attempt {} of the full sync from {} failed: {}", context_.GetName(), attempt_,
                  source_node_, last_error_);
       // That copy has lost its files, so there is nothing to resume.
@@ -176,6 +208,7 @@ Task<Status> FullSync::DownloadAndInstall(PeerAddress source, bool keeps_source)
   const MonotonicTime start_time = context_.runtime.Now();
   const uint64_t earlier_bytes = progress_.bytes_received;
   CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await Download(request, keeps_source));
+  has_checkpoint_ = true;
   context_.runtime.ReachProbe("sync.downloaded");
   const double bytes_per_second = static_cast<double>(progress_.bytes_received - earlier_bytes) /
                                   ToFractionalSeconds(context_.runtime.Now() - start_time + 1ms);
@@ -199,8 +232,44 @@ Task<> FullSync::WaitForLog(LogAddress cut) {
                                 context_.self.node, cut);
       bytes_received_at_error_ = progress_.bytes_received;
     }
+    if (IsSeedingLogShortOfSpace(store)) RequestLogRestart();
     co_await store.progress().WaitFor(kReportInterval);
   }
+}
+
+// A log restart keeps the node's reserve free, but abandons the checkpoint that is being
+// downloaded. Once that has undone the download's progress, the log stays, and Replica pauses its
+// stream until the checkpoint is installed.
+Task<> FullSync::MonitorLogSpace() {
+  Store& store = context_.store;
+  while (true) {
+    while (store.state() != StoreState::kSeeding) co_await store.state_changed().Wait();
+    std::optional<TransferProgress> progress_at_restart;
+    std::optional<LogAddress> retained_origin;
+    uint64_t bytes_received = progress_.bytes_received;
+    MonotonicTime receive_time = context_.runtime.Now();
+    while (store.state() == StoreState::kSeeding) {
+      const MonotonicTime now = context_.runtime.Now();
+      if (std::exchange(bytes_received, progress_.bytes_received) != progress_.bytes_received) {
+        receive_time = now;
+      }
+      if (IsSeedingLogShortOfSpace(store) && !has_checkpoint_ && !store.IsSeedingLogTooLarge()) {
+        if (progress_at_restart && HasRestartUndoneProgress(*progress_at_restart, progress_)) {
+          retained_origin = store.log().first_address();
+        }
+        if (retained_origin != store.log().first_address() ||
+            now - receive_time >= kDownloadIdleTimeout) {
+          if (progress_.bytes_total > 0) progress_at_restart = progress_;
+          RequestLogRestart();
+        }
+      }
+      co_await context_.runtime.Sleep(kLogSpacePollInterval);
+    }
+  }
+}
+
+void FullSync::RequestLogRestart() {
+  if (IsLogLarge(context_.store)) context_.store.ReportDownloadSpaceShortage();
 }
 
 const OperationRecord* FullSync::FindUnfinishedOperation() const {

@@ -11,6 +11,11 @@
 
 namespace pinkv {
 
+inline constexpr Duration kLogSpacePollInterval = 100ms;
+
+// True if `store` is seeding, and its log is large and takes the disk close to the node's reserve.
+bool IsSeedingLogShortOfSpace(Store& store);
+
 class FullSync {
  public:
   FullSync(CopyContext& context, const ShardMetadata& metadata);
@@ -26,6 +31,9 @@ class FullSync {
   Task<Result<Checkpoint>> Download(DownloadRequest& request, bool keeps_source);
   Task<Status> DownloadAndInstall(PeerAddress source, bool keeps_source);
   Task<> WaitForLog(LogAddress cut);
+  Task<> MonitorLogSpace();
+  // Has the log stream begin at a later origin, if the log is large enough for that to free space.
+  void RequestLogRestart();
   const Member* ChooseSource(bool keeps_source) const;
   Task<> ReportProgress();
   Task<Status> WriteOperation(OperationState state);
@@ -36,6 +44,7 @@ class FullSync {
   const ShardMetadata& metadata_;
   // True from the start of seeding until etcd records that the copy became a voter.
   bool is_syncing_ = false;
+  bool has_checkpoint_ = false;  // From the end of a download to the end of that attempt.
   std::optional<OperationId> operation_;
   std::string source_node_;
   uint32_t attempt_ = 0;

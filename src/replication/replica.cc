@@ -1,10 +1,20 @@
 #include "replication/replica.h"
 
 #include "base/logging.h"
+#include "replication/full_sync.h"
 #include "replication/log_copy.h"
 #include "replication/timeouts.h"
 
 namespace pinkv {
+namespace {
+
+// Returns the error that ends the log stream.
+Status ReportLogRestart(Runtime& runtime) {
+  runtime.ReachProbe("sync.log_too_large");
+  return MakeError(ErrorCode::kNoSpace, "the disk has no room for the log of the full sync");
+}
+
+}  // namespace
 
 // How long the confirmation of a read round waits to share the acknowledgement of a log write.
 constexpr Duration kMaxConfirmationDelay = 1ms;
@@ -74,10 +84,12 @@ Task<Status> Replica::ReceiveLog() {
     receive_start_time_ = kNoDeadline;
     MeasureSilence();
     UpdatePrimarySilence();
-    if (ShouldRestartLog()) {
-      context_.runtime.ReachProbe("sync.log_too_large");
-      co_return MakeError(ErrorCode::kNoSpace, "the disk has no room for the log of the full sync");
+    while (ShouldPauseLog()) {
+      if (!std::exchange(standing_.was_paused, true))
+        context_.runtime.ReachProbe("sync.log_paused");
+      co_await context_.runtime.Sleep(kLogSpacePollInterval);
     }
+    if (ShouldRestartLog()) co_return ReportLogRestart(context_.runtime);
     round_trips_.RecordTimestamps(message.timestamps,
                                   !connection_->payload().empty() || message.round > round_);
     if (!connection_->payload().empty() && !is_discarding_batches_) {
@@ -98,7 +110,12 @@ Task<Status> Replica::ReceiveLog() {
 
 // The messages still tell a former primary the outcome of its last writes, and who succeeds it.
 Task<Status> Replica::DiscardBatchesOnceStalled() {
-  while (!standing_.is_stalled) co_await role_changed_.Wait();
+  while (!standing_.is_stalled) {
+    if (ShouldRestartLog()) co_return ReportLogRestart(context_.runtime);
+    // Nothing notifies this task of a full sync's request to restart the log.
+    const bool is_seeding = store_.state() == StoreState::kSeeding;
+    co_await role_changed_.Wait(is_seeding ? context_.runtime.Now() + kPeerTimeout : kNoDeadline);
+  }
   is_discarding_batches_ = true;
   context_.runtime.ReachProbe("replication.batches_discarded");
   co_return {};
@@ -115,7 +132,18 @@ void Replica::UpdatePrimarySilence() {
 // log, so a learner whose disk runs short reconnects without its history and gets a later origin.
 // Its staged files stay.
 bool Replica::ShouldRestartLog() const {
-  if (store_.state() != StoreState::kSeeding || !store_.IsSeedingLogTooLarge()) return false;
+  return store_.state() == StoreState::kSeeding && store_.IsSeedingLogTooLarge() && IsLearner();
+}
+
+// The primary's log lease keeps the rest of a log that is not restarted. If that lease is revoked
+// repeatedly, the sync can finish only with the space of this node's reserve.
+bool Replica::ShouldPauseLog() const {
+  constexpr int kMaxLostPausedLogCount = 3;
+  return IsSeedingLogShortOfSpace(store_) && !store_.IsSeedingLogTooLarge() &&
+         standing_.lost_paused_log_count < kMaxLostPausedLogCount && IsLearner();
+}
+
+bool Replica::IsLearner() const {
   const Member* self = metadata_.record().FindMember(context_.self.copy);
   return self != nullptr && !self->is_voter;
 }
@@ -150,6 +178,10 @@ Task<Status> Replica::MatchLog(StreamStart start) {
     LogInfo("{}: needs a full sync; its log starts at address {}", context_.GetName(),
             origin->position.address);
     context_.runtime.ReachProbe("sync.begin_seeding");
+    if (std::exchange(standing_.was_paused, false) && !has_withheld_history_) {
+      ++standing_.lost_paused_log_count;
+    }
+    if (store_.state() != StoreState::kSeeding) standing_.lost_paused_log_count = 0;
     CO_RETURN_IF_ERROR(co_await store_.BeginSeeding(std::move(*origin)));
   } else if (const auto common = std::get<LogAddress>(start.from);
              common < store_.log().end().address) {

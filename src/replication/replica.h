@@ -21,6 +21,8 @@ struct LogStanding {
   bool is_outdated = false;  // The shard's log does not continue it. The copy must be replaced.
   std::optional<MonotonicTime> refusal_time;  // Since when it has refused to discard its data.
   bool is_stalled = false;  // Its disk has made no progress on the log for kLogStallTimeout.
+  bool was_paused = false;  // It is a full sync's log, whose stream has waited for disk space.
+  int lost_paused_log_count = 0;  // Paused logs of this sync that the primary could not continue.
 };
 
 class Replica {
@@ -49,6 +51,8 @@ class Replica {
   Task<> Run();
   Task<Status> ReceiveLog();
   bool ShouldRestartLog() const;
+  bool ShouldPauseLog() const;
+  bool IsLearner() const;
   bool WouldDiscardData(const StreamStart& start) const;
   void RecordRefusal();
   Task<Status> MatchLog(StreamStart start);

@@ -20,11 +20,8 @@ constexpr uint64_t kReservedSizeDivisor = 8;
 constexpr uint64_t kUnflushedLogDivisor = 32;
 // Below this multiple of the reserve, a copy frees what it can, well before writes are refused.
 constexpr uint64_t kLowSpaceFactor = 4;
-// A seeding copy gives up its log below this percentage of the reserve. It exceeds the 125 at which
-// a node's `disk-full` mark clears.
-constexpr uint64_t kMinSeedingSpacePercent = 150;
-// Below this percentage of the reserve, compactions and merges tolerate little garbage. It exceeds
-// that 125 too.
+// Below this percentage of the reserve, compactions and merges tolerate little garbage, and a
+// seeding copy may give up its log. It exceeds the 125 at which a node's `disk-full` mark clears.
 constexpr uint64_t kScarceSpacePercent = 150;
 constexpr uint64_t kMaxRewrittenBytesPerPoll = 16 * kGiB;
 // A write takes its size in the log, and again in the checkpoint that releases that log.
@@ -48,8 +45,12 @@ DiskMonitor::DiskMonitor(StoreCore& core, Checkpointer& checkpointer)
 Task<> DiskMonitor::Update(bool is_idle) {
   measured_end_ = core_.log->end().address;
   co_await MeasureFreeSpace();
+  // A seeding copy's log must also leave room for what downloads have yet to write.
+  const uint64_t staging_bytes =
+      core_.state == StoreState::kSeeding ? core_.leases->budget().GetStagingBytes() : 0;
   core_.context.is_disk_space_scarce =
-      free_bytes_ + revocable_bytes_ < node_reserved_bytes_ / 100 * kScarceSpacePercent;
+      free_bytes_ + revocable_bytes_ <
+      staging_bytes + node_reserved_bytes_ / 100 * kScarceSpacePercent;
   core_.context.is_disk_space_ample =
       free_bytes_ >= kLowSpaceFactor * node_reserved_bytes_ + kMaxRewrittenBytesPerPoll;
   if (core_.IsReadable() && core_.context.is_disk_space_scarce) core_.keys->PlanCompactions();
@@ -97,14 +98,7 @@ uint64_t DiskMonitor::ComputeReserve() const {
 }
 
 bool DiskMonitor::IsSeedingLogTooLarge() const {
-  const RecordLog& log = *core_.log;
-  // A complete copy keeps this much log too.
-  if (log.CountBytesBefore(log.end().address) <
-      kReservedSegmentCount * core_.options.segment_size_bytes) {
-    return false;
-  }
-  return short_log_origin_ == log.first_address() ||
-         free_bytes_ + revocable_bytes_ < node_reserved_bytes_ / 100 * kMinSeedingSpacePercent;
+  return short_log_origin_ == core_.log->first_address();
 }
 
 uint64_t DiskMonitor::CountUnflushedBytes() const {

@@ -80,6 +80,18 @@ TEST(SyncLimitsScenario, LogOfASlowSyncDoesNotFillTheReceiverDisk) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(SyncLimitsScenario, SyncToASmallDiskFinishesUnderUniformOverwrites) {
+  SlowTransfer scenario("uniform overwrites during a sync to a small disk", {.shard_count = 1});
+  scenario.FindSpareNode().disk().options().capacity_bytes = 7 * kDataBytes;
+  scenario.ReplaceReplica();
+  const auto is_finished = [&] {
+    return scenario.FindOperation(OperationType::kSync).IsFinished();
+  };
+  EXPECT_TRUE(scenario.OverwriteUntil(kKeyCount, is_finished));
+  EXPECT_GT(scenario.GetProbeCount("sync.log_paused"), 0);
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(SyncLimitsScenario, GarbageInLeasedFilesCountsAgainstTheCap) {
   ClusterOptions options = MakeSmallCapOptions();
   SlowTransfer scenario("overwrites during a slow sync", options);
