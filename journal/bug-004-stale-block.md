@@ -37,4 +37,4 @@ index's first 4 KiB replace a copy that restarts before the scrubber finds them.
 
 **Limits.** Outdated data can still pass if its chunk also has a record or block with a wrong checksum, as a partly outdated one does, and
 one of these holds: no other voter has that data intact; it is a value index at the first start after an upgrade; or it is a range
-index after a loss of more than one 4 KiB block, until the repair that the load starts. `pinkv salvage` and version 0.3 check no chunks.
+index after a loss of more than one 4 KiB block, until the repair that the load starts. Version 0.3 checks no chunks. Bugs 183 and 186 to 189 revise steps 2 to 4, and `pinkv salvage`.

@@ -11,10 +11,14 @@ as the explanation of the wrong chunk checksum.
 **Fix.** If a block of the chunk fails, the index is accepted only if the block across the start of its first 4 KiB matches it, and so does one
 that ends earlier, where the chunk has such blocks. A block also matches after the correction of one byte. Otherwise the copy is replaced.
 
+The first start after an upgrade made the same mistake for value indexes: a valid record of another key counted as damage. It now rejects
+the index.
+
 **Failed attempt.** Requiring only the block across that boundary still failed the test.
 
-**Test.** `LostWriteScenario.OutdatedRangeIndexIsNotLoaded`.
+**Test.** `LostWriteScenario.OutdatedRangeIndexIsNotLoaded`, `KeyIndexTest.IndexOfOtherKeysIsRejectedWithoutIndexChecksum`.
 
 **Cost.** More kinds of damage close a copy that restarts before the scrubber finds them: see bug 183.
 
-**Limits.** An outdated index of the same collection still passes if those two blocks match it and another block of the chunk does not.
+**Limits.** An outdated index of the same collection still passes if those two blocks match it and another block of the chunk does not. At the
+first start after an upgrade, an outdated value index passes if a record fails its checksum and no valid one has another key.

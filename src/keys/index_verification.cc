@@ -25,6 +25,22 @@ std::optional<uint32_t> ComputeIndexChecksum(const Result<std::string>& indexes)
   return indexes ? std::optional(ComputeShortChecksum(*indexes)) : std::nullopt;
 }
 
+// Whether a record with a valid checksum in the index's first chunk has another key than the index
+// names. One of the two is then from a lost write.
+Task<bool> HasForeignRecord(ValueSegmentReader& reader, const KeyHasher& hasher, Section section) {
+  const FileRange chunk = reader.file().FindChunk(section.offset + section.tag);
+  std::vector<IndexEntry> entries;
+  if (!co_await reader.ReadIndex(section, entries)) co_return false;
+  for (const IndexEntry& entry : entries) {
+    if (entry.kind != IndexEntryKind::kPut || entry.file_offset < chunk.begin) continue;
+    const Result<std::string_view> bytes = co_await reader.ReadStoredRecord(entry);
+    if (!bytes) continue;
+    const Result<PutRecord> record = DecodeStoredRecord(*bytes, reader.file(), entry.file_offset);
+    if (record && hasher.ComputeDigest(record->key) != entry.digest) co_return true;
+  }
+  co_return false;
+}
+
 // Returns all indexes, or nullopt if that of a dropped section is damaged.
 // `accepts_damaged_records` accepts an index whose chunk has a record with a wrong checksum, and
 // takes an index that fails its own checksum from the index copy.
@@ -55,7 +71,8 @@ Task<Result<std::optional<std::string>>> VerifyIndexChunks(StorageContext& conte
     }
     if (!index && accepts_damaged_records &&
         ReportRepairableDamage(context, file.data_file(), index.error()) &&
-        co_await unverified_reader.HasVisibleDamage(section.offset + section.tag)) {
+        co_await unverified_reader.HasVisibleDamage(section.offset + section.tag) &&
+        !co_await HasForeignRecord(unverified_reader, context.hasher, section)) {
       index = co_await unverified_reader.ReadSectionIndexes(range);
     }
     CO_RETURN_IF_ERROR(index);

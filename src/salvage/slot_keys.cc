@@ -53,18 +53,24 @@ std::vector<KeyDigest> KeyReader::ListKeys() const {
   return digests;
 }
 
-Task<std::optional<PutRecord>> KeyReader::ReadPut(const KeyVersion& version,
+Task<std::optional<PutRecord>> KeyReader::ReadPut(const KeyVersion& version, ChunkPolicy policy,
                                                   std::optional<std::string>& key) {
   const IndexEntry& entry = version.entry;
   Result<PutRecord> record = version.logged != nullptr ? *version.logged : PutRecord{};
   if (version.file != nullptr) {
-    const DataFile& file = *version.file->data_file();
-    const auto bytes = co_await buffer_.Read(
-        file, entry.file_offset, kRecordChecksumBytes + entry.record_size, file.file().size());
-    record = bytes ? DecodeStoredRecord(*bytes, *version.file, entry.file_offset)
-                   : std::unexpected(bytes.error());
+    const SectionFileRef& content = *version.file;
+    const DataFile& file = *content->data_file();
+    const FileRange range{entry.file_offset,
+                          entry.file_offset + kRecordChecksumBytes + entry.record_size};
+    const auto bytes = co_await buffer_.Read(file, range.begin, range.size(), file.file().size());
+    record =
+        bytes ? DecodeStoredRecord(*bytes, *content, range.begin) : std::unexpected(bytes.error());
+    if (record) {
+      const Status status = co_await VerifyChunks(content, range, policy);
+      if (!status) record = std::unexpected(status.error());
+    }
     if (!record) {
-      report_.AddReadError(record.error());
+      if (record.error().code != ErrorCode::kUnavailable) report_.AddReadError(record.error());
       const auto parsed = ParseStoredRecord(bytes.value_or(""));
       if (parsed && context_.hasher.ComputeDigest(parsed->first.key) == entry.digest) {
         key = parsed->first.key;
@@ -98,7 +104,7 @@ Task<> KeyReader::LoadFile(const SourceFile& file, SlotId slot) {
     }
     if (auto node = scanned_files_[&file].extract(slot)) entries = std::move(node.mapped());
   }
-  for (const IndexEntry& entry : entries) ApplyVersion({.entry = entry, .file = content});
+  for (const IndexEntry& entry : entries) ApplyVersion({.entry = entry, .file = &file.entry.file});
   if (!has_index) MarkEarlierVersionsUncertain();
 }
 
@@ -117,11 +123,26 @@ Task<Result<std::vector<IndexEntry>>> KeyReader::ReadIndex(const SectionFileRef&
                         co_await file->data_file()->file().Read(offset, section.GetIndexSize()));
     co_return decode(index.view());
   };
-  auto entries = co_await read_at(section.offset + section.tag);
+  const FileRange range{section.offset + section.tag, section.offset + section.size};
+  auto entries = co_await read_at(range.begin);
+  if (entries) {
+    const Status status = co_await VerifyChunks(file, range, ChunkPolicy::kAcceptVisibleDamage);
+    if (!status) entries = std::unexpected(status.error());
+  }
   const std::optional<uint64_t> copy_offset = file->index_copy_offset();
   if (entries || !copy_offset) co_return entries;
   report_.AddReadError(entries.error());
   co_return co_await read_at(*copy_offset + sections.first.index_offset());
+}
+
+Task<Status> KeyReader::VerifyChunks(const SectionFileRef& file, FileRange range,
+                                     ChunkPolicy policy) {
+  const auto has_visible_damage = [&](FileRange chunk) -> Task<bool> {
+    ValueSegmentReader reader(context_, file, ValueSegmentReader::Access::kUnverified,
+                              std::nullopt);
+    co_return co_await reader.HasVisibleDamage(chunk.begin);
+  };
+  co_return co_await verifier_.Verify(*file, range, policy, has_visible_damage);
 }
 
 Task<KeyReader::EntriesBySlot> KeyReader::ScanRecords(const SectionFile& file, uint64_t offset,

@@ -10,8 +10,8 @@ namespace pinkv::salvage {
 
 // The last state of a key that the copy shows.
 struct KeyVersion {
-  IndexEntry entry;                   // A put or a tombstone.
-  const SectionFile* file = nullptr;  // Null for a record of the log.
+  IndexEntry entry;                      // A put or a tombstone.
+  const SectionFileRef* file = nullptr;  // Null for a record of the log.
   const PutRecord* logged = nullptr;
   uint64_t sequence = 0;  // Orders the versions of a slot, from 1.
 };
@@ -35,7 +35,7 @@ class KeyReader {
 
   // The result is valid until the next call. If the record is damaged, `key` gets its name if that
   // is intact.
-  Task<std::optional<PutRecord>> ReadPut(const KeyVersion& version,
+  Task<std::optional<PutRecord>> ReadPut(const KeyVersion& version, ChunkPolicy policy,
                                          std::optional<std::string>& key);
 
  private:
@@ -43,6 +43,7 @@ class KeyReader {
 
   Task<> LoadFile(const SourceFile& file, SlotId slot);
   Task<Result<std::vector<IndexEntry>>> ReadIndex(const SectionFileRef& file, SlotId slot);
+  Task<Status> VerifyChunks(const SectionFileRef& file, FileRange range, ChunkPolicy policy);
   // Finds the intact records in a part of `file` by their checksums.
   Task<EntriesBySlot> ScanRecords(const SectionFile& file, uint64_t offset, uint64_t size);
   void ApplyRecord(const Record& record);
@@ -60,6 +61,7 @@ class KeyReader {
   uint64_t final_sequence_ = 0;
   std::map<const SourceFile*, EntriesBySlot> scanned_files_;  // Those without a directory.
   ReadAheadBuffer buffer_;
+  ChunkVerifier verifier_;
 };
 
 }  // namespace pinkv::salvage

@@ -61,7 +61,8 @@ Task<> MemberReader::LoadSlot(const SlotHistory& history) {
     }
   }
   lost_intervals_.clear();
-  const MemberVersions markers = co_await ReadMembers(range::kLostRangeCollection, {});
+  const MemberVersions markers =
+      co_await ReadMembers(range::kLostRangeCollection, {}, ChunkPolicy::kAcceptVisibleDamage);
   for (const auto& [key, version] : markers.versions) {
     const auto lost = Decode<MemberInterval>(range::FieldKey::DecodeMember(key));
     if (version.value && lost && !lost->is_by_score) lost_intervals_.push_back(*lost);
@@ -80,7 +81,7 @@ uint64_t MemberReader::EstimateBytes(CollectionId collection) const {
 }
 
 Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
-                                               const FieldInterval& interval) {
+                                               const FieldInterval& interval, ChunkPolicy policy) {
   MemberVersions members;
   size_t layer = 0;
   for (const range::RunRef& run : runs_) {
@@ -88,7 +89,7 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
     if (!run) {
       AddGap(members, interval, layer);
     } else if (const range::RunSlice slice = FindSlice(*run, collection); !slice.extents.empty()) {
-      co_await ReadBlocks(slice, interval, layer, members);
+      co_await ReadBlocks(slice, interval, layer, policy, members);
     }
   }
   // The runs hold only filler in an interval that the shard had already lost.
@@ -119,7 +120,7 @@ range::RunSlice MemberReader::FindSlice(const range::Run& run, CollectionId coll
 }
 
 Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
-                                MemberVersions& members) {
+                                ChunkPolicy policy, MemberVersions& members) {
   const auto get_separator = [](range::BlockPosition position) {
     return std::string(position.group().GetSeparator(position.block_index));
   };
@@ -131,9 +132,9 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
     has_next = slice.Advance(next, Direction::kAscending) && interval.Contains(get_separator(next));
     if (has_next) covered.end = get_separator(next);
 
-    const Result<range::Block> block = co_await ReadBlock(position);
+    const Result<range::Block> block = co_await ReadBlock(position, policy);
     if (!block) {
-      report_.AddReadError(block.error());
+      if (block.error().code != ErrorCode::kUnavailable) report_.AddReadError(block.error());
       AddGap(members, std::move(covered), layer);
       continue;
     }
@@ -146,13 +147,20 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
   }
 }
 
-Task<Result<range::Block>> MemberReader::ReadBlock(range::BlockPosition position) {
+Task<Result<range::Block>> MemberReader::ReadBlock(range::BlockPosition position,
+                                                   ChunkPolicy policy) {
   const range::BlockGroup& group = position.group();
   CO_ASSIGN_OR_RETURN(
       const std::string_view bytes,
       co_await buffer_.Read(*group.file->data_file(), group.file_offset + position.info().offset,
                             position.info().size, group.file_offset + group.GetDataSize()));
   CO_RETURN_IF_ERROR(range::VerifyBlock(position, bytes));
+  const uint64_t offset = group.file_offset + position.info().offset;
+  const auto has_visible_damage = [&](FileRange chunk) {
+    return range::HasVisibleDamage(runtime_, group.file, chunk);
+  };
+  CO_RETURN_IF_ERROR(co_await verifier_.Verify(*group.file, {offset, offset + bytes.size()}, policy,
+                                               has_visible_damage));
   co_return range::Block(bytes);
 }
 

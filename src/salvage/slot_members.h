@@ -47,13 +47,14 @@ class MemberReader {
   Task<> LoadSlot(const SlotHistory& history);
   // The size of the collection's blocks in field order, roughly.
   uint64_t EstimateBytes(CollectionId collection) const;
-  Task<MemberVersions> ReadMembers(CollectionId collection, const FieldInterval& interval);
+  Task<MemberVersions> ReadMembers(CollectionId collection, const FieldInterval& interval,
+                                   ChunkPolicy policy);
 
  private:
   range::RunSlice FindSlice(const range::Run& run, CollectionId collection) const;
   Task<> ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
-                    MemberVersions& members);
-  Task<Result<range::Block>> ReadBlock(range::BlockPosition position);
+                    ChunkPolicy policy, MemberVersions& members);
+  Task<Result<range::Block>> ReadBlock(range::BlockPosition position, ChunkPolicy policy);
 
   Runtime& runtime_;
   SalvageReport& report_;
@@ -62,6 +63,7 @@ class MemberReader {
   std::map<CollectionId, std::vector<size_t>> record_indexes_;  // In history_.records.
   std::vector<MemberInterval> lost_intervals_;
   ReadAheadBuffer buffer_;
+  ChunkVerifier verifier_;
 };
 
 }  // namespace pinkv::salvage

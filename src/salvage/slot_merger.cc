@@ -109,7 +109,10 @@ Task<Status> SlotMerger::MergeKey(KeyDigest digest) {
   std::optional<std::string> name;
   bool is_final_record_damaged = false;
   bool has_damaged_record = false;
-  for (const bool requires_final : {true, false}) {
+  for (const auto& [requires_final, policy] :
+       {std::pair(true, ChunkPolicy::kRequireIntact),
+        std::pair(true, ChunkPolicy::kAcceptVisibleDamage),
+        std::pair(false, ChunkPolicy::kAcceptVisibleDamage)}) {
     for (size_t index = 0; index < sources_.size(); ++index) {
       KeyReader& keys = *co_await LoadKeys(index);
       const KeyVersion* version = keys.Find(digest);
@@ -118,7 +121,7 @@ Task<Status> SlotMerger::MergeKey(KeyDigest digest) {
         if (requires_final || (version != nullptr && !has_damaged_record)) co_return {};
         continue;
       }
-      const std::optional<PutRecord> record = co_await keys.ReadPut(*version, name);
+      const std::optional<PutRecord> record = co_await keys.ReadPut(*version, policy, name);
       if (!record) {
         has_damaged_record = true;
         is_final_record_damaged |= requires_final;
@@ -173,10 +176,15 @@ Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source
                                     const FieldInterval& interval, uint64_t& member_count) {
   std::vector<MemberVersions> sources;
   bool is_complete = false;
-  for (size_t index = first_source_index; index < sources_.size() && !is_complete; ++index) {
-    MemberReader& members = *co_await LoadMembers(index);
-    sources.push_back(co_await members.ReadMembers(record.collection, interval));
-    is_complete = AreGapsCovered(sources);
+  for (const ChunkPolicy policy :
+       {ChunkPolicy::kRequireIntact, ChunkPolicy::kAcceptVisibleDamage}) {
+    if (is_complete) break;
+    sources.clear();
+    for (size_t index = first_source_index; index < sources_.size() && !is_complete; ++index) {
+      MemberReader& members = *co_await LoadMembers(index);
+      sources.push_back(co_await members.ReadMembers(record.collection, interval, policy));
+      is_complete = AreGapsCovered(sources);
+    }
   }
   for (auto source = sources.begin(); source != sources.end(); ++source) {
     for (const auto& [key, version] : source->versions) {

@@ -151,4 +151,30 @@ Task<Result<std::string_view>> ReadAheadBuffer::Read(const DataFile& file, uint6
   co_return bytes_.view().substr(offset - offset_, size);
 }
 
+Task<Status> ChunkVerifier::Verify(const SectionFile& file, FileRange range, ChunkPolicy policy,
+                                   std::function<Task<bool>(FileRange chunk)> has_visible_damage) {
+  for (uint64_t offset = range.begin; offset < std::min(range.end, file.sections().data_end());) {
+    const FileRange chunk = file.FindChunk(offset);
+    offset = chunk.end;
+    if (file_ != &file || offset_ != chunk.begin) {
+      const Result<Buffer> bytes = co_await file.ReadVerified(chunk);
+      status_ = bytes ? Status() : std::unexpected(bytes.error());
+      file_ = &file;
+      offset_ = chunk.begin;
+      has_visible_damage_.reset();
+    }
+    if (status_) continue;
+    if (!has_visible_damage_) {
+      // A read error says nothing about the checksum.
+      has_visible_damage_ =
+          status_.error().code != ErrorCode::kCorruption || co_await has_visible_damage(chunk);
+    }
+    if (!*has_visible_damage_) co_return status_;
+    if (policy == ChunkPolicy::kRequireIntact) {
+      co_return MakeError(ErrorCode::kUnavailable, "{}", status_.error());
+    }
+  }
+  co_return {};
+}
+
 }  // namespace pinkv::salvage

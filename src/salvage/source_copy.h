@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -59,6 +60,28 @@ class ReadAheadBuffer {
   const DataFile* file_ = nullptr;
   uint64_t offset_ = 0;
   Buffer bytes_;
+};
+
+enum class ChunkPolicy {
+  kRequireIntact,
+  // The last resort: a wrong chunk is used if a damaged record or block explains its checksum.
+  kAcceptVisibleDamage,
+};
+
+// Detects the data of a lost write, whose own checksums are valid.
+class ChunkVerifier {
+ public:
+  // Checks the chunks that overlap `range`. A file without a directory has none. Fails with
+  // kUnavailable if only `policy` rejects a chunk; its damage is reported where it is read.
+  Task<Status> Verify(const SectionFile& file, FileRange range, ChunkPolicy policy,
+                      std::function<Task<bool>(FileRange chunk)> has_visible_damage);
+
+ private:
+  // The results for the last chunk.
+  const SectionFile* file_ = nullptr;
+  uint64_t offset_ = 0;
+  Status status_;
+  std::optional<bool> has_visible_damage_;
 };
 
 }  // namespace pinkv::salvage

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/checksum.h"
 #include "simulation/scenarios/damage_scenario.h"
 
 namespace pinkv {
@@ -112,6 +113,45 @@ TEST(SalvageScenario, CopiesWithDifferentDamageYieldEverything) {
   scenario.Recover("its copy on n0");
   scenario.ExpectData();
   scenario.ExpectLoggedChanges();
+}
+
+TEST(SalvageScenario, AnotherCopyReplacesTheRecordOfALostWrite) {
+  for (const size_t damaged_index : {0, 1}) {
+    for (const bool has_visible_damage : {false, true}) {
+      SalvageScenario scenario(fmt::format("lost write {} {}", damaged_index, has_visible_damage));
+      // A record with a valid checksum of its own, but another value.
+      SimulatedNode& node = scenario.nodes()[damaged_index];
+      const std::string value = scenario.MakeValue(7);
+      int replaced_count = 0;
+      for (const std::string& path : ListFiles(node, ".values")) {
+        const std::string content = node.disk().ReadFile(path).value();
+        const size_t value_offset = content.find(value);
+        if (value_offset == std::string::npos) continue;
+        const size_t end = value_offset + value.size();
+        size_t begin = value_offset;
+        while (LoadFixed<uint32_t>(&content[begin - sizeof(uint32_t)]) !=
+               ComputeShortChecksum(content.substr(begin, end - begin))) {
+          ASSERT_GT(begin--, sizeof(uint32_t));
+        }
+        std::string record = content.substr(begin, end - begin);
+        record.back() ^= 1;
+        node.FlipBit(path, end - 1, 0);
+        const uint32_t difference =
+            LoadFixed<uint32_t>(&content[begin - sizeof(uint32_t)]) ^ ComputeShortChecksum(record);
+        for (int bit = 0; bit < 32; ++bit) {
+          if (difference >> bit & 1)
+            node.FlipBit(path, begin - sizeof(uint32_t) + bit / 8, bit % 8);
+        }
+        // The section's index follows its only record.
+        if (has_visible_damage) node.FlipBit(path, end + 8, 0);
+        ++replaced_count;
+      }
+      ASSERT_GT(replaced_count, 0);
+      EXPECT_THAT(scenario.Salvage(2).losses, IsEmpty());
+      scenario.Recover("its copy on n0");
+      scenario.ExpectData();
+    }
+  }
 }
 
 TEST(SalvageScenario, AnotherCopyReplacesUnreadableFiles) {

@@ -1,6 +1,8 @@
 #include <set>
 
 #include "base/serialization.h"
+#include "keys/index_verification.h"
+#include "log/repair_source.h"
 #include "unit/keys/index_fixture.h"
 
 namespace pinkv {
@@ -275,6 +277,48 @@ TEST_F(KeyIndexTest, ScanExpiredFindsExactlyTheDueKeys) {
   EXPECT_EQ(applied.keys.size(), 14'999U);
   delete_due_keys(20'000);
   EXPECT_EQ(applied.keys.size(), 1U);
+}
+
+class UnreachableRepairSource : public RepairSource {
+ public:
+  explicit UnreachableRepairSource(Runtime& runtime) : RepairSource(runtime) {}
+
+  Task<Result<std::string>> FetchRecord(SlotId, KeyDigest) override { co_return error_; }
+  Task<Result<MemberPage>> FetchMembers(MemberInterval) override { co_return error_; }
+  Task<Result<Buffer>> FetchBatches(LogAddress, uint64_t) override { co_return error_; }
+  Task<Status> CheckLossesAreConfirmed(SlotSet) override { co_return error_; }
+
+ private:
+  bool CanMarkLoss() const override { return false; }
+
+  std::unexpected<Error> error_ = MakeError(ErrorCode::kUnavailable, "no other copy");
+};
+
+TEST_F(KeyIndexTest, IndexOfOtherKeysIsRejectedWithoutIndexChecksum) {
+  slot_count = 1;
+  for (const uint64_t first : {100, 200}) {
+    PutRange(first, first + 10);
+    TakeCheckpoint();
+  }
+  ASSERT_EQ(snapshot.files.size(), 2U);
+  const SectionFileRef file = snapshot.files[1].file;
+  const std::string& path = file->data_file()->path();
+  const std::string old_content =
+      disk.ReadFile(snapshot.files[0].file->data_file()->path()).value();
+  const std::string content = disk.ReadFile(path).value();
+  const Section section = *file->sections().begin();
+  ASSERT_EQ(section.size, snapshot.files[0].file->sections().begin()->size);
+  for (uint64_t offset = section.tag; offset < section.size; ++offset) {
+    for (int bit = 0; bit < 8; ++bit) {
+      if ((content[offset] ^ old_content[offset]) >> bit & 1) disk.FlipBit(path, offset, bit);
+    }
+  }
+  const FileSet files = {
+      {.file = Unwrap(RunTask(SectionFile::Open(file->data_file(), file->checksum())))}};
+  UnreachableRepairSource repair(context->runtime);
+  context->repair = &repair;
+  EXPECT_FALSE(RunTask(VerifyIndexes(*context, files, std::nullopt)));
+  context->repair = nullptr;
 }
 
 struct TinySectionTest : KeyIndexTest {
