@@ -4,13 +4,15 @@
 
 #include "range/run_writer.h"
 
+#include "range/merge_policy.h"
+
 namespace pinkv::range {
 namespace {
 
 // A step grows until the sections that it cuts are at most this fraction of those that it ends,
 // unless disk space is scarce.
 constexpr uint64_t kCutSectionDivisor = 4;
-// A cleanup skips the files of which at most this fraction is dead.
+// A cleanup skips the files of which at most this fraction is dead, unless disk space is scarce.
 constexpr uint64_t kToleratedDeadDivisor = 16;
 constexpr size_t kBoundariesPerStep = 256;
 
@@ -76,7 +78,9 @@ RunPosition MergeStep::FindCleanupBegin(const RunPosition& cursor,
     if (dead != dead_bytes.end()) live_bytes -= std::min(live_bytes, dead->second);
     const uint64_t file_bytes = section.file->sections().data_end();
     if (live_bytes < context_->segment_size_bytes / 2 ||
-        live_bytes < file_bytes - file_bytes / kToleratedDeadDivisor) {
+        live_bytes < file_bytes - file_bytes / kToleratedDeadDivisor ||
+        IsWorthRewriting(live_bytes, file_bytes - std::min(file_bytes, live_bytes),
+                         context_->is_disk_space_scarce)) {
       return section.start;
     }
   }

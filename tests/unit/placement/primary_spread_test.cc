@@ -166,6 +166,7 @@ TEST_F(PrimarySpreadTest, SuccessorsOfOneNodeAreChosenTogether) {
 // Heartbeats wait meanwhile.
 TEST_F(PrimarySpreadTest, SuccessorsOfAThousandPrimariesTakeLittleCpuTime) {
   std::vector<std::string> layout;
+  layout.reserve(4096);
   for (size_t index = 0; index < 4096; ++index)
     layout.emplace_back(std::string("abcdabc"), index % 4, 3);
   CreateShards(layout);

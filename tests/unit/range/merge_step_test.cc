@@ -62,6 +62,27 @@ class MergeStepTest : public testing::Test {
   uint64_t index_bytes_ = 0;
 };
 
+// Each file has less garbage than a cleanup tolerates while space is ample.
+TEST_F(MergeStepTest, CleanupNearAFullDiskRemovesEvenlySpreadGarbage) {
+  constexpr uint16_t kUsedSlotCount = 4400;
+  SlotSet dropped_slots;
+  for (SlotId slot; slot.value < kUsedSlotCount; ++slot.value) {
+    const CollectionKey collection{slot, CollectionId{1}};
+    for (int score = 0; score < 60; ++score) {
+      harness_.ApplyScore(collection, GetMemberName(score), std::nullopt, score);
+    }
+    if (slot.value % 21 == 0) dropped_slots = dropped_slots | SlotSet(slot);
+  }
+  harness_.TakeCheckpoint();
+  harness_.WaitUntilIdle();
+  const RangeStatistics initial = GetStatistics();
+  harness_.context.is_disk_space_scarce = true;
+  harness_.index->DropSlots(dropped_slots);
+  simulation_.RunFor(10s);
+  EXPECT_FALSE(GetStatistics().has_background_work);
+  EXPECT_GT(GetStatistics().written_bytes - initial.written_bytes, initial.disk_bytes / 2);
+}
+
 TEST_F(MergeStepTest, MergeFinishesAlthoughTheCopyRestartsAfterEveryStep) {
   for (const bool is_interleaved : {true, false}) {
     harness_.Reopen({});
