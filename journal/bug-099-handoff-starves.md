@@ -14,3 +14,5 @@ that the handoff has waited.
 **Test.** `HandoffProgressScenario.OverlappingCommandsDoNotStarveIt`.
 
 **Cost.** Requests on such a slot wait for about one of the long commands.
+
+**Measured by** an independent tester (model): with commands of 11 s, another key of the slot waited 5.9 s, against 0.27 s in 0.3.0.

@@ -1,6 +1,6 @@
 # Bug 131: etcd bumped snapshot accepted
 
-Found by an independent tester (model), external contracts. Fixed.
+Found by an independent tester (model), external contracts. Fixed in part.
 
 **How it showed.** An old etcd snapshot with a bumped revision was accepted, and keys became unreachable.
 
@@ -19,3 +19,6 @@ reads the newest record that it knows before each write. A node that follows a r
 **Cost.** One lookup per record for each new view; not measured.
 
 The second cause has `ForeignEtcdScenario.NoWriteReachesARestoredEtcdBeforeTheNextListing`, and costs one read per write while the watch is broken.
+
+**Still open.** An independent tester (model), damage and recovery, saw the script fail in 4 of 20 runs. An epoch reservation that is in flight lands in the restored etcd and seals the primary, and
+the fence then refuses the activation. `etcd_bumped_snapshot_accepted.py` is the expected failure.

@@ -1,6 +1,6 @@
 # Bug 138: two restarted copies
 
-Found by an independent tester (model), stress. Open; no fix exists within the promises.
+Found by an independent tester (model), stress. Open; after a power loss no fix exists within the promises.
 
 **How it shows.** After two copies restart together, the shard waits for the third.
 
@@ -28,3 +28,6 @@ exception. The runbook says that `recover-shard` from the last primary loses not
 is current, which is the one fact that the nodes lack.
 
 **Test.** `tests/known_bugs/cases/two_restarted_copies.py`, an expected failure.
+
+**A second reader** (model) agrees for a power loss, but not for crashed processes: the acknowledged log end could be kept in shared memory outside the data directory, so that a
+process of the same boot detects a rolled-back disk. That has not been tried.

@@ -17,3 +17,5 @@ That is another sync protocol. So no fix exists within streaming one checkpoint;
 and the transfer rate that it needs. `status` keeps showing a repeated revocation during the next attempt; before, the first received byte cleared it.
 
 **Test.** `SyncLimitsScenario.SyncThatWritesOutrunReportsWhatItNeeds` for the report. `tests/known_bugs/cases/move_under_load.py` is still an expected failure.
+
+**A second reader** (model) holds that a fix exists: pacing the writers to the sync's rate slows them without stopping them. That has not been tried.
