@@ -25,7 +25,7 @@ struct FileShape {
   uint16_t section_count = 1;  // For slots 0, 1, and so on.
   uint64_t section_bytes = 60 * kKiB;
   uint64_t zero_suffix_bytes = 0;  // Of each section.
-  std::optional<FileKind> kind;    // Random if absent.
+  std::optional<FileKind> kind{};  // Random if absent.
 };
 
 // The disk size of a file of the default shape, and of a log segment.
