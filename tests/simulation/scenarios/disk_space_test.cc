@@ -9,7 +9,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kCapacityBytes = 16 * kMiB;
-constexpr uint64_t kLeasedBytes = 6 * kMiB;  // A lease of this size fits.
+constexpr uint64_t kLeasedBytes = kCapacityBytes / 2;  // A lease of this size fits.
 constexpr size_t kValueBytes = 32 * kKiB;
 constexpr std::string_view kOk = R"("OK")";
 
@@ -95,10 +95,12 @@ TEST(DiskSpaceScenario, WritesWaitForTheRevocationIfTheSpaceDisappearsAtOnce) {
 TEST(DiskSpaceScenario, GrowthOfOneShardRevokesTheLeaseOnAnIdleOne) {
   SmallDisks scenario("lease on an idle shard", 2);
   scenario.PauseReplica();
-  scenario.ExpectOverwrites({0}, kLeasedBytes);
+  // The second copy's files and reserve leave less space for leases.
+  const uint64_t leased_bytes = kLeasedBytes - kMiB / 2;
+  scenario.ExpectOverwrites({0}, leased_bytes);
   scenario.RunFor(5s);
   SimulatedNode& node = scenario.GetPrimaryNode({1});
-  EXPECT_GT(scenario.GetLeasedBytes(node), kLeasedBytes * 9 / 10);
+  EXPECT_GT(scenario.GetLeasedBytes(node), leased_bytes * 9 / 10);
   size_t key_count = 0;
   std::string reply;
   while ((reply = scenario.WriteValue({1}, key_count)) == kOk) ++key_count;

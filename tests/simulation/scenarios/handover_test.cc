@@ -38,8 +38,7 @@ TEST(HandoverScenario, WaitsUntilTheSuccessorsLinkIsNoLongerCongested) {
   scenario.simulation().clock().ScheduleAfter(1500ms,
                                               [&] { scenario.simulation().network().HealLinks(); });
   scenario.SubmitAdminCommand({"failover", "0", successor.name()});
-  // A read on the congested replica can wait for two read indexes, which exceeds a client's
-  // timeout.
+  // A read on the congested replica can take three delays, which exceeds a timeout of 300 ms.
   auto& counters = scenario.traffic().counters();
   uint64_t late_replica_read_count = 0;
   scenario.faults().RunAtProbe("failover.reserving", [&](auto&) {
@@ -48,6 +47,19 @@ TEST(HandoverScenario, WaitsUntilTheSuccessorsLinkIsNoLongerCongested) {
   EXPECT_LE(WaitUntilPrimary(scenario, successor), 10ms);
   scenario.HealAndCheckConvergence();
   EXPECT_EQ(counters.unanswered_count, late_replica_read_count);
+}
+
+TEST(HandoverScenario, AnswersEveryRequestIfThreeLinkDelaysFitInItsTimeout) {
+  Scenario scenario("congested successor", {.shard_count = 1});
+  scenario.StartLoad();
+  SimulatedNode& successor = scenario.FindReplicaNode();
+  DelayIncomingLinks(scenario, successor, 95ms);
+  scenario.simulation().clock().ScheduleAfter(1500ms,
+                                              [&] { scenario.simulation().network().HealLinks(); });
+  scenario.SubmitAdminCommand({"failover", "0", successor.name()});
+  WaitUntilPrimary(scenario, successor);
+  scenario.HealAndCheckConvergence();
+  EXPECT_EQ(scenario.traffic().counters().unanswered_count, 0);
 }
 
 TEST(HandoverScenario, TakesAtMostThreeRoundTripsOnALinkThatStaysSlow) {

@@ -253,10 +253,18 @@ TEST_F(LostHandoffScenario, MigrationStartsAgainIfTheSourceHasLostItsCut) {
   for (const Member& member : cluster_.GetShard(target_).members) {
     cluster_.GetNode(member.node).machine().Resume();
   }
+  // The source's first write reuses log addresses before the cut of the target's files.
+  const MonotonicTime deadline = machine.Now() + 1min;
+  std::string reply;
+  while ((reply = CallPrimary(source_, {"APPEND", kKey, "new"})).contains("MOVED")) {
+    ASSERT_EQ(cluster_.GetView().FindSlotOwner(slot_), source_);
+    ASSERT_LT(machine.Now(), deadline);
+  }
+  ASSERT_EQ(reply, "6");
   cluster_.WaitUntil("the slot has migrated",
                      [&] { return cluster_.GetView().FindSlotOwner(slot_) == target_; });
   cluster_.simulation().RunFor(2s);
-  ExpectSingleOwner(target_, 3);
+  ExpectSingleOwner(target_, 6);
 }
 
 TEST_F(LostHandoffScenario, RecoveredSourceServesNoSlotThatItsTargetHasActivatedUnpublished) {

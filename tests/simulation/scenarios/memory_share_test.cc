@@ -27,14 +27,14 @@ TEST(MemoryShareScenario, CacheMemoryFollowsThePrimaryRole) {
   const uint64_t primary_bytes = get_cache_bytes(first);
   const uint64_t replica_bytes = get_cache_bytes(second);
   EXPECT_GT(replica_bytes, 200 * kKiB);
-  EXPECT_GT(primary_bytes, 4 * replica_bytes);
+  EXPECT_GT(primary_bytes, 5 * replica_bytes);
 
   scenario.SubmitAdminCommand({"failover", std::to_string(shard.value), second.name()});
   scenario.RunFor(2s);
   ASSERT_EQ(&scenario.GetPrimaryNode(shard), &second);
   write_keys();
-  // Its share rises from 1/10 to at least 1/3, which it fills to between 60% and 100%.
-  EXPECT_GT(get_cache_bytes(second), 2 * replica_bytes);
+  // Its share rises from 1/10 to at least 1/3, and a cache grows in steps of 64 KiB.
+  EXPECT_GE(get_cache_bytes(second), 3 * replica_bytes);
 }
 
 // A primary whose cache holds about 8 MB that no client uses any more.

@@ -136,7 +136,7 @@ TEST(MigrationCopyScenario, TakesAnotherExporterIfTheFirstCannotTakeACheckpoint)
   scenario.HealAndCheckConvergence();
 }
 
-// What is in flight at the fault varies, so the limits apply to what the source sends afterwards.
+// Besides the total, it limits what the source sends before and after the fault.
 // The replicas have two fifths of the slot at the first step.
 TEST(MigrationCopyScenario, NextTargetPrimaryReusesTheFiles) {
   for (const auto& [step, max_earlier_ratio, max_later_ratio] :
@@ -150,8 +150,7 @@ TEST(MigrationCopyScenario, NextTargetPrimaryReusesTheFiles) {
                          1s);
     scenario.ExpectCompletion();
     EXPECT_LT(scenario.GetSentRatio(scenario.source_shard()) - earlier_ratio, max_later_ratio);
-    EXPECT_LT(scenario.GetSentRatio(scenario.target_shard()), 2.35);
-    scenario.HealAndCheckConvergence();
+    scenario.ExpectFilesSentOnce();
   }
 }
 

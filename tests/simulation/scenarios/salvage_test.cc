@@ -214,6 +214,25 @@ TEST(SalvageScenario, FlippedBitInAFooterOrADirectoryLosesNothing) {
   }
 }
 
+TEST(SalvageScenario, RejectsADirectoryWithTwoFlippedBitsAndFindsItsRecords) {
+  SalvageScenario scenario("two flipped bits");
+  SimulatedNode& node = scenario.nodes().front();
+  for (const std::string& path : ListFiles(node, ".values")) {
+    const std::string content = node.disk().ReadFile(path).value();
+    // Damages each block that starts with the directory.
+    const std::string prefix = content.substr(content.size() - kBlockSize, 16);
+    for (uint64_t offset = 0; offset < content.size(); offset += kBlockSize) {
+      if (!std::string_view(content).substr(offset).starts_with(prefix)) continue;
+      node.FlipBit(path, offset + 2, 0);
+      node.FlipBit(path, offset + 5, 0);
+    }
+  }
+  EXPECT_THAT(scenario.Salvage(1).losses, ElementsAre(HasSubstr("the whole index of slots")));
+  scenario.Recover("its copy on n0");
+  scenario.ExpectData();
+  scenario.ExpectLoggedChanges();
+}
+
 TEST(SalvageScenario, RecoverShardUsesADamagedCopyAndKeepsTheOthers) {
   SalvageScenario scenario("three damaged copies");
   for (SimulatedNode& node : scenario.nodes()) {

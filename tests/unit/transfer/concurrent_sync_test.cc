@@ -116,12 +116,17 @@ uint64_t ConcurrentSyncs::RunSyncsWithStalls() {
 TEST(ConcurrentSyncTest, AllFinishWithinTheCapDespiteStalls) {
   constexpr uint64_t kSeedCount = 12;
   uint64_t percent_sum = 0;
+  size_t outlier_count = 0;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     SCOPED_TRACE(seed);
-    percent_sum += ConcurrentSyncs(seed).RunSyncsWithStalls();
+    const uint64_t percent = ConcurrentSyncs(seed).RunSyncsWithStalls();
+    EXPECT_LE(percent, 130);
+    percent_sum += percent;
+    if (percent > 120) ++outlier_count;
   }
   // One seed has a mean of 109% and a standard deviation of 5%.
   EXPECT_LE(percent_sum, 114 * kSeedCount);
+  EXPECT_LE(outlier_count, 1);
 }
 
 }  // namespace
