@@ -9,6 +9,7 @@ from benchmarks.fleet.measurements import (
     find_recovery_time,
     merge_shard_latencies,
 )
+from benchmarks.fleet.phases import count_replacement_bytes
 from harness import REPOSITORY_ROOT
 
 
@@ -31,6 +32,17 @@ def test_moves_under_the_fleet_load_lose_no_write(build, tmp_path):
         ("pinkv verify passes", 1),
     ):
         assert result.stdout.count(f"pass  {gate}") == count, result.stdout + result.stderr
+    assert result.stdout.count("the replacement runs at") == 1, result.stdout
+
+
+def test_replacement_gate_counts_no_concurrent_move():
+    operations = [
+        {"type": "sync", "target_node": "n3", "bytes_done": 1},
+        {"type": "sync", "target_node": "n3", "bytes_done": 2},
+        {"type": "sync", "target_node": "n1", "bytes_done": 4},
+        {"type": "migration", "target_node": "n3", "bytes_done": 8},
+    ]
+    assert count_replacement_bytes(operations, "n3") == 3
 
 
 def make_traffic(count=1000, p99_ms=5, histogram=()):

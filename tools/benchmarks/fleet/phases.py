@@ -39,6 +39,8 @@ class MoveResult:
     problem: str
     byte_count: int
     seconds: float
+    # In bytes per second, without the other moves of the phase. None if it has no replacement.
+    replacement_rate: float | None
 
 
 def parse_phase(text: str) -> Phase:
@@ -86,11 +88,20 @@ def _plan_commands(fleet: Fleet, action: str, status: JsonObject) -> list[tuple[
     return [_plan_migration(pair, slot_count) for pair in pairs]
 
 
+def count_replacement_bytes(operations: Sequence[JsonObject], target_node: str) -> int:
+    return sum(
+        operation["bytes_done"]
+        for operation in operations
+        if operation["type"] == "sync" and operation["target_node"] == target_node
+    )
+
+
 def run_moves(fleet: Fleet, phase: Phase) -> MoveResult:
     """A move that exceeds its timeout goes on in the cluster."""
     status = fleet.cluster.get_status()
     earlier_ids = {operation["id"] for operation in status["operations"]}
     commands = [item for action in phase.actions for item in _plan_commands(fleet, action, status)]
+    end_times: dict[tuple[object, ...], float] = {}
 
     def run_command(arguments: tuple[object, ...]) -> str:
         flags = ("--wait", "--seed", fleet.cluster.seeds)
@@ -98,15 +109,23 @@ def run_moves(fleet: Fleet, phase: Phase) -> MoveResult:
             result = fleet.build.run_pinkv(*arguments, *flags, check=False, timeout=phase.seconds)
         except subprocess.TimeoutExpired:
             return f"{arguments[0]} did not end in {phase.seconds} s"
+        finally:
+            end_times[arguments] = time.monotonic()
         return f"{arguments[0]} failed: {result.stderr.strip()}" if result.returncode else ""
 
     start_time = time.monotonic()
     with ThreadPoolExecutor(len(commands)) as executor:
         problem = max(executor.map(run_command, commands))
     seconds = time.monotonic() - start_time
-    byte_count = sum(
-        operation["bytes_done"]
+    operations = [
+        operation
         for operation in fleet.cluster.get_status()["operations"]
         if operation["id"] not in earlier_ids and operation["type"] in ("sync", "migration")
-    )
-    return MoveResult(problem, byte_count, seconds)
+    ]
+    replacement_rate = None
+    for arguments, end_time in end_times.items():
+        if arguments[0] == "replace-node":
+            replaced_bytes = count_replacement_bytes(operations, target_node=str(arguments[2]))
+            replacement_rate = replaced_bytes / (end_time - start_time)
+    byte_count = sum(operation["bytes_done"] for operation in operations)
+    return MoveResult(problem, byte_count, seconds, replacement_rate)

@@ -73,7 +73,7 @@ class TrialReport:
             return results
         results.gates += [self._evaluate_latency_gate(shards), evaluate_error_gate(windows)]
         if move:
-            self._add_move_results(results, phase, move)
+            self._add_move_results(results, move)
         else:
             self._foreground_link_rate = max(
                 max(rates["sent_bytes"], rates["received_bytes"]) for rates in usage.values()
@@ -182,20 +182,19 @@ class TrialReport:
             f"{passing_count} of {shard_count} shards",
         )
 
-    def _add_move_results(self, results: Results, phase: Phase, move: MoveResult) -> None:
-        rate = move.byte_count / move.seconds
+    def _add_move_results(self, results: Results, move: MoveResult) -> None:
         results.gates.append(Gate("the move ends", not move.problem, move.problem or "succeeded"))
         results.figures += [
             Figure("move_duration", move.seconds, "s"),
-            Figure("move_rate", rate / 1e6, "MB/s"),
+            Figure("move_rate", move.byte_count / move.seconds / 1e6, "MB/s"),
         ]
         # The other moves are too short for a rate: their time includes planning and handoffs.
-        if "replace" in phase.actions:
+        if (rate := move.replacement_rate) is not None:
             min_rate = _MOVE_BYTES_PER_SECOND
             if self._link_limit:
                 spare_rate = self._link_limit - self._foreground_link_rate
                 min_rate = min(min_rate, _MOVE_SHARE_OF_SPARE_LINK * spare_rate)
-            condition = f"the move runs at {min_rate / 1e6:.0f} MB/s"
+            condition = f"the replacement runs at {min_rate / 1e6:.0f} MB/s"
             results.gates.append(Gate(condition, rate >= min_rate, f"{rate / 1e6:.0f} MB/s"))
 
     def _add_fault_results(self, results: Results, span: Span) -> None:
