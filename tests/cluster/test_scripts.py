@@ -27,7 +27,7 @@ def test_limit_rolls_back_the_script_while_other_keys_proceed(cluster, body, mes
         cluster.create_client(), "{a}other", lambda: connection.execute_pipeline([request])
     )
     assert message in str(reply)
-    assert len(latencies) > (20 if message == "time limit" else 0)
+    assert message != "time limit" or len(latencies) > 20
     assert connection.execute_command("EVAL", "return redis.call('EXISTS', 'a')", 1, "a") == 0
 
 

@@ -11,11 +11,14 @@ from harness.resp import ClusterClient
 def write_during(
     client: ClusterClient, key: str, operation: Callable[[], Any]
 ) -> tuple[Any, list[float]]:
-    """Increments `key` until `operation` returns. Returns its result and each write's seconds."""
-    latencies = []
+    """Increments `key` until `operation` returns, and at least once.
+
+    Returns the result of `operation` and each write's seconds.
+    """
+    latencies: list[float] = []
     with ThreadPoolExecutor(1) as executor:
         result = executor.submit(operation)
-        while not result.done():
+        while not (latencies and result.done()):
             start = time.monotonic()
             client.execute_command("INCR", key)
             latencies.append(time.monotonic() - start)

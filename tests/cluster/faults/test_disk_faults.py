@@ -1,6 +1,7 @@
 """A node returns with an empty, old or damaged directory, under load and while moves run."""
 
 import os
+import re
 import shutil
 import time
 
@@ -32,6 +33,17 @@ def test_primary_returns_with_an_empty_directory(start_cluster):
             run.recorder.wait_for_writes()
 
 
+def wait_for_refused_elections(cluster, log_offsets):
+    """Waits until, after `log_offsets` by node, an election of each shard has failed to seal."""
+
+    def has_every_shard_refused():
+        text = "".join(cluster.read_log(name)[offset:] for name, offset in log_offsets.items())
+        shard_ids = re.findall(r"shard (\d+) on \w+: election failed: cannot seal", text)
+        return len(set(shard_ids)) == cluster.shard_count
+
+    wait_until(has_every_shard_refused, "the stale copies of each shard fail to seal its epoch")
+
+
 @pytest.mark.parametrize("role", ["primary", "replica"])
 def test_node_returns_with_an_old_directory(cluster, role):
     """Only the restored node and one other had the latest writes, and that one returns last."""
@@ -51,9 +63,11 @@ def test_node_returns_with_an_old_directory(cluster, role):
             cluster.pause_node(current_name)
             cluster.wipe_node(name)
             backup_directory.rename(cluster.directory / name)
+            log_offsets = {node: len(cluster.read_log(node)) for node in (name, lagging_name)}
             cluster.start_node(name)
             cluster.start_node(lagging_name)
-            time.sleep(2)  # Long enough for the two stale copies to hold an election.
+            time.sleep(2)
+            wait_for_refused_elections(cluster, log_offsets)
             cluster.resume_node(current_name)
             run.recorder.wait_for_writes()
 

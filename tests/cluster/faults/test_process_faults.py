@@ -1,16 +1,18 @@
 """Processes are killed, paused and restarted under load, while moves run."""
 
 import fcntl
+import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
 
 import pytest
 from copy_directory import list_copy_directories
 from fault_run import run_checked_load
 from retention_monitor import wait_until_paused
 
-from harness import Connection, ReplyError
+from harness import Connection, ReplyError, wait_until
 from history.backup import BackupTarget
 
 ROUND_COUNT = 4
@@ -72,15 +74,29 @@ def test_backups_during_crashes_have_every_acknowledged_write(start_run, start_c
 def test_primary_answers_no_read_that_it_cannot_confirm(start_cluster):
     """To the primary, paused replicas look like replicas that have elected its successor."""
     cluster = start_cluster(shard_count=1)
-    with Connection(cluster.get_primary(0)["address"]) as connection:
-        connection.execute_command("SET", "key", "value")
-        for replica in cluster.get_copies(0, "replica"):
-            cluster.pause_node(replica["node"])
-            wait_until_paused(cluster.get_pid(replica["node"]))
-        connection.socket.settimeout(3)
-        refusal = "^(CLUSTERDOWN|TRYAGAIN|timed out)"
-        with pytest.raises((ReplyError, TimeoutError), match=refusal):
-            connection.execute_command("GET", "key")
+
+    def check_unconfirmed_read():
+        """Returns None if the primary noticed its lost quorum first, and never executed GET."""
+        cluster.wait_until_healthy()
+        cluster.create_client().execute_command("SET", "key", "value")
+        primary = cluster.get_primary(0)
+        with (
+            Connection(primary["address"]) as connection,
+            Connection(primary["address"]) as observer,
+            ExitStack() as stack,
+        ):
+            for name in set(cluster.node_names) - {primary["node"]}:
+                cluster.pause_node(name)
+                stack.callback(cluster.resume_node, name)
+                wait_until_paused(cluster.get_pid(name))
+            connection.socket.settimeout(3)
+            refusal = "^(CLUSTERDOWN|TRYAGAIN|timed out)"
+            with pytest.raises((ReplyError, TimeoutError), match=refusal):
+                connection.execute_command("GET", "key")
+            # `oll` counts the replies of executed requests that await their confirmation.
+            return re.search(rb" oll=1 .* cmd=get ", observer.execute_command("CLIENT", "LIST"))
+
+    wait_until(check_unconfirmed_read, "the primary executes GET and withholds its reply", 120)
 
 
 def test_overlapping_crashes_and_pauses(start_run):

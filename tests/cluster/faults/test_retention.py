@@ -113,12 +113,18 @@ def test_ten_stalling_syncs_finish_under_a_tight_cap(start_cluster):
     with run_checked_load(cluster, move_kinds=(), load_flags=load_flags):
         receiver = cluster.add_node()
         cluster.run_admin_command("replace-node", "n1", receiver)
+
+        def has_retained_half_the_cap():
+            monitor.check_nodes(source_names)
+            return monitor.peak_retained_bytes > cap_bytes / 2
+
         for recover_node in (cluster.resume_node, cluster.restart_node):
             wait_until(lambda: is_downloading(cluster), "a download runs")
             cluster.pause_node(receiver)
             for _ in range(40):
                 monitor.check_nodes(source_names)
                 time.sleep(0.15)
+            wait_until(has_retained_half_the_cap, "leases retain half the cap", 300, 0.15)
             recover_node(receiver)
 
         def has_replacement_succeeded():
@@ -127,7 +133,6 @@ def test_ten_stalling_syncs_finish_under_a_tight_cap(start_cluster):
 
         wait_until(has_replacement_succeeded, "the replacement succeeds", timeout=300)
         print(f"peak: {monitor.peak_retained_bytes} of {cap_bytes} bytes")
-        assert monitor.peak_retained_bytes > cap_bytes / 2
         assert sum(node["leases_revoked"] for node in cluster.get_status()["nodes"]) > 0
     wait_until(
         lambda: not any(has_leftover_files(cluster, name) for name in (*source_names, receiver)),
