@@ -1,9 +1,16 @@
-# Bug 77: lua instruction deposes primary
+# Bug 77: one Lua instruction deposed the primary
 
-Found by an independent tester (model), guards. Open; no fix has been tried.
+**Found by** an independent tester (model), guards. A script with a small heap stopped the event loop for 1.6 to 2.5 s.
 
-**How it shows.** One expensive Lua instruction deposes the primary.
+**Cause.** A script was preempted only between instructions and in library loops. The rehash of a table whose keys collide takes quadratic time, and one step of the collector searches the
+`__mode` string of every weak table.
 
-**Cause, from the tester's report.** A script is preempted only between instructions.
+**Fix.** A timer's signal suspends a script within an instruction, and weak tables are strong. [lua-scripts.md](lua-scripts.md#slow-instructions) has the design.
 
-**Test.** `tests/known_bugs/cases/lua_instruction_deposes_primary.py`, an expected failure.
+**Wrong guess.** The first version also interrupted the C library wherever it allocates nothing. On rereading, `sprintf` is unsafe too: it links its frame into a list of the thread, which `longjmp` walks.
+
+**Tests.** `ScriptInterruptTest.RehashIsDividedIntoSteps` covers the virtual machine, the compiler, cjson and the code after a caught error; without the timer their longest steps took 183 to 323 ms.
+`InterruptedScriptCanBeAbandoned` and `ScriptEnvironmentTest.WeakTablesKeepTheirEntries` cover the rest. With the tester's two scripts the slowest PING now takes 16 to 64 ms, with the static and the shared library.
+
+**Cost.** Two system calls per step once a script has been preempted: a loop of 50 million iterations took 0.19 s instead of 0.18 s. Weak entries count against the heap limit.
+An abandoned script finishes its instruction in the background.

@@ -31,6 +31,16 @@ destruction, which would pass through Lua's C frames.
 
 The hook now reads the clock, and the libraries have preemption points too: see [the command audit](command-audit.md).
 
+## Slow instructions
+
+The bound on one instruction was wrong ([bug 77](bug-077-lua-instruction-deposes-primary.md)): a rehash of colliding keys takes seconds and calls nothing. Patching Lua would give up Debian's library.
+So once a script has been preempted, each of its steps runs under a timer, whose signal handler leaves the fiber after 10 ms. The simulator has no timer.
+
+The handler does so only in code that touches nothing but that Lua state. The allocator and the functions that use the request or cjson's buffers clear a flag, and the program counter must not be in another shared library.
+An interrupted state cannot be closed, so an abandoned script runs on, in steps, to the next such function or hook.
+
+Any allocation can start the collector, also in those functions, and its search of weak tables has no useful bound. A check in `setmetatable` would miss a later change of `__mode`. That field is therefore ignored.
+
 ## Isolation
 
 Valkey patches Lua to have read-only tables. Here scripts see empty views with a protected metatable. `rawset` and

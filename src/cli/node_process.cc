@@ -31,6 +31,7 @@
 #include "metadata/etcd_client.h"
 #include "node/memory_budget.h"
 #include "node/node.h"
+#include "scripting/interrupt_timer.h"
 
 namespace pinkv {
 namespace {
@@ -186,6 +187,7 @@ Status StartAndRunNode(const NodeFlags& flags) {
   // A write to a closed log pipe, or beyond RLIMIT_FSIZE, fails instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  SetInterruptTimersEnabled(true);
   // Every data file and every connection has a descriptor.
   RETURN_IF_ERROR(RaiseOpenFileLimit());
   SetDescriptorTimeout(kDescriptorTimeout);

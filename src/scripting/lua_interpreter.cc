@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "scripting/interrupt_timer.h"
 #include "scripting/lua_libraries.h"
 
 namespace pinkv {
@@ -55,6 +56,16 @@ void PushCompiledScript(lua_State* state, const ScriptRun& run) {
   lua_rawset(state, LUA_REGISTRYINDEX);
 }
 
+// The collector searches the `__mode` string of every weak table in one step, which any allocation
+// can start, also where no interrupt is safe. Renaming the interned string by which it finds that
+// field makes every table strong. Lua does not specify when a weak entry is removed.
+void DisableWeakTables(lua_State* state) {
+  lua_pushstring(state, "__mode");
+  // The new text belongs in another bucket of the string table, so no script can refer to it.
+  const_cast<char*>(lua_tostring(state, -1))[0] = '^';
+  lua_pop(state, 1);
+}
+
 }  // namespace
 
 LuaInterpreter::LuaInterpreter(Executor& executor, MemoryQuota& quota)
@@ -70,7 +81,7 @@ LuaInterpreter::~LuaInterpreter() {
 
 Result<LuaInterpreter::Event> LuaInterpreter::Resume(ScriptRun& run) {
   run_ = &run;
-  fiber_->Resume();
+  ResumeFiber();
   RETURN_IF_ERROR(limit_status_);
   return event_;
 }
@@ -84,7 +95,7 @@ bool LuaInterpreter::ContinueClosing() {
   if (state_ == nullptr) return true;
   is_closing_ = true;
   run_ = nullptr;
-  if (!is_in_native_section_ && !is_freeing_heap_) {
+  if (!is_in_native_section_ && !is_interrupted_ && !is_freeing_heap_) {
     const auto close_state = [this] {
       lua_close(state_);
       state_ = nullptr;
@@ -96,7 +107,7 @@ bool LuaInterpreter::ContinueClosing() {
     is_freeing_heap_ = true;
     fiber_.emplace(close_state);
   }
-  fiber_->Resume();
+  ResumeFiber();
   return state_ == nullptr;
 }
 
@@ -107,11 +118,14 @@ LuaInterpreter& LuaInterpreter::FromState(lua_State* state) {
 }
 
 void LuaInterpreter::Suspend(Event event) {
+  const bool was_interruptible = ExchangeInterruptible(false);
   event_ = event;
   fiber_->Suspend();
+  ExchangeInterruptible(was_interruptible);
 }
 
 void LuaInterpreter::ExceedLimit(std::string_view message) {
+  ExchangeInterruptible(false);
   if (limit_status_) limit_status_ = MakeError(ErrorCode::kLimitExceeded, "{}", message);
   while (true) Suspend(Event::kPreempted);
 }
@@ -128,13 +142,50 @@ void LuaInterpreter::EndNativeSection() {
   while (is_closing_) Suspend(Event::kPreempted);
 }
 
+bool LuaInterpreter::SetInterruptible(bool is_interruptible) {
+  const bool was_interruptible = ExchangeInterruptible(is_interruptible);
+  if (was_interruptible && !is_interruptible && !is_in_native_section_) {
+    while (is_closing_) Suspend(Event::kPreempted);
+  }
+  return was_interruptible;
+}
+
+// An interrupt between the load and the store restores the value.
+bool LuaInterpreter::ExchangeInterruptible(bool is_interruptible) {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  const bool was_interruptible = is_interruptible_.load(std::memory_order_relaxed);
+  is_interruptible_.store(is_interruptible, std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  return was_interruptible;
+}
+
+void LuaInterpreter::ResumeFiber() {
+  if (!needs_timer_) return fiber_->Resume();
+  RunWithInterrupts([this] { fiber_->Resume(); }, [this] { HandleInterrupt(); });
+}
+
+void LuaInterpreter::HandleInterrupt() {
+  if (!ExchangeInterruptible(false)) return;
+  is_interrupted_ = true;
+  Suspend(Event::kPreempted);
+  is_interrupted_ = false;
+  ExchangeInterruptible(true);
+}
+
 void* LuaInterpreter::Reallocate(void* interpreter, void* block, size_t old_size, size_t new_size) {
   auto& self = *static_cast<LuaInterpreter*>(interpreter);
-  if (new_size > old_size && !self.AdmitGrowth(old_size, new_size)) return nullptr;
-  self.heap_bytes_ += new_size - old_size;
+  const bool was_interruptible = self.ExchangeInterruptible(false);
+  void* const new_block = self.ResizeBlock(block, old_size, new_size);
+  self.ExchangeInterruptible(was_interruptible);
+  return new_block;
+}
+
+void* LuaInterpreter::ResizeBlock(void* block, size_t old_size, size_t new_size) {
+  if (new_size > old_size && !AdmitGrowth(old_size, new_size)) return nullptr;
+  heap_bytes_ += new_size - old_size;
   if (new_size > 0) return std::realloc(block, new_size);
   std::free(block);
-  if (self.is_freeing_heap_) self.AddWork(kWorkPerFreedBlock);
+  if (is_freeing_heap_) AddWork(kWorkPerFreedBlock);
   return nullptr;
 }
 
@@ -175,11 +226,14 @@ void LuaInterpreter::InstallPreemptionHook() {
 }
 
 void LuaInterpreter::CheckPreemption() {
+  const bool was_interruptible = SetInterruptible(false);
   if (work_ >= kInstructionsPerStep || executor_.IsTimeSliceOver()) {
     work_ = 0;
+    needs_timer_ = true;
     Suspend(Event::kPreempted);
   }
   next_check_work_ = work_ + work_per_check_;
+  SetInterruptible(was_interruptible);
 }
 
 void LuaInterpreter::RunScript() {
@@ -187,26 +241,34 @@ void LuaInterpreter::RunScript() {
   InstallPreemptionHook();
   // A short script finishes without the locks that a suspension would take.
   next_check_work_ = 4 * work_per_check_;
-  if (lua_cpcall(state_, RunProtected, nullptr) != 0) {
+  const int status = lua_cpcall(state_, RunProtected, nullptr);
+  SetInterruptible(false);
+  if (status != 0) {
     // Only a failure of the message handler leaves a value that is not a string.
     const bool has_message = lua_type(state_, -1) == LUA_TSTRING;
     run_->error_reply = has_message ? GetLineText(state_, -1) : "ERR unknown error";
   }
   lua_settop(state_, 0);
+  needs_timer_ = false;
   event_ = Event::kFinished;
 }
 
 int LuaInterpreter::RunProtected(lua_State* state) {
   LuaInterpreter& self = FromState(state);
   const ScriptRun& run = self.run();
-  if (!self.is_sandbox_intact_) OpenSandbox(state);
+  if (!self.is_sandbox_intact_) {
+    DisableWeakTables(state);
+    OpenSandbox(state);
+  }
   self.is_sandbox_intact_ = true;
   lua_pushcfunction(state, FormatScriptError);
   PushCompiledScript(state, run);
   if (run.reply == nullptr) return 0;
   SetGlobalArray(state, "KEYS", run.keys);
   SetGlobalArray(state, "ARGV", run.arguments);
+  self.SetInterruptible(true);
   const int status = lua_pcall(state, 0, 1, -2);
+  self.SetInterruptible(false);
   self.is_sandbox_intact_ = IsSandboxIntact(state);
   if (status != 0) return lua_error(state);
   PopAndWriteReply(state, *run.reply);

@@ -2,8 +2,12 @@
 //
 // Lua raises errors with longjmp, and a suspended script is discarded without unwinding. Code that
 // Lua calls therefore keeps no object with a destructor alive across a call into Lua.
+//
+// One instruction can take seconds, so a timer's signal suspends the script too. That is safe only
+// in code that uses nothing but this Lua state: no allocator, no lock and no memory of run().
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <random>
 #include <string>
@@ -83,12 +87,19 @@ class LuaInterpreter {
   }
   void EndNativeSection();
   bool is_closing() const { return is_closing_; }
+  // Sets whether the timer may suspend the code that follows, and returns the previous setting. An
+  // abandoned script ends when it is set to false outside a native section.
+  bool SetInterruptible(bool is_interruptible);
 
  private:
   static constexpr size_t kInstructionsPerStep = 8192;
 
   static void* Reallocate(void* interpreter, void* block, size_t old_size, size_t new_size);
   static int RunProtected(lua_State* state);
+  bool ExchangeInterruptible(bool is_interruptible);
+  void ResumeFiber();
+  void HandleInterrupt();
+  void* ResizeBlock(void* block, size_t old_size, size_t new_size);
   bool AdmitGrowth(size_t old_size, size_t new_size);
   bool ReserveMemory(size_t heap_bytes);
   void InstallPreemptionHook();
@@ -105,6 +116,10 @@ class LuaInterpreter {
   std::span<char> native_input_;
   bool is_closing_ = false;
   bool is_freeing_heap_ = false;
+  std::atomic<bool> is_interruptible_ = false;
+  bool is_interrupted_ = false;  // The Lua state may then be inconsistent.
+  // A script needs many instructions to build the data for a slow one, so most need no timer.
+  bool needs_timer_ = false;
   Status limit_status_;
   bool is_sandbox_intact_ = false;
   size_t work_ = 0;

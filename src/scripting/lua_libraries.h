@@ -29,6 +29,17 @@ void OpenPatternFunctions(lua_State* state);
 void PushReply(lua_State* state, ReplyView reply);
 void PopAndWriteReply(lua_State* state, ReplyWriter& reply);
 
+// Wraps every function that scripts can call and that uses more than its Lua state. If it raises an
+// error, the function that catches that permits interrupts again.
+template <lua_CFunction kFunction>
+int CallWithoutInterrupts(lua_State* state) {
+  LuaInterpreter& interpreter = LuaInterpreter::FromState(state);
+  interpreter.SetInterruptible(false);
+  const int result_count = kFunction(state);
+  interpreter.SetInterruptible(true);
+  return result_count;
+}
+
 inline void PushString(lua_State* state, std::string_view text) {
   lua_pushlstring(state, text.data(), text.size());
 }

@@ -1,5 +1,6 @@
 // The standard functions that scripts get in a changed form. They are C functions, so that their
 // errors name the script's line as the originals do.
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <limits>
@@ -52,10 +53,30 @@ int SetRandomSeed(lua_State* state) {
 int CallProtected(lua_State* state) {
   luaL_checkany(state, 1);
   const int status = lua_pcall(state, lua_gettop(state) - 1, LUA_MULTRET, 0);
+  LuaInterpreter::FromState(state).SetInterruptible(true);
   if (status != 0 && PushFieldOfType(state, "err", LUA_TSTRING)) lua_replace(state, -2);
   lua_pushboolean(state, status == 0 ? 1 : 0);
   lua_insert(state, 1);
   return lua_gettop(state);
+}
+
+int CallMessageHandler(lua_State* state) {
+  LuaInterpreter::FromState(state).SetInterruptible(true);
+  lua_pushvalue(state, lua_upvalueindex(1));
+  lua_insert(state, 1);
+  lua_call(state, lua_gettop(state) - 1, 1);
+  return 1;
+}
+
+// xpcall. See CallWithoutInterrupts.
+int CallWithHandler(lua_State* state) {
+  if (lua_isfunction(state, 2)) {
+    lua_settop(state, 2);
+    lua_pushcclosure(state, CallMessageHandler, 1);
+  }
+  const int result_count = CallOriginal(state);
+  LuaInterpreter::FromState(state).SetInterruptible(true);
+  return result_count;
 }
 
 // The collector's settings would outlive the script, and a full collection cannot be preempted.
@@ -148,6 +169,7 @@ int DecodeJson(lua_State* state) {
   // `text` is in the Lua heap. It is modified only after a limit, when the heap is discarded.
   interpreter.BeginNativeSection({const_cast<char*>(text.data()), text.size()});
   const int status = lua_pcall(state, 1, 1, 0);
+  interpreter.SetInterruptible(false);
   interpreter.EndNativeSection();
   if (status == 0) return 1;
   return luaL_error(state, "%s", lua_tostring(state, -1));
@@ -160,23 +182,36 @@ struct Replacement {
 };
 
 constexpr Replacement kReplacements[] = {
-    {"_G", "collectgarbage", CountGarbage}, {"_G", "loadstring", LoadString},
-    {"_G", "pcall", CallProtected},         {"_G", "unpack", Unpack},
-    {"bit", "tohex", FormatHexadecimal},    {"cjson", "decode", DecodeJson},
-    {"cjson", "encode", EncodeJson},        {"math", "random", GenerateRandomNumber},
-    {"math", "randomseed", SetRandomSeed},  {"string", "rep", RepeatString},
+    {"_G", "collectgarbage", CountGarbage},
+    {"_G", "loadstring", CallWithoutInterrupts<LoadString>},
+    {"_G", "pcall", CallProtected},
+    {"_G", "unpack", Unpack},
+    {"_G", "xpcall", CallWithHandler},
+    {"bit", "tohex", FormatHexadecimal},
+    {"cjson", "decode", CallWithoutInterrupts<DecodeJson>},
+    {"cjson", "encode", CallWithoutInterrupts<EncodeJson>},
+    {"math", "random", CallWithoutInterrupts<GenerateRandomNumber>},
+    {"math", "randomseed", CallWithoutInterrupts<SetRandomSeed>},
+    {"string", "rep", RepeatString},
 };
 
-const char* ReadSource(lua_State* state, void* unread_source, size_t* size) {
+struct SourceReader {
+  std::string_view unread_source;
+  // A copy, because the source may be freed while the parser is interrupted.
+  std::array<char, kSourceBytesPerRead> buffer{};
+};
+
+const char* ReadSource(lua_State* state, void* source_reader, size_t* size) {
   LuaInterpreter& interpreter = LuaInterpreter::FromState(state);
+  interpreter.SetInterruptible(false);
   interpreter.AddWork(kSourceBytesPerRead);
-  auto& source = *static_cast<std::string_view*>(unread_source);
+  auto& [source, buffer] = *static_cast<SourceReader*>(source_reader);
   // The source may be gone. An early end makes the parser free its buffer and return.
   if (interpreter.is_closing()) source = {};
-  const std::string_view part = source.substr(0, kSourceBytesPerRead);
-  source.remove_prefix(part.size());
-  *size = part.size();
-  return part.begin();
+  *size = source.copy(buffer.data(), buffer.size());
+  source.remove_prefix(*size);
+  interpreter.SetInterruptible(true);
+  return buffer.data();
 }
 
 }  // namespace
@@ -196,7 +231,10 @@ void ReplaceLibraryFunctions(lua_State* state) {
 bool CompileSource(lua_State* state, std::string_view source, const char* name) {
   LuaInterpreter& interpreter = LuaInterpreter::FromState(state);
   interpreter.BeginNativeSection();
-  const int status = lua_load(state, ReadSource, &source, name);
+  SourceReader reader{source};
+  interpreter.SetInterruptible(true);
+  const int status = lua_load(state, ReadSource, &reader, name);
+  interpreter.SetInterruptible(false);
   interpreter.EndNativeSection();
   return status == 0;
 }

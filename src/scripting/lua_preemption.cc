@@ -23,6 +23,7 @@ extern "C" {
 decltype(lua_pushlstring) __real_lua_pushlstring;
 decltype(lua_rawgeti) __real_lua_rawgeti;
 decltype(lua_rawseti) __real_lua_rawseti;
+decltype(lua_rawset) __real_lua_rawset;
 decltype(lua_next) __real_lua_next;
 
 void __wrap_lua_pushlstring(lua_State* state, const char* data, size_t size) {
@@ -38,6 +39,14 @@ void __wrap_lua_rawgeti(lua_State* state, int table_index, int key) {
 void __wrap_lua_rawseti(lua_State* state, int table_index, int key) {
   AddWork(state, kWorkPerElement);
   __real_lua_rawseti(state, table_index, key);
+}
+
+// The rehash of a table whose keys collide takes quadratic time.
+void __wrap_lua_rawset(lua_State* state, int table_index) {
+  auto& interpreter = pinkv::LuaInterpreter::FromState(state);
+  const bool was_interruptible = interpreter.SetInterruptible(true);
+  __real_lua_rawset(state, table_index);
+  interpreter.SetInterruptible(was_interruptible);
 }
 
 int __wrap_lua_next(lua_State* state, int table_index) {

@@ -149,13 +149,13 @@ int ConfirmEffectReplication(lua_State* state) {
 }  // namespace
 
 void OpenServerLibrary(lua_State* state) {
-  constexpr luaL_Reg kFunctions[] = {{"call", CallCommand},
-                                     {"pcall", CallCommandProtected},
+  constexpr luaL_Reg kFunctions[] = {{"call", CallWithoutInterrupts<CallCommand>},
+                                     {"pcall", CallWithoutInterrupts<CallCommandProtected>},
                                      {"error_reply", CreateErrorReply},
                                      {"status_reply", CreateStatusReply},
-                                     {"sha1hex", ComputeSha1Hex},
-                                     {"log", WriteLogMessage},
-                                     {"setresp", SetCommandProtocol},
+                                     {"sha1hex", CallWithoutInterrupts<ComputeSha1Hex>},
+                                     {"log", CallWithoutInterrupts<WriteLogMessage>},
+                                     {"setresp", CallWithoutInterrupts<SetCommandProtocol>},
                                      {"replicate_commands", ConfirmEffectReplication},
                                      {nullptr, nullptr}};
   luaL_register(state, "redis", kFunctions);

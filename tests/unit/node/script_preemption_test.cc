@@ -1,7 +1,10 @@
 // Long calls into Lua's C libraries yield, and can be abandoned at any of their yields.
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 #include "io/spawned_task.h"
+#include "scripting/interrupt_timer.h"
 #include "scripting/lua_interpreter.h"
 #include "scripting/script_engine.h"
 #include "simulation/environment/simulation.h"
@@ -98,6 +101,99 @@ TEST_F(ScriptPreemptionTest, JsonDecodingEndsAtTheMemoryLimit) {
   size_t closing_step_count = 0;
   while (!interpreter.ContinueClosing()) ++closing_step_count;
   EXPECT_LT(closing_step_count, 4 * decoding_step_count);
+}
+
+// Each fills a table with keys of one hash.
+constexpr const char* kCollisionScripts[] = {
+    "fill()", "pcall(cjson.decode, '') fill()", "xpcall(redis.setresp, fill)",
+    "loadstring('return {' .. join(get_number, '%.0f') .. '}')",
+    "cjson.decode('{' .. join(get_string, '\"%s\":1') .. '}')"};
+constexpr std::string_view kCollisionFunctions = R"(
+  local count = 16385
+  local function get_number(index) return (2^20 + index) * 2^32 + 2^31 - index end
+  -- Lua hashes every second byte of a string of this length.
+  local function get_string(index) return ('%016d'):format(index):reverse():gsub('.', '%0x') end
+  local function join(get_key, format)
+    local parts = {}
+    for index = 1, count do parts[index] = format:format(get_key(index)) end
+    return table.concat(parts, ',')
+  end
+  local function fill()
+    local entries = {}
+    for index = 1, count do entries[get_number(index)] = index end
+    assert(entries[get_number(1)] == 1)
+  end
+)";
+
+class ScriptInterruptTest : public ScriptPreemptionTest {
+ protected:
+  void SetUp() override {
+#if __has_feature(thread_sanitizer)
+    GTEST_SKIP() << "ThreadSanitizer defers signals";
+#endif
+    SetInterruptTimersEnabled(true);
+  }
+  void TearDown() override { SetInterruptTimersEnabled(false); }
+
+  static Duration ReadCpuTime() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return 1s * time.tv_sec + 1ns * time.tv_nsec;
+  }
+
+  ScriptRun CreateRun(std::string_view code) {
+    return {
+        .digest = "digest", .code = code, .reply = &reply_, .random = Rand48(machine_.GetRandom())};
+  }
+
+  std::string output_;
+  ReplyWriter reply_{output_, Protocol::kResp2};
+};
+
+TEST_F(ScriptInterruptTest, RehashIsDividedIntoSteps) {
+  for (const char* script : kCollisionScripts) {
+    const std::string code = std::string(kCollisionFunctions) + script;
+    ScriptRun run = CreateRun(code);
+    LuaInterpreter interpreter(machine_, quota_);
+    Duration max_step_time{};
+    for (bool is_finished = false; !is_finished;) {
+      const Duration start_time = ReadCpuTime();
+      is_finished = interpreter.Resume(run).value() == LuaInterpreter::Event::kFinished;
+      max_step_time = std::max(max_step_time, ReadCpuTime() - start_time);
+    }
+    EXPECT_EQ(run.error_reply, std::nullopt);
+    // The timer bounds a step on a machine of any speed.
+    EXPECT_LT(max_step_time, 100ms) << script;
+  }
+}
+
+// Nearly every step ends with an interrupt, because few instructions fit into a timer's interval.
+TEST_F(ScriptInterruptTest, InterruptedScriptCanBeAbandoned) {
+  for (const char* statement : {"", "math.random()", "redis.setresp(2)", "cjson.decode('[]')"}) {
+    LuaInterpreter interpreter(machine_, quota_);
+    {
+      const std::string code = fmt::format(R"({}
+        local entries = {{}}
+        for index = 1, 4096 do entries[get_number(index)] = index end
+        setmetatable(entries, {{__index = entries}})
+        redis.call('PING')
+        while true do
+          for index = 1, 20 do pcall(function() return entries[get_number(0)] end) end
+          {}
+        end)",
+                                           kCollisionFunctions, statement);
+      ScriptRun run = CreateRun(code);
+      ReplyParser parser;
+      run.command_reply = parser.Parse("+PONG\r\n").value();
+      while (interpreter.Resume(run).value() == LuaInterpreter::Event::kPreempted) {
+      }
+      ASSERT_EQ(interpreter.Resume(run).value(), LuaInterpreter::Event::kPreempted);
+      ASSERT_EQ(run.error_reply, std::nullopt);
+    }
+    while (!interpreter.ContinueClosing()) {
+    }
+  }
+  EXPECT_EQ(quota_.used_bytes(), 0);
 }
 
 }  // namespace
