@@ -1,14 +1,22 @@
-# Bug 118: node redis fails in rolling restart
+# Bug 118: node-redis failed reads in a rolling restart
 
-Found by an independent tester (model), commands. Open.
+**Found by** an independent tester (model), commands. With `useReplicas: true`, GET failed with `DisconnectsClientError`.
 
-**How it shows.** node-redis fails reads in a rolling restart.
+**Cause.** A stopping node redirects its replica reads and leaves the topology. node-redis 6.4 reads the topology on a new connection, and keeps sending reads to the replica until it destroys that replica's connection.
 
-**Cause, from the tester's report.** A stopping node leaves the topology while reads are in flight, and the client destroys those connections.
+**Fix.** The client refreshes twice. The first CLUSTER SLOTS lists the node's replicas only in entries that later entries override, so the client keeps those connections but routes no key to them.
+Each connection's last `MOVED` is held until 0.5 s after the start, and causes the second refresh, which omits the replicas. Only connections whose library name is `node-redis` get these replies, and only from a stopping copy.
 
-**Why it is open.** This comes from reading node-redis 6.4; no change was built. The client reads the topology on a new connection, and then destroys
-every connection to an address that has left it, with the commands in flight. It sends reads to a replica until that moment, so the server cannot know
-that none is on its way. Keeping the copy in the topology only moves the failure to the close of the connection. Delaying `CLUSTER SLOTS` would probably
-pass the test, whose senders each wait for a reply, but would not help a client that sends at a fixed rate.
+**Rejected** (reasoned, from the client's source).
 
-**Test.** `tests/known_bugs/cases/node_redis_fails_in_rolling_restart.py`, an expected failure.
+| Option | Problem |
+| --- | --- |
+| Delay CLUSTER SLOTS | Does not help a client that sends at a fixed rate |
+| Only the first refresh | Commands without keys would go to the stopped node |
+| The same for a former primary, without `useReplicas` | The client would count it as a primary, and send it the commands that go to all primaries. That setting is still required. |
+
+**Test.** `ReplicaDrainTest`. In nine restarts, the tester's script failed 22 of 1.8 million requests before, and none of 2.6 million after. A client with a fixed rate failed 26 of 480,000, and then none of 485,000.
+
+**What remains.** A client that sends no replica two reads within the first 0.4 s refreshes only once, and fails a read that it sends during that refresh. So can a command without keys during the second one.
+
+**Cost.** One read per connection, and any reply behind it, waits up to 0.6 s. The node then stops later.

@@ -53,7 +53,8 @@ struct ServedCopy {
   Store& store;
   Replicator& replicator;
   Migrator& migrator;
-  bool is_stopping = false;  // Replica reads are redirected.
+  bool is_stopping = false;                        // Replica reads are redirected.
+  MonotonicTime stop_time = MonotonicTime::min();  // When is_stopping was set.
   uint64_t request_count = 0;
   // Write requests, whatever their outcome. The difference is executing or waiting to.
   uint64_t started_write_count = 0;

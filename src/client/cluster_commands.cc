@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "client/client_session.h"
+#include "client/replica_drain.h"
 #include "commands/errors.h"
 
 namespace pinkv {
@@ -25,17 +26,18 @@ const TopologyShard* FindOwnShard(const ServerRequest& request) {
   return shard == topology.end() ? nullptr : &*shard;
 }
 
-Task<Status> HandleSlots(ServerRequest& request) {
-  // A copy, because the router's topology may change at a yield.
-  std::optional<Topology> snapshot;
-  size_t range_count = 0;
-  for (const TopologyShard& shard : GetTopology(request)) range_count += shard.slots.size();
-  if (range_count > kMaxUnpacedRangeCount) snapshot = GetTopology(request);
+// Writes the entries of `overridden` and then those of `topology`.
+Task<Status> WriteSlotEntries(ServerRequest& request, const Topology& overridden,
+                              const Topology& topology, bool may_yield) {
   std::vector<std::pair<SlotRange, const TopologyShard*>> ranges;
-  for (const TopologyShard& shard : snapshot ? *snapshot : GetTopology(request)) {
-    for (const SlotRange& range : shard.slots) ranges.emplace_back(range, &shard);
+  for (const Topology* shards : {&overridden, &topology}) {
+    const auto first_index = std::ssize(ranges);
+    for (const TopologyShard& shard : *shards) {
+      for (const SlotRange& range : shard.slots) ranges.emplace_back(range, &shard);
+    }
+    std::ranges::sort(ranges.begin() + first_index, ranges.end(), {},
+                      [](const auto& entry) { return entry.first.first; });
   }
-  std::ranges::sort(ranges, {}, [](const auto& entry) { return entry.first.first; });
   ReplyWriter& reply = request.reply;
   reply.WriteArrayHeader(ranges.size());
   for (const auto& [range, shard] : ranges) {
@@ -49,9 +51,45 @@ Task<Status> HandleSlots(ServerRequest& request) {
       reply.WriteBulkString(FormatNodeId(shard->id, member.copy));
       reply.WriteMapHeader(0);
     }
-    if (snapshot) CO_RETURN_IF_ERROR(co_await PaceLoop(request));
+    if (may_yield) CO_RETURN_IF_ERROR(co_await PaceLoop(request));
   }
   co_return {};
+}
+
+Task<Status> WriteSlots(ServerRequest& request) {
+  // A copy, because the router's topology may change at a yield.
+  std::optional<Topology> snapshot;
+  size_t range_count = 0;
+  for (const TopologyShard& shard : GetTopology(request)) range_count += shard.slots.size();
+  if (range_count > kMaxUnpacedRangeCount) snapshot = GetTopology(request);
+  co_return co_await WriteSlotEntries(request, {}, snapshot ? *snapshot : GetTopology(request),
+                                      /*may_yield=*/snapshot.has_value());
+}
+
+// See replica_drain.h.
+Task<Status> WriteSlotsWhileDraining(ServerRequest& request) {
+  const ClientContext& context = request.context;
+  const MonotonicTime stop_time = context.copy->stop_time;
+  const bool is_first_step = context.runtime.Now() < stop_time + kOverriddenEntryDuration;
+  if (!is_first_step) co_await context.runtime.SleepUntil(stop_time + kFinalTopologyDelay);
+  Topology topology = GetTopology(request);
+  Topology overridden;
+  const auto& records = context.cluster.view()->shards;
+  for (TopologyShard& shard : topology) {
+    const Member primary = shard.voters.front();
+    const auto is_local_replica = [&](const Member& member) {
+      return member.is_voter && member.copy != primary.copy && member.node == context.node.name;
+    };
+    std::erase_if(shard.voters, is_local_replica);
+    const auto entry = records.find(shard.id);
+    if (!is_first_step || shard.slots.empty() || entry == records.end()) continue;
+    const std::vector<Member>& members = entry->second.record.members;
+    if (const auto replica = std::ranges::find_if(members, is_local_replica);
+        replica != members.end()) {
+      overridden.push_back({shard.id, shard.epoch, {shard.slots.front()}, {primary, *replica}});
+    }
+  }
+  co_return co_await WriteSlotEntries(request, overridden, topology, /*may_yield=*/true);
 }
 
 void WriteShardNode(ServerRequest& request, const TopologyShard& shard, const Member& member) {
@@ -214,8 +252,16 @@ Task<Status> DescribeTopology(ServerRequest& request) {
 
 constexpr uint32_t kAdminFlags = kAnyRoleFlags | CommandFlag::kAdmin;
 
+Task<Status> HandleSlots(ServerRequest& request) {
+  if (!NeedsTwoStepDrain(request.session) || IsWithinExec(request)) {
+    co_return co_await DescribeTopology<CachedReply::kSlots, WriteSlots>(request);
+  }
+  CO_RETURN_IF_ERROR(co_await ConfirmTopology(request));
+  co_return co_await RunInDiscoveryGroup(request, WriteSlotsWhileDraining);
+}
+
 constexpr ServerCommand kCommands[] = {
-    {"cluster|slots", 2, kAnyRoleFlags, 0, DescribeTopology<CachedReply::kSlots, HandleSlots>},
+    {"cluster|slots", 2, kAnyRoleFlags, 0, HandleSlots},
     {"cluster|shards", 2, kAnyRoleFlags, 0, DescribeTopology<CachedReply::kShards, HandleShards>},
     {"cluster|nodes", 2, kAnyRoleFlags, 0, DescribeTopology<CachedReply::kNodes, HandleNodes>},
     {"cluster|replicas", 3, kAdminFlags, 0, HandleReplicas},

@@ -74,6 +74,15 @@ void ReplyQueue::BeginReceive() {
   if (refusals_.is_draining()) finished_.NotifyAll();
 }
 
+void ReplyQueue::HoldRunningReply(MonotonicTime deadline) {
+  held_reply_number_ = finished_reply_count_;
+  hold_deadline_ = deadline;
+}
+
+bool ReplyQueue::IsNextReplyHeld() const {
+  return held_reply_number_ == CountSentReplies() && context_.runtime.Now() < hold_deadline_;
+}
+
 void ReplyQueue::DiscardRunningReply() {
   bytes_.resize(finished_size_);
   has_writer_ = false;
@@ -123,6 +132,11 @@ Task<> ReplyQueue::SendUntilClosed() {
                                            : kNoDeadline);
       continue;
     }
+    if (IsNextReplyHeld()) {
+      co_await finished_.Wait(hold_deadline_);
+      router_.RecordRedirect();
+      continue;
+    }
     const HeldReply reply = replies_[sent_reply_count_];
     const BarrierState state =
         reply.condition.kind == ReplyCondition::kNone
@@ -153,7 +167,7 @@ void ReplyQueue::SendPassedReplies() {
   size_t sample_count = 0;
   for (; sent_reply_count_ < replies_.size(); ++sent_reply_count_) {
     const auto& [condition, reply_size, is_sampled] = replies_[sent_reply_count_];
-    if (reply_size > kMaxHeldBytes) break;
+    if (reply_size > kMaxHeldBytes || IsNextReplyHeld()) break;
     if (condition.kind != ReplyCondition::kNone &&
         context_.copy->replicator.GetBarrierState(condition.barrier) != BarrierState::kPassed) {
       break;

@@ -67,6 +67,9 @@ class ReplyQueue {
     return last_barrier_epoch_ < epoch && CountSentReplies() < barrier_end_number_;
   }
 
+  // Holds the redirect of the running request until `deadline`, or until the next call.
+  void HoldRunningReply(MonotonicTime deadline);
+
   // For a request whose task has been cancelled. Has no effect between requests.
   void DiscardRunningReply();
 
@@ -116,6 +119,7 @@ class ReplyQueue {
 
   // True if the connection holds replies while client memory is scarce.
   bool MustSendBeforeExecuting() const;
+  bool IsNextReplyHeld() const;
   // Stops at a reply of more than kMaxHeldBytes, which SendLargeReply sends in parts.
   void SendPassedReplies();
   Task<Status> SendLargeReply(size_t size);
@@ -150,6 +154,8 @@ class ReplyQueue {
   uint64_t barrier_end_number_ = 0;
   uint64_t write_end_number_ = 0;
   Epoch last_barrier_epoch_;
+  std::optional<uint64_t> held_reply_number_;
+  MonotonicTime hold_deadline_;
   // For the reply being written, and for the finished ones until the client has read them.
   MemoryReservation writer_reservation_{context_.counters.client_memory};
   MemoryReservation output_reservation_{context_.counters.client_memory};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/replica_drain.h"
 #include "client/script_commands.h"
 #include "commands/member_prefetch.h"
 
@@ -253,6 +254,9 @@ Task<Route> WaitForRoute(ClientSession& session, SlotId slot, bool is_write) {
 
 Task<Result<ServingRole>> RequireLocalRoute(ClientSession& session, SlotId slot, bool is_write) {
   const Route route = co_await WaitForRoute(session, slot, is_write);
+  if (route.kind == Route::kRedirect && NeedsTwoStepDrain(session)) {
+    session.replies.HoldRunningReply(session.port.context.copy->stop_time + kHeldRedirectDelay);
+  }
   if (!route.IsLocal()) co_return MakeRefusal(session, slot, FormatRouteError(route, slot));
   const ServingRole role =
       route.kind == Route::kReplica ? ServingRole::kReplica : ServingRole::kPrimary;

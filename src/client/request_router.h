@@ -46,6 +46,8 @@ class RequestRouter {
   // Invalidated when the topology may have changed.
   ReplyCache& reply_cache() { return reply_cache_; }
   MonotonicTime last_redirect_time() const { return last_redirect_time_; }
+  // For a redirect that is sent later than its route was found.
+  void RecordRedirect() { last_redirect_time_ = context_.runtime.Now(); }
 
  private:
   Route RouteToShard(std::optional<ShardId> shard) const;

@@ -23,11 +23,6 @@ Task<Status> HandleHelp(ServerRequest& request) {
   co_return {};
 }
 
-// EXEC holds locks, for which other requests would wait.
-bool IsWithinExec(const ServerRequest& request) {
-  return request.session.last_command != request.command;
-}
-
 // Cached replies are produced faster than thousands of clients read them. The delay grows with the
 // number of clients, which bounds their polls, and is short if a few have used the memory.
 Task<> WaitForClientMemory(ServerRequest& request) {
@@ -58,6 +53,10 @@ ReadyOrTask<Status> PaceLoop(ServerRequest& request, uint64_t iteration_count) {
   }
   if (!request.pacer.AddIterations(iteration_count)) return Status();
   return YieldToEventLoop(request.context.runtime);
+}
+
+bool IsWithinExec(const ServerRequest& request) {
+  return request.session.last_command != request.command;
 }
 
 Task<Status> RunInDiscoveryGroup(ServerRequest& request, ServerHandler handler) {

@@ -35,6 +35,9 @@ ReadyOrTask<Status> PaceLoop(ServerRequest& request, uint64_t iteration_count = 
 // A handler that waits has CommandFlag::kNoMulti, because EXEC runs handlers in a transaction.
 using ServerHandler = Task<Status> (*)(ServerRequest&);
 
+// EXEC holds locks, for which other requests would wait.
+bool IsWithinExec(const ServerRequest& request);
+
 // Runs `handler` in a scheduling group of its own. After a failover, thousands of clients ask for
 // the long replies that describe the cluster and its commands, and other requests must not queue
 // behind them.

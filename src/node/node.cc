@@ -41,7 +41,10 @@ Task<Status> ResignCopies(NodeLoop& loop) {
 }
 
 Task<Status> DrainReplicaReaders(NodeLoop& loop) {
-  for (const auto& [shard, copy] : loop.open_copies) copy->is_stopping = true;
+  for (const auto& [shard, copy] : loop.open_copies) {
+    copy->is_stopping = true;
+    copy->stop_time = loop.runtime.Now();
+  }
   return DrainClients(loop.runtime, loop.client_ports);
 }
 
