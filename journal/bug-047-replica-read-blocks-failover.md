@@ -8,6 +8,7 @@
 server commands too, and a script without keys checks the transaction of its MULTI block; either could have kept an aborted transaction running.
 
 **Rejected** (reasoned): aborting every reader that has blocked the applier for some time. A long read of a busy key could then never finish on a replica.
+Since bug 123 such a reader is redirected to the primary.
 
 **Wrong guess.** The first test used a planned failover, and failed with the fix too. That handover is postponed, for up to 20 s, until the successor has applied the log, and the old primary serves meanwhile.
 

@@ -1,9 +1,19 @@
-# Bug 122: expired keys visible
+# Bug 122: a replica showed a key after its deadline, and DBSIZE counted expired keys
 
-Found by an independent tester (model), stress. Open; no fix has been tried.
+**Found by** an independent tester (model), stress. A replica returned a key up to 10 ms after its deadline, and its PTTL was as much too large. DBSIZE counted a key that GET had just
+reported as expired. Valkey also counts expired keys until it deletes them, but there that GET deletes the key.
 
-**How it shows.** A replica shows a key up to 10 ms after its deadline, and DBSIZE counts expired keys.
+**Cause.** A replica judges keys by the logged time, which a read index refreshed only when it was 10 ms old. The counts were those of the index, and a read deletes nothing.
 
-**Cause, from the tester's report.** A replica judges by the logged time, and the count includes keys that are not deleted yet.
+**Fix.** A read index now waits until the primary's current time is committed. That is still the confirmed time, and no replica uses its own clock. The history checker has lost its 10 ms allowance.
 
-**Test.** `tests/known_bugs/cases/expired_keys_visible.py`, an expected failure.
+DBSIZE and CLUSTER COUNTKEYSINSLOT subtract the expired keys. The search skips each partition whose earliest deadline is later, and runs in steps. The index reports every change to the running
+counters, so the result is that of one applied address. A count that meets a held key waits for the write that may extend it, as a scan does. INFO and the metrics still count stored keys.
+
+**Rejected** (reasoned). Logging the time only when a deadline has passed leaves PTTL outdated. Waiting for the deletions has no bound on a full disk or in a held slot.
+
+**Tests.** The four of `ExpiredKeyTest`.
+
+**Cost.** While keys can expire and replicas are read, a shard commits up to one batch a millisecond instead of one in ten, each a 4 KiB block of log. In three alternating runs on an overloaded machine,
+one connection that read skewed keys from a replica got 1,635 to 2,498 replies a second instead of 5,355 to 5,909, with a p99 of 2.7 to 4.9 ms instead of 1.5 to 1.8 ms.
+A key count can wait for a slow write, and fails with `TRYAGAIN` after 8 s.

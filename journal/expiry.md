@@ -14,8 +14,8 @@ another, or find it again after a failover. That breaks P2.
 | Each batch carries a time, and a key is expired once a time at or past its deadline is committed | Chosen. One batch expires any number of keys on every copy |
 
 A reply that treats a key as expired waits for such a time. Under write load the next batch carries it; otherwise
-an empty batch is logged. Before it answers a read index, a primary with expiring keys logs its time if the last one is
-over 10 ms old. The time is the one that the shard's machines agree on, and it can go back: see [clock-jumps.md](clock-jumps.md).
+an empty batch is logged. Before it answers a read index, a primary with expiring keys logs its current time.
+It once did so only every 10 ms, which was [bug 122](bug-122-expired-keys-visible.md). The time is the one that the shard's machines agree on, and it can go back: see [clock-jumps.md](clock-jumps.md).
 
 ## A case that the first design missed
 
@@ -43,9 +43,9 @@ combines a key that has expired meanwhile with one that was written meanwhile, a
 
 ## Scans
 
-KEYS and SCAN judged keys by the logged time, which may lag by 10 ms, and listed a key 4 ms after its deadline in 16 of 20 tries. Using the
+KEYS and SCAN judged keys by the logged time, which then lagged by 10 ms, and listed a key 4 ms after its deadline in 16 of 20 tries. Using the
 clock instead would omit a key whose extension is still uncommitted. So a primary's scan that meets a due key logs the time, waits for that
-commit and looks again; it also waits for a hold. DBSIZE and CLUSTER COUNTKEYSINSLOT count expired keys until they are deleted, as in Valkey.
+commit and looks again; it also waits for a hold. DBSIZE and CLUSTER COUNTKEYSINSLOT subtract the expired keys, and wait for a hold too.
 
 ## Active expiry
 

@@ -32,6 +32,11 @@ struct ClientPort {
 
   // Null on the seed port.
   Store* FindStore() const { return context.copy != nullptr ? &context.copy->store : nullptr; }
+  // The seed port reports the machine's own clock, which other nodes compare theirs with.
+  UnixMillis ReadClock() const {
+    return context.copy != nullptr ? context.copy->store.clock().EstimateTime()
+                                   : context.runtime.GetUnixTime();
+  }
 
   ClientContext& context;
   const ServerCommandTable commands;
@@ -117,7 +122,8 @@ struct ClientSession {
   const Transaction* exec_transaction = nullptr;
   // Set while that EXEC has server commands and an outcome that is not final.
   ExecEffects* exec_effects = nullptr;
-  bool is_exec_restartable = false;  // The running EXEC has not committed its transaction yet.
+  bool is_exec_restartable = false;      // The running EXEC has not committed its transaction yet.
+  std::optional<UnixMillis> fixed_time;  // See FixedTimeScope.
   const Command* last_command = nullptr;
   bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
   MonotonicTime last_input_time = port.context.runtime.Now();
@@ -133,6 +139,23 @@ struct ClientSession {
   bool is_exempt_from_eviction = false;
   bool skips_touch = false;
   bool accepts_redirects = false;
+};
+
+// Within a script or an EXEC, TIME replies with the time of its start, by which its keys expire.
+class FixedTimeScope {
+ public:
+  FixedTimeScope(ClientSession& session, const Transaction* transaction)
+      : session_(session), outer_time_(session.fixed_time) {
+    if (transaction != nullptr && !outer_time_) session.fixed_time = transaction->FindStartTime();
+    if (!session.fixed_time) session.fixed_time = session.port.ReadClock();
+  }
+  FixedTimeScope(const FixedTimeScope&) = delete;
+  FixedTimeScope& operator=(const FixedTimeScope&) = delete;
+  ~FixedTimeScope() { session_.fixed_time = outer_time_; }
+
+ private:
+  ClientSession& session_;
+  std::optional<UnixMillis> outer_time_;
 };
 
 }  // namespace pinkv

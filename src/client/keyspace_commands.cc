@@ -150,19 +150,19 @@ Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOption
   co_return {};
 }
 
-// A large batch is applied in steps, between which the key counts include a part of a command. A
-// scan of no slots returns at a batch boundary, or fails if the store has stopped.
-Task<Status> WaitForCurrentKeyCounts(ServerRequest& request) {
+Task<Status> WriteKeyCount(ServerRequest& request, SlotSet slots) {
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
-  CO_RETURN_IF_ERROR(co_await ReadPage(request, SlotSet{}, /*cursor=*/0, /*count=*/1));
+  Result<uint64_t> key_count = 0;
+  if (Store* store = request.session.port.FindStore()) {
+    key_count = co_await CountLiveKeys(*store, std::move(slots));
+  }
+  if (!key_count) co_return MakeStoreError(key_count.error());
+  request.reply.WriteInteger(*key_count);
   co_return {};
 }
 
 Task<Status> HandleDatabaseSize(ServerRequest& request) {
-  CO_RETURN_IF_ERROR(co_await WaitForCurrentKeyCounts(request));
-  const Store* store = request.session.port.FindStore();
-  request.reply.WriteInteger(store != nullptr ? store->GetStatistics().key_count : 0);
-  co_return {};
+  return WriteKeyCount(request, SlotSet::All());
 }
 
 Task<Status> HandleScan(ServerRequest& request) {
@@ -265,10 +265,7 @@ Result<SlotId> ParseSlot(std::string_view argument, std::string_view range_error
 
 Task<Status> HandleCountKeysInSlot(ServerRequest& request) {
   CO_ASSIGN_OR_RETURN(const SlotId slot, ParseSlot(request.arguments[2], "ERR Invalid slot"));
-  CO_RETURN_IF_ERROR(co_await WaitForCurrentKeyCounts(request));
-  const Store* store = request.session.port.FindStore();
-  request.reply.WriteInteger(store != nullptr ? store->CountKeys(slot) : 0);
-  co_return {};
+  co_return co_await WriteKeyCount(request, SlotSet(slot));
 }
 
 Task<Status> HandleGetKeysInSlot(ServerRequest& request) {

@@ -79,10 +79,8 @@ Task<Status> HandleSlowLogReset(ServerRequest& request) {
 }
 
 Task<Status> HandleTime(ServerRequest& request) {
-  // The seed port reports the machine's own clock, which other nodes compare theirs with.
-  const ServedCopy* copy = request.context.copy;
-  const UnixMillis now =
-      copy != nullptr ? copy->store.clock().EstimateTime() : request.context.runtime.GetUnixTime();
+  const ClientSession& session = request.session;
+  const UnixMillis now = session.fixed_time ? *session.fixed_time : session.port.ReadClock();
   request.reply.WriteArrayHeader(2);
   request.reply.WriteBulkString(fmt::to_string(now / 1000));
   request.reply.WriteBulkString(fmt::to_string(now % 1000 * 1000));

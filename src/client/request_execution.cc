@@ -201,6 +201,7 @@ Task<ReplyCondition> RunScriptTransaction(ClientSession& session, const Request&
 Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& block,
                                    Transaction* transaction, ReplyWriter& reply) {
   if (transaction != nullptr && block.has_script) transaction->ExpectUndeclaredKeys();
+  const FixedTimeScope fixed_time(session, transaction);
   session.exec_transaction = transaction;
   const absl::Cleanup reset_transaction = [&] { session.exec_transaction = nullptr; };
   reply.WriteArrayHeader(block.requests.size());

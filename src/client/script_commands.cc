@@ -39,6 +39,7 @@ Task<> ExecuteServerCommandForScript(ClientSession& session, const Command& comm
 Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request,
                                   Transaction* transaction, ReplyWriter& reply) {
   if (transaction != nullptr) transaction->ExpectUndeclaredKeys();
+  const FixedTimeScope fixed_time(session, transaction);
   ScriptEngine& engine = session.port.scripts;
   std::shared_ptr<const Script> script;
   if (request.command->name.starts_with("evalsha")) {

@@ -9,6 +9,7 @@
 #include "keys/compaction_planner.h"
 #include "keys/index_verification.h"
 #include "keys/key_loader.h"
+#include "keys/live_key_counter.h"
 #include "keys/segment_repair.h"
 #include "keys/value_reader.h"
 #include "log/repair_source.h"
@@ -217,10 +218,11 @@ void KeyIndex::Apply(const PutRecord& record, const KeyDigest& digest, LogAddres
   entry.location_bits = ValueLocation(address).bits();
   entry.size_class = EncodeSizeClass(size);
   values_->HandlePut(entry, record);
-  TrackExpiry(table, entry, record.expiry);
+  const KeyInfo info{record.type, record.expiry, record.collection};
+  TrackExpiry(record.slot, digest, table.GetInfo(entry), info);
   // Only an extended entry can be an anchor, so most overwrites leave the count's cache line alone.
   const bool was_extended = entry.is_extended();
-  table.SetInfo(entry, {record.type, record.expiry, record.collection});
+  table.SetInfo(entry, info);
   if (is_new || was_extended || entry.is_extended()) RecountKeys(record.slot);
 }
 
@@ -230,7 +232,7 @@ void KeyIndex::Apply(const DeleteRecord& record, LogAddress address) {
   if (!entry) return;
   space_.segments().RemoveReference(*entry);
   if (flusher_.MarkSuperseded(*entry)) flusher_.MarkNeeded(address);
-  TrackExpiry(table, *entry, kNoExpiry);
+  TrackExpiry(record.slot, record.digest, table.GetInfo(*entry), {});
   values_->HandleDelete(*entry);
   table.Erase(*entry);
   RecountKeys(record.slot);
@@ -241,22 +243,28 @@ void KeyIndex::Apply(const ExpiryRecord& record, LogAddress address) {
   KeyEntry* entry = table.Find(record.digest);
   if (!entry) return;
   flusher_.MarkNeeded(address);
-  TrackExpiry(table, *entry, record.expiry);
+  const KeyInfo info = table.GetInfo(*entry);
+  TrackExpiry(record.slot, record.digest, info, {info.type, record.expiry, info.collection});
   table.SetExpiry(*entry, record.expiry);
   if (entry->is_extended()) RecountKeys(record.slot);
 }
 
-void KeyIndex::TrackExpiry(const KeyTable& table, const KeyEntry& entry, UnixMillis new_expiry) {
-  if (table.GetInfo(entry).expiry != kNoExpiry) --expiring_key_count_;
-  if (new_expiry == kNoExpiry) return;
+void KeyIndex::TrackExpiry(SlotId slot, const KeyDigest& digest, const KeyInfo& old_info,
+                           const KeyInfo& new_info) {
+  for (LiveKeyCounter* counter : live_key_counters_) {
+    counter->HandleKeyChange(slot, digest, old_info, new_info);
+  }
+  if (old_info.expiry != kNoExpiry) --expiring_key_count_;
+  if (new_info.expiry == kNoExpiry) return;
   ++expiring_key_count_;
-  expiry_cycle_.LowerBounds(GetDeadline(new_expiry));
+  expiry_cycle_.LowerBounds(GetDeadline(new_info.expiry));
 }
 
 // ---- Whole slots
 
 void KeyIndex::DropSlots(const SlotSet& slots, LogAddress address) {
   if (slots.empty()) return;
+  for (LiveKeyCounter* counter : live_key_counters_) counter->HandleDroppedSlots(slots);
   expiring_key_count_ -= CountExpiringKeysIn(slots);
   for (const SlotId slot : slots.ToVector()) {
     space_.RetireTable(space_.tables().ExchangeTable(slot, nullptr));

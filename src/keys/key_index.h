@@ -42,6 +42,7 @@ class ValueReader;
 
 class Compaction;
 class KeyLoader;
+class LiveKeyCounter;
 struct LossAudit;
 
 class KeyIndex {
@@ -139,6 +140,8 @@ class KeyIndex {
   void PlanCompactions() { segments_changed_.NotifyAll(); }
 
  private:
+  friend class LiveKeyCounter;
+
   // The progress of ScanExpired. Both times are lower bounds of expiries.
   struct ExpiryCycle {
     SlotId slot;
@@ -154,8 +157,9 @@ class KeyIndex {
 
   void RecountKeys(SlotId slot);
   uint64_t CountExpiringKeysIn(const SlotSet& slots) const;
-  // Called before the expiry of `entry` changes. A deletion counts as a change to kNoExpiry.
-  void TrackExpiry(const KeyTable& table, const KeyEntry& entry, UnixMillis new_expiry);
+  // Called for each change of a key. An absent key has the default KeyInfo.
+  void TrackExpiry(SlotId slot, const KeyDigest& digest, const KeyInfo& old_info,
+                   const KeyInfo& new_info);
   Task<> RunCompactions();
 
   StorageContext& context_;
@@ -165,6 +169,7 @@ class KeyIndex {
   const std::unique_ptr<ValueReader> values_;
   ExpiryCycle expiry_cycle_;
   uint64_t expiring_key_count_ = 0;
+  std::vector<LiveKeyCounter*> live_key_counters_;
   // By slot. Summing over the tables instead would take a cache miss for each.
   std::vector<uint64_t> key_counts_ = std::vector<uint64_t>(kSlotCount);
 

@@ -52,6 +52,8 @@ Task<Status> ChangeCommitter::AppendChange(const PreparedChange& change,
                                            const std::function<Status()>& check_precondition) {
   CO_RETURN_IF_ERROR(CheckReplaceable(change.slots));
   const SlotHold hold(log_, change.slots);
+  // A long command would keep every slot held.
+  log_.context().store.AbortTransactions(change.slots);
   co_await log_.context().store.WaitForTransactions(change.slots);
   CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
   // Nothing suspends between these checks and the append.

@@ -1,6 +1,7 @@
 #include "store/applier.h"
 
 #include <algorithm>
+#include <bitset>
 
 namespace pinkv {
 namespace {
@@ -13,6 +14,8 @@ constexpr uint64_t kMaxReadBytes = kMiB;
 constexpr size_t kMaxSmallBatchBytes = 96 * kKiB;
 // RangeIndex::IsOverloaded has no notification.
 constexpr Duration kOverloadPollInterval = 1ms;
+// How long running reads may keep a replica from applying its log.
+constexpr Duration kBlockingReadTimeout = 100ms;
 
 std::string_view GetMember(const Record& record) {
   const auto* field_record = std::get_if<FieldRecord>(&record);
@@ -43,6 +46,7 @@ void Applier::Start() { scope_.Spawn(Run()); }
 void Applier::Stop() {
   scope_.CancelAll();
   wait_reason_ = WaitReason::kCommit;
+  read_abort_time_ = kNoDeadline;
   current_.reset();
   later_batches_ = {};
   buffer_ = {};
@@ -61,6 +65,7 @@ void Applier::HandleCommit() {
 Task<> Applier::Run() {
   while (core_.IsReadable()) {
     wait_reason_ = RunStep();
+    if (wait_reason_ != WaitReason::kTransactions) read_abort_time_ = kNoDeadline;
     const Status status = co_await Wait(wait_reason_);
     if (!status) core_.context.report_failure(status.error());
   }
@@ -81,7 +86,9 @@ Task<Status> Applier::Wait(WaitReason reason) {
       co_return co_await ReadBatches();
     case WaitReason::kTransactions:
       core_.runtime.ReachProbe("store.apply_waits_for_transaction");
-      co_await transactions_.changed().Wait();
+      co_await transactions_.changed().Wait(read_abort_time_ > core_.runtime.Now()
+                                                ? read_abort_time_
+                                                : core_.runtime.Now() + kBlockingReadTimeout);
       break;
     case WaitReason::kRangeIndex:
       co_await core_.runtime.Sleep(kOverloadPollInterval);
@@ -186,10 +193,17 @@ std::optional<Applier::WaitReason> Applier::CheckPreconditions() {
     // disk space may need a later deletion.
     return WaitReason::kRangeIndex;
   }
-  if (transactions_.running().empty() || !ConflictsWithTransactions()) return std::nullopt;
+  if (transactions_.running().empty()) return std::nullopt;
+  const std::vector<TransactionEntry*> conflicts = FindConflictingTransactions();
+  if (conflicts.empty()) return std::nullopt;
   // New transactions would delay the batch indefinitely.
   transactions_.SetAdmissionPaused(true);
   AbortReadsBeforeNewEpoch();
+  if (core_.is_writing) return WaitReason::kTransactions;
+  read_abort_time_ = std::min(read_abort_time_, core_.runtime.Now() + kBlockingReadTimeout);
+  if (core_.runtime.Now() >= read_abort_time_) {
+    for (TransactionEntry* entry : conflicts) entry->is_aborted = entry->needs_primary = true;
+  }
   return WaitReason::kTransactions;
 }
 
@@ -198,35 +212,44 @@ void Applier::AbortReadsBeforeNewEpoch() {
   if (core_.applied.epoch < core_.log->end().epoch) transactions_.AbortTransactions(SlotSet::All());
 }
 
-bool Applier::ConflictsWithTransactions() {
+std::vector<TransactionEntry*> Applier::FindConflictingTransactions() {
+  const auto select_transactions = [this](const auto& is_conflicting) {
+    std::vector<TransactionEntry*> entries;
+    for (TransactionEntry& entry : transactions_.running()) {
+      if (is_conflicting(entry)) entries.push_back(&entry);
+    }
+    return entries;
+  };
   if (current_->change) {
-    return transactions_.HasTransactions(current_->change->GetInvalidatedSlots());
+    const SlotSet slots = current_->change->GetInvalidatedSlots();
+    return select_transactions(
+        [&](const TransactionEntry& entry) { return slots.Contains(entry.slot); });
   }
-  if (core_.is_writing) return false;
-  if (current_->unapplied_records.size() > kMaxSmallBatchBytes) return true;
-  ObjectSet used_objects;
-  SlotSet used_slots;
-  for (const TransactionEntry& entry : transactions_.running()) {
-    if (CoversSlot(entry.keys)) {
-      used_slots = used_slots | SlotSet(entry.slot);
-      continue;
-    }
-    for (const Key& key : entry.keys) {
-      used_objects.insert(ObjectId::ForKey(entry.slot, key.digest));
-      const std::optional<KeyInfo> info = core_.keys->Find(entry.slot, key.digest);
-      if (info && info->collection != CollectionId{}) {
-        used_objects.insert(ObjectId::ForCollection(entry.slot, info->collection));
-      }
-    }
+  if (core_.is_writing) return {};
+  if (current_->unapplied_records.size() > kMaxSmallBatchBytes) {
+    return select_transactions([](const TransactionEntry&) { return true; });
   }
+  ObjectSet changed_objects;
+  std::bitset<kSlotCount> used_slots;
+  std::bitset<kSlotCount> changed_slots;
+  for (const TransactionEntry& entry : transactions_.running()) used_slots.set(entry.slot.value);
   DecodedRecord decoded;
   std::string_view records = current_->unapplied_records;
   while (!records.empty() && DecodeRecord(records, nullptr, decoded)) {
-    if (used_objects.contains(decoded.GetObjectId()) || used_slots.Contains(decoded.key.slot)) {
-      return true;
-    }
+    if (!used_slots.test(decoded.key.slot.value)) continue;
+    changed_slots.set(decoded.key.slot.value);
+    changed_objects.insert(decoded.GetObjectId());
   }
-  return false;
+  return select_transactions([&](const TransactionEntry& entry) {
+    const auto is_changed = [&](const Key& key) {
+      if (changed_objects.contains(ObjectId::ForKey(entry.slot, key.digest))) return true;
+      const std::optional<KeyInfo> info = core_.keys->Find(entry.slot, key.digest);
+      return info && info->collection != CollectionId{} &&
+             changed_objects.contains(ObjectId::ForCollection(entry.slot, info->collection));
+    };
+    return changed_slots.test(entry.slot.value) &&
+           (CoversSlot(entry.keys) || std::ranges::any_of(entry.keys, is_changed));
+  });
 }
 
 size_t Applier::ApplyRecords() {

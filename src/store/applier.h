@@ -2,7 +2,8 @@
 //
 // No transaction sees a part of a batch. A batch that is too large for one step is applied in
 // several; meanwhile a replica admits no transaction, and the primary's overlay hides the progress.
-// On a replica a batch also waits for the suspended transactions whose keys it changes.
+// On a replica a batch also waits for the suspended transactions whose keys it changes. Every new
+// read waits meanwhile, so after a timeout those transactions are sent to the primary.
 #pragma once
 
 #include <optional>
@@ -66,7 +67,7 @@ class Applier {
   // Each returns nullopt if the step can go on.
   std::optional<WaitReason> LoadNextBatch();
   std::optional<WaitReason> CheckPreconditions();
-  bool ConflictsWithTransactions();
+  std::vector<TransactionEntry*> FindConflictingTransactions();
   void AbortReadsBeforeNewEpoch();
   // Applies a whole small batch or one step of a large one, and returns the cost in records.
   size_t ApplyRecords();
@@ -90,6 +91,7 @@ class Applier {
   LogWriter& writer_;
 
   WaitReason wait_reason_ = WaitReason::kCommit;
+  MonotonicTime read_abort_time_ = kNoDeadline;  // Set while a replica waits for transactions.
   Buffer buffer_;  // Holds committed batches only, so a tail truncation cannot invalidate it.
   std::string_view later_batches_;
   std::optional<CurrentBatch> current_;

@@ -1,7 +1,10 @@
-// ScanKeys. A cursor holds a slot in its high 32 bits and the key index's cursor in the low ones.
+// ScanKeys and CountLiveKeys.
+//
+// A cursor holds a slot in its high 32 bits and the key index's cursor in the low ones.
 #include <algorithm>
 
 #include "io/combinators.h"
+#include "keys/live_key_counter.h"
 #include "store/key_name_cache.h"
 #include "store/transaction.h"
 
@@ -134,7 +137,45 @@ Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, const KeyNameCach
   co_return Status{};
 }
 
+// Starts at a batch boundary. Nullopt if slots were replaced meanwhile, or if a running write may
+// extend a key whose deadline is not after `time`.
+Task<std::optional<uint64_t>> TryCountLiveKeys(StoreCore& core, SlotSet slots, UnixMillis time) {
+  const ExpiryState state = core.expiry_state;
+  UnixMillis max_deadline = time;
+  for (const ExpiryFloor& floor : state.floors) max_deadline = std::max(max_deadline, floor.time);
+  bool has_held_key = false;
+  const auto is_expired = [&](SlotId slot, UnixMillis stored_expiry) {
+    if (!state.IsExpired(slot, stored_expiry, time)) return false;
+    has_held_key |= state.IsHeld(slot, stored_expiry);
+    return true;
+  };
+  LiveKeyCounter counter(*core.keys, slots & core.slots.owned_slots(), max_deadline, is_expired);
+  while (counter.RunStep() && !has_held_key) {
+    co_await core.runtime.Yield();
+    if (!core.IsReadable()) co_return std::nullopt;
+  }
+  co_return has_held_key ? std::nullopt : counter.key_count();
+}
+
 }  // namespace
+
+Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots) {
+  StoreCore& core = store.core_;
+  const MonotonicTime deadline = core.runtime.Now() + kDecisionTimeout;
+  // A later attempt keeps the time, so that it waits for no write that has started since.
+  for (UnixMillis time = kMaxUnixMillis; core.runtime.Now() < deadline;) {
+    while (core.applied.address < store.writer_.activation_end()) co_await core.progress.Wait();
+    while (core.IsReadable() && core.has_partial_batch) co_await core.progress.Wait();
+    CO_RETURN_IF_ERROR(core.CheckReadable());
+    const ActivityCount::Guard guard = store.readers_.AddOperation();
+    time = std::min(time, core.logged_time);
+    if (const auto key_count = co_await TryCountLiveKeys(core, slots, time)) co_return *key_count;
+    co_await core.runtime.Sleep(kHoldPollInterval);
+  }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "a running write kept the expiry of a key undecided for {} s",
+                      kDecisionTimeout / 1s);
+}
 
 Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count,
                                 KeyNameCache* names) {

@@ -176,6 +176,7 @@ Task<Result<LogAddress>> LogWriter::DeleteAllKeys() {
       const absl::Cleanup release_hold = [&, stop_count = stop_count_] {
         if (stop_count == stop_count_) core_.slots.RemoveHold(slots);
       };
+      transactions_.AbortTransactions(slots);
       co_await transactions_.WaitForTransactions(slots);
     } else {
       co_return AppendShardChange({.dropped_slots = slots});

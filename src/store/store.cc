@@ -10,8 +10,6 @@
 namespace pinkv {
 namespace {
 
-// How far a replica's view of expiry may lag the primary's clock. Each refresh costs one commit.
-constexpr UnixMillis kMaxLoggedTimeLagMillis = 10;
 // A log stream sends no heartbeat while it waits for a peer's batches.
 constexpr Duration kBatchFetchTimeout = 1s;
 
@@ -177,7 +175,7 @@ std::optional<LogAddress> Store::RefreshLoggedTime() {
   // A suspended write may yet add the first expiring key, and its batch must have a current time.
   if (!writer_.UpdateTime()) return std::nullopt;
   if (!writer_.MayHaveExpiringKeys()) return applied().address;
-  return writer_.RequireLoggedTime(writer_.time() - kMaxLoggedTimeLagMillis);
+  return writer_.RequireLoggedTime(writer_.time());
 }
 
 LogAddress Store::AppendShardChange(const ShardChange& change) {

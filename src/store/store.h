@@ -168,7 +168,7 @@ class Store : private RetainedLog {
   Status AppendSourceTime(const SlotSet& slots, const SourceTime& source) {
     return writer_.AppendSourceTime(slots, source);
   }
-  // Drops the data of all owned slots, after their holds and running transactions have ended.
+  // Drops the data of all owned slots, after their holds have ended. Aborts their transactions.
   Task<Result<LogAddress>> DeleteAllKeys() { return writer_.DeleteAllKeys(); }
   // Makes every copy compute a digest at the returned address. It first waits for the primary's
   // running checkpoint. A copy that reaches the record during a checkpoint skips the digest, which
@@ -192,6 +192,8 @@ class Store : private RetainedLog {
   // Holds nest. Neither call has an effect unless is_writing().
   void HoldSlots(const SlotSet& slots);
   void ReleaseSlots(const SlotSet& slots);
+  // The running transactions on `slots` fail with kUnavailable, so their requests start again.
+  void AbortTransactions(const SlotSet& slots) { transactions_.AbortTransactions(slots); }
   // Waits for the transactions on `slots` that started before the hold.
   Task<> WaitForTransactions(SlotSet slots);
   TransactionSummary SummarizeTransactions(const SlotSet& slots) const {
@@ -235,6 +237,7 @@ class Store : private RetainedLog {
   friend class StoreRepair;
   friend class Transaction;
   friend Key PrepareKey(Store& store, SlotId slot, std::string_view name);
+  friend Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots);
   friend Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count,
                                          KeyNameCache* names);
 

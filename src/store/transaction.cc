@@ -172,7 +172,7 @@ Result<Key> Transaction::AddKey(std::string_view name) {
   RETURN_IF_ERROR(CheckSize());
   const KeyInfo info = FindState(key.digest).value_or(KeyInfo{});
   if (ConflictsByExpiry(key, info)) {
-    needs_primary_ = !store_.is_writing();
+    entry_.needs_primary = !store_.is_writing();
     return MakeError(ErrorCode::kUnavailable, "a key expired while the request was running");
   }
   // A replica may have applied a part of a batch.
@@ -190,6 +190,7 @@ std::vector<Key> Transaction::ListRequiredKeys() const {
 }
 
 bool Transaction::ConflictsByExpiry(const Key& key, const KeyInfo& info) {
+  if (is_time_outdated_ && info.expiry != kNoExpiry) return true;
   const UnixMillis time = store_.writer_.time();
   const UnixMillis deadline = GetDeadline(info.expiry);
   const bool has_expired_meanwhile = deadline > entry_.now && deadline <= time;
@@ -249,7 +250,7 @@ void Transaction::RecordExpiredKey(const Key& key, UnixMillis stored_expiry) {
     if (state.IsHeld(entry_.slot, stored_expiry)) required_address_ = store_.GetPendingEnd();
   } else if (state.IsHeld(entry_.slot, stored_expiry)) {
     runtime().ReachProbe("store.held_key_read_on_replica");
-    needs_primary_ = entry_.is_aborted = true;
+    entry_.needs_primary = entry_.is_aborted = true;
   }
 }
 
@@ -393,6 +394,7 @@ Status Transaction::CheckSize() const {
 void Transaction::Start() {
   entry_.now = store_.writer_.time();
   store_.transactions_.Start(entry_);
+  is_time_outdated_ = !store_.is_writing() && store_.core_.keys->CountExpiringKeys() == 0;
   if (!store_.is_writing()) return;
   const ShardClock& clock = store_.clock();
   if (!clock.is_confirmed()) [[unlikely]] {

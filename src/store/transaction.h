@@ -94,13 +94,19 @@ class Transaction {
   // of `keys`.
   Task<Status> VerifyKeyNames(std::span<const Key> keys);
 
-  // True if it failed on a replica, and only the primary can tell whether its keys have expired.
-  bool needs_primary() const { return needs_primary_; }
+  // True if it failed on a replica, because only the primary can tell whether its keys have
+  // expired, or because it blocked the replica's log for too long.
+  bool needs_primary() const { return entry_.needs_primary; }
 
   // Fixed at the start: the time that the primary would log, or a replica's logged time. A call
   // makes the result depend on the time.
   UnixMillis now() {
     depends_on_time_ = true;
+    return entry_.now;
+  }
+  // now(), unless that is unconfirmed or outdated. Unlike now(), it cannot make Commit fail.
+  std::optional<UnixMillis> FindStartTime() const {
+    if (is_time_outdated_ || time_state_ == TimeState::kUnconfirmed) return std::nullopt;
     return entry_.now;
   }
   Runtime& runtime() const { return store_.core_.runtime; }
@@ -198,7 +204,8 @@ class Transaction {
   bool lacks_write_memory_ = false;
   bool adds_data_ = false;
   bool is_removing_by_copy_ = false;
-  bool needs_primary_ = false;
+  // On a replica without expiring keys, whose primary does not refresh the logged time.
+  bool is_time_outdated_ = false;
   bool depends_on_time_ = false;
   TimeState time_state_ = TimeState::kConfirmed;
   UnixMillis max_time_ = 0;           // If unconfirmed: no later deadline had passed at the start.
@@ -230,5 +237,10 @@ struct ScanPage {
 // of all slots.
 Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count,
                                 KeyNameCache* names = nullptr);
+
+// The number of keys in the owned slots among `slots` at one applied address, without those that
+// have expired by the logged time of the call. Fails with kUnavailable if a running write keeps the
+// expiry of a key undecided.
+Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots);
 
 }  // namespace pinkv

@@ -54,7 +54,8 @@ struct TransactionEntry : IntrusiveListHook {
 
   SlotId slot;
   TransactionMode mode;
-  bool is_aborted = false;  // It keeps its locks until it ends, but cannot commit.
+  bool is_aborted = false;     // It keeps its locks until it ends, but cannot commit.
+  bool needs_primary = false;  // See Transaction::needs_primary.
   std::span<const Key> keys;
   UnixMillis now = 0;
   // Cache of the last time at which none of its unexpired keys has expired.

@@ -14,13 +14,14 @@ DAY_SECONDS = 86400
 JUMP_SECONDS = 90 * DAY_SECONDS
 # How long a step of most clocks must last before a shard follows it.
 STEP_DELAY_SECONDS = 60
+SIGNAL_KEY_COUNT = 120
+# Computes until it finds a signal key. Each poll locks its key, so the next one uses another.
 RENEWAL_SCRIPT = """
-local function get_millis()
-    local time = redis.call('TIME')
-    return time[1] * 1000 + time[2] / 1000
+for index = 1, tonumber(ARGV[1]) do
+    for iteration = 1, 1e5 * 1.1 ^ index do end
+    if redis.call('EXISTS', '{s}signal' .. index) == 1 then break end
 end
-local start, count = get_millis(), 0
-while get_millis() - start < tonumber(ARGV[1]) do end
+local count = 0
 for index = 1, tonumber(ARGV[2]) do count = count + redis.call('PERSIST', '{s}' .. index) end
 return count
 """
@@ -179,14 +180,22 @@ def test_slow_script_renews_the_keys_that_were_alive_at_its_start(start_cluster,
     setup = "for i = 1, 200 do redis.call('SET', '{s}' .. i, 1, 'PX', 1000 + 5 * i) end"
     with Connection(cluster.get_copies(0, "replica")[0]["address"]) as replica:
         replica.execute_command("READONLY")
-        connection.execute_command("SET", "other", "1", "PX", 1200)
-        connection.execute_command("EVAL", setup, 1, "{s}")
+        signal_writers = [cluster.connect_to_primary("{s}") for _ in range(SIGNAL_KEY_COUNT)]
+        # In one pipeline, the script starts right after the setup.
+        commands = [
+            ("EVAL", setup, 1, "{s}"),
+            ("SET", "other", "1", "PX", 2000),
+            ("SET", "started", "1"),
+            ("EVAL", RENEWAL_SCRIPT, len(keys), *keys, SIGNAL_KEY_COUNT, len(names)),
+        ]
         with ThreadPoolExecutor() as executor:
-            arguments = ("EVAL", RENEWAL_SCRIPT, len(keys), *keys, 3000, len(names))
-            renewal = executor.submit(connection.execute_command, *arguments)
+            renewal = executor.submit(connection.execute_pipeline, commands)
+            wait_until(lambda: replica.execute_command("GET", "started"), "the setup commits")
             wait_until(lambda: replica.execute_command("GET", "other") is None, "a key expires")
             with pytest.raises(ReplyError, match="MOVED"):
                 replica.execute_command("GET", names[0])
             assert not renewal.done()
-            assert renewal.result() == len(names)
+            for index, writer in enumerate(signal_writers, 1):
+                writer.send_command("SET", f"{{s}}signal{index}", "1")
+            assert renewal.result()[-1] == len(names)
         assert replica.execute_command("EXISTS", *names) == len(names)

@@ -16,7 +16,6 @@ from history.operation import ACKNOWLEDGED, REFUSED, Operation, Violation
 from history.workloads import Workload, retry_until_acknowledged
 
 DEFAULT_CLOCK_TOLERANCE_MS = 2  # On one machine, only rounding to milliseconds.
-MAX_REPLICA_TIME_LAG_MS = 10
 EXTENSION_MS = 1500
 MEMBER_COUNT = 200  # Above the size at which a set moves to the range index.
 STRING_VALUE = "value"
@@ -112,7 +111,7 @@ def _check_key(
         delay_ms = hit.argument[1] - (second_deadline if is_extended else first_deadline)
         if hit.result not in valid_results:
             yield Violation("unwritten-value", f"no executed write explains {hit}")
-        elif delay_ms > tolerance_ms + (MAX_REPLICA_TIME_LAG_MS if hit.kind == "read" else 0):
+        elif delay_ms > tolerance_ms:
             yield Violation("late-expiry", f"{hit} started {delay_ms} ms after the deadline")
     extended_hits = [hit for hit in hits if hit.result == second_deadline]
     created_ns = min((hit.end_ns for hit in hits), default=math.inf)

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 
 from history.client import Command
 from history.clock_faults import ClockFault, get_tolerance_ms
-from history.expiry import MAX_REPLICA_TIME_LAG_MS, STRING_VALUE
+from history.expiry import STRING_VALUE
 from history.operation import ACKNOWLEDGED, REFUSED, Operation, Violation
 from history.workloads import Session, Workload, retry_until_acknowledged
 
@@ -105,6 +105,6 @@ def _check_key(
             2 * clock_tolerance_ms,
             *(get_tolerance_ms(faults, *item.argument[1:]) for item in (write, hit)),
         )
-        if write.outcome == ACKNOWLEDGED and delay_ms > tolerance_ms + MAX_REPLICA_TIME_LAG_MS:
+        if write.outcome == ACKNOWLEDGED and delay_ms > tolerance_ms:
             description = f"{hit} started {delay_ms} ms after the deadline of {write}"
             yield Violation("late-expiry", description)

@@ -213,15 +213,18 @@ def make_expiry_operation(unix_ms, action, result, outcome=ACKNOWLEDGED):
 @pytest.mark.parametrize(
     ("expected_rules", "events"),
     [
-        ("", [(1010, "GET", "value"), (1020, "GET", None)]),
+        ("", [(1000, "GET", "value"), (1020, "GET", None)]),
         ("", [(9, "extend", None, UNKNOWN), (2000, "GET", "value")]),
         ("", [(9, "extend", None, UNKNOWN), (2000, "GET", None)]),
-        ("late-expiry", [(1011, "GET", "value")]),
+        ("late-expiry", [(1001, "GET", "value")]),
         ("late-expiry", [(1001, "create", DEADLINE)]),
         ("late-expiry", [(9, "extend", None, REFUSED), (2000, "GET", "value")]),
         ("early-expiry", [(998, "GET", None)]),
         ("early-expiry", [(9, "extend", EXTENDED_DEADLINE), (2000, "SCARD", 0)]),
-        ("reverted-expiry", [(1000, "PEXPIRETIME", -2), (1002, "GET", "value")]),
+        (
+            "reverted-expiry",
+            [(9, "extend", None, UNKNOWN), (1000, "PEXPIRETIME", -2), (1002, "GET", "value")],
+        ),
         ("stale-read", [(9, "extend", EXTENDED_DEADLINE), (20, "PEXPIRETIME", DEADLINE)]),
         ("unwritten-value", [(9, "PEXPIRETIME", -1)]),
         ("unwritten-value", [(9, "SCARD", expiry.MEMBER_COUNT - 1)]),
@@ -251,7 +254,7 @@ def test_expiry_tolerates_only_overlapping_clock_faults(expected_rules, fault):
 @pytest.mark.parametrize(
     ("expected_rules", "write_outcome", "reads", "faults"),
     [
-        ("", ACKNOWLEDGED, [(5011, "value"), (5020, None)], []),
+        ("", ACKNOWLEDGED, [(5001, "value"), (5020, None)], []),
         ("", UNKNOWN, [(10, None), (9000, "value")], []),
         ("", ACKNOWLEDGED, [(4100, None)], [(2000, 2100, 1000)]),
         ("", ACKNOWLEDGED, [(9000, "value")], [(0, 100, 10_000)]),
@@ -259,7 +262,7 @@ def test_expiry_tolerates_only_overlapping_clock_faults(expected_rules, fault):
         ("early-expiry", UNKNOWN, [(10, "value"), (20, None)], []),
         ("early-expiry", ACKNOWLEDGED, [(3000, None)], [(2000, 2100, 1000)]),
         ("early-expiry", ACKNOWLEDGED, [(10, None)], [(-200, -100, 10_000)]),
-        ("late-expiry", ACKNOWLEDGED, [(5012, "value")], []),
+        ("late-expiry", ACKNOWLEDGED, [(5002, "value")], []),
         ("late-expiry", ACKNOWLEDGED, [(9000, "value")], [(2000, 2100, 10_000)]),
         ("reverted-expiry", ACKNOWLEDGED, [(10, None), (200, "value")], [(0, 100, 10_000)]),
         ("refused-write", REFUSED, [(10, "value")], []),

@@ -9,12 +9,10 @@ namespace {
 
 using testing::HasSubstr;
 
-// Computes until the time ARGV[1], and then renews the key ARGV[2].
+// Computes for longer than the keys live, and then renews the key ARGV[1].
 constexpr std::string_view kRenewalScript = R"(
-  repeat
-    local time = redis.call('TIME')
-  until time[1] * 1000 + time[2] / 1000 >= tonumber(ARGV[1])
-  return redis.call('PERSIST', ARGV[2]))";
+  for index = 1, 8e6 do end
+  return redis.call('PERSIST', ARGV[1]))";
 
 TEST(ExpiryScenario, ReplicaDoesNotReportAKeyAsExpiredThatAScriptThenRenews) {
   for (const bool is_declared : {true, false}) {
@@ -28,12 +26,11 @@ TEST(ExpiryScenario, ReplicaDoesNotReportAKeyAsExpiredThatAScriptThenRenews) {
     for (const std::string& key : {renewed, neighbor, other}) {
       scenario.CallPrimary({"SET", key, "1", "PXAT", std::to_string(deadline)});
     }
-    const std::string end_time = std::to_string(deadline + 30);
     const std::string declared = is_declared ? renewed : scenario.MakeKey("declared");
     const ShardRecord& record = scenario.GetShard(shard);
     SpawnedTask renewal(client,
                         SendCommand(client, record.FindMember(record.primary)->GetClientEndpoint(),
-                                    {"EVAL", kRenewalScript, "1", declared, end_time, renewed}));
+                                    {"EVAL", kRenewalScript, "1", declared, renewed}));
     scenario.RunFor(1ms * (deadline + 12 - client.GetUnixTime()));
 
     SimulatedNode& replica = scenario.FindReplicaNode();

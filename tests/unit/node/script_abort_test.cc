@@ -56,9 +56,7 @@ TEST_F(ScriptAbortTest, FailoverAbortsTheReadsThatBlockTheReplicasLog) {
   const ShardRecord shard = GetShard(0);
   const Endpoint primary = GetPrimary();
   std::string request = "READONLY\r\nMULTI\r\nGET b\r\n";
-  constexpr std::string_view kLoop =
-      "local deadline = redis.call('TIME')[1] + 4 "
-      "while redis.call('TIME')[1] + 0 < deadline do end";
+  constexpr std::string_view kLoop = "repeat until false";
   // The first script has no keys, but runs within the block's transaction.
   AppendRequest(request, std::vector<std::string_view>{"EVAL_RO", kLoop, "0"});
   AppendRequest(request, std::vector<std::string_view>{"EVAL_RO", kLoop, "1", "b"});

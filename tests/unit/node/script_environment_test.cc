@@ -15,5 +15,59 @@ TEST_F(ScriptEnvironmentTest, SeededRandomNumbersMatchValkey) {
       "[42 913 784 655 525 -2 75211875]");
 }
 
+// The collector would search each `__mode` string in one step.
+TEST_F(ScriptEnvironmentTest, WeakTablesKeepTheirEntries) {
+  EXPECT_EQ(
+      Connect(GetPrimary())
+          .Call("EVAL local\tt=setmetatable({{}},{__mode='v',['^_mode']='v'})"
+                "for\ti=1,1e5\tdo\tlocal\tgarbage={}end\treturn{#t,getmetatable(t).__mode} 0"),
+      "[1 v]");
+}
+
+// Returns TIME in milliseconds, after a computation that lasts several.
+constexpr std::string_view kTimeFunction =
+    "local\tfunction\tget_time()for\ti=1,5e6\tdo\tend\t"
+    "local\tt=redis.call('TIME')return(t[1]*1000+t[2]/1000)end\t";
+
+TEST_F(ScriptEnvironmentTest, TimeIsTheOneByWhichKeysExpire) {
+  const std::string deadline = fmt::to_string(machine_.GetUnixTime() + 100'000);
+  ASSERT_EQ(Connect(GetPrimary()).Call("SET b 1 PXAT " + deadline), "OK");
+  const std::string script =
+      fmt::format("EVAL_RO {}return(get_time()+redis.call('PTTL','b')) 1 b", kTimeFunction);
+  for (const Endpoint& endpoint : {GetPrimary(), GetReplica()}) {
+    EXPECT_EQ(
+        Connect(endpoint).CallPipeline({"READONLY", script, "MULTI", script, script, "EXEC"}),
+        (Replies{"OK", deadline, "OK", "QUEUED", "QUEUED", fmt::format("[{0} {0}]", deadline)}));
+  }
+}
+
+// No key can expire, so the logged time of the replica is outdated.
+TEST_F(ScriptEnvironmentTest, TimeIsThatOfTheStartOnEveryPort) {
+  const std::pair<Endpoint, std::string_view> cases[] = {
+      {GetReplica(), "1 b"}, {GetPrimary(), "1 b"}, {GetPrimary(), "0"}, {{"n1", 7000}, "0"}};
+  for (const auto& [endpoint, keys] : cases) {
+    TestClient client = Connect(endpoint);
+    ASSERT_EQ(client.Call("READONLY"), "OK");
+    for (int round = 0; round < 2; ++round) {
+      simulation_.RunFor(1s);
+      const UnixMillis start_time = machine_.GetUnixTime();
+      const std::string script =
+          fmt::format("EVAL_RO {}return(get_time()-{}) {}", kTimeFunction, start_time, keys);
+      EXPECT_THAT(client.Call(script), testing::AnyOf("0", "1")) << endpoint.ToString();
+    }
+  }
+}
+
+TEST_F(ScriptEnvironmentTest, ReplicaComputesNoTtlFromAnOutdatedTime) {
+  TestClient reader = Connect(GetReplica());
+  ASSERT_EQ(reader.Call("READONLY"), "OK");
+  simulation_.RunFor(10s);
+  reader.Send("EVAL_RO for\ti=1,5e7\tdo\tend\treturn(redis.call('TTL','{b}new')) 1 b");
+  simulation_.RunFor(5ms);
+  ASSERT_EQ(Connect(GetPrimary()).Call("SET {b}new 1 EX 100"), "OK");
+  ASSERT_EQ(Connect(GetReplica()).Call("DBSIZE"), "1");
+  EXPECT_THAT(reader.Receive(), testing::StartsWith("MOVED"));
+}
+
 }  // namespace
 }  // namespace pinkv

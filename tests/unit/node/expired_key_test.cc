@@ -1,0 +1,83 @@
+// No copy shows or counts a key after its deadline.
+#include "unit/node/client_fixture.h"
+
+namespace pinkv {
+namespace {
+
+class ExpiredKeyTest : public ClientTest {
+ protected:
+  void RunUntilUnixTime(UnixMillis time) {
+    ASSERT_LT(machine_.GetUnixTime(), time);
+    simulation_.RunFor(1ms * (time - machine_.GetUnixTime()));
+  }
+
+  // Counting these keys takes several steps. Returns their common deadline.
+  UnixMillis CreateExpiringKeys(TestClient& client) {
+    const UnixMillis deadline = machine_.GetUnixTime() + 3000;
+    EXPECT_EQ(
+        client.Call(fmt::format(
+            "EVAL for\ti=1,5e4\tdo\tredis.call('SET','{{b}}'..i,1,'PXAT',{})end 1 b", deadline)),
+        "nil");
+    return deadline;
+  }
+};
+
+TEST_F(ExpiredKeyTest, ReplicaReadUsesTheCurrentTime) {
+  TestClient reader = Connect(GetReplica());
+  ASSERT_EQ(reader.Call("READONLY"), "OK");
+  const UnixMillis deadline = machine_.GetUnixTime() + 100;
+  ASSERT_EQ(Connect(GetPrimary()).Call(fmt::format("SET b 1 PXAT {}", deadline)), "OK");
+  RunUntilUnixTime(deadline - 8);
+  ASSERT_EQ(reader.Call("GET b"), "1");
+  RunUntilUnixTime(deadline - 4);
+  EXPECT_THAT(reader.Call("PTTL b"), testing::AnyOf("3", "4"));
+  RunUntilUnixTime(deadline);
+  EXPECT_EQ(reader.Call("GET b"), "nil");
+}
+
+TEST_F(ExpiredKeyTest, KeyCountsOmitExpiredKeysWhileTheyAreDeleted) {
+  TestClient primary = Connect(GetPrimary());
+  TestClient replica = Connect(GetReplica());
+  ASSERT_EQ(primary.CallPipeline({"SET b 1 EX 100", "SET c 1"}), (Replies{"OK", "OK"}));
+  const UnixMillis deadline = CreateExpiringKeys(primary);
+  ASSERT_EQ(replica.Call("DBSIZE"), "50002");
+  RunUntilUnixTime(deadline);
+  while (machine_.GetUnixTime() < deadline + 300) {
+    for (TestClient* client : {&primary, &replica}) {
+      ASSERT_EQ(client->CallPipeline({"DBSIZE", "CLUSTER COUNTKEYSINSLOT 3300"}),
+                (Replies{"2", "1"}));
+    }
+  }
+  EXPECT_THAT(primary.Call("INFO keyspace"), testing::HasSubstr("keys=2,"));
+}
+
+TEST_F(ExpiredKeyTest, KeyCountIsTakenBeforeOrAfterAConcurrentFlush) {
+  TestClient writer = Connect(GetPrimary());
+  TestClient reader = Connect(GetPrimary());
+  ASSERT_EQ(writer.Call("SET b 1"), "OK");
+  RunUntilUnixTime(CreateExpiringKeys(writer));
+  constexpr int kRequestCount = 20;
+  for (int index = 0; index < kRequestCount; ++index) reader.Send("DBSIZE");
+  ASSERT_EQ(reader.Receive(), "1");
+  ASSERT_EQ(writer.Call("FLUSHALL"), "OK");
+  for (int index = 1; index < kRequestCount; ++index) {
+    EXPECT_THAT(reader.Receive(), testing::AnyOf("0", "1"));
+  }
+}
+
+TEST_F(ExpiredKeyTest, KeyCountsIncludeAKeyThatARunningScriptRenews) {
+  TestClient writer = Connect(GetPrimary());
+  TestClient primary = Connect(GetPrimary());
+  TestClient replica = Connect(GetReplica());
+  ASSERT_EQ(writer.CallPipeline({"SET b 1 PX 20", "SET {b}other 1 PX 20"}), (Replies{"OK", "OK"}));
+  writer.Send("EVAL for\ti=1,5e7\tdo\tend\treturn(redis.call('PERSIST','b')) 1 b");
+  simulation_.RunFor(25ms);
+  ASSERT_THAT(replica.CallPipeline({"READONLY", "GET b"}).back(), testing::StartsWith("MOVED"));
+  primary.Send("DBSIZE");
+  EXPECT_EQ(replica.Call("DBSIZE"), "1");
+  EXPECT_EQ(primary.Receive(), "1");
+  EXPECT_EQ(writer.Receive(), "1");
+}
+
+}  // namespace
+}  // namespace pinkv
