@@ -180,6 +180,8 @@ std::optional<LogAddress> Store::RefreshLoggedTime() {
 
 LogAddress Store::AppendShardChange(const ShardChange& change) {
   if (!is_writing()) return {std::numeric_limits<uint64_t>::max()};
+  // A transaction on another slot can commit before the change is applied.
+  watches_.MarkSlotsModified(change.GetReplacedSlots(), change.dropped_slots);
   return writer_.AppendShardChange(change);
 }
 

@@ -321,6 +321,19 @@ TEST_F(TransactionTest, WatchDetectsEveryOtherKindOfChange) {
   }
 }
 
+// An EXEC on another slot would follow the handoff in the log, and so the new owner's writes.
+TEST_F(TransactionTest, WatchDetectsAnUnappliedHandoff) {
+  KeyWatch moved_watch(store());
+  KeyWatch other_watch(store());
+  AddKey(moved_watch, store(), "guard");
+  AddKey(other_watch, store(), "counter");
+  store().AppendShardChange({.owned_slots = ~SlotSet(ComputeSlot("guard"))});
+  KeyTransaction writer(store(), "counter");
+  ASSERT_TRUE(writer->TryBegin());
+  EXPECT_TRUE(writer->IsModified(moved_watch));
+  EXPECT_FALSE(writer->IsModified(other_watch));
+}
+
 TEST_F(TransactionTest, DeleteAllKeysIsOrderedWithUncommittedWrites) {
   SetValue("counter", "41");
   SetValue("earlier", "1");
