@@ -105,9 +105,14 @@ TEST_F(ScriptPreemptionTest, JsonDecodingEndsAtTheMemoryLimit) {
 
 // Each fills a table with keys of one hash.
 constexpr const char* kCollisionScripts[] = {
-    "fill()", "pcall(cjson.decode, '') fill()", "xpcall(redis.setresp, fill)",
+    "fill()",
+    "pcall(cjson.decode, '') fill()",
+    "xpcall(redis.setresp, fill)",
     "loadstring('return {' .. join(get_number, '%.0f') .. '}')",
-    "cjson.decode('{' .. join(get_string, '\"%s\":1') .. '}')"};
+#if !__has_feature(address_sanitizer)  // Its memcmp makes the interning of these strings too slow.
+    "cjson.decode('{' .. join(get_string, '\"%s\":1') .. '}')",
+#endif
+};
 constexpr std::string_view kCollisionFunctions = R"(
   local count = 16385
   local function get_number(index) return (2^20 + index) * 2^32 + 2^31 - index end
