@@ -32,9 +32,10 @@ struct ClientPort {
 
   // Null on the seed port.
   Store* FindStore() const { return context.copy != nullptr ? &context.copy->store : nullptr; }
+  // Nullopt while the time of a copy is unconfirmed.
   // The seed port reports the machine's own clock, which other nodes compare theirs with.
-  UnixMillis ReadClock() const {
-    return context.copy != nullptr ? context.copy->store.clock().EstimateTime()
+  std::optional<UnixMillis> ReadClock() const {
+    return context.copy != nullptr ? context.copy->store.clock().ReadAgreedTime()
                                    : context.runtime.GetUnixTime();
   }
 

@@ -78,9 +78,25 @@ Task<Status> HandleSlowLogReset(ServerRequest& request) {
   return HandleNoOperation(request);
 }
 
+Task<Result<UnixMillis>> WaitForTime(ServerRequest& request) {
+  ClientSession& session = request.session;
+  if (session.fixed_time) co_return *session.fixed_time;
+  // A script or an EXEC may hold locks, and a client must not repeat its other commands.
+  const bool is_nested = IsWithinExec(request);
+  const MonotonicTime deadline = request.context.runtime.Now() + (is_nested ? 100ms : 1s);
+  do {
+    if (const std::optional<UnixMillis> time = session.port.ReadClock()) {
+      if (is_nested) session.fixed_time = time;
+      co_return *time;
+    }
+  } while (co_await request.context.copy->store.clock().changed().Wait(deadline));
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "{} no other machine has confirmed the clock of this shard copy",
+                      is_nested ? "ERR" : "TRYAGAIN");
+}
+
 Task<Status> HandleTime(ServerRequest& request) {
-  const ClientSession& session = request.session;
-  const UnixMillis now = session.fixed_time ? *session.fixed_time : session.port.ReadClock();
+  CO_ASSIGN_OR_RETURN(const UnixMillis now, co_await WaitForTime(request));
   request.reply.WriteArrayHeader(2);
   request.reply.WriteBulkString(fmt::to_string(now / 1000));
   request.reply.WriteBulkString(fmt::to_string(now % 1000 * 1000));

@@ -210,6 +210,8 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
     if (IsScriptWithKeys(request)) {
       CO_RETURN_IF_ERROR(co_await ExecuteScriptRequest(session, request, transaction, reply));
     } else if (transaction == nullptr || request.command->handler == nullptr) {
+      // Without a confirmed time the whole block is repeated or refused.
+      if (transaction != nullptr && request.command->name == "time") transaction->now();
       co_await ExecuteServerCommand(session, request, reply);
       CO_RETURN_IF_ERROR(reply.CheckSize());
     } else {
