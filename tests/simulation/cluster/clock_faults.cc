@@ -9,6 +9,8 @@ constexpr int64_t kMaxToleranceMillis = 1000;
 // A host's forward jump up to this size moves its monotonic clock too, as a VM's clock source does.
 constexpr Duration kMaxMonotonicJump = 2s;
 constexpr Duration kMaxStepDelay = 60s;
+// Shorter than any restart of a copy.
+constexpr Duration kJumpMonitorInterval = 200us;
 // How far a replica's view of expiry may lag its primary's clock.
 constexpr UnixMillis kMaxExpiryLagMillis = 10;
 
@@ -29,7 +31,21 @@ std::function<void()> ClockFaults::JumpHostClock(const SimulatedNode& node, Dura
 std::function<void()> ClockFaults::JumpAllClocks(Duration change) {
   if (is_jump_active_) return nullptr;
   MoveClocks("", change);
-  cluster_jumps_.push_back({change / 1ms, kMaxUnixMillis});
+  // A shard that may have followed an equal jump takes this one for the return of its clocks.
+  const bool is_repeated = std::ranges::any_of(cluster_jumps_, [&](const ClusterJump& jump) {
+    return jump.may_be_followed && jump.change_ms == change / 1ms;
+  });
+  cluster_jumps_.push_back(
+      {change / 1ms, kMaxUnixMillis, is_repeated || change / 1ms <= kMaxToleranceMillis});
+  std::set<CopyId> informed_copies;
+  for (const SimulatedNode& node : cluster_.nodes()) {
+    node.VisitCopies([&](const ServedCopy& copy) {
+      if (copy.store.clock().last_correction_ms()) informed_copies.insert(copy.id);
+    });
+  }
+  MonitorJump(cluster_jumps_.size() - 1,
+              cluster_.simulation().clock().now() + std::min(change, kMaxStepDelay),
+              informed_copies);
   return [this, change] {
     // To a shard whose copies all started during the jump, the return is a step of most clocks.
     if (HasShardAdoptedJump(change)) {
@@ -69,6 +85,24 @@ bool ClockFaults::HasShardAdoptedJump(Duration change) const {
   return false;
 }
 
+void ClockFaults::MonitorJump(size_t jump_index, MonotonicTime delay_end,
+                              const std::set<CopyId>& informed_copies) {
+  ClusterJump& jump = cluster_jumps_[jump_index];
+  if (jump.end_time != kMaxUnixMillis) return;
+  std::set<CopyId> open_copies;
+  for (const SimulatedNode& node : cluster_.nodes()) {
+    node.VisitCopies([&](const ServedCopy& copy) { open_copies.insert(copy.id); });
+  }
+  SimulatedClock& clock = cluster_.simulation().clock();
+  jump.may_be_followed |=
+      clock.now() >= delay_end || !std::ranges::includes(informed_copies, open_copies);
+  if (jump.may_be_followed) return;
+  clock.ScheduleAfter(kJumpMonitorInterval,
+                      [this, jump_index, delay_end, copies = std::move(open_copies)] {
+                        MonitorJump(jump_index, delay_end, copies);
+                      });
+}
+
 void ClockFaults::MoveClocks(const std::string& host, Duration change) {
   LogInfo("simulator: the clock of {} jumps by {} ms", host.empty() ? "every host" : host,
           change / 1ms);
@@ -93,7 +127,7 @@ bool ClockFaults::MayHaveExpired(UnixMillis deadline, UnixMillis issue_time,
                                  UnixMillis time) const {
   return deadline <= time + tolerance_ms_ ||
          std::ranges::any_of(cluster_jumps_, [&](const ClusterJump& jump) {
-           return issue_time <= jump.end_time &&
+           return jump.may_be_followed && issue_time <= jump.end_time &&
                   deadline <= std::min(time, jump.end_time) + jump.change_ms + tolerance_ms_;
          });
 }

@@ -3,9 +3,12 @@
 // The clients' clock is the true time. The bounds follow from the injected faults alone, never from
 // a time that a server reports. One wrong machine excuses at most a second, however far it is off.
 // A jump of all clocks excuses more, but only for the commands and deadlines that overlap it.
+// It excuses an early expiry only once a shard may follow it: when it has lasted as long as it is
+// large or a minute, or when a copy does not know the time from before it.
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "simulation/cluster/simulated_cluster.h"
@@ -32,11 +35,16 @@ class ClockFaults {
   struct ClusterJump {
     int64_t change_ms = 0;
     UnixMillis end_time = 0;
+    bool may_be_followed = false;
   };
 
   // Moves the clocks of the nodes on `host`, or of all nodes if it is empty.
   void MoveClocks(const std::string& host, Duration change);
   bool HasShardAdoptedJump(Duration change) const;
+  // Sets `may_be_followed` of the jump at `jump_index` when that becomes true. `informed_copies`
+  // have been open, with a time, since the jump began.
+  void MonitorJump(size_t jump_index, MonotonicTime delay_end,
+                   const std::set<CopyId>& informed_copies);
 
   SimulatedCluster& cluster_;
   MonotonicTime delayed_effect_end_;

@@ -1,6 +1,7 @@
 // The simulator's checks must reject wrong histories and wrong disks.
 #include <gmock/gmock.h>
 
+#include "base/logging.h"
 #include "simulation/checks/operation_checks.h"
 #include "simulation/checks/retention_checks.h"
 #include "simulation/runner/worker_processes.h"
@@ -80,6 +81,7 @@ TEST_F(KeyHistoryTest, RecordsTheStatesThatABackupMayHold) {
 }
 
 TEST(ClockFaultsTest, OnlyAJumpOfAllClocksExcusesMoreThanASecond) {
+  SetLogLevel(LogLevel::kOff);
   SimulatedCluster cluster({});
   ClockFaults clocks(cluster);
   const UnixMillis now = cluster.client_machine().GetUnixTime();
@@ -88,9 +90,28 @@ TEST(ClockFaultsTest, OnlyAJumpOfAllClocksExcusesMoreThanASecond) {
   EXPECT_FALSE(clocks.MayHaveExpired(now + 1001, now, now));
   EXPECT_GE(clocks.GetMinTime(now), now - 1010);
 
-  clocks.JumpAllClocks(1h)();
-  EXPECT_TRUE(clocks.MayHaveExpired(now + 60'000, /*issue_time=*/now, now + 1));
-  EXPECT_FALSE(clocks.MayHaveExpired(now + 60'000, /*issue_time=*/now + 1, now + 1));
+  // The copies open during the jump.
+  const auto end_jump = clocks.JumpAllClocks(1h);
+  cluster.WaitUntilSettled();
+  end_jump();
+  const UnixMillis end = cluster.client_machine().GetUnixTime();
+  EXPECT_TRUE(clocks.MayHaveExpired(end + 60'000, /*issue_time=*/end, end + 1));
+  EXPECT_FALSE(clocks.MayHaveExpired(end + 60'000, /*issue_time=*/end + 1, end + 1));
+}
+
+TEST(ClockFaultsTest, JumpOfRunningCopiesExcusesAnEarlyExpiryOnlyAfterAMinute) {
+  SetLogLevel(LogLevel::kOff);
+  for (const Duration duration : {59s, 61s}) {
+    SimulatedCluster cluster({});
+    cluster.WaitUntilSettled();
+    cluster.simulation().RunFor(2s);
+    ClockFaults clocks(cluster);
+    const auto end_jump = clocks.JumpAllClocks(1h);
+    cluster.simulation().RunFor(duration);
+    end_jump();
+    const UnixMillis now = cluster.client_machine().GetUnixTime();
+    EXPECT_EQ(clocks.MayHaveExpired(now + 1001, now, now), duration > 1min);
+  }
 }
 
 TEST(PrefixCheckerTest, GapIsAViolationOnlyIfTheMissingWriteIsAcknowledged) {

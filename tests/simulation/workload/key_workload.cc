@@ -71,7 +71,8 @@ void KeyWorkload::SpawnClients(TaskScope& scope) {
 
 Task<> KeyWorkload::ReadAllKeys() {
   SimulatedClient client(traffic_, /*uses_replicas=*/true);
-  client.set_timeout(30s);
+  // The cold reads of a bulk hash tag can take longer than the shorter timeouts.
+  if (!bulk_tags_.empty()) client.set_timeout(4s);
   for (const auto& [text, keys] : keys_by_tag_) {
     co_await RepeatRead(client, traffic_.cluster().client_machine(), *keys.front()->tag, [&] {
       std::vector<ClientRequest> requests;
