@@ -17,6 +17,8 @@ from harness.process import read_peak_resident_bytes
 
 MIB = 2**20
 CLIENT_MEMORY_BYTES = 144 * MIB
+# By how much clients can take a node above its `memory`, until bugs 107 and 173 are fixed.
+MAX_EXCESS_BYTES = 64 * MIB
 
 
 def get_client_memory(connection):
@@ -24,7 +26,7 @@ def get_client_memory(connection):
     return int(re.search(rb"mem_clients_normal:(\d+)", text)[1])
 
 
-def check_resident_size(cluster, key, excess_bytes=CLIENT_MEMORY_BYTES):
+def check_resident_size(cluster, key, excess_bytes=MAX_EXCESS_BYTES):
     if cluster.build.directory.name != "release":
         return  # A sanitizer multiplies the resident size.
     node = cluster.get_primary(cluster.find_shard(compute_slot(key)))["node"]

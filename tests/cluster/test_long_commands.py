@@ -10,7 +10,7 @@ import pytest
 
 from harness import Connection, encode_request, wait_until
 from harness.credentials import Credentials
-from test_limits import check_resident_size, get_client_memory
+from test_limits import MAX_EXCESS_BYTES, check_resident_size, get_client_memory
 
 LONG_KEY = "a" * 60_000
 SLOW_PATTERN = "*" + "a" * 30_000 + "b"
@@ -89,7 +89,7 @@ def test_concurrent_reads_of_a_large_value_share_the_client_memory(start_cluster
     with ThreadPoolExecutor(len(clients)) as executor:
         replies = set(executor.map(read_value, clients))
     assert replies - {"ERR reply does not fit in the node's client memory limit"} == {True}
-    check_resident_size(cluster, "a")
+    check_resident_size(cluster, "a", MAX_EXCESS_BYTES + len(value))
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])
