@@ -14,3 +14,5 @@ Small ones may exceed the limit by an eighth together, so that one large client 
 **Cost.** Requests of 4 to 64 KiB can be refused, and update a shared counter while they are incomplete. Speed was not measured.
 
 **Not covered.** Up to 64 KiB of unread replies per connection, beyond the kernel's buffer, and the 32 KiB of a client that has not logged in yet.
+
+**Still open.** A burst of such requests can exceed `memory` briefly. The expected failure `clients_exceed_memory.py --load requests` shows it in some runs: two peaked at 248 and 260 MiB.

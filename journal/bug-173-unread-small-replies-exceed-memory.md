@@ -15,3 +15,6 @@ keeps no empty reply buffer then.
 
 **Cost.** Under memory pressure a pipeline waits for a barrier after every 64 KiB of replies. Each such connection can still hold 64 KiB and one small reply.
 The same 1,000 clients now give 298 MiB resident, which is still above `memory`: the client memory is at least 144 MiB, whatever that setting.
+
+**Still open.** In the expected failure `clients_exceed_memory.py --load replies`, 2,000 clients keep the node at 275 MiB. A run with 1,000 peaked at 350 MiB.
+No further fix was tried. A bound that holds for any number of connections must close some, which leaves outcomes unknown, or make clients that do read wait.

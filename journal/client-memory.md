@@ -24,7 +24,7 @@ client, and no byte may leave before the read is confirmed. Disk reads of values
 because their buffers exist before the reply is charged.
 
 Twelve incomplete 60 MiB requests, or twenty readers with 100 MiB of pending replies each, keep a node with
-`--memory 256MiB` under 400 MiB (`tests/cluster/test_limits.py`). Watched keys, parsed argument lists and the names that
+`--memory 256MiB` under 320 MiB (`tests/cluster/test_limits.py`). Watched keys, parsed argument lists and the names that
 KEYS collects are not charged.
 
 ## Its share of the memory limit

@@ -105,7 +105,7 @@ Three failures were the harness's own, and no check changed for them:
 
 - An operator's request was still sampling the load when the last checks began. They now wait for its reply.
 - The `FLUSHALL` client slept longer than a removed copy keeps its port, and then asked only that copy for the slots. It now starts from a seed port.
-- The last read-back sent 160 cold reads in one pipeline under a timeout of 300 ms. That reader now has 30 s; the limit of two minutes for all keys stays.
+- The last read-back sent 160 cold reads in one pipeline under a timeout of 300 ms. That reader now has 4 s in such seeds ([loosened-tests.md](loosened-tests.md)); the limit of two minutes for all keys stays.
 
 A model that had not written these three corrections reviewed them and found them as strict.
 

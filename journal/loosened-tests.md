@@ -1,0 +1,57 @@
+# Tests that were loosened after they failed
+
+A model that wrote none of these changes read each commit and ran each test at fae8941, on 32 shared cores with a load average of 80 to 140.
+For "seeds" of a scenario, a number was added to its fixed seed.
+
+## Restored
+
+| Test | Loosened | Now | Evidence |
+| --- | --- | --- | --- |
+| `NextTargetPrimaryReusesTheFiles` | The total from 1.35 to 1.45 (1e3ac16, bb9aa45), and a receive window in the network model (a923975) | 1.35, and also the limits before and after the fault | At most 1.11 in 30 seeds, and 1.17 in 10 seeds with the old network model. The new model stays, because real downloads set that window. |
+| The two `DiskSpaceScenario` cases with a lease on one shard | The writes that a lease survives, from 8 to 6 MiB (0cebbf3) | 8 MiB | In 30 seeds the lease is revoked after 8.2 to 8.4 MiB |
+| `CacheMemoryFollowsThePrimaryRole` | Ratios from 5 to 4 and from 3 to 2 (9dc2356) | Above 5, and at least 3 | 5.2 or 5.6, and 3.0 or 3.2, in 30 seeds. The original excluded exactly 3, which is 15 steps of 64 KiB against 5. |
+| The simulator's read-back | Its timeout, drawn from 300 ms, 1 s and 4 s, became 30 s | Drawn again; 4 s in the seeds with bulk keys, whose pipelines have up to 160 cold reads of up to 8 ms | No read-back failed in 1,453 seeds |
+| `ClockFaults::MayHaveExpired` | Never changed, but it excused every jump of all clocks, also after the fix of bug 15 | A jump above a second excuses an early expiry only after its delay, or once a copy has opened without the earlier time | With the delay removed from the server, 11 of seeds 1 to 1,200 fail P1, and the old check passes all 11. No false alarm in 4,453 seeds. It is still more lenient than the guarantee, which requires that all copies restart. |
+| `MigrationStartsAgainIfTheSourceHasLostItsCut` | Lost its write after the recovery (2e4e02a), which had relied on bug 180 | The source accepts a write once the target answers, and the target must have it | Fails without the check of `recovery_epoch` |
+| `DamageDirectories` | A flipped bit became a read error (1e889ab), because salvage now corrects one bit | `RejectsADirectoryWithTwoFlippedBitsAndFindsItsRecords` has the original assertions, for a directory that is readable and wrong | Passes in 30 seeds |
+| P5's text and the retention monitor (9bdb73e, 757d695) | Excluded the files of `verify` | Restored with the fix of bug 84 | The commits changed only the text and the monitor's output |
+
+## The test was wrong
+
+| Test | Why | The replacement |
+| --- | --- | --- |
+| `faults/copy_directory.py` (0e02d08) | `RecordLog::ReleaseBefore` keeps the batch that ends at the cut without any lease, and P5 covers only what leases keep | Exempts just the segments of that batch, and allows one leftover segment fewer. 8426638 created these checks. `test_retention.py` passed 12 of 12 runs. |
+| The congested handover (3535fb6) | Replica reads time out in 13 of 100 seeds at a link delay of 150 ms, 10 at 140 ms, and none at 95 or 70 ms. That fits three delays against a timeout of 300 ms, not the two that its comment named. | Excuses only requests to that replica before the handover. `AnswersEveryRequestIfThreeLinkDelaysFitInItsTimeout` is new, and excuses nothing at 95 ms. |
+| `--replica-timeout` (e771400, 841eda9) | After 250 ms the generator itself closes the connection to a former primary, and so causes the unknown outcomes that it counts | Any unknown outcome still fails. The tests no longer limit a handover's hold in real time; `HandoverScenario` does in virtual time. With 250 ms, 16 of 16 runs of the two fault tests passed, so the failure was not reproduced. One stall of the machine would cause it, so the value stays. |
+| `ConcurrentSyncTest` | Its 120% for each seed was luck. In 60 seeds 0.3.0 sends 100 to 122% and fae8941 100 to 121%, each with one seed above 120%. | The mean of 12 seeds alone would have passed one seed at 170%. Now at most one may exceed 120%, and none 130%. |
+| `RelayTest` | Its limit of 54 MB needs 9 compressible files of 12, and 0.3.0 drew 10 | As strict: 0.3.0 sent 52.7 MB, and the fixed 9 send 53.4 MB. 8 send 54.1 MB, and none 60.0 MB. |
+| Two `DownloadTest` cases | The staging table has a reserve file since bug 86 | As strict: `staging` and `staging.reserve` take the two blocks exactly, so any other block fails |
+
+## Tests that could pass without testing
+
+| Test | Change | Evidence |
+| --- | --- | --- |
+| `test_primary_answers_no_read_that_it_cannot_confirm` | CLIENT LIST must show that GET has executed and that its reply is held. If GET came too late for that, the fault is repeated. An answer fails any attempt. | 12 of 12 runs. Fails if the server skips confirmations. |
+| `test_node_returns_with_an_old_directory` | After its 2 s, it waits until the stale copies of every shard have logged an election that cannot seal | 30 of 30 runs. Fails if a restarted copy is trusted. |
+| The replacement gate of `bench/fleet` | Counts only the syncs to the new node, over the time of `replace-node`. A concurrent `rebalance` that syncs to that node still counts. | `test_replacement_gate_counts_no_concurrent_move` |
+
+## Dependence on timing
+
+Each ran 12 times, except the last.
+
+| Test | Verdict |
+| --- | --- |
+| `test_limit_rolls_back_the_script_while_other_keys_proceed` | Failed once: a short script ended before the test's thread began its first write. `write_during` now always writes once. The 20 writes during a script that reaches its time limit stay. |
+| `test_ten_stalling_syncs_finish_under_a_tight_cap` | After its 40 samples, the stall now lasts until leases retain half the cap. No failure. |
+| The two other tests of `test_retention.py`, `test_interrupted_command_is_atomic`, `test_scan_returns_each_key_once_across_a_failover`, and the epochs in `test_large_data.py` | No failure. They are unchanged, and still depend on timing. |
+| `test_slow_script_renews_the_keys_that_were_alive_at_its_start` | With the fix of bug 121, its script waits for a signal instead of 3 s. Read, not run. |
+
+## Not settled
+
+| Test | State |
+| --- | --- |
+| Resident size in `test_limits.py` and `test_long_commands.py` | The system is wrong: bugs 107 and 173. With `memory` at 256 MiB, 40 runs peaked at 229 to 262 MiB with slow readers, 230 to 273 MiB with KEYS, and 250 to 308 MiB with a value of 40 MiB. The bounds fell from 400 to 320, 320 and 360 MiB. `clients_exceed_memory.py` demands 256 MiB, as an expected failure. |
+| `test_sorted_set_larger_than_memory_migrates` | Never loosened, but 2 of its 12 runs peaked at 67 and 78 MiB with `memory` at 64 MiB. Three other runs of its workload peaked at 53 or 54 MiB. With pauses of 200 ms, the migration phase reached 61 MiB, in 0.3.0 too. The cause is unknown. |
+| `test_overload.py` (70ab468, d42f7e0) | The original load's bound is still 1/3 instead of 1/2. Its ratio was 0.85 to 3.98 in 11 runs, but the lowest write rate (31,000/s) and the highest read rate (68,000/s) together would give 0.45, like the failure that prompted the change. The ratio compares a shared disk with a processor, so 1/2 is not safe. The case with small values demands 2/3. |
+| The three default-client cases of `test_client_outages.py` | They were right, and all three fail when put back. They tested the failover hints, whose removal is the recorded cost of [bug 6](bug-006-failover-hint-reorders-requests.md). Nothing replaces them. |
+| The congested handover's pause | One of 100 other seeds pauses for 28 ms, against a limit of 10 ms. Not examined. |
