@@ -1,22 +1,14 @@
 #include "cli/security_settings.h"
 
-#include <arpa/inet.h>
-
 #include <chrono>
+
+#include "io/posix_network.h"
 
 namespace pinkv {
 namespace {
 
 std::unexpected<Error> MakeSettingError(std::string_view message) {
   return MakeError(ErrorCode::kInvalidArgument, "{}", message);
-}
-
-// Any other name could resolve to another address later.
-bool IsLoopbackHost(const std::string& host) {
-  if (in_addr address{}; inet_pton(AF_INET, host.c_str(), &address) == 1) {
-    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  }
-  return host == "::1" || host == "localhost";
 }
 
 struct SecretSource {

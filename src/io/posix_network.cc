@@ -1,5 +1,6 @@
 #include "io/posix_network.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -57,11 +58,15 @@ Result<std::vector<SocketAddress>> ResolveEndpoint(
   return addresses;
 }
 
-Result<HostCache::Addresses> LookUpHost(const std::string& host) {
-  ASSIGN_OR_RETURN(const auto addresses, ResolveEndpoint({host, 0}, 0, ErrorCode::kNotFound));
+HostCache::Addresses FormatHosts(const std::vector<SocketAddress>& addresses) {
   HostCache::Addresses numeric_hosts;
   for (const SocketAddress& address : addresses) numeric_hosts.push_back(address.ToEndpoint().host);
   return numeric_hosts;
+}
+
+Result<HostCache::Addresses> LookUpHost(const std::string& host) {
+  ASSIGN_OR_RETURN(const auto addresses, ResolveEndpoint({host, 0}, 0, ErrorCode::kNotFound));
+  return FormatHosts(addresses);
 }
 
 HostCache& GetHostCache() {
@@ -126,6 +131,18 @@ Result<std::string> ResolveListenAddress(const std::string& host) {
 
 void PrefetchHostAddresses(const std::string& host) {
   if (!ResolveEndpoint({host, 0}, AI_NUMERICHOST)) GetHostCache().PrefetchHost(host);
+}
+
+Task<Result<std::vector<std::string>>> ResolveHostAddresses(Executor& executor, std::string host) {
+  CO_ASSIGN_OR_RETURN(const auto addresses, co_await ResolveWithCache(executor, {host, 0}));
+  co_return FormatHosts(addresses);
+}
+
+bool IsLoopbackHost(const std::string& host) {
+  if (in_addr address{}; inet_pton(AF_INET, host.c_str(), &address) == 1) {
+    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  return host == "::1" || host == "localhost";
 }
 
 class PosixListener final : public Listener {

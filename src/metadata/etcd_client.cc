@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "io/combinators.h"
+#include "io/posix_network.h"
 #include "io/tls_socket.h"
 #include "metadata/etcd_messages.h"
 #include "metadata/http_connection.h"
@@ -133,8 +134,25 @@ Task<Result<UnixMillis>> EtcdClient::FetchServerTime(std::set<std::string> exclu
     connection.SendPost("/version", /*body=*/"", /*token=*/"");
     co_return co_await connection.ReceiveDate();
   };
+  const auto resolve_host = [this](const std::string& host) {
+    return WithTimeout(runtime_, timeouts_.probe, ResolveHostAddresses(runtime_, host));
+  };
+  std::set<std::string> excluded_addresses;
+  for (const std::string& host : excluded_hosts) {
+    if (const auto addresses = co_await resolve_host(host)) {
+      excluded_addresses.insert(addresses->begin(), addresses->end());
+    }
+  }
+  // Loopback addresses are distinct hosts only in a cluster that uses no others.
+  const bool excludes_loopback = !std::ranges::all_of(excluded_addresses, IsLoopbackHost);
+  const auto is_excluded = [&](const std::string& address) {
+    return excluded_addresses.contains(address) || (excludes_loopback && IsLoopbackHost(address));
+  };
   for (const Endpoint& endpoint : std::vector(endpoints_)) {
     if (excluded_hosts.contains(endpoint.host)) continue;
+    const auto addresses = co_await resolve_host(endpoint.host);
+    if (!addresses) time = std::unexpected(addresses.error());
+    if (!addresses || std::ranges::any_of(*addresses, is_excluded)) continue;
     time = co_await WithTimeout(runtime_, timeouts_.probe, fetch_time(endpoint));
     if (time) break;
     time = std::unexpected(RecordFailure(endpoint, time.error()));

@@ -82,6 +82,7 @@ Task<> ClockMonitor::AnswerRequests(std::unique_ptr<PeerConnection> connection) 
     if (has_format_level_4_) {
       reading.last_correction_ms = clock_.last_correction_ms();
       reading.expected_return = step_filter_.GetExpectedReturn();
+      reading.is_unobserved = is_unobserved_;
     }
     co_await connection->Reply<ClockReading>(reading);
   }
@@ -184,7 +185,8 @@ void ClockMonitor::RecordReading(Source& source, const ClockReading& reading,
   const UnixMillis wall_time = ClampReading(reading.wall_time);
   const UnixMillis reply_time = std::max(request_time, runtime_.GetUnixTime());
   const OffsetRange offset{wall_time - reply_time, wall_time - request_time};
-  Sample sample{.wall_offset = offset, .vote = vote};
+  Sample sample{
+      .wall_offset = offset, .is_unobserved = reading.is_unobserved.value_or(false), .vote = vote};
   const auto convert_correction = [&](int64_t correction_ms) {
     return OffsetRange{offset.min_ms + ClampReading(correction_ms),
                        offset.max_ms + ClampReading(correction_ms)};
@@ -343,6 +345,36 @@ bool ClockMonitor::HasTwoExtrapolations() const {
                              [](const Sample& sample) { return sample.extrapolation.has_value(); });
 }
 
+std::vector<ClockMonitor::Sample> ClockMonitor::CollectAllSamples() const {
+  const auto make_range = [](int64_t offset_ms) { return OffsetRange{offset_ms, offset_ms}; };
+  std::vector<Sample> samples = {
+      {.extrapolation = clock_.correction_ms().transform(make_range),
+       .last_extrapolation = clock_.last_correction_ms().transform(make_range),
+       .is_unobserved = is_unobserved_}};
+  for (const auto& [key, source] : sources_) {
+    if (source.sample) samples.push_back(*source.sample);
+  }
+  return samples;
+}
+
+bool ClockMonitor::IsContradicted(int64_t extrapolated_ms) const {
+  const OffsetRange range{extrapolated_ms, extrapolated_ms};
+  return std::ranges::any_of(CollectAllSamples(), [&](const Sample& sample) {
+    if (sample.extrapolation || !sample.last_extrapolation) return false;
+    const int64_t distance_ms = sample.last_extrapolation->GetDistance(range);
+    // Linux limits drift to 10%, which cannot add up to a step within kMaxEvidenceAge.
+    const bool may_have_jumped =
+        !sample.is_unobserved && distance_ms > ShardClock::kMaxAdjustmentMillis;
+    return distance_ms > kMaxSuccessorErrorMillis && !may_have_jumped;
+  });
+}
+
+bool ClockMonitor::IsEtcdRefuted(int64_t offset_ms, int64_t etcd_offset_ms) const {
+  const std::optional<int64_t> extrapolated_ms = FindCommonExtrapolation(CollectExtrapolations());
+  return HasTwoExtrapolations() && extrapolated_ms && BreakClockTie(offset_ms, extrapolated_ms) &&
+         std::abs(etcd_offset_ms - *extrapolated_ms) > ShardClock::kMaxAdjustmentMillis;
+}
+
 bool ClockMonitor::MustWaitForMember() const {
   return IsMemberPending() &&
          (runtime_.Now() - round_start_time_ < ShardClock::kCheckInterval ||
@@ -352,9 +384,13 @@ bool ClockMonitor::MustWaitForMember() const {
 
 void ClockMonitor::DecideCorrection() {
   const MonotonicTime now = runtime_.Now();
+  is_unobserved_ |= clock_.correction_ms() && now - observation_time_ >= kMaxEvidenceAge;
   std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
   const EtcdSample* etcd = FindMajorityCorrection(offsets_ms) ? nullptr : FindEtcdSample();
-  if (etcd != nullptr && etcd->offset_ms) offsets_ms.push_back(*etcd->offset_ms);
+  if (etcd != nullptr && etcd->offset_ms &&
+      (offsets_ms.empty() || !IsEtcdRefuted(offsets_ms.front(), *etcd->offset_ms))) {
+    offsets_ms.push_back(*etcd->offset_ms);
+  }
   if (const std::optional<int64_t> correction_ms = FindMajorityCorrection(offsets_ms)) {
     const bool is_outvoted = std::abs(*correction_ms) > kMaxClockErrorMillis;
     outvoted_since_ = is_outvoted ? std::min(outvoted_since_, now) : kNoDeadline;
@@ -374,10 +410,15 @@ void ClockMonitor::DecideCorrection() {
 
 void ClockMonitor::DecideTie(int64_t offset_ms) {
   std::vector<OffsetRange> extrapolations = CollectExtrapolations();
-  // A witness and etcd report no extrapolation, and nothing shows that their clock has jumped.
-  if (CollectOffsets(/*includes_witnesses=*/false).empty() &&
-      FindCommonExtrapolation(extrapolations)) {
-    extrapolations.push_back({offset_ms, offset_ms});
+  const std::optional<int64_t> extrapolated_ms = FindCommonExtrapolation(extrapolations);
+  if (CollectOffsets(/*includes_witnesses=*/false).empty()) {
+    // A witness and etcd report no extrapolation, and nothing shows that their clock has jumped.
+    if (extrapolated_ms) extrapolations.push_back({offset_ms, offset_ms});
+  } else if (extrapolated_ms && !HasTwoExtrapolations()) {
+    is_disputed_ |= IsContradicted(*extrapolated_ms) ||
+                    std::ranges::none_of(CollectAllSamples(), [](const Sample& sample) {
+                      return sample.extrapolation && !sample.is_unobserved;
+                    });
   }
   // One machine's clocks may have drifted unobserved, so they decide only after etcd has failed to.
   if (!HasTwoExtrapolations() &&
@@ -412,21 +453,25 @@ void ClockMonitor::DecideWithoutVotes() {
   if (!samples.empty() || !MayHaveQuorum()) return;
   const bool has_asked_etcd = FindEtcdSample() != nullptr;
   if (!extrapolated_ms) {
-    if (has_older_nodes_ && has_asked_etcd) ProposeCorrection(0);
+    if (has_older_nodes_ && has_asked_etcd) ProposeCorrection(0, /*is_observed=*/false);
   } else if (std::abs(*extrapolated_ms) <= kClockToleranceMillis) {
-    ProposeCorrection(0);
+    ProposeCorrection(0, /*is_observed=*/false);
   } else if (clock_.is_confirmed() || (has_asked_etcd && is_etcd_on_own_hosts_)) {
-    ProposeCorrection(*extrapolated_ms);
+    ProposeCorrection(*extrapolated_ms, /*is_observed=*/false);
   }
 }
 
-void ClockMonitor::ProposeCorrection(int64_t correction_ms) {
+void ClockMonitor::ProposeCorrection(int64_t correction_ms, bool is_observed) {
   if (!step_filter_.AcceptCorrection(correction_ms, CollectLastExtrapolations())) {
     return clock_.RevokeConfirmation();
   }
   clock_.Confirm(correction_ms);
   evidence_time_ = runtime_.Now();
   is_disputed_ = false;
+  if (is_observed) {
+    observation_time_ = evidence_time_;
+    is_unobserved_ = false;
+  }
   for (const auto& [key, source] : sources_) {
     if (source.sample && source.sample->expected_return) {
       step_filter_.AdoptExpectedReturn(*source.sample->expected_return, correction_ms);

@@ -9,6 +9,7 @@
 //     extrapolations are acted on.
 //   - In a tie, no copy follows the drift of another's clock, so drift shows as a disagreement.
 //   - A pause or a restart of one copy does not settle a disagreement in favor of the other.
+//   - One machine's extrapolation decides a tie only if another machine has observed it throughout.
 #pragma once
 
 #include <functional>
@@ -35,6 +36,7 @@ struct ClockReading {
   // These require kVersion04FormatLevel.
   std::optional<int64_t> last_correction_ms{};
   std::optional<ExpectedReturn> expected_return{};
+  std::optional<bool> is_unobserved{};  // See ClockMonitor::is_unobserved_.
 
   void EncodeTo(std::string& output) const;
 };
@@ -54,6 +56,7 @@ class ClockMonitor {
     std::optional<OffsetRange> extrapolation;
     std::optional<OffsetRange> last_extrapolation;
     std::optional<ExpectedReturn> expected_return;
+    bool is_unobserved = false;
     uint64_t vote = 0;  // ShardClock::requested_vote at the request.
   };
 
@@ -113,6 +116,14 @@ class ClockMonitor {
   std::vector<OffsetRange> CollectLastExtrapolations() const;
   // Whether this and another machine both have one.
   bool HasTwoExtrapolations() const;
+  // The samples, and the own clocks in the same form.
+  std::vector<Sample> CollectAllSamples() const;
+  // Whether a copy that has lost its extrapolation contradicts `extrapolated_ms`, and a jump of its
+  // own clocks does not explain that.
+  bool IsContradicted(int64_t extrapolated_ms) const;
+  // Whether two machines' extrapolations decide the tie with `offset_ms`, and against etcd's clock.
+  // That member may run on the machine whose clock has stepped, under an address of its own.
+  bool IsEtcdRefuted(int64_t offset_ms, int64_t etcd_offset_ms) const;
   // A pending member is awaited for only one check interval if two machines' extrapolations agree.
   bool MustWaitForMember() const;
 
@@ -120,7 +131,8 @@ class ClockMonitor {
   void DecideTie(int64_t offset_ms);
   void DecideWithoutVotes();
   // Revokes the confirmation instead while `correction_ms` is a step that must first last.
-  void ProposeCorrection(int64_t correction_ms);
+  // `is_observed` is false if no other machine has contributed to it.
+  void ProposeCorrection(int64_t correction_ms, bool is_observed = true);
   void PublishVote();
   std::optional<int64_t> FindMaxOffset() const;
   void ReportUnconfirmedClock();
@@ -138,12 +150,16 @@ class ClockMonitor {
   bool is_etcd_on_own_hosts_ = false;
   // Another machine's extrapolation has contradicted the own one since the last confirmation.
   bool is_disputed_ = false;
+  // The own extrapolation has continued for long without a comparison with another machine. It may
+  // have drifted, but it was not a pause that ended it.
+  bool is_unobserved_ = false;
   uint64_t round_ = 0;
   MonotonicTime round_start_time_;
   uint64_t discontinuity_count_ = 0;
   Notifier round_started_;
   MonotonicTime confirmation_time_;  // When the clock was last seen to be confirmed.
   MonotonicTime evidence_time_;      // When the confirmation was last renewed.
+  MonotonicTime observation_time_;   // When another machine last contributed to that.
   MonotonicTime witness_replacement_time_;
   MonotonicTime outvoted_since_ = kNoDeadline;
   std::optional<EtcdSample> etcd_sample_;  // Of the current round.

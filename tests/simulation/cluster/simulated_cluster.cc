@@ -30,7 +30,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     : options_(std::move(options)),
       simulation_(options_.seed),
       start_time_(simulation_.clock().now()),
-      metadata_(simulation_.AddMachine("etcd"), random().DrawBits()),
+      etcd_machine_(simulation_.AddMachine("etcd")),
+      metadata_(etcd_machine_, random().DrawBits()),
       client_machine_(simulation_.AddMachine("client")) {
   SetLogClock([this] {
     return fmt::format("{:10.6f}", std::chrono::duration<double>(GetElapsedTime()).count());

@@ -42,6 +42,7 @@ class SimulatedCluster {
   Simulation& simulation() { return simulation_; }
   SeededRandom& random() { return simulation_.random(); }
   SimulatedMetadata& metadata() { return metadata_; }
+  SimulatedMachine& etcd_machine() { return etcd_machine_; }
   SimulatedMachine& client_machine() { return client_machine_; }
   std::deque<SimulatedNode>& nodes() { return nodes_; }
   SimulatedNode& GetNode(std::string_view name);
@@ -87,6 +88,7 @@ class SimulatedCluster {
   ClusterOptions options_;
   Simulation simulation_;
   MonotonicTime start_time_;
+  SimulatedMachine& etcd_machine_;
   SimulatedMetadata metadata_;
   SimulatedMachine& client_machine_;
   ClusterView view_;

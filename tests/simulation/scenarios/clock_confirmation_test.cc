@@ -11,8 +11,8 @@ using testing::HasSubstr;
 
 class ClockConfirmationScenario : public ClockScenario {
  public:
-  explicit ClockConfirmationScenario(std::string_view name)
-      : ClockScenario(name, {.node_count = 3, .shard_count = 1}) {}
+  explicit ClockConfirmationScenario(std::string_view name, uint32_t host_count = 0)
+      : ClockScenario(name, {.node_count = 3, .shard_count = 1, .host_count = host_count}) {}
 
   // Returns the primary or the replica that remains.
   SimulatedNode& CrashOneReplica(bool returns_primary) {
@@ -46,7 +46,12 @@ class ClockConfirmationScenario : public ClockScenario {
     }
     return error_ms;
   }
-  // Both clocks of `node` run 8% fast for `duration`.
+  // Both clocks of `drifting_nodes` run 8% fast for `duration`.
+  void RunWithDrift(const std::vector<SimulatedNode*>& drifting_nodes, Duration duration) {
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 100ms, RunFor(100ms)) {
+      for (SimulatedNode* node : drifting_nodes) JumpBothClocks(*node, 8ms);
+    }
+  }
   int64_t MeasureMaxErrorMillisUnderDrift(SimulatedNode& node, Duration duration) {
     int64_t error_ms = 0;
     for (Duration elapsed = 0s; elapsed < duration; elapsed += 100ms) {
@@ -138,9 +143,7 @@ TEST(ClockConfirmationScenario, ClockThatWasUnobservedDoesNotBreakATie) {
     SimulatedNode& primary = scenario.GetPrimary();
     scenario.metadata().SetAvailable(false);
     restarts ? primary.Crash() : primary.machine().Pause(/*stop_clock=*/false);
-    for (int step = 0; step < 300; ++step, scenario.RunFor(100ms)) {
-      ClockScenario::JumpBothClocks(replica, 8ms);
-    }
+    scenario.RunWithDrift({&replica}, 30s);
     restarts ? primary.Start() : primary.machine().Resume();
     EXPECT_LE(scenario.MeasureMaxErrorMillis(10s), 1000);
   }
@@ -154,6 +157,67 @@ TEST(ClockConfirmationScenario, RepeatedPausesDoNotHideDrift) {
   for (int count = 0; count < 10; ++count) {
     EXPECT_LE(scenario.MeasureMaxErrorMillisUnderDrift(replica, 3s), 1000);
     scenario.PauseBriefly(primary);
+  }
+}
+
+TEST(ClockConfirmationScenario, DriftDuringPausesIsNotAdopted) {
+  ClockConfirmationScenario scenario("drift during pauses");
+  SimulatedNode& replica = scenario.CrashOneReplica(/*returns_primary=*/false);
+  SimulatedNode& primary = scenario.GetPrimary();
+  scenario.metadata().SetAvailable(false);
+  for (int count = 0; count < 10; ++count) {
+    replica.machine().Pause(/*stop_clock=*/false);
+    scenario.RunWithDrift({&primary}, 3200ms);
+    replica.machine().Resume();
+    EXPECT_LE(scenario.MeasureMaxErrorMillis(5s), 1000);
+  }
+}
+
+TEST(ClockConfirmationScenario, ClockThatStoodStillDoesNotBreakATie) {
+  for (const bool has_etcd : {true, false}) {
+    for (const bool is_primary_wrong : {true, false}) {
+      ClockConfirmationScenario scenario(
+          fmt::format("stopped clocks, {}, {}", has_etcd, is_primary_wrong));
+      SimulatedNode& node = scenario.CrashOneReplica(is_primary_wrong);
+      scenario.metadata().SetAvailable(has_etcd);
+      node.machine().Pause(/*stop_clock=*/true);
+      scenario.RunFor(10s);
+      node.machine().JumpWallClock(-10s);
+      node.machine().Resume();
+      scenario.RunFor(1500ms);  // Until its next poll.
+      EXPECT_LE(scenario.MeasureMaxErrorMillis(15s), 1000);
+      EXPECT_THAT(scenario.Call({"SET", scenario.MakeKey("lock"), "1", "PX", "500"}),
+                  HasSubstr(has_etcd ? "OK" : "TRYAGAIN"));
+      node.machine().JumpWallClock(10s);
+      scenario.RunFor(1s);
+      scenario.ExpectCartAndWorkingDeadlines();
+    }
+  }
+}
+
+TEST(ClockConfirmationScenario, CopiesOnOneHostDoNotObserveEachOthersClock) {
+  ClockConfirmationScenario scenario("drift of a shared host", /*host_count=*/2);
+  std::map<std::string, std::vector<SimulatedNode*>> hosts;
+  for (SimulatedNode& node : scenario.nodes()) {
+    hosts[node.options().advertised_host].push_back(&node);
+  }
+  ASSERT_EQ(hosts.at("h0").size(), 2);
+  scenario.metadata().SetAvailable(false);
+  SimulatedMachine& single_machine = hosts.at("h1").front()->machine();
+  single_machine.Pause(/*stop_clock=*/false);
+  scenario.RunWithDrift(hosts.at("h0"), 40s);
+  single_machine.Resume();
+  scenario.RunFor(1500ms);  // Until the next poll.
+  EXPECT_LE(scenario.MeasureMaxErrorMillis(15s), 1000);
+}
+
+TEST(ClockConfirmationScenario, EtcdDoesNotOutvoteTwoMonotonicClocks) {
+  for (const bool is_primary_wrong : {true, false}) {
+    ClockConfirmationScenario scenario(fmt::format("etcd shares a clock, {}", is_primary_wrong));
+    scenario.CrashOneReplica(is_primary_wrong).machine().JumpWallClock(kJump);
+    scenario.etcd_machine().JumpWallClock(kJump);
+    scenario.RunFor(kStepAcceptanceDelay + 10s);
+    EXPECT_TRUE(scenario.HasCart());
   }
 }
 

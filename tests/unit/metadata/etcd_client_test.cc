@@ -132,6 +132,16 @@ TEST_F(EtcdClientTest, ReadsTheClockOfAMemberOnAnotherHost) {
   EXPECT_EQ(runtime_->RunTask(client_.FetchServerTime({host})).error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(EtcdClientTest, RecognizesAnExcludedHostUnderAnotherName) {
+  ASSERT_EQ(etcd_.GetEndpoints().front().host, "127.0.0.1");
+  // A node with a routable address shares its machine with every loopback address.
+  for (const char* host : {"localhost", "192.0.2.1"}) {
+    const Result<UnixMillis> time = runtime_->RunTask(client_.FetchServerTime({host}));
+    ASSERT_FALSE(time) << host;
+    EXPECT_EQ(time.error().code, ErrorCode::kNotFound);
+  }
+}
+
 TEST_F(EtcdClientTest, ReportsARejectedTransactionWithItsCause) {
   const Error error = Commit({{}, {{"/a/1", "x"}, {"/a/1", "y"}}}).error();
   EXPECT_EQ(error.code, ErrorCode::kUnavailable);
