@@ -14,11 +14,19 @@ source takes them back, and drops the others.
 **Rejected.** Refusing the recovery until the target answers deadlocks if both shards are lost. An ordinary handoff is finished by a claim
 of any of its slots, which would drop the slots of the runs that had not started. A hold in memory would let the replicas answer.
 
-**Limits.** `recover-etcd --accept-data-loss` has no list of operations, so it keeps this window. So does a migration that was cancelled
-after its handoff and whose record has expired. A primary of version 0.3 neither logs nor resolves such a handoff.
+**After `recover-etcd`.** The nodes save no operations, and their saved routes can be older than the handoff, so the target is unknown. A shard
+that has ever accepted a loss therefore withholds all of its slots until every shard with a voter has published its claims, and then drops the
+superseded ones. So does a `recover-shard` while another shard has not published since. A shard without any copy is not awaited. The source
+raises its generations by 1,000,000 instead, so that a returning disk of that shard drops the slots, and keeps its directory for a salvage.
+Asking each shard in turn was rejected: three recovered shards could wait for each other.
+
+**Limits.** The window remains for a migration that was cancelled after its handoff and whose record has expired. A primary of version 0.3
+neither logs nor resolves such a handoff.
 
 **Test.** `LostHandoffScenario.RecoveredSourceServesNoSlotThatItsTargetHasActivatedUnpublished`.
 `MigrationStartsAgainIfTheSourceHasLostItsCut` had expected the source to accept a write while the target was silent, which is this bug; it
 now expects a redirect, and still checks that the lost cut is not imported.
 
-**Cost.** Those slots are unavailable until their target has a primary.
+`RebuiltEtcdStopsAFormerOwnerIfNoSavedRecordShowsTheHandoff` and `TargetThatRebuiltEtcdLackedDoesNotEraseLaterWritesOfTheSource` cover `recover-etcd`.
+
+**Cost.** Those slots are unavailable until their target has a primary, and after `recover-etcd` until every shard with a voter has had one.

@@ -9,6 +9,10 @@ a returning replica instead. It activated the slots, and the writes were lost.
 
 **Fix.** Only voters are asked. A recovery leaves one voter, and every later one has its history.
 
+**A lead that was checked by reading.** `recover-etcd` makes every copy a voter, which could undo this fix. But it leaves an abandoned copy a learner, and the first
+election recovers the highest log of all voters, which has every handoff that one of them has applied. A source whose remaining copies all lack the handoff is
+[bug 180](bug-180-unpublished-activation-erases-writes-after-recovery.md).
+
 **Test.** `LostHandoffScenario.LearnerDoesNotConfirmAHandoff`.
 
 **Cost.** None.

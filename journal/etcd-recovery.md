@@ -29,3 +29,8 @@ Copies now report their trust.
 
 A copy that an accepted loss has abandoned becomes a learner ([bug 157](bug-157-recover-etcd-exports-abandoned-history.md)). The first election
 tolerates one absent copy in total, whether it was missing at the rebuild or lost afterwards ([bug 150](bug-150-recover-etcd-elects-stale-learner.md)).
+
+## Slots after an accepted loss
+
+A shard that may have lost a handoff serves nothing until the other shards have published their slots. The saved routes alone proved too old
+([bug 180](bug-180-unpublished-activation-erases-writes-after-recovery.md)).

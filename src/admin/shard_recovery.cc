@@ -176,6 +176,10 @@ std::string DescribeMigrationLoss(const ClusterView& view, ShardId shard, const 
         missed_slots.ToString());
   }
   for (const UncertainHandoff& handoff : FindUncertainHandoffs(view, shard)) {
+    if (handoff.target == shard) {
+      text += ". It serves only once each shard with a voter has had a primary since recover-etcd";
+      continue;
+    }
     text += fmt::format(". Slots {} are served only once shard {} has said whether it took them",
                         handoff.slots.ToString(), handoff.target);
   }

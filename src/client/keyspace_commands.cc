@@ -67,6 +67,11 @@ KeyNameCache& GetKeyNameCache(ClientContext& context) {
 Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, uint64_t cursor,
                                 uint64_t count) {
   if (request.context.copy == nullptr) co_return ScanPage{};
+  if (request.context.copy->migrator.HasUncertainHandoff()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "TRYAGAIN Shard {} was recovered, and does not know all of its slots yet",
+                        request.context.copy->shard);
+  }
   KeyNameCache* names = slots == SlotSet::All() ? &GetKeyNameCache(request.context) : nullptr;
   Result<ScanPage> page =
       co_await ScanKeys(request.context.copy->store, slots, cursor, count, names);

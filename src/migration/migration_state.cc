@@ -142,6 +142,13 @@ ShardChange Ownership::AdoptSlots(const SlotClaim& claim) {
   return {.owned_slots = owned_slots, .migration_state = Encode(state)};
 }
 
+ShardChange Ownership::RaiseGeneration(const SlotSet& slots, uint64_t increment) {
+  const uint64_t generation = state.GetGeneration(slots) + increment;
+  RemoveGenerations(state, slots);
+  if (!slots.empty()) AddGeneration(state, {slots, generation});
+  return {.migration_state = Encode(state)};
+}
+
 ShardChange Ownership::RevertHandoff(ImportId id) {
   PINKV_CHECK(state.FindHandoff(id) != nullptr);
   owned_slots = owned_slots | state.FindHandoff(id)->slots;

@@ -74,6 +74,7 @@ struct Ownership {
   ShardChange DropSlots(const SlotSet& slots);
   ShardChange AdoptSlots(const SlotClaim& claim);
   ShardChange RevertHandoff(ImportId id);
+  ShardChange RaiseGeneration(const SlotSet& slots, uint64_t increment);
 };
 
 }  // namespace pinkv

@@ -2,6 +2,7 @@
 
 #include "migration/backup_service.h"
 #include "migration/migration_runner.h"
+#include "migration/ownership_repair.h"
 #include "migration/route_publisher.h"
 #include "migration/slot_exporter.h"
 #include "migration/uncertain_handoffs.h"
@@ -67,6 +68,11 @@ std::optional<ShardId> Migrator::FindHandoffTarget(SlotId slot) const {
     if (handoff.slots.Contains(slot)) return handoff.target;
   }
   return {};
+}
+
+bool Migrator::HasUncertainHandoff() const {
+  return std::ranges::count(GetCommittedState().handoffs, kUnconfirmableGeneration,
+                            &Handoff::generation) > 0;
 }
 
 // A new primary has applied its whole log, so the committed state is also the pending state.

@@ -23,6 +23,8 @@ class Migrator {
   bool IsAwaitingActivation(SlotId slot) const;
   // The shard that this one handed `slot` to, while the routing map may still lack that handoff.
   std::optional<ShardId> FindHandoffTarget(SlotId slot) const;
+  // True while the store has keys that it does not serve, but may own. See uncertain_handoffs.h.
+  bool HasUncertainHandoff() const;
 
  private:
   struct PrimaryTasks;

@@ -40,11 +40,6 @@ std::vector<SlotClaim> SelectOrphans(const ClusterView& view, ShardId shard,
   return candidates;
 }
 
-bool AreAllRoutesPublished(const ClusterView& view) {
-  return std::ranges::all_of(view.routes,
-                             [](const auto& route) { return route.second.record.IsPublished(); });
-}
-
 std::vector<SlotClaim> GetPendingClaims(const OwnershipLog& log) {
   return log.pending().state.GetClaims(log.pending().owned_slots);
 }
@@ -83,6 +78,11 @@ Task<Status> AdoptSavedClaims(OwnershipLog& log) {
 }
 
 }  // namespace
+
+bool AreAllRoutesPublished(const ClusterView& view) {
+  return std::ranges::all_of(view.routes,
+                             [](const auto& route) { return route.second.record.IsPublished(); });
+}
 
 bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff) {
   return std::ranges::any_of(view.routes, [&](const auto& route) {

@@ -11,6 +11,8 @@ namespace pinkv {
 // The generation of the handoffs that UncertainHandoffResolver logs and reverts.
 inline constexpr uint64_t kUnconfirmableGeneration = UINT64_MAX;
 
+bool AreAllRoutesPublished(const ClusterView& view);
+
 // A shard publishes only committed state, and a slot's generation rises only by a handoff. A claim
 // of the handoff's generation or a later one therefore proves that the target has activated it.
 bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff);

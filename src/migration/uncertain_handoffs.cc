@@ -10,11 +10,29 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kRetryDelay = 200ms;
+// Far more than the handoffs of one slot that a recovery can lose.
+constexpr uint64_t kGenerationGap = 1'000'000;
 
 const RecoveryRecord* FindRecovery(const CopyContext& context) {
   const auto& recoveries = context.cluster.view()->recoveries;
   const auto entry = recoveries.find(context.shard);
   return entry == recoveries.end() ? nullptr : &entry->second.record;
+}
+
+// A shard without a voter has lost all of its copies, so it may never publish.
+Status CheckShardsWithVotersHavePublished(const ClusterView& view) {
+  for (const auto& [id, route] : view.routes) {
+    if (!route.record.IsPublished() &&
+        std::ranges::any_of(GetShardRecord(view, id).members, &Member::is_voter)) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "shard {} has not published its slots since recover-etcd", id);
+    }
+  }
+  return {};
+}
+
+std::string DescribeTarget(const CopyContext& context, ShardId target) {
+  return target == context.shard ? "the rest of the cluster" : fmt::format("shard {}", target);
 }
 
 }  // namespace
@@ -33,8 +51,9 @@ Task<> UncertainHandoffResolver::Run() {
     for (const Handoff& handoff : std::vector(log_.pending().state.handoffs)) {
       if (handoff.generation != kUnconfirmableGeneration) continue;
       if (const Status status = co_await ResolveHandoff(handoff); !status) {
-        detail = fmt::format("slots {} wait for shard {} to say whether it has taken them: {}",
-                             handoff.slots.ToString(), handoff.target, status.error());
+        detail = fmt::format("slots {} wait for {} to say whether it has taken them: {}",
+                             handoff.slots.ToString(), DescribeTarget(context_, handoff.target),
+                             status.error());
       }
     }
     if (detail.empty()) {
@@ -62,16 +81,22 @@ void UncertainHandoffResolver::HandOffSlots() {
   for (const UncertainHandoff& entry : recovery->uncertain_handoffs) {
     const ImportId id{entry.operation_id};
     const SlotSet slots = FindUncheckedSlots(entry) & log_.pending().owned_slots;
-    if (slots.empty() || log_.pending().state.FindHandoff(id) != nullptr) continue;
+    if (slots.empty()) continue;
     const auto hand_off = [&](Ownership& ownership) {
-      ShardChange change = ownership.HandOff(id, entry.target, slots);
+      // The resolution of another entry may return slots while this one is waiting.
+      SlotSet all_slots = slots;
+      if (const Handoff* waiting = ownership.state.FindHandoff(id)) {
+        all_slots = all_slots | waiting->slots;
+        ownership.RevertHandoff(id);
+      }
+      ShardChange change = ownership.HandOff(id, entry.target, all_slots);
       ownership.state.handoffs.back().generation = kUnconfirmableGeneration;
       change.migration_state = Encode(ownership.state);
       return change;
     };
     if (log_.Append(hand_off)) {
-      LogWarning("{}: stops serving slots {} until shard {} says whether it has taken them",
-                 context_.GetName(), slots.ToString(), entry.target);
+      LogWarning("{}: stops serving slots {} until {} says whether it has taken them",
+                 context_.GetName(), slots.ToString(), DescribeTarget(context_, entry.target));
     }
   }
 }
@@ -80,21 +105,30 @@ void UncertainHandoffResolver::HandOffSlots() {
 // published before it answered.
 Task<Status> UncertainHandoffResolver::ResolveHandoff(Handoff handoff) {
   const SlotSet slots = handoff.slots - FindSupersededSlots(log_, *context_.cluster.view());
-  if (!slots.empty() && !context_.cluster.view()->IsShardRemoved(handoff.target)) {
+  const bool is_target_unknown = handoff.target == context_.shard;
+  if (is_target_unknown) {
+    CO_RETURN_IF_ERROR(CheckShardsWithVotersHavePublished(*context_.cluster.view()));
+  } else if (!slots.empty() && !context_.cluster.view()->IsShardRemoved(handoff.target)) {
     CO_ASSIGN_OR_RETURN(const ImportState state,
                         co_await SourceShard(context_, handoff.target)
                             .CallPrimary<ImportState>(ImportStateRequest{handoff.id, slots}));
     if (state.is_known) co_return {};
   }
   CO_ASSIGN_OR_RETURN(const ClusterView routes, co_await FetchRoutes(context_));
-  if (log_.pending().state.FindHandoff(handoff.id) == nullptr) co_return {};
+  const Handoff* current = log_.pending().state.FindHandoff(handoff.id);
+  if (current == nullptr || current->slots != handoff.slots) co_return {};
   const SlotSet taken_slots = handoff.slots & FindSupersededSlots(log_, routes);
   CO_RETURN_IF_ERROR(log_.Append([&](Ownership& ownership) {
     ownership.RevertHandoff(handoff.id);
+    // If a disk of the unpublished shard returns, its claims must not supersede the later writes.
+    if (is_target_unknown && !AreAllRoutesPublished(routes)) {
+      ownership.RaiseGeneration(handoff.slots - taken_slots, kGenerationGap);
+    }
     return ownership.DropSlots(taken_slots);
   }));
-  LogWarning("{}: shard {} has taken {} of the slots {}", context_.GetName(), handoff.target,
-             taken_slots.size(), handoff.slots.ToString());
+  LogWarning("{}: {} has taken {} of the slots {}", context_.GetName(),
+             DescribeTarget(context_, handoff.target), taken_slots.size(),
+             handoff.slots.ToString());
   checked_slots_[handoff.id.value] = checked_slots_[handoff.id.value] | handoff.slots;
   HandOffSlots();
   co_return {};

@@ -3,6 +3,9 @@
 //
 // The source logs a handoff that no claim can confirm, and reverts it once the target's primary has
 // said that it holds none of the slots that the routes still give to the source.
+//
+// After `pinkv recover-etcd` the target is unknown, and the handoff names the source itself. It is
+// reverted once every shard that has a voter has published its slots.
 #pragma once
 
 #include <map>

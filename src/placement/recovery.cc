@@ -170,6 +170,11 @@ std::map<ShardId, RoutingRecord> RebuildRoutes(const ClusterView& view,
   return routes;
 }
 
+// Operations are not saved, so any slot may have gone to any shard. No operation has this id.
+UncertainHandoff MakeHandoffToUnknownTarget(const ClusterRecord& cluster, ShardId source) {
+  return {cluster.recovery_count * kOperationIdGap, source, SlotSet::All()};
+}
+
 }  // namespace
 
 Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
@@ -225,6 +230,14 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
 std::vector<UncertainHandoff> FindUncertainHandoffs(const ClusterView& view, ShardId id) {
   std::vector<UncertainHandoff> handoffs;
   if (view.recoveries.contains(id)) handoffs = view.recoveries.at(id).record.uncertain_handoffs;
+  // Such a shard has not published its slots since `pinkv recover-etcd` lost the operations.
+  const bool has_unpublished_shard = std::ranges::any_of(view.routes, [&](const auto& route) {
+    return route.first != id && !route.second.record.IsPublished();
+  });
+  if (has_unpublished_shard && view.cluster && view.cluster->recovery_count > 0 &&
+      std::ranges::count(handoffs, id, &UncertainHandoff::target) == 0) {
+    handoffs.push_back(MakeHandoffToUnknownTarget(*view.cluster, id));
+  }
   for (const auto& [operation_id, entry] : view.operations) {
     const OperationRecord& operation = entry.record;
     // A cancellation may have followed the handoff. Only success proves a publication, or the
@@ -323,6 +336,7 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   };
   for (const auto& [name, node] : view.nodes) add_record(node.record);
   const std::map<ShardId, RoutingRecord> routes = RebuildRoutes(view, shards);
+  const ClusterRecord cluster = RebuildClusterRecord(records, recovery_id, missing_nodes);
   for (auto& [id, shard] : shards) {
     shard.id = id;
     // Also without a voter, so that a later `pinkv recover-shard` reuses no epoch.
@@ -335,9 +349,14 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     }
     add_record(shard);
     if (shard.recovery_epoch != Epoch{} || shard.missing_copy_count > 0) {
-      add_record(RecoveryRecord{.id = id,
-                                .recovery_epoch = shard.recovery_epoch,
-                                .absent_nodes = {missing_nodes.begin(), missing_nodes.end()}});
+      RecoveryRecord recovery{.id = id,
+                              .recovery_epoch = shard.recovery_epoch,
+                              .absent_nodes = {missing_nodes.begin(), missing_nodes.end()}};
+      // The uncertain handoffs of an earlier recovery are lost too.
+      if (shard.recovery_epoch != Epoch{}) {
+        recovery.uncertain_handoffs = {MakeHandoffToUnknownTarget(cluster, id)};
+      }
+      add_record(recovery);
     }
     add_record(routes.at(id));
     PlacementRecord placement{.id = id};
@@ -345,7 +364,6 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     if (view.placements.contains(id)) placement.nodes = view.placements.at(id).record.nodes;
     if (!placement.nodes.empty()) add_record(placement);
   }
-  const ClusterRecord cluster = RebuildClusterRecord(records, recovery_id, missing_nodes);
   add_record(OperationCounterRecord{{cluster.recovery_count * kOperationIdGap}});
   add_record(cluster);
   return writes;

@@ -42,6 +42,10 @@ class LostHandoffScenario : public testing::Test {
     snapshot_ = survivor_->disk().TakeSnapshot();
   }
 
+  void SaveRecords() {
+    saved_records_ = cluster_.metadata().List(std::string(kMetadataPrefix)).entries;
+  }
+
   void RequestMigration(ShardId shard) {
     cluster_.RunAdminCommand({"migrate", std::to_string(slot_.value), std::to_string(shard.value)});
   }
@@ -79,7 +83,8 @@ class LostHandoffScenario : public testing::Test {
       if (&node != survivor_ && node.FindCopy(shard) != nullptr) {
         missing_nodes.push_back(node.name());
       } else {
-        NodeExport& exported = exports.emplace_back(NodeExport{node.name(), {}, records});
+        NodeExport& exported =
+            exports.emplace_back(NodeExport{node.name(), {}, saved_records_.value_or(records)});
         node.VisitCopies([&](const ServedCopy& copy) {
           const Member& member = *cluster_.GetShard(copy.shard).FindMember(copy.id);
           exported.copies.push_back({copy.shard, copy.id, member.client_port, member.peer_port});
@@ -88,6 +93,13 @@ class LostHandoffScenario : public testing::Test {
       node.LosePower();
     }
     survivor_->disk().RestoreSnapshot(snapshot_.value());
+    for (SimulatedNode& node : cluster_.nodes()) {
+      // A node that has saved newer records would refuse the rebuilt ones.
+      for (const auto& [path, size] : node.disk().ListFiles()) {
+        if (saved_records_ && path.ends_with("/metadata"))
+          node.disk().FlipBit(path, /*offset=*/100);
+      }
+    }
     for (const MetadataEntry& record : records) {
       EXPECT_TRUE(cluster_.metadata().Commit({.writes = {{record.key, std::nullopt}}}));
     }
@@ -126,6 +138,7 @@ class LostHandoffScenario : public testing::Test {
   ShardId target_;
   SimulatedNode* survivor_ = nullptr;
   std::optional<DiskSnapshot> snapshot_;
+  std::optional<std::vector<MetadataEntry>> saved_records_;  // By default, etcd's last records.
 };
 
 TEST_F(LostHandoffScenario, SourceWithoutItsHandoffDropsTheSlot) {
@@ -356,6 +369,44 @@ TEST_F(LostHandoffScenario, RebuiltEtcdStopsAFormerOwnerBeforeTheNewOneIsUp) {
   EXPECT_FALSE(copy.store.owned_slots().Contains(slot_));
   StartNodes();
   ExpectSingleOwner(target_, 6);
+}
+
+TEST_F(LostHandoffScenario, RebuiltEtcdStopsAFormerOwnerIfNoSavedRecordShowsTheHandoff) {
+  SaveReplicaDisk(source_);
+  SaveRecords();
+  MigrateSlot(target_);
+  ASSERT_EQ(CallPrimary(target_, {"APPEND", kKey, "new"}), "6");
+  RebuildEtcd(source_);
+  StartNodes(/*excluded_shard=*/target_);
+  const std::string reply = CallPrimary(source_, {"APPEND", kKey, "lost"});
+  EXPECT_TRUE(reply.contains("TRYAGAIN")) << reply;
+  EXPECT_TRUE(CallPrimary(source_, {"SCAN", "0"}).contains("TRYAGAIN"));
+  EXPECT_TRUE(cluster_.RunAdminCommand({"status"}).contains("recovered_slots_unserved"));
+  StartNodes();
+  EXPECT_TRUE(cluster_.GetView().recoveries.at(source_).record.uncertain_handoffs.empty());
+  ExpectSingleOwner(target_, 6);
+}
+
+TEST_F(LostHandoffScenario, TargetThatRebuiltEtcdLackedDoesNotEraseLaterWritesOfTheSource) {
+  SaveReplicaDisk(source_);
+  SaveRecords();
+  MigrateSlot(target_);
+  std::vector<std::string> target_nodes;
+  for (const Member& member : cluster_.GetShard(target_).members) {
+    target_nodes.push_back(member.node);
+  }
+  RebuildEtcd(source_, target_nodes);
+  for (SimulatedNode& node : cluster_.nodes()) {
+    if (std::ranges::count(target_nodes, node.name()) == 0) node.Start();
+  }
+  cluster_.simulation().RunFor(20s);
+  ASSERT_EQ(CallPrimary(source_, {"APPEND", kKey, "later"}), "8");
+  for (const std::string& name : target_nodes) cluster_.GetNode(name).Start();
+  cluster_.simulation().RunFor(10s);
+  cluster_.RunAdminCommand({"recover-shard", std::to_string(target_.value), "accept-data-loss"});
+  cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
+  cluster_.simulation().RunFor(2s);
+  ExpectSingleOwner(source_, 8);
 }
 
 TEST_F(LostHandoffScenario, RebuiltEtcdKeepsTheSourcesKeysIfBothShardsHaveLostTheMigration) {
