@@ -1,6 +1,6 @@
 # Bug 131: etcd bumped snapshot accepted
 
-Found by an independent tester (model), external contracts. Fixed in part.
+Found by an independent tester (model), external contracts. Fixed.
 
 **How it showed.** An old etcd snapshot with a bumped revision was accepted, and keys became unreachable.
 
@@ -11,14 +11,16 @@ a lower revision, a shard is missing without having been removed, or a reserved 
 stale node has rewritten.
 
 **A second cause.** With only that check, the case still failed in 5 of 6 runs under load: a resumed replica reserved an epoch in the
-restored etcd before its node had listed the records, deposed the primary, and could not activate. While its watch is broken, a node now
-reads the newest record that it knows before each write. A node that follows a relay does not notice the break, and keeps that window.
+restored etcd before its node had listed the records, deposed the primary, and could not activate.
+
+**Failed attempt.** A node read the newest record that it knew before each write, but only while its watch was broken. An independent tester (model),
+damage and recovery, still saw the script fail in 4 of 20 runs: the reservation can be sent before the node notices the break.
+
+**Its fix.** Every transaction carries the condition that this record has at least the revision that the node has seen, so etcd itself refuses the write.
+If a shard's removal has deleted the record, the cluster record stands in for it. A transaction that has no room for another condition, which only the planner's
+largest steps reach, reads the record first.
 
 **Test.** `ForeignEtcdScenario.RestoredEtcdIsDetectedByAnyOlderOrMissingRecord`, which failed before the change.
+`NoWriteReachesARestoredEtcdBeforeTheNextListing` and `NoWriteReachesARestoredEtcdBeforeTheWatchBreaks` cover the second cause.
 
-**Cost.** One lookup per record for each new view; not measured.
-
-The second cause has `ForeignEtcdScenario.NoWriteReachesARestoredEtcdBeforeTheNextListing`, and costs one read per write while the watch is broken.
-
-**Still open.** An independent tester (model), damage and recovery, saw the script fail in 4 of 20 runs. An epoch reservation that is in flight lands in the restored etcd and seals the primary, and
-the fence then refuses the activation. `etcd_bumped_snapshot_accepted.py` is the expected failure.
+**Cost.** One lookup per record for each new view and each write, one more condition per write, and one more read after a conflict; not measured.

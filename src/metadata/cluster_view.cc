@@ -163,6 +163,7 @@ void ClusterView::ApplyChanges(std::span<const MetadataEntry> entries) {
         operation_counter = {*counter, entry.revision};
       }
     }
+    if (entry.key == kRollbackReportKey) rollback_report = entry.value;
     ApplyChange(nodes, &NodeRecord::name, entry);
     ApplyChange(shards, &ShardRecord::id, entry);
     ApplyChange(placements, &PlacementRecord::id, entry);

@@ -20,6 +20,9 @@ struct OperationObservation {
   bool is_from_first_view = false;  // The operation may then be much older than `time`.
 };
 
+// Written by a node that has seen records which etcd has lost. Its value is the evidence, as text.
+inline constexpr std::string_view kRollbackReportKey = "/pinkv/rollback-report";
+
 // Immutable once published, so event loops share it.
 struct ClusterView {
   Revision revision = 0;  // 0 until the first listing.
@@ -33,6 +36,7 @@ struct ClusterView {
   std::map<OperationId, Versioned<OperationRecord>> operations;
   std::map<OperationId, OperationObservation> operation_observations;  // Set by WatchCluster.
   Versioned<OperationCounterRecord> operation_counter;
+  std::optional<std::string> rollback_report;
   // Derived from `routes` and indexed by slot. Views share it until a route changes.
   std::shared_ptr<const std::vector<std::optional<ShardId>>> slot_owners;
 

@@ -69,6 +69,12 @@ std::string EncodeTransactionRequest(const MetadataTransaction& transaction) {
                            {"result", "EQUAL"},
                            {"value", EncodeBytes(entry->second)}});
   }
+  if (const auto& minimum = transaction.minimum_revision) {
+    comparisons.push_back({{"key", EncodeBytes(minimum->key)},
+                           {"target", "MOD"},
+                           {"result", "GREATER"},
+                           {"mod_revision", std::to_string(minimum->expected_revision - 1)}});
+  }
   Json writes = Json::array();
   for (const auto& [key, value] : transaction.writes) {
     Json& write = writes.emplace_back()[value ? "request_put" : "request_delete_range"];

@@ -49,6 +49,9 @@ struct MetadataTransaction {
   std::vector<Write> writes;
   // A further condition: this key has exactly this value. Revisions may coincide in another etcd.
   std::optional<std::pair<std::string, std::string>> required_entry{};
+  // Another one: this key has at least this revision. Requires fewer than kMaxOperations
+  // conditions.
+  std::optional<Condition> minimum_revision{};
 };
 
 // Reads are linearizable. Calls may overlap, and each except Watch ends within a few seconds.

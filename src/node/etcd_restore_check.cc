@@ -1,6 +1,7 @@
 #include "node/etcd_restore_check.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/logging.h"
 #include "base/serialization.h"
@@ -11,8 +12,8 @@ namespace pinkv {
 namespace {
 
 constexpr uint32_t kBaselineFormatVersion = 1;
-// A member does not read its revision and its log index atomically. That never makes the surplus
-// of an unrestored etcd negative, because its log begins with entries without a revision.
+// A member raises its revision before its applied index. That never makes the surplus of an
+// unrestored etcd negative, because its log begins with entries without a revision.
 constexpr int64_t kSurplusTolerance = 64;
 constexpr int kMaxAttemptCount = 4;
 constexpr Duration kRetryDelay = 500ms;
@@ -20,7 +21,7 @@ constexpr Duration kRetryDelay = 500ms;
 struct Baseline {
   uint32_t recovery_count = 0;
   uint64_t recovery_id = 0;
-  int64_t min_surplus = 0;  // Negative only if etcd had been restored before.
+  int64_t min_surplus = 0;  // 0 unless etcd had been restored before.
 };
 
 // The surplus of a restored etcd grows again, for example with each `pinkv status`.
@@ -28,7 +29,10 @@ constexpr int64_t kRestoreDetected = INT64_MAX;
 
 struct Reading {
   ClusterRecord cluster;
-  int64_t surplus = 0;
+  // A member does not read its revision and its log index atomically, so each write that it applies
+  // meanwhile changes the reported surplus by one.
+  int64_t min_surplus = 0;
+  int64_t max_surplus = 0;
 };
 
 Task<std::optional<Baseline>> ReadBaseline(StateFile& file) {
@@ -41,12 +45,21 @@ Task<std::optional<Baseline>> ReadBaseline(StateFile& file) {
   co_return std::nullopt;
 }
 
+Task<Result<Revision>> ReadRevision(MetadataStore& metadata) {
+  CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
+                      co_await metadata.List(std::string(kKeyPrefix<ClusterRecord>)));
+  co_return snapshot.revision;
+}
+
 // The linearizable read waits for a member that is installing a snapshot from its leader, and would
 // report a low surplus meanwhile.
 Task<Result<Reading>> TryReadSurplus(MetadataStore& metadata) {
   CO_ASSIGN_OR_RETURN(auto cluster, co_await FetchRecordOr(metadata, ClusterRecord{}));
+  CO_ASSIGN_OR_RETURN(const Revision first_revision, co_await ReadRevision(metadata));
   CO_ASSIGN_OR_RETURN(const int64_t surplus, co_await metadata.FetchLogSurplus());
-  co_return Reading{std::move(cluster.record), surplus};
+  CO_ASSIGN_OR_RETURN(const Revision last_revision, co_await ReadRevision(metadata));
+  const int64_t write_count = std::abs(last_revision - first_revision);
+  co_return Reading{std::move(cluster.record), surplus - write_count, surplus + write_count};
 }
 
 Task<Result<Reading>> ReadSurplus(Runtime& runtime, MetadataStore& metadata) {
@@ -60,10 +73,10 @@ Task<Result<Reading>> ReadSurplus(Runtime& runtime, MetadataStore& metadata) {
   }
 }
 
+// The result is never positive, so no wrong reading can make a node refuse an unrestored etcd.
 Baseline MakeBaseline(const Reading& reading) {
-  const int64_t min_surplus = reading.surplus - kSurplusTolerance;
   return {reading.cluster.recovery_count, reading.cluster.recovery_source.recovery_id,
-          reading.surplus >= 0 ? std::max<int64_t>(min_surplus, 0) : min_surplus};
+          reading.min_surplus >= 0 ? 0 : reading.min_surplus - kSurplusTolerance};
 }
 
 }  // namespace
@@ -87,8 +100,9 @@ Task<Status> CheckEtcdNotRestored(Runtime& runtime, MetadataStore& metadata,
       (baseline.recovery_id == 0 || baseline.recovery_id == saved->recovery_id)) {
     baseline = {saved->recovery_count, saved->recovery_id,
                 std::max(baseline.min_surplus, saved->min_surplus)};
-    if (reading->surplus < saved->min_surplus &&
-        (co_await ReadSurplus(runtime, metadata)).value_or(*reading).surplus < saved->min_surplus) {
+    if (reading->max_surplus < saved->min_surplus &&
+        (co_await ReadSurplus(runtime, metadata)).value_or(*reading).max_surplus <
+            saved->min_surplus) {
       baseline.min_surplus = kRestoreDetected;
     }
   }

@@ -31,26 +31,34 @@ class FencedMetadata final : public MetadataStore {
   Task<Result<Revision>> Commit(MetadataTransaction transaction) override {
     CO_RETURN_IF_ERROR(CheckFence());
     if (fence_.cluster_id == 0) co_return co_await metadata_->Commit(std::move(transaction));
-    if (fence_.is_watch_broken) CO_RETURN_IF_ERROR(co_await ConfirmNewestRecord());
     if (cluster_value_.empty()) CO_RETURN_IF_ERROR(co_await ConfirmClusterId());
+    // An epoch that is reserved in a restored etcd deposes the primary, and cannot be activated.
+    MetadataEntry seen = FindNewestRecord(*fence_.view.Get());
+    const bool is_full = transaction.conditions.size() >= MetadataTransaction::kMaxOperations;
+    if (is_full) {
+      CO_ASSIGN_OR_RETURN(const MetadataEntry stored, co_await FetchSuccessor(seen));
+      CO_RETURN_IF_ERROR(CheckNotOlder(stored, seen));
+    }
     while (true) {
       CO_RETURN_IF_ERROR(CheckFence());
       transaction.required_entry.emplace(kKeyPrefix<ClusterRecord>, cluster_value_);
+      if (!is_full) transaction.minimum_revision = {seen.key, seen.revision};
       Result<Revision> revision = co_await metadata_->Commit(transaction);
       if (revision || revision.error().code != ErrorCode::kConflict) co_return revision;
+      const Result<MetadataEntry> stored = co_await FetchSuccessor(seen);
+      if (!stored || !co_await ConfirmClusterId()) co_return revision;
+      CO_RETURN_IF_ERROR(CheckNotOlder(*stored, seen));
       // The cause may be another field of the cluster record, such as the time of a backup.
-      if (!co_await ConfirmClusterId() || cluster_value_ == transaction.required_entry->second) {
+      if (stored->key == seen.key && cluster_value_ == transaction.required_entry->second) {
         co_return revision;
       }
+      seen.key = stored->key;
     }
   }
 
   Task<Error> Watch(std::string prefix, Revision revision,
                     std::function<void(std::vector<MetadataEntry>)> deliver) override {
-    fence_.is_watch_broken = false;
-    Error error = co_await metadata_->Watch(std::move(prefix), revision, std::move(deliver));
-    fence_.is_watch_broken = true;
-    co_return error;
+    return metadata_->Watch(std::move(prefix), revision, std::move(deliver));
   }
 
   Task<Result<std::vector<std::string>>> ListAlarms() override { return metadata_->ListAlarms(); }
@@ -68,14 +76,19 @@ class FencedMetadata final : public MetadataStore {
                      fence_.cluster_id.load());
   }
 
-  // An epoch that is reserved in a restored etcd deposes the primary, and cannot be activated.
-  Task<Status> ConfirmNewestRecord() {
-    const MetadataEntry seen = FindNewestRecord(*fence_.view.Get());
-    CO_ASSIGN_OR_RETURN(const MetadataEntry stored, co_await metadata_->Get(seen.key));
-    if (stored.revision >= seen.revision) co_return {};
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "etcd has revision {} of key {:?}, but this node has seen revision {}",
-                        stored.revision, seen.key, seen.revision);
+  // The current version of `seen`, or the cluster record if it is deleted: the removal of a shard
+  // rewrites that record in the same transaction.
+  Task<Result<MetadataEntry>> FetchSuccessor(MetadataEntry seen) {
+    CO_ASSIGN_OR_RETURN(MetadataEntry stored, co_await metadata_->Get(seen.key));
+    if (stored.value) co_return stored;
+    co_return co_await metadata_->Get(std::string(kKeyPrefix<ClusterRecord>));
+  }
+
+  static Status CheckNotOlder(const MetadataEntry& stored, const MetadataEntry& seen) {
+    if (stored.revision >= seen.revision) return {};
+    return MakeError(ErrorCode::kUnavailable,
+                     "etcd lacks revision {} of key {:?}, which this node has seen", seen.revision,
+                     seen.key);
   }
 
   Task<Status> ConfirmClusterId() {

@@ -12,18 +12,15 @@ namespace pinkv {
 
 // Shared by the event loops of a node.
 struct MetadataFence {
-  std::atomic<uint64_t> cluster_id = 0;  // 0 until the node has accepted a cluster's view.
-  std::atomic<bool> is_closed = false;   // The node has rejected the newest view.
-  // While this is set, etcd may have been restored without the node having seen a view of it.
-  mutable std::atomic<bool> is_watch_broken = false;
+  std::atomic<uint64_t> cluster_id = 0;         // 0 until the node has accepted a cluster's view.
+  std::atomic<bool> is_closed = false;          // The node has rejected the newest view.
   Reloadable<ClusterView> view{ClusterView{}};  // The last one that the node has accepted.
 };
 
 // While `fence` is closed, Commit fails with kUnavailable, and so does Get except for the cluster
 // record. List and Watch always pass, because their results are checked as views. The watch
 // that closes it may be late, so each Commit also requires the cluster record of
-// `fence.cluster_id`.
-// After a broken watch, it first checks that etcd has the newest record of `fence.view`.
+// `fence.cluster_id`, and at least the revision of the newest record of `fence.view`.
 std::unique_ptr<MetadataStore> CreateFencedMetadata(std::unique_ptr<MetadataStore> metadata,
                                                     const MetadataFence& fence);
 

@@ -28,6 +28,7 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kResignTimeout = 5s;
+constexpr Duration kRollbackReportRetryDelay = 500ms;
 
 Task<Status> ResignCopies(NodeLoop& loop) {
   loop.BeginShutdown();
@@ -73,6 +74,7 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
         state_, *runtime, CreateFencedMetadata(create_metadata_store(*runtime), fence_)));
     state_.loops.push_back({runtime, loops_.back()});
   }
+  unfenced_metadata_ = create_metadata_store(control_loop().runtime);
   control_loop().view_confirmer = std::make_shared<ViewConfirmer>(control_loop());
 }
 
@@ -120,11 +122,21 @@ void Node::RequestShutdown() {
 // If etcd loses its data or holds another cluster, the copies keep serving from the last view.
 void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
   Status status = CheckClusterId(directory_.cluster_id(), view->cluster);
-  if (status) status = saved_metadata_.CheckNoRollback(view);
+  if (status) {
+    status = saved_metadata_.CheckNoRollback(view);
+    has_detected_rollback_ = !status;
+  }
+  if (status && view->rollback_report) {
+    status = reported_rollback_ =
+        MakeError(ErrorCode::kInvalidArgument,
+                  "etcd has lost writes: {}; stop all nodes and use `pinkv recover-etcd`",
+                  *view->rollback_report);
+  }
   fence_.is_closed = !status;
   if (!status) {
     LogError("ignoring revision {} of etcd: {}", view->revision, status.error());
     etcd_mismatch_.Raise(status.error().message);
+    control_loop().cluster.changed().NotifyAll();
     return;
   }
   etcd_mismatch_.Clear();
@@ -138,12 +150,29 @@ void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
   PublishClientView(state_, view);
 }
 
+Task<Status> Node::ExchangeRollbackReports() {
+  NodeLoop& loop = control_loop();
+  while (!has_detected_rollback_) {
+    CO_RETURN_IF_ERROR(reported_rollback_);
+    co_await loop.cluster.changed().Wait();
+  }
+  while (!co_await saved_metadata_.ReportRollback(*unfenced_metadata_, state_.options.name)) {
+    co_await loop.runtime.Sleep(kRollbackReportRetryDelay);
+  }
+  while (true) co_await loop.cluster.changed().Wait();
+}
+
 Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   NodeLoop& loop = control_loop();
   CO_ASSIGN_OR_RETURN(const Revision revision,
                       co_await RegisterNode(loop, directory_.cluster_id()));
-  CO_RETURN_IF_ERROR(co_await CheckEtcdNotRestored(
-      loop.runtime, *loop.metadata, state_.options.data_directory, directory_.cluster_id() != 0));
+  if (const Status status =
+          co_await CheckEtcdNotRestored(loop.runtime, *loop.metadata, state_.options.data_directory,
+                                        directory_.cluster_id() != 0);
+      !status) {
+    (void)co_await saved_metadata_.ReportRollback(*unfenced_metadata_, state_.options.name);
+    co_return status;
+  }
   RelayedMetadata relayed_metadata(loop);
   // Outdated records could elect a stale copy, and make this node's current ones look redundant.
   // A node without copies would answer for those that it had as a lost disk.
@@ -192,7 +221,9 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
     CopySupervisor supervisor(loop, directory_, cluster, contents);
     co_return std::unexpected(co_await supervisor.Run());
   };
-  co_return co_await Race(loop.runtime, run_copies(), WaitForRegistrationLoss(loop, revision));
+  co_return co_await Race(
+      loop.runtime, run_copies(),
+      Race(loop.runtime, WaitForRegistrationLoss(loop, revision), ExchangeRollbackReports()));
 }
 
 Task<Status> Node::WaitForShutdown() {

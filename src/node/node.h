@@ -47,7 +47,10 @@ class Node {
 
   // Destroys the copies and connections of one loop. With one thread per loop, each thread calls it
   // after its runtime has stopped.
-  void CloseLoop(size_t index) { loops_[index].reset(); }
+  void CloseLoop(size_t index) {
+    if (index == kControlLoopIndex) unfenced_metadata_.reset();
+    loops_[index].reset();
+  }
 
   // For inspection, each on its own thread.
   std::span<const std::shared_ptr<NodeLoop>> loops() const { return loops_; }
@@ -56,6 +59,9 @@ class Node {
   NodeLoop& control_loop() { return *loops_[kControlLoopIndex]; }
 
   void PublishView(const std::shared_ptr<const ClusterView>& view);
+  // Reports a rollback of etcd that this node detects. Returns only an error, for a rollback that
+  // only another node has detected: this one may have acted on the outdated records.
+  Task<Status> ExchangeRollbackReports();
   Task<Status> RegisterAndRunCopies(const DataDirectoryContents& contents);
   Task<Status> WaitForShutdown();
 
@@ -65,7 +71,10 @@ class Node {
   MetadataFence fence_;
   Condition etcd_mismatch_{state_.conditions.GetNodeScope(), "etcd_mismatch", Severity::kUnhealthy};
   bool has_left_topology_ = false;
+  bool has_detected_rollback_ = false;
+  Status reported_rollback_;
   std::vector<std::shared_ptr<NodeLoop>> loops_;
+  std::unique_ptr<MetadataStore> unfenced_metadata_;  // Of the control loop.
 };
 
 }  // namespace pinkv

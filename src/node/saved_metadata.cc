@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "base/serialization.h"
 #include "placement/export_selection.h"
+#include "replication/shard_metadata.h"
 
 namespace pinkv {
 namespace {
@@ -56,6 +57,19 @@ std::optional<std::string> FindOlderRecord(const ClusterView& view, const Cluste
   return std::nullopt;
 }
 
+std::optional<std::string> FindRollback(const ClusterView& view, const ClusterView& seen_view) {
+  const RecordVersion current = GetRecordVersion(view);
+  const RecordVersion seen = GetRecordVersion(seen_view);
+  if (std::pair(current.recovery_count, current.revision) <
+      std::pair(seen.recovery_count, seen.revision)) {
+    return fmt::format(
+        "it is at revision {} of recovery {}, but this node has seen revision {} of recovery {}",
+        current.revision, current.recovery_count, seen.revision, seen.recovery_count);
+  }
+  if (current.recovery_count != seen.recovery_count) return std::nullopt;
+  return FindOlderRecord(view, seen_view);
+}
+
 }  // namespace
 
 MetadataEntry FindNewestRecord(const ClusterView& view) {
@@ -98,17 +112,9 @@ Task<Result<std::vector<MetadataEntry>>> SavedMetadata::Load() {
 
 Status SavedMetadata::CheckNoRollback(std::shared_ptr<const ClusterView> view) {
   if (!rollback_status_ || !view->cluster) return rollback_status_;
-  const RecordVersion current = GetRecordVersion(*view);
-  const RecordVersion seen = GetRecordVersion(*seen_);
-  std::optional<std::string> evidence;
-  if (std::pair(current.recovery_count, current.revision) <
-      std::pair(seen.recovery_count, seen.revision)) {
-    evidence = fmt::format(
-        "it is at revision {} of recovery {}, but this node has seen revision {} of recovery {}",
-        current.revision, current.recovery_count, seen.revision, seen.recovery_count);
-  } else if (current.recovery_count == seen.recovery_count) {
-    evidence = FindOlderRecord(*view, *seen_);
-  } else if (has_accepted_view_) {
+  const std::optional<std::string> evidence = FindRollback(*view, *seen_);
+  if (has_accepted_view_ &&
+      GetRecordVersion(*view).recovery_count > GetRecordVersion(*seen_).recovery_count) {
     rollback_status_ =
         MakeError(ErrorCode::kConflict, "`pinkv recover-etcd` has run; restart this node");
   }
@@ -118,8 +124,40 @@ Status SavedMetadata::CheckNoRollback(std::shared_ptr<const ClusterView> view) {
         "etcd has lost writes: {}; stop all nodes and use `pinkv recover-etcd`", *evidence);
   }
   has_accepted_view_ = true;
-  seen_ = std::move(view);
+  if (rollback_status_) seen_ = std::move(view);
   return rollback_status_;
+}
+
+Task<Status> SavedMetadata::ReportRollback(MetadataStore& metadata, std::string node_name) const {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
+  const auto seen = seen_;
+  // A deposed etcd leader can list old records, but cannot commit the barrier.
+  CO_ASSIGN_OR_RETURN(const Revision revision, co_await metadata.Commit(MakeReadBarrier()));
+  CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
+                      co_await metadata.List(std::string(kMetadataPrefix)));
+  if (snapshot.revision < revision) {
+    co_return MakeError(ErrorCode::kUnavailable, "etcd listed revision {} after revision {}",
+                        snapshot.revision, revision);
+  }
+  ClusterView view{.revision = snapshot.revision};
+  view.ApplyChanges(snapshot.entries);
+  if (view.rollback_report || !view.cluster || !seen->cluster ||
+      view.cluster->cluster_id != seen->cluster->cluster_id) {
+    co_return {};
+  }
+  // The revisions of two recoveries with the same count are not comparable.
+  const RecordVersion current = GetRecordVersion(view);
+  const RecordVersion earlier = GetRecordVersion(*seen);
+  const std::optional<std::string> evidence = FindRollback(view, *seen);
+  if (!evidence || (current.recovery_count == earlier.recovery_count &&
+                    current.recovery_id != earlier.recovery_id)) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await metadata.Commit(
+      {.conditions = {{GetRecordKey(*view.cluster), view.cluster_revision}},
+       .writes = {{std::string(kRollbackReportKey),
+                   fmt::format("node {} reports: {}", node_name, *evidence)}}}));
+  co_return {};
 }
 
 Status SavedMetadata::CheckRecoverySource(const ClusterRecord& cluster,

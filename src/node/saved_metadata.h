@@ -25,6 +25,10 @@ class SavedMetadata {
   // passed before. Every later call then fails too, because a restored etcd reuses revisions.
   Status CheckNoRollback(std::shared_ptr<const ClusterView> view);
 
+  // Writes kRollbackReportKey if etcd holds this cluster, but has lost records that this node has
+  // seen. That stops the nodes whose own records are too old to reveal the loss.
+  Task<Status> ReportRollback(MetadataStore& metadata, std::string node_name) const;
+
   // Fails if `pinkv recover-etcd` built `cluster` from older records than the loaded ones, unless
   // the operator has declared this node as missing. Call it before the first CheckNoRollback.
   Status CheckRecoverySource(const ClusterRecord& cluster, std::string_view node_name) const;

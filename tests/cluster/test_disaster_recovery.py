@@ -298,6 +298,27 @@ def test_nodes_refuse_a_restored_snapshot_that_is_newer_than_their_records(start
         cluster.stop_cluster()
 
 
+def test_stale_node_refuses_a_rollback_that_another_node_has_detected(start_cluster):
+    cluster = start_cluster(shard_count=1)
+    directory = cluster.directory
+    cluster.stop_cluster()
+    # To n1, this is the same as having been down since the backup of etcd's directory.
+    for name in ("etcd", "n1"):
+        shutil.copytree(directory / name, directory / "backup" / name)
+    cluster.start_cluster()
+    cluster.run_admin_command("add-shard", "--wait")
+    wait_until(
+        lambda: b"/pinkv/shards/1" in (directory / "n2" / "metadata").read_bytes(),
+        "n2 has saved the new shard",
+    )
+    cluster.stop_cluster()
+    for name in ("etcd", "n1"):
+        shutil.rmtree(directory / name)
+        (directory / "backup" / name).rename(directory / name)
+    cluster.build.run_pinkv("local", "up", "--dir", directory, "--timeout=10s", check=False)
+    assert "node n2 reports" in run_refusing_node(cluster, "n1")
+
+
 @pytest.mark.parametrize(
     "command",
     [("migrate", "--slots", 0, "--to-shard", 0), ("recover-shard", 0, "--accept-data-loss")],

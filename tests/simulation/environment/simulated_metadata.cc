@@ -145,8 +145,8 @@ MetadataSnapshot SimulatedMetadata::List(const std::string& prefix) const {
 }
 
 Result<Revision> SimulatedMetadata::Commit(const MetadataTransaction& transaction) {
-  PINKV_CHECK(std::max(transaction.conditions.size(), transaction.writes.size()) <=
-              MetadataTransaction::kMaxOperations);
+  PINKV_CHECK(std::max(transaction.conditions.size() + transaction.minimum_revision.has_value(),
+                       transaction.writes.size()) <= MetadataTransaction::kMaxOperations);
   for (const auto& [key, expected_revision] : transaction.conditions) {
     if (const Revision revision = Get(key).revision; revision != expected_revision) {
       return MakeError(ErrorCode::kConflict, "key {:?} has revision {}, expected {}", key, revision,
@@ -156,6 +156,11 @@ Result<Revision> SimulatedMetadata::Commit(const MetadataTransaction& transactio
   if (const auto& entry = transaction.required_entry;
       entry && Get(entry->first).value != entry->second) {
     return MakeError(ErrorCode::kConflict, "key {:?} has another value", entry->first);
+  }
+  if (const auto& minimum = transaction.minimum_revision;
+      minimum && Get(minimum->key).revision < minimum->expected_revision) {
+    return MakeError(ErrorCode::kConflict, "key {:?} is below revision {}", minimum->key,
+                     minimum->expected_revision);
   }
   const auto has_effect = [&](const MetadataTransaction::Write& write) {
     return write.value || entries_.contains(write.key);

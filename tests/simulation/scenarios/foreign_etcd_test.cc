@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "admin/node_report.h"
+#include "node/etcd_restore_check.h"
 #include "node/fenced_metadata.h"
 #include "node/saved_metadata.h"
 #include "simulation/scenarios/scenario.h"
@@ -79,6 +80,90 @@ TEST(ForeignEtcdScenario, NoWriteReachesARestoredEtcdBeforeTheNextListing) {
   view.routes[kShard].revision = revision + 10;
   fence.view.Replace(std::make_shared<ClusterView>(view));
   EXPECT_FALSE(simulation.RunTask(machine, SwapRecord(*metadata, NodeRecord{.name = "second"}, 0)));
+}
+
+TEST(ForeignEtcdScenario, NoWriteReachesARestoredEtcdBeforeTheWatchBreaks) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.AddMachine("node");
+  SimulatedMetadata etcd(machine, /*seed=*/1);
+  const auto write_record = [&](const auto& record) {
+    return etcd.Commit({.writes = {{GetRecordKey(record), EncodeRecord(record)}}}).value();
+  };
+  const ClusterRecord cluster{.cluster_id = 1};
+  const RoutingRecord route{.id = kShard};
+  ClusterView view{.cluster = cluster, .cluster_revision = write_record(cluster)};
+  const Revision route_revision = write_record(route);
+  MetadataFence fence{.cluster_id = 1};
+  const auto metadata = CreateFencedMetadata(etcd.CreateClient(machine), fence);
+  const auto write_node = [&](std::string name, Revision seen_revision) {
+    view.routes[kShard] = {route, seen_revision};
+    fence.view.Replace(std::make_shared<ClusterView>(view));
+    return simulation.RunTask(machine,
+                              SwapRecord(*metadata, NodeRecord{.name = std::move(name)}, 0));
+  };
+  const Result<Revision> refused = write_node("first", route_revision + 1);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(etcd.history().back().revision, route_revision);
+  EXPECT_TRUE(write_node("first", route_revision));
+  EXPECT_EQ(write_node("first", route_revision).error().code, ErrorCode::kConflict);
+
+  // The removal of a shard deletes its records.
+  const ClusterRecord shrunk{.cluster_id = 1, .removed_shards = {kShard}};
+  ASSERT_TRUE(etcd.Commit({.writes = {{GetRecordKey(route), std::nullopt},
+                                      {GetRecordKey(shrunk), EncodeRecord(shrunk)}}}));
+  EXPECT_TRUE(write_node("second", route_revision));
+}
+
+// Its status has the revision from before `concurrent_write_count` writes, and the log index from
+// after them.
+struct BusyEtcd final : MetadataStore {
+  Task<Result<int64_t>> FetchLogSurplus() override {
+    revision += concurrent_write_count;
+    co_return surplus + concurrent_write_count;
+  }
+  Task<Result<MetadataEntry>> Get(std::string key) override { co_return MetadataEntry{.key = key}; }
+  Task<Result<MetadataSnapshot>> List(std::string /*prefix*/) override {
+    co_return MetadataSnapshot{.revision = revision};
+  }
+  Task<Result<Revision>> Commit(MetadataTransaction /*transaction*/) override {
+    co_return ++revision;
+  }
+  Task<Error> Watch(std::string /*prefix*/, Revision /*revision*/,
+                    std::function<void(std::vector<MetadataEntry>)> /*deliver*/) override {
+    co_return Error{};
+  }
+  Task<Result<std::vector<std::string>>> ListAlarms() override {
+    co_return std::vector<std::string>();
+  }
+  Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> /*excluded_hosts*/) override {
+    co_return 0;
+  }
+  bool has_unconfirmed_commit() const override { return false; }
+
+  Revision revision = 10'000;
+  int64_t surplus = 0;
+  int64_t concurrent_write_count = 0;
+};
+
+TEST(ForeignEtcdScenario, BusyEtcdIsNotTakenForARestoredOne) {
+  // The second was restored before the node first used it.
+  for (const int64_t surplus : {3, -500}) {
+    Simulation simulation(1);
+    SimulatedMachine& machine = simulation.AddMachine("node");
+    ASSERT_TRUE(simulation.RunTask(machine, machine.file_system().CreateDirectories("/data")));
+    BusyEtcd etcd;
+    const auto check_etcd = [&](int64_t concurrent_write_count) {
+      etcd.concurrent_write_count = concurrent_write_count;
+      return simulation.RunTask(machine,
+                                CheckEtcdNotRestored(machine, etcd, "/data", /*is_bound=*/true));
+    };
+    etcd.surplus = surplus;
+    EXPECT_TRUE(check_etcd(1000));
+    EXPECT_TRUE(check_etcd(0)) << surplus;
+    etcd.surplus = 3 - etcd.revision;
+    EXPECT_FALSE(check_etcd(1000)) << surplus;
+  }
 }
 
 TEST(ForeignEtcdScenario, NodeOfAnotherClusterCountsAsUnreachable) {
