@@ -205,6 +205,7 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
                           ack.round);
     }
     last_ack_time_ = runtime_.Now();
+    if (ack.write_rate_limit) store_.throttle().LimitWriteRate(*ack.write_rate_limit);
     is_replica_seeding_ = !ack.is_complete;
     primary_.feeds.RecordAck(last_ack_time_, replica_.copy, {ack.durable_address, ack.round});
     primary_.has_output.NotifyAll();

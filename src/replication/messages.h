@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/trimmed_encoding.h"
 #include "metadata/records.h"
 #include "store/store.h"
 
@@ -53,6 +54,10 @@ struct StreamAck {
   uint64_t round = 0;
   uint64_t read_request = 0;
   StreamTimestamps timestamps;
+  // See LeaseRegistry::GetWriteRateLimit. Requires kVersion04FormatLevel.
+  std::optional<uint64_t> write_rate_limit{};
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
 };
 
 // ---- PeerService::kMembership. One request per connection.

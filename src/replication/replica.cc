@@ -14,6 +14,11 @@ Status ReportLogRestart(Runtime& runtime) {
   return MakeError(ErrorCode::kNoSpace, "the disk has no room for the log of the full sync");
 }
 
+bool AcceptsWriteRateLimit(const ClusterView& view, const Member& primary) {
+  const auto node = view.nodes.find(primary.node);
+  return node != view.nodes.end() && node->second.record.format_level >= kVersion04FormatLevel;
+}
+
 }  // namespace
 
 // How long the confirmation of a read round waits to share the acknowledgement of a log write.
@@ -253,6 +258,10 @@ Task<Status> Replica::SendAcks() {
     has_unanswered_heartbeat_ = false;
     send_deadline = runtime.Now() + kMaxAckInterval;
     sent.timestamps = round_trips_.MakeTimestamps();
+    if (const auto limit = store_.leases().GetWriteRateLimit();
+        limit && AcceptsWriteRateLimit(*context_.cluster.view(), open_.primary)) {
+      sent.write_rate_limit = limit;
+    }
     connection_->Send(sent);
     if (connection_->queued_output_bytes() > kLogChunkBytes) {
       CO_RETURN_IF_ERROR(co_await connection_->WaitForOutput(0));

@@ -52,6 +52,10 @@ Status CheckpointLease::AdvanceLog(LogAddress address) {
   return state_->owner->AdvanceLog(state_->stored.id, address);
 }
 
+void CheckpointLease::RecordSentBytes(uint64_t byte_count) {
+  if (byte_count > 0 && CheckValid()) state_->owner->RecordSentBytes(state_->stored.id, byte_count);
+}
+
 void CheckpointLease::Release() {
   if (CheckValid()) state_->owner->Release(state_->stored.id);
 }

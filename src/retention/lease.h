@@ -83,6 +83,9 @@ class CheckpointLease {
   Status ReleaseFile(size_t file_index);
   Status AdvanceLog(LogAddress address);
 
+  // Measures the transfer's rate. See LeaseRegistry::GetWriteRateLimit.
+  void RecordSentBytes(uint64_t byte_count);
+
   void Release();
 
  private:

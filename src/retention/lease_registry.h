@@ -59,6 +59,10 @@ class LeaseRegistry {
   }
   void ReleaseLease(LeaseId id) { leases_.Release(id); }
 
+  // The log bytes per second under which a transfer that writes have outrun could finish. Nullopt
+  // unless such a transfer is sending data. See journal/bug-140-move-under-load.md.
+  std::optional<uint64_t> GetWriteRateLimit() const { return leases_.GetWriteRateLimit(); }
+
   // Replaces the set of log leases. Cheap: called several times a second. A lease whose address is
   // below the first retained address pins nothing. Nor does a revoked or expired one, until its
   // address reaches the cut at which it was revoked.

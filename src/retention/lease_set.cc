@@ -1,6 +1,7 @@
 #include "retention/lease_set.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/logging.h"
 
@@ -9,6 +10,13 @@ namespace {
 
 constexpr Duration kHistoryExpiry = 10min;
 constexpr uint64_t kMaxRepeatedRevocationCount = 3;
+// The transfer's rate divided by the permitted write rate, in each step of a round of pacing.
+constexpr std::array kWriteRateDivisors = {2, 4, 8, 8};
+constexpr Duration kPacingRetryDelay = 10min;
+// A transfer that has sent no file data for this long paces no writer.
+constexpr Duration kPacingIdleTimeout = 2s;
+// Each attempt begins with a burst.
+constexpr Duration kMinRateSampleDuration = 3s;
 
 bool CanResume(const StoredCheckpointLease& lease, const CheckpointLeaseRequest& request) {
   const LogAddress cut = lease.checkpoint.cut_address;
@@ -136,6 +144,26 @@ std::shared_ptr<CheckpointLeaseState> LeaseSet::Insert(StoredCheckpointLease sto
                                   .transfer_time = runtime_.Now()});
 }
 
+void LeaseSet::RecordSentBytes(LeaseId id, uint64_t byte_count) {
+  RequestHistory& history = histories_.at(id);
+  const MonotonicTime now = runtime_.Now();
+  // A queued transfer sends nothing, whatever its rate is.
+  const Duration interval =
+      std::min(now - std::exchange(history.send_time, now), kPacingIdleTimeout);
+  if (history.sent_bytes > 0) history.send_duration += interval;
+  history.sent_bytes += byte_count;
+}
+
+std::optional<uint64_t> LeaseSet::GetWriteRateLimit() const {
+  std::optional<uint64_t> limit;
+  for (const auto& [id, history] : histories_) {
+    if (history.write_rate_limit && runtime_.Now() - history.send_time < kPacingIdleTimeout) {
+      limit = std::min(limit.value_or(UINT64_MAX), *history.write_rate_limit);
+    }
+  }
+  return limit;
+}
+
 Status LeaseSet::ReleaseFile(CheckpointLeaseState& lease, size_t file_index) {
   if (file_index >= lease.checkpoint.files.size()) {
     return MakeError(ErrorCode::kInvalidArgument, "file_index {} is not below the file count {}",
@@ -168,6 +196,7 @@ void LeaseSet::Release(LeaseId id) {
   if (!checkpoint_leases_.contains(id)) return;
   EndCheckpointLease(id, "was released");
   histories_.at(id).migrated_slots = {};
+  histories_.at(id).write_rate_limit.reset();
 }
 
 void LeaseSet::CountPublication() {
@@ -247,7 +276,36 @@ void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
   history.minimum_projected_bytes = std::max(history.minimum_projected_bytes, pinned_bytes);
   // A transfer that does not fit even alone must not block the queue forever.
   if (!fits_alone) history.start_time = runtime_.GetUnixTime();
-  EndCheckpointLease(LeaseId{key.id}, cause + RecordRemainingBytes(lease, pinned_bytes));
+  std::string message = cause + RecordRemainingBytes(lease, pinned_bytes);
+  // Otherwise it only has to wait for the other leases.
+  if (!fits_alone && history.repeated_revocation_count >= kMaxRepeatedRevocationCount) {
+    LowerWriteRateLimit(lease);
+  }
+  if (history.write_rate_limit) {
+    message += fmt::format(". The next attempt asks the primary to limit writes to {} bytes/s",
+                           *history.write_rate_limit);
+  }
+  EndCheckpointLease(LeaseId{key.id}, message);
+}
+
+void LeaseSet::LowerWriteRateLimit(const CheckpointLeaseState& lease) {
+  RequestHistory& history = UpdateHistory(lease.stored.id);
+  const MonotonicTime now = runtime_.Now();
+  if (now < history.next_pacing_time || history.send_duration < kMinRateSampleDuration) return;
+  if (history.pacing_step_count == kWriteRateDivisors.size()) {
+    history.pacing_step_count = 0;
+    history.write_rate_limit.reset();
+    history.next_pacing_time = now + kPacingRetryDelay;
+    return;
+  }
+  const double transfer_rate =
+      static_cast<double>(history.sent_bytes) / ToFractionalSeconds(history.send_duration);
+  history.write_rate_limit =
+      static_cast<uint64_t>(transfer_rate / kWriteRateDivisors.at(history.pacing_step_count++));
+  // The garbage of earlier writes still revokes the first attempts under the new limit.
+  const std::chrono::duration<double> transfer_duration(
+      static_cast<double>(CountDiskBytes(lease.checkpoint.files)) / transfer_rate);
+  history.next_pacing_time = now + std::chrono::duration_cast<Duration>(transfer_duration / 4);
 }
 
 std::string LeaseSet::RecordRemainingBytes(const CheckpointLeaseState& lease,

@@ -74,6 +74,8 @@ class LeaseSet {
   void RecordProgress(CheckpointLeaseState& lease) {
     lease.progress_time = lease.transfer_time = runtime_.Now();
   }
+  void RecordSentBytes(LeaseId id, uint64_t byte_count);
+  std::optional<uint64_t> GetWriteRateLimit() const;
   Status ReleaseFile(CheckpointLeaseState& lease, size_t file_index);
   Status AdvanceLog(LeaseId id, LogAddress address);
   void Release(LeaseId id);
@@ -122,6 +124,13 @@ class LeaseSet {
     // The fewest bytes that were left to transfer at a revocation, and the revocations since then.
     uint64_t min_remaining_bytes = UINT64_MAX;
     uint64_t repeated_revocation_count = 0;
+    // The steps of the current round of pacing, and the limit of the last one.
+    size_t pacing_step_count = 0;
+    std::optional<uint64_t> write_rate_limit;
+    MonotonicTime next_pacing_time;  // The earliest time of the next step.
+    MonotonicTime send_time;         // Of the last file data.
+    uint64_t sent_bytes = 0;         // In all attempts.
+    Duration send_duration{};
   };
 
   RequestHistory& UpdateHistory(LeaseId id);
@@ -129,6 +138,8 @@ class LeaseSet {
   void InheritHistory(const CheckpointLeaseRequest& request);
   // Returns what the transfer needs, if revocations keep undoing its progress, or an empty string.
   std::string RecordRemainingBytes(const CheckpointLeaseState& lease, uint64_t pinned_bytes);
+  // Chooses the limit for the attempt after `lease`, which the cap has revoked repeatedly.
+  void LowerWriteRateLimit(const CheckpointLeaseState& lease);
   void EndCheckpointLease(LeaseId id, std::string_view cause);
   void RevokeLogLease(LogLeaseState& state, LogAddress cut, std::string_view cause);
   LogAddress GetPinnedAddress(const LogLeaseState& state) const;

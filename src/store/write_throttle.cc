@@ -29,6 +29,10 @@ constexpr double kMaxBackgroundWeight = 4 * SchedulingGroup::kDefaultWeight;
 constexpr double kMaxWeightPressure = 0.25;
 // Pacing is reported once it has lasted this long, and ends with a gap of this length.
 constexpr Duration kConditionDelay = 5s;
+constexpr Duration kRateLimitLifetime = 500ms;
+// A transfer that needs a limit below this fraction of the write rate would almost stop the shard.
+constexpr double kMinRateLimitRatio = 1.0 / 32;
+constexpr double kMaxRateLimitDebtSeconds = 0.5;
 
 }  // namespace
 
@@ -49,13 +53,31 @@ bool WriteThrottle::IsOverloaded() const {
     return core_.log->end().address - core_.log->durable_address() >= max_pending_bytes_ ||
            (lacks_checkpoint_space() && !checkpointer_.is_out_of_space());
   }
-  if (disk_.IsHoldingWrites()) return true;
+  if (disk_.IsHoldingWrites() || IsRateLimitExceeded()) return true;
   // A write that would wait for disk space fails in CheckWrite instead.
   if (core_.log->is_out_of_space()) return false;
   if (writer_.GetPendingEnd() - core_.applied.address >= max_pending_bytes_) return true;
   // Deletions on a full disk wait for a checkpoint that advances, so that the next one fits too.
   if (disk_.IsFull()) return lacks_checkpoint_space() && !checkpointer_.is_out_of_space();
   return core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind() || lacks_checkpoint_space();
+}
+
+void WriteThrottle::LimitWriteRate(uint64_t bytes_per_second) {
+  const MonotonicTime now = core_.runtime.Now();
+  if (rate_limit_ == 0) unlimited_peak_rate_ = std::max(peak_rate_, kMinPeakRate);
+  const double min_limit = unlimited_peak_rate_ * kMinRateLimitRatio;
+  if (rate_limit_ == 0 && static_cast<double>(bytes_per_second) < min_limit) return;
+  const double limit = std::max(static_cast<double>(bytes_per_second), min_limit);
+  if (now < rate_limit_expiry_time_ && limit > rate_limit_) return;
+  rate_limit_ = limit;
+  rate_limit_expiry_time_ = now + kRateLimitLifetime;
+}
+
+// An admitted connection may pipeline many writes before UpdateDebt runs again.
+bool WriteThrottle::IsRateLimitExceeded() const {
+  if (rate_limit_ == 0) return false;
+  const LogAddress end = writer_.GetPendingEnd();
+  return rate_limit_debt_bytes_ + static_cast<double>(end - std::min(end, charged_end_)) > 0;
 }
 
 bool WriteThrottle::CanAdmitWriter() const {
@@ -99,7 +121,7 @@ Task<> WriteThrottle::Run() {
       co_await (runtime.IsTimeSliceOver() ? runtime.Yield() : runtime.WaitForEndOfTurn());
     } else if (debt_bytes_ > 0 && pressure >= kMaxWeightPressure) {
       co_await runtime.Sleep(kBurstInterval);
-    } else if (!waiters_.empty() || debt_bytes_ > 0) {
+    } else if (!waiters_.empty() || debt_bytes_ > 0 || rate_limit_ > 0) {
       co_await core_.progress.WaitFor(kPressurePollInterval);
     } else {
       co_await core_.progress.Wait(first_debt_time_ ? last_debt_time_ + kConditionDelay
@@ -131,6 +153,14 @@ void WriteThrottle::UpdateDebt(double pressure) {
                  static_cast<double>(written_bytes) / kRecentRateWindowSeconds;
   peak_rate_ =
       std::max({recent_rate_, kMinPeakRate, peak_rate_ * (1 - seconds / kPeakRateWindowSeconds)});
+  if (const auto limit = core_.leases->GetWriteRateLimit()) LimitWriteRate(*limit);
+  if (now >= rate_limit_expiry_time_ || !core_.is_writing) {
+    rate_limit_ = 0;
+    rate_limit_expiry_time_ = now;
+  }
+  rate_limit_debt_bytes_ = std::clamp(
+      rate_limit_debt_bytes_ + static_cast<double>(written_bytes) - rate_limit_ * seconds,
+      -rate_limit_ * kMaxCreditSeconds, rate_limit_ * kMaxRateLimitDebtSeconds);
   if (pressure == 0) {
     debt_bytes_ = 0;
     return;
@@ -142,12 +172,15 @@ void WriteThrottle::UpdateDebt(double pressure) {
 
 void WriteThrottle::UpdateCondition() {
   const MonotonicTime now = core_.runtime.Now();
-  if (debt_bytes_ > 0) {
+  if (debt_bytes_ > 0 || rate_limit_debt_bytes_ > 0) {
     core_.runtime.ReachProbe("store.writes_paced");
     last_debt_time_ = now;
     if (!first_debt_time_) first_debt_time_ = now;
     if (now - *first_debt_time_ >= kConditionDelay && !condition_.is_raised()) {
-      condition_.Raise("writes arrive faster than checkpoints and merges store them");
+      condition_.Raise(
+          rate_limit_ > 0
+              ? "writes arrive faster than a sync or migration can copy them under the lease cap"
+              : "writes arrive faster than checkpoints and merges store them");
     }
   } else if (now - last_debt_time_ >= kConditionDelay) {
     first_debt_time_.reset();

@@ -21,7 +21,8 @@ class WriteThrottle {
   void set_max_pending_bytes(uint64_t byte_count) { max_pending_bytes_ = byte_count; }
 
   // True while a backlog is at its limit, so that nothing may be written. Pacing keeps flushes and
-  // merges from reaching theirs unless they stop altogether.
+  // merges from reaching theirs unless they stop altogether. Also true while the writes are ahead
+  // of LimitWriteRate.
   bool IsOverloaded() const;
   // True if a writer that has not been admitted has to wait.
   bool IsAdmissionDelayed() const { return !waiters_.empty() || !CanAdmitWriter(); }
@@ -31,8 +32,12 @@ class WriteThrottle {
   Task<> Admit();
   // Lets the waiters notice that the copy's role has changed.
   void ReleaseWaiters();
+  // Paces a primary's log for a transfer that writes have outrun. The limit expires unless it is
+  // repeated, and is ignored if it is only a small fraction of the write rate.
+  void LimitWriteRate(uint64_t bytes_per_second);
 
  private:
+  bool IsRateLimitExceeded() const;
   bool CanAdmitWriter() const;
   Task<> Run();
   // For these three, see ComputeWritePressure. A budget is below its limit, so that writes can go
@@ -55,6 +60,11 @@ class WriteThrottle {
   // A moving average of the log bytes per second, and its slowly decaying maximum.
   double recent_rate_ = 0;
   double peak_rate_ = 0;
+  // The accepted argument of LimitWriteRate, or 0, and the log that was written beyond it.
+  double rate_limit_ = 0;
+  double rate_limit_debt_bytes_ = 0;
+  MonotonicTime rate_limit_expiry_time_;
+  double unlimited_peak_rate_ = 0;  // peak_rate_ when the limits began.
   LogAddress charged_end_;
   MonotonicTime charge_time_;
   // The first and the last debt of the current period of pacing.

@@ -42,6 +42,7 @@ class LeasedSource final : public FileSource {
   }
 
   Status RecordProgress() override { return lease_.RecordProgress(); }
+  void RecordSentBytes(uint64_t byte_count) override { lease_.RecordSentBytes(byte_count); }
   Status ReleaseFile(size_t file_index) override { return lease_.ReleaseFile(file_index); }
 
   FinishReply Finish(bool is_abandoned) override {

@@ -21,6 +21,7 @@ class FileSource {
     co_return std::nullopt;
   }
   virtual Status RecordProgress() = 0;
+  virtual void RecordSentBytes(uint64_t /*byte_count*/) {}
   virtual Status ReleaseFile(size_t file_index) = 0;
   virtual FinishReply Finish(bool is_abandoned) = 0;
   // Returns the error with which the upload ends after a read of `file` has failed with `error`.

@@ -46,6 +46,7 @@ Task<Status> FrameSender::Run() {
     }
     CO_RETURN_IF_ERROR(store_.CheckHealthy());
     sent_bytes_ += frame.data_bytes;
+    source_.RecordSentBytes(frame.data_bytes);
     pending_bytes_ -= frame.data_bytes;
     throughput_.RecordBytes(runtime_.Now(), frame.data_bytes);
     if (auto compressed =

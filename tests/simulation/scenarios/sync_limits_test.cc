@@ -14,11 +14,12 @@ constexpr uint64_t kValueBytes = 16 * kKiB;
 constexpr uint64_t kKeyCount = 256;
 constexpr uint64_t kDataBytes = kKeyCount * kValueBytes;
 
-// The scenario's slot has kDataBytes, whose transfer takes 20 s.
+// The scenario's slot has kDataBytes, whose transfer takes 20 s by default.
 class SlowTransfer : public Scenario {
  public:
-  SlowTransfer(std::string_view name, ClusterOptions options)
-      : Scenario(name, LimitRate(std::move(options))) {
+  SlowTransfer(std::string_view name, ClusterOptions options,
+               uint64_t bytes_per_second = kDataBytes / 20)
+      : Scenario(name, LimitRate(std::move(options), bytes_per_second)) {
     for (uint64_t index = 0; index < kKeyCount; ++index) WriteValue(index);
     RunFor(3s);
   }
@@ -28,15 +29,24 @@ class SlowTransfer : public Scenario {
         {"SET", MakeKey(std::to_string(index)), MakeRandomBytes(++write_count_, kValueBytes)});
   }
 
-  // Overwrites random keys among the first `key_count` at 800 KiB/s. Returns false after a minute.
-  bool OverwriteUntil(uint64_t key_count, const std::function<bool()>& condition) {
-    for (const Duration deadline = GetElapsedTime() + 1min; GetElapsedTime() < deadline;) {
+  // Overwrites random keys among the first `key_count` at 800 KiB/s. Returns false at `timeout`.
+  bool OverwriteUntil(uint64_t key_count, const std::function<bool()>& condition,
+                      Duration timeout = 1min) {
+    for (const Duration deadline = GetElapsedTime() + timeout; GetElapsedTime() < deadline;) {
       if (condition()) return true;
       WriteValue(random().DrawBelow(key_count));
       RunFor(20ms);
     }
     return false;
   }
+
+  uint64_t CountOverwrites(Duration duration) {
+    const uint64_t previous_count = write_count_;
+    OverwriteUntil(kKeyCount, [] { return false; }, duration);
+    return write_count_ - previous_count;
+  }
+
+  void ExpectUnpacedWrites() { EXPECT_GT(CountOverwrites(5s), 200); }
 
   OperationRecord FindOperation(OperationType type) {
     for (const auto& [id, operation] : GetView().operations) {
@@ -50,9 +60,9 @@ class SlowTransfer : public Scenario {
   }
 
  private:
-  static ClusterOptions LimitRate(ClusterOptions options) {
-    options.node.min_transfer_bytes_per_second = kDataBytes / 20;
-    options.node.max_transfer_bytes_per_second = kDataBytes / 20;
+  static ClusterOptions LimitRate(ClusterOptions options, uint64_t bytes_per_second) {
+    options.node.min_transfer_bytes_per_second = bytes_per_second;
+    options.node.max_transfer_bytes_per_second = bytes_per_second;
     return options;
   }
 
@@ -120,8 +130,40 @@ TEST(SyncLimitsScenario, GarbageInLeasedFilesCountsAgainstTheCap) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(SyncLimitsScenario, PacingFinishesASyncThatWritesOutrun) {
+  SlowTransfer scenario("paced writes during a sync", MakeSmallCapOptions());
+  scenario.ReplaceReplica();
+  Duration previous_time = scenario.GetElapsedTime();
+  Duration max_write_interval{};
+  const auto is_finished = [&] {
+    const Duration now = scenario.GetElapsedTime();
+    max_write_interval = std::max(max_write_interval, now - std::exchange(previous_time, now));
+    return scenario.FindOperation(OperationType::kSync).IsFinished();
+  };
+  EXPECT_TRUE(scenario.OverwriteUntil(kKeyCount, is_finished, 3min));
+  EXPECT_LT(max_write_interval, 1s);
+  scenario.ExpectUnpacedWrites();
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(SyncLimitsScenario, PausedReceiverEndsThePacing) {
+  SlowTransfer scenario("paused receiver of a paced sync", MakeSmallCapOptions());
+  SimulatedNode& receiver = scenario.FindSpareNode();
+  scenario.ReplaceReplica();
+  ASSERT_TRUE(scenario.OverwriteUntil(kKeyCount, [&] {
+    return scenario.FindOperation(OperationType::kSync).detail.contains("limit writes");
+  }));
+  EXPECT_LT(scenario.CountOverwrites(2s), 50);
+  receiver.machine().Pause();
+  scenario.CountOverwrites(5s);
+  scenario.ExpectUnpacedWrites();
+  receiver.machine().Resume();
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(SyncLimitsScenario, SyncThatWritesOutrunReportsWhatItNeeds) {
-  SlowTransfer scenario("writes that outrun a sync", MakeSmallCapOptions());
+  // Pacing for so slow a transfer would almost stop the writes.
+  SlowTransfer scenario("writes that outrun a sync", MakeSmallCapOptions(), kDataBytes / 120);
   scenario.ReplaceReplica();
   const auto get_detail = [&] { return scenario.FindOperation(OperationType::kSync).detail; };
   ASSERT_TRUE(
@@ -129,6 +171,8 @@ TEST(SyncLimitsScenario, SyncThatWritesOutrunReportsWhatItNeeds) {
   EXPECT_THAT(get_detail(), testing::AllOf(HasSubstr("a lease-cap of about"),
                                            HasSubstr("a transfer rate of about")));
   EXPECT_FALSE(scenario.OverwriteUntil(kKeyCount, [&] { return get_detail().empty(); }));
+  scenario.ExpectUnpacedWrites();
+  scenario.RunFor(3min);
   scenario.HealAndCheckConvergence();
 }
 
