@@ -30,4 +30,12 @@ is current, which is the one fact that the nodes lack.
 **Test.** `tests/known_bugs/cases/two_restarted_copies.py`, an expected failure.
 
 **A second reader** (model) agrees for a power loss, but not for crashed processes: the acknowledged log end could be kept in shared memory outside the data directory, so that a
-process of the same boot detects a rolled-back disk. That has not been tried.
+process of the same boot detects a rolled-back disk. As stated, that loses data:
+
+1. P's process crashes on machine M, whose shared memory keeps the log end E.
+2. P's volume runs elsewhere: on another machine, in another container, or under version 0.3. There P and B commit W.
+3. The volume is rolled back to E and returns to M, which has not rebooted. P is trusted, seals with A, and W is lost.
+
+That is one rolled-back disk, which the promises allow. The marker would also have to prove that no other process has run since, for example by an id that
+each start writes to etcd before it acknowledges anything. It would have to be written before each acknowledgement, and follow each truncation. This is reasoning only:
+that variant has been neither model-checked nor built, and the seal rule is unchanged.

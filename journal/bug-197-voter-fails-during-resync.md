@@ -18,5 +18,7 @@ which catches up as a learner. Two verified voters suffice for this deletion eve
 **Cost.** The full sync starts only after the verification. A voter failure during it is noticed at the next poll, after at most 5 s plus a call timeout of 2 s.
 While the voters look healthy but cannot be polled, the copy closes and reopens repeatedly.
 
-**Limit, from reading the code.** Reopening helps only while the copy's log lease lasts, which expires after 10 minutes without progress and can be revoked.
+**Still open.** Reopening helps only while the copy's log lease lasts, which expires after 10 minutes without progress and can be revoked.
 A copy that is behind the log needs a full sync, as before bug 91's fix. If that does not fit and a voter fails before the verification ends, the shard waits for that voter or for disk space.
+`tests/known_bugs/cases/outdated_copy_lacks_space.py` is the expected failure. Only deleting the old copy could make room. That would leave the primary's disk as the only
+reachable instance of the shard for a whole sync, so the outage was preferred.
