@@ -30,7 +30,7 @@ checksum, in seed 62.
 
 **Test.** `LostWriteScenario.*`.
 
-**Cost.** Not timed. A cold read grows from about 4 KiB to its chunk: the slot's section, up to 64 KiB. A section takes 9 bytes of memory
+**Cost.** Timed only [with the other fixes](cost-of-fixes.md). A cold read grows from about 4 KiB to its chunk: the slot's section, up to 64 KiB. A section takes 9 bytes of memory
 instead of 5. A restart reads indexes beyond 16 MiB twice, and the first one after an upgrade reads up to 64 KiB per section, which for
 small sections is all value data. A repair fetches all live data of a chunk. Several wrong bytes in the range block that ends within an
 index's first 4 KiB replace a copy that restarts before the scrubber finds them.

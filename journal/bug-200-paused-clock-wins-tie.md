@@ -1,0 +1,18 @@
+# Bug 200: a paused machine's clock won a tie
+
+**Found by** an independent tester (model), request records.
+
+**Symptom.** With no third machine, a VM was paused for 10 s together with its clocks. The shard adopted its time: keys expired late, and a lock 5 s early once the third node was back.
+The third fix of bug 14 introduced this.
+
+**Cause.** The running copy discarded its extrapolation after 4 s without evidence. The paused one had seen no gap, and its single extrapolation decided.
+
+**Fix.** A reading says whether its extrapolation ended for lack of evidence. Such an extrapolation still contradicts another, which makes the tie a dispute.
+
+**Rejected** (reasoned). Letting every interrupted extrapolation contradict: the readings are the same after a jump of both clocks, where the unjumped machine must decide.
+
+**Test.** `ClockConfirmationScenario.ClockThatStoodStillDoesNotBreakATie`, whose error was 10 s before.
+
+**Cost.** One field in a reading, at level 4. Without a third machine, requests that need the time get `TRYAGAIN` until the paused clock is corrected.
+
+**Limit.** If the running copy also restarts during the pause, it has nothing to contradict with.
