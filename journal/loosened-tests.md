@@ -55,3 +55,4 @@ Each ran 12 times, except the last.
 | `test_overload.py` (70ab468, d42f7e0) | The original load's bound is still 1/3 instead of 1/2. Its ratio was 0.85 to 3.98 in 11 runs, but the lowest write rate (31,000/s) and the highest read rate (68,000/s) together would give 0.45, like the failure that prompted the change. The ratio compares a shared disk with a processor, so 1/2 is not safe. The case with small values demands 2/3. |
 | The three default-client cases of `test_client_outages.py` | They were right, and all three fail when put back. They tested the failover hints, whose removal is the recorded cost of [bug 6](bug-006-failover-hint-reorders-requests.md). Nothing replaces them. |
 | The congested handover's pause | One of 100 other seeds pauses for 28 ms, against a limit of 10 ms. Not examined. |
+| Simulator seeds with latent damage | 5 of 3,800 new seeds fail, such as 9101294: a copy is discarded as damaged. In the four that were examined, the damaged chunk has a block index, as in bugs 39 and 183. |
