@@ -90,7 +90,8 @@ Task<Status> RunWithProgress(Runtime& runtime, const BackupProgress& progress, T
   if (!progress.lost_slots.empty()) {
     PrintText(stderr,
               "pinkv: warning: DATA LOSS: the backup lacks keys in slots {}, which the cluster had "
-              "lost before; they are restored as errors\n",
+              "lost before; they are restored as errors, except that another cluster omits those "
+              "whose names are lost\n",
               progress.lost_slots.ToString());
   }
   co_return {};

@@ -25,8 +25,11 @@ Task<Result<KeyIndexSnapshot>> RehashSnapshot(StorageContext& source,
     }
     sorter.Add(record, is_lost);
   };
-  const auto add_lost = [&](const PutRecord& record, const KeyDigest&, bool has_name) {
+  const bool has_same_seed =
+      source.hasher.ComputeDigest("seed") == target.hasher.ComputeDigest("seed");
+  const auto add_lost = [&](const PutRecord& record, const KeyDigest& digest, bool has_name) {
     if (has_name) return add_record(record, /*is_lost=*/true);
+    if (has_same_seed) return sorter.Add(record, digest, /*is_lost=*/true);
     LogError("omitting a key of slot {} whose name and value were lost", record.slot);
   };
   CO_RETURN_IF_ERROR(co_await VisitSnapshotKeys(

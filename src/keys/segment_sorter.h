@@ -17,6 +17,11 @@ class SegmentSorter {
   explicit SegmentSorter(StorageContext& target) : target_(target) {}
 
   void Add(const PutRecord& record, bool is_lost = false) {
+    Add(record, target_.hasher.ComputeDigest(record.key), is_lost);
+  }
+
+  // A loss marker may have no key from which to compute `digest`.
+  void Add(const PutRecord& record, const KeyDigest& digest, bool is_lost) {
     encoded_.clear();
     AppendRecord(encoded_, record);
     const size_t offset = stored_records_.size();
@@ -24,7 +29,7 @@ class SegmentSorter {
     (is_lost ? EncodeLossMarker : EncodeStoredRecord)(encoded_, stored_records_.data() + offset);
     entries_.push_back({record.slot,
                         offset,
-                        {.digest = target_.hasher.ComputeDigest(record.key),
+                        {.digest = digest,
                          .is_lost = is_lost,
                          .record_size = static_cast<uint32_t>(encoded_.size()),
                          .info = {record.type, record.expiry, record.collection}}});

@@ -80,5 +80,17 @@ TEST(BackupLossScenario, KnownLossIsReportedAndBlocksNoBackup) {
   }
 }
 
+TEST(BackupLossScenario, KeyWithALostNameStaysLostInItsOwnCluster) {
+  BackupLossScenario scenario("lost name");
+  scenario.CallPrimary({"SET", "lost name", "1"});
+  scenario.RunAdminCommand({"verify", "0"});
+  for (SimulatedNode& node : scenario.nodes()) DamageText(node, ".values", "lost name");
+  scenario.LoseData(/*damages_members=*/false);
+  ASSERT_THAT(scenario.CallPrimary({"GET", "lost name"}), HasSubstr("ERR data loss"));
+  ASSERT_TRUE(scenario.RunBackup("/backup"));
+  ASSERT_TRUE(scenario.RunRestore("/backup"));
+  EXPECT_THAT(scenario.CallPrimary({"INCR", "lost name"}), HasSubstr("ERR data loss"));
+}
+
 }  // namespace
 }  // namespace pinkv
