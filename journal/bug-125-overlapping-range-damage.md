@@ -13,8 +13,14 @@ in their index. The requester advances both sets to one log address and unites t
 
 **Rejected.** Combining one copy's old runs with another's new ones: copies cut their runs at different addresses, and runs do not record them.
 
-**Test.** `DamageScenario.OverlappingDamageInRunsOfDifferentAgeLosesNothing`.
+A sorted set's ordering by score has no filter, so that proof failed there. The repair now computes such an interval from the ordering by
+field in the same runs, which needs no other copy. The audit does the same for intervals that are already marked as lost.
 
-**Still open in part.** The interval is still marked as lost if a filter has a false positive for one of its members (0.01% or 1% for
-each), if the damaged blocks overlap only partly, so that neither copy knows the count, or if both are in a sorted set's ordering by
-score, which has no filter. `tests/known_bugs/cases/overlapping_range_damage.py` showed the bug with a hash, which now passes, and shows the last case.
+**Test.** `DamageScenario.OverlappingDamageInRunsOfDifferentAgeLosesNothing` and `UnreadableOrderingByScoreIsDerivedFromTheMembers`.
+
+**Cost.** Not timed. Each such interval, or each 100,000 or so of its members, takes one read of the set's whole ordering by field.
+
+**Still open in part.** Fields are still marked as lost if a filter has a false positive for one of them (0.01% or 1% for each), or if the
+damaged blocks overlap only partly, so that neither copy knows the count. Nothing stored then shows that the damaged newer block did not
+overwrite the field; runs would have to record their log addresses. Scores are not derived while any field of the set is lost.
+`tests/known_bugs/cases/overlapping_range_damage.py` shows the first case.

@@ -61,8 +61,13 @@ Task<> RunRepair::AuditLostRanges(LossAudit& audit) {
            page->interval.end != interval.end) {
       interval.begin = *page->interval.end;
     }
-    audit.AddLoss(interval.slot, /*is_confirmed=*/page && page->damage);
-    if (!page || page->damage) continue;
+    // The rewrite derives an ordering by score from an intact one by field.
+    const bool is_derivable =
+        interval.is_by_score &&
+        lost_.Find({{interval.slot, interval.collection}, Ordering::kByField}).empty();
+    const bool is_confirmed = page && page->damage && !is_derivable;
+    audit.AddLoss(interval.slot, is_confirmed);
+    if (!page || is_confirmed) continue;
     for (const RunRef& run : runs_.GetRuns()) {
       const std::span<const Extent> extents =
           run->FindExtents({{interval.slot, kLostRangeCollection}});

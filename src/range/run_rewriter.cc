@@ -14,6 +14,9 @@ constexpr std::string_view kHiddenValue("\0\0\0\0\0\0\0\0", sizeof(double));
 // These zeros keep a filler key below the end of its interval, and distinct from any member.
 constexpr size_t kFillerPaddingBytes = 24;
 constexpr int64_t kFillersPerStep = 1024;
+// Bounds the memory of DeriveScorePage. Each call reads the whole ordering by field.
+constexpr size_t kMaxDerivedPageBytes = 16 * kMiB;
+constexpr size_t kPageEntryOverheadBytes = 128;
 
 const LayerSum& FindSum(const LayerPage& page, const std::string& key) {
   static const LayerSum kAbsent;
@@ -25,6 +28,43 @@ std::string MakeFillerKey(const MemberInterval& interval, int64_t index) {
   std::string key = interval.begin + std::string(kFillerPaddingBytes, '\0');
   AppendFixed(key, std::byteswap(index));
   return key;
+}
+
+Slices FindSlices(std::span<const RunRef> runs, const KeySpace& space) {
+  Slices slices;
+  for (size_t index = runs.size(); index-- > 0;) {
+    const std::span<const Extent> extents = runs[index]->FindExtents(space);
+    if (!extents.empty()) slices.runs.push_back({extents, index});
+  }
+  return slices;
+}
+
+// Computes a prefix of `interval`, in the ordering by score, from the ordering by field of the same
+// sorted set. `runs` are all runs, and have no lost field of it.
+Task<LayerPage> DeriveScorePage(PageReader& reader, std::span<const RunRef> runs,
+                                MemberInterval interval) {
+  const KeySpace field_space{{interval.slot, interval.collection}, Ordering::kByField};
+  const Slices slices = FindSlices(runs, field_space);
+  LayerPage derived{.interval = std::move(interval)};
+  size_t byte_count = 0;
+  for (MemberInterval remaining = MakeWholeInterval(field_space);;) {
+    LayerPage fields = co_await reader.Read(slices, remaining);
+    if (fields.damage) co_return fields;
+    for (const auto& [field, sum] : fields.entries) {
+      if (sum.weight <= 0 || sum.value.size() != sizeof(double)) continue;
+      const ScoreKey key(LoadFixed<double>(sum.value.data()), FieldKey::DecodeMember(field));
+      if (key.view() < derived.interval.begin) ++derived.weight_before;
+      if (!derived.interval.Contains(key.view())) continue;
+      derived.entries.emplace(key.view(), LayerSum{.weight = 1});
+      byte_count += kPageEntryOverheadBytes + key.view().size();
+      while (byte_count > kMaxDerivedPageBytes && derived.entries.size() > 1) {
+        derived.interval.end = derived.entries.extract(std::prev(derived.entries.end())).key();
+        byte_count -= kPageEntryOverheadBytes + derived.interval.end->size();
+      }
+    }
+    if (!fields.interval.end) co_return derived;
+    remaining.begin = std::move(*fields.interval.end);
+  }
 }
 
 }  // namespace
@@ -64,11 +104,7 @@ Task<Status> RunRewriter::Rewrite(RunPosition begin, RunPosition end) {
 
 Task<Status> RunRewriter::RewriteInterval(MemberInterval remaining) {
   const KeySpace space = GetKeySpace(remaining);
-  Slices slices;
-  for (size_t index = options_.inputs.size(); index-- > 0;) {
-    const std::span<const Extent> extents = options_.inputs[index]->FindExtents(space);
-    if (!extents.empty()) slices.runs.push_back({extents, index});
-  }
+  const Slices slices = FindSlices(options_.inputs, space);
   written_weight_ = 0;
   open_loss_.reset();
   while (options_.is_needed(space.collection)) {
@@ -120,6 +156,16 @@ Task<Result<std::optional<std::string>>> RunRewriter::PatchPrefix(LayerPage page
       WriteEntries(page);
       context_.runtime.ReachProbe("repair.unverified_block_used");
       co_return interval.end;
+    }
+    if (interval.is_by_score && options_.lost.Find({collection, Ordering::kByField}).empty()) {
+      const LayerPage derived =
+          co_await DeriveScorePage(unverified_reader_, options_.inputs, content->interval);
+      if (!options_.is_needed(collection)) co_return interval.end;
+      if (!derived.damage) {
+        CloseLoss(derived.weight_before);
+        WriteEntries(derived);
+        co_return derived.interval.end;
+      }
     }
     const Error& damage = *page.damage;
     const Error& obstacle = damage.code == ErrorCode::kIo ? damage : *content->damage;

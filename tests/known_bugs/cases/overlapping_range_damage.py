@@ -1,9 +1,10 @@
 """Promises B1, A2 and D1: damage in different data on each copy loses nothing.
 
-Setup: a sorted set with 50,000 members in one range run, and 20 later members in a second run.
-Trigger: in the ordering by score, one byte of an old member is damaged on n1 and one byte of a
-later member on n2. n3 loses its disk. Every member is still stored intact on n1 or n2.
-Expected: every member is readable. Actual: ranks answer `ERR data loss` permanently.
+Setup: a hash with 50,000 fields in one range run, and 120 later fields in a second run.
+Trigger: several blocks of old fields are damaged on n1, and the block of the later fields on n2,
+whose filter has false positives for some of those old fields. n3 loses its disk. Every field is
+still stored intact on n1 or n2.
+Expected: every field is readable. Actual: some answer `ERR data loss` permanently.
 The control omits the damage on n2.
 """
 
@@ -22,7 +23,6 @@ from multi_host_cluster import (
 
 
 def damage_value(cluster, name, value):
-    """The ordering by score follows the one by member."""
     [(path, offset)] = (
         (path, offset)
         for path in list_checkpoint_files(cluster.get_copy_directory(name, 0))
@@ -35,19 +35,19 @@ def damage_value(cluster, name, value):
 def check_promise(arguments):
     with MultiHostCluster(node_flags={"--checkpoint-interval": "2s"}) as cluster:
         connection, members = cluster.connect_to_primary(0), {}
-        for prefix, count in (("old", 50_000), ("new", 20)):
+        for prefix, count in (("old", 50_000), ("new", 120)):
             batch = {
-                f"{prefix}{index}": b"%s-value-%08d" % (prefix.encode(), index)
-                for index in range(count)
+                f"{prefix}{index}": b"%s-%08d" % (prefix.encode(), index) for index in range(count)
             }
             execute_commands(
-                connection, [("ZADD", "set", 0, member) for member in batch.values()], 5000
+                connection, [("HSET", "hash", *field) for field in batch.items()], 5000
             )
             members |= batch
             time.sleep(6)
         for name in cluster.seeds:
             cluster.kill_node(name)
-        damage_value(cluster, "n1", members["old25000"])
+        for index in range(0, 50_000, 2500):
+            damage_value(cluster, "n1", members[f"old{index}"])
         if not arguments.control:
             damage_value(cluster, "n2", members["new10"])
         shutil.rmtree(cluster.directory / "n3")
@@ -56,9 +56,9 @@ def check_promise(arguments):
         cluster.wait_until_healthy()
         verification = cluster.run_admin_command("verify", check=False)
         time.sleep(25)
-        [reply] = cluster.connect_to_primary(0).execute_pipeline([("ZRANGE", "set", 0, -1)])
-        return reply != sorted(members.values()), (
-            f"ZRANGE: {str(reply)[:100]}; verify exited with {verification.returncode}"
+        [reply] = cluster.connect_to_primary(0).execute_pipeline([("HMGET", "hash", *members)])
+        return reply != list(members.values()), (
+            f"HMGET: {str(reply)[:100]}; verify exited with {verification.returncode}"
         )
 
 

@@ -225,6 +225,23 @@ TEST(DamageScenario, OverlappingDamageInRunsOfDifferentAgeLosesNothing) {
   }
 }
 
+TEST(DamageScenario, UnreadableOrderingByScoreIsDerivedFromTheMembers) {
+  DamageScenario scenario("derived scores", DataKind::kSortedSet);
+  const std::string key = scenario.MakeItemKey(0);
+  for (SimulatedNode* node : scenario.ListCopyNodes()) {
+    // The ordering by score follows the one by member.
+    const auto [path, offset] = scenario.FindText(*node, MakeItem(9'000)).back();
+    scenario.DamageBytes(*node, path, offset, Damage::kOverwritten);
+  }
+  EXPECT_EQ(scenario.CallPrimary({"ZREM", key, MakeItem(8'999)}), "1");
+  ASSERT_EQ(scenario.CallPrimary({"ZRANK", key, MakeItem(9'000)}), "8999");
+  EXPECT_EQ(scenario.CallPrimary({"ZADD", key, "8999", MakeItem(8'999)}), "1");
+  for (size_t rank = 8'700; rank < 9'400; ++rank) scenario.ExpectItem(rank);
+  scenario.Verify();
+  scenario.ExpectOriginalContent();
+  EXPECT_EQ(scenario.GetProbeCount("repair.range_lost"), 0);
+}
+
 TEST(DamageScenario, ConditionEndsAlthoughAnImportKeepsTheRepairedFile) {
   DamageScenario scenario("damaged import", DataKind::kStrings);
   scenario.RequestMigration();
@@ -525,6 +542,9 @@ TEST(DataLossScenario, RanksOutsideALostIntervalStayExact) {
     // The ordering by score follows the one by member.
     const auto [path, offset] = scenario.FindText(*node, MakeItem(9'000)).back();
     scenario.DamageBytes(*node, path, offset, Damage::kOverwritten);
+    // A repair would derive the scores from an intact ordering by member.
+    const auto [member_path, member_offset] = scenario.FindText(*node, MakeItem(100)).front();
+    scenario.DamageBytes(*node, member_path, member_offset, Damage::kOverwritten);
   }
   EXPECT_THAT(scenario.CallPrimary({"ZRANK", key, MakeItem(9'000)}), HasSubstr("ERR data loss"));
   EXPECT_EQ(scenario.CallPrimary({"ZREM", key, MakeItem(9'000)}), "1");
