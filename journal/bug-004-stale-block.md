@@ -19,7 +19,9 @@ loads, compactions, merges and repairs skipped the chunk checksums, which alone 
 4. A range index in a wrong chunk is accepted only if a damaged block explains the checksum, and a lost write of the index's first 4 KiB
    could not have damaged that block, or correcting one of its bytes restores the chunk. Otherwise the copy is replaced.
 
-**Rejected.** Seeded checksums need a new file version and a rewrite of all data; they were not built or measured. Verifying each chunk
+These rules left outdated data acceptable beside other damage. [Salted files](salted-files.md) remove the cause, and the rules remain for older files.
+
+**Rejected.** Verifying each chunk
 only once misses a later misdirected write. A checksum of the index copy in the footer's padding does not always fit, and cannot be added
 to an old file.
 
@@ -28,13 +30,13 @@ up to 16 MiB of verified indexes, and a query its last 2 MiB of chunks, and a se
 Step 4 first corrected only one bit, and closed a copy in simulator seed 294. It also took transient read errors for a wrong
 checksum, in seed 62.
 
-**Test.** `LostWriteScenario.*`.
+**Test.** `LostWriteTest.*`, `LostWriteScenario.OutdatedDataBesideDamageIsNotTheLastResort` and `ScrubberSaltsOlderFiles`.
 
 **Cost.** Timed only [with the other fixes](cost-of-fixes.md). A cold read grows from about 4 KiB to its chunk: the slot's section, up to 64 KiB. A section takes 9 bytes of memory
 instead of 5. A restart reads indexes beyond 16 MiB twice, and the first one after an upgrade reads up to 64 KiB per section, which for
 small sections is all value data. A repair fetches all live data of a chunk. Several wrong bytes in the range block that ends within an
 index's first 4 KiB replace a copy that restarts before the scrubber finds them.
 
-**Limits.** Outdated data can still pass if its chunk also has a record or block with a wrong checksum, as a partly outdated one does, and
-one of these holds: no other voter has that data intact; it is a value index at the first start after an upgrade; or it is a range
-index after a loss of more than one 4 KiB block, until the repair that the load starts. Version 0.3 checks no chunks. Bugs 183 and 186 to 189 revise steps 2 to 4, and `pinkv salvage`.
+**Still open for unsalted files,** until the scrubber rewrites them. Outdated data passes if its chunk also has a record or block with a wrong
+checksum, and either no other voter has that data intact, or it is an index at the first start after an upgrade.
+`damage_in_files_of_older_release.py lost-write` in `tests/known_bugs/cases` shows it. Bugs 183, 186 to 189, 206 and 207 revise steps 2 to 4, and `pinkv salvage`.

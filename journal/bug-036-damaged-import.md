@@ -14,7 +14,10 @@ full sync.
 **Rejected.** Dropping the import before that checkpoint is published: a crash would leave a log that cannot
 be replayed.
 
-**Test.** `RetainedDataScenario.DamagedLeasedImportClosesNoCopy`.
+An import that a restart must replay could not be loaded with a damaged index or directory. That was bug 39 in an imported file. The receiver of a
+[salted file](salted-files.md) now builds a second instance of both, and a restore writes salted value segments.
 
-**Remaining.** Damage in an import that is not applied yet, or that a restart must replay, still replaces that
-copy. No fix has been tried; `tests/known_bugs/cases/replayed_import_damage_closes_copies.py` shows it.
+**Test.** `RetainedDataScenario.DamagedLeasedImportClosesNoCopy`, `IndexDamageScenario.ReplayedImportClosesNoCopy`.
+
+**Remaining.** Imported files of version 0.3 have the limit of bug 39. A copy that meets damage while it forwards an import that it has not
+applied yet still closes; no fix was tried for that.

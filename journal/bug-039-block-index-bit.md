@@ -12,8 +12,11 @@ index again, and reports the file for rewriting.
 **Rejected.** Searching with the checksum of the index: that is quadratic in its size, which can reach
 hundreds of KiB. Rebuilding the index from the blocks: they have no framing without it.
 
-**Test.** `RecoveryDamageScenario.FlippedBitInABlockIndexIsCorrected`.
+Several wrong bytes, a bad sector or a damaged directory still closed the copy. A [salted file](salted-files.md) has each index and its
+directory twice, and the load takes the intact instance. Value segments with up to 128 sections had the same fault.
 
-**Remaining.** More than one wrong bit in that chunk, or damage in the file's directory, still replaces a copy
-that restarts before the scrubber has found it. No fix has been tried;
-`tests/known_bugs/cases/block_index_damage_closes_copies.py` shows it.
+**Test.** `RecoveryDamageScenario.FlippedBitInABlockIndexIsCorrected`, `IndexDamageScenario.RestartClosesNoCopy`,
+`RangeIndexDamageScenario.DamagedInnerIndexClosesNoCopy`.
+
+**Remaining.** A file of version 0.3 has one instance until the scrubber rewrites it; `damage_in_files_of_older_release.py index` in
+`tests/known_bugs/cases` shows it. Damage in both instances replaces the copy.

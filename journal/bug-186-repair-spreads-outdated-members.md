@@ -10,9 +10,10 @@ the repair, a copy that had held the current fields returned the old ones. The f
 **Fix.** `ChooseUnverifiedPage` brings all readable pages, including the local one, to the same address and interval. It accepts two equal
 pages, or the only one. If all differ, the repair waits for another copy. Reporting damage instead would let each copy keep its own version.
 
-**Test.** `LostWriteScenario.RepairDoesNotSpreadOutdatedMembers`.
+**Test.** `LostWriteTest.RepairDoesNotSpreadOutdatedMembers`.
 
 **Cost.** Not timed. While only two copies exist and they disagree, requests for those members fail, until a third copy supplies them or
 the key is deleted.
 
-**Limits.** A page that only one copy can read is still accepted, and partial pages are united without a comparison.
+**Limits.** A page that only one copy can read is still accepted, and partial pages are united without a comparison. That is safe for
+[salted files](salted-files.md), whose outdated blocks are unreadable.

@@ -16,9 +16,10 @@ the index.
 
 **Failed attempt.** Requiring only the block across that boundary still failed the test.
 
-**Test.** `LostWriteScenario.OutdatedRangeIndexIsNotLoaded`, `KeyIndexTest.IndexOfOtherKeysIsRejectedWithoutIndexChecksum`.
+**Test.** `LostWriteTest.OutdatedRangeIndexIsNotLoaded`, `KeyIndexTest.IndexOfOtherKeysIsRejectedWithoutIndexChecksum`.
 
 **Cost.** More kinds of damage close a copy that restarts before the scrubber finds them: see bug 183.
 
-**Limits.** An outdated index of the same collection still passes if those two blocks match it and another block of the chunk does not. At the
-first start after an upgrade, an outdated value index passes if a record fails its checksum and no valid one has another key.
+**Limits.** These rules now apply only to unsalted files at the first start after an upgrade, or in an import: see bugs 183 and 206. There an outdated
+range index of the same collection passes if the tested blocks match it and another block of the chunk does not. An outdated value index
+passes if a record fails its checksum and no valid one has another key.

@@ -16,5 +16,6 @@ first. A wrong chunk is used only after that, and only if a damaged record or bl
 
 **Cost.** Not timed. Data is read twice, and members in wrong chunks once more.
 
-**Limits.** Outdated data passes if its chunk also has visible damage, and either it is an index or no input has intact chunks for it.
+**Limits.** In an [unsalted](salted-files.md) file, outdated data passes if its chunk also has visible damage and no input has intact chunks for it.
+Bug 207 covers indexes.
 Members are compared in intervals of about 4 MiB. Index copies and files without a directory have no chunk checksums.

@@ -21,6 +21,7 @@ Building the tables was the next limit: 0.3 to 0.5 µs per key on one core. It a
 The copy adds 5 to 7% to such a file. Files with at most 128 sections omit it, because one read per section is cheap for them, so shards of a large cluster
 pay nothing. Every index block has a checksum and the loader still checks record offsets against the directory. Nothing scrubs the copy, so a damaged one
 makes the loader read the sections instead of stopping the shard copy. Files of 0.1.0 gain a copy when they are compacted or transferred.
+From format level 4 every file has the copy, and the scrubber checks it: see [salted-files.md](salted-files.md).
 
 ## Building the tables
 

@@ -122,6 +122,8 @@ class RestoreRun {
     CO_ASSIGN_OR_RETURN(
         const auto scratch,
         co_await BackupPart::Open(environment_, options_.scratch_directory, layout_.hash_seed));
+    // A cluster below format level 4 refuses a restore.
+    scratch->context().files.set_writes_salted_files(true);
     CO_ASSIGN_OR_RETURN(CheckpointParts contents,
                         SplitCheckpoint(checkpoint, part.context().hasher));
     CO_ASSIGN_OR_RETURN(contents.keys,

@@ -1,6 +1,8 @@
 // The layout is described in docs/formats/state-file.md.
 #include "io/state_file.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/encoding.h"
 #include "base/logging.h"
@@ -11,8 +13,8 @@ namespace {
 constexpr std::string_view kMagic = "PINKVST1";
 constexpr size_t kChecksumEnd = kMagic.size() + sizeof(uint64_t);
 
-Result<std::string> DecodeFile(std::string_view path, uint32_t format_version,
-                               std::string_view bytes) {
+// Returns the format version and the content.
+Result<std::pair<uint32_t, std::string>> DecodeFile(std::string_view path, std::string_view bytes) {
   ByteReader reader(bytes);
   if (reader.ReadBytes(kMagic.size()) != kMagic) {
     return MakeError(ErrorCode::kCorruption, "{}: invalid magic number", path);
@@ -24,11 +26,7 @@ Result<std::string> DecodeFile(std::string_view path, uint32_t format_version,
   const auto stored_version = reader.ReadFixed<uint32_t>();
   const std::string_view content = reader.ReadLengthPrefixed();
   if (!reader.ok()) return MakeError(ErrorCode::kCorruption, "{}: invalid content length", path);
-  if (stored_version != format_version) {
-    return MakeError(ErrorCode::kUnsupportedVersion, "{}: format version is {}, expected {}", path,
-                     stored_version, format_version);
-  }
-  return std::string(content);
+  return std::pair(stored_version, std::string(content));
 }
 
 }  // namespace
@@ -45,10 +43,12 @@ Buffer EncodeStateFile(uint32_t format_version, std::string_view content, uint64
 }
 
 StateFile::StateFile(Runtime& runtime, std::string directory, std::string name,
-                     uint32_t format_version)
+                     uint32_t format_version, uint32_t max_format_version)
     : file_system_(runtime.file_system()),
       directory_(std::move(directory)),
       path_(directory_ + "/" + std::move(name)),
+      min_format_version_(format_version),
+      max_format_version_(std::max(format_version, max_format_version)),
       format_version_(format_version),
       update_finished_(runtime),
       writer_(runtime) {}
@@ -73,6 +73,7 @@ Task<std::optional<std::string>> StateFile::RecoverContent(StateFile& duplicate)
   const std::optional<Buffer> damaged = (co_await ReadBytes()).value_or(std::nullopt);
   std::optional<std::string> content = (co_await duplicate.ReadContent()).value_or(std::nullopt);
   if (!damaged || damaged->size() < kChecksumEnd || !content) co_return std::nullopt;
+  format_version_ = std::max(format_version_, duplicate.format_version_);
   const Buffer expected = EncodeStateFile(format_version_, *content, damaged->size());
   const auto is_equal = [&](size_t offset, size_t size) {
     return damaged->view().substr(offset, size) == expected.view().substr(offset, size);
@@ -85,7 +86,15 @@ Task<std::optional<std::string>> StateFile::RecoverContent(StateFile& duplicate)
 Task<Result<std::optional<std::string>>> StateFile::ReadContent() {
   CO_ASSIGN_OR_RETURN(const std::optional<Buffer> bytes, co_await ReadBytes());
   if (!bytes) co_return std::nullopt;
-  co_return DecodeFile(path_, format_version_, bytes->view());
+  CO_ASSIGN_OR_RETURN(auto decoded, DecodeFile(path_, bytes->view()));
+  auto& [version, content] = decoded;
+  if (version < min_format_version_ || version > max_format_version_) {
+    co_return MakeError(ErrorCode::kUnsupportedVersion, "{}: format version is {}, expected {}",
+                        path_, version,
+                        std::clamp(version, min_format_version_, max_format_version_));
+  }
+  format_version_ = std::max(format_version_, version);
+  co_return std::move(content);
 }
 
 Task<Result<std::optional<Buffer>>> StateFile::ReadBytes() {

@@ -18,10 +18,16 @@ Buffer EncodeStateFile(uint32_t format_version, std::string_view content, uint64
 // The content is stored with a format version and a checksum. Temporary files are `name` + ".tmp".
 class StateFile {
  public:
-  StateFile(Runtime& runtime, std::string directory, std::string name, uint32_t format_version);
+  // It reads the versions from `format_version` to `max_format_version`, if that is higher.
+  StateFile(Runtime& runtime, std::string directory, std::string name, uint32_t format_version,
+            uint32_t max_format_version = 0);
+
+  // The version that Write stores: at least the highest one that was read.
+  uint32_t format_version() const { return format_version_; }
+  void UseMaxFormatVersion() { format_version_ = max_format_version_; }
 
   // Returns nullopt if the file does not exist. What it returns is durable. Fails with kCorruption
-  // on damage, and with kUnsupportedVersion if the stored version is not `format_version`.
+  // on damage, and with kUnsupportedVersion if the stored version is none of the above.
   Task<Result<std::optional<std::string>>> Read();
 
   // Returns once `content`, or that of a later call, is durable. Calls may overlap and take effect
@@ -53,6 +59,8 @@ class StateFile {
   FileSystem& file_system_;
   std::string directory_;
   std::string path_;
+  uint32_t min_format_version_;
+  uint32_t max_format_version_;
   uint32_t format_version_;
   std::optional<std::string> durable_content_;  // Absent while it is unknown.
   uint64_t update_count_ = 0;

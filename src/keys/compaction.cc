@@ -146,7 +146,9 @@ bool Compaction::AddBufferedSection(Worker& worker, Input& input, const Section&
     const uint64_t offset = std::min(entry.file_offset - uint64_t{section.offset}, section.tag);
     worker.candidates.push_back({entry, &input, bytes->data() + offset, section.slot});
   };
-  if (IndexDecoder(section, bytes->substr(section.tag)).VisitEntries(add_candidate)) return true;
+  if (IndexDecoder(section, input.reader.file().salt(), bytes->substr(section.tag))
+          .VisitEntries(add_candidate))
+    return true;
   worker.candidates.resize(initial_count);
   return false;
 }
@@ -282,7 +284,7 @@ size_t Compaction::CopyIntactItems(std::span<const Item> items, SegmentBuilder& 
         break;
       }
       output.AddPut(item.slot, entry, item.GetStoredRecord(),
-                    {item.input->segment, entry.file_offset});
+                    {item.input->segment, entry.file_offset}, item.input->reader.file().salt());
     }
     ++count;
     if (output.IsFull() || output.size() >= size_limit) break;

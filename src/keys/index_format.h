@@ -54,14 +54,22 @@ void AppendIndexEntry(std::string& output, const IndexEntry& entry);
   return entry;
 }
 
+// Two transfers of different slots of one file yield files with the same `salt`.
+inline uint32_t ComputeIndexBlockChecksum(std::string_view block, uint32_t salt, SlotId slot) {
+  return ComputeShortChecksum(block) ^ (salt == 0 ? 0 : salt + slot.value);
+}
+
 // Decodes the index of one section, a block at a time.
 class IndexDecoder {
  public:
   // `is_verified` skips the checksums, for an `index` that was decoded before.
-  IndexDecoder(const Section& section, std::string_view index, bool is_verified = false)
+  IndexDecoder(const Section& section, uint32_t salt, std::string_view index,
+               bool is_verified = false)
       : reader_(index),
         record_offset_(section.offset),
         records_end_(section.offset + section.tag),
+        salt_(salt),
+        slot_(section.slot),
         is_verified_(is_verified) {}
 
   bool is_finished() const { return reader_.empty(); }
@@ -70,7 +78,8 @@ class IndexDecoder {
   [[gnu::always_inline]] bool VisitBlock(const auto& visit) {
     const auto checksum = reader_.ReadFixed<uint32_t>();
     ByteReader block(reader_.ReadLengthPrefixed());
-    if (!reader_.ok() || (!is_verified_ && checksum != ComputeShortChecksum(block.remaining()))) {
+    if (!reader_.ok() ||
+        (!is_verified_ && checksum != ComputeIndexBlockChecksum(block.remaining(), salt_, slot_))) {
       return false;
     }
     uint64_t record_offset = record_offset_;
@@ -99,6 +108,8 @@ class IndexDecoder {
   ByteReader reader_;
   uint64_t record_offset_;
   uint64_t records_end_;
+  uint32_t salt_;
+  SlotId slot_;
   bool is_verified_;
 };
 

@@ -22,8 +22,8 @@ bool IsExpiryMarker(const KeyEntry& entry) {
 
 }  // namespace
 
-bool IndexSorter::VisitEntries(SectionRange& sections, std::string_view& indexes, bool is_verified,
-                               const auto& visit) {
+bool IndexSorter::VisitEntries(SectionRange& sections, uint32_t salt, std::string_view& indexes,
+                               bool is_verified, const auto& visit) {
   for (; !sections.empty() && sections.first->slot <= slots_.last; ++sections.first) {
     const Section section = *sections.first;
     BucketState* const buckets =
@@ -33,7 +33,7 @@ bool IndexSorter::VisitEntries(SectionRange& sections, std::string_view& indexes
     const auto visit_entry = [&](const IndexEntry& entry) {
       visit(buckets[uint64_t{entry.digest.words[0]} >> shift], entry);
     };
-    if (!IndexDecoder(section, index, is_verified).VisitEntries(visit_entry)) return false;
+    if (!IndexDecoder(section, salt, index, is_verified).VisitEntries(visit_entry)) return false;
     indexes.remove_prefix(index.size());
   }
   return true;
@@ -89,7 +89,7 @@ std::optional<IndexSorter::Damage> IndexSorter::CountEntries(std::span<const Sor
   for (size_t index = 0; index < inputs.size() && !stop.stop_requested(); ++index) {
     SectionRange sections = inputs[index].sections;
     auto indexes = std::string_view(inputs[index].indexes).substr(inputs[index].sorted_bytes);
-    if (!VisitEntries(sections, indexes, /*is_verified=*/false, count_entry)) {
+    if (!VisitEntries(sections, inputs[index].salt, indexes, /*is_verified=*/false, count_entry)) {
       return Damage{index, sections.first->slot};
     }
   }
@@ -118,7 +118,7 @@ void IndexSorter::ScatterEntries(SortInput& input) {
              .cache_position = state};
   };
   auto indexes = std::string_view(input.indexes).substr(input.sorted_bytes);
-  VisitEntries(input.sections, indexes, /*is_verified=*/true, scatter_entry);
+  VisitEntries(input.sections, input.salt, indexes, /*is_verified=*/true, scatter_entry);
   input.sorted_bytes = input.indexes.size() - indexes.size();
   input.usage = usage;
 }

@@ -19,6 +19,7 @@ namespace pinkv {
 // Consecutive live sections of one segment, and their concatenated indexes.
 struct SortInput {
   SegmentHandle segment = 0;
+  uint32_t salt = 0;
   SectionRange sections;  // Those that are not sorted yet.
   std::string indexes;
   bool is_index_copy = false;  // Whether they were read from there.
@@ -66,8 +67,8 @@ class IndexSorter {
 
   // Calls visit(bucket, entry) for the `sections` of slots_, and removes them and their `indexes`.
   // Returns false at a damaged one.
-  bool VisitEntries(SectionRange& sections, std::string_view& indexes, bool is_verified,
-                    const auto& visit);
+  bool VisitEntries(SectionRange& sections, uint32_t salt, std::string_view& indexes,
+                    bool is_verified, const auto& visit);
   std::optional<Damage> CountEntries(std::span<const SortInput> inputs,
                                      const std::stop_token& stop);
   void ScatterEntries(SortInput& input);

@@ -72,7 +72,8 @@ Task<Result<std::optional<std::string>>> VerifyIndexChunks(StorageContext& conte
     if (!index && accepts_damaged_records &&
         ReportRepairableDamage(context, file.data_file(), index.error()) &&
         co_await unverified_reader.HasVisibleDamage(section.offset + section.tag) &&
-        !co_await HasForeignRecord(unverified_reader, context.hasher, section)) {
+        (file.salt() != 0 ||
+         !co_await HasForeignRecord(unverified_reader, context.hasher, section))) {
       index = co_await unverified_reader.ReadSectionIndexes(range);
     }
     CO_RETURN_IF_ERROR(index);
@@ -102,8 +103,9 @@ Task<Result<std::optional<std::string>>> VerifyFileIndexes(StorageContext& conte
     if (checksum == ComputeIndexChecksum(stored)) indexes = std::move(*stored);
   }
   if (!indexes) {
-    CO_ASSIGN_OR_RETURN(indexes, co_await VerifyIndexChunks(context, entry, work_class,
-                                                            /*accepts_damaged_records=*/!checksum));
+    const bool accepts_damaged_records = !checksum || file.salt() != 0;
+    CO_ASSIGN_OR_RETURN(
+        indexes, co_await VerifyIndexChunks(context, entry, work_class, accepts_damaged_records));
     if (indexes) file.set_index_checksum(checksum.emplace(ComputeShortChecksum(*indexes)));
   }
   if (file.index_copy_offset() && (!checksum || checksum != copy_checksum)) {

@@ -189,7 +189,9 @@ Task<std::vector<KeyLoader::IndexBatch>> KeyLoader::PlanBatches(SlotRange slots)
         batches.emplace_back();
         batch_bytes = 0;
       }
-      batches.back().push_back({.segment = segment, .sections = sections});
+      batches.back().push_back({.segment = segment,
+                                .salt = space_.segments()[segment].content.file->salt(),
+                                .sections = sections});
       batch_bytes += sections.CountIndexBytes();
     });
   }

@@ -15,8 +15,9 @@ uint64_t SegmentBuilder::PrepareStep(uint64_t expected_bytes) {
 }
 
 void SegmentBuilder::AddPut(SlotId slot, const IndexEntry& entry, std::string_view stored_record,
-                            ValueLocation source) {
-  const auto file_offset = static_cast<uint32_t>(writer_.Add(slot, entry, stored_record));
+                            ValueLocation source, uint32_t source_salt) {
+  const auto file_offset =
+      static_cast<uint32_t>(writer_.Add(slot, entry, stored_record, source_salt));
   relocations_.push_back({entry.digest, file_offset, source.bits(), slot});
   usage_.CountEntry(entry);
 }

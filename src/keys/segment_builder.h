@@ -25,9 +25,10 @@ class SegmentBuilder {
   // for `expected_bytes`. A worker thread may then call the next four functions.
   uint64_t PrepareStep(uint64_t expected_bytes);
 
-  // Slots never decrease. `source` is the location that the key's entry has for this record.
+  // Slots never decrease. `source` is the location that the key's entry has for this record,
+  // and `source_salt` the salt of its checksum.
   void AddPut(SlotId slot, const IndexEntry& entry, std::string_view stored_record,
-              ValueLocation source);
+              ValueLocation source, uint32_t source_salt = 0);
   void AddMarker(SlotId slot, const IndexEntry& entry);
   uint64_t size() const { return writer_.size(); }
   bool IsFull() const {

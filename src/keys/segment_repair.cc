@@ -56,14 +56,14 @@ std::string EncodePaddedRecord(PutRecord record, uint32_t record_size, bool is_l
   return stored;
 }
 
-// The checksum of the record that `stored` was before it was damaged or marked as lost; 0 if that
-// is unknown. A record with a valid checksum is an outdated or a foreign one.
+// The checksum of the record that `stored` was before it was damaged or marked as lost, without
+// a salt; 0 if that is unknown. A record with a valid checksum is an outdated or a foreign one.
 uint32_t FindOriginalChecksum(std::string_view stored, const SectionFile& file) {
   const Result<PutRecord> record = DecodeStoredRecord(stored, file, 0);
-  if (record) return 0;
+  if (record || stored.size() < kRecordChecksumBytes) return 0;
   ByteReader reader(stored);
   const auto checksum = reader.ReadFixed<uint32_t>();
-  if (record.error().code != ErrorCode::kDataLoss) return checksum;
+  if (record.error().code != ErrorCode::kDataLoss) return checksum ^ file.salt();
   ReadRecord(reader);
   return reader.ReadFixed<uint32_t>();
 }

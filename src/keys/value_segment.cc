@@ -34,7 +34,7 @@ void EncodeLossMarker(std::string_view record, char* output) {
 Result<PutRecord> DecodeStoredRecord(std::string_view bytes, const SectionFile& file,
                                      uint64_t offset) {
   ByteReader reader(bytes);
-  const auto checksum = reader.ReadFixed<uint32_t>();
+  const uint32_t checksum = reader.ReadFixed<uint32_t>() ^ file.salt();
   std::string_view encoded = reader.remaining();
   const Record record = ReadRecord(reader);
   encoded.remove_suffix(reader.remaining().size());
@@ -97,7 +97,7 @@ std::unexpected<Error> MakeIndexError(const SectionFile& file, SlotId slot) {
 // ---- Writer
 
 uint64_t ValueSegmentWriter::Add(SlotId slot, const IndexEntry& entry,
-                                 std::string_view stored_record) {
+                                 std::string_view stored_record, uint32_t source_salt) {
   if (open_slot_ != slot) {
     EndSection();
     file_->BeginSection(slot);
@@ -106,7 +106,13 @@ uint64_t ValueSegmentWriter::Add(SlotId slot, const IndexEntry& entry,
   const uint64_t offset = file_->size();
   PINKV_CHECK(stored_record.empty() || offset <= ValueLocation::kMaxOffset,
               "record offset {} exceeds the limit of a value segment", offset);
-  file_->Append(stored_record);
+  if (!stored_record.empty()) {
+    std::array<char, kRecordChecksumBytes> checksum{};
+    StoreFixed(checksum.data(),
+               ByteReader(stored_record).ReadFixed<uint32_t>() ^ source_salt ^ file_->salt());
+    file_->Append({checksum.data(), checksum.size()});
+    file_->Append(stored_record.substr(kRecordChecksumBytes));
+  }
   AppendIndexEntry(open_block_, entry);
   if (open_block_.size() >= kIndexBlockBytes) EndIndexBlock();
   return offset;
@@ -114,13 +120,13 @@ uint64_t ValueSegmentWriter::Add(SlotId slot, const IndexEntry& entry,
 
 Task<Result<SectionFileRef>> ValueSegmentWriter::Finish() {
   EndSection();
-  return file_->Finish(indexes_);
+  return file_->Finish();
 }
 
 void ValueSegmentWriter::EndIndexBlock() {
   if (open_block_.empty()) return;
-  AppendFixed(indexes_, ComputeShortChecksum(open_block_));
-  AppendLengthPrefixed(indexes_, open_block_);
+  AppendFixed(open_index_, ComputeIndexBlockChecksum(open_block_, file_->salt(), *open_slot_));
+  AppendLengthPrefixed(open_index_, open_block_);
   open_block_.clear();
 }
 
@@ -128,9 +134,9 @@ void ValueSegmentWriter::EndSection() {
   if (!open_slot_) return;
   EndIndexBlock();
   const uint64_t index_offset = file_->section_size();
-  file_->Append(std::string_view(indexes_).substr(open_index_offset_));
+  file_->AppendIndex(open_index_);
   file_->EndSection(index_offset);
-  open_index_offset_ = indexes_.size();
+  open_index_.clear();
   open_slot_.reset();
 }
 
@@ -141,7 +147,7 @@ Task<Status> ValueSegmentReader::ReadIndex(const Section& section,
   std::string index;
   CO_RETURN_IF_ERROR(co_await AppendSectionIndex(section, index));
   entries.clear();
-  IndexDecoder decoder(section, index);
+  IndexDecoder decoder(section, file_->salt(), index);
   const auto append_entry = [&](const IndexEntry& entry) { entries.push_back(entry); };
   for (size_t step_end = kDecodedEntriesPerStep; decoder.VisitBlock(append_entry);) {
     if (decoder.is_finished()) co_return Status{};
@@ -206,6 +212,7 @@ Task<Result<Buffer>> ValueSegmentReader::ReadSectionBytes(FileRange range,
 }
 
 Task<bool> ValueSegmentReader::HasVisibleDamage(uint64_t offset) {
+  if (file_->salt() != 0) co_return true;
   const FileRange chunk = file_->FindChunk(offset);
   std::vector<IndexEntry> entries;
   if (!co_await ReadIndex(*file_->sections().FindSectionAt(offset), entries)) co_return true;

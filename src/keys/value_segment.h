@@ -16,7 +16,7 @@
 
 namespace pinkv {
 
-// Writes kRecordChecksumBytes + record.size() bytes.
+// Writes kRecordChecksumBytes + record.size() bytes. The checksum has no salt.
 void EncodeStoredRecord(std::string_view record, char* output);
 // The same for a record that stands in for one that no copy could read. It has no value.
 void EncodeLossMarker(std::string_view record, char* output);
@@ -44,7 +44,9 @@ class ValueSegmentWriter {
   explicit ValueSegmentWriter(std::unique_ptr<SectionFileWriter> file) : file_(std::move(file)) {}
 
   // Slots never decrease. `stored_record` is empty for a marker. Returns its offset in the file.
-  uint64_t Add(SlotId slot, const IndexEntry& entry, std::string_view stored_record);
+  // `source_salt` is the salt that the record's checksum has.
+  uint64_t Add(SlotId slot, const IndexEntry& entry, std::string_view stored_record,
+               uint32_t source_salt = 0);
 
   // Add does no I/O, so a worker thread may call it.
   void ReserveBuffers(uint64_t byte_count) { file_->ReserveBuffers(byte_count); }
@@ -59,9 +61,8 @@ class ValueSegmentWriter {
 
   std::unique_ptr<SectionFileWriter> file_;
   std::optional<SlotId> open_slot_;
-  std::string indexes_;           // The finished index blocks of all sections.
-  size_t open_index_offset_ = 0;  // In indexes_, of the open section.
-  std::string open_block_;        // Entries that are in no block yet.
+  std::string open_index_;  // The finished index blocks of the open section.
+  std::string open_block_;  // Entries that are in no block yet.
 };
 
 // Reads the sections of one file in slot order, in large reads.
@@ -85,7 +86,7 @@ class ValueSegmentReader {
   Task<Result<std::string>> ReadSectionIndexes(SectionRange sections);
   // Whether the chunk that contains `offset` has a record, or its section an index block, that is
   // unreadable or fails its own checksum. If not, a wrong chunk checksum means outdated bytes.
-  // Requires Access::kUnverified.
+  // Always true in a salted file, where those fail too. Requires Access::kUnverified.
   Task<bool> HasVisibleDamage(uint64_t offset);
   // The undecoded stored record of a kPut entry from the last ReadIndex. Valid until the next
   // call.

@@ -16,10 +16,21 @@ constexpr Duration kReadErrorLossDelay = 5min;
 }  // namespace
 
 void RepairSource::ReportDamage(const FileRef& file, const Error& error) {
-  if (!damaged_files_.try_emplace(file->id(), DamagedFile{.file = file, .error = error}).second)
-    return;
+  const auto [entry, is_new] = damaged_files_.try_emplace(file->id(), DamagedFile{.file = file});
+  if (!std::exchange(entry->second.is_intact, false) && !is_new) return;
+  entry->second.error = error;
   LogWarning("rewriting {}: {}", file->path(), error);
   runtime_.ReachProbe("repair.damage_reported");
+  damage_reported_.NotifyAll();
+}
+
+void RepairSource::RequestRewrite(const FileRef& file) {
+  const Error reason{ErrorCode::kUnsupportedVersion, file->path() + " has an older format"};
+  if (!damaged_files_
+           .try_emplace(file->id(), DamagedFile{.file = file, .error = reason, .is_intact = true})
+           .second)
+    return;
+  LogInfo("rewriting {} in the current format", file->path());
   damage_reported_.NotifyAll();
 }
 

@@ -100,6 +100,8 @@ class RepairSource {
 
   // Makes the index that uses `file` rewrite it. The damage ends with the file's last reference.
   void ReportDamage(const FileRef& file, const Error& error);
+  // The same for an intact file of an older format. It raises no condition.
+  void RequestRewrite(const FileRef& file);
   // Makes the next attempt to rewrite `file` wait, for longer the older its damage is.
   void DeferRepair(const DataFile& file, const Error& error);
   // Whether the rewrite of `file` may mark data as lost, after a fetch has failed with `error`.
@@ -130,6 +132,7 @@ class RepairSource {
     std::optional<Error> obstacle;
     MonotonicTime obstacle_time;
     std::optional<MonotonicTime> read_error_time;  // Since when no copy has read some of its data.
+    bool is_intact = false;                        // See RequestRewrite.
   };
 
   // True once every node can read loss markers.

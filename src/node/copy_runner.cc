@@ -74,6 +74,10 @@ Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
     co_await loop.cluster.changed().Wait();
   }
   store.context().may_prune_epoch_history = true;
+  while (!loop.cluster.view()->SupportsFormatLevel(kVersion04FormatLevel)) {
+    co_await loop.cluster.changed().Wait();
+  }
+  store.context().files.set_writes_salted_files(true);
 }
 
 // The ports open after recovery, so that a caller is refused instead of waiting in the backlog.

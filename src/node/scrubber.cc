@@ -19,6 +19,14 @@ Task<> ScrubFile(Store& store, RepairService& repair, FileSetEntry entry) {
   repair.ReportDamage(file, status.error());
 }
 
+// An unsalted file has no second instance of its indexes, and hides some lost writes.
+void RequestFormatUpgrade(Store& store, RepairService& repair, const SectionFile& file) {
+  const StorageContext& context = store.context();
+  if (file.salt() != 0 || !context.files.writes_salted_files() || !context.is_disk_space_ample)
+    return;
+  repair.RequestRewrite(file.data_file());
+}
+
 // Holds one file at a time, so that the others can become obsolete. Their successors were verified
 // while they were written.
 Task<> ScrubAllFiles(Store& store, RepairService& repair) {
@@ -51,7 +59,7 @@ Task<> ScrubCopy(Store& store, RepairService& repair, Duration interval) {
   TaskScope scope(runtime);
   scope.Spawn(ScrubLogAndStateFiles(store, interval));
   uint64_t cursor = runtime.GetRandom();
-  while (true) {
+  for (bool is_starting = true;; is_starting = false) {
     if (repair.is_scrub_requested()) {
       co_await ScrubAllFiles(store, repair);
       repair.FinishScrub();
@@ -62,10 +70,11 @@ Task<> ScrubCopy(Store& store, RepairService& repair, Duration interval) {
     const MonotonicTime next_start =
         runtime.Now() + std::min<Duration>(interval / (file_count + 1), 10min);
     if (!files.empty()) {
-      const FileSetEntry& next = *std::ranges::min_element(
+      const FileSetEntry next = *std::ranges::min_element(
           files, {}, [&](const FileSetEntry& entry) { return entry.file->checksum() - cursor; });
       cursor = next.file->checksum() + 1;
       co_await ScrubFile(store, repair, next);
+      if (!is_starting) RequestFormatUpgrade(store, repair, *next.file);
     }
     co_await repair.WaitForScrubRequest(next_start);
   }

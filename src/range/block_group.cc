@@ -40,7 +40,12 @@ void BlockGroup::AddBlock(std::string_view separator, size_t size, BlockWeights 
                     .weights = weights});
 }
 
-std::string EncodeGroupIndex(const GroupIndex& index) {
+void BlockGroup::DescribeEncodedIndex(std::string_view bytes) {
+  index_size = static_cast<uint32_t>(bytes.size());
+  index_checksum = LoadFixed<uint32_t>(bytes.end() - sizeof(uint32_t));
+}
+
+std::string EncodeGroupIndex(const GroupIndex& index, uint64_t checksum_seed) {
   const BlockGroup& group = *index.group;
   std::string bytes;
   AppendVarint(bytes, kFormatVersion);
@@ -52,14 +57,14 @@ std::string EncodeGroupIndex(const GroupIndex& index) {
     AppendFixed(bytes, group.blocks[block_index].weights);
   }
   AppendLengthPrefixed(bytes, group.filter);
-  AppendFixed(bytes, ComputeChecksum(bytes));
+  AppendFixed(bytes, ComputeChecksum(bytes, checksum_seed));
   return bytes;
 }
 
-Result<GroupIndex> DecodeGroupIndex(std::string_view bytes) {
+Result<GroupIndex> DecodeGroupIndex(std::string_view bytes, uint64_t checksum_seed) {
   const std::string_view content = bytes.substr(0, bytes.size() - sizeof(uint64_t));
   if (bytes.size() < sizeof(uint64_t) ||
-      ComputeChecksum(content) != LoadFixed<uint64_t>(content.end())) {
+      ComputeChecksum(content, checksum_seed) != LoadFixed<uint64_t>(content.end())) {
     return MakeError(ErrorCode::kCorruption, "block index has a wrong checksum");
   }
   ByteReader reader(content);
@@ -77,7 +82,7 @@ Result<GroupIndex> DecodeGroupIndex(std::string_view bytes) {
   }
   DecodeBlocks(reader, block_count, *index.group);
   index.group->filter = reader.ReadLengthPrefixed();
-  index.group->index_size = static_cast<uint32_t>(bytes.size());
+  index.group->DescribeEncodedIndex(bytes);
   if (!reader.ok() || !reader.empty()) {
     return MakeError(ErrorCode::kCorruption, "block index is malformed");
   }

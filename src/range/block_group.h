@@ -42,11 +42,14 @@ struct BlockGroup : std::enable_shared_from_this<BlockGroup> {
   }
   size_t GetMemoryBytes() const;
   void AddBlock(std::string_view separator, size_t size, BlockWeights weights);
+  // Sets index_size and index_checksum.
+  void DescribeEncodedIndex(std::string_view bytes);
 
   SectionFileRef file;
   uint64_t file_offset = 0;
   uint64_t offset_in_section = 0;
   uint32_t index_size = 0;
+  uint32_t index_checksum = 0;  // The last four bytes of the encoded index.
   std::vector<BlockInfo> blocks;
   std::vector<uint64_t> separator_words;  // LoadKeyWord of each separator, for binary search.
   std::string separators;
@@ -69,13 +72,20 @@ struct GroupIndex {
 
 inline constexpr size_t kMaxBlocksPerGroup = 512;
 
-std::string EncodeGroupIndex(const GroupIndex& index);
+std::string EncodeGroupIndex(const GroupIndex& index, uint64_t checksum_seed = 0);
 // Leaves the group's file and offsets unset. Fails with kCorruption or kUnsupportedVersion.
-Result<GroupIndex> DecodeGroupIndex(std::string_view bytes);
+Result<GroupIndex> DecodeGroupIndex(std::string_view bytes, uint64_t checksum_seed = 0);
 
-// Binds a block to its collection and position, so that a misdirected read or write is detected.
-inline uint64_t ComputeBlockSeed(CollectionId collection, uint64_t offset_in_section) {
-  return collection.value + offset_in_section;
+// Binds a block to its file, collection and position, so that a lost or misdirected write is
+// detected.
+inline uint64_t ComputeBlockSeed(uint32_t salt, CollectionId collection,
+                                 uint64_t offset_in_section) {
+  return (uint64_t{salt} << 32) + collection.value + offset_in_section;
+}
+
+// The same for a group index. Only a salted file binds it.
+inline uint64_t ComputeIndexSeed(uint32_t salt, SlotId slot, uint64_t offset_in_section) {
+  return salt == 0 ? 0 : ((uint64_t{salt} + slot.value) << 32) + offset_in_section;
 }
 
 }  // namespace pinkv::range

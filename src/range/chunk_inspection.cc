@@ -23,14 +23,23 @@ std::vector<StoredBlock> ListBlocks(std::span<const GroupIndex> indexes, FileRan
       for (const auto end = block + extent.block_count; block != end; ++block) {
         const uint64_t offset = group.file_offset + block->offset;
         if (offset >= chunk.end || offset + block->size <= chunk.begin) continue;
-        blocks.push_back(
-            {{offset, offset + block->size},
-             ComputeBlockSeed(extent.collection, group.offset_in_section + block->offset),
-             extent.ordering});
+        blocks.push_back({{offset, offset + block->size},
+                          ComputeBlockSeed(group.file->salt(), extent.collection,
+                                           group.offset_in_section + block->offset),
+                          extent.ordering});
       }
     }
   }
   return blocks;
+}
+
+Task<bool> IsPreviousBlockIntact(std::span<const GroupIndex> indexes, const StoredBlock& block) {
+  const std::vector<StoredBlock> earlier = ListBlocks(indexes, {0, block.range.begin});
+  if (earlier.empty()) co_return false;
+  const auto& [range, seed, ordering] = earlier.back();
+  const Result<Buffer> bytes =
+      co_await indexes.front().group->file->data_file()->file().Read(range.begin, range.size());
+  co_return bytes&& Block::Verify(bytes->view(), seed, ordering);
 }
 
 }  // namespace
@@ -72,6 +81,13 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
   };
   // Current blocks fail their checksums under an outdated index, so damage is no evidence for the
   // index. The block across `boundary`, and one that ends before it, must match the index.
+  // A lost write that starts within the chunk leaves older blocks too, so the block that the chunk
+  // starts with, or the one before it, must match as well.
+  if (boundary > 0 && !is_block_intact(blocks.front()) &&
+      !co_await IsPreviousBlockIntact(indexes, blocks.front()) &&
+      !co_await correct_block(blocks.front())) {
+    co_return ChunkDamage::kAtBoundary;
+  }
   const auto later = std::ranges::partition_point(
       blocks, [&](const StoredBlock& block) { return block.range.end <= boundary; });
   if (later != blocks.begin() && std::none_of(blocks.begin(), later, is_block_intact) &&

@@ -31,8 +31,9 @@ void AddMemtableEntries(LayerPage& page, const MemtableSlice& slice) {
 
 // Returns true if inverting one bit of `bytes` yields the block, as its 64-bit checksum confirms.
 Task<bool> CorrectFlippedBit(Executor& executor, BlockPosition position, std::string& bytes) {
-  const uint64_t seed = ComputeBlockSeed(
-      position.extent->collection, position.group().offset_in_section + position.info().offset);
+  const uint64_t seed =
+      ComputeBlockSeed(position.group().file->salt(), position.extent->collection,
+                       position.group().offset_in_section + position.info().offset);
   co_return co_await range::CorrectFlippedBit(executor, std::span(bytes), [&] {
     return Block::Verify(bytes, seed, position.extent->ordering);
   });

@@ -56,6 +56,7 @@ bool SlotRun::AddGroup(std::shared_ptr<const BlockGroup> added,
       member_count += RunSlice{.extents = extents}.GetTotalWeight() - weight_before;
     }
   }
+  index_checksum += group.index_checksum;
   disk_bytes += group.GetDataSize() + group.index_size;
   memory_bytes += group.GetMemoryBytes() + stored_extents.size() * sizeof(Extent);
   return true;
@@ -66,10 +67,23 @@ Run::Run(std::vector<SlotRunRef> parts) : parts_(std::move(parts)) {
     PINKV_CHECK(slots_.empty() || slots_.back() < part->slot, "slot={}", part->slot);
     slots_.push_back(part->slot);
     member_count_ += part->member_count;
+    index_checksum_ += part->index_checksum;
     disk_bytes_ += part->disk_bytes;
     memory_bytes_ += sizeof(SlotRun) + part->memory_bytes;
   }
   ListFiles();
+}
+
+uint64_t Run::ComputeTag(uint16_t run_index) const {
+  uint64_t identity = disk_bytes_ << 1;
+  for (const FileSetEntry& entry : files_) identity += entry.file->checksum();
+  return uint64_t{index_checksum_} << 32 | ((identity & UINT16_MAX) | 1) << 16 | run_index;
+}
+
+std::optional<bool> Run::MatchesTag(uint64_t tag) const {
+  const uint64_t actual = ComputeTag(static_cast<uint16_t>(tag));
+  if (static_cast<uint32_t>(actual) != static_cast<uint32_t>(tag)) return std::nullopt;
+  return actual == tag;
 }
 
 std::span<const Extent> Run::FindExtents(const KeySpace& space) const {
@@ -124,9 +138,8 @@ RunRef UniteRuns(const Run& first, const Run& second) {
 FileSet DescribeRuns(std::span<const RunRef> runs) {
   FileSet files;
   for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
-    for (const FileSetEntry& entry : runs[run_index]->files()) {
-      files.emplace_back(entry).tag = run_index;
-    }
+    const uint64_t tag = runs[run_index]->ComputeTag(static_cast<uint16_t>(run_index));
+    for (const FileSetEntry& entry : runs[run_index]->files()) files.emplace_back(entry).tag = tag;
   }
   return files;
 }

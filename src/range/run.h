@@ -24,7 +24,8 @@ struct SlotRun {
   std::vector<SectionFileRef> files;  // In key order.
   uint64_t disk_bytes = 0;
   uint64_t memory_bytes = 0;
-  int64_t member_count = 0;  // Insertions minus removals.
+  int64_t member_count = 0;     // Insertions minus removals.
+  uint32_t index_checksum = 0;  // The sum of those of the groups.
 };
 
 class Run;
@@ -48,6 +49,11 @@ class Run {
   uint64_t dropped_bytes() const { return dropped_bytes_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
   int64_t member_count() const { return member_count_; }
+  // Binds the indexes of unsalted files to the checkpoint. See docs/formats/range-run.md.
+  uint64_t ComputeTag(uint16_t run_index) const;
+  // Whether the indexes are those for which `tag` was computed. Returns nullopt for the tag of an
+  // older version, and for that of a run with other sections, as after a migration.
+  std::optional<bool> MatchesTag(uint64_t tag) const;
 
  private:
   struct FoundExtents {
@@ -66,13 +72,14 @@ class Run {
   uint64_t dropped_bytes_ = 0;
   uint64_t memory_bytes_ = 0;
   int64_t member_count_ = 0;
+  uint32_t index_checksum_ = 0;
 };
 
 // Returns `run` itself if it has none of `slots`.
 RunRef RemoveSlots(const RunRef& run, const SlotSet& slots);
 // Requires that the runs share no slot.
 RunRef UniteRuns(const Run& first, const Run& second);
-// `runs` are ordered from oldest to newest. Each file's tag is the index of its run.
+// `runs` are ordered from oldest to newest. Each file has the tag of its run.
 FileSet DescribeRuns(std::span<const RunRef> runs);
 
 }  // namespace pinkv::range

@@ -15,7 +15,7 @@ struct LoadedSection {
   SectionFileRef file;
   Section section;
   std::vector<GroupIndex> indexes;
-  // The indexes that have a valid checksum, but overlap a chunk that does not.
+  // The indexes of an unsalted file that have a valid checksum, but overlap a chunk that does not.
   std::vector<FileRange> unverified_indexes;
 
   std::unexpected<Error> DescribeError(ErrorCode code, std::string_view message) const {
@@ -27,18 +27,34 @@ Task<Result<GroupIndex>> ReadGroupIndex(Executor& executor, RepairSource* repair
                                         LoadedSection& loaded, uint64_t begin, uint64_t end) {
   const FileRef& file = loaded.file->data_file();
   const FileRange range{loaded.section.offset + begin, loaded.section.offset + end};
-  Result<Buffer> bytes = co_await loaded.file->ReadVerified(range);
-  const bool is_verified = bytes.has_value();
-  if (!is_verified) bytes = co_await file->file().Read(range.begin, range.size());
-  CO_RETURN_IF_ERROR(bytes);
-  Result<GroupIndex> index = DecodeGroupIndex(bytes->view().substr(0, range.size()));
-  if (index && !is_verified) loaded.unverified_indexes.push_back(range);
+  const uint64_t seed = ComputeIndexSeed(loaded.file->salt(), loaded.section.slot, begin);
+  const auto decode_index = [&](const Result<Buffer>& bytes) -> Result<GroupIndex> {
+    RETURN_IF_ERROR(bytes);
+    return DecodeGroupIndex(bytes->view().substr(0, range.size()), seed);
+  };
+  const Result<Buffer> verified = co_await loaded.file->ReadVerified(range);
+  Result<GroupIndex> index = decode_index(verified);
+  if (!verified) {
+    index = decode_index(co_await file->file().Read(range.begin, range.size()));
+    if (loaded.file->salt() == 0) {
+      if (index) loaded.unverified_indexes.push_back(range);
+    } else {
+      if (!index) {
+        Result<GroupIndex> copied = decode_index(co_await loaded.file->ReadCopiedIndex(range));
+        // A read error takes precedence, because a later attempt may succeed.
+        if (copied || index.error().code == ErrorCode::kCorruption) index = std::move(copied);
+      }
+      if (index && repair != nullptr && IsMediaError(verified.error())) {
+        repair->ReportDamage(file, verified.error());
+      }
+    }
+  }
   if (index) co_return index;
   const auto error = loaded.DescribeError(index.error().code, index.error().message);
   if (repair == nullptr || index.error().code != ErrorCode::kCorruption) co_return error;
   const Result<std::string> corrected =
       co_await ReadCorrectedBytes(executor, loaded.file, loaded.section, begin, end);
-  if (corrected) index = DecodeGroupIndex(*corrected);
+  if (corrected) index = DecodeGroupIndex(*corrected, seed);
   if (!index) co_return error;
   repair->ReportDamage(file, error.error());
   co_return index;
@@ -68,9 +84,10 @@ Task<Status> LoadIndexes(Executor& executor, RepairSource* repair, LoadedSection
   co_return {};
 }
 
-// Fails if a lost write may have left the index of an older run in `loaded`.
+// Fails if a lost write may have left the index of an older run in `loaded`. Without the result of
+// Run::MatchesTag in `is_current`, only the neighbouring blocks are evidence.
 Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
-                                    const LoadedSection& loaded) {
+                                    const LoadedSection& loaded, std::optional<bool> is_current) {
   for (const FileRange index : loaded.unverified_indexes) {
     const Result<Buffer> intact = co_await loaded.file->ReadVerified(index, 0, 1);
     if (intact && intact->size() >= index.size()) continue;
@@ -78,9 +95,10 @@ Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
     const auto error = loaded.DescribeError(
         ErrorCode::kCorruption,
         fmt::format("the chunk at offset {}, which has a block index, is damaged", chunk.begin));
+    if (is_current == false) co_return error;
     ChunkDamage damage = ChunkDamage::kVisible;
     // A read error says nothing about the checksum.
-    if (intact || intact.error().code != ErrorCode::kIo) {
+    if (!is_current && (intact || intact.error().code != ErrorCode::kIo)) {
       // Without `repair`, as in a salvage, no other copy replaces this one.
       const uint64_t boundary = repair != nullptr ? AlignDown(index.begin, kBlockSize) : 0;
       damage = co_await InspectChunk(executor, loaded.indexes, chunk, boundary);
@@ -100,9 +118,8 @@ Task<Result<RunRef>> LoadRun(Executor& executor, RepairSource* repair,
         sections.push_back({.file = entry.file, .section = section});
     }
   }
-  const auto load_section = [&](size_t index) -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await LoadIndexes(executor, repair, sections[index]));
-    co_return co_await CheckUnverifiedIndexes(executor, repair, sections[index]);
+  const auto load_section = [&](size_t index) {
+    return LoadIndexes(executor, repair, sections[index]);
   };
   CO_RETURN_IF_ERROR(
       co_await RunConcurrently(executor, sections.size(), kConcurrentReadCount, load_section));
@@ -123,7 +140,13 @@ Task<Result<RunRef>> LoadRun(Executor& executor, RepairSource* repair,
     part->extents.shrink_to_fit();
     parts.push_back(std::move(part));
   }
-  co_return std::make_shared<Run>(std::move(parts));
+  RunRef run = std::make_shared<Run>(std::move(parts));
+  const std::optional<bool> is_current = run->MatchesTag(files.front().tag);
+  for (const LoadedSection& loaded : sections) {
+    if (loaded.unverified_indexes.empty()) continue;
+    CO_RETURN_IF_ERROR(co_await CheckUnverifiedIndexes(executor, repair, loaded, is_current));
+  }
+  co_return run;
 }
 
 }  // namespace
@@ -142,6 +165,7 @@ Task<Result<std::vector<RunRef>>> LoadRuns(Executor& executor, FileSet files,
 }
 
 Task<bool> HasVisibleDamage(Executor& executor, SectionFileRef file, FileRange chunk) {
+  if (file->salt() != 0) co_return true;
   LoadedSection loaded{.file = file, .section = *file->sections().FindSectionAt(chunk.begin)};
   if (!co_await LoadIndexes(executor, nullptr, loaded)) co_return true;
   co_return co_await InspectChunk(executor, loaded.indexes, chunk) != ChunkDamage::kInvisible;

@@ -6,13 +6,14 @@
 
 namespace pinkv::range {
 
-// The inverse of DescribeRuns. Reads only the chunks with indexes. With `repair`, it corrects a
-// flipped bit in an index and reports that file as damaged.
+// The inverse of DescribeRuns. Reads only the chunks with indexes. It takes a damaged index of a
+// salted file from the index copy. With `repair`, it corrects a flipped bit in an index, and
+// reports each damaged file.
 Task<Result<std::vector<RunRef>>> LoadRuns(Executor& executor, FileSet files,
                                            RepairSource* repair = nullptr);
 
 // Whether `chunk` has a block, or its section an index, that is unreadable or fails its own
-// checksum.
+// checksum. Always true in a salted file, where outdated ones fail it too.
 Task<bool> HasVisibleDamage(Executor& executor, SectionFileRef file, FileRange chunk);
 
 }  // namespace pinkv::range

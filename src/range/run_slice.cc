@@ -90,8 +90,8 @@ bool RunSlice::Advance(BlockPosition& position, Direction direction) const {
 Status VerifyBlock(BlockPosition position, std::string_view bytes) {
   const BlockGroup& group = position.group();
   const uint32_t offset = position.info().offset;
-  const uint64_t seed =
-      ComputeBlockSeed(position.extent->collection, group.offset_in_section + offset);
+  const uint64_t seed = ComputeBlockSeed(group.file->salt(), position.extent->collection,
+                                         group.offset_in_section + offset);
   if (Block::Verify(bytes, seed, position.extent->ordering)) return {};
   return MakeError(ErrorCode::kCorruption, "{}: the block at offset {} is damaged",
                    group.file->data_file()->path(), group.file_offset + offset);

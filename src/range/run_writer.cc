@@ -104,7 +104,8 @@ void RunWriter::FinishBlock() {
   ++index_.extents.back().block_count;
 
   const BlockWeights weights = block_.ComputeWeights();
-  const std::string_view bytes = block_.Finish(ComputeBlockSeed(collection, file_->section_size()));
+  const std::string_view bytes =
+      block_.Finish(ComputeBlockSeed(file_->salt(), collection, file_->section_size()));
   const Block block(bytes);
   std::string_view separator;
   if (previous_block_last_key_) {
@@ -137,9 +138,10 @@ void RunWriter::FinishGroup() {
   group.blocks.shrink_to_fit();
   group.separator_words.shrink_to_fit();
   group.separators.shrink_to_fit();
-  const std::string bytes = EncodeGroupIndex(index_);
-  file_->Append(bytes);
-  group.index_size = static_cast<uint32_t>(bytes.size());
+  const std::string bytes = EncodeGroupIndex(
+      index_, ComputeIndexSeed(file_->salt(), parts_.back()->slot, file_->section_size()));
+  file_->AppendIndex(bytes);
+  group.DescribeEncodedIndex(bytes);
   PINKV_CHECK(parts_.back()->AddGroup(index_.group, index_.extents));
   file_groups_.emplace_back(parts_.back().get(), &group);
   index_ = {.previous_index_size = group.index_size};

@@ -462,10 +462,16 @@ Task<> RepairService::DriveRepairs() {
       continue;
     }
     is_repairing = true;
-    const DamagedFile& first = damaged_files_.begin()->second;
-    damage_condition_.Raise(fmt::format(
-        "damaged files: {}; {}; {}", damaged_files_.size(), first.error,
-        first.obstacle ? "the repair waits: " + first.obstacle->message : "the repair is running"));
+    const auto is_damaged = [](const auto& entry) { return !entry.second.is_intact; };
+    if (const auto damaged_count = std::ranges::count_if(damaged_files_, is_damaged)) {
+      const DamagedFile& first = std::ranges::find_if(damaged_files_, is_damaged)->second;
+      damage_condition_.Raise(fmt::format("damaged files: {}; {}; {}", damaged_count, first.error,
+                                          first.obstacle
+                                              ? "the repair waits: " + first.obstacle->message
+                                              : "the repair is running"));
+    } else {
+      damage_condition_.Clear();
+    }
     co_await runtime_.Sleep(kRepairPollInterval);
   }
 }

@@ -101,6 +101,10 @@ class FileRegistry {
   // found is referenced.
   std::vector<FileRef> List(FileKind kind) const;
 
+  // Whether new section files have a salt, which requires format level 4 on every node.
+  bool writes_salted_files() const { return writes_salted_files_; }
+  void set_writes_salted_files(bool is_enabled) { writes_salted_files_ = is_enabled; }
+
   // Creates an empty file. Its name is durable after SyncDirectory.
   Task<Result<FileRef>> Create(FileKind kind);
   // Returns a log segment of `size` bytes under a new, durable name, with every block already
@@ -158,6 +162,7 @@ class FileRegistry {
   Phase phase_ = Phase::kRecovering;
   std::function<void(const Error&)> failure_handler_;
   FileId last_id_;
+  bool writes_salted_files_ = false;
   uint64_t segment_size_ = 0;  // Of the last AcquireLogSegment. Only this size is recycled.
   // Null after destruction. Shared with the FileRefs.
   std::shared_ptr<FileRegistry*> self_;

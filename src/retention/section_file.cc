@@ -32,6 +32,7 @@ Task<Result<SectionFileRef>> SectionFile::Open(FileRef file, uint64_t expected_c
 SectionFile::SectionFile(FileRef file, uint64_t checksum, const SectionDirectory& directory)
     : file_(std::move(file)),
       checksum_(checksum),
+      salt_(directory.salt),
       sections_(directory.sections),
       chunk_checksums_(directory.chunk_checksums.begin(), directory.chunk_checksums.end()) {
   if (directory.has_index_copy) index_copy_offset_ = directory.GetIndexCopyOffset();
@@ -85,6 +86,56 @@ Task<Result<Buffer>> SectionFile::ReadVerified(FileRange range, uint64_t read_ah
   co_return bytes.Slice(range.begin - chunks.begin, intact_end - range.begin);
 }
 
+Task<Result<Buffer>> SectionFile::ReadCopiedIndex(FileRange range) const {
+  const uint64_t copy_offset = AlignUp(sections_.data_end(), kBlockSize);
+  const SectionIterator section = sections_.FindSectionAt(range.begin);
+  if (range.begin == section->offset + section->tag) {
+    co_return co_await file_->file().Read(copy_offset + section.index_offset(), range.size());
+  }
+  CO_ASSIGN_OR_RETURN(const SectionDirectory directory, co_await ReadDirectory());
+  uint64_t offset = copy_offset + sections_.end().index_offset();
+  for (const InnerIndex& index : directory.inner_indexes) {
+    if (directory.FindFileOffset(index) == range.begin) {
+      co_return co_await file_->file().Read(offset, index.size);
+    }
+    offset += index.size;
+  }
+  co_return MakeError(ErrorCode::kCorruption, "{} has no index at offset {}", file_->path(),
+                      range.begin);
+}
+
+Task<Status> SectionFile::VerifyRedundantParts(FileRegistry& files) const {
+  if (salt_ == 0) co_return {};
+  CO_ASSIGN_OR_RETURN(const SectionDirectory directory, co_await ReadDirectory());
+  const uint64_t offset = directory.GetIndexCopyOffset();
+  const uint64_t size = file_->file().size() - offset;
+  std::string stored;
+  stored.reserve(size);
+  while (stored.size() < size) {
+    const uint64_t step_bytes = std::min(kBackgroundStepBytes, size - stored.size());
+    co_await files.scheduler().Acquire(files.runtime(), WorkClass::kMaintenance, step_bytes);
+    CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                        co_await file_->file().Read(offset + stored.size(), step_bytes));
+    stored.append(bytes.view());
+  }
+  const std::string encoded = directory.Encode();
+  std::string indexes =
+      stored.substr(0, directory.ComputeIndexCopySize() - kIndexCopyChecksumBytes);
+  if (!stored.starts_with(BuildSaltedIndexCopy(directory, encoded, std::move(indexes), {})) ||
+      !stored.ends_with(BuildSectionFileTrailer(directory, encoded).view())) {
+    co_return MakeError(ErrorCode::kCorruption, "the index copy or a directory of {} is damaged",
+                        file_->path());
+  }
+  co_return {};
+}
+
+SectionFileWriter::SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class)
+    : files_(files), file_(std::move(file)), work_class_(work_class) {
+  // The path has the copy's id, the file's sequence number and random bits.
+  if (files.writes_salted_files())
+    directory_.salt = std::max(ComputeShortChecksum(file_->path()), 1U);
+}
+
 Task<Result<std::unique_ptr<SectionFileWriter>>> SectionFileWriter::Create(FileRegistry& files,
                                                                            FileKind kind,
                                                                            WorkClass work_class) {
@@ -120,8 +171,25 @@ void SectionFileWriter::Append(std::string_view bytes) {
   }
 }
 
+void SectionFileWriter::AppendIndex(std::string_view bytes) {
+  PINKV_CHECK(open_slot_);
+  if (open_index_) {
+    const size_t offset = last_indexes_.size() - open_index_->size;
+    if (salt() != 0) {
+      directory_.inner_indexes.push_back(*open_index_);
+      inner_indexes_.append(last_indexes_, offset);
+    }
+    last_indexes_.resize(offset);
+  }
+  open_index_ = InnerIndex{*open_slot_, section_size(), bytes.size()};
+  last_indexes_.append(bytes);
+  Append(bytes);
+}
+
 void SectionFileWriter::EndSection(uint64_t tag) {
   PINKV_CHECK(open_slot_);
+  PINKV_CHECK(open_index_ ? open_index_->offset == tag : salt() == 0, "tag={}", tag);
+  open_index_.reset();
   if (size_ > chunk_offset_) EndChunk();
   directory_.sections.push_back({*open_slot_, directory_.GetDataEnd(), section_size(), tag});
   open_slot_.reset();
@@ -140,22 +208,27 @@ Task<Status> SectionFileWriter::Flush() {
   co_return {};
 }
 
-Task<Result<SectionFileRef>> SectionFileWriter::Finish(std::string_view indexes) {
+Task<Result<SectionFileRef>> SectionFileWriter::Finish() {
   PINKV_CHECK(!open_slot_);
-  directory_.has_index_copy = !indexes.empty() && NeedsIndexCopy(directory_.sections);
+  std::string indexes = std::move(last_indexes_);
+  const bool has_value_indexes = !indexes.empty() && file_->kind() == FileKind::kValueSegment;
+  directory_.has_index_copy =
+      salt() != 0 || (has_value_indexes && NeedsIndexCopy(directory_.sections));
   Buffer trailer;
   SectionFileRef finished;
   const auto encode_directory = [&](const std::stop_token& /*stop*/) {
     const std::string encoded = directory_.Encode();
-    trailer = BuildSectionFileTrailer(encoded, directory_.has_index_copy);
+    trailer = BuildSectionFileTrailer(directory_, encoded);
     finished = std::make_shared<const SectionFile>(file_, ComputeChecksum(encoded), directory_);
+    if (has_value_indexes) finished->set_index_checksum(ComputeShortChecksum(indexes));
+    if (salt() != 0)
+      indexes = BuildSaltedIndexCopy(directory_, encoded, std::move(indexes), inner_indexes_);
   };
   if (directory_.sections.size() > kMaxSectionsPerStep) {
     co_await files_.runtime().RunOnWorker(encode_directory);
   } else {
     encode_directory({});
   }
-  if (!indexes.empty()) finished->set_index_checksum(ComputeShortChecksum(indexes));
   const auto get_padding = [&] { return std::string(AlignUp(size_, kBlockSize) - size_, '\0'); };
   CO_RETURN_IF_ERROR(co_await WriteTrailerBytes(get_padding()));
   if (directory_.has_index_copy) {

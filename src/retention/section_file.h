@@ -2,8 +2,8 @@
 //
 // A section is self-contained: offsets inside it are relative to its start. Any subset of a file's
 // sections therefore forms a valid file, which is how a migration exports slots without parsing
-// them. The container checksums each section in chunks. Only those checksums are bound to the file:
-// after a lost write it holds records or blocks of an older file, whose own checksums are valid.
+// them. The container checksums each section in chunks. After a lost write a file holds records or
+// blocks of an older one. Their own checksums are valid there, unless the file is salted.
 #pragma once
 
 #include <deque>
@@ -42,6 +42,9 @@ class SectionFile {
   const FileRef& data_file() const { return file_; }
   // Identifies the whole content.
   uint64_t checksum() const { return checksum_; }
+  // See SectionDirectory::salt. The setter is for a salvage that has found no directory.
+  uint32_t salt() const { return salt_; }
+  void set_salt(uint32_t salt) const { salt_ = salt; }
   // In increasing slot order.
   const SectionList& sections() const { return sections_; }
   uint64_t GetMemoryBytes() const;
@@ -64,6 +67,10 @@ class SectionFile {
   // See section_indexes.h.
   std::optional<uint64_t> index_copy_offset() const { return index_copy_offset_; }
   void DisableIndexCopy() const { index_copy_offset_.reset(); }
+  // The index at `range` of a salted file, from its index copy. The bytes are not verified.
+  Task<Result<Buffer>> ReadCopiedIndex(FileRange range) const;
+  // Fails if the file is salted, and its index copy or one of its directories is damaged.
+  Task<Status> VerifyRedundantParts(FileRegistry& files) const;
   // Of the concatenated indexes of a value segment. Known once it is written or verified.
   std::optional<uint32_t> index_checksum() const { return index_checksum_; }
   void set_index_checksum(uint32_t checksum) const { index_checksum_ = checksum; }
@@ -71,6 +78,7 @@ class SectionFile {
  private:
   FileRef file_;
   uint64_t checksum_;
+  mutable uint32_t salt_;
   mutable std::optional<uint64_t> index_copy_offset_;
   mutable std::optional<uint32_t> index_checksum_;
   SectionList sections_;
@@ -91,7 +99,11 @@ class SectionFileWriter {
   void BeginSection(SlotId slot);
   // Copies `bytes` into the write buffer.
   void Append(std::string_view bytes);
+  // Append for one whole index. A salted file requires it for each of them.
+  void AppendIndex(std::string_view bytes);
   void EndSection(uint64_t tag);
+
+  uint32_t salt() const { return directory_.salt; }
 
   // Bytes appended to the open section, and to the whole file.
   uint64_t section_size() const { return size_ - directory_.GetDataEnd(); }
@@ -100,13 +112,11 @@ class SectionFileWriter {
   // True when at least one step is buffered; the caller then awaits Flush to bound memory.
   bool NeedsFlush() const { return !full_buffers_.empty(); }
   Task<Status> Flush();
-  // Writes the directory and syncs the file, but not its name. A value segment passes the
-  // concatenated `indexes` of its sections.
-  Task<Result<SectionFileRef>> Finish(std::string_view indexes = {});
+  // Writes the directory and syncs the file, but not its name.
+  Task<Result<SectionFileRef>> Finish();
 
  private:
-  SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class)
-      : files_(files), file_(std::move(file)), work_class_(work_class) {}
+  SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class);
 
   void CopyToBuffer(std::string_view bytes);
   void EndChunk();
@@ -120,6 +130,9 @@ class SectionFileWriter {
   WorkClass work_class_;
   SectionDirectory directory_;
   std::optional<SlotId> open_slot_;
+  std::optional<InnerIndex> open_index_;  // The open section's latest index.
+  std::string last_indexes_;              // Of each section, including open_index_.
+  std::string inner_indexes_;
   // Holds the file's bytes from buffer_offset_ to size_, which include the open chunk.
   Buffer buffer_;
   uint64_t buffer_offset_ = 0;

@@ -1,6 +1,9 @@
 // The indexes of a value segment's sections. They lie between the records, so a file with many
 // sections also has an index copy: all of them, concatenated. It is not transferred; the receiver
 // of a file builds it again. See journal/restart-speed.md.
+//
+// Every salted file has an index copy, also that of a range run, so that a damaged index does not
+// prevent a restart. It continues with the inner indexes and a checksum.
 #pragma once
 
 #include <algorithm>
@@ -35,5 +38,21 @@ inline void AppendIndexBytes(std::span<const Section> sections, uint64_t file_of
     if (begin < end) indexes.append(bytes.substr(begin - file_offset, end - begin));
   }
 }
+
+// The same for the bytes of the inner indexes.
+inline void AppendInnerIndexBytes(const SectionDirectory& directory, uint64_t file_offset,
+                                  std::string_view bytes, std::string& indexes) {
+  for (const InnerIndex& index : directory.inner_indexes) {
+    const uint64_t index_offset = directory.FindFileOffset(index);
+    const uint64_t begin = std::max(file_offset, index_offset);
+    const uint64_t end = std::min(file_offset + bytes.size(), index_offset + index.size);
+    if (begin < end) indexes.append(bytes.substr(begin - file_offset, end - begin));
+  }
+}
+
+// All blocks between the sections and the trailer: the index copy and the directory's duplicate.
+std::string BuildSaltedIndexCopy(const SectionDirectory& directory,
+                                 std::string_view encoded_directory, std::string last_indexes,
+                                 std::string_view inner_indexes);
 
 }  // namespace pinkv

@@ -7,9 +7,6 @@
 namespace pinkv::salvage {
 namespace {
 
-// A slot, two varints, and the checksum of a partial chunk.
-constexpr uint64_t kMaxEntryBytes = 30;
-
 // The directory starts at a block boundary, and its encoding tells its size.
 std::optional<DirectoryLocation> FindIntactDirectory(std::string_view tail, uint64_t checksum) {
   for (size_t offset = AlignDown(tail.size(), kBlockSize) + kBlockSize; offset > 0;) {
@@ -27,8 +24,7 @@ std::optional<DirectoryLocation> FindIntactDirectory(std::string_view tail, uint
 Task<std::optional<SectionDirectory>> RecoverDirectory(Executor& executor, const DataFile& file,
                                                        uint64_t checksum, SalvageReport& report) {
   const uint64_t file_size = file.file().size();
-  const uint64_t max_trailer_bytes =
-      kSlotCount * kMaxEntryBytes + CountChunks(file_size) * sizeof(uint64_t) + 2 * kBlockSize;
+  const uint64_t max_trailer_bytes = ComputeMaxTrailerSize(file_size);
   const uint64_t tail_offset =
       AlignDown(file_size - std::min(file_size, max_trailer_bytes), kBlockSize);
   std::string tail =

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "keys/index_verification.h"
+
 namespace pinkv::salvage {
 namespace {
 
@@ -15,6 +17,71 @@ std::optional<std::pair<PutRecord, uint32_t>> ParseStoredRecord(std::string_view
   if (!reader.ok() || !std::holds_alternative<PutRecord>(record)) return std::nullopt;
   return std::pair(std::get<PutRecord>(record),
                    bytes.size() - reader.remaining().size() - kRecordChecksumBytes);
+}
+
+// The salt of the record at the start of `bytes`, if the record or index block after it confirms
+// that. Then it also removes the record from `bytes`.
+std::optional<uint32_t> ReadConfirmedSalt(std::string_view& bytes) {
+  const auto compute_salt = [](std::string_view stored, uint32_t record_size) {
+    return ByteReader(stored).ReadFixed<uint32_t>() ^
+           ComputeShortChecksum(stored.substr(kRecordChecksumBytes, record_size));
+  };
+  const auto first = ParseStoredRecord(bytes);
+  if (!first) return std::nullopt;
+  const uint32_t salt = compute_salt(bytes, first->second);
+  const std::string_view next = bytes.substr(kRecordChecksumBytes + first->second);
+  const auto second = ParseStoredRecord(next);
+  if (!second || second->first.key == first->first.key ||
+      compute_salt(next, second->second) != salt) {
+    ByteReader index(next);
+    const auto checksum = index.ReadFixed<uint32_t>();
+    if (checksum != ComputeIndexBlockChecksum(index.ReadLengthPrefixed(), salt, first->first.slot))
+      return std::nullopt;
+  }
+  bytes = next;
+  return salt;
+}
+
+// The salt of most records in the value segment `bytes`; 0 if it has none.
+Task<uint32_t> InferSalt(Executor& executor, std::string_view bytes) {
+  std::map<uint32_t, size_t> record_counts = {{0, 0}};
+  for (size_t step_count = 1; !bytes.empty(); ++step_count) {
+    if (step_count % kScanStepCount == 0) co_await executor.Yield();
+    if (const std::optional<uint32_t> salt = ReadConfirmedSalt(bytes)) {
+      ++record_counts[*salt];
+    } else {
+      bytes.remove_prefix(1);
+    }
+  }
+  const auto get_count = [](const auto& entry) { return entry.second; };
+  co_return std::ranges::max_element(record_counts, {}, get_count)->first;
+}
+
+// Whether the index of `slot` in an unsalted file has a valid checksum, but is in a wrong chunk and
+// contradicts the index copy or the file's tag.
+Task<bool> IsIndexOutdated(StorageContext& context, const FileSetEntry& entry, SlotId slot) {
+  const SectionFile& file = *entry.file;
+  const SectionRange sections = file.sections().SelectSlots({slot, slot});
+  const Section section = *sections.first;
+  ValueSegmentReader reader(context, entry.file, ValueSegmentReader::Access::kUnverified,
+                            std::nullopt);
+  if (std::vector<IndexEntry> entries;
+      file.salt() != 0 ||
+      co_await file.ReadVerified({section.offset + section.tag, section.offset + section.size}) ||
+      !co_await reader.ReadIndex(section, entries)) {
+    co_return false;
+  }
+  if (file.index_copy_offset()) {
+    const Result<std::string> copied = co_await reader.ReadIndexCopy(sections);
+    const Result<std::string> stored = co_await reader.ReadSectionIndexes(sections);
+    co_return copied && stored && *copied != *stored;
+  }
+  const Result<std::string> indexes =
+      co_await reader.ReadSectionIndexes({file.sections().begin(), file.sections().end()});
+  if (!indexes) co_return false;
+  file.set_index_checksum(ComputeShortChecksum(*indexes));
+  const uint64_t tag = MakeIndexTag(file);
+  co_return tag >> 32 == entry.tag >> 32 && tag != entry.tag;
 }
 
 IndexEntry DescribePut(const KeyHasher& hasher, const PutRecord& record) {
@@ -89,6 +156,9 @@ Task<> KeyReader::LoadFile(const SourceFile& file, SlotId slot) {
   bool has_index = false;
   if (file.has_directory) {
     auto index = co_await ReadIndex(file.entry.file, slot);
+    if (index && co_await IsIndexOutdated(context_, file.entry, slot)) {
+      index = MakeIndexError(*content, slot);
+    }
     has_index = index.has_value();
     if (has_index) {
       entries = std::move(*index);
@@ -115,7 +185,7 @@ Task<Result<std::vector<IndexEntry>>> KeyReader::ReadIndex(const SectionFileRef&
   const auto decode = [&](std::string_view index) -> Result<std::vector<IndexEntry>> {
     std::vector<IndexEntry> entries;
     const auto append_entry = [&](const IndexEntry& entry) { entries.push_back(entry); };
-    if (IndexDecoder(section, index).VisitEntries(append_entry)) return entries;
+    if (IndexDecoder(section, file->salt(), index).VisitEntries(append_entry)) return entries;
     return MakeIndexError(*file, slot);
   };
   const auto read_at = [&](uint64_t offset) -> Task<Result<std::vector<IndexEntry>>> {
@@ -148,6 +218,7 @@ Task<Status> KeyReader::VerifyChunks(const SectionFileRef& file, FileRange range
 Task<KeyReader::EntriesBySlot> KeyReader::ScanRecords(const SectionFile& file, uint64_t offset,
                                                       uint64_t size) {
   const std::string bytes = co_await ReadAvailableBytes(*file.data_file(), offset, size, report_);
+  if (file.sections().size() == 0) file.set_salt(co_await InferSalt(context_.runtime, bytes));
   EntriesBySlot entries;
   for (size_t position = 0, step_count = 1; position < bytes.size(); ++step_count) {
     if (step_count % kScanStepCount == 0) co_await context_.runtime.Yield();

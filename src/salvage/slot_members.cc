@@ -29,6 +29,18 @@ void AddGap(MemberVersions& members, FieldInterval interval, size_t layer) {
   }
 }
 
+// Only its chunk or a salt binds an index to its file.
+Task<bool> HasUnverifiedIndex(const range::Run& run) {
+  for (const auto& group : run.parts().front()->groups) {
+    const uint64_t offset = group->file_offset + group->GetDataSize();
+    if (group->file->salt() == 0 &&
+        !co_await group->file->ReadVerified({offset, offset + group->index_size})) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 }  // namespace
 
 bool MemberVersions::IsFinal(std::string_view key, size_t layer) const {
@@ -39,6 +51,7 @@ bool MemberVersions::IsFinal(std::string_view key, size_t layer) const {
 Task<> MemberReader::LoadSlot(const SlotHistory& history) {
   history_ = history;
   runs_.clear();
+  unverified_runs_.clear();
   for (const SourceFile* file : history.files) {
     if (!file->may_hold_ranges) continue;
     runs_.emplace_back();
@@ -47,6 +60,7 @@ Task<> MemberReader::LoadSlot(const SlotHistory& history) {
         runtime_, SelectSlots({file->entry}, SlotSet(history.slot, history.slot)));
     if (runs) {
       runs_.back() = runs->at(0);
+      if (co_await HasUnverifiedIndex(*runs_.back())) unverified_runs_.insert(runs_.back().get());
     } else {
       report_.AddReadError(runs.error());
     }
@@ -86,7 +100,7 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
   size_t layer = 0;
   for (const range::RunRef& run : runs_) {
     ++layer;
-    if (!run) {
+    if (!run || (policy == ChunkPolicy::kRequireIntact && unverified_runs_.contains(run.get()))) {
       AddGap(members, interval, layer);
     } else if (const range::RunSlice slice = FindSlice(*run, collection); !slice.extents.empty()) {
       co_await ReadBlocks(slice, interval, layer, policy, members);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,7 @@ class MemberReader {
   SalvageReport& report_;
   SlotHistory history_;
   std::vector<range::RunRef> runs_;  // One per file; null if its indexes are unreadable.
+  std::set<const range::Run*> unverified_runs_;  // Their indexes may be those of a lost write.
   std::map<CollectionId, std::vector<size_t>> record_indexes_;  // In history_.records.
   std::vector<MemberInterval> lost_intervals_;
   ReadAheadBuffer buffer_;

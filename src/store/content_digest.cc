@@ -28,6 +28,7 @@ Task<Result<ContentDigest>> ComputeDigest(StorageContext& context, Checkpoint ch
   // Only a restart or a transfer would read the directories again.
   for (const FileSetEntry& entry : checkpoint.files) {
     CO_RETURN_IF_ERROR(co_await entry.file->ReadDirectory());
+    CO_RETURN_IF_ERROR(co_await entry.file->VerifyRedundantParts(context.files));
   }
   const SlotSet& slots = parts.metadata.owned_slots;
   parts.keys.files = SelectSlots(parts.keys.files, slots);

@@ -16,7 +16,7 @@ namespace {
 constexpr std::array<std::string_view, 3> kSuffixes = {"", ".retained", ".damaged"};
 
 Task<Result<Manifest>> ReadManifestFile(Runtime& runtime, std::string path, std::string name) {
-  StateFile file(runtime, path, name, kManifestFormatVersion);
+  StateFile file(runtime, path, name, kManifestFormatVersion, kSaltedManifestFormatVersion);
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> content, co_await file.Read());
   if (!content) co_return MakeError(ErrorCode::kCorruption, "{}/{} is missing", path, name);
   co_return Decode<Manifest>(*content);

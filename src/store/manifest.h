@@ -10,6 +10,8 @@
 namespace pinkv {
 
 inline constexpr uint32_t kManifestFormatVersion = 1;
+// Has the same content. It stops version 0.3, which would take salted files for damaged ones.
+inline constexpr uint32_t kSaltedManifestFormatVersion = 2;
 inline constexpr uint32_t kCheckpointFormatVersion = 1;
 
 struct Manifest {

@@ -9,9 +9,10 @@ namespace pinkv {
 ManifestPublisher::ManifestPublisher(StoreCore& core, ImportTable& imports)
     : core_(core),
       imports_(imports),
-      file_(core.runtime, core.options.directory, kManifestName, kManifestFormatVersion),
+      file_(core.runtime, core.options.directory, kManifestName, kManifestFormatVersion,
+            kSaltedManifestFormatVersion),
       duplicate_(core.runtime, core.options.directory, kDuplicateManifestName,
-                 kManifestFormatVersion) {}
+                 kManifestFormatVersion, kSaltedManifestFormatVersion) {}
 
 Task<Result<std::optional<std::string>>> ManifestPublisher::ReadContent() {
   Result<std::optional<std::string>> stored = co_await file_.Read();
@@ -46,6 +47,10 @@ Task<Result<Manifest>> ManifestPublisher::Load() {
                         core_.options.directory);
   }
   log_id_ = manifest->log_id;
+  if (file_.format_version() == kSaltedManifestFormatVersion) {
+    core_.files->set_writes_salted_files(true);
+    duplicate_.UseMaxFormatVersion();
+  }
   co_return manifest;
 }
 
@@ -61,8 +66,12 @@ Task<Status> ManifestPublisher::PublishCheckpoint(const Checkpoint& checkpoint) 
       .checkpoint = co_await DescribeCheckpointInSteps(core_.runtime, checkpoint)};
   Checkpoint copy{checkpoint.cut_address, checkpoint.metadata, {}};
   copy.files.reserve(checkpoint.files.size());
-  co_await VisitFileSet(core_.runtime, checkpoint.files,
-                        [&](const FileSetEntry& entry) { copy.files.push_back(entry); });
+  co_await VisitFileSet(core_.runtime, checkpoint.files, [&](const FileSetEntry& entry) {
+    copy.files.push_back(entry);
+    if (entry.file->salt() == 0) return;
+    file_.UseMaxFormatVersion();
+    duplicate_.UseMaxFormatVersion();
+  });
   co_return co_await Publish(manifest, std::move(copy));
 }
 

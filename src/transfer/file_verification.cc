@@ -16,7 +16,7 @@ Task<Status> VerifyFile(FileRegistry& files, FileSetEntry entry, uint64_t* read_
     CO_RETURN_IF_ERROR(co_await ReadVerifiedChunks(files, *entry.file->data_file(), selected));
     if (read_count != nullptr) ++*read_count;
   }
-  co_return {};
+  co_return co_await entry.file->VerifyRedundantParts(files);
 }
 
 }  // namespace pinkv

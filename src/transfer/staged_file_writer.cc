@@ -29,7 +29,7 @@ Task<Result<std::unique_ptr<StagedFileWriter>>> StagedFileWriter::Create(
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "the received section directory does not describe {} bytes", data_bytes);
   }
-  directory->has_index_copy =
+  directory->has_index_copy |=
       kind == FileKind::kValueSegment && NeedsIndexCopy(directory->sections);
   CO_ASSIGN_OR_RETURN(FileRef file, co_await pipeline.files.Create(kind));
   std::unique_ptr<StagedFileWriter> writer(new StagedFileWriter(
@@ -62,6 +62,7 @@ Task<Status> StagedFileWriter::AppendChunks(std::string_view bytes) {
 Task<Status> StagedFileWriter::AppendVerifiedChunks(size_t chunk_count, std::string_view bytes) {
   verified_chunk_count_ += chunk_count;
   if (HasIndexes()) AppendIndexBytes(directory_.sections, size_, bytes, indexes_);
+  AppendInnerIndexBytes(directory_, size_, bytes, inner_indexes_);
   const Buffer space = ReserveBytes(bytes.size());
   if (space.data() != bytes.data()) bytes.copy(space.data(), space.size());
   size_ += bytes.size();
@@ -88,6 +89,11 @@ Task<Result<SectionFileRef>> StagedFileWriter::Finish() {
   PINKV_CHECK(GetMissingChunks().empty());
   if (size_ > buffer_offset_) CO_RETURN_IF_ERROR(co_await SubmitBuffer(size_ - buffer_offset_));
   buffer_ = {};
+  const uint32_t index_checksum = ComputeShortChecksum(indexes_);
+  if (directory_.salt != 0) {
+    indexes_ =
+        BuildSaltedIndexCopy(directory_, directory_.Encode(), std::move(indexes_), inner_indexes_);
+  }
   const size_t index_copy_size = directory_.has_index_copy ? indexes_.size() : 0;
   for (size_t offset = 0; offset < index_copy_size; offset += kBackgroundStepBytes) {
     const std::string_view step = std::string_view(indexes_).substr(offset, kBackgroundStepBytes);
@@ -98,13 +104,13 @@ Task<Result<SectionFileRef>> StagedFileWriter::Finish() {
   CO_RETURN_IF_ERROR(write_status_);
   CO_RETURN_IF_ERROR(co_await file_->file().Sync());
   auto finished = std::make_shared<const SectionFile>(file_, checksum_, directory_);
-  if (HasIndexes()) finished->set_index_checksum(ComputeShortChecksum(indexes_));
+  if (IsValueSegment()) finished->set_index_checksum(index_checksum);
   co_return finished;
 }
 
 Task<Status> StagedFileWriter::WriteTrailer(std::string encoded_directory) {
   const uint64_t offset = directory_.ComputeTrailerOffset();
-  Buffer trailer = BuildSectionFileTrailer(encoded_directory, directory_.has_index_copy);
+  Buffer trailer = BuildSectionFileTrailer(directory_, encoded_directory);
   CO_RETURN_IF_ERROR(co_await file_->file().Allocate(offset + trailer.size()));
   co_return co_await SubmitWrite(offset, std::move(trailer));
 }

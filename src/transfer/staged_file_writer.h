@@ -54,7 +54,8 @@ class StagedFileWriter {
   std::span<const Chunk> GetMissingChunks() const {
     return std::span(chunks_).subspan(verified_chunk_count_);
   }
-  bool HasIndexes() const { return file_->kind() == FileKind::kValueSegment; }
+  bool IsValueSegment() const { return file_->kind() == FileKind::kValueSegment; }
+  bool HasIndexes() const { return IsValueSegment() || directory_.salt != 0; }
   Task<Status> WriteTrailer(std::string encoded_directory);
   // `bytes` are the next `chunk_count` chunks. No other data is ever written.
   Task<Status> AppendVerifiedChunks(size_t chunk_count, std::string_view bytes);
@@ -69,7 +70,9 @@ class StagedFileWriter {
   uint64_t checksum_;
   std::vector<Chunk> chunks_;
   SectionDirectory directory_;
-  std::string indexes_;  // Of a value segment, as far as its chunks are verified.
+  // Of a value segment or a salted file, as far as its chunks are verified.
+  std::string indexes_;
+  std::string inner_indexes_;
   size_t verified_chunk_count_ = 0;
   // Holds the file's bytes from buffer_offset_ to size_.
   Buffer buffer_;

@@ -43,7 +43,10 @@ class StaleLearnerScenario : public DamageScenario {
 
   void DamageVoter() const {
     for (const std::string& path : ListFiles(*voter, ".values")) {
-      voter->FlipBit(path, voter->disk().GetUsedBytes(path) - 1, 0);
+      // The footers of the directory and of its duplicate.
+      for (const uint64_t distance : {uint64_t{1}, kBlockSize + 1}) {
+        voter->FlipBit(path, voter->disk().GetUsedBytes(path) - distance, 0);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 // A lost write leaves the bytes of an older file, whose records and blocks have valid checksums.
 #include <gmock/gmock.h>
 
+#include "salvage/salvage.h"
 #include "simulation/scenarios/damage_scenario.h"
 #include "simulation/workload/simulated_operator.h"
 
@@ -13,7 +14,14 @@ constexpr int kItemCount = 300;
 
 class LostWriteScenario : public Scenario {
  public:
-  explicit LostWriteScenario(std::string_view name) : Scenario(name, {.shard_count = 1}) {}
+  // Unless `is_salted`, the copies write the files of format level 3 until they restart.
+  LostWriteScenario(std::string_view name, bool is_salted,
+                    ClusterOptions options = {.shard_count = 1})
+      : Scenario(name, std::move(options)) {
+    for (SimulatedNode* voter : ListVoterNodes()) {
+      voter->FindCopy(kShard)->store.context().files.set_writes_salted_files(is_salted);
+    }
+  }
 
   static std::string MakeValue(int version, int index) {
     return fmt::format("<version {} of item {:05}>", version, index);
@@ -76,12 +84,43 @@ class LostWriteScenario : public Scenario {
     for (const Member& member : GetShard(kShard).members) voters.push_back(&GetNode(member.node));
     return voters;
   }
+
+  // Stops all nodes, and salvages the voters' copies on the node of the first one.
+  SalvageReport SalvageVoters() {
+    SimulatedNode& first = *ListVoterNodes().front();
+    std::vector<std::string> paths;
+    std::vector<std::shared_ptr<Inode>> directories;
+    for (SimulatedNode* voter : ListVoterNodes()) {
+      directories.push_back(
+          voter->disk().FindInode(voter->FindCopy(kShard)->store.context().files.directory()));
+    }
+    for (SimulatedNode& node : nodes()) node.Crash();
+    for (const std::shared_ptr<Inode>& directory : directories) {
+      const std::string name = fmt::format("source{}", paths.size());
+      first.disk().FindInode("/")->Relink("", name, directory);
+      paths.push_back("/" + name);
+    }
+    BackgroundScheduler scheduler;
+    const Epoch epoch{GetShard(kShard).reserved_epoch.value + 1};
+    return simulation()
+        .RunTask(first.machine(),
+                 SalvageIntoCopy({first.machine(), scheduler, *GetView().cluster, kShard, paths},
+                                 "/result", epoch))
+        .value();
+  }
 };
 
-TEST(LostWriteScenario, OutdatedValuesAreNeitherServedNorKept) {
+class LostWriteTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, LostWriteTest, testing::Bool(), [](const auto& parameter) {
+  return parameter.param ? "Salted" : "Unsalted";
+});
+
+TEST_P(LostWriteTest, OutdatedValuesAreNeitherServedNorKept) {
   for (const bool is_hash : {false, true}) {
     for (const bool is_repaired_first : {false, true}) {
-      LostWriteScenario scenario(fmt::format("hash {}, repair {}", is_hash, is_repaired_first));
+      LostWriteScenario scenario(fmt::format("hash {}, repair {}", is_hash, is_repaired_first),
+                                 GetParam());
       SimulatedNode& node = scenario.GetPrimaryNode(kShard);
       // A hash's first run has insertions, whose weights differ from those of later runs.
       scenario.WriteVersion(0, is_hash);
@@ -101,10 +140,10 @@ TEST(LostWriteScenario, OutdatedValuesAreNeitherServedNorKept) {
   }
 }
 
-TEST(LostWriteScenario, OutdatedIndexIsNotLoaded) {
+TEST_P(LostWriteTest, OutdatedIndexIsNotLoaded) {
   // A file with 200 sections has an index copy.
   for (const int key_count : {1, 200}) {
-    LostWriteScenario scenario(fmt::format("index of {} keys", key_count));
+    LostWriteScenario scenario(fmt::format("index of {} keys", key_count), GetParam());
     SimulatedNode& node = scenario.GetPrimaryNode(kShard);
     const auto write_keys = [&](int version) {
       for (int index = 0; index < key_count; ++index) {
@@ -130,32 +169,84 @@ TEST(LostWriteScenario, OutdatedIndexIsNotLoaded) {
   }
 }
 
-TEST(LostWriteScenario, OutdatedRangeIndexIsNotLoaded) {
-  // The padding moves the index within its 4 KiB.
+// Deletes and recreates "hash". On `node`, the `lost_bytes` that end with the
+// index of the new run then have the content of the old run. `padding_bytes` move that index.
+void LoseRangeIndexWrite(LostWriteScenario& scenario, SimulatedNode& node, size_t padding_bytes,
+                         size_t lost_bytes) {
+  const auto recreate_hash = [&](int version) {
+    for (const char* key : {"hash", "3560"}) scenario.CallPrimary({"DEL", key});
+    scenario.RunAdminCommand({"verify", "0"});
+    // A salvage loads one slot at a time, so this key of slot 0 keeps it from using the run's tag.
+    scenario.CallPrimary({"HSET", "3560", "field", std::string(kBlockSize, 'x')});
+    scenario.CallPrimary({"HSET", "hash", "padding", std::string(padding_bytes, 'p')});
+    scenario.WriteVersion(version, /*is_hash=*/true);
+    return scenario.FindFile(node, scenario.MakeValue(version, 0));
+  };
+  const auto get_data_end = [&] {
+    return node.FindCopy(kShard)
+        ->store.leases()
+        .current_checkpoint()
+        .files.back()
+        .file->sections()
+        .data_end();
+  };
+  const std::string old_content = node.disk().ReadFile(recreate_hash(1)).value();
+  const uint64_t data_end = get_data_end();
+  // The size of the index depends on the random collection id.
+  std::string path = recreate_hash(2);
+  while (get_data_end() != data_end) path = recreate_hash(2);
+  const size_t end = AlignUp(data_end, kBlockSize);
+  scenario.RestoreBytes(node, path, old_content, end - lost_bytes, end);
+}
+
+TEST_P(LostWriteTest, OutdatedRangeIndexIsNotLoaded) {
   for (const size_t padding_bytes : {1, 1000, 2000, 3000}) {
-    LostWriteScenario scenario(fmt::format("index after {} more bytes", padding_bytes));
-    SimulatedNode& node = scenario.GetPrimaryNode(kShard);
-    const auto recreate_hash = [&](int version) {
-      scenario.CallPrimary({"DEL", "hash"});
-      scenario.RunAdminCommand({"verify", "0"});
-      scenario.CallPrimary({"HSET", "hash", "padding", std::string(padding_bytes, 'p')});
-      scenario.WriteVersion(version, /*is_hash=*/true);
-      return scenario.FindFile(node, scenario.MakeValue(version, 0));
-    };
-    const std::string old_content = node.disk().ReadFile(recreate_hash(1)).value();
-    const std::string path = recreate_hash(2);
-    ASSERT_EQ(node.disk().ReadFile(path)->size(), old_content.size());
-    const size_t end = old_content.size() - kBlockSize;
-    scenario.RestartNodes(
-        [&] { scenario.RestoreBytes(node, path, old_content, end - kBlockSize, end); });
-    for (SimulatedNode* voter : scenario.ListVoterNodes()) {
-      scenario.ExpectVersion(*voter, 2, /*is_hash=*/true);
+    for (const size_t lost_bytes : {kBlockSize, 2 * kBlockSize}) {
+      LostWriteScenario scenario(fmt::format("index after {} more bytes", padding_bytes),
+                                 GetParam());
+      LoseRangeIndexWrite(scenario, scenario.GetPrimaryNode(kShard), padding_bytes, lost_bytes);
+      scenario.RestartNodes();
+      for (SimulatedNode* voter : scenario.ListVoterNodes()) {
+        scenario.ExpectVersion(*voter, 2, /*is_hash=*/true);
+      }
     }
   }
 }
 
-TEST(LostWriteScenario, FlippedBitInLargeBlockBeforeIndexClosesNoCopy) {
-  LostWriteScenario scenario("large block");
+TEST_P(LostWriteTest, SalvageDoesNotTrustAnOutdatedRangeIndex) {
+  for (const size_t voter_index : {0, 1, 2}) {
+    LostWriteScenario scenario(fmt::format("index of voter {}", voter_index), GetParam());
+    LoseRangeIndexWrite(scenario, *scenario.ListVoterNodes()[voter_index], /*padding_bytes=*/1000,
+                        kBlockSize);
+    const SalvageReport report = scenario.SalvageVoters();
+    EXPECT_THAT(report.losses, testing::IsEmpty());
+    EXPECT_EQ(report.key_count, 2);
+  }
+}
+
+TEST_P(LostWriteTest, SalvageDoesNotTrustAnOutdatedValueIndex) {
+  LostWriteScenario scenario("outdated value index", GetParam());
+  SimulatedNode& node = *scenario.ListVoterNodes().front();
+  const auto write_keys = [&](int version) {
+    std::vector<std::string> command = {"MSET"};
+    for (int index = 0; index < 100; ++index) {
+      command.push_back(scenario.MakeItemKey(version * 100 + index));
+      command.push_back(scenario.MakeValue(version, index));
+    }
+    scenario.CallPrimary(command);
+    scenario.RunAdminCommand({"verify", "0"});
+    return scenario.FindFile(node, scenario.MakeValue(version, 0));
+  };
+  const std::string old_content = node.disk().ReadFile(write_keys(1)).value();
+  const std::string path = write_keys(2);
+  scenario.RestoreBytes(node, path, old_content, kBlockSize, 2 * kBlockSize);
+  const SalvageReport report = scenario.SalvageVoters();
+  EXPECT_THAT(report.losses, testing::IsEmpty());
+  EXPECT_EQ(report.key_count, 200);
+}
+
+TEST_P(LostWriteTest, FlippedBitInLargeBlockBeforeIndexClosesNoCopy) {
+  LostWriteScenario scenario("large block", GetParam());
   SimulatedNode& node = scenario.GetPrimaryNode(kShard);
   const std::string value(16 * kKiB, 'x');
   for (int index = 0; index < 22; ++index) {
@@ -170,9 +261,27 @@ TEST(LostWriteScenario, FlippedBitInLargeBlockBeforeIndexClosesNoCopy) {
   EXPECT_GT(scenario.GetProbeCount("repair.file_released"), 0);
 }
 
-TEST(LostWriteScenario, RepairDoesNotSpreadOutdatedMembers) {
+TEST_P(LostWriteTest, WrongBytesBeforeRangeIndexCloseNoCopy) {
+  LostWriteScenario scenario("wrong bytes before the index", GetParam());
+  SimulatedNode& node = scenario.GetPrimaryNode(kShard);
+  const std::string value(16 * kKiB, 'x');
+  for (int index = 0; index < 22; ++index) {
+    scenario.CallPrimary({"HSET", "hash", std::to_string(index), value});
+  }
+  scenario.RunAdminCommand({"verify", "0"});
+  const std::string path = scenario.FindFile(node, value);
+  const size_t offset = node.disk().ReadFile(path)->rfind(value) + value.size() / 2;
+  scenario.RestartNodes([&] {
+    for (const size_t distance : {0, 1}) node.FlipBit(path, offset + distance, 0);
+  });
+  scenario.WaitUntil("the file is rewritten", [&] { return !node.disk().Exists(path); });
+  EXPECT_EQ(CountDirectories(node, ".damaged"), 0);
+  EXPECT_GT(scenario.GetProbeCount("repair.file_released"), 0);
+}
+
+TEST_P(LostWriteTest, RepairDoesNotSpreadOutdatedMembers) {
   for (int outdated_index = 0; outdated_index < 3; ++outdated_index) {
-    LostWriteScenario scenario(fmt::format("outdated voter {}", outdated_index));
+    LostWriteScenario scenario(fmt::format("outdated voter {}", outdated_index), GetParam());
     const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
     SimulatedNode& node = *voters[outdated_index];
     scenario.WriteVersion(0, /*is_hash=*/true);
@@ -194,8 +303,8 @@ TEST(LostWriteScenario, RepairDoesNotSpreadOutdatedMembers) {
   }
 }
 
-TEST(LostWriteScenario, DifferentDamageInOneChunkLosesNothing) {
-  LostWriteScenario scenario("neighbouring records");
+TEST_P(LostWriteTest, DifferentDamageInOneChunkLosesNothing) {
+  LostWriteScenario scenario("neighbouring records", GetParam());
   scenario.WriteVersion(1, /*is_hash=*/false);
   scenario.RestartNodes();
   const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
@@ -211,8 +320,8 @@ TEST(LostWriteScenario, DifferentDamageInOneChunkLosesNothing) {
   EXPECT_EQ(scenario.GetProbeCount("repair.record_lost"), 0);
 }
 
-TEST(LostWriteScenario, OutdatedValueIsNotTheLastResort) {
-  LostWriteScenario scenario("no intact record");
+TEST_P(LostWriteTest, OutdatedValueIsNotTheLastResort) {
+  LostWriteScenario scenario("no intact record", GetParam());
   const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
   const auto write_value = [&](int version) {
     scenario.CallPrimary({"SET", "key", scenario.MakeValue(version, 0)});
@@ -226,6 +335,59 @@ TEST(LostWriteScenario, OutdatedValueIsNotTheLastResort) {
   for (const int index : {1, 2}) DamageText(*voters[index], ".values", scenario.MakeValue(2, 0));
   for (SimulatedNode* voter : voters) {
     EXPECT_THAT(scenario.CallCopy(*voter, kShard, {"GET", "key"}), HasSubstr("ERR data loss"));
+  }
+}
+
+TEST(LostWriteScenario, ScrubberSaltsOlderFiles) {
+  ClusterOptions options{.shard_count = 1};
+  options.node.scrub_interval = 10s;
+  LostWriteScenario scenario("unsalted files", /*is_salted=*/false, options);
+  for (const bool is_hash : {false, true}) scenario.WriteVersion(1, is_hash);
+  const auto count_unsalted_files = [&] {
+    int file_count = 0;
+    for (SimulatedNode* voter : scenario.ListVoterNodes()) {
+      for (const auto& entry : voter->FindCopy(kShard)->store.leases().current_checkpoint().files) {
+        file_count += int{entry.file->salt() == 0};
+      }
+    }
+    return file_count;
+  };
+  ASSERT_GE(count_unsalted_files(), 6);
+  scenario.RestartNodes();
+  scenario.RunFor(2 * options.node.scrub_interval);
+  EXPECT_EQ(count_unsalted_files(), 0);
+  scenario.RestartNodes();
+  for (SimulatedNode* voter : scenario.ListVoterNodes()) {
+    for (const bool is_hash : {false, true}) scenario.ExpectVersion(*voter, 1, is_hash);
+  }
+}
+
+// The visible damage explains the wrong checksum of the chunk, so only the salt reveals the rest.
+TEST(LostWriteScenario, OutdatedDataBesideDamageIsNotTheLastResort) {
+  for (const bool is_hash : {false, true}) {
+    LostWriteScenario scenario(fmt::format("partly outdated, hash {}", is_hash),
+                               /*is_salted=*/true);
+    const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+    scenario.WriteVersion(0, is_hash);
+    scenario.WriteVersion(1, is_hash);
+    const std::string old_content =
+        voters[0]->disk().ReadFile(scenario.FindFile(*voters[0], scenario.MakeValue(1, 0))).value();
+    scenario.WriteVersion(2, is_hash);
+    scenario.RestartNodes();
+    for (SimulatedNode* voter : voters) {
+      const std::string path = scenario.FindFile(*voter, scenario.MakeValue(2, 0));
+      const size_t offset =
+          voter->disk().ReadFile(path)->find("<version", voter == voters[0] ? 2 * kBlockSize : 0);
+      for (const size_t distance : {0, 1}) voter->FlipBit(path, offset + distance, 0);
+      if (voter == voters[0]) scenario.RestoreBytes(*voter, path, old_content, 0, kBlockSize);
+    }
+    for (int index = 0; index < kItemCount; ++index) {
+      std::vector<std::string> command = {"GET", scenario.MakeItemKey(index)};
+      if (is_hash) command = {"HGET", "hash", scenario.MakeItemKey(index)};
+      ASSERT_THAT(
+          scenario.CallCopy(*voters[1], kShard, command),
+          testing::AnyOf(HasSubstr(scenario.MakeValue(2, index)), HasSubstr("ERR data loss")));
+    }
   }
 }
 

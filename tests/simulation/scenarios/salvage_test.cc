@@ -85,7 +85,7 @@ class SalvageScenario : public DamageScenario {
 
 void DamageDirectories(SimulatedNode& node, std::string_view suffix) {
   for (const std::string& path : ListFiles(node, suffix)) {
-    node.FailReads(path, node.disk().GetUsedBytes(path) - kBlockSize);
+    node.FailReads(path, node.disk().GetUsedBytes(path) - 2 * kBlockSize);
   }
 }
 
@@ -119,7 +119,7 @@ TEST(SalvageScenario, AnotherCopyReplacesTheRecordOfALostWrite) {
   for (const size_t damaged_index : {0, 1}) {
     for (const bool has_visible_damage : {false, true}) {
       SalvageScenario scenario(fmt::format("lost write {} {}", damaged_index, has_visible_damage));
-      // A record with a valid checksum of its own, but another value.
+      // A record with a valid checksum of its own, as in an unsalted file, but another value.
       SimulatedNode& node = scenario.nodes()[damaged_index];
       const std::string value = scenario.MakeValue(7);
       int replaced_count = 0;
@@ -128,16 +128,19 @@ TEST(SalvageScenario, AnotherCopyReplacesTheRecordOfALostWrite) {
         const size_t value_offset = content.find(value);
         if (value_offset == std::string::npos) continue;
         const size_t end = value_offset + value.size();
+        const DirectoryLocation location = LocateDirectory(content).value();
+        const uint32_t salt =
+            SectionDirectory::Decode(content.substr(location.offset, location.size))->salt;
         size_t begin = value_offset;
-        while (LoadFixed<uint32_t>(&content[begin - sizeof(uint32_t)]) !=
+        while ((LoadFixed<uint32_t>(&content[begin - sizeof(uint32_t)]) ^ salt) !=
                ComputeShortChecksum(content.substr(begin, end - begin))) {
           ASSERT_GT(begin--, sizeof(uint32_t));
         }
         std::string record = content.substr(begin, end - begin);
         record.back() ^= 1;
         node.FlipBit(path, end - 1, 0);
-        const uint32_t difference =
-            LoadFixed<uint32_t>(&content[begin - sizeof(uint32_t)]) ^ ComputeShortChecksum(record);
+        const uint32_t difference = LoadFixed<uint32_t>(&content[begin - sizeof(uint32_t)]) ^ salt ^
+                                    ComputeShortChecksum(record);
         for (int bit = 0; bit < 32; ++bit) {
           if (difference >> bit & 1)
             node.FlipBit(path, begin - sizeof(uint32_t) + bit / 8, bit % 8);
@@ -219,10 +222,9 @@ TEST(SalvageScenario, RejectsADirectoryWithTwoFlippedBitsAndFindsItsRecords) {
   SimulatedNode& node = scenario.nodes().front();
   for (const std::string& path : ListFiles(node, ".values")) {
     const std::string content = node.disk().ReadFile(path).value();
-    // Damages each block that starts with the directory.
+    // Damages the directory and its duplicate.
     const std::string prefix = content.substr(content.size() - kBlockSize, 16);
-    for (uint64_t offset = 0; offset < content.size(); offset += kBlockSize) {
-      if (!std::string_view(content).substr(offset).starts_with(prefix)) continue;
+    for (size_t offset = 0; (offset = content.find(prefix, offset + 1)) != std::string::npos;) {
       node.FlipBit(path, offset + 2, 0);
       node.FlipBit(path, offset + 5, 0);
     }
