@@ -64,14 +64,17 @@ KeyNameCache& GetKeyNameCache(ClientContext& context) {
   return *names;
 }
 
+Status CheckSlotsAreKnown(const ServedCopy& copy) {
+  if (!copy.migrator.HasUncertainHandoff()) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "TRYAGAIN Shard {} was recovered, and does not know all of its slots yet",
+                   copy.shard);
+}
+
 Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, uint64_t cursor,
                                 uint64_t count) {
   if (request.context.copy == nullptr) co_return ScanPage{};
-  if (request.context.copy->migrator.HasUncertainHandoff()) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "TRYAGAIN Shard {} was recovered, and does not know all of its slots yet",
-                        request.context.copy->shard);
-  }
+  CO_RETURN_IF_ERROR(CheckSlotsAreKnown(*request.context.copy));
   KeyNameCache* names = slots == SlotSet::All() ? &GetKeyNameCache(request.context) : nullptr;
   Result<ScanPage> page =
       co_await ScanKeys(request.context.copy->store, slots, cursor, count, names);
@@ -159,6 +162,7 @@ Task<Status> WriteKeyCount(ServerRequest& request, SlotSet slots) {
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
   Result<uint64_t> key_count = 0;
   if (Store* store = request.session.port.FindStore()) {
+    CO_RETURN_IF_ERROR(CheckSlotsAreKnown(*request.context.copy));
     key_count = co_await CountLiveKeys(*store, std::move(slots));
   }
   if (!key_count) co_return MakeStoreError(key_count.error());
