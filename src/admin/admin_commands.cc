@@ -319,19 +319,9 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"poll-digest", "POLL-DIGEST COPY_ID ADDRESS", 2, 2, HandlePollDigest},
 });
 
-// Bounds parsing time and the length of error messages.
-constexpr size_t kMaxArgumentBytes = 4096;
-
 // It may wait for other nodes or for a digest of the whole copy.
 Task<Result<std::string>> ExecuteAdminCommand(AdminContext context,
                                               std::vector<std::string> arguments) {
-  for (const std::string& argument : arguments) {
-    if (argument.size() > kMaxArgumentBytes) {
-      co_return MakeError(ErrorCode::kLimitExceeded,
-                          "a PINKV argument has {} bytes, the limit is {}", argument.size(),
-                          kMaxArgumentBytes);
-    }
-  }
   const std::string name = arguments.empty() ? "" : absl::AsciiStrToLower(arguments.front());
   const auto* subcommand = std::ranges::find(kSubcommands, name, &Subcommand::name);
   if (subcommand == kSubcommands.end()) {

@@ -467,7 +467,7 @@ TEST_F(NodeTest, RejectsInvalidAdminCommands) {
       {{"status", "x"}, "wrong number of arguments"},
       {{"migrate", "5-4", "0"}, "invalid slots"},
       {{"migrate", "16384", "0"}, "invalid slots"},
-      {{"migrate", std::string(5000, '1'), "0"}, "the limit is 4096"},
+      {{"migrate", std::string(kMiB + 1, '1'), "0"}, "1048576"},
       {{"migrate", "1", "9"}, "there is no shard"},
       {{"operation", "-1"}, "expected a number"},
       {{"replace-node", "n1", "n1"}, "cannot replace itself"},
