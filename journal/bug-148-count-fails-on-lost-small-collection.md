@@ -10,3 +10,4 @@ Found by an independent tester (model), clients and commands. Open; no fix has b
 
 **Considered, not built.** The count byte of a damaged record is unverified, and no index has another. A sound fix stores the count in the
 index entry, which needs a new segment format and memory for each key.
+For existing files no fix is possible in general: once a bad sector has taken the record on every copy, the count is on no disk.

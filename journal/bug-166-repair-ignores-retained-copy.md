@@ -20,3 +20,6 @@ copies then fetch it.
 **Still open in part.** Members of a large collection have no such checksum. Neither has a record whose checksum is the damaged part, or whose
 value has fewer than 4 bytes. A closed copy on a node without a live copy of the shard is not searched. `pinkv salvage` reads all of these.
 `tests/known_bugs/cases/retained_copy_has_lost_members.py` shows the first case.
+
+**Considered, not built.** The marker could keep the damaged block's checksum, and the search could rebuild that block from the closed copy. That
+proves only the block: it is the interval's content only if no other run or memtable had an entry there, and marking the loss discards those.

@@ -18,4 +18,4 @@ first. A wrong chunk is used only after that, and only if a damaged record or bl
 
 **Limits.** In an [unsalted](salted-files.md) file, outdated data passes if its chunk also has visible damage and no input has intact chunks for it.
 Bug 207 covers indexes.
-Members are compared in intervals of about 4 MiB. Index copies and files without a directory have no chunk checksums.
+Bug 218 covers members. Index copies and files without a directory have no chunk checksums.

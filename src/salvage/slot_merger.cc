@@ -32,14 +32,17 @@ bool AreGapsCovered(std::span<const MemberVersions> sources) {
   });
 }
 
-// Null if the member does not exist.
-const std::string* SelectValue(std::span<const MemberVersions> sources, std::string_view key) {
+// Null if the member does not exist. Without a final version, it takes the first one from
+// sources[fallback_index] on.
+const std::string* SelectValue(std::span<const MemberVersions> sources, size_t fallback_index,
+                               std::string_view key) {
   const MemberVersions::Version* selected = nullptr;
   for (const MemberVersions& source : sources) {
     const auto entry = source.versions.find(key);
     const auto* version = entry == source.versions.end() ? nullptr : &entry->second;
     const bool is_final = source.IsFinal(key, version != nullptr ? version->layer : 0);
-    if (is_final || selected == nullptr) selected = version;
+    if (is_final || (selected == nullptr && &source >= &sources[fallback_index]))
+      selected = version;
     if (is_final) break;
   }
   return selected != nullptr && selected->value ? &*selected->value : nullptr;
@@ -174,12 +177,14 @@ Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
 
 Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source_index,
                                     const FieldInterval& interval, uint64_t& member_count) {
+  // The results from intact chunks come first. Those from fallback_index on have fewer gaps.
   std::vector<MemberVersions> sources;
+  size_t fallback_index = 0;
   bool is_complete = false;
   for (const ChunkPolicy policy :
        {ChunkPolicy::kRequireIntact, ChunkPolicy::kAcceptVisibleDamage}) {
     if (is_complete) break;
-    sources.clear();
+    fallback_index = sources.size();
     for (size_t index = first_source_index; index < sources_.size() && !is_complete; ++index) {
       MemberReader& members = *co_await LoadMembers(index);
       sources.push_back(co_await members.ReadMembers(record.collection, interval, policy));
@@ -191,7 +196,7 @@ Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source
       const bool is_merged = std::any_of(sources.begin(), source, [&](const MemberVersions& other) {
         return other.versions.contains(key);
       });
-      const std::string* value = is_merged ? nullptr : SelectValue(sources, key);
+      const std::string* value = is_merged ? nullptr : SelectValue(sources, fallback_index, key);
       if (value == nullptr) continue;
       WriteMember(record, key, *value);
       if (++member_count % kKeysPerStep == 0) co_await output_.runtime.Yield();

@@ -245,6 +245,46 @@ TEST_P(LostWriteTest, SalvageDoesNotTrustAnOutdatedValueIndex) {
   EXPECT_EQ(report.key_count, 200);
 }
 
+TEST_P(LostWriteTest, SalvagePrefersIntactChunksDespiteDamageOnEveryInput) {
+  for (const size_t outdated_index : {0, 1, 2}) {
+    ClusterOptions options{.shard_count = 1};
+    options.node.segment_size_bytes = kMiB;
+    LostWriteScenario scenario(fmt::format("outdated input {}", outdated_index), GetParam(),
+                               options);
+    const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+    // The run has four chunks.
+    const auto write_fields = [&](int version) {
+      std::vector<std::string> command = {"HSET", "hash"};
+      for (int index = 0; index < 200; ++index) {
+        command.push_back(scenario.MakeItemKey(index));
+        command.push_back(scenario.MakeValue(version, index) + std::string(1000, '.'));
+      }
+      scenario.CallPrimary(command);
+      scenario.RunAdminCommand({"verify", "0"});
+      return scenario.FindFile(*voters[outdated_index], scenario.MakeValue(version, 0));
+    };
+    write_fields(0);
+    const std::string old_content =
+        voters[outdated_index]->disk().ReadFile(write_fields(1)).value();
+    write_fields(2);
+    for (size_t index = 0; index < voters.size(); ++index) {
+      const std::string path = scenario.FindFile(*voters[index], scenario.MakeValue(2, 0));
+      voters[index]->FlipBit(path, index * 2 * kBlockSize, 0);
+      if (index != outdated_index) continue;
+      scenario.RestoreBytes(*voters[index], path, old_content, kChunkBytes,
+                            kChunkBytes + 3 * kBlockSize);
+      voters[index]->FlipBit(path, kChunkBytes + 5 * kBlockSize, 0);
+    }
+    EXPECT_THAT(scenario.SalvageVoters().losses, testing::IsEmpty());
+    std::string output;
+    for (const auto& [name, inode] : voters[0]->disk().FindInode("/result")->entries()) {
+      output += voters[0]->disk().ReadFile("/result/" + name).value();
+    }
+    for (int index = 0; index < 200; ++index)
+      ASSERT_TRUE(output.contains(scenario.MakeValue(2, index))) << index;
+  }
+}
+
 TEST_P(LostWriteTest, FlippedBitInLargeBlockBeforeIndexClosesNoCopy) {
   LostWriteScenario scenario("large block", GetParam());
   SimulatedNode& node = scenario.GetPrimaryNode(kShard);
