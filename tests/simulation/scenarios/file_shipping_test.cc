@@ -201,13 +201,17 @@ TEST(ApplyDeferralScenario, BacklogIsBoundedByTheShardSizeAndTheFreeSpace) {
     ReplacementScenario scenario(fills_disk ? "deferral on a full disk" : "deferral of much log");
     scenario.DeferMarker();
     if (fills_disk) {
+      // The deletion of obsolete files would raise the free space above the limit again.
       SimulatedDisk& disk = scenario.replaced.disk();
-      disk.options().capacity_bytes =
-          disk.GetUsedBytes() + scenario.GetStore(scenario.replaced).ComputeDiskReserve() / 2 * 3;
+      for (Duration elapsed{}; elapsed < 1s; elapsed += 10ms) {
+        disk.options().capacity_bytes =
+            disk.GetUsedBytes() + scenario.GetStore(scenario.replaced).ComputeDiskReserve() / 2 * 3;
+        scenario.RunFor(10ms);
+      }
     } else {
       scenario.WriteLargeBacklog();
+      scenario.RunFor(1s);
     }
-    scenario.RunFor(1s);
     EXPECT_EQ(scenario.GetProbeCount("replication.apply_resumed"), 1);
     EXPECT_EQ(scenario.GetProbeCount("sync.installed"), 0);
     scenario.HealAndCheckConvergence();
