@@ -51,7 +51,7 @@ Each ran 12 times, except the last.
 | Test | State |
 | --- | --- |
 | Resident size in `test_limits.py` and `test_long_commands.py` | The system is wrong: bugs 107 and 173. With `memory` at 256 MiB, 40 runs peaked at 229 to 262 MiB with slow readers, 230 to 273 MiB with KEYS, and 250 to 308 MiB with a value of 40 MiB. The bounds fell from 400 to 320, 320 and 360 MiB. `clients_exceed_memory.py` demands 256 MiB, as an expected failure. |
-| `test_sorted_set_larger_than_memory_migrates` | Never loosened, but 2 of its 12 runs peaked at 67 and 78 MiB with `memory` at 64 MiB. Three other runs of its workload peaked at 53 or 54 MiB. With pauses of 200 ms, the migration phase reached 61 MiB, in 0.3.0 too. The cause is unknown. |
+| `test_sorted_set_larger_than_memory_migrates` | Never loosened, but 2 of its 12 runs peaked at 67 and 78 MiB with `memory` at 64 MiB. Three other runs of its workload peaked at 53 or 54 MiB. With pauses of 200 ms, the migration phase reached 61 MiB, in 0.3.0 too. The system was wrong: [bug 221](bug-221-small-node-exceeds-memory.md). |
 | `test_overload.py` (70ab468, d42f7e0) | The original load's bound is still 1/3 instead of 1/2. Its ratio was 0.85 to 3.98 in 11 runs, but the lowest write rate (31,000/s) and the highest read rate (68,000/s) together would give 0.45, like the failure that prompted the change. The ratio compares a shared disk with a processor, so 1/2 is not safe. The case with small values demands 2/3. |
 | The three default-client cases of `test_client_outages.py` | They were right, and all three fail when put back. They tested the failover hints, whose removal is the recorded cost of [bug 6](bug-006-failover-hint-reorders-requests.md). Nothing replaces them. |
 | The congested handover's pause | One of 100 other seeds pauses for 28 ms, against a limit of 10 ms. Not examined. |

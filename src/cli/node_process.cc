@@ -25,6 +25,7 @@
 #include "io/huge_page_buffers.h"
 #include "io/job_queue.h"
 #include "io/loop_pool.h"
+#include "io/low_memory_mode.h"
 #include "io/memory_pool_capacity.h"
 #include "io/posix_network.h"
 #include "io/uring_runtime.h"
@@ -182,6 +183,7 @@ Status StartAndRunNode(const NodeFlags& flags) {
   SettingFiles files;
   ASSIGN_OR_RETURN(NodeConfiguration configuration, LoadNodeConfiguration(flags, files));
   ApplyLogLevel(configuration);
+  if (configuration.node.memory_bytes < kLowMemoryThresholdBytes) EnableLowMemoryMode();
   ASSIGN_OR_RETURN(NodeOptions options, ResolveBindAddresses(configuration.node));
   const sigset_t stop_signals = BlockSignals({SIGTERM, SIGINT, SIGQUIT});
   // A write to a closed log pipe, or beyond RLIMIT_FSIZE, fails instead of ending the process.

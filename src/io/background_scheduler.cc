@@ -11,6 +11,7 @@
 #include "io/bandwidth_quota.h"
 
 #include "io/input_tick.h"
+#include "io/low_memory_mode.h"
 
 namespace pinkv {
 namespace {
@@ -99,6 +100,7 @@ std::optional<Duration> BackgroundScheduler::TryStartRelayStep(MonotonicTime now
 }
 
 uint64_t BackgroundScheduler::ChooseStepBytes(Runtime& runtime) {
+  if (IsLowMemoryModeEnabled()) return kBackgroundStepBytes;
   const std::lock_guard lock(mutex_);
   ServeUntil(runtime.Now());
   // Within a quota the disk is fast, and large steps leave more of its operations to clients.

@@ -1,5 +1,7 @@
 #include "transfer/frame_sender.h"
 
+#include "io/low_memory_mode.h"
+
 namespace pinkv::transfer {
 namespace {
 
@@ -100,7 +102,8 @@ bool FrameSender::IsFast() const {
 }
 
 uint64_t FrameSender::ChooseFrameBytes() const {
-  if (IsFast()) return kMaxFrameBytes;
+  // While a peer or the disk stalls, each stripe and each write of the receiver holds one frame.
+  if (IsFast() && !IsLowMemoryModeEnabled()) return kMaxFrameBytes;
   return throughput_.EstimateBytesIn(kMaxFrameDuration) < kBackgroundStepBytes
              ? kChunkBytes
              : kBackgroundStepBytes;
