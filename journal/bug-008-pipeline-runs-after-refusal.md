@@ -21,6 +21,7 @@ waits for them has then sent everything. `MOVED` is sent at once, and the hold s
 | Never refuse | Clients without a timeout hang for the whole outage. |
 
 **Limit.** A sender that stalls for over 250 ms exactly between two requests has sent two pipelines. No server can tell that from a retry without closing the connection.
+On a connection that never pauses, [bug 215](bug-215-hot-slot-stays-refused.md) ends the pipeline.
 
 **Tests.** `RequestOrderTest.RoutingTimeoutRefusesTheWholePipelineButNotItsRetry` (before: 24,966 of 50,000 refused), `RedirectCoversThePipelineAfterTheCopyBecomesPrimary` and
 `ReplicaReadDoesNotOvertakeARedirectedWrite`. Stock clients sent 2,000 numbered APPENDs 8.1 s before an outage ended, one run each:

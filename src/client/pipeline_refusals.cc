@@ -1,6 +1,7 @@
 #include "client/pipeline_refusals.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pinkv {
 namespace {
@@ -27,8 +28,12 @@ void PipelineRefusals::AddRefusal(std::optional<SlotId> slot, std::string messag
     message = kShardRefusal;
   }
   Refusal& refusal = refusals_[slot];
-  refusal = {std::move(message), std::max(refusal.reply_number, reply_number),
-             last_expiry_idle_time_};
+  refusal.message = std::move(message);
+  refusal.reply_count = std::max(refusal.reply_count, reply_number + 1);
+  if (!starts_draining) {
+    refusal.original_reply_count = std::max(refusal.original_reply_count, reply_number + 1);
+  }
+  refusal.expiry_idle_time = last_expiry_idle_time_;
 }
 
 const std::string* PipelineRefusals::FindRefusal(std::optional<SlotId> slot,
@@ -46,7 +51,7 @@ const std::string* PipelineRefusals::FindRefusal(std::optional<SlotId> slot,
 
 // A former primary redirects writes and serves reads of one slot for as long as both arrive.
 bool PipelineRefusals::CoversRequest(const Refusal& refusal, ServingRole role) const {
-  return refusal.reply_number >= sent_reply_count_at_input_ ||
+  return refusal.reply_count > sent_reply_count_at_input_ ||
          (idle_time_ < refusal.expiry_idle_time && (is_draining_ || role == ServingRole::kPrimary));
 }
 
@@ -77,6 +82,8 @@ void PipelineRefusals::FinishDraining() {
   if (has_partial_request_) return;
   is_draining_ = false;
   idle_time_ = std::max(idle_time_, last_expiry_idle_time_);
+  if (!std::exchange(has_drained_, true)) return;
+  for (auto& [slot, refusal] : refusals_) refusal.reply_count = refusal.original_reply_count;
 }
 
 void PipelineRefusals::UpdateIdleTime() {
@@ -94,6 +101,7 @@ void PipelineRefusals::UpdateIdleTime() {
   refusals_.clear();
   reservation_.Resize(0);
   drain_gap_ = kPipelineEndGap;
+  has_drained_ = false;
 }
 
 }  // namespace pinkv

@@ -5,6 +5,9 @@
 // arrive before the refusal was sent, or before the connection has been idle for kPipelineEndGap
 // since. To tell a retry from the rest of the pipeline, the connection drains its input: it holds
 // its replies until the input pauses. See journal/bug-008-pipeline-runs-after-refusal.md.
+//
+// A refusal that a primary repeats waits for the commits of other slots, so a busy slot may always
+// have an unsent one. Those stop counting when the input has been drained for the second time.
 #pragma once
 
 #include <map>
@@ -25,8 +28,8 @@ class PipelineRefusals {
       : executor_(executor), reservation_(quota) {}
 
   bool empty() const { return refusals_.empty(); }
-  // Any `message` other than MOVED implies `starts_draining`. Without client memory for `slot`, the
-  // refusal applies to the whole shard.
+  // `starts_draining` marks a refusal that a primary only repeats. Any `message` other than MOVED
+  // drains too. Without client memory for `slot`, the refusal applies to the whole shard.
   void AddRefusal(std::optional<SlotId> slot, std::string message, uint64_t reply_number,
                   bool starts_draining);
   // The error for the request that is executing, or null. Valid until the next other call.
@@ -50,7 +53,9 @@ class PipelineRefusals {
  private:
   struct Refusal {
     std::string message;
-    uint64_t reply_number = 0;
+    // It covers the input that began to arrive before this many replies were sent.
+    uint64_t reply_count = 0;
+    uint64_t original_reply_count = 0;  // The same without the primary's repetitions.
     Duration expiry_idle_time;
   };
 
@@ -71,6 +76,7 @@ class PipelineRefusals {
   Duration idle_time_{};
   std::optional<MonotonicTime> idle_start_time_;
   bool is_draining_ = false;
+  bool has_drained_ = false;  // Since `refusals_` was last empty.
   Duration drain_gap_ = kPipelineEndGap;
 };
 

@@ -138,6 +138,33 @@ TEST_F(RequestOrderTest, RedirectIsSentAtOnceAndExpiresOnABusyConnection) {
   EXPECT_EQ(client.Call("INCR b"), "1");
 }
 
+TEST_F(RequestOrderTest, RepeatedRedirectEndsOnAConnectionThatNeverPauses) {
+  constexpr size_t kRoundCount = 3000;
+  const Endpoint replica = GetReplica();
+  TestClient client = Connect(replica);
+  client.socket().Send("INCR b\r\nPING");
+  ASSERT_THAT(client.Receive(), StartsWith("MOVED"));
+  MovePrimary(replica);
+  for (const auto& [host, machine] : node_machines_) {
+    if (host != replica.host) simulation_.network().SetLinkDelay(host, replica.host, 10ms);
+  }
+  client.socket().Send("\r\n");
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    client.socket().Send("INCR c\r\nINCR b\r\n");
+    simulation_.RunFor(1ms);
+  }
+  ASSERT_EQ(client.Receive(), "PONG");
+  size_t refusal_count = 0;
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    ASSERT_EQ(client.Receive(), std::to_string(round + 1));
+    if (client.Receive().starts_with("MOVED")) {
+      ASSERT_EQ(refusal_count++, round);
+    }
+  }
+  EXPECT_GT(refusal_count, 250);
+  EXPECT_LT(refusal_count, 1500);
+}
+
 TEST_F(RequestOrderTest, ReplicaReadDoesNotOvertakeARedirectedWrite) {
   TestClient client = Connect(GetReplica());
   ASSERT_EQ(client.Call("READONLY"), "OK");
