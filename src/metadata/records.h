@@ -69,7 +69,6 @@ struct NodeRecord {
   std::string secret_proof;     // See admin/secret_proof.h. Empty below format level 3.
   bool is_disk_failed = false;  // Its copies move away. See node/disk_tester.h.
   bool is_overloaded = false;   // It gets no further primary. See admin/overload_monitor.h.
-  bool is_memory_full = false;  // Its voters' shards stop growing. See node/memory_budget.h.
 
   bool operator==(const NodeRecord&) const = default;
 };

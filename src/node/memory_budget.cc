@@ -7,8 +7,6 @@
 
 #include "admin/node_loop.h"
 #include "base/debounced_condition.h"
-#include "io/task_scope.h"
-#include "metadata/record_access.h"
 
 namespace pinkv {
 namespace {
@@ -28,8 +26,6 @@ constexpr double kMinReplicaWeight = 1.0 / 8;
 constexpr Duration kBalanceInterval = 500ms;
 // Applies once the process uses more than half of its limit.
 constexpr Duration kShortBalanceInterval = 100ms;
-// Bounds the etcd writes of a node whose indexes stay near their limit.
-constexpr Duration kMemoryFlagInterval = 1s;
 
 constexpr uint64_t kHighClientMemoryPercent = 95;
 constexpr Duration kHighClientMemoryDelay = 2s;
@@ -141,36 +137,16 @@ std::vector<double> ComputeCacheWeights(std::span<const CacheDemand> demands) {
 }
 
 // A replica must apply every committed record, so only the primary can stop its growth.
-std::optional<std::string> FindFullReplicaNode(NodeLoop& loop, ShardId shard) {
+std::optional<std::string> FindFullReplicaNode(NodeLoop& loop, const ServedCopy& copy) {
   const ClusterView& view = *loop.cluster.view();
-  const auto entry = view.shards.find(shard);
+  const auto entry = view.shards.find(copy.shard);
   if (entry == view.shards.end()) return std::nullopt;
   for (const Member& member : entry->second.record.members) {
-    if (member.is_voter && member.node != loop.node.options.name &&
-        view.HasNodeFlag(member.node, &NodeRecord::is_memory_full)) {
+    if (member.is_voter && copy.replicator.IsReplicaMemoryFull(member.copy)) {
       return member.node;
     }
   }
   return std::nullopt;
-}
-
-Task<> PublishMemoryFlag(NodeLoop& loop, Versioned<NodeRecord> node, bool is_full) {
-  node.record.is_memory_full = is_full;
-  const auto revision = co_await SwapRecord(*loop.metadata, node.record, node.revision);
-  const bool should_delay = revision ? is_full : revision.error().code != ErrorCode::kConflict;
-  if (should_delay) co_await loop.runtime.Sleep(kMemoryFlagInterval);
-}
-
-// `publisher` runs at most one write, so that an unavailable etcd does not delay the caller.
-void UpdateMemoryFlag(NodeLoop& loop, bool is_full, TaskScope& publisher) {
-  const auto& nodes = loop.cluster.view()->nodes;
-  const auto node = nodes.find(loop.node.options.name);
-  if (node == nodes.end() || !publisher.empty()) return;
-  const NodeRecord& record = node->second.record;
-  // Another process may have taken over the name.
-  if (record.is_memory_full != is_full && record.seed_endpoint == loop.node.info.seed_endpoint) {
-    publisher.Spawn(PublishMemoryFlag(loop, node->second, is_full));
-  }
 }
 
 Task<Status> ApplyMemoryShare(NodeLoop& loop, MemoryShare share,
@@ -179,7 +155,7 @@ Task<Status> ApplyMemoryShare(NodeLoop& loop, MemoryShare share,
   for (const auto& [shard, copy] : loop.open_copies) {
     Store& store = copy->store;
     store.SetIndexMemoryExhausted(share.is_exhausted);
-    store.SetFullReplicaNode(FindFullReplicaNode(loop, shard));
+    store.SetFullReplicaNode(FindFullReplicaNode(loop, *copy));
     store.context().import_memory = import_memory;
     if (const auto bytes = cache_bytes.find(copy->id); bytes != cache_bytes.end()) {
       store.SetMemoryBudget(store.GetIndexMemoryBytes() + share.share_bytes, bytes->second);
@@ -275,7 +251,6 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
                                         kHighClientMemoryDelay);
   CachePool pool(node.info.memory_limit_bytes);
   RequestRates request_rates;
-  TaskScope flag_publisher(control_loop.runtime);
   const auto import_memory = std::make_shared<MemoryQuota>(0);
   while (true) {
     const uint64_t limit_bytes = node.info.memory_limit_bytes;
@@ -303,7 +278,6 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
 
     const MonotonicTime now = control_loop.runtime.Now();
     memory_full.AddSample(now, CheckIndexMemory(share, usage.index_bytes, limit_bytes));
-    UpdateMemoryFlag(control_loop, share.is_exhausted, flag_publisher);
     client_memory_full.AddSample(now, CheckClientMemory(node.counters.client_memory));
     import_memory->set_limit_bytes(share.index_headroom_bytes);
     co_await control_loop.CallOnAllLoops<Status>(

@@ -64,8 +64,7 @@ struct CacheDemand {
 // hottest keys for a failover. A copy lends the others what it has not filled yet.
 std::vector<uint64_t> DivideCachePool(uint64_t pool_bytes, std::span<const CacheDemand> demands);
 
-// Keeps the budgets of the open copies and NodeRecord::is_memory_full current. Runs on the control
-// loop and never returns.
+// Keeps the budgets of the open copies current. Runs on the control loop and never returns.
 Task<> BalanceMemory(NodeLoop& control_loop);
 
 }  // namespace pinkv

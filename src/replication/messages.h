@@ -56,6 +56,8 @@ struct StreamAck {
   StreamTimestamps timestamps;
   // See LeaseRegistry::GetWriteRateLimit. Requires kVersion04FormatLevel.
   std::optional<uint64_t> write_rate_limit{};
+  // True or unset. See Store::IsIndexMemoryExhausted. Requires kVersion04FormatLevel.
+  std::optional<bool> is_memory_full{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
 };

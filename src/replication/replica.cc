@@ -14,7 +14,7 @@ Status ReportLogRestart(Runtime& runtime) {
   return MakeError(ErrorCode::kNoSpace, "the disk has no room for the log of the full sync");
 }
 
-bool AcceptsWriteRateLimit(const ClusterView& view, const Member& primary) {
+bool AcceptsOptionalAckFields(const ClusterView& view, const Member& primary) {
   const auto node = view.nodes.find(primary.node);
   return node != view.nodes.end() && node->second.record.format_level >= kVersion04FormatLevel;
 }
@@ -259,8 +259,12 @@ Task<Status> Replica::SendAcks() {
     send_deadline = runtime.Now() + kMaxAckInterval;
     sent.timestamps = round_trips_.MakeTimestamps();
     if (const auto limit = store_.leases().GetWriteRateLimit();
-        limit && AcceptsWriteRateLimit(*context_.cluster.view(), open_.primary)) {
+        limit && AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
       sent.write_rate_limit = limit;
+    }
+    if (store_.IsIndexMemoryExhausted() &&
+        AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
+      sent.is_memory_full = true;
     }
     connection_->Send(sent);
     if (connection_->queued_output_bytes() > kLogChunkBytes) {

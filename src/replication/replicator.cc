@@ -148,6 +148,12 @@ bool Replicator::is_outdated() const {
   return outdated_time_ && context_.runtime.Now() - *outdated_time_ >= kOutdatedGracePeriod;
 }
 
+bool Replicator::IsReplicaMemoryFull(CopyId copy) const {
+  const Primary* primary = participant_->primary();
+  const StreamAck* ack = primary != nullptr ? primary->quorum().FindAck(copy) : nullptr;
+  return ack != nullptr && ack->is_memory_full.value_or(false);
+}
+
 ReplicationStatus Replicator::GetStatus() const {
   ReplicationStatus status{.role = role(),
                            .epoch = epoch(),

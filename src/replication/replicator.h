@@ -79,6 +79,8 @@ class Replicator {
   // True once the copy is about to close for one of these two reasons.
   bool is_closing() const { return is_removed_ || outdated_time_; }
   ReplicationStatus GetStatus() const;
+  // On the primary: whether `copy` is connected and reports its node's indexes at their limit.
+  bool IsReplicaMemoryFull(CopyId copy) const;
 
  private:
   explicit Replicator(CopyContext& context);

@@ -19,6 +19,7 @@ class ResourceMonitor {
   void SetMemoryBudget(uint64_t budget_bytes, std::optional<uint64_t> cache_bytes);
   MemoryUsage GetMemoryUsage() const;
   void SetIndexMemoryExhausted(bool is_exhausted) { is_index_memory_exhausted_ = is_exhausted; }
+  bool is_index_memory_exhausted() const { return is_index_memory_exhausted_; }
   void SetFullReplicaNode(std::optional<std::string> node) { full_replica_node_ = std::move(node); }
   // True if a temporary copy of `member_count` members fits in the memory that the indexes leave.
   bool HasMemoryForMembers(uint64_t member_count) const;

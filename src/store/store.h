@@ -61,7 +61,8 @@ class Store : private RetainedLog {
   void SetIndexMemoryExhausted(bool is_exhausted) {
     resources_.SetIndexMemoryExhausted(is_exhausted);
   }
-  // The same while `node`, which has a replica, is at its limit.
+  bool IsIndexMemoryExhausted() const { return resources_.is_index_memory_exhausted(); }
+  // They also fail while `node`, which has a replica, is at its limit.
   void SetFullReplicaNode(std::optional<std::string> node) {
     resources_.SetFullReplicaNode(std::move(node));
   }

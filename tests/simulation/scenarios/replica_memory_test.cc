@@ -6,7 +6,7 @@
 namespace pinkv {
 namespace {
 
-TEST(ReplicaMemoryScenario, FullReplicaStopsTheGrowthOfItsShardUntilKeysAreDeleted) {
+void FillAndEmptyShard(bool is_etcd_reachable) {
   Scenario scenario("replica at its memory limit", {.node_count = 3, .shard_count = 1});
   SimulatedNode& replica = scenario.FindReplicaNode();
   replica.Crash();
@@ -14,6 +14,7 @@ TEST(ReplicaMemoryScenario, FullReplicaStopsTheGrowthOfItsShardUntilKeysAreDelet
   replica.Start();
   scenario.RunFor(5s);
   scenario.WaitUntilSettled();
+  scenario.metadata().SetReachable(replica.machine(), is_etcd_reachable);
   std::string reply = R"("OK")";
   for (int batch = 0; batch < 250 && reply == R"("OK")"; ++batch) {
     std::vector<std::string> command = {"MSET"};
@@ -28,6 +29,14 @@ TEST(ReplicaMemoryScenario, FullReplicaStopsTheGrowthOfItsShardUntilKeysAreDelet
   EXPECT_EQ(scenario.CallPrimary({"FLUSHALL", "SYNC"}), R"("OK")");
   scenario.RunFor(5s);
   EXPECT_EQ(scenario.CallPrimary({"SET", scenario.MakeKey("0"), "v"}), R"("OK")");
+}
+
+TEST(ReplicaMemoryScenario, FullReplicaStopsTheGrowthOfItsShardUntilKeysAreDeleted) {
+  FillAndEmptyShard(/*is_etcd_reachable=*/true);
+}
+
+TEST(ReplicaMemoryScenario, GrowthStopsAndResumesWithoutEtcd) {
+  FillAndEmptyShard(/*is_etcd_reachable=*/false);
 }
 
 }  // namespace
