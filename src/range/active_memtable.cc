@@ -96,6 +96,7 @@ std::unique_ptr<Memtable> ActiveMemtable::Rotate() {
   for (const auto& [collection, queue] : std::exchange(queues_, {})) {
     RestageElements(queue.elements(), *this);
   }
+  restaged_bytes_ = GetMemoryBytes();
   return committed;
 }
 

@@ -217,6 +217,8 @@ bool RangeIndex::IsNearlyOverloaded() const {
 
 bool RangeIndex::IsRotationBlocked() const {
   if (active_.IsRotationCheap()) return false;
+  // Moving the same staged records again must not cost more than the writes in between.
+  if (active_.GetMemoryBytes() < 2 * active_.restaged_bytes()) return false;
   const uint64_t bytes_per_record =
       active_.GetMemoryBytes() / (active_.committed_count() + active_.staged_count());
   return active_.committed_count() * bytes_per_record >= memtable_limit_bytes_;

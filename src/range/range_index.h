@@ -144,8 +144,11 @@ class RangeIndex {
   // The same with lower thresholds, at which bulk writes pause so that others never have to.
   bool IsNearlyOverloaded() const;
   // True while committed records fill the memtable, and staged ones prevent its rotation. It ends
-  // when running transactions do, so only a writer that has staged nothing may wait for that.
+  // when running transactions do, or at RotateMemtable.
   bool IsRotationBlocked() const;
+  size_t staged_count() const { return active_.staged_count(); }
+  // Queues the committed records for a flush. It takes time in proportion to staged_count().
+  void RotateMemtable();
   // See ComputeWritePressure. It approaches 1 before IsOverloaded becomes true.
   double GetWritePressure() const;
   // Filters and block indexes, which the budget does not cover.
@@ -186,7 +189,6 @@ class RangeIndex {
   range::RunRepair::Hooks CreateRepairHooks(LivenessCheck is_live);
   // Returns false, after stopping the copy, if `memtable` has contradictory records.
   bool CheckConsistency(const range::Memtable* memtable);
-  void RotateMemtable();
   void RotateMemtableIfFull();
   // Takes memory from the caches if the memtables have outgrown their share.
   void UpdateMemtableShare();

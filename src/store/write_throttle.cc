@@ -33,6 +33,10 @@ constexpr Duration kRateLimitLifetime = 500ms;
 // A transfer that needs a limit below this fraction of the write rate would almost stop the shard.
 constexpr double kMinRateLimitRatio = 1.0 / 32;
 constexpr double kMaxRateLimitDebtSeconds = 0.5;
+// Writers wait for a cheap rotation only while the number of staged records changes by
+// kMinStagedCountChange, which exceeds a transaction's unapplied spills, within each timeout.
+constexpr Duration kRotationTimeout = 50ms;
+constexpr size_t kMinStagedCountChange = 16 * 1024;
 
 }  // namespace
 
@@ -115,6 +119,7 @@ Task<> WriteThrottle::Run() {
     // Commits never wait for the memory or the replay time of a replica, only for its disk space.
     UpdateDebt(core_.is_writing ? pressure : disk_pressure);
     UpdateCondition();
+    UpdateRotationWait();
     if (!waiters_.empty() && CanAdmitWriter()) {
       runtime.Wake(waiters_.front());
       // The admitted writer runs first, so that its writes count against the next one.
@@ -127,6 +132,23 @@ Task<> WriteThrottle::Run() {
       co_await core_.progress.Wait(first_debt_time_ ? last_debt_time_ + kConditionDelay
                                                     : kNoDeadline);
     }
+  }
+}
+
+// A MULTI block may keep its staged records for any length of time.
+void WriteThrottle::UpdateRotationWait() {
+  if (!core_.is_writing || core_.failure || !core_.ranges->IsRotationBlocked()) {
+    rotation_wait_.reset();
+    return;
+  }
+  const size_t staged_count = core_.ranges->staged_count();
+  const MonotonicTime now = core_.runtime.Now();
+  if (!rotation_wait_ || staged_count >= rotation_wait_->staged_count + kMinStagedCountChange ||
+      staged_count + kMinStagedCountChange <= rotation_wait_->staged_count) {
+    rotation_wait_ = RotationWait{staged_count, now + kRotationTimeout};
+  } else if (now >= rotation_wait_->deadline) {
+    rotation_wait_.reset();
+    core_.ranges->RotateMemtable();
   }
 }
 

@@ -37,9 +37,16 @@ class WriteThrottle {
   void LimitWriteRate(uint64_t bytes_per_second);
 
  private:
+  // A period in which the memtable cannot rotate, and the number of staged records hardly changes.
+  struct RotationWait {
+    size_t staged_count = 0;
+    MonotonicTime deadline;
+  };
+
   bool IsRateLimitExceeded() const;
   bool CanAdmitWriter() const;
   Task<> Run();
+  void UpdateRotationWait();
   // For these three, see ComputeWritePressure. A budget is below its limit, so that writes can go
   // on at the minimum rate.
   double ComputeLogPressure(uint64_t budget_bytes) const;
@@ -70,6 +77,7 @@ class WriteThrottle {
   // The first and the last debt of the current period of pacing.
   std::optional<MonotonicTime> first_debt_time_;
   MonotonicTime last_debt_time_;
+  std::optional<RotationWait> rotation_wait_;
   Condition condition_;
   IntrusiveList<Waiter> waiters_;
   TaskScope scope_;
