@@ -55,11 +55,12 @@ class MemoryReservation {
     size_bytes_ = size_bytes;
   }
 
-  // Changes nothing and returns false if growth would exceed the limit.
-  bool TryResize(uint64_t size_bytes) {
+  // Changes nothing and returns false if growth would exceed the limit by more than `excess_bytes`.
+  bool TryResize(uint64_t size_bytes, uint64_t excess_bytes = 0) {
     const uint64_t previous_bytes = size_bytes_;
     Resize(size_bytes);
     if (size_bytes_ <= previous_bytes || quota_.used_bytes_ <= quota_.limit_bytes_) return true;
+    if (excess_bytes > 0 && quota_.used_bytes_ <= quota_.limit_bytes_ + excess_bytes) return true;
     if (size_bytes_ < kStepBytes && quota_.small_buffer_bytes_ <= quota_.limit_bytes_ / 8)
       return true;
     Resize(previous_bytes);

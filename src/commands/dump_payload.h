@@ -1,6 +1,7 @@
 // Reads the payloads of RESTORE. See docs/formats/dump-payload.md.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -23,16 +24,25 @@ class PayloadReader {
   // Returns nullopt after the last member. The member is valid until the next call. A failure is a
   // user error, or kLimitExceeded if the quota has no room for a decompressed string.
   virtual Result<std::optional<CollectionMember>> ReadNextMember() = 0;
-  void ChargeTo(MemoryQuota& quota) { reservation_.emplace(quota); }
+  void ChargeTo(MemoryQuota& quota, uint64_t payload_bytes) {
+    reservation_.emplace(quota);
+    payload_bytes_ = payload_bytes;
+  }
   // Call it before a buffer that the reader keeps grows by `byte_count`.
   Status ReserveGrowth(uint64_t byte_count) {
     buffer_bytes_ += byte_count;
-    if (!reservation_ || reservation_->TryResize(buffer_bytes_)) return {};
+    // The request's own copies of the payload must not cause its refusal.
+    const uint64_t excess_bytes = std::min(buffer_bytes_, kMaxPayloadCopyCount * payload_bytes_);
+    if (!reservation_ || reservation_->TryResize(buffer_bytes_, excess_bytes)) return {};
     return reservation_->MakeRefusal("decompressed payload");
   }
 
  private:
+  // In the connection's input, in a MULTI block and in a Lua heap.
+  static constexpr uint64_t kMaxPayloadCopyCount = 3;
+
   std::optional<MemoryReservation> reservation_;
+  uint64_t payload_bytes_ = 0;
   uint64_t buffer_bytes_ = 0;
 };
 
@@ -41,7 +51,7 @@ struct DumpPayload {
   // Its buffers are charged to `quota`, unless that is null.
   std::unique_ptr<PayloadReader> CreateReader(MemoryQuota* quota = nullptr) const {
     std::unique_ptr<PayloadReader> reader = create_reader(type, body);
-    if (quota != nullptr) reader->ChargeTo(*quota);
+    if (quota != nullptr) reader->ChargeTo(*quota, body.size());
     return reader;
   }
 

@@ -12,6 +12,8 @@ constexpr uint64_t kTreeEntryBytes = 56;
 constexpr uint64_t kBatchBytes = 48 * kKiB;
 // Leaves room for the other commands of a transaction.
 constexpr uint64_t kMaxInPlaceRemovalCount = kMaxTransactionMemberCount / 8 * 7;
+// The log record of a new member of a sorted set, without its name.
+constexpr uint64_t kScoreRecordBytes = 24;
 
 // `destination` is new, and has none of the members.
 Task<Status> AppendRanks(CommandContext& context, Collection& source, RankRange range,
@@ -29,8 +31,30 @@ Task<Status> AppendRanks(CommandContext& context, Collection& source, RankRange 
   co_return {};
 }
 
+// Full disks accept a limited amount of log, and a copy that fails halfway would use all of it.
+Task<Status> CheckDiskSpaceForCopy(CommandContext& context, Collection& source, RankRange excluded,
+                                   uint64_t member_count) {
+  const Transaction& transaction = context.transaction;
+  CO_RETURN_IF_ERROR(transaction.CheckSize());
+  const Status growth = transaction.CheckWrite(WriteKind::kGrowth);
+  if (growth || growth.error().code == ErrorCode::kLimitExceeded) co_return {};
+  uint64_t log_bytes = (member_count - excluded.size()) * kScoreRecordBytes;
+  for (RankRange range : {RankRange{0, excluded.begin}, {excluded.end, member_count}}) {
+    while (range.size() > 0) {
+      MemberList batch(context.reply.quota());
+      CO_RETURN_IF_ERROR(co_await ReadBatch(source, range, batch));
+      for (const CollectionMember& member : batch.members()) log_bytes += member.name.size();
+      CO_RETURN_IF_ERROR(transaction.CheckSize());
+      CO_RETURN_IF_ERROR(transaction.CheckWrite(WriteKind::kUpdate, log_bytes));
+      CO_RETURN_IF_ERROR(co_await PaceLoop(context, batch.members().size()));
+    }
+  }
+  co_return {};
+}
+
 Task<Status> CopyAllExcept(CommandContext& context, Collection& source, RankRange excluded,
                            uint64_t member_count) {
+  CO_RETURN_IF_ERROR(co_await CheckDiskSpaceForCopy(context, source, excluded, member_count));
   context.transaction.BeginRemovalByCopy(member_count - excluded.size());
   const absl::Cleanup end_removal = [&] { context.transaction.EndRemovalByCopy(); };
   Collection remainder(context.transaction, source.key(), source.type());

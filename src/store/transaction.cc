@@ -460,8 +460,10 @@ WriteSet& Transaction::PrepareWrite(size_t payload_bytes) {
     const uint64_t record_bytes =
         std::min<uint64_t>(writes_->records().size() + payload_bytes, kMaxTransactionBytes);
     const size_t record_count = writes_->key_writes().size() + writes_->member_record_count();
-    lacks_write_memory_ =
-        !write_reservation_->TryResize(record_bytes + record_count * kBookkeepingBytesPerRecord);
+    const uint64_t total_bytes = record_bytes + record_count * kBookkeepingBytesPerRecord;
+    // Room for kMaxTransactionBytes admits a transaction, however many records it has.
+    lacks_write_memory_ = !write_reservation_->TryResize(
+        total_bytes, total_bytes - std::min(total_bytes, kMaxTransactionBytes));
   }
   return *writes_;
 }

@@ -157,6 +157,10 @@ class Transaction {
     is_removing_by_copy_ = store_.resources_.HasMemoryForMembers(member_count);
   }
   void EndRemovalByCopy() { is_removing_by_copy_ = false; }
+  // The error with which `byte_count` log bytes would be refused now. Requires CheckSize to pass.
+  Status CheckWrite(WriteKind kind, uint64_t byte_count = 0) const {
+    return store_.resources_.CheckWrite(kind, byte_count);
+  }
   // Fails with kLimitExceeded once the writes exceed a transaction limit, and with kUnavailable
   // once the transaction cannot commit. Long loops must call it: later writes may be ignored.
   Status CheckSize() const;

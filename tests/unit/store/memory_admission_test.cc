@@ -59,6 +59,39 @@ TEST_F(MemoryAdmissionTest, OverlappingMemberWritesLetTheMemtableRotate) {
   EXPECT_LT(peak_memtable_bytes_, 16 * kMiB);
 }
 
+TEST_F(MemoryAdmissionTest, WritersProceedWhileATransactionKeepsItsStagedMembers) {
+  KeyTransaction holder(store(), "holder");
+  ASSERT_TRUE(holder->TryBegin());
+  const CollectionId collection = holder->CreateCollection();
+  for (int index = 0; index < 20'000; ++index) {
+    holder->WriteField(collection, fmt::to_string(index), /*existed=*/false, "value");
+  }
+  holder->Put(holder.key, {ValueType::kHash, kNoExpiry, collection}, {});
+  for (int index = 0; index < 4; ++index) scope().Spawn(AddMembersRepeatedly(index));
+  EXPECT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 10s));
+  EXPECT_LT(peak_memtable_bytes_, 24 * kMiB);
+  const auto read_field = [&]() -> Task<Result<std::optional<std::string>>> {
+    co_return co_await holder->range_index().GetField(holder->OpenCollection(collection), "19999");
+  };
+  EXPECT_EQ(simulation().RunTask(machine(), read_field()).value(), "value");
+  EXPECT_TRUE(holder->Commit());
+  ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 600s));
+}
+
+TEST_F(MemoryAdmissionTest, BookkeepingDoesNotRefuseALoneTransaction) {
+  constexpr size_t kValueBytes = 32 * kKiB;
+  MemoryQuota quota(kMaxTransactionBytes);
+  KeyTransaction writer(store(), "key");
+  writer->ChargeWritesTo(quota);
+  ASSERT_TRUE(writer->TryBegin());
+  const std::string value(kValueBytes, 'v');
+  for (size_t index = 0; index < kMaxTransactionBytes / (kValueBytes + 32); ++index) {
+    writer->Put(writer.key, {}, value);
+  }
+  EXPECT_TRUE(writer->CheckSize());
+  EXPECT_GT(quota.used_bytes(), quota.limit_bytes());
+}
+
 TEST_F(MemoryAdmissionTest, RunningTransactionsShareTheWriteMemory) {
   MemoryQuota quota(3 * kMiB);
   const std::string value(2 * kMiB, 'v');
