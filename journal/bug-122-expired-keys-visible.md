@@ -17,3 +17,9 @@ counters, so the result is that of one applied address. A count that meets a hel
 **Cost.** While keys can expire and replicas are read, a shard commits up to one batch a millisecond instead of one in ten, each a 4 KiB block of log. In three alternating runs on an overloaded machine,
 one connection that read skewed keys from a replica got 1,635 to 2,498 replies a second instead of 5,355 to 5,909, with a p99 of 2.7 to 4.9 ms instead of 1.5 to 1.8 ms.
 A key count can wait for a slow write, and fails with `TRYAGAIN` after 8 s.
+
+**Full disks.** A second reader (model) read one key with a TTL from a replica for 60 s, on three disks of 60 MiB, once for each case. After writes had filled the disks to their reserve, all 352,548 reads
+succeeded, and 9 MiB stayed free. After another file had taken the last byte, the reads used up the allocated log within a second, against about 5 s in 0.3.0. In both versions the replica then redirects
+after 1 s, the primary serves the read, DEL is refused and DBSIZE gets no reply within 10 s.
+
+An unlogged time in the read index would remove the log writes while no deadline passes. It was not built: scans, key counts, watches, holds and resets of the time all rely on a replica's time being the logged one.

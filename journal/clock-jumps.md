@@ -27,7 +27,7 @@ all clocks excuses only the deadlines sent before it ended, and the restored clu
 | Replicas refuse a batch whose time is ahead | Stops the loss, but the primary has already computed relative TTLs and replies. Nothing catches a clock that is behind |
 | Limit how fast the time may advance | Cannot tell a jump from a shard that was down for a day |
 | Monotonic time since the election | It stops in a paused VM, and the start value is the same question |
-| The replica's clock in each `StreamAck` | It waits behind batches, so it bounds the clock only from below: a link delay of 1.5 s would look like two replicas agreeing that the primary is ahead. 0.2.0 also rejects the field |
+| The replica's clock in each `StreamAck` | It waits behind batches, so it bounds the clock only from below: a link delay of 1.5 s would look like two replicas agreeing that the primary is ahead. 0.2.0 also rejects the field. The lower bound does reveal a clock that has stood still, so it now starts a vote ([bug 201](bug-201-paused-primary-uses-outdated-time.md)) |
 | One vote for each node, through seed ports | Less traffic, but writes would depend on ports and loops that the shard does not otherwise need |
 | Each copy polls the other members on their peer ports, and takes the median | Chosen. No request or batch carries anything new, and 0.2.0 just refuses the service |
 

@@ -41,9 +41,10 @@ Task<Status> WaitForCurrentData(ServerRequest& request) {
   const MonotonicTime deadline = request.context.runtime.Now() + kRoutingTimeout;
   while (request.context.runtime.Now() < deadline && !replicator.is_closing()) {
     if (replicator.role() == ServingRole::kPrimary) {
-      copy->store.RefreshLoggedTime();
-      const ReplyBarrier barrier =
+      const bool has_agreed_time = copy->store.RefreshLoggedTime().has_value();
+      ReplyBarrier barrier =
           replicator.CreateBarrier(copy->store.GetPendingEnd(), /*has_writes=*/false);
+      if (has_agreed_time) barrier.time_version = copy->store.clock().time_version();
       if (co_await replicator.WaitForBarrier(barrier) == BarrierState::kPassed) co_return {};
     } else if (replicator.role() == ServingRole::kReplica) {
       if (co_await replicator.WaitForReadIndex()) co_return {};

@@ -78,11 +78,21 @@ Task<Status> HandleSlowLogReset(ServerRequest& request) {
   return HandleNoOperation(request);
 }
 
+std::unexpected<Error> MakeTimeError(std::string_view code) {
+  return MakeError(ErrorCode::kUnavailable,
+                   "{} no other machine has confirmed the clock of this shard copy", code);
+}
+
 Task<Result<UnixMillis>> WaitForTime(ServerRequest& request) {
   ClientSession& session = request.session;
   if (session.fixed_time) co_return *session.fixed_time;
   // A script or an EXEC may hold locks, and a client must not repeat its other commands.
   const bool is_nested = IsWithinExec(request);
+  // No acknowledgement precedes this reply, so only a vote can reveal clocks that have stood still.
+  if (!is_nested && request.context.copy != nullptr) {
+    ShardClock& clock = request.context.copy->store.clock();
+    if (clock.is_confirmed() && !co_await clock.WaitForVote()) co_return MakeTimeError("TRYAGAIN");
+  }
   const MonotonicTime deadline = request.context.runtime.Now() + (is_nested ? 100ms : 1s);
   do {
     if (const std::optional<UnixMillis> time = session.port.ReadClock()) {
@@ -90,9 +100,7 @@ Task<Result<UnixMillis>> WaitForTime(ServerRequest& request) {
       co_return *time;
     }
   } while (co_await request.context.copy->store.clock().changed().Wait(deadline));
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "{} no other machine has confirmed the clock of this shard copy",
-                      is_nested ? "ERR" : "TRYAGAIN");
+  co_return MakeTimeError(is_nested ? "ERR" : "TRYAGAIN");
 }
 
 Task<Status> HandleTime(ServerRequest& request) {

@@ -230,8 +230,13 @@ Task<bool> ReplyQueue::ResolveFailedRead() {
   };
   size_t write_offset = 0;
   while (get_condition(write_offset).kind != ReplyCondition::kWrite) ++write_offset;
-  const ReplyBarrier barrier = get_condition(write_offset).barrier;
+  ReplyBarrier barrier = get_condition(write_offset).barrier;
   if (barrier.epoch != get_condition(0).barrier.epoch) co_return false;
+  // The write does not vouch for their times. The earliest one is the first to become outdated.
+  for (size_t offset = write_offset; offset-- > 0;) {
+    const uint64_t time_version = get_condition(offset).barrier.time_version;
+    if (time_version != 0) barrier.time_version = time_version;
+  }
   const BarrierState state = co_await context_.copy->replicator.WaitForBarrier(barrier);
   if (state != BarrierState::kPassed) {
     co_return state == BarrierState::kDiscarded ? DiscardWrites(write_offset) : false;

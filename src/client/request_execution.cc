@@ -65,8 +65,10 @@ Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& tr
     session.replies.set_last_write_address(outcome.required_address);
     ++session.port.context.copy->slot_write_counts[slot.value];
   }
-  return ReplyCondition{replicator.CreateBarrier(outcome.required_address, outcome.has_writes),
-                        slot, outcome.has_writes ? ReplyCondition::kWrite : ReplyCondition::kRead};
+  ReplyBarrier barrier = replicator.CreateBarrier(outcome.required_address, outcome.has_writes);
+  barrier.time_version = outcome.time_version;
+  return ReplyCondition{barrier, slot,
+                        outcome.has_writes ? ReplyCondition::kWrite : ReplyCondition::kRead};
 }
 
 // A failure such as a size limit can result from uncommitted data, so it is held like a read.
@@ -311,7 +313,7 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
   const Request request{.keys = block.requests.keys(),
                         .slot = block.slot.value_or(session.watched_slot)};
   session.is_exec_restartable = true;
-  const ReplyCondition condition =
+  ReplyCondition condition =
       co_await RunTransaction(session, request, block.has_write_command, reply, execute);
   session.is_exec_restartable = false;
   if (!effects || reply.GetBytesFrom(0).starts_with('-')) co_return condition;
@@ -328,6 +330,8 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
   }
   // The reply queue refuses a discarded write, and closes the connection after an unknown outcome.
   if (state != BarrierState::kDiscarded) effects->Commit();
+  // With its effects committed, the block must not be refused after a later change of the time.
+  if (state == BarrierState::kPassed) condition.barrier.time_version = 0;
   co_return condition;
 }
 

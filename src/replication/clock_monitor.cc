@@ -96,6 +96,7 @@ void ClockMonitor::UpdateMembers() {
   });
   has_older_nodes_ = has_older_nodes_ && !view.SupportsFormatLevel(kVersion03FormatLevel);
   has_format_level_4_ = view.SupportsFormatLevel(kVersion04FormatLevel);
+  clock_.set_sends_stream_time(has_format_level_4_);
   const auto shard = view.shards.find(context_.shard);
   if (shard == view.shards.end()) return;
   const ShardRecord& record = shard->second.record;
@@ -462,6 +463,8 @@ void ClockMonitor::DecideWithoutVotes() {
 }
 
 void ClockMonitor::ProposeCorrection(int64_t correction_ms, bool is_observed) {
+  // The copies on this host may have stood still too.
+  if (!is_observed && clock_.is_contradicted()) return;
   if (!step_filter_.AcceptCorrection(correction_ms, CollectLastExtrapolations())) {
     return clock_.RevokeConfirmation();
   }

@@ -147,6 +147,7 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     last_send_time_ = runtime_.Now();
     next_heartbeat = GetNextHeartbeatTime(last_send_time_ + kMinHeartbeatDelay);
     message.timestamps = round_trips_->MakeTimestamps();
+    message.time = store_.clock().ReadStreamTime();
     connection.Send(message, std::move(*batches));
   }
   co_return MakeError(ErrorCode::kTimeout, "no acknowledgement for {} ms", kPeerTimeout / 1ms);
@@ -205,6 +206,7 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
                           ack.round);
     }
     last_ack_time_ = runtime_.Now();
+    if (ack.time) store_.clock().CheckStreamTime(replica_.copy, *ack.time);
     if (ack.write_rate_limit) store_.throttle().LimitWriteRate(*ack.write_rate_limit);
     is_replica_seeding_ = !ack.is_complete;
     primary_.feeds.RecordAck(last_ack_time_, replica_.copy, {ack.durable_address, ack.round});

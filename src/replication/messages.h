@@ -45,6 +45,9 @@ struct StreamAppend {
   uint64_t answered_read_request = 0;  // commit_address is the read index of this request.
   std::optional<std::vector<LogLease>> log_leases;
   StreamTimestamps timestamps;
+  std::optional<UnixMillis> time{};  // ShardClock::ReadStreamTime.
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
 };
 
 struct StreamAck {
@@ -58,6 +61,7 @@ struct StreamAck {
   std::optional<uint64_t> write_rate_limit{};
   // True or unset. See Store::IsIndexMemoryExhausted. Requires kVersion04FormatLevel.
   std::optional<bool> is_memory_full{};
+  std::optional<UnixMillis> time{};  // ShardClock::ReadStreamTime.
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
 };

@@ -200,6 +200,7 @@ Task<Status> Replica::MatchLog(StreamStart start) {
 }
 
 void Replica::HandleAppend(StreamAppend& message) {
+  if (message.time) store_.clock().CheckStreamTime(open_.primary.copy, *message.time);
   const bool is_answer = message.answered_read_request > answered_read_request_;
   const bool is_heartbeat = connection_->payload().empty() && message.round == round_ && !is_answer;
   has_unanswered_heartbeat_ |= is_heartbeat;
@@ -258,6 +259,7 @@ Task<Status> Replica::SendAcks() {
     has_unanswered_heartbeat_ = false;
     send_deadline = runtime.Now() + kMaxAckInterval;
     sent.timestamps = round_trips_.MakeTimestamps();
+    sent.time = store_.clock().ReadStreamTime();
     if (const auto limit = store_.leases().GetWriteRateLimit();
         limit && AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
       sent.write_rate_limit = limit;

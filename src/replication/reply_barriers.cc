@@ -17,6 +17,7 @@ ReplyBarriers::ReplyBarriers(Executor& executor, Store& store)
     : executor_(executor), store_(store), timer_changed_(executor), scope_(executor) {
   scope_.Spawn(ExpireWaiters());
   scope_.Spawn(WatchAppliedAddress());
+  scope_.Spawn(WatchClock());
 }
 
 void ReplyBarriers::BeginEpoch(Epoch epoch) {
@@ -38,6 +39,14 @@ void ReplyBarriers::EndEpoch() {
 }
 
 BarrierState ReplyBarriers::GetState(const ReplyBarrier& barrier) const {
+  const BarrierState state = GetLogState(barrier);
+  if (state != BarrierState::kPassed || barrier.time_version == 0) return state;
+  const ShardClock& clock = store_.clock();
+  if (barrier.time_version != clock.time_version()) return BarrierState::kFailed;
+  return clock.is_contradicted() ? BarrierState::kPending : BarrierState::kPassed;
+}
+
+BarrierState ReplyBarriers::GetLogState(const ReplyBarrier& barrier) const {
   const bool is_confirmed = barrier.round <= (barrier.epoch == epoch_ ? confirmed_round_ : 0);
   if (is_leading_ && barrier.epoch == epoch_) [[likely]] {
     return is_confirmed && barrier.address <= store_.applied().address ? BarrierState::kPassed
@@ -72,6 +81,13 @@ Task<BarrierState> ReplyBarriers::Wait(ReplyBarrier barrier, Duration timeout) {
   }
   const BarrierState state = GetState(barrier);
   co_return state == BarrierState::kPending ? BarrierState::kFailed : state;
+}
+
+Task<> ReplyBarriers::WatchClock() {
+  while (true) {
+    co_await store_.clock().changed().Wait();
+    WakeResolvedWaiters();
+  }
 }
 
 Task<> ReplyBarriers::WatchAppliedAddress() {

@@ -14,13 +14,15 @@ struct ReplyBarrier {
   Epoch epoch;
   LogAddress address;  // Committed, and applied while the copy leads the epoch.
   uint64_t round = 0;  // Confirmed by another voter.
+  // Unless 0, the ShardClock::time_version that the reply depends on. Current and uncontradicted.
+  uint64_t time_version = 0;
 };
 
 enum class BarrierState {
   kPending,
   kPassed,
-  // The copy lost the primary role or its quorum. A write's outcome is unknown: close the
-  // connection without a reply. A request without writes may be redirected.
+  // The copy lost the primary role or its quorum, or used an outdated time. A write's outcome is
+  // unknown: close the connection without a reply. A request without writes may be redirected.
   kFailed,
   // A committed later epoch starts before the address, so a write that ends there never commits.
   kDiscarded,
@@ -44,6 +46,9 @@ class ReplyBarriers {
  private:
   struct BarrierWaiter;
 
+  // GetState without the condition on the time.
+  BarrierState GetLogState(const ReplyBarrier& barrier) const;
+  Task<> WatchClock();
   Task<> WatchAppliedAddress();
   Task<> ExpireWaiters();
   void WakeResolvedWaiters();

@@ -4,10 +4,15 @@
 // wall clock against the monotonic one, or a long pause, is a discontinuity: there is no agreed
 // time until it is confirmed again. After a step the correction remains as an extrapolation. A
 // pause cannot be told from a jump of both clocks, so it leaves none that could confirm a time.
+//
+// Clocks that stand still together leave no discontinuity. Only another copy's time reveals them,
+// so a reply that depends on the time is checked against the message that releases it.
 #pragma once
 
+#include <map>
 #include <optional>
 
+#include "base/identifiers.h"
 #include "io/runtime.h"
 #include "io/synchronization.h"
 
@@ -55,8 +60,20 @@ class ShardClock {
   // The same, but kept through a pause. It can contradict a time, and never confirms one alone.
   std::optional<int64_t> last_correction_ms() const { return last_correction_ms_; }
   uint64_t discontinuity_count() const { return discontinuity_count_; }
-  // Notified when is_confirmed() or discontinuity_count() changes.
+  // Notified when is_confirmed(), discontinuity_count() or time_version() changes.
   Notifier& changed() { return changed_; }
+
+  // The time for log stream messages, which a step of the wall clock does not change. Nullopt
+  // unless every node can decode it.
+  std::optional<UnixMillis> ReadStreamTime();
+  void set_sends_stream_time(bool sends_time) { sends_stream_time_ = sends_time; }
+  // `peer_time` is another copy's ReadStreamTime. A delay only makes it earlier, so a new lead over
+  // the own time contradicts this clock, and is a discontinuity.
+  void CheckStreamTime(CopyId peer, UnixMillis peer_time);
+  // True from a contradiction until the next confirmation, or until the vote has timed out.
+  bool is_contradicted() const { return contradiction_deadline_ != kNoDeadline; }
+  // Changes when the times that were agreed so far may have been too early. It is never 0.
+  uint64_t time_version() const { return time_version_; }
 
   // Without an agreed time, the latest time that any clock shows: a later deadline has not passed.
   // Nullopt while a vote is running, whose result requests should wait for.
@@ -78,6 +95,9 @@ class ShardClock {
   void CompleteVote(uint64_t vote);
 
  private:
+  void RecordDiscontinuity();
+  void InvalidateEarlierTimes();
+
   Runtime& runtime_;
   UnixMillis checked_wall_time_ = 0;
   bool requires_agreement_ = false;
@@ -88,6 +108,10 @@ class ShardClock {
   int64_t wall_offset_ms_ = 0;  // Wall minus monotonic time, at the last discontinuity.
   uint64_t discontinuity_count_ = 0;
   std::optional<int64_t> max_offset_ms_;
+  bool sends_stream_time_ = false;
+  std::map<CopyId, int64_t> peer_leads_ms_;  // Those that have caused a vote already.
+  MonotonicTime contradiction_deadline_ = kNoDeadline;
+  uint64_t time_version_ = 1;
   bool is_provisional_ = false;
   uint64_t step_count_ = 0;
   uint64_t requested_vote_ = 0;

@@ -161,6 +161,7 @@ Result<TransactionOutcome> Transaction::Commit() {
   } else if (required_time_ > store_.logged_time()) {
     outcome.required_address = writer.RequireLoggedTime(required_time_);
   }
+  if (depends_on_time_ || has_seen_deadline_) outcome.time_version = time_version_;
   End();
   return outcome;
 }
@@ -212,6 +213,7 @@ bool Transaction::ConflictsByExpiry(const Key& key, const KeyInfo& info) {
 
 bool Transaction::IsModified(const KeyWatch& watch) {
   depends_on_time_ |= watch.first_expiry_ <= max_time_;
+  has_seen_deadline_ |= watch.first_expiry_ < kMaxUnixMillis;
   // Watched keys are neither locked nor held, so others may have seen them expire since the start.
   const UnixMillis time = std::max(entry_.now, store_.writer_.time());
   if (!watch.IsModified(time)) return false;
@@ -230,6 +232,7 @@ std::optional<KeyInfo> Transaction::Find(const Key& key) {
     } else {
       info->expiry = GetDeadline(info->expiry);
       depends_on_time_ |= info->expiry <= max_time_;
+      has_seen_deadline_ = true;
     }
   }
   if (entry_.mode == TransactionMode::kReadOnly) {
@@ -397,6 +400,7 @@ void Transaction::Start() {
   is_time_outdated_ = !store_.is_writing() && store_.core_.keys->CountExpiringKeys() == 0;
   if (!store_.is_writing()) return;
   const ShardClock& clock = store_.clock();
+  time_version_ = clock.is_confirmed() ? clock.time_version() : 0;
   if (!clock.is_confirmed()) [[unlikely]] {
     time_state_ = TimeState::kUnconfirmed;
     max_time_ = clock.GetMaxTime().value_or(kMaxUnixMillis);

@@ -44,6 +44,8 @@ struct TransactionOutcome {
   LogAddress required_address;
   // True if the transaction changed data.
   bool has_writes = false;
+  // ShardClock::time_version at the start, or 0 if the result does not depend on the agreed time.
+  uint64_t time_version = 0;
 };
 
 class Transaction {
@@ -211,9 +213,11 @@ class Transaction {
   // On a replica without expiring keys, whose primary does not refresh the logged time.
   bool is_time_outdated_ = false;
   bool depends_on_time_ = false;
+  bool has_seen_deadline_ = false;  // Of a key that it treated as alive.
   TimeState time_state_ = TimeState::kConfirmed;
   UnixMillis max_time_ = 0;           // If unconfirmed: no later deadline had passed at the start.
   uint64_t clock_step_count_ = 0;     // If provisional: ShardClock::step_count at the start.
+  uint64_t time_version_ = 0;         // Unless unconfirmed: ShardClock::time_version at the start.
   CollectionId anchored_collection_;  // The last one that was spilled.
   LogAddress spill_end_;
   LogAddress required_address_;
