@@ -93,9 +93,13 @@ bool ReplacesPrimaryInItsDomain(const ShardRecord& record, const PlacementRecord
       !IsPlaced(placement, learner.node)) {
     return false;
   }
-  return std::ranges::any_of(kDomainCounts, [&](auto count) {
-    return FindVotersInDomain(record, view, learner, count) == std::set{primary->copy};
-  });
+  // A learner replaces at most one voter, or two would hand over to each other forever. So its host
+  // decides first, which matters only if that host has nodes of several zones.
+  for (const auto count : kDomainCounts) {
+    const std::set<CopyId> voters = FindVotersInDomain(record, view, learner, count);
+    if (!voters.empty()) return voters == std::set{primary->copy};
+  }
+  return false;
 }
 
 ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& placement,

@@ -60,6 +60,25 @@ TEST(SealRuleTest, ActivationDemotesSilentPrimaryAndPromotesHolder) {
   EXPECT_EQ(GetReplicaVoters(record), (std::set{kThird, kFourth}));
 }
 
+TEST(MembershipPolicyTest, HandoversEndIfALearnerSharesOneVotersHostAndAnothersZone) {
+  ClusterView view;
+  for (const auto& [name, host, zone] :
+       {std::tuple("n1", "h1", "z1"), std::tuple("n2", "h2", "z2"), std::tuple("n3", "h2", "z1"),
+        std::tuple("n4", "h1", "z2")}) {
+    view.nodes[name].record.seed_endpoint.host = host;
+    view.nodes[name].record.zone = zone;
+  }
+  ShardRecord record = MakeRecord();
+  record.members.push_back({.copy = kFourth, .node = "n4"});
+  const PlacementRecord placement = MakePlacement({"n3", "n4", "n5"});
+  const MemberHealthMap health = {
+      {kPrimary, kCaughtUp}, {kSecond, kCaughtUp}, {kThird, kCaughtUp}, {kFourth, kCaughtUp}};
+  EXPECT_TRUE(IsHandoverDue(record, placement, health, view));
+  record.primary = kSecond;
+  EXPECT_FALSE(IsHandoverDue(record, placement, health, view));
+  EXPECT_TRUE(PlanMembershipChange(record, placement, health, view).FindMember(kFourth)->is_voter);
+}
+
 TEST(MembershipPolicyTest, DemotesFailingVoterOnlyBesideACaughtUpOne) {
   const auto plan = [](MemberHealth second) {
     return PlanMembershipChange(MakeRecord(), MakePlacement(),
