@@ -1,5 +1,5 @@
-// Keeps the descriptors of one copy's immutable files within the process's budget, by closing those
-// that were not read recently and opening them again on demand.
+// Keeps the descriptors of one copy's immutable files and old log segments within the process's
+// budget, by closing those that were not read recently and opening them again on demand.
 #pragma once
 
 #include <memory>

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstring>
@@ -23,6 +24,10 @@ constexpr int kRandomIdBits = 24;
 constexpr size_t kOpenConcurrency = 16;
 constexpr size_t kRegisteredFilesPerStep = 16;
 constexpr Duration kDeletionRetryDelay = 1s;
+// Log segments that stay open take this fraction of DescriptorBudget::shared_limit.
+constexpr size_t kOpenSegmentDivisor = 3;
+// A copy's newest segments, which its log may still write, stay open beyond that.
+constexpr size_t kMinOpenSegmentCount = 3;
 
 struct DataFileName {
   FileId id;
@@ -32,6 +37,13 @@ struct DataFileName {
 
 bool IsSectionFile(FileKind kind) {
   return kind == FileKind::kValueSegment || kind == FileKind::kRangeRun;
+}
+
+bool IsCached(const DataFile& file) { return dynamic_cast<CachedFile*>(&file.file()) != nullptr; }
+
+bool IsOpenSegmentLimitReached(const FileSystem& file_system) {
+  const DescriptorBudget& budget = *file_system.descriptor_budget();
+  return budget.segment_count >= budget.shared_limit / kOpenSegmentDivisor;
 }
 
 std::string FormatFileName(FileId id, FileKind kind) {
@@ -61,7 +73,8 @@ FileRegistry::FileRegistry(Runtime& runtime, BackgroundScheduler& scheduler, std
 
 FileRegistry::~FileRegistry() {
   *self_ = nullptr;
-  runtime_.file_system().descriptor_budget()->segment_count -= segment_ids_.size();
+  runtime_.file_system().descriptor_budget()->segment_count -= std::ranges::count_if(
+      segment_ids_, [&](FileId id) { return !IsCached(*entries_.at(id).file); });
 }
 
 Task<Result<std::unique_ptr<FileRegistry>>> FileRegistry::Open(Runtime& runtime,
@@ -87,7 +100,7 @@ Task<Result<std::unique_ptr<FileRegistry>>> FileRegistry::Open(Runtime& runtime,
     const auto [id, kind, size_bytes] = names[index];
     const std::string path = files->MakePath(id, kind);
     std::unique_ptr<File> file;
-    if (IsSectionFile(kind)) {
+    if (IsSectionFile(kind) || IsOpenSegmentLimitReached(file_system)) {
       file = std::make_unique<CachedFile>(files->descriptors_, path, mode, size_bytes);
       if ((index + 1) % kRegisteredFilesPerStep == 0) co_await runtime.Yield();
     } else {
@@ -107,7 +120,10 @@ Task<Result<std::unique_ptr<FileRegistry>>> FileRegistry::Open(Runtime& runtime,
 
 uint64_t FileRegistry::GetDiskBytes() const {
   uint64_t disk_bytes = descriptors_->total_bytes();
-  for (const FileId id : segment_ids_) disk_bytes += entries_.at(id).file->file().size();
+  for (const FileId id : segment_ids_) {
+    const DataFile& segment = *entries_.at(id).file;
+    if (!IsCached(segment)) disk_bytes += segment.file().size();
+  }
   for (const auto& segment : recycled_) disk_bytes += segment->file().size();
   return disk_bytes;
 }
@@ -181,6 +197,19 @@ Task<Result<FileRef>> FileRegistry::RenameToLogSegment(FileRef segment) {
       co_await runtime_.file_system().Rename(segment->path(), MakePath(id, FileKind::kLogSegment)));
   Unregister(segment->id());
   segment = Register(id, FileKind::kLogSegment, std::move(segment->file_));
+  if (IsOpenSegmentLimitReached(runtime_.file_system())) {
+    // A lease or a full sync can retain more segments than the process has descriptors.
+    const std::vector<FileRef> segments = List(FileKind::kLogSegment);
+    for (size_t index = 0; index + kMinOpenSegmentCount < segments.size(); ++index) {
+      DataFile& old_segment = *segments[index];
+      if (IsCached(old_segment)) continue;
+      auto cached =
+          std::make_unique<CachedFile>(descriptors_, old_segment.path(), OpenMode::kExisting, 0);
+      --runtime_.file_system().descriptor_budget()->segment_count;
+      cached->Adopt(std::move(old_segment.file_));
+      old_segment.file_ = std::move(cached);
+    }
+  }
   CO_RETURN_IF_ERROR(co_await SyncDirectory());
   co_return segment;
 }
@@ -259,15 +288,17 @@ FileRef FileRegistry::Register(FileId id, FileKind kind, std::unique_ptr<File> f
     owner.reset();  // The deleter itself lives as long as any weak_ptr.
   });
   entries_.emplace(id, Entry{std::move(owner), reference});
-  if (!IsSectionFile(kind) && segment_ids_.insert(id).second) {
+  if (!IsSectionFile(kind) && segment_ids_.insert(id).second && !IsCached(*reference)) {
     ++runtime_.file_system().descriptor_budget()->segment_count;
   }
   return reference;
 }
 
 void FileRegistry::Unregister(FileId id) {
+  if (segment_ids_.erase(id) > 0 && !IsCached(*entries_.at(id).file)) {
+    --runtime_.file_system().descriptor_budget()->segment_count;
+  }
   entries_.erase(id);
-  runtime_.file_system().descriptor_budget()->segment_count -= segment_ids_.erase(id);
 }
 
 void FileRegistry::QueueForCollection(FileId id) {
@@ -324,8 +355,9 @@ Task<> FileRegistry::RunCollector() {
 
 Task<Status> FileRegistry::CollectFile(FileId id) {
   const std::shared_ptr<DataFile> file = entries_.at(id).file;
-  if (file->kind() == FileKind::kLogSegment && file->file().size() == segment_size_ &&
-      recycled_.size() < GetMaxRecycledCount()) {
+  // A CachedFile cannot be renamed.
+  if (file->kind() == FileKind::kLogSegment && !IsCached(*file) &&
+      file->file().size() == segment_size_ && recycled_.size() < GetMaxRecycledCount()) {
     recycled_.push_back(file);
     Unregister(id);
     co_return {};
@@ -343,7 +375,7 @@ Task<Status> FileRegistry::CollectFile(FileId id) {
   };
   co_await Race(runtime_, wait_for_waiter(), wait_for_scheduler());
   // Without a descriptor, the removal frees the whole file at once.
-  if (IsSectionFile(file->kind())) (void)co_await static_cast<CachedFile&>(file->file()).KeepOpen();
+  if (IsCached(*file)) (void)co_await static_cast<CachedFile&>(file->file()).KeepOpen();
   if (phase_ != Phase::kCollecting) co_return {};
 
   const Status status = co_await runtime_.file_system().Remove(file->path());

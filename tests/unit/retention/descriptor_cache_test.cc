@@ -39,6 +39,46 @@ TEST_F(DescriptorCacheTest, ReadsMoreFilesThanItMayKeepOpen) {
   Unwrap(RunTask(RunConcurrently(machine_, 3 * kFileCount, 100, read_file)));
 }
 
+TEST_F(DescriptorCacheTest, LogMayHaveMoreSegmentsThanTheProcessHasDescriptors) {
+  constexpr size_t kProcessLimit = 64;
+  constexpr size_t kSegmentCount = 3 * kProcessLimit;
+  budget_.SetProcessLimit(kProcessLimit);
+  std::vector<FileRef> segments;
+  const auto write_segments = [&] {
+    for (size_t index = 0; index < kSegmentCount; ++index) {
+      segments.push_back(Unwrap(RunTask(files_->AcquireLogSegment(kBlockSize))));
+      const Buffer content = Buffer::CopyPadded(fmt::format("{:08}", index));
+      Unwrap(RunTask(segments.back()->file().Write(0, content, WriteMode::kDurable)));
+    }
+  };
+  const auto check_and_release_segments = [&] {
+    ASSERT_EQ(segments.size(), kSegmentCount);
+    for (size_t index = 0; index < kSegmentCount; ++index) {
+      EXPECT_EQ(Unwrap(RunTask(segments[index]->file().Read(0, 8))).view(),
+                fmt::format("{:08}", index));
+    }
+    EXPECT_TRUE(budget_.CanAdmitClient());
+    EXPECT_EQ(files_->GetDiskBytes(), kSegmentCount * kBlockSize);
+    segments.clear();
+  };
+  write_segments();
+  check_and_release_segments();
+  OpenFiles();
+  segments = files_->List(FileKind::kLogSegment);
+  check_and_release_segments();
+
+  // The second repetition starts with recycled segments.
+  files_->StartCollecting();
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    simulation_.RunFor(10s);
+    write_segments();
+    check_and_release_segments();
+  }
+  files_.reset();
+  EXPECT_EQ(budget_.open_count, 0U);
+  EXPECT_EQ(budget_.segment_count, 0U);
+}
+
 TEST_F(DescriptorCacheTest, FileStaysOpenUntilItIsSynced) {
   const FileRef unsynced = WriteFile(0, /*is_synced=*/false);
   const FileRef synced = WriteFile(1);
