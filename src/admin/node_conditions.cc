@@ -33,6 +33,7 @@ Task<DiskDemand> MeasureLoopDemand(NodeLoop& loop) {
         CombineDemands(demand, {store.ComputeDiskReserve(), store.context().files.GetDiskBytes(),
                                 store.throttle().disk_monitor().HasFailedAllocation()});
   }
+  demand.reserved_bytes += loop.node.lease_budget.GetAdditionalBacklogBytes();
   co_return demand;
 }
 

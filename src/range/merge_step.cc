@@ -53,15 +53,32 @@ Task<std::optional<MergeStep>> MergeStep::Plan(StorageContext& context, std::vec
   co_return step;
 }
 
-// The oldest input keeps the files that the others do not overlap.
+// The oldest input keeps the files that the others do not overlap. A step takes any other file from
+// its first section, also if `first_position` is between two sections: a skipped one keeps the
+// file.
 RunPosition MergeStep::FindMergeBegin(const RunPosition& first_position) const {
   const std::vector<LayoutSection>& sections = inputs_.front().layout.sections;
   size_t index = inputs_.front().layout.FindSection(first_position);
-  if (index == sections.size() || sections[index].start > first_position) {
-    return RunPosition::GetSlotStart(first_position.space.collection.slot.value);
+  const bool is_inside_file =
+      index < sections.size() && (sections[index].start <= first_position ||
+                                  (index > 0 && sections[index - 1].file == sections[index].file));
+  const auto find_file_begin = [&](size_t section) {
+    while (section > 0 && sections[section - 1].file == sections[section].file) --section;
+    return section;
+  };
+  if (is_inside_file) index = find_file_begin(index);
+  if (index > 0) {
+    // The previous step may have ended inside the preceding file.
+    const size_t previous_index = find_file_begin(index - 1);
+    uint64_t used_bytes = 0;
+    for (size_t section = previous_index; section < index; ++section) {
+      used_bytes += sections[section].disk_bytes;
+    }
+    const uint64_t file_bytes = sections[previous_index].file->sections().data_end();
+    if (used_bytes < file_bytes / 2) return sections[previous_index].start;
   }
-  while (index > 0 && sections[index - 1].file == sections[index].file) --index;
-  return sections[index].start;
+  return is_inside_file ? sections[index].start
+                        : RunPosition::GetSlotStart(first_position.space.collection.slot.value);
 }
 
 RunPosition MergeStep::FindCleanupBegin(const RunPosition& cursor,

@@ -12,6 +12,8 @@ constexpr uint64_t kAwaitingRepair = UINT64_MAX;
 constexpr Duration kDiskSpaceTimeout = 5min;
 // A step also rewrites the section that it cuts in each run, so it takes more than its size.
 constexpr uint64_t kSpaceToStepRatio = 6;
+// The files that a merge has consumed only in part may take this fraction of its space.
+constexpr uint64_t kPartialFileSpaceDivisor = 2;
 constexpr Duration kLeasePollInterval = 1s;
 // With this many runs, a merge no longer waits for a lease, because more would slow writes.
 constexpr size_t kMaxRunCountUnderLease = 12;
@@ -19,6 +21,21 @@ constexpr Duration kLivenessScanInterval = 5s;
 // With this pause after each step, a liveness scan takes about 1% of the event loop.
 constexpr Duration kLivenessStepPause = 10ms;
 constexpr size_t kExtentsPerLivenessStep = 1024;
+
+// Merges that share too little space would all stop halfway. One whose inputs have dead bytes, as
+// they do once it has begun, frees space by finishing and never waits.
+bool MustWaitForOtherMerge(std::span<const RunSummary> runs, uint64_t merge_id,
+                           uint64_t segment_bytes, uint64_t space_bytes) {
+  uint64_t partial_file_bytes = 0;
+  bool has_other_merge_begun = false;
+  for (const RunSummary& run : runs) {
+    if (run.merge_id == 0 || run.merge_id == kAwaitingRepair) continue;
+    if (run.merge_id == merge_id && run.dead_bytes > 0) return false;
+    has_other_merge_begun |= run.dead_bytes > 0;
+    partial_file_bytes += std::min(run.live_bytes, segment_bytes);
+  }
+  return has_other_merge_begun && partial_file_bytes > space_bytes / kPartialFileSpaceDivisor;
+}
 
 }  // namespace
 
@@ -276,8 +293,12 @@ void RunSet::SetDeferredBytes(uint64_t merge_id, uint64_t byte_count) {
 
 Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cursor) {
   const MonotonicTime deadline = context_.runtime.Now() + kDiskSpaceTimeout;
-  const uint64_t space_bytes =
-      co_await WaitForDiskSpace(merge_id, context_.segment_size_bytes, deadline);
+  uint64_t space_bytes = co_await WaitForDiskSpace(merge_id, context_.segment_size_bytes, deadline);
+  LimitMergeInputs(merge_id, space_bytes);
+  if (space_bytes >= SumInputBytes(merge_id)) space_bytes = UINT64_MAX;
+  if (MustWaitForOtherMerge(Summarize(), merge_id, context_.segment_size_bytes, space_bytes)) {
+    co_return MakeError(ErrorCode::kNoSpace, "another merge needs the {} free bytes", space_bytes);
+  }
   const uint64_t step_bytes = std::min(space_bytes / kSpaceToStepRatio, GetStepBytes());
   SlotSet& dropped_slots = merges_.at(merge_id) = {};
   const std::vector<RunRef> inputs = GetReservedRuns(merge_id);
@@ -316,6 +337,23 @@ Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cu
   for (const RunRef& run : outcome.discarded) tasks_.Spawn(EvictBlocks(run, SlotSet::All()));
   if (step->end() != RunPosition::GetEnd()) context_.runtime.ReachProbe("range.merged_partly");
   co_return step->end();
+}
+
+// A file is deleted only once the merge has passed its end, so the disk usage rises by up to one
+// file per input. The removed runs stay valid at any step, and a later merge takes them.
+void RunSet::LimitMergeInputs(uint64_t merge_id, uint64_t space_bytes) {
+  for (std::span<LiveRun> inputs = FindInputs(merge_id); inputs.size() > 2;
+       inputs = FindInputs(merge_id)) {
+    uint64_t partial_file_bytes = 0;
+    for (const LiveRun& live : inputs) {
+      partial_file_bytes += std::min(live.run->disk_bytes(), context_.segment_size_bytes);
+    }
+    if (partial_file_bytes <= space_bytes / kPartialFileSpaceDivisor) return;
+    const bool is_oldest_larger =
+        inputs.front().run->disk_bytes() >= inputs.back().run->disk_bytes();
+    (is_oldest_larger ? inputs.front() : inputs.back()).merge_id = 0;
+    reservation_changed_.NotifyAll();
+  }
 }
 
 // A step that fills the disk makes client writes fail. It is still attempted after a timeout,

@@ -66,6 +66,31 @@ bool IsSeedingLogShortOfSpace(Store& store) {
          IsLogLarge(store);
 }
 
+Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadata) {
+  constexpr int kMinCommittingVoterCount = 2;
+  Store& store = context.store;
+  if (store.state() != StoreState::kComplete || store.context().is_disk_space_ample)
+    co_return false;
+  const Result<uint64_t> free_bytes =
+      co_await context.runtime.file_system().GetFreeBytes(context.directory);
+  const LeaseBudget& budget = store.leases().budget();
+  if (!free_bytes || *free_bytes + budget.GetRevocableBytes() >=
+                         budget.GetReservedDiskBytes() + budget.GetStagingBytes()) {
+    co_return false;
+  }
+  const ShardRecord& record = metadata.record();
+  const ClusterView& view = *context.cluster.view();
+  const auto can_commit = [&](const Member& member) {
+    return member.is_voter && !IsSuperseded(record, member) &&
+           !view.HasNodeFlag(member.node, &NodeRecord::is_down) &&
+           !view.HasNodeFlag(member.node, &NodeRecord::is_disk_full);
+  };
+  const Member* self = record.FindMember(context.self.copy);
+  const bool is_learner = self != nullptr && !self->is_voter;
+  co_return (is_learner &&
+             std::ranges::count_if(record.members, can_commit) >= kMinCommittingVoterCount);
+}
+
 FullSync::FullSync(CopyContext& context, const ShardMetadata& metadata)
     : context_(context), metadata_(metadata), scope_(context.runtime) {
   scope_.Spawn(Run());

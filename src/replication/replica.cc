@@ -83,6 +83,11 @@ Task<Status> Replica::ReceiveLog() {
   CO_ASSIGN_OR_RETURN(StreamStart start, co_await connection_->Receive<StreamStart>());
   CO_RETURN_IF_ERROR(co_await MatchLog(std::move(start)));
   const PeerAddress source = open_.primary.GetPeerAddress();
+  const auto is_marked_disk_full = [&] {
+    return context_.cluster.view()->HasNodeFlag(context_.self.node, &NodeRecord::is_disk_full);
+  };
+  // The primary sends batches to a marked node only if it cannot commit otherwise.
+  bool is_marked_since_open = is_marked_disk_full();
   while (true) {
     receive_start_time_ = context_.runtime.Now();
     CO_ASSIGN_OR_RETURN(StreamAppend message, co_await connection_->Receive<StreamAppend>());
@@ -93,6 +98,14 @@ Task<Status> Replica::ReceiveLog() {
       if (!std::exchange(standing_.was_paused, true))
         context_.runtime.ReachProbe("sync.log_paused");
       co_await context_.runtime.Sleep(kLogSpacePollInterval);
+    }
+    is_marked_since_open = is_marked_since_open && is_marked_disk_full();
+    while (!is_marked_since_open && !connection_->payload().empty() && IsLearner() &&
+           co_await ShouldPauseCatchUp(context_, metadata_)) {
+      const bool was_marked = is_marked_disk_full();
+      co_await context_.runtime.Sleep(kLogSpacePollInterval);
+      // This discards the batches in flight.
+      if (was_marked) co_return MakeError(ErrorCode::kNoSpace, "the disk is too full to catch up");
     }
     if (ShouldRestartLog()) co_return ReportLogRestart(context_.runtime);
     round_trips_.RecordTimestamps(message.timestamps,

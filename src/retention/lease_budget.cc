@@ -117,11 +117,14 @@ void LeaseBudget::Account::LowerSpareReservation(uint64_t byte_count) {
   spare_bytes_ = std::min(spare_bytes_, byte_count);
 }
 
-void LeaseBudget::Account::ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes) {
+void LeaseBudget::Account::ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes,
+                                           uint64_t backlog_bytes) {
   const std::scoped_lock lock(budget_.mutex_);
   reserved_disk_bytes_ = reserved_bytes;
-  const uint64_t room_bytes =
-      available_bytes - std::min(available_bytes, budget_.FindMaxDiskReserve());
+  backlog_bytes_ = backlog_bytes;
+  const uint64_t node_reserved_bytes =
+      budget_.FindMaxDiskReserve() + budget_.SumAdditionalBacklogs();
+  const uint64_t room_bytes = available_bytes - std::min(available_bytes, node_reserved_bytes);
   budget_.disk_limit_bytes_ = room_bytes / 100 * kLeasedDiskPercent;
   budget_.UpdateLimit();
 }
@@ -155,7 +158,12 @@ uint64_t LeaseBudget::GetLimitBytes() const {
 
 uint64_t LeaseBudget::GetReservedDiskBytes() const {
   const std::scoped_lock lock(mutex_);
-  return FindMaxDiskReserve();
+  return FindMaxDiskReserve() + SumAdditionalBacklogs();
+}
+
+uint64_t LeaseBudget::GetAdditionalBacklogBytes() const {
+  const std::scoped_lock lock(mutex_);
+  return SumAdditionalBacklogs();
 }
 
 std::string LeaseBudget::DescribeLimit() const {
@@ -223,6 +231,16 @@ uint64_t LeaseBudget::FindMaxDiskReserve() const {
     reserved_bytes = std::max(reserved_bytes, account->reserved_disk_bytes_);
   }
   return reserved_bytes;
+}
+
+uint64_t LeaseBudget::SumAdditionalBacklogs() const {
+  uint64_t total_bytes = 0;
+  uint64_t max_bytes = 0;
+  for (const Account* account : accounts_) {
+    total_bytes += account->backlog_bytes_;
+    max_bytes = std::max(max_bytes, account->backlog_bytes_);
+  }
+  return total_bytes - max_bytes;
 }
 
 uint64_t LeaseBudget::GetStagingBytes() const {

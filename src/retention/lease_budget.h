@@ -95,7 +95,9 @@ class LeaseBudget {
     void LowerSpareReservation(uint64_t byte_count);
     // `available_bytes` is the free space plus GetRevocableBytes(), and `reserved_bytes` is what
     // this copy needs of it to accept writes. Starts revocations if the leases leave too little.
-    void ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes);
+    // `backlog_bytes` is the part of `reserved_bytes` for log that no write throttle has bounded.
+    void ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes,
+                         uint64_t backlog_bytes = 0);
 
    private:
     friend class LeaseBudget;
@@ -109,6 +111,7 @@ class LeaseBudget {
     uint64_t charged_bytes_ = 0;
     uint64_t spare_bytes_ = 0;
     uint64_t reserved_disk_bytes_ = 0;
+    uint64_t backlog_bytes_ = 0;
     LeaseUsage usage_;
   };
 
@@ -124,8 +127,11 @@ class LeaseBudget {
   uint64_t GetRevocableBytes() const;
   // The cap, or less if the disk has no room for it.
   uint64_t GetLimitBytes() const;
-  // The largest disk reserve that an open copy has reported.
+  // The largest disk reserve that an open copy has reported, plus GetAdditionalBacklogBytes().
   uint64_t GetReservedDiskBytes() const;
+  // The reported backlogs except the largest, which the largest reserve covers. The copies may
+  // checkpoint all of them at the same time.
+  uint64_t GetAdditionalBacklogBytes() const;
   // Names the current limit and its cause, for messages.
   std::string DescribeLimit() const;
   // Leases that expired or were revoked for the limit.
@@ -159,6 +165,7 @@ class LeaseBudget {
   std::string FormatLimit() const;
   void WakeAccountsWithSpace() const;
   uint64_t FindMaxDiskReserve() const;
+  uint64_t SumAdditionalBacklogs() const;
   uint64_t SumOpenCharges() const;
   uint64_t SumCharges() const;
   uint64_t SumChargesAndReservations() const;

@@ -76,8 +76,9 @@ class LeaseRegistry {
   void SetSpareSegmentDemand(uint64_t byte_count) { spare_demand_bytes_ = byte_count; }
 
   // See LeaseBudget::Account.
-  void ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes) {
-    account_.ReportDiskSpace(available_bytes, reserved_bytes);
+  void ReportDiskSpace(uint64_t available_bytes, uint64_t reserved_bytes,
+                       uint64_t backlog_bytes = 0) {
+    account_.ReportDiskSpace(available_bytes, reserved_bytes, backlog_bytes);
   }
 
   // Durably drops every lease, before the copy discards its data. Staged downloads stay.

@@ -97,6 +97,14 @@ uint64_t DiskMonitor::ComputeReserve() const {
          (end - std::min(end, core_.leases->current_checkpoint().cut_address));
 }
 
+// The throttle permits GetUnflushedLimit() in the running checkpoint, and as much after it.
+uint64_t DiskMonitor::CountBacklogBytes() const {
+  const LogAddress end = core_.log->end().address;
+  const LogAddress permitted_end =
+      core_.leases->current_checkpoint().cut_address + 2 * GetUnflushedLimit();
+  return end - std::min(end, permitted_end);
+}
+
 bool DiskMonitor::IsSeedingLogTooLarge() const {
   return short_log_origin_ == core_.log->first_address();
 }
@@ -204,7 +212,7 @@ Task<> DiskMonitor::MeasureFreeSpace() {
     revocable_bytes_ = std::max(previous_revocable_bytes, budget.GetRevocableBytes());
     reserved_bytes_ = ComputeReserve();
     core_.leases->ReportDiskSpace((HasFailedAllocation() ? 0 : free_bytes_) + revocable_bytes_,
-                                  reserved_bytes_);
+                                  reserved_bytes_, CountBacklogBytes());
     node_reserved_bytes_ = budget.GetReservedDiskBytes();
   } else {
     core_.ReportIfFatal(free_bytes.error());

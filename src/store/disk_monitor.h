@@ -76,6 +76,8 @@ class DiskMonitor {
     return replica_refusal_time_ && core_.runtime.Now() < *replica_refusal_time_;
   }
   bool CanReclaim() const;
+  // The log since the cut beyond what the write throttle permits. A full sync accumulates it.
+  uint64_t CountBacklogBytes() const;
   uint64_t ComputeRewriteLimit(uint64_t free_bytes) const;
   // The disk space that the log since the last Update and `byte_count` more will take.
   uint64_t EstimateUnmeasuredBytes(uint64_t byte_count) const;
@@ -96,7 +98,7 @@ class DiskMonitor {
   uint64_t free_bytes_ = 0;
   uint64_t revocable_bytes_ = 0;  // On any copy of the node.
   uint64_t reserved_bytes_ = 0;
-  uint64_t node_reserved_bytes_ = 0;  // The largest reserve of any copy on the node.
+  uint64_t node_reserved_bytes_ = 0;  // See LeaseBudget::GetReservedDiskBytes.
   LogAddress measured_end_;
   LogAddress allocated_end_;  // The log before it is included in `free_bytes_`.
   bool was_exhausted_ = false;

@@ -285,6 +285,19 @@ class Download {
     co_return {};
   }
 
+  // The node's voters grow without regard to what ReserveSpace has reserved.
+  Task<Status> CheckSpaceForFile(size_t index) {
+    if (context_.is_disk_space_ample) co_return {};
+    CO_ASSIGN_OR_RETURN(const uint64_t free_bytes,
+                        co_await runtime_.file_system().GetFreeBytes(context_.files.directory()));
+    const uint64_t required_bytes =
+        EstimateDiskBytes(index) + kSpareSegmentCount * context_.segment_size_bytes;
+    if (required_bytes <= free_bytes) co_return {};
+    co_return MakeError(ErrorCode::kNoSpace,
+                        "the download needs {} bytes of disk space for its next file; {} are free",
+                        required_bytes, free_bytes);
+  }
+
   uint64_t EstimateDiskBytes(size_t index) const {
     return AlignUp(offer_.files[index].live_bytes, kBlockSize) + kBlockSize;
   }
@@ -387,6 +400,7 @@ class Download {
       co_return MakeError(ErrorCode::kConflict, "file {} differs from its staged part", index);
     }
 
+    CO_RETURN_IF_ERROR(co_await CheckSpaceForFile(index));
     const OfferedFile& offered = offer_.files[index];
     CO_ASSIGN_OR_RETURN(
         auto writer, co_await StagedFileWriter::Create(pipeline_, header.kind, offered.live_bytes,

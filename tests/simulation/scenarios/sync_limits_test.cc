@@ -102,6 +102,40 @@ TEST(SyncLimitsScenario, SyncToASmallDiskFinishesUnderUniformOverwrites) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(SyncLimitsScenario, ConcurrentSyncsLeaveSpaceToCheckpointTheirLogs) {
+  ClusterOptions options{.node_count = 3, .shard_count = 4};
+  constexpr uint64_t kTotalKeyCount = 4 * kKeyCount;
+  options.node.min_transfer_bytes_per_second = options.node.max_transfer_bytes_per_second = kMiB;
+  uint64_t max_used_bytes = 0;
+  Scenario scenario("concurrent syncs to a small disk", options);
+  uint64_t write_count = 0;
+  const auto write_value = [&](uint64_t index) {
+    scenario.CallPrimary(
+        {"SET", fmt::format("key{}", index), MakeRandomBytes(++write_count, kValueBytes)});
+  };
+  for (uint64_t index = 0; index < kTotalKeyCount; ++index) write_value(index);
+  scenario.RunFor(3s);
+  SimulatedNode& receiver = scenario.FindReplicaNode();
+  receiver.Crash();
+  SimulatedDisk& disk = receiver.disk();
+  disk.Wipe();
+  disk.options().capacity_bytes = 10 * kDataBytes;
+  scenario.RunFor(10s);
+  receiver.Start();
+
+  scenario.AddProbeObserver([&](SimulatedNode& node, std::string_view /*name*/) {
+    if (&node == &receiver) max_used_bytes = std::max(max_used_bytes, disk.GetUsedBytes());
+  });
+  const Duration deadline = scenario.GetElapsedTime() + 90s;
+  while (!scenario.IsHealthy() && scenario.GetElapsedTime() < deadline) {
+    write_value(scenario.random().DrawBelow(kTotalKeyCount));
+    scenario.RunFor(6ms);
+  }
+  EXPECT_TRUE(scenario.IsHealthy());
+  EXPECT_GE(disk.options().capacity_bytes - max_used_bytes, 2 * options.node.segment_size_bytes);
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(SyncLimitsScenario, GarbageInLeasedFilesCountsAgainstTheCap) {
   ClusterOptions options = MakeSmallCapOptions();
   SlowTransfer scenario("overwrites during a slow sync", options);

@@ -117,6 +117,75 @@ TEST_F(MergeStepTest, MergeNeedsOnlyAFractionOfItsSizeInFreeSpace) {
   CheckRanks();
 }
 
+// Each run is one file with all slots, which only the last step of its merge releases.
+TEST_F(MergeStepTest, MergeOfManySmallRunsFinishesInLittleFreeSpace) {
+  constexpr int kSmallRunCount = 20;
+  constexpr uint16_t kUsedSlotCount = 100;
+  constexpr int kMembersPerRun = 10;
+  harness_.context.compute_rewrite_limit = [](uint64_t /*free_bytes*/) { return 0; };
+  for (int run_index = 0; run_index < kSmallRunCount; ++run_index) {
+    for (SlotId slot; slot.value < kUsedSlotCount; ++slot.value) {
+      for (int index = 0; index < kMembersPerRun; ++index) {
+        const int score = run_index * kMembersPerRun + index;
+        harness_.ApplyScore({slot, CollectionId{1}}, GetMemberName(score), std::nullopt, score);
+      }
+    }
+    checkpoint_ = harness_.TakeCheckpoint();
+  }
+  harness_.Reopen(std::exchange(checkpoint_, {}));
+  ASSERT_EQ(GetStatistics().run_count, kSmallRunCount);
+
+  SimulatedDisk& disk = harness_.machine.disk();
+  const uint64_t used_bytes = disk.GetUsedBytes();
+  disk.options().capacity_bytes = used_bytes + 8 * harness_.context.segment_size_bytes;
+  harness_.context.is_disk_space_scarce = true;
+  harness_.context.compute_rewrite_limit = nullptr;
+  for (int second = 0; second < 240 && GetStatistics().has_background_work; ++second) {
+    simulation_.RunFor(1s);
+    harness_.TakeCheckpoint();
+  }
+  simulation_.RunFor(1s);
+  EXPECT_LE(GetStatistics().run_count, range::kTargetRunCount);
+  EXPECT_LE(disk.GetUsedBytes(), used_bytes + harness_.context.segment_size_bytes);
+  for (SlotId slot; slot.value < kUsedSlotCount; ++slot.value) {
+    ASSERT_EQ(harness_.index->CountMembers({slot, CollectionId{1}}),
+              kSmallRunCount * kMembersPerRun);
+  }
+}
+
+// No two runs share a slot, so each step begins between two sections of the oldest run.
+TEST_F(MergeStepTest, SmallStepsReleaseTheFilesOfTheOldestRun) {
+  constexpr int kUsedSlotCount = 4000;
+  constexpr int kSlotPeriod = 2 * kRunCount;
+  harness_.context.compute_rewrite_limit = [](uint64_t /*free_bytes*/) { return 0; };
+  for (int run_index = 0; run_index < kRunCount; ++run_index) {
+    for (SlotId slot; slot.value < kUsedSlotCount; ++slot.value) {
+      const int offset = slot.value % kSlotPeriod;
+      if ((offset % 2 == 0 ? offset / 2 : 0) != run_index) continue;
+      for (int score = 0; score < 60; ++score) {
+        harness_.ApplyScore({slot, CollectionId{1}}, GetMemberName(score), std::nullopt, score);
+      }
+    }
+    checkpoint_ = harness_.TakeCheckpoint();
+  }
+  harness_.Reopen(std::exchange(checkpoint_, {}));
+
+  const uint64_t space_bytes = 12 * harness_.context.segment_size_bytes;
+  const uint64_t max_used_bytes = harness_.machine.disk().GetUsedBytes() * 11 / 10;
+  harness_.context.is_disk_space_scarce = true;
+  harness_.context.compute_rewrite_limit = [=](uint64_t /*free_bytes*/) { return space_bytes; };
+  uint64_t used_bytes = 0;
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] {
+        used_bytes = std::max(used_bytes, harness_.machine.disk().GetUsedBytes() -
+                                              harness_.index->GetObsoleteBytes());
+        return !GetStatistics().has_background_work;
+      },
+      60s));
+  EXPECT_EQ(GetStatistics().run_count, 1);
+  EXPECT_LE(used_bytes, max_used_bytes);
+}
+
 TEST_F(MergeStepTest, MergeOfLeasedRunsWaitsWhileNewRunsAreMerged) {
   WriteRuns(/*is_interleaved=*/true, /*is_leased=*/true);
   constexpr CollectionKey kOther{SlotId{9}, CollectionId{2}};
