@@ -145,10 +145,14 @@ Task<Status> SavedMetadata::ReportRollback(MetadataStore& metadata, std::string 
       view.cluster->cluster_id != seen->cluster->cluster_id) {
     co_return {};
   }
-  // The revisions of two recoveries with the same count are not comparable.
   const RecordVersion current = GetRecordVersion(view);
   const RecordVersion earlier = GetRecordVersion(*seen);
-  const std::optional<std::string> evidence = FindRollback(view, *seen);
+  // A node without evidence exits at the report, so all that have seen the same records must agree.
+  // The revision of a view does not qualify: only a listing counts the writes of other programs.
+  const std::optional<std::string> evidence = current.recovery_count == earlier.recovery_count
+                                                  ? FindOlderRecord(view, *seen)
+                                                  : FindRollback(view, *seen);
+  // The revisions of two recoveries with the same count are not comparable.
   if (!evidence || (current.recovery_count == earlier.recovery_count &&
                     current.recovery_id != earlier.recovery_id)) {
     co_return {};

@@ -192,6 +192,26 @@ TEST(ForeignEtcdScenario, RestoredEtcdIsDetectedAfterItsRevisionHasCaughtUp) {
   EXPECT_TRUE(status.error().message.contains("record of shard 0 has revision 10"));
 }
 
+TEST(ForeignEtcdScenario, RollbackReportRequiresALostRecord) {
+  for (const bool has_lost_record : {false, true}) {
+    Simulation simulation(1);
+    SimulatedMachine& machine = simulation.AddMachine("node");
+    SimulatedMetadata etcd(machine, /*seed=*/1);
+    const ClusterRecord cluster{.cluster_id = 1};
+    const Revision revision =
+        etcd.Commit({.writes = {{GetRecordKey(cluster), EncodeRecord(cluster)}}}).value();
+    // The revision of a listing also counts the writes of other programs.
+    const ClusterView view{.revision = revision + 5,
+                           .cluster = cluster,
+                           .cluster_revision = has_lost_record ? revision + 1 : revision};
+    SavedMetadata saved(machine, "/data");
+    ASSERT_TRUE(saved.CheckNoRollback(std::make_shared<ClusterView>(view)));
+    const auto client = etcd.CreateClient(machine);
+    ASSERT_TRUE(simulation.RunTask(machine, saved.ReportRollback(*client, "node")));
+    EXPECT_EQ(!etcd.List(std::string(kRollbackReportKey)).entries.empty(), has_lost_record);
+  }
+}
+
 TEST(ForeignEtcdScenario, RestoredEtcdIsDetectedByAnyOlderOrMissingRecord) {
   ClusterView current{.revision = 20, .cluster = ClusterRecord{}, .cluster_revision = 15};
   current.shards[kShard] = {{.reserved_epoch = {3}}, 15};
