@@ -154,11 +154,15 @@ void LeaseSet::RecordSentBytes(LeaseId id, uint64_t byte_count) {
   history.sent_bytes += byte_count;
 }
 
+bool LeaseSet::IsPacing(const RequestHistory& history) const {
+  return history.write_rate_limit && budget_.GetLimitBytes() <= history.max_paced_limit_bytes;
+}
+
 std::optional<uint64_t> LeaseSet::GetWriteRateLimit() const {
   std::optional<uint64_t> limit;
   for (const auto& [id, history] : histories_) {
-    if (history.write_rate_limit && runtime_.Now() - history.send_time < kPacingIdleTimeout) {
-      limit = std::min(limit.value_or(UINT64_MAX), *history.write_rate_limit);
+    if (IsPacing(history) && runtime_.Now() - history.send_time < kPacingIdleTimeout) {
+      limit = std::min(limit.value_or(UINT64_MAX), history.write_rate_limit.value());
     }
   }
   return limit;
@@ -281,9 +285,9 @@ void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
   if (!fits_alone && history.repeated_revocation_count >= kMaxRepeatedRevocationCount) {
     LowerWriteRateLimit(lease);
   }
-  if (history.write_rate_limit) {
+  if (IsPacing(history)) {
     message += fmt::format(". The next attempt asks the primary to limit writes to {} bytes/s",
-                           *history.write_rate_limit);
+                           history.write_rate_limit.value());
   }
   EndCheckpointLease(LeaseId{key.id}, message);
 }
@@ -291,6 +295,11 @@ void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
 void LeaseSet::LowerWriteRateLimit(const CheckpointLeaseState& lease) {
   RequestHistory& history = UpdateHistory(lease.stored.id);
   const MonotonicTime now = runtime_.Now();
+  const bool was_suspended = history.write_rate_limit && !IsPacing(history);
+  // Any higher cap suspends pacing. A limit that the free disk space sets varies, so it must
+  // double.
+  history.max_paced_limit_bytes = std::min(budget_.GetCapBytes(), 2 * budget_.GetLimitBytes());
+  if (was_suspended) return;  // The current step has not failed.
   if (now < history.next_pacing_time || history.send_duration < kMinRateSampleDuration) return;
   if (history.pacing_step_count == kWriteRateDivisors.size()) {
     history.pacing_step_count = 0;

@@ -127,6 +127,8 @@ class LeaseSet {
     // The steps of the current round of pacing, and the limit of the last one.
     size_t pacing_step_count = 0;
     std::optional<uint64_t> write_rate_limit;
+    // Pacing is suspended while the budget's limit is above this.
+    uint64_t max_paced_limit_bytes = UINT64_MAX;
     MonotonicTime next_pacing_time;  // The earliest time of the next step.
     MonotonicTime send_time;         // Of the last file data.
     uint64_t sent_bytes = 0;         // In all attempts.
@@ -138,6 +140,7 @@ class LeaseSet {
   void InheritHistory(const CheckpointLeaseRequest& request);
   // Returns what the transfer needs, if revocations keep undoing its progress, or an empty string.
   std::string RecordRemainingBytes(const CheckpointLeaseState& lease, uint64_t pinned_bytes);
+  bool IsPacing(const RequestHistory& history) const;
   // Chooses the limit for the attempt after `lease`, which the cap has revoked repeatedly.
   void LowerWriteRateLimit(const CheckpointLeaseState& lease);
   void EndCheckpointLease(LeaseId id, std::string_view cause);
