@@ -106,6 +106,11 @@ Reply HandleLayout(AdminContext& context, Parameters /*parameters*/) {
   co_return Encode(layout);
 }
 
+Reply HandleRecoveryEpochs(AdminContext& context, Parameters /*parameters*/) {
+  CO_ASSIGN_OR_RETURN(const auto epochs, CollectRecoveryEpochs(*context.loop.cluster.view()));
+  co_return Encode(epochs);
+}
+
 Reply HandleCheckFormatLevel(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const uint64_t level, ParseNumber("LEVEL", parameters[0]));
   CO_RETURN_IF_ERROR(
@@ -293,6 +298,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"probe", "PROBE NODE [NODE [NODE]]", 1, kMaxProbePathLength, HandleProbe},
     {"topology", "TOPOLOGY", 0, 0, HandleTopology},
     {"layout", "LAYOUT", 0, 0, HandleLayout},
+    {"recovery-epochs", "RECOVERY-EPOCHS", 0, 0, HandleRecoveryEpochs},
     {"check-format-level", "CHECK-FORMAT-LEVEL LEVEL", 1, 1, HandleCheckFormatLevel},
     {"changes", "CHANGES CLUSTER_ID REVISION", 2, 2, HandleChanges},
     {"view", "VIEW CLUSTER_ID REVISION", 2, 2, HandleView},

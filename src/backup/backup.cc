@@ -6,6 +6,8 @@
 
 #include "backup/lost_keys.h"
 #include "base/checksum.h"
+#include "base/serialization.h"
+#include "io/state_file.h"
 #include "migration/messages.h"
 #include "retention/file_removal.h"
 #include "store/manifest.h"
@@ -18,6 +20,7 @@ namespace {
 constexpr size_t kConcurrentShardCount = 4;
 constexpr Duration kCallTimeout = 5s;
 constexpr std::string_view kPartPrefix = "shard-";
+constexpr uint32_t kRecoveryEpochsFormatVersion = 1;
 
 // The manifest lists neither the parts of an interrupted run nor those of an interrupted removal.
 Task<Result<bool>> IsPartDirectory(Runtime& runtime, std::string directory, std::string name) {
@@ -30,6 +33,35 @@ Task<Result<bool>> IsPartDirectory(Runtime& runtime, std::string directory, std:
     return !entry.is_directory && (file.extension() == ".values" || file.extension() == ".range" ||
                                    file.stem() == "staging" || file.stem() == "leases");
   });
+}
+
+// For each shard with a part: the epoch at its oldest cut.
+Result<std::map<ShardId, Epoch>> FindCutEpochs(std::span<const BackupManifest::Part> parts,
+                                               const KeyHasher& hasher) {
+  std::map<ShardId, Epoch> epochs;
+  for (const BackupManifest::Part& part : parts) {
+    const std::optional<ShardId> shard = ParsePartName(part.name);
+    if (!shard) continue;
+    const Checkpoint checkpoint{.cut_address = part.checkpoint.cut_address,
+                                .metadata = part.checkpoint.metadata};
+    ASSIGN_OR_RETURN(const CheckpointParts contents, SplitCheckpoint(checkpoint, hasher));
+    const Epoch epoch = contents.metadata.cut.position.epoch;
+    Epoch& oldest = epochs.try_emplace(*shard, epoch).first->second;
+    oldest = std::min(oldest, epoch);
+  }
+  return epochs;
+}
+
+Task<Result<RecoveryEpochs>> FetchRecoveryEpochsWithRetry(const ClusterAccess& cluster) {
+  const MonotonicTime deadline = cluster.runtime.Now() + kShardRetryTimeout;
+  while (true) {
+    Result<RecoveryEpochs> epochs = co_await cluster.fetch_recovery_epochs();
+    if (epochs || epochs.error().code == ErrorCode::kUnsupportedVersion ||
+        cluster.runtime.Now() >= deadline) {
+      co_return epochs;
+    }
+    co_await cluster.runtime.Sleep(kShardRetryDelay);
+  }
 }
 
 class BackupRun {
@@ -46,6 +78,7 @@ class BackupRun {
 
   Task<Status> Run() {
     manifest_.started_at = runtime_.GetUnixTime();
+    CO_RETURN_IF_ERROR(co_await CheckNoNewRecovery());
     CO_RETURN_IF_ERROR(
         co_await Race(runtime_,
                       ProcessSlotsByOwner(cluster_, SlotSet::All(), kConcurrentShardCount,
@@ -55,6 +88,8 @@ class BackupRun {
     UpdateProgress();
     progress_.lost_slots = GetSlots(lost_keys_);
     CO_RETURN_IF_ERROR(co_await CheckNoNewLoss());
+    // The download retries through a recovery.
+    CO_RETURN_IF_ERROR(co_await CheckNoNewRecovery());
     CO_RETURN_IF_ERROR(co_await WriteBackupManifest(runtime_, directory_, manifest_));
     co_return co_await RemoveObsoleteFiles();
   }
@@ -166,6 +201,38 @@ class BackupRun {
                         "which is kept because it may still have them. Restore those slots or "
                         "rewrite the keys; until then, back up into another directory",
                         slots.ToString(), directory_);
+  }
+
+  // A loss that the operator has accepted leaves no markers. A part's cut shows whether it precedes
+  // its shard's recovery. A shard without a part may have gained slots since, so a file records the
+  // recoveries that have passed this check.
+  Task<Status> CheckNoNewRecovery() {
+    const Result<RecoveryEpochs> current = co_await FetchRecoveryEpochsWithRetry(cluster_);
+    if (!current && current.error().code == ErrorCode::kUnsupportedVersion) co_return {};
+    CO_RETURN_IF_ERROR(current);
+    CO_ASSIGN_OR_RETURN(const auto cut_epochs,
+                        FindCutEpochs(previous_parts_, KeyHasher(manifest_.hash_seed)));
+    StateFile file(runtime_, directory_, "recovery-epochs", kRecoveryEpochsFormatVersion);
+    const auto content = co_await file.Read();
+    RecoveryEpochs recorded;
+    if (content && *content) {
+      CO_ASSIGN_OR_RETURN(recorded, Decode<RecoveryEpochs>(**content));
+    } else if (content) {
+      recorded = *current;  // Versions before 0.4 write no such file.
+    } else if (content.error().code != ErrorCode::kCorruption) {
+      co_return std::unexpected(content.error());
+    }
+    for (const auto& [shard, epoch] : *current) {
+      const Epoch previous = cut_epochs.contains(shard) ? cut_epochs.at(shard) : recorded[shard];
+      recorded[shard] = std::max(recorded[shard], epoch);
+      if (previous_parts_.empty() || epoch <= previous) continue;
+      co_return MakeError(ErrorCode::kDataLoss,
+                          "data loss: shard {} was recovered with --accept-data-loss since the "
+                          "backup in {}, which is kept because it may have the lost keys. To "
+                          "continue, rename that directory or back up into another one",
+                          shard, directory_);
+    }
+    co_return co_await file.Write(Encode(recorded));
   }
 
   Task<Result<LostKeys>> ReadLostKeys(const BackupManifest::Part& stored, SlotSet slots) {

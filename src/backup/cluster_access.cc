@@ -65,6 +65,16 @@ Result<ClusterLayout> DescribeLayout(const ClusterView& view) {
   return layout;
 }
 
+Result<RecoveryEpochs> CollectRecoveryEpochs(const ClusterView& view) {
+  if (!view.cluster) return MakeError(ErrorCode::kUnavailable, "the cluster is not initialized");
+  RecoveryEpochs epochs;
+  for (const auto& [id, epoch] : view.cluster->removed_recoveries) epochs[id] = epoch;
+  for (const auto& [id, shard] : view.shards) {
+    if (shard.record.recovery_epoch != Epoch{}) epochs[id] = shard.record.recovery_epoch;
+  }
+  return epochs;
+}
+
 Result<LocalPeer> OpenLocalPeer(const ClusterAccess& cluster, uint64_t cluster_id) {
   ASSIGN_OR_RETURN(auto listener, cluster.runtime.network().Listen({cluster.host, 0}));
   const PeerAddress address{CopyId{cluster.runtime.GetRandom()}, {cluster.host, listener->port()}};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -25,9 +26,16 @@ struct ClusterLayout {
 // Fails with kUnavailable before the cluster is initialized.
 Result<ClusterLayout> DescribeLayout(const ClusterView& view);
 
+// The ShardRecord::recovery_epoch of each shard that has accepted a data loss, even a removed one.
+using RecoveryEpochs = std::map<ShardId, Epoch>;
+
+// Fails with kUnavailable before the cluster is initialized.
+Result<RecoveryEpochs> CollectRecoveryEpochs(const ClusterView& view);
+
 struct ClusterAccess {
   Runtime& runtime;
   std::function<Task<Result<ClusterLayout>>()> fetch_layout;
+  std::function<Task<Result<RecoveryEpochs>>()> fetch_recovery_epochs;
   PeerSecurity security;
   // An address of this machine at which the nodes can connect to it. Only a restore needs one.
   std::string host = "127.0.0.1";

@@ -26,6 +26,23 @@ Task<Result<ClusterLayout>> FetchLayout(ClusterClient& client) {
   co_return Decode<ClusterLayout>(reply);
 }
 
+// Fails with kUnsupportedVersion if only nodes before version 0.4 answer.
+Task<Result<RecoveryEpochs>> FetchRecoveryEpochs(ClusterClient& client) {
+  const auto is_unsupported = [](const Result<std::string>& reply) {
+    return !reply && reply.error().message.contains("unknown PINKV subcommand");
+  };
+  auto reply = co_await client.Call({"recovery-epochs"}, kCallTimeout);
+  const bool is_old_node = is_unsupported(reply);
+  if (!reply && co_await client.SelectOtherNode()) {
+    reply = co_await client.Call({"recovery-epochs"}, kCallTimeout);
+  }
+  if (reply) co_return Decode<RecoveryEpochs>(*reply);
+  if (is_old_node || is_unsupported(reply)) {
+    co_return MakeError(ErrorCode::kUnsupportedVersion, "RECOVERY-EPOCHS requires version 0.4");
+  }
+  co_return std::unexpected(reply.error());
+}
+
 // The primaries check this too, but one of version 0.3 would only close the connection.
 Task<Status> CheckNodeVersions(ClusterClient& client) {
   const auto reply =
@@ -73,7 +90,8 @@ Result<ClusterAccess> MakeClusterAccess(ClusterClient& client, const PeerOptions
       LoadNodeSecurity(peer.security, {.bind_address = peer.host, .advertised_host = peer.host},
                        files));
   return ClusterAccess{client.runtime(), [&client] { return FetchLayout(client); },
-                       std::move(security.peers), peer.host};
+                       [&client] { return FetchRecoveryEpochs(client); }, std::move(security.peers),
+                       peer.host};
 }
 
 Task<Status> RunWithProgress(Runtime& runtime, const BackupProgress& progress, Task<Status> work) {

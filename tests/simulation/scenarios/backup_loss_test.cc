@@ -13,7 +13,8 @@ using testing::HasSubstr;
 
 class BackupLossScenario : public DamageScenario {
  public:
-  explicit BackupLossScenario(std::string_view name) : DamageScenario(name, {.node_count = 3}) {}
+  explicit BackupLossScenario(std::string_view name, ClusterOptions options = {.node_count = 3})
+      : DamageScenario(name, std::move(options)) {}
 
   Status RunBackup(std::string directory) {
     return simulation().RunTask(client_machine(),
@@ -45,6 +46,29 @@ class BackupLossScenario : public DamageScenario {
     ASSERT_THAT(RunAdminCommand({"status"}), HasSubstr("data_loss"));
   }
 
+  // Recovers `shard` from one replica, after the other two disks are lost.
+  void RecoverFromOneCopy(ShardId shard) {
+    const ShardRecord record = GetShard(shard);
+    const auto survivor = std::ranges::find_if(
+        record.members, [&](const Member& member) { return member.copy != record.primary; });
+    for (SimulatedNode& node : nodes()) node.machine().SetTurnObserver([] {});
+    for (const Member& member : record.members) GetNode(member.node).Crash();
+    for (const Member& member : record.members) {
+      if (member.copy != survivor->copy) GetNode(member.node).disk().Wipe();
+      GetNode(member.node).Start();
+    }
+    RunFor(5s);
+    RunAdminCommand({"recover-shard", std::to_string(shard.value), "accept-data-loss"});
+    RunFor(20s);
+    ASSERT_GT(GetShard(shard).recovery_epoch, record.epoch);
+  }
+
+  void ExpectBackupRefused(std::string directory) {
+    const Status status = RunBackup(std::move(directory));
+    ASSERT_FALSE(status);
+    EXPECT_EQ(status.error().code, ErrorCode::kDataLoss);
+  }
+
   BackupProgress progress;
 
  private:
@@ -63,6 +87,35 @@ TEST(BackupLossScenario, EarlierBackupWithTheLostDataStays) {
     scenario.ExpectData();
     EXPECT_TRUE(scenario.RunBackup("/backup"));
   }
+}
+
+TEST(BackupLossScenario, BackupFromBeforeAnAcceptedLossStays) {
+  BackupLossScenario scenario("backup before an accepted loss");
+  ASSERT_TRUE(scenario.RunBackup("/before"));
+  scenario.RecoverFromOneCopy(kShard);
+  scenario.ExpectBackupRefused("/before");
+  for (int run = 0; run < 2; ++run) EXPECT_TRUE(scenario.RunBackup("/after"));
+
+  // Version 0.3 does not write this file.
+  SimulatedMachine& machine = scenario.client_machine();
+  for (const std::string directory : {"/before", "/after"}) {
+    EXPECT_TRUE(scenario.simulation().RunTask(
+        machine, machine.file_system().Remove(directory + "/recovery-epochs")));
+  }
+  scenario.ExpectBackupRefused("/before");
+  EXPECT_TRUE(scenario.RunBackup("/after"));
+  ASSERT_TRUE(scenario.RunRestore("/before"));
+  scenario.ExpectData();
+}
+
+TEST(BackupLossScenario, AcceptedLossOfAShardWithoutAPartKeepsTheBackup) {
+  BackupLossScenario scenario("accepted loss of a new shard", {.node_count = 6});
+  ASSERT_TRUE(scenario.RunBackup("/before"));
+  scenario.RunAdminCommand({"add-shard"});
+  scenario.RunFor(10s);
+  scenario.RecoverFromOneCopy(ShardId{1});
+  scenario.ExpectBackupRefused("/before");
+  for (int run = 0; run < 2; ++run) EXPECT_TRUE(scenario.RunBackup("/after"));
 }
 
 TEST(BackupLossScenario, KnownLossIsReportedAndBlocksNoBackup) {

@@ -11,19 +11,22 @@ namespace {
 constexpr const char* kDirectory = "/backup";
 constexpr Duration kLayoutTimeout = 1s;
 
-Task<Result<ClusterLayout>> FetchLayout(SimulatedCluster& cluster) {
+template <typename Reply>
+Task<Result<Reply>> QueryRandomNode(SimulatedCluster& cluster, std::string subcommand) {
   const Endpoint endpoint = cluster.random().DrawElement(cluster.nodes()).GetSeedEndpoint();
   CO_ASSIGN_OR_RETURN(
       const std::string reply,
-      co_await CallAdminCommand(cluster.client_machine(), endpoint, {"layout"}, kLayoutTimeout));
-  co_return Decode<ClusterLayout>(reply);
+      co_await CallAdminCommand(cluster.client_machine(), endpoint, {subcommand}, kLayoutTimeout));
+  co_return Decode<Reply>(reply);
 }
 
 }  // namespace
 
 ClusterAccess MakeClusterAccess(SimulatedCluster& cluster) {
   return {.runtime = cluster.client_machine(),
-          .fetch_layout = [&cluster] { return FetchLayout(cluster); },
+          .fetch_layout = [&cluster] { return QueryRandomNode<ClusterLayout>(cluster, "layout"); },
+          .fetch_recovery_epochs =
+              [&cluster] { return QueryRandomNode<RecoveryEpochs>(cluster, "recovery-epochs"); },
           .host = cluster.client_machine().host()};
 }
 
