@@ -15,4 +15,8 @@ The third fix of bug 14 introduced this.
 
 **Cost.** One field in a reading, at level 4. Without a third machine, requests that need the time get `TRYAGAIN` until the paused clock is corrected.
 
-**Limit.** If the running copy also restarts during the pause, it has nothing to contradict with.
+**Second fix.** Another independent tester (model), scripts and clocks, stalled the running copy for 0.8 s during the pause, and the paused clock won again. The stall had ended the extrapolation,
+so the whole difference of 10 s passed for a jump of that copy's clocks. A jump is at most as large as the gap that its copy measured. A reading now has the sum of those gaps since the last confirmation,
+and a larger difference is a dispute. `ClockConfirmationScenario.ShortStallDoesNotDecideForAClockThatStoodStill` fails without it.
+
+**Limit.** If the running copy also restarts during the pause, it has nothing to contradict with. If it stalls for the whole pause, its readings are those of a jump.

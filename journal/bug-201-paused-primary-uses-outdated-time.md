@@ -29,4 +29,4 @@ just become silent. The speed of other requests was not measured; they get no fu
 - The write with the unknown outcome keeps its early deadline.
 - A replica on the same paused host can confirm a read, and a replica's read index, before another host's next message arrives. Writes wait for the other host.
 - TIME in a script or an EXEC without keys waits for no vote.
-- If the only other host stalls during the pause and no third machine answers, its clocks look as if they had jumped, and the paused clock wins the tie. The first version of the test did that.
+- If the only other host stalls for the whole pause and no third machine answers, its clocks look as if they had jumped, and the paused clock wins the tie. The first version of the test did that.

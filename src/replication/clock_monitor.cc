@@ -83,6 +83,7 @@ Task<> ClockMonitor::AnswerRequests(std::unique_ptr<PeerConnection> connection) 
       reading.last_correction_ms = clock_.last_correction_ms();
       reading.expected_return = step_filter_.GetExpectedReturn();
       reading.is_unobserved = is_unobserved_;
+      reading.pause_ms = clock_.pause_ms();
     }
     co_await connection->Reply<ClockReading>(reading);
   }
@@ -186,8 +187,10 @@ void ClockMonitor::RecordReading(Source& source, const ClockReading& reading,
   const UnixMillis wall_time = ClampReading(reading.wall_time);
   const UnixMillis reply_time = std::max(request_time, runtime_.GetUnixTime());
   const OffsetRange offset{wall_time - reply_time, wall_time - request_time};
-  Sample sample{
-      .wall_offset = offset, .is_unobserved = reading.is_unobserved.value_or(false), .vote = vote};
+  Sample sample{.wall_offset = offset,
+                .is_unobserved = reading.is_unobserved.value_or(false),
+                .pause_ms = ClampReading(reading.pause_ms.value_or(0)),
+                .vote = vote};
   const auto convert_correction = [&](int64_t correction_ms) {
     return OffsetRange{offset.min_ms + ClampReading(correction_ms),
                        offset.max_ms + ClampReading(correction_ms)};
@@ -351,7 +354,8 @@ std::vector<ClockMonitor::Sample> ClockMonitor::CollectAllSamples() const {
   std::vector<Sample> samples = {
       {.extrapolation = clock_.correction_ms().transform(make_range),
        .last_extrapolation = clock_.last_correction_ms().transform(make_range),
-       .is_unobserved = is_unobserved_}};
+       .is_unobserved = is_unobserved_,
+       .pause_ms = clock_.pause_ms()}};
   for (const auto& [key, source] : sources_) {
     if (source.sample) samples.push_back(*source.sample);
   }
@@ -364,8 +368,9 @@ bool ClockMonitor::IsContradicted(int64_t extrapolated_ms) const {
     if (sample.extrapolation || !sample.last_extrapolation) return false;
     const int64_t distance_ms = sample.last_extrapolation->GetDistance(range);
     // Linux limits drift to 10%, which cannot add up to a step within kMaxEvidenceAge.
-    const bool may_have_jumped =
-        !sample.is_unobserved && distance_ms > ShardClock::kMaxAdjustmentMillis;
+    const bool may_have_jumped = !sample.is_unobserved &&
+                                 distance_ms > ShardClock::kMaxAdjustmentMillis &&
+                                 distance_ms <= sample.pause_ms + kMaxClockErrorMillis;
     return distance_ms > kMaxSuccessorErrorMillis && !may_have_jumped;
   });
 }

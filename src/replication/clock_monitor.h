@@ -37,6 +37,7 @@ struct ClockReading {
   std::optional<int64_t> last_correction_ms{};
   std::optional<ExpectedReturn> expected_return{};
   std::optional<bool> is_unobserved{};  // See ClockMonitor::is_unobserved_.
+  std::optional<int64_t> pause_ms{};    // See ShardClock::pause_ms.
 
   void EncodeTo(std::string& output) const;
 };
@@ -57,6 +58,7 @@ class ClockMonitor {
     std::optional<OffsetRange> last_extrapolation;
     std::optional<ExpectedReturn> expected_return;
     bool is_unobserved = false;
+    int64_t pause_ms = 0;
     uint64_t vote = 0;  // ShardClock::requested_vote at the request.
   };
 

@@ -195,6 +195,25 @@ TEST(ClockConfirmationScenario, ClockThatStoodStillDoesNotBreakATie) {
   }
 }
 
+TEST(ClockConfirmationScenario, ShortStallDoesNotDecideForAClockThatStoodStill) {
+  for (const bool is_primary_wrong : {true, false}) {
+    ClockConfirmationScenario scenario(fmt::format("a stall in a pause, {}", is_primary_wrong));
+    SimulatedNode& node = scenario.CrashOneReplica(is_primary_wrong);
+    scenario.metadata().SetAvailable(false);
+    node.machine().Pause(/*stop_clock=*/true);
+    scenario.RunFor(1s);
+    scenario.PauseBriefly(scenario.FindOtherRunningNode(node));
+    scenario.RunFor(8380ms);
+    node.machine().JumpWallClock(-10s);
+    node.machine().Resume();
+    scenario.RunFor(1500ms);  // Until its next poll.
+    EXPECT_LE(scenario.MeasureMaxErrorMillis(15s), 1000);
+    node.machine().JumpWallClock(10s);
+    scenario.RunFor(11s);
+    scenario.ExpectCartAndWorkingDeadlines();
+  }
+}
+
 TEST(ClockConfirmationScenario, CopiesOnOneHostDoNotObserveEachOthersClock) {
   ClockConfirmationScenario scenario("drift of a shared host", /*host_count=*/2);
   std::map<std::string, std::vector<SimulatedNode*>> hosts;
