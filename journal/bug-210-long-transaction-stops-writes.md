@@ -7,13 +7,18 @@ Found by an independent tester (model), clients and memory. The fix of [bug 105]
 **Cause.** No writer was admitted while staged records kept a full memtable from rotating, and a block keeps its staged records until it ends.
 
 **Fix.** The wait only saves work: a rotation can move the staged records to the new memtable, as it does for every checkpoint. The write throttle now does that
-once their number has changed by less than 16,384 in 50 ms. The next wait starts only when the memtable has doubled, so the moves cost no more than the writes between them.
+once their number has changed by less than 16,384 in 3 µs per record, and at least 50 ms. The next wait starts only when the memtable has doubled, so the moves cost no more than the writes between them.
 
 | Rejected | Why (reasoned) |
 | --- | --- |
 | Hold only the writers of members | A ZADD on another key would still wait for the whole block, and the block's own spills would still fill the memtable. |
 | Always rotate at once | Many concurrent ZADDs stage millions of records, which commit soon. Moving them would be a long step each time. |
 
-**Test.** `MemoryAdmissionTest.WritersProceedWhileATransactionKeepsItsStagedMembers`.
+**Failed attempt.** The first version waited a fixed 50 ms and moved any number of records. With the 32 concurrent ZADDs of bug 105's script, the primary was deposed in 3 of 4 runs, against 0 of 4 before.
+So a rotation moves at most 147,456 records and 32 MiB. With that, it was deposed in none of 4 runs, and peaked at 218 to 223 MiB, against 210 to 215 before.
 
-**Cost.** Beside such a block, each rotation holds writers for 50 ms and moves the staged records in one step. Throughput was not measured.
+**Tests.** `MemoryAdmissionTest.WritersProceedWhileATransactionKeepsItsStagedMembers` and `NoRotationMovesTheMembersOfSeveralLargeTransactions`. In one run of the tester's script, the slowest SET took 0.9 s of the block's 20.5 s.
+
+**Not covered.** While long transactions keep more than that staged, all writers still wait for them once the memtable is full. Ending that needs a rotation in several steps.
+
+**Cost.** Beside a block with 100,000 staged members, each rotation holds writers for 0.3 s and moves the members in one step. Throughput was not measured.

@@ -96,7 +96,6 @@ std::unique_ptr<Memtable> ActiveMemtable::Rotate() {
   for (const auto& [collection, queue] : std::exchange(queues_, {})) {
     RestageElements(queue.elements(), *this);
   }
-  restaged_bytes_ = GetMemoryBytes();
   return committed;
 }
 

@@ -47,8 +47,7 @@ class ActiveMemtable {
   bool IsRotationCheap() const;
   size_t staged_count() const { return staged_count_; }
   size_t committed_count() const { return committed_count_; }
-  // The memory of the staged records that the last Rotate moved.
-  size_t restaged_bytes() const { return restaged_bytes_; }
+  size_t staged_bytes() const { return staged_bytes_; }
 
   // Null until the first write.
   Memtable* memtable() const { return memtable_.get(); }
@@ -79,7 +78,6 @@ class ActiveMemtable {
   size_t staged_count_ = 0;
   size_t staged_bytes_ = 0;
   size_t committed_count_ = 0;
-  size_t restaged_bytes_ = 0;
   std::array<size_t, 2> writes_since_query_{kInitialWriteCount,
                                             kInitialWriteCount};  // By Ordering.
 };

@@ -17,6 +17,9 @@ constexpr uint64_t kMaxLookupCacheBytes = 128 * kKiB;
 constexpr uint64_t kEvictedBytesPerStep = 256 * kKiB;
 constexpr size_t kMaxQueuedMemtables = 4;
 constexpr size_t kMaxRunCount = 24;
+// The members of one transaction and its unapplied spills. Moving many more could depose a primary.
+constexpr size_t kMaxRestagedCount = 144 * 1024;
+constexpr size_t kMaxRestagedBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -218,7 +221,7 @@ bool RangeIndex::IsNearlyOverloaded() const {
 bool RangeIndex::IsRotationBlocked() const {
   if (active_.IsRotationCheap()) return false;
   // Moving the same staged records again must not cost more than the writes in between.
-  if (active_.GetMemoryBytes() < 2 * active_.restaged_bytes()) return false;
+  if (active_.GetMemoryBytes() < 2 * restaged_bytes_) return false;
   const uint64_t bytes_per_record =
       active_.GetMemoryBytes() / (active_.committed_count() + active_.staged_count());
   return active_.committed_count() * bytes_per_record >= memtable_limit_bytes_;
@@ -253,7 +256,16 @@ bool RangeIndex::CheckConsistency(const range::Memtable* memtable) {
   return status.has_value();
 }
 
+void RangeIndex::ForceRotation() {
+  if (active_.staged_count() > kMaxRestagedCount || active_.staged_bytes() > kMaxRestagedBytes) {
+    return;
+  }
+  RotateMemtable();
+  restaged_bytes_ = active_.GetMemoryBytes();
+}
+
 void RangeIndex::RotateMemtable() {
+  restaged_bytes_ = 0;
   std::unique_ptr<range::Memtable> memtable = active_.Rotate();
   CheckConsistency(memtable.get());
   flush_queue_.Add(std::move(memtable));

@@ -144,11 +144,11 @@ class RangeIndex {
   // The same with lower thresholds, at which bulk writes pause so that others never have to.
   bool IsNearlyOverloaded() const;
   // True while committed records fill the memtable, and staged ones prevent its rotation. It ends
-  // when running transactions do, or at RotateMemtable.
+  // when running transactions do, or at ForceRotation.
   bool IsRotationBlocked() const;
   size_t staged_count() const { return active_.staged_count(); }
-  // Queues the committed records for a flush. It takes time in proportion to staged_count().
-  void RotateMemtable();
+  // Rotates the memtable, unless moving the staged records would be a very long step.
+  void ForceRotation();
   // See ComputeWritePressure. It approaches 1 before IsOverloaded becomes true.
   double GetWritePressure() const;
   // Filters and block indexes, which the budget does not cover.
@@ -189,6 +189,7 @@ class RangeIndex {
   range::RunRepair::Hooks CreateRepairHooks(LivenessCheck is_live);
   // Returns false, after stopping the copy, if `memtable` has contradictory records.
   bool CheckConsistency(const range::Memtable* memtable);
+  void RotateMemtable();
   void RotateMemtableIfFull();
   // Takes memory from the caches if the memtables have outgrown their share.
   void UpdateMemtableShare();
@@ -201,7 +202,8 @@ class RangeIndex {
 
   StorageContext& context_;
   uint64_t memtable_limit_bytes_ = 0;
-  uint64_t budget_bytes_ = 0;  // For memtables, the block cache and the score cache.
+  uint64_t restaged_bytes_ = 0;  // The memtable's initial size, if ForceRotation created it.
+  uint64_t budget_bytes_ = 0;    // For memtables, the block cache and the score cache.
   // The most memory that the memtables had since the last Flush, and since the one before it.
   uint64_t memtable_peak_bytes_ = 0;
   uint64_t memtable_share_bytes_ = 0;

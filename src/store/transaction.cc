@@ -345,7 +345,7 @@ Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
     CO_RETURN_IF_ERROR(store_.resources_.CheckWrite(is_removing_by_copy_ ? WriteKind::kUpdate
                                                                          : WriteKind::kGrowth));
     if (store_.applied().address + kMaxUnappliedBytesBeforeSpill >= spill_end_ &&
-        !store_.IsOverloaded() && !range_index().IsNearlyOverloaded()) {
+        !store_.throttle().IsSpillDelayed() && !range_index().IsNearlyOverloaded()) {
       break;
     }
     co_await store_.progress().WaitFor(kSpillPollInterval);
@@ -357,6 +357,7 @@ Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
   } else {
     CO_RETURN_IF_ERROR(MoveFirstRun(collection, *spilled));
   }
+  store_.throttle().RecordSpill(spilled->records().size());
   spill_end_ = writer.AddWrites(entry_.slot, *spilled);
   writer.RecycleWriteSet(std::move(spilled));
   runtime().ReachProbe("store.collection_spilled");

@@ -33,9 +33,12 @@ constexpr Duration kRateLimitLifetime = 500ms;
 // A transfer that needs a limit below this fraction of the write rate would almost stop the shard.
 constexpr double kMinRateLimitRatio = 1.0 / 32;
 constexpr double kMaxRateLimitDebtSeconds = 0.5;
+constexpr double kSpillRateRatio = 0.5;
 // Writers wait for a cheap rotation only while the number of staged records changes by
 // kMinStagedCountChange, which exceeds a transaction's unapplied spills, within each timeout.
-constexpr Duration kRotationTimeout = 50ms;
+// The timeout grows with that number, as does the step in which a rotation moves them.
+constexpr Duration kMinRotationTimeout = 50ms;
+constexpr Duration kRotationTimeoutPerRecord = 3us;
 constexpr size_t kMinStagedCountChange = 16 * 1024;
 
 }  // namespace
@@ -50,6 +53,21 @@ WriteThrottle::WriteThrottle(StoreCore& core, Checkpointer& checkpointer, LogWri
       scope_(core.runtime) {}
 
 bool WriteThrottle::IsOverloaded() const {
+  return (core_.is_writing && IsRateLimitExceeded()) || IsBacklogFull();
+}
+
+bool WriteThrottle::IsSpillDelayed() const {
+  return (IsRateLimitExceeded() && core_.runtime.Now() < next_spill_time_) || IsBacklogFull();
+}
+
+void WriteThrottle::RecordSpill(uint64_t byte_count) {
+  if (rate_limit_ == 0) return;
+  const std::chrono::duration<double> interval(static_cast<double>(byte_count) /
+                                               (rate_limit_ * kSpillRateRatio));
+  next_spill_time_ = core_.runtime.Now() + std::chrono::duration_cast<Duration>(interval);
+}
+
+bool WriteThrottle::IsBacklogFull() const {
   const auto lacks_checkpoint_space = [&] {
     return checkpointer_.CountUnfrozenBytes() > disk_.GetUnflushedLimit();
   };
@@ -57,7 +75,7 @@ bool WriteThrottle::IsOverloaded() const {
     return core_.log->end().address - core_.log->durable_address() >= max_pending_bytes_ ||
            (lacks_checkpoint_space() && !checkpointer_.is_out_of_space());
   }
-  if (disk_.IsHoldingWrites() || IsRateLimitExceeded()) return true;
+  if (disk_.IsHoldingWrites()) return true;
   // A write that would wait for disk space fails in CheckWrite instead.
   if (core_.log->is_out_of_space()) return false;
   if (writer_.GetPendingEnd() - core_.applied.address >= max_pending_bytes_) return true;
@@ -145,10 +163,11 @@ void WriteThrottle::UpdateRotationWait() {
   const MonotonicTime now = core_.runtime.Now();
   if (!rotation_wait_ || staged_count >= rotation_wait_->staged_count + kMinStagedCountChange ||
       staged_count + kMinStagedCountChange <= rotation_wait_->staged_count) {
-    rotation_wait_ = RotationWait{staged_count, now + kRotationTimeout};
+    const Duration timeout = kRotationTimeoutPerRecord * static_cast<int64_t>(staged_count);
+    rotation_wait_ = RotationWait{staged_count, now + std::max(timeout, kMinRotationTimeout)};
   } else if (now >= rotation_wait_->deadline) {
     rotation_wait_.reset();
-    core_.ranges->RotateMemtable();
+    core_.ranges->ForceRotation();
   }
 }
 

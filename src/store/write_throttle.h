@@ -35,6 +35,10 @@ class WriteThrottle {
   // Paces a primary's log for a transfer that writes have outrun. The limit expires unless it is
   // repeated, and is ignored if it is only a small fraction of the write rate.
   void LimitWriteRate(uint64_t bytes_per_second);
+  // IsOverloaded for a running transaction that logs ahead of its commit. It holds locks, so such
+  // spills get half of a limited rate, however many writers wait.
+  bool IsSpillDelayed() const;
+  void RecordSpill(uint64_t byte_count);
 
  private:
   // A period in which the memtable cannot rotate, and the number of staged records hardly changes.
@@ -43,6 +47,7 @@ class WriteThrottle {
     MonotonicTime deadline;
   };
 
+  bool IsBacklogFull() const;
   bool IsRateLimitExceeded() const;
   bool CanAdmitWriter() const;
   Task<> Run();
@@ -71,6 +76,7 @@ class WriteThrottle {
   double rate_limit_ = 0;
   double rate_limit_debt_bytes_ = 0;
   MonotonicTime rate_limit_expiry_time_;
+  MonotonicTime next_spill_time_;   // From then on, one spill may exceed `rate_limit_`.
   double unlimited_peak_rate_ = 0;  // peak_rate_ when the limits began.
   LogAddress charged_end_;
   MonotonicTime charge_time_;

@@ -40,6 +40,34 @@ class MemoryAdmissionTest : public testing::Test, public StoreFixture {
     ++finished_count_;
   }
 
+  Task<> WriteUnderRateLimit() {
+    const std::string value(4 * kKiB, 'v');
+    while (true) {
+      store().throttle().LimitWriteRate(256 * kKiB);
+      co_await store().throttle().Admit();
+      if (finished_count_ > 0) break;
+      KeyTransaction writer(store(), "string");
+      EXPECT_TRUE(co_await writer->Begin());
+      writer->Put(writer.key, {}, value);
+      EXPECT_TRUE(writer->Commit());
+    }
+    ++finished_count_;
+  }
+
+  // Logs about 1 MiB.
+  Task<> SpillCollection() {
+    KeyTransaction writer(store(), "hash");
+    EXPECT_TRUE(co_await writer->Begin());
+    const CollectionId collection = writer->CreateCollection();
+    const std::string value(kKiB, 'v');
+    for (int index = 0; index < 1024; ++index) {
+      writer->WriteField(collection, fmt::to_string(index), /*existed=*/false, value);
+      if (!writer->IsSpillDue(collection)) continue;
+      EXPECT_TRUE(co_await writer->SpillNewCollection(collection));
+    }
+    ++finished_count_;
+  }
+
   Task<> ReadLargeField(CollectionId collection) {
     KeyTransaction reader(store(), "hash", TransactionMode::kReadOnly);
     EXPECT_TRUE(co_await reader->Begin());
@@ -76,6 +104,36 @@ TEST_F(MemoryAdmissionTest, WritersProceedWhileATransactionKeepsItsStagedMembers
   EXPECT_EQ(simulation().RunTask(machine(), read_field()).value(), "value");
   EXPECT_TRUE(holder->Commit());
   ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 600s));
+}
+
+TEST_F(MemoryAdmissionTest, NoRotationMovesTheMembersOfSeveralLargeTransactions) {
+  KeyTransaction first(store(), "first");
+  KeyTransaction second(store(), "second");
+  for (KeyTransaction* holder : {&first, &second}) {
+    Transaction& transaction = holder->transaction;
+    ASSERT_TRUE(transaction.TryBegin());
+    const CollectionId collection = transaction.CreateCollection();
+    for (int index = 0; index < 80'000; ++index) {
+      transaction.WriteField(collection, fmt::to_string(index), /*existed=*/false, "value");
+    }
+    transaction.Put(holder->key, {ValueType::kHash, kNoExpiry, collection}, {});
+  }
+  for (int index = 0; index < 4; ++index) scope().Spawn(AddMembersRepeatedly(index));
+  simulation().RunFor(10s);
+  EXPECT_TRUE(first->range_index().IsRotationBlocked());
+  EXPECT_TRUE(first->Commit());
+  ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 60s));
+  EXPECT_TRUE(second->Commit());
+}
+
+TEST_F(MemoryAdmissionTest, SpillsGetHalfOfALimitedWriteRate) {
+  for (int index = 0; index < 50; ++index) scope().Spawn(WriteUnderRateLimit());
+  simulation().RunFor(1s);
+  scope().Spawn(SpillCollection());
+  simulation().RunFor(3s);
+  EXPECT_EQ(finished_count_, 0);
+  EXPECT_TRUE(simulation().RunUntil([&] { return finished_count_ > 0; }, 7s));
+  ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 51; }, 60s));
 }
 
 TEST_F(MemoryAdmissionTest, BookkeepingDoesNotRefuseALoneTransaction) {
