@@ -24,14 +24,16 @@ the limit with its acknowledgements. The cap is enforced as before. A slow or de
 - If the last step fails too, pacing ends for 10 minutes.
 - A lease that fits under the cap alone waits for the other leases instead.
 
+Only a sync paces, because it restores redundancy. The first version paced for any transfer, and an independent tester (model) saw a backup and a migration slow a shard.
+
 **Failed attempts.** One step per revocation used up all steps in 6 s, because the garbage of earlier writes revokes the first paced attempts; a step now lasts at least a
 quarter of the expected transfer. The rate of a single short attempt was three times too high, because each begins with a burst; it is now measured over all attempts.
 
-**Test.** `SyncLimitsScenario.PacingFinishesASyncThatWritesOutrun` and `PausedReceiverEndsThePacing`. `SyncThatWritesOutrunReportsWhatItNeeds` had expected its sync never to
+**Test.** `SyncLimitsScenario.PacingFinishesASyncThatWritesOutrun` and `PausedReceiverEndsThePacing`; `LeasePacingTest.TransferToANonMemberPacesNoWriter`. `SyncThatWritesOutrunReportsWhatItNeeds` had expected its sync never to
 finish. It now uses a transfer that is too slow for pacing, and also checks that the writes keep their rate.
 
 **Cost.** The case above finished in 56 and 58 s, on a busy machine. Near the end the shard accepted 180 to 270 of the 2,000 writes/s. The load generator does not slow
 down, so about 32,000 of its requests passed its timeout of 30 s. A client with one request at a time waited at most 0.15 s. `StreamAck` has a new field at format level 4.
 
-**Still open.** A transfer below about 1/16 of the write rate is not paced, and never finishes. Nor does one that needs less than an eighth of its rate, such as a
-migration whose pinned log exceeds the cap. `tests/known_bugs/cases/move_under_load.py` is the expected failure.
+**Still open.** A sync below about 1/16 of the write rate is not paced, and never finishes. Nor does one that needs less than an eighth of its rate, nor a
+migration or a backup that the writes outrun. `tests/known_bugs/cases/move_under_load.py` is the expected failure.

@@ -281,8 +281,10 @@ void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
   // A transfer that does not fit even alone must not block the queue forever.
   if (!fits_alone) history.start_time = runtime_.GetUnixTime();
   std::string message = cause + RecordRemainingBytes(lease, pinned_bytes);
-  // Otherwise it only has to wait for the other leases.
-  if (!fits_alone && history.repeated_revocation_count >= kMaxRepeatedRevocationCount) {
+  // Only a sync, which restores redundancy, may slow the writers. Its lease has its member's id.
+  const bool is_sync = log_leases_.contains(CopyId{key.id});
+  // A lease that fits alone only has to wait for the other leases.
+  if (is_sync && !fits_alone && history.repeated_revocation_count >= kMaxRepeatedRevocationCount) {
     LowerWriteRateLimit(lease);
   }
   if (IsPacing(history)) {

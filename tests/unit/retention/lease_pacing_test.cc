@@ -25,7 +25,16 @@ class LeasePacingTest : public LeaseFixture {
   }
 };
 
+TEST_F(LeasePacingTest, TransferToANonMemberPacesNoWriter) {
+  leases().SetLogLeases({{.member = {2}, .holder = "holder"}});
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    RunRevokedAttempt();
+    EXPECT_EQ(leases().GetWriteRateLimit(), std::nullopt);
+  }
+}
+
 TEST_F(LeasePacingTest, RaisedCapEndsPacingUntilItIsExceededToo) {
+  leases().SetLogLeases({{.member = {1}, .holder = "holder"}});
   for (int attempt = 0; attempt < 3; ++attempt) RunRevokedAttempt();
   ExpectFirstPacingStep();
   budget_.SetCapBytes(kCapBytes);
