@@ -30,6 +30,8 @@ constexpr double kMaxWeightPressure = 0.25;
 // Pacing is reported once it has lasted this long, and ends with a gap of this length.
 constexpr Duration kConditionDelay = 5s;
 constexpr Duration kRateLimitLifetime = 500ms;
+// The unlimited write rate is measured anew once no limit has been requested for this long.
+constexpr Duration kUnlimitedPeakRateLifetime = 1min;
 // A transfer that needs a limit below this fraction of the write rate would almost stop the shard.
 constexpr double kMinRateLimitRatio = 1.0 / 32;
 constexpr double kMaxRateLimitDebtSeconds = 0.5;
@@ -86,7 +88,10 @@ bool WriteThrottle::IsBacklogFull() const {
 
 void WriteThrottle::LimitWriteRate(uint64_t bytes_per_second) {
   const MonotonicTime now = core_.runtime.Now();
-  if (rate_limit_ == 0) unlimited_peak_rate_ = std::max(peak_rate_, kMinPeakRate);
+  // peak_rate_ decays while the writers are idle or paced, which must not lower the minimum.
+  if (now - rate_limit_expiry_time_ >= kUnlimitedPeakRateLifetime) unlimited_peak_rate_ = 0;
+  unlimited_peak_rate_ = std::max({unlimited_peak_rate_, peak_rate_, kMinPeakRate});
+  rate_limit_expiry_time_ = std::max(rate_limit_expiry_time_, now);
   const double min_limit = unlimited_peak_rate_ * kMinRateLimitRatio;
   if (rate_limit_ == 0 && static_cast<double>(bytes_per_second) < min_limit) return;
   const double limit = std::max(static_cast<double>(bytes_per_second), min_limit);
@@ -197,7 +202,7 @@ void WriteThrottle::UpdateDebt(double pressure) {
   if (const auto limit = core_.leases->GetWriteRateLimit()) LimitWriteRate(*limit);
   if (now >= rate_limit_expiry_time_ || !core_.is_writing) {
     rate_limit_ = 0;
-    rate_limit_expiry_time_ = now;
+    rate_limit_expiry_time_ = std::min(rate_limit_expiry_time_, now);
   }
   rate_limit_debt_bytes_ = std::clamp(
       rate_limit_debt_bytes_ + static_cast<double>(written_bytes) - rate_limit_ * seconds,
@@ -218,10 +223,9 @@ void WriteThrottle::UpdateCondition() {
     last_debt_time_ = now;
     if (!first_debt_time_) first_debt_time_ = now;
     if (now - *first_debt_time_ >= kConditionDelay && !condition_.is_raised()) {
-      condition_.Raise(
-          rate_limit_ > 0
-              ? "writes arrive faster than a sync or migration can copy them under the lease cap"
-              : "writes arrive faster than checkpoints and merges store them");
+      condition_.Raise(rate_limit_ > 0
+                           ? "writes arrive faster than a sync can copy them under the lease cap"
+                           : "writes arrive faster than checkpoints and merges store them");
     }
   } else if (now - last_debt_time_ >= kConditionDelay) {
     first_debt_time_.reset();

@@ -195,6 +195,29 @@ TEST(SyncLimitsScenario, PausedReceiverEndsThePacing) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(SyncLimitsScenario, IdleIntervalDoesNotLowerTheMinimumPacedRate) {
+  // Half of this rate is above 32 KiB/s, and below 1/32 of the write rate.
+  SlowTransfer scenario("idle interval during a slow sync", MakeSmallCapOptions(), 80 * kKiB);
+  const auto count_writes = [&](Duration duration) {
+    uint64_t write_count = 0;
+    for (const Duration end = scenario.GetElapsedTime() + duration; scenario.GetElapsedTime() < end;
+         ++write_count) {
+      scenario.WriteValue(scenario.random().DrawBelow(kKeyCount));
+      scenario.RunFor(4ms);
+    }
+    return write_count;
+  };
+  const uint64_t unpaced_count = count_writes(2s);
+  scenario.ReplaceReplica();
+  count_writes(15s);
+  ASSERT_THAT(scenario.FindOperation(OperationType::kSync).detail, HasSubstr("limit writes"));
+  ASSERT_GT(count_writes(2s), unpaced_count / 2);
+  scenario.RunFor(12s);
+  EXPECT_GT(count_writes(2s), unpaced_count / 2);
+  scenario.RunFor(1min);
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(SyncLimitsScenario, SyncThatWritesOutrunReportsWhatItNeeds) {
   // Pacing for so slow a transfer would almost stop the writes.
   SlowTransfer scenario("writes that outrun a sync", MakeSmallCapOptions(), kDataBytes / 120);
@@ -206,7 +229,7 @@ TEST(SyncLimitsScenario, SyncThatWritesOutrunReportsWhatItNeeds) {
                                            HasSubstr("a transfer rate of about")));
   EXPECT_FALSE(scenario.OverwriteUntil(kKeyCount, [&] { return get_detail().empty(); }));
   scenario.ExpectUnpacedWrites();
-  scenario.RunFor(3min);
+  scenario.RunFor(100s);
   scenario.HealAndCheckConvergence();
 }
 
