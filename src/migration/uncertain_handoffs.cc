@@ -19,16 +19,28 @@ const RecoveryRecord* FindRecovery(const CopyContext& context) {
   return entry == recoveries.end() ? nullptr : &entry->second.record;
 }
 
-// A shard without a voter has lost all of its copies, so it may never publish.
-Status CheckShardsWithVotersHavePublished(const ClusterView& view) {
-  for (const auto& [id, route] : view.routes) {
-    if (!route.record.IsPublished() &&
-        std::ranges::any_of(GetShardRecord(view, id).members, &Member::is_voter)) {
-      return MakeError(ErrorCode::kUnavailable,
-                       "shard {} has not published its slots since recover-etcd", id);
+// Fails unless every shard with a voter has published its slots, or says that it has none: version
+// 0.3 publishes no empty route. Returns false if that leaves out a shard without a voter, which has
+// lost all of its copies and may never publish.
+Task<Result<bool>> ConfirmClaimsArePublished(CopyContext& context, ImportId handoff_id) {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
+  const auto view = context.cluster.view();
+  bool is_complete = true;
+  for (const auto& [id, route] : view->routes) {
+    if (route.record.IsPublished()) continue;
+    if (std::ranges::none_of(GetShardRecord(*view, id).members, &Member::is_voter)) {
+      is_complete = false;
+      continue;
+    }
+    const Result<ImportState> state =
+        co_await SourceShard(context, id)
+            .CallPrimary<ImportState>(ImportStateRequest{handoff_id, SlotSet::All()});
+    if (!state || state->is_known) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "shard {} has not published its slots since recover-etcd", id);
     }
   }
-  return {};
+  co_return is_complete;
 }
 
 std::string DescribeTarget(const CopyContext& context, ShardId target) {
@@ -105,9 +117,10 @@ void UncertainHandoffResolver::HandOffSlots() {
 // published before it answered.
 Task<Status> UncertainHandoffResolver::ResolveHandoff(Handoff handoff) {
   const SlotSet slots = handoff.slots - FindSupersededSlots(log_, *context_.cluster.view());
-  const bool is_target_unknown = handoff.target == context_.shard;
-  if (is_target_unknown) {
-    CO_RETURN_IF_ERROR(CheckShardsWithVotersHavePublished(*context_.cluster.view()));
+  bool are_claims_complete = true;
+  if (handoff.target == context_.shard) {
+    CO_ASSIGN_OR_RETURN(are_claims_complete,
+                        co_await ConfirmClaimsArePublished(context_, handoff.id));
   } else if (!slots.empty() && !context_.cluster.view()->IsShardRemoved(handoff.target)) {
     CO_ASSIGN_OR_RETURN(const ImportState state,
                         co_await SourceShard(context_, handoff.target)
@@ -121,7 +134,7 @@ Task<Status> UncertainHandoffResolver::ResolveHandoff(Handoff handoff) {
   CO_RETURN_IF_ERROR(log_.Append([&](Ownership& ownership) {
     ownership.RevertHandoff(handoff.id);
     // If a disk of the unpublished shard returns, its claims must not supersede the later writes.
-    if (is_target_unknown && !AreAllRoutesPublished(routes)) {
+    if (!are_claims_complete && !AreAllRoutesPublished(routes)) {
       ownership.RaiseGeneration(handoff.slots - taken_slots, kGenerationGap);
     }
     return ownership.DropSlots(taken_slots);

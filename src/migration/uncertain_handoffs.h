@@ -5,7 +5,7 @@
 // said that it holds none of the slots that the routes still give to the source.
 //
 // After `pinkv recover-etcd` the target is unknown, and the handoff names the source itself. It is
-// reverted once every shard that has a voter has published its slots.
+// reverted once every shard that has a voter has published its slots, or said that it has none.
 #pragma once
 
 #include <map>

@@ -130,6 +130,32 @@ TEST(AcceptedLossScenario, DryRunReportsAReadErrorAndReadsThatLogAgain) {
               testing::AllOf(HasSubstr(end), Not(HasSubstr("had read errors"))));
 }
 
+// Until `recover-etcd` has run, a shard without slots publishes nothing. Version 0.3 never does.
+TEST(AcceptedLossScenario, RecoveredShardAsksAShardThatPublishesNoRoute) {
+  DamageScenario scenario("shard without a published route", {.node_count = 6});
+  scenario.CallPrimary({"SET", "key", "value"});
+  scenario.RunAdminCommand({"add-shard"});
+  scenario.RunFor(10s);
+  const ShardRecord empty_shard = scenario.GetShard({1});
+  for (SimulatedNode& node : scenario.nodes()) node.machine().SetTurnObserver([] {});
+  for (const Member& member : empty_shard.members) scenario.GetNode(member.node).Crash();
+  const RecoveryRecord recovery{
+      .id = kShard,
+      .uncertain_handoffs = {{.operation_id = 1000, .target = kShard, .slots = SlotSet::All()}}};
+  ASSERT_TRUE(
+      scenario.metadata().Commit({.writes = {{GetRecordKey(recovery), EncodeRecord(recovery)}}}));
+  scenario.RunFor(5s);
+  const auto read_key = [&] {
+    return scenario.CallCopy(scenario.GetPrimaryNode(kShard), kShard, {"EXISTS", "key"});
+  };
+  EXPECT_THAT(read_key(), HasSubstr("TRYAGAIN"));
+
+  for (const Member& member : empty_shard.members) scenario.GetNode(member.node).Start();
+  scenario.RunFor(10s);
+  ASSERT_FALSE(scenario.GetView().routes.at(empty_shard.id).record.IsPublished());
+  EXPECT_EQ(read_key(), "1");
+}
+
 TEST(AcceptedLossScenario, RecoveredShardDoesNotWaitForItsDestroyedHost) {
   DamageScenario scenario("two hosts", {.node_count = 4, .host_count = 2});
   const std::vector<Member> members = scenario.GetShard(kShard).members;
