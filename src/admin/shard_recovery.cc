@@ -67,7 +67,7 @@ Result<std::vector<Candidate>> ListOpenCandidates(const ShardRecord& shard,
   if (has_complete_voter && CheckSealRule(shard, reachable_voters)) {
     return MakeError(ErrorCode::kConflict,
                      "shard {} can seal, so it needs no recovery; to replace its unreachable "
-                     "copies, use drain-node",
+                     "copies, use replace-node or drain-node",
                      shard.id);
   }
   return candidates;

@@ -82,7 +82,9 @@ def test_shard_is_recovered_from_one_restarted_copy(start_cluster):
     write_data(cluster)
     cluster.run_admin_command("verify")
     command = ("recover-shard", 0, "--accept-data-loss", "--wait")
-    assert "can seal" in cluster.run_admin_command(*command, check=False).stderr
+    refusal = cluster.run_admin_command(*command, check=False).stderr
+    assert "can seal" in refusal
+    assert "replace-node" in refusal
     survivor = cluster.get_copies(0, "replica")[0]["node"]
     for name in cluster.node_names:
         cluster.kill_node(name)
