@@ -318,7 +318,9 @@ def test_stale_node_refuses_a_rollback_that_another_node_has_detected(start_clus
         shutil.rmtree(directory / name)
         (directory / "backup" / name).rename(directory / name)
     cluster.build.run_pinkv("local", "up", "--dir", directory, "--timeout=10s", check=False)
-    assert "node n2 reports" in run_refusing_node(cluster, "n1")
+    # Only the first node that detects the rollback writes a report.
+    error = run_refusing_node(cluster, "n1")
+    assert "node n2 reports" in error or "node n3 reports" in error
 
 
 @pytest.mark.parametrize(
