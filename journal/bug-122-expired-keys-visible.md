@@ -23,3 +23,12 @@ succeeded, and 9 MiB stayed free. After another file had taken the last byte, th
 after 1 s, the primary serves the read, DEL is refused and DBSIZE gets no reply within 10 s.
 
 An unlogged time in the read index would remove the log writes while no deadline passes. It was not built: scans, key counts, watches, holds and resets of the time all rely on a replica's time being the logged one.
+
+## Two wrong counts after the fix
+
+Found by an independent tester (model), scripts and clocks.
+
+- **Unconfirmed time.** The primary could not log the time, and counted by the old one: 100 keys, 7 s after their deadlines. While its shard has expiring keys, a count now waits
+  for a confirmed time, and gets `TRYAGAIN` after 8 s. The test is `ExpiredKeyTest.CountOfExpiringKeysNeedsAConfirmedTime`.
+- **Uncertain handoff.** The counts no longer passed through the check of a scan, so they omitted the slots that a recovered shard withholds. They get `TRYAGAIN` too.
+  The test is `LostHandoffScenario.RebuiltEtcdStopsAFormerOwnerIfNoSavedRecordShowsTheHandoff`.

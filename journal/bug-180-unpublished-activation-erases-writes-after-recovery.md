@@ -30,3 +30,11 @@ now expects a redirect, and still checks that the lost cut is not imported.
 `RebuiltEtcdStopsAFormerOwnerIfNoSavedRecordShowsTheHandoff` and `TargetThatRebuiltEtcdLackedDoesNotEraseLaterWritesOfTheSource` cover `recover-etcd`.
 
 **Cost.** Those slots are unavailable until their target has a primary, and after `recover-etcd` until every shard with a voter has had one.
+
+## FLUSHALL skipped the withheld slots
+
+Found by an independent tester (model), recovery and pacing. A primary that withheld its slots answered OK, and all keys returned with the slots.
+
+It now answers `TRYAGAIN`. The store repeats that check after each wait, because a new primary's handoff may be uncommitted when the command arrives.
+By reading, the seed port's flush, a restore and a backup do not have the mistake: each tracks its slots, and fails while one has no owner.
+The test is `RebuiltEtcdStopsAFormerOwnerIfNoSavedRecordShowsTheHandoff`.

@@ -32,25 +32,33 @@ std::unexpected<Error> MakeShardDownError(const ServedCopy& copy) {
 }
 
 // The reads in this file see only applied records. Returns once those include every acknowledged
-// write and every earlier write of this connection.
-Task<Status> WaitForCurrentData(ServerRequest& request) {
+// write and every earlier write of this connection. With `needs_time`, they also include the
+// current time if a key can expire.
+Task<Status> WaitForCurrentData(ServerRequest& request, bool needs_time = false) {
   const ServedCopy* copy = request.context.copy;
   if (copy == nullptr) co_return {};
   co_await request.session.replies.WaitUntilEmpty();
   Replicator& replicator = copy->replicator;
   const MonotonicTime deadline = request.context.runtime.Now() + kRoutingTimeout;
+  bool lacks_time = false;
   while (request.context.runtime.Now() < deadline && !replicator.is_closing()) {
+    lacks_time = false;
     if (replicator.role() == ServingRole::kPrimary) {
       const bool has_agreed_time = copy->store.RefreshLoggedTime().has_value();
       ReplyBarrier barrier =
           replicator.CreateBarrier(copy->store.GetPendingEnd(), /*has_writes=*/false);
       if (has_agreed_time) barrier.time_version = copy->store.clock().time_version();
-      if (co_await replicator.WaitForBarrier(barrier) == BarrierState::kPassed) co_return {};
+      if (co_await replicator.WaitForBarrier(barrier) == BarrierState::kPassed) {
+        lacks_time =
+            needs_time && !has_agreed_time && copy->store.GetStatistics().expiring_key_count > 0;
+        if (!lacks_time) co_return {};
+      }
     } else if (replicator.role() == ServingRole::kReplica) {
       if (co_await replicator.WaitForReadIndex()) co_return {};
     }
     co_await request.session.port.router.changed().WaitFor(50ms);
   }
+  if (lacks_time) co_return MakeStoreError(MakeUnconfirmedClockError().error());
   co_return MakeShardDownError(*copy);
 }
 
@@ -68,14 +76,15 @@ KeyNameCache& GetKeyNameCache(ClientContext& context) {
 Status CheckSlotsAreKnown(const ServedCopy& copy) {
   if (!copy.migrator.HasUncertainHandoff()) return {};
   return MakeError(ErrorCode::kUnavailable,
-                   "TRYAGAIN Shard {} was recovered, and does not know all of its slots yet",
-                   copy.shard);
+                   "Shard {} was recovered, and does not know all of its slots yet", copy.shard);
 }
 
 Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, uint64_t cursor,
                                 uint64_t count) {
   if (request.context.copy == nullptr) co_return ScanPage{};
-  CO_RETURN_IF_ERROR(CheckSlotsAreKnown(*request.context.copy));
+  if (const Status status = CheckSlotsAreKnown(*request.context.copy); !status) {
+    co_return MakeStoreError(status.error());
+  }
   KeyNameCache* names = slots == SlotSet::All() ? &GetKeyNameCache(request.context) : nullptr;
   Result<ScanPage> page =
       co_await ScanKeys(request.context.copy->store, slots, cursor, count, names);
@@ -160,10 +169,12 @@ Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOption
 }
 
 Task<Status> WriteKeyCount(ServerRequest& request, SlotSet slots) {
-  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request, /*needs_time=*/true));
   Result<uint64_t> key_count = 0;
   if (Store* store = request.session.port.FindStore()) {
-    CO_RETURN_IF_ERROR(CheckSlotsAreKnown(*request.context.copy));
+    if (const Status status = CheckSlotsAreKnown(*request.context.copy); !status) {
+      co_return MakeStoreError(status.error());
+    }
     key_count = co_await CountLiveKeys(*store, std::move(slots));
   }
   if (!key_count) co_return MakeStoreError(key_count.error());
@@ -257,7 +268,7 @@ Task<Status> HandleFlush(ServerRequest& request) {
   // A handover can interrupt the wait for running transactions. Nothing is deleted then.
   do {
     CO_RETURN_IF_ERROR(co_await WaitForPrimaryRole(request.context.runtime, *copy));
-    address = co_await copy->store.DeleteAllKeys();
+    address = co_await copy->store.DeleteAllKeys([copy] { return CheckSlotsAreKnown(*copy); });
   } while (!address && copy->replicator.role() != ServingRole::kPrimary);
   if (!address) co_return MakeStoreError(address.error());
   request.session.replies.set_last_write_address(*address);

@@ -164,9 +164,10 @@ Result<LogAddress> LogWriter::AppendImportedRecords(std::string_view records,
   return pending_end_;
 }
 
-Task<Result<LogAddress>> LogWriter::DeleteAllKeys() {
+Task<Result<LogAddress>> LogWriter::DeleteAllKeys(std::function<Status()> check_precondition) {
   while (true) {
     CO_RETURN_IF_ERROR(CheckWriting());
+    if (check_precondition) CO_RETURN_IF_ERROR(check_precondition());
     const SlotSet slots = core_.slots.GetAccessibleSlots();
     if (core_.slots.HasHeldSlots()) {
       // Whoever holds a slot relies on its data not changing.

@@ -77,7 +77,7 @@ class LogWriter {
   Result<LogAddress> AppendImportedRecords(std::string_view records, UnixMillis logged_time);
   Status CheckImportedTime(const SourceTime& source);
   Status AppendSourceTime(const SlotSet& slots, const SourceTime& source);
-  Task<Result<LogAddress>> DeleteAllKeys();
+  Task<Result<LogAddress>> DeleteAllKeys(std::function<Status()> check_precondition);
 
  private:
   struct PendingChange {

@@ -170,7 +170,10 @@ class Store : private RetainedLog {
     return writer_.AppendSourceTime(slots, source);
   }
   // Drops the data of all owned slots, after their holds have ended. Aborts their transactions.
-  Task<Result<LogAddress>> DeleteAllKeys() { return writer_.DeleteAllKeys(); }
+  // Deletes nothing if `check_precondition` fails, which it calls after every wait.
+  Task<Result<LogAddress>> DeleteAllKeys(std::function<Status()> check_precondition = nullptr) {
+    return writer_.DeleteAllKeys(std::move(check_precondition));
+  }
   // Makes every copy compute a digest at the returned address. It first waits for the primary's
   // running checkpoint. A copy that reaches the record during a checkpoint skips the digest, which
   // PrepareDigest makes unlikely.

@@ -382,6 +382,7 @@ TEST_F(LostHandoffScenario, RebuiltEtcdStopsAFormerOwnerIfNoSavedRecordShowsTheH
   EXPECT_TRUE(reply.contains("TRYAGAIN")) << reply;
   EXPECT_TRUE(CallPrimary(source_, {"SCAN", "0"}).contains("TRYAGAIN"));
   EXPECT_TRUE(CallPrimary(source_, {"DBSIZE"}).contains("TRYAGAIN"));
+  EXPECT_TRUE(CallPrimary(source_, {"FLUSHALL"}).contains("TRYAGAIN"));
   EXPECT_TRUE(cluster_.RunAdminCommand({"status"}).contains("recovered_slots_unserved"));
   StartNodes();
   EXPECT_TRUE(cluster_.GetView().recoveries.at(source_).record.uncertain_handoffs.empty());

@@ -79,5 +79,23 @@ TEST_F(ExpiredKeyTest, KeyCountsIncludeAKeyThatARunningScriptRenews) {
   EXPECT_EQ(writer.Receive(), "1");
 }
 
+TEST_F(ExpiredKeyTest, CountOfExpiringKeysNeedsAConfirmedTime) {
+  TestClient client = Connect(GetPrimary());
+  ASSERT_EQ(client.CallPipeline({"SET b 1 PX 500", "SET c 1"}), (Replies{"OK", "OK"}));
+  for (const auto& [host, machine] : node_machines_) machine->JumpWallClock(24h);
+  simulation_.RunFor(1s);
+  for (const char* command : {"DBSIZE", "CLUSTER COUNTKEYSINSLOT 3300"}) {
+    EXPECT_THAT(Connect(GetPrimary()).Call(command), testing::StartsWith("TRYAGAIN"));
+  }
+}
+
+TEST_F(ExpiredKeyTest, CountOfPersistentKeysNeedsNoConfirmedTime) {
+  TestClient client = Connect(GetPrimary());
+  ASSERT_EQ(client.Call("SET b 1"), "OK");
+  for (const auto& [host, machine] : node_machines_) machine->JumpWallClock(24h);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(client.Call("DBSIZE"), "1");
+}
+
 }  // namespace
 }  // namespace pinkv
