@@ -50,7 +50,8 @@ is discarded. That avoids both a new state per script and a list of every functi
 ## Undeclared keys
 
 Locks are deadlock-free because a transaction requests them all at once. An undeclared key is therefore locked only if it
-is free; otherwise the transaction restarts. It also restarts if the key has expired since the transaction's fixed time.
+is free; otherwise the transaction restarts. It also restarts if the key has expired since the transaction's fixed time,
+or if the script depends on that time and another transaction has used the key since ([bug 121](bug-121-lua-differs-from-valkey.md)).
 
 ## Wrong guess
 

@@ -142,8 +142,13 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
         if (condition) co_return *condition;
         status = std::unexpected(std::move(condition).error());
       }
-      if (auto keys = transaction.ListRequiredKeys(); !keys.empty())
+      if (auto keys = transaction.ListRequiredKeys(); !keys.empty()) {
+        // Its keys may differ in every attempt. So many keys make the next one lock the slot.
+        if (transaction.HasTimeConflict() && !required_keys.empty()) {
+          keys.resize(kMaxLockedKeyCount + 1, Key(keys.back()));
+        }
         required_keys = std::move(keys);
+      }
       if (transaction.needs_primary()) session.routing.replica_read = ReplicaRead::kForbidden;
     }
     reply.Truncate(0);

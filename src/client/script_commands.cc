@@ -65,7 +65,9 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
                               .is_read_only = !(request.command->flags & CommandFlag::kWrite),
                               .reply = reply,
                               .execute_server_command = execute_server_command};
-  co_return co_await engine.Execute(*script, context);
+  CO_RETURN_IF_ERROR(co_await engine.Execute(*script, context));
+  // Commit would fail too, but would discard the keys that the next attempt must lock.
+  co_return transaction != nullptr ? transaction->CheckSize() : Status{};
 }
 
 // The message of a server command's error is its reply.

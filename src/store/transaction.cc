@@ -32,6 +32,18 @@ WriteKind ClassifyWrites(const WriteSet& writes, bool adds_data) {
   return has_update ? WriteKind::kUpdate : WriteKind::kKeyDeletion;
 }
 
+// Whether another transaction may have used `key` in a way that the lock of the script `entry`
+// would have excluded.
+bool IsUsedSinceStart(const TransactionEntry& entry, const Key& key, const KeyInfo& info) {
+  if (CoversSlot(entry.keys)) return false;
+  const ScriptState& script = *entry.script;
+  if (script.has_unrecorded_keys) return true;
+  const ObjectId id = ObjectId::ForKey(entry.slot, key.digest);
+  if (entry.mode == TransactionMode::kReadWrite) return script.used_keys.contains(id);
+  return script.changed_objects.contains(id) ||
+         script.changed_objects.contains(ObjectId::ForCollection(entry.slot, info.collection));
+}
+
 }  // namespace
 
 Status CheckMemberChangeCount(uint64_t member_count) {
@@ -182,12 +194,18 @@ Result<Key> Transaction::AddKey(std::string_view name) {
     return MakeError(ErrorCode::kUnavailable, "an undeclared key is in use by another request");
   }
   entry_.LowerTimeLimit(GetDeadline(info.expiry));
+  // The logged time of a replica can be earlier than that of an applied write.
+  const bool may_be_later = store_.writer_.time() != entry_.now || !store_.is_writing();
+  if (entry_.script && may_be_later && IsUsedSinceStart(entry_, key, info)) {
+    entry_.script->follows_later_transaction = true;
+  }
   return key;
 }
 
 std::vector<Key> Transaction::ListRequiredKeys() const {
   const AddedKeys* added = entry_.added_keys.get();
-  return added != nullptr && added->lacks_lock ? added->keys : std::vector<Key>();
+  return added != nullptr && (added->lacks_lock || HasTimeConflict()) ? added->keys
+                                                                      : std::vector<Key>();
 }
 
 bool Transaction::ConflictsByExpiry(const Key& key, const KeyInfo& info) {
@@ -381,6 +399,10 @@ Status Transaction::CheckSize() const {
     return MakeError(ErrorCode::kUnavailable,
                      "a role change, a handoff or a key's expiry aborted the request on slot {}",
                      entry_.slot);
+  }
+  if (HasTimeConflict()) [[unlikely]] {
+    return MakeError(ErrorCode::kUnavailable,
+                     "another request used an undeclared key after the time of the script");
   }
   if (IsTooLarge()) [[unlikely]] {
     RETURN_IF_ERROR(CheckMemberChangeCount(writes_->member_record_count()));

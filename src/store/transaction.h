@@ -87,7 +87,13 @@ class Transaction {
   // Permits the use of `name`, a key of slot() that outlives the result. Fails with kUnavailable if
   // it conflicts with another transaction, or if one has seen it expire; the caller starts again.
   Result<Key> AddKey(std::string_view name);
-  // If AddKey has failed for lack of a lock, the keys to declare in the next attempt. Else empty.
+  // True if it has used now(), and has added a key that another transaction used after that time.
+  // CheckSize and Commit then fail with kUnavailable.
+  bool HasTimeConflict() const {
+    return entry_.script && depends_on_time_ && entry_.script->follows_later_transaction;
+  }
+  // After a time conflict, or if AddKey has failed for lack of a lock, the keys to declare in the
+  // next attempt. Else empty. Call it instead of Commit.
   std::vector<Key> ListRequiredKeys() const;
   // Whether one of `keys` has an ambiguous digest. Such a result of AddKey must pass VerifyKeyNames
   // before its use.

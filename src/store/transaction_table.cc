@@ -5,6 +5,8 @@
 namespace pinkv {
 
 constexpr size_t kMaxUnindexedKeyCount = 32;
+// Bounds the memory of ScriptState::used_keys, which is not charged.
+constexpr size_t kMaxUsedKeyCount = 1024;
 
 bool TransactionEntry::HasKey(const KeyDigest& digest) {
   if (CoversSlot(keys)) return false;
@@ -65,8 +67,9 @@ bool TransactionTable::TryAddKey(TransactionEntry& entry, const KeyDigest& diges
 
 void TransactionTable::End(TransactionEntry& entry) {
   entry.unlink();
-  entry.added_keys.reset();
   if (std::exchange(entry.script, nullptr)) std::erase(scripts_, &entry);
+  if (!scripts_.empty() && !entry.is_aborted) RecordUsedKeys(entry);
+  entry.added_keys.reset();
   entry.lock.reset();
   if (is_draining_ && running_.empty()) FinishDraining();
   changed_.NotifyAll();
@@ -78,6 +81,7 @@ void TransactionTable::AddScript(TransactionEntry& entry, UnixMillis time) {
   entry.script->unheld_time = time;
   // The writes of an earlier suspension were not recorded.
   entry.script->has_added_changed_key = time > entry.now;
+  entry.script->has_unrecorded_keys = time > entry.now;
   scripts_.push_back(&entry);
 }
 
@@ -100,6 +104,18 @@ void TransactionTable::RecordExpiredKey(ObjectId id, UnixMillis deadline) {
     if (entry->slot == id.GetSlot() && entry->mode == TransactionMode::kReadWrite &&
         entry->now < deadline) {
       entry->script->changed_objects.insert(id);
+    }
+  }
+}
+
+void TransactionTable::RecordUsedKeys(const TransactionEntry& entry) {
+  for (TransactionEntry* running : scripts_) {
+    if (running->slot != entry.slot || running->mode != TransactionMode::kReadWrite) continue;
+    ScriptState& script = *running->script;
+    script.has_unrecorded_keys |= script.used_keys.size() + entry.keys.size() > kMaxUsedKeyCount;
+    if (script.has_unrecorded_keys) continue;
+    for (const Key& key : entry.keys) {
+      script.used_keys.insert(ObjectId::ForKey(entry.slot, key.digest));
     }
   }
 }

@@ -35,6 +35,11 @@ struct ScriptState {
   // collections written since then.
   ObjectSet changed_objects;
   bool has_added_changed_key = false;
+  // A read-write script: the keys of the transactions that have ended since it began.
+  ObjectSet used_keys;
+  bool has_unrecorded_keys = false;  // Others may have used any key since the start.
+  // An added key orders it after a transaction that may have had a later time.
+  bool follows_later_transaction = false;
 };
 
 // Linked while the transaction runs.
@@ -129,6 +134,7 @@ class TransactionTable {
     if (!running_.empty() && !running_.back().lock) RequestLock(running_.back());
   }
   void RequestLock(TransactionEntry& entry);
+  void RecordUsedKeys(const TransactionEntry& entry);
   void FinishDraining();
 
   StoreCore& core_;

@@ -80,5 +80,80 @@ TEST_F(UndeclaredKeyTest, UsingEveryDeclaredKeyTakesLinearTime) {
   EXPECT_LT(measure_script("KEYS", 2 * kKeyCount), 8 * unit);
 }
 
+// Simulated time passes at each yield. The key of another slot ends the hashing.
+TEST_F(UndeclaredKeyTest, HashingManyLongKeysYields) {
+  TestClient client = Connect(GetPrimary());
+  const auto measure_script = [&](int foreign_key_index) {
+    const MonotonicTime start_time = machine_.Now();
+    EXPECT_THAT(client.Call(fmt::format(
+                    "EVAL local\tk,t='{{b}}'..('x'):rep(4e4),{{}}for\ti=1,4000\tdo\tt[i]=k\tend\t"
+                    "t[{}]='c'redis.call('EXISTS',unpack(t)) 1 b",
+                    foreign_key_index)),
+                testing::HasSubstr("same slot"));
+    return machine_.Now() - start_time;
+  };
+  const Duration setup_time = measure_script(1);
+  EXPECT_GT(measure_script(4000), setup_time + 5ms);
+}
+
+class UndeclaredKeyTimeTest : public ClientTest {
+ protected:
+  // Lua code that sets `time`, and code that runs for some milliseconds.
+  const std::string read_time_ = "local\tt=redis.call('TIME')local\ttime=t[1]*1000+t[2]/1000\t";
+  const std::string slow_loop_ = "for\ti=1,5e7\tdo\tend\t";
+};
+
+TEST_F(UndeclaredKeyTimeTest, ScriptReadsNoWriteThatIsLaterThanItsTime) {
+  TestClient writer = Connect(GetPrimary());
+  TestClient reader = Connect(GetPrimary());
+  const std::string slow_read = slow_loop_ + "local\tlast=redis.call('GET','{b}last')";
+  for (const std::string command : {"EVAL ", "EVAL_RO "}) {
+    for (const std::string& code : {read_time_ + slow_read, slow_read + read_time_}) {
+      reader.Send(command + code + "return(time-last) 1 b");
+      simulation_.RunFor(5ms);
+      writer.Call("EVAL " + read_time_ + "redis.call('SET',KEYS[1],time) 1 {b}last");
+      EXPECT_GE(std::stoll(reader.Receive()), 0) << command << code;
+    }
+  }
+}
+
+TEST_F(UndeclaredKeyTimeTest, ReplicaReportsNoTtlAboveTheWrittenOne) {
+  TestClient writer = Connect(GetPrimary());
+  TestClient reader = Connect(GetReplica());
+  ASSERT_EQ(writer.Call("SET {b}last 1 PX 9000"), "OK");
+  ASSERT_EQ(reader.Call("READONLY"), "OK");
+  reader.Send("EVAL_RO " + slow_loop_ + "return(redis.call('PTTL','{b}last')) 1 b");
+  simulation_.RunFor(5ms);
+  ASSERT_EQ(writer.Call("SET {b}last 1 PX 9000"), "OK");
+  EXPECT_LE(std::stoll(reader.Receive()), 9000);
+}
+
+TEST_F(UndeclaredKeyTimeTest, ScriptWritesNoTimeThatPrecedesARead) {
+  TestClient writer = Connect(GetPrimary());
+  writer.Send("EVAL " + read_time_ + slow_loop_ +
+              "redis.call('SET','{b}last',time)return(time) 1 b");
+  simulation_.RunFor(5ms);
+  const UnixMillis read_time = machine_.GetUnixTime();
+  ASSERT_EQ(Connect(GetPrimary()).Call("GET {b}last"), "nil");
+  EXPECT_GE(std::stoll(writer.Receive()), read_time);
+}
+
+// Each attempt uses another key, which is written just after its start.
+TEST_F(UndeclaredKeyTimeTest, ScriptWhoseKeyDependsOnTheTimeProceeds) {
+  TestClient client = Connect(GetPrimary());
+  TestClient writer = Connect(GetPrimary());
+  const UnixMillis deadline = machine_.GetUnixTime() + 2000;
+  client.Send("EVAL " + read_time_ + slow_loop_ +
+              "redis.call('GET','{b}'..time)return(redis.call('INCR','{b}finished')) 1 b");
+  for (UnixMillis time = machine_.GetUnixTime(); writer.Call("GET {b}finished") == "nil";) {
+    ASSERT_LT(time, deadline);
+    simulation_.RunFor(1ms);
+    std::string command = "MSET";
+    while (time < machine_.GetUnixTime()) command += fmt::format(" {{b}}{} 1", time++);
+    ASSERT_EQ(writer.Call(command), "OK");
+  }
+  EXPECT_EQ(client.Receive(), "1");
+}
+
 }  // namespace
 }  // namespace pinkv
