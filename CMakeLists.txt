@@ -67,7 +67,8 @@ target_link_libraries(pinkv_transfer PUBLIC liblz4.a)
 target_include_directories(pinkv_scripting SYSTEM PRIVATE /usr/include/lua5.1)
 target_link_libraries(pinkv_scripting PUBLIC ${LUA_LIBRARIES} libboost_context.a)
 # See src/scripting/lua_preemption.cc.
-foreach(symbol IN ITEMS lua_pushlstring lua_rawgeti lua_rawseti lua_rawset lua_next)
+foreach(symbol IN ITEMS lua_pushlstring lua_rawgeti lua_rawseti lua_rawset lua_next lua_tonumber
+                        lua_tointeger)
   target_link_options(pinkv_scripting INTERFACE
       LINKER:--$<IF:${IS_INSTALLED},export-dynamic-symbol,wrap>=${symbol})
 endforeach()

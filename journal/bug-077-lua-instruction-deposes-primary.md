@@ -14,3 +14,17 @@
 
 **Cost.** Two system calls per step once a script has been preempted: a loop of 50 million iterations took 0.19 s instead of 0.18 s. Weak entries count against the heap limit.
 An abandoned script finishes its instruction in the background.
+
+## Three more ways to stop the event loop
+
+Found by an independent tester (model), scripts and clocks. Each deposed a primary.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| One `math.max` parsed a string of 4 MiB 7,000 times, in the C library, where no interrupt is safe. | Each conversion of a string argument is a preemption point. | `ConversionOfLongArgumentsYields` |
+| One `redis.call` hashed 7,000 keys of 65 KB. | It yields after each 64 KiB. | `HashingManyLongKeysYields` |
+| An abandoned `cjson.decode` ran on for 29 s, and closing its copy finished it in one step. | Its input is zeroed at the next preemption point. The event loop, not the port, owns the task that finishes the current instruction. | `AbandonedJsonDecodingEnds`, `DestroyedEngineLeavesItsScriptToTheClosingScope` |
+
+**Rejected.** Zeroing the input when the script is abandoned: cjson asserts that a byte which it has just read is a quote, and the timer may have interrupted it in between.
+
+**Limit.** A node that exits still finishes that instruction first.

@@ -359,6 +359,7 @@ ClientContext MakeClientContext(NodeLoop& loop, uint16_t port, ServedCopy* copy)
       .execute_admin_command = std::bind_front(ExecuteAdminCommand, AdminContext{loop, port, copy}),
       .confirm_view = std::bind_front(ConfirmClientView, std::ref(loop)),
       .open_ports = &loop.client_ports,
+      .script_closing_scope = &loop.script_closing_scope,
       .resident_bytes = &loop.node.resident_bytes};
 }
 

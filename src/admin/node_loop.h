@@ -118,7 +118,8 @@ class NodeLoop {
   std::map<ShardId, ServedCopy*> open_copies;
   std::map<ShardId, CopyVerifier*> verifiers;  // Of the open copies.
   std::vector<const ClientPort*> client_ports;
-  std::set<uint16_t> open_peer_ports;  // Probes connect to these.
+  TaskScope script_closing_scope{runtime};  // See ScriptEngine.
+  std::set<uint16_t> open_peer_ports;       // Probes connect to these.
   // On the control loop: for each copy of the node, what to report while it is not open.
   std::map<ShardId, std::string> closed_copy_details;
   LogEndCache retained_log_ends{runtime, node.scheduler};  // On the control loop.

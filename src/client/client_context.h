@@ -83,6 +83,8 @@ struct ClientContext {
   std::function<Task<Status>()> flush_cluster = nullptr;
   // Lists the port while it is served. Null if the port belongs to no node.
   std::vector<const ClientPort*>* open_ports = nullptr;
+  // Outlives the port. See ScriptEngine. Null if the port belongs to no node.
+  TaskScope* script_closing_scope = nullptr;
   const std::atomic<uint64_t>* resident_bytes = nullptr;  // Of the process. May be null.
   size_t max_connection_count = 10000;                    // Of this port.
   ConditionScope conditions{};                            // On the seed port.

@@ -48,7 +48,8 @@ struct ClientPort {
           ? std::optional(context.runtime.Now())
           : std::nullopt;
   SlowLog slow_log;
-  ScriptEngine scripts{context.runtime, commands, context.counters.client_memory};
+  ScriptEngine scripts{context.runtime, commands, context.counters.client_memory,
+                       context.script_closing_scope};
   std::map<uint64_t, ClientSession*> sessions;  // By id.
   size_t connection_count = 0;
   size_t blocked_connection_count = 0;  // In WAIT or WAITAOF.

@@ -232,6 +232,8 @@ void LuaInterpreter::CheckPreemption() {
     needs_timer_ = true;
     Suspend(Event::kPreempted);
   }
+  // ContinueClosing cannot do this: an interrupted parser may assert that a byte is unchanged.
+  if (is_closing_) std::ranges::fill(std::exchange(native_input_, {}), '\0');
   next_check_work_ = work_ + work_per_check_;
   SetInterruptible(was_interruptible);
 }

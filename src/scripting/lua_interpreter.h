@@ -80,7 +80,8 @@ class LuaInterpreter {
   // Between these calls, C code owns memory that lua_close would not free. So the section runs to
   // its end even while is_closing(), when run() is invalid. An allocation past the limit succeeds,
   // and the script fails after its step.
-  // Such an allocation zeroes `input`, so that a parser of it ends with an error of its own.
+  // Such an allocation zeroes `input`, so that a parser of it ends with an error of its own. So
+  // does a preemption point while is_closing().
   void BeginNativeSection(std::span<char> input = {}) {
     is_in_native_section_ = true;
     native_input_ = input;

@@ -1,9 +1,10 @@
 // Preemption points inside Lua's C libraries, which the instruction hook does not see.
 //
-// Their long loops all call one of these API functions: to flush 8 KiB of a string buffer, or to
-// read or write a table element. The linker's --wrap option, in CMakeLists.txt, redirects the calls
-// here; with shared libraries, installed/lua_interposition.cc does. A state is consistent between
-// API calls, so it can be closed while one is suspended.
+// Their long loops all call one of these API functions: to flush 8 KiB of a string buffer, to
+// convert an argument to a number, or to read or write a table element. The linker's --wrap option,
+// in CMakeLists.txt, redirects the calls here; with shared libraries,
+// installed/lua_interposition.cc does. A state is consistent between API calls, so it can be closed
+// while one is suspended.
 #include "scripting/lua_libraries.h"
 
 namespace {
@@ -13,6 +14,12 @@ constexpr size_t kBytesPerWork = 8;
 
 void AddWork(lua_State* state, size_t instruction_count) {
   pinkv::LuaInterpreter::FromState(state).AddWork(instruction_count);
+}
+
+// One call of math.max can parse the same long string thousands of times.
+void AddConversionWork(lua_State* state, int index) {
+  if (lua_type(state, index) != LUA_TSTRING) return;
+  AddWork(state, 1 + lua_objlen(state, index) / kBytesPerWork);
 }
 
 }  // namespace
@@ -25,6 +32,8 @@ decltype(lua_rawgeti) __real_lua_rawgeti;
 decltype(lua_rawseti) __real_lua_rawseti;
 decltype(lua_rawset) __real_lua_rawset;
 decltype(lua_next) __real_lua_next;
+decltype(lua_tonumber) __real_lua_tonumber;
+decltype(lua_tointeger) __real_lua_tointeger;
 
 void __wrap_lua_pushlstring(lua_State* state, const char* data, size_t size) {
   AddWork(state, 1 + size / kBytesPerWork);
@@ -52,6 +61,16 @@ void __wrap_lua_rawset(lua_State* state, int table_index) {
 int __wrap_lua_next(lua_State* state, int table_index) {
   AddWork(state, kWorkPerElement);
   return __real_lua_next(state, table_index);
+}
+
+lua_Number __wrap_lua_tonumber(lua_State* state, int index) {
+  AddConversionWork(state, index);
+  return __real_lua_tonumber(state, index);
+}
+
+lua_Integer __wrap_lua_tointeger(lua_State* state, int index) {
+  AddConversionWork(state, index);
+  return __real_lua_tointeger(state, index);
 }
 }
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)

@@ -14,33 +14,23 @@ constexpr size_t kMaxInterpreterCount = 64;
 constexpr size_t kMaxIdleInterpreterCount = 16;
 constexpr size_t kMaxAggregateReplyBytes = kMaxScriptMemoryBytes / 8;
 constexpr size_t kParsedBytesPerStep = 32 * kKiB;
+constexpr size_t kHashedKeyBytesPerStep = 64 * kKiB;
 // Of the ReplyParser.
 constexpr size_t kParsedBytesPerElement = 40;
 
-Result<std::vector<Key>> AddKeys(Transaction* transaction, const Command& command,
-                                 Arguments arguments) {
-  std::vector<std::string_view> names;
-  RETURN_IF_ERROR(AppendKeyNames(command, arguments, names));
-  if (transaction == nullptr) {
-    return MakeUserError("ERR Script attempted to access a key, but numkeys is 0");
-  }
-  std::vector<Key> keys;
-  for (const std::string_view name : names) {
-    if (ComputeSlot(name) != transaction->slot()) {
-      return MakeUserError("ERR Script attempted to access keys that do not hash to the same slot");
-    }
-    ASSIGN_OR_RETURN(keys.emplace_back(), transaction->AddKey(name));
-  }
-  return keys;
+Task<> FinishClosing(Runtime& runtime, std::unique_ptr<LuaInterpreter> interpreter) {
+  while (!interpreter->ContinueClosing()) co_await runtime.Yield();
 }
 
 }  // namespace
 
-ScriptEngine::ScriptEngine(Runtime& runtime, const CommandTable& commands, MemoryQuota& quota)
+ScriptEngine::ScriptEngine(Runtime& runtime, const CommandTable& commands, MemoryQuota& quota,
+                           TaskScope* closing_scope)
     : runtime_(runtime),
       commands_(commands),
       quota_(quota),
-      interpreter_permits_(runtime, kMaxInterpreterCount) {}
+      interpreter_permits_(runtime, kMaxInterpreterCount),
+      closing_scope_(closing_scope != nullptr ? *closing_scope : scope_) {}
 
 ScriptEngine::~ScriptEngine() = default;
 
@@ -161,7 +151,26 @@ Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Ar
   if (context.is_read_only && (command.flags & CommandFlag::kWrite)) {
     co_return MakeUserError("ERR Write commands are not allowed from read-only scripts.");
   }
-  CO_ASSIGN_OR_RETURN(const auto keys, AddKeys(context.transaction, command, arguments));
+  std::vector<std::string_view> names;
+  CO_RETURN_IF_ERROR(AppendKeyNames(command, arguments, names));
+  if (context.transaction == nullptr) {
+    co_return MakeUserError("ERR Script attempted to access a key, but numkeys is 0");
+  }
+  std::vector<Key> keys;
+  size_t step_bytes = 0;
+  for (const std::string_view name : names) {
+    if (ComputeSlot(name) != context.transaction->slot()) {
+      co_return MakeUserError(
+          "ERR Script attempted to access keys that do not hash to the same slot");
+    }
+    CO_ASSIGN_OR_RETURN(keys.emplace_back(), context.transaction->AddKey(name));
+    step_bytes += name.size();
+    if (step_bytes < kHashedKeyBytesPerStep) continue;
+    step_bytes = 0;
+    co_await runtime_.Yield();
+    CO_RETURN_IF_ERROR(check_abort());
+    CO_RETURN_IF_ERROR(context.transaction->CheckSize());
+  }
   if (context.transaction->HasAmbiguousDigest(keys)) {
     CO_RETURN_IF_ERROR(co_await context.transaction->VerifyKeyNames(keys));
   }
@@ -181,12 +190,8 @@ void ScriptEngine::ReleaseInterpreter(std::unique_ptr<LuaInterpreter> interprete
   if (interpreter->IsReusable() && idle_interpreters_.size() < kMaxIdleInterpreterCount) {
     idle_interpreters_.push_back(std::move(interpreter));
   } else if (!interpreter->ContinueClosing()) {
-    scope_.Spawn(FinishClosing(std::move(interpreter)));
+    closing_scope_.Spawn(FinishClosing(runtime_, std::move(interpreter)));
   }
-}
-
-Task<> ScriptEngine::FinishClosing(std::unique_ptr<LuaInterpreter> interpreter) {
-  while (!interpreter->ContinueClosing()) co_await runtime_.Yield();
 }
 
 }  // namespace pinkv

@@ -34,7 +34,10 @@ struct ScriptContext {
 
 class ScriptEngine {
  public:
-  ScriptEngine(Runtime& runtime, const CommandTable& commands, MemoryQuota& quota);
+  // An abandoned script must finish its instruction, which can take seconds. It does so in
+  // `closing_scope`, which `quota` outlives. If that is null, the destructor does the rest at once.
+  ScriptEngine(Runtime& runtime, const CommandTable& commands, MemoryQuota& quota,
+               TaskScope* closing_scope = nullptr);
   ~ScriptEngine();
 
   ScriptCache& cache() { return cache_; }
@@ -58,7 +61,6 @@ class ScriptEngine {
   std::unique_ptr<LuaInterpreter> AcquireInterpreter();
   // Keeps it for a later script, or closes it in steps.
   void ReleaseInterpreter(std::unique_ptr<LuaInterpreter> interpreter);
-  Task<> FinishClosing(std::unique_ptr<LuaInterpreter> interpreter);
 
   Runtime& runtime_;
   const CommandTable& commands_;
@@ -69,6 +71,7 @@ class ScriptEngine {
   size_t running_count_ = 0;
   uint64_t kill_count_ = 0;
   TaskScope scope_{runtime_};
+  TaskScope& closing_scope_;
 };
 
 }  // namespace pinkv

@@ -1,6 +1,6 @@
 // For shared Lua libraries, does what the linker's --wrap option does for static ones.
 //
-// The executable defines five API functions, so the dynamic linker binds the libraries' calls to
+// The executable defines seven API functions, so the dynamic linker binds the libraries' calls to
 // them. That includes liblua's own calls, because Debian does not link it with -Bsymbolic.
 #include <dlfcn.h>
 
@@ -37,5 +37,7 @@ PINKV_INTERPOSE(void, lua_rawgeti, (lua_State * state, int index, int key), (sta
 PINKV_INTERPOSE(void, lua_rawseti, (lua_State * state, int index, int key), (state, index, key))
 PINKV_INTERPOSE(void, lua_rawset, (lua_State * state, int index), (state, index))
 PINKV_INTERPOSE(int, lua_next, (lua_State * state, int index), (state, index))
+PINKV_INTERPOSE(double, lua_tonumber, (lua_State * state, int index), (state, index))
+PINKV_INTERPOSE(ptrdiff_t, lua_tointeger, (lua_State * state, int index), (state, index))
 }
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)

@@ -78,6 +78,63 @@ TEST_F(ScriptPreemptionTest, EachLibraryLoopYieldsAndCanBeAbandoned) {
   }
 }
 
+TEST_F(ScriptPreemptionTest, ConversionOfLongArgumentsYields) {
+  const std::string arguments =
+      "(unpack((function() local text, list = ('0'):rep(1e5), {} "
+      "for index = 1, 100 do list[index] = text end return list end)()))";
+  const size_t setup_step_count = Run("type" + arguments);
+  for (const char* function : {"math.max", "string.char", "bit.bor",
+                               "(function(...) return ('%d'):rep(100):format(...) end)"}) {
+    EXPECT_GT(Run(function + arguments), setup_step_count + 90) << function;
+    Run(function + arguments, setup_step_count + 50);
+  }
+  simulation_.RunFor(1s);
+  EXPECT_EQ(quota_.used_bytes(), 0);
+}
+
+TEST_F(ScriptPreemptionTest, AbandonedJsonDecodingEnds) {
+  const std::string_view arguments[] = {json_};
+  std::string output;
+  ReplyWriter reply(output, Protocol::kResp2);
+  ScriptRun run{.digest = "digest",
+                .code = "cjson.decode(ARGV[1])",
+                .arguments = arguments,
+                .reply = &reply,
+                .random = Rand48(machine_.GetRandom())};
+  LuaInterpreter interpreter(machine_, quota_);
+  // Outside a task no time slice remains, so each of the 50,000 elements takes a step.
+  for (int step = 0; step < 50; ++step) {
+    ASSERT_EQ(interpreter.Resume(run).value(), LuaInterpreter::Event::kPreempted);
+  }
+  size_t closing_step_count = 0;
+  while (!interpreter.ContinueClosing()) ++closing_step_count;
+  EXPECT_LT(closing_step_count, 5000);
+}
+
+TEST_F(ScriptPreemptionTest, DestroyedEngineLeavesItsScriptToTheClosingScope) {
+  const Script script =
+      ParseScript("local list = {} while true do list[#list + 1] = {} end").value();
+  TaskScope closing_scope(machine_);
+  const auto abandon_script = [&]() -> Task<uint64_t> {
+    std::string output;
+    ReplyWriter reply(output, Protocol::kResp2);
+    const auto ignore_command = [](const Command&, Arguments, ReplyWriter&) -> Task<> {
+      co_return;
+    };
+    {
+      ScriptEngine engine(machine_, commands_, quota_, &closing_scope);
+      const SpawnedTask run(
+          machine_,
+          engine.Execute(script, {.reply = reply, .execute_server_command = ignore_command}));
+      while (quota_.used_bytes() < 4 * kMiB) co_await machine_.Yield();
+    }
+    co_return quota_.used_bytes();
+  };
+  EXPECT_GT(simulation_.RunTask(machine_, abandon_script()), 0);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(quota_.used_bytes(), 0);
+}
+
 TEST_F(ScriptPreemptionTest, JsonDecodingEndsAtTheMemoryLimit) {
   std::string text = "[";
   for (int index = 0; index < 500'000; ++index) text += "[[]],";
