@@ -28,7 +28,7 @@ lease can pin, so only a publication can leave a byte to leases alone.
 - **Full disk.** Replacing the table needs space, exactly when revocation is needed. Two preallocated
   slots would avoid that, but a damaged newer slot looks like a torn write, and the older one names
   deleted files. We remove the table instead, which only risks the other leases at a restart.
-- **Writers are paced for a transfer only as the last resort.** At first no lease ever slowed a writer, so a
+- **Writers are paced only for a sync, as the last resort.** At first no lease ever slowed a writer, so a
   sync that writes outran was revoked for ever. [Bug 140](bug-140-move-under-load.md) has the limits and the cost.
 - **Log leases** are written when that frees a segment. A test makes 1,000 updates and sees no write.
 - **Extra spare segments are a reservation under the cap.** Recycling a whole interval's segments lowers
