@@ -19,6 +19,7 @@ So a rotation moves at most 147,456 records and 32 MiB. With that, it was depose
 
 **Tests.** `MemoryAdmissionTest.WritersProceedWhileATransactionKeepsItsStagedMembers` and `NoRotationMovesTheMembersOfSeveralLargeTransactions`. In one run of the tester's script, the slowest SET took 0.9 s of the block's 20.5 s.
 
-**Not covered.** While long transactions keep more than that staged, all writers still wait for them once the memtable is full. Ending that needs a rotation in several steps.
+**Still open.** While long transactions keep more than that staged, all writers still wait for them once the memtable is full. Ending that needs a rotation in several steps.
+`long_transactions_stop_writes.py` in tests/known_bugs shows it: beside two scripts with 80,000 members each, a ZADD waited 4.7 to 4.8 s in three runs.
 
 **Cost.** Beside a block with 100,000 staged members, each rotation holds writers for 0.3 s and moves the members in one step. Throughput was not measured.
