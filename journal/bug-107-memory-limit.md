@@ -15,4 +15,8 @@ Small ones may exceed the limit by an eighth together, so that one large client 
 
 **Not covered.** Up to 64 KiB of unread replies per connection, beyond the kernel's buffer, and the 32 KiB of a client that has not logged in yet.
 
-**Still open.** A burst of such requests can exceed `memory` briefly. The expected failure `clients_exceed_memory.py --load requests` shows it in some runs: two peaked at 248 and 260 MiB.
+**Second attempt.** Much of the peak is free heap memory: the requests' input buffers are freed while their MULTI blocks are allocated. While clients use a sixth of the
+resident target, the heap is now trimmed whenever it has grown by 4 MiB, at most every 50 ms. Peaks were 266 and 280 MiB before, and 226, 250 and 286 MiB after, so that does not close it.
+One arena gave 251 and 267 MiB. The 144 MiB of client memory, 8,000 connections and the idle node take 225 MiB together, which leaves too little.
+
+**Still open.** A burst of such requests can exceed `memory` briefly. The expected failure `clients_exceed_memory.py --load requests` shows it in some runs.

@@ -16,5 +16,20 @@ keeps no empty reply buffer then.
 **Cost.** Under memory pressure a pipeline waits for a barrier after every 64 KiB of replies. Each such connection can still hold 64 KiB and one small reply.
 The same 1,000 clients now give 298 MiB resident, which is still above `memory`: the client memory is at least 144 MiB, whatever that setting.
 
-**Still open.** In the expected failure `clients_exceed_memory.py --load replies`, 2,000 clients keep the node at 275 MiB. A run with 1,000 peaked at 350 MiB.
-No further fix was tried. A bound that holds for any number of connections must close some, which leaves outcomes unknown, or make clients that do read wait.
+**Second fix.** 2,000 such clients still kept the node above `memory`, with two replies each. While half of the client memory is in use, a connection now waits after
+every 4 KiB of replies until the kernel has them. After one reply of that size, it waits until the kernel has sent it, so that the next one fits there too.
+A partly sent batch stays charged in full, an idle connection keeps 8 KiB of reply buffer instead of 64 KiB, and the heap is trimmed sooner ([bug 107](bug-107-memory-limit.md)).
+
+| 2,000 clients, `memory` at 256 MiB | Peak, MiB | After 8 or 15 s |
+| --- | --- | --- |
+| Before | 415, 492 | 375, 379 |
+| The waits and the smaller idle buffer | 276 | 175 |
+| Also the full charge | 236 to 288 | 169 to 189 |
+| Also charges rounded to the nearest 64 KiB (not kept) | 236 to 267 | 169 to 221 |
+| **The earlier trims instead** | 210 to 233 | 145 to 164 |
+
+`ClosingConnectionTest.FurtherUnreadPipelinesAddNothingToScarceClientMemory` fails without the waits. The kernel's queue, the charge and the trims have no test of their own.
+Under memory pressure a pipeline now waits for a barrier after every 4 KiB of replies, and a client that resumes reading waits up to 0.5 s. Speed was not measured.
+
+**Still open.** A reply under 64 KiB is never refused, so a burst on enough connections exceeds `memory` briefly. In the expected failure `clients_exceed_memory.py --load replies`,
+9,900 clients ask for five replies each. That load peaked at 273 MiB, and ended at 188 MiB.

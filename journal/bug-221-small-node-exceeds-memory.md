@@ -21,6 +21,10 @@ It repeated in all four runs with three cores, pauses of 200 ms, and five migrat
 | The same from 64 KiB on, with a trim threshold of 128 KiB | 54, but the load took 45 s against 25 s |
 | **From 128 KiB on, and smaller frames** | 56, 55, 56 |
 
+**The same mistake in checkpoints.** The flush buffer counted a record's bytes, but not its bookkeeping. A backup of 650,000 one-byte values peaked at 84 MiB, and at 71 MiB
+with the changes above. Such a node now also limits a flushed segment to one record per 128 bytes of that buffer, which gave 58, 58 and 59 MiB, and costs more, smaller files.
+`FlushBufferDeathTest` fails without that.
+
 **Wrong guess.** We expected a buffer without a bound. The heap profile showed none.
 
 **Tests.** Both cases of `LowMemoryModeDeathTest` fail without the allocator's settings. The frame size has no test of its own.

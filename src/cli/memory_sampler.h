@@ -12,6 +12,8 @@ struct MemorySamplerLimits {
   // lower the resident size. Near it that happens less often.
   uint64_t trim_threshold_bytes = 0;
   uint64_t reserve_bytes = 0;  // Of the huge-page reserve, which the sampler refills.
+  // While client buffers take much of the threshold, any growth of the resident size causes a trim.
+  uint64_t client_bytes = 0;
 };
 
 // Calls `get_limits`, and `report` with the resident size in bytes, several times a second.

@@ -229,7 +229,8 @@ Status StartAndRunNode(const NodeFlags& flags) {
         return MemorySamplerLimits{
             .trim_threshold_bytes = ComputeResidentTarget(limit_bytes),
             .reserve_bytes = std::min(limit_bytes / kPageReserveDivisor,
-                                      kReservedPageBytesPerLoop * thread_count)};
+                                      kReservedPageBytesPerLoop * thread_count),
+            .client_bytes = node.client_memory_bytes()};
       },
       [&, core_count = std::min(thread_count, CountAvailableCores())](uint64_t bytes) {
         node.ReportResidentMemory(bytes);

@@ -211,16 +211,19 @@ class RequestPipeline {
 
   bool IsOutputFull() const {
     const size_t unread_bytes = session_.socket.queued_output_bytes();
-    return session_.replies.IsFull() || (unread_bytes > kMaxUnchargedBytes &&
-                                         unread_bytes > session_.replies.GetUnreadOutputLimit());
+    return session_.replies.IsFull() || session_.replies.MustFlushOutput() ||
+           (unread_bytes > kMaxUnchargedBytes &&
+            unread_bytes > session_.replies.GetUnreadOutputLimit());
   }
 
   Task<> WaitForOutputCapacity() {
     co_await session_.replies.WaitForCapacity();
     if (!co_await WaitForClientToRead(runtime_, session_.socket,
                                       session_.replies.GetUnreadOutputLimit())) {
-      session_.replies.Close();
+      co_return session_.replies.Close();
     }
+    if (!session_.replies.MustFlushOutput()) co_return;
+    if (!co_await session_.replies.FlushOutput()) session_.replies.Close();
   }
 
   void SampleSlot(const Request& request, const ReplyCondition& condition, uint32_t weight,

@@ -8,15 +8,26 @@
 
 namespace pinkv {
 
-// An empty queue releases a larger allocation.
-constexpr size_t kMaxRetainedBytes = 64 * kKiB;
+// An empty queue releases a larger allocation. What it retains is not charged.
+constexpr size_t kMaxRetainedBytes = 8 * kKiB;
 constexpr size_t kMaxRetainedSampleCount = 16;
 constexpr size_t kLargeReplyPartBytes = 256 * kKiB;
 // A smaller reply is quick to free, and its memory may be reused.
 constexpr size_t kMinReleasedReplyBytes = 4 * kMiB;
 // How often an idle connection returns the memory of output that the client has read.
 constexpr Duration kOutputPollInterval = 20ms;
+constexpr Duration kMinFlushPollInterval = 1ms;
+constexpr Duration kMaxFlushPollInterval = 500ms;
 constexpr uint64_t kUnreachableRound = UINT64_MAX;
+
+namespace {
+
+void LogOutputTimeout(const Socket& socket, size_t unread_bytes) {
+  LogWarning("client {} has not read any of {} reply bytes for {} s",
+             socket.GetPeerEndpoint().ToString(), unread_bytes, kOutputTimeout / 1s);
+}
+
+}  // namespace
 
 Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_queued_bytes) {
   while (socket.queued_output_bytes() > max_queued_bytes) {
@@ -25,8 +36,7 @@ Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_qu
         co_await WithTimeout(runtime, kOutputTimeout, socket.WaitForOutput(max_queued_bytes));
     if (status || status.error().code != ErrorCode::kTimeout) co_return status;
     if (socket.queued_output_bytes() == queued_bytes) {
-      LogWarning("client {} has not read any of {} reply bytes for {} s",
-                 socket.GetPeerEndpoint().ToString(), queued_bytes, kOutputTimeout / 1s);
+      LogOutputTimeout(socket, queued_bytes);
       co_return status;
     }
   }
@@ -34,7 +44,9 @@ Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_qu
 }
 
 void ReplyQueue::FinishReply(const ReplyCondition& condition) {
-  replies_.push_back({condition, static_cast<uint32_t>(bytes_.size() - finished_size_)});
+  last_reply_bytes_ = bytes_.size() - finished_size_;
+  unflushed_bytes_ += last_reply_bytes_;
+  replies_.push_back({condition, static_cast<uint32_t>(last_reply_bytes_)});
   finished_size_ = bytes_.size();
   has_writer_ = false;
   is_execution_blocked_ = false;
@@ -99,13 +111,51 @@ Task<> ReplyQueue::WaitForCapacity() {
   while (IsFull()) co_await WaitForSentReply();
 }
 
-size_t ReplyQueue::GetUnreadOutputLimit() const {
+// The socket frees the replies of one Send together, so its queue understates their memory.
+void ReplyQueue::ChargeOutput() {
+  const size_t queued_bytes = socket_.queued_output_bytes();
+  peak_queued_bytes_ = queued_bytes == 0 ? 0 : std::max(peak_queued_bytes_, queued_bytes);
+  const size_t socket_bytes = std::max(queued_bytes, std::min(peak_queued_bytes_, kMaxHeldBytes));
+  output_reservation_.Resize(finished_size_ + socket_bytes);
+}
+
+bool ReplyQueue::IsClientMemoryScarce() const {
   const MemoryQuota& quota = output_reservation_.quota();
-  return quota.used_bytes() < quota.limit_bytes() / 2 ? kMaxUnreadOutputBytes : kMaxUnchargedBytes;
+  return quota.used_bytes() >= quota.limit_bytes() / 2;
+}
+
+size_t ReplyQueue::GetUnreadOutputLimit() const {
+  return IsClientMemoryScarce() ? kMaxUnchargedBytes : kMaxUnreadOutputBytes;
+}
+
+Task<Status> ReplyQueue::FlushOutput() {
+  co_await WaitUntilEmpty();
+  Runtime& runtime = context_.runtime;
+  MonotonicTime progress_time = runtime.Now();
+  for (size_t previous_bytes = 0; IsClientMemoryScarce();) {
+    const size_t unsent_bytes =
+        socket_.queued_output_bytes() +
+        (last_reply_bytes_ >= kMaxUnflushedBytes ? socket_.CountUnsentKernelBytes() : 0);
+    if (unsent_bytes == 0) break;
+    if (std::exchange(previous_bytes, unsent_bytes) != unsent_bytes) progress_time = runtime.Now();
+    const Duration idle_time = runtime.Now() - progress_time;
+    if (idle_time >= kOutputTimeout) {
+      LogOutputTimeout(socket_, unsent_bytes);
+      co_return MakeError(ErrorCode::kTimeout, "the client does not read its replies");
+    }
+    // Neither the kernel's queue nor the quota has a notification.
+    const Duration interval =
+        std::clamp(idle_time / 2, kMinFlushPollInterval, kMaxFlushPollInterval);
+    if (socket_.queued_output_bytes() == 0) co_await runtime.Sleep(interval);
+    const Status status = co_await WithTimeout(runtime, interval, socket_.WaitForOutput(0));
+    if (!status && status.error().code != ErrorCode::kTimeout) co_return status;
+  }
+  unflushed_bytes_ = 0;
+  co_return {};
 }
 
 bool ReplyQueue::MustSendBeforeExecuting() const {
-  return held_bytes() > 0 && GetUnreadOutputLimit() == kMaxUnchargedBytes;
+  return held_bytes() > 0 && IsClientMemoryScarce();
 }
 
 Task<> ReplyQueue::WaitUntilEmpty() {
@@ -287,8 +337,7 @@ void ReplyQueue::DiscardSentReplies() {
     replies_.erase(replies_.begin(), replies_.begin() + count);
   }
   if (!replies_.empty()) return;
-  const bool is_paused =
-      !output_reservation_.empty() && GetUnreadOutputLimit() == kMaxUnchargedBytes;
+  const bool is_paused = !output_reservation_.empty() && IsClientMemoryScarce();
   if (bytes_.capacity() > kMaxRetainedBytes || is_paused) bytes_.shrink_to_fit();
   if (replies_.capacity() * sizeof(HeldReply) > kMaxRetainedBytes) replies_.shrink_to_fit();
 }

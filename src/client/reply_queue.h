@@ -80,6 +80,16 @@ class ReplyQueue {
   }
   Task<> WaitForCapacity();
   size_t GetUnreadOutputLimit() const;
+  // While client memory is scarce, a connection keeps its output in the kernel instead, so that
+  // the total does not grow by two replies per connection. A refused pipeline is exempt, because
+  // its errors must not be sent early.
+  bool MustFlushOutput() const {
+    return unflushed_bytes_ >= kMaxUnflushedBytes && refusals_.empty() && IsClientMemoryScarce();
+  }
+  // Waits until the kernel has every reply or client memory is no longer scarce. After a reply of
+  // kMaxUnflushedBytes or more, the kernel must have sent them, so that it has room for the next.
+  // Fails like WaitForClientToRead.
+  Task<Status> FlushOutput();
   // Returns once every finished reply is sent, and therefore every earlier write is committed.
   Task<> WaitUntilEmpty();
   size_t reply_count() const { return replies_.size() - sent_reply_count_; }
@@ -116,16 +126,16 @@ class ReplyQueue {
 
   static constexpr size_t kMaxHeldReplyCount = 8192;
   static constexpr size_t kMaxHeldBytes = kMiB;
+  static constexpr size_t kMaxUnflushedBytes = 4 * kKiB;
 
+  bool IsClientMemoryScarce() const;
   // True if the connection holds replies while client memory is scarce.
   bool MustSendBeforeExecuting() const;
   bool IsNextReplyHeld() const;
   // Stops at a reply of more than kMaxHeldBytes, which SendLargeReply sends in parts.
   void SendPassedReplies();
   Task<Status> SendLargeReply(size_t size);
-  void ChargeOutput() {
-    output_reservation_.Resize(finished_size_ + socket_.queued_output_bytes());
-  }
+  void ChargeOutput();
   uint64_t CountSentReplies() const { return finished_reply_count_ - reply_count(); }
   [[nodiscard]] Waiter WaitForSentReply();
   Task<> WaitUntilInputIsDrained();
@@ -147,6 +157,9 @@ class ReplyQueue {
   std::string bytes_;
   size_t sent_size_ = 0;
   size_t finished_size_ = 0;
+  size_t unflushed_bytes_ = 0;  // Of the replies since the last FlushOutput.
+  size_t last_reply_bytes_ = 0;
+  size_t peak_queued_bytes_ = 0;  // Since the socket's queue was last empty.
   std::vector<HeldReply> replies_;
   size_t sent_reply_count_ = 0;
   uint64_t finished_reply_count_ = 0;

@@ -2,11 +2,25 @@
 
 #include <algorithm>
 
+#include "io/low_memory_mode.h"
+
 namespace pinkv {
+namespace {
+
+// An item, its two references, and the segment builder's relocation and index entry.
+constexpr uint64_t kMemoryBytesPerItem = 128;
+
+size_t ComputeMaxItemCount(const StorageContext& context) {
+  if (!IsLowMemoryModeEnabled()) return kMaxSegmentEntries;
+  return std::min(kMaxSegmentEntries, context.flush_buffer_bytes / kMemoryBytesPerItem);
+}
+
+}  // namespace
 
 FlushBuffer::FlushBuffer(StorageContext& context, uint64_t log_bytes)
     : context_(context),
-      max_record_bytes_(std::min(GetTargetSegmentBytes(context), context.flush_buffer_bytes)) {
+      max_record_bytes_(std::min(GetTargetSegmentBytes(context), context.flush_buffer_bytes)),
+      max_item_count_(ComputeMaxItemCount(context)) {
   arena_.Reset(std::min(log_bytes, max_record_bytes_));
 }
 

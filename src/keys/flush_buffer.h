@@ -19,7 +19,7 @@ class FlushBuffer {
 
   bool empty() const { return items_.empty(); }
   bool IsFull() const {
-    return record_bytes_ >= max_record_bytes_ || items_.size() >= kMaxSegmentEntries;
+    return record_bytes_ >= max_record_bytes_ || items_.size() >= max_item_count_;
   }
 
   // Records are added in log order.
@@ -49,6 +49,7 @@ class FlushBuffer {
 
   StorageContext& context_;
   const uint64_t max_record_bytes_;
+  const size_t max_item_count_;
   BlockArena arena_;
   uint64_t record_bytes_ = 0;
   std::vector<ItemReference> items_;

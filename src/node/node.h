@@ -34,6 +34,7 @@ class Node {
   // Applies the memory limit, the lease cap and the transfer rates of `options`. Thread-safe.
   void ApplyLimits(const NodeOptions& options);
   // Thread-safe.
+  uint64_t client_memory_bytes() const { return state_.counters.client_memory.used_bytes(); }
   uint64_t memory_limit_bytes() const { return state_.info.memory_limit_bytes; }
 
   // Lets the node shrink its caches when the process nears the memory limit. Thread-safe.

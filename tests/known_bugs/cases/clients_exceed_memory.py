@@ -1,9 +1,9 @@
 """Promise O7: a node's resident size stays below `memory`.
 
-Trigger: with `--load replies`, 2,000 clients pipeline reads of a 60 KB value and read no reply.
+Trigger: with `--load replies`, 9,900 clients pipeline reads of a 60 KB value and read no reply.
 With `--load requests`, 8,000 clients each queue a SET of 60 KB in a MULTI block.
-Expected: the primary's resident size stays below 256 MiB. Actual: it exceeds that, with unread
-replies for as long as the clients stay connected. The control uses 20 clients.
+Expected: the primary's resident size stays below 256 MiB. Actual: it exceeds that briefly.
+The control uses 20 clients.
 """
 
 import resource
@@ -16,7 +16,7 @@ MEMORY_MIB = 256
 VALUE = bytes(60_000)
 # The number of clients, and the input of each.
 LOADS = {
-    "replies": (2000, encode_request("GET", "cart") * 200),
+    "replies": (9900, encode_request("GET", "cart") * 5),
     "requests": (8000, encode_request("MULTI") + encode_request("SET", "cart", VALUE)),
 }
 

@@ -41,6 +41,30 @@ TEST_F(ClosingConnectionTest, SmallUnreadRepliesStayWithinTheClientMemory) {
   for (int index = 0; index < 150; ++index) ASSERT_EQ(clients.back().Receive().size(), 60'000);
 }
 
+TEST_F(ClosingConnectionTest, FurtherUnreadPipelinesAddNothingToScarceClientMemory) {
+  constexpr int kRequestCount = 3000;
+  TestClient observer = Connect(GetPrimary());
+  ASSERT_EQ(observer.Call("SET {b}large " + std::string(kMiB, 'v')), "OK");
+  ASSERT_EQ(observer.Call("SET b " + std::string(3000, 'v')), "OK");
+  std::deque<TestClient> clients;
+  for (int count = 0; count < 2; ++count) {
+    clients.push_back(Connect(GetPrimary()));
+    for (int index = 0; index < 60; ++index) clients.back().Send("GET {b}large");
+  }
+  simulation_.RunFor(2s);
+  const uint64_t initial_bytes = GetChargedBytes(observer);
+  ASSERT_GE(initial_bytes, kMinClientMemoryBytes / 2);
+  for (int count = 0; count < 4; ++count) {
+    clients.push_back(Connect(GetPrimary()));
+    for (int index = 0; index < kRequestCount; ++index) clients.back().Send("GET b");
+  }
+  simulation_.RunFor(10s);
+  EXPECT_LE(GetChargedBytes(observer), initial_bytes);
+  for (int index = 0; index < kRequestCount; ++index) {
+    ASSERT_EQ(clients.back().Receive().size(), 3000);
+  }
+}
+
 TEST_F(ClosingConnectionTest, HelloQuotesOnlyTheStartOfAnInvalidOption) {
   EXPECT_LT(Connect(GetPrimary()).Call("HELLO 3 " + std::string(16'000, 'x')).size(), 200);
 }
