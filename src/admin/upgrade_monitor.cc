@@ -1,6 +1,24 @@
 #include "admin/upgrade_monitor.h"
 
+#include "base/logging.h"
+
 namespace pinkv {
+namespace {
+
+// Keeps a node of an older release from starting: it would take salted files for damaged ones.
+// Requires that every node in `view` has kFormatLevel.
+Task<Status> RecordCompletedUpgrade(NodeLoop& loop, const ClusterView& view) {
+  // Before the first placements, the other initial nodes may have yet to register.
+  if (!view.cluster || ExcludesOlderReleases(*view.cluster) || view.placements.empty())
+    co_return {};
+  ClusterRecord cluster = *view.cluster;
+  cluster.min_format_level = kFormatLevel;
+  CO_RETURN_IF_ERROR(co_await SwapRecord(*loop.metadata, cluster, view.cluster_revision));
+  LogInfo("every node has format level {}, so older releases can no longer start", kFormatLevel);
+  co_return {};
+}
+
+}  // namespace
 
 Task<> MonitorUpgrade(NodeLoop& control_loop) {
   constexpr Duration kMinCheckInterval = 1s;
@@ -16,13 +34,16 @@ Task<> MonitorUpgrade(NodeLoop& control_loop) {
   while (true) {
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
     const auto view = control_loop.cluster.view();
+    bool needs_retry = false;
     if (const Status status = view->CheckFormatLevel(kFormatLevel)) {
       condition.Clear();
+      needs_retry = !co_await RecordCompletedUpgrade(control_loop, *view);
     } else {
       condition.Raise(status.error().message);
     }
     co_await control_loop.runtime.Sleep(kMinCheckInterval);
-    if (view == control_loop.cluster.view()) co_await control_loop.cluster.changed().Wait();
+    if (!needs_retry && view == control_loop.cluster.view())
+      co_await control_loop.cluster.changed().Wait();
   }
 }
 

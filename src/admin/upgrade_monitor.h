@@ -5,7 +5,8 @@
 
 namespace pinkv {
 
-// Reports the nodes that keep the cluster below this build's format level. Never returns.
+// Reports the nodes that keep the cluster below this build's format level, and records in etcd
+// when none is left. Never returns.
 Task<> MonitorUpgrade(NodeLoop& control_loop);
 
 }  // namespace pinkv

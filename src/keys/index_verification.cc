@@ -12,6 +12,11 @@ constexpr size_t kFileConcurrency = 8;
 // Keeping all indexes would raise the peak memory of a restart by half.
 constexpr uint64_t kMaxKeptIndexBytes = 16 * kMiB;
 
+struct FileIndexes {
+  std::string bytes;        // Of all sections, concatenated.
+  bool is_complete = true;  // False if zeros replace the damaged index of a dropped section.
+};
+
 // The upper half of a tag names the file, because a transfer of some sections keeps the tag.
 uint64_t GetTagPrefix(const SectionFile& file) { return file.checksum() >> 32 | 1; }
 
@@ -41,25 +46,23 @@ Task<bool> HasForeignRecord(ValueSegmentReader& reader, const KeyHasher& hasher,
   co_return false;
 }
 
-// Returns all indexes, or nullopt if that of a dropped section is damaged.
 // `accepts_damaged_records` accepts an index whose chunk has a record with a wrong checksum, and
 // takes an index that fails its own checksum from the index copy.
-Task<Result<std::optional<std::string>>> VerifyIndexChunks(StorageContext& context,
-                                                           const FileSetEntry& entry,
-                                                           std::optional<WorkClass> work_class,
-                                                           bool accepts_damaged_records) {
+Task<Result<FileIndexes>> VerifyIndexChunks(StorageContext& context, const FileSetEntry& entry,
+                                            std::optional<WorkClass> work_class,
+                                            bool accepts_damaged_records) {
   const SectionFile& file = *entry.file;
   ValueSegmentReader reader(context, entry.file, ValueSegmentReader::Access::kIndexOnly,
                             work_class);
   ValueSegmentReader unverified_reader(context, entry.file, ValueSegmentReader::Access::kUnverified,
                                        work_class);
-  std::string indexes;
-  bool is_complete = true;
+  FileIndexes indexes;
   for (const Section& section : file.sections()) {
     const SectionRange range = file.sections().SelectSlots({section.slot, section.slot});
     Result<std::string> index = co_await reader.ReadSectionIndexes(range);
     if (!index && entry.dropped_slots.Contains(section.slot)) {
-      is_complete = false;
+      indexes.is_complete = false;
+      indexes.bytes.append(range.CountIndexBytes(), '\0');
       continue;
     }
     if (std::vector<IndexEntry> entries; !index && accepts_damaged_records &&
@@ -77,14 +80,13 @@ Task<Result<std::optional<std::string>>> VerifyIndexChunks(StorageContext& conte
       index = co_await unverified_reader.ReadSectionIndexes(range);
     }
     CO_RETURN_IF_ERROR(index);
-    indexes += *index;
+    indexes.bytes += *index;
   }
-  co_return is_complete ? std::optional(std::move(indexes)) : std::nullopt;
+  co_return indexes;
 }
 
-Task<Result<std::optional<std::string>>> VerifyFileIndexes(StorageContext& context,
-                                                           const FileSetEntry& entry,
-                                                           std::optional<WorkClass> work_class) {
+Task<Result<FileIndexes>> VerifyFileIndexes(StorageContext& context, const FileSetEntry& entry,
+                                            std::optional<WorkClass> work_class) {
   const SectionFile& file = *entry.file;
   const SectionRange sections{file.sections().begin(), file.sections().end()};
   ValueSegmentReader reader(context, entry.file, ValueSegmentReader::Access::kUnverified,
@@ -95,24 +97,25 @@ Task<Result<std::optional<std::string>>> VerifyFileIndexes(StorageContext& conte
   if (file.index_copy_offset()) {
     Result<std::string> copy = co_await reader.ReadIndexCopy(sections);
     copy_checksum = ComputeIndexChecksum(copy);
-    if (checksum && checksum == copy_checksum) co_return std::move(*copy);
+    if (checksum && checksum == copy_checksum) co_return FileIndexes{std::move(*copy)};
   }
-  std::optional<std::string> indexes;
+  std::optional<FileIndexes> indexes;
   if (checksum) {
     Result<std::string> stored = co_await reader.ReadSectionIndexes(sections);
-    if (checksum == ComputeIndexChecksum(stored)) indexes = std::move(*stored);
+    if (checksum == ComputeIndexChecksum(stored)) indexes = FileIndexes{std::move(*stored)};
   }
   if (!indexes) {
     const bool accepts_damaged_records = !checksum || file.salt() != 0;
     CO_ASSIGN_OR_RETURN(
         indexes, co_await VerifyIndexChunks(context, entry, work_class, accepts_damaged_records));
-    if (indexes) file.set_index_checksum(checksum.emplace(ComputeShortChecksum(*indexes)));
+    if (indexes->is_complete)
+      file.set_index_checksum(checksum.emplace(ComputeShortChecksum(indexes->bytes)));
   }
   if (file.index_copy_offset() && (!checksum || checksum != copy_checksum)) {
     ReportIndexCopyDamage(context, file);
     file.DisableIndexCopy();
   }
-  co_return indexes;
+  co_return std::move(*indexes);
 }
 
 }  // namespace
@@ -126,11 +129,15 @@ Task<Result<VerifiedIndexes>> VerifyIndexes(StorageContext& context, const FileS
   VerifiedIndexes kept;
   uint64_t kept_bytes = 0;
   const auto verify_file = [&](size_t index) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(std::optional<std::string> indexes,
+    CO_ASSIGN_OR_RETURN(FileIndexes indexes,
                         co_await VerifyFileIndexes(context, files[index], work_class));
-    if (indexes && kept_bytes + indexes->size() <= kMaxKeptIndexBytes) {
-      kept_bytes += indexes->size();
-      kept.emplace(files[index].file->data_file()->id(), std::move(*indexes));
+    const SectionFile& file = *files[index].file;
+    // The loader reads either the sections or the index copy, and both may be damaged in part.
+    const bool may_be_combined = file.salt() != 0 && !file.index_copy_offset();
+    if (may_be_combined ||
+        (indexes.is_complete && kept_bytes + indexes.bytes.size() <= kMaxKeptIndexBytes)) {
+      kept_bytes += indexes.bytes.size();
+      kept.emplace(file.data_file()->id(), std::move(indexes.bytes));
     }
     co_return {};
   };

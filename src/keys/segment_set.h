@@ -18,8 +18,10 @@ inline constexpr uint64_t kMaxTargetSegmentBytes = 64 * kMiB;
 // one.
 inline constexpr uint64_t kSmallSegmentDivisor = 4;
 inline constexpr uint64_t kUnlistedSequence = UINT64_MAX;
-// The disk bytes that accounting assumes for an index entry and a record checksum.
-inline constexpr uint64_t kEntryOverheadBytes = 20;
+// The disk bytes that accounting assumes for a record's checksum and index entry, and for a marker.
+// A file with an index copy stores each index entry twice.
+inline constexpr uint64_t kEntryOverheadBytes = 32;
+inline constexpr uint64_t kMarkerBytes = 26;
 
 constexpr uint64_t EstimatePutBytes(uint32_t size_class) {
   return DecodeSizeClass(size_class) + kEntryOverheadBytes;
@@ -56,7 +58,7 @@ struct SegmentUsage {
     if (entry.kind == IndexEntryKind::kPut) {
       put_bytes += EstimatePutBytes(EncodeSizeClass(entry.record_size));
     } else {
-      marker_bytes += kEntryOverheadBytes;
+      marker_bytes += kMarkerBytes;
     }
   }
 };

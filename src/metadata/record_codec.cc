@@ -56,7 +56,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemovedRecovery, shard, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, cluster_id, hash_seed,
                                                 initial_shard_count, created_shard_count,
                                                 initial_node_count, removed_shards, recovery_count,
-                                                last_backup_at, recovery_source, removed_recoveries)
+                                                last_backup_at, recovery_source, removed_recoveries,
+                                                min_format_level)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint, zone, is_retired,
                                                 is_down, is_lost, format_level, is_stopping,
@@ -117,10 +118,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state
                                                 moved_shards, excluded_nodes, slot_moves,
                                                 copy_moves, parent)
 
+bool ExcludesOlderReleases(const ClusterRecord& record) {
+  return record.hash_seed.starts_with(kSipHashSeedPrefix) || !record.removed_recoveries.empty() ||
+         record.min_format_level >= kVersion04FormatLevel;
+}
+
 template <typename Record>
 std::string EncodeRecord(const Record& record) {
   if constexpr (std::is_same_v<Record, ClusterRecord>) {
-    if (record.hash_seed.starts_with(kSipHashSeedPrefix) || !record.removed_recoveries.empty()) {
+    if (ExcludesOlderReleases(record)) {
       return FormatVersionedJson(record, kSipHashClusterFormatVersion);
     }
   }

@@ -52,6 +52,9 @@ std::string GetRecordKey(const Record& record) {
   }
 }
 
+// Whether `record` is encoded with a version that releases before 0.4 refuse at their start.
+bool ExcludesOlderReleases(const ClusterRecord& record);
+
 // Strings must be UTF-8; other bytes are stored as U+FFFD.
 template <typename Record>
 std::string EncodeRecord(const Record& record);

@@ -45,6 +45,8 @@ struct ClusterRecord {
   UnixMillis last_backup_at = 0;  // The start of the last complete backup; 0 if there is none.
   RecoverySource recovery_source;
   std::vector<RemovedRecovery> removed_recoveries;
+  // The format level that every node had at the end of an upgrade; 0 before the one to level 4.
+  uint32_t min_format_level = 0;
 };
 
 // A data format is written only once every node has the level that introduced it.

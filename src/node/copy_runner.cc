@@ -74,9 +74,11 @@ Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
     co_await loop.cluster.changed().Wait();
   }
   store.context().may_prune_epoch_history = true;
-  while (!loop.cluster.view()->SupportsFormatLevel(kVersion04FormatLevel)) {
-    co_await loop.cluster.changed().Wait();
-  }
+  const auto is_upgrade_recorded = [](const ClusterView& view) {
+    return view.SupportsFormatLevel(kVersion04FormatLevel) && view.cluster &&
+           ExcludesOlderReleases(*view.cluster);
+  };
+  while (!is_upgrade_recorded(*loop.cluster.view())) co_await loop.cluster.changed().Wait();
   store.context().files.set_writes_salted_files(true);
 }
 

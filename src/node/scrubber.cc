@@ -20,11 +20,24 @@ Task<> ScrubFile(Store& store, RepairService& repair, FileSetEntry entry) {
 }
 
 // An unsalted file has no second instance of its indexes, and hides some lost writes.
-void RequestFormatUpgrade(Store& store, RepairService& repair, const SectionFile& file) {
+Task<> RequestFormatUpgrade(Store& store, RepairService& repair, const SectionFile& file) {
+  // A converted file is larger, so the conversion ends before disk space becomes scarce.
+  constexpr uint64_t kMinFreeReserveCount = 2;
   const StorageContext& context = store.context();
-  if (file.salt() != 0 || !context.files.writes_salted_files() || !context.is_disk_space_ample)
-    return;
-  repair.RequestRewrite(file.data_file());
+  if (file.salt() != 0 || !context.files.writes_salted_files()) co_return;
+  const Result<uint64_t> free_bytes =
+      co_await context.runtime.file_system().GetFreeBytes(context.files.directory());
+  const FileRef& data_file = file.data_file();
+  if (!free_bytes || data_file->defers_rewrite()) co_return;
+  const LeaseBudget& budget = store.leases().budget();
+  const uint64_t required_bytes = kMinFreeReserveCount * budget.GetReservedDiskBytes() +
+                                  budget.GetStagingBytes() + data_file->file().size();
+  if (*free_bytes < required_bytes) {
+    LogInfo("{} keeps its older format: the conversion requires {} free bytes, and {} are free",
+            data_file->path(), required_bytes, *free_bytes);
+    co_return;
+  }
+  repair.RequestRewrite(data_file);
 }
 
 // Holds one file at a time, so that the others can become obsolete. Their successors were verified
@@ -74,7 +87,7 @@ Task<> ScrubCopy(Store& store, RepairService& repair, Duration interval) {
           files, {}, [&](const FileSetEntry& entry) { return entry.file->checksum() - cursor; });
       cursor = next.file->checksum() + 1;
       co_await ScrubFile(store, repair, next);
-      if (!is_starting) RequestFormatUpgrade(store, repair, *next.file);
+      if (!is_starting) co_await RequestFormatUpgrade(store, repair, *next.file);
     }
     co_await repair.WaitForScrubRequest(next_start);
   }

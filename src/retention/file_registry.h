@@ -102,8 +102,9 @@ class FileRegistry {
   std::vector<FileRef> List(FileKind kind) const;
 
   // Whether new section files have a salt, which requires format level 4 on every node.
-  bool writes_salted_files() const { return writes_salted_files_; }
+  bool writes_salted_files() const { return writes_salted_files_ && !is_salting_suspended_; }
   void set_writes_salted_files(bool is_enabled) { writes_salted_files_ = is_enabled; }
+  void set_salting_suspended(bool is_suspended) { is_salting_suspended_ = is_suspended; }
 
   // Creates an empty file. Its name is durable after SyncDirectory.
   Task<Result<FileRef>> Create(FileKind kind);
@@ -163,6 +164,7 @@ class FileRegistry {
   std::function<void(const Error&)> failure_handler_;
   FileId last_id_;
   bool writes_salted_files_ = false;
+  bool is_salting_suspended_ = false;
   uint64_t segment_size_ = 0;  // Of the last AcquireLogSegment. Only this size is recycled.
   // Null after destruction. Shared with the FileRefs.
   std::shared_ptr<FileRegistry*> self_;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "retention/file_salt.h"
 #include "retention/section_indexes.h"
 
 namespace pinkv {
@@ -131,9 +132,7 @@ Task<Status> SectionFile::VerifyRedundantParts(FileRegistry& files) const {
 
 SectionFileWriter::SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class)
     : files_(files), file_(std::move(file)), work_class_(work_class) {
-  // The path has the copy's id, the file's sequence number and random bits.
-  if (files.writes_salted_files())
-    directory_.salt = std::max(ComputeShortChecksum(file_->path()), 1U);
+  if (files.writes_salted_files()) directory_.salt = ComputeFileSalt(*file_);
 }
 
 Task<Result<std::unique_ptr<SectionFileWriter>>> SectionFileWriter::Create(FileRegistry& files,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "keys/index_verification.h"
+#include "retention/file_salt.h"
 
 namespace pinkv::salvage {
 namespace {
@@ -42,12 +43,14 @@ std::optional<uint32_t> ReadConfirmedSalt(std::string_view& bytes) {
   return salt;
 }
 
-// The salt of most records in the value segment `bytes`; 0 if it has none.
-Task<uint32_t> InferSalt(Executor& executor, std::string_view bytes) {
+// Returns `local_salt` if a record in the value segment `bytes` has it. A received file has the
+// salt of its source, so it otherwise returns that of most records, or 0 if there are none.
+Task<uint32_t> InferSalt(Executor& executor, std::string_view bytes, uint32_t local_salt) {
   std::map<uint32_t, size_t> record_counts = {{0, 0}};
   for (size_t step_count = 1; !bytes.empty(); ++step_count) {
     if (step_count % kScanStepCount == 0) co_await executor.Yield();
     if (const std::optional<uint32_t> salt = ReadConfirmedSalt(bytes)) {
+      if (*salt == local_salt) co_return local_salt;
       ++record_counts[*salt];
     } else {
       bytes.remove_prefix(1);
@@ -218,7 +221,9 @@ Task<Status> KeyReader::VerifyChunks(const SectionFileRef& file, FileRange range
 Task<KeyReader::EntriesBySlot> KeyReader::ScanRecords(const SectionFile& file, uint64_t offset,
                                                       uint64_t size) {
   const std::string bytes = co_await ReadAvailableBytes(*file.data_file(), offset, size, report_);
-  if (file.sections().size() == 0) file.set_salt(co_await InferSalt(context_.runtime, bytes));
+  if (file.sections().size() == 0) {
+    file.set_salt(co_await InferSalt(context_.runtime, bytes, ComputeFileSalt(*file.data_file())));
+  }
   EntriesBySlot entries;
   for (size_t position = 0, step_count = 1; position < bytes.size(); ++step_count) {
     if (step_count % kScanStepCount == 0) co_await context_.runtime.Yield();

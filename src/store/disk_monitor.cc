@@ -23,6 +23,12 @@ constexpr uint64_t kLowSpaceFactor = 4;
 // Below this percentage of the reserve, compactions and merges tolerate little garbage, and a
 // seeding copy may give up its log. It exceeds the 125 at which a node's `disk-full` mark clears.
 constexpr uint64_t kScarceSpacePercent = 150;
+// Below this percentage of the reserve, the log grows by at most a fraction of a segment per
+// window.
+constexpr uint64_t kPacedSpacePercent = 75;
+constexpr uint64_t kPacedSegmentDivisor = 16;
+constexpr uint64_t kMaxPacedBytes = 256 * kKiB;
+constexpr Duration kPacingWindowDuration = 100ms;
 constexpr uint64_t kMaxRewrittenBytesPerPoll = 16 * kGiB;
 // A write takes its size in the log, and again in the checkpoint that releases that log.
 constexpr uint64_t kDiskBytesPerLogByte = 2;
@@ -53,6 +59,12 @@ Task<> DiskMonitor::Update(bool is_idle) {
       staging_bytes + node_reserved_bytes_ / 100 * kScarceSpacePercent;
   core_.context.is_disk_space_ample =
       free_bytes_ >= kLowSpaceFactor * node_reserved_bytes_ + kMaxRewrittenBytesPerPoll;
+  // A salted file stores its indexes twice, so converting an unsalted one can take more space than
+  // its garbage frees.
+  const auto is_unsalted = [](const FileSetEntry& entry) { return entry.file->salt() == 0; };
+  core_.context.files.set_salting_suspended(
+      core_.context.is_disk_space_scarce &&
+      std::ranges::any_of(core_.leases->current_checkpoint().files, is_unsalted));
   if (core_.IsReadable() && core_.context.is_disk_space_scarce) core_.keys->PlanCompactions();
   const bool is_low = free_bytes_ + revocable_bytes_ < kLowSpaceFactor * reserved_bytes_;
   if (core_.IsReadable() && (is_low || CountUnflushedBytes() > GetUnflushedLimit() / 2)) {
@@ -218,6 +230,18 @@ Task<> DiskMonitor::MeasureFreeSpace() {
     core_.ReportIfFatal(free_bytes.error());
   }
   UpdateReclamation();
+  UpdatePacingWindow();
+}
+
+void DiskMonitor::UpdatePacingWindow() {
+  const MonotonicTime now = core_.runtime.Now();
+  if (free_bytes_ >= reserved_bytes_ / 100 * kPacedSpacePercent) {
+    pacing_window_.reset();
+  } else if (!pacing_window_ || now >= pacing_window_->end_time) {
+    const uint64_t window_bytes =
+        std::min(core_.options.segment_size_bytes / kPacedSegmentDivisor, kMaxPacedBytes);
+    pacing_window_ = {core_.log->end().address + window_bytes, now + kPacingWindowDuration};
+  }
 }
 
 void DiskMonitor::UpdateReclamation() {

@@ -55,6 +55,11 @@ class DiskMonitor {
   bool IsHoldingWrites() const {
     return IsReclaiming() || (is_handover_expected_ && IsFull()) || IsAwaitingReplicaWithSpace();
   }
+  // True while the writes that a full disk admits wait for compactions. Tombstones take space
+  // before a compaction frees any, and a compaction uses the reserve only between two checkpoints.
+  bool IsReserveRateExceeded() const {
+    return pacing_window_ && core_.log->end().address >= pacing_window_->end_address;
+  }
   // True while the log or a checkpoint gets kNoSpace. A quota or a lack of inodes causes that
   // although blocks are free.
   bool HasFailedAllocation() const {
@@ -69,6 +74,12 @@ class DiskMonitor {
   struct Reclamation {
     uint64_t max_free_bytes = 0;
     MonotonicTime deadline;  // Postponed whenever `max_free_bytes` rises.
+  };
+
+  // Until `end_time`, the log may grow to `end_address`.
+  struct PacingWindow {
+    LogAddress end_address;
+    MonotonicTime end_time;
   };
 
   bool IsSpaceExhausted() const { return free_bytes_ < reserved_bytes_ || HasFailedAllocation(); }
@@ -86,6 +97,7 @@ class DiskMonitor {
   Status CheckLargeWrite(uint64_t byte_count) const;
   Task<> MeasureFreeSpace();
   void UpdateReclamation();
+  void UpdatePacingWindow();
 
   StoreCore& core_;
   Checkpointer& checkpointer_;
@@ -104,6 +116,7 @@ class DiskMonitor {
   bool was_exhausted_ = false;
   MonotonicTime last_write_time_;
   std::optional<Reclamation> reclamation_;
+  std::optional<PacingWindow> pacing_window_;
   std::optional<LogAddress> short_log_origin_;  // At the last ReportDownloadSpaceShortage.
 };
 

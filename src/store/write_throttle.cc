@@ -82,7 +82,10 @@ bool WriteThrottle::IsBacklogFull() const {
   if (core_.log->is_out_of_space()) return false;
   if (writer_.GetPendingEnd() - core_.applied.address >= max_pending_bytes_) return true;
   // Deletions on a full disk wait for a checkpoint that advances, so that the next one fits too.
-  if (disk_.IsFull()) return lacks_checkpoint_space() && !checkpointer_.is_out_of_space();
+  if (disk_.IsFull()) {
+    return (lacks_checkpoint_space() || disk_.IsReserveRateExceeded()) &&
+           !checkpointer_.is_out_of_space();
+  }
   return core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind() || lacks_checkpoint_space();
 }
 

@@ -285,13 +285,23 @@ class Download {
     co_return {};
   }
 
-  // The node's voters grow without regard to what ReserveSpace has reserved.
-  Task<Status> CheckSpaceForFile(size_t index) {
+  // The node's voters grow without regard to what ReserveSpace has reserved, and an offer does
+  // not state the size of the index copies.
+  Task<Status> CheckSpaceForFile(size_t index, std::string_view encoded_directory) {
     if (context_.is_disk_space_ample) co_return {};
+    uint64_t file_bytes = EstimateDiskBytes(index);
+    if (const Result<SectionDirectory> directory = SectionDirectory::Decode(encoded_directory)) {
+      file_bytes += directory->ComputeTrailerOffset() - directory->GetIndexCopyOffset();
+    }
+    uint64_t spare_bytes = kSpareSegmentCount * context_.segment_size_bytes;
+    if (IsUncommittedImport()) {
+      const uint64_t reserved_bytes = budget_.GetReservedDiskBytes();
+      spare_bytes = std::max(
+          spare_bytes, reserved_bytes - std::min(reserved_bytes, budget_.GetRevocableBytes()));
+    }
     CO_ASSIGN_OR_RETURN(const uint64_t free_bytes,
                         co_await runtime_.file_system().GetFreeBytes(context_.files.directory()));
-    const uint64_t required_bytes =
-        EstimateDiskBytes(index) + kSpareSegmentCount * context_.segment_size_bytes;
+    const uint64_t required_bytes = file_bytes + spare_bytes;
     if (required_bytes <= free_bytes) co_return {};
     co_return MakeError(ErrorCode::kNoSpace,
                         "the download needs {} bytes of disk space for its next file; {} are free",
@@ -400,7 +410,7 @@ class Download {
       co_return MakeError(ErrorCode::kConflict, "file {} differs from its staged part", index);
     }
 
-    CO_RETURN_IF_ERROR(co_await CheckSpaceForFile(index));
+    CO_RETURN_IF_ERROR(co_await CheckSpaceForFile(index, header.directory));
     const OfferedFile& offered = offer_.files[index];
     CO_ASSIGN_OR_RETURN(
         auto writer, co_await StagedFileWriter::Create(pipeline_, header.kind, offered.live_bytes,

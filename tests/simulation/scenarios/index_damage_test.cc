@@ -158,5 +158,44 @@ TEST(RangeIndexDamageScenario, DamagedInnerIndexClosesNoCopy) {
   }
 }
 
+// A restart needs a part of each instance, and has no intact index of a dropped section.
+TEST(ValueIndexDamageScenario, InstancesAreCombinedBesideADamagedDroppedSection) {
+  ClusterOptions options{.node_count = 3};
+  options.node.checkpoint_interval = 1h;
+  options.node.segment_size_bytes = 8 * kMiB;
+  Scenario scenario("combined indexes", options);
+  const std::string shard_name = std::to_string(scenario.source_shard().value);
+  scenario.CallPrimary({"SET", scenario.MakeKey("migrated"), "value"});
+  for (int index = 0; index < 100; ++index)
+    scenario.CallPrimary({"SET", std::to_string(index), "value"});
+  scenario.RunAdminCommand({"verify", shard_name});
+  scenario.RequestMigration();
+  scenario.WaitUntil("the slot has moved",
+                     [&] { return scenario.GetOwner() == scenario.target_shard(); });
+  scenario.RunFor(10s);
+  scenario.RunAdminCommand({"verify", shard_name});
+  for (SimulatedNode& node : scenario.nodes()) {
+    const FileSetEntry& entry =
+        node.FindCopy(scenario.source_shard())->store.leases().current_checkpoint().files.at(0);
+    ASSERT_TRUE(entry.dropped_slots.Contains(scenario.slot()));
+    const SectionFile& file = *entry.file;
+    const Section dropped = file.sections().FindSection(scenario.slot()).value();
+    for (const uint64_t offset :
+         {dropped.offset + dropped.tag + 2, FindOffset(file, FilePart::kLastIndex),
+          file.index_copy_offset().value()}) {
+      DamageBytes(node, file.data_file()->path(), offset, DamageKind::kTwoBytes);
+    }
+  }
+  for (SimulatedNode& node : scenario.nodes()) node.Crash();
+  for (SimulatedNode& node : scenario.nodes()) node.Start();
+  scenario.RunFor(20s);
+  for (const SimulatedNode& node : scenario.nodes())
+    ASSERT_EQ(CountDirectories(node, ".damaged"), 0);
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_THAT(scenario.CallPrimary({"GET", std::to_string(index)}), testing::HasSubstr("value"));
+  }
+  scenario.HealAndCheckConvergence();
+}
+
 }  // namespace
 }  // namespace pinkv

@@ -200,6 +200,37 @@ TEST(SalvageScenario, FindsTheRecordsOfAFileWithoutADirectory) {
   scenario.ExpectLoggedChanges();
 }
 
+TEST(SalvageScenario, KeepsTheCurrentRecordsBeforeALongerLostWrite) {
+  SalvageScenario scenario("long lost write");
+  const auto find_segment = [&](SimulatedNode& node) {
+    for (const std::string& path : ListFiles(node, ".values")) {
+      const std::string content = node.disk().ReadFile(path).value();
+      if (content.contains(scenario.MakeValue(0))) return std::pair(path, content);
+    }
+    std::abort();
+  };
+  // Another copy's segment has the same records, but another salt.
+  const auto [path, content] = find_segment(scenario.nodes()[0]);
+  const std::string foreign_content = find_segment(scenario.nodes()[1]).second;
+  ASSERT_EQ(content.size(), foreign_content.size());
+  std::vector<size_t> value_ends;
+  for (int index = 0; index < scenario.kKeyCount; ++index) {
+    const std::string value = scenario.MakeValue(index);
+    if (content.contains(value)) value_ends.push_back(content.find(value) + value.size());
+  }
+  std::ranges::sort(value_ends);
+  const size_t current_count = value_ends.size() / 3;
+  for (size_t offset = value_ends.at(current_count - 1); offset < content.size(); ++offset) {
+    for (int bit = 0; bit < 8; ++bit) {
+      if ((content[offset] ^ foreign_content[offset]) >> bit & 1)
+        scenario.nodes()[0].FlipBit(path, offset, bit);
+    }
+  }
+  // The log has three keys, and the key of the sorted set may be in either part.
+  const size_t string_count = scenario.kKeyCount - value_ends.size() + current_count + 3;
+  EXPECT_THAT(scenario.Salvage(1).key_count, testing::AnyOf(string_count, string_count + 1));
+}
+
 TEST(SalvageScenario, FlippedBitInAFooterOrADirectoryLosesNothing) {
   // The magic number, version, size and checksum in the footer, and the start of the last block.
   for (const uint64_t distance : {1, 12, 13, 16, 24, 4096}) {

@@ -43,5 +43,128 @@ TEST(UpgradeScenario, DeadNodeOfAnOlderReleaseIsNamedUntilItIsDrained) {
   EXPECT_EQ(fetch_status().at("conditions"), Json::array());
 }
 
+TEST(UpgradeScenario, ClusterRecordExcludesOlderReleasesOnceNoneIsLeft) {
+  Scenario scenario("completed upgrade", {.node_count = 3, .shard_count = 1});
+  const auto client = scenario.metadata().CreateClient(scenario.client_machine());
+  const auto run_task = [&](auto task) {
+    return scenario.simulation().RunTask(scenario.client_machine(), std::move(task)).value();
+  };
+  const auto fetch_record_version = [&] {
+    return Json::parse(run_task(client->Get(GetRecordKey(ClusterRecord{}))).value.value())
+        .at("version")
+        .get<int>();
+  };
+  const NodeRecord older_node{.name = "older",
+                              .seed_endpoint = {"127.0.0.99", 7000},
+                              .is_down = true,
+                              .is_lost = true,
+                              .format_level = kVersion03FormatLevel};
+  run_task(SwapRecord(*client, older_node, 0));
+  ClusterRecord cluster = scenario.GetView().cluster.value();
+  cluster.hash_seed = std::string(32, '0');  // As version 0.3 creates it.
+  run_task(SwapRecord(*client, cluster, scenario.GetView().cluster_revision));
+  scenario.RunFor(5s);
+  EXPECT_EQ(fetch_record_version(), 1);
+
+  scenario.SubmitAdminCommand({"drain-node", "older"});
+  scenario.RunFor(10s);
+  EXPECT_EQ(fetch_record_version(), 2);
+}
+
+// One shard on small disks, whose copies write unsalted files until FinishUpgrade.
+class UnsaltedShard : public Scenario {
+ public:
+  static constexpr int kKeysPerBatch = 500;
+
+  UnsaltedShard(std::string_view name, Duration scrub_interval)
+      : Scenario(name, MakeOptions(scrub_interval)) {
+    SetWritesSaltedFiles(false);
+  }
+
+  void FinishUpgrade() { SetWritesSaltedFiles(true); }
+
+  // The keys of a batch share a slot, so an unsalted segment has no index copy.
+  std::string WriteBatch(int batch) {
+    std::vector<std::string> command = {"MSET"};
+    for (int index = 0; index < kKeysPerBatch; ++index) {
+      command.insert(command.end(), {fmt::format("{{{}}}{}", batch, index), "0123456789"});
+    }
+    return CallPrimary(command);
+  }
+
+  size_t CountUnsaltedFiles() {
+    size_t file_count = 0;
+    for (SimulatedNode& node : nodes()) {
+      for (const auto& entry : node.FindCopy({0})->store.leases().current_checkpoint().files) {
+        file_count += size_t{entry.file->salt() == 0};
+      }
+    }
+    return file_count;
+  }
+
+ private:
+  static ClusterOptions MakeOptions(Duration scrub_interval) {
+    ClusterOptions options{.node_count = 3, .shard_count = 1, .disk = {.capacity_bytes = 8 * kMiB}};
+    options.node.memory_bytes = 256 * kMiB;
+    options.node.scrub_interval = scrub_interval;
+    return options;
+  }
+
+  void SetWritesSaltedFiles(bool is_enabled) {
+    for (SimulatedNode& node : nodes()) {
+      node.FindCopy({0})->store.context().files.set_writes_salted_files(is_enabled);
+    }
+  }
+};
+
+TEST(UpgradeScenario, DeletionsFreeSpaceOnADiskThatIsFullOfUnsaltedFiles) {
+  UnsaltedShard scenario("deletions after an upgrade", 24h);
+  int batch_count = 0;
+  while (scenario.WriteBatch(batch_count) == R"("OK")") ++batch_count;
+  scenario.RunFor(5s);
+  scenario.FinishUpgrade();
+  for (int batch = 0; batch < batch_count; ++batch) {
+    std::vector<std::string> command = {"DEL"};
+    for (int index = 0; index < UnsaltedShard::kKeysPerBatch; index += 5) {
+      command.push_back(fmt::format("{{{}}}{}", batch, index));
+    }
+    ASSERT_EQ(scenario.CallPrimary(command), "100");
+    scenario.RunFor(200ms);
+  }
+  scenario.RunFor(20s);
+  EXPECT_EQ(scenario.WriteBatch(0), R"("OK")");
+}
+
+TEST(UpgradeScenario, SaltedTombstonesDoNotExhaustTheReserve) {
+  UnsaltedShard scenario("fast deletions", 24h);
+  scenario.FinishUpgrade();
+  int batch_count = 0;
+  while (scenario.WriteBatch(batch_count) == R"("OK")") ++batch_count;
+  scenario.RunFor(5s);
+  for (int batch = 0; batch < batch_count; batch += 2) {
+    std::vector<std::string> command = {"DEL"};
+    for (int index = 0; index < UnsaltedShard::kKeysPerBatch; ++index) {
+      command.push_back(fmt::format("{{{}}}{}", batch, index));
+    }
+    ASSERT_EQ(scenario.CallPrimary(command), "500");
+    for (SimulatedNode& node : scenario.nodes()) {
+      ASSERT_GE(node.disk().options().capacity_bytes - node.disk().GetUsedBytes(),
+                scenario.options().node.segment_size_bytes);
+    }
+  }
+  scenario.RunFor(20s);
+  EXPECT_EQ(scenario.WriteBatch(0), R"("OK")");
+}
+
+TEST(UpgradeScenario, ScrubberConvertsFilesOnASmallDisk) {
+  UnsaltedShard scenario("conversion on a small disk", 10s);
+  ASSERT_EQ(scenario.WriteBatch(0), R"("OK")");
+  scenario.RunAdminCommand({"verify", "0"});
+  ASSERT_GE(scenario.CountUnsaltedFiles(), 3);
+  scenario.FinishUpgrade();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.CountUnsaltedFiles(), 0);
+}
+
 }  // namespace
 }  // namespace pinkv
