@@ -19,8 +19,11 @@ compactions, range merges and repairs. The other estimates:
 | A checkpoint | Unchanged: the throttle limits its log to 1/32 of the free space, or one segment |
 | A step of a range merge | Unchanged: it takes a sixth of its space |
 
+Tombstones are stored twice too, so fast deletions could use the reserve before a compaction had freed anything. Below three quarters of the
+reserve, the log now grows by at most a sixteenth of a segment, or 256 KiB, per 100 ms.
+
 **Wrong guess.** That the estimates alone were the cause. Exact ones would only have stopped the compactions, and writes would stay refused.
 
-**Test.** `UpgradeScenario.DeletionsFreeSpaceOnADiskThatIsFullOfUnsaltedFiles`.
+**Test.** `UpgradeScenario.DeletionsFreeSpaceOnADiskThatIsFullOfUnsaltedFiles` and `UpgradeScenario.SaltedTombstonesDoNotExhaustTheReserve`.
 
 **Cost.** What such a copy writes keeps the [limits of older files](../docs/damage.md#files-of-older-versions) until the scrubber has space to convert it.

@@ -25,12 +25,12 @@ every index and directory, of which most had one instance (bugs 36 and 39).
 
 ## Existing files
 
-The scrubber rewrites each unsalted file that it visits, while the disk has ample space, so a copy is converted within about one
+The scrubber rewrites each unsalted file that it visits, if [it fits](bug-232-conversion-needs-16-gib.md), so a copy is converted within about one
 `scrub-interval`. It uses the repair's rewrite, without its condition. Until then such a file keeps the old limits: it contains nothing that
 would settle those cases. `tests/known_bugs/cases/damage_in_files_of_older_release.py` shows three of them.
 
 ## Cost
 
 Not timed. A file grows by its indexes and its directory, rounded up to 4 KiB; a value segment with over 128 sections already had its
-indexes twice. All data is rewritten once after the upgrade, with a checkpoint for each file, and the next backup copies it again. Version 0.3
+indexes twice. A tester's disk held 24% fewer tiny keys. All data is rewritten once after the upgrade, with a checkpoint for each file, and the next backup copies it again. Version 0.3
 cannot read these files or a backup of them.

@@ -100,11 +100,13 @@ Task<Status> Compaction::Run(size_t worker_count) {
   CO_RETURN_IF_ERROR(status);
 
   co_await space_.WaitForRetiredTables();
+  // The keys may have been loaded from a file's index copy, which its sections can contradict.
   for (const SegmentHandle input : inputs_) {
-    PINKV_CHECK(segments[input].usage.live_bytes == 0, "a key still refers to {}",
-                segments[input].content.file->data_file()->path());
-    segments.Close(input);
+    if (segments[input].usage.live_bytes == 0) continue;
+    co_return MakeError(ErrorCode::kCorruption, "the indexes of {} omit a key that refers to it",
+                        segments[input].content.file->data_file()->path());
   }
+  for (const SegmentHandle input : inputs_) segments.Close(input);
   runtime.ReachProbe("key_index.compacted");
   if (ranges.size() > 1) runtime.ReachProbe("key_index.compacted_in_parallel");
   co_return Status{};
