@@ -11,7 +11,7 @@ Migrations use the same check.
 A key with an entry in the side map counts twice. The count stops once it exceeds the available memory.
 
 **Limits.** Range indexes and unreadable sections still count with the upper bound, expired keys count until they are deleted, and a key
-is taken as 36 bytes. So an import close to the limit, or one with much garbage in its large collections, can still be refused.
+is taken as 36 bytes (32 since [bug 234](bug-234-full-node-does-not-fit-an-equal-node.md)). So an import close to the limit, or one with much garbage in its large collections, can still be refused.
 
 **Test.** `ImportMemoryScenario.ExpiryTimesAndOverwrittenKeysDoNotCountAsKeys`. The tester's script restores all keys, and both scripts of
 bug 103 still hold.

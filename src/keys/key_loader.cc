@@ -23,6 +23,8 @@ constexpr uint64_t kMinBatchBytes = kMiB;
 constexpr uint64_t kSortedIndexBytes = 2 * kMiB;
 constexpr uint64_t kMinPutEntryBytes = 14;
 constexpr uint64_t kMemoryBytesPerKey = 36;
+// A table at its maximum load factor. Its arrays are rounded up by at most 12.5%.
+constexpr uint64_t kMinTableBytesPerKey = sizeof(KeyEntry) * 8 / 7;
 constexpr uint64_t kTableBytesPerKey = 34;
 constexpr size_t kCopiedEntriesPerStep = 8 * kEntriesPerStep;
 // In units of one copied entry or visited section.
@@ -52,6 +54,7 @@ uint64_t ComputeMaxMemoryBytes(uint64_t index_bytes) {
 }
 
 // The memory of the live keys of `slots`, or a lower bound of its peak above `available_bytes`.
+// A key counts with its lower bound, so that it counts no more than on the node that accepted it.
 // Range sections and unreadable sections count with their upper bound.
 Task<uint64_t> CountLiveKeyMemoryBytes(StorageContext& context, const FileSet& files,
                                        SlotRange slots, uint64_t available_bytes) {
@@ -60,7 +63,7 @@ Task<uint64_t> CountLiveKeyMemoryBytes(StorageContext& context, const FileSet& f
   absl::btree_set<KeyDigest> extended_keys;  // Their side map entry takes as much again.
   uint64_t uncounted_index_bytes = 0;
   const auto get_memory_bytes = [&] {
-    return (keys.size() + extended_keys.size()) * kMemoryBytesPerKey +
+    return keys.size() * kMinTableBytesPerKey + extended_keys.size() * kMemoryBytesPerKey +
            ComputeMaxMemoryBytes(uncounted_index_bytes);
   };
   std::vector<IndexEntry> entries;

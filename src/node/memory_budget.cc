@@ -52,6 +52,13 @@ struct CopySample {
   MemoryUsage usage;
 };
 
+struct CopyLimits {
+  uint64_t cache_bytes = 0;
+  // Bounds the copy's growth until the next sample. It includes the node's whole headroom, because
+  // a part of it would refuse writes that fit.
+  uint64_t index_bytes = 0;
+};
+
 // The newest member inherits the role of a primary whose node is being replaced.
 bool WillBecomePrimary(const ClusterView& view, const ServedCopy& copy) {
   const auto shard = view.shards.find(copy.shard);
@@ -150,15 +157,17 @@ std::optional<std::string> FindFullReplicaNode(NodeLoop& loop, const ServedCopy&
 }
 
 Task<Status> ApplyMemoryShare(NodeLoop& loop, MemoryShare share,
-                              std::map<CopyId, uint64_t> cache_bytes,
+                              std::map<CopyId, CopyLimits> copy_limits,
                               std::shared_ptr<MemoryQuota> import_memory) {
   for (const auto& [shard, copy] : loop.open_copies) {
     Store& store = copy->store;
     store.SetIndexMemoryExhausted(share.is_exhausted);
     store.SetFullReplicaNode(FindFullReplicaNode(loop, *copy));
     store.context().import_memory = import_memory;
-    if (const auto bytes = cache_bytes.find(copy->id); bytes != cache_bytes.end()) {
-      store.SetMemoryBudget(store.GetIndexMemoryBytes() + share.share_bytes, bytes->second);
+    if (const auto entry = copy_limits.find(copy->id); entry != copy_limits.end()) {
+      const CopyLimits& limits = entry->second;
+      store.SetMemoryBudget(store.GetIndexMemoryBytes() + share.share_bytes, limits.cache_bytes);
+      store.SetIndexMemoryLimit(limits.index_bytes);
     }
   }
   co_return {};
@@ -271,9 +280,11 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
                            client_bytes + 2 * pool.deficit_bytes());
     const std::vector<uint64_t> capacities =
         DivideCachePool(pool.size_bytes(), request_rates.Update(interval, samples));
-    std::map<CopyId, uint64_t> cache_bytes;
+    std::map<CopyId, CopyLimits> copy_limits;
     for (size_t index = 0; index < samples.size(); ++index) {
-      cache_bytes[samples[index].id] = capacities[index];
+      copy_limits[samples[index].id] = {
+          .cache_bytes = capacities[index],
+          .index_bytes = samples[index].usage.index_bytes + share.index_headroom_bytes};
     }
 
     const MonotonicTime now = control_loop.runtime.Now();
@@ -281,8 +292,8 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
     client_memory_full.AddSample(now, CheckClientMemory(node.counters.client_memory));
     import_memory->set_limit_bytes(share.index_headroom_bytes);
     co_await control_loop.CallOnAllLoops<Status>(
-        [share, cache_bytes, import_memory](NodeLoop& loop) {
-          return ApplyMemoryShare(loop, share, cache_bytes, import_memory);
+        [share, copy_limits, import_memory](NodeLoop& loop) {
+          return ApplyMemoryShare(loop, share, copy_limits, import_memory);
         });
   }
 }

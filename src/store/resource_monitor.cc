@@ -25,6 +25,11 @@ void ResourceMonitor::SetMemoryBudget(uint64_t budget_bytes, std::optional<uint6
   if (ComputeShares() != shares_) ResizeCaches();
 }
 
+void ResourceMonitor::SetIndexMemoryLimit(uint64_t limit_bytes) {
+  const uint64_t range_index_bytes = core_.ranges ? core_.ranges->GetIndexMemoryBytes() : 0;
+  max_key_index_bytes_ = limit_bytes - std::min(limit_bytes, range_index_bytes);
+}
+
 MemoryUsage ResourceMonitor::GetMemoryUsage() const {
   MemoryUsage usage{.buffer_bytes = shares_.buffer_bytes};
   if (!checkpointer_.is_running()) usage.idle_buffer_bytes = shares_.flush_buffer_bytes;
@@ -54,7 +59,9 @@ Status ResourceMonitor::CheckWrite(WriteKind kind, uint64_t byte_count) const {
   const bool needs_checkpoint =
       disk_.IsFull() && (core_.ranges->IsOverloaded() || checkpointer_.IsFarBehind());
   RETURN_IF_ERROR(disk_.CheckWrite(kind, byte_count, needs_checkpoint));
-  if (kind == WriteKind::kGrowth && is_index_memory_exhausted_) [[unlikely]] {
+  if (kind == WriteKind::kGrowth &&
+      (is_index_memory_exhausted_ ||
+       (core_.keys && core_.keys->GetIndexMemoryBytes() >= max_key_index_bytes_))) [[unlikely]] {
     return MakeError(ErrorCode::kLimitExceeded, "the indexes have reached the node's memory limit");
   }
   if (kind == WriteKind::kGrowth && full_replica_node_) [[unlikely]] {

@@ -20,6 +20,7 @@ class ResourceMonitor {
   MemoryUsage GetMemoryUsage() const;
   void SetIndexMemoryExhausted(bool is_exhausted) { is_index_memory_exhausted_ = is_exhausted; }
   bool is_index_memory_exhausted() const { return is_index_memory_exhausted_; }
+  void SetIndexMemoryLimit(uint64_t limit_bytes);
   void SetFullReplicaNode(std::optional<std::string> node) { full_replica_node_ = std::move(node); }
   // True if a temporary copy of `member_count` members fits in the memory that the indexes leave.
   bool HasMemoryForMembers(uint64_t member_count) const;
@@ -46,6 +47,7 @@ class ResourceMonitor {
   std::optional<uint64_t> cache_bytes_;
   MemoryShares shares_;
   bool is_index_memory_exhausted_ = false;
+  uint64_t max_key_index_bytes_ = UINT64_MAX;
   std::optional<std::string> full_replica_node_;
   TaskScope scope_;
 };

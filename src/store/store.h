@@ -62,6 +62,8 @@ class Store : private RetainedLog {
     resources_.SetIndexMemoryExhausted(is_exhausted);
   }
   bool IsIndexMemoryExhausted() const { return resources_.is_index_memory_exhausted(); }
+  // They also fail as soon as new keys take this copy's indexes to `limit_bytes`.
+  void SetIndexMemoryLimit(uint64_t limit_bytes) { resources_.SetIndexMemoryLimit(limit_bytes); }
   // They also fail while `node`, which has a replica, is at its limit.
   void SetFullReplicaNode(std::optional<std::string> node) {
     resources_.SetFullReplicaNode(std::move(node));

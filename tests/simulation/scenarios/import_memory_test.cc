@@ -53,5 +53,29 @@ TEST(ImportMemoryScenario, ExpiryTimesAndOverwrittenKeysDoNotCountAsKeys) {
       << scenario.GetView().operations.rbegin()->second.record.detail;
 }
 
+TEST(ImportMemoryScenario, KeysOfAFullNodeFitAnEmptyNodeWithTheSameMemory) {
+  ClusterOptions options{.node_count = 6, .shard_count = 2};
+  options.node.memory_bytes = 16 * kMiB;  // Its indexes may take 7.2 MiB.
+  Scenario scenario("import from a full node", options);
+  scenario.RunFor(1s);  // A copy gets its limit from the node's next sample.
+  std::string reply = R"("OK")";
+  int key_count = 0;
+  while (reply == R"("OK")") {
+    std::vector<std::string> command = {"MSET"};
+    for (int index = 0; index < 4000; ++index) {
+      command.insert(command.end(), {scenario.MakeKey(std::to_string(key_count++)), "v"});
+    }
+    reply = scenario.CallPrimary(command);
+  }
+  ASSERT_THAT(reply, testing::HasSubstr("memory limit"));
+  constexpr int kMinBytesPerKey = 32;
+  EXPECT_LE(key_count * kMinBytesPerKey, 7.2 * kMiB);
+  scenario.RunFor(10s);
+  scenario.RequestMigration();
+  scenario.RunFor(10s);
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard())
+      << scenario.GetView().operations.rbegin()->second.record.detail;
+}
+
 }  // namespace
 }  // namespace pinkv
