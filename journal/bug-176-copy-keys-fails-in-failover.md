@@ -7,7 +7,7 @@ Found by an independent tester (model), keys and commands. Fixed. It came with t
 **Cause.** Its transactions go to one server, outside redis-py's cluster client, so nothing followed a redirect.
 
 **Fix.** A transaction is routed again and repeated for about 10 s after MOVED, TRYAGAIN, CLUSTERDOWN or a closed connection. Adding members twice is harmless. If the final RENAME
-ran and its reply was lost, the repetition fails and the key is still reported as not copied, which is the safe error.
+ran and its reply was lost, the repetition fails: see [bug 237](bug-237-copy-keys-fails-after-repeated-rename.md).
 
 **Test.** `test_large_collection_is_copied_through_a_failover_of_the_target`.
 

@@ -178,6 +178,31 @@ def test_other_databases_of_every_primary_are_reported(cluster, tmp_path):
     assert "db1" in result.stderr
 
 
+@pytest.mark.parametrize("has_executed", [True, False])
+def test_large_collection_is_copied_if_the_reply_to_its_rename_is_lost(
+    cluster, standalone_valkey, has_executed
+):
+    run_copy = runpy.run_path(str(REPOSITORY_ROOT / "tools/copy-keys"))["copy_keys"]
+    execute_all = run_copy.__globals__["execute_all"]
+    pending_errors = [run_copy.__globals__["redis"].ConnectionError()]
+
+    def execute_and_lose_reply(client, commands, *, is_transaction=False):
+        if is_transaction and commands[-1][0] == "RENAME" and pending_errors:
+            deletion = [("DEL", commands[-1][1])]
+            execute_all(client, commands if has_executed else deletion, is_transaction=True)
+            raise pending_errors.pop()
+        return execute_all(client, commands, is_transaction=is_transaction)
+
+    run_copy.__globals__["execute_all"] = execute_and_lose_reply
+    target = cluster.connect_to_primary("tokens")
+    target.execute_command("SADD", "tokens", *range(25_000, 50_000))
+    with Connection(standalone_valkey) as source:
+        source.execute_command("SADD", "tokens", *range(25_000))
+    assert run_copy(f"redis://{standalone_valkey}", f"redis://{cluster.get_seeds()[0]}") == 0
+    assert sorted(map(int, target.execute_command("SMEMBERS", "tokens"))) == [*range(25_000)]
+    assert target.execute_command("KEYS", "copy-keys:*") == []
+
+
 def test_large_collection_is_copied_through_a_failover_of_the_target(cluster, standalone_valkey):
     run_copy = runpy.run_path(str(REPOSITORY_ROOT / "tools/copy-keys"))["copy_keys"]
     execute_all = run_copy.__globals__["execute_all"]
