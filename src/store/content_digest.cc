@@ -67,7 +67,14 @@ void DigestTable::Request::ReleaseLease() {
 void DigestTable::AddRequest(LogAddress address) {
   Request& request = requests_.try_emplace(address, core_.runtime).first->second;
   request.scope.Spawn(RunRequest(request));
-  if (requests_.size() > kMaxRequestCount) requests_.erase(requests_.begin());
+  if (requests_.size() <= kMaxRequestCount) return;
+  // An older request stays while it is polled, since it may queue behind other computations.
+  const LogAddress first_recent_address = std::prev(requests_.end(), kMaxRequestCount)->first;
+  std::erase_if(requests_, [&](const auto& entry) {
+    const bool is_polled = entry.second.was_awaited &&
+                           core_.runtime.Now() < entry.second.last_wait_time + kWaiterTimeout;
+    return entry.first < first_recent_address && !is_polled;
+  });
 }
 
 void DigestTable::HandleCheckpoint() {

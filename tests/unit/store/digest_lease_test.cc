@@ -48,6 +48,21 @@ TEST_F(DigestLeaseTest, DigestFailsInsteadOfExceedingTheCap) {
   EXPECT_THAT(digest.error().message, testing::HasSubstr("needs a lease cap of at least"));
 }
 
+TEST_F(DigestLeaseTest, LaterRequestsEvictOnlyARequestThatIsNoLongerPolled) {
+  const auto order_digests = [&] {
+    for (int index = 0; index < 10; ++index) {
+      RunOrDie(store().OrderDigest());
+      TakeCheckpoint();
+    }
+  };
+  RunOrDie(store().GetDigest(address_));
+  order_digests();
+  EXPECT_TRUE(StoreFixture::Run(store().GetDigest(address_)));
+  simulation().RunFor(6s);
+  order_digests();
+  EXPECT_FALSE(StoreFixture::Run(store().GetDigest(address_)));
+}
+
 TEST_F(DigestLeaseTest, TransferIsNotQueuedBehindIt) {
   ReplaceAllFiles();
   lease_budget().SetCapBytes(lease_budget().GetPinnedBytes());
