@@ -17,7 +17,7 @@ An import counts a key as 32 bytes, so never as more than its source did.
 
 **Wrong guess.** We expected the overshoot to be the only cause. With it fixed, the scenario's 217,000 keys were still refused.
 
-**Test.** `ImportMemoryScenario.KeysOfAFullNodeFitAnEmptyNodeWithTheSameMemory` failed without either change.
+**Test.** `ImportMemoryScenario.KeysOfAFullNodeFitAnEmptyNodeWithTheSameMemory` failed without either change. The cluster test passed 20 times in a row on an overloaded machine.
 
 **Cost.** One comparison per write, which was not measured. An accepted import can take the indexes above their limit, and the node then refuses growth:
 by up to an eighth, plus partly used huge pages. On a node of 64 MiB an imported key took 37 bytes.

@@ -8,6 +8,7 @@
 #include "commands/arguments.h"
 #include "commands/glob.h"
 #include "commands/scan_options.h"
+#include "io/combinators.h"
 
 namespace pinkv {
 namespace {
@@ -19,6 +20,7 @@ constexpr uint64_t kMaxScanKeyCount = 1024;
 // Of the node's memory. The caches shrink by as much as scans use.
 constexpr uint64_t kKeyNameMemoryDivisor = 32;
 constexpr int kMaxScanAttemptCount = 16;
+constexpr Duration kDiskPollInterval = 1s;
 constexpr uint64_t kAllKeyCount = std::numeric_limits<uint64_t>::max();
 
 std::unexpected<Error> MakeStoreError(const Error& error) {
@@ -29,6 +31,19 @@ std::unexpected<Error> MakeStoreError(const Error& error) {
 std::unexpected<Error> MakeShardDownError(const ServedCopy& copy) {
   return MakeError(ErrorCode::kUnavailable, "TRYAGAIN This copy of shard {} is not serving",
                    copy.shard);
+}
+
+// These commands name no key, so they cannot be redirected to a copy whose disk works.
+Task<Result<uint64_t>> RunUnlessDiskStalls(Runtime& runtime, Task<Result<uint64_t>> read) {
+  const auto fail_on_stall = [&]() -> Task<Result<uint64_t>> {
+    do {
+      co_await runtime.Sleep(kDiskPollInterval);
+    } while (runtime.file_system().MeasureOldestOperation() < kRoutingTimeout);
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "TRYAGAIN A disk operation of this node has been pending for {} s",
+                        kRoutingTimeout / 1s);
+  };
+  co_return co_await Race(runtime, std::move(read), fail_on_stall());
 }
 
 // The reads in this file see only applied records. Returns once those include every acknowledged
@@ -48,7 +63,17 @@ Task<Status> WaitForCurrentData(ServerRequest& request, bool needs_time = false)
       ReplyBarrier barrier =
           replicator.CreateBarrier(copy->store.GetPendingEnd(), /*has_writes=*/false);
       if (has_agreed_time) barrier.time_version = copy->store.clock().time_version();
-      if (co_await replicator.WaitForBarrier(barrier) == BarrierState::kPassed) {
+      const auto wait_for_barrier = [&]() -> Task<Result<BarrierState>> {
+        co_return co_await replicator.WaitForBarrier(barrier);
+      };
+      Runtime& runtime = request.context.runtime;
+      const Result<BarrierState> state =
+          co_await WithTimeout(runtime, deadline - runtime.Now(), wait_for_barrier());
+      if (!state && copy->store.log().is_out_of_space()) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            "TRYAGAIN The disk has no space for the log of shard {}", copy->shard);
+      }
+      if (state == BarrierState::kPassed) {
         lacks_time =
             needs_time && !has_agreed_time && copy->store.GetStatistics().expiring_key_count > 0;
         if (!lacks_time) co_return {};
@@ -129,7 +154,8 @@ Task<Result<uint64_t>> VisitKeysOfWholeSlots(ServerRequest& request, SlotSet slo
                                              ScanOptions options, absl::FunctionRef<void()> reset,
                                              absl::FunctionRef<bool(std::string_view)> visit) {
   for (int attempt = 1;; ++attempt) {
-    Result<uint64_t> next_cursor = co_await VisitKeys(request, slots, cursor, options, visit);
+    Result<uint64_t> next_cursor = co_await RunUnlessDiskStalls(
+        request.context.runtime, VisitKeys(request, slots, cursor, options, visit));
     if (next_cursor || next_cursor.error().code != ErrorCode::kConflict ||
         attempt == kMaxScanAttemptCount) {
       co_return next_cursor;
@@ -170,15 +196,20 @@ Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOption
 
 Task<Status> WriteKeyCount(ServerRequest& request, SlotSet slots) {
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request, /*needs_time=*/true));
-  Result<uint64_t> key_count = 0;
+  uint64_t key_count = 0;
   if (Store* store = request.session.port.FindStore()) {
     if (const Status status = CheckSlotsAreKnown(*request.context.copy); !status) {
       co_return MakeStoreError(status.error());
     }
-    key_count = co_await CountLiveKeys(*store, std::move(slots));
+    // It waits for the rest of a partly applied batch, which may need the disk.
+    const auto count_keys = [&]() -> Task<Result<uint64_t>> {
+      const Result<uint64_t> count = co_await CountLiveKeys(*store, std::move(slots));
+      co_return count ? count : MakeStoreError(count.error());
+    };
+    CO_ASSIGN_OR_RETURN(key_count,
+                        co_await RunUnlessDiskStalls(request.context.runtime, count_keys()));
   }
-  if (!key_count) co_return MakeStoreError(key_count.error());
-  request.reply.WriteInteger(*key_count);
+  request.reply.WriteInteger(key_count);
   co_return {};
 }
 

@@ -84,6 +84,24 @@ class ReserveScenario : public Scenario {
   }
 };
 
+TEST(DiskReserveScenario, KeyCountIsRefusedInTimeIfTheLogHasNoSpace) {
+  ReserveScenario scenario("key count without free bytes");
+  ASSERT_EQ(scenario.CallPrimary({"SET", "key", "value", "EX", "3600"}), kOk);
+  scenario.RunFor(5s);
+  for (SimulatedNode& node : scenario.nodes()) node.disk().options().capacity_bytes = 0;
+  const ShardId shard = scenario.source_shard();
+  SimulatedNode& primary = scenario.GetPrimaryNode(shard);
+  // Each count logs the time, until the allocated log is used up.
+  for (std::string reply = "1"; !reply.contains("TRYAGAIN");) {
+    ASSERT_EQ(reply, "1");
+    scenario.RunFor(2ms);
+    const Duration start = scenario.GetElapsedTime();
+    reply = scenario.CallCopy(primary, shard, {"DBSIZE"});
+    ASSERT_LT((scenario.GetElapsedTime() - start) / 1s, 9) << reply;
+  }
+  EXPECT_EQ(scenario.CallPrimary({"GET", "key"}), R"("value")");
+}
+
 TEST(DiskReserveScenario, OnlyKeyDeletionsUseTheLastHalfOfTheReserve) {
   ReserveScenario scenario("last half of the reserve");
   scenario.WriteValues(0, 100);

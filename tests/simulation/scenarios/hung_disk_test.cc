@@ -162,6 +162,26 @@ TEST(HungDiskScenario, ReplicaRedirectsAReadThatNeedsItsDisk) {
   }
 }
 
+TEST(HungDiskScenario, KeyListingThatNeedsTheDiskIsRefused) {
+  HungDiskTestScenario scenario("scan on a hung replica");
+  SimulatedNode& replica = scenario.FindReplicaNode();
+  // Another copy would supply a smaller record.
+  for (int index = 0; index < 20; ++index) {
+    scenario.CallPrimary({"SET", std::to_string(index), std::string(kMiB, 'x')});
+  }
+  scenario.RunAdminCommand({"verify", "0"});  // Takes a checkpoint.
+  scenario.InjectFault(FaultKind::kCrash, replica, 100ms);
+  scenario.RunFor(2s);
+  scenario.WaitUntilSettled();
+  scenario.HangDisk(replica);
+  const Endpoint endpoint = scenario.GetEndpoint(replica);
+  const auto is_refusal = HasSubstr("TRYAGAIN A disk operation");
+  EXPECT_THAT(
+      scenario.CallPipeline(endpoint, {{"SCAN", "0"}, {"KEYS", "*"}, {"RANDOMKEY"}, {"PING"}}, 30s),
+      ElementsAre(is_refusal, HasSubstr("TRYAGAIN"), HasSubstr("TRYAGAIN"), HasSubstr("PONG")));
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(HungDiskScenario, SyncLeavesItsSource) {
   ClusterOptions options{.shard_count = 1};
   options.node.max_transfer_bytes_per_second = 100 * kKiB;
