@@ -9,6 +9,7 @@
 #include "placement/failover.h"
 #include "placement/initialization.h"
 #include "placement/primary_spread.h"
+#include "placement/recovery.h"
 #include "placement/replacement.h"
 #include "placement/resharding.h"
 
@@ -58,7 +59,11 @@ std::optional<PlanStep> PlanOrphanedMigrationEnd(const PlanInputs& inputs,
 std::optional<PlanStep> PlanOperationPruning(const PlanInputs& inputs) {
   std::vector<const Versioned<OperationRecord>*> finished;
   for (const auto& [id, operation] : inputs.view.operations) {
-    if (operation.record.IsFinished()) finished.push_back(&operation);
+    // A recovery of the source needs the record of such a migration.
+    if (operation.record.IsFinished() &&
+        !MayHaveUnpublishedHandoff(inputs.view, operation.record)) {
+      finished.push_back(&operation);
+    }
   }
   std::ranges::sort(finished, std::greater{}, [](const auto* operation) {
     return std::pair(operation->revision, operation->record.id);

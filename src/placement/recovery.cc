@@ -227,6 +227,14 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
   return step;
 }
 
+// A cancellation may have followed the handoff. Only success proves a publication, or the `epoch`
+// in which the target has found no unpublished handoff afterwards.
+bool MayHaveUnpublishedHandoff(const ClusterView& view, const OperationRecord& operation) {
+  return operation.type == OperationType::kMigration &&
+         operation.state != OperationState::kSucceeded && operation.epoch == Epoch{} &&
+         view.shards.contains(operation.shard);
+}
+
 std::vector<UncertainHandoff> FindUncertainHandoffs(const ClusterView& view, ShardId id) {
   std::vector<UncertainHandoff> handoffs;
   if (view.recoveries.contains(id)) handoffs = view.recoveries.at(id).record.uncertain_handoffs;
@@ -240,11 +248,7 @@ std::vector<UncertainHandoff> FindUncertainHandoffs(const ClusterView& view, Sha
   }
   for (const auto& [operation_id, entry] : view.operations) {
     const OperationRecord& operation = entry.record;
-    // A cancellation may have followed the handoff. Only success proves a publication, or the
-    // `epoch` in which the target has found no unpublished handoff afterwards.
-    if (operation.epoch != Epoch{}) continue;
-    if (operation.type != OperationType::kMigration || operation.shard == id ||
-        operation.state == OperationState::kSucceeded || !view.shards.contains(operation.shard) ||
+    if (!MayHaveUnpublishedHandoff(view, operation) || operation.shard == id ||
         std::ranges::count(handoffs, operation_id.value, &UncertainHandoff::operation_id) > 0) {
       continue;
     }

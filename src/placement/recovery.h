@@ -25,6 +25,8 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
 
 // The migrations out of shard `id` whose target may have activated slots without publishing them.
 std::vector<UncertainHandoff> FindUncertainHandoffs(const ClusterView& view, ShardId id);
+// Whether `operation` is a migration whose target may own slots that the routes do not show.
+bool MayHaveUnpublishedHandoff(const ClusterView& view, const OperationRecord& operation);
 
 // The slots that a survivor with `held_slots` would drop because they are routed to another shard,
 // although that shard may have lost them too. `serving_shards` have a serving primary.

@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "placement/initialization.h"
+#include "placement/recovery.h"
 #include "simulation/environment/simulated_metadata.h"
 #include "simulation/environment/simulation.h"
 
@@ -218,6 +219,26 @@ TEST_F(PlannerTest, DeletesOnlyOldFinishedOperations) {
   EXPECT_EQ(view.operations.size(), 101);
   EXPECT_TRUE(view.operations.contains(running));
   EXPECT_TRUE(view.operations.contains({301}));
+}
+
+TEST_F(PlannerTest, KeepsAMigrationWhoseHandoffMayBeUnpublished) {
+  CreateCluster(3, 2);
+  const auto add_migration = [&](OperationState state, ShardId target, Epoch settled_epoch) {
+    return StartOperation({.type = OperationType::kMigration,
+                           .state = state,
+                           .shard = target,
+                           .slots = SlotSet(SlotId{0}),
+                           .epoch = settled_epoch});
+  };
+  add_migration(OperationState::kCancelled, {1}, {});
+  add_migration(OperationState::kFailed, {1}, {});
+  add_migration(OperationState::kCancelled, {1}, {1});
+  add_migration(OperationState::kSucceeded, {1}, {});
+  add_migration(OperationState::kFailed, /*target=*/{7}, {});  // No such shard exists.
+  for (int count = 0; count < 100; ++count) StartOperation({.state = OperationState::kSucceeded});
+  const ClusterView view = RunAndGetView(11min);
+  EXPECT_EQ(FindUncertainHandoffs(view, {0}).size(), 2);
+  EXPECT_EQ(view.operations.size(), 102);
 }
 
 TEST_F(PlannerTest, RetentionOfFinishedOperationsIgnoresWallClocks) {
