@@ -94,6 +94,8 @@ struct RoutingState {
   // Shared by consecutive requests, so that a pipeline fails after one timeout. It is kept while
   // the input of a refused pipeline drains.
   MonotonicTime deadline = kNoDeadline;
+  // A replica has sent its time since the requests arrived. See WaitForClockCheck.
+  bool is_clock_checked = false;
 };
 
 struct ClientSession {
@@ -126,6 +128,8 @@ struct ClientSession {
   ExecEffects* exec_effects = nullptr;
   bool is_exec_restartable = false;      // The running EXEC has not committed its transaction yet.
   std::optional<UnixMillis> fixed_time;  // See FixedTimeScope.
+  // The ShardClock::time_version of a fixed_time that no other machine has checked yet, or 0.
+  uint64_t unchecked_time_version = 0;
   const Command* last_command = nullptr;
   bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
   MonotonicTime last_input_time = port.context.runtime.Now();
@@ -147,17 +151,27 @@ struct ClientSession {
 class FixedTimeScope {
  public:
   FixedTimeScope(ClientSession& session, const Transaction* transaction)
-      : session_(session), outer_time_(session.fixed_time) {
-    if (transaction != nullptr && !outer_time_) session.fixed_time = transaction->FindStartTime();
+      : session_(session),
+        outer_time_(session.fixed_time),
+        outer_time_version_(session.unchecked_time_version) {
+    if (outer_time_) return;
+    if (transaction != nullptr) session.fixed_time = transaction->FindStartTime();
     if (!session.fixed_time) session.fixed_time = session.port.ReadClock();
+    if (Store* store = session.port.FindStore(); store != nullptr && transaction == nullptr) {
+      session.unchecked_time_version = store->clock().time_version();
+    }
   }
   FixedTimeScope(const FixedTimeScope&) = delete;
   FixedTimeScope& operator=(const FixedTimeScope&) = delete;
-  ~FixedTimeScope() { session_.fixed_time = outer_time_; }
+  ~FixedTimeScope() {
+    session_.fixed_time = outer_time_;
+    session_.unchecked_time_version = outer_time_version_;
+  }
 
  private:
   ClientSession& session_;
   std::optional<UnixMillis> outer_time_;
+  uint64_t outer_time_version_;
 };
 
 }  // namespace pinkv

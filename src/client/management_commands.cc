@@ -85,19 +85,23 @@ std::unexpected<Error> MakeTimeError(std::string_view code) {
 
 Task<Result<UnixMillis>> WaitForTime(ServerRequest& request) {
   ClientSession& session = request.session;
-  if (session.fixed_time) co_return *session.fixed_time;
+  if (session.fixed_time && session.unchecked_time_version == 0) co_return *session.fixed_time;
   // A script or an EXEC may hold locks, and a client must not repeat its other commands.
   const bool is_nested = IsWithinExec(request);
   // No acknowledgement precedes this reply, so only a vote can reveal clocks that have stood still.
-  if (!is_nested && request.context.copy != nullptr) {
+  if (request.context.copy != nullptr) {
     ShardClock& clock = request.context.copy->store.clock();
     if (clock.is_confirmed() && !co_await clock.WaitForVote()) co_return MakeTimeError("TRYAGAIN");
   }
   const MonotonicTime deadline = request.context.runtime.Now() + (is_nested ? 100ms : 1s);
   do {
     if (const std::optional<UnixMillis> time = session.port.ReadClock()) {
-      if (is_nested) session.fixed_time = time;
-      co_return *time;
+      if (!is_nested) co_return *time;
+      const uint64_t version = std::exchange(session.unchecked_time_version, 0);
+      if (!session.fixed_time || version != request.context.copy->store.clock().time_version()) {
+        session.fixed_time = time;
+      }
+      co_return *session.fixed_time;
     }
   } while (co_await request.context.copy->store.clock().changed().Wait(deadline));
   co_return MakeTimeError(is_nested ? "ERR" : "TRYAGAIN");

@@ -103,6 +103,39 @@ Task<Status> PrefetchAndBegin(ClientSession& session, const Request& request,
   co_return co_await transaction.Begin();
 }
 
+// Whether an outdated time could make the write `request` log a wrong result. Any other write at
+// worst changes a key that has expired, which equals not executing it.
+bool NeedsClockCheck(const Request& request) {
+  static constexpr std::string_view kDeadlineCommands[] = {
+      "expire", "pexpire", "expireat", "pexpireat", "persist",
+      "getex",  "setex",   "psetex",   "msetex",    "restore"};
+  const Command* command = request.command;
+  if (command == nullptr || command->handler == nullptr) return true;  // An EXEC or a script.
+  const std::string_view name = command->name;
+  if (name == "set") return request.arguments.size() > 3;
+  if (request.keys.size() > 1) return name != "del" && name != "unlink" && name != "mset";
+  return std::ranges::count(kDeadlineCommands, name) > 0;
+}
+
+// A logged write cannot be refused any more, so a round precedes it. The time in the round's
+// acknowledgement ends the agreed time if the primary's clocks have stood still.
+Task<Status> WaitForClockCheck(ClientSession& session, SlotId slot) {
+  Runtime& runtime = session.port.context.runtime;
+  Replicator& replicator = session.port.context.copy->replicator;
+  const MonotonicTime deadline =
+      std::min(session.routing.deadline, runtime.Now() + kRoutingTimeout);
+  const ReplyBarrier barrier = replicator.CreateBarrier(LogAddress{}, /*has_writes=*/false);
+  session.routing.is_clock_checked =
+      co_await replicator.WaitForBarrier(barrier) == BarrierState::kPassed;
+  if (session.routing.is_clock_checked) co_return {};
+  session.routing.deadline = deadline;
+  if (!HasRoutingTime(session)) {
+    co_return MakeRefusal(session, slot, "TRYAGAIN " + MakeUnconfirmedClockError().error().message);
+  }
+  co_await runtime.Sleep(kRetryDelay);
+  co_return {};
+}
+
 // Awaits `execute(CommandContext&)` in a transaction on the slot and keys of `request`. A
 // transaction that a role or ownership change aborts has no effect, so it is routed again.
 template <typename Function>
@@ -124,6 +157,12 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
         co_return {};
       }
       role = *routed_role;
+    }
+    if (is_write && !session.routing.is_clock_checked && NeedsClockCheck(request)) {
+      const Status checked = co_await WaitForClockCheck(session, slot);
+      if (checked) continue;
+      reply.WriteError(checked.error().message);
+      co_return {};
     }
     Status status;
     {

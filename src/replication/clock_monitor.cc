@@ -83,7 +83,6 @@ Task<> ClockMonitor::AnswerRequests(std::unique_ptr<PeerConnection> connection) 
       reading.last_correction_ms = clock_.last_correction_ms();
       reading.expected_return = step_filter_.GetExpectedReturn();
       reading.is_unobserved = is_unobserved_;
-      reading.pause_ms = clock_.pause_ms();
     }
     co_await connection->Reply<ClockReading>(reading);
   }
@@ -187,10 +186,8 @@ void ClockMonitor::RecordReading(Source& source, const ClockReading& reading,
   const UnixMillis wall_time = ClampReading(reading.wall_time);
   const UnixMillis reply_time = std::max(request_time, runtime_.GetUnixTime());
   const OffsetRange offset{wall_time - reply_time, wall_time - request_time};
-  Sample sample{.wall_offset = offset,
-                .is_unobserved = reading.is_unobserved.value_or(false),
-                .pause_ms = ClampReading(reading.pause_ms.value_or(0)),
-                .vote = vote};
+  Sample sample{
+      .wall_offset = offset, .is_unobserved = reading.is_unobserved.value_or(false), .vote = vote};
   const auto convert_correction = [&](int64_t correction_ms) {
     return OffsetRange{offset.min_ms + ClampReading(correction_ms),
                        offset.max_ms + ClampReading(correction_ms)};
@@ -349,29 +346,36 @@ bool ClockMonitor::HasTwoExtrapolations() const {
                              [](const Sample& sample) { return sample.extrapolation.has_value(); });
 }
 
-std::vector<ClockMonitor::Sample> ClockMonitor::CollectAllSamples() const {
+std::multimap<std::string_view, ClockMonitor::Sample> ClockMonitor::CollectAllSamples() const {
   const auto make_range = [](int64_t offset_ms) { return OffsetRange{offset_ms, offset_ms}; };
-  std::vector<Sample> samples = {
-      {.extrapolation = clock_.correction_ms().transform(make_range),
-       .last_extrapolation = clock_.last_correction_ms().transform(make_range),
-       .is_unobserved = is_unobserved_,
-       .pause_ms = clock_.pause_ms()}};
+  std::multimap<std::string_view, Sample> samples;
+  samples.emplace(GetMachine(context_.self.node, context_.self.host),
+                  Sample{.extrapolation = clock_.correction_ms().transform(make_range),
+                         .last_extrapolation = clock_.last_correction_ms().transform(make_range),
+                         .is_unobserved = is_unobserved_});
   for (const auto& [key, source] : sources_) {
-    if (source.sample) samples.push_back(*source.sample);
+    if (!source.sample) continue;
+    samples.emplace(GetMachine(key.first, source.address.endpoint.host), *source.sample);
   }
   return samples;
 }
 
 bool ClockMonitor::IsContradicted(int64_t extrapolated_ms) const {
   const OffsetRange range{extrapolated_ms, extrapolated_ms};
-  return std::ranges::any_of(CollectAllSamples(), [&](const Sample& sample) {
-    if (sample.extrapolation || !sample.last_extrapolation) return false;
-    const int64_t distance_ms = sample.last_extrapolation->GetDistance(range);
-    // Linux limits drift to 10%, which cannot add up to a step within kMaxEvidenceAge.
-    const bool may_have_jumped = !sample.is_unobserved &&
-                                 distance_ms > ShardClock::kMaxAdjustmentMillis &&
-                                 distance_ms <= sample.pause_ms + kMaxClockErrorMillis;
-    return distance_ms > kMaxSuccessorErrorMillis && !may_have_jumped;
+  const auto is_distant = [&](const OffsetRange& other) {
+    return other.GetDistance(range) > kMaxSuccessorErrorMillis;
+  };
+  // A machine whose copies have restarted has only its wall clock to contradict with.
+  std::map<std::string_view, OffsetRange> wall_offsets;
+  std::set<std::string_view> extrapolating_machines;
+  for (const auto& [machine, sample] : CollectAllSamples()) {
+    wall_offsets.emplace(machine, sample.wall_offset);
+    if (!sample.extrapolation && !sample.last_extrapolation) continue;
+    if (!sample.extrapolation && is_distant(*sample.last_extrapolation)) return true;
+    extrapolating_machines.insert(machine);
+  }
+  return std::ranges::any_of(wall_offsets, [&](const auto& entry) {
+    return !extrapolating_machines.contains(entry.first) && is_distant(entry.second);
   });
 }
 
@@ -422,8 +426,8 @@ void ClockMonitor::DecideTie(int64_t offset_ms) {
     if (extrapolated_ms) extrapolations.push_back({offset_ms, offset_ms});
   } else if (extrapolated_ms && !HasTwoExtrapolations()) {
     is_disputed_ |= IsContradicted(*extrapolated_ms) ||
-                    std::ranges::none_of(CollectAllSamples(), [](const Sample& sample) {
-                      return sample.extrapolation && !sample.is_unobserved;
+                    std::ranges::none_of(CollectAllSamples(), [](const auto& entry) {
+                      return entry.second.extrapolation && !entry.second.is_unobserved;
                     });
   }
   // One machine's clocks may have drifted unobserved, so they decide only after etcd has failed to.
@@ -493,10 +497,18 @@ void ClockMonitor::PublishVote() {
                          std::abs(clock_.correction_ms().value_or(0)) > kMaxClockErrorMillis);
   if (MustWaitForMember() || !MayHaveQuorum()) return;
   uint64_t vote = clock_.requested_vote();
+  bool has_remote_member = false;
   for (const auto& [key, source] : sources_) {
-    if (!source.IsWitness() && source.sample) vote = std::min(vote, source.sample->vote);
+    if (source.IsWitness()) continue;
+    if (source.sample) vote = std::min(vote, source.sample->vote);
+    has_remote_member |= source.address.endpoint.host != context_.self.host;
   }
-  clock_.CompleteVote(vote);
+  // The copies on this host may have stood still too.
+  uint64_t remote_vote = 0;
+  for (const Sample& sample : CollectOtherMachinesSamples()) {
+    remote_vote = std::max(remote_vote, sample.vote);
+  }
+  clock_.CompleteVote(has_remote_member ? std::min(vote, remote_vote) : vote);
 }
 
 std::optional<int64_t> ClockMonitor::FindMaxOffset() const {

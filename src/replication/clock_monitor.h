@@ -37,7 +37,6 @@ struct ClockReading {
   std::optional<int64_t> last_correction_ms{};
   std::optional<ExpectedReturn> expected_return{};
   std::optional<bool> is_unobserved{};  // See ClockMonitor::is_unobserved_.
-  std::optional<int64_t> pause_ms{};    // See ShardClock::pause_ms.
 
   void EncodeTo(std::string& output) const;
 };
@@ -58,7 +57,6 @@ class ClockMonitor {
     std::optional<OffsetRange> last_extrapolation;
     std::optional<ExpectedReturn> expected_return;
     bool is_unobserved = false;
-    int64_t pause_ms = 0;
     uint64_t vote = 0;  // ShardClock::requested_vote at the request.
   };
 
@@ -118,10 +116,10 @@ class ClockMonitor {
   std::vector<OffsetRange> CollectLastExtrapolations() const;
   // Whether this and another machine both have one.
   bool HasTwoExtrapolations() const;
-  // The samples, and the own clocks in the same form.
-  std::vector<Sample> CollectAllSamples() const;
-  // Whether a copy that has lost its extrapolation contradicts `extrapolated_ms`, and a jump of its
-  // own clocks does not explain that.
+  // The samples, and the own clocks in the same form, by machine.
+  std::multimap<std::string_view, Sample> CollectAllSamples() const;
+  // Whether a copy that has lost its extrapolation contradicts `extrapolated_ms`. A jump of its own
+  // clocks cannot be told from a stall during which the other machine's clocks stood still.
   bool IsContradicted(int64_t extrapolated_ms) const;
   // Whether two machines' extrapolations decide the tie with `offset_ms`, and against etcd's clock.
   // That member may run on the machine whose clock has stepped, under an address of its own.

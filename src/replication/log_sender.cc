@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "replication/heartbeat_schedule.h"
+#include "replication/host_rule.h"
 #include "replication/log_copy.h"
 #include "replication/timeouts.h"
 
@@ -22,6 +23,14 @@ constexpr uint64_t kMinPacedLagBytes = 512 * kKiB;
 constexpr size_t kPacedChunkBytes = 128 * kKiB;
 
 }  // namespace
+
+uint64_t PrimaryState::RequestRound() {
+  if (requested_round == started_round) {
+    ++requested_round;
+    round_requested.NotifyAll();
+  }
+  return requested_round;
+}
 
 LogSender::LogSender(PrimaryState& primary, PeerAddress replica)
     : primary_(primary),
@@ -56,7 +65,7 @@ Task<Status> LogSender::StreamOnce() {
                       co_await WithTimeout(runtime_, kPeerTimeout, OpenStream(connection)));
   needed_address_ = start;
   last_ack_time_ = runtime_.Now();
-  read_request_ = 0;
+  received_read_request_ = read_request_ = 0;
   flush_address_ = start;
   is_replica_seeding_ = false;
   min_lag_bytes_ = store_.log().end().address - start;
@@ -85,10 +94,11 @@ Task<Result<LogAddress>> LogSender::OpenStream(std::unique_ptr<PeerConnection>& 
 }
 
 StreamAppend LogSender::PrepareMessage(const StreamAppend& previous) const {
-  const bool is_counted = primary_.quorum.counted_voters().contains(replica_.copy);
+  const bool confirms_rounds = primary_.quorum.counted_voters().contains(replica_.copy) ||
+                               primary_.quorum.remote_voters().contains(replica_.copy);
   return {.commit_address = store_.commit_address(),
           .is_activated = primary_.is_activated,
-          .round = is_counted ? primary_.sendable_round : previous.round,
+          .round = confirms_rounds ? primary_.sendable_round : previous.round,
           .answered_read_request = store_.commit_address() >= read_index_
                                        ? read_request_
                                        : previous.answered_read_request};
@@ -105,6 +115,8 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
       if (!drained && drained.error().code != ErrorCode::kTimeout) co_return drained;
       continue;
     }
+    // Another replica's acknowledgement confirms that round.
+    if (read_round_ != 0) AcceptReadRequest();
     primary_.feeds.RecordOutput(runtime_.Now(),
                                 {store_.log().end().address, primary_.sendable_round});
     if (const MonotonicTime delay_end = std::min(GetDelayEnd(sent, next_address), next_heartbeat);
@@ -225,18 +237,28 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
     }
     primary_.quorum.RecordAck(replica_.copy, ack);
     primary_.on_quorum_changed();
-    if (ack.read_request > read_request_) AcceptReadRequest(ack.read_request);
+    if (ack.read_request > received_read_request_) RecordReadRequest(ack.read_request);
+    AcceptReadRequest();
   }
+}
+
+// A request from the primary's host cannot reveal that the host's clocks have stood still.
+void LogSender::RecordReadRequest(uint64_t read_request) {
+  received_read_request_ = read_request;
+  read_round_ =
+      CanCommitAlone(replica_.copy, primary_.quorum.remote_voters()) ? 0 : primary_.RequestRound();
 }
 
 // A counted voter sent the request after its reads arrived and before it was sealed, and this
 // primary is not sealed yet, so the request itself is the confirmation round.
-void LogSender::AcceptReadRequest(uint64_t read_request) {
+void LogSender::AcceptReadRequest() {
+  if (received_read_request_ == read_request_) return;
+  if (primary_.quorum.GetConfirmedRound() < read_round_) return;
   if (!primary_.quorum.counted_voters().contains(replica_.copy) || !store_.is_writing()) return;
   // Without an agreed time, a later acknowledgement repeats the request.
   const std::optional<LogAddress> read_index = store_.RefreshLoggedTime();
   if (!read_index) return;
-  read_request_ = read_request;
+  read_request_ = received_read_request_;
   read_index_ = *read_index;
   reading_end_ = runtime_.Now() + kReadingDuration;
 }

@@ -14,10 +14,14 @@ namespace pinkv {
 
 // The state of one epoch that its primary and log senders share.
 struct PrimaryState {
+  // Returns a round that starts after this call.
+  uint64_t RequestRound();
+
   CopyContext& context;
   Epoch epoch;
   // Notified when there may be something to send.
   Notifier has_output;
+  Notifier round_requested;
   // Called after `quorum` changes.
   std::function<void()> on_quorum_changed;
 
@@ -60,7 +64,8 @@ class LogSender {
   bool IsCatchUpPaced(LogAddress sent_address) const;
   void PaceCatchUp(LogAddress sent_address);
   void RecordRoundTrip(const StreamAck& ack, bool is_new_round);
-  void AcceptReadRequest(uint64_t read_request);
+  void RecordReadRequest(uint64_t read_request);
+  void AcceptReadRequest();
   StreamAppend PrepareMessage(const StreamAppend& previous) const;
 
   PrimaryState& primary_;
@@ -78,7 +83,10 @@ class LogSender {
   // The log up to here is due, although it may take several messages.
   LogAddress flush_address_;
   MonotonicTime reading_end_;  // Until then the replica counts as serving reads.
-  // The replica's read request, which is answered once read_index_ is committed.
+  // The replica's last read request, which is accepted once read_round_ is confirmed.
+  uint64_t received_read_request_ = 0;
+  uint64_t read_round_ = 0;
+  // The accepted read request, which is answered once read_index_ is committed.
   uint64_t read_request_ = 0;
   LogAddress read_index_;
   TaskScope scope_;

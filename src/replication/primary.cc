@@ -18,6 +18,7 @@ Primary::Primary(CopyContext& context, const ShardMetadata& metadata, ReplyBarri
     : state_{.context = context,
              .epoch = epoch,
              .has_output = Notifier(context.runtime),
+             .round_requested = Notifier(context.runtime),
              .on_quorum_changed = [this] { AdvanceCommit(); },
              .log_leases = context.store.leases().GetLogLeases()},
       store_(context.store),
@@ -25,7 +26,6 @@ Primary::Primary(CopyContext& context, const ShardMetadata& metadata, ReplyBarri
       barriers_(barriers),
       role_changed_(role_changed),
       quorum_changed_(context.runtime),
-      round_requested_(context.runtime),
       scope_(context.runtime) {
   store_.AppendEpochRecord(epoch);
   epoch_record_end_ = store_.log().end().address;
@@ -82,11 +82,7 @@ void Primary::FlushFeeds(Duration duration) {
 ReplyBarrier Primary::CreateBarrier(LogAddress required_address, bool has_writes) {
   state_.feeds.RecordRequest();
   if (has_writes) return {state_.epoch, required_address, 0};
-  if (state_.requested_round == state_.started_round) {
-    ++state_.requested_round;
-    round_requested_.NotifyAll();
-  }
-  return {state_.epoch, required_address, state_.requested_round};
+  return {state_.epoch, required_address, state_.RequestRound()};
 }
 
 ReplyBarrier Primary::GetLastBarrier() const {
@@ -157,7 +153,7 @@ Task<> Primary::WatchStore() {
 
 Task<> Primary::ReleaseRounds() {
   while (true) {
-    while (state_.sendable_round == state_.requested_round) co_await round_requested_.Wait();
+    while (state_.sendable_round == state_.requested_round) co_await state_.round_requested.Wait();
     co_await store_.commit_group().WaitForEnd();
     state_.sendable_round = state_.requested_round;
     state_.has_output.NotifyAll();

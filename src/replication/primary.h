@@ -85,7 +85,6 @@ class Primary {
   ReplyBarriers& barriers_;
   Notifier& role_changed_;
   Notifier quorum_changed_;
-  Notifier round_requested_;
   LogAddress epoch_record_end_;
   Revision remote_voters_revision_ = 0;
   std::set<CopyId> pending_remote_voters_;

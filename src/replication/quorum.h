@@ -39,7 +39,12 @@ class Quorum {
     return std::min(GetReplicatedAddress(),
                     GetMaximum(&StreamAck::durable_address, remote_voters_));
   }
-  uint64_t GetConfirmedRound() const { return GetMaximum(&StreamAck::round, counted_voters_); }
+  // Only a remote voter's acknowledgement can reveal that the primary's clocks have stood still.
+  uint64_t GetConfirmedRound() const {
+    const uint64_t round = GetMaximum(&StreamAck::round, counted_voters_);
+    if (remote_voters_.empty()) return round;
+    return std::min(round, GetMaximum(&StreamAck::round, remote_voters_));
+  }
   bool HasConnectedVoter() const { return GetMaximum(&StreamAck::is_complete, counted_voters_); }
   bool AreRemoteVotersDisconnected() const {
     return !remote_voters_.empty() && !GetMaximum(&StreamAck::is_complete, remote_voters_);

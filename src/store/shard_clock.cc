@@ -43,10 +43,7 @@ void ShardClock::CheckContinuity() {
   wall_offset_ms_ += step_ms;
   if (correction_ms_) *correction_ms_ -= step_ms;
   if (last_correction_ms_) *last_correction_ms_ -= step_ms;
-  if (pause > kMaxUnnoticedPause) {
-    correction_ms_.reset();
-    pause_ms_ += pause / 1ms;
-  }
+  if (pause > kMaxUnnoticedPause) correction_ms_.reset();
   RecordDiscontinuity();
 }
 
@@ -94,7 +91,6 @@ void ShardClock::Confirm(int64_t correction_ms) {
     ++step_count_;
   }
   last_correction_ms_ = correction_ms_ = correction_ms;
-  pause_ms_ = 0;
   if (!std::exchange(is_confirmed_, true)) changed_.NotifyAll();
 }
 

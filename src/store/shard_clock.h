@@ -59,8 +59,6 @@ class ShardClock {
   std::optional<int64_t> correction_ms() const { return correction_ms_; }
   // The same, but kept through a pause. It can contradict a time, and never confirms one alone.
   std::optional<int64_t> last_correction_ms() const { return last_correction_ms_; }
-  // The sum of the pauses since the last confirmation, which bounds a jump of both clocks.
-  int64_t pause_ms() const { return pause_ms_; }
   uint64_t discontinuity_count() const { return discontinuity_count_; }
   // Notified when is_confirmed(), discontinuity_count() or time_version() changes.
   Notifier& changed() { return changed_; }
@@ -106,7 +104,6 @@ class ShardClock {
   bool is_confirmed_ = true;
   std::optional<int64_t> correction_ms_ = 0;
   std::optional<int64_t> last_correction_ms_;
-  int64_t pause_ms_ = 0;
   MonotonicTime check_time_;
   int64_t wall_offset_ms_ = 0;  // Wall minus monotonic time, at the last discontinuity.
   uint64_t discontinuity_count_ = 0;

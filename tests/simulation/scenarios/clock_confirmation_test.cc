@@ -214,6 +214,33 @@ TEST(ClockConfirmationScenario, ShortStallDoesNotDecideForAClockThatStoodStill) 
   }
 }
 
+TEST(ClockConfirmationScenario, LongStallOrRestartDoesNotDecideForAClockThatStoodStill) {
+  for (const bool restarts : {false, true}) {
+    for (const bool is_primary_wrong : {true, false}) {
+      ClockConfirmationScenario scenario(
+          fmt::format("an absence for a whole pause, {}, {}", restarts, is_primary_wrong));
+      SimulatedNode& node = scenario.CrashOneReplica(is_primary_wrong);
+      SimulatedNode& other_node = scenario.FindOtherRunningNode(node);
+      node.machine().Pause(/*stop_clock=*/true);
+      restarts ? other_node.Crash() : other_node.machine().Pause(/*stop_clock=*/false);
+      if (restarts) other_node.Start();
+      scenario.RunFor(4s);
+      scenario.metadata().SetAvailable(false);
+      scenario.RunFor(6s);
+      if (!restarts) other_node.machine().Resume();
+      node.machine().JumpWallClock(-10s);
+      node.machine().Resume();
+      scenario.RunFor(2500ms);  // Until a poll on a new connection.
+      EXPECT_LE(scenario.MeasureMaxErrorMillis(15s), 1000) << restarts;
+      node.machine().JumpWallClock(10s);
+      scenario.metadata().SetAvailable(true);
+      scenario.RunFor(11s);
+      EXPECT_TRUE(node.FindCopy(scenario.source_shard())->store.clock().is_confirmed());
+      EXPECT_LE(scenario.MeasureMaxErrorMillis(1s), 100);
+    }
+  }
+}
+
 TEST(ClockConfirmationScenario, CopiesOnOneHostDoNotObserveEachOthersClock) {
   ClockConfirmationScenario scenario("drift of a shared host", /*host_count=*/2);
   std::map<std::string, std::vector<SimulatedNode*>> hosts;

@@ -28,6 +28,25 @@ class StoppedClockScenario : public ClockScenario {
     return simulation().RunTask(client_machine(), PauseAndCall(node, duration, pipeline));
   }
 
+  // How long after a pause the other hosts' messages arrive.
+  void set_link_delay(Duration delay) { link_delay_ = delay; }
+  // Makes the primary one of the two nodes that share a host, and returns the other.
+  SimulatedNode& MovePrimaryToSharedHost() {
+    std::vector<SimulatedNode*> shared_nodes;
+    for (SimulatedNode& node : nodes()) {
+      if (node.options().advertised_host == "h0") shared_nodes.push_back(&node);
+    }
+    if (&GetPrimary() == shared_nodes.at(0)) return *shared_nodes.at(1);
+    if (&GetPrimary() != shared_nodes.at(1)) {
+      metadata().SetAvailable(true);
+      SubmitAdminCommand({"failover", "0", shared_nodes[1]->name()});
+      WaitUntil("the primary has moved", [&] { return &GetPrimary() == shared_nodes[1]; });
+      RunFor(1s);
+      metadata().SetAvailable(false);
+    }
+    return *shared_nodes[0];
+  }
+
  private:
   Task<std::vector<std::string>> PauseAndCall(SimulatedNode& node, Duration duration,
                                               Pipeline pipeline) {
@@ -57,7 +76,7 @@ class StoppedClockScenario : public ClockScenario {
       paused->machine().JumpWallClock(-duration);
       paused->machine().Resume();
     }
-    co_await runtime.Sleep(1ms);
+    co_await runtime.Sleep(link_delay_);
     simulation().network().HealLinks();
 
     std::vector<std::string> replies;
@@ -68,6 +87,8 @@ class StoppedClockScenario : public ClockScenario {
     }
     co_return replies;
   }
+
+  Duration link_delay_ = 1ms;
 };
 
 TEST(StoppedClockScenario, DeadlineFromAnOutdatedTimeIsNotAcknowledged) {
@@ -75,11 +96,21 @@ TEST(StoppedClockScenario, DeadlineFromAnOutdatedTimeIsNotAcknowledged) {
     for (const Duration duration : {1500ms, 10'000ms}) {
       StoppedClockScenario scenario(fmt::format("lock, {}, {} ms", host_count, duration / 1ms),
                                     host_count);
-      // The first write does not depend on the time. The second is logged, so it gets no error.
-      EXPECT_THAT(
+      const UnixMillis resume_time = scenario.GetTime() + duration / 1ms;
+      const std::vector<std::string> replies =
           scenario.CallAfterPause(scenario.GetPrimary(), duration,
-                                  {{"SET", "plain", "1"}, {"SET", "lock", "1", "EX", "12"}}),
-          ElementsAre(HasSubstr("OK")));
+                                  {{"SET", "plain", "1"}, {"SET", "lock", "1", "EX", "60"}});
+      ASSERT_THAT(replies, ElementsAre(HasSubstr("OK"),
+                                       testing::AnyOf(HasSubstr("OK"), HasSubstr("TRYAGAIN"))));
+      for (SimulatedNode& node : scenario.nodes()) {
+        node.machine().JumpWallClock(1ms * (scenario.GetTime() - node.machine().GetUnixTime()));
+      }
+      const int64_t deadline = std::stoll(scenario.Call({"PEXPIRETIME", "lock"}));
+      if (replies[1].contains("TRYAGAIN")) {
+        EXPECT_EQ(deadline, -2);
+      } else {
+        EXPECT_GE(deadline, resume_time + 60'000 - 100);
+      }
     }
   }
 }
@@ -111,6 +142,70 @@ TEST(StoppedClockScenario, TimeCommandIsNotOutdated) {
     const std::string reply = scenario.CallAfterPause(node, 5s, {{"TIME"}}).at(0);
     if (reply.contains("TRYAGAIN")) continue;
     EXPECT_GE(std::stoll(reply.substr(reply.find_first_of("0123456789"))), resume_time / 1000);
+  }
+}
+
+TEST(StoppedClockScenario, CopiesOnThePausedHostDoNotConfirmEachOthersReads) {
+  for (const bool is_primary : {true, false}) {
+    StoppedClockScenario scenario(fmt::format("a read on a shared host, {}", is_primary),
+                                  /*host_count=*/2);
+    SimulatedNode& replica = scenario.MovePrimaryToSharedHost();
+    scenario.set_link_delay(30ms);
+    scenario.Call({"SET", "session", "session", "EX", "2"});
+    EXPECT_THAT(scenario.CallAfterPause(is_primary ? scenario.GetPrimary() : replica, 10s,
+                                        {{"READONLY"}, {"GET", "session"}}),
+                ElementsAre(HasSubstr("OK"), testing::Not(HasSubstr("session"))));
+  }
+}
+
+TEST(StoppedClockScenario, TimeIsNotOutdatedInAScriptOrAnExecOrOnASharedHost) {
+  const std::string_view script = "return redis.call('TIME')";
+  const Pipeline pipelines[] = {{{"TIME"}},
+                                {{"MULTI"}, {"TIME"}, {"EXEC"}},
+                                {{"EVAL_RO", script, "0"}},
+                                {{"READONLY"}, {"EVAL_RO", script, "1", "key"}}};
+  for (size_t index = 0; index < std::size(pipelines); ++index) {
+    for (const bool is_primary : {true, false}) {
+      // After the longer pause, the other host has closed its idle clock connections.
+      for (const Duration duration : {5s, 15s}) {
+        StoppedClockScenario scenario(
+            fmt::format("TIME in pipeline {}, {}, {} s", index, is_primary, duration / 1s),
+            /*host_count=*/2);
+        SimulatedNode& replica = scenario.MovePrimaryToSharedHost();
+        scenario.set_link_delay(30ms);
+        const UnixMillis resume_time = scenario.GetTime() + duration / 1ms;
+        SimulatedNode& node = is_primary ? scenario.GetPrimary() : replica;
+        const Pipeline& pipeline = pipelines[index];
+        const std::string reply =
+            scenario.CallAfterPause(node, duration, pipeline).at(pipeline.size() - 1);
+        if (reply.contains("has confirmed the clock") || reply.contains("TRYAGAIN") ||
+            reply.contains("MOVED")) {
+          continue;
+        }
+        EXPECT_GE(std::stoll(reply.substr(reply.find_first_of("0123456789"))), resume_time / 1000)
+            << index << ", " << is_primary << ", " << duration / 1s;
+      }
+    }
+  }
+}
+
+TEST(StoppedClockScenario, WriteWithoutAReplyDoesNotUseAnOutdatedTime) {
+  const Pipeline pipelines[] = {
+      {{"EXPIRE", "{a}cart", "25"}},
+      {{"SET", "{a}cart", "1", "EX", "25"}},
+      {{"MULTI"}, {"EXPIRE", "{a}cart", "25"}, {"EXEC"}},
+      {{"EVAL", "return redis.call('EXPIRE', KEYS[1], 25)", "1", "{a}cart"}},
+      {{"RENAME", "{a}session", "{a}cart"}},
+      {{"PERSIST", "{a}session"}}};
+  for (const Pipeline& pipeline : pipelines) {
+    StoppedClockScenario scenario(fmt::format("{} after a pause", pipeline[0][0]));
+    scenario.Call({"SET", "{a}cart", "1", "EX", "3600"});
+    scenario.Call({"SET", "{a}session", "1", "EX", "2"});
+    const UnixMillis resume_time = scenario.GetTime() + 10'000;
+    scenario.CallAfterPause(scenario.GetPrimary(), 10s, pipeline);
+    scenario.RunFor(1ms * (resume_time + 20'000 - scenario.GetTime()));
+    EXPECT_EQ(scenario.Call({"EXISTS", "{a}cart"}), "1") << pipeline[0][0];
+    EXPECT_EQ(scenario.Call({"EXISTS", "{a}session"}), "0") << pipeline[0][0];
   }
 }
 
