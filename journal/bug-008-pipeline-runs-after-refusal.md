@@ -20,7 +20,9 @@ waits for them has then sent everything. `MOVED` is sent at once, and the hold s
 | Hold every `MOVED` | Adds 250 ms to every migration and failover. |
 | Never refuse | Clients without a timeout hang for the whole outage. |
 
-**Limit.** A sender that stalls for over 250 ms exactly between two requests has sent two pipelines. No server can tell that from a retry without closing the connection.
+**Still open.** A sender that stalls for over 250 ms exactly between two requests has sent two pipelines. `tests/known_bugs/cases/paused_pipeline.py` shows the reordering.
+No fix exists on an open connection. A client that has read the error and then sends a new write produces the same bytes at the same times as one that has stalled, and TCP does not
+show whether the error was read. The first must be served, so the second is too. Closing the connection gives its other requests unknown outcomes, although planned failovers promise every request a reply.
 On a connection that never pauses, [bug 215](bug-215-hot-slot-stays-refused.md) ends the pipeline.
 
 **Tests.** `RequestOrderTest.RoutingTimeoutRefusesTheWholePipelineButNotItsRetry` (before: 24,966 of 50,000 refused), `RedirectCoversThePipelineAfterTheCopyBecomesPrimary` and

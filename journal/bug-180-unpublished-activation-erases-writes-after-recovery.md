@@ -20,8 +20,7 @@ superseded ones. So does a `recover-shard` while another shard has not published
 raises its generations by 1,000,000 instead, so that a returning disk of that shard drops the slots, and keeps its directory for a salvage.
 Asking each shard in turn was rejected: three recovered shards could wait for each other.
 
-**Limits.** The window remains for a migration that was cancelled after its handoff and whose record has expired. A primary of version 0.3
-neither logs nor resolves such a handoff.
+**Limits.** A primary of version 0.3 neither logs nor resolves such a handoff, and a node of that version deletes the records described below.
 
 **Test.** `LostHandoffScenario.RecoveredSourceServesNoSlotThatItsTargetHasActivatedUnpublished`.
 `MigrationStartsAgainIfTheSourceHasLostItsCut` had expected the source to accept a write while the target was silent, which is this bug; it
@@ -38,3 +37,9 @@ Found by an independent tester (model), recovery and pacing. A primary that with
 It now answers `TRYAGAIN`. The store repeats that check after each wait, because a new primary's handoff may be uncommitted when the command arrives.
 By reading, the seed port's flush, a restore and a backup do not have the mistake: each tracks its slots, and fails while one has no owner.
 The test is `RebuiltEtcdStopsAFormerOwnerIfNoSavedRecordShowsTheHandoff`.
+
+## The record of a cancelled migration expired
+
+The planner deleted old finished operations, including a migration that was cancelled after its handoff. `recover-shard` then withheld nothing, so writes, counts and flushes
+used the outdated slots. The planner now keeps a cancelled or failed migration until its target has [marked it](bug-196-cancelled-migration-blocks-recovered-slots.md) or is removed.
+`PlannerTest.KeepsAMigrationWhoseHandoffMayBeUnpublished` failed before. Such a record stays in `status` while its target has no primary.

@@ -14,4 +14,12 @@ vote against two machines' agreeing extrapolations.
 
 **Cost.** If both machines were wrong and only one is corrected, etcd no longer moves the shard's time; the other's correction or a third node does.
 
-**Limit.** A member behind an address of its own still counts as another machine when its host drifts or is paused. etcd's API does not identify a machine.
+**Still open.** A member behind an address of its own counts as another machine when its host drifts or is paused. In `tests/known_bugs/cases/etcd_shares_paused_clock.py`
+the shard adopts a clock that is 20 s behind. The nodes then get the same readings as if etcd had a third machine and the other node's clocks had run fast: etcd's API does not identify a machine.
+
+| Rejected (reasoned) | Why |
+| --- | --- |
+| Never let etcd break a tie | It ends the case, but breaks the promise that a third machine decides. `OneOfTwoMachinesDrifts` requires that. |
+| Compare etcd's address with the nodes' interfaces | It misses containers, NAT and load balancers. |
+
+The operator avoids the case by naming such a member in `--etcd` by its node's address.

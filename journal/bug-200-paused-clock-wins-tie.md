@@ -19,4 +19,8 @@ The third fix of bug 14 introduced this.
 so the whole difference of 10 s passed for a jump of that copy's clocks. A jump is at most as large as the gap that its copy measured. A reading now has the sum of those gaps since the last confirmation,
 and a larger difference is a dispute. `ClockConfirmationScenario.ShortStallDoesNotDecideForAClockThatStoodStill` fails without it.
 
-**Limit.** If the running copy also restarts during the pause, it has nothing to contradict with. If it stalls for the whole pause, its readings are those of a jump.
+**Third fix.** The paused clock still won if the running copy stalled for the whole pause, or restarted during it. Those readings equal the ones after a jump of that copy's
+clocks, or after its start with a wrong clock, so no rule can choose between them. The option rejected above was therefore right: every interrupted extrapolation now contradicts,
+and so does the wall clock of a machine that has none. The sum of the gaps is gone from the reading. `LongStallOrRestartDoesNotDecideForAClockThatStoodStill` had an error of 10 s in all four cases before.
+
+**Its cost.** Without a third machine, a jump of both clocks of a machine, or a restart with a wrong clock, now also leaves the time unconfirmed until that clock is corrected.

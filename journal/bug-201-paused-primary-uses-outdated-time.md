@@ -24,9 +24,37 @@ logged already, so its connection is closed without a reply. TIME has no acknowl
 **Cost.** Format level 4: a field in `StreamAppend` and `StreamAck`, sent once every node has that level. TIME on a copy's port takes a round trip, and up to 2 s when a member has
 just become silent. The speed of other requests was not measured; they get no further message or wait.
 
-**What remains** (by reading, except the last).
+## Second fix
 
-- The write with the unknown outcome keeps its early deadline.
-- A replica on the same paused host can confirm a read, and a replica's read index, before another host's next message arrives. Writes wait for the other host.
-- TIME in a script or an EXEC without keys waits for no vote.
-- If the only other host stalls for the whole pause and no third machine answers, its clocks look as if they had jumped, and the paused clock wins the tie. The first version of the test did that.
+A developer (model) reproduced the cases that the first fix had left, and found one more. Each test in `StoppedClockScenario` failed before.
+With real processes under libfaketime, EXPIRE and a nested TIME were 10 s early before, and not after. The tie that a paused clock won is in [bug 200](bug-200-paused-clock-wins-tie.md).
+
+| Case | Fix | Test |
+| --- | --- | --- |
+| The write without a reply was logged with the outdated time. EXPIRE ended a key 10 s early, PERSIST revived one, and RENAME replaced a live key with an expired one. | Such a write first waits for a confirmation round that started after it arrived. It holds no lock meanwhile, and the requests of one receive share the round. | `WriteWithoutAReplyDoesNotUseAnOutdatedTime` |
+| Copies on the paused host confirmed each other's reads | A round needs a remote voter, as a commit does. The read index of a replica on the primary's host waits for a round. | `CopiesOnThePausedHostDoNotConfirmEachOthersReads` |
+| TIME in a script or an EXEC without keys had no vote | Its first TIME waits for one. It keeps the time of the start, unless that proves outdated. | `TimeIsNotOutdatedInAScriptOrAnExecOrOnASharedHost` |
+| After a pause of 15 s, a copy on the same host completed TIME's vote | A vote needs another machine's reading | The same |
+
+The writes that wait are scripts, EXEC, SET with an option, the other commands that set or remove a deadline, and those on several keys except DEL, UNLINK and MSET.
+Any other write at worst changes a key that has expired, which equals not executing it. A pause after the round is harmless: the time is then not earlier than the request.
+
+| Rejected (reasoned) | Problem |
+| --- | --- |
+| Replicas refuse a batch with an old time | The primary has logged it, and may be elected again |
+| Shifting the deadlines afterwards | It misses RENAME, a stored TIME, and a crash before the shift |
+| Waiting at the commit, only if the time was used | The transaction holds its keys for a round trip |
+
+**Failed attempt.** Fixing the time at a script's first TIME broke `TimeIsThatOfTheStartOnEveryPort`.
+
+**Changed test.** `DeadlineFromAnOutdatedTimeIsNotAcknowledged` required the closed connection. It now requires `TRYAGAIN` and no key, or OK and the right deadline.
+
+**Cost.** One more round trip for those writes, and for reads on a replica on the primary's host. A primary's reads wait for a silent remote voter, as its writes do.
+The table has `pinkv-bench` on one shard of three local nodes on an idle 32-core AMD EPYC VM, with 50,000 keys and Zipf 0.99. Each version ran three times for 3 s, alternately, and every answer was right.
+
+| Workload | Connections × pipeline | Writes/s before | After | Median write before, ms | After |
+| --- | --- | --- | --- | --- | --- |
+| `session` | 1 × 1 | 963 to 1,022 | 819 to 904 | 0.65 to 0.68 | 0.78 to 0.88 |
+| `session` | 256 × 1 | 55,100 to 70,400 | 57,400 to 60,500 | 1.9 to 2.0 | 2.6 to 2.8 |
+| `session` | 64 × 16 | 168,000 to 185,000 | 130,000 to 143,000 | 2.6 to 2.7 | 3.7 to 4.1 |
+| `mixed` | 256 × 1 | 58,600 to 59,400 | 50,000 to 62,100 | 2.7 to 2.8 | 2.6 to 3.1 |
