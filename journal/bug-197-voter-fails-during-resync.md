@@ -22,3 +22,6 @@ While the voters look healthy but cannot be polled, the copy closes and reopens 
 A copy that is behind the log needs a full sync, as before bug 91's fix. If that does not fit and a voter fails before the verification ends, the shard waits for that voter or for disk space.
 `tests/known_bugs/cases/outdated_copy_lacks_space.py` is the expected failure. Only deleting the old copy could make room. That would leave the primary's disk as the only
 reachable instance of the shard for a whole sync, so the outage was preferred.
+
+A second developer (model) reviewed this, by reasoning only, and changed nothing. Verifying the primary's files first does not cover damage that appears during the sync.
+Deleting the old copy's files as new ones arrive leaves no usable second instance either. A copy that votes with only a log would change the seal rule.
