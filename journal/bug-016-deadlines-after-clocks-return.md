@@ -16,9 +16,14 @@ time is provisional: a transaction that uses it waits before its commit for a vo
 **Rejected.** A step counter in acknowledgements arrives after the write is in the log. An announcement by the peer only shortens the window. A vote
 for every TTL at all times would slow the main workload for good.
 
-**Limit.** If the jump lasted over an hour or all copies started together during it, and the others return before it does, the primary acts as if they had returned up to 200 ms later.
-
 **The first fix was incomplete.** An independent tester (model), clocks, restarted the primary during an accepted jump, after which it expected no return.
 
 **Second fix.** At format level 4 a clock reading carries the time before the step and the remaining timeout, and a copy without an expectation adopts them. A flag alone was
 rejected: it would not survive a rolling restart, or else never end. Test: `RestartedCopiesExpectTheReturnOfMostClocks`.
+
+**Third fix.** No return is expected if the jump lasted over an hour, or all copies started during it. A developer (model) then returned the replicas' clocks first, and `SET EXAT` again stored nothing.
+Since [bug 201](bug-201-paused-primary-uses-outdated-time.md#second-fix), an acknowledgement precedes every such write. At level 4 it says whether the replica's wall clock is over a second off,
+which makes the primary's time provisional for 4 s. Test: `UnexpectedReturnOfTheReplicasClocksDeletesNoNewKey`.
+
+**Its cost.** While one replica's clock is over a second off, each TTL command waits for a vote of its own. With a replica an hour ahead, `session` on 4 connections with pipelines of 64
+fell from 9,400 to 12,000 writes/s to 1,600 to 2,600, in three alternating runs on an overloaded machine.

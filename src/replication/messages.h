@@ -62,6 +62,8 @@ struct StreamAck {
   // True or unset. See Store::IsIndexMemoryExhausted. Requires kVersion04FormatLevel.
   std::optional<bool> is_memory_full{};
   std::optional<UnixMillis> time{};  // ShardClock::ReadStreamTime.
+  // True or unset. The sender's wall clock differs from `time` by a step.
+  std::optional<bool> has_wrong_clock{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
 };

@@ -273,6 +273,10 @@ Task<Status> Replica::SendAcks() {
     send_deadline = runtime.Now() + kMaxAckInterval;
     sent.timestamps = round_trips_.MakeTimestamps();
     sent.time = store_.clock().ReadStreamTime();
+    if (sent.time && std::abs(store_.clock().last_correction_ms().value_or(0)) >
+                         ShardClock::kMaxAdjustmentMillis) {
+      sent.has_wrong_clock = true;
+    }
     if (const auto limit = store_.leases().GetWriteRateLimit();
         limit && AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
       sent.write_rate_limit = limit;

@@ -108,6 +108,8 @@ std::optional<UnixMillis> ShardClock::GetMaxTime() const {
   return checked_wall_time_ + *max_offset_ms_;
 }
 
+void ShardClock::RecordWrongPeerClock() { provisional_end_ = runtime_.Now() + kVoteTimeout; }
+
 Task<bool> ShardClock::WaitForVote() {
   const uint64_t vote = ++requested_vote_;
   const MonotonicTime deadline = runtime_.Now() + kVoteTimeout;

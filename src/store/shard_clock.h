@@ -83,8 +83,10 @@ class ShardClock {
 
   // Whether the other machines' clocks are likely to step without a sign on this one. A new
   // deadline then needs a vote of its own, because the periodic one may be outdated.
-  bool is_provisional() const { return is_provisional_; }
+  bool is_provisional() const { return is_provisional_ || runtime_.Now() < provisional_end_; }
   void set_provisional(bool is_provisional) { is_provisional_ = is_provisional; }
+  // Makes the time provisional until the periodic votes have seen a peer's wrong wall clock.
+  void RecordWrongPeerClock();
   // Counts the confirmations that may have been a step of the agreed time.
   uint64_t step_count() const { return step_count_; }
   // Waits for a vote on readings that were requested after this call. False after a timeout.
@@ -113,6 +115,7 @@ class ShardClock {
   MonotonicTime contradiction_deadline_ = kNoDeadline;
   uint64_t time_version_ = 1;
   bool is_provisional_ = false;
+  MonotonicTime provisional_end_;
   uint64_t step_count_ = 0;
   uint64_t requested_vote_ = 0;
   uint64_t completed_vote_ = 0;

@@ -400,6 +400,21 @@ TEST(ClockConfirmationScenario, RestartedCopiesExpectTheReturnOfMostClocks) {
   EXPECT_EQ(scenario.Call({"PEXPIRETIME", lock}), deadline);
 }
 
+TEST(ClockConfirmationScenario, UnexpectedReturnOfTheReplicasClocksDeletesNoNewKey) {
+  ClockConfirmationScenario scenario("an unexpected return");
+  std::vector<SimulatedNode*> members = scenario.FindReplicaNodes();
+  members.push_back(&scenario.GetPrimary());
+  scenario.JumpAllClocks(kJump);
+  scenario.RestartNodes(members);
+  scenario.RunFor(5s);
+  for (SimulatedNode* node : scenario.FindReplicaNodes()) node->machine().JumpWallClock(-kJump);
+  const std::string lock = scenario.MakeKey("lock");
+  const std::string deadline = std::to_string(scenario.GetTime() + 3'600'000);
+  EXPECT_THAT(scenario.Call({"SET", lock, "1", "PXAT", deadline}), HasSubstr("TRYAGAIN"));
+  scenario.RunFor(kStepAcceptanceDelay);
+  scenario.ExpectWorkingDeadlines();
+}
+
 TEST(ClockConfirmationScenario, PrimaryIsReplacedWhileAReplicaHasAWrongClock) {
   ClockScenario scenario("a replacement with a wrong clock", {.node_count = 4, .shard_count = 1});
   SimulatedNode& replica = *scenario.FindReplicaNodes()[0];
