@@ -19,5 +19,11 @@ An import that a restart must replay could not be loaded with a damaged index or
 
 **Test.** `RetainedDataScenario.DamagedLeasedImportClosesNoCopy`, `IndexDamageScenario.ReplayedImportClosesNoCopy`.
 
-**Remaining.** Imported files of version 0.3 have the limit of bug 39. A copy that meets damage while it forwards an import that it has not
-applied yet still closes; no fix was tried for that.
+**Unapplied imports.** A copy also closed if it met the damage before it had applied the import. It now only fails that upload. Before the record is logged,
+the error counts as a refusal, so the migration starts another attempt; with `kUnavailable` the primary would wait for its voters for ever. After that,
+the receiver asks again, and gets a full sync once the record is applied. `RetainedDataScenario.DamagedStagedImportClosesNoCopy` and
+`DamagedUnappliedImportClosesNoCopy` fail without this. Discarding the unlogged import was rejected: the primary may be about to log it.
+
+**Remaining.** Imported files of version 0.3 have the limit of bug 39. A copy still closes if the record stays unapplied for 10 s. If no other voter has
+the files, the record cannot commit, and only an election without this copy removes it; staying open would stop the shard for good
+(`OnlyHolderOfADamagedImportDoesNotBlockItsShard`). That shard now stalls for those 10 s. `tests/known_bugs/cases/only_holder_of_damaged_import.py` shows the closing.

@@ -117,12 +117,15 @@ class ImportSource final : public FileSource {
   FinishReply Finish(bool /*is_abandoned*/) override { return {}; }
 
   // Every copy needs exactly the files of a retained import, so they cannot be rewritten. Once the
-  // source has dropped the import, the receiver gets a full sync instead.
+  // source has dropped the import, the receiver gets a full sync instead. Before the import's
+  // record is logged, kAborted makes the migration start another attempt.
   Error HandleReadError(const FileRef& file, Error error) override {
     if (!IsMediaError(error)) return error;
-    if (store_.FindImport(id_) != nullptr && !store_.DropDamagedImport(id_)) return error;
+    const bool is_retained = store_.FindImport(id_) != nullptr;
+    if (is_retained && !store_.DropDamagedImport(id_)) return error;
     ReportRepairableDamage(store_.context(), file, error);
-    return {ErrorCode::kUnavailable, fmt::format("the source cannot read the import: {}", error)};
+    return {is_retained ? ErrorCode::kAborted : ErrorCode::kUnavailable,
+            fmt::format("the source cannot read the import: {}", error)};
   }
 
   Task<Status> WaitUntilInvalid() override {

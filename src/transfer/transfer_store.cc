@@ -1,5 +1,7 @@
 #include "transfer/transfer_store.h"
 
+#include <algorithm>
+
 #include "io/combinators.h"
 
 namespace pinkv {
@@ -35,7 +37,17 @@ class StoreAdapter final : public TransferStore {
     return store_.AddImport(id, std::move(files));
   }
 
-  bool DropDamagedImport(ImportId id) override { return store_.DropDamagedImport(id); }
+  bool DropDamagedImport(ImportId id) override {
+    if (store_.DropDamagedImport(id) || std::ranges::count(store_.ListUnusedImports(), id) > 0) {
+      return true;
+    }
+    // The receiver asks again. The record is applied by then, unless its commit needs the receiver.
+    const std::pair position(id, store_.applied().address);
+    if (std::exchange(damaged_import_position_, position) != position) {
+      apply_deadline_ = context().runtime.Now() + kApplyTimeout;
+    }
+    return context().runtime.Now() < apply_deadline_;
+  }
 
  private:
   Task<Status> DetectStalledApply(LogAddress minimum_cut) {
@@ -56,6 +68,9 @@ class StoreAdapter final : public TransferStore {
   }
 
   Store& store_;
+  // The last damaged import with an unapplied record, and the applied address at that time.
+  std::pair<ImportId, LogAddress> damaged_import_position_;
+  MonotonicTime apply_deadline_;
 };
 
 }  // namespace

@@ -20,6 +20,7 @@ class TransferStore {
   virtual Task<Status> WaitForCheckpoint(LogAddress minimum_cut) = 0;
   virtual const Checkpoint* FindImport(ImportId id) const = 0;
   virtual Task<Status> AddImport(ImportId id, Checkpoint files) = 0;
+  // Returns false if the copy must close instead, because its log cannot be applied without it.
   virtual bool DropDamagedImport(ImportId /*id*/) { return false; }
 
   // Stops the copy for a storage failure. A peer's errors never arrive with those codes, but what a

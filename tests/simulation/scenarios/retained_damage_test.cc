@@ -1,6 +1,8 @@
 // Damage in bytes that a copy keeps for others, in what it needs to open, and on a sole voter.
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "simulation/scenarios/damage_scenario.h"
 
 namespace pinkv {
@@ -126,6 +128,98 @@ TEST(RetainedDataScenario, DamagedLeasedImportClosesNoCopy) {
     scenario.HealAndCheckConvergence();
     ExpectMarkers(scenario);
   }
+}
+
+void DamageImportedFiles(SimulatedNode& node, ShardId shard) {
+  for (const FileRef& file :
+       node.FindCopy(shard)->store.context().files.List(FileKind::kValueSegment)) {
+    const size_t offset = node.disk().ReadFile(file->path())->find("<marker 3>");
+    if (offset != std::string::npos) node.FlipBit(file->path(), offset, 0);
+  }
+}
+
+// Just before the primary logs an import, damages its files and makes `replica_count` replicas
+// discard theirs, as they do after a lost connection. Commits are slow until the import is fetched.
+void DamageUnappliedImport(Scenario& scenario, size_t replica_count) {
+  WriteMarkers(scenario);
+  const ShardId shard = scenario.target_shard();
+  SimulatedNode& primary = scenario.GetPrimaryNode(shard);
+  std::vector<SimulatedNode*> replicas = ListMemberNodes(scenario, shard);
+  std::erase(replicas, &primary);
+  SimulatedNetwork& network = scenario.simulation().network();
+  scenario.RequestMigration();
+  scenario.RunUntilProbe("migration.importing", [&](auto&&...) {
+    DamageImportedFiles(primary, shard);
+    network.SetLinkDelay(primary.name(), replicas[0]->name(), 5ms);
+    network.SetLinkDelay(primary.name(), replicas[1]->name(), 150ms);
+  });
+  const auto discard_import = [](Store& store) -> Task<> {
+    const ImportId id = store.ListUnusedImports().at(0);
+    StagingTable& staging = store.leases().staging();
+    for (const StagedFile& file : staging.ListFiles({id.value}))
+      staging.Remove({id.value}, file.id);
+    const Status status = co_await store.DiscardImport(id);
+    EXPECT_TRUE(status);
+  };
+  std::list<TaskScope> scopes;
+  for (SimulatedNode* replica : std::span(replicas).first(replica_count)) {
+    scopes.emplace_back(replica->machine()).Spawn(discard_import(replica->FindCopy(shard)->store));
+  }
+  scenario.RunFor(200ms);
+  EXPECT_GE(scenario.GetProbeCount("replication.missing_import"), replica_count);
+  for (SimulatedNode* replica : replicas) network.SetLinkDelay(primary.name(), replica->name(), 0s);
+  scenario.RunFor(40s);
+  EXPECT_EQ(scenario.GetOwner(), shard);
+  ExpectMarkers(scenario);
+}
+
+void ExpectPrimarySurvivesUnappliedImport(size_t replica_count) {
+  Scenario scenario(fmt::format("{} replicas lack a damaged import", replica_count), MakeOptions());
+  const CopyId primary = scenario.GetShard(scenario.target_shard()).primary;
+  DamageUnappliedImport(scenario, replica_count);
+  EXPECT_TRUE(scenario.GetShard(scenario.target_shard()).FindMember(primary) != nullptr)
+      << "the copy was replaced";
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(RetainedDataScenario, DamagedUnappliedImportClosesNoCopy) {
+  ExpectPrimarySurvivesUnappliedImport(/*replica_count=*/1);
+}
+
+// tests/known_bugs runs this as an expected failure.
+TEST(RetainedDataScenario, DISABLED_OnlyHolderOfADamagedImportStaysOpen) {
+  ExpectPrimarySurvivesUnappliedImport(/*replica_count=*/2);
+}
+
+TEST(RetainedDataScenario, OnlyHolderOfADamagedImportDoesNotBlockItsShard) {
+  Scenario scenario("the only holder of a damaged import", MakeOptions());
+  DamageUnappliedImport(scenario, /*replica_count=*/2);
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(RetainedDataScenario, DamagedStagedImportClosesNoCopy) {
+  Scenario scenario("damaged staged import", MakeOptions());
+  WriteMarkers(scenario);
+  const ShardId shard = scenario.target_shard();
+  const CopyId primary_copy = scenario.GetShard(shard).primary;
+  SimulatedNode& primary = scenario.GetPrimaryNode(shard);
+  // The replicas must not receive the files while the primary downloads them.
+  const auto set_out_of_inodes = [&](bool is_out_of_inodes) {
+    for (SimulatedNode* node : ListMemberNodes(scenario, shard)) {
+      if (node != &primary) node->disk().options().is_out_of_inodes = is_out_of_inodes;
+    }
+  };
+  scenario.RequestMigration();
+  set_out_of_inodes(true);
+  scenario.RunUntilProbe("migration.copied",
+                         [&](auto&&...) { DamageImportedFiles(primary, shard); });
+  set_out_of_inodes(false);
+  scenario.RunFor(30s);
+  EXPECT_GT(scenario.GetProbeCount("migration.copied"), 1);
+  EXPECT_EQ(scenario.GetOwner(), shard);
+  EXPECT_TRUE(scenario.GetShard(shard).FindMember(primary_copy) != nullptr);
+  scenario.HealAndCheckConvergence();
+  ExpectMarkers(scenario);
 }
 
 TEST(RecoveryDamageScenario, LogDamageBeforeTheCutIsSkipped) {
