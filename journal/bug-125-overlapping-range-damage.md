@@ -20,7 +20,12 @@ field in the same runs, which needs no other copy. The audit does the same for i
 
 **Cost.** Not timed. Each such interval, or each 100,000 or so of its members, takes one read of the set's whole ordering by field.
 
-**Still open in part.** Fields are still marked as lost if a filter has a false positive for one of them (0.01% or 1% for each), or if the
-damaged blocks overlap only partly, so that neither copy knows the count. Nothing stored then shows that the damaged newer block did not
-overwrite the field; runs would have to record their log addresses. Scores are not derived while any field of the set is lost.
-`tests/known_bugs/cases/overlapping_range_damage.py` shows the first case.
+**Second fix.** That union failed if a filter had a false positive for one field, or if the damaged blocks overlapped only partly. The guess that
+runs would have to record their log addresses was wrong: a copy now [rebuilds its damaged block](record-repair.md#rebuilding-a-block) from the other's unproven
+versions, and the block's checksum is the proof. `DamageScenario.OverlappingDamageIsRebuiltFromTheOtherCopy` fails without that, for wrong bytes and for whole sectors.
+Each block that no copy can read costs one more read of its key interval on every copy; that was not timed.
+
+**Still open in part.** The members of the overlap are still marked as lost if neither block can be rebuilt. That happens if the damaged bytes of both held
+a version that was overwritten later and that no copy has any more. Nothing stored then shows which other keys the block changed.
+`tests/known_bugs/cases/overlapping_range_damage.py` shows that. The search is also bounded: it can miss a block whose directory is destroyed and whose keys
+need different version policies, or whose filter admits a foreign key. Scores are not derived while any field of the set is lost.

@@ -1,6 +1,6 @@
 # Bug 148: count fails on lost small collection
 
-Found by an independent tester (model), clients and commands. Open; no fix has been tried.
+Found by an independent tester (model), clients and commands. Open: no fix is possible for data in the present format.
 
 **How it shows.** HLEN, SCARD and ZCARD fail on a small collection whose data is lost.
 
@@ -8,6 +8,14 @@ Found by an independent tester (model), clients and commands. Open; no fix has b
 
 **Test.** `tests/known_bugs/cases/count_fails_on_lost_small_collection.py`, an expected failure.
 
-**Considered, not built.** The count byte of a damaged record is unverified, and no index has another. A sound fix stores the count in the
-index entry, which needs a new segment format and memory for each key.
-For existing files no fix is possible in general: once a bad sector has taken the record on every copy, the count is on no disk.
+**Why the present format allows no fix.** `SADD k a b` and `SADD k abc` write records of equal size, with 2 members and with 1. Their index entries
+(digest, type, size, expiry) are equal, and the log is released after a checkpoint. Once a bad sector has taken the record on every copy, the two histories
+differ only in the checksum of its chunk. That confirms a guess of the whole sector, but says nothing about one byte of it, and the rewrite that stores the
+marker discards it. Any number would be a wrong answer in one of the histories, so the error is the only right reply.
+
+**Considered, not built.**
+
+- Reading the count byte of the damaged record. It is unverified, so it would turn an error into a wrong answer. Agreement between copies helps only
+  while that byte survives on two.
+- A count in each index entry, at format level 4. It would cover only records that are written afterwards, and not a sector that takes a record together with its index.
+  It changes every writer of segments, and the read path of the three commands.

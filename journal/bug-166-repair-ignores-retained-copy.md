@@ -17,9 +17,24 @@ copies then fetch it.
 
 **Cost.** One search of the closed copies whenever they or the lost records change.
 
-**Still open in part.** Members of a large collection have no such checksum. Neither has a record whose checksum is the damaged part, or whose
-value has fewer than 4 bytes. A closed copy on a node without a live copy of the shard is not searched. `pinkv salvage` reads all of these.
-`tests/known_bugs/cases/retained_copy_has_lost_members.py` shows the first case.
+**Large collections.** Members have no checksum of their own, but their block has. Before it marks a loss, a repair now
+[rebuilds the damaged block](record-repair.md#rebuilding-a-block) from the versions in outdated learners and in the closed copies on the members' nodes.
+A sole voter waits until each node of the placement has answered, is drained or is lost.
+`DamageScenario.RetainedCopyRestoresOnlyCurrentMembersOfTheSoleVoter` fails without that, and also checks that an outdated value is refused.
 
-**Considered, not built.** The marker could keep the damaged block's checksum, and the search could rebuild that block from the closed copy. That
+The wait costs availability: a shard with one working voter, a damaged range block and an absent node takes no writes for up to `repair-delay`. The search was not timed.
+
+**Still open in part.**
+
+- Members stay lost if their marker was written before the retained copy could be asked: its node was drained or lost, ran 0.3.0, or was down while two voters
+  had the same damage. `tests/known_bugs/cases/retained_copy_has_lost_members.py` shows that; with `--early-return` it shows the fixed case.
+- A block cannot be rebuilt if an entry in its damaged bytes is newer than the retained copy. Its other members are then lost with that one.
+  Of a closed copy's log, at most 16 MiB per collection is used.
+- A record has no usable checksum if that is the damaged part, or if its value has fewer than 4 bytes.
+- A closed copy on a node without a live copy of the shard is not searched.
+
+`pinkv salvage` reads all of these.
+
+**Considered, not built.** The marker could keep the damaged block's checksum, so that a later search could rebuild it. That
 proves only the block: it is the interval's content only if no other run or memtable had an entry there, and marking the loss discards those.
+Waiting beyond `repair-delay` would bring back bug 40 for a node that never returns.

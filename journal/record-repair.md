@@ -91,6 +91,20 @@ has a 64-bit checksum, so trying each of its 32,768 bits finds a single flip wit
 peer. Records and value indexes have 32-bit checksums, with which one such search in 100,000 would accept
 wrong bytes, so they are not corrected.
 
+### Rebuilding a block
+
+Bugs 125 and 166 both had the data somewhere, and no proof that it was current. The damaged block's own checksum is such a proof, whatever the source.
+Its index gives its key interval, size, total weight and filter. The local layers give each key's state before it, and for keys that a newer layer has, whether they
+existed after it. Other copies supply the values. Six policies choose among a key's versions, and each resulting sequence replaces either the whole block or one
+range of its entries, so the source needs only the entries in the damaged bytes.
+
+A bad sector takes the checksum of a block too. The guesses for all damaged blocks of a chunk are then checked together against the chunk's 64-bit checksum.
+
+Marking a loss discards the readable layers of its interval, which another copy may need. So a request for versions starts the receiver's own rebuild,
+and a copy marks nothing while another one is rebuilding there. A rebuild never waits for another one, so they cannot deadlock.
+
+Rebuilt blocks stay in memory until their file is released, outside the node's `memory`. They take at most the size of the damage that no copy could read.
+
 ## Data that no copy can read
 
 The file must still be replaced, or no sync could read it. A record becomes a marker that keeps the key's
@@ -129,7 +143,7 @@ version of the test that repairs under writes restored nothing, because the writ
 ## What it does not repair
 
 - Damage that prevents a copy from opening and that the scrubber has not found yet, and a damaged file of an import
-  that is not applied. These still replace the whole copy, whose files are kept. Leased log and imports, block indexes
+  whose record cannot commit without it. These still replace the whole copy, whose files are kept. Leased log and imports, block indexes
   and a sole voter were at first not covered either: see the files of bugs 35, 36 and 38 to 41.
-- Two copies whose blocks have more than one wrong bit and overlap in keys, with no third copy. The overlap counts as lost. For a
+- Two copies whose blocks have more than one wrong bit and overlap in keys, with no third copy, if neither block can be rebuilt. The overlap counts as lost. For a
   sorted set the other ordering still holds those members, and stays readable.

@@ -15,6 +15,27 @@ constexpr Duration kReadErrorLossDelay = 5min;
 
 }  // namespace
 
+void MemberCandidates::AddVersion(const std::string& key, std::optional<std::string> version) {
+  if (!interval.Contains(key)) return;
+  auto& known = versions[key];
+  if (std::ranges::count(known, version) == 0) known.push_back(std::move(version));
+}
+
+void MemberCandidates::AddPage(MemberCandidates older) {
+  if (older.interval.end && interval.Contains(*older.interval.end)) {
+    interval.end = older.interval.end;
+    versions.erase(versions.lower_bound(*interval.end), versions.end());
+  }
+  for (auto& [key, older_versions] : older.versions) {
+    for (auto& version : older_versions) AddVersion(key, std::move(version));
+  }
+  is_rebuilding |= older.is_rebuilding;
+}
+
+Task<Result<MemberCandidates>> RepairSource::FetchCandidates(MemberInterval interval) {
+  co_return MemberCandidates{.interval = std::move(interval)};
+}
+
 void RepairSource::ReportDamage(const FileRef& file, const Error& error) {
   const auto [entry, is_new] = damaged_files_.try_emplace(file->id(), DamagedFile{.file = file});
   if (!std::exchange(entry->second.is_intact, false) && !is_new) return;
@@ -49,6 +70,18 @@ bool RepairSource::ConfirmLoss(const DataFile& file, const Error& error) {
   std::optional<MonotonicTime>& first_time = damaged_files_.at(file.id()).read_error_time;
   if (!first_time) first_time = runtime_.Now();
   return runtime_.Now() >= *first_time + kReadErrorLossDelay;
+}
+
+void RepairSource::SetRebuiltBlock(const DataFile& file, uint64_t offset, std::string bytes) {
+  std::string& rebuilt = damaged_files_.at(file.id()).rebuilt_blocks[offset];
+  if (rebuilt.empty()) rebuilt = std::move(bytes);
+}
+
+const std::string* RepairSource::FindRebuiltBlock(const DataFile& file, uint64_t offset) const {
+  const auto damaged = damaged_files_.find(file.id());
+  if (damaged == damaged_files_.end()) return nullptr;
+  const auto block = damaged->second.rebuilt_blocks.find(offset);
+  return block == damaged->second.rebuilt_blocks.end() ? nullptr : &block->second;
 }
 
 void RepairSource::RequestScrub() {

@@ -11,6 +11,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "io/media_error.h"
 #include "log/storage_context.h"
@@ -53,6 +54,22 @@ struct PartialPage {
   std::optional<int64_t> member_count;  // Of all members of the interval, if that is known.
 };
 
+// The versions of the members of an interval that any layer of some copies has. They may be
+// outdated or incomplete.
+struct MemberCandidates {
+  // Ignores a key outside `interval`, and a repeated version.
+  void AddVersion(const std::string& key, std::optional<std::string> version);
+  // Adds the versions of `older`, whose interval has the same start, and keeps the shorter
+  // interval.
+  void AddPage(MemberCandidates older);
+
+  MemberInterval interval;
+  // From newest to oldest within each copy. A removal is nullopt.
+  std::map<std::string, std::vector<std::optional<std::string>>> versions;
+  // A copy has a damaged block in the interval, and has not finished its attempt to rebuild it.
+  bool is_rebuilding = false;
+};
+
 // One version of a key that is marked as lost.
 struct LostRecord {
   SlotId slot;
@@ -92,6 +109,9 @@ class RepairSource {
   // The members as of the address that is applied when the task ends. If no other voter can read
   // the start of `interval`, the page has one of the first two errors above as its `damage`.
   virtual Task<Result<MemberPage>> FetchMembers(MemberInterval interval) = 0;
+  // A prefix of `interval` from all other copies, including learners and closed ones. Fails only
+  // with kUnavailable.
+  virtual Task<Result<MemberCandidates>> FetchCandidates(MemberInterval interval);
   // RecordLog::ReadBatches of applied batches.
   virtual Task<Result<Buffer>> FetchBatches(LogAddress address, uint64_t max_bytes) = 0;
   // Fails with kUnavailable if `slots` have a loss marker for data that some copy of the placement
@@ -106,6 +126,11 @@ class RepairSource {
   void DeferRepair(const DataFile& file, const Error& error);
   // Whether the rewrite of `file` may mark data as lost, after a fetch has failed with `error`.
   bool ConfirmLoss(const DataFile& file, const Error& error);
+  // Keeps the original `bytes` of the block at `offset` of a damaged `file`, or records with an
+  // empty string that they cannot be rebuilt.
+  void SetRebuiltBlock(const DataFile& file, uint64_t offset, std::string bytes);
+  // Null before SetRebuiltBlock.
+  const std::string* FindRebuiltBlock(const DataFile& file, uint64_t offset) const;
   // Requests that every file of the current checkpoint is verified at once.
   void RequestScrub();
 
@@ -133,6 +158,7 @@ class RepairSource {
     MonotonicTime obstacle_time;
     std::optional<MonotonicTime> read_error_time;  // Since when no copy has read some of its data.
     bool is_intact = false;                        // See RequestRewrite.
+    std::map<uint64_t, std::string> rebuilt_blocks;
   };
 
   // True once every node can read loss markers.

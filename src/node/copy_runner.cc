@@ -16,6 +16,7 @@
 #include "node/time_keeping.h"
 #include "replication/load_publisher.h"
 #include "replication/peer_reads.h"
+#include "salvage/closed_member_finder.h"
 #include "salvage/closed_record_finder.h"
 
 namespace pinkv {
@@ -89,8 +90,10 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   const CopyIdentity& identity = options.identity;
   const MonotonicTime start_time = runtime.Now();
   salvage::ClosedRecordFinder finder(node.options.data_directory);
+  salvage::ClosedMemberFinder member_finder(runtime, node.scheduler, node.options.data_directory);
   RepairService repair(runtime, options.store.conditions,
-                       std::bind_front(&salvage::ClosedRecordFinder::FindRecords, &finder));
+                       std::bind_front(&salvage::ClosedRecordFinder::FindRecords, &finder),
+                       std::bind_front(&salvage::ClosedMemberFinder::FindMembers, &member_finder));
   StoreOptions store_options = options.store;
   store_options.repair = &repair;
   CO_ASSIGN_OR_RETURN(const auto store, co_await Store::Open(runtime, node.scheduler,

@@ -17,17 +17,24 @@ bool Block::Verify(std::string_view bytes, uint64_t checksum_seed, Ordering orde
   const size_t min_key_size =
       ordering == Ordering::kByScore ? ScoreKey::kMinSize : FieldKey::kMinSize;
   for (size_t index = 0; index < block.count_; ++index) {
-    const auto [offset, weight_sum] = block.GetDirectoryEntry(index);
-    const size_t end_offset = block.GetEndOffset(index);
-    if (offset >= end_offset || end_offset > block.data_size_) return false;
-    // The directory follows the data, so a long key's size is within `bytes`.
-    const std::string_view key = block.GetKey(index);
-    if (key.size() < min_key_size || (key.data() - block.data_) + key.size() > end_offset ||
-        std::abs(weight_sum - block.SumWeightsBefore(index)) > 1) {
-      return false;
-    }
+    if (!block.IsWellFormed(index) || block.GetKey(index).size() < min_key_size) return false;
   }
   return true;
+}
+
+bool Block::IsWellFormed(size_t index) const {
+  const auto [offset, weight_sum] = GetDirectoryEntry(index);
+  const size_t end_offset = GetEndOffset(index);
+  if (offset >= end_offset || end_offset > data_size_) return false;
+  // The directory follows the data, so a long key's size is within the block.
+  const std::string_view key = GetKey(index);
+  return (key.data() - data_) + key.size() <= end_offset &&
+         std::abs(weight_sum - SumWeightsBefore(index)) <= 1;
+}
+
+size_t Block::GetEncodedSize(const Entry& entry) {
+  return 1 + (entry.key.size() >= kLongKeyMarker ? sizeof(uint32_t) : 0) + entry.key.size() +
+         entry.value.size() + sizeof(DirectoryEntry);
 }
 
 size_t Block::FindLowerBound(std::string_view key, EntryRange likely) const {

@@ -27,6 +27,8 @@ struct EntryRange {
 // A view of an encoded block.
 class Block {
  public:
+  static constexpr size_t kTrailerBytes = sizeof(uint16_t) + sizeof(uint64_t);
+
   Block() = default;
   // Requires bytes that BlockBuilder produced or Verify accepted.
   explicit Block(std::string_view bytes)
@@ -39,6 +41,11 @@ class Block {
 
   // Checks the checksum and the structure.
   static bool Verify(std::string_view bytes, uint64_t checksum_seed, Ordering ordering);
+
+  // Whether GetEntry may be called in an unverified block whose directory lies within its bytes.
+  bool IsWellFormed(size_t index) const;
+  // A block's size is kTrailerBytes plus this for each entry.
+  static size_t GetEncodedSize(const Entry& entry);
 
   size_t count() const { return count_; }
 
@@ -77,7 +84,6 @@ class Block {
     int16_t weight_sum;  // Includes this entry.
   };
 
-  static constexpr size_t kTrailerBytes = sizeof(uint16_t) + sizeof(uint64_t);
   // A key size byte with this value is followed by the size in 4 bytes.
   static constexpr uint8_t kLongKeyMarker = 255;
 
@@ -99,7 +105,7 @@ class BlockBuilder {
   bool empty() const { return directory_.empty(); }
   // False if adding `entry` could exceed kTargetBlockBytes.
   bool HasCapacityFor(const Entry& entry) const { return GetSizeWith(entry) <= kTargetBlockBytes; }
-  // Keys strictly increase. Requires empty() or HasCapacityFor(entry).
+  // Keys strictly increase. Requires empty(), or that the block stays within kTargetBlockBytes.
   void Add(const Entry& entry);
   // Copies as many entries of `range` as fit into the started block, and returns their count.
   size_t AddEntries(const Block& block, EntryRange range);

@@ -92,7 +92,16 @@ Task<LayerPage> PageReader::ReadBlocks(LayerPage page, std::vector<PageBlock> bl
   co_return page;
 }
 
-bool PageReader::PageBlock::MayContain(std::string_view key) const {
+FileRange PageBlock::GetFileRange() const {
+  const BlockInfo& info = group->blocks[block_index];
+  return {group->file_offset + info.offset, group->file_offset + info.offset + info.size};
+}
+
+const std::string* PageBlock::FindRebuiltBytes(const RepairSource& repair) const {
+  return repair.FindRebuiltBlock(*group->file->data_file(), GetFileRange().begin);
+}
+
+bool PageBlock::MayContain(std::string_view key) const {
   if (key < group->GetSeparator(block_index) || (end && key >= *end)) return false;
   return extent.ordering == Ordering::kByScore ||
          range::MayContain(group->filter, ComputeFilterHash(extent.collection, key));
@@ -104,13 +113,13 @@ Task<LayerPage> PageReader::ReadIntactBlocks(LayerPage page, std::vector<PageBlo
   int64_t weight = 0;
   for (const auto& [key, sum] : page.entries) weight += sum.weight;
   bool is_weight_exact = true;
-  std::vector<const PageBlock*> skipped;
   for (const PageBlock& block : blocks) {
     const std::string_view separator = block.group->GetSeparator(block.block_index);
     if (interval.end && separator >= *interval.end) continue;
     const Result<std::string> bytes = co_await ReadBlock(block);
     if (!bytes) {
-      skipped.push_back(&block);
+      context_.repair->ReportDamage(block.group->file->data_file(), bytes.error());
+      page.skipped_blocks.push_back(block);
       weight += block.group->blocks[block.block_index].weights.total;
       is_weight_exact &= separator >= interval.begin &&
                          (!interval.end || (block.end && *block.end <= *interval.end));
@@ -121,10 +130,8 @@ Task<LayerPage> PageReader::ReadIntactBlocks(LayerPage page, std::vector<PageBlo
       const Entry entry = view.GetEntry(index);
       if (!interval.Contains(entry.key)) break;
       weight += entry.weight;
-      const auto may_override = [&](const PageBlock* newer) {
-        return newer->MayContain(entry.key);
-      };
-      if (std::ranges::none_of(skipped, may_override)) AddEntry(page, entry);
+      const auto may_override = [&](const PageBlock& newer) { return newer.MayContain(entry.key); };
+      if (std::ranges::none_of(page.skipped_blocks, may_override)) AddEntry(page, entry);
     }
   }
   if (is_weight_exact) page.total_weight = weight;
@@ -136,6 +143,10 @@ Task<Result<std::string>> PageReader::ReadBlock(const PageBlock& block) {
   const BlockPosition position{&block.extent, block.block_index};
   const BlockInfo& info = position.info();
   if (info.cached.is_cached()) co_return std::string(info.cached.GetBytes(), info.size);
+  if (check_ != BlockCheck::kChunk) {
+    const std::string* rebuilt = block.FindRebuiltBytes(*context_.repair);
+    if (rebuilt != nullptr && !rebuilt->empty()) co_return *rebuilt;
+  }
 
   const SectionFile& file = *block.group->file;
   if (buffers_.size() > kMaxBufferCount) buffers_.clear();
@@ -185,6 +196,7 @@ Task<Result<std::string>> PageReader::ReadFromDamagedChunk(const PageBlock& bloc
       co_return std::unexpected(status.error());
     }
     context_.runtime.ReachProbe("repair.bit_corrected");
+    context_.repair->SetRebuiltBlock(*file.data_file(), offset, bytes);
     co_return bytes;
   }
   const Result<Buffer> intact = co_await file.ReadVerified({offset, offset + size}, 0, 1);

@@ -30,6 +30,20 @@ struct LayerSum {
   bool is_removal = false;  // The newest entry has weight -1.
 };
 
+struct PageBlock {
+  bool MayContain(std::string_view key) const;
+  BlockPosition position() const { return {&extent, block_index}; }
+  FileRange GetFileRange() const;
+  // See RepairSource::FindRebuiltBlock.
+  const std::string* FindRebuiltBytes(const RepairSource& repair) const;
+
+  std::shared_ptr<const BlockGroup> group;
+  Extent extent;
+  size_t block_index = 0;
+  std::optional<std::string> end;  // The separator of the next block.
+  bool is_first = false;           // Of its run within the page.
+};
+
 struct LayerPage {
   MemberInterval interval;
   std::map<std::string, LayerSum> entries;
@@ -38,12 +52,13 @@ struct LayerPage {
   std::optional<Error> damage;
   // For BlockCheck::kPartial: the weight of all keys, unless a skipped block exceeds the interval.
   std::optional<int64_t> total_weight;
+  std::vector<PageBlock> skipped_blocks;
 };
 
 enum class BlockCheck {
   kChunk,
   // Also accepts a block with a valid checksum, or with one flipped bit, from a chunk with visible
-  // damage. It may be outdated, so this is the last resort.
+  // damage, and a rebuilt block. It may be outdated, so this is the last resort.
   kBlockOnly,
   // Like kBlockOnly, but skips a damaged block, and each older entry that it may override. Only
   // the newest entry of a key is then meaningful, not its weight.
@@ -58,17 +73,9 @@ class PageReader {
 
   // Uses `slices` only during the call, so the page shows their state at that moment.
   Task<LayerPage> Read(const Slices& slices, MemberInterval interval);
+  Task<Result<std::string>> ReadBlock(const PageBlock& block);
 
  private:
-  struct PageBlock {
-    bool MayContain(std::string_view key) const;
-
-    std::shared_ptr<const BlockGroup> group;
-    Extent extent;
-    size_t block_index = 0;
-    std::optional<std::string> end;  // The separator of the next block.
-    bool is_first = false;           // Of its run within the page.
-  };
   struct ReadAhead {
     uint64_t offset = 0;
     Buffer bytes;
@@ -80,7 +87,6 @@ class PageReader {
   // `blocks` are ordered from the newest run to the oldest. `page` has the memtables' entries.
   Task<LayerPage> ReadBlocks(LayerPage page, std::vector<PageBlock> blocks);
   Task<LayerPage> ReadIntactBlocks(LayerPage page, std::vector<PageBlock> blocks);
-  Task<Result<std::string>> ReadBlock(const PageBlock& block);
   // Reads the bytes of a block whose chunk has a wrong checksum or is unreadable.
   Task<Result<std::string>> ReadFromDamagedChunk(const PageBlock& block, ReadAhead& buffer);
 

@@ -182,7 +182,7 @@ RunRewriter RunRepair::CreateRewriter(uint64_t reservation, std::span<const RunR
   };
   return {context_,
           cache_,
-          {inputs, has_all_runs, *file.data_file(), lost_, is_needed,
+          {inputs, has_all_runs, *file.data_file(), lost_, rebuilder_, is_needed,
            std::bind_front(&RunRepair::ReadOtherLayers, this, reservation), older_run_bytes}};
 }
 

@@ -15,8 +15,7 @@ class RunRepair {
  public:
   struct Hooks {
     RunMerger::CollectionFilter is_live;
-    // Calls the visitor once, with the memtables' committed entries of a key space.
-    std::function<void(const KeySpace&, absl::FunctionRef<void(Slices&)>)> visit_memtables;
+    BlockRebuilder::MemtableVisitor visit_memtables;
     // Called when members become unreadable or readable again.
     std::function<void()> handle_loss_change;
   };
@@ -27,6 +26,7 @@ class RunRepair {
         runs_(runs),
         lost_(lost),
         hooks_(std::move(hooks)),
+        rebuilder_(context, runs, hooks_.visit_memtables),
         task_(context.runtime) {}
 
   // Starts the next repair that is due. Returns false if no run has a damaged file.
@@ -34,6 +34,9 @@ class RunRepair {
   // The committed members in a prefix of `interval`, as of the call.
   Task<MemberPage> ReadMembers(MemberInterval interval, BlockCheck check);
   Task<PartialPage> ReadPartialMembers(MemberInterval interval);
+  Task<MemberCandidates> ReadCandidates(MemberInterval interval) {
+    return rebuilder_.ReadCandidates(std::move(interval));
+  }
   // Counts the lost intervals of live collections. If another copy can read one, it is repaired.
   Task<> AuditLostRanges(LossAudit& audit);
 
@@ -56,6 +59,7 @@ class RunRepair {
   LostRanges& lost_;
   Hooks hooks_;
   std::set<SlotId> recoverable_slots_;  // Another copy can read some of their lost members.
+  BlockRebuilder rebuilder_;
   TaskScope task_;
 };
 

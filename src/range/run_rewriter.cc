@@ -107,6 +107,7 @@ Task<Status> RunRewriter::RewriteInterval(MemberInterval remaining) {
   const Slices slices = FindSlices(options_.inputs, space);
   written_weight_ = 0;
   open_loss_.reset();
+  rebuilt_interval_.reset();
   while (options_.is_needed(space.collection)) {
     CO_RETURN_IF_ERROR(co_await writer_.PrepareStep());
     LayerPage page{.interval = remaining};
@@ -172,6 +173,15 @@ Task<Result<std::optional<std::string>>> RunRewriter::PatchPrefix(LayerPage page
     if (damage.code != ErrorCode::kDataLoss &&
         !context_.repair->ConfirmLoss(options_.damaged_file, obstacle)) {
       co_return MakeError(ErrorCode::kUnavailable, "no copy can read its data: {}", obstacle);
+    }
+    if (damage.code != ErrorCode::kDataLoss) {
+      if (!rebuilt_interval_ || !rebuilt_interval_->Contains(interval.begin)) {
+        auto rebuilt = co_await options_.rebuilder.RebuildOnAllCopies(content->interval);
+        if (!rebuilt) co_return MakeError(ErrorCode::kUnavailable, "{}", rebuilt.error());
+        rebuilt_interval_ = std::move(*rebuilt);
+        co_return interval.begin;
+      }
+      LimitInterval(content->interval, rebuilt_interval_->end);
     }
     if (!open_loss_) open_loss_ = content->interval;
     open_loss_->end = content->interval.end;

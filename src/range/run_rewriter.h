@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include "range/block_rebuilder.h"
 #include "range/lost_ranges.h"
 #include "range/page_reader.h"
 #include "range/run_layout.h"
@@ -27,6 +28,7 @@ class RunRewriter {
     bool has_all_runs = false;
     const DataFile& damaged_file;
     const LostRanges& lost;
+    BlockRebuilder& rebuilder;
     RunMerger::CollectionFilter is_needed;
     // PageReader::Read of the committed entries of the layers on one side of the inputs.
     std::function<Task<LayerPage>(Age, PageReader&, MemberInterval)> read_other_layers;
@@ -54,7 +56,8 @@ class RunRewriter {
 
   Task<Status> RewriteInterval(MemberInterval remaining);
   // Writes a prefix of the page's interval, or adds it to the open loss, and returns the prefix's
-  // end. A `page` without damage is unverified, and used only if no other copy can read it.
+  // end. A `page` without damage is unverified, and used only if no other copy can read it. The
+  // prefix is empty after an attempt to rebuild blocks, so that the interval is read again.
   Task<Result<std::optional<std::string>>> PatchPrefix(LayerPage page);
   void WriteEntries(const LayerPage& page);
   Status WriteDifference(const MemberPage& content, const LayerPage& older, const LayerPage& newer);
@@ -71,6 +74,7 @@ class RunRewriter {
   RunWriter writer_;
   int64_t written_weight_ = 0;  // In the current key space, including closed losses.
   std::optional<MemberInterval> open_loss_;
+  std::optional<MemberInterval> rebuilt_interval_;  // The last result of RebuildOnAllCopies.
   std::vector<Loss> losses_;
 };
 

@@ -20,10 +20,16 @@ struct BatchRequest {
   uint64_t max_bytes = 0;
 };
 
+// From format level 4. The reply's `bytes` are an encoded MemberCandidates, or empty while the node
+// is opening its closed copies.
+struct CandidateRequest {
+  MemberInterval interval;
+};
+
 struct RepairRequest {
   // Of the requester's applied log. A copy whose applied log contradicts it refuses.
   EpochHistory history;
-  std::variant<RecordAddress, MemberRequest, BatchRequest> subject;
+  std::variant<RecordAddress, MemberRequest, BatchRequest, CandidateRequest> subject;
 };
 
 // What a copy knows about an interval with damage: all members, from blocks that may be outdated,

@@ -18,6 +18,8 @@ constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kApplyTimeout = 5s;
 // The server closes an idle connection after twice this time.
 constexpr Duration kConnectionReuseTime = 5s;
+// The repair is then deferred, and starts its slot again.
+constexpr Duration kClosedCopyOpenTimeout = 1min;
 constexpr Duration kReleasePollInterval = 1s;
 constexpr Duration kRepairPollInterval = 20ms;
 constexpr Duration kMinAuditInterval = 10s;
@@ -60,6 +62,11 @@ bool IsNodeAbandoned(const ClusterView& view, const std::string& node) {
   return view.HasNodeFlag(node, &NodeRecord::is_lost) ||
          (view.HasNodeFlag(node, &NodeRecord::is_down) &&
           view.HasNodeFlag(node, &NodeRecord::is_retired));
+}
+
+bool IsBelowFormatLevel(const ClusterView& view, const std::string& node, uint32_t format_level) {
+  const auto entry = view.nodes.find(node);
+  return entry != view.nodes.end() && entry->second.record.format_level < format_level;
 }
 
 // Keeps the shortest interval, and an error that may be transient.
@@ -205,6 +212,69 @@ Task<Result<MemberPage>> RepairService::ChooseUnverifiedPage(MemberInterval inte
                       pages.size(), interval.slot);
 }
 
+Task<Result<MemberCandidates>> RepairService::FetchCandidates(MemberInterval interval) {
+  CO_RETURN_IF_ERROR(CheckRunning());
+  const auto make_opening_error = [](const std::string& node) {
+    return MakeError(ErrorCode::kUnavailable, "{} is opening its closed copies", node);
+  };
+  const RepairRequest request{.subject = CandidateRequest{interval}};
+  MemberCandidates candidates{.interval = interval};
+  std::set<std::string> asked_nodes;
+  bool has_other_voter = false;
+  const MonotonicTime deadline = runtime_.Now() + kClosedCopyOpenTimeout;
+  for (const Member& peer : ListPeers()) {
+    if (IsBelowFormatLevel(*context_->cluster.view(), peer.node, kVersion04FormatLevel)) {
+      asked_nodes.insert(peer.node);
+      has_other_voter |= peer.is_voter;
+      continue;
+    }
+    Result<RepairReply> reply;
+    do {
+      reply = co_await AskPeer(peer, request);
+      if (reply && reply->bytes.empty()) co_await runtime_.Sleep(kRepairPollInterval);
+      CO_RETURN_IF_ERROR(CheckRunning());
+    } while (reply && reply->bytes.empty() && runtime_.Now() < deadline);
+    if (!reply) {
+      if (!peer.is_voter || IsNodeAbandoned(*context_->cluster.view(), peer.node)) continue;
+      co_return MakeError(ErrorCode::kUnavailable, "{} cannot supply the data: {}", peer.node,
+                          reply.error());
+    }
+    if (reply->bytes.empty()) co_return make_opening_error(peer.node);
+    Result<MemberCandidates> page = Decode<MemberCandidates>(reply->bytes);
+    if (!page) co_return MakeError(ErrorCode::kUnavailable, "another copy sent a malformed page");
+    CO_RETURN_IF_ERROR(CheckPrefix(page->interval, interval));
+    candidates.AddPage(std::move(*page));
+    asked_nodes.insert(peer.node);
+    has_other_voter |= peer.is_voter;
+  }
+  std::optional<MemberCandidates> closed;
+  do {
+    closed = co_await find_closed_members_(context_->store.context(), candidates.interval);
+    if (!closed) co_await runtime_.Sleep(kRepairPollInterval);
+    CO_RETURN_IF_ERROR(CheckRunning());
+  } while (!closed && runtime_.Now() < deadline);
+  if (!closed) co_return make_opening_error(context_->self.node);
+  candidates.AddPage(std::move(*closed));
+  if (!has_other_voter) CO_RETURN_IF_ERROR(CheckPlacementWasAsked(asked_nodes));
+  co_return candidates;
+}
+
+Status RepairService::CheckPlacementWasAsked(const std::set<std::string>& asked_nodes) const {
+  const auto view = context_->cluster.view();
+  const auto placement = view->placements.find(context_->shard);
+  if (placement == view->placements.end()) return {};
+  for (const std::string& node : placement->second.record.nodes) {
+    if (node == context_->self.node || asked_nodes.contains(node) ||
+        view->HasNodeFlag(node, &NodeRecord::is_retired) || IsNodeAbandoned(*view, node)) {
+      continue;
+    }
+    return MakeError(ErrorCode::kUnavailable,
+                     "{} may have the data in an outdated or closed copy; start or drain that node",
+                     node);
+  }
+  return {};
+}
+
 Task<Status> RepairService::WaitUntilApplied(LogAddress address) {
   CO_RETURN_IF_ERROR(CheckRunning());
   const auto wait_for_address = [&]() -> Task<Status> {
@@ -336,9 +406,7 @@ Result<RepairReply> RepairService::MakeSoleVoterReply(const Subject& subject) co
 }
 
 Task<Result<RepairReply>> RepairService::AskPeer(Member peer, const RepairRequest& request) {
-  const auto view = context_->cluster.view();
-  if (const auto node = view->nodes.find(peer.node);
-      node != view->nodes.end() && node->second.record.format_level < kVersion03FormatLevel) {
+  if (IsBelowFormatLevel(*context_->cluster.view(), peer.node, kVersion03FormatLevel)) {
     co_return MakeError(ErrorCode::kUnavailable, "it has not been upgraded");
   }
   std::unique_ptr<PeerConnection> connection;
@@ -372,6 +440,9 @@ Task<> RepairService::ServeConnection(std::unique_ptr<PeerConnection> connection
 }
 
 Task<Result<RepairReply>> RepairService::Answer(RepairRequest request) {
+  if (auto* candidates = std::get_if<CandidateRequest>(&request.subject)) {
+    co_return co_await AnswerCandidateRequest(std::move(candidates->interval));
+  }
   const Store& store = context_->store;
   if (store.state() != StoreState::kComplete || store.failure()) {
     co_return MakeError(ErrorCode::kUnavailable, "its copy is incomplete or has stopped");
@@ -437,6 +508,22 @@ Task<Result<RepairReply>> RepairService::AnswerMemberRequest(MemberInterval inte
   }
   reply.damage = std::exchange(reply.members.page.damage, std::nullopt);
   co_return reply;
+}
+
+// The requester trusts no candidate, so this copy may be incomplete, outdated or of another log.
+Task<Result<RepairReply>> RepairService::AnswerCandidateRequest(MemberInterval interval) {
+  if (interval.slot.value >= kSlotCount) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the slot is not below {}", kSlotCount);
+  }
+  MemberCandidates page{.interval = interval};
+  if (context_->store.state() == StoreState::kComplete) {
+    CO_ASSIGN_OR_RETURN(page, co_await store_->ReadCandidates(std::move(interval)));
+  }
+  std::optional<MemberCandidates> closed =
+      co_await find_closed_members_(context_->store.context(), page.interval);
+  if (!closed) co_return RepairReply{};
+  page.AddPage(std::move(*closed));
+  co_return RepairReply{.bytes = Encode(page)};
 }
 
 // ---- Background work

@@ -18,10 +18,15 @@ class RepairService final : public RepairSource {
  public:
   using ClosedRecordSearch =
       std::function<Task<ClosedRecords>(StorageContext&, std::set<LostRecord>)>;
+  // Returns nullopt if it must be called again.
+  using ClosedMemberSearch =
+      std::function<Task<std::optional<MemberCandidates>>(StorageContext&, MemberInterval)>;
 
-  RepairService(Runtime& runtime, ConditionScope conditions, ClosedRecordSearch find_closed_records)
+  RepairService(Runtime& runtime, ConditionScope conditions, ClosedRecordSearch find_closed_records,
+                ClosedMemberSearch find_closed_members)
       : RepairSource(runtime),
         find_closed_records_(std::move(find_closed_records)),
+        find_closed_members_(std::move(find_closed_members)),
         damage_condition_(conditions, "damaged_file", Severity::kWarning),
         loss_condition_(conditions, "data_loss", Severity::kWarning),
         repairs_ended_(runtime) {}
@@ -34,6 +39,7 @@ class RepairService final : public RepairSource {
 
   Task<Result<std::string>> FetchRecord(SlotId slot, KeyDigest digest) override;
   Task<Result<MemberPage>> FetchMembers(MemberInterval interval) override;
+  Task<Result<MemberCandidates>> FetchCandidates(MemberInterval interval) override;
   Task<Result<Buffer>> FetchBatches(LogAddress address, uint64_t max_bytes) override;
   Task<Status> CheckLossesAreConfirmed(SlotSet slots) override;
 
@@ -44,6 +50,8 @@ class RepairService final : public RepairSource {
   Status CheckRunning() const;
   // A node of the placement that a fetch does not wait for, unless the operator has drained it.
   std::optional<std::string> FindAbsentNode() const;
+  // Fails unless each other node of the placement is in `asked_nodes`, drained or lost.
+  Status CheckPlacementWasAsked(const std::set<std::string>& asked_nodes) const;
   // The other members that are not superseded, in the order in which to ask them.
   std::vector<Member> ListPeers() const;
   // Returns the first reply with data, or else the damage that all voters have reported.
@@ -66,10 +74,12 @@ class RepairService final : public RepairSource {
   Task<Result<RepairReply>> AnswerRecordRequest(RecordAddress address);
   Task<Result<RepairReply>> AnswerMemberRequest(MemberInterval interval,
                                                 LogAddress minimum_address);
+  Task<Result<RepairReply>> AnswerCandidateRequest(MemberInterval interval);
   Task<> DriveRepairs();
   Task<> AuditLosses();
 
   ClosedRecordSearch find_closed_records_;
+  ClosedMemberSearch find_closed_members_;
   CopyContext* context_ = nullptr;
   Replicator* replicator_ = nullptr;
   std::optional<StoreRepair> store_;

@@ -189,6 +189,12 @@ Task<Result<std::optional<MemberPage>>> StoreRepair::CompletePage(VersionedParti
   co_return std::move(page);
 }
 
+Task<Result<MemberCandidates>> StoreRepair::ReadCandidates(MemberInterval interval) {
+  CO_RETURN_IF_ERROR(co_await WaitUntilApplied({}));
+  const ActivityCount::Guard guard = store_.readers_.AddOperation();
+  co_return co_await core_.ranges->repair().ReadCandidates(std::move(interval));
+}
+
 Task<Status> StoreRepair::AdvancePartialPage(VersionedPartialPage& versioned) {
   auto& [page, address] = versioned;
   while (true) {

@@ -81,6 +81,7 @@ class StoreRepair {
   // Unites another copy's page with this copy's members, at the address that is applied when the
   // task ends. Returns nullopt unless their number proves that none is missing.
   Task<Result<std::optional<MemberPage>>> CompletePage(VersionedPartialPage other);
+  Task<Result<MemberCandidates>> ReadCandidates(MemberInterval interval);
   // Applied batches only. Unlike Store::ReadBatches, an error does not stop the copy.
   Task<Result<Buffer>> ReadBatches(LogAddress address, uint64_t max_bytes);
 

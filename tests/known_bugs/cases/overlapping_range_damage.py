@@ -1,9 +1,9 @@
 """Promises B1, A2 and D1: damage in different data on each copy loses nothing.
 
-Setup: a hash with 50,000 fields in one range run, and 120 later fields in a second run.
-Trigger: several blocks of old fields are damaged on n1, and the block of the later fields on n2,
-whose filter has false positives for some of those old fields. n3 loses its disk. Every field is
-still stored intact on n1 or n2.
+Setup: a hash with 50,000 fields in one range run, and 120 later fields in a second run. The log
+then overwrites one of the later fields.
+Trigger: its previous value is damaged on n1 and n2, and n3 loses its disk. The bytes of every
+current field are still intact, but no copy can rebuild the block, so nothing proves them.
 Expected: every field is readable. Actual: some answer `ERR data loss` permanently.
 The control omits the damage on n2.
 """
@@ -33,7 +33,7 @@ def damage_value(cluster, name, value):
 
 
 def check_promise(arguments):
-    with MultiHostCluster(node_flags={"--checkpoint-interval": "2s"}) as cluster:
+    with MultiHostCluster(node_flags={"--checkpoint-interval": "1h"}) as cluster:
         connection, members = cluster.connect_to_primary(0), {}
         for prefix, count in (("old", 50_000), ("new", 120)):
             batch = {
@@ -43,13 +43,13 @@ def check_promise(arguments):
                 connection, [("HSET", "hash", *field) for field in batch.items()], 5000
             )
             members |= batch
-            time.sleep(6)
+            cluster.run_admin_command("verify")  # Takes a checkpoint.
+        previous_value, members["new10"] = members["new10"], b"overwritten"
+        connection.execute_command("HSET", "hash", "new10", members["new10"])
         for name in cluster.seeds:
             cluster.kill_node(name)
-        for index in range(0, 50_000, 2500):
-            damage_value(cluster, "n1", members[f"old{index}"])
-        if not arguments.control:
-            damage_value(cluster, "n2", members["new10"])
+        for name in ("n1",) if arguments.control else ("n1", "n2"):
+            damage_value(cluster, name, previous_value)
         shutil.rmtree(cluster.directory / "n3")
         for name in cluster.seeds:
             cluster.start_node(name)

@@ -1,18 +1,21 @@
 """Members of a large hash stay lost, although a retained copy has them intact.
 
 Promise: D6, "the loss ends by itself if an intact copy returns".
-Trigger: n3 needs a full sync, n2 loses its disk, and a field is damaged on n1.
+Trigger: n3 needs a full sync, n2 loses its disk, and a field is damaged on n1. n3 returns
+only after `repair-delay`, when the loss is marked; with `--early-return` it returns at once.
 `--control` damages a string instead, which the retained copy restores.
 """
 
 import os
 import shutil
+import sys
 
 from cluster_support import Cluster, run_main, try_command, wait_until
 from sole_voter_cluster import SMALL_LOG_FLAGS, get_copy_address, make_copy_outdated
 from verdict import IS_CONTROL
 
 MARKER = os.urandom(100).hex().encode()
+RETURNS_EARLY = "--early-return" in sys.argv
 
 
 def damage_marker(directory):
@@ -24,7 +27,8 @@ def damage_marker(directory):
 
 
 def run_test():
-    with Cluster(10100, [*SMALL_LOG_FLAGS, "--checkpoint-interval", "1s"]) as cluster:
+    flags = ["--checkpoint-interval", "1s", "--repair-delay", "10m" if RETURNS_EARLY else "30s"]
+    with Cluster(10100, [*SMALL_LOG_FLAGS, *flags]) as cluster:
         cluster.start_all()
         cluster.move_primary("n1")
         address = get_copy_address(cluster, "n1")
@@ -44,9 +48,10 @@ def run_test():
         cluster.kill_process("n2")
         shutil.rmtree(cluster.directory / "n2" / "data")
         damage_marker(cluster.directory / "n1" / "data")
-        for node in ("n2", "n3"):
-            cluster.start_node(node)
-        wait_until(lambda: "no copy can read" in cluster.read_log("n1"), "the loss is marked")
+        cluster.start_node("n2")
+        if not RETURNS_EARLY:
+            wait_until(lambda: "no copy can read" in cluster.read_log("n1"), "the loss is marked")
+        cluster.start_node("n3")
         try:
             wait_until(lambda: try_command(address, *read) == MARKER, "the value is readable", 45)
         except TimeoutError:

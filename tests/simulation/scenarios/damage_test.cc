@@ -148,12 +148,6 @@ class DamageScenario : public Scenario {
     EXPECT_EQ(HasCondition(name), is_raised) << name;
   }
 
- private:
-  static ClusterOptions Configure(ClusterOptions options) {
-    options.node.segment_size_bytes = 256 * kKiB;
-    return options;
-  }
-
   void WriteItems(size_t first_index) {
     const std::string key = MakeItemKey(0);
     std::vector<std::string> command = std::to_array<std::vector<std::string>>(
@@ -167,6 +161,12 @@ class DamageScenario : public Scenario {
       }
     }
     EXPECT_THAT(CallPrimary(command), testing::Not(HasSubstr("error")));
+  }
+
+ private:
+  static ClusterOptions Configure(ClusterOptions options) {
+    options.node.segment_size_bytes = 256 * kKiB;
+    return options;
   }
 
   DataKind kind_;
@@ -222,6 +222,97 @@ TEST(DamageScenario, OverlappingDamageInRunsOfDifferentAgeLosesNothing) {
     scenario.Verify();
     EXPECT_EQ(scenario.Verify().copies.front().digest, digest);
     EXPECT_EQ(scenario.GetProbeCount("repair.range_lost"), 0);
+  }
+}
+
+// The filter of the newer run has false positives among the old members of the damaged blocks.
+TEST(DamageScenario, OverlappingDamageIsRebuiltFromTheOtherCopy) {
+  for (const size_t old_run_index : {0, 1}) {
+    for (const bool is_sector_lost : {false, true}) {
+      DamageScenario scenario(fmt::format("rebuild {} {}", old_run_index, is_sector_lost),
+                              DataKind::kHash);
+      std::vector<std::string> command = {"HSET", scenario.MakeItemKey(0), "9000", "replaced"};
+      for (size_t index = kItemCount; index < kItemCount + 100; ++index) {
+        command.insert(command.end(), {std::to_string(index), MakeItem(index)});
+      }
+      scenario.CallPrimary(command);
+      scenario.CallPrimary({"HDEL", scenario.MakeItemKey(0), "8000"});
+      const std::string digest = scenario.Verify().copies.front().digest;
+      scenario.Restart();
+      const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+      scenario.InjectFault(FaultKind::kCrash, *nodes[2], 1h);
+      scenario.RunFor(10s);
+      SimulatedNode& node = *nodes[old_run_index];
+      std::set<std::pair<std::string, size_t>> positions;
+      for (size_t index = 0; index < kItemCount; index += 1000) {
+        const auto [path, offset] = scenario.FindText(node, MakeItem(index)).front();
+        positions.emplace(path, is_sector_lost ? AlignDown(offset, kBlockSize) : offset);
+      }
+      for (const auto& [path, offset] : positions) {
+        for (size_t index = 0; index < (is_sector_lost ? kBlockSize : 4); ++index) {
+          node.disk().FlipBit(path, offset + index);
+        }
+      }
+      scenario.DamageItem(*nodes[1 - old_run_index], kItemCount + 10);
+      scenario.RunAdminCommand({"drain-node", nodes[2]->name()});
+      scenario.WaitUntil("a new copy has replaced the lost one", [&] {
+        return !scenario.GetShard(scenario.GetOwner()).HasVoterOn(nodes[2]->name()) &&
+               scenario.IsHealthy();
+      });
+      scenario.Verify();
+      EXPECT_EQ(scenario.Verify().copies.front().digest, digest);
+      EXPECT_EQ(scenario.GetProbeCount("repair.range_lost"), 0);
+    }
+  }
+}
+
+TEST(DamageScenario, RetainedCopyRestoresOnlyCurrentMembersOfTheSoleVoter) {
+  for (const auto& [kind, is_outdated] : {std::pair(DataKind::kHash, false),
+                                          {DataKind::kHash, true},
+                                          {DataKind::kSortedSet, false},
+                                          {DataKind::kPagedString, false}}) {
+    ClusterOptions options{.node_count = 3};
+    options.node.checkpoint_interval = 1s;
+    options.node.lease_cap_bytes = 4 * kMiB;
+    DamageScenario scenario(fmt::format("retained members {}", is_outdated), kind, options);
+    SimulatedNode& lagging = *scenario.ListCopyNodes().back();
+    lagging.Crash();
+    scenario.RunFor(3s);
+    // The damaged block also has members that the retained copy lacks.
+    if (kind == DataKind::kHash) {
+      for (size_t first = kItemCount; first < 3 * kItemCount; first += kItemsPerCommand) {
+        scenario.WriteItems(first);
+      }
+    }
+    const size_t damaged_index = is_outdated ? 3 * kItemCount : 9'000;
+    if (is_outdated) {
+      scenario.CallPrimary({"HSET", scenario.MakeItemKey(0), "9000", MakeItem(damaged_index)});
+    }
+    for (int index = 0; index < 600; ++index) {
+      scenario.CallPrimary({"SET", scenario.MakeKey("filler"), std::string(20'000, 'x')});
+      scenario.RunFor(20ms);
+    }
+    scenario.RunFor(3s);
+    for (SimulatedNode& node : scenario.nodes()) {
+      if (&node == &lagging) continue;
+      node.Crash();
+      node.Start();
+    }
+    scenario.RunFor(5s);
+    SimulatedNode& primary = *scenario.ListCopyNodes().front();
+    scenario.DamageItem(primary, damaged_index);
+    for (SimulatedNode& node : scenario.nodes()) {
+      if (&node == &lagging || &node == &primary) continue;
+      node.Crash();
+      node.disk().Wipe();
+      node.Start();
+    }
+    scenario.RunFor(5s);
+    lagging.Start();
+    scenario.RunFor(60s);
+    EXPECT_EQ(scenario.GetProbeCount("repair.range_lost") > 0, is_outdated);
+    EXPECT_THAT(scenario.CallPrimary(scenario.MakeReadCommand(9'000)),
+                HasSubstr(is_outdated ? "ERR data loss" : scenario.MakeExpectedReply(9'000)));
   }
 }
 
