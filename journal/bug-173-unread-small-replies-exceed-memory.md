@@ -29,7 +29,7 @@ A partly sent batch stays charged in full, an idle connection keeps 8 KiB of rep
 | **The earlier trims instead** | 210 to 233 | 145 to 164 |
 
 `ClosingConnectionTest.FurtherUnreadPipelinesAddNothingToScarceClientMemory` fails without the waits. The kernel's queue, the charge and the trims have no test of their own.
-Under memory pressure a pipeline now waits for a barrier after every 4 KiB of replies, and a client that resumes reading waits up to 0.5 s. Speed was not measured.
+The waits after 4 KiB, and for the kernel, starved other clients. [Bug 243](bug-243-paused-readers-slow-other-clients.md) removed both.
 
 **Still open.** A reply under 64 KiB is never refused, so a burst on enough connections exceeds `memory` briefly. In the expected failure `clients_exceed_memory.py --load replies`,
 9,900 clients ask for five replies each. That load peaked at 273 MiB, and ended at 188 MiB.

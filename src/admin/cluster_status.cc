@@ -7,6 +7,7 @@
 
 #include "admin/etcd_health.h"
 #include "admin/node_loop.h"
+#include "base/slot_ranges.h"
 #include "metadata/write_probe.h"
 #include "placement/copy_moves.h"
 #include "placement/host_spread.h"
@@ -173,12 +174,14 @@ Json BuildLeaseList(const NodeReports& reports) {
 }
 
 std::map<ShardId, SlotSet> GroupSlotsByOwner(const ClusterView& view) {
-  std::map<ShardId, SlotSet> slots;
+  std::map<ShardId, std::vector<SlotRange>> ranges;
   for (uint16_t first = 0, end = 0; first < kSlotCount; first = end) {
     const std::optional<ShardId> owner = view.FindSlotOwner({first});
     while (end < kSlotCount && view.FindSlotOwner({end}) == owner) ++end;
-    if (owner) slots[*owner] = slots[*owner] | SlotSet({first}, {static_cast<uint16_t>(end - 1)});
+    if (owner) ranges[*owner].push_back({{first}, {static_cast<uint16_t>(end - 1)}});
   }
+  std::map<ShardId, SlotSet> slots;
+  for (const auto& [owner, owned_ranges] : ranges) slots[owner] = UniteSlotRanges(owned_ranges);
   return slots;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "admin/node_report.h"
+#include "base/slot_ranges.h"
 #include "placement/copy_moves.h"
 #include "placement/plan.h"
 #include "placement/replacement.h"
@@ -50,7 +51,7 @@ Result<SlotSet> ParseSlots(std::string_view text) {
   if (std::ranges::count(text, ',') >= kSlotCount) {
     return MakeError(ErrorCode::kInvalidArgument, "invalid slots: more than {} ranges", kSlotCount);
   }
-  std::vector<SlotSet> parts;
+  std::vector<SlotRange> ranges;
   for (const auto range : absl::StrSplit(absl::string_view(text.data(), text.size()), ',')) {
     const std::vector<absl::string_view> ends = absl::StrSplit(range, absl::MaxSplits('-', 1));
     uint32_t first = 0;
@@ -61,15 +62,9 @@ Result<SlotSet> ParseSlots(std::string_view text) {
                        "invalid slots {:?}: expected FIRST[-LAST] with 0 <= FIRST <= LAST <= {}",
                        std::string(range), kSlotCount - 1);
     }
-    parts.emplace_back(SlotId{static_cast<uint16_t>(first)}, SlotId{static_cast<uint16_t>(last)});
+    ranges.emplace_back(SlotId{static_cast<uint16_t>(first)}, SlotId{static_cast<uint16_t>(last)});
   }
-  // Uniting them in pairs avoids quadratic time.
-  for (size_t distance = 1; distance < parts.size(); distance *= 2) {
-    for (size_t index = 0; index + distance < parts.size(); index += 2 * distance) {
-      parts[index] = parts[index] | parts[index + distance];
-    }
-  }
-  return parts.front();
+  return UniteSlotRanges(ranges);
 }
 
 Result<ShardId> ParseShardId(const ClusterView& view, std::string_view text) {

@@ -217,9 +217,7 @@ class BackupRun {
     RecoveryEpochs recorded;
     if (content && *content) {
       CO_ASSIGN_OR_RETURN(recorded, Decode<RecoveryEpochs>(**content));
-    } else if (content) {
-      recorded = *current;  // Versions before 0.4 write no such file.
-    } else if (content.error().code != ErrorCode::kCorruption) {
+    } else if (!content && content.error().code != ErrorCode::kCorruption) {
       co_return std::unexpected(content.error());
     }
     for (const auto& [shard, epoch] : *current) {

@@ -1,4 +1,5 @@
 #include "backup/cluster_access.h"
+#include "base/slot_ranges.h"
 
 namespace pinkv {
 namespace {
@@ -12,10 +13,7 @@ bool IsTransient(const Error& error) {
 SlotSet FindRoutedSlots(const ClusterView& view, const RoutingRecord& route) {
   SlotSet routed;
   for (const SlotClaim& claim : route.claims) routed = routed | claim.slots;
-  for (const SlotId slot : routed.ToVector()) {
-    if (view.FindSlotOwner(slot) != route.id) routed = routed - SlotSet(slot);
-  }
-  return routed;
+  return FilterSlots(routed, [&](SlotId slot) { return view.FindSlotOwner(slot) == route.id; });
 }
 
 // Removes the finished slots from `remaining`. Returns a permanent error if there was one, and

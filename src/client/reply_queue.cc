@@ -46,6 +46,7 @@ Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_qu
 void ReplyQueue::FinishReply(const ReplyCondition& condition) {
   last_reply_bytes_ = bytes_.size() - finished_size_;
   unflushed_bytes_ += last_reply_bytes_;
+  total_reply_bytes_ += last_reply_bytes_;
   replies_.push_back({condition, static_cast<uint32_t>(last_reply_bytes_)});
   finished_size_ = bytes_.size();
   has_writer_ = false;
@@ -124,6 +125,15 @@ bool ReplyQueue::IsClientMemoryScarce() const {
   return quota.used_bytes() >= quota.limit_bytes() / 2;
 }
 
+bool ReplyQueue::MustLimitHeldReplies() const {
+  // More than the kernels of both ends buffer by default.
+  constexpr uint64_t kMinReadBytes = 16 * kMiB;
+  if (!IsClientMemoryScarce()) return false;
+  const MemoryQuota& quota = output_reservation_.quota();
+  return total_reply_bytes_ < kMinReadBytes + held_bytes() + socket_.queued_output_bytes() ||
+         quota.used_bytes() >= quota.limit_bytes() / 4 * 3;
+}
+
 size_t ReplyQueue::GetUnreadOutputLimit() const {
   return IsClientMemoryScarce() ? kMaxUnchargedBytes : kMaxUnreadOutputBytes;
 }
@@ -133,9 +143,7 @@ Task<Status> ReplyQueue::FlushOutput() {
   Runtime& runtime = context_.runtime;
   MonotonicTime progress_time = runtime.Now();
   for (size_t previous_bytes = 0; IsClientMemoryScarce();) {
-    const size_t unsent_bytes =
-        socket_.queued_output_bytes() +
-        (last_reply_bytes_ >= kMaxUnflushedBytes ? socket_.CountUnsentKernelBytes() : 0);
+    const size_t unsent_bytes = socket_.queued_output_bytes();
     if (unsent_bytes == 0) break;
     if (std::exchange(previous_bytes, unsent_bytes) != unsent_bytes) progress_time = runtime.Now();
     const Duration idle_time = runtime.Now() - progress_time;
@@ -143,10 +151,9 @@ Task<Status> ReplyQueue::FlushOutput() {
       LogOutputTimeout(socket_, unsent_bytes);
       co_return MakeError(ErrorCode::kTimeout, "the client does not read its replies");
     }
-    // Neither the kernel's queue nor the quota has a notification.
+    // The quota has no notification.
     const Duration interval =
         std::clamp(idle_time / 2, kMinFlushPollInterval, kMaxFlushPollInterval);
-    if (socket_.queued_output_bytes() == 0) co_await runtime.Sleep(interval);
     const Status status = co_await WithTimeout(runtime, interval, socket_.WaitForOutput(0));
     if (!status && status.error().code != ErrorCode::kTimeout) co_return status;
   }
@@ -155,7 +162,7 @@ Task<Status> ReplyQueue::FlushOutput() {
 }
 
 bool ReplyQueue::MustSendBeforeExecuting() const {
-  return held_bytes() > 0 && IsClientMemoryScarce();
+  return held_bytes() > 0 && MustLimitHeldReplies();
 }
 
 Task<> ReplyQueue::WaitUntilEmpty() {

@@ -84,10 +84,11 @@ class ReplyQueue {
   // the total does not grow by two replies per connection. A refused pipeline is exempt, because
   // its errors must not be sent early.
   bool MustFlushOutput() const {
-    return unflushed_bytes_ >= kMaxUnflushedBytes && refusals_.empty() && IsClientMemoryScarce();
+    // The next reply probably has the size of the last one.
+    return unflushed_bytes_ > 0 && unflushed_bytes_ + last_reply_bytes_ > kMaxUnchargedBytes &&
+           refusals_.empty() && MustLimitHeldReplies();
   }
-  // Waits until the kernel has every reply or client memory is no longer scarce. After a reply of
-  // kMaxUnflushedBytes or more, the kernel must have sent them, so that it has room for the next.
+  // Waits until the kernel has every reply or client memory is no longer scarce.
   // Fails like WaitForClientToRead.
   Task<Status> FlushOutput();
   // Returns once every finished reply is sent, and therefore every earlier write is committed.
@@ -126,9 +127,11 @@ class ReplyQueue {
 
   static constexpr size_t kMaxHeldReplyCount = 8192;
   static constexpr size_t kMaxHeldBytes = kMiB;
-  static constexpr size_t kMaxUnflushedBytes = 4 * kKiB;
 
   bool IsClientMemoryScarce() const;
+  // That limit costs a barrier for each 64 KiB of replies, so it applies later to a client that is
+  // known to read.
+  bool MustLimitHeldReplies() const;
   // True if the connection holds replies while client memory is scarce.
   bool MustSendBeforeExecuting() const;
   bool IsNextReplyHeld() const;
@@ -159,6 +162,7 @@ class ReplyQueue {
   size_t finished_size_ = 0;
   size_t unflushed_bytes_ = 0;  // Of the replies since the last FlushOutput.
   size_t last_reply_bytes_ = 0;
+  uint64_t total_reply_bytes_ = 0;
   size_t peak_queued_bytes_ = 0;  // Since the socket's queue was last empty.
   std::vector<HeldReply> replies_;
   size_t sent_reply_count_ = 0;

@@ -63,8 +63,6 @@ class Socket {
   // Bytes that the kernel has not accepted yet. Callers bound it with WaitForOutput.
   virtual size_t queued_output_bytes() const = 0;
   virtual Task<Status> WaitForOutput(size_t max_queued_bytes) = 0;
-  // The output that the kernel has accepted but not sent yet. 0 if that is unknown.
-  virtual size_t CountUnsentKernelBytes() const { return 0; }
   // Advises the kernel to accept at most `byte_count` bytes that it cannot send yet.
   virtual void LimitUnsentBytes(size_t /*byte_count*/) {}
 

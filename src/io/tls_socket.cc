@@ -131,7 +131,6 @@ class TlsSocket final : public Socket {
     co_return co_await transport_->WaitForOutput(max_queued_bytes);
   }
 
-  size_t CountUnsentKernelBytes() const override { return transport_->CountUnsentKernelBytes(); }
   void LimitUnsentBytes(size_t byte_count) override { transport_->LimitUnsentBytes(byte_count); }
   void LimitReceiveWindow(size_t byte_count) override {
     transport_->LimitReceiveWindow(byte_count);

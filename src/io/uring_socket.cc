@@ -3,11 +3,9 @@
 //   - It outlives its Socket, and is deleted only by PrepareOperations, once neither is pending.
 #include "io/uring_socket.h"
 
-#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 
 #include "base/check.h"
 #include "io/posix_network.h"
@@ -331,11 +329,6 @@ class UringSocket final : public Socket {
   }
 
   size_t queued_output_bytes() const override { return connection_.output_.size(); }
-
-  size_t CountUnsentKernelBytes() const override {
-    int byte_count = 0;
-    return ioctl(connection_.descriptor_.get(), SIOCOUTQNSD, &byte_count) == 0 ? byte_count : 0;
-  }
 
   Task<Status> WaitForOutput(size_t max_queued_bytes) override {
     while (queued_output_bytes() > max_queued_bytes) co_await connection_.output_changed_.Wait();

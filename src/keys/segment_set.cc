@@ -1,5 +1,6 @@
 #include "keys/segment_set.h"
 
+#include "base/slot_ranges.h"
 #include "keys/index_verification.h"
 
 namespace pinkv {
@@ -62,12 +63,12 @@ void SegmentSet::DropSlots(const SlotSet& slots) {
 void SegmentSet::PruneDroppedSlots(SegmentHandle handle) {
   ValueSegment& segment = segments_[handle];
   if (std::exchange(segment.is_pruned, true)) return;
-  SlotSet pruned;
+  std::vector<SlotRange> pruned;
   for (const SlotRange range : segment.content.dropped_slots.ranges()) {
     if (segment.content.file->sections().SelectSlots(range).empty()) continue;
-    pruned = pruned | SlotSet(range.first, range.last);
+    pruned.push_back(range);
   }
-  segment.content.dropped_slots = std::move(pruned);
+  segment.content.dropped_slots = UniteSlotRanges(pruned);
 }
 
 void SegmentSet::Freeze() {

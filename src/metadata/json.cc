@@ -3,6 +3,7 @@
 #include <stdexcept>
 #include <utility>
 #include <vector>
+#include "base/slot_ranges.h"
 
 namespace pinkv {
 
@@ -12,12 +13,14 @@ void to_json(Json& output, const SlotSet& slots) {
 }
 
 void from_json(const Json& input, SlotSet& slots) {
+  std::vector<SlotRange> ranges;
   for (const auto& [first, last] : input.get<std::vector<std::pair<int64_t, int64_t>>>()) {
     if (first < 0 || last < first || last >= kSlotCount) {
       throw std::out_of_range(fmt::format("invalid slot range {}-{}", first, last));
     }
-    slots = slots | SlotSet({static_cast<uint16_t>(first)}, {static_cast<uint16_t>(last)});
+    ranges.push_back({{static_cast<uint16_t>(first)}, {static_cast<uint16_t>(last)}});
   }
+  slots = UniteSlotRanges(ranges);
 }
 
 std::string FormatJson(const Json& json, int indent) {

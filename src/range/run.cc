@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/check.h"
+#include "base/slot_ranges.h"
 
 namespace pinkv::range {
 namespace {
@@ -19,6 +20,7 @@ uint64_t DropUnusedSections(FileSetEntry& entry, std::span<const SlotId> used_sl
     return std::ranges::binary_search(used_slots, section.slot);
   };
   uint64_t dropped_bytes = 0;
+  std::vector<SlotRange> dropped_ranges;
   auto first = sections.begin();
   while ((first = std::find_if_not(first, sections.end(), is_used)) != sections.end()) {
     SlotRange slots{.first = first->slot};
@@ -26,8 +28,9 @@ uint64_t DropUnusedSections(FileSetEntry& entry, std::span<const SlotId> used_sl
       slots.last = first->slot;
       dropped_bytes += first->size;
     }
-    entry.dropped_slots = entry.dropped_slots | SlotSet(slots.first, slots.last);
+    dropped_ranges.push_back(slots);
   }
+  entry.dropped_slots = entry.dropped_slots | UniteSlotRanges(dropped_ranges);
   return dropped_bytes;
 }
 

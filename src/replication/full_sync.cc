@@ -7,7 +7,9 @@
 #include "replication/apply_deferral.h"
 #include "replication/checkpoint_update.h"
 #include "replication/membership_policy.h"
+#include "replication/messages.h"
 #include "replication/seal_rule.h"
+#include "replication/timeouts.h"
 
 namespace pinkv {
 namespace {
@@ -86,9 +88,20 @@ Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadat
            !view.HasNodeFlag(member.node, &NodeRecord::is_disk_full);
   };
   const Member* self = record.FindMember(context.self.copy);
-  const bool is_learner = self != nullptr && !self->is_voter;
-  co_return (is_learner &&
-             std::ranges::count_if(record.members, can_commit) >= kMinCommittingVoterCount);
+  if (self == nullptr || self->is_voter) co_return false;
+  std::vector<PeerAddress> voters;
+  for (const Member& member : record.members) {
+    if (can_commit(member)) voters.push_back(member.GetPeerAddress());
+  }
+  // A failed voter stays in the record until this copy has replaced it.
+  int working_count = 0;
+  for (const PeerAddress& voter : voters) {
+    const auto reply = co_await context.peers.Call<PollReply>(
+        voter, PeerService::kMembership, MembershipRequest(PollRequest{}), kPeerTimeout);
+    working_count += int{reply && reply->is_trusted && reply->vote != Vote::kGrant};
+    if (working_count == kMinCommittingVoterCount) co_return true;
+  }
+  co_return false;
 }
 
 FullSync::FullSync(CopyContext& context, const ShardMetadata& metadata)

@@ -1,4 +1,5 @@
 #include "store/active_expiry.h"
+#include "base/slot_ranges.h"
 
 namespace pinkv {
 namespace {
@@ -64,16 +65,16 @@ bool ActiveExpiry::SweepFloors() {
   if (sweep_.floor_change_end != writer_.floor_change_end()) {
     sweep_ = {.floor_change_end = writer_.floor_change_end()};
   }
-  SlotSet swept_slots;
+  std::vector<SlotRange> swept_slots;
   size_t budget = kSweepStepCost;
   for (const SlotId slot : floored_slots.ToVector()) {
     // A slot that arrives or leaves keeps its floors for as long as it has keys.
     const bool is_empty = core_.keys->CountKeys(slot) == 0;
     if (!is_empty && core_.slots.GetAccess(slot) != SlotAccess::kOwned) continue;
     if (!is_empty && !SweepSlot(slot, budget)) break;
-    swept_slots = swept_slots | SlotSet(slot);
+    swept_slots.push_back({slot, slot});
   }
-  if (!swept_slots.empty()) writer_.RemoveFloors(swept_slots);
+  if (!swept_slots.empty()) writer_.RemoveFloors(UniteSlotRanges(swept_slots));
   return budget == 0;
 }
 

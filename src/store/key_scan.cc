@@ -162,13 +162,12 @@ Task<std::optional<uint64_t>> TryCountLiveKeys(StoreCore& core, SlotSet slots, U
 Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots) {
   StoreCore& core = store.core_;
   const MonotonicTime deadline = core.runtime.Now() + kDecisionTimeout;
-  // A later attempt keeps the time, so that it waits for no write that has started since.
-  for (UnixMillis time = kMaxUnixMillis; core.runtime.Now() < deadline;) {
+  while (core.runtime.Now() < deadline) {
     while (core.applied.address < store.writer_.activation_end()) co_await core.progress.Wait();
     while (core.IsReadable() && core.has_partial_batch) co_await core.progress.Wait();
     CO_RETURN_IF_ERROR(core.CheckReadable());
     const ActivityCount::Guard guard = store.readers_.AddOperation();
-    time = std::min(time, core.logged_time);
+    const UnixMillis time = core.logged_time;
     if (const auto key_count = co_await TryCountLiveKeys(core, slots, time)) co_return *key_count;
     co_await core.runtime.Sleep(kHoldPollInterval);
   }

@@ -118,6 +118,18 @@ TEST(BackupLossScenario, AcceptedLossOfAShardWithoutAPartKeepsTheBackup) {
   for (int run = 0; run < 2; ++run) EXPECT_TRUE(scenario.RunBackup("/after"));
 }
 
+TEST(BackupLossScenario, AcceptedLossOfANewShardKeepsABackupOfVersion03) {
+  BackupLossScenario scenario("accepted loss after an older backup", {.node_count = 6});
+  ASSERT_TRUE(scenario.RunBackup("/before"));
+  SimulatedMachine& machine = scenario.client_machine();
+  ASSERT_TRUE(
+      scenario.simulation().RunTask(machine, machine.disk().Remove("/before/recovery-epochs")));
+  scenario.RunAdminCommand({"add-shard"});
+  scenario.RunFor(10s);
+  scenario.RecoverFromOneCopy(ShardId{1});
+  scenario.ExpectBackupRefused("/before");
+}
+
 TEST(BackupLossScenario, KnownLossIsReportedAndBlocksNoBackup) {
   for (const bool damages_members : {false, true}) {
     BackupLossScenario scenario(fmt::format("known loss, members {}", damages_members));

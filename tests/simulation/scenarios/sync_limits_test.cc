@@ -136,6 +136,38 @@ TEST(SyncLimitsScenario, ConcurrentSyncsLeaveSpaceToCheckpointTheirLogs) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(SyncLimitsScenario, LearnerThatWaitsForSpaceCatchesUpOnceAVoterFails) {
+  for (const FaultKind kind : {FaultKind::kPause, FaultKind::kHungDisk}) {
+    ClusterOptions options{
+        .node_count = 3, .shard_count = 1, .disk = {.capacity_bytes = 64 * kMiB}};
+    options.node.repair_delay = 10min;
+    Scenario scenario(fmt::format("waiting learner, fault {}", std::to_underlying(kind)), options);
+    const auto count_voters = [&] {
+      return std::ranges::count_if(scenario.GetShard({0}).members, &Member::is_voter);
+    };
+    SimulatedNode& learner = scenario.FindReplicaNode();
+    // As for the download of another shard.
+    ASSERT_TRUE(
+        learner.FindCopy({0})->store.leases().budget().ReserveStagingBytes(64 * kMiB, kGiB));
+    SimulatedNetwork& network = scenario.simulation().network();
+    network.BlockLink(scenario.GetPrimaryNode({0}).name(), learner.name());
+    for (int index = 0; index < 30; ++index) {
+      if (index == 12) network.HealLinks();
+      ASSERT_EQ(scenario.CallPrimary({"SET", "key", "before"}), R"("OK")");
+      scenario.RunFor(500ms);
+    }
+    ASSERT_EQ(count_voters(), 2);
+    for (SimulatedNode& node : scenario.nodes()) {
+      if (&node != &learner && &node != &scenario.GetPrimaryNode({0}))
+        scenario.InjectFault(kind, node, 1h);
+    }
+    scenario.CallPrimary({"SET", "other", "value"});
+    scenario.RunFor(15s);
+    EXPECT_THAT(scenario.CallPrimary({"GET", "key"}), HasSubstr("before"));
+    EXPECT_EQ(scenario.CallPrimary({"SET", "key", "after"}), R"("OK")");
+  }
+}
+
 TEST(SyncLimitsScenario, GarbageInLeasedFilesCountsAgainstTheCap) {
   ClusterOptions options = MakeSmallCapOptions();
   SlowTransfer scenario("overwrites during a slow sync", options);

@@ -44,7 +44,9 @@ TEST(UpgradeScenario, DeadNodeOfAnOlderReleaseIsNamedUntilItIsDrained) {
 }
 
 TEST(UpgradeScenario, ClusterRecordExcludesOlderReleasesOnceNoneIsLeft) {
-  Scenario scenario("completed upgrade", {.node_count = 3, .shard_count = 1});
+  ClusterOptions options{.node_count = 3, .shard_count = 1};
+  options.node.repair_delay = 1min;
+  Scenario scenario("completed upgrade", options);
   const auto client = scenario.metadata().CreateClient(scenario.client_machine());
   const auto run_task = [&](auto task) {
     return scenario.simulation().RunTask(scenario.client_machine(), std::move(task)).value();
@@ -66,8 +68,17 @@ TEST(UpgradeScenario, ClusterRecordExcludesOlderReleasesOnceNoneIsLeft) {
   scenario.RunFor(5s);
   EXPECT_EQ(fetch_record_version(), 1);
 
+  const NodeRecord drained_node{.name = "drained",
+                                .seed_endpoint = {"127.0.0.98", 7000},
+                                .is_retired = true,
+                                .format_level = kVersion03FormatLevel};
+  run_task(SwapRecord(*client, drained_node, 0));
   scenario.SubmitAdminCommand({"drain-node", "older"});
   scenario.RunFor(10s);
+  EXPECT_EQ(fetch_record_version(), 1);
+
+  scenario.RunFor(40s);
+  ASSERT_TRUE(scenario.GetView().HasNodeFlag("drained", &NodeRecord::is_down));
   EXPECT_EQ(fetch_record_version(), 2);
 }
 

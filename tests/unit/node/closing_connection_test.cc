@@ -65,6 +65,34 @@ TEST_F(ClosingConnectionTest, FurtherUnreadPipelinesAddNothingToScarceClientMemo
   }
 }
 
+TEST_F(ClosingConnectionTest, PausedReadersDoNotSlowAClientThatReads) {
+  TestClient client = Connect(GetPrimary());
+  ASSERT_EQ(client.Call("SET {b}large " + std::string(kMiB, 'v')), "OK");
+  ASSERT_EQ(client.Call("SET b " + std::string(5000, 'v')), "OK");
+  const auto measure_pipeline_ms = [&](TestClient& sender) {
+    constexpr int kPairCount = 4000;
+    const UnixMillis start_time = machine_.GetUnixTime();
+    for (int index = 0; index < kPairCount; ++index) {
+      sender.Send("INCR {b}count");
+      sender.Send("GET b");
+    }
+    for (int index = 0; index < kPairCount; ++index) {
+      sender.Receive();
+      EXPECT_EQ(sender.Receive().size(), 5000);
+    }
+    return machine_.GetUnixTime() - start_time;
+  };
+  const int64_t undisturbed_ms = measure_pipeline_ms(client);
+  std::deque<TestClient> paused_readers;
+  for (int count = 0; count < 2; ++count) {
+    paused_readers.push_back(Connect(GetPrimary()));
+    for (int index = 0; index < 60; ++index) paused_readers.back().Send("GET {b}large");
+  }
+  simulation_.RunFor(2s);
+  ASSERT_GE(GetChargedBytes(client), kMinClientMemoryBytes / 2);
+  EXPECT_LE(measure_pipeline_ms(client), 2 * undisturbed_ms);
+}
+
 TEST_F(ClosingConnectionTest, HelloQuotesOnlyTheStartOfAnInvalidOption) {
   EXPECT_LT(Connect(GetPrimary()).Call("HELLO 3 " + std::string(16'000, 'x')).size(), 200);
 }

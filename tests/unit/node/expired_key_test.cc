@@ -79,6 +79,21 @@ TEST_F(ExpiredKeyTest, KeyCountsIncludeAKeyThatARunningScriptRenews) {
   EXPECT_EQ(writer.Receive(), "1");
 }
 
+TEST_F(ExpiredKeyTest, WaitingKeyCountOmitsKeysThatExpireMeanwhile) {
+  TestClient script_client = Connect(GetPrimary());
+  TestClient writer = Connect(GetPrimary());
+  TestClient reader = Connect(GetPrimary());
+  ASSERT_EQ(writer.Call("SET {b}first 1 PX 10"), "OK");
+  script_client.Send("EVAL for\ti=1,1e8\tdo\tend\treturn(redis.call('DEL','b')) 1 b");
+  simulation_.RunFor(15ms);
+  reader.Send("DBSIZE");
+  simulation_.RunFor(3ms);
+  ASSERT_EQ(writer.Call("SET {b}second 1 PX 1"), "OK");
+  simulation_.RunFor(3ms);
+  ASSERT_EQ(writer.Call("SET {b}third 1 PX 1"), "OK");
+  EXPECT_THAT(reader.Receive(), testing::AnyOf("0", "1"));
+}
+
 TEST_F(ExpiredKeyTest, CountOfExpiringKeysNeedsAConfirmedTime) {
   TestClient client = Connect(GetPrimary());
   ASSERT_EQ(client.CallPipeline({"SET b 1 PX 500", "SET c 1"}), (Replies{"OK", "OK"}));
