@@ -11,4 +11,4 @@ and report "the source is repairing a damaged file" or "the copy has damaged or 
 **Proposed fix, not tried.** `OpenCheckpointSource` should wait only for real damage, unless the request pins the log. A migration must still wait:
 a rewrite may replace a loss marker, which the older checkpoint would make permanent. `StoreRepair::StartRepairs` must still count intact files, to request their checkpoint.
 
-**Test.** It has no expected failure yet.
+**Test.** The expected failure `conversion_delays_sync.py`.

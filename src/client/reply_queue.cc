@@ -291,8 +291,12 @@ Task<bool> ReplyQueue::ResolveFailedRead() {
   if (barrier.epoch != get_condition(0).barrier.epoch) co_return false;
   // The write does not vouch for their times. The earliest one is the first to become outdated.
   for (size_t offset = write_offset; offset-- > 0;) {
-    const uint64_t time_version = get_condition(offset).barrier.time_version;
-    if (time_version != 0) barrier.time_version = time_version;
+    const ReplyBarrier& read = get_condition(offset).barrier;
+    if (read.time_version == 0) continue;
+    barrier.valid_until = barrier.time_version == 0
+                              ? read.valid_until
+                              : std::min(barrier.valid_until, read.valid_until);
+    barrier.time_version = read.time_version;
   }
   const BarrierState state = co_await context_.copy->replicator.WaitForBarrier(barrier);
   if (state != BarrierState::kPassed) {

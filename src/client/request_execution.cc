@@ -66,7 +66,9 @@ Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& tr
     ++session.port.context.copy->slot_write_counts[slot.value];
   }
   ReplyBarrier barrier = replicator.CreateBarrier(outcome.required_address, outcome.has_writes);
-  barrier.time_version = outcome.time_version;
+  // A time that was checked after the request had arrived stays valid for it.
+  if (!session.routing.is_clock_checked) barrier.time_version = outcome.time_version;
+  barrier.valid_until = outcome.valid_until;
   return ReplyCondition{barrier, slot,
                         outcome.has_writes ? ReplyCondition::kWrite : ReplyCondition::kRead};
 }

@@ -41,9 +41,15 @@ void ReplyBarriers::EndEpoch() {
 BarrierState ReplyBarriers::GetState(const ReplyBarrier& barrier) const {
   const BarrierState state = GetLogState(barrier);
   if (state != BarrierState::kPassed || barrier.time_version == 0) return state;
-  const ShardClock& clock = store_.clock();
-  if (barrier.time_version != clock.time_version()) return BarrierState::kFailed;
-  return clock.is_contradicted() ? BarrierState::kPending : BarrierState::kPassed;
+  ShardClock& clock = store_.clock();
+  const bool is_current = barrier.time_version == clock.time_version();
+  if (!is_current && barrier.valid_until == 0) return BarrierState::kFailed;
+  if (clock.is_contradicted()) return BarrierState::kPending;
+  if (is_current) return BarrierState::kPassed;
+  const std::optional<UnixMillis> time =
+      clock.ReadAgreedTime().or_else([&] { return clock.GetMaxTime(); });
+  if (!time) return BarrierState::kPending;
+  return *time < barrier.valid_until ? BarrierState::kPassed : BarrierState::kFailed;
 }
 
 BarrierState ReplyBarriers::GetLogState(const ReplyBarrier& barrier) const {

@@ -16,6 +16,7 @@ struct ReplyBarrier {
   uint64_t round = 0;  // Confirmed by another voter.
   // Unless 0, the ShardClock::time_version that the reply depends on. Current and uncontradicted.
   uint64_t time_version = 0;
+  UnixMillis valid_until = 0;  // Unless 0, a later version passes too, until this time.
 };
 
 enum class BarrierState {

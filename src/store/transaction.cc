@@ -173,7 +173,8 @@ Result<TransactionOutcome> Transaction::Commit() {
   } else if (required_time_ > store_.logged_time()) {
     outcome.required_address = writer.RequireLoggedTime(required_time_);
   }
-  if (depends_on_time_ || has_seen_deadline_) outcome.time_version = time_version_;
+  if (depends_on_time_ || min_deadline_ < kMaxUnixMillis) outcome.time_version = time_version_;
+  if (!depends_on_time_) outcome.valid_until = min_deadline_;
   End();
   return outcome;
 }
@@ -231,7 +232,7 @@ bool Transaction::ConflictsByExpiry(const Key& key, const KeyInfo& info) {
 
 bool Transaction::IsModified(const KeyWatch& watch) {
   depends_on_time_ |= watch.first_expiry_ <= max_time_;
-  has_seen_deadline_ |= watch.first_expiry_ < kMaxUnixMillis;
+  min_deadline_ = std::min(min_deadline_, watch.first_expiry_);
   // Watched keys are neither locked nor held, so others may have seen them expire since the start.
   const UnixMillis time = std::max(entry_.now, store_.writer_.time());
   if (!watch.IsModified(time)) return false;
@@ -250,7 +251,7 @@ std::optional<KeyInfo> Transaction::Find(const Key& key) {
     } else {
       info->expiry = GetDeadline(info->expiry);
       depends_on_time_ |= info->expiry <= max_time_;
-      has_seen_deadline_ = true;
+      min_deadline_ = std::min(min_deadline_, info->expiry);
     }
   }
   if (entry_.mode == TransactionMode::kReadOnly) {

@@ -46,6 +46,7 @@ struct TransactionOutcome {
   bool has_writes = false;
   // ShardClock::time_version at the start, or 0 if the result does not depend on the agreed time.
   uint64_t time_version = 0;
+  UnixMillis valid_until = 0;  // The result is the same at any later time before this one.
 };
 
 class Transaction {
@@ -219,7 +220,7 @@ class Transaction {
   // On a replica without expiring keys, whose primary does not refresh the logged time.
   bool is_time_outdated_ = false;
   bool depends_on_time_ = false;
-  bool has_seen_deadline_ = false;  // Of a key that it treated as alive.
+  UnixMillis min_deadline_ = kMaxUnixMillis;  // Of the keys that it treated as alive.
   TimeState time_state_ = TimeState::kConfirmed;
   UnixMillis max_time_ = 0;           // If unconfirmed: no later deadline had passed at the start.
   uint64_t clock_step_count_ = 0;     // If provisional: ShardClock::step_count at the start.

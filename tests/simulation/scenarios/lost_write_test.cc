@@ -1,6 +1,7 @@
 // A lost write leaves the bytes of an older file, whose records and blocks have valid checksums.
 #include <gmock/gmock.h>
 
+#include "log/repair_source.h"
 #include "salvage/salvage.h"
 #include "simulation/scenarios/damage_scenario.h"
 #include "simulation/workload/simulated_operator.h"
@@ -400,6 +401,33 @@ TEST(LostWriteScenario, ScrubberSaltsOlderFiles) {
   for (SimulatedNode* voter : scenario.ListVoterNodes()) {
     for (const bool is_hash : {false, true}) scenario.ExpectVersion(*voter, 1, is_hash);
   }
+}
+
+// Bug 247 is open; tests/known_bugs runs this.
+TEST(LostWriteScenario, DISABLED_PendingFormatConversionDoesNotDelayASync) {
+  LostWriteScenario scenario("sync during a conversion", /*is_salted=*/false);
+  scenario.WriteVersion(1, /*is_hash=*/false);
+  const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+  const auto defer_conversions = [&] {
+    for (SimulatedNode* voter : voters) {
+      Store& store = voter->FindCopy(kShard)->store;
+      const FileRef file = store.leases().current_checkpoint().files.front().file->data_file();
+      store.context().repair->RequestRewrite(file);
+      store.context().repair->DeferRepair(*file, {ErrorCode::kNoSpace, "no space"});
+    }
+  };
+  defer_conversions();
+  const uint64_t offer_count = scenario.GetProbeCount("transfer.offered");
+  scenario.SubmitAdminCommand(
+      {"replace-node", scenario.FindReplicaNode().name(), scenario.FindSpareNode().name()});
+  const Duration deadline = scenario.GetElapsedTime() + 30s;
+  while (scenario.GetProbeCount("transfer.offered") == offer_count) {
+    ASSERT_LT(scenario.GetElapsedTime(), deadline)
+        << scenario.GetView().operations.rbegin()->second.record.detail;
+    defer_conversions();
+    scenario.RunFor(10ms);
+  }
+  scenario.HealAndCheckConvergence();
 }
 
 // The visible damage explains the wrong checksum of the chunk, so only the salt reveals the rest.

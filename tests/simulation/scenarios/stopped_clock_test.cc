@@ -134,6 +134,30 @@ TEST(StoppedClockScenario, LaterWriteDoesNotConfirmAnOutdatedRead) {
               IsEmpty());
 }
 
+TEST(StoppedClockScenario, WriteToAKeyWithADistantDeadlineIsAcknowledged) {
+  StoppedClockScenario scenario("INCR after a pause");
+  scenario.Call({"SET", "count", "1", "EX", "86400"});
+  EXPECT_THAT(scenario.CallAfterPause(scenario.GetPrimary(), 1500ms, {{"INCR", "count"}}),
+              ElementsAre("2"));
+}
+
+TEST(StoppedClockScenario, ForwardStepOfAllClocksClosesNoConnection) {
+  using Command = std::vector<std::string>;
+  for (const Command& command : {Command{"APPEND", "key", ""}, Command{"EXPIRE", "key", "86400"}}) {
+    StoppedClockScenario scenario("forward steps beside " + command.front());
+    scenario.Call({"SET", "key", "1", "EX", "86400"});
+    for (int step = 0; step < 8; ++step) {
+      for (SimulatedNode& node : scenario.nodes()) {
+        node.machine().JumpWallClock(700ms);
+        for (const Duration end = scenario.GetElapsedTime() + 300ms;
+             scenario.GetElapsedTime() < end;) {
+          ASSERT_THAT(scenario.Call(command), testing::AnyOf("1", HasSubstr("TRYAGAIN")));
+        }
+      }
+    }
+  }
+}
+
 TEST(StoppedClockScenario, TimeCommandIsNotOutdated) {
   for (const bool is_primary : {true, false}) {
     StoppedClockScenario scenario(fmt::format("TIME after a pause, {}", is_primary));
