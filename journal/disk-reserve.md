@@ -19,6 +19,7 @@ Three copies with 8 MiB of unflushed log each all counted on the same 12 MiB.
 | Shrink the unflushed log as space runs out | Chosen. Writes, and a follower's appends, wait while the log since the cut exceeds 1/32 of the free space or one segment, whichever is larger. A copy also reserves an eighth of its size. | 0 hangs in 24 runs |
 
 That limit does not apply to the log of a full sync, so those logs are summed per node: [bug 216](bug-216-concurrent-syncs-fill-disk.md).
+On a node with several copies, its minimum of one segment shrinks with the free space, as do the log segments: [bug 240](bug-240-restart-uses-up-disk-reserve.md).
 
 ## A replica on a fuller disk
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "log/rewrite_space.h"
 
 namespace pinkv {
 namespace {
@@ -319,6 +320,8 @@ Task<> RecordLog::SealSegment(LogSegmentRef segment) {
 
 Task<> RecordLog::PrepareSpareFile() {
   while (true) {
+    const uint64_t step_bytes = co_await MeasureLogStepBytes(context_);
+    spare_size_bytes_ = std::min(spare_size_bytes_, step_bytes);
     Result<FileRef> file = co_await context_.files.AcquireLogSegment(spare_size_bytes_);
     has_spare_allocation_failed_ = !file;
     spare_changed_.NotifyAll();

@@ -250,7 +250,8 @@ uint64_t LeaseBudget::GetStagingBytes() const {
 
 size_t LeaseBudget::CountOpenCopies() const {
   const std::scoped_lock lock(mutex_);
-  return accounts_.size();
+  // A copy allocates its first log segment while the node's other copies are still opening.
+  return accounts_.size() + expected_copies_.size();
 }
 
 uint64_t LeaseBudget::SumOpenCharges() const {

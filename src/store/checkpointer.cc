@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "log/rewrite_space.h"
 
 namespace pinkv {
 namespace {
@@ -142,7 +143,13 @@ void Checkpointer::RequestToFreeSpace() {
   const uint64_t obsolete_bytes = GetObsoleteBytes();
   // A few bytes of log can delete a lot of data, which compaction reclaims only after a checkpoint.
   const bool has_changes = core_.applied.address > cut_ || obsolete_bytes > 0;
-  is_requested_ |= CountReleasableLogBytes() + obsolete_bytes >= core_.options.segment_size_bytes ||
+  // Writers reach this before their limit as long as half of the reserved segments are free.
+  const uint64_t threshold_bytes = ComputeLogStepBytes(
+      core_.context, kReservedSegmentCount / 2 * core_.options.segment_size_bytes);
+  // The active segment may be larger than a lowered threshold, and none of it is releasable.
+  is_requested_ |=
+      threshold_bytes < core_.options.segment_size_bytes && CountUnfrozenBytes() >= threshold_bytes;
+  is_requested_ |= CountReleasableLogBytes() + obsolete_bytes >= threshold_bytes ||
                    (has_changes && core_.runtime.Now() >= publication_time_ + kFullDiskInterval);
   is_space_needed_ = is_requested_;
   BeginIfDue();

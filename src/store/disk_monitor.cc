@@ -80,7 +80,7 @@ Task<> DiskMonitor::Update(bool is_idle) {
 }
 
 Task<> DiskMonitor::WaitForNextUpdate() {
-  const LogAddress next_end = measured_end_ + core_.options.segment_size_bytes / 2;
+  const LogAddress next_end = measured_end_ + ComputeLogStepBytes(core_.context, free_bytes_) / 2;
   const MonotonicTime deadline =
       core_.runtime.Now() + (was_exhausted_ ? kOutOfSpaceRetryInterval : kPollInterval);
   // Each notification may stand for a commit, which is padded to a block.
@@ -128,8 +128,9 @@ uint64_t DiskMonitor::CountUnflushedBytes() const {
 
 // What leases pin counts as free, so that a lease never slows a writer.
 uint64_t DiskMonitor::GetUnflushedLimit() const {
-  return std::max(core_.options.segment_size_bytes,
-                  (free_bytes_ + revocable_bytes_) / kUnflushedLogDivisor);
+  const uint64_t available_bytes = free_bytes_ + revocable_bytes_;
+  return std::max(ComputeLogStepBytes(core_.context, available_bytes),
+                  available_bytes / kUnflushedLogDivisor);
 }
 
 uint64_t DiskMonitor::EstimateUnmeasuredBytes(uint64_t byte_count) const {

@@ -18,6 +18,8 @@ class ReserveScenario : public Scenario {
  public:
   explicit ReserveScenario(std::string_view name, uint32_t shard_count = 1)
       : Scenario(name, {.node_count = 3 * shard_count, .shard_count = shard_count}) {}
+  ReserveScenario(std::string_view name, ClusterOptions options)
+      : Scenario(name, std::move(options)) {}
 
   std::string MakeIndexedKey(size_t index) { return MakeKey(std::to_string(index)); }
 
@@ -179,6 +181,38 @@ TEST(DiskReserveScenario, DeletingAFifthOfTheKeysLetsWritesResume) {
       scenario.FillDisks([&](size_t index) { return scenario.WriteValue(index); });
   for (size_t index = 0; index < key_count; index += 5) {
     ASSERT_EQ(scenario.CallPrimary({"DEL", scenario.MakeIndexedKey(index)}), "1");
+  }
+  scenario.ExpectWritesToResume();
+  scenario.RestoreDisksAndCheck();
+}
+
+TEST(DiskReserveScenario, RestartsOfFullNodesWithManyCopiesLeaveSpaceForDeletions) {
+  ClusterOptions options{.node_count = 3, .shard_count = 8};
+  options.node.segment_size_bytes = 256 * kKiB;
+  ReserveScenario scenario("restarts on full disks", options);
+  constexpr size_t kKeysPerCommand = 100;
+  const auto call_with_keys = [&](const std::string& name, size_t batch) {
+    std::vector<std::string> command = {name};
+    for (size_t index = 0; index < kKeysPerCommand; ++index) {
+      // Every value segment keeps live keys, so only a compaction frees its space.
+      if (name == "DEL" && index % 6 == 0) continue;
+      command.push_back(fmt::format("{{{}}}{}", batch, index));
+      if (name == "MSET") command.emplace_back(100, 'v');
+    }
+    return scenario.CallPrimary(command);
+  };
+  const size_t batch_count =
+      scenario.FillDisks([&](size_t batch) { return call_with_keys("MSET", batch); });
+  for (int round = 0; round < 3; ++round) {
+    for (SimulatedNode& node : scenario.nodes()) {
+      node.Crash();
+      node.Start();
+      scenario.RunFor(10s);
+      EXPECT_LE(node.disk().GetUsedBytes(), kCapacityBytes - 2 * options.node.segment_size_bytes);
+    }
+  }
+  for (size_t batch = 0; batch < batch_count; ++batch) {
+    ASSERT_EQ(call_with_keys("DEL", batch), "83");
   }
   scenario.ExpectWritesToResume();
   scenario.RestoreDisksAndCheck();
