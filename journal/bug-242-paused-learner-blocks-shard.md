@@ -9,7 +9,9 @@ nothing for over 420 s.
 its node is marked after half of `repair-delay`, or never if only a link has failed.
 
 **Fix.** Before each pause, the learner sends the voters the poll that precedes an election, which changes nothing. It pauses only if two trusted voters
-report a working primary.
+report a working primary. A voter whose log is stalled denies the poll as untrusted.
+
+**Failed attempt.** Polling before every append took 2 s each beside a paused voter. A failed poll now holds for 10 s.
 
 **Rejected** (reasoned). Exempting a small backlog leaves the larger ones. A commit address that stands still shows nothing on a shard that is only read.
 

@@ -68,8 +68,12 @@ bool IsSeedingLogShortOfSpace(Store& store) {
          IsLogLarge(store);
 }
 
-Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadata) {
+Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadata,
+                              MonotonicTime& next_poll_time) {
   constexpr int kMinCommittingVoterCount = 2;
+  // A silent voter delays the append by kPeerTimeout.
+  constexpr Duration kFailedPollInterval = 5 * kPeerTimeout;
+  if (context.runtime.Now() < next_poll_time) co_return false;
   Store& store = context.store;
   if (store.state() != StoreState::kComplete || store.context().is_disk_space_ample)
     co_return false;
@@ -100,6 +104,9 @@ Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadat
         voter, PeerService::kMembership, MembershipRequest(PollRequest{}), kPeerTimeout);
     working_count += int{reply && reply->is_trusted && reply->vote != Vote::kGrant};
     if (working_count == kMinCommittingVoterCount) co_return true;
+  }
+  if (std::ssize(voters) >= kMinCommittingVoterCount) {
+    next_poll_time = context.runtime.Now() + kFailedPollInterval;
   }
   co_return false;
 }

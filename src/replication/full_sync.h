@@ -17,8 +17,10 @@ inline constexpr Duration kLogSpacePollInterval = 100ms;
 bool IsSeedingLogShortOfSpace(Store& store);
 // True if this copy is a complete learner that the shard can commit without, and more of its log
 // would take the node's reserve or the space of a running download. It catches up at the speed of
-// the link, so the `disk-full` mark would reach its primary too late.
-Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadata);
+// the link, so the `disk-full` mark would reach its primary too late. The voters are not polled
+// before `next_poll_time`, which it advances if too few of them work.
+Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadata,
+                              MonotonicTime& next_poll_time);
 
 class FullSync {
  public:

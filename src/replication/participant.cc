@@ -148,8 +148,9 @@ PollReply Participant::AnswerPoll() {
       replica_->MeasureSilence() < kSuspicionTimeout - 2 * kHeartbeatInterval;
   // Sealing a primary closes its log streams, which must not start a rival election.
   const bool awaits_candidate = context_.runtime.Now() < candidate_deadline_;
-  return {has_recent_heartbeat || awaits_candidate ? Vote::kDeny : Vote::kGrant,
-          standing_.is_trusted};
+  if (!has_recent_heartbeat && !awaits_candidate) return {Vote::kGrant, standing_.is_trusted};
+  // Only ShouldPauseCatchUp reads the flag of a denial.
+  return {Vote::kDeny, standing_.is_trusted && !standing_.is_stalled};
 }
 
 void Participant::StartElection(Task<> election) {

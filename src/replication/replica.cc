@@ -88,6 +88,7 @@ Task<Status> Replica::ReceiveLog() {
   };
   // The primary sends batches to a marked node only if it cannot commit otherwise.
   bool is_marked_since_open = is_marked_disk_full();
+  MonotonicTime next_poll_time = context_.runtime.Now();
   while (true) {
     receive_start_time_ = context_.runtime.Now();
     CO_ASSIGN_OR_RETURN(StreamAppend message, co_await connection_->Receive<StreamAppend>());
@@ -101,7 +102,7 @@ Task<Status> Replica::ReceiveLog() {
     }
     is_marked_since_open = is_marked_since_open && is_marked_disk_full();
     while (!is_marked_since_open && !connection_->payload().empty() && IsLearner() &&
-           co_await ShouldPauseCatchUp(context_, metadata_)) {
+           co_await ShouldPauseCatchUp(context_, metadata_, next_poll_time)) {
       const bool was_marked = is_marked_disk_full();
       co_await context_.runtime.Sleep(kLogSpacePollInterval);
       // This discards the batches in flight.

@@ -157,11 +157,12 @@ TEST(SyncLimitsScenario, LearnerThatWaitsForSpaceCatchesUpOnceAVoterFails) {
       scenario.RunFor(500ms);
     }
     ASSERT_EQ(count_voters(), 2);
+    // Its expiry is the write that meets the hung disk.
+    scenario.CallPrimary({"SET", "session", "1", "EX", "1"});
     for (SimulatedNode& node : scenario.nodes()) {
       if (&node != &learner && &node != &scenario.GetPrimaryNode({0}))
         scenario.InjectFault(kind, node, 1h);
     }
-    scenario.CallPrimary({"SET", "other", "value"});
     scenario.RunFor(15s);
     EXPECT_THAT(scenario.CallPrimary({"GET", "key"}), HasSubstr("before"));
     EXPECT_EQ(scenario.CallPrimary({"SET", "key", "after"}), R"("OK")");
