@@ -56,8 +56,9 @@ Task<Status> RecoverEtcd(Runtime& runtime, MetadataStore& etcd, std::string inpu
     CO_ASSIGN_OR_RETURN(NodeExport node, Decode<NodeExport>(bytes.value_or("")));
     exports.push_back(std::move(node));
   }
-  CO_ASSIGN_OR_RETURN(const auto writes, RebuildMetadata(exports, missing_nodes, accepts_data_loss,
-                                                         runtime.GetRandom() | 1));
+  CO_ASSIGN_OR_RETURN(const auto writes,
+                      RebuildMetadata(exports, missing_nodes, accepts_data_loss,
+                                      runtime.GetRandom() | 1, runtime.GetUnixTime()));
   CO_ASSIGN_OR_RETURN(const auto existing, co_await etcd.List(std::string(kMetadataPrefix)));
   if (!existing.entries.empty()) {
     co_return MakeError(
@@ -76,6 +77,7 @@ Task<Status> RecoverEtcd(Runtime& runtime, MetadataStore& etcd, std::string inpu
   }
   PrintText(stdout, "Wrote {} records from the exports of {} nodes. Start all of those nodes.\n",
             writes.size(), exports.size());
+  if (accepts_data_loss) PrintText(stdout, "After a loss, they require version 0.4 or later.\n");
   co_return {};
 }
 

@@ -52,7 +52,10 @@ struct ClusterView {
   }
 
   bool IsShardRemoved(ShardId shard) const {
-    return cluster && std::ranges::count(cluster->removed_shards, shard) > 0;
+    // Ids ascend, so an unknown one below a removed one was skipped by `pinkv recover-etcd`.
+    return cluster && std::ranges::any_of(cluster->removed_shards, [&](ShardId removed) {
+             return removed == shard || (removed > shard && !shards.contains(shard));
+           });
   }
 
   // True if every node that has a copy, or may get one, has at least `format_level`.

@@ -1,6 +1,7 @@
 #include "migration/backup_service.h"
 
 #include "migration/import_staging.h"
+#include "migration/uncertain_handoffs.h"
 
 namespace pinkv {
 namespace {
@@ -49,8 +50,12 @@ Task<> BackupService::Answer(MigratedSlotsRequest request,
 SlotSet BackupService::FindMigratedSlots(const std::vector<SlotClaim>& earlier_generations) const {
   SlotSet migrated_slots;
   for (SlotClaim current : log_.pending().state.generations) {
+    if (IsGenerationGap(0, current.generation)) continue;  // Generation 0 is not listed.
     for (const SlotClaim& earlier : earlier_generations) {
-      if (earlier.generation >= current.generation) current.slots = current.slots - earlier.slots;
+      if (earlier.generation >= current.generation ||
+          IsGenerationGap(earlier.generation, current.generation)) {
+        current.slots = current.slots - earlier.slots;
+      }
     }
     migrated_slots = migrated_slots | current.slots;
   }

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 // Far more than the handoffs of one slot that a recovery can lose.
 constexpr uint64_t kGenerationGap = 1'000'000;
+// A raised generation, modulo kGenerationGap, is the previous one times this plus later handoffs.
+constexpr uint64_t kGenerationStride = 1'000;
 
 const RecoveryRecord* FindRecovery(const CopyContext& context) {
   const auto& recoveries = context.cluster.view()->recoveries;
@@ -48,6 +50,22 @@ std::string DescribeTarget(const CopyContext& context, ShardId target) {
 }
 
 }  // namespace
+
+void AddGenerationGap(Ownership& ownership, const SlotSet& slots) {
+  const uint64_t base =
+      (ownership.state.GetGeneration(slots) / kGenerationGap + 2) * kGenerationGap;
+  for (const SlotClaim& claim : ownership.state.GetClaims(slots)) {
+    // A generation that is too high to encode counts as a handoff.
+    const uint64_t offset = claim.generation < kGenerationGap / kGenerationStride
+                                ? claim.generation * kGenerationStride
+                                : 1;
+    ownership.RaiseGeneration(claim.slots & slots, base + offset - claim.generation);
+  }
+}
+
+bool IsGenerationGap(uint64_t earlier, uint64_t current) {
+  return current >= kGenerationGap && current % kGenerationGap == earlier * kGenerationStride;
+}
 
 UncertainHandoffResolver::UncertainHandoffResolver(OwnershipLog& log)
     : log_(log), context_(log.context()), scope_(context_.runtime) {
@@ -135,7 +153,7 @@ Task<Status> UncertainHandoffResolver::ResolveHandoff(Handoff handoff) {
     ownership.RevertHandoff(handoff.id);
     // If a disk of the unpublished shard returns, its claims must not supersede the later writes.
     if (!are_claims_complete && !AreAllRoutesPublished(routes)) {
-      ownership.RaiseGeneration(handoff.slots - taken_slots, kGenerationGap);
+      AddGenerationGap(ownership, handoff.slots - taken_slots);
     }
     return ownership.DropSlots(taken_slots);
   }));

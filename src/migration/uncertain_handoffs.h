@@ -14,6 +14,11 @@
 
 namespace pinkv {
 
+// Raises the generations of `slots` above those of any lost handoff.
+void AddGenerationGap(Ownership& ownership, const SlotSet& slots);
+// Whether AddGenerationGap alone, without a handoff, has turned `earlier` into `current`.
+bool IsGenerationGap(uint64_t earlier, uint64_t current);
+
 class UncertainHandoffResolver {
  public:
   // Hands off before it returns, so before the first request is served.

@@ -36,6 +36,13 @@ Status CheckNotAbandoned(const ClusterView& view, ShardId shard, Epoch epoch) {
   if (const auto entry = view.shards.find(shard); entry != view.shards.end()) {
     recovery_epoch = entry->second.record.recovery_epoch;
   } else if (view.cluster) {
+    if (view.IsShardRemoved(shard) &&
+        std::ranges::count(view.cluster->removed_shards, shard) == 0) {
+      return MakeError(ErrorCode::kConflict,
+                       "recover-etcd abandoned shard {}, which its exports lacked; salvage the "
+                       "copy if its writes are needed, and then delete it",
+                       shard);
+    }
     for (const RemovedRecovery& recovery : view.cluster->removed_recoveries) {
       if (recovery.shard == shard) recovery_epoch = recovery.epoch;
     }

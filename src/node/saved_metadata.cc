@@ -58,6 +58,7 @@ std::optional<std::string> FindOlderRecord(const ClusterView& view, const Cluste
 }
 
 std::optional<std::string> FindRollback(const ClusterView& view, const ClusterView& seen_view) {
+  if (IsLaterRecovery(view, seen_view)) return std::nullopt;
   const RecordVersion current = GetRecordVersion(view);
   const RecordVersion seen = GetRecordVersion(seen_view);
   if (std::pair(current.recovery_count, current.revision) <
@@ -114,7 +115,8 @@ Status SavedMetadata::CheckNoRollback(std::shared_ptr<const ClusterView> view) {
   if (!rollback_status_ || !view->cluster) return rollback_status_;
   const std::optional<std::string> evidence = FindRollback(*view, *seen_);
   if (has_accepted_view_ &&
-      GetRecordVersion(*view).recovery_count > GetRecordVersion(*seen_).recovery_count) {
+      (GetRecordVersion(*view).recovery_count > GetRecordVersion(*seen_).recovery_count ||
+       IsLaterRecovery(*view, *seen_))) {
     rollback_status_ =
         MakeError(ErrorCode::kConflict, "`pinkv recover-etcd` has run; restart this node");
   }

@@ -30,6 +30,14 @@ bool IsBuiltOnOutdatedExports(const ClusterView& view, const RecoveryGroup& othe
   });
 }
 
+Epoch FindHighestRemovedEpoch(const ClusterRecord& cluster) {
+  Epoch epoch;
+  for (const RemovedRecovery& removed : cluster.removed_recoveries) {
+    epoch = std::max(epoch, removed.epoch);
+  }
+  return epoch;
+}
+
 }  // namespace
 
 RecordVersion GetRecordVersion(const ClusterView& view) {
@@ -55,6 +63,19 @@ Status CheckRecoverySource(const ClusterRecord& cluster, std::string_view node_n
       "{}, but this node has seen revision {} of recovery {}; stop all nodes, export "
       "each of them again, and repeat the recovery",
       source.revision, source_count, seen.revision, seen.recovery_count);
+}
+
+// Such a recovery records its time as the epoch of the shard ids that it reserves.
+bool IsLaterRecovery(const ClusterView& view, const ClusterView& seen) {
+  if (!view.cluster || !seen.cluster ||
+      GetRecordVersion(view).recovery_id == GetRecordVersion(seen).recovery_id) {
+    return false;
+  }
+  const Epoch epoch = FindHighestRemovedEpoch(*view.cluster);
+  return epoch > FindHighestRemovedEpoch(*seen.cluster) &&
+         std::ranges::all_of(seen.shards, [&](const auto& entry) {
+           return epoch > entry.second.record.reserved_epoch;
+         });
 }
 
 Result<SelectedRecords> SelectRecords(std::span<const NodeExport> exports,
@@ -92,7 +113,8 @@ Result<SelectedRecords> SelectRecords(std::span<const NodeExport> exports,
   SelectedRecords selected{.view = *newest};
   for (auto& [key, group] : groups) {
     if (&group.records.view != newest && key.second != 0 &&
-        key.first >= selected.view.cluster.value().recovery_count) {
+        (key.first >= selected.view.cluster.value().recovery_count ||
+         IsLaterRecovery(group.records.view, selected.view))) {
       selected.discarded.push_back(std::move(group.records));
     }
   }

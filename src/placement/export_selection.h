@@ -24,6 +24,10 @@ RecordVersion GetRecordVersion(const ClusterView& view);
 Status CheckRecoverySource(const ClusterRecord& cluster, std::string_view node_name,
                            const RecordVersion& seen);
 
+// Whether `view` stems from a `pinkv recover-etcd --accept-data-loss` that ran after all of `seen`.
+// Its recovery count is no higher if its exports had missed a recovery.
+bool IsLaterRecovery(const ClusterView& view, const ClusterView& seen);
+
 // An earlier recovery from outdated exports, which the nodes that knew no better have accepted.
 struct DiscardedRecovery {
   ClusterView view;  // The newest.

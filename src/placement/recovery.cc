@@ -14,6 +14,9 @@ namespace {
 constexpr uint64_t kEpochGap = 1'000'000;
 // Each recovery starts a new range of operation ids, because a command may still await an old one.
 constexpr uint64_t kOperationIdGap = 1'000'000'000;
+// Far more than the shards that are added while all exported nodes are down.
+constexpr uint32_t kShardIdGap = 1'000'000;
+constexpr UnixMillis kShardIdTimeOrigin = 1'767'225'600'000;  // 2026-01-01.
 
 Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
                               std::span<const NodeExport> exports,
@@ -38,12 +41,14 @@ Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
 struct MissingCopies {
   std::set<std::string> nodes;
   bool may_lose_writes = false;
+  std::set<std::string> possible_voter_nodes{};  // Set if only outdated records imply a loss.
 };
 
 // The empty successor of a wiped copy is on the same node, so members are matched by copy id. The
 // saved records may be stale, so a learner or a node that is only placed may have become a voter.
 MissingCopies FindMissingCopies(const ClusterView& view, const ShardRecord& shard,
-                                std::span<const NodeExport> exports) {
+                                std::span<const NodeExport> exports,
+                                std::span<const std::string> missing_nodes) {
   const auto has_copy = [&](const std::string& name, std::optional<CopyId> id) {
     const auto node = std::ranges::find(exports, name, &NodeExport::name);
     return node != exports.end() &&
@@ -65,7 +70,17 @@ MissingCopies FindMissingCopies(const ClusterView& view, const ShardRecord& shar
       if (!has_copy(name, std::nullopt)) nodes_without_copy.insert(name);
     }
   }
-  return {nodes_without_copy, !has_voter || nodes_without_copy.size() >= 2};
+  if (!has_voter || nodes_without_copy.size() >= 2) return {nodes_without_copy, true};
+  // While the exported nodes were down, a missing copy may have replaced theirs with copies on any
+  // missing node. A name that the records lack shows that the cluster has changed since.
+  const bool may_have_moved =
+      !nodes_without_copy.empty() || std::ranges::any_of(missing_nodes, [&](const auto& name) {
+        return !view.nodes.contains(name);
+      });
+  std::set<std::string> candidates = nodes_without_copy;
+  candidates.insert(missing_nodes.begin(), missing_nodes.end());
+  if (may_have_moved && candidates.size() >= 2) return {nodes_without_copy, true, candidates};
+  return {nodes_without_copy};
 }
 
 // Such a copy has stored nothing since the accepted loss, and its checkpoint may hold the abandoned
@@ -133,6 +148,18 @@ ClusterRecord RebuildClusterRecord(const SelectedRecords& records, uint64_t reco
   }
   ++cluster.recovery_count;
   return cluster;
+}
+
+// The missing nodes may have copies of shards that no export knows, even from after an earlier
+// recovery. Removing a higher id, one per second, keeps new shards from taking theirs. Such a copy
+// is closed, but never deleted.
+void SkipUnknownShardIds(ClusterRecord& cluster, ShardId highest_id, Epoch epoch, UnixMillis now) {
+  for (const ShardId id : cluster.removed_shards) highest_id = std::max(highest_id, id);
+  const auto elapsed_seconds =
+      static_cast<uint32_t>((std::max(now, kShardIdTimeOrigin) - kShardIdTimeOrigin) / 1000);
+  const ShardId id{std::max({kShardIdGap, highest_id.value + 1, elapsed_seconds})};
+  cluster.removed_shards.push_back(id);
+  cluster.removed_recoveries.push_back({id, epoch});
 }
 
 // The slots that are routed to `shard` and that a migration has moved at some time.
@@ -285,7 +312,7 @@ SlotSet FindMissedSlots(const ClusterView& view, ShardId id, const SlotSet& held
 
 Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     std::vector<NodeExport> exports, std::span<const std::string> missing_nodes,
-    bool accepts_data_loss, uint64_t recovery_id) {
+    bool accepts_data_loss, uint64_t recovery_id, UnixMillis now) {
   // An export may be older than the loss of its disk.
   for (NodeExport& node : exports) {
     if (std::ranges::count(missing_nodes, node.name) > 0) node.copies.clear();
@@ -297,7 +324,14 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   std::set<ShardId> incomplete_shards;
   for (const auto& [id, shard] : view.shards) {
     RETURN_IF_ERROR(CheckExportsCoverShard(view, shard.record, exports, missing_nodes));
-    const MissingCopies missing = FindMissingCopies(view, shard.record, exports);
+    const MissingCopies missing = FindMissingCopies(view, shard.record, exports, missing_nodes);
+    if (!missing.possible_voter_nodes.empty() && !accepts_data_loss) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "if the exported nodes were down before etcd was lost, shard {} may have "
+                       "moved to {}, and only they may hold some acknowledged writes; "
+                       "--accept-data-loss continues without them",
+                       id, fmt::join(missing.possible_voter_nodes, " and "));
+    }
     if (missing.may_lose_writes && !accepts_data_loss) {
       return MakeError(ErrorCode::kUnavailable,
                        "the copies of shard {} on {} are missing, and only they may hold some "
@@ -340,11 +374,19 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   };
   for (const auto& [name, node] : view.nodes) add_record(node.record);
   const std::map<ShardId, RoutingRecord> routes = RebuildRoutes(view, shards);
-  const ClusterRecord cluster = RebuildClusterRecord(records, recovery_id, missing_nodes);
+  ClusterRecord cluster = RebuildClusterRecord(records, recovery_id, missing_nodes);
+  // The missing nodes may have seen any number of recoveries that no export shows. Only the time
+  // orders this one after them: each took over a second, and added at most kEpochGap.
+  Epoch min_epoch;
+  if (!incomplete_shards.empty() && !missing_nodes.empty()) {
+    min_epoch = {std::max<UnixMillis>(now / 1000, 1) * kEpochGap};
+    SkipUnknownShardIds(cluster, shards.rbegin()->first, min_epoch, now);
+  }
   for (auto& [id, shard] : shards) {
     shard.id = id;
     // Also without a voter, so that a later `pinkv recover-shard` reuses no epoch.
-    shard.reserved_epoch = {FindHighestEpoch(records, shard, exports).value + kEpochGap};
+    shard.reserved_epoch =
+        std::max(min_epoch, Epoch{FindHighestEpoch(records, shard, exports).value + kEpochGap});
     if (const auto voter = std::ranges::find_if(shard.members, &Member::is_voter);
         voter != shard.members.end()) {
       shard.primary = shard.reserved_by = voter->copy;

@@ -57,9 +57,9 @@ struct NodeExport {
 // saved records are. Only a copy that an accepted loss has abandoned becomes a learner. Fails
 // unless each node with a copy is in `exports` or in `missing_nodes`, and if the missing nodes
 // could hold the only two copies of a write, unless `accepts_data_loss` is set. `recovery_id` is
-// random and not 0.
+// random and not 0. After a loss, `now` raises the epochs above those of the missing nodes.
 Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     std::vector<NodeExport> exports, std::span<const std::string> missing_nodes,
-    bool accepts_data_loss = false, uint64_t recovery_id = 1);
+    bool accepts_data_loss = false, uint64_t recovery_id = 1, UnixMillis now = 0);
 
 }  // namespace pinkv

@@ -120,6 +120,11 @@ std::optional<PlanStep> PlanShardAddition(const PlanInputs& inputs,
             kCopiesPerShard, kMaxShardCount, selector.candidate_count(), view.shards.size()));
   }
   shard = {static_cast<uint32_t>(view.shards.size() + view.cluster->removed_shards.size())};
+  // `pinkv recover-etcd` skips ids.
+  if (!view.shards.empty()) shard = std::max(shard, ShardId{view.shards.rbegin()->first.value + 1});
+  for (const ShardId removed : view.cluster->removed_shards) {
+    shard = std::max(shard, ShardId{removed.value + 1});
+  }
   PlanStep step = PlanOperationStart(operation);
   // Without this condition, a delayed step could create a shard that was added and removed since.
   RequireUnchanged(step.transaction,

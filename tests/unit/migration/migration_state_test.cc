@@ -5,6 +5,8 @@
 #include "base/serialization.h"
 #include "migration/tail_filter.h"
 
+#include "migration/uncertain_handoffs.h"
+
 namespace pinkv {
 namespace {
 
@@ -99,6 +101,20 @@ TEST(MigrationStateTest, EvictedChangeHasAnUnknownOutcome) {
 
 TEST(MigrationStateTest, StateWithoutChangesHasTheEncodingOfVersion03) {
   EXPECT_EQ(Encode(MigrationState{}), std::string("\3\0\0\0", 4));
+}
+
+TEST(GenerationGapTest, IsDistinguishableFromAHandoff) {
+  const SlotSet initial_slots(SlotId{1});
+  const SlotSet migrated_slots(SlotId{2});
+  Ownership ownership;
+  ownership.owned_slots = initial_slots | migrated_slots;
+  ownership.state.generations = {{migrated_slots, 3}};
+  AddGenerationGap(ownership, ownership.owned_slots);
+  EXPECT_TRUE(IsGenerationGap(0, ownership.state.GetGeneration(initial_slots)));
+  const uint64_t generation = ownership.state.GetGeneration(migrated_slots);
+  EXPECT_TRUE(IsGenerationGap(3, generation));
+  EXPECT_FALSE(IsGenerationGap(2, generation));
+  EXPECT_FALSE(IsGenerationGap(3, generation + 1));
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr ShardId kShard{0};
+constexpr UnixMillis kNow = 1'800'000'000'000;
 
 // Each of `nodes` has a voter, whose copy id is the node's first letter.
 std::vector<MetadataEntry> MakeRecords(const std::vector<std::string>& nodes, Revision revision) {
@@ -86,6 +87,50 @@ TEST(RebuildTest, ShardWithoutAnExportedCopyGetsTheEpochGap) {
   const ClusterView view = MakeView(
       ConvertWrites(RebuildMetadata(exports, missing_nodes, /*accepts_data_loss=*/true).value()));
   EXPECT_GT(view.shards.at(kShard).record.reserved_epoch.value, 1'000'000);
+}
+
+// The records after a recovery at time `now` from node a alone.
+std::vector<MetadataEntry> RebuildWithLoss(const std::vector<MetadataEntry>& records,
+                                           uint64_t recovery_id, UnixMillis now) {
+  const std::vector<std::string> missing_nodes = {"b", "c"};
+  return ConvertWrites(RebuildMetadata({MakeExport("a", records, 5)}, missing_nodes,
+                                       /*accepts_data_loss=*/true, recovery_id, now)
+                           .value());
+}
+
+TEST(RebuildTest, AcceptedLossReservesTheIdsOfUnknownShards) {
+  const ClusterView view = MakeView(RebuildWithLoss(MakeRecords({"a", "b", "c"}, 10), 1, kNow));
+  EXPECT_FALSE(view.IsShardRemoved(kShard));
+  EXPECT_TRUE(view.IsShardRemoved(ShardId{1}));
+  const std::vector<RemovedRecovery>& removed = view.cluster.value().removed_recoveries;
+  ASSERT_FALSE(removed.empty());
+  EXPECT_EQ(removed.front().epoch, view.shards.at(kShard).record.recovery_epoch);
+}
+
+TEST(RebuildTest, MissingNodeWithoutARecordedCopyMayHaveBecomeAVoter) {
+  const auto records = MakeRecords({"a", "b", "c"}, 10);
+  const std::vector<NodeExport> exports = {MakeExport("a", records, 5),
+                                           MakeExport("b", records, 5)};
+  std::vector<std::string> missing_nodes = {"c"};
+  EXPECT_TRUE(RebuildMetadata(exports, missing_nodes));
+  missing_nodes.emplace_back("d");
+  EXPECT_FALSE(RebuildMetadata(exports, missing_nodes));
+  const ClusterView view = MakeView(
+      ConvertWrites(RebuildMetadata(exports, missing_nodes, /*accepts_data_loss=*/true).value()));
+  EXPECT_GT(view.shards.at(kShard).record.recovery_epoch.value, 5);
+}
+
+TEST(RebuildTest, AcceptedLossSupersedesRecoveriesThatTheExportsMissed) {
+  const auto records = MakeRecords({"a", "b", "c"}, 10);
+  const ClusterView missed =
+      MakeView(RebuildWithLoss(RebuildWithLoss(records, 1, kNow), 3, kNow + 5000));
+  const ClusterView view = MakeView(RebuildWithLoss(records, 5, kNow + 10'000));
+  EXPECT_GT(view.shards.at(kShard).record.recovery_epoch,
+            missed.shards.at(kShard).record.reserved_epoch);
+  EXPECT_TRUE(view.IsShardRemoved({missed.cluster.value().removed_shards.at(1).value + 1}));
+  EXPECT_TRUE(IsLaterRecovery(view, missed));
+  EXPECT_FALSE(IsLaterRecovery(missed, view));
+  EXPECT_FALSE(IsLaterRecovery(view, view));
 }
 
 TEST(RebuildTest, OlderVersionsRejectAClusterThatHasRemovedARecoveredShard) {
