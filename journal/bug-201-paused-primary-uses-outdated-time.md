@@ -37,7 +37,7 @@ With real processes under libfaketime, EXPIRE and a nested TIME were 10 s early 
 | After a pause of 15 s, a copy on the same host completed TIME's vote | A vote needs another machine's reading | The same |
 
 The writes that wait are scripts, EXEC, SET with an option, the other commands that set or remove a deadline, and those on several keys except DEL, UNLINK and MSET.
-Any other write at worst changes a key that has expired, which equals not executing it. A pause after the round is harmless: the time is then not earlier than the request.
+Any other write at worst changes a key that has expired, which equals not executing it. After a pause that follows the round, the time is not earlier than the request. That was wrongly taken to be harmless: the request can execute after a write that arrived later ([bug 253](bug-253-pipeline-outlives-clock-check.md)).
 
 | Rejected (reasoned) | Problem |
 | --- | --- |
