@@ -144,7 +144,8 @@ Task<Result<OperationProgress>> WaitForOperation(ClusterClient& client,
 }  // namespace
 
 Task<Status> PrintStatus(ClusterClient& client, StatusFormat format) {
-  CO_ASSIGN_OR_RETURN(const std::string reply, co_await client.Call({"status"}, kCommandTimeout));
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await client.QueryAnyNode({"status"}, kCommandTimeout));
   const auto format_status = [&](const Json& status) -> Result<std::string> {
     return format == StatusFormat::kJson
                ? FormatJson(status, 2) + "\n"

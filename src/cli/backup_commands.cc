@@ -14,15 +14,9 @@ namespace {
 constexpr Duration kCallTimeout = 5s;
 constexpr int kMaxRecordAttempts = 3;
 
-// `command` must change nothing.
-Task<Result<std::string>> QueryAnyNode(ClusterClient& client, std::vector<std::string> command) {
-  if (auto reply = co_await client.Call(command, kCallTimeout)) co_return reply;
-  CO_RETURN_IF_ERROR(co_await client.SelectOtherNode());
-  co_return co_await client.Call(command, kCallTimeout);
-}
-
 Task<Result<ClusterLayout>> FetchLayout(ClusterClient& client) {
-  CO_ASSIGN_OR_RETURN(const std::string reply, co_await QueryAnyNode(client, {"layout"}));
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await client.QueryAnyNode({"layout"}, kCallTimeout));
   co_return Decode<ClusterLayout>(reply);
 }
 
@@ -45,8 +39,8 @@ Task<Result<RecoveryEpochs>> FetchRecoveryEpochs(ClusterClient& client) {
 
 // The primaries check this too, but one of version 0.3 would only close the connection.
 Task<Status> CheckNodeVersions(ClusterClient& client) {
-  const auto reply =
-      co_await QueryAnyNode(client, {"check-format-level", std::to_string(kVersion04FormatLevel)});
+  const auto reply = co_await client.QueryAnyNode(
+      {"check-format-level", std::to_string(kVersion04FormatLevel)}, kCallTimeout);
   if (reply) co_return {};
   if (reply.error().code != ErrorCode::kAborted) co_return std::unexpected(reply.error());
   co_return MakeError(ErrorCode::kUnsupportedVersion,

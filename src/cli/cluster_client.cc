@@ -56,6 +56,13 @@ Task<Result<std::string>> ClusterClient::Call(std::vector<std::string> arguments
   return CallAdminCommand(*runtime_, seeds_.front(), std::move(arguments), timeout, credentials_);
 }
 
+Task<Result<std::string>> ClusterClient::QueryAnyNode(std::vector<std::string> arguments,
+                                                      Duration timeout) {
+  if (auto reply = co_await Call(arguments, timeout)) co_return reply;
+  CO_RETURN_IF_ERROR(co_await SelectOtherNode());
+  co_return co_await Call(std::move(arguments), timeout);
+}
+
 Task<Status> ClusterClient::SelectOtherNode() {
   std::ranges::rotate(seeds_, seeds_.begin() + 1);
   return SelectNode();

@@ -25,6 +25,8 @@ class ClusterClient {
 
   // Sends the command once, to the selected node.
   Task<Result<std::string>> Call(std::vector<std::string> arguments, Duration timeout);
+  // Repeats a failed Call on another node, so the command must change nothing.
+  Task<Result<std::string>> QueryAnyNode(std::vector<std::string> arguments, Duration timeout);
   // After a failed call: selects another node, or the same one if no other answers.
   Task<Status> SelectOtherNode();
 

@@ -12,6 +12,10 @@
 
 namespace pinkv {
 
+// `pinkv recover-etcd` skips the unknown shard ids by removing one that is at least this. It is far
+// more than the shards that are added while all exported nodes are down.
+inline constexpr uint32_t kShardIdGap = 1'000'000;
+
 // When this node first saw an operation, or, once that has finished, its final state. The times in
 // an OperationRecord are from another machine's wall clock, so durations start here instead.
 struct OperationObservation {
@@ -52,9 +56,10 @@ struct ClusterView {
   }
 
   bool IsShardRemoved(ShardId shard) const {
-    // Ids ascend, so an unknown one below a removed one was skipped by `pinkv recover-etcd`.
     return cluster && std::ranges::any_of(cluster->removed_shards, [&](ShardId removed) {
-             return removed == shard || (removed > shard && !shards.contains(shard));
+             return removed == shard ||
+                    (removed.value >= kShardIdGap && removed > shard && !shards.contains(shard) &&
+                     !placements.contains(shard) && !routes.contains(shard));
            });
   }
 

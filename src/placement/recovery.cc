@@ -14,8 +14,6 @@ namespace {
 constexpr uint64_t kEpochGap = 1'000'000;
 // Each recovery starts a new range of operation ids, because a command may still await an old one.
 constexpr uint64_t kOperationIdGap = 1'000'000'000;
-// Far more than the shards that are added while all exported nodes are down.
-constexpr uint32_t kShardIdGap = 1'000'000;
 constexpr UnixMillis kShardIdTimeOrigin = 1'767'225'600'000;  // 2026-01-01.
 
 Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
@@ -322,31 +320,37 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   std::map<ShardId, std::set<std::string>> diverged_nodes;
   std::map<ShardId, ShardRecord> shards;
   std::set<ShardId> incomplete_shards;
+  // The flag accepts the losses of all shards, so the error names each.
+  std::vector<Error> losses;
   for (const auto& [id, shard] : view.shards) {
     RETURN_IF_ERROR(CheckExportsCoverShard(view, shard.record, exports, missing_nodes));
     const MissingCopies missing = FindMissingCopies(view, shard.record, exports, missing_nodes);
-    if (!missing.possible_voter_nodes.empty() && !accepts_data_loss) {
-      return MakeError(ErrorCode::kUnavailable,
-                       "if the exported nodes were down before etcd was lost, shard {} may have "
-                       "moved to {}, and only they may hold some acknowledged writes; "
-                       "--accept-data-loss continues without them",
-                       id, fmt::join(missing.possible_voter_nodes, " and "));
-    }
-    if (missing.may_lose_writes && !accepts_data_loss) {
-      return MakeError(ErrorCode::kUnavailable,
-                       "the copies of shard {} on {} are missing, and only they may hold some "
-                       "acknowledged writes; --accept-data-loss continues without them",
-                       id, fmt::join(missing.nodes, " and "));
+    if (!missing.possible_voter_nodes.empty()) {
+      losses.push_back(
+          MakeError(ErrorCode::kUnavailable,
+                    "if the exported nodes were down before etcd was lost, shard {} may have "
+                    "moved to {}, and only they may hold some acknowledged writes; "
+                    "--accept-data-loss continues without them",
+                    id, fmt::join(missing.possible_voter_nodes, " and "))
+              .error());
+    } else if (missing.may_lose_writes) {
+      losses.push_back(
+          MakeError(ErrorCode::kUnavailable,
+                    "the copies of shard {} on {} are missing, and only they may hold some "
+                    "acknowledged writes; --accept-data-loss continues without them",
+                    id, fmt::join(missing.nodes, " and "))
+              .error());
     }
     diverged_nodes[id] = FindDivergedNodes(records, shard.record, exports);
-    if (!diverged_nodes[id].empty() && !accepts_data_loss) {
-      return MakeError(
-          ErrorCode::kConflict,
-          "the copies of shard {} on {} have served since a recovery from outdated "
-          "exports, and may lack earlier writes; --accept-data-loss abandons their "
-          "writes and returns to the records of recovery {}. If those are the obsolete "
-          "ones, pass --missing-node for each node that exits with `outdated exports`",
-          id, fmt::join(diverged_nodes[id], " and "), view.cluster.value().recovery_count);
+    if (!diverged_nodes[id].empty()) {
+      losses.push_back(
+          MakeError(ErrorCode::kConflict,
+                    "the copies of shard {} on {} have served since a recovery from outdated "
+                    "exports, and may lack earlier writes; --accept-data-loss abandons their "
+                    "writes and returns to the records of recovery {}. If those are the obsolete "
+                    "ones, pass --missing-node for each node that exits with `outdated exports`",
+                    id, fmt::join(diverged_nodes[id], " and "), view.cluster.value().recovery_count)
+              .error());
     }
     if (missing.may_lose_writes || !diverged_nodes[id].empty()) incomplete_shards.insert(id);
     (shards[id] = shard.record).members.clear();
@@ -354,6 +358,11 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     if (shard.record.epoch != shard.record.rebuilt_epoch) shards[id].missing_copy_count = 0;
     shards[id].missing_copy_count =
         std::max<size_t>(shards[id].missing_copy_count, missing.nodes.size());
+  }
+  if (!losses.empty() && !accepts_data_loss) {
+    Error error = losses.front();
+    for (const Error& loss : std::span(losses).subspan(1)) error.message += "\n" + loss.message;
+    return std::unexpected(std::move(error));
   }
   for (const NodeExport& node : exports) {
     // A copy corrects its own address when it starts.

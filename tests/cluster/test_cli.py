@@ -1,7 +1,9 @@
 """The pinkv command, with valid and invalid input."""
 
+import select
 import socket
 import subprocess
+import threading
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -133,6 +135,24 @@ def test_unreachable_seed_and_occupied_port_are_named(build, tmp_path):
             command = ("local", "up", "--dir", tmp_path, "--port", ports[0])
             assert_failure(build.run_pinkv(*command, check=False), 1, seed)
     assert list(tmp_path.glob("*.pid")) == []
+
+
+def test_status_asks_another_node_if_its_seed_fails_after_the_selection(start_cluster):
+    cluster = start_cluster(shard_count=1)
+    host, port = cluster.get_seeds()[0].split(":")
+
+    def forward_one_connection(listener):
+        with listener:
+            client, _ = listener.accept()
+        with client, socket.create_connection((host, port)) as node:
+            peers = {client: node, node: client}
+            while data := (source := select.select(peers, [], [])[0][0]).recv(65536):
+                peers[source].sendall(data)
+
+    listener = socket.create_server(("127.0.0.1", 0))
+    seed = f"127.0.0.1:{listener.getsockname()[1]}"
+    threading.Thread(target=forward_one_connection, args=[listener], daemon=True).start()
+    assert '"shards"' in cluster.build.run_pinkv("status", "--json", "--seed", seed).stdout
 
 
 def test_init_and_node_form_a_cluster(build, tmp_path):
