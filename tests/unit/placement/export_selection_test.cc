@@ -107,6 +107,28 @@ TEST(RebuildTest, AcceptedLossReservesTheIdsOfUnknownShards) {
   EXPECT_EQ(removed.front().epoch, view.shards.at(kShard).record.recovery_epoch);
 }
 
+TEST(RebuildTest, OrdinaryRemovalAbandonsNoOtherShard) {
+  const ClusterRecord cluster{.removed_shards = {ShardId{2}}};
+  const ClusterView view = MakeView({{GetRecordKey(cluster), EncodeRecord(cluster), 1}});
+  EXPECT_TRUE(view.IsShardRemoved(ShardId{2}));
+  EXPECT_FALSE(view.IsShardRemoved(kShard));
+}
+
+TEST(RebuildTest, RefusalNamesTheLossOfEveryShard) {
+  auto records = MakeRecords({"a", "b", "c"}, 10);
+  const ShardRecord other{.id = {1},
+                          .epoch = {5},
+                          .members = {{.copy = {1}, .node = "d", .is_voter = true},
+                                      {.copy = {2}, .node = "e", .is_voter = true}}};
+  records.push_back({GetRecordKey(other), EncodeRecord(other), 10});
+  const std::vector<std::string> missing_nodes = {"c", "d", "e"};
+  const auto writes =
+      RebuildMetadata({MakeExport("a", records, 5), MakeExport("b", records, 5)}, missing_nodes);
+  ASSERT_FALSE(writes);
+  EXPECT_THAT(writes.error().message, HasSubstr("shard 0 may have moved"));
+  EXPECT_THAT(writes.error().message, HasSubstr("shard 1 on d and e are missing"));
+}
+
 TEST(RebuildTest, MissingNodeWithoutARecordedCopyMayHaveBecomeAVoter) {
   const auto records = MakeRecords({"a", "b", "c"}, 10);
   const std::vector<NodeExport> exports = {MakeExport("a", records, 5),
