@@ -25,7 +25,12 @@ runs would have to record their log addresses was wrong: a copy now [rebuilds it
 versions, and the block's checksum is the proof. `DamageScenario.OverlappingDamageIsRebuiltFromTheOtherCopy` fails without that, for wrong bytes and for whole sectors.
 Each block that no copy can read costs one more read of its key interval on every copy; that was not timed.
 
-**Still open in part.** The members of the overlap are still marked as lost if neither block can be rebuilt. That happens if the damaged bytes of both held
+**Still open in part.** The members of the overlap are still marked as lost if neither block can be rebuilt. One case is that the damaged bytes of both held
 a version that was overwritten later and that no copy has any more. Nothing stored then shows which other keys the block changed.
 `tests/known_bugs/cases/overlapping_range_damage.py` shows that. The search is also bounded: it can miss a block whose directory is destroyed and whose keys
 need different version policies, or whose filter admits a foreign key. Scores are not derived while any field of the set is lost.
+
+**It needs no overwrites.** An independent tester (model), recovery and repair, wrote 20 hashes of 2,000 members once. At two positions per hash, each of the three
+copies got one inverted byte, 200 to 700 bytes from those of the others. 18 of the 20 keys answered `ERR data loss`, as on 0.3.0; with overwrites 20 did, and with
+deletions 16. No reply was wrong, and with only two damaged copies nothing was lost. The cause, by the tester's reading: `ReadCandidates` skips a damaged block,
+so its intact entries are never offered to the other copies, although the checksum would verify them. No fix has been tried, and the expected failure does not cover this case.
