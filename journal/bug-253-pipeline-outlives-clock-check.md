@@ -15,4 +15,4 @@ after a write that arrived later. Since the fix of bug 252, `CommitTransaction` 
 **Fix.** Open; none was tried. Keeping `time_version` would withhold the reply, but EXPIRE would still be logged, and bug 252 would return.
 An untested idea is to repeat the check when a request meets a write that arrived after its check began.
 
-**Test.** `tests/known_bugs/cases/pipeline_outlives_clock_check.py`, an expected failure. It uses libfaketime instead of the tester's own clock shim, and has not shown the bug yet.
+**Test.** `tests/known_bugs/cases/pipeline_outlives_clock_check.py`, an expected failure. It showed the bug only once the pause also dropped the packets of connections that the primary had opened.

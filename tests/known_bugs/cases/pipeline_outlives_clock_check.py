@@ -15,7 +15,7 @@ from shifted_clocks import create_clock_environment, set_clock_offset
 
 PAUSE_SECONDS = 10
 TTL_SECONDS = 8
-SCRIPT = "for i = 1, 3000000 do end"
+SCRIPT = "for i = 1, 5000000 do end"
 
 
 def run_nft(command):
@@ -60,16 +60,13 @@ def check_promise(arguments):
         ):
             script_request = encode_request("EVAL", SCRIPT, 1, script_key)
             connection.socket.sendall(script_request + encode_request(*command))
-        time.sleep(0.04)
+        time.sleep(0.12)
         cluster.pause_node("n1")
         resume_time = time.monotonic() + PAUSE_SECONDS
-        run_nft(f"{add_rule} ip saddr 127.0.17.1 drop; {add_rule} ip daddr 127.0.17.1 drop")
+        run_nft(f"{add_rule} drop")
         time.sleep(PAUSE_SECONDS - 1)
         if not arguments.control:
             set_clock_offset(cluster, "n1", -PAUSE_SECONDS)
-        # The primary's own connections to the replica and to etcd have another source address.
-        run_nft(f"{add_rule} ip saddr 127.0.17.2 drop")
-        run_nft(f"{add_rule} tcp sport {cluster.ports[1]} drop")
         write_time = time.monotonic()
         writer.send_command("MSET", "{a}session", "new", "{a}marker", "new")
         time.sleep(max(0, resume_time - time.monotonic()))  # A visible stall would start a vote.
