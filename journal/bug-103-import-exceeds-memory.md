@@ -13,14 +13,16 @@ A refusal by a voter fails the attempt. Tail records are refused once the indexe
 
 **Cost.** Garbage and markers count as keys, so an import that would barely fit can be refused.
 
-**Still open in part.** A developer (model) reran the script of an independent tester (model), operator tools. A restore of 3 million keys into another cluster
-still exits 0, and nodes with `memory` = 64 MiB stay at 122 MiB. The migration script holds, although migrations use the same check.
+**Second cause.** A developer (model) reran the script of an independent tester (model), operator tools. A restore of 3 million keys into another cluster
+still exited 0, and nodes with `memory` = 64 MiB stayed at 122 MiB. The migration script held, although migrations use the same check.
 
-**Cause of the open part.** `EstimateIndexMemoryBytes` stops counting at the first slot range that takes its sum above the headroom, and returns that partial sum.
+`EstimateIndexMemoryBytes` stops counting at the first slot range that takes its sum above the headroom, and returns that partial sum.
 `ReserveIndexMemory` passes it to `MemoryReservation::TryResize`, which rounds it down to a multiple of 64 KiB. If that fits, the import is accepted, whatever its size.
 By calculation, the script's sum stops at 30,080,000 bytes and is rounded to 30,015,488, with a headroom of 30,067,888. The same backup is refused with
-`memory` = 67,500 KiB, and so are 2 million keys with 64 MiB. No fix has been tried; comparing the unrounded sum with the headroom should remove the cause.
+`memory` = 67,500 KiB, and so are 2 million keys with 64 MiB.
+
+**Second fix.** The unrounded sum must fit the headroom that the estimate was given. A full node therefore also refuses an import below 64 KiB.
 
 **Wrong guess.** That the restore began before the new copies had their quota.
 
-**Test of the open part.** `tests/known_bugs/cases/restore_exceeds_memory.py`, whose 1.7 million keys are distributed so that the sum stops within that rounding.
+**Its test.** `ImportTest.EstimateJustAboveTheMemoryHeadroomIsRefused`.

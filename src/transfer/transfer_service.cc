@@ -29,9 +29,12 @@ Task<Status> ReserveIndexMemory(StorageContext& context, const FileSet& files,
   if (!context.import_memory || context.is_seeding) co_return {};
   MemoryQuota& quota = *context.import_memory;
   const uint64_t limit_bytes = quota.limit_bytes();
-  const uint64_t needed_bytes = co_await EstimateIndexMemoryBytes(
-      context, files, limit_bytes - std::min<uint64_t>(limit_bytes, quota.used_bytes()));
-  if (reservation.emplace(quota).TryResize(needed_bytes)) co_return {};
+  const uint64_t available_bytes =
+      limit_bytes - std::min<uint64_t>(limit_bytes, quota.used_bytes());
+  const uint64_t needed_bytes = co_await EstimateIndexMemoryBytes(context, files, available_bytes);
+  // A larger estimate is only a partial sum, which the reservation might round down to fit.
+  if (needed_bytes <= available_bytes && reservation.emplace(quota).TryResize(needed_bytes))
+    co_return {};
   co_return MakeError(
       ErrorCode::kLimitExceeded,
       "the import's indexes need at least {} bytes, but the node's `memory` leaves {}, "

@@ -1,4 +1,6 @@
 // Fetching an import from another copy of the same shard.
+#include "base/memory_quota.h"
+#include "keys/key_loader.h"
 #include "unit/transfer/transfer_fixture.h"
 
 namespace pinkv {
@@ -62,6 +64,17 @@ TEST_F(ImportTest, SecondFetchContinuesCancelledOne) {
   ASSERT_FALSE(first->is_finished());
   first.reset();
   ExpectFetchMatchesSource(second);
+}
+
+TEST_F(ImportTest, EstimateJustAboveTheMemoryHeadroomIsRefused) {
+  const Checkpoint checkpoint = Unwrap(receiver_.Download(request_));
+  StorageContext& context = receiver_.node->store->context();
+  const uint64_t needed_bytes =
+      receiver_.RunTask(EstimateIndexMemoryBytes(context, checkpoint.files, 0));
+  ASSERT_NE(needed_bytes % MemoryReservation::kStepBytes, 0);
+  context.import_memory = std::make_shared<MemoryQuota>(needed_bytes - 1);
+  EXPECT_EQ(GetErrorCode(receiver_.RunTask(receiver_.node->transfers->AddImport(id_, checkpoint))),
+            ErrorCode::kLimitExceeded);
 }
 
 TEST_F(ImportTest, DamagedStagedFileIsDownloadedAgain) {
