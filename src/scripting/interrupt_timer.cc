@@ -57,6 +57,7 @@ class ThreadTimer {
 std::atomic<bool> are_timers_enabled = false;
 thread_local ThreadTimer thread_timer;
 thread_local std::atomic<const absl::FunctionRef<void()>*> interrupt_handler = nullptr;
+thread_local std::atomic<uint64_t> finished_run_count = 0;
 
 struct CodeRange {
   uintptr_t begin = 0;
@@ -94,7 +95,12 @@ uintptr_t GetProgramCounter(const ucontext_t& context) {
 void HandleSignal(int /*number*/, siginfo_t* /*info*/, void* context) {
   // The C library has state for each thread: sprintf, for example, links its frame into a list.
   if (!kLuaCode.Contains(GetProgramCounter(*static_cast<ucontext_t*>(context)))) return;
-  if (const auto* handler = interrupt_handler.load()) (*handler)();
+  // A nested signal must not switch fibers, because the handler lives only until that switch.
+  const auto* handler = interrupt_handler.exchange(nullptr);
+  if (handler == nullptr) return;
+  const uint64_t run_count = finished_run_count;
+  (*handler)();
+  if (run_count == finished_run_count) interrupt_handler = handler;
 }
 
 }  // namespace
@@ -116,6 +122,7 @@ void RunWithInterrupts(absl::FunctionRef<void()> body, absl::FunctionRef<void()>
   body();
   thread_timer.SetSchedule({});
   interrupt_handler = nullptr;
+  ++finished_run_count;
 }
 
 }  // namespace pinkv
