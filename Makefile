@@ -62,8 +62,7 @@ known-bug-test: all $(NODE_MODULES) $(CONDA)/installed $(REDIS_8_SERVER)
 race-test:
 	tools/install-packages test
 	$(MAKE) all PRESET=tsan
-	TSAN_OPTIONS=suppressions=$(CURDIR)/tests/cluster/tsan_suppressions.txt \
-	  $(PYTHON) -m pytest --build-dir=build/tsan $(PYTEST_FLAGS) tests/cluster/test_threads.py
+	$(PYTHON) -m pytest --build-dir=build/tsan $(PYTEST_FLAGS) tests/cluster/test_threads.py
 
 fuzz:
 	tools/install-packages test

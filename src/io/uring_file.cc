@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/memory_block.h"
 #include "io/disk_operation_counter.h"
+#include "io/uring_close.h"
 
 namespace pinkv {
 namespace {
@@ -25,7 +26,7 @@ struct OpenFile : OpenedFile {
   ~OpenFile() {
     // On a kernel worker: the last close of a removed file frees its extents.
     io_uring_sqe* entry = context.ring.PrepareDiskOperation(nullptr);
-    io_uring_prep_close(entry, descriptor.Release());
+    PrepareDescriptorClose(entry, std::move(descriptor));
     entry->flags |= IOSQE_ASYNC;
   }
 

@@ -11,6 +11,7 @@
 #include "io/posix_network.h"
 #include "io/socket_buffers.h"
 #include "io/synchronization.h"
+#include "io/uring_close.h"
 
 namespace pinkv {
 
@@ -161,7 +162,7 @@ class UringConnection final : private InputHandler, private SkippedSocket {
     if (is_receiving_) group_.ring_.PrepareCancel(&receive_handler_);
     if (is_sending_ && !is_send_offloaded_) group_.ring_.PrepareCancel(&send_handler_);
     if (is_receiving_ || is_sending_) return;
-    io_uring_prep_close(group_.ring_.Prepare(nullptr), descriptor_.Release());
+    PrepareDescriptorClose(group_.ring_.Prepare(nullptr), std::move(descriptor_));
     delete this;
   }
 

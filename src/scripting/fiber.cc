@@ -4,20 +4,8 @@
 
 #include <utility>
 
+#include "base/sanitizer_hooks.h"
 #include "base/units.h"
-
-#if __has_feature(address_sanitizer)
-#include <sanitizer/asan_interface.h>
-#define IF_ASAN(...) __VA_ARGS__
-#else
-#define IF_ASAN(...)
-#endif
-#if __has_feature(thread_sanitizer)
-#include <sanitizer/tsan_interface.h>
-#define IF_TSAN(...) __VA_ARGS__
-#else
-#define IF_TSAN(...)
-#endif
 
 namespace pinkv {
 namespace {
