@@ -7,4 +7,4 @@ the address of a finished call's handler.
 
 **Fix.** A signal takes the handler while it runs, so a nested one does nothing. It returns the handler only if that call is still running.
 
-**Test.** That test shows it only with such timing. There is no deterministic one yet.
+**Test.** That test shows it only with such timing. `InterruptTimerTest.HandlerIsNotInterruptedAndRunsAgainAfterItReturns` keeps a handler running for 100 timer intervals, and fails without the fix.
