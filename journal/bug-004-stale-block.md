@@ -40,3 +40,6 @@ index's first 4 KiB replace a copy that restarts before the scrubber finds them.
 **Still open for unsalted files,** until the scrubber rewrites them. Outdated data passes if its chunk also has a record or block with a wrong
 checksum, and either no other voter has that data intact, or it is an index at the first start after an upgrade.
 `damage_in_files_of_older_release.py lost-write` in `tests/known_bugs/cases` shows it. Bugs 183, 186 to 189, 206 and 207 revise steps 2 to 4, and `pinkv salvage`.
+
+**Without the fix.** With the chunk comparison removed, `OutdatedValuesAreNeitherServedNorKept` reads the old value and the two tests of
+outdated indexes fail for unsalted files; with the salt removed, `OutdatedDataBesideDamageIsNotTheLastResort` reads the old value.

@@ -19,3 +19,5 @@ The three cases of `test_client_outages.py` with default settings tested the hin
 
 **Cost.** With default settings, ioredis, node-redis and GLIDE again wait for a frozen primary for the whole freeze, as on 0.2.0, instead of 0.7 s. The timeouts in
 docs/clients.md bring the first two to 1.0 and 0.7 s. GLIDE has no setting that helps.
+
+**Without the fix.** With the hints restored, the test's GET on the healthy shard gets `MOVED`.

@@ -18,3 +18,6 @@
 - **Tests.** `HostScenario.WritesWaitForTheOnlyRemoteVoter`, `OnlyADrainReducesAShardToOneHost` and
   `NewEpochStartsOnTwoHosts`. The first and last replace tests that required the demotion.
 - **Cost.** On two hosts, reads and writes stop while either host is away.
+
+**Without the fix.** With the host rule removed, the first and last test lose the remote voter after 1 s; with the repair's check removed,
+the second finds a shard on one host.

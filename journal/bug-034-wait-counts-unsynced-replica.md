@@ -9,3 +9,5 @@
 - **Rejected** (reasoned). Lowering the resume address, which also positions the log lease.
 - **Test.** `HostScenario.WaitCountsNoReconnectedReplicaWithAStalledDisk` checks that lag.
 - **Cost.** One map lookup per replica and acknowledgement; not measured.
+
+**Without the fix.** With the lag taken from the resume address, the test sees a lag of 0 instead of 62 bytes.

@@ -32,3 +32,7 @@ Recovery now skips that block if two things agree that it ends at the cut: its z
 checksum. It corrects one wrong byte of a header by search. It takes a damaged manifest from the duplicate if the stored checksum or the content
 equals the duplicate's, which an outdated one cannot do. Six tests made an unopenable copy with one flipped bit; they now flip two.
 The tests are `SkipsADamagedLastBlockOnlyIfItEndsAtTheCut`, `OneWrongByteOfAHeaderIsCorrected` and `DamagedManifestTest.*`.
+
+**Without the fix.** `LogDamageBeforeTheCutIsSkipped` and the tests of the second find fail with their recovery steps removed, but
+`ScrubberRepairsLogHeadersAndStateFiles` passes without the scrubber because a restart tolerates its damage, so
+`ScrubberRepairsDamageThatARestartCannotCorrect` and `ScrubberRewritesADamagedCopyIdentity` were added, which fail.

@@ -23,3 +23,5 @@ each part logs in. Such a part is too long to guess.
 assertion required that 64 hexadecimal digits and `abcd` be two values. That was this bug, and the first test now requires the opposite.
 
 **Cost.** Some files that 0.3.0 accepted need `#literal:`.
+
+**Without the fix.** With the earlier Base64 check restored, both tests fail because a wrapped value is accepted.

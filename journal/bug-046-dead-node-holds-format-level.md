@@ -20,3 +20,5 @@ remedy. `ClusterView::CheckFormatLevel` supplies that text, also to commands tha
 **Test.** `UpgradeScenario.DeadNodeOfAnOlderReleaseIsNamedUntilItIsDrained`.
 
 **Cost.** The warning, and its alert after five minutes, also shows during every rolling upgrade.
+
+**Without the fix.** With `upgrade_incomplete` not raised, the test finds no condition in `status`.

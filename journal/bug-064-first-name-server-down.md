@@ -19,3 +19,6 @@ name servers.
 
 **Cost.** A changed address is noticed up to 1 s later. The first connection to a peer whose name the process has never
 resolved still waits for one lookup.
+
+**Without the fix.** `HostCacheTest` does not cover the connections, so `test_node_reaches_etcd_while_the_first_name_server_is_silent` was
+added, in which a node of 0.3.0 times out on each attempt to register for 120 s.

@@ -14,3 +14,5 @@ damage is left to the scrubber, as in any other file.
 **Test.** `ResumeTest.SyncDoesNotReuseAFileThatWasDamagedAcrossARestart`.
 
 **Cost.** A sync that resumes after a restart reads its staged files once.
+
+**Without the fix.** With loaded staged files counted as verified, the test's receiver ends with another digest than its source.

@@ -13,3 +13,6 @@ Found by an independent tester (model), external contracts.
 of the tester's script.
 
 **Cost.** None.
+
+**Without the fix.** `HostCacheTest` does not cover the exit of a process, so `test_node_exits_during_a_name_lookup` was added, in which a
+node of 0.3.0 still runs 60 s after SIGQUIT.

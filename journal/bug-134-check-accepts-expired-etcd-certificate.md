@@ -12,3 +12,5 @@ the same files as a reload.
 **Test.** `SettingsReloaderTest.TheConfigurationCheckRejectsAnExpiredEtcdCertificate`.
 
 **Cost.** A node no longer starts with such a certificate, even if etcd would not ask for it.
+
+**Without the fix.** With the dates checked only in a reload, the test's configuration is accepted.

@@ -13,3 +13,6 @@ Found by an independent tester (model), recovery. Fixed.
 and as missing, and now requires a refusal for that.
 
 **Cost.** None.
+
+**Without the fix.** That test still passes, because the fix of bug 249 also refuses its input, so
+`RebuildTest.ExportOfAMissingNodeDoesNotCount` was added, whose rebuild then succeeds without `--accept-data-loss`.

@@ -16,3 +16,5 @@ must be drained, or have a voter that has just failed to read the data. Until th
 **Test.** `DataLossScenario.MigrationWaitsForTheOnlyIntactCopy`.
 
 **Cost.** Such a migration waits until the node returns, is replaced or drained, or the keys are deleted.
+
+**Without the fix.** With the exporter's audit removed, the test's read gets `ERR data loss`.

@@ -14,3 +14,5 @@ damaged. A smaller record is still read whole, because it is then cached.
 
 **Remaining cost.** Such a command still makes one small read for an uncached key. The stored digest does not identify the key, and
 neither the files nor the index of those clusters have another one, so no answer without that read is safe.
+
+**Without the fix.** With the partial read removed, the test reads 1,048,641 bytes instead of under 16 KiB.

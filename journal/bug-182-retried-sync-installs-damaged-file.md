@@ -13,3 +13,6 @@
 **Test.** `ResumeTest.SyncDoesNotReuseAFileThatWasDamagedAfterAFailedAttempt`.
 
 **Cost.** Each such retry reads the staged files once.
+
+**Without the fix.** With the staged files left verified after a failed attempt, the test's receiver ends with another digest than its
+source.

@@ -13,3 +13,6 @@ Ignoring the etcd flag during an outage would have let the shard outgrow a full 
 
 **Cost.** `StreamAck` has one more optional field, sent only while it is true and only to a primary of format level 4. A shard grows while its full replica is disconnected,
 and for up to 0.5 s after a failover; that replica then exceeds its limit by the growth.
+
+**Without the fix.** With the state passed through the node's etcd record, that test fails only because growth does not stop, so
+`GrowthResumesIfEtcdFailsWhileTheReplicaIsFull` was added, whose SET after FLUSHALL is refused.

@@ -27,3 +27,7 @@ reserve, the log now grows by at most a sixteenth of a segment, or 256 KiB, per 
 **Test.** `UpgradeScenario.DeletionsFreeSpaceOnADiskThatIsFullOfUnsaltedFiles` and `UpgradeScenario.SaltedTombstonesDoNotExhaustTheReserve`.
 
 **Cost.** What such a copy writes keeps the [limits of older files](../docs/damage.md#files-of-older-versions) until the scrubber has space to convert it.
+
+**Without the fix.** With salting never suspended, the first test fills the disks and loses its connection, but the second passes without
+the pacing, so `DeletionsArePacedBelowThreeQuartersOfTheReserve` was added, which fails (of 96 variants of the second, 3 left less than a
+segment free without the pacing, and none with it).

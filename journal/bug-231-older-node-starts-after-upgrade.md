@@ -14,3 +14,5 @@ version 2, which older releases refuse before they register or open a copy. Copi
 **Test.** `UpgradeScenario.ClusterRecordExcludesOlderReleasesOnceNoneIsLeft`.
 
 **Cost.** One write to etcd per upgrade. Older tools that read the cluster record from etcd refuse it too.
+
+**Without the fix.** With `min_format_level` never recorded, the test finds version 1 of the cluster record after the upgrade.

@@ -14,3 +14,5 @@ salt if any record has it.
 
 **Remaining.** A file from a sync or an import has the salt of its source. Without both directories, nothing in it says which salt is current, so
 the majority still decides there, and the salvage reports that later changes may be missing.
+
+**Without the fix.** With the majority's salt, the test salvages 162 keys instead of 118 or 119.

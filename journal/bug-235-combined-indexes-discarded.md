@@ -13,3 +13,5 @@ was complete. Otherwise the loader read one instance again.
 **Test.** `ValueIndexDamageScenario.InstancesAreCombinedBesideADamagedDroppedSection`.
 
 **Cost.** The indexes of such files stay in memory during a restart.
+
+**Without the fix.** With the combined indexes discarded, the test's copy is closed as damaged.

@@ -13,3 +13,5 @@ replaced the good one, and the returning nodes deleted their copies.
 
 **Cost.** Exports cannot prove that they are current. With two missing nodes, each shard that had a copy on either counts as recovered with a loss,
 even if it lost nothing.
+
+**Without the fix.** With only the recorded copies counted, the test's rebuild succeeds without `--accept-data-loss`.

@@ -14,3 +14,7 @@ deleted their copies.
 
 **Cost.** Epochs then have 16 digits. The order holds only if the command's clock is later than it was in the missed recovery; the exports hold
 nothing else that could order the two.
+
+**Without the fix.** That test fails with epochs from the exports alone, but does not cover the returning node, so
+`ForeignEtcdScenario.LaterRecoveryWithALowerCountIsNoRollback` was added, which gets `etcd has lost writes` if the node ignores
+`IsLaterRecovery`.

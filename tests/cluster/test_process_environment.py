@@ -3,7 +3,11 @@
 import fcntl
 import os
 import signal
+import socket
+import socketserver
+import struct
 import subprocess
+import threading
 import urllib.error
 import urllib.request
 from contextlib import contextmanager
@@ -15,6 +19,8 @@ from harness import reserve_ports, wait_until
 
 PORTS_PER_NODE = 20
 METRICS_PORT_OFFSET = 9
+DNS_PORT = 53
+DNS_HEADER_SIZE = 12
 
 
 @contextmanager
@@ -94,3 +100,73 @@ def test_bind_name_is_resolved_only_at_the_start(build, start_cluster, tmp_path)
             ),
             "the node opens a copy",
         )
+
+
+class LoopbackNameHandler(socketserver.BaseRequestHandler):
+    """Resolves every name to 127.0.0.1."""
+
+    def handle(self):
+        query, server_socket = self.request
+        question = query[DNS_HEADER_SIZE:]
+        is_ipv4_query = question.endswith(struct.pack("!HH", 1, 1))
+        reply = query[:2] + struct.pack("!5H", 0x8180, 1, is_ipv4_query, 0, 0) + question
+        if is_ipv4_query:
+            reply += question + struct.pack("!IH", 60, 4) + socket.inet_aton("127.0.0.1")
+        server_socket.sendto(reply, self.client_address)
+
+
+def create_name_server(index):
+    """The server is silent until serve_forever runs. Its address is unique to this process."""
+    if subprocess.run(["unshare", "--mount", "true"], check=False).returncode != 0:
+        pytest.skip("needs root, for a mount namespace and the DNS port")
+    host = socket.inet_ntoa(struct.pack("!I", 0x7F40_0000 + 2 * os.getpid() + index))
+    return socketserver.UDPServer((host, DNS_PORT), LoopbackNameHandler)
+
+
+def run_node_with_name_servers(build, directory, etcd_port, servers, resolver_options):
+    lines = [f"nameserver {server.server_address[0]}\n" for server in servers]
+    (directory / "resolv.conf").write_text("".join(lines) + f"options {resolver_options}\n")
+    (directory / "nsswitch.conf").write_text("hosts: files dns\n")
+    shell_command = (
+        "mount --bind resolv.conf /etc/resolv.conf && "
+        'mount --bind nsswitch.conf /etc/nsswitch.conf && exec "$@"'
+    )
+    return run_node(
+        build,
+        directory,
+        f"--etcd=http://etcd.test:{etcd_port}",
+        shell_command=shell_command,
+        prefix=["unshare", "--mount"],
+        cwd=directory,
+    )
+
+
+def test_node_reaches_etcd_while_the_first_name_server_is_silent(build, start_cluster, tmp_path):
+    with create_name_server(0) as silent_server, create_name_server(1) as server:
+        cluster = start_cluster(shard_count=1)
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            with run_node_with_name_servers(
+                build, tmp_path, cluster.ports[1], [silent_server, server], "timeout:5"
+            ):
+                wait_until(
+                    lambda: any(node["name"] == "extra" for node in cluster.get_status()["nodes"]),
+                    "the node registers",
+                )
+        finally:
+            server.shutdown()
+
+
+def test_node_exits_during_a_name_lookup(build, tmp_path):
+    # The lookup takes 150 s.
+    with (
+        create_name_server(0) as silent_server,
+        run_node_with_name_servers(
+            build, tmp_path, 2379, [silent_server], "timeout:30 attempts:5"
+        ) as (process, port),
+    ):
+        wait_until(lambda: fetch_health(port), "the node answers")
+        silent_server.socket.settimeout(60)
+        assert b"etcd" in silent_server.socket.recv(512)
+        process.send_signal(signal.SIGQUIT)
+        assert process.wait(60) == 0

@@ -242,5 +242,20 @@ TEST(ForeignEtcdScenario, RestoredEtcdIsDetectedByAnyOlderOrMissingRecord) {
   }));
 }
 
+TEST(ForeignEtcdScenario, LaterRecoveryWithALowerCountIsNoRollback) {
+  const auto make_view = [](uint32_t recovery_count, Epoch recovery_epoch) {
+    ClusterRecord cluster{.recovery_count = recovery_count,
+                          .removed_recoveries = {{ShardId{kShardIdGap}, recovery_epoch}}};
+    cluster.recovery_source.recovery_id = recovery_epoch.value;
+    return std::make_shared<ClusterView>(ClusterView{.revision = 20, .cluster = cluster});
+  };
+  Simulation simulation(1);
+  SavedMetadata saved(simulation.AddMachine("node"), "/data");
+  ASSERT_TRUE(saved.CheckNoRollback(make_view(2, Epoch{1'000'000})));
+  const Status status = saved.CheckNoRollback(make_view(1, Epoch{2'000'000}));
+  ASSERT_FALSE(status);
+  EXPECT_TRUE(status.error().message.contains("restart this node")) << status.error().message;
+}
+
 }  // namespace
 }  // namespace pinkv

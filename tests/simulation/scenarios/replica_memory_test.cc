@@ -6,7 +6,9 @@
 namespace pinkv {
 namespace {
 
-void FillAndEmptyShard(bool is_etcd_reachable) {
+enum class EtcdOutage { kNone, kBeforeGrowth, kBeforeDeletion };
+
+void FillAndEmptyShard(EtcdOutage outage) {
   Scenario scenario("replica at its memory limit", {.node_count = 3, .shard_count = 1});
   SimulatedNode& replica = scenario.FindReplicaNode();
   replica.Crash();
@@ -14,7 +16,7 @@ void FillAndEmptyShard(bool is_etcd_reachable) {
   replica.Start();
   scenario.RunFor(5s);
   scenario.WaitUntilSettled();
-  scenario.metadata().SetReachable(replica.machine(), is_etcd_reachable);
+  scenario.metadata().SetReachable(replica.machine(), outage != EtcdOutage::kBeforeGrowth);
   std::string reply = R"("OK")";
   for (int batch = 0; batch < 250 && reply == R"("OK")"; ++batch) {
     std::vector<std::string> command = {"MSET"};
@@ -25,6 +27,7 @@ void FillAndEmptyShard(bool is_etcd_reachable) {
     scenario.RunFor(20ms);
   }
   EXPECT_THAT(reply, testing::HasSubstr("memory limit on " + replica.name()));
+  scenario.metadata().SetReachable(replica.machine(), outage == EtcdOutage::kNone);
   EXPECT_EQ(scenario.CallPrimary({"DEL", scenario.MakeKey("0")}), "1");
   EXPECT_EQ(scenario.CallPrimary({"FLUSHALL", "SYNC"}), R"("OK")");
   scenario.RunFor(5s);
@@ -32,11 +35,15 @@ void FillAndEmptyShard(bool is_etcd_reachable) {
 }
 
 TEST(ReplicaMemoryScenario, FullReplicaStopsTheGrowthOfItsShardUntilKeysAreDeleted) {
-  FillAndEmptyShard(/*is_etcd_reachable=*/true);
+  FillAndEmptyShard(EtcdOutage::kNone);
 }
 
 TEST(ReplicaMemoryScenario, GrowthStopsAndResumesWithoutEtcd) {
-  FillAndEmptyShard(/*is_etcd_reachable=*/false);
+  FillAndEmptyShard(EtcdOutage::kBeforeGrowth);
+}
+
+TEST(ReplicaMemoryScenario, GrowthResumesIfEtcdFailsWhileTheReplicaIsFull) {
+  FillAndEmptyShard(EtcdOutage::kBeforeDeletion);
 }
 
 }  // namespace

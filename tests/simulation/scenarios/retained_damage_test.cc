@@ -254,6 +254,36 @@ TEST(RecoveryDamageScenario, ScrubberRepairsLogHeadersAndStateFiles) {
   }
 }
 
+TEST(RecoveryDamageScenario, ScrubberRepairsDamageThatARestartCannotCorrect) {
+  for (const char* suffix : {".log", "/manifest"}) {
+    DamageScenario scenario(fmt::format("two wrong bytes in {}", suffix),
+                            MakeOptions(/*scrub_interval=*/1s));
+    WriteMarkers(scenario);
+    const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+    for (SimulatedNode* node : voters) {
+      for (const std::string& path : ListFiles(*node, suffix)) {
+        // In a manifest, these offsets are in the checksum and in the bytes that it covers.
+        for (const uint64_t offset : {8, 16}) node->FlipBit(path, offset, 0);
+      }
+    }
+    scenario.RunFor(5s);
+    RestartNodes(scenario, voters);
+    ASSERT_NO_FATAL_FAILURE(ExpectNoDamagedCopy(scenario));
+    scenario.HealAndCheckData();
+    ExpectMarkers(scenario);
+  }
+}
+
+TEST(RecoveryDamageScenario, ScrubberRewritesADamagedCopyIdentity) {
+  DamageScenario scenario("damaged copy identity", MakeOptions(/*scrub_interval=*/1s));
+  SimulatedNode& node = scenario.GetPrimaryNode(kShard);
+  const std::string path = node.FindCopy(kShard)->store.context().files.directory() + "/identity";
+  const std::optional<std::string> expected = node.disk().ReadFile(path);
+  node.FlipBit(path, 1, 0);
+  scenario.RunFor(5s);
+  EXPECT_EQ(node.disk().ReadFile(path), expected);
+}
+
 TEST(RecoveryDamageScenario, FlippedBitInABlockIndexIsCorrected) {
   DamageScenario scenario("flipped index bits", MakeOptions());
   const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();

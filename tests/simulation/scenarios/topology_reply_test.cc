@@ -123,6 +123,24 @@ class LibraryClient {
     return reply ? *reply : reply.error().message;
   }
 
+  // Sends `command` `request_count` times in one write, and returns the text of each reply.
+  std::vector<std::string> CallPipeline(const std::vector<std::string_view>& command,
+                                        size_t request_count) {
+    const auto call = [&]() -> Task<Result<std::vector<std::string>>> {
+      std::string requests;
+      for (size_t index = 0; index < request_count; ++index) AppendRequest(requests, command);
+      socket_->Send(requests);
+      std::vector<std::string> replies;
+      while (replies.size() < request_count) {
+        ReplyParser parser;
+        CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveReply(*socket_, parser));
+        replies.emplace_back(reply.text());
+      }
+      co_return replies;
+    };
+    return scenario_.simulation().RunTask(scenario_.client_machine(), call()).value();
+  }
+
  private:
   Scenario& scenario_;
   std::unique_ptr<Socket> socket_;
@@ -193,6 +211,18 @@ TEST(TopologyReplyScenario, LongRepliesAreBuiltOncePerChange) {
   scenario.WaitUntilSettled();
   EXPECT_THAT(call_all(), testing::ElementsAre(Not(replies[0]), Not(replies[1]),
                                                HasSubstr(scenario.DescribePrimary()), replies[3]));
+}
+
+TEST(TopologyReplyScenario, HealthyShardAnswersAWholePipelineAfterAnotherPrimaryHasFrozen) {
+  // A batch has at most 32 requests, so the last request is alone in its batch.
+  constexpr size_t kRequestCount = 33;
+  Scenario scenario("pipeline after a failover");
+  LibraryClient client(scenario, {0}, "ioredis");
+  ASSERT_EQ(client.Call({"SET", "b", "1"}), "OK");
+  ASSERT_NE(&scenario.GetPrimaryNode({0}), &scenario.GetPrimaryNode({1}));
+  scenario.InjectFault(FaultKind::kPause, scenario.GetPrimaryNode({1}), 1h);
+  scenario.RunFor(3s);
+  EXPECT_THAT(client.CallPipeline({"GET", "b"}, kRequestCount), testing::Each("1"));
 }
 
 }  // namespace

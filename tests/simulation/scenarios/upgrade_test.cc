@@ -167,12 +167,64 @@ TEST(UpgradeScenario, SaltedTombstonesDoNotExhaustTheReserve) {
   EXPECT_EQ(scenario.WriteBatch(0), R"("OK")");
 }
 
+// Few schedules exhaust the reserve without pacing, so this checks the rate itself.
+TEST(UpgradeScenario, DeletionsArePacedBelowThreeQuartersOfTheReserve) {
+  UnsaltedShard scenario("paced deletions", 24h);
+  scenario.FinishUpgrade();
+  int batch_count = 0;
+  while (scenario.WriteBatch(batch_count) == R"("OK")") ++batch_count;
+  scenario.RunFor(5s);
+  const uint64_t segment_bytes = scenario.options().node.segment_size_bytes;
+  const auto limit_free_space = [&] {
+    for (SimulatedNode& node : scenario.nodes()) {
+      // About half of the reserve.
+      node.disk().options().capacity_bytes = node.disk().GetUsedBytes() + 5 * segment_bytes;
+    }
+  };
+  limit_free_space();
+  scenario.RunFor(2s);
+  const Store& store = scenario.GetPrimaryNode({0}).FindCopy({0})->store;
+  const LogAddress start_address = store.commit_address();
+  const Duration start_time = scenario.GetElapsedTime();
+  for (int batch = 0; batch < batch_count; batch += 2) {
+    std::vector<std::string> command = {"DEL"};
+    for (int index = 0; index < UnsaltedShard::kKeysPerBatch; index += 5) {
+      command.push_back(fmt::format("{{{}}}{}", batch, index));
+    }
+    ASSERT_EQ(scenario.CallPrimary(command), "100");
+    limit_free_space();
+  }
+  const uint64_t window_count = (scenario.GetElapsedTime() - start_time) / 100ms + 1;
+  // The limit is a sixteenth of a segment, which the last DEL of a window exceeds.
+  EXPECT_LE((store.commit_address() - start_address) / window_count, segment_bytes / 16 + 4 * kKiB);
+}
+
 TEST(UpgradeScenario, ScrubberConvertsFilesOnASmallDisk) {
   UnsaltedShard scenario("conversion on a small disk", 10s);
   ASSERT_EQ(scenario.WriteBatch(0), R"("OK")");
   scenario.RunAdminCommand({"verify", "0"});
   ASSERT_GE(scenario.CountUnsaltedFiles(), 3);
   scenario.FinishUpgrade();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.CountUnsaltedFiles(), 0);
+}
+
+TEST(UpgradeScenario, ScrubberConvertsALeasedFileOnlyAfterItsRelease) {
+  UnsaltedShard scenario("conversion of leased files", 10s);
+  ASSERT_EQ(scenario.WriteBatch(0), R"("OK")");
+  scenario.RunAdminCommand({"verify", "0"});
+  SimulatedNode& node = scenario.GetPrimaryNode({0});
+  LeaseRegistry& leases = node.FindCopy({0})->store.leases();
+  Result<CheckpointLease> lease = scenario.simulation().RunTask(
+      node.machine(), leases.AcquireCheckpointLease(
+                          {.id = LeaseId{1}, .holder = "backup", .slots = SlotSet::All()}));
+  ASSERT_TRUE(lease);
+  scenario.FinishUpgrade();
+  scenario.RunFor(20s);
+  ASSERT_TRUE(lease->CheckValid());
+  ASSERT_FALSE(lease->checkpoint().files.empty());
+  EXPECT_EQ(scenario.CountUnsaltedFiles(), lease->checkpoint().files.size());
+  lease->Release();
   scenario.RunFor(30s);
   EXPECT_EQ(scenario.CountUnsaltedFiles(), 0);
 }

@@ -142,6 +142,21 @@ TEST(RebuildTest, MissingNodeWithoutARecordedCopyMayHaveBecomeAVoter) {
   EXPECT_GT(view.shards.at(kShard).record.recovery_epoch.value, 5);
 }
 
+TEST(RebuildTest, ExportOfAMissingNodeDoesNotCount) {
+  std::vector<MetadataEntry> records = MakeRecords({"a", "b", "c"}, 10);
+  // Two missing nodes without a record would cause a refusal by themselves.
+  for (const char* name : {"a", "b", "c"}) {
+    const NodeRecord node{.name = name};
+    records.push_back({GetRecordKey(node), EncodeRecord(node), 2});
+  }
+  const std::vector<NodeExport> exports = {MakeExport("a", records, 5), MakeExport("b", records, 5),
+                                           MakeExport("c", records, 5)};
+  const std::vector<std::string> missing_nodes = {"b", "c"};
+  const auto writes = RebuildMetadata(exports, missing_nodes);
+  ASSERT_FALSE(writes);
+  EXPECT_THAT(writes.error().message, HasSubstr("on b and c are missing"));
+}
+
 TEST(RebuildTest, AcceptedLossSupersedesRecoveriesThatTheExportsMissed) {
   const auto records = MakeRecords({"a", "b", "c"}, 10);
   const ClusterView missed =
