@@ -203,7 +203,25 @@ Task<Status> HandleReplicas(ServerRequest& request) {
   co_return MakeUserError(fmt::format("ERR Unknown node {}", request.arguments[2]));
 }
 
+// Changes with the primary and with the slots of the port's shard. GLIDE reads it before and after
+// it scans a copy, and if it is the same, counts all present slots of the shard as scanned.
+uint64_t ComputeOwnEpoch(const ServerRequest& request) {
+  const TopologyShard* shard = FindOwnShard(request);
+  if (shard == nullptr) return 0;
+  // The routing record lags the log, and ownership_version() starts again when the copy opens.
+  const auto& routes = request.context.cluster.view()->routes;
+  const auto route = routes.find(shard->id);
+  return shard->epoch.value + (route != routes.end() ? route->second.record.address.value : 0) +
+         request.context.copy->store.ownership_version();
+}
+
 Task<Status> HandleInfo(ServerRequest& request) {
+  // Another node may already list slots that a scanned replica has not applied.
+  const ServedCopy* copy = request.context.copy;
+  const bool was_scanned = copy != nullptr && copy->key_names != nullptr;
+  if (was_scanned && copy->replicator.role() == ServingRole::kReplica && !IsWithinExec(request)) {
+    co_await copy->replicator.WaitForReadIndex();
+  }
   const bool is_current = (co_await ConfirmTopology(request)).has_value();
   size_t slot_count = 0;
   size_t node_count = HasOwnLineAmongVoters(request) ? 0 : 1;
@@ -215,13 +233,12 @@ Task<Status> HandleInfo(ServerRequest& request) {
     owner_count += shard.slots.empty() ? 0 : 1;
     highest_epoch = std::max(highest_epoch, shard.epoch);
   }
-  const TopologyShard* own_shard = FindOwnShard(request);
   request.reply.WriteVerbatimString(
       fmt::format("cluster_state:{0}\r\ncluster_slots_assigned:{1}\r\ncluster_slots_ok:{1}\r\n"
                   "cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{2}\r\n"
                   "cluster_size:{3}\r\ncluster_current_epoch:{4}\r\ncluster_my_epoch:{5}\r\n",
                   is_current && slot_count == kSlotCount ? "ok" : "fail", slot_count, node_count,
-                  owner_count, highest_epoch, own_shard != nullptr ? own_shard->epoch : Epoch{}));
+                  owner_count, highest_epoch, ComputeOwnEpoch(request)));
   co_return {};
 }
 

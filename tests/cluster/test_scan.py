@@ -1,6 +1,10 @@
 """SCAN and KEYS across failovers and migrations."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
 
 from harness import Connection, compute_slot
 
@@ -50,3 +54,39 @@ def test_keys_lists_all_or_nothing_of_a_slot_that_leaves_and_returns(cluster):
         cluster.migrate_slots(slot, shard_id)
         assert len(reply.result()) in (0, len(names))
         assert set(connection.execute_command("KEYS", "*")) == names
+
+
+@pytest.mark.parametrize("leaves_during_scan", [False, True])
+def test_glide_scan_includes_slots_that_arrive_behind_its_cursor(cluster, leaves_during_scan):
+    names = {f"cart:{index}" for index in range(20_000)}
+    for shard_id in range(2):
+        with Connection(cluster.get_primary(shard_id)["address"]) as connection:
+            connection.execute_pipeline(
+                [("SET", name, 1) for name in names if compute_slot(name) // 8192 == shard_id]
+            )
+    if not leaves_during_scan:
+        cluster.migrate_slots("3000-3999", 1)
+    script = Path(__file__).parent / "outage_clients/glide_scan.mjs"
+    scanned_names = set()
+    with subprocess.Popen(
+        ["node", script, cluster.get_seeds()[0]],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as scan:
+
+        def read_page():
+            print(file=scan.stdin, flush=True)
+            is_finished, *page = scan.stdout.readline().split()
+            scanned_names.update(page)
+            return is_finished == "false"
+
+        assert read_page()
+        if leaves_during_scan:
+            cluster.migrate_slots("3000-3999", 1)
+        while max(map(compute_slot, scanned_names), default=0) < 4000:
+            assert read_page()
+        cluster.migrate_slots("3000-3999", 0)
+        while read_page():
+            pass
+    assert len(names - scanned_names) == 0
