@@ -16,6 +16,26 @@ constexpr uint64_t kEpochGap = 1'000'000;
 constexpr uint64_t kOperationIdGap = 1'000'000'000;
 constexpr UnixMillis kShardIdTimeOrigin = 1'767'225'600'000;  // 2026-01-01.
 
+// A node may create a copy before it saves the shard's records. The other copies of such a shard
+// are assumed to be on `missing_nodes`.
+void AddUnsavedPlacements(ClusterView& view, std::span<const NodeExport> exports,
+                          std::span<const std::string> missing_nodes) {
+  std::map<ShardId, std::set<std::string>> nodes_by_shard;
+  for (const NodeExport& node : exports) {
+    for (const NodeExport::Copy& copy : node.copies) {
+      if (view.placements.contains(copy.shard) || view.IsShardRemoved(copy.shard)) continue;
+      nodes_by_shard[copy.shard].insert(node.name);
+    }
+  }
+  for (auto& [id, nodes] : nodes_by_shard) {
+    for (const std::string& name : missing_nodes) {
+      if (nodes.size() < kCopiesPerShard && view.nodes.contains(name)) nodes.insert(name);
+    }
+    view.shards[id].record.id = id;
+    view.placements[id].record = {.id = id, .nodes = {nodes.begin(), nodes.end()}};
+  }
+}
+
 Status CheckExportsCoverShard(const ClusterView& view, const ShardRecord& shard,
                               std::span<const NodeExport> exports,
                               std::span<const std::string> missing_nodes) {
@@ -315,7 +335,8 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   for (NodeExport& node : exports) {
     if (std::ranges::count(missing_nodes, node.name) > 0) node.copies.clear();
   }
-  ASSIGN_OR_RETURN(const SelectedRecords records, SelectRecords(exports, missing_nodes));
+  ASSIGN_OR_RETURN(SelectedRecords records, SelectRecords(exports, missing_nodes));
+  AddUnsavedPlacements(records.view, exports, missing_nodes);
   const ClusterView& view = records.view;
   std::map<ShardId, std::set<std::string>> diverged_nodes;
   std::map<ShardId, ShardRecord> shards;
@@ -391,8 +412,8 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     min_epoch = {std::max<UnixMillis>(now / 1000, 1) * kEpochGap};
     SkipUnknownShardIds(cluster, shards.rbegin()->first, min_epoch, now);
   }
+  NodeSelector selector(view, missing_nodes);
   for (auto& [id, shard] : shards) {
-    shard.id = id;
     // Also without a voter, so that a later `pinkv recover-shard` reuses no epoch.
     shard.reserved_epoch =
         std::max(min_epoch, Epoch{FindHighestEpoch(records, shard, exports).value + kEpochGap});
@@ -414,10 +435,15 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
       add_record(recovery);
     }
     add_record(routes.at(id));
-    PlacementRecord placement{.id = id};
-    for (const Member& member : shard.members) placement.nodes.push_back(member.node);
-    if (view.placements.contains(id)) placement.nodes = view.placements.at(id).record.nodes;
-    if (!placement.nodes.empty()) add_record(placement);
+    if (!view.placements.contains(id)) continue;
+    PlacementRecord placement{.id = id, .nodes = view.placements.at(id).record.nodes};
+    // The planner only replaces the nodes of a placement.
+    while (placement.nodes.size() < kCopiesPerShard) {
+      const std::optional<std::string> node = selector.SelectNode(placement.nodes);
+      if (!node) break;
+      placement.nodes.push_back(*node);
+    }
+    add_record(placement);
   }
   add_record(OperationCounterRecord{{cluster.recovery_count * kOperationIdGap}});
   add_record(cluster);

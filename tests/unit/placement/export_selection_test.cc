@@ -89,6 +89,35 @@ TEST(RebuildTest, ShardWithoutAnExportedCopyGetsTheEpochGap) {
   EXPECT_GT(view.shards.at(kShard).record.reserved_epoch.value, 1'000'000);
 }
 
+// Nodes a to d saved their records before kShard was placed. Only `copy_nodes` export a copy of it.
+Result<std::vector<std::string>> RebuildUnsavedPlacement(
+    const std::vector<std::string>& copy_nodes, const std::vector<std::string>& missing_nodes) {
+  std::vector<MetadataEntry> records = {
+      {GetRecordKey(ClusterRecord{}), EncodeRecord(ClusterRecord{}), 1}};
+  for (const char* name : {"a", "b", "c", "d"}) {
+    const NodeRecord node{.name = name, .seed_endpoint = {name, 7000}};
+    records.push_back({GetRecordKey(node), EncodeRecord(node), 2});
+  }
+  std::vector<NodeExport> exports;
+  exports.reserve(copy_nodes.size());
+  for (const std::string& node : copy_nodes) exports.push_back(MakeExport(node, records, 1));
+  ASSIGN_OR_RETURN(const auto writes, RebuildMetadata(exports, missing_nodes));
+  return MakeView(ConvertWrites(writes)).placements.at(kShard).record.nodes;
+}
+
+TEST(RebuildTest, UnsavedPlacementGetsThreeNodes) {
+  EXPECT_THAT(RebuildUnsavedPlacement({"a", "b"}, {"d"}).value(),
+              testing::ElementsAre("a", "b", "d"));
+  EXPECT_THAT(RebuildUnsavedPlacement({"a", "b"}, {}).value(),
+              testing::ElementsAre("a", "b", testing::AnyOf("c", "d")));
+}
+
+TEST(RebuildTest, UnsavedPlacementWithTwoMissingNodesIsALoss) {
+  const auto nodes = RebuildUnsavedPlacement({"a"}, {"b", "c"});
+  ASSERT_FALSE(nodes);
+  EXPECT_THAT(nodes.error().message, HasSubstr("on b and c are missing"));
+}
+
 // The records after a recovery at time `now` from node a alone.
 std::vector<MetadataEntry> RebuildWithLoss(const std::vector<MetadataEntry>& records,
                                            uint64_t recovery_id, UnixMillis now) {
