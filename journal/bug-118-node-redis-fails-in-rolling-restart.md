@@ -18,5 +18,6 @@ Each connection's last `MOVED` is held until 0.5 s after the start, and causes t
 **Test.** `ReplicaDrainTest`. In nine restarts, the tester's script failed 22 of 1.8 million requests before, and none of 2.6 million after. A client with a fixed rate failed 26 of 480,000, and then none of 485,000.
 
 **What remains.** A client that sends no replica two reads within the first 0.4 s refreshes only once, and fails a read that it sends during that refresh. So can a command without keys during the second one.
+The expected failure `keyless_commands_fail_in_restart.py` showed that in 2 of 3 runs, and its control in none. It needs a fixed rate: 32 workers that each await their reply showed nothing.
 
 **Cost.** One read per connection, and any reply behind it, waits up to 0.6 s. The node then stops later.
