@@ -130,10 +130,15 @@ std::string DescribeLoss(const ShardRecord& shard, const NodeReports& reports,
   for (const Member& member : shard.members) {
     if (FindMemberReport(reports, member) == nullptr) abandoned_nodes.insert(member.node);
   }
-  std::string text = fmt::format(
-      "shard {} restarts from its {}. Acknowledged writes after that address, which only the "
-      "copies on {} can hold, are lost, even if those copies return",
-      shard.id, DescribeCandidate(candidates.front()), fmt::join(abandoned_nodes, ", "));
+  std::string text =
+      fmt::format("shard {} restarts from its {}. Acknowledged writes after that address", shard.id,
+                  DescribeCandidate(candidates.front()));
+  if (abandoned_nodes.empty()) {
+    text += " are lost, even if a copy with them returns";
+  } else {
+    text += fmt::format(", which only the copies on {} can hold, are lost, even if those copies return",
+                        fmt::join(abandoned_nodes, ", "));
+  }
   if (candidates.front().is_damaged) {
     text += fmt::format(". So is everything that is unreadable on {}, whose log will list it",
                         candidates.front().node);
