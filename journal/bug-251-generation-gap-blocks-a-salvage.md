@@ -13,4 +13,4 @@ migration.
 
 **Test.** `GenerationGapTest.IsDistinguishableFromAHandoff`.
 
-**Cost.** Slots whose generation is raised a second time still count as migrated. Their salvage can be restored into another cluster.
+**Cost.** Slots whose generation was raised a second time still counted as migrated, which is bug 263.

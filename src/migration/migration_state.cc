@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/serialization.h"
 #include "base/trimmed_encoding.h"
+#include "migration/generation.h"
 
 namespace pinkv {
 namespace {
@@ -24,6 +25,18 @@ void AddGeneration(MigrationState& state, const SlotClaim& added) {
 void RemoveGenerations(MigrationState& state, const SlotSet& slots) {
   for (SlotClaim& claim : state.generations) claim.slots = claim.slots - slots;
   std::erase_if(state.generations, [](const SlotClaim& claim) { return claim.slots.empty(); });
+}
+
+// Above the generation of each of `slots`, and with a higher offset.
+uint64_t ComputeHandoffGeneration(const MigrationState& state, const SlotSet& slots) {
+  const uint64_t generation = state.GetGeneration(slots);
+  if (generation < kGenerationGap) return generation + 1;
+  uint64_t offset = 0;
+  for (const SlotClaim& claim : state.generations) {
+    if ((claim.slots & slots).empty()) continue;
+    offset = std::max(offset, GetGenerationOffset(claim.generation));
+  }
+  return generation - generation % kGenerationGap + offset + 1;
 }
 
 }  // namespace
@@ -102,7 +115,7 @@ ShardChange Ownership::AbortImport() {
 ShardChange Ownership::HandOff(ImportId id, ShardId target, const SlotSet& slots) {
   PINKV_CHECK((slots - owned_slots).empty());
   owned_slots = owned_slots - slots;
-  state.handoffs.push_back({id, target, slots, state.GetGeneration(slots) + 1});
+  state.handoffs.push_back({id, target, slots, ComputeHandoffGeneration(state, slots)});
   return {.owned_slots = owned_slots, .migration_state = Encode(state)};
 }
 

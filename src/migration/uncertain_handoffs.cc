@@ -3,6 +3,7 @@
 #include "base/condition.h"
 #include "base/logging.h"
 #include "base/serialization.h"
+#include "migration/generation.h"
 #include "migration/ownership_repair.h"
 #include "migration/source_shard.h"
 
@@ -10,10 +11,6 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kRetryDelay = 200ms;
-// Far more than the handoffs of one slot that a recovery can lose.
-constexpr uint64_t kGenerationGap = 1'000'000;
-// A raised generation, modulo kGenerationGap, is the previous one times this plus later handoffs.
-constexpr uint64_t kGenerationStride = 1'000;
 
 const RecoveryRecord* FindRecovery(const CopyContext& context) {
   const auto& recoveries = context.cluster.view()->recoveries;
@@ -55,16 +52,14 @@ void AddGenerationGap(Ownership& ownership, const SlotSet& slots) {
   const uint64_t base =
       (ownership.state.GetGeneration(slots) / kGenerationGap + 2) * kGenerationGap;
   for (const SlotClaim& claim : ownership.state.GetClaims(slots)) {
-    // A generation that is too high to encode counts as a handoff.
-    const uint64_t offset = claim.generation < kGenerationGap / kGenerationStride
-                                ? claim.generation * kGenerationStride
-                                : 1;
+    const uint64_t offset = GetGenerationOffset(claim.generation);
     ownership.RaiseGeneration(claim.slots & slots, base + offset - claim.generation);
   }
 }
 
 bool IsGenerationGap(uint64_t earlier, uint64_t current) {
-  return current >= kGenerationGap && current % kGenerationGap == earlier * kGenerationStride;
+  return current / kGenerationGap > earlier / kGenerationGap &&
+         current % kGenerationGap == GetGenerationOffset(earlier);
 }
 
 UncertainHandoffResolver::UncertainHandoffResolver(OwnershipLog& log)

@@ -117,5 +117,40 @@ TEST(GenerationGapTest, IsDistinguishableFromAHandoff) {
   EXPECT_FALSE(IsGenerationGap(3, generation + 1));
 }
 
+// Each of the steps is a gap or a handoff, of any subset of three slots.
+TEST(GenerationGapTest, AnySequenceOfGapsIsDistinguishableFromOneWithAHandoff) {
+  constexpr int kChoiceCount = 16;
+  constexpr int kStepCount = 4;
+  const SlotSet observed_slots(SlotId{0});
+  for (int sequence = 0; sequence < 1 << 4 * kStepCount; ++sequence) {
+    Ownership ownership{.owned_slots = SlotSet(SlotId{0}, SlotId{2})};
+    ownership.state.generations = {{observed_slots, 2'000'002}, {SlotSet(SlotId{1}), 3}};
+    std::vector<std::pair<uint64_t, bool>> history;  // A generation, and whether a handoff followed.
+    for (int step = 0, choices = sequence; step < kStepCount; ++step, choices /= kChoiceCount) {
+      history.emplace_back(ownership.state.GetGeneration(observed_slots), false);
+      SlotSet slots;
+      for (SlotId slot; slot.value < 3; ++slot.value) {
+        if ((choices >> slot.value & 1) != 0) slots = slots | SlotSet(slot);
+      }
+      if (slots.empty()) break;
+      if ((choices & 8) != 0) {
+        AddGenerationGap(ownership, slots);
+      } else {
+        ownership.HandOff({}, {}, slots);
+        const uint64_t generation = ownership.state.handoffs.back().generation;
+        ASSERT_GT(generation, ownership.state.GetGeneration(slots));
+        ownership.FinishHandoff({});
+        ownership.AdoptSlots({slots, generation});
+        for (auto& [earlier, has_migrated] : history) has_migrated |= slots.Contains(SlotId{0});
+      }
+      const uint64_t current = ownership.state.GetGeneration(observed_slots);
+      for (const auto& [earlier, has_migrated] : history) {
+        ASSERT_EQ(earlier == current || IsGenerationGap(earlier, current), !has_migrated)
+            << earlier << " to " << current;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace pinkv
