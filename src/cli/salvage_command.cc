@@ -51,9 +51,14 @@ Task<Result<ClusterRecord>> FindClusterRecord(Runtime& runtime,
 void PrintReport(const SalvageReport& report, ShardId shard, const std::string& directory) {
   for (const std::string& error : report.read_errors) PrintText(stdout, "unreadable: {}\n", error);
   for (const std::string& loss : report.losses) PrintText(stdout, "loss: {}\n", loss);
+  for (const auto& [slots, other_shard] : report.handoffs) {
+    PrintText(stdout, "handoff: slots {} are included, but {} may have later writes to them\n",
+              slots.ToString(),
+              other_shard == shard ? "another shard" : fmt::format("shard {}", other_shard));
+  }
   PrintText(stdout,
             "Salvaged {} keys of shard {} (slots {}) at log address {} of epoch {} into {}. {}\n",
-            report.key_count, shard, report.owned_slots.ToString(), report.end.address,
+            report.key_count, shard, report.slots.ToString(), report.end.address,
             report.end.epoch, directory,
             report.losses.empty() ? "Nothing up to that address is lost."
                                   : fmt::format("Losses: {}.", report.losses.size()));

@@ -6,6 +6,7 @@
 #include "base/serialization.h"
 #include "io/combinators.h"
 #include "io/state_file.h"
+#include "migration/migration_state.h"
 #include "salvage/held_slots.h"
 #include "salvage/slot_merger.h"
 
@@ -28,6 +29,7 @@ class SalvageRun {
   Task<Result<CheckpointParts>> Run(std::string directory) {
     CO_RETURN_IF_ERROR(co_await OpenSources());
     CO_RETURN_IF_ERROR(co_await log_.Load(sources_, report_));
+    CO_RETURN_IF_ERROR(ReportSlots());
     CO_ASSIGN_OR_RETURN(const auto files,
                         co_await FileRegistry::Open(input_.runtime, input_.scheduler, directory));
     files->StartCollecting();
@@ -47,7 +49,6 @@ class SalvageRun {
     files->StopCollecting();
     CO_RETURN_IF_ERROR(co_await files->SyncDirectory());
     report_.end = parts.metadata.cut.position;
-    report_.owned_slots = parts.metadata.owned_slots;
     co_return parts;
   }
 
@@ -71,6 +72,22 @@ class SalvageRun {
                         "none of the {} copies has a readable manifest with a checkpoint{}{}",
                         input_.copy_paths.size(), report_.read_errors.empty() ? "" : ": ",
                         fmt::join(report_.read_errors, "; "));
+  }
+
+  // The log does not tell the outcome of an unfinished handoff, so it may have the last instance.
+  Status ReportSlots() {
+    ASSIGN_OR_RETURN(const auto state, DecodeMigrationState(log_.metadata().migration_state));
+    for (const Handoff& handoff : state.handoffs) {
+      report_.handoffs.push_back({handoff.slots, handoff.target});
+    }
+    if (state.incoming && state.incoming->is_prepared) {
+      report_.handoffs.push_back({state.incoming->slots, state.incoming->source});
+    }
+    report_.slots = report_.owned_slots = log_.metadata().owned_slots;
+    for (const SalvagedHandoff& handoff : report_.handoffs) {
+      report_.slots = report_.slots | handoff.slots;
+    }
+    return {};
   }
 
   // Slots that the shard does not own may belong to an import whose handoff is decided.
@@ -119,7 +136,7 @@ Task<Result<SalvageReport>> SalvageIntoBackup(SalvageInput input, std::string di
   BackupManifest::Part part{.name = fmt::format("shard-{}.0", input.shard)};
   SalvageRun run(input);
   CO_ASSIGN_OR_RETURN(CheckpointParts parts, co_await run.Run(directory + "/" + part.name));
-  part.slots = parts.metadata.owned_slots;
+  part.slots = run.report().slots;
   Checkpoint checkpoint = AssembleCheckpoint(std::move(parts), run.hasher());
   checkpoint.files = SelectSlots(checkpoint.files, part.slots);
   part.checkpoint = DescribeCheckpoint(checkpoint);

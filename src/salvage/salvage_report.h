@@ -11,9 +11,17 @@
 
 namespace pinkv {
 
+// Slots whose data the shard has, although it does not own them at the end of its log.
+struct SalvagedHandoff {
+  SlotSet slots;
+  ShardId other_shard;  // The shard itself if the target is unknown.
+};
+
 struct SalvageReport {
   LogPosition end;  // The result is the shard's state at this position.
   SlotSet owned_slots;
+  std::vector<SalvagedHandoff> handoffs;
+  SlotSet slots;  // Those of `owned_slots` and `handoffs`. The members below cover these.
   uint64_t key_count = 0;
   // The damage that was met. Another copy may have made up for it.
   std::set<std::string> read_errors;

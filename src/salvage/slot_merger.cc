@@ -82,7 +82,7 @@ Task<Status> SlotMerger::MergeSlot(SlotId slot) {
 }
 
 Task<Result<FileSet>> SlotMerger::Finish() {
-  if (const SlotSet slots = uncertain_slots_ & log_.metadata().owned_slots; !slots.empty()) {
+  if (const SlotSet slots = uncertain_slots_ & report_.slots; !slots.empty()) {
     report_.losses.push_back(
         fmt::format("no copy has the whole index of slots {}: their keys may be missing, outdated "
                     "or already deleted",
@@ -171,7 +171,7 @@ Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
     }
   }
   sorter_.Add(record);
-  report_.key_count += log_.metadata().owned_slots.Contains(slot_);
+  report_.key_count += report_.slots.Contains(slot_);
   co_return co_await sorter_.WriteSegment(GetTargetSegmentBytes(output_));
 }
 
@@ -218,7 +218,7 @@ void SlotMerger::WriteMember(const PutRecord& record, std::string_view key,
 }
 
 void SlotMerger::ReportLoss(std::string_view key_description, std::string_view loss) {
-  if (!log_.metadata().owned_slots.Contains(slot_)) return;
+  if (!report_.slots.Contains(slot_)) return;
   report_.losses.push_back(fmt::format("{} in slot {} {}", key_description, slot_, loss));
 }
 

@@ -120,6 +120,15 @@ class LostHandoffScenario : public testing::Test {
     }
   }
 
+  SalvageReport SalvageOpenCopy(SimulatedNode& node, ShardId shard) {
+    const std::string path = node.FindCopy(shard)->store.context().files.directory();
+    BackgroundScheduler scheduler;
+    const SalvageInput input{node.machine(), scheduler, *cluster_.GetView().cluster, shard, {path}};
+    return cluster_.simulation()
+        .RunTask(node.machine(), SalvageIntoBackup(input, "/salvaged"))
+        .value();
+  }
+
   // Only `owner` serves the key, and the slot can migrate again.
   void ExpectSingleOwner(ShardId owner, int expected_length) {
     const ShardId other{1 - owner.value};
@@ -210,6 +219,31 @@ TEST_F(LostHandoffScenario, SourceKeepsTheLastInstanceOfSlotsThatBothShardsHaveL
   EXPECT_EQ(report.key_count, 1);
   EXPECT_TRUE(report.owned_slots.Contains(slot_));
   ExpectSingleOwner(target_, 0);
+}
+
+TEST_F(LostHandoffScenario, SalvageHasTheSlotsOfAnUncertainHandoff) {
+  SaveReplicaDisk(source_);
+  RebuildEtcd(source_);
+  StartNodes(/*excluded_shard=*/target_);
+  ASSERT_TRUE(survivor_->FindCopy(source_)->store.owned_slots().empty());
+  EXPECT_EQ(SalvageOpenCopy(*survivor_, source_).key_count, 1);
+}
+
+TEST_F(LostHandoffScenario, SalvagesOfBothShardsHaveTheSlotOfAnUnfinishedHandoff) {
+  SimulatedNode& source_node = cluster_.GetPrimaryNode(source_);
+  SimulatedNode& target_node = cluster_.GetPrimaryNode(target_);
+  cluster_.AddProbeObserver([&](SimulatedNode& /*node*/, std::string_view probe) {
+    if (probe != "migration.deciding") return;
+    for (const Member& member : cluster_.GetShard(source_).members) {
+      cluster_.simulation().network().BlockLink(member.node, target_node.name());
+    }
+  });
+  RequestMigration(target_);
+  cluster_.simulation().RunFor(2s);
+  ASSERT_FALSE(source_node.FindCopy(source_)->store.owned_slots().Contains(slot_));
+  ASSERT_FALSE(target_node.FindCopy(target_)->store.owned_slots().Contains(slot_));
+  EXPECT_EQ(SalvageOpenCopy(source_node, source_).key_count, 1);
+  EXPECT_EQ(SalvageOpenCopy(target_node, target_).key_count, 1);
 }
 
 TEST_F(LostHandoffScenario, TargetWithoutItsActivationKeepsTheImportedKeys) {
@@ -405,7 +439,9 @@ TEST_F(LostHandoffScenario, TargetThatRebuiltEtcdLackedDoesNotEraseLaterWritesOf
   ASSERT_EQ(CallPrimary(source_, {"APPEND", kKey, "later"}), "8");
   for (const std::string& name : target_nodes) cluster_.GetNode(name).Start();
   cluster_.simulation().RunFor(10s);
-  cluster_.RunAdminCommand({"recover-shard", std::to_string(target_.value), "accept-data-loss"});
+  const std::string description = cluster_.RunAdminCommand(
+      {"recover-shard", std::to_string(target_.value), "accept-data-loss"});
+  EXPECT_TRUE(description.contains("writes after that address are lost")) << description;
   cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
   cluster_.simulation().RunFor(2s);
   ExpectSingleOwner(source_, 8);
