@@ -33,4 +33,15 @@ need different version policies, or whose filter admits a foreign key. Scores ar
 **It needs no overwrites.** An independent tester (model), recovery and repair, wrote 20 hashes of 2,000 members once. At two positions per hash, each of the three
 copies got one inverted byte, 200 to 700 bytes from those of the others. 18 of the 20 keys answered `ERR data loss`, as on 0.3.0; with overwrites 20 did, and with
 deletions 16. No reply was wrong, and with only two damaged copies nothing was lost. The cause, by the tester's reading: `ReadCandidates` skips a damaged block,
-so its intact entries are never offered to the other copies, although the checksum would verify them. No fix has been tried, and the expected failure does not cover this case.
+so its intact entries are never offered to the other copies, although the checksum would verify them.
+
+**Third fix.** That reading was right. Copies, closed copies and the inputs of a salvage now offer each entry of a damaged block whose key is intact. A key begins
+with the hash of its field, which proves it, and finds the entries even without the block's directory.
+
+Offering them was not expected to suffice: one wrong value spoils a sequence, and a splice replaces only one range. `DamagedBlock` therefore chooses per key, and
+per differing byte range of a value, and tries the combinations with the fewest changes first. Last, it searches one wrong byte among the entries that no other
+copy has, which covers an overwritten version. In an unsalted file the result must also restore its chunks, and a salvage does not rebuild such a block.
+
+The tester's script now loses 0 of 20 keys in each of its three modes. `DamageScenario.BlockThatIsDamagedOnEveryCopyIsRebuiltFromItsIntactEntries` and
+`SalvageScenario.RebuildsABlockThatIsDamagedInEveryCopy` fail without the fix; `DamagedBlockTest.*` covers the search. A block that cannot be rebuilt
+costs up to 256 MiB of built blocks, and 255 checksums of the block per unconfirmed byte.

@@ -96,7 +96,8 @@ wrong bytes, so they are not corrected.
 Bugs 125 and 166 both had the data somewhere, and no proof that it was current. The damaged block's own checksum is such a proof, whatever the source.
 Its index gives its key interval, size, total weight and filter. The local layers give each key's state before it, and for keys that a newer layer has, whether they
 existed after it. Other copies supply the values. Six policies choose among a key's versions, and each resulting sequence replaces either the whole block or one
-range of its entries, so the source needs only the entries in the damaged bytes.
+range of its entries, so the source needs only the entries in the damaged bytes. If the sources are damaged too, a [second search](bug-125-overlapping-range-damage.md)
+chooses among the instances of each entry.
 
 A bad sector takes the checksum of a block too. The guesses for all damaged blocks of a chunk are then checked together against the chunk's 64-bit checksum.
 

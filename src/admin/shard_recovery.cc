@@ -136,8 +136,9 @@ std::string DescribeLoss(const ShardRecord& shard, const NodeReports& reports,
   if (abandoned_nodes.empty()) {
     text += " are lost, even if a copy with them returns";
   } else {
-    text += fmt::format(", which only the copies on {} can hold, are lost, even if those copies return",
-                        fmt::join(abandoned_nodes, ", "));
+    text +=
+        fmt::format(", which only the copies on {} can hold, are lost, even if those copies return",
+                    fmt::join(abandoned_nodes, ", "));
   }
   if (candidates.front().is_damaged) {
     text += fmt::format(". So is everything that is unreadable on {}, whose log will list it",

@@ -58,8 +58,8 @@ void PrintReport(const SalvageReport& report, ShardId shard, const std::string& 
   }
   PrintText(stdout,
             "Salvaged {} keys of shard {} (slots {}) at log address {} of epoch {} into {}. {}\n",
-            report.key_count, shard, report.slots.ToString(), report.end.address,
-            report.end.epoch, directory,
+            report.key_count, shard, report.slots.ToString(), report.end.address, report.end.epoch,
+            directory,
             report.losses.empty() ? "Nothing up to that address is lost."
                                   : fmt::format("Losses: {}.", report.losses.size()));
 }

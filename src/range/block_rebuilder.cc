@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "range/damaged_block.h"
 
 namespace pinkv::range {
 namespace {
@@ -30,6 +31,25 @@ Task<Result<std::string>> ReadStoredBytes(SectionFileRef file, FileRange range) 
     bytes.resize(offset - range.begin);
   }
   co_return bytes;
+}
+
+void AddVersions(DamagedBlock& block, const MemberCandidates& page,
+                 std::span<const LayerPage> older_layers) {
+  std::map<std::string_view, const LayerSum*> older_sums;
+  for (const LayerPage& layer : older_layers) {
+    for (const auto& [key, sum] : layer.entries) older_sums.emplace(key, &sum);
+  }
+  for (const auto& [key, versions] : page.versions) older_sums.emplace(key, nullptr);
+  for (const auto& [key_view, sum] : older_sums) {
+    const std::string key(key_view);
+    if (!page.interval.Contains(key)) break;
+    std::span<const DamagedBlock::Version> versions;
+    if (const auto found = page.versions.find(key); found != page.versions.end()) {
+      versions = found->second;
+    }
+    const bool existed = sum != nullptr && !sum->is_removal;
+    block.AddVersions(key, versions, existed ? std::optional(sum->value) : std::nullopt);
+  }
 }
 
 // Whole chunks of one section.
@@ -82,6 +102,14 @@ Task<MemberCandidates> BlockRebuilder::ReadCandidates(MemberInterval interval) {
   for (LayerPage& layer : layers) {
     for (auto& [key, sum] : layer.entries) {
       page.AddVersion(key, sum.is_removal ? std::nullopt : std::optional(std::move(sum.value)));
+    }
+    for (const PageBlock& block : layer.skipped_blocks) {
+      if (page.interval.is_by_score) break;
+      const auto stored = co_await ReadStoredBytes(block.group->file, block.GetFileRange());
+      if (!stored) continue;
+      for (const Entry& entry : ListSurvivingEntries(*stored)) {
+        page.AddVersion(std::string(entry.key), GetVersion(entry));
+      }
     }
   }
   const auto rebuild_blocks = [](BlockRebuilder& self, std::vector<PageBlock> untried) -> Task<> {
@@ -157,7 +185,11 @@ Task<Result<BlockGuesses>> BlockRebuilder::GuessBlock(PageBlock block) {
       MakeWholeInterval({{slot, block.extent.collection}, block.extent.ordering});
   remaining.begin = block.group->GetSeparator(block.block_index);
   remaining.end = block.end;
+  CO_ASSIGN_OR_RETURN(std::string stored, co_await ReadStoredBytes(file, range));
   BlockCandidates candidates(block);
+  // The repair derives an ordering by score from the one by field.
+  std::optional<DamagedBlock> damaged;
+  if (!remaining.is_by_score) damaged.emplace(block, file->salt(), stored);
   PageReader reader(context_, BlockCheck::kPartial);
   while (true) {
     CO_ASSIGN_OR_RETURN(MemberCandidates page,
@@ -166,11 +198,22 @@ Task<Result<BlockGuesses>> BlockRebuilder::GuessBlock(PageBlock block) {
     const auto layer = std::ranges::find_if(layers, has_block);
     if (layer == layers.end()) co_return BlockGuesses{};  // It is readable, or has been replaced.
     candidates.AddPage(page, layers, layer - layers.begin());
+    if (damaged) AddVersions(*damaged, page, {std::next(layer), layers.end()});
     if (page.interval.end == remaining.end) break;
     remaining.begin = std::move(*page.interval.end);
   }
-  CO_ASSIGN_OR_RETURN(std::string stored, co_await ReadStoredBytes(file, range));
   BlockGuesses guesses = co_await candidates.MakeGuesses(context_.runtime, std::move(stored));
+  if (damaged && !guesses.is_verified) {
+    if (std::string rebuilt = co_await damaged->Rebuild(context_.runtime); !rebuilt.empty()) {
+      // Without a salt, only the chunk's checksum shows that the block is current.
+      guesses.is_verified = file->salt() != 0;
+      if (guesses.is_verified) guesses.blocks.clear();
+      guesses.blocks.insert(guesses.blocks.begin(), std::move(rebuilt));
+    } else if (std::string guess = damaged->MakeGuess();
+               !guess.empty() && std::ranges::count(guesses.blocks, guess) == 0) {
+      guesses.blocks.push_back(std::move(guess));
+    }
+  }
   if (recent_guesses_.size() == kMaxRecentGuessCount) recent_guesses_.clear();
   if (range.size() <= kChunkBytes) recent_guesses_[id] = guesses;
   co_return guesses;

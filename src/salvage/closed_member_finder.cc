@@ -96,6 +96,8 @@ struct CollectionSource {
         page.AddVersion(std::string(score_key.view()), "");
       }
     }
+    if (interval.is_by_score) co_return;
+    for (auto& [key, value] : members.unverified_versions) page.AddVersion(key, std::move(value));
   }
 
   SalvageReport report;

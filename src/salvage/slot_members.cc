@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/serialization.h"
+#include "range/damaged_block.h"
 #include "range/key_encoding.h"
 #include "range/lost_ranges.h"
 #include "range/run_loader.h"
@@ -78,7 +79,7 @@ Task<> MemberReader::LoadSlot(const SlotHistory& history) {
   const MemberVersions markers =
       co_await ReadMembers(range::kLostRangeCollection, {}, ChunkPolicy::kAcceptVisibleDamage);
   for (const auto& [key, version] : markers.versions) {
-    const auto lost = Decode<MemberInterval>(range::FieldKey::DecodeMember(key));
+    const auto lost = Decode<MemberInterval>(key);
     if (version.value && lost && !lost->is_by_score) lost_intervals_.push_back(*lost);
   }
 }
@@ -95,7 +96,8 @@ uint64_t MemberReader::EstimateBytes(CollectionId collection) const {
 }
 
 Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
-                                               const FieldInterval& interval, ChunkPolicy policy) {
+                                               const FieldInterval& interval, ChunkPolicy policy,
+                                               const MemberCandidates* candidates) {
   MemberVersions members;
   size_t layer = 0;
   for (const range::RunRef& run : runs_) {
@@ -103,7 +105,7 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
     if (!run || (policy == ChunkPolicy::kRequireIntact && unverified_runs_.contains(run.get()))) {
       AddGap(members, interval, layer);
     } else if (const range::RunSlice slice = FindSlice(*run, collection); !slice.extents.empty()) {
-      co_await ReadBlocks(slice, interval, layer, policy, members);
+      co_await ReadBlocks(slice, interval, layer, policy, candidates, members);
     }
   }
   // The runs hold only filler in an interval that the shard had already lost.
@@ -116,6 +118,11 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
     }
     std::erase_if(members.versions, [&](const auto& entry) { return gap.Contains(entry.first); });
     AddGap(members, gap, layer);
+  }
+  // A filler remains if the block with its marker is unreadable.
+  const auto is_filler = [](const auto& entry) { return !range::IsFieldKey(entry.first); };
+  if (collection != range::kLostRangeCollection && std::erase_if(members.versions, is_filler) > 0) {
+    AddGap(members, interval, layer);
   }
   const size_t gap_layer = layer + 1;
   if (history_.gap_index) AddGap(members, interval, gap_layer);
@@ -134,7 +141,8 @@ range::RunSlice MemberReader::FindSlice(const range::Run& run, CollectionId coll
 }
 
 Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
-                                ChunkPolicy policy, MemberVersions& members) {
+                                ChunkPolicy policy, const MemberCandidates* candidates,
+                                MemberVersions& members) {
   const auto get_separator = [](range::BlockPosition position) {
     return std::string(position.group().GetSeparator(position.block_index));
   };
@@ -146,11 +154,18 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
     has_next = slice.Advance(next, Direction::kAscending) && interval.Contains(get_separator(next));
     if (has_next) covered.end = get_separator(next);
 
-    const Result<range::Block> block = co_await ReadBlock(position, policy);
+    Result<range::Block> block = co_await ReadBlock(position, policy);
+    std::string rebuilt;
     if (!block) {
       if (block.error().code != ErrorCode::kUnavailable) report_.AddReadError(block.error());
-      AddGap(members, std::move(covered), layer);
-      continue;
+      if (policy == ChunkPolicy::kAcceptVisibleDamage) {
+        rebuilt = co_await ReadDamagedBlock(position, covered, candidates, members);
+      }
+      if (rebuilt.empty()) {
+        AddGap(members, std::move(covered), layer);
+        continue;
+      }
+      block = range::Block(rebuilt);
     }
     for (size_t index = 0; index < block->count(); ++index) {
       const range::Entry entry = block->GetEntry(index);
@@ -159,6 +174,46 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
           entry.weight < 0 ? std::nullopt : std::optional<std::string>(entry.value), layer};
     }
   }
+}
+
+Task<std::string> MemberReader::ReadDamagedBlock(range::BlockPosition position,
+                                                 const FieldInterval& covered,
+                                                 const MemberCandidates* candidates,
+                                                 MemberVersions& members) {
+  const range::PageBlock block{position.group().shared_from_this(), *position.extent,
+                               position.block_index, covered.end};
+  const SectionFile& file = *block.group->file;
+  const FileRange range = block.GetFileRange();
+  const std::string stored =
+      co_await ReadAvailableBytes(*file.data_file(), range.begin, range.size(), report_);
+  // Without a salt, the stored checksum may be that of a lost write.
+  if (candidates != nullptr && file.salt() != 0) {
+    range::DamagedBlock damaged(block, file.salt(), stored);
+    std::set<std::string> keys;
+    const auto add_keys = [&](const auto& versions) {
+      for (auto entry = versions.lower_bound(covered.begin);
+           entry != versions.end() && covered.Contains(entry->first); ++entry) {
+        keys.insert(entry->first);
+      }
+    };
+    add_keys(candidates->versions);
+    add_keys(members.versions);
+    for (const std::string& key : keys) {
+      std::span<const range::DamagedBlock::Version> versions;
+      if (const auto found = candidates->versions.find(key); found != candidates->versions.end()) {
+        versions = found->second;
+      }
+      const auto older = members.versions.find(key);
+      damaged.AddVersions(key, versions,
+                          older == members.versions.end() ? std::nullopt : older->second.value);
+    }
+    if (std::string rebuilt = co_await damaged.Rebuild(runtime_); !rebuilt.empty())
+      co_return rebuilt;
+  }
+  for (const range::Entry& entry : range::ListSurvivingEntries(stored)) {
+    members.unverified_versions.emplace_back(entry.key, range::GetVersion(entry));
+  }
+  co_return "";
 }
 
 Task<Result<range::Block>> MemberReader::ReadBlock(range::BlockPosition position,

@@ -37,6 +37,8 @@ struct MemberVersions {
 
   std::map<std::string, Version, std::less<>> versions;  // By range::FieldKey.
   std::vector<Gap> gaps;
+  // The keys and values that are readable in damaged blocks. Any of the values may be wrong.
+  std::vector<std::pair<std::string, std::optional<std::string>>> unverified_versions;
 };
 
 // Reads the range runs of one copy.
@@ -48,13 +50,19 @@ class MemberReader {
   Task<> LoadSlot(const SlotHistory& history);
   // The size of the collection's blocks in field order, roughly.
   uint64_t EstimateBytes(CollectionId collection) const;
+  // Tries to rebuild each damaged block from `candidates`, which are other copies' versions.
   Task<MemberVersions> ReadMembers(CollectionId collection, const FieldInterval& interval,
-                                   ChunkPolicy policy);
+                                   ChunkPolicy policy,
+                                   const MemberCandidates* candidates = nullptr);
 
  private:
   range::RunSlice FindSlice(const range::Run& run, CollectionId collection) const;
   Task<> ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
-                    ChunkPolicy policy, MemberVersions& members);
+                    ChunkPolicy policy, const MemberCandidates* candidates,
+                    MemberVersions& members);
+  // Returns the rebuilt block. Otherwise it adds to members.unverified_versions, and returns "".
+  Task<std::string> ReadDamagedBlock(range::BlockPosition position, const FieldInterval& covered,
+                                     const MemberCandidates* candidates, MemberVersions& members);
   Task<Result<range::Block>> ReadBlock(range::BlockPosition position, ChunkPolicy policy);
 
   Runtime& runtime_;

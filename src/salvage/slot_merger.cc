@@ -48,6 +48,16 @@ const std::string* SelectValue(std::span<const MemberVersions> sources, size_t f
   return selected != nullptr && selected->value ? &*selected->value : nullptr;
 }
 
+MemberCandidates CollectCandidates(std::span<const MemberVersions> sources, size_t excluded_index) {
+  MemberCandidates candidates;
+  for (const MemberVersions& source : sources) {
+    if (&source == &sources[excluded_index]) continue;
+    for (const auto& [key, value] : source.unverified_versions) candidates.AddVersion(key, value);
+    for (const auto& [key, version] : source.versions) candidates.AddVersion(key, version.value);
+  }
+  return candidates;
+}
+
 std::string DescribeKey(std::string_view key) { return fmt::format("key {:?}", key); }
 
 }  // namespace
@@ -190,6 +200,16 @@ Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source
       sources.push_back(co_await members.ReadMembers(record.collection, interval, policy));
       is_complete = AreGapsCovered(sources);
     }
+  }
+  const std::span<MemberVersions> fallbacks = std::span(sources).subspan(fallback_index);
+  for (size_t index = 0; index < fallbacks.size() && !is_complete; ++index) {
+    if (fallbacks[index].unverified_versions.empty()) continue;
+    const MemberCandidates candidates = CollectCandidates(fallbacks, index);
+    if (candidates.versions.empty()) continue;
+    MemberReader& members = *co_await LoadMembers(first_source_index + index);
+    fallbacks[index] = co_await members.ReadMembers(record.collection, interval,
+                                                    ChunkPolicy::kAcceptVisibleDamage, &candidates);
+    is_complete = AreGapsCovered(sources);
   }
   for (auto source = sources.begin(); source != sources.end(); ++source) {
     for (const auto& [key, version] : source->versions) {

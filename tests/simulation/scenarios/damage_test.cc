@@ -266,6 +266,27 @@ TEST(DamageScenario, OverlappingDamageIsRebuiltFromTheOtherCopy) {
   }
 }
 
+// Each copy has two damaged ranges in each of some blocks, between those of the other copies.
+TEST(DamageScenario, BlockThatIsDamagedOnEveryCopyIsRebuiltFromItsIntactEntries) {
+  for (const DataKind kind : {DataKind::kHash, DataKind::kSortedSet, DataKind::kPagedString}) {
+    DamageScenario scenario("same block", kind);
+    const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+    for (size_t index = 500; index < kItemCount; index += 12000) {
+      for (size_t node_index = 0; node_index < nodes.size(); ++node_index) {
+        SimulatedNode& node = *nodes[node_index];
+        for (const auto& [path, offset] : scenario.FindText(node, MakeItem(index))) {
+          for (const size_t step : {node_index, node_index + nodes.size()}) {
+            scenario.DamageBytes(node, path, offset + 30 + 131 * step, Damage::kOverwritten);
+          }
+        }
+      }
+    }
+    scenario.RunAdminCommand({"verify", std::to_string(scenario.GetOwner().value)});
+    scenario.ExpectOriginalContent();
+    EXPECT_EQ(scenario.GetProbeCount("repair.range_lost"), 0);
+  }
+}
+
 TEST(DamageScenario, RetainedCopyRestoresOnlyCurrentMembersOfTheSoleVoter) {
   for (const auto& [kind, is_outdated] : {std::pair(DataKind::kHash, false),
                                           {DataKind::kHash, true},

@@ -16,7 +16,11 @@ using testing::IsEmpty;
 // Three stopped copies. Their logs hold changes after the checkpoint.
 class SalvageScenario : public DamageScenario {
  public:
-  explicit SalvageScenario(std::string_view name) : DamageScenario(name, MakeOptions()) {
+  // `prepare` runs while the copies are open.
+  explicit SalvageScenario(std::string_view name,
+                           const std::function<void(DamageScenario&)>& prepare = {})
+      : DamageScenario(name, MakeOptions()) {
+    if (prepare) prepare(*this);
     CallPrimary({"SET", "deleted", "value"});
     CallPrimary({"ZADD", "scores", "-1", "removed"});
     RunAdminCommand({"verify", "0"});
@@ -89,12 +93,14 @@ void DamageDirectories(SimulatedNode& node, std::string_view suffix) {
   }
 }
 
+std::string FindLargestRangeFile(SimulatedNode& node) {
+  return std::ranges::max(ListFiles(node, ".range"), {},
+                          [&](const auto& file) { return node.disk().GetUsedBytes(file); });
+}
+
 // Damages the first block of fields, or the one `block_index` blocks later.
 void DamageMembers(SimulatedNode& node, uint64_t block_index) {
-  const std::string path = std::ranges::max(ListFiles(node, ".range"), {}, [&](const auto& file) {
-    return node.disk().GetUsedBytes(file);
-  });
-  node.FlipBit(path, block_index * kBlockSize + 2000, 0);
+  node.FlipBit(FindLargestRangeFile(node), block_index * kBlockSize + 2000, 0);
 }
 
 TEST(SalvageScenario, CopiesWithDifferentDamageYieldEverything) {
@@ -113,6 +119,40 @@ TEST(SalvageScenario, CopiesWithDifferentDamageYieldEverything) {
   scenario.Recover("its copy on n0");
   scenario.ExpectData();
   scenario.ExpectLoggedChanges();
+}
+
+TEST(SalvageScenario, RebuildsABlockThatIsDamagedInEveryCopy) {
+  SalvageScenario scenario("same block");
+  for (uint64_t offset = 500; SimulatedNode& node : scenario.nodes()) {
+    const std::string path = FindLargestRangeFile(node);
+    for (const uint64_t distance : {0, 1, 1000, 1001}) node.FlipBit(path, offset + distance, 0);
+    offset += 203;
+  }
+  EXPECT_THAT(scenario.Salvage(3).losses, IsEmpty());
+  scenario.Recover("its copy on n0");
+  scenario.ExpectData();
+  scenario.ExpectLoggedChanges();
+}
+
+TEST(SalvageScenario, ReportsTheMembersThatTheShardHadLostAndWritesNoFiller) {
+  SalvageScenario scenario("loss marker", [](DamageScenario& open) {
+    for (SimulatedNode& node : open.nodes()) {
+      node.machine().SetTurnObserver([] {});
+      node.Crash();
+      for (const uint64_t offset : {2000, 2001})
+        node.FlipBit(FindLargestRangeFile(node), offset, 0);
+    }
+    for (SimulatedNode& node : open.nodes()) node.Start();
+    open.RunFor(5s);
+    open.RunAdminCommand({"verify", "0"});
+    open.RunFor(10s);
+    ASSERT_GT(open.GetProbeCount("repair.range_lost"), 0);
+  });
+  EXPECT_THAT(scenario.Salvage(3).losses, ElementsAre(HasSubstr("some may be missing")));
+  scenario.Recover("its copy on n0");
+  EXPECT_LT(std::stoi(scenario.CallPrimary({"ZCARD", "scores"})), scenario.kMemberCount);
+  // A filler has the score 0, like one member.
+  EXPECT_LE(std::stoi(scenario.CallPrimary({"ZCOUNT", "scores", "0", "0"})), 1);
 }
 
 TEST(SalvageScenario, AnotherCopyReplacesTheRecordOfALostWrite) {

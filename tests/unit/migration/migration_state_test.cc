@@ -125,7 +125,8 @@ TEST(GenerationGapTest, AnySequenceOfGapsIsDistinguishableFromOneWithAHandoff) {
   for (int sequence = 0; sequence < 1 << 4 * kStepCount; ++sequence) {
     Ownership ownership{.owned_slots = SlotSet(SlotId{0}, SlotId{2})};
     ownership.state.generations = {{observed_slots, 2'000'002}, {SlotSet(SlotId{1}), 3}};
-    std::vector<std::pair<uint64_t, bool>> history;  // A generation, and whether a handoff followed.
+    std::vector<std::pair<uint64_t, bool>>
+        history;  // A generation, and whether a handoff followed.
     for (int step = 0, choices = sequence; step < kStepCount; ++step, choices /= kChoiceCount) {
       history.emplace_back(ownership.state.GetGeneration(observed_slots), false);
       SlotSet slots;
