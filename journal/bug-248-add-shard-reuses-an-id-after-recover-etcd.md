@@ -18,3 +18,7 @@ again.
 
 **Cost.** Later shards have ids of eight or more digits. The cluster record gets version 2, so nodes of 0.3.0, which would reuse the ids, cannot join.
 Two such recoveries are ordered by the clock, as in bug 250.
+
+**Without the fix.** That test fails without the reserved id, but passes without the changes to the planner and to the retained copies, so
+`LostHandoffScenario.NewShardsDoNotReuseAnIdThatRebuiltEtcdLacked` and `CopiesOfAShardThatRebuiltEtcdLackedAreRetained` were added, which
+then get a skipped id and find the copies deleted.

@@ -14,3 +14,6 @@ migration.
 **Test.** `GenerationGapTest.IsDistinguishableFromAHandoff`.
 
 **Cost.** Slots whose generation was raised a second time still counted as migrated, which is bug 263.
+
+**Without the fix.** That test fails with a plain gap, but passes without the change to the restore, so
+`LostHandoffScenario.SalvageIsRestoredAfterEtcdWasRebuiltWithoutAnotherShard` was added, whose restore skips slots without either change.

@@ -2,10 +2,12 @@
 // committed records, so these tests run without the continuous checks.
 #include <gtest/gtest.h>
 
+#include "backup/restore.h"
 #include "base/logging.h"
 #include "placement/recovery.h"
 #include "salvage/salvage.h"
 #include "simulation/scenarios/damage_scenario.h"
+#include "simulation/workload/backup_workload.h"
 
 namespace pinkv {
 namespace {
@@ -13,6 +15,7 @@ namespace {
 class LostHandoffScenario : public testing::Test {
  protected:
   static constexpr const char* kKey = "key";
+  static constexpr ShardId kUnknownShard{2};
 
   void SetUp() override {
     cluster_.WaitUntilSettled();
@@ -127,6 +130,34 @@ class LostHandoffScenario : public testing::Test {
     return cluster_.simulation()
         .RunTask(node.machine(), SalvageIntoBackup(input, "/salvaged"))
         .value();
+  }
+
+  std::vector<std::string> ListMemberNodes(ShardId shard) {
+    std::vector<std::string> names;
+    for (const Member& member : cluster_.GetShard(shard).members) names.push_back(member.node);
+    return names;
+  }
+
+  ShardId AddShard() {
+    const size_t shard_count = cluster_.GetView().shards.size();
+    cluster_.RunAdminCommand({"add-shard"});
+    cluster_.WaitUntil("the shard is added",
+                       [&] { return cluster_.GetView().shards.size() > shard_count; });
+    cluster_.simulation().RunFor(20s);
+    return cluster_.GetView().shards.rbegin()->first;
+  }
+
+  // Migrates the slot to kUnknownShard, rebuilds etcd from records that lack that shard, and starts
+  // all nodes. Returns those with a copy of it.
+  std::vector<std::string> RebuildEtcdWithoutAddedShard() {
+    SaveReplicaDisk(source_);
+    SaveRecords();
+    EXPECT_EQ(AddShard(), kUnknownShard);
+    MigrateSlot(kUnknownShard);
+    const std::vector<std::string> missing_nodes = ListMemberNodes(kUnknownShard);
+    RebuildEtcd(source_, missing_nodes);
+    StartNodes();
+    return missing_nodes;
   }
 
   // Only `owner` serves the key, and the slot can migrate again.
@@ -461,6 +492,74 @@ TEST_F(LostHandoffScenario, RebuiltEtcdKeepsTheSourcesKeysIfBothShardsHaveLostTh
   source_survivor->disk().RestoreSnapshot(source_snapshot.value());
   StartNodes();
   ExpectSingleOwner(source_, 3);
+}
+
+TEST_F(LostHandoffScenario, NewShardsDoNotReuseAnIdThatRebuiltEtcdLacked) {
+  RebuildEtcdWithoutAddedShard();
+  ASSERT_EQ(CallPrimary(source_, {"APPEND", kKey, "later"}), "8");
+  const ShardId first_shard = AddShard();
+  EXPECT_EQ(CallPrimary(source_, {"STRLEN", kKey}), "8");
+  ASSERT_GT(first_shard, kUnknownShard);
+  // Each lower id may belong to a shard on a missing node.
+  EXPECT_GT(first_shard.value, kShardIdGap);
+  EXPECT_GT(AddShard(), first_shard);
+}
+
+TEST_F(LostHandoffScenario, CopiesOfAShardThatRebuiltEtcdLackedAreRetained) {
+  const std::vector<std::string> missing_nodes = RebuildEtcdWithoutAddedShard();
+  cluster_.simulation().RunFor(1min);
+  const std::string prefix = fmt::format("/shard-{}-", kUnknownShard);
+  for (const std::string& name : missing_nodes) {
+    SimulatedNode& node = cluster_.GetNode(name);
+    EXPECT_EQ(node.FindCopy(kUnknownShard), nullptr) << name;
+    EXPECT_TRUE(std::ranges::any_of(ListFiles(node, ".retained/manifest"),
+                                    [&](const std::string& path) { return path.contains(prefix); }))
+        << name;
+  }
+  EXPECT_TRUE(cluster_.RunAdminCommand({"status"}).contains("which its exports lacked"));
+}
+
+TEST_F(LostHandoffScenario, SalvageIsRestoredAfterEtcdWasRebuiltWithoutAnotherShard) {
+  // The key's slot gets a nonzero generation, and the other slots keep generation 0.
+  MigrateSlot(target_);
+  MigrateSlot(source_);
+  SaveReplicaDisk(source_);
+  SaveRecords();
+  ASSERT_EQ(CallPrimary(source_, {"APPEND", kKey, "new"}), "6");
+  SimulatedNode& former_primary = cluster_.GetPrimaryNode(source_);
+  const std::vector<std::string> target_nodes = ListMemberNodes(target_);
+  RebuildEtcd(source_, target_nodes);
+  for (SimulatedNode& node : cluster_.nodes()) {
+    if (std::ranges::count(target_nodes, node.name()) == 0) node.Start();
+  }
+  Simulation& simulation = cluster_.simulation();
+  simulation.RunFor(20s);
+  ASSERT_EQ(CallPrimary(source_, {"STRLEN", kKey}), "3");
+
+  const std::vector<std::string> manifests = ListFiles(former_primary, ".retained/manifest");
+  ASSERT_EQ(manifests.size(), 1);
+  SimulatedMachine& machine = former_primary.machine();
+  BackgroundScheduler scheduler;
+  const SalvageInput input{machine,
+                           scheduler,
+                           cluster_.GetView().cluster.value(),
+                           source_,
+                           {manifests[0].substr(0, manifests[0].rfind('/'))}};
+  ASSERT_TRUE(simulation.RunTask(machine, SalvageIntoBackup(input, "/salvaged")));
+  SimulatedMachine& client = cluster_.client_machine();
+  client.disk().FindInode("/")->Relink("", "salvaged",
+                                       former_primary.disk().FindInode("/salvaged"));
+
+  const ClusterAccess access = MakeClusterAccess(cluster_);
+  const RestoreOptions options{
+      .directory = "/salvaged", .scratch_directory = "/scratch", .replaces_keys = true};
+  BackupProgress progress;
+  SlotSet restored_slots;
+  RestoreReport report;
+  EXPECT_TRUE(simulation.RunTask(
+      client, RestoreBackup(access, options, progress, restored_slots, &report), 10min));
+  EXPECT_TRUE(report.skipped_slots.empty()) << report.skipped_slots.ToString();
+  EXPECT_EQ(CallPrimary(source_, {"STRLEN", kKey}), "6");
 }
 
 }  // namespace
