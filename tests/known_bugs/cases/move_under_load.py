@@ -1,4 +1,4 @@
-"""KB18 and KB38. Promises B4, B5, B6, B10, B11 and B12.
+"""Bug 140. Promises B4, B5, B6, B10, B11 and B12.
 
 Trigger: a rate-limited sync or migration, or a paused replica, under constant overwrites.
 Expected: the move finishes within --timeout, leased files exist, and the files that only leases
