@@ -26,4 +26,4 @@ Since [bug 201](bug-201-paused-primary-uses-outdated-time.md#second-fix), an ack
 which makes the primary's time provisional for 4 s. Test: `UnexpectedReturnOfTheReplicasClocksDeletesNoNewKey`.
 
 **Its cost.** While one replica's clock is over a second off, each TTL command waits for a vote of its own. With a replica an hour ahead, `session` on 4 connections with pipelines of 64
-fell from 9,400 to 12,000 writes/s to 1,600 to 2,600, in three alternating runs on an overloaded machine. If that replica pauses, TTL writes stall for 2 s ([bug 255](bug-255-ttl-write-waits-for-paused-replica.md)).
+fell from 9,400 to 12,000 writes/s to 1,600 to 2,600, in three alternating runs on an overloaded machine. If that replica paused, TTL writes stalled for 2 s (fixed as [bug 255](bug-255-ttl-write-waits-for-paused-replica.md)).

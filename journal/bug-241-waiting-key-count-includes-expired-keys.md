@@ -11,4 +11,4 @@ had expired during the wait were alive at that time.
 
 **Test.** `ExpiredKeyTest.WaitingKeyCountOmitsKeysThatExpireMeanwhile`.
 
-**Cost.** If long writes overlap for 8 s in slots whose keys keep expiring, the count fails ([bug 254](bug-254-key-count-starves.md)).
+**Cost.** If long writes overlapped for 8 s in slots whose keys kept expiring, the count failed (fixed as [bug 254](bug-254-key-count-starves.md)).

@@ -12,7 +12,26 @@ Version 0.3.0 gave the wrong MGET in 3 of 3, but still had `session` after 0.5 s
 **Cause.** `is_clock_checked` holds until the connection's next receive. The old time is valid only for a request that is ordered before the pause, but this one runs
 after a write that arrived later. Since the fix of bug 252, `CommitTransaction` also drops `time_version` for such a request, so its reply is released.
 
-**Fix.** Open; none was tried. Keeping `time_version` would withhold the reply, but EXPIRE would still be logged, and bug 252 would return.
-An untested idea is to repeat the check when a request meets a write that arrived after its check began.
+**Invariant.** A request's time is not earlier than the arrival of any request that executed before it. Nothing on the paused machine shows the pause, so each of those
+arrivals must precede the start of a confirmed round. It does not matter whose round that is.
 
-**Test.** `tests/known_bugs/cases/pipeline_outlives_clock_check.py`, an expected failure. It showed the bug only once the pause also dropped the packets of connections that the primary had opened.
+**Fix.** The primary counts the requests that it admits without a check, and a connection's check is current only while that count is unchanged. A write that depends on the time
+repeats a check that is not current. While such a write waits or runs, every other request has a check first, so one repetition is enough, and nothing overtakes a script that
+waits for a lock or adds a key. Any other request keeps its `time_version` unless its check is current. A write that depends on the time never keeps it, so bug 252 stays fixed.
+
+The round of a current check also confirms the epoch, as a read index does. A read that has waited for one needs no second round.
+
+| Rejected (reasoned) | Problem |
+| --- | --- |
+| Keeping `time_version` | EXPIRE would still be logged, and bug 252 would return |
+| Only repeating the check | Under load, another request invalidates each repetition |
+| Repeating it under the key's lock | One write per round trip on a hot key |
+| Counting only writes | A read sees no lock after the pause, and then a lock is granted that has nearly expired |
+| Counting by slot | A pipeline orders requests across slots |
+
+**Wrong guess.** FLUSHALL seemed to need a check too. It holds the slots until it is committed, and that acknowledgement reveals the pause.
+
+**Tests.** In `StoppedClockScenario`: `RequestFromBeforeThePauseDoesNotExpireALaterWrite`, which also showed the loss with a single script and no pipeline,
+`PipelineFromBeforeThePauseShowsNoExpiredKeyBesideALaterWrite` and `DeadlineCountsFromAfterEachRequestThatPrecedesIt`. All failed before.
+
+**Cost.** A plain write that arrives beside a script, an EXEC or a TTL write takes one more round trip. A pipeline repeats its check if an unchecked request ran between two of its writes.

@@ -7,6 +7,19 @@ after 8 s in 4 of 4 calls, on the primary and on replicas. With eight clients an
 
 **Cause.** Each attempt of `CountLiveKeys` takes a new time, so it meets the hold of a script that has started since the previous attempt.
 
-**Fix.** Open; none was tried. Untested ideas: wait only for scripts that can use an expired key, or delay new scripts of the slot while a count waits.
+**Fix.** A count first waits for the holds that preceded it, as before. If later holds then block it, it is starved: the primary starts no script or EXEC that writes, also
+none that has waited for a lock, until the count has begun an attempt without a hold. A replica reports a starved count in its acknowledgements. Each report delays those writes for 150 ms,
+but only while the primary has a hold itself, so a stalled replica cannot stop them. A request is delayed once, for at most 8 s. The count still uses one applied address and its logged time.
 
-**Test.** `tests/known_bugs/cases/key_count_starves.py`, an expected failure.
+| Rejected (reasoned) | Problem |
+| --- | --- |
+| Holding only a script's declared keys, and restarting it if it adds an expired one | A script must see the keys that were alive when it began |
+| Keeping the first count if no held key changes | A script that copies a held key makes that count one that the shard never had |
+| Delaying new scripts from the first attempt on | One long script and a periodic DBSIZE would stop all short ones |
+
+**Test.** `ExpiredKeyTest.OverlappingScriptsDoNotStarveAKeyCount`, on the primary and a replica. It failed before.
+
+**Cost.** During a starved count, the shard's new scripts and EXECs that write wait for the longest running one in a slot with expiring keys, and 150 ms more for a replica's count. Each of the count's
+two waits has its own 8 s. Format level 4: a field in `StreamAck`.
+
+**Limit.** A primary of 0.3.0 is not told of a replica's count. Single commands are not delayed; they hold a slot only if one of their own keys expires while they run, or they lock the whole slot.

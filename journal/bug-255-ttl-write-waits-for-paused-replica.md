@@ -9,6 +9,9 @@ Without a pause, a pipeline of 5,000 SET EX took 1.6 s instead of 0.06 s (0.3.0:
 **Cause.** While a replica's clock is off, each deadline needs a vote. `ClockMonitor::PublishVote` waits for every member that has a sample, until `kPeerTimeout`,
 although two machines agree.
 
-**Fix.** Open; none was tried. An untested idea is to complete a vote once the new readings of most machines agree, because the others cannot move the median outside them.
+**Fix.** A vote also completes once the new readings of most machines, and at least two, lie within 500 ms of the confirmed time. No reading of the others can move the median outside them.
+Copies on one host count once. A new reading that shows a step does not count, so that vote waits for every member, as bug 16 requires.
 
-**Test.** `tests/known_bugs/cases/ttl_write_waits_for_paused_replica.py`, an expected failure.
+**Test.** `StoppedClockScenario.PausedReplicaWithAWrongClockDelaysNoDeadline`, for SET PX and TIME. It failed before, with 2,002 ms.
+
+**Cost.** None. Each TTL command of a pipeline still has a vote of its own while a clock is off, which is a cost of bug 16.

@@ -6,9 +6,13 @@
 
 **Cause.** `WaitForClockCheck` computes its deadline, but waits for `kBarrierTimeout`.
 
-**Fix.** Open; none was tried. An untested idea is to end the wait for the barrier at that deadline.
-
-**Test.** `tests/known_bugs/cases/clock_check_exceeds_timeout.py`, an expected failure.
-
-**Seen once, without a test.** In the tester's run, GET got `TRYAGAIN` after 38 s. TIME in an EXEC or a script without keys gave `TRYAGAIN` when its vote failed,
+**The same mistake elsewhere.** The tester saw once that GET got `TRYAGAIN` after 38 s: its reply waited 30 s for the barrier, and then 8 s for a route. In the simulator a pipeline
+of two took 68 s. A read-only EXEC with a server command had its own wait of 30 s. TIME in an EXEC or a script without keys gave `TRYAGAIN` when its vote failed,
 although `WaitForTime` otherwise uses `ERR` there, so that a client does not repeat the block.
+
+**Fix.** The clock check and a read's barrier end at the routing deadline, which consecutive requests share. A logged write keeps its 30 s, because its failure closes the connection,
+and so does a read that precedes one. A nested TIME always fails with `ERR`.
+
+**Test.** `TimeCommandTest.RequestsWithoutAQuorumFailWithinTheRoutingTimeout`. It failed before.
+
+**Cost.** A read whose barrier would have passed after 8 to 30 s now gets `TRYAGAIN`.

@@ -94,7 +94,7 @@ class RequestPipeline {
       has_new_input = true;
       session_.replies.EndReceive();
       session_.routing.replica_read = ReplicaRead::kBeforeReadIndex;
-      session_.routing.is_clock_checked = false;
+      session_.routing.clock_check_version.reset();
       if (!session_.replies.is_draining_input()) session_.routing.deadline = kNoDeadline;
       session_.last_input_time = runtime_.Now();
     }

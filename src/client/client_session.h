@@ -94,8 +94,9 @@ struct RoutingState {
   // Shared by consecutive requests, so that a pipeline fails after one timeout. It is kept while
   // the input of a refused pipeline drains.
   MonotonicTime deadline = kNoDeadline;
-  // A replica has sent its time since the requests arrived. See WaitForClockCheck.
-  bool is_clock_checked = false;
+  // Set once a replica has sent its time since the requests arrived: the copy's
+  // unchecked_request_count when that was requested. See WaitForClockCheck.
+  std::optional<uint64_t> clock_check_version;
 };
 
 struct ClientSession {

@@ -88,10 +88,11 @@ Task<Result<UnixMillis>> WaitForTime(ServerRequest& request) {
   if (session.fixed_time && session.unchecked_time_version == 0) co_return *session.fixed_time;
   // A script or an EXEC may hold locks, and a client must not repeat its other commands.
   const bool is_nested = IsWithinExec(request);
+  const std::string_view error_code = is_nested ? "ERR" : "TRYAGAIN";
   // No acknowledgement precedes this reply, so only a vote can reveal clocks that have stood still.
   if (request.context.copy != nullptr) {
     ShardClock& clock = request.context.copy->store.clock();
-    if (clock.is_confirmed() && !co_await clock.WaitForVote()) co_return MakeTimeError("TRYAGAIN");
+    if (clock.is_confirmed() && !co_await clock.WaitForVote()) co_return MakeTimeError(error_code);
   }
   const MonotonicTime deadline = request.context.runtime.Now() + (is_nested ? 100ms : 1s);
   do {
@@ -104,7 +105,7 @@ Task<Result<UnixMillis>> WaitForTime(ServerRequest& request) {
       co_return *session.fixed_time;
     }
   } while (co_await request.context.copy->store.clock().changed().Wait(deadline));
-  co_return MakeTimeError(is_nested ? "ERR" : "TRYAGAIN");
+  co_return MakeTimeError(error_code);
 }
 
 Task<Status> HandleTime(ServerRequest& request) {

@@ -195,10 +195,16 @@ Task<> ReplyQueue::SendUntilClosed() {
       continue;
     }
     const HeldReply reply = replies_[sent_reply_count_];
+    // A write waits longer, because its failure closes the connection.
+    MonotonicTime deadline = kNoDeadline;
+    if (reply.condition.kind == ReplyCondition::kRead) {
+      routing_deadline_ = std::min(routing_deadline_, context_.runtime.Now() + kRoutingTimeout);
+      deadline = routing_deadline_;
+    }
     const BarrierState state =
         reply.condition.kind == ReplyCondition::kNone
             ? BarrierState::kPassed
-            : co_await context_.copy->replicator.WaitForBarrier(reply.condition.barrier);
+            : co_await context_.copy->replicator.WaitForBarrier(reply.condition.barrier, deadline);
     if (state == BarrierState::kPassed) {
       routing_deadline_ = kNoDeadline;
       if (reply.size <= kMaxHeldBytes) continue;
@@ -267,7 +273,6 @@ Task<> ReplyQueue::WaitUntilInputIsDrained() {
 
 Task<bool> ReplyQueue::ResolveFailedRead() {
   context_.runtime.ReachProbe("client.read_unconfirmed");
-  routing_deadline_ = std::min(routing_deadline_, context_.runtime.Now() + kRoutingTimeout);
   const SlotId slot = replies_[sent_reply_count_].condition.slot;
   while (write_end_number_ <= CountSentReplies()) {
     const Route route = router_.FindRoute(slot);
@@ -303,6 +308,7 @@ Task<bool> ReplyQueue::ResolveFailedRead() {
     co_return state == BarrierState::kDiscarded ? DiscardWrites(write_offset) : false;
   }
   for (size_t offset = 0; offset <= write_offset; ++offset) get_condition(offset) = {};
+  routing_deadline_ = kNoDeadline;
   co_return true;
 }
 

@@ -12,6 +12,7 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kRetryDelay = 100us;
+constexpr Duration kLongWritePollInterval = 5ms;
 constexpr size_t kQueuedRequestsPerYield = 128;
 constexpr size_t kQueuedRequestsPerClockCheck = 8;
 
@@ -46,6 +47,12 @@ Status CheckEarlierRefusals(ClientSession& session, std::optional<SlotId> slot, 
   return MakeRefusal(session, slot, *message, /*starts_draining=*/role == ServingRole::kPrimary);
 }
 
+// Whether the session has had a clock check, and so has every request that the primary has admitted
+// since. The time is then not earlier than the arrival of a request that precedes the session's.
+bool IsClockCheckCurrent(const ClientSession& session) {
+  return session.routing.clock_check_version == session.port.context.copy->unchecked_request_count;
+}
+
 Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& transaction,
                                          SlotId slot, ServingRole routed_role) {
   Replicator& replicator = session.port.context.copy->replicator;
@@ -65,9 +72,11 @@ Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& tr
     session.replies.set_last_write_address(outcome.required_address);
     ++session.port.context.copy->slot_write_counts[slot.value];
   }
-  ReplyBarrier barrier = replicator.CreateBarrier(outcome.required_address, outcome.has_writes);
-  // A time that was checked after the request had arrived stays valid for it.
-  if (!session.routing.is_clock_checked) barrier.time_version = outcome.time_version;
+  // The round of a current check has confirmed both the epoch and the time.
+  const bool is_confirmed = IsClockCheckCurrent(session);
+  ReplyBarrier barrier =
+      replicator.CreateBarrier(outcome.required_address, outcome.has_writes || is_confirmed);
+  if (!is_confirmed) barrier.time_version = outcome.time_version;
   barrier.valid_until = outcome.valid_until;
   return ReplyCondition{barrier, slot,
                         outcome.has_writes ? ReplyCondition::kWrite : ReplyCondition::kRead};
@@ -105,31 +114,46 @@ Task<Status> PrefetchAndBegin(ClientSession& session, const Request& request,
   co_return co_await transaction.Begin();
 }
 
+bool IsExecOrScript(const Request& request) {
+  return request.command == nullptr || request.command->handler == nullptr;
+}
+
 // Whether an outdated time could make the write `request` log a wrong result. Any other write at
 // worst changes a key that has expired, which equals not executing it.
 bool NeedsClockCheck(const Request& request) {
   static constexpr std::string_view kDeadlineCommands[] = {
       "expire", "pexpire", "expireat", "pexpireat", "persist",
       "getex",  "setex",   "psetex",   "msetex",    "restore"};
-  const Command* command = request.command;
-  if (command == nullptr || command->handler == nullptr) return true;  // An EXEC or a script.
-  const std::string_view name = command->name;
+  if (IsExecOrScript(request)) return true;
+  const std::string_view name = request.command->name;
   if (name == "set") return request.arguments.size() > 3;
   if (request.keys.size() > 1) return name != "del" && name != "unlink" && name != "mset";
   return std::ranges::count(kDeadlineCommands, name) > 0;
 }
 
+// For a request without NeedsClockCheck. It may have arrived during a pause that a running write's
+// check preceded, so it must not overtake that write without a check of its own.
+bool TryAdmitWithoutClockCheck(ClientSession& session) {
+  if (session.routing.clock_check_version) return true;
+  ServedCopy& copy = *session.port.context.copy;
+  if (copy.time_dependent_write_count > 0) return false;
+  ++copy.unchecked_request_count;
+  return true;
+}
+
 // A logged write cannot be refused any more, so a round precedes it. The time in the round's
 // acknowledgement ends the agreed time if the primary's clocks have stood still.
-Task<Status> WaitForClockCheck(ClientSession& session, SlotId slot) {
+Task<Status> WaitForClockCheck(ClientSession& session, std::optional<SlotId> slot) {
   Runtime& runtime = session.port.context.runtime;
   Replicator& replicator = session.port.context.copy->replicator;
   const MonotonicTime deadline =
       std::min(session.routing.deadline, runtime.Now() + kRoutingTimeout);
   const ReplyBarrier barrier = replicator.CreateBarrier(LogAddress{}, /*has_writes=*/false);
-  session.routing.is_clock_checked =
-      co_await replicator.WaitForBarrier(barrier) == BarrierState::kPassed;
-  if (session.routing.is_clock_checked) co_return {};
+  const uint64_t version = session.port.context.copy->unchecked_request_count;
+  if (co_await replicator.WaitForBarrier(barrier, deadline) == BarrierState::kPassed) {
+    session.routing.clock_check_version = version;
+    co_return {};
+  }
   session.routing.deadline = deadline;
   if (!HasRoutingTime(session)) {
     co_return MakeRefusal(session, slot, "TRYAGAIN " + MakeUnconfirmedClockError().error().message);
@@ -145,12 +169,32 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
                                     ReplyWriter& reply, Function execute) {
   const SlotId slot = request.slot;
   ServedCopy* const written_copy = is_write ? session.port.context.copy : nullptr;
-  if (written_copy != nullptr) ++written_copy->started_write_count;
-  const absl::Cleanup count_finished_write = [written_copy] {
-    if (written_copy != nullptr) ++written_copy->finished_write_count;
+  const bool needs_clock_check = is_write && NeedsClockCheck(request);
+  if (written_copy != nullptr) {
+    ++written_copy->started_write_count;
+    if (needs_clock_check) ++written_copy->time_dependent_write_count;
+  }
+  const absl::Cleanup count_finished_write = [written_copy, needs_clock_check] {
+    if (written_copy == nullptr) return;
+    ++written_copy->finished_write_count;
+    if (needs_clock_check) --written_copy->time_dependent_write_count;
   };
   std::vector<Key> required_keys;  // Replace those of `request` once an attempt has needed more.
+  const auto is_delayed = [&] {
+    return written_copy != nullptr && IsExecOrScript(request) && written_copy->store.is_writing() &&
+           written_copy->store.AreLongWritesDelayed();
+  };
+  // One delay is enough for a key count, and a series of counts must not starve the request.
+  bool was_delayed = false;
   while (true) {
+    if (!was_delayed && is_delayed()) [[unlikely]] {
+      was_delayed = true;
+      Runtime& runtime = session.port.context.runtime;
+      const MonotonicTime deadline = runtime.Now() + kRoutingTimeout;
+      while (is_delayed() && runtime.Now() < deadline) {
+        co_await runtime.Sleep(kLongWritePollInterval);
+      }
+    }
     ServingRole role = ServingRole::kPrimary;
     if (!IsReadyAsPrimary(session, slot, is_write)) {
       const Result<ServingRole> routed_role = co_await RequireLocalRoute(session, slot, is_write);
@@ -160,7 +204,8 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
       }
       role = *routed_role;
     }
-    if (is_write && !session.routing.is_clock_checked && NeedsClockCheck(request)) {
+    if (role == ServingRole::kPrimary &&
+        !(needs_clock_check ? IsClockCheckCurrent(session) : TryAdmitWithoutClockCheck(session))) {
       const Status checked = co_await WaitForClockCheck(session, slot);
       if (checked) continue;
       reply.WriteError(checked.error().message);
@@ -176,6 +221,7 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
       CommandContext context{transaction, request.arguments, request.keys, reply};
       if (!transaction.TryBegin())
         status = co_await PrefetchAndBegin(session, request, transaction);
+      if (!was_delayed && is_delayed()) continue;  // The delay began while it waited for its locks.
       if (status) status = co_await execute(context);
       if (status && transaction.NeedsCommitPreparation()) co_await transaction.PrepareLargeCommit();
       if (status) [[likely]] {
@@ -363,10 +409,13 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
       co_await RunTransaction(session, request, block.has_write_command, reply, execute);
   session.is_exec_restartable = false;
   if (!effects || reply.GetBytesFrom(0).starts_with('-')) co_return condition;
-  const BarrierState state =
-      condition.kind == ReplyCondition::kNone
-          ? BarrierState::kPassed
-          : co_await session.port.context.copy->replicator.WaitForBarrier(condition.barrier);
+  const MonotonicTime deadline = condition.kind == ReplyCondition::kRead
+                                     ? session.port.context.runtime.Now() + kRoutingTimeout
+                                     : kNoDeadline;
+  const BarrierState state = condition.kind == ReplyCondition::kNone
+                                 ? BarrierState::kPassed
+                                 : co_await session.port.context.copy->replicator.WaitForBarrier(
+                                       condition.barrier, deadline);
   if (state != BarrierState::kPassed && condition.kind == ReplyCondition::kRead) {
     reply.Truncate(0);
     reply.WriteError(MakeRefusal(session, request.slot, "TRYAGAIN no replica confirmed the read")

@@ -509,6 +509,24 @@ void ClockMonitor::PublishVote() {
     remote_vote = std::max(remote_vote, sample.vote);
   }
   clock_.CompleteVote(has_remote_member ? std::min(vote, remote_vote) : vote);
+  clock_.CompleteVote(FindMajorityVote());
+}
+
+uint64_t ClockMonitor::FindMajorityVote() const {
+  if (!clock_.is_confirmed()) return 0;
+  const std::string_view own_machine = GetMachine(context_.self.node, context_.self.host);
+  std::map<std::string_view, uint64_t> votes_by_machine;
+  for (const auto& [machine, sample] : CollectAllSamples()) {
+    uint64_t& vote = votes_by_machine[machine];
+    if (sample.wall_offset.GetMaxError(*clock_.correction_ms()) > kMaxClockErrorMillis) continue;
+    vote = std::max(vote, machine == own_machine ? clock_.requested_vote() : sample.vote);
+  }
+  if (votes_by_machine.size() < 2) return 0;
+  std::vector<uint64_t> votes;
+  votes.reserve(votes_by_machine.size());
+  for (const auto& [machine, vote] : votes_by_machine) votes.push_back(vote);
+  std::ranges::sort(votes);
+  return votes[(votes.size() - 1) / 2];
 }
 
 std::optional<int64_t> ClockMonitor::FindMaxOffset() const {

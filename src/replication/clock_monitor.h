@@ -134,6 +134,9 @@ class ClockMonitor {
   // `is_observed` is false if no other machine has contributed to it.
   void ProposeCorrection(int64_t correction_ms, bool is_observed = true);
   void PublishVote();
+  // The latest vote for which most machines, and at least two, have shown the confirmed time, or 0.
+  // No reading of the others can move the median outside theirs.
+  uint64_t FindMajorityVote() const;
   std::optional<int64_t> FindMaxOffset() const;
   void ReportUnconfirmedClock();
   void ReportWrongClocks();

@@ -220,6 +220,7 @@ Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
     last_ack_time_ = runtime_.Now();
     if (ack.time) store_.clock().CheckStreamTime(replica_.copy, *ack.time);
     if (ack.has_wrong_clock) store_.clock().RecordWrongPeerClock();
+    if (ack.has_starved_key_count) store_.RecordStarvedReplicaKeyCount();
     if (ack.write_rate_limit) store_.throttle().LimitWriteRate(*ack.write_rate_limit);
     is_replica_seeding_ = !ack.is_complete;
     primary_.feeds.RecordAck(last_ack_time_, replica_.copy, {ack.durable_address, ack.round});

@@ -64,6 +64,8 @@ struct StreamAck {
   std::optional<UnixMillis> time{};  // ShardClock::ReadStreamTime.
   // True or unset. The sender's wall clock differs from `time` by a step.
   std::optional<bool> has_wrong_clock{};
+  // True or unset. See Store::HasStarvedKeyCount. Requires kVersion04FormatLevel.
+  std::optional<bool> has_starved_key_count{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
 };

@@ -286,6 +286,10 @@ Task<Status> Replica::SendAcks() {
         AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
       sent.is_memory_full = true;
     }
+    if (store_.HasStarvedKeyCount() &&
+        AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
+      sent.has_starved_key_count = true;
+    }
     connection_->Send(sent);
     if (connection_->queued_output_bytes() > kLogChunkBytes) {
       CO_RETURN_IF_ERROR(co_await connection_->WaitForOutput(0));

@@ -113,8 +113,9 @@ BarrierState Replicator::GetBarrierState(const ReplyBarrier& barrier) const {
   return participant_->barriers().GetState(barrier);
 }
 
-Task<BarrierState> Replicator::WaitForBarrier(ReplyBarrier barrier) {
-  return participant_->barriers().Wait(barrier, kBarrierTimeout);
+Task<BarrierState> Replicator::WaitForBarrier(ReplyBarrier barrier, MonotonicTime deadline) {
+  const MonotonicTime now = context_.runtime.Now();
+  return participant_->barriers().Wait(barrier, std::min(deadline, now + kBarrierTimeout) - now);
 }
 
 void Replicator::FlushFeeds() {

@@ -58,8 +58,8 @@ class Replicator {
   // Without writes it starts a confirmation round, which all requests of this turn share.
   ReplyBarrier CreateBarrier(LogAddress required_address, bool has_writes);
   BarrierState GetBarrierState(const ReplyBarrier& barrier) const;
-  // Returns kPassed or kFailed.
-  Task<BarrierState> WaitForBarrier(ReplyBarrier barrier);
+  // Never returns kPending: the barrier fails at `deadline`, or after kBarrierTimeout.
+  Task<BarrierState> WaitForBarrier(ReplyBarrier barrier, MonotonicTime deadline = kNoDeadline);
   // For a caller that waits for the log on a replica that commits may not need. A primary flushes
   // every delayed feed, and a replica asks for its own.
   void FlushFeeds();

@@ -16,6 +16,8 @@ constexpr size_t kReadConcurrency = 8;
 // The end of a transaction is not a notification of the store's progress.
 constexpr Duration kHoldPollInterval = 5ms;
 constexpr Duration kDecisionTimeout = 8s;
+// Exceeds the interval of a replica's acknowledgements, and that in which it applies the log.
+constexpr Duration kLongWriteDelay = 150ms;
 
 struct Candidate {
   SlotId slot;
@@ -159,16 +161,41 @@ Task<std::optional<uint64_t>> TryCountLiveKeys(StoreCore& core, SlotSet slots, U
 
 }  // namespace
 
+// A replica that has stopped applying the log cannot extend the delay.
+void Store::RecordStarvedReplicaKeyCount() {
+  if (!core_.expiry_state.holds.empty())
+    long_write_delay_end_ = core_.runtime.Now() + kLongWriteDelay;
+}
+
+bool Store::AreLongWritesDelayed() const {
+  return HasStarvedKeyCount() || core_.runtime.Now() < long_write_delay_end_;
+}
+
 Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots) {
   StoreCore& core = store.core_;
-  const MonotonicTime deadline = core.runtime.Now() + kDecisionTimeout;
+  MonotonicTime deadline = core.runtime.Now() + kDecisionTimeout;
+  const auto is_counted = [&](const ExpiryHold& hold) { return slots.Contains(hold.slot); };
+  const auto precedes_count = [&, start_time = core.logged_time](const ExpiryHold& hold) {
+    return is_counted(hold) && hold.time <= start_time;
+  };
+  bool is_starved = false;
+  ActivityCount::Guard starvation_guard;
   while (core.runtime.Now() < deadline) {
     while (core.applied.address < store.writer_.activation_end()) co_await core.progress.Wait();
     while (core.IsReadable() && core.has_partial_batch) co_await core.progress.Wait();
     CO_RETURN_IF_ERROR(core.CheckReadable());
     const ActivityCount::Guard guard = store.readers_.AddOperation();
     const UnixMillis time = core.logged_time;
+    const bool has_hold = std::ranges::any_of(core.expiry_state.holds, is_counted);
+    const bool has_earlier_hold = std::ranges::any_of(core.expiry_state.holds, precedes_count);
+    // The search ignores later holds, and can take long.
+    if (!has_hold) starvation_guard.reset();
     if (const auto key_count = co_await TryCountLiveKeys(core, slots, time)) co_return *key_count;
+    if (has_hold && !has_earlier_hold) {
+      // The writes that were running at the start have ended. Those that run now are the last.
+      if (!std::exchange(is_starved, true)) deadline = core.runtime.Now() + kDecisionTimeout;
+      starvation_guard = store.starved_key_counts_.AddOperation();
+    }
     co_await core.runtime.Sleep(kHoldPollInterval);
   }
   co_return MakeError(ErrorCode::kUnavailable,

@@ -157,6 +157,12 @@ class Store : private RetainedLog {
   // Logs the current time if keys can expire and the logged time is stale. Returns the address that
   // a replica must apply to see that time, or nullopt while there is no agreed time.
   std::optional<LogAddress> RefreshLoggedTime();
+  // True while CountLiveKeys waits for the ExpiryHold of a write that began after it.
+  bool HasStarvedKeyCount() const { return !starved_key_counts_.is_idle(); }
+  // Called whenever a replica reports that.
+  void RecordStarvedReplicaKeyCount();
+  // Whether a primary starts no script or EXEC that writes, so that such a count finds no hold.
+  bool AreLongWritesDelayed() const;
 
   // An address that the following functions return is the one at which the change is applied.
 
@@ -295,6 +301,8 @@ class Store : private RetainedLog {
   ActivityCount log_mutations_{core_.runtime};
   // Tasks that use the log or the indexes across a suspension, apart from transactions.
   ActivityCount readers_{core_.runtime};
+  ActivityCount starved_key_counts_{core_.runtime};
+  MonotonicTime long_write_delay_end_;
   // True while BeginSeeding runs. log() is then the old log, which no new reader may use.
   bool is_replacing_log_ = false;
   LogAddress ordered_digest_address_;  // Of the last digest record of this term as primary.

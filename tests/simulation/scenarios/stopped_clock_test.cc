@@ -28,6 +28,22 @@ class StoppedClockScenario : public ClockScenario {
     return simulation().RunTask(client_machine(), PauseAndCall(node, duration, pipeline));
   }
 
+  // Sends `pipeline` to the primary on a new connection.
+  std::unique_ptr<Socket> SendPipeline(const Pipeline& pipeline) {
+    const ShardRecord& shard = GetShard(GetOwner());
+    const Endpoint endpoint = shard.FindMember(shard.primary)->GetClientEndpoint();
+    Runtime& runtime = client_machine();
+    auto socket =
+        simulation().RunTask(client_machine(), runtime.network().Connect(endpoint)).value();
+    std::string requests;
+    for (const auto& command : pipeline) AppendRequest(requests, command);
+    socket->Send(requests);
+    return socket;
+  }
+  std::vector<std::string> WaitForReplies(Socket& socket, size_t reply_count) {
+    return simulation().RunTask(client_machine(), ReceiveReplies(socket, reply_count));
+  }
+
   // How long after a pause the other hosts' messages arrive.
   void set_link_delay(Duration delay) { link_delay_ = delay; }
   // Makes the primary one of the two nodes that share a host, and returns the other.
@@ -78,10 +94,13 @@ class StoppedClockScenario : public ClockScenario {
     }
     co_await runtime.Sleep(link_delay_);
     simulation().network().HealLinks();
+    co_return co_await ReceiveReplies(*socket, pipeline.size());
+  }
 
+  static Task<std::vector<std::string>> ReceiveReplies(Socket& socket, size_t reply_count) {
     std::vector<std::string> replies;
-    for (ReplyParser parser; replies.size() < pipeline.size();) {
-      const Result<ReplyView> reply = co_await ReceiveReply(*socket, parser);
+    for (ReplyParser parser; replies.size() < reply_count;) {
+      const Result<ReplyView> reply = co_await ReceiveReply(socket, parser);
       if (!reply) break;
       replies.push_back(reply->ToString());
     }
@@ -230,6 +249,65 @@ TEST(StoppedClockScenario, WriteWithoutAReplyDoesNotUseAnOutdatedTime) {
     scenario.RunFor(1ms * (resume_time + 20'000 - scenario.GetTime()));
     EXPECT_EQ(scenario.Call({"EXISTS", "{a}cart"}), "1") << pipeline[0][0];
     EXPECT_EQ(scenario.Call({"EXISTS", "{a}session"}), "0") << pipeline[0][0];
+  }
+}
+
+TEST(StoppedClockScenario, RequestFromBeforeThePauseDoesNotExpireALaterWrite) {
+  const Pipeline pipelines[] = {
+      {{"SET", "first", "1", "EX", "99"}, {"WAIT", "3", "30"}, {"EXPIRE", "{a}session", "8"}},
+      {{"EVAL", "for i = 1, 1e7 do end return redis.call('EXPIRE', '{a}session', 8)", "1", "a"}}};
+  for (const Pipeline& pipeline : pipelines) {
+    StoppedClockScenario scenario(fmt::format("{} across a pause", pipeline[0][0]));
+    scenario.set_link_delay(250ms);
+    const auto socket = scenario.SendPipeline(pipeline);
+    ASSERT_THAT(scenario.CallAfterPause(scenario.GetPrimary(), 10s, {{"SET", "{a}session", "1"}}),
+                ElementsAre(HasSubstr("OK")));
+    EXPECT_EQ(scenario.WaitForReplies(*socket, pipeline.size()).size(), pipeline.size());
+    scenario.RunFor(2s);
+    EXPECT_EQ(scenario.Call({"EXISTS", "{a}session"}), "1") << pipeline[0][0];
+  }
+}
+
+TEST(StoppedClockScenario, PipelineFromBeforeThePauseShowsNoExpiredKeyBesideALaterWrite) {
+  StoppedClockScenario scenario("MGET across a pause");
+  scenario.set_link_delay(250ms);
+  const auto socket = scenario.SendPipeline({{"SET", "{a}session", "expired", "EX", "3"},
+                                             {"WAIT", "3", "30"},
+                                             {"MGET", "{a}marker", "{a}session"}});
+  ASSERT_THAT(scenario.CallAfterPause(scenario.GetPrimary(), 10s, {{"SET", "{a}marker", "later"}}),
+              ElementsAre(HasSubstr("OK")));
+  EXPECT_THAT(scenario.WaitForReplies(*socket, 3).at(2),
+              testing::Not(testing::AllOf(HasSubstr("later"), HasSubstr("expired"))));
+}
+
+TEST(StoppedClockScenario, DeadlineCountsFromAfterEachRequestThatPrecedesIt) {
+  for (const auto& command : Pipeline{{"EXISTS", "lock"}, {"FLUSHALL"}}) {
+    StoppedClockScenario scenario(fmt::format("{} precedes a lock", command.front()));
+    scenario.set_link_delay(250ms);
+    const auto socket = scenario.SendPipeline(
+        {{"SET", "first", "1", "EX", "99"}, {"WAIT", "3", "30"}, {"SET", "lock", "1", "EX", "11"}});
+    scenario.CallAfterPause(scenario.GetPrimary(), 10s, {command});
+    const std::string reply = scenario.WaitForReplies(*socket, 3).at(2);
+    scenario.RunFor(3s);
+    EXPECT_EQ(scenario.Call({"EXISTS", "lock"}), reply.contains("OK") ? "1" : "0") << command[0];
+  }
+}
+
+TEST(StoppedClockScenario, PausedReplicaWithAWrongClockDelaysNoDeadline) {
+  for (const Duration offset : {-2s, 2s}) {
+    ClockScenario scenario(fmt::format("a paused replica, {} s off", offset / 1s),
+                           {.node_count = 3, .shard_count = 1});
+    SimulatedNode& replica = scenario.FindReplicaNode();
+    replica.machine().JumpWallClock(offset);
+    scenario.RunFor(3s);
+    replica.machine().Pause(/*stop_clock=*/false);
+    for (int count = 0; count < 50; ++count, scenario.RunFor(100ms)) {
+      const UnixMillis start_time = scenario.GetTime();
+      ASSERT_THAT(scenario.Call({"SET", "lock", "1", "PX", "1500"}), HasSubstr("OK"));
+      ASSERT_THAT(scenario.CallCopy(scenario.GetPrimary(), scenario.GetOwner(), {"TIME"}),
+                  testing::Not(HasSubstr("TRYAGAIN")));
+      ASSERT_LT(scenario.GetTime() - start_time, 200);
+    }
   }
 }
 

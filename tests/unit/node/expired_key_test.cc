@@ -94,6 +94,34 @@ TEST_F(ExpiredKeyTest, WaitingKeyCountOmitsKeysThatExpireMeanwhile) {
   EXPECT_THAT(reader.Receive(), testing::AnyOf("0", "1"));
 }
 
+TEST_F(ExpiredKeyTest, OverlappingScriptsDoNotStarveAKeyCount) {
+  constexpr int kScriptCount = 24;
+  for (const Endpoint& endpoint : {GetPrimary(), GetReplica()}) {
+    TestClient client = Connect(GetPrimary());
+    ASSERT_EQ(client.Call("FLUSHALL"), "OK");
+    // One key expires in each millisecond.
+    ASSERT_EQ(client.Call("EVAL for\ti=1,5e3\tdo\tredis.call('SET','{b}'..i,1,'PX',i)end 1 b"),
+              "nil");
+    std::deque<TestClient> writers;
+    for (const int loop_count : {7'000'000, 11'000'000, 13'000'000}) {
+      writers.push_back(Connect(GetPrimary()));
+      for (int index = 0; index < kScriptCount; ++index) {
+        writers.back().Send(
+            fmt::format("EVAL for\ti=1,{0}\tdo\tend\treturn(redis.call('INCR',KEYS[1])) 1 {{b}}{0}",
+                        loop_count));
+      }
+    }
+    simulation_.RunFor(20ms);
+    EXPECT_THAT(Connect(endpoint).Call("DBSIZE"), testing::MatchesRegex("[0-9]+"));
+    EXPECT_LT(std::stoi(client.Call("GET {b}11000000")), kScriptCount / 2);
+    for (TestClient& writer : writers) {
+      for (int count = 1; count <= kScriptCount; ++count) {
+        ASSERT_EQ(writer.Receive(), std::to_string(count));
+      }
+    }
+  }
+}
+
 TEST_F(ExpiredKeyTest, CountOfExpiringKeysNeedsAConfirmedTime) {
   TestClient client = Connect(GetPrimary());
   ASSERT_EQ(client.CallPipeline({"SET b 1 PX 500", "SET c 1"}), (Replies{"OK", "OK"}));

@@ -39,5 +39,33 @@ TEST_F(TimeCommandTest, UnconfirmedTimeIsAnError) {
   EXPECT_EQ(Connect(GetPrimary()).Call("GET b"), "nil");
 }
 
+TEST_F(TimeCommandTest, RequestsWithoutAQuorumFailWithinTheRoutingTimeout) {
+  const std::pair<std::vector<std::string>, std::string> cases[] = {
+      {{"GET b"}, "TRYAGAIN"},
+      {{"GET b", "GET c"}, "TRYAGAIN"},
+      {{"MULTI", "GET b", "PING", "EXEC"}, "TRYAGAIN"},
+      {{"SET b 1 EX 9", "SET c 1 EX 9"}, "TRYAGAIN"},
+      {{"GET b"}, "TRYAGAIN"},
+      {{"TIME"}, "TRYAGAIN"},
+      {{"MULTI", "TIME", "EXEC"}, "[ERR"},
+      {{"EVAL return(redis.call('TIME')) 0"}, "ERR"}};
+  for (const auto& [host, machine] : node_machines_) {
+    if (host != GetPrimary().host) machine->Pause(/*stop_clock=*/false);
+  }
+  const MonotonicTime start_time = machine_.Now();
+  std::deque<TestClient> clients;
+  for (const auto& [commands, expected_prefix] : cases) {
+    clients.push_back(Connect(GetPrimary()));
+    for (const std::string& command : commands) clients.back().Send(command);
+    simulation_.RunFor(5ms);
+  }
+  for (const auto& [commands, expected_prefix] : cases) {
+    for (size_t index = 1; index < commands.size(); ++index) clients.front().Receive();
+    EXPECT_THAT(clients.front().Receive(), StartsWith(expected_prefix)) << commands.front();
+    EXPECT_LT((machine_.Now() - start_time) / 1ms, 9000) << commands.front();
+    clients.pop_front();
+  }
+}
+
 }  // namespace
 }  // namespace pinkv
