@@ -14,8 +14,15 @@ vote against two machines' agreeing extrapolations.
 
 **Cost.** If both machines were wrong and only one is corrected, etcd no longer moves the shard's time; the other's correction or a third node does.
 
-**Still open.** A member behind an address of its own counts as another machine when its host drifts or is paused. In `tests/known_bugs/cases/etcd_shares_paused_clock.py`
-the shard adopts a clock that is 20 s behind. The nodes then get the same readings as if etcd had a third machine and the other node's clocks had run fast: etcd's API does not identify a machine.
+**Second fix.** A member behind an address of its own still voted for its host's clock after a pause of 20 s. That was wrongly taken to be indistinguishable from the other node's clocks running fast.
+That node would have noticed a jump, and no drift gains a quarter of the elapsed time. So if two clocks agree in one reading, differ by that much and by over a second in the next, and the later one has had
+no step or stall, the earlier one has stood still. etcd has no vote for it until they agree again. Test: `ClockConfirmationScenario.EtcdDoesNotVoteForAClockThatStoodStill`, which failed before in all four variants.
+
+**Its cost.** The time is then unconfirmed until the clock is corrected or a third node answers. Format level 4: a reading carries the time since the last discontinuity, so that the paused copy reaches the same result.
+
+**Still open.** Such a member counts as another machine when its host drifts. In `tests/known_bugs/cases/etcd_shares_drifting_clock.py` the shard adopts a clock that is 3 s ahead.
+The nodes get the same readings as if etcd had a third machine and the other node's clocks had run slow: etcd's API does not identify a machine. By reading, a pause still wins too if the other node stalls during it,
+if either node restarts before the clock is corrected, or if it is under a quarter of the time between two readings.
 
 | Rejected (reasoned) | Why |
 | --- | --- |

@@ -27,6 +27,8 @@ constexpr Duration kWrongClockDelay = 400ms;
 constexpr Duration kUnconfirmedClockDelay = 3s;
 // Less than kMaxClockErrorMillis, so that a successor does not hand over in turn.
 constexpr int64_t kMaxSuccessorErrorMillis = 400;
+// No clock gains this share of the elapsed time by drift. chrony slews by at most 8.3%.
+constexpr int64_t kMaxDriftPercent = 25;
 
 int64_t ClampReading(int64_t millis) {
   return std::clamp(millis, -kMaxClockReadingMillis, kMaxClockReadingMillis);
@@ -77,12 +79,13 @@ Task<> ClockMonitor::Run() {
 Task<> ClockMonitor::AnswerRequests(std::unique_ptr<PeerConnection> connection) {
   while (
       co_await WithTimeout(runtime_, kIdleConnectionTimeout, connection->Receive<ClockRequest>())) {
-    clock_.CheckContinuity();
+    UpdateRound();
     ClockReading reading{runtime_.GetUnixTime(), clock_.correction_ms()};
     if (has_format_level_4_) {
       reading.last_correction_ms = clock_.last_correction_ms();
       reading.expected_return = step_filter_.GetExpectedReturn();
       reading.is_unobserved = is_unobserved_;
+      reading.continuity_ms = (runtime_.Now() - discontinuity_time_) / 1ms;
     }
     co_await connection->Reply<ClockReading>(reading);
   }
@@ -203,6 +206,26 @@ void ClockMonitor::RecordReading(Source& source, const ClockReading& reading,
   const OffsetRange previous_offset = std::exchange(source.previous_offset, offset);
   if (offset.GetDistance(previous_offset) > kMaxClockErrorMillis) StartRound();
   source.sample = sample;
+  if (const auto offset_ms = EstimateOffset(offset))
+    DetectStoppedClock(source, reading, *offset_ms);
+}
+
+void ClockMonitor::DetectStoppedClock(Source& source, const ClockReading& reading,
+                                      int64_t offset_ms) {
+  const UnixMillis own_time = runtime_.GetUnixTime();
+  const bool is_agreed = std::abs(offset_ms) <= kMaxClockErrorMillis;
+  const std::optional<UnixMillis> agreement_time =
+      std::exchange(source.agreement_time, is_agreed ? std::optional(own_time) : std::nullopt);
+  if (is_agreed || (offset_ms < 0) != (source.stop_offset_ms < 0)) source.stop_offset_ms = 0;
+  if (!agreement_time || std::abs(offset_ms) <= ShardClock::kMaxAdjustmentMillis) return;
+  // Both are of the later clock, which has neither jumped nor drifted if the condition holds.
+  const int64_t elapsed_ms = own_time + std::max<int64_t>(offset_ms, 0) - *agreement_time;
+  const int64_t continuity_ms = offset_ms > 0 ? reading.continuity_ms.value_or(0)
+                                              : (runtime_.Now() - discontinuity_time_) / 1ms;
+  if (continuity_ms >= elapsed_ms && std::abs(offset_ms) <= elapsed_ms + kMaxClockErrorMillis &&
+      std::abs(offset_ms) > elapsed_ms / 100 * kMaxDriftPercent) {
+    source.stop_offset_ms = offset_ms;
+  }
 }
 
 Task<> ClockMonitor::ConsultEtcd() {
@@ -257,6 +280,7 @@ Duration ClockMonitor::GetPollInterval(const Source& source) const {
 uint64_t ClockMonitor::UpdateRound() {
   clock_.CheckContinuity();
   if (std::exchange(discontinuity_count_, clock_.discontinuity_count()) != discontinuity_count_) {
+    discontinuity_time_ = runtime_.Now();
     StartRound();
   }
   return round_;
@@ -380,6 +404,10 @@ bool ClockMonitor::IsContradicted(int64_t extrapolated_ms) const {
 }
 
 bool ClockMonitor::IsEtcdRefuted(int64_t offset_ms, int64_t etcd_offset_ms) const {
+  const bool has_clock_stopped = std::ranges::any_of(sources_, [](const auto& entry) {
+    return entry.second.sample && entry.second.stop_offset_ms != 0;
+  });
+  if (has_clock_stopped && etcd_offset_ms < offset_ms / 2) return true;
   const std::optional<int64_t> extrapolated_ms = FindCommonExtrapolation(CollectExtrapolations());
   return HasTwoExtrapolations() && extrapolated_ms && BreakClockTie(offset_ms, extrapolated_ms) &&
          std::abs(etcd_offset_ms - *extrapolated_ms) > ShardClock::kMaxAdjustmentMillis;

@@ -36,7 +36,8 @@ struct ClockReading {
   // These require kVersion04FormatLevel.
   std::optional<int64_t> last_correction_ms{};
   std::optional<ExpectedReturn> expected_return{};
-  std::optional<bool> is_unobserved{};  // See ClockMonitor::is_unobserved_.
+  std::optional<bool> is_unobserved{};     // See ClockMonitor::is_unobserved_.
+  std::optional<int64_t> continuity_ms{};  // The time since the clocks' last discontinuity.
 
   void EncodeTo(std::string& output) const;
 };
@@ -74,6 +75,9 @@ class ClockMonitor {
     std::unique_ptr<PeerConnection> connection;
     std::optional<Sample> sample;  // Of the current round.
     OffsetRange previous_offset;
+    // The own wall time of the last usable reading, if the two clocks agreed in it.
+    std::optional<UnixMillis> agreement_time;
+    int64_t stop_offset_ms = 0;  // Unless 0, the earlier of the two clocks has stood still.
     bool has_failed = false;
     TaskScope scope;
   };
@@ -89,6 +93,7 @@ class ClockMonitor {
   Task<Result<ClockReading>> QuerySource(Source& source);
   void RecordReading(Source& source, const ClockReading& reading, UnixMillis request_time,
                      uint64_t vote);
+  void DetectStoppedClock(Source& source, const ClockReading& reading, int64_t offset_ms);
   Task<> ConsultEtcd();
   bool NeedsEtcd() const;
   // The hosts whose clocks have a vote already.
@@ -121,8 +126,9 @@ class ClockMonitor {
   // Whether a copy that has lost its extrapolation contradicts `extrapolated_ms`. A jump of its own
   // clocks cannot be told from a stall during which the other machine's clocks stood still.
   bool IsContradicted(int64_t extrapolated_ms) const;
-  // Whether two machines' extrapolations decide the tie with `offset_ms`, and against etcd's clock.
-  // That member may run on the machine whose clock has stepped, under an address of its own.
+  // Whether two machines' extrapolations decide the tie with `offset_ms`, and against etcd's clock,
+  // or etcd supports a clock that has stood still. That member may run on the machine with the
+  // wrong clock, under an address of its own.
   bool IsEtcdRefuted(int64_t offset_ms, int64_t etcd_offset_ms) const;
   // A pending member is awaited for only one check interval if two machines' extrapolations agree.
   bool MustWaitForMember() const;
@@ -159,6 +165,7 @@ class ClockMonitor {
   uint64_t round_ = 0;
   MonotonicTime round_start_time_;
   uint64_t discontinuity_count_ = 0;
+  MonotonicTime discontinuity_time_ = runtime_.Now();
   Notifier round_started_;
   MonotonicTime confirmation_time_;  // When the clock was last seen to be confirmed.
   MonotonicTime evidence_time_;      // When the confirmation was last renewed.

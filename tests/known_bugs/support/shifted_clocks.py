@@ -6,7 +6,7 @@ from pathlib import Path
 def set_clock_offset(cluster, name, offset_seconds):
     """Returns the path of the file that controls the clocks of node `name`."""
     temporary_file = cluster.directory / "offset.tmp"
-    temporary_file.write_text(f"{offset_seconds:+d}\n")
+    temporary_file.write_text(f"{offset_seconds:+}\n")
     return temporary_file.replace(cluster.directory / f"{name}.offset")
 
 

@@ -267,6 +267,28 @@ TEST(ClockConfirmationScenario, EtcdDoesNotOutvoteTwoMonotonicClocks) {
   }
 }
 
+TEST(ClockConfirmationScenario, EtcdDoesNotVoteForAClockThatStoodStill) {
+  for (const Duration duration : {1500ms, 20'000ms}) {
+    for (const bool is_primary_wrong : {true, false}) {
+      ClockConfirmationScenario scenario(
+          fmt::format("etcd shares a pause of {} ms, {}", duration / 1ms, is_primary_wrong));
+      SimulatedMachine* machines[] = {&scenario.CrashOneReplica(is_primary_wrong).machine(),
+                                      &scenario.etcd_machine()};
+      for (SimulatedMachine* machine : machines) machine->Pause(/*stop_clock=*/true);
+      scenario.RunFor(duration);
+      for (SimulatedMachine* machine : machines) {
+        machine->JumpWallClock(-duration);
+        machine->Resume();
+      }
+      scenario.RunFor(1500ms);  // Until its next poll.
+      EXPECT_LE(scenario.MeasureMaxErrorMillis(40s), 1000);
+      for (SimulatedMachine* machine : machines) machine->JumpWallClock(duration);
+      scenario.RunFor(duration + 2s);
+      scenario.ExpectCartAndWorkingDeadlines();
+    }
+  }
+}
+
 TEST(ClockConfirmationScenario, RestartedCopyDoesNotAdoptAClockThatDriftedAlone) {
   ClockConfirmationScenario scenario("drift without peers");
   SimulatedNode& replica = scenario.CrashOneReplica(/*returns_primary=*/false);
