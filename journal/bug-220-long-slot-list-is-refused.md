@@ -6,8 +6,8 @@
 
 **Cause.** PINKV had an undocumented limit of its own, which was meant to bound the parsing time. The slot parser already bounds the number of ranges.
 
-**Fix.** Only the limit of all server commands applies, and since [bug 244](bug-244-fragmented-slots-stall-the-loop.md) a documented one of 1,024 ranges.
+**Fix.** Only the limit of all server commands applies. That exposed [bug 244](bug-244-fragmented-slots-stall-the-loop.md).
 
-**Test.** `test_separate_slots_migrate_up_to_the_documented_limit`. It had 4,096 ranges before bug 244, and then failed without the fix. `RejectsInvalidAdminCommands` expected the undocumented limit, and now checks the documented one.
+**Test.** `test_thousands_of_separate_slots_migrate_in_one_operation`. `RejectsInvalidAdminCommands` expected the undocumented limit, and now checks the documented one.
 
 **Cost.** An error message can quote an argument of up to 1 MiB.

@@ -9,19 +9,22 @@
 **Failed attempt.** `UniteSlotRanges` unites them in pairs. It is kept, but the migration still had not finished after 60 s. `CountLiveBytes`, the offer, the staging
 table and the key loader each take time for every range in every file.
 
-**Partial fix.** Bug 220's fix is partly undone: a migration takes at most 1,024 ranges, which is more than fit in the 4,096 bytes of 0.3.0. With that many, the
-tester's migration took 2.5 s, without a failover.
+**First fix, since undone.** `migrate` refused more than 1,024 ranges. That narrowed a promise, and a second reader (model) found that the test which it replaced was not wrong.
+An independent tester (model), recovery and repair, then passed the limit: eight migrations of 1,024 single slots each leave a shard with 8,192 ranges.
+With 100,000 keys of 1 KB and 1 MiB segments, its `remove-shard` had not finished after 50 s and caused 16 failovers.
 
-**Tests.** `SlotJsonTest.DecodingIsNotQuadraticInTheRangeCount` and `test_separate_slots_migrate_up_to_the_documented_limit`.
+**Rejected.** Splitting the planner's moves is not enough. `migrate --slots 0-16383` is one range, but moves all 8,192, and caused 5 failovers in 8.5 s.
 
-**Limit.** That run had 174 files, and PING waited for 0.25 s. More files and a restore into fragmented slots were not tried.
+**Fix.** `PlanExport`, which divides every migration into runs of 4 GiB, also ends a run after 1,024 ranges. So `migrate` accepts any slots again.
+That alone left stalls near the failure timeout, and 39% of the CPU time was in `SectionList::SelectSlots`, which searches anew for each range. `SectionCursor` now continues from the previous range.
 
-**Cost.** The promise was narrowed. The second test replaced `test_thousands_of_separate_slots_migrate_in_one_operation`, which moved 4,096 ranges.
-A second reader (model) found that the old test was not wrong: a migration that it required is now refused.
+| One run each, on an overloaded machine | `remove-shard` | Longest PING | Failovers |
+| --- | --- | --- | --- |
+| Runs of 1,024 ranges | 33 s | 0.72 s | 0 |
+| With `SectionCursor` too | 15 s | 0.40 s | 0 |
 
-**Still open in part.** Found by an independent tester (model), recovery and repair. Eight migrations of 1,024 single slots each leave a shard with 8,192 ranges.
-With 100,000 keys of 1 KB, 1 MiB segments and three nodes on two cores, its `remove-shard` had not finished after 50 s and caused 16 failovers, in both of two runs.
-Without those migrations it took 2.3 s, with no failover. It was not run on 0.3.0.
+**Tests.** `SyncLimitsScenario.MigrationRunTakesAtMost1024SlotRanges`, and `test_thousands_of_separate_slots_migrate_in_one_operation`, which is restored.
 
-Only `HandleMigrate` checks the limit, and the planner moves all ranges in one migration. No fix has been tried.
-`tests/known_bugs/cases/fragmented_shard_removal.py` shows it.
+**Cost.** Fragmented slots take up to eight times as many runs, each with a checkpoint on the exporter and a handoff.
+
+**Limits.** A source primary of 0.3.0 does not limit the ranges. The measured nodes had about 150 files. More files and a restore into fragmented slots were not tried.

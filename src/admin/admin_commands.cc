@@ -144,13 +144,6 @@ Reply HandleOperation(AdminContext& context, Parameters parameters) {
 
 Reply HandleMigrate(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const SlotSet slots, ParseSlots(parameters[0]));
-  // Several steps of a transfer take time on the loop for each range in each file.
-  constexpr size_t kMaxRangeCount = 1024;
-  if (slots.ranges().size() > kMaxRangeCount) {
-    co_return MakeError(ErrorCode::kInvalidArgument,
-                        "the slots form {} separate ranges, and one migration takes at most {}",
-                        slots.ranges().size(), kMaxRangeCount);
-  }
   CO_ASSIGN_OR_RETURN(const ShardId target,
                       ParseShardId(*context.loop.cluster.view(), parameters[1]));
   co_return co_await FormatOperation(context,

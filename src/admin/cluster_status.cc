@@ -193,13 +193,13 @@ Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
   const bool has_shard = !empties_node && operation.type != kRebalance &&
                          (operation.type != kAddShard || operation.attempt > 0);
   if (empties_node && !operation.IsFinished()) SumSyncProgress(view, operation);
+  if (has_moves && !operation.IsFinished()) SumMoveProgress(view, operation);
   for (const auto& [node, shard] : FindAwaitedNodes(view, operation)) {
     if (!reports.contains(node) || reports.at(node)) continue;
     operation.detail = fmt::format(
         "shard {0} waits for its copy on {1}, which is down; start, drain or replace {1}", shard,
         node);
   }
-  if (has_moves && !operation.IsFinished()) SumMoveProgress(view, operation);
   if (has_moves && operation.state == OperationState::kSucceeded)
     operation.bytes_done = operation.bytes_total;
   return {{"id", std::to_string(operation.id.value)},

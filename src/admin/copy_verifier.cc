@@ -26,7 +26,7 @@ Result<bool> CopyVerifier::PollVerification(uint64_t request_id) {
     return MakeError(ErrorCode::kUnavailable, "the copy does not serve");
   }
   if (const RepairSource* repair = store_.context().repair;
-      repair != nullptr && (repair->HasDamagedFile(store_.leases().current_checkpoint().files) ||
+      repair != nullptr && (repair->HasReportedDamage(store_.leases().current_checkpoint().files) ||
                             repair->lost_count() > 0)) {
     return MakeError(ErrorCode::kUnavailable, "the copy has damaged or lost data");
   }

@@ -10,6 +10,8 @@
 #include "io/combinators.h"
 #include "keys/index_sorter.h"
 
+#include "retention/section_cursor.h"
+
 namespace pinkv {
 namespace {
 
@@ -35,8 +37,9 @@ constexpr size_t kFileCost = kCopiedEntriesPerStep / kFilesPerStep;
 // Calls `visit` with each non-empty SectionRange of live sections of `slots`.
 void VisitLiveSections(const FileSetEntry& entry, SlotRange slots, const auto& visit) {
   const SlotSet live_slots = SlotSet(slots.first, slots.last) - entry.dropped_slots;
+  SectionCursor cursor(entry.file->sections());
   for (const SlotRange range : live_slots.ranges()) {
-    const SectionRange sections = entry.file->sections().SelectSlots(range);
+    const SectionRange sections = cursor.SelectSlots(range);
     if (!sections.empty()) visit(sections);
   }
 }

@@ -91,7 +91,7 @@ Task<bool> AuditLostRecord(StorageContext& context, const SectionFile& file, Slo
   std::ignore = co_await ReadUnverifiedRecordAt(file, entry.file_offset, entry.record_size, stored);
   const LostRecord lost{slot, entry.digest, FindOriginalChecksum(stored.view(), file)};
   if (lost.checksum != 0) audit.records.insert(lost);
-  if (context.repair->IsDamaged(*file.data_file())) co_return false;
+  if (context.repair->HasReportedDamage(*file.data_file())) co_return false;
   if (!context.repair->closed_records().contains(lost)) {
     const Result<std::string> fetched = co_await context.repair->FetchRecord(slot, entry.digest);
     if (!fetched) co_return IsUnreadableEverywhere(fetched.error());
@@ -184,10 +184,15 @@ Task<Result<std::string>> RecoverRecord(KeySpace& space, SegmentHandle segment, 
   }
 
   const LostRecord lost{slot, entry.digest, FindOriginalChecksum(stored.view(), *file)};
+  const auto restore_record = [&](std::string_view encoded) {
+    // No transfer may take the marker from the checkpoint that still has this file.
+    if (was_lost) context.repair->ReportDamage(data_file, MakeRecoverableLossError(slot));
+    return EncodeRestoredRecord(encoded, entry.record_size);
+  };
   const ClosedRecords& closed_records = context.repair->closed_records();
   if (const auto closed = closed_records.find(lost); closed != closed_records.end()) {
     LogInfo("restoring a lost value of slot {} from a closed copy", slot);
-    co_return EncodeRestoredRecord(closed->second, entry.record_size);
+    co_return restore_record(closed->second);
   }
   for (int attempt = 1;; ++attempt) {
     if (!space.tables().FindEntryAt(slot, entry.digest, {segment, entry.file_offset})) {
@@ -196,7 +201,7 @@ Task<Result<std::string>> RecoverRecord(KeySpace& space, SegmentHandle segment, 
     const Result<std::string> fetched = co_await context.repair->FetchRecord(slot, entry.digest);
     if (fetched) {
       context.runtime.ReachProbe("repair.record_restored");
-      co_return EncodeRestoredRecord(*fetched, entry.record_size);
+      co_return restore_record(*fetched);
     }
     Error obstacle = fetched.error();
     if (obstacle.code == ErrorCode::kDataLoss && damage.code == ErrorCode::kIo) obstacle = damage;

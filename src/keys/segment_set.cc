@@ -3,6 +3,8 @@
 #include "base/slot_ranges.h"
 #include "keys/index_verification.h"
 
+#include "retention/section_cursor.h"
+
 namespace pinkv {
 namespace {
 
@@ -64,8 +66,9 @@ void SegmentSet::PruneDroppedSlots(SegmentHandle handle) {
   ValueSegment& segment = segments_[handle];
   if (std::exchange(segment.is_pruned, true)) return;
   std::vector<SlotRange> pruned;
+  SectionCursor cursor(segment.content.file->sections());
   for (const SlotRange range : segment.content.dropped_slots.ranges()) {
-    if (segment.content.file->sections().SelectSlots(range).empty()) continue;
+    if (cursor.SelectSlots(range).empty()) continue;
     pruned.push_back(range);
   }
   segment.content.dropped_slots = UniteSlotRanges(pruned);

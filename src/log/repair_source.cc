@@ -100,10 +100,21 @@ bool RepairSource::HasDamagedFile(const FileSet& files) const {
          });
 }
 
+bool RepairSource::HasReportedDamage(const DataFile& file) const {
+  const auto entry = damaged_files_.find(file.id());
+  return entry != damaged_files_.end() && !entry->second.is_intact;
+}
+
+bool RepairSource::HasReportedDamage(const FileSet& files) const {
+  return has_damage() && std::ranges::any_of(files, [&](const FileSetEntry& entry) {
+           return HasReportedDamage(*entry.file->data_file());
+         });
+}
+
 Task<Status> RepairSource::WaitUntilIntact(const FileSet& files) const {
-  while (HasDamagedFile(files)) {
+  while (HasReportedDamage(files)) {
     for (const auto& [id, damaged] : damaged_files_) {
-      if (damaged.obstacle && damaged.next_attempt_time > runtime_.Now() &&
+      if (!damaged.is_intact && damaged.obstacle && damaged.next_attempt_time > runtime_.Now() &&
           runtime_.Now() >= damaged.obstacle_time + kObstacleTimeout) {
         co_return MakeError(ErrorCode::kUnavailable, "{}, and its repair waits: {}", damaged.error,
                             *damaged.obstacle);

@@ -134,11 +134,15 @@ class RepairSource {
   // Requests that every file of the current checkpoint is verified at once.
   void RequestScrub();
 
+  // Both include the files of RequestRewrite.
   bool IsDamaged(const DataFile& file) const { return damaged_files_.contains(file.id()); }
   bool HasDamagedFile(const FileSet& files) const;
+  // Only after ReportDamage, which precedes the replacement of a loss marker too.
+  bool HasReportedDamage(const DataFile& file) const;
+  bool HasReportedDamage(const FileSet& files) const;
   bool IsRepairDue(const DataFile& file) const;
-  // Waits until `files`, which may change meanwhile, has no damaged file. Fails with kUnavailable
-  // if the rewrite of one has been failing for several seconds.
+  // Waits until `files`, which may change meanwhile, has no reported damage. Fails with
+  // kUnavailable if the repair of a file has been failing for several seconds.
   Task<Status> WaitUntilIntact(const FileSet& files) const;
   bool has_damage() const { return !damaged_files_.empty(); }
   bool is_scrub_requested() const { return is_scrub_requested_; }

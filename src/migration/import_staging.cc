@@ -21,6 +21,10 @@ bool IsRefusal(const Error& error, bool has_final_files) {
          error.code != ErrorCode::kTimeout;
 }
 
+Error MakeRefusal(std::string_view node, const Error& error) {
+  return {error.code, fmt::format("{} cannot store the imported files: {}", node, error.message)};
+}
+
 // A voter on a `disk-full` node gets no log while another replica can commit, so it loses its vote
 // at the shard's next record whether or not it has the files.
 bool NeedsStagedFiles(const CopyContext& context, const Member& member) {
@@ -87,8 +91,10 @@ Task<Result<LogAddress>> StagedImport::Download(PeerAddress source, CheckpointLe
   lease.id = LeaseId{id_.value};
   lease.holder = context_.self.node;
   DownloadRequest request{.source = std::move(source), .lease = std::move(lease)};
-  co_return co_await Race(context_.runtime, DownloadAndWaitForVoters(std::move(request), progress),
-                          WaitForRefusal());
+  const Result<LogAddress> cut = co_await Race(
+      context_.runtime, DownloadAndWaitForVoters(std::move(request), progress), WaitForRefusal());
+  if (cut || refusal_ || !IsRefusal(cut.error(), /*has_final_files=*/false)) co_return cut;
+  co_return std::unexpected(MakeRefusal(context_.self.node, cut.error()));
 }
 
 Task<Result<LogAddress>> StagedImport::DownloadAndWaitForVoters(DownloadRequest request,
@@ -155,8 +161,7 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
       member = GetRecord().FindMember(copy);
       if (refusal_count >= kMaxRefusalCount && member != nullptr &&
           NeedsStagedFiles(context_, *member)) {
-        refusal_ = Error{status.error().code, fmt::format("{} cannot store the imported files: {}",
-                                                          member->node, status.error().message)};
+        refusal_ = MakeRefusal(member->node, status.error());
         changed_.NotifyAll();
       }
     }

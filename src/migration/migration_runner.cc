@@ -176,7 +176,9 @@ Task<Status> MigrationRunner::WriteOperation(OperationState state) {
         record.attempt = operation_.attempt;
         record.bytes_done = operation_.bytes_done + progress_.bytes_done;
         record.bytes_total = operation_.bytes_done + progress_.bytes_total;
-        record.detail = progress_.is_queued ? progress_.queue_reason : operation_.detail;
+        record.detail = progress_.is_queued
+                            ? fmt::format("{}: {}", operation_.source_node, progress_.queue_reason)
+                            : operation_.detail;
         if (record.IsFinished()) record.finished_at = context_.runtime.GetUnixTime();
       });
 }

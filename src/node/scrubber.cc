@@ -11,7 +11,7 @@ namespace {
 
 Task<> ScrubFile(Store& store, RepairService& repair, FileSetEntry entry) {
   const FileRef file = entry.file->data_file();
-  if (repair.IsDamaged(*file)) co_return;
+  if (repair.HasReportedDamage(*file)) co_return;
   const Status status = co_await VerifyFile(store.context().files, std::move(entry));
   if (status) co_return;
   LogError("the scrubber found damage: {}", status.error());

@@ -79,6 +79,16 @@ bool IsShardAffected(const ShardRecord& shard, const OperationRecord& operation)
          std::ranges::count(shard.members, operation.source_node, &Member::node) > 0;
 }
 
+bool IsShardAwaited(const ShardRecord& shard, const OperationRecord& operation) {
+  using enum OperationType;
+  if (operation.type == kReplaceNode || operation.type == kDrainNode)
+    return IsShardAffected(shard, operation);
+  if (operation.type == kAddShard) return operation.shard == shard.id;
+  return std::ranges::any_of(operation.copy_moves, [&](const CopyMove& move) {
+    return move.is_started && move.shard == shard.id;
+  });
+}
+
 std::optional<PlanStep> PlanCompletion(const PlanInputs& inputs,
                                        Versioned<OperationRecord> operation) {
   OperationRecord& record = operation.record;
@@ -126,7 +136,8 @@ void SumSyncProgress(const ClusterView& view, OperationRecord& replacement) {
     replacement.bytes_done += sync->bytes_done;
     replacement.bytes_total += sync->bytes_total;
     if (!sync->IsFinished() && !sync->detail.empty()) {
-      replacement.detail = fmt::format("shard {}: {}", shard, sync->detail);
+      replacement.detail =
+          fmt::format("shard {} on {}: {}", shard, sync->target_node, sync->detail);
     }
   }
 }
@@ -134,13 +145,9 @@ void SumSyncProgress(const ClusterView& view, OperationRecord& replacement) {
 std::map<std::string, ShardId> FindAwaitedNodes(const ClusterView& view,
                                                 const OperationRecord& operation) {
   std::map<std::string, ShardId> nodes;
-  if (operation.state != OperationState::kRunning ||
-      (operation.type != OperationType::kReplaceNode &&
-       operation.type != OperationType::kDrainNode)) {
-    return nodes;
-  }
+  if (operation.state != OperationState::kRunning) return nodes;
   for (const auto& [id, shard] : view.shards) {
-    if (!IsShardAffected(shard.record, operation) || !view.placements.contains(id)) continue;
+    if (!IsShardAwaited(shard.record, operation) || !view.placements.contains(id)) continue;
     for (const std::string& node : view.placements.at(id).record.nodes) {
       if (node != operation.source_node && !shard.record.HasVoterOn(node)) nodes.emplace(node, id);
     }

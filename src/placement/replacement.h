@@ -21,7 +21,7 @@ Status CheckReplacement(const ClusterView& view, const OperationRecord& operatio
 // Sets the byte counts and the detail of `replacement` from the syncs that it caused.
 void SumSyncProgress(const ClusterView& view, OperationRecord& replacement);
 
-// For each node whose missing voter delays the running replacement or drain, one such shard.
+// For each node whose missing voter delays the running `operation`, one such shard.
 std::map<std::string, ShardId> FindAwaitedNodes(const ClusterView& view,
                                                 const OperationRecord& operation);
 

@@ -98,6 +98,15 @@ std::optional<PlanStep> PlanReshardingStart(const PlanInputs& inputs,
   return PlanOperationStart(operation);
 }
 
+// A suffix for the detail of the operation that waits for the migration or sync `transfer`.
+std::string DescribeTransfer(const OperationRecord& transfer) {
+  const std::string name =
+      transfer.type == OperationType::kSync
+          ? fmt::format("; sync of shard {} to {}", transfer.shard, transfer.target_node)
+          : fmt::format("; migration {}", transfer.id);
+  return transfer.detail.empty() ? name : name + ": " + transfer.detail;
+}
+
 }  // namespace
 
 std::optional<PlanStep> PlanShardAddition(const PlanInputs& inputs,
@@ -165,25 +174,32 @@ std::optional<PlanStep> PlanSlotMoves(const PlanInputs& inputs,
 void SumMoveProgress(const ClusterView& view, OperationRecord& operation) {
   size_t done_count = 0;
   operation.bytes_done = 0;
+  std::string delay;
   const auto count_move = [&](const auto& move, const OperationRecord* transfer) {
     if (IsMoveDone(view, move)) {
       ++done_count;
       operation.bytes_done += move.bytes;
     } else if (transfer != nullptr) {
       operation.bytes_done += std::min(move.bytes, transfer->bytes_done);
+      if (!transfer->detail.empty()) delay = DescribeTransfer(*transfer);
     }
   };
   std::map<ShardId, const OperationRecord*> syncs;
+  const OperationRecord* oldest_sync = nullptr;
   for (const auto& [id, other] : view.operations) {
-    if (other.record.type == OperationType::kSync && !other.record.IsFinished())
-      syncs[other.record.shard] = &other.record;
+    if (other.record.type != OperationType::kSync || other.record.IsFinished()) continue;
+    syncs[other.record.shard] = &other.record;
+    if (oldest_sync == nullptr) oldest_sync = &other.record;
   }
   for (const SlotMove& move : operation.slot_moves) count_move(move, FindMigration(view, move));
   for (const CopyMove& move : operation.copy_moves)
     count_move(move, move.is_started ? syncs[move.shard] : nullptr);
+  if (IsRepairActive(view)) {
+    if (delay.empty() && oldest_sync != nullptr) delay = DescribeTransfer(*oldest_sync);
+    delay.insert(0, "; waiting for repairs");
+  }
   operation.detail = fmt::format("{} of {} moves done{}", done_count,
-                                 operation.slot_moves.size() + operation.copy_moves.size(),
-                                 IsRepairActive(view) ? "; waiting for repairs" : "");
+                                 operation.slot_moves.size() + operation.copy_moves.size(), delay);
 }
 
 }  // namespace pinkv

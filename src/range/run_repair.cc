@@ -96,6 +96,8 @@ Task<> RunRepair::RepairFiles() {
     SlotId slot;
     Status status = co_await RewriteFile(file, slot);
     if (!status && status.error().code == ErrorCode::kConflict) {
+      // RewriteSlot changes the slot's loss markers, even if `file` only has an older format.
+      context_.repair->ReportDamage(file->data_file(), status.error());
       status = co_await RewriteSlot(file, slot);
     }
     if (status) continue;

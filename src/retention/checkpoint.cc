@@ -4,6 +4,8 @@
 
 #include "io/combinators.h"
 
+#include "retention/section_cursor.h"
+
 namespace pinkv {
 namespace {
 
@@ -20,16 +22,17 @@ void DescribeFile(const FileSetEntry& entry, StoredCheckpoint& stored) {
 bool HasLiveSection(const FileSetEntry& entry) {
   if (entry.dropped_slots.empty()) return entry.file->sections().size() > 0;
   const SlotSet live_slots = ~entry.dropped_slots;
-  return std::ranges::any_of(live_slots.ranges(), [&](SlotRange range) {
-    return !entry.file->sections().SelectSlots(range).empty();
-  });
+  SectionCursor cursor(entry.file->sections());
+  return std::ranges::any_of(live_slots.ranges(),
+                             [&](SlotRange range) { return !cursor.SelectSlots(range).empty(); });
 }
 
 uint64_t CountLiveBytes(const FileSetEntry& entry) {
   const SlotSet live_slots = ~entry.dropped_slots;
+  SectionCursor cursor(entry.file->sections());
   uint64_t live_bytes = 0;
   for (const SlotRange range : live_slots.ranges()) {
-    live_bytes += entry.file->sections().SelectSlots(range).CountBytes();
+    live_bytes += cursor.SelectSlots(range).CountBytes();
   }
   return live_bytes;
 }

@@ -163,7 +163,7 @@ Task<Status> CheckExport(StorageContext& context, const CheckpointLeaseRequest& 
   CO_RETURN_IF_ERROR(lease.CheckValid());
   // A file counts as damaged from the moment at which one of its markers can be replaced.
   for (const FileSetEntry& entry : lease.checkpoint().files) {
-    if (entry.file && context.repair->IsDamaged(*entry.file->data_file())) {
+    if (entry.file && context.repair->HasReportedDamage(*entry.file->data_file())) {
       co_return MakeError(ErrorCode::kUnavailable, "the source is repairing a damaged file");
     }
   }
@@ -179,7 +179,7 @@ Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
     CO_RETURN_IF_ERROR(co_await store.WaitForCheckpoint(request.minimum_cut));
     const FileSet& files = store.leases().current_checkpoint().files;
     if (const RepairSource* repair = store.context().repair;
-        repair != nullptr && repair->HasDamagedFile(files)) {
+        repair != nullptr && repair->HasReportedDamage(files)) {
       on_queued({ErrorCode::kUnavailable, "the source is repairing a damaged file"});
       CO_RETURN_IF_ERROR(co_await repair->WaitUntilIntact(files));
       continue;
@@ -200,6 +200,11 @@ Task<Result<std::unique_ptr<FileSource>>> OpenCheckpointSource(
       CO_RETURN_IF_ERROR(lease->CheckValid());
       co_return std::make_unique<LeasedSource>(store.context(), std::move(*lease),
                                                request.pins_log);
+    }
+    // The receiver would take kNoSpace for an error of its own disk.
+    if (lease.error().code == ErrorCode::kNoSpace) {
+      co_return MakeError(ErrorCode::kUnavailable, "the source cannot store the lease: {}",
+                          lease.error());
     }
     if (lease.error().code != ErrorCode::kLimitExceeded) co_return std::unexpected(lease.error());
     on_queued(lease.error());

@@ -172,15 +172,12 @@ def test_rolling_restart_fails_no_request_and_primaries_spread_again(start_loade
     wait_until(lambda: len(count_copies(cluster, "primary")) == 3, "each node has one primary")
 
 
-def test_separate_slots_migrate_up_to_the_documented_limit(start_cluster):
+def test_thousands_of_separate_slots_migrate_in_one_operation(start_cluster):
     cluster = start_cluster(shard_count=2)
     keys = [f"key:{index}" for index in range(200)]
     client = cluster.create_client()
     for key in keys:
         client.execute_command("SET", key, key)
-    slots = ",".join(map(str, range(0, 8192, 8)))
-    error = get_error(cluster, "migrate", "--slots", f"{slots},8191", "--to-shard", 1)
-    assert "1025 separate ranges" in error
-    cluster.migrate_slots(slots, 1)
-    assert [cluster.find_shard(slot) for slot in (0, 1, 8184, 8191)] == [1, 0, 1, 0]
+    cluster.migrate_slots(",".join(map(str, range(0, 8192, 2))), 1)
+    assert [cluster.find_shard(slot) for slot in (0, 1, 8190, 8191)] == [1, 0, 1, 0]
     assert [client.execute_command("GET", key).decode() for key in keys] == keys

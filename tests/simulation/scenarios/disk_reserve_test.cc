@@ -332,6 +332,27 @@ TEST(DiskReserveScenario, MigrationNamesTheVoterWhoseReserveItWouldUse) {
   }
 }
 
+TEST(DiskReserveScenario, OperationNamesTheTargetPrimaryThatLacksSpace) {
+  for (const bool is_removal : {false, true}) {
+    ReserveScenario scenario(fmt::format("small primary, is_removal={}", is_removal), 2);
+    scenario.WriteValues(0, 4 * kMiB / kValueBytes);
+    SimulatedNode& primary = scenario.GetPrimaryNode(scenario.target_shard());
+    ReserveScenario::LimitFreeSpace(primary, 2 * kMiB);
+    if (is_removal) {
+      scenario.SubmitAdminCommand({"remove-shard", std::to_string(scenario.source_shard().value)});
+    } else {
+      scenario.RequestMigration();
+    }
+    scenario.RunFor(20s);
+    EXPECT_THAT(scenario.RunAdminCommand({"operation", "1"}),
+                AllOf(HasSubstr(primary.name() + " cannot store"), HasSubstr("disk space")));
+    primary.disk().options() = {};
+    scenario.WaitUntil(
+        "the slot has moved", [&] { return scenario.GetOwner() == scenario.target_shard(); }, 20s);
+    scenario.RestoreDisksAndCheck();
+  }
+}
+
 TEST(DiskReserveScenario, MigrationDoesNotWaitForOneVoterThatIsFullAlready) {
   ReserveScenario scenario("migration beside a full voter", 2);
   scenario.WriteValues(0, 32);

@@ -403,31 +403,71 @@ TEST(LostWriteScenario, ScrubberSaltsOlderFiles) {
   }
 }
 
-// Bug 247 is open; tests/known_bugs runs this.
-TEST(LostWriteScenario, DISABLED_PendingFormatConversionDoesNotDelayASync) {
-  LostWriteScenario scenario("sync during a conversion", /*is_salted=*/false);
-  scenario.WriteVersion(1, /*is_hash=*/false);
-  const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
-  const auto defer_conversions = [&] {
-    for (SimulatedNode* voter : voters) {
-      Store& store = voter->FindCopy(kShard)->store;
-      const FileRef file = store.leases().current_checkpoint().files.front().file->data_file();
-      store.context().repair->RequestRewrite(file);
-      store.context().repair->DeferRepair(*file, {ErrorCode::kNoSpace, "no space"});
+TEST(LostWriteScenario, PendingFormatConversionDelaysNoOperation) {
+  for (const std::string_view probe : {"node.deleting_copy", "migration.activating"}) {
+    LostWriteScenario scenario(fmt::format("{} during a conversion", probe), /*is_salted=*/false);
+    scenario.WriteVersion(1, /*is_hash=*/false);
+    const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+    const auto defer_conversions = [&] {
+      for (SimulatedNode* voter : voters) {
+        if (voter->FindCopy(kShard) == nullptr) continue;
+        Store& store = voter->FindCopy(kShard)->store;
+        const FileRef file = store.leases().current_checkpoint().files.front().file->data_file();
+        store.context().repair->RequestRewrite(file);
+        store.context().repair->DeferRepair(*file, {ErrorCode::kNoSpace, "no space"});
+      }
+    };
+    std::vector<std::string> command = {"replace-node", scenario.FindReplicaNode().name(),
+                                        scenario.FindSpareNode().name()};
+    if (probe.starts_with("migration")) {
+      scenario.SubmitAdminCommand({"add-shard"});
+      scenario.RunFor(3s);
+      command = {"migrate", std::to_string(ComputeSlot("a").value), "1"};
     }
-  };
-  defer_conversions();
-  const uint64_t offer_count = scenario.GetProbeCount("transfer.offered");
-  scenario.SubmitAdminCommand(
-      {"replace-node", scenario.FindReplicaNode().name(), scenario.FindSpareNode().name()});
-  const Duration deadline = scenario.GetElapsedTime() + 30s;
-  while (scenario.GetProbeCount("transfer.offered") == offer_count) {
-    ASSERT_LT(scenario.GetElapsedTime(), deadline)
-        << scenario.GetView().operations.rbegin()->second.record.detail;
     defer_conversions();
-    scenario.RunFor(10ms);
+    scenario.SubmitAdminCommand(command);
+    const Duration deadline = scenario.GetElapsedTime() + 30s;
+    while (scenario.GetProbeCount(probe) == 0) {
+      if (scenario.GetElapsedTime() >= deadline) {
+        ADD_FAILURE() << scenario.GetView().operations.rbegin()->second.record.detail;
+        break;
+      }
+      defer_conversions();
+      scenario.RunFor(10ms);
+    }
+    scenario.HealAndCheckConvergence();
   }
-  scenario.HealAndCheckConvergence();
+}
+
+TEST(LostWriteScenario, ConversionThatReplacesALossMarkerCountsAsARepair) {
+  DamageScenario scenario("conversion of a loss marker");
+  // The restart empties the value caches.
+  for (SimulatedNode& node : scenario.nodes()) node.Crash();
+  for (SimulatedNode& node : scenario.nodes()) node.Start();
+  scenario.RunFor(1s);
+  scenario.WaitUntilSettled();
+  const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+  voters[2]->Crash();
+  scenario.RunFor(10s);
+  for (const int index : {0, 1}) DamageScenario::DamageValue(*voters[index], 7);
+  Store& store = voters[0]->FindCopy(kShard)->store;
+  RepairSource& repair = *store.context().repair;
+  for (const int index : {0, 1}) {
+    voters[index]->FindCopy(kShard)->store.context().repair->RequestScrub();
+  }
+  scenario.WaitUntil("the value is lost", [&] { return repair.lost_count() == 1; });
+  const FileSet& files = store.leases().current_checkpoint().files;
+  scenario.WaitUntil("the marker is published", [&] { return !repair.HasDamagedFile(files); });
+  scenario.RunFor(1s);
+  voters[2]->Start();
+  scenario.WaitUntil("the copy is back", [&] { return scenario.ListVoterNodes().size() == 3; });
+  ASSERT_FALSE(repair.HasDamagedFile(files)) << "the audit preceded the conversion";
+  for (const FileSetEntry& entry : files) repair.RequestRewrite(entry.file->data_file());
+  ASSERT_TRUE(scenario.simulation().RunUntil(
+      [&] { return scenario.GetProbeCount("repair.record_restored") > 0; }, 1s));
+  EXPECT_TRUE(repair.HasReportedDamage(files));
+  scenario.RunFor(30s);  // The other voter restores the value after its next audit.
+  scenario.HealAndCheckData();
 }
 
 // The visible damage explains the wrong checksum of the chunk, so only the salt reveals the rest.

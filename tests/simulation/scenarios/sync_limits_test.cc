@@ -169,6 +169,30 @@ TEST(SyncLimitsScenario, LearnerThatWaitsForSpaceCatchesUpOnceAVoterFails) {
   }
 }
 
+TEST(SyncLimitsScenario, MigrationRunTakesAtMost1024SlotRanges) {
+  constexpr int kMaxRangeCount = 1024;
+  for (const std::vector<std::string>& command :
+       {std::vector<std::string>{"remove-shard", "0"}, {"migrate", "0-16383", "1"}}) {
+    Scenario scenario("fragmented " + command.front(), {.node_count = 3, .shard_count = 2});
+    const auto run_operation = [&](std::vector<std::string> arguments) {
+      scenario.SubmitAdminCommand(std::move(arguments));
+      scenario.WaitUntil("the operations have succeeded", [&] {
+        return std::ranges::all_of(scenario.GetView().operations, [](const auto& entry) {
+          return entry.second.record.state == OperationState::kSucceeded;
+        });
+      });
+    };
+    std::vector<int> slots(kMaxRangeCount);
+    std::ranges::generate(slots, [slot = -1]() mutable { return slot += 2; });
+    run_operation({"migrate", fmt::format("{}", fmt::join(slots, ",")), "1"});
+    EXPECT_EQ(scenario.GetProbeCount("migration.activating"), 1);
+    scenario.StartLoad();
+    run_operation(command);  // Shard 0 has kMaxRangeCount + 1 ranges.
+    EXPECT_EQ(scenario.GetProbeCount("migration.activating"), 3);
+    scenario.HealAndCheckConvergence();
+  }
+}
+
 TEST(SyncLimitsScenario, GarbageInLeasedFilesCountsAgainstTheCap) {
   ClusterOptions options = MakeSmallCapOptions();
   SlowTransfer scenario("overwrites during a slow sync", options);

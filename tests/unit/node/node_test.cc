@@ -76,9 +76,10 @@ class NodeTest : public testing::Test {
     return status;
   }
 
-  Result<std::string> CallAdmin(std::vector<std::string> arguments) {
+  Result<std::string> CallAdmin(std::vector<std::string> arguments,
+                                const std::string& host = "n4") {
     return simulation_.RunTask(client_,
-                               CallAdminCommand(client_, {"n4", 7000}, std::move(arguments), 5min));
+                               CallAdminCommand(client_, {host, 7000}, std::move(arguments), 5min));
   }
 
   Json GetStatus() { return Json::parse(CallAdmin({"status"}).value()); }
@@ -435,6 +436,16 @@ TEST_F(NodeTest, AReplacementNamesTheDeadNodeForWhichItWaits) {
   EXPECT_THAT(CallAdmin({"operation", "1"}).value(), HasSubstr(reason));
   StartNode("n3");
   EXPECT_TRUE(WaitUntil([&] { return GetStatus()["operations"][0]["state"] == "succeeded"; }));
+}
+
+TEST_F(NodeTest, AShardAdditionNamesTheDeadNodeForWhichItWaits) {
+  machines_["n4"]->disk().Stall(1s);
+  ASSERT_TRUE(CallAdmin({"add-shard"}));
+  simulation_.RunFor(500ms);
+  KillNode("n4");
+  simulation_.RunFor(10s);
+  EXPECT_THAT(CallAdmin({"operation", "1"}, "n1").value(),
+              HasSubstr("shard 1 waits for its copy on n4, which is down"));
 }
 
 TEST_F(NodeTest, FailoverSelectsAReplicaThatServes) {

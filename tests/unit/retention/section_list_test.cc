@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "retention/section_cursor.h"
 #include "retention/section_indexes.h"
 #include "simulation/environment/seeded_random.h"
 
@@ -43,6 +44,14 @@ TEST(SectionListTest, SelectsTheSameSectionsAsAnArray) {
       EXPECT_EQ(selected.CountIndexBytes(), CountIndexBytes(expected));
       EXPECT_EQ(list.FindSection(first).has_value(),
                 !expected.empty() && expected[0].slot == first);
+    }
+
+    SectionCursor cursor(list);
+    for (uint16_t first = 0; first < kSlotCount;) {
+      const auto last = std::min<uint16_t>(first + random.DrawBelow(64), kSlotCount - 1);
+      const SlotRange slots{{first}, {last}};
+      ASSERT_EQ(ListFields(cursor.SelectSlots(slots)), ListFields(list.SelectSlots(slots)));
+      first = last + 1 + random.DrawBelow(64);
     }
   }
 }
