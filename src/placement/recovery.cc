@@ -236,7 +236,16 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
     std::erase_if(peers, is_unreachable);
     if (is_unreachable(node)) node = selector.SelectNode(peers).value_or(node);
   }
-  if (std::ssize(nodes) - std::ranges::count_if(nodes, is_unreachable) < 2) {
+  const auto lacks_running_node = [&] {
+    return std::ssize(nodes) - std::ranges::count_if(nodes, is_unreachable) < 2;
+  };
+  // The selector skips a node that is being replaced.
+  if (const auto unreachable = std::ranges::find_if(nodes, is_unreachable);
+      unreachable != nodes.end() && lacks_running_node() &&
+      !placement.record.HasNode(survivor.node)) {
+    *unreachable = survivor.node;
+  }
+  if (lacks_running_node()) {
     return MakeError(ErrorCode::kUnavailable, "shard {} requires a second running node; add one",
                      id);
   }

@@ -84,6 +84,8 @@ void StagingTable::Remove(LeaseId download, FileId id) {
 void StagingTable::MoveFiles(LeaseId from, LeaseId to) {
   auto moved = downloads_.extract(from);
   if (!moved) return;
+  // Damage in one of them may be why the download `from` was abandoned.
+  for (const auto& [id, file] : moved.mapped()) MarkUnverified(id);
   downloads_[to].merge(moved.mapped());
   ++version_;
   changed_.NotifyAll();

@@ -90,6 +90,36 @@ TEST(RestoreScenario, LostReplyCausesNoSecondImport) {
   }
 }
 
+TEST(RestoreScenario, DamagedStagedRangeFileIsDownloadedAgain) {
+  CounterBackup scenario("damaged staged range file", {.node_count = 3, .shard_count = 1});
+  const std::string key = scenario.MakeKey("set");
+  std::vector<std::string> command = {"SADD", key};
+  for (int index = 0; index < 2000; ++index) command.push_back(fmt::format("member {}", index));
+  scenario.CallPrimary(command);
+  ASSERT_TRUE(scenario.RunBackup());
+  scenario.CallPrimary({"DEL", key});
+  SimulatedNode& primary = scenario.primary();
+  // The replicas must not receive the files while the primary downloads them.
+  const auto set_out_of_inodes = [&](bool is_out_of_inodes) {
+    for (SimulatedNode& node : scenario.nodes()) {
+      if (&node != &primary) node.disk().options().is_out_of_inodes = is_out_of_inodes;
+    }
+  };
+  set_out_of_inodes(true);
+  ASSERT_TRUE(scenario.StartRestore(0s));
+  Store& store = primary.FindCopy(scenario.source_shard())->store;
+  const StagingTable& staging = store.leases().staging();
+  for (const StagedFile& staged : staging.ListFiles(staging.ListDownloads().at(0))) {
+    const std::string path = store.context().files.Find(staged.id).value()->path();
+    if (path.ends_with(".range")) primary.FlipBit(path, kBlockSize + 100, 0);
+  }
+  set_out_of_inodes(false);
+  scenario.WaitUntil("the restore ends", [&] { return scenario.status.has_value(); });
+  EXPECT_TRUE(*scenario.status) << scenario.status->error().message;
+  EXPECT_GT(scenario.GetProbeCount("migration.copied"), 1);
+  EXPECT_EQ(scenario.CallPrimary({"SCARD", key}), "2000");
+}
+
 TEST(RestoreScenario, NextOwnerOfTheSlotGetsNoSecondImport) {
   for (Duration delay = 0s;; delay += kFaultDelayStep) {
     CounterBackup scenario("lost reply and migration", {.node_count = 6});
