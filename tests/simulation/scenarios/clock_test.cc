@@ -214,6 +214,27 @@ TEST(ClockScenario, FloorTravelsWithAMigration) {
   scenario.ExpectWorkingDeadlines();
 }
 
+TEST(ClockScenario, ShardThatIsAddedDuringAShortJumpImportsOnlyAtTheSourcesTime) {
+  for (const Duration change : {kJump, -kJump}) {
+    for (const bool migrates_during_jump : {true, false}) {
+      ClockScenario scenario(fmt::format("a shard is added at {} s, migrates_during_jump={}",
+                                         change / 1s, migrates_during_jump),
+                             {.node_count = 3, .shard_count = 1});
+      scenario.JumpAllClocks(change);
+      scenario.RunAdminCommand({"add-shard"});
+      scenario.RunFor(5s);
+      if (!migrates_during_jump) scenario.JumpAllClocks(-change);
+      scenario.SubmitAdminCommand({"migrate", std::to_string(scenario.slot().value), "1"});
+      scenario.RunFor(5s);
+      EXPECT_EQ(scenario.GetOwner(), ShardId{0});
+      if (migrates_during_jump) scenario.JumpAllClocks(-change);
+      scenario.RunFor(kStepAcceptanceDelay);
+      scenario.WaitUntil("the slot has moved", [&] { return scenario.GetOwner() == ShardId{1}; });
+      scenario.ExpectCartAndWorkingDeadlines();
+    }
+  }
+}
+
 TEST(ClockScenario, BackupWithAFutureTimeRevivesNoKeyAndSparesTheOtherSlots) {
   ClockScenario scenario("a backup from the future", {.shard_count = 1});
   const ClusterAccess access = MakeClusterAccess(scenario);
