@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/encoding.h"
 #include "base/logging.h"
 #include "base/serialization.h"
 #include "placement/export_selection.h"
@@ -14,6 +15,50 @@ namespace {
 constexpr uint32_t kSavedMetadataFormatVersion = 1;
 constexpr Duration kSaveInterval = 500ms;
 constexpr size_t kRecordsPerYield = 8;
+constexpr size_t kStateFileHeaderBytes = 20;
+constexpr size_t kMaxLengthPrefixBytes = 10;
+// Replacing the file needs free space. So the records take its first third, and the padding is a
+// reserve, which a node with a full disk overwrites with a nested state file.
+constexpr uint64_t kFileSizeFactor = 3;
+
+uint64_t GetReserveOffset(std::string_view records) {
+  return AlignUp(kStateFileHeaderBytes + kMaxLengthPrefixBytes + records.size(), kBlockSize);
+}
+
+std::string_view ReadUnverifiedContent(std::string_view state_file) {
+  ByteReader reader(state_file);
+  reader.ReadBytes(kStateFileHeaderBytes);
+  return reader.ReadLengthPrefixed();
+}
+
+// Returns the records in the reserve or, if that write was torn, those before it.
+Task<Result<std::optional<std::string>>> ReadReserve(FileSystem& file_system, std::string path) {
+  CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.OpenFile(path, OpenMode::kReadOnly));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file->Read(0, file->size()));
+  const size_t offset = bytes.size() / kFileSizeFactor;
+  for (const auto& [part, padded_size] :
+       {std::pair(bytes.view().substr(offset), bytes.size() - offset),
+        std::pair(bytes.view().substr(0, offset), bytes.size())}) {
+    const std::string_view records = ReadUnverifiedContent(part);
+    const Buffer expected = EncodeStateFile(kSavedMetadataFormatVersion, records, padded_size);
+    if (!records.empty() && expected.view().starts_with(part)) co_return std::string(records);
+  }
+  co_return MakeError(ErrorCode::kCorruption, "{}: checksum mismatch", path);
+}
+
+Task<Status> WriteReserve(FileSystem& file_system, std::string path, std::string records) {
+  CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.OpenFile(path, OpenMode::kExisting));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file->Read(0, file->size()));
+  const uint64_t offset = GetReserveOffset(ReadUnverifiedContent(bytes.view()));
+  if (bytes.size() != kFileSizeFactor * offset ||
+      GetReserveOffset(records) > bytes.size() - offset) {
+    co_return MakeError(ErrorCode::kNoSpace, "the disk is full, and {} has no reserve for {} bytes",
+                        path, records.size());
+  }
+  co_return co_await file->Write(
+      offset, EncodeStateFile(kSavedMetadataFormatVersion, records, bytes.size() - offset),
+      WriteMode::kDurable);
+}
 
 template <typename Id, typename Record>
 Task<> EncodeRecords(Runtime& runtime, const std::map<Id, Versioned<Record>>& records,
@@ -92,11 +137,15 @@ MetadataEntry FindNewestRecord(const ClusterView& view) {
 
 SavedMetadata::SavedMetadata(Runtime& runtime, std::string data_directory)
     : runtime_(runtime),
+      path_(data_directory + "/metadata"),
       file_(runtime, std::move(data_directory), "metadata", kSavedMetadataFormatVersion) {}
 
 Task<Result<std::vector<MetadataEntry>>> SavedMetadata::Load() {
   using Entries = std::vector<MetadataEntry>;
-  const auto bytes = co_await file_.Read();
+  auto bytes = co_await file_.Read();
+  if (!bytes && bytes.error().code == ErrorCode::kCorruption) {
+    bytes = co_await ReadReserve(runtime_.file_system(), path_);
+  }
   if (bytes && !*bytes) co_return Entries();
   Result<Entries> entries = bytes ? Decode<Entries>(**bytes) : std::unexpected(bytes.error());
   if (!entries && IsStorageFailure(entries.error().code) &&
@@ -186,7 +235,12 @@ Task<> SavedMetadata::SaveChanges(ClusterViewCache& cluster) {
     co_await EncodeRecords(runtime_, view->shards, entries);
     co_await EncodeRecords(runtime_, view->placements, entries);
     co_await EncodeRecords(runtime_, view->routes, entries);
-    if (const Status status = co_await file_.Write(Encode(entries))) {
+    std::string records = Encode(entries);
+    Status status = co_await file_.Write(records, kFileSizeFactor * GetReserveOffset(records));
+    if (!status && status.error().code == ErrorCode::kNoSpace) {
+      status = co_await WriteReserve(runtime_.file_system(), path_, std::move(records));
+    }
+    if (status) {
       saved_revision = revision;
     } else {
       LogWarning("cannot save a copy of etcd's records: {}", status.error());

@@ -38,6 +38,7 @@ class SavedMetadata {
 
  private:
   Runtime& runtime_;
+  std::string path_;
   StateFile file_;
   std::shared_ptr<const ClusterView> seen_ = std::make_shared<ClusterView>();
   bool has_accepted_view_ = false;
