@@ -289,7 +289,8 @@ Result<NodeConfiguration> ParseNodeSettings(const NodeFlags& flags, SettingFiles
   }
   if (!configuration.assigned_values.contains("advertise"))
     node.advertised_host = node.bind_address;
-  if (node.advertised_host == "0.0.0.0" || node.advertised_host == "::") {
+  // Matches every decimal spelling of a wildcard address, such as "0.0.0.0", "0", "::" and "::0".
+  if (node.advertised_host.find_first_not_of("0.:") == std::string::npos) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "clients cannot connect to {}; set --advertise to this machine's address",
                      node.advertised_host);

@@ -156,6 +156,8 @@ TEST(NodeConfigurationTest, AnErrorNamesTheSettingAndItsOrigin) {
       {"checkpoint-interval = 120", "expected a duration with the unit"},
       {"advertise = 'host:7000'", "expected a host without a port"},
       {"bind = '0.0.0.0'", "set --advertise"},
+      {"bind = '::0'", "set --advertise"},
+      {"bind = '0'", "set --advertise"},
       {"zone = 'a/b'", "\"zone\": expected 1 to 63 letters"},
   };
   for (const auto& [line, expected] : expected_errors) {
