@@ -18,3 +18,8 @@ In three runs of the tester's script, all sampled shards took writes 2.8 to 3.2 
 average of 120 on 32 cores, the cluster did not become healthy before the crash.
 
 **Cost.** If a failed node had more than 16 primaries, their successors may be less even until the planner moves them.
+
+**Why that cluster does not start on a busy machine.** An idle copy takes about 0.15% of a core: 9% with 64 copies, 57% with 384. The script's 768 per node need more than one core.
+At a load average of 50 to 100, a node got half of one. Elections then timed out and were repeated until their connections had taken all 20,000 descriptors, and the cluster was not healthy after 240 s.
+0.3.0 did not start either. With as many copies per event loop, 384, a cluster that had been paused for 95% of 20 s was healthy 6 s later, in one run.
+Whether it also recovers from exhausted descriptors was not tested.

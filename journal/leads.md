@@ -1,0 +1,82 @@
+# Leads
+
+A lead is a suspected bug that nobody had reproduced. Models collected these by reading release 0.3.0 and its journal, except the last two of the first table,
+which concern later code. "By reading" means that nothing was run. A number is a `bug-NNN` file in this directory.
+
+## Loss or wrong answer
+
+| Lead | Verdict |
+| --- | --- |
+| A migration's source reads log, is truncated meanwhile, and sends the discarded batches as committed | Refuted by reading. `RecordLog::ReadBatches` repeats a read that a truncation overlaps, and nothing suspends between its return and the read of the applied address. Batches come from a peer only below that address. |
+| `recover-shard` accepts a loss from an older copy than its dry run named | Bug 149, fixed |
+| `recover-shard` runs while the other two copies are cut off, but still serve clients | **Happens, against step 1 of the runbook**, which requires stopped nodes. In one run on real processes, the old primary served an old value and acknowledged writes for the 30 s that the partition then lasted. Both old copies were retained afterwards. Not changed: the pair sees only an outage of etcd and one replica, through which it must serve. |
+| After `recover-etcd`, a shard serves slots that had migrated away | Bug 152, fixed |
+| After `recover-etcd`, an old `--wait` sees a new operation with its id | Bug 159, fixed |
+| After `recover-etcd`, a new shard gets the id of an existing one | Bug 248, fixed |
+| An import commits shortly after its `restore` was killed | Narrowed by the fix of bug 19. Only a commit message that was already sent can still take effect, like any write whose client dies. |
+| A node takes the report of another cluster's node | Fixed with bug 130 |
+| A node of 0.2.0 erases the record of a recovery | Bug 154, fixed |
+| A backup with lost keys reports success and replaces a good one | Bug 153, fixed |
+| `verify` skips the intact members of a partly lost collection | True, but no wrong answer, by reading. Each skipped collection counts as lost, so the command prints `DATA LOSS` and fails. |
+| A salvage writes unreadable files, as `restore` did | Fixed with bug 2 |
+| A salvage revives deleted keys, or drops members, if an index is damaged | Bug 155, fixed; [salted files](salted-files.md) also have each index twice. Without any intact instance it still happens, and the salvage reports the loss. |
+| A salvage keeps the whole log in memory | True by reading, but no loss: it changes no input. Its peak memory was not measured. |
+| `copy-keys` ignores the other databases of its source | Bugs 144 and 175, fixed |
+| A machine with a wrong clock votes both as a node and as etcd | Bug 199, open if etcd has another address than the node |
+| With two hosts, one wrong clock moves the time | Bugs 14 and 202, fixed |
+| A primary of 0.2.0 follows its own clock | True of that released program, until it is upgraded. See [clock jumps](clock-jumps.md). |
+| A failure to listen, or a lack of descriptors, marks a copy as damaged | Bug 160, fixed |
+| A write of a killed process lands in a log segment that its successor has reused | Refuted: 0.3.0 already prevents it. A pending write keeps its file's lock, and a starting node waits for every such lock (`test_restart_waits_for_the_writes_of_a_killed_process`). |
+| A process resumes from a memory snapshot, or two disks are rolled back | Can lose writes, outside the assumptions. [Neither can be detected](described-losses.md#remaining-and-why). Not run. |
+| A directory's failed `fsync` is repeated, and succeeds without storing the entry | Refuted for ext4, in two runs without pinkv on a loop device whose backing file system filled up and was freed again. Both repetitions failed too, and the file system became read-only. On XFS that fault failed no `fsync`, so XFS is untested. A false success counts as a rolled-back disk, of which a shard tolerates one. |
+| An etcd watch omits a deletion in the newest revision if that is compacted | Affects no key, by reading; not forced. It needs a put in the same transaction, and of the deletions only a shard's removal has one. That shard has no slots, and its old claims have lower generations. The node may list it until its watch restarts. |
+| The wrong answers of two fleet runs came from the server, not from a second load | Undecidable: the VM runs cannot be repeated. In the [one that is recorded](peer-reads.md), the second load had rewritten about 480,000 sessions. No run refutes the lead. |
+| redis-py and ioredis repeat a write after a closed connection | True, and the clients' choice: RESP has no request ids. The fix of bug 5 redirects a discarded write instead of closing. [The manual](../docs/clients.md) has the settings. |
+| Primaries share a configuration epoch, EXEC with arguments leaves its block open, and a negative LIMIT offset selects nothing | [Documented differences](../docs/commands.md) from Valkey. Bug 268 concerns the epoch. |
+| A range by name over unequal scores gives other members than Valkey | Bug 145, fixed for members outside the range. Valkey leaves the rest unspecified. |
+| A shard is added during a clock jump | Bug 265, fixed |
+| A full disk keeps a node's saved records, and so its export, outdated | Bug 266, fixed. Outdated primaries and voters alone lost nothing in three runs with all disks full, because the first election waits for every exported copy. |
+
+## Crash, hang or stall
+
+| Lead | Verdict |
+| --- | --- |
+| A migration on disks with an IOPS cap, and a replacement among 45 throttled nodes, never finish | Not examined. Bug 140 covers transfers that writes outrun. |
+| Writes wait for seconds during a migration or a sync, beside a paused replica, on a saturated link or at peak load | Not examined |
+| An import of 24 or more runs stops writes until a merge ends | Not examined |
+| Uneven slots make one run of a migration far larger than 4 GiB | Not examined |
+| `migrate` fails with thousands of separate slots | Bugs 220 and 244 |
+| A huge transaction, or several very large values, cause a failover | A tester (model) did not reproduce it in 42 rounds on disk. One run on tmpfs had three elections, which were not examined. Bugs 76 to 78 are related. |
+| Three simulator seeds once failed, and two voters once needed 15 s to elect | The seeds [did not fail on twelve commits](simulator.md). The election was not examined. |
+| A replica that defers its log is slow to take over; a sync waits long for a dead source | Not examined |
+| A move waits for a dead node until `repair-delay` | Not examined |
+| A copy that breaks an invariant on each opening reopens for ever | True; bug 1 was one trigger. The loop itself was not examined. |
+| A link that drops only large packets is never repaired | Not examined |
+| The marks for full disks do not change without etcd | Not examined |
+| Section directories use up the memory for indexes | About 3% of it in two runs of a tester (model) |
+| EXPIRE with far deadlines exceeds `memory`; keys in SCAN order overfill one partition of the key table | Not examined |
+| Default redis-py and GLIDE wait for a frozen primary | True since the fixes of bugs 6 and 7, for other clients too. [The manual](../docs/clients.md) has the timeouts. |
+| A very large rebalance exceeds etcd's request size or quota | Not examined. [By reasoning](external-contracts.md), the former fails the command. |
+| One stale read of etcd fences a node until it restarts; etcd 3.6 may not work | Not examined |
+| Counting the members of a lost small collection fails | Bug 148 |
+| A failed backup or a killed restore leaves files | Not examined |
+| `::0` is not recognized as a wildcard address | Bug 274, fixed |
+
+## Security
+
+| Lead | Verdict |
+| --- | --- |
+| Field names with colliding hashes make one scan page very large | Not examined |
+| A peer port or etcd reveals enough to guess the cluster secret offline | Not examined |
+| An empty node takes the name of a paused one, which then exits | Shown twice by a tester (model), without a loss. The manual allows it. Not changed. |
+| Slow readers hold all client memory | Partly covered by bugs 71, 173 and 243. Very large unread replies [still can](../docs/commands.md). |
+| Idle MULTI blocks hold all client memory | Not examined |
+| Failed logins are neither logged nor limited | True and [documented](../docs/security.md). Not changed. |
+
+## Documents
+
+| Lead | Verdict |
+| --- | --- |
+| The user `node` can run FLUSHALL | Fixed |
+| The documents contradict each other, or promise too little | Contradictions were resolved in commit 942de74. Not examined one by one. |
+| Small differences from Valkey are unlisted: error texts, field order after RESTORE, Lua details and the fields of CLIENT LIST | Not examined |
