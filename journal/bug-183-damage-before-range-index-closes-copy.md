@@ -1,6 +1,6 @@
 # Bug 183: damage in the last block before a range index closes the copy at a restart
 
-Fixed, except for the first start after an upgrade.
+Fixed, except at a first start after an upgrade at which no other copy supplies the damaged entries.
 
 **Found by.** Independent tester (model), damage and recovery.
 
@@ -17,6 +17,25 @@ indexes. Version 0.3 only compares tags with each other, so that needs no format
 
 **Test.** `LostWriteTest.WrongBytesBeforeRangeIndexCloseNoCopy` and `FlippedBitInLargeBlockBeforeIndexClosesNoCopy`.
 
-**Still open.** A checkpoint of version 0.3 has no such tag, nor has a partial import of its files. There the damage cannot be told from an
-outdated index (bugs 188 and 206), and a closed copy is better than a silent loss. `damage_in_files_of_older_release.py block` in
-`tests/known_bugs/cases` shows it.
+**Second fix.** A checkpoint of version 0.3 has no such tag. The load now rebuilds the damaged blocks of the chunk from the other copies' members, before the
+store is open. If the chunk then has its checksum, the index is current. Nothing else is trusted, so any copy may answer, also one of version 0.3.
+
+The other copies may be starting too, so a copy waits for them for 15 s times its rank among the members. If all three are waiting, the first one closes,
+and its successor answers the other two from the closed copy. On data of 0.3.0, with 4 wrong bytes before each of 12 indexes:
+
+| Case | Before | After |
+| --- | --- | --- |
+| One damaged copy, whose peers run 0.3.0 | It is replaced | It stays open |
+| Three damaged copies, upgraded together | The shard is still down after 70 s | One is replaced, and all data is read back within 22 s of the run's start |
+
+`FirstStartScenario.*` fail without it. `OutdatedIndexTest.AnotherCopyProvesOnlyACurrentIndexWithoutATag` also checks that an outdated index stays rejected.
+
+**Rejected.** Accepting an index whose filter and separators match the readable keys. A lost write over a run of the same layout passes that test if only
+keys in the index's own 4 KiB differ, and the index would then hide them.
+
+**Cost.** A copy that has to be closed may wait up to 45 s first, with three members. Each damaged block takes one read of its key interval on the other copies.
+
+**Still open.** The copy is closed if no other one answers in that time, or none has the damaged entries. A peer of version 0.3 sends only current members, not
+overwritten ones or removals. A partial import of files of version 0.3 has no tag either, and usually no copy that has applied it. There the damage cannot be told
+from an outdated index (bugs 188 and 206), and a closed copy is better than a silent loss. Waiting without a timeout would hide the copy from `recover-shard`.
+`damage_in_files_of_older_release.py block` in `tests/known_bugs/cases` shows it.

@@ -16,6 +16,7 @@
 #include "node/time_keeping.h"
 #include "replication/load_publisher.h"
 #include "replication/peer_reads.h"
+#include "replication/startup_fetcher.h"
 #include "salvage/closed_member_finder.h"
 #include "salvage/closed_record_finder.h"
 
@@ -91,13 +92,18 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   const MonotonicTime start_time = runtime.Now();
   salvage::ClosedRecordFinder finder(node.options.data_directory);
   salvage::ClosedMemberFinder member_finder(runtime, node.scheduler, node.options.data_directory);
+  PeerNetwork startup_peers(runtime, nullptr, options.cluster_id, identity.id,
+                            node.options.security.peers);
+  StartupFetcher startup_fetcher(runtime, startup_peers, loop.cluster, identity.shard, identity.id);
   RepairService repair(runtime, options.store.conditions,
                        std::bind_front(&salvage::ClosedRecordFinder::FindRecords, &finder),
                        std::bind_front(&salvage::ClosedMemberFinder::FindMembers, &member_finder));
   StoreOptions store_options = options.store;
   store_options.repair = &repair;
+  repair.set_startup_fetcher(&startup_fetcher);
   CO_ASSIGN_OR_RETURN(const auto store, co_await Store::Open(runtime, node.scheduler,
                                                              node.lease_budget, store_options));
+  repair.set_startup_fetcher(nullptr);
   if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
   CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));
   CO_ASSIGN_OR_RETURN(auto peer_listener, loop.ListenOnPort(identity.peer_port()));

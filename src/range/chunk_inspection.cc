@@ -4,6 +4,8 @@
 #include <functional>
 
 #include "range/bit_correction.h"
+#include "range/block_candidates.h"
+#include "range/damaged_block.h"
 
 namespace pinkv::range {
 namespace {
@@ -12,6 +14,9 @@ struct StoredBlock {
   FileRange range;
   uint64_t seed = 0;
   Ordering ordering = Ordering::kByField;
+  CollectionId collection;
+  const BlockGroup* group = nullptr;
+  size_t index = 0;  // In `group`.
 };
 
 std::vector<StoredBlock> ListBlocks(std::span<const GroupIndex> indexes, FileRange chunk) {
@@ -26,7 +31,10 @@ std::vector<StoredBlock> ListBlocks(std::span<const GroupIndex> indexes, FileRan
         blocks.push_back({{offset, offset + block->size},
                           ComputeBlockSeed(group.file->salt(), extent.collection,
                                            group.offset_in_section + block->offset),
-                          extent.ordering});
+                          extent.ordering,
+                          extent.collection,
+                          &group,
+                          static_cast<size_t>(block - group.blocks.begin())});
       }
     }
   }
@@ -36,10 +44,61 @@ std::vector<StoredBlock> ListBlocks(std::span<const GroupIndex> indexes, FileRan
 Task<bool> IsPreviousBlockIntact(std::span<const GroupIndex> indexes, const StoredBlock& block) {
   const std::vector<StoredBlock> earlier = ListBlocks(indexes, {0, block.range.begin});
   if (earlier.empty()) co_return false;
-  const auto& [range, seed, ordering] = earlier.back();
+  const StoredBlock& previous = earlier.back();
+  const FileRange range = previous.range;
   const Result<Buffer> bytes =
       co_await indexes.front().group->file->data_file()->file().Read(range.begin, range.size());
-  co_return bytes&& Block::Verify(bytes->view(), seed, ordering);
+  co_return bytes&& Block::Verify(bytes->view(), previous.seed, previous.ordering);
+}
+
+PageBlock MakePageBlock(std::span<const GroupIndex> indexes, const StoredBlock& stored) {
+  PageBlock block{
+      stored.group->shared_from_this(),
+      {.collection = stored.collection, .group = stored.group, .ordering = stored.ordering},
+      stored.index,
+      std::nullopt};
+  const std::vector<StoredBlock> later = ListBlocks(indexes, {stored.range.end, UINT64_MAX});
+  if (!later.empty() && later.front().collection == stored.collection &&
+      later.front().ordering == stored.ordering) {
+    block.end = later.front().group->GetSeparator(later.front().index);
+  }
+  return block;
+}
+
+// The older runs are not loaded, so it assumes that none of the damaged keys existed, or all.
+Task<std::vector<std::string>> GuessBlock(Executor& executor, RepairSource& repair, SlotId slot,
+                                          PageBlock block, std::string stored) {
+  MemberInterval remaining =
+      MakeWholeInterval({{slot, block.extent.collection}, block.extent.ordering});
+  remaining.begin = block.group->GetSeparator(block.block_index);
+  remaining.end = block.end;
+  BlockCandidates sequences(block);
+  std::vector<std::pair<DamagedBlock, DamagedBlock::Version>> searches;
+  if (!remaining.is_by_score) {
+    searches.emplace_back(DamagedBlock(block, /*salt=*/0, stored), std::nullopt);
+    searches.emplace_back(searches.front().first, "an unknown older value");
+  }
+  while (true) {
+    Result<MemberCandidates> page = co_await repair.FetchCandidates(remaining);
+    if (!page) co_return {};
+    sequences.AddPage(*page, std::array<LayerPage, 1>{}, 0);
+    for (auto& [damaged, older] : searches) {
+      for (const auto& [key, versions] : page->versions) damaged.AddVersions(key, versions, older);
+    }
+    if (page->interval.end == remaining.end) break;
+    remaining.begin = std::move(*page->interval.end);
+  }
+  BlockGuesses guesses = co_await sequences.MakeGuesses(executor, std::move(stored));
+  for (const auto& [damaged, older] : searches) {
+    if (guesses.is_verified) break;
+    if (std::string rebuilt = co_await damaged.Rebuild(executor); !rebuilt.empty()) {
+      co_return {std::move(rebuilt)};
+    }
+    if (std::string guess = damaged.MakeGuess(); !guess.empty()) {
+      guesses.blocks.push_back(std::move(guess));
+    }
+  }
+  co_return std::move(guesses.blocks);
 }
 
 }  // namespace
@@ -99,6 +158,43 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
     co_return ChunkDamage::kAtBoundary;
   }
   co_return ChunkDamage::kVisible;
+}
+
+Task<bool> VerifyWithRebuiltBlocks(Executor& executor, RepairSource& repair,
+                                   std::span<const GroupIndex> indexes, FileRange chunk) {
+  const std::vector<StoredBlock> blocks = ListBlocks(indexes, chunk);
+  if (blocks.empty()) co_return false;
+  const SectionFile& file = *indexes.front().group->file;
+  const SlotId slot = file.sections().FindSectionAt(chunk.begin)->slot;
+  const uint64_t begin = std::min(chunk.begin, blocks.front().range.begin);
+  const uint64_t end = std::max(chunk.end, blocks.back().range.end);
+  const Result<Buffer> bytes = co_await file.data_file()->file().Read(begin, end - begin);
+  if (!bytes) co_return false;
+  std::string image(bytes->view());
+  std::map<uint64_t, std::vector<std::string>> guesses_by_offset;
+  size_t variant_count = 1;
+  for (const StoredBlock& block : blocks) {
+    std::string stored = image.substr(block.range.begin - begin, block.range.size());
+    if (Block::Verify(stored, block.seed, block.ordering)) continue;
+    std::vector<std::string> guesses = co_await GuessBlock(
+        executor, repair, slot, MakePageBlock(indexes, block), std::move(stored));
+    // Without a guess the stored bytes remain, because its damage may be in another chunk.
+    if (guesses.empty()) {
+      if (block.range.begin >= chunk.begin && block.range.end <= chunk.end) co_return false;
+      continue;
+    }
+    variant_count = std::max(variant_count, guesses.size());
+    guesses_by_offset.emplace(block.range.begin - begin, std::move(guesses));
+  }
+  for (size_t variant = 0; variant < variant_count; ++variant) {
+    for (const auto& [offset, guesses] : guesses_by_offset) {
+      const std::string& guess = guesses[variant % guesses.size()];
+      image.replace(offset, guess.size(), guess);
+    }
+    const std::string_view chunk_bytes = std::string_view(image).substr(chunk.begin - begin);
+    if (file.CountIntactBytes(chunk.begin, chunk_bytes) > 0) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace pinkv::range

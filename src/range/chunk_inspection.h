@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "log/repair_source.h"
 #include "range/block_group.h"
 
 namespace pinkv::range {
@@ -18,5 +19,10 @@ enum class ChunkDamage {
 // `indexes` are those of one section, and `chunk` is one of its chunks.
 Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> indexes,
                                FileRange chunk, uint64_t boundary = 0);
+
+// Whether `chunk` has its checksum once its damaged blocks are rebuilt from other copies' versions.
+// That proves that the rest of it is current.
+Task<bool> VerifyWithRebuiltBlocks(Executor& executor, RepairSource& repair,
+                                   std::span<const GroupIndex> indexes, FileRange chunk);
 
 }  // namespace pinkv::range

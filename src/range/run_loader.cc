@@ -102,6 +102,10 @@ Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
       // Without `repair`, as in a salvage, no other copy replaces this one.
       const uint64_t boundary = repair != nullptr ? AlignDown(index.begin, kBlockSize) : 0;
       damage = co_await InspectChunk(executor, loaded.indexes, chunk, boundary);
+      if (damage == ChunkDamage::kAtBoundary && repair != nullptr &&
+          co_await VerifyWithRebuiltBlocks(executor, *repair, loaded.indexes, chunk)) {
+        damage = ChunkDamage::kVisible;
+      }
     }
     if (damage != ChunkDamage::kVisible) co_return error;
     if (repair != nullptr) repair->ReportDamage(loaded.file->data_file(), error.error());

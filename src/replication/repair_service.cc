@@ -7,6 +7,7 @@
 #include "range/page_reader.h"
 #include "replication/replicator.h"
 #include "replication/seal_rule.h"
+#include "replication/startup_fetcher.h"
 
 namespace pinkv {
 namespace {
@@ -213,6 +214,9 @@ Task<Result<MemberPage>> RepairService::ChooseUnverifiedPage(MemberInterval inte
 }
 
 Task<Result<MemberCandidates>> RepairService::FetchCandidates(MemberInterval interval) {
+  if (startup_fetcher_ != nullptr) {
+    co_return co_await startup_fetcher_->FetchCandidates(std::move(interval));
+  }
   CO_RETURN_IF_ERROR(CheckRunning());
   const auto make_opening_error = [](const std::string& node) {
     return MakeError(ErrorCode::kUnavailable, "{} is opening its closed copies", node);

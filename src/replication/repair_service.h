@@ -12,6 +12,7 @@
 namespace pinkv {
 
 class Replicator;
+class StartupFetcher;
 
 // It outlives the store, which may find damage while it opens.
 class RepairService final : public RepairSource {
@@ -31,7 +32,9 @@ class RepairService final : public RepairSource {
         loss_condition_(conditions, "data_loss", Severity::kWarning),
         repairs_ended_(runtime) {}
 
-  // Never returns. Unless it runs, every fetch fails with kUnavailable.
+  // While it is set, `fetcher` answers FetchCandidates.
+  void set_startup_fetcher(StartupFetcher* fetcher) { startup_fetcher_ = fetcher; }
+  // Never returns. Unless it runs, every other fetch fails with kUnavailable.
   Task<> Run(CopyContext& context, Replicator& replicator);
   // The scrubber waits for a request until `deadline`, and reports its end.
   Task<> WaitForScrubRequest(MonotonicTime deadline);
@@ -80,6 +83,7 @@ class RepairService final : public RepairSource {
 
   ClosedRecordSearch find_closed_records_;
   ClosedMemberSearch find_closed_members_;
+  StartupFetcher* startup_fetcher_ = nullptr;
   CopyContext* context_ = nullptr;
   Replicator* replicator_ = nullptr;
   std::optional<StoreRepair> store_;

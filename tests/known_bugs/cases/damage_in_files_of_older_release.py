@@ -3,7 +3,7 @@
 Promises: D1, a copy with a damaged file keeps serving; G9, it never answers from damaged data.
 Trigger: the cluster starts on the data of 0.3.0, with the damage that the argument names:
   index       Two bytes of a range index on n1.
-  block       Two bytes of the block before that index.
+  block       Entries of the block before that index, while n2 and n3 stay down.
   lost-write  On n1 a record is that of an older file, and its chunk has a flipped bit too. The
               same record is damaged on n2 and n3.
 `--control` omits the damage.
@@ -42,13 +42,13 @@ def list_files(directory, suffix):
     ]
 
 
-def damage_range_file(directory, distance_from_index):
+def damage_range_file(directory, distances_from_index):
     path = list_files(directory, ".range")[0]
     # The first entry of the directory follows the section count and its slot.
     entry = io.BytesIO(path.read_bytes()[-BLOCK_BYTES + 3 :])
     _, index_offset = read_varint(entry), read_varint(entry)
-    for offset in (0, 1):
-        flip_bits(path, index_offset + distance_from_index + offset)
+    for distance in distances_from_index:
+        flip_bits(path, index_offset + distance)
 
 
 def find_value(directory, value):
@@ -72,18 +72,38 @@ def lose_write(directory):
         flip_bits(*find_value(directory / name, NEW_VALUE))
 
 
+def check_start_without_peers(cluster, is_control):
+    shutil.copytree(cluster.directory / "n1", cluster.directory / "released")
+    cluster.start_cluster()
+    for name in cluster.node_names:
+        cluster.kill_node(name)
+    shutil.rmtree(cluster.directory / "n1")
+    (cluster.directory / "released").rename(cluster.directory / "n1")
+    if not is_control:
+        damage_range_file(cluster.directory / "n1", range(-1200, -18))
+    cluster.start_node("n1")
+    deadline = time.monotonic() + 60
+    while ".damaged" not in cluster.read_log("n1"):
+        if time.monotonic() > deadline:
+            return False, "no copy was closed"
+        time.sleep(1)
+    return True, "a copy was closed"
+
+
 def check_promise(options):
     with create_cluster(shard_count=2) as cluster:
         cluster.stop_cluster()
         for name in ("etcd", *cluster.node_names):
             shutil.rmtree(cluster.directory / name)
         shutil.unpack_archive(ARCHIVE_PATH, cluster.directory)
+        if options.damage == "block":
+            return check_start_without_peers(cluster, options.control)
         if options.control:
             pass
         elif options.damage == "lost-write":
             lose_write(cluster.directory)
         else:
-            damage_range_file(cluster.directory / "n1", 20 if options.damage == "index" else -20)
+            damage_range_file(cluster.directory / "n1", (20, 21))
         cluster.start_cluster()
         time.sleep(3)
         closed_count = int(".damaged" in cluster.read_log("n1"))

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "range/key_encoding.h"
 #include "range/run_loader.h"
 #include "unit/range/range_harness.h"
 
@@ -33,6 +34,37 @@ class DisconnectedRepairSource : public RepairSource {
   }
 };
 
+// Answers with the members of another copy.
+class IntactRepairSource : public DisconnectedRepairSource {
+ public:
+  IntactRepairSource(Runtime& runtime, std::vector<std::string> members)
+      : DisconnectedRepairSource(runtime), members_(std::move(members)) {}
+
+  Task<Result<MemberCandidates>> FetchCandidates(MemberInterval interval) override {
+    MemberCandidates page{.interval = std::move(interval)};
+    for (double score = 0; const std::string& member : members_) {
+      if (page.interval.is_by_score) {
+        page.AddVersion(std::string(range::ScoreKey(score, member).view()), "");
+      } else {
+        page.AddVersion(std::string(range::FieldKey(member).view()),
+                        std::string(range::ViewScoreBytes(score)));
+      }
+      ++score;
+    }
+    co_return page;
+  }
+
+ private:
+  std::vector<std::string> members_;  // The score of each is its index.
+};
+
+std::vector<std::string> MakeMembers(std::string_view prefix) {
+  std::vector<std::string> members(50);
+  for (int index = 0; std::string& member : members)
+    member = fmt::format("{}{:02}", prefix, index++);
+  return members;
+}
+
 // From `offset` to the end of its data, `file` gets the content of `older_file`.
 void LoseWrite(RangeHarness& harness, const SectionFile& file, RangeHarness& older,
                const SectionFile& older_file, uint64_t offset) {
@@ -51,8 +83,8 @@ void LoseWrite(RangeHarness& harness, const SectionFile& file, RangeHarness& old
 
 FileSet WriteRun(RangeHarness& harness, std::string_view prefix) {
   harness.live_collections.insert(kCollection);
-  for (int index = 0; index < 50; ++index) {
-    harness.ApplyScore(kCollection, fmt::format("{}{:02}", prefix, index), std::nullopt, index);
+  for (int score = 0; const std::string& member : MakeMembers(prefix)) {
+    harness.ApplyScore(kCollection, member, std::nullopt, score++);
   }
   return harness.TakeCheckpoint();
 }
@@ -71,6 +103,37 @@ TEST(OutdatedIndexTest, DamagedBlockDoesNotMakeItAcceptable) {
   const auto runs = current.Run(range::LoadRuns(current.machine, files));
   ASSERT_FALSE(runs);
   EXPECT_EQ(runs.error().code, ErrorCode::kCorruption);
+}
+
+TEST(OutdatedIndexTest, AnotherCopyProvesOnlyACurrentIndexWithoutATag) {
+  Simulation simulation(1);
+  RangeHarness older(simulation, "older", kMiB);
+  RangeHarness current(simulation, "current", kMiB);
+  // The last block then crosses the start of the index's 4 KiB.
+  const std::string old_prefix(50, 'o');
+  const std::string new_prefix(50, 'n');
+  const FileSet older_files = WriteRun(older, old_prefix);
+  FileSet files = WriteRun(current, new_prefix);
+  files.at(0).tag = 0;  // As in a checkpoint of version 0.3.
+  const SectionFile& file = *files[0].file;
+  const uint64_t index_offset = file.sections().begin()->tag;
+  const auto flip_bits = [&](uint64_t offset) {
+    for (const uint64_t distance : {0, 1}) {
+      current.machine.disk().FlipBit(file.data_file()->path(), offset + distance);
+    }
+  };
+  const auto is_loaded = [&](std::string_view prefix) {
+    IntactRepairSource repair(current.machine, MakeMembers(prefix));
+    return current.Run(range::LoadRuns(current.machine, files, &repair)).has_value();
+  };
+  for (const uint64_t offset : {uint64_t{10}, index_offset - 1000}) {
+    flip_bits(offset);
+    EXPECT_TRUE(is_loaded(new_prefix)) << offset;
+    flip_bits(offset);
+  }
+  LoseWrite(current, file, older, *older_files.at(0).file, kBlockSize);
+  EXPECT_FALSE(is_loaded(new_prefix));
+  EXPECT_FALSE(is_loaded(old_prefix));
 }
 
 // The blocks just before the index are outdated too, so they match it.

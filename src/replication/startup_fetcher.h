@@ -1,0 +1,31 @@
+// Asks the other copies for member versions while this copy's store is still opening.
+#pragma once
+
+#include "log/repair_source.h"
+#include "metadata/cluster_view.h"
+#include "rpc/peer_network.h"
+
+namespace pinkv {
+
+class StartupFetcher {
+ public:
+  StartupFetcher(Runtime& runtime, PeerNetwork& peers, ClusterViewCache& cluster, ShardId shard,
+                 CopyId self)
+      : runtime_(runtime), peers_(peers), cluster_(cluster), shard_(shard), self_(self) {}
+
+  // A prefix of `interval` from the copies that answer. They may be starting too, so it waits for
+  // one that has a version. All calls share one timeout.
+  Task<MemberCandidates> FetchCandidates(MemberInterval interval);
+
+ private:
+  Task<Result<MemberCandidates>> FetchFromPeer(Member peer, MemberInterval interval);
+
+  Runtime& runtime_;
+  PeerNetwork& peers_;
+  ClusterViewCache& cluster_;
+  ShardId shard_;
+  CopyId self_;
+  std::optional<MonotonicTime> deadline_;
+};
+
+}  // namespace pinkv

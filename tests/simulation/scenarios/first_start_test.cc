@@ -1,0 +1,102 @@
+// Damage in a range run at the first start after an upgrade: without a salt, and without a tag.
+#include <gmock/gmock.h>
+
+#include "io/state_file.h"
+#include "simulation/scenarios/damage_scenario.h"
+#include "store/manifest.h"
+
+namespace pinkv {
+namespace {
+
+constexpr int kFieldCount = 150;
+
+// Three stopped copies with one hash, in a checkpoint as version 0.3 writes it.
+class FirstStartScenario : public Scenario {
+ public:
+  explicit FirstStartScenario(std::string_view name)
+      : Scenario(name, {.node_count = 3, .shard_count = 1}) {
+    for (SimulatedNode& node : nodes()) {
+      node.FindCopy(kShard)->store.context().files.set_writes_salted_files(false);
+    }
+    std::vector<std::string> command = {"HSET", "hash"};
+    for (int index = 0; index < kFieldCount; ++index) {
+      command.insert(command.end(), {std::to_string(index), fmt::format("<value {:020}>", index)});
+    }
+    CallPrimary(command);
+    content_ = CallPrimary({"HGETALL", "hash"});
+    RunAdminCommand({"verify", "0"});
+    for (SimulatedNode& node : nodes()) {
+      Store& store = node.FindCopy(kShard)->store;
+      const SectionFile& file = *store.leases().current_checkpoint().files.back().file;
+      paths_.push_back(file.data_file()->path());
+      index_offset_ = file.sections().begin()->tag;
+    }
+    for (SimulatedNode& node : nodes()) node.Crash();
+    for (size_t index = 0; index < paths_.size(); ++index) {
+      SimulatedMachine& machine = nodes()[index].machine();
+      const std::string directory = paths_[index].substr(0, paths_[index].rfind('/'));
+      EXPECT_TRUE(simulation().RunTask(machine, ClearTags(machine, directory)));
+    }
+  }
+
+  // Damages the value that has `later_value_count` others between it and the index.
+  void DamageValue(size_t node_index, size_t later_value_count) {
+    const std::string content = nodes()[node_index].disk().ReadFile(paths_[node_index]).value();
+    size_t offset = index_offset_;
+    for (size_t count = 0; count <= later_value_count; ++count) {
+      offset = content.rfind("<value", offset - 1);
+    }
+    DamageBytes(node_index, offset);
+  }
+
+  void ExpectRepair(size_t expected_closed_count) {
+    for (SimulatedNode& node : nodes()) node.Start();
+    RunFor(1s);
+    WaitUntil("the shard is healthy", [&] { return IsHealthy(); });
+    size_t closed_count = 0;
+    for (size_t index = 0; index < paths_.size(); ++index) {
+      const std::string& directory =
+          nodes()[index].FindCopy(kShard)->store.context().files.directory();
+      closed_count += !paths_[index].starts_with(directory);
+    }
+    EXPECT_EQ(closed_count, expected_closed_count);
+    RunAdminCommand({"verify", "0"});
+    EXPECT_EQ(CallPrimary({"HGETALL", "hash"}), content_);
+    HealAndCheckConvergence();
+  }
+
+ private:
+  static Task<Status> ClearTags(Runtime& runtime, std::string directory) {
+    StateFile file(runtime, std::move(directory), kManifestName, kManifestFormatVersion,
+                   kSaltedManifestFormatVersion);
+    CO_ASSIGN_OR_RETURN(const std::optional<std::string> content, co_await file.Read());
+    CO_ASSIGN_OR_RETURN(Manifest manifest, Decode<Manifest>(content.value()));
+    for (StoredCheckpoint::Entry& entry : manifest.checkpoint.files) entry.tag = 0;
+    co_return co_await file.Write(Encode(manifest));
+  }
+
+  void DamageBytes(size_t node_index, size_t offset) {
+    for (size_t distance = 0; distance < 4; ++distance) {
+      nodes()[node_index].FlipBit(paths_[node_index], offset + distance, 0);
+    }
+  }
+
+  std::string content_;
+  std::vector<std::string> paths_;  // Of the run, by node.
+  uint64_t index_offset_ = 0;
+};
+
+TEST(FirstStartScenario, WrongBytesBeforeARangeIndexCloseNoCopy) {
+  FirstStartScenario scenario("two copies");
+  for (const size_t node_index : {0, 1}) scenario.DamageValue(node_index, 0);
+  scenario.ExpectRepair(/*expected_closed_count=*/0);
+}
+
+TEST(FirstStartScenario, ShardStartsWithWrongBytesBeforeARangeIndexOnEveryCopy) {
+  FirstStartScenario scenario("three copies");
+  for (const size_t node_index : {0, 1, 2}) scenario.DamageValue(node_index, node_index);
+  scenario.ExpectRepair(/*expected_closed_count=*/1);
+}
+
+}  // namespace
+}  // namespace pinkv
