@@ -43,3 +43,7 @@ checksum, and either no other voter has that data intact, or it is an index at t
 
 **Without the fix.** With the chunk comparison removed, `OutdatedValuesAreNeitherServedNorKept` reads the old value and the two tests of
 outdated indexes fail for unsalted files; with the salt removed, `OutdatedDataBesideDamageIsNotTheLastResort` reads the old value.
+
+**Considered for that case, not built.** Undoing the other damage first, and then requiring the chunk's checksum, would expose the outdated record. That works only
+if the other damage can be undone, and a bad sector on the last copy cannot. A current record and an outdated one then differ in nothing that can be checked.
+Refusing both would turn each such sector into a loss of up to 64 KiB of current records.

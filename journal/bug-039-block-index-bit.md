@@ -18,5 +18,12 @@ directory twice, and the load takes the intact instance. Value segments with up 
 **Test.** `RecoveryDamageScenario.FlippedBitInABlockIndexIsCorrected`, `IndexDamageScenario.RestartClosesNoCopy`,
 `RangeIndexDamageScenario.DamagedInnerIndexClosesNoCopy`.
 
-**Remaining.** A file of version 0.3 has one instance until the scrubber rewrites it; `damage_in_files_of_older_release.py index` in
+**Unsalted range indexes.** The guess that blocks have no framing without their index was wrong. A block ends with its entry count, and only one start fits its
+directory and its checksum, so a walk backwards from the index finds each block. `RebuildGroupIndex` encodes the index again, and accepts it only if it restores
+the checksums of its chunks. A salvage uses that too, and the correction of one bit. With two wrong bytes in each index of one set in the archive of 0.3.0, it
+lost that set, and now loses nothing. `FirstStartScenario.WrongBytesInARangeIndexCloseNoCopy` and `IndexRebuilderTest.*` test it.
+
+**Remaining.** That needs every block of the group, and the collection ids, which seed the blocks' checksums and are only in the index. A bad sector usually takes
+both. A value index has tombstones and expiries that no record has, and a directory has the chunk checksums that every other proof uses. So those still close the copy:
+a file of version 0.3 has one instance until the scrubber rewrites it. `damage_in_files_of_older_release.py index` in
 `tests/known_bugs/cases` shows it. Damage in both instances replaces the copy.

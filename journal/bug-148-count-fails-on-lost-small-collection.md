@@ -19,3 +19,10 @@ marker discards it. Any number would be a wrong answer in one of the histories, 
   while that byte survives on two.
 - A count in each index entry, at format level 4. It would cover only records that are written afterwards, and not a sector that takes a record together with its index.
   It changes every writer of segments, and the read path of the three commands.
+
+**Second reading,** by another developer (model). The argument holds for stored data: the two histories leave the same bytes outside the lost sector, apart
+from checksums. It does not show that no fix exists. Both limits that it names for a count in the index have ended with [salted files](salted-files.md): these
+have a second instance of each index, and the scrubber rewrites older files, so their intact records would get counts too. The flags of an entry have a free bit.
+
+That fix was not built. It takes a byte per small collection in every index, which each restart decodes; a loss marker, a restore's rehash and a rebuilt index
+would have to keep it; and the three commands would need a read of the index after a failed read of the record. The present reply is an error, never a wrong count.

@@ -22,6 +22,8 @@ copies then fetch it.
 A sole voter waits until each node of the placement has answered, is drained or is lost.
 `DamageScenario.RetainedCopyRestoresOnlyCurrentMembersOfTheSoleVoter` fails without that, and also checks that an outdated value is refused.
 
+Since the third fix of bug 125, a closed copy also offers the intact entries of its own damaged blocks.
+
 The wait costs availability: a shard with one working voter, a damaged range block and an absent node takes no writes for up to `repair-delay`. The search was not timed.
 
 **Still open in part.**

@@ -5,6 +5,7 @@
 #include "io/combinators.h"
 #include "range/bit_correction.h"
 #include "range/chunk_inspection.h"
+#include "range/index_rebuilder.h"
 
 namespace pinkv::range {
 namespace {
@@ -14,6 +15,7 @@ constexpr size_t kConcurrentReadCount = 16;
 struct LoadedSection {
   SectionFileRef file;
   Section section;
+  bool corrects_indexes = false;
   std::vector<GroupIndex> indexes;
   // The indexes of an unsalted file that have a valid checksum, but overlap a chunk that does not.
   std::vector<FileRange> unverified_indexes;
@@ -51,12 +53,16 @@ Task<Result<GroupIndex>> ReadGroupIndex(Executor& executor, RepairSource* repair
   }
   if (index) co_return index;
   const auto error = loaded.DescribeError(index.error().code, index.error().message);
-  if (repair == nullptr || index.error().code != ErrorCode::kCorruption) co_return error;
+  if (!loaded.corrects_indexes || index.error().code != ErrorCode::kCorruption) co_return error;
   const Result<std::string> corrected =
       co_await ReadCorrectedBytes(executor, loaded.file, loaded.section, begin, end);
   if (corrected) index = DecodeGroupIndex(*corrected, seed);
+  if (!index && loaded.file->salt() == 0) {
+    index = DecodeGroupIndex(
+        co_await RebuildGroupIndex(executor, loaded.file, loaded.section, begin, end));
+  }
   if (!index) co_return error;
-  repair->ReportDamage(file, error.error());
+  if (repair != nullptr) repair->ReportDamage(file, error.error());
   co_return index;
 }
 
@@ -114,12 +120,13 @@ Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
 }
 
 Task<Result<RunRef>> LoadRun(Executor& executor, RepairSource* repair,
-                             std::span<const FileSetEntry> files) {
+                             std::span<const FileSetEntry> files, bool corrects_indexes) {
   std::vector<LoadedSection> sections;
   for (const FileSetEntry& entry : files) {
     for (const Section& section : entry.file->sections()) {
       if (!entry.dropped_slots.Contains(section.slot))
-        sections.push_back({.file = entry.file, .section = section});
+        sections.push_back(
+            {.file = entry.file, .section = section, .corrects_indexes = corrects_indexes});
     }
   }
   const auto load_section = [&](size_t index) {
@@ -153,19 +160,29 @@ Task<Result<RunRef>> LoadRun(Executor& executor, RepairSource* repair,
   co_return run;
 }
 
-}  // namespace
-
-Task<Result<std::vector<RunRef>>> LoadRuns(Executor& executor, FileSet files,
-                                           RepairSource* repair) {
+Task<Result<std::vector<RunRef>>> LoadEachRun(Executor& executor, FileSet files,
+                                              RepairSource* repair, bool corrects_indexes) {
   std::vector<RunRef> runs;
   for (auto first = files.begin(); first != files.end();) {
     const auto end = std::find_if(
         first, files.end(), [&](const FileSetEntry& entry) { return entry.tag != first->tag; });
-    CO_ASSIGN_OR_RETURN(RunRef run, co_await LoadRun(executor, repair, {first, end}));
+    CO_ASSIGN_OR_RETURN(RunRef run,
+                        co_await LoadRun(executor, repair, {first, end}, corrects_indexes));
     if (!run->parts().empty()) runs.push_back(std::move(run));
     first = end;
   }
   co_return runs;
+}
+
+}  // namespace
+
+Task<Result<std::vector<RunRef>>> LoadRuns(Executor& executor, FileSet files,
+                                           RepairSource* repair) {
+  return LoadEachRun(executor, std::move(files), repair, /*corrects_indexes=*/repair != nullptr);
+}
+
+Task<Result<std::vector<RunRef>>> LoadDamagedRuns(Executor& executor, FileSet files) {
+  return LoadEachRun(executor, std::move(files), nullptr, /*corrects_indexes=*/true);
 }
 
 Task<bool> HasVisibleDamage(Executor& executor, SectionFileRef file, FileRange chunk) {

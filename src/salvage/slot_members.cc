@@ -57,7 +57,7 @@ Task<> MemberReader::LoadSlot(const SlotHistory& history) {
     if (!file->may_hold_ranges) continue;
     runs_.emplace_back();
     if (!file->has_directory) continue;
-    const auto runs = co_await range::LoadRuns(
+    const auto runs = co_await range::LoadDamagedRuns(
         runtime_, SelectSlots({file->entry}, SlotSet(history.slot, history.slot)));
     if (runs) {
       runs_.back() = runs->at(0);

@@ -2,7 +2,7 @@
 
 Promises: D1, a copy with a damaged file keeps serving; G9, it never answers from damaged data.
 Trigger: the cluster starts on the data of 0.3.0, with the damage that the argument names:
-  index       Two bytes of a range index on n1.
+  index       Two bytes at the first collection id of a range index on n1.
   block       Entries of the block before that index, while n2 and n3 stay down.
   lost-write  On n1 a record is that of an older file, and its chunk has a flipped bit too. The
               same record is damaged on n2 and n3.
@@ -103,7 +103,7 @@ def check_promise(options):
         elif options.damage == "lost-write":
             lose_write(cluster.directory)
         else:
-            damage_range_file(cluster.directory / "n1", (20, 21))
+            damage_range_file(cluster.directory / "n1", (4, 5))
         cluster.start_cluster()
         time.sleep(3)
         closed_count = int(".damaged" in cluster.read_log("n1"))

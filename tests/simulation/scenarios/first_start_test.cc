@@ -49,6 +49,8 @@ class FirstStartScenario : public Scenario {
     DamageBytes(node_index, offset);
   }
 
+  void DamageIndex(size_t node_index) { DamageBytes(node_index, index_offset_ + 20); }
+
   void ExpectRepair(size_t expected_closed_count) {
     for (SimulatedNode& node : nodes()) node.Start();
     RunFor(1s);
@@ -96,6 +98,12 @@ TEST(FirstStartScenario, ShardStartsWithWrongBytesBeforeARangeIndexOnEveryCopy) 
   FirstStartScenario scenario("three copies");
   for (const size_t node_index : {0, 1, 2}) scenario.DamageValue(node_index, node_index);
   scenario.ExpectRepair(/*expected_closed_count=*/1);
+}
+
+TEST(FirstStartScenario, WrongBytesInARangeIndexCloseNoCopy) {
+  FirstStartScenario scenario("three indexes");
+  for (const size_t node_index : {0, 1, 2}) scenario.DamageIndex(node_index);
+  scenario.ExpectRepair(/*expected_closed_count=*/0);
 }
 
 }  // namespace
