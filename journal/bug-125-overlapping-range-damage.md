@@ -45,3 +45,6 @@ copy has, which covers an overwritten version. In an unsalted file the result mu
 The tester's script now loses 0 of 20 keys in each of its three modes. `DamageScenario.BlockThatIsDamagedOnEveryCopyIsRebuiltFromItsIntactEntries` and
 `SalvageScenario.RebuildsABlockThatIsDamagedInEveryCopy` fail without the fix; `DamagedBlockTest.*` covers the search. A block that cannot be rebuilt
 costs up to 256 MiB of built blocks, and 255 checksums of the block per unconfirmed byte.
+
+The byte search also restores a member whose name has the same wrong byte on every copy. `test_lost_value_is_reported_and_survives_backup_as_an_error` expected
+that loss, so it now damages four bytes, with the same assertions. `test_member_with_the_same_wrong_byte_on_every_copy_is_corrected` has its former damage.

@@ -34,7 +34,7 @@ def assert_items(connection):
     assert paged == b"".join(map(make_item, range(ITEM_COUNT)))
 
 
-def damage_item(cluster, name, index, bit_mask=0xFF):
+def damage_item(cluster, name, index, bit_mask=0xFF, byte_count=1):
     """Damages every stored occurrence of the item on one node."""
     flip_count = 0
     for path in (cluster.directory / name).rglob("*"):
@@ -45,7 +45,7 @@ def damage_item(cluster, name, index, bit_mask=0xFF):
             offset = -1
             while (offset := content.find(make_item(index), offset + 1)) >= 0:
                 file.seek(offset)
-                file.write(bytes([content[offset] ^ bit_mask]))
+                file.write(bytes(byte ^ bit_mask for byte in content[offset : offset + byte_count]))
                 flip_count += 1
     assert flip_count >= 5, "the string, both orderings, the field or the page is missing"
 
@@ -96,12 +96,27 @@ def test_verify_repairs_every_copy(cold_cluster):
     assert_items(cluster.connect_to_primary("a"))
 
 
+def test_member_with_the_same_wrong_byte_on_every_copy_is_corrected(cold_cluster):
+    cluster = cold_cluster
+    for name in list_copy_nodes(cluster):
+        damage_item(cluster, name, 9_000)
+    wait_until(
+        lambda: cluster.run_admin_command("verify", check=False).stdout.count("keys: 3") == 3,
+        "every copy has lost only the string, the field and the page",
+        120,
+    )
+    connection = cluster.connect_to_primary("a")
+    assert connection.execute_command("ZSCORE", "{a}board", make_item(9_000)) == b"9000"
+    members = connection.execute_command("ZRANGE", "{a}board", 0, -1)
+    assert members == [make_item(index) for index in range(ITEM_COUNT)]
+
+
 def test_lost_value_is_reported_and_survives_backup_as_an_error(
     cold_cluster, start_cluster, tmp_path
 ):
     cluster = cold_cluster
     for name in list_copy_nodes(cluster):
-        damage_item(cluster, name, 9_000)
+        damage_item(cluster, name, 9_000, byte_count=4)
     cluster.run_admin_command("backup", "--output-dir", tmp_path)
     restored = start_cluster(shard_count=1)
     restored.run_admin_command("restore", "--input-dir", tmp_path)
