@@ -23,3 +23,4 @@ average of 120 on 32 cores, the cluster did not become healthy before the crash.
 At a load average of 50 to 100, a node got half of one. Elections then timed out and were repeated until their connections had taken all 20,000 descriptors, and the cluster was not healthy after 240 s.
 0.3.0 did not start either. With as many copies per event loop, 384, a cluster that had been paused for 95% of 20 s was healthy 6 s later, in one run.
 Whether it also recovers from exhausted descriptors was not tested.
+With eight threads per node, the script's cluster started in 108 s at that load. The sampled shards took writes 4.4 s after the crash, but the next `status` got no node's report.
