@@ -78,3 +78,59 @@ for the patch of `quorum.h`, so was its one caller. The newer patches were first
 | `trust-own-clock` | `ClockScenario.PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver` |
 | `trust-restarted-disk` | Seed 78 |
 | `verify-without-reading` | `CopyDeletionScenario.ReturningNodeKeepsTheLastInstanceOfARecordThatNoVoterCanRead` |
+
+## All 46 patches
+
+At commit 867383a. Each patch was tried on its earlier test first, then on the scenarios of its subject and the fixed seeds. Each listed test passes unpatched.
+
+`mix-old-clock-samples` survived every scenario and seeds 1 to 550. Its false majority no longer expires a key, because a shard now waits before it follows a step of most clocks.
+It still leaves the time unconfirmed, so its scenario now checks that too, and catches it.
+
+| Patch | Caught by |
+| --- | --- |
+| `acknowledge-before-replica-sync` | Seed 2 |
+| `adopt-stale-cached-value` | `CacheWarmingScenario.PageSuppliesNoValueThatHasChangedSince` |
+| `ask-no-witness` | `ClockScenario.TwoRestartedVotersAskAThirdMachine` |
+| `back-up-old-checkpoint` | Seed 2 |
+| `clear-own-down-flag` | `IsolationScenario.NodeThatReachesOnlyEtcdIsRepairedAndMarksNobody` |
+| `commit-on-one-host` | `HostScenario.WriteThatTwoCopiesOnOneHostHoldIsNotAcknowledged` |
+| `confirm-newest-round` | `DelayedFeedScenario.LateAcknowledgementConfirmsNoLaterRead` |
+| `count-shared-clock-twice` | `ClockScenario.TwoCopiesOnOneHostHaveOneVote` |
+| `delay-read-index` | `DelayedFeedScenario.ReadOnTheDelayedReplicaFlushesItsFeed` |
+| `delete-copy-at-once` | Seed 5 |
+| `delete-leased-file` | Seed 3 |
+| `delete-leased-log` | Seed 3 |
+| `drop-tombstone-early` | Seed 12 |
+| `hand-off-before-target-commits` | Seed 5 |
+| `ignore-etcd-clock` | `ClockScenario.TwoRestartedVotersAskAThirdMachine` |
+| `ignore-expiry-hold` | `ExpiryScenario.ReplicaDoesNotReportAKeyAsExpiredThatAScriptThenRenews` |
+| `ignore-late-replica` | `DelayedFeedScenario.CommitsDoNotWaitForAStalledPromptReplica` |
+| `ignore-watch` | Seed 2 |
+| `import-future-time` | `ClockScenario.BackupWithAFutureTimeRevivesNoKeyAndSparesTheOtherSlots` |
+| `keep-future-time` | `ClockScenario.AllClocksJumpAndReturnOneAfterAnother` |
+| `keep-leases-on-full-disk` | `DiskSpaceScenario.PausedReplicaLosesItsLeaseBeforeAWriteIsRefused` |
+| `keep-primary-with-wrong-clock` | `ClockScenario.PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver` |
+| `leave-deadline-untagged` | `ClockScenario.FloorTravelsWithAMigration` |
+| `migrate-flushed-slots` | Seed 24 |
+| `migrate-without-floors` | `ClockScenario.FloorTravelsWithAMigration` |
+| `miss-clock-step` | `ClockScenario.PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver` |
+| `mix-old-clock-samples` | `ClockScenario.SuccessiveJumpsOfTwoReplicasAreNoMajority` |
+| `place-on-shared-host` | `HostScenario.EveryOperationKeepsTheCopiesOnThreeHosts` |
+| `promote-lagging-remote-voter` | `HostScenario.FirstRemoteVoterHasEveryCommitAtItsPromotion` |
+| `read-deferred-state` | `ApplyDeferralScenario.ReadEndsTheDeferralAndSeesEveryWrite` |
+| `read-index-with-old-time` | Seed 2 |
+| `read-stale-peer-record` | `PeerReadScenario.LaggingCopiesDoNotReturnTheirOlderRecord` |
+| `rebuild-index-without-markers` | `DamageScenario.RebuiltIndexKeepsDeletionsAndExpiries` |
+| `remove-unreachable-replaced-copy` | `CopyDeletionScenario.ReplacedCopySurvivesAnOutageOfItsZoneAndVotesAgain` |
+| `reopen-unreadable-copy-forever` | Seed 8 |
+| `repair-from-stale-members` | `DamageScenario.RangeRepairIsExactWhileTheMembersChange` |
+| `reset-time-without-floor` | `ClockScenario.AllClocksJumpAndReturnOneAfterAnother` |
+| `seal-one-voter` | Seed 8 |
+| `seed-over-checkpoint` | `CopyDeletionScenario.OutdatedCopyOutlivesTheSourcesOfItsSuccessor` |
+| `serve-before-install` | Seed 2 |
+| `skip-directory-sync` | Seed 1 |
+| `start-with-own-clock` | `ClockConfirmationScenario.TwoCopiesThatRestartWithWrongClocksExpireNothing` |
+| `stop-damaged-source` | `DamageScenario.TwoDamagedCopiesRestoreALostThird` |
+| `trust-own-clock` | `ClockScenario.PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver` |
+| `trust-restarted-disk` | Seed 152 |
+| `verify-without-reading` | Seed 151 |

@@ -89,7 +89,13 @@ TEST(ClockScenario, SuccessiveJumpsOfTwoReplicasAreNoMajority) {
     scenario.simulation().network().SetLinkDelay(replicas[0]->name(), scenario.GetPrimary().name(),
                                                  10ms * count);
     replica.machine().JumpWallClock(kJump);
-    scenario.RunFor(470ms);
+    for (int step = 0; step < 47; ++step) {
+      scenario.RunFor(10ms);
+      // A step of the majority would leave the time unconfirmed.
+      ASSERT_TRUE(
+          scenario.GetPrimary().FindCopy(scenario.source_shard())->store.clock().is_confirmed())
+          << count;
+    }
     replica.machine().JumpWallClock(-kJump);
   }
   EXPECT_TRUE(scenario.HasCart());
