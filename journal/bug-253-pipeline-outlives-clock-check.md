@@ -35,3 +35,12 @@ The round of a current check also confirms the epoch, as a read index does. A re
 `PipelineFromBeforeThePauseShowsNoExpiredKeyBesideALaterWrite` and `DeadlineCountsFromAfterEachRequestThatPrecedesIt`. All failed before.
 
 **Cost.** A plain write that arrives beside a script, an EXEC or a TTL write takes one more round trip. A pipeline repeats its check if an unchecked request ran between two of its writes.
+The table has `pinkv-bench` on one shard of three local nodes on an idle 32-core AMD EPYC VM, with 50,000 keys and Zipf 0.99. Each version ran three times for 3 s, alternately, and every answer was right.
+The later one also has the fixes of bugs 199 and 254 to 256.
+
+| Workload | Connections × pipeline | Writes/s before | After | Median write before, ms | After |
+| --- | --- | --- | --- | --- | --- |
+| `session` | 256 × 1 | 68,400 to 71,700 | 61,600 to 66,400 | 2.2 to 2.3 | 2.3 to 2.5 |
+| `session` | 64 × 16 | 167,000 to 176,000 | 155,000 to 170,000 | 2.9 to 3.1 | 3.0 to 3.3 |
+| `mixed` | 8 × 1 | 4,170 to 7,640 | 6,490 to 7,710 | 0.70 to 0.76 | 0.72 to 0.86 |
+| `mixed` | 256 × 1 | 79,300 to 82,100 | 58,500 to 70,300 | 2.0 to 2.1 | 2.5 to 3.0 |
