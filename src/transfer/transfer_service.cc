@@ -12,6 +12,9 @@ using transfer::DownloadOutcome;
 using transfer::DownloadState;
 
 constexpr Duration kAbandonedDownloadTimeout = 1h;
+// Twice the longest interval at which the node updates the limit of StorageContext::import_memory.
+constexpr Duration kMemorySampleDelay = 1s;
+constexpr Duration kMemoryPollInterval = 50ms;
 
 Checkpoint BuildCheckpoint(const DownloadState& state) {
   return {state.offer->cut_address, state.offer->metadata, state.files};
@@ -23,23 +26,34 @@ std::unexpected<Error> MakeReleasedFileError(const PeerAddress& source) {
                    source.endpoint.ToString());
 }
 
-// Reserves memory for the indexes of an import that is not logged yet, until they are loaded.
+// Reserves memory for the indexes of an import that is not logged yet. Other reservations may be
+// upper bounds, or count in the quota's limit already, so it refuses only after they have ended.
 Task<Status> ReserveIndexMemory(StorageContext& context, const FileSet& files,
-                                std::optional<MemoryReservation>& reservation) {
+                                std::unique_ptr<MemoryReservation>& reservation) {
   if (!context.import_memory || context.is_seeding) co_return {};
   MemoryQuota& quota = *context.import_memory;
-  const uint64_t limit_bytes = quota.limit_bytes();
-  const uint64_t available_bytes =
-      limit_bytes - std::min<uint64_t>(limit_bytes, quota.used_bytes());
-  const uint64_t needed_bytes = co_await EstimateIndexMemoryBytes(context, files, available_bytes);
-  // A larger estimate is only a partial sum, which the reservation might round down to fit.
-  if (needed_bytes <= available_bytes && reservation.emplace(quota).TryResize(needed_bytes))
-    co_return {};
-  co_return MakeError(
-      ErrorCode::kLimitExceeded,
-      "the import's indexes need at least {} bytes, but the node's `memory` leaves {}, "
-      "of which other imports have reserved {}",
-      needed_bytes, quota.limit_bytes(), quota.used_bytes());
+  reservation = std::make_unique<MemoryReservation>(quota);
+  while (true) {
+    const uint64_t limit_bytes = quota.limit_bytes();
+    const uint64_t available_bytes =
+        limit_bytes - std::min<uint64_t>(limit_bytes, quota.used_bytes());
+    const uint64_t needed_bytes =
+        co_await EstimateIndexMemoryBytes(context, files, available_bytes);
+    // A larger estimate is only a partial sum, which the reservation might round down to fit.
+    if (needed_bytes <= available_bytes && reservation->TryResize(needed_bytes)) co_return {};
+    if (available_bytes == limit_bytes && quota.used_bytes() == 0) {
+      co_return MakeError(
+          ErrorCode::kLimitExceeded,
+          "the import's indexes need at least {} bytes, but the node's `memory` leaves {}",
+          needed_bytes, quota.limit_bytes());
+    }
+    while (quota.used_bytes() > 0) co_await context.runtime.Sleep(kMemoryPollInterval);
+  }
+}
+
+// Until the node has sampled the loaded indexes, the quota's limit still includes their memory.
+Task<> ReleaseAfterMemorySample(Runtime& runtime, std::unique_ptr<MemoryReservation> reservation) {
+  if (reservation && !reservation->empty()) co_await runtime.Sleep(kMemorySampleDelay);
 }
 
 }  // namespace
@@ -88,13 +102,15 @@ Task<Status> TransferService::StageImport(PeerAddress source, std::optional<Peer
 }
 
 Task<Status> TransferService::AddImport(ImportId id, Checkpoint files) {
-  std::optional<MemoryReservation> memory;
+  std::unique_ptr<MemoryReservation> memory;
   CO_RETURN_IF_ERROR(co_await ReserveIndexMemory(store_->context(), files.files, memory));
   const LeaseId download_id{id.value};
   while (downloads_.contains(download_id)) co_await downloads_.at(download_id)->changed.Wait();
   BeginDownload(download_id).final_files = &files;
   const absl::Cleanup end_download = [&] { EndDownload(download_id); };
-  co_return co_await StoreImport(id, files);
+  const Status status = co_await StoreImport(id, files);
+  scope_.Spawn(ReleaseAfterMemorySample(runtime_, std::move(memory)));
+  co_return status;
 }
 
 Task<Status> TransferService::StoreImport(ImportId id, Checkpoint files) {
@@ -140,11 +156,13 @@ Task<Status> TransferService::DownloadImport(PeerAddress source, PeerAddress rel
       final_state.update.open_files = state.files;
       continue;
     }
-    std::optional<MemoryReservation> memory;
+    std::unique_ptr<MemoryReservation> memory;
     if (is_staging) {
       CO_RETURN_IF_ERROR(co_await ReserveIndexMemory(store_->context(), state.files, memory));
     }
-    co_return co_await StoreImport(id, BuildCheckpoint(state));
+    const Status status = co_await StoreImport(id, BuildCheckpoint(state));
+    scope_.Spawn(ReleaseAfterMemorySample(runtime_, std::move(memory)));
+    co_return status;
   }
   co_return MakeError(ErrorCode::kInvalidArgument,
                       "{} relayed import {:016x} without accepts_relay", source.endpoint.ToString(),

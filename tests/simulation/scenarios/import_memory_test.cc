@@ -34,6 +34,52 @@ TEST(ImportMemoryScenario, MigrationThatExceedsTheIndexMemoryLeavesTheTargetWrit
   EXPECT_EQ(scenario.CallPrimary({"SET", target_prefix + "new", "value"}), R"("OK")");
 }
 
+// The parameter shifts the imports, in milliseconds, relative to the nodes' memory samples.
+class ConcurrentImportTest : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(, ConcurrentImportTest, testing::Values(0, 125, 250, 375));
+
+TEST_P(ConcurrentImportTest, TwoShardsShareTheMemoryHeadroomOfTheirNode) {
+  ClusterOptions options{.node_count = 3, .shard_count = 3};
+  options.node.memory_bytes = 16 * kMiB;  // Its indexes may take 7.2 MiB.
+  Scenario scenario("two imports on one node", options);
+  std::vector<std::string> prefixes;
+  for (int tag = 0; prefixes.size() < 2; ++tag) {
+    const std::string prefix = fmt::format("{{{}}}", tag);
+    if (scenario.GetView().FindSlotOwner(ComputeSlot(prefix)) != ShardId{0}) continue;
+    prefixes.push_back(prefix);
+    for (int batch = 0; batch < 64; ++batch) {
+      std::vector<std::string> command = {"MSET"};
+      for (int index = 1000 * batch; index < 1000 * (batch + 1); ++index) {
+        command.insert(command.end(), {prefix + std::to_string(index), "v"});
+      }
+      ASSERT_EQ(scenario.CallPrimary(command), R"("OK")");
+    }
+  }
+  scenario.RunFor(10s);
+  uint64_t max_index_bytes = 0;
+  scenario.AddProbeObserver([&](SimulatedNode& node, std::string_view name) {
+    if (!name.starts_with("migration.")) return;
+    uint64_t index_bytes = 0;
+    for (const uint32_t shard : {0, 1, 2}) {
+      index_bytes += node.FindCopy({shard})->store.GetIndexMemoryBytes();
+    }
+    max_index_bytes = std::max(max_index_bytes, index_bytes);
+  });
+  scenario.RunFor(GetParam() * 1ms);
+  // The stall makes both downloads end together.
+  for (SimulatedNode& node : scenario.nodes()) node.disk().Stall(250ms);
+  for (const int shard : {1, 2}) {
+    scenario.SubmitAdminCommand(
+        {"migrate", std::to_string(ComputeSlot(prefixes[shard - 1]).value), std::to_string(shard)});
+  }
+  scenario.WaitUntilSettled();
+  EXPECT_LE(max_index_bytes, 7.2 * kMiB);
+  for (const uint32_t shard : {1, 2}) {
+    EXPECT_EQ(scenario.GetView().FindSlotOwner(ComputeSlot(prefixes[shard - 1])), ShardId{shard});
+  }
+}
+
 TEST(ImportMemoryScenario, ExpiryTimesAndOverwrittenKeysDoNotCountAsKeys) {
   ClusterOptions options{.node_count = 6, .shard_count = 2};
   options.node.memory_bytes = 16 * kMiB;  // Its indexes may take 7.2 MiB.
