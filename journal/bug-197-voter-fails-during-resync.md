@@ -25,3 +25,7 @@ reachable instance of the shard for a whole sync, so the outage was preferred.
 
 A second developer (model) reviewed this, by reasoning only, and changed nothing. Verifying the primary's files first does not cover damage that appears during the sync.
 Deleting the old copy's files as new ones arrive leaves no usable second instance either. A copy that votes with only a log would change the seal rule.
+
+A third developer (model) tried letting one verified voter suffice while space is needed. The expected failure still showed after 68 s: a primary without a second voter does not serve,
+so it refuses the verification too. The old copy could only go with no verified voter at all, and the change was dropped.
+The operator has two remedies, each run once. Writes resumed 8 s after `replace-node` of the full node, and 11 s after its `*.retained` directory was moved to another disk.

@@ -55,10 +55,14 @@ bool IsEligibleSource(const ShardRecord& record, CopyId copy) {
   return member != nullptr && (member->is_voter || copy == record.reserved_by);
 }
 
-// A complete copy keeps kReservedSegmentCount segments too.
+// The node reserves kReservedSegmentCount segments for the logs of all its syncs together. Each may
+// always use its share of them.
 bool IsLogLarge(Store& store) {
-  return store.log().CountBytesBefore(store.log().end().address) >=
-         kReservedSegmentCount * store.context().segment_size_bytes;
+  const LeaseBudget& budget = store.leases().budget();
+  const uint64_t reserved_bytes = kReservedSegmentCount * store.context().segment_size_bytes;
+  const uint64_t log_bytes = store.log().CountBytesBefore(store.log().end().address);
+  return log_bytes + budget.GetAdditionalBacklogBytes() >= reserved_bytes &&
+         log_bytes * budget.CountOpenCopies() >= reserved_bytes;
 }
 
 }  // namespace

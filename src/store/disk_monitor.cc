@@ -109,11 +109,12 @@ uint64_t DiskMonitor::ComputeReserve() const {
          (end - std::min(end, core_.leases->current_checkpoint().cut_address));
 }
 
-// The throttle permits GetUnflushedLimit() in the running checkpoint, and as much after it.
+// The throttle permits GetUnflushedLimit() in the running checkpoint, and as much after it. That
+// limit falls with the free space, but a seeding copy takes no checkpoint that would follow it.
 uint64_t DiskMonitor::CountBacklogBytes() const {
   const LogAddress end = core_.log->end().address;
-  const LogAddress permitted_end =
-      core_.leases->current_checkpoint().cut_address + 2 * GetUnflushedLimit();
+  LogAddress permitted_end = core_.leases->current_checkpoint().cut_address;
+  if (core_.state != StoreState::kSeeding) permitted_end = permitted_end + 2 * GetUnflushedLimit();
   return end - std::min(end, permitted_end);
 }
 

@@ -102,38 +102,88 @@ TEST(SyncLimitsScenario, SyncToASmallDiskFinishesUnderUniformOverwrites) {
   scenario.HealAndCheckConvergence();
 }
 
-TEST(SyncLimitsScenario, ConcurrentSyncsLeaveSpaceToCheckpointTheirLogs) {
-  ClusterOptions options{.node_count = 3, .shard_count = 4};
-  constexpr uint64_t kTotalKeyCount = 4 * kKeyCount;
-  options.node.min_transfer_bytes_per_second = options.node.max_transfer_bytes_per_second = kMiB;
-  uint64_t max_used_bytes = 0;
-  Scenario scenario("concurrent syncs to a small disk", options);
-  uint64_t write_count = 0;
-  const auto write_value = [&](uint64_t index) {
-    scenario.CallPrimary(
-        {"SET", fmt::format("key{}", index), MakeRandomBytes(++write_count, kValueBytes)});
-  };
-  for (uint64_t index = 0; index < kTotalKeyCount; ++index) write_value(index);
-  scenario.RunFor(3s);
-  SimulatedNode& receiver = scenario.FindReplicaNode();
-  receiver.Crash();
-  SimulatedDisk& disk = receiver.disk();
-  disk.Wipe();
-  disk.options().capacity_bytes = 10 * kDataBytes;
-  scenario.RunFor(10s);
-  receiver.Start();
-
-  scenario.AddProbeObserver([&](SimulatedNode& node, std::string_view /*name*/) {
-    if (&node == &receiver) max_used_bytes = std::max(max_used_bytes, disk.GetUsedBytes());
-  });
-  const Duration deadline = scenario.GetElapsedTime() + 90s;
-  while (!scenario.IsHealthy() && scenario.GetElapsedTime() < deadline) {
-    write_value(scenario.random().DrawBelow(kTotalKeyCount));
-    scenario.RunFor(6ms);
+// Syncs every shard to one wiped disk of 10 * kDataBytes.
+class ConcurrentSyncs : public Scenario {
+ public:
+  ConcurrentSyncs(std::string_view name, uint32_t shard_count)
+      : Scenario(name, MakeOptions(shard_count)) {
+    for (uint64_t index = 0; index < kTotalKeyCount; ++index) WriteValue(index);
+    RunFor(3s);
+    receiver_ = &FindReplicaNode();
+    receiver_->Crash();
+    receiver_->disk().Wipe();
+    receiver_->disk().options().capacity_bytes = kCapacityBytes;
+    RunFor(10s);
+    receiver_->Start();
+    AddProbeObserver([this](SimulatedNode& node, std::string_view /*name*/) {
+      if (&node == receiver_) min_free_bytes_ = std::min(min_free_bytes_, GetFreeBytes());
+    });
   }
-  EXPECT_TRUE(scenario.IsHealthy());
-  EXPECT_GE(disk.options().capacity_bytes - max_used_bytes, 2 * options.node.segment_size_bytes);
+
+  SimulatedNode& receiver() { return *receiver_; }
+  uint64_t min_free_bytes() const { return min_free_bytes_; }
+  uint64_t GetFreeBytes() { return kCapacityBytes - receiver_->disk().GetUsedBytes(); }
+
+  // Returns false after 90 s.
+  bool OverwriteUntil(const std::function<bool()>& condition) {
+    for (const Duration deadline = GetElapsedTime() + 90s; !condition(); RunFor(6ms)) {
+      if (GetElapsedTime() >= deadline) return false;
+      WriteValue(random().DrawBelow(kTotalKeyCount));
+    }
+    return true;
+  }
+
+ private:
+  static constexpr uint64_t kTotalKeyCount = 4 * kKeyCount;
+  static constexpr uint64_t kCapacityBytes = 10 * kDataBytes;
+
+  static ClusterOptions MakeOptions(uint32_t shard_count) {
+    ClusterOptions options{.node_count = 3, .shard_count = shard_count};
+    options.node.min_transfer_bytes_per_second = options.node.max_transfer_bytes_per_second = kMiB;
+    return options;
+  }
+
+  void WriteValue(uint64_t index) {
+    CallPrimary({"SET", fmt::format("key{}", index), MakeRandomBytes(++write_count_, kValueBytes)});
+  }
+
+  SimulatedNode* receiver_ = nullptr;
+  uint64_t write_count_ = 0;
+  uint64_t min_free_bytes_ = kCapacityBytes;
+};
+
+TEST(SyncLimitsScenario, ConcurrentSyncsLeaveSpaceToCheckpointTheirLogs) {
+  ConcurrentSyncs scenario("concurrent syncs to a small disk", /*shard_count=*/4);
+  EXPECT_TRUE(scenario.OverwriteUntil([&] { return scenario.IsHealthy(); }));
+  EXPECT_GE(scenario.min_free_bytes(), 2 * scenario.options().node.segment_size_bytes);
   scenario.HealAndCheckConvergence();
+}
+
+TEST(SyncLimitsScenario, ShortLogsOfManySyncsFitTheFreeSpaceTogether) {
+  constexpr uint32_t kShardCount = 16;
+  ConcurrentSyncs scenario("many short logs", kShardCount);
+  EXPECT_TRUE(
+      scenario.OverwriteUntil([&] { return scenario.GetProbeCount("sync.installed") >= 4; }));
+  uint64_t log_bytes = 0;
+  for (ShardId shard; shard.value < kShardCount; ++shard.value) {
+    auto* copy = scenario.receiver().FindCopy(shard);
+    if (copy == nullptr || copy->store.state() != StoreState::kSeeding) continue;
+    log_bytes += copy->store.log().end().address - copy->store.log().first_address();
+  }
+  EXPECT_LE(log_bytes, scenario.GetFreeBytes());
+  scenario.receiver().disk().options() = {};
+  scenario.HealAndCheckConvergence();
+}
+
+// Bug 257 is open; tests/known_bugs runs this.
+TEST(SyncLimitsScenario, DISABLED_ManySyncsNeverFillTheReceiverDisk) {
+  for (int seed = 0; seed < 3; ++seed) {
+    ConcurrentSyncs scenario(fmt::format("many syncs, seed {}", seed), /*shard_count=*/16);
+    const uint64_t expected_bytes = 2 * scenario.options().node.segment_size_bytes;
+    scenario.OverwriteUntil(
+        [&] { return scenario.IsHealthy() || scenario.min_free_bytes() < expected_bytes; });
+    ASSERT_GE(scenario.min_free_bytes(), expected_bytes);
+  }
 }
 
 TEST(SyncLimitsScenario, LearnerThatWaitsForSpaceCatchesUpOnceAVoterFails) {
