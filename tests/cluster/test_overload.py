@@ -16,7 +16,7 @@ def get_checkpoint_count(cluster, node, shard_id):
 
 # Small values test the port's share. Large ones test the checkpoints', but a shared disk can limit
 # their writer too.
-@pytest.mark.parametrize(("value_size", "min_write_ratio"), [("64", 2 / 3), ("64-1024", 1 / 3)])
+@pytest.mark.parametrize(("value_size", "min_write_ratio"), [("64", 2 / 3), ("64-1024", 1 / 2)])
 def test_saturating_reads_depose_no_primary_and_stop_no_checkpoint(
     start_cluster, value_size, min_write_ratio
 ):

@@ -11,8 +11,6 @@ constexpr Duration kMaxMonotonicJump = 2s;
 constexpr Duration kMaxStepDelay = 60s;
 // Shorter than any restart of a copy.
 constexpr Duration kJumpMonitorInterval = 200us;
-// How far a replica's view of expiry may lag its primary's clock.
-constexpr UnixMillis kMaxExpiryLagMillis = 10;
 
 }  // namespace
 
@@ -120,7 +118,7 @@ UnixMillis ClockFaults::GetMinTime(UnixMillis start_time) const {
   for (const ClusterJump& jump : cluster_jumps_) {
     if (start_time <= jump.end_time) offset_ms = std::min(offset_ms, jump.change_ms);
   }
-  return start_time + offset_ms - tolerance_ms_ - kMaxExpiryLagMillis;
+  return start_time + offset_ms - tolerance_ms_;
 }
 
 bool ClockFaults::MayHaveExpired(UnixMillis deadline, UnixMillis issue_time,

@@ -88,7 +88,7 @@ TEST(ClockFaultsTest, OnlyAJumpOfAllClocksExcusesMoreThanASecond) {
   EXPECT_FALSE(clocks.MayHaveExpired(now + 1, now, now));
   clocks.JumpHostClock(cluster.nodes().front(), 1h)();
   EXPECT_FALSE(clocks.MayHaveExpired(now + 1001, now, now));
-  EXPECT_GE(clocks.GetMinTime(now), now - 1010);
+  EXPECT_GE(clocks.GetMinTime(now), now - 1000);
 
   // The copies open during the jump.
   const auto end_jump = clocks.JumpAllClocks(1h);

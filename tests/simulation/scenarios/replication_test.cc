@@ -54,8 +54,7 @@ TEST(ReplicationScenario, SyncLeavesASourceThatHasLostItsDisk) {
   const uint64_t update_count = scenario.GetProbeCount("sync.updating") +
                                 scenario.GetProbeCount("sync.update_abandoned") +
                                 scenario.GetProbeCount("sync.priority_raised");
-  // A priority that is raised before the source has answered adds no offer.
-  EXPECT_LE(scenario.GetProbeCount("transfer.offered") - update_count, 3);
+  EXPECT_EQ(scenario.GetProbeCount("transfer.offered") - update_count, 3);
   size_t download_count = 0;
   for (SimulatedNode& node : scenario.nodes()) {
     if (&node == source || node.FindCopy(kShard) == nullptr) continue;
