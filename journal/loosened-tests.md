@@ -1,7 +1,7 @@
 # Tests that were loosened after they failed
 
 A model that wrote none of these changes read each commit and ran each test at fae8941, on 32 shared cores with a load average of 80 to 140.
-For "seeds" of a scenario, a number was added to its fixed seed.
+Another such model made a [second review](#second-review). For "seeds" of a scenario, a number was added to its fixed seed.
 
 ## Restored
 
@@ -46,13 +46,56 @@ Each ran 12 times, except the last.
 | The two other tests of `test_retention.py`, `test_interrupted_command_is_atomic`, `test_scan_returns_each_key_once_across_a_failover`, and the epochs in `test_large_data.py` | No failure. They are unchanged, and still depend on timing. |
 | `test_slow_script_renews_the_keys_that_were_alive_at_its_start` | With the fix of bug 121, its script waits for a signal instead of 3 s. Read, not run. |
 
-## Not settled
+## Not settled by the first review
 
 | Test | State |
 | --- | --- |
 | Resident size in `test_limits.py` and `test_long_commands.py` | The system is wrong: bugs 107 and 173. With `memory` at 256 MiB, 40 runs peaked at 229 to 262 MiB with slow readers, 230 to 273 MiB with KEYS, and 250 to 308 MiB with a value of 40 MiB. The bounds fell from 400 to 320, 320 and 360 MiB. `clients_exceed_memory.py` demands 256 MiB, as an expected failure. |
 | `test_sorted_set_larger_than_memory_migrates` | Never loosened, but 2 of its 12 runs peaked at 67 and 78 MiB with `memory` at 64 MiB. Three other runs of its workload peaked at 53 or 54 MiB. With pauses of 200 ms, the migration phase reached 61 MiB, in 0.3.0 too. The system was wrong: [bug 221](bug-221-small-node-exceeds-memory.md). |
-| `test_overload.py` (70ab468, d42f7e0) | The original load's bound is still 1/3 instead of 1/2. Its ratio was 0.85 to 3.98 in 11 runs, but the lowest write rate (31,000/s) and the highest read rate (68,000/s) together would give 0.45, like the failure that prompted the change. The ratio compares a shared disk with a processor, so 1/2 is not safe. The case with small values demands 2/3. |
+| `test_overload.py` (70ab468, d42f7e0) | The second review restored the original load's bound of 1/2. Its ratio was 0.85 to 3.98 in 11 runs, but the lowest write rate (31,000/s) and the highest read rate (68,000/s) together would give 0.45, like the failure that prompted the change. The ratio compares a shared disk with a processor, so a slow disk can still fail it. The case with small values demands 2/3. |
 | The three default-client cases of `test_client_outages.py` | They were right, and all three fail when put back. They tested the failover hints, whose removal is the recorded cost of [bug 6](bug-006-failover-hint-reorders-requests.md). Nothing replaces them. |
 | The congested handover's pause | One of 100 other seeds pauses for 28 ms, against a limit of 10 ms. Not examined. |
 | Simulator seeds with latent damage | 5 of 3,800 new seeds fail, such as 9101294: a copy is discarded as damaged. In the four that were examined, the damaged chunk has a block index, as in bugs 39 and 183. |
+
+## Second review
+
+It read every line of the tests of 0.3.0 that was removed or changed up to 1a53ecd, the short insertions into them, and two later commits. Unless a row gives runs, its verdict comes from reading.
+The two tests that could pass without testing now fail unless the server shows their trigger.
+
+### Restored
+
+| Test | Change | Evidence |
+| --- | --- | --- |
+| `SyncLeavesASourceThatHasLostItsDisk` | Exactly three offers had become at most three (bf2e86e) | Exactly three in 30 of 30 seeds. The added count of downloads stays. |
+| `test_overload.py` | 1/2 had become 1/3, and the case with small values does not test the checkpoints' share | Ratios of 1.51 to 2.08 in four runs, at a load average near 100 |
+| `ClockFaults::GetMinTime` | Never changed, but it still excused the 10 ms of bug 122 | Seeds 1 to 1,600 and the fixed seeds pass without that allowance |
+
+### Confirmed
+
+| Test | Was the old test wrong? | The replacement |
+| --- | --- | --- |
+| `ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate` (bf2e86e) | Yes. Its 4 s also covered a varying number of later updates. It passes its own seed, but fails 5 of 30 others, and 1 of 30 in 0.3.0. | As strict on reuse: the download ends in 4 s, and the whole sync sends at most the bytes of 4 s. It no longer limits the time of the installation. It fails 1 of those 30 seeds. |
+| `BacklogIsBoundedByTheShardSizeAndTheFreeSpace` (7b1cdd2) | Yes: deletions could end the shortage that it had set up. None did in 30 seeds. | The same second and the same assertions, with a disk that stays full |
+| `AllClocksJumpBackAndReturn`, `ExpireCartByJump` and `test_deadlines_work_again_after_all_clocks_have_jumped_and_returned` (bf2e86e) | Yes: following a jump at once was bug 15 | The same assertions after a minute. That delay is the fix's recorded cost. |
+| The simulator's wait for convergence (0a603de) | Yes, for the same reason | Longer by that delay, and only if a shard has adopted the jump |
+| `ShardGoesOnWithOneHostOnlyAfterADemotion`, `NewEpochStartsOnTwoHostsOrDemotesTheRemoteVoter` (64a9c56) | Yes: they required bug 31 | They require the opposite |
+| The epoch assertion of `reconfiguration.pml`, from `==` to `<=` (02ba82b) | It excluded the provisional primary of bug 139 | The stated property, that no later epoch is active. For an activated primary the two are equivalent. |
+| Four tests that flipped one bit of a manifest (f0e7c01), and `RanksOutsideALostIntervalStayExact` (e337ac4) | Their damage is now repaired | More damage and the same assertions. `DamagedManifestTest` and `UnreadableOrderingByScoreIsDerivedFromTheMembers` cover the lesser damage. |
+| `RevealsNothingUncommittedOnAnIsolatedPrimary` (6e3d115), `LimitsConnectionsAndSharesOneRoutingTimeout` (e6c4ae7) | The refusals have changed | Still only refusals, each with an exact code |
+| `RefusesAnInvalidPayloadWithoutWriting` (93d6af7), `SecretFileTest`, the redirect in `TopologyReplyScenario` | Yes: they required bugs 119, 42 and 6 | They require the opposite |
+| `RejectsInvalidAdminCommands` (08b2d48) | Its limit of 4,096 bytes was bug 220 | Tests the limit of 1 MiB; `test_placement.py` tests that of 1,024 ranges |
+| The two slow renewal scripts (ed0d1d3) | Yes: they needed TIME to advance, which was bug 121 | Both still assert that the script runs during the reads |
+| `CorruptReadTest`, from 16 to 24 reads (fa6193c) | The number only ensures that every read is corrupted once | Stricter |
+| `SeedingTest` and `StorePair` (0c1472f) | They follow the new steps and the lease of `verify` | As strict |
+| `test_lost_value_is_reported_and_survives_backup_as_an_error` (6eec55a) | Its one wrong byte in a member is now corrected | Four wrong bytes and the same assertions. A new test covers one byte. |
+| `SuccessiveJumpsOfTwoReplicasAreNoMajority` (8f199c3) | It no longer caught its mutation | The same timing, and one more assertion |
+| node-redis in `test_session_clients.py` (c3aca2d) | Yes for writes: without `useReplicas` the client itself rejects its commands in flight. The failed reads were bug 118. | Tests both documented setups, and retries no other error. `ReplicaDrainTest` covers the reads, and the remainder is an expected failure. |
+| The close hook for ThreadSanitizer (ba7aca2, [bug 267](bug-267-race-test-fails-on-a-reused-descriptor.md)) | The suppression that it replaces could hide races | In a small program, the hook and `close` each report an unordered use of the descriptor, and neither hides a race on memory. Operations that io_uring performs are invisible to the sanitizer, as before. |
+
+### Not settled
+
+| Test | State |
+| --- | --- |
+| `GrowthOfOneShardRevokesTheLeaseOnAnIdleOne` | Its lease went from 8 to 6 MiB (0cebbf3), and back only to 7.5 MiB. One of 8 MiB survives in 30 of 30 seeds. But the test also demands that 342 values fit, which is now luck: 24 of those 30 seeds store 340 or fewer with 7.5 MiB, and 7 with 8 MiB. At b5eba9c its own seed fails with 8 MiB, so that is not restored. 0.3.0 stores 360 to 367. The value segments of the scenario now take 36.5 KiB per value of 32 KiB instead of 34.3, probably for the duplicates in [salted files](salted-files.md). The limit is unchanged. |
+| `clients_exceed_memory.py --load replies` (2d530f2) | Its load went from 2,000 clients with 200 reads to 9,900 with 5. That hid no failure: the old load now peaks at 161 to 175 MiB of 256, in three runs. But no real-process test keeps it, and the new load no longer shows bug 173: it passed six of six runs, the last three at 169 to 188 MiB. `--load requests` still shows bug 107, at 266 to 303 MiB. |
+| `test_limits.py`, `test_long_commands.py` and `test_client_outages.py` | As in the first review: the system is wrong or has lost a feature, so these cannot be confirmed |
