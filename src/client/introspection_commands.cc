@@ -16,7 +16,30 @@ Task<Status> DescribeAllCommands(ServerRequest& request) {
   co_return {};
 }
 
+// For a command with `movablekeys`, redis-py sends COMMAND GETKEYS to one node, even after that
+// node has stopped. All keys share a slot, so these descriptions give only the first key's
+// position.
+Task<Status> DescribeCommandsForRouting(ServerRequest& request) {
+  const CommandTable& table = request.session.port.commands;
+  request.reply.WriteArrayHeader(table.entries().size());
+  for (const CommandTable::Entry& entry : table.entries()) {
+    Command command = entry.command;
+    if (const KeyPositions& keys = entry.command.keys; keys.count_index != 0) {
+      // Unlike `last = first`, this range is empty for a script without keys and arguments.
+      command.keys = {.first = keys.first != 0 ? keys.first : keys.count_index + 1,
+                      .last = -1,
+                      .step = std::numeric_limits<int>::max()};
+    }
+    WriteDescription(request.reply, command, entry.subcommands);
+  }
+  co_return {};
+}
+
 Task<Status> HandleInfo(ServerRequest& request) {
+  if (request.arguments.size() == 1 && request.session.library_name.starts_with("redis-py")) {
+    co_return co_await WriteCachedReply(request, CachedReply::kRoutingCommands,
+                                        DescribeCommandsForRouting);
+  }
   if (request.arguments.size() <= 2) {
     co_return co_await WriteCachedReply(request, CachedReply::kCommands, DescribeAllCommands);
   }

@@ -10,7 +10,7 @@
 
 namespace pinkv {
 
-enum class CachedReply : uint8_t { kSlots, kShards, kNodes, kCommands };
+enum class CachedReply : uint8_t { kSlots, kShards, kNodes, kRoutingCommands, kCommands };
 
 class ReplyCache {
  public:

@@ -6,6 +6,7 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 import redis
 
 from harness import compute_slot, wait_until
@@ -87,6 +88,36 @@ def test_redis_py_runs_carts_sessions_and_leaderboards(cluster):
     assert client.dbsize(target_nodes=client.PRIMARIES) == 2
     assert client.flushall()
     assert client.exists("cart", "scores") == 0
+
+
+@pytest.mark.conda
+def test_redis_py_routes_counted_keys_while_its_default_node_is_stopped(cluster):
+    client = redis.RedisCluster("127.0.0.1", cluster.ports[0])
+    default_primary = cluster.get_primary(cluster.find_shard(0))
+    assert client.get_default_node().name == default_primary["address"]
+    assert cluster.find_shard(compute_slot("a")) != cluster.find_shard(0)
+    cluster.kill_node(default_primary["node"], signal.SIGTERM)
+
+    assert client.zadd("{a}source", {"first": 1, "second": 2}) == 2
+    assert client.zunionstore("{a}union", ["{a}source"]) == 2
+    assert client.zinter(["{a}source", "{a}union"]) == [b"first", b"second"]
+    assert client.zmpop(1, ["{a}union"], min=True)[0] == b"{a}union"
+    assert client.execute_command("MSETEX", 2, "{a}x", "1", "{a}y", "2", "EX", 3600)
+    pipeline = client.pipeline()
+    for command in ("EVAL", "EVAL_RO"):
+        pipeline.execute_command(command, "return redis.call('GET', KEYS[1])", 1, "{a}y", "b")
+    assert pipeline.execute() == [b"2", b"2"]
+    with pytest.raises(redis.exceptions.ClusterCrossSlotError):
+        client.zunionstore("{a}union", ["{b}source"])
+
+
+@pytest.mark.conda
+def test_redis_py_pipelines_scripts_without_keys(shared_cluster):
+    pipeline = redis.RedisCluster("127.0.0.1", shared_cluster.ports[0]).pipeline()
+    for command in ("EVAL", "EVAL_RO"):
+        pipeline.execute_command(command, "return #ARGV", 0)
+        pipeline.execute_command(command, "return #ARGV", 0, "a", "b")
+    assert pipeline.execute() == [0, 2, 0, 2]
 
 
 def test_redis_cli_cluster_check_passes(shared_cluster):
