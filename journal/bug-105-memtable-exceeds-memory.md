@@ -12,4 +12,4 @@ Counting that as an overload, as the report suggested, would deadlock: a transac
 **Test.** `MemoryAdmissionTest.OverlappingMemberWritesLetTheMemtableRotate`: 8 MiB of memtables, and 68 MiB without the fix. Its first version passed without the fix,
 because 64 KiB segments caused checkpoints, which rotate too. The tester's script peaks at 201 MiB.
 
-**Cost.** The shard's new writes, on any key, then wait for the running transactions that are staging or committing members. [Bug 210](bug-210-long-transaction-stops-writes.md) ended the wait for those that only keep them. Throughput was not measured.
+**Cost.** The shard's new writes, on any key, then wait for the running transactions that are staging or committing members. [Bug 210](bug-210-long-transaction-stops-writes.md) ended the wait for those that only keep them, and for writes without members. Throughput was not measured.

@@ -6,20 +6,27 @@ Found by an independent tester (model), clients and memory. The fix of [bug 105]
 
 **Cause.** No writer was admitted while staged records kept a full memtable from rotating, and a block keeps its staged records until it ends.
 
-**Fix.** The wait only saves work: a rotation can move the staged records to the new memtable, as it does for every checkpoint. The write throttle now does that
-once their number has changed by less than 16,384 in 3 µs per record, and at least 50 ms. The next wait starts only when the memtable has doubled, so the moves cost no more than the writes between them.
+**First fix.** A rotation moved the staged records to the new memtable in one step. Moving any number after a fixed 50 ms deposed the primary in 3 of 4 runs of bug 105's script,
+so it moved at most 147,456 records and 32 MiB. Above that, all writers still waited.
 
-| Rejected | Why (reasoned) |
+**Second fix.**
+
+- Only requests that may write members wait for a blocked rotation: those on collections, APPEND, SETRANGE, COPY, RESTORE, scripts and MULTI blocks. SET, INCR, DEL, EXPIRE and the like do not.
+- The rotation is incremental. It starts once the number of staged records has changed by less than 16,384 in 3 µs per record, and at least 50 ms. The full memtable stays a layer of every query,
+  and a background task moves 8 KiB of records per step, newest first, while writes, commits and rollbacks go on. The moved records do not count toward an overload.
+
+| Failed attempt | Result, on a machine with a load of three times its cores |
 | --- | --- |
-| Hold only the writers of members | A ZADD on another key would still wait for the whole block, and the block's own spills would still fill the memtable. |
-| Always rotate at once | Many concurrent ZADDs stage millions of records, which commit soon. Moving them would be a long step each time. |
+| Count the moved records toward an overload | All writers waited for the whole move and flush: 1.6 s beside 160,000 members |
+| Move any amount | The records take memory twice until the flush. Six scripts of 80,000 members took a node of 256 MiB to 301 MiB, against 193 MiB before. |
+| Start the rotation at once | It adds a second memtable for records that are about to commit. With 100 clients in bug 105's script the node peaked at 395 MiB, and at 350 MiB with the wait. |
+| Restage at a checkpoint while the previous memtable was visible | A later rollback restored an outdated hash value. `IncrementalRotationTest` found it. |
 
-**Failed attempt.** The first version waited a fixed 50 ms and moved any number of records. With the 32 concurrent ZADDs of bug 105's script, the primary was deposed in 3 of 4 runs, against 0 of 4 before.
-So a rotation moves at most 147,456 records and 32 MiB. With that, it was deposed in none of 4 runs, and peaked at 218 to 223 MiB, against 210 to 215 before.
+**Tests.** `MemoryAdmissionTest.WritersProceedBesideSeveralLargeTransactions` fails without the second fix, and replaces a test that asserted the wait. See also
+`WritersProceedWhileATransactionKeepsItsStagedMembers`, `StagedMembersThatDoNotFitTwiceDelayOnlyMemberWrites` and `IncrementalRotationTest`.
+Beside two scripts with 80,000 members each, the slowest ZADD took 3.3 to 4.6 s before, and 0.7 to 2.0 s after. Bug 105's script holds, and peaked at 235 of 256 MiB.
 
-**Tests.** `MemoryAdmissionTest.WritersProceedWhileATransactionKeepsItsStagedMembers` and `NoRotationMovesTheMembersOfSeveralLargeTransactions`. In one run of the tester's script, the slowest SET took 0.9 s of the block's 20.5 s.
+**Still open.** A rotation moves at most half of the range index's memory budget, or 48 MiB if that is more, which is about 350,000 short members. Above that, requests that may write members
+wait for the transactions. Ending that needs a memtable that frees the moved records before its flush. `long_transactions_stop_writes.py` in tests/known_bugs shows it with 60 MiB of members.
 
-**Still open.** While long transactions keep more than that staged, all writers still wait for them once the memtable is full. Ending that needs a rotation in several steps.
-`long_transactions_stop_writes.py` in tests/known_bugs shows it: beside two scripts with 80,000 members each, a ZADD waited 4.7 to 4.8 s in three runs.
-
-**Cost.** Beside a block with 100,000 staged members, each rotation holds writers for 0.3 s and moves the members in one step. Throughput was not measured.
+**Cost.** Each such rotation holds those requests for 0.3 s per 100,000 staged members, and longer while their number still changes. Throughput was not measured.

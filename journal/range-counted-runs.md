@@ -34,7 +34,8 @@ All are reasoned.
   the blocks, and starts again on the current layers. Cursors never outlive a suspension, so memtables need no versions.
 - **Staged records go into the memtable, with an undo queue.** A separate overlay would cost each update three sets of tree
   operations (stage, remove, apply) and each query one more layer. The price is that rotating a memtable undoes and redoes
-  all staged records in one turn. A full memtable waits until few are staged. A checkpoint does not, so one that begins
+  all staged records in one turn. A full memtable waits until few are staged, or
+  [moves them in steps](bug-210-long-transaction-stops-writes.md). A checkpoint does not, so one that begins
   during a transaction of millions of members stalls the loop.
 
 ## Checking the tests

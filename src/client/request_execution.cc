@@ -162,6 +162,14 @@ Task<Status> WaitForClockCheck(ClientSession& session, std::optional<SlotId> slo
   co_return {};
 }
 
+// The pages of a string that APPEND or SETRANGE has edited are members too.
+bool MayWriteMembers(const Request& request) {
+  if (IsExecOrScript(request)) return true;
+  const std::string_view name = request.command->name;
+  return (request.command->categories & (AclCategory::kString | AclCategory::kKeyspace)) == 0 ||
+         name == "append" || name == "setrange" || name == "copy" || name == "restore";
+}
+
 // Awaits `execute(CommandContext&)` in a transaction on the slot and keys of `request`. A
 // transaction that a role or ownership change aborts has no effect, so it is routed again.
 template <typename Function>
@@ -203,6 +211,11 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
         co_return {};
       }
       role = *routed_role;
+    }
+    if (written_copy != nullptr && written_copy->store.throttle().AreMemberWritesDelayed() &&
+        MayWriteMembers(request)) [[unlikely]] {
+      co_await session.port.context.runtime.Sleep(kLongWritePollInterval);
+      continue;
     }
     if (role == ServingRole::kPrimary &&
         !(needs_clock_check ? IsClockCheckCurrent(session) : TryAdmitWithoutClockCheck(session))) {

@@ -8,10 +8,28 @@ namespace {
 
 using ElementSize = uint32_t;  // Includes both copies of itself.
 
+size_t GetLastElementSize(std::string_view elements) {
+  return LoadFixed<ElementSize>(elements.end() - sizeof(ElementSize));
+}
+
+ByteReader OpenLastElement(std::string_view elements) {
+  return ByteReader(
+      elements.substr(elements.size() - GetLastElementSize(elements) + sizeof(ElementSize)));
+}
+
+bool HasMemberOfLastElement(const Memtable& memtable, std::string_view elements) {
+  ByteReader reader = OpenLastElement(elements);
+  const Record record = ReadRecord(reader);
+  if (const auto* field = std::get_if<FieldRecord>(&record)) {
+    return memtable.FindMember({field->slot, field->collection}, field->field).has_value();
+  }
+  const auto& score = std::get<ScoreRecord>(record);
+  return memtable.FindMember({score.slot, score.collection}, score.member).has_value();
+}
+
 // Reverts the last element of `elements` and returns its size.
 size_t UndoLastElement(std::string_view elements, Memtable& memtable) {
-  const size_t size = LoadFixed<ElementSize>(elements.end() - sizeof(ElementSize));
-  ByteReader reader(elements.substr(elements.size() - size + sizeof(ElementSize)));
+  ByteReader reader = OpenLastElement(elements);
   const Record record = ReadRecord(reader);
   if (const auto* field_record = std::get_if<FieldRecord>(&record)) {
     std::optional<std::string_view> replaced_value;
@@ -20,7 +38,7 @@ size_t UndoLastElement(std::string_view elements, Memtable& memtable) {
   } else {
     memtable.UndoWrite(std::get<ScoreRecord>(record));
   }
-  return size;
+  return GetLastElementSize(elements);
 }
 
 void RestageElements(std::string_view elements, ActiveMemtable& memtable) {
@@ -39,7 +57,12 @@ void RestageElements(std::string_view elements, ActiveMemtable& memtable) {
 
 void ActiveMemtable::Stage(const FieldRecord& record) {
   Memtable& memtable = GetOrCreateMemtable();
-  Enqueue({record.slot, record.collection}, record, memtable.FindReplacedValue(record));
+  std::optional<std::string_view> replaced_value = memtable.FindReplacedValue(record);
+  // The record that wrote that value may move to `memtable` before this one is reverted.
+  if (!replaced_value && previous_memtable_) {
+    replaced_value = previous_memtable_->FindReplacedValue(record);
+  }
+  Enqueue({record.slot, record.collection}, record, replaced_value);
   memtable.Write(record);
 }
 
@@ -54,7 +77,7 @@ void ActiveMemtable::Unstage(CollectionKey collection, size_t record_count) {
   UndoQueue& queue = found->second;
   for (; record_count > 0; --record_count, --staged_count_) {
     PINKV_CHECK(!queue.elements().empty(), "record_count is {} too high", record_count);
-    const size_t element_bytes = UndoLastElement(queue.elements(), *memtable_);
+    const size_t element_bytes = UndoElement(queue, queue.elements());
     queue.bytes.resize(queue.bytes.size() - element_bytes);
     staged_bytes_ -= element_bytes;
   }
@@ -75,6 +98,7 @@ void ActiveMemtable::DropSlots(const SlotSet& slots) {
     while (HasStagedRecords(collection)) Unstage(collection, 1);
   }
   if (memtable_) memtable_->DropSlots(slots);
+  if (previous_memtable_) previous_memtable_->DropSlots(slots);
 }
 
 void ActiveMemtable::VisitCommitted(CollectionKey collection, absl::FunctionRef<void()> visit) {
@@ -87,16 +111,70 @@ void ActiveMemtable::VisitCommitted(CollectionKey collection, absl::FunctionRef<
 
 std::unique_ptr<Memtable> ActiveMemtable::Rotate() {
   if (committed_count_ == 0) {
+    MoveStagedRecords(SIZE_MAX);
     if (queues_.empty()) memtable_.reset();
     return nullptr;
   }
   UndoStagedRecords();
   std::unique_ptr<Memtable> committed = std::move(memtable_);
   committed_count_ = 0;
+  // Stage must not take replaced values from a memtable that is older than `committed`.
+  std::unique_ptr<Memtable> previous = std::move(previous_memtable_);
   for (const auto& [collection, queue] : std::exchange(queues_, {})) {
     RestageElements(queue.elements(), *this);
   }
+  previous_memtable_ = std::move(previous);
   return committed;
+}
+
+void ActiveMemtable::BeginIncrementalRotation() {
+  PINKV_CHECK(memtable_ && !previous_memtable_);
+  previous_memtable_ = std::exchange(memtable_, std::make_unique<Memtable>());
+  committed_count_ = 0;
+  for (auto& [collection, queue] : queues_) queue.unmoved_bytes = queue.elements().size();
+  unmoved_bytes_ = staged_bytes_;
+  first_unmoved_collection_ = {};
+}
+
+void ActiveMemtable::MoveStagedRecords(size_t max_bytes) {
+  auto position = queues_.lower_bound(first_unmoved_collection_);
+  for (size_t moved_bytes = 0; moved_bytes < max_bytes && unmoved_bytes_ > 0;) {
+    while (position->second.unmoved_bytes == 0) ++position;
+    first_unmoved_collection_ = position->first;
+    moved_bytes += MoveElement(position->second);
+  }
+}
+
+// The newest element moves first, because only that one can be reverted.
+size_t ActiveMemtable::MoveElement(UndoQueue& queue) {
+  const std::string_view elements = queue.elements().substr(0, queue.unmoved_bytes);
+  ByteReader reader = OpenLastElement(elements);
+  const Record record = ReadRecord(reader);
+  if (const auto* field_record = std::get_if<FieldRecord>(&record)) {
+    GetOrCreateMemtable().PrependWrite(*field_record);
+  } else {
+    GetOrCreateMemtable().PrependWrite(std::get<ScoreRecord>(record));
+  }
+  const size_t element_bytes = UndoLastElement(elements, *previous_memtable_);
+  SubtractUnmovedBytes(queue, element_bytes);
+  return element_bytes;
+}
+
+size_t ActiveMemtable::UndoElement(UndoQueue& queue, std::string_view elements) {
+  if (elements.size() == queue.unmoved_bytes) {
+    // A reverted later write may have left an entry that repeats this record's value.
+    if (!HasMemberOfLastElement(*memtable_, elements)) {
+      SubtractUnmovedBytes(queue, GetLastElementSize(elements));
+      return UndoLastElement(elements, *previous_memtable_);
+    }
+    MoveElement(queue);
+  }
+  return UndoLastElement(elements, *memtable_);
+}
+
+void ActiveMemtable::SubtractUnmovedBytes(UndoQueue& queue, size_t byte_count) {
+  queue.unmoved_bytes -= byte_count;
+  unmoved_bytes_ -= byte_count;
 }
 
 bool ActiveMemtable::IsRotationCheap() const {
@@ -138,6 +216,11 @@ bool ActiveMemtable::CommitOldest(CollectionKey collection) {
   queue.head_offset += element_bytes;
   staged_bytes_ -= element_bytes;
   --staged_count_;
+  if (queue.unmoved_bytes > 0) {
+    SubtractUnmovedBytes(queue, element_bytes);
+  } else {
+    ++committed_count_;
+  }
   if (queue.elements().empty()) {
     queues_.erase(found);
   } else if (queue.head_offset > queue.bytes.size() / 2) {
@@ -147,9 +230,9 @@ bool ActiveMemtable::CommitOldest(CollectionKey collection) {
 }
 
 void ActiveMemtable::UndoStagedRecords() {
-  for (const auto& [collection, queue] : queues_) {
+  for (auto& [collection, queue] : queues_) {
     for (std::string_view elements = queue.elements(); !elements.empty();) {
-      elements.remove_suffix(UndoLastElement(elements, *memtable_));
+      elements.remove_suffix(UndoElement(queue, elements));
     }
   }
   staged_count_ = staged_bytes_ = 0;

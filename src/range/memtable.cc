@@ -56,10 +56,42 @@ Status Memtable::CheckConsistency() const {
 
 std::optional<std::string_view> Memtable::FindReplacedValue(const FieldRecord& record) const {
   if (!record.existed) return std::nullopt;
-  const auto slice = FindSlice({{record.slot, record.collection}, Ordering::kByField});
-  if (!slice) return std::nullopt;
-  const std::optional<Entry> entry = tree_.Find(slice->space, FieldKey(record.field).view());
+  const std::optional<Entry> entry = FindMember({record.slot, record.collection}, record.field);
   return entry ? std::optional(entry->value) : std::nullopt;
+}
+
+std::optional<Entry> Memtable::FindMember(CollectionKey collection, std::string_view member) const {
+  const auto slice = FindSlice({collection, Ordering::kByField});
+  return slice ? tree_.Find(slice->space, FieldKey(member).view()) : std::nullopt;
+}
+
+void Memtable::PrependWrite(const FieldRecord& record) {
+  const CollectionKey key{record.slot, record.collection};
+  std::optional<std::string_view> newest_value = record.value;
+  std::optional<std::string> later_value;  // A copy, because UpdateIndexed overwrites the entry.
+  if (const std::optional<Entry> later_entry = FindMember(key, record.field)) {
+    if (later_entry->weight >= 0) later_value = later_entry->value;
+    newest_value = later_value;
+  }
+  const int weight = ComputeWeight(record.existed, record.value.has_value());
+  tree_.UpdateIndexed(AddWeight(key, weight).GetSpace(Ordering::kByField),
+                      FieldKey(record.field).view(), weight, newest_value);
+}
+
+void Memtable::PrependWrite(const ScoreRecord& record) {
+  FieldRecord field{record.slot, record.collection, record.member, record.old_score.has_value(),
+                    std::nullopt};
+  if (record.new_score) field.value = ViewScoreBytes(*record.new_score);
+  PrependWrite(field);
+  const uint32_t space =
+      collections_.at({record.slot, record.collection}).GetSpace(Ordering::kByScore);
+  // This order keeps the weight within [-1, 1] if both scores are equal.
+  if (record.new_score) {
+    tree_.QueueUpdate(space, ScoreKey(*record.new_score, record.member).view(), 1, std::nullopt);
+  }
+  if (record.old_score) {
+    tree_.QueueUpdate(space, ScoreKey(*record.old_score, record.member).view(), -1, std::nullopt);
+  }
 }
 
 void Memtable::UndoWrite(const FieldRecord& record,

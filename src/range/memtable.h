@@ -46,6 +46,10 @@ class Memtable {
   // Both revert the newest write to the record's member.
   void UndoWrite(const FieldRecord& record, std::optional<std::string_view> replaced_value);
   void UndoWrite(ScoreRecord record);
+  // Both add a write that precedes all of this memtable's writes to the record's member.
+  void PrependWrite(const FieldRecord& record);
+  void PrependWrite(const ScoreRecord& record);
+  std::optional<Entry> FindMember(CollectionKey collection, std::string_view member) const;
   // Fails with kInternal once a record's old state has contradicted an earlier record. Some
   // contradictions appear only when the writes are sorted.
   Status CheckConsistency() const;

@@ -17,9 +17,15 @@ constexpr uint64_t kMaxLookupCacheBytes = 128 * kKiB;
 constexpr uint64_t kEvictedBytesPerStep = 256 * kKiB;
 constexpr size_t kMaxQueuedMemtables = 4;
 constexpr size_t kMaxRunCount = 24;
-// The members of one transaction and its unapplied spills. Moving many more could depose a primary.
-constexpr size_t kMaxRestagedCount = 144 * 1024;
-constexpr size_t kMaxRestagedBytes = 32 * kMiB;
+// Most staged records commit soon. So an incremental rotation starts only once their number has
+// changed by less than kMinStagedCountChange, which exceeds the unapplied spills, within a delay.
+constexpr Duration kMinMoveDelay = 50ms;
+constexpr Duration kMoveDelayPerRecord = 3us;
+constexpr size_t kMinStagedCountChange = 16 * 1024;
+constexpr size_t kMovedBytesPerStep = 8 * kKiB;
+// Moved records take memory twice until the flush. The limit is half of the budget, or this.
+constexpr uint64_t kMinMovedBytesLimit = 48 * kMiB;
+constexpr uint64_t kMemtableBytesPerRecord = 96;
 
 }  // namespace
 
@@ -36,7 +42,8 @@ RangeIndex::RangeIndex(StorageContext& context, LivenessCheck is_live)
       runs_(context, cache_, is_live),
       flush_queue_(context, cache_, runs_),
       repair_(context, cache_, runs_, lost_, CreateRepairHooks(std::move(is_live))),
-      resize_task_(context.runtime) {
+      resize_task_(context.runtime),
+      rotation_task_(context.runtime, &context.background_group) {
   SetMemoryBudget(kDefaultBudgetBytes);
 }
 
@@ -182,7 +189,7 @@ void RangeIndex::SetMemoryBudget(uint64_t memtable_bytes, uint64_t cache_bytes) 
 }
 
 void RangeIndex::UpdateMemtableShare() {
-  const uint64_t memtable_bytes = active_.GetMemoryBytes() + flush_queue_.GetMemoryBytes();
+  const uint64_t memtable_bytes = active_.GetMemoryBytes() + GetUnflushedBytes();
   if (memtable_bytes <= memtable_peak_bytes_) return;
   // The margin covers the sorting of frozen memtables, and makes the division rare.
   memtable_peak_bytes_ = memtable_bytes + memtable_bytes / 8;
@@ -208,35 +215,53 @@ void RangeIndex::DivideCacheBudget() {
 bool RangeIndex::IsOverloaded() const {
   // Each condition ends through background work alone, without further Apply calls.
   if (runs_.size() >= kMaxRunCount || flush_queue_.size() >= kMaxQueuedMemtables) return true;
-  return flush_queue_.size() > 0 &&
-         flush_queue_.GetMemoryBytes() + active_.GetMemoryBytes() >= 2 * memtable_limit_bytes_;
+  return GetBacklogBytes() >= 2 * memtable_limit_bytes_;
 }
 
 bool RangeIndex::IsNearlyOverloaded() const {
   if (runs_.is_merging() && runs_.size() >= kMaxRunCount - kMaxQueuedMemtables) return true;
-  return flush_queue_.size() > 0 &&
-         flush_queue_.GetMemoryBytes() + active_.GetMemoryBytes() >= memtable_limit_bytes_ / 2 * 3;
+  return GetBacklogBytes() >= memtable_limit_bytes_ / 2 * 3;
+}
+
+uint64_t RangeIndex::GetUnflushedBytes() const {
+  const range::Memtable* previous = active_.previous_memtable();
+  return flush_queue_.GetMemoryBytes() + (previous != nullptr ? previous->GetMemoryBytes() : 0);
+}
+
+// The moved records alone may exceed the budget, and would then stop all writes until the flush
+// ends.
+uint64_t RangeIndex::GetBacklogBytes() const {
+  const uint64_t unflushed_bytes = GetUnflushedBytes();
+  if (unflushed_bytes == 0) return 0;
+  const uint64_t bytes = unflushed_bytes + active_.GetMemoryBytes();
+  return bytes - std::min(bytes, old_staged_bytes_ + restaged_bytes_);
 }
 
 bool RangeIndex::IsRotationBlocked() const {
-  if (active_.IsRotationCheap()) return false;
-  // Moving the same staged records again must not cost more than the writes in between.
-  if (active_.GetMemoryBytes() < 2 * restaged_bytes_) return false;
+  if (active_.IsRotationCheap() || active_.previous_memtable() != nullptr) return false;
+  // Moving the same staged records again must not cost much more than the writes in between.
+  if (active_.GetMemoryBytes() < restaged_bytes_ / 2 * 3) return false;
   const uint64_t bytes_per_record =
       active_.GetMemoryBytes() / (active_.committed_count() + active_.staged_count());
   return active_.committed_count() * bytes_per_record >= memtable_limit_bytes_;
+}
+
+bool RangeIndex::CanMoveStagedRecords() const {
+  return active_.staged_bytes() + active_.staged_count() * kMemtableBytesPerRecord <=
+         std::max(kMinMovedBytesLimit, budget_bytes_ / 2);
 }
 
 double RangeIndex::GetWritePressure() const {
   const double merge_pressure =
       runs_.is_merging() ? ComputeWritePressure(runs_.size(), kMaxRunCount - 1, /*progress=*/0.5)
                          : 0;
-  if (flush_queue_.size() == 0) return merge_pressure;
+  if (GetUnflushedBytes() == 0) return merge_pressure;
   // The memory beyond one full memtable has to last until the flush ends.
-  const uint64_t bytes = flush_queue_.GetMemoryBytes() + active_.GetMemoryBytes();
+  const uint64_t bytes = GetBacklogBytes();
+  const double progress = flush_queue_.size() > 0 ? flush_queue_.EstimateProgress() : 0;
   return std::max(merge_pressure,
                   ComputeWritePressure(bytes - std::min(bytes, memtable_limit_bytes_),
-                                       memtable_limit_bytes_, flush_queue_.EstimateProgress()));
+                                       memtable_limit_bytes_, progress));
 }
 
 uint64_t RangeIndex::GetIndexMemoryBytes() const { return runs_.GetMemoryBytes(); }
@@ -245,9 +270,9 @@ RangeStatistics RangeIndex::GetStatistics() const {
   return {.run_count = runs_.size(),
           .disk_bytes = runs_.GetDiskBytes(),
           .written_bytes = flush_queue_.written_bytes() + runs_.written_bytes(),
-          .memtable_bytes = active_.GetMemoryBytes() + flush_queue_.GetMemoryBytes(),
+          .memtable_bytes = active_.GetMemoryBytes() + GetUnflushedBytes(),
           .cache_bytes = cache_.used_bytes() + lookup_cache_.used_bytes(),
-          .has_background_work = flush_queue_.size() > 0 || runs_.is_merging()};
+          .has_background_work = GetUnflushedBytes() > 0 || runs_.is_merging()};
 }
 
 bool RangeIndex::CheckConsistency(const range::Memtable* memtable) {
@@ -256,27 +281,60 @@ bool RangeIndex::CheckConsistency(const range::Memtable* memtable) {
   return status.has_value();
 }
 
-void RangeIndex::ForceRotation() {
-  if (active_.staged_count() > kMaxRestagedCount || active_.staged_bytes() > kMaxRestagedBytes) {
-    return;
-  }
-  RotateMemtable();
-  restaged_bytes_ = active_.GetMemoryBytes();
-}
-
 void RangeIndex::RotateMemtable() {
-  restaged_bytes_ = 0;
+  move_start_time_ = kNoDeadline;
+  old_staged_bytes_ = restaged_bytes_ = 0;
   std::unique_ptr<range::Memtable> memtable = active_.Rotate();
   CheckConsistency(memtable.get());
+  flush_queue_.Add(active_.TakePreviousMemtable());
   flush_queue_.Add(std::move(memtable));
 }
 
 void RangeIndex::RotateMemtableIfFull() {
   if (!CheckConsistency(active_.memtable())) return;
   UpdateMemtableShare();
-  if (active_.GetMemoryBytes() >= memtable_limit_bytes_ && active_.IsRotationCheap()) {
-    RotateMemtable();
+  if (auto previous = active_.TakePreviousMemtable()) flush_queue_.Add(std::move(previous));
+  if (active_.GetMemoryBytes() < memtable_limit_bytes_) return;
+  if (active_.IsRotationCheap()) return RotateMemtable();
+  StartRotationIfBlocked();
+}
+
+void RangeIndex::StartRotationIfBlocked() {
+  if (rotation_task_.empty() && IsRotationBlocked()) rotation_task_.Spawn(RunIncrementalRotation());
+}
+
+Task<> RangeIndex::RunIncrementalRotation() {
+  Runtime& runtime = context_.runtime;
+  while (IsRotationBlocked()) {
+    const size_t staged_count = active_.staged_count();
+    const Duration delay = kMoveDelayPerRecord * static_cast<int64_t>(staged_count);
+    move_start_time_ = runtime.Now() + std::max(delay, kMinMoveDelay);
+    co_await runtime.SleepUntil(move_start_time_);
+    const bool is_steady = active_.staged_count() < staged_count + kMinStagedCountChange &&
+                           staged_count < active_.staged_count() + kMinStagedCountChange;
+    if (runtime.Now() < move_start_time_ || !is_steady || !IsRotationBlocked() ||
+        !CanMoveStagedRecords()) {
+      continue;
+    }
+    old_staged_bytes_ = restaged_bytes_ = 0;
+    active_.BeginIncrementalRotation();
+    while (active_.previous_memtable() != nullptr) {
+      RunRotationStep();
+      co_await runtime.Yield();
+    }
   }
+}
+
+void RangeIndex::RunRotationStep() {
+  const uint64_t initial_bytes = active_.GetMemoryBytes();
+  active_.MoveStagedRecords(kMovedBytesPerStep);
+  // Sorting can also reduce the memtable's estimated size.
+  restaged_bytes_ += active_.GetMemoryBytes();
+  restaged_bytes_ -= std::min(restaged_bytes_, initial_bytes);
+  const uint64_t previous_bytes = active_.previous_memtable()->GetMemoryBytes();
+  old_staged_bytes_ = previous_bytes - std::min(previous_bytes, memtable_limit_bytes_);
+  UpdateMemtableShare();
+  flush_queue_.Add(active_.TakePreviousMemtable());
 }
 
 void RangeIndex::ResizeCacheStep() {

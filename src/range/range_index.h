@@ -144,11 +144,10 @@ class RangeIndex {
   // The same with lower thresholds, at which bulk writes pause so that others never have to.
   bool IsNearlyOverloaded() const;
   // True while committed records fill the memtable, and staged ones prevent its rotation. It ends
-  // when running transactions do, or at ForceRotation.
+  // when they commit, or when their number is steady and a second copy of them fits in memory.
   bool IsRotationBlocked() const;
-  size_t staged_count() const { return active_.staged_count(); }
-  // Rotates the memtable, unless moving the staged records would be a very long step.
-  void ForceRotation();
+  // Whoever waits for that end calls this, because Stage and queries can block a rotation too.
+  void StartRotationIfBlocked();
   // See ComputeWritePressure. It approaches 1 before IsOverloaded becomes true.
   double GetWritePressure() const;
   // Filters and block indexes, which the budget does not cover.
@@ -191,6 +190,13 @@ class RangeIndex {
   bool CheckConsistency(const range::Memtable* memtable);
   void RotateMemtable();
   void RotateMemtableIfFull();
+  bool CanMoveStagedRecords() const;
+  Task<> RunIncrementalRotation();
+  void RunRotationStep();
+  // Of the memtables that take no new writes, and that background work alone turns into runs.
+  uint64_t GetUnflushedBytes() const;
+  // The memory of all memtables that counts against new writes, or 0 if none is unflushed.
+  uint64_t GetBacklogBytes() const;
   // Takes memory from the caches if the memtables have outgrown their share.
   void UpdateMemtableShare();
   void DivideCacheBudget();
@@ -202,8 +208,11 @@ class RangeIndex {
 
   StorageContext& context_;
   uint64_t memtable_limit_bytes_ = 0;
-  uint64_t restaged_bytes_ = 0;  // The memtable's initial size, if ForceRotation created it.
-  uint64_t budget_bytes_ = 0;    // For memtables, the block cache and the score cache.
+  MonotonicTime move_start_time_;  // Of the next incremental rotation. RotateMemtable cancels it.
+  // If the last rotation was incremental: the memory of its staged records in the two memtables.
+  uint64_t old_staged_bytes_ = 0;
+  uint64_t restaged_bytes_ = 0;
+  uint64_t budget_bytes_ = 0;  // For memtables, the block cache and the score cache.
   // The most memory that the memtables had since the last Flush, and since the one before it.
   uint64_t memtable_peak_bytes_ = 0;
   uint64_t memtable_share_bytes_ = 0;
@@ -223,6 +232,7 @@ class RangeIndex {
   range::LostRanges lost_;
   range::RunRepair repair_;
   TaskScope resize_task_;
+  TaskScope rotation_task_;
 };
 
 // Reads `files` from disk and returns a digest of their live collections that does not depend on

@@ -36,7 +36,8 @@ Result<std::optional<double>> DecodeScore(CollectionKey collection,
 
 Slices RangeIndex::ListMemtableSlices(const KeySpace& space) const {
   Slices slices;
-  if (const range::Memtable* memtable = active_.memtable()) {
+  for (const range::Memtable* memtable : {active_.memtable(), active_.previous_memtable()}) {
+    if (memtable == nullptr) continue;
     if (const auto slice = memtable->FindSlice(space)) slices.memtables.push_back(*slice);
   }
   flush_queue_.AppendSlices(space, slices);
@@ -64,6 +65,7 @@ bool RangeIndex::SortWrites(const KeySpace& space, size_t max_count) {
     if (!memtable.CheckConsistency()) inconsistent = &memtable;
   };
   if (range::Memtable* memtable = active_.memtable()) sort_writes(*memtable);
+  if (range::Memtable* memtable = active_.previous_memtable()) sort_writes(*memtable);
   flush_queue_.VisitMemtables(sort_writes);
   CheckConsistency(inconsistent);
   return is_sorted;

@@ -36,12 +36,6 @@ constexpr Duration kUnlimitedPeakRateLifetime = 1min;
 constexpr double kMinRateLimitRatio = 1.0 / 32;
 constexpr double kMaxRateLimitDebtSeconds = 0.5;
 constexpr double kSpillRateRatio = 0.5;
-// Writers wait for a cheap rotation only while the number of staged records changes by
-// kMinStagedCountChange, which exceeds a transaction's unapplied spills, within each timeout.
-// The timeout grows with that number, as does the step in which a rotation moves them.
-constexpr Duration kMinRotationTimeout = 50ms;
-constexpr Duration kRotationTimeoutPerRecord = 3us;
-constexpr size_t kMinStagedCountChange = 16 * 1024;
 
 }  // namespace
 
@@ -110,9 +104,12 @@ bool WriteThrottle::IsRateLimitExceeded() const {
   return rate_limit_debt_bytes_ + static_cast<double>(end - std::min(end, charged_end_)) > 0;
 }
 
-bool WriteThrottle::CanAdmitWriter() const {
-  return debt_bytes_ <= 0 && !IsOverloaded() &&
-         !(core_.is_writing && core_.ranges->IsRotationBlocked());
+bool WriteThrottle::CanAdmitWriter() const { return debt_bytes_ <= 0 && !IsOverloaded(); }
+
+bool WriteThrottle::AreMemberWritesDelayed() const {
+  if (!core_.is_writing || !core_.ranges->IsRotationBlocked()) return false;
+  core_.ranges->StartRotationIfBlocked();
+  return true;
 }
 
 Waiter WriteThrottle::WaitForAdmission() {
@@ -121,6 +118,7 @@ Waiter WriteThrottle::WaitForAdmission() {
 }
 
 Task<> WriteThrottle::Admit() {
+  while (AreMemberWritesDelayed()) co_await core_.runtime.Sleep(kPressurePollInterval);
   if (!IsAdmissionDelayed()) co_return;
   do {
     co_await WaitForAdmission();
@@ -145,7 +143,6 @@ Task<> WriteThrottle::Run() {
     // Commits never wait for the memory or the replay time of a replica, only for its disk space.
     UpdateDebt(core_.is_writing ? pressure : disk_pressure);
     UpdateCondition();
-    UpdateRotationWait();
     if (!waiters_.empty() && CanAdmitWriter()) {
       runtime.Wake(waiters_.front());
       // The admitted writer runs first, so that its writes count against the next one.
@@ -158,24 +155,6 @@ Task<> WriteThrottle::Run() {
       co_await core_.progress.Wait(first_debt_time_ ? last_debt_time_ + kConditionDelay
                                                     : kNoDeadline);
     }
-  }
-}
-
-// A MULTI block may keep its staged records for any length of time.
-void WriteThrottle::UpdateRotationWait() {
-  if (!core_.is_writing || core_.failure || !core_.ranges->IsRotationBlocked()) {
-    rotation_wait_.reset();
-    return;
-  }
-  const size_t staged_count = core_.ranges->staged_count();
-  const MonotonicTime now = core_.runtime.Now();
-  if (!rotation_wait_ || staged_count >= rotation_wait_->staged_count + kMinStagedCountChange ||
-      staged_count + kMinStagedCountChange <= rotation_wait_->staged_count) {
-    const Duration timeout = kRotationTimeoutPerRecord * static_cast<int64_t>(staged_count);
-    rotation_wait_ = RotationWait{staged_count, now + std::max(timeout, kMinRotationTimeout)};
-  } else if (now >= rotation_wait_->deadline) {
-    rotation_wait_.reset();
-    core_.ranges->ForceRotation();
   }
 }
 

@@ -26,9 +26,11 @@ class WriteThrottle {
   bool IsOverloaded() const;
   // True if a writer that has not been admitted has to wait.
   bool IsAdmissionDelayed() const { return !waiters_.empty() || !CanAdmitWriter(); }
+  // True while no transaction that may write members should start. It has no notification.
+  bool AreMemberWritesDelayed() const;
   // Resumes after the earlier waiters, when a few more writes may start, or at ReleaseWaiters.
   [[nodiscard]] Waiter WaitForAdmission();
-  // Waits for admission if it is delayed. IsOverloaded() is false afterwards.
+  // Waits while member writes or admission are delayed. IsOverloaded() is false afterwards.
   Task<> Admit();
   // Lets the waiters notice that the copy's role has changed.
   void ReleaseWaiters();
@@ -41,17 +43,10 @@ class WriteThrottle {
   void RecordSpill(uint64_t byte_count);
 
  private:
-  // A period in which the memtable cannot rotate, and the number of staged records hardly changes.
-  struct RotationWait {
-    size_t staged_count = 0;
-    MonotonicTime deadline;
-  };
-
   bool IsBacklogFull() const;
   bool IsRateLimitExceeded() const;
   bool CanAdmitWriter() const;
   Task<> Run();
-  void UpdateRotationWait();
   // For these three, see ComputeWritePressure. A budget is below its limit, so that writes can go
   // on at the minimum rate.
   double ComputeLogPressure(uint64_t budget_bytes) const;
@@ -83,7 +78,6 @@ class WriteThrottle {
   // The first and the last debt of the current period of pacing.
   std::optional<MonotonicTime> first_debt_time_;
   MonotonicTime last_debt_time_;
-  std::optional<RotationWait> rotation_wait_;
   Condition condition_;
   IntrusiveList<Waiter> waiters_;
   TaskScope scope_;

@@ -1,8 +1,8 @@
 """Promise C16: a long command lets commands on other keys run.
 
-Trigger: two scripts each add 80,000 members and run until their time limit, while ZADDs on another
-key fill the memtable. Expected: those ZADDs proceed. Actual: they wait until a script ends.
-The control's scripts add 10 members.
+Trigger: two scripts each add 30 MiB of members and run until their time limit, while ZADDs on
+another key fill the memtable. Expected: those ZADDs proceed. Actual: they wait until a script
+ends. The control's scripts add 10 members.
 """
 
 import time
@@ -11,9 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 from multi_host_cluster import MultiHostCluster, run_script
 
 SCRIPT = """
+local prefix = string.rep('m', 4096)
 for first = 1, tonumber(ARGV[1]), 10 do
   local pairs = {}
-  for index = 0, 9 do pairs[2 * index + 1], pairs[2 * index + 2] = 0, first + index end
+  for index = 0, 9 do pairs[2 * index + 1], pairs[2 * index + 2] = 0, prefix .. (first + index) end
   redis.call('ZADD', KEYS[1], unpack(pairs))
 end
 while true do end
@@ -23,7 +24,7 @@ while true do end
 def check_promise(arguments):
     with MultiHostCluster(node_flags={"--memory": "128MiB"}) as cluster:
         client = cluster.create_client(timeout=30)
-        member_count = 10 if arguments.control else 80_000
+        member_count = 10 if arguments.control else 7_500
 
         def execute_script(key):
             cluster.create_client(timeout=30).execute_command("EVAL", SCRIPT, 1, key, member_count)

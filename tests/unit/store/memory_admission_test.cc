@@ -106,7 +106,7 @@ TEST_F(MemoryAdmissionTest, WritersProceedWhileATransactionKeepsItsStagedMembers
   ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 600s));
 }
 
-TEST_F(MemoryAdmissionTest, NoRotationMovesTheMembersOfSeveralLargeTransactions) {
+TEST_F(MemoryAdmissionTest, WritersProceedBesideSeveralLargeTransactions) {
   KeyTransaction first(store(), "first");
   KeyTransaction second(store(), "second");
   for (KeyTransaction* holder : {&first, &second}) {
@@ -119,11 +119,29 @@ TEST_F(MemoryAdmissionTest, NoRotationMovesTheMembersOfSeveralLargeTransactions)
     transaction.Put(holder->key, {ValueType::kHash, kNoExpiry, collection}, {});
   }
   for (int index = 0; index < 4; ++index) scope().Spawn(AddMembersRepeatedly(index));
-  simulation().RunFor(10s);
-  EXPECT_TRUE(first->range_index().IsRotationBlocked());
+  EXPECT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 10s));
+  EXPECT_LT(peak_memtable_bytes_, 64 * kMiB);
   EXPECT_TRUE(first->Commit());
   ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 60s));
   EXPECT_TRUE(second->Commit());
+}
+
+TEST_F(MemoryAdmissionTest, StagedMembersThatDoNotFitTwiceDelayOnlyMemberWrites) {
+  KeyTransaction holder(store(), "holder");
+  ASSERT_TRUE(holder->TryBegin());
+  const CollectionId collection = holder->CreateCollection();
+  const std::string value(kKiB, 'v');
+  for (int index = 0; index < 50'000; ++index) {
+    holder->WriteField(collection, fmt::to_string(index), /*existed=*/false, value);
+  }
+  holder->Put(holder.key, {ValueType::kHash, kNoExpiry, collection}, {});
+  scope().Spawn(AddMembersRepeatedly(0));
+  simulation().RunFor(5s);
+  EXPECT_LT(peak_memtable_bytes_, 80 * kMiB);
+  EXPECT_TRUE(store().throttle().AreMemberWritesDelayed());
+  EXPECT_FALSE(store().throttle().IsAdmissionDelayed());
+  EXPECT_TRUE(holder->Commit());
+  ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 1; }, 60s));
 }
 
 TEST_F(MemoryAdmissionTest, SpillsGetHalfOfALimitedWriteRate) {
