@@ -19,12 +19,13 @@ so it moved at most 147,456 records and 32 MiB. Above that, all writers still wa
 | --- | --- |
 | Count the moved records toward an overload | All writers waited for the whole move and flush: 1.6 s beside 160,000 members |
 | Move any amount | The records take memory twice until the flush. Six scripts of 80,000 members took a node of 256 MiB to 301 MiB, against 193 MiB before. |
-| Start the rotation at once | It adds a second memtable for records that are about to commit. With 100 clients in bug 105's script the node peaked at 395 MiB, and at 350 MiB with the wait. |
+| Start the rotation at once | It adds a second memtable for records that are about to commit. With 100 clients in bug 105's script the node peaked at 395 MiB, and at 350 MiB with the wait. With only the first fix it peaked at 365 and 369 MiB. |
 | Restage at a checkpoint while the previous memtable was visible | A later rollback restored an outdated hash value. `IncrementalRotationTest` found it. |
 
 **Tests.** `MemoryAdmissionTest.WritersProceedBesideSeveralLargeTransactions` fails without the second fix, and replaces a test that asserted the wait. See also
 `WritersProceedWhileATransactionKeepsItsStagedMembers`, `StagedMembersThatDoNotFitTwiceDelayOnlyMemberWrites` and `IncrementalRotationTest`.
-Beside two scripts with 80,000 members each, the slowest ZADD took 3.3 to 4.6 s before, and 0.7 to 2.0 s after. Bug 105's script holds, and peaked at 235 of 256 MiB.
+Beside two scripts with 80,000 members each, the slowest ZADD took 3.3 to 4.6 s before, and 0.7 to 2.0 s after. Beside 60 MiB of members, the slowest SET took 4.7 s before and 0.7 s after, in one run each.
+Bug 105's script holds, and peaked at 235 of 256 MiB.
 
 **Still open.** A rotation moves at most half of the range index's memory budget, or 48 MiB if that is more, which is about 350,000 short members. Above that, requests that may write members
 wait for the transactions. Ending that needs a memtable that frees the moved records before its flush. `long_transactions_stop_writes.py` in tests/known_bugs shows it with 60 MiB of members.
