@@ -35,12 +35,12 @@ bool AreGapsCovered(std::span<const MemberVersions> sources) {
 // Null if the member does not exist. Without a final version, it takes the first one from
 // sources[fallback_index] on.
 const std::string* SelectValue(std::span<const MemberVersions> sources, size_t fallback_index,
-                               std::string_view key) {
+                               std::string_view key, bool& is_final) {
   const MemberVersions::Version* selected = nullptr;
   for (const MemberVersions& source : sources) {
     const auto entry = source.versions.find(key);
     const auto* version = entry == source.versions.end() ? nullptr : &entry->second;
-    const bool is_final = source.IsFinal(key, version != nullptr ? version->layer : 0);
+    is_final = source.IsFinal(key, version != nullptr ? version->layer : 0);
     if (is_final || (selected == nullptr && &source >= &sources[fallback_index]))
       selected = version;
     if (is_final) break;
@@ -161,13 +161,24 @@ Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
                                                       DescribeKey(owner->second)));
       co_return {};
     }
-    const MemberReader& members = *co_await LoadMembers(first_source_index);
-    const uint64_t interval_count = members.EstimateBytes(record.collection) / kIntervalBytes + 1;
-    uint64_t member_count = 0;
+    // A source that lacks the runs estimates 0.
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < sources_.size() && byte_count == 0; ++index) {
+      const size_t source_index = (first_source_index + index) % sources_.size();
+      byte_count = (co_await LoadMembers(source_index))->EstimateBytes(record.collection);
+    }
+    const uint64_t interval_count = byte_count / kIntervalBytes + 1;
+    MemberSummary summary;
     bool is_complete = true;
     for (uint64_t index = 0; index < interval_count; ++index) {
       is_complete &= co_await MergeMembers(record, first_source_index,
-                                           MakeInterval(index, interval_count), member_count);
+                                           MakeInterval(index, interval_count), summary);
+    }
+    const uint64_t member_count = summary.member_count;
+    if (info.IsPagedString()) {
+      // A gap in an older layer hides nothing if every page has a final version.
+      is_complete =
+          summary.string_size && (is_complete || summary.final_page_bytes == *summary.string_size);
     }
     // Even if the key is lost: another name must not write the same members again.
     if (member_count > 0) collection_keys_.emplace(record.collection, record.key);
@@ -186,7 +197,11 @@ Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
 }
 
 Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source_index,
-                                    const FieldInterval& interval, uint64_t& member_count) {
+                                    const FieldInterval& interval, MemberSummary& summary) {
+  // The newer sources come last: if the key is deleted there, they have only a part of its members.
+  const auto load_members = [&](size_t index) {
+    return LoadMembers((first_source_index + index) % sources_.size());
+  };
   // The results from intact chunks come first. Those from fallback_index on have fewer gaps.
   std::vector<MemberVersions> sources;
   size_t fallback_index = 0;
@@ -195,8 +210,8 @@ Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source
        {ChunkPolicy::kRequireIntact, ChunkPolicy::kAcceptVisibleDamage}) {
     if (is_complete) break;
     fallback_index = sources.size();
-    for (size_t index = first_source_index; index < sources_.size() && !is_complete; ++index) {
-      MemberReader& members = *co_await LoadMembers(index);
+    for (size_t index = 0; index < sources_.size() && !is_complete; ++index) {
+      MemberReader& members = *co_await load_members(index);
       sources.push_back(co_await members.ReadMembers(record.collection, interval, policy));
       is_complete = AreGapsCovered(sources);
     }
@@ -206,7 +221,7 @@ Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source
     if (fallbacks[index].unverified_versions.empty()) continue;
     const MemberCandidates candidates = CollectCandidates(fallbacks, index);
     if (candidates.versions.empty()) continue;
-    MemberReader& members = *co_await LoadMembers(first_source_index + index);
+    MemberReader& members = *co_await load_members(index);
     fallbacks[index] = co_await members.ReadMembers(record.collection, interval,
                                                     ChunkPolicy::kAcceptVisibleDamage, &candidates);
     is_complete = AreGapsCovered(sources);
@@ -216,10 +231,17 @@ Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source
       const bool is_merged = std::any_of(sources.begin(), source, [&](const MemberVersions& other) {
         return other.versions.contains(key);
       });
-      const std::string* value = is_merged ? nullptr : SelectValue(sources, fallback_index, key);
+      bool is_final = false;
+      const std::string* value =
+          is_merged ? nullptr : SelectValue(sources, fallback_index, key, is_final);
       if (value == nullptr) continue;
+      if (is_final && range::FieldKey::DecodeMember(key).empty()) {
+        summary.string_size = ByteReader(*value).ReadVarint();
+      } else if (is_final) {
+        summary.final_page_bytes += value->size();
+      }
       WriteMember(record, key, *value);
-      if (++member_count % kKeysPerStep == 0) co_await output_.runtime.Yield();
+      if (++summary.member_count % kKeysPerStep == 0) co_await output_.runtime.Yield();
     }
   }
   while (ranges_.IsOverloaded()) co_await output_.runtime.Sleep(kOverloadPollInterval);

@@ -23,6 +23,14 @@ class SlotMerger {
   Task<Result<FileSet>> Finish();
 
  private:
+  // The members of one key that have been written.
+  struct MemberSummary {
+    uint64_t member_count = 0;
+    // For a paged string, from the versions that nothing unreadable may have changed.
+    std::optional<uint64_t> string_size;
+    uint64_t final_page_bytes = 0;
+  };
+
   // A later source is loaded only if the earlier ones leave a question open.
   struct Source {
     const SourceCopy& copy;
@@ -39,7 +47,7 @@ class SlotMerger {
   Task<Status> WriteKey(PutRecord record, size_t first_source_index);
   // Returns false if members may be missing or outdated.
   Task<bool> MergeMembers(const PutRecord& record, size_t first_source_index,
-                          const FieldInterval& interval, uint64_t& member_count);
+                          const FieldInterval& interval, MemberSummary& summary);
   void WriteMember(const PutRecord& record, std::string_view key, std::string_view value);
   void ReportLoss(std::string_view key_description, std::string_view loss);
 

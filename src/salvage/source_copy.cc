@@ -13,6 +13,16 @@ namespace {
 
 constexpr uint64_t kReadAheadBytes = 256 * kKiB;
 
+// The tags are described in docs/formats/value-segment.md and range-run.md. Version 0.3 has none.
+bool HasValueSegmentTag(const StoredCheckpoint::Entry& entry) {
+  return entry.tag >> 32 == (entry.checksum >> 32 | 1);
+}
+
+// A partly transferred value segment keeps the tag of another file, so any other tag is ambiguous.
+bool HasFirstRunTag(const StoredCheckpoint::Entry& entry) {
+  return !HasValueSegmentTag(entry) && entry.tag % (1 << 17) == 1 << 16;
+}
+
 Task<std::vector<SourceFile>> OpenFiles(FileRegistry& registry, const StoredCheckpoint& stored,
                                         SalvageReport& report) {
   std::vector<SourceFile> files;
@@ -34,7 +44,8 @@ Task<std::vector<SourceFile>> OpenFiles(FileRegistry& registry, const StoredChec
       file.may_hold_keys = !file.may_hold_ranges;
     } else {
       report.AddReadError(data_file.error());
-      file.may_hold_keys = files.empty() || files.back().may_hold_keys;
+      file.may_hold_keys = (files.empty() || files.back().may_hold_keys) && !HasFirstRunTag(entry);
+      file.may_hold_ranges = !HasValueSegmentTag(entry);
     }
     files.push_back(std::move(file));
   }

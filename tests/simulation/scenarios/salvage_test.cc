@@ -155,6 +155,38 @@ TEST(SalvageScenario, ReportsTheMembersThatTheShardHadLostAndWritesNoFiller) {
   EXPECT_LE(std::stoi(scenario.CallPrimary({"ZCOUNT", "scores", "0", "0"})), 1);
 }
 
+void RemoveFiles(SimulatedNode& node, std::string_view suffix) {
+  for (const std::string& path : ListFiles(node, suffix)) {
+    const size_t separator = path.rfind('/');
+    node.disk()
+        .FindInode(path.substr(0, separator))
+        ->Relink(path.substr(separator + 1), "", node.disk().FindInode(path));
+    ASSERT_FALSE(node.disk().Exists(path));
+  }
+}
+
+TEST(SalvageScenario, CombinesTheKeysOfOneCopyWithTheMembersOfAnother) {
+  for (const size_t keyless_index : {0, 1}) {
+    // The keys are then uncertain in both copies.
+    for (const bool is_segment_unreadable : {false, true}) {
+      SalvageScenario scenario("missing files", [](DamageScenario& open) {
+        for (int count = 0; count < 2; ++count) {
+          open.CallPrimary({"APPEND", "paged", std::string(25'000, 'x')});
+        }
+        open.RunAdminCommand({"verify", "0"});
+      });
+      SimulatedNode& other = scenario.nodes()[1 - keyless_index];
+      RemoveFiles(scenario.nodes()[keyless_index], ".values");
+      RemoveFiles(other, ".range");
+      if (is_segment_unreadable) other.FailReads(std::ranges::max(ListFiles(other, ".values")));
+      EXPECT_EQ(scenario.Salvage(2).losses.size(), size_t{is_segment_unreadable});
+      scenario.Recover("its copy on n0");
+      scenario.ExpectData();
+      EXPECT_EQ(scenario.CallPrimary({"STRLEN", "paged"}), "50000");
+    }
+  }
+}
+
 TEST(SalvageScenario, AnotherCopyReplacesTheRecordOfALostWrite) {
   for (const size_t damaged_index : {0, 1}) {
     for (const bool has_visible_damage : {false, true}) {

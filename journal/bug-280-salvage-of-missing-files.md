@@ -1,0 +1,23 @@
+# Bug 280: a salvage dropped intact collections if its inputs lacked different files
+
+Found by an independent tester (model), operator tools. Fixed.
+
+**How it showed.** One input lacked its value segment, the other its range run. Both hashes and all 10 paged strings were printed as lost, although one
+input had each key and the other all members. With the two files truncated instead, nothing was lost. Version 0.3.0 does the same.
+
+**Cause.** A manifest does not name a file's kind, so a missing file between the two kinds counted as both. That made every key of one input uncertain,
+and such a key took no members from an input with a newer checkpoint. In the other input it left a gap below all members, which discards a paged string.
+
+**Fix.**
+
+- The file's tag tells its kind.
+- An uncertain key also takes members from the newer inputs, where the others have gaps.
+- A paged string is complete if its size and all of its bytes have final versions, whatever older layers are missing.
+
+**Rejected.** Asking the newer inputs first: if the key was deleted, their merges may have dropped a part of its members. Taking any tag that is not a value
+segment's for a run's: a partly transferred segment has another file's tag, and its keys would vanish without a report.
+
+**Test.** `SalvageScenario.CombinesTheKeysOfOneCopyWithTheMembersOfAnother`.
+
+**Limits.** A manifest of version 0.3 has no such tags. The tester's case then yields all data too, but reports the keys and the hashes as uncertain. A key may
+then come from an input that lacks its latest version, and a paged string with unwritten ranges is reported as lost.
