@@ -30,12 +30,16 @@ and its successor answers the other two from the closed copy. On data of 0.3.0, 
 
 `FirstStartScenario.*` fail without it. `OutdatedIndexTest.AnotherCopyProvesOnlyACurrentIndexWithoutATag` also checks that an outdated index stays rejected.
 
+**Wrong guess.** That rebuild first assumed that all of the damaged keys existed before the run, or none. An independent tester (model), salvage, zeroed a sector
+of a newer run with insertions, new values and removals on two copies. Both closed, although the third answered. The rebuild now reads the copy's older runs.
+`FirstStartScenario.DamagedEntriesOfANewerRunCloseNoCopy` fails without that.
+
 **Rejected.** Accepting an index whose filter and separators match the readable keys. A lost write over a run of the same layout passes that test if only
 keys in the index's own 4 KiB differ, and the index would then hide them.
 
 **Cost.** A copy that has to be closed may wait up to 45 s first, with three members. Each damaged block takes one read of its key interval on the other copies.
 
 **Still open.** The copy is closed if no other one answers in that time, or none has the damaged entries. A peer of version 0.3 sends only current members, not
-overwritten ones or removals. A partial import of files of version 0.3 has no tag either, and usually no copy that has applied it. There the damage cannot be told
+overwritten ones. The rebuild sees neither newer runs nor the log, so later changes of the damaged keys can make it fail although a peer has the entries. A partial import of files of version 0.3 has no tag either, and usually no copy that has applied it. There the damage cannot be told
 from an outdated index (bugs 188 and 206), and a closed copy is better than a silent loss. Waiting without a timeout would hide the copy from `recover-shard`.
 `damage_in_files_of_older_release.py block` in `tests/known_bugs/cases` shows it.

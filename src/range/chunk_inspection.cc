@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "range/bit_correction.h"
 #include "range/block_candidates.h"
@@ -65,36 +66,64 @@ PageBlock MakePageBlock(std::span<const GroupIndex> indexes, const StoredBlock& 
   return block;
 }
 
-// The older runs are not loaded, so it assumes that none of the damaged keys existed, or all.
+// The readable entries of `run` in `interval` whose keys `block` may have too.
+Task<LayerPage> ReadOlderLayer(RunRef run, const PageBlock& block, MemberInterval interval) {
+  LayerPage layer;
+  const RunSlice slice{run->FindExtents(GetKeySpace(interval))};
+  if (slice.extents.empty()) co_return layer;
+  BlockPosition position = slice.FindBlock(interval.begin);
+  do {
+    const BlockGroup& group = position.group();
+    const Result<Buffer> bytes = co_await group.file->data_file()->file().Read(
+        group.file_offset + position.info().offset, position.info().size);
+    if (!bytes || !VerifyBlock(position, bytes->view())) continue;
+    const Block view(bytes->view());
+    for (size_t index = 0; index < view.count(); ++index) {
+      const Entry entry = view.GetEntry(index);
+      if (!interval.Contains(entry.key) || !block.MayContain(entry.key)) continue;
+      layer.entries.emplace(entry.key,
+                            LayerSum{std::string(entry.value), entry.weight, entry.weight < 0});
+    }
+  } while (slice.Advance(position, Direction::kAscending) &&
+           interval.Contains(position.group().GetSeparator(position.block_index)));
+  co_return layer;
+}
+
+// The newer runs and the log are not loaded yet, so their changes may be taken for the block's.
 Task<std::vector<std::string>> GuessBlock(Executor& executor, RepairSource& repair, SlotId slot,
-                                          PageBlock block, std::string stored) {
+                                          PageBlock block, std::string stored,
+                                          std::span<const RunRef> older_runs) {
   MemberInterval remaining =
       MakeWholeInterval({{slot, block.extent.collection}, block.extent.ordering});
   remaining.begin = block.group->GetSeparator(block.block_index);
   remaining.end = block.end;
   BlockCandidates sequences(block);
-  std::vector<std::pair<DamagedBlock, DamagedBlock::Version>> searches;
-  if (!remaining.is_by_score) {
-    searches.emplace_back(DamagedBlock(block, /*salt=*/0, stored), std::nullopt);
-    searches.emplace_back(searches.front().first, "an unknown older value");
-  }
+  std::optional<DamagedBlock> damaged;
+  if (!remaining.is_by_score) damaged.emplace(block, /*salt=*/0, stored);
   while (true) {
     Result<MemberCandidates> page = co_await repair.FetchCandidates(remaining);
     if (!page) co_return {};
-    sequences.AddPage(*page, std::array<LayerPage, 1>{}, 0);
-    for (auto& [damaged, older] : searches) {
-      for (const auto& [key, versions] : page->versions) damaged.AddVersions(key, versions, older);
+    std::vector<LayerPage> layers(1);  // The first is that of `block`.
+    for (const RunRef& run : std::views::reverse(older_runs)) {
+      layers.push_back(co_await ReadOlderLayer(run, block, page->interval));
     }
+    sequences.AddPage(*page, layers, 0);
+    // A peer of version 0.3 omits removals, and so does one that has merged its runs.
+    for (const LayerPage& layer : layers) {
+      for (const auto& [key, sum] : layer.entries) {
+        if (!page->versions.contains(key)) page->AddVersion(key, std::nullopt);
+      }
+    }
+    if (damaged) AddVersions(*damaged, *page, layers);
     if (page->interval.end == remaining.end) break;
     remaining.begin = std::move(*page->interval.end);
   }
   BlockGuesses guesses = co_await sequences.MakeGuesses(executor, std::move(stored));
-  for (const auto& [damaged, older] : searches) {
-    if (guesses.is_verified) break;
-    if (std::string rebuilt = co_await damaged.Rebuild(executor); !rebuilt.empty()) {
+  if (damaged && !guesses.is_verified) {
+    if (std::string rebuilt = co_await damaged->Rebuild(executor); !rebuilt.empty()) {
       co_return {std::move(rebuilt)};
     }
-    if (std::string guess = damaged.MakeGuess(); !guess.empty()) {
+    if (std::string guess = damaged->MakeGuess(); !guess.empty()) {
       guesses.blocks.push_back(std::move(guess));
     }
   }
@@ -161,7 +190,8 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
 }
 
 Task<bool> VerifyWithRebuiltBlocks(Executor& executor, RepairSource& repair,
-                                   std::span<const GroupIndex> indexes, FileRange chunk) {
+                                   std::span<const GroupIndex> indexes, FileRange chunk,
+                                   std::span<const RunRef> older_runs) {
   const std::vector<StoredBlock> blocks = ListBlocks(indexes, chunk);
   if (blocks.empty()) co_return false;
   const SectionFile& file = *indexes.front().group->file;
@@ -177,7 +207,7 @@ Task<bool> VerifyWithRebuiltBlocks(Executor& executor, RepairSource& repair,
     std::string stored = image.substr(block.range.begin - begin, block.range.size());
     if (Block::Verify(stored, block.seed, block.ordering)) continue;
     std::vector<std::string> guesses = co_await GuessBlock(
-        executor, repair, slot, MakePageBlock(indexes, block), std::move(stored));
+        executor, repair, slot, MakePageBlock(indexes, block), std::move(stored), older_runs);
     // Without a guess the stored bytes remain, because its damage may be in another chunk.
     if (guesses.empty()) {
       if (block.range.begin >= chunk.begin && block.range.end <= chunk.end) co_return false;

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "log/repair_source.h"
-#include "range/block_group.h"
+#include "range/run.h"
 
 namespace pinkv::range {
 
@@ -23,6 +23,7 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
 // Whether `chunk` has its checksum once its damaged blocks are rebuilt from other copies' versions.
 // That proves that the rest of it is current.
 Task<bool> VerifyWithRebuiltBlocks(Executor& executor, RepairSource& repair,
-                                   std::span<const GroupIndex> indexes, FileRange chunk);
+                                   std::span<const GroupIndex> indexes, FileRange chunk,
+                                   std::span<const RunRef> older_runs);
 
 }  // namespace pinkv::range

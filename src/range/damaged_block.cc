@@ -244,4 +244,23 @@ Task<std::string> DamagedBlock::CorrectUnconfirmedByte(Executor& executor) const
   co_return "";
 }
 
+void AddVersions(DamagedBlock& block, const MemberCandidates& page,
+                 std::span<const LayerPage> older_layers) {
+  std::map<std::string_view, const LayerSum*> older_sums;
+  for (const LayerPage& layer : older_layers) {
+    for (const auto& [key, sum] : layer.entries) older_sums.emplace(key, &sum);
+  }
+  for (const auto& [key, versions] : page.versions) older_sums.emplace(key, nullptr);
+  for (const auto& [key_view, sum] : older_sums) {
+    const std::string key(key_view);
+    if (!page.interval.Contains(key)) break;
+    std::span<const DamagedBlock::Version> versions;
+    if (const auto found = page.versions.find(key); found != page.versions.end()) {
+      versions = found->second;
+    }
+    const bool existed = sum != nullptr && !sum->is_removal;
+    block.AddVersions(key, versions, existed ? std::optional(sum->value) : std::nullopt);
+  }
+}
+
 }  // namespace pinkv::range

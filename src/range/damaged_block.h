@@ -68,4 +68,8 @@ class DamagedBlock {
   size_t added_bytes_ = 0;
 };
 
+// Adds each key of page.interval. `older_layers` are ordered from newest to oldest.
+void AddVersions(DamagedBlock& block, const MemberCandidates& page,
+                 std::span<const LayerPage> older_layers);
+
 }  // namespace pinkv::range

@@ -93,7 +93,8 @@ Task<Status> LoadIndexes(Executor& executor, RepairSource* repair, LoadedSection
 // Fails if a lost write may have left the index of an older run in `loaded`. Without the result of
 // Run::MatchesTag in `is_current`, only the neighbouring blocks are evidence.
 Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
-                                    const LoadedSection& loaded, std::optional<bool> is_current) {
+                                    const LoadedSection& loaded, std::optional<bool> is_current,
+                                    std::span<const RunRef> older_runs) {
   for (const FileRange index : loaded.unverified_indexes) {
     const Result<Buffer> intact = co_await loaded.file->ReadVerified(index, 0, 1);
     if (intact && intact->size() >= index.size()) continue;
@@ -109,7 +110,7 @@ Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
       const uint64_t boundary = repair != nullptr ? AlignDown(index.begin, kBlockSize) : 0;
       damage = co_await InspectChunk(executor, loaded.indexes, chunk, boundary);
       if (damage == ChunkDamage::kAtBoundary && repair != nullptr &&
-          co_await VerifyWithRebuiltBlocks(executor, *repair, loaded.indexes, chunk)) {
+          co_await VerifyWithRebuiltBlocks(executor, *repair, loaded.indexes, chunk, older_runs)) {
         damage = ChunkDamage::kVisible;
       }
     }
@@ -120,7 +121,8 @@ Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
 }
 
 Task<Result<RunRef>> LoadRun(Executor& executor, RepairSource* repair,
-                             std::span<const FileSetEntry> files, bool corrects_indexes) {
+                             std::span<const FileSetEntry> files, bool corrects_indexes,
+                             std::span<const RunRef> older_runs) {
   std::vector<LoadedSection> sections;
   for (const FileSetEntry& entry : files) {
     for (const Section& section : entry.file->sections()) {
@@ -155,7 +157,8 @@ Task<Result<RunRef>> LoadRun(Executor& executor, RepairSource* repair,
   const std::optional<bool> is_current = run->MatchesTag(files.front().tag);
   for (const LoadedSection& loaded : sections) {
     if (loaded.unverified_indexes.empty()) continue;
-    CO_RETURN_IF_ERROR(co_await CheckUnverifiedIndexes(executor, repair, loaded, is_current));
+    CO_RETURN_IF_ERROR(
+        co_await CheckUnverifiedIndexes(executor, repair, loaded, is_current, older_runs));
   }
   co_return run;
 }
@@ -167,7 +170,7 @@ Task<Result<std::vector<RunRef>>> LoadEachRun(Executor& executor, FileSet files,
     const auto end = std::find_if(
         first, files.end(), [&](const FileSetEntry& entry) { return entry.tag != first->tag; });
     CO_ASSIGN_OR_RETURN(RunRef run,
-                        co_await LoadRun(executor, repair, {first, end}, corrects_indexes));
+                        co_await LoadRun(executor, repair, {first, end}, corrects_indexes, runs));
     if (!run->parts().empty()) runs.push_back(std::move(run));
     first = end;
   }

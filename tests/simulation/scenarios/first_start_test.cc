@@ -13,11 +13,12 @@ constexpr int kFieldCount = 150;
 // Three stopped copies with one hash, in a checkpoint as version 0.3 writes it.
 class FirstStartScenario : public Scenario {
  public:
-  explicit FirstStartScenario(std::string_view name)
+  explicit FirstStartScenario(std::string_view name, bool has_older_run = false)
       : Scenario(name, {.node_count = 3, .shard_count = 1}) {
     for (SimulatedNode& node : nodes()) {
       node.FindCopy(kShard)->store.context().files.set_writes_salted_files(false);
     }
+    if (has_older_run) WriteOlderRun();
     std::vector<std::string> command = {"HSET", "hash"};
     for (int index = 0; index < kFieldCount; ++index) {
       command.insert(command.end(), {std::to_string(index), fmt::format("<value {:020}>", index)});
@@ -51,6 +52,12 @@ class FirstStartScenario : public Scenario {
 
   void DamageIndex(size_t node_index) { DamageBytes(node_index, index_offset_ + 20); }
 
+  void DamageSectorBeforeIndex(size_t node_index) {
+    for (size_t offset = index_offset_ - 512; offset < index_offset_; offset += 4) {
+      DamageBytes(node_index, offset);
+    }
+  }
+
   void ExpectRepair(size_t expected_closed_count) {
     for (SimulatedNode& node : nodes()) node.Start();
     RunFor(1s);
@@ -68,12 +75,28 @@ class FirstStartScenario : public Scenario {
   }
 
  private:
+  // The next run then has insertions, new values and removals.
+  void WriteOlderRun() {
+    std::vector<std::string> command = {"HSET", "hash"};
+    for (int index = 0; index < 20'000; index += 2) {
+      command.insert(command.end(), {std::to_string(index), "older"});
+    }
+    CallPrimary(command);
+    RunAdminCommand({"verify", "0"});
+    for (int index = 1000; index < 1100; index += 2) {
+      CallPrimary({"HDEL", "hash", std::to_string(index)});
+    }
+  }
+
   static Task<Status> ClearTags(Runtime& runtime, std::string directory) {
     StateFile file(runtime, std::move(directory), kManifestName, kManifestFormatVersion,
                    kSaltedManifestFormatVersion);
     CO_ASSIGN_OR_RETURN(const std::optional<std::string> content, co_await file.Read());
     CO_ASSIGN_OR_RETURN(Manifest manifest, Decode<Manifest>(content.value()));
-    for (StoredCheckpoint::Entry& entry : manifest.checkpoint.files) entry.tag = 0;
+    for (StoredCheckpoint::Entry& entry : manifest.checkpoint.files) {
+      const bool is_value_segment = entry.tag >> 32 == (entry.checksum >> 32 | 1);
+      entry.tag = is_value_segment ? 0 : entry.tag & UINT16_MAX;  // A run keeps its position.
+    }
     co_return co_await file.Write(Encode(manifest));
   }
 
@@ -103,6 +126,12 @@ TEST(FirstStartScenario, ShardStartsWithWrongBytesBeforeARangeIndexOnEveryCopy) 
 TEST(FirstStartScenario, WrongBytesInARangeIndexCloseNoCopy) {
   FirstStartScenario scenario("three indexes");
   for (const size_t node_index : {0, 1, 2}) scenario.DamageIndex(node_index);
+  scenario.ExpectRepair(/*expected_closed_count=*/0);
+}
+
+TEST(FirstStartScenario, DamagedEntriesOfANewerRunCloseNoCopy) {
+  FirstStartScenario scenario("newer run", /*has_older_run=*/true);
+  for (const size_t node_index : {0, 1}) scenario.DamageSectorBeforeIndex(node_index);
   scenario.ExpectRepair(/*expected_closed_count=*/0);
 }
 
