@@ -1,6 +1,6 @@
 # Bug 280: a salvage dropped intact collections if its inputs lacked different files
 
-Found by an independent tester (model), operator tools. Fixed.
+Found by an independent tester (model), operator tools. Fixed, except for checkpoints of version 0.3.
 
 **How it showed.** One input lacked its value segment, the other its range run. Both hashes and all 10 paged strings were printed as lost, although one
 input had each key and the other all members. With the two files truncated instead, nothing was lost. Version 0.3.0 does the same.
@@ -19,5 +19,10 @@ segment's for a run's: a partly transferred segment has another file's tag, and 
 
 **Test.** `SalvageScenario.CombinesTheKeysOfOneCopyWithTheMembersOfAnother`.
 
-**Limits.** A manifest of version 0.3 has no such tags. The tester's case then yields all data too, but reports the keys and the hashes as uncertain. A key may
+**Still open.** A manifest of version 0.3 has no such tags. The tester's case then yields all data too, but reports the keys and the hashes as uncertain. A key may
 then come from an input that lacks its latest version, and a paged string with unwritten ranges is reported as lost.
+Under the tester's load, the runbook lost nothing in 6 runs on new data. On data of 0.3.0 it lost keys in all 6 runs; in the 3 that were inspected, those
+were only paged strings that it reported. `tests/known_bugs/cases/salvage_of_older_release_with_missing_files.py` shows the reported losses.
+
+Keeping such a string would fill a missing run's pages with zeros. Limiting the gap to the slots before the next file's was rejected, because a repaired run's
+files may overlap in their slots.
