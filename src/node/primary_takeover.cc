@@ -3,9 +3,8 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "replication/host_rule.h"
+#include "replication/election.h"
 #include "replication/messages.h"
-#include "replication/seal_rule.h"
 #include "replication/timeouts.h"
 
 namespace pinkv {
@@ -32,25 +31,6 @@ Task<Status> CheckPrimary(CopyContext& context, const Member& primary, bool uses
   co_return std::unexpected(reply.error());
 }
 
-// A failed takeover would end the log streams, which the primary cannot open again.
-Task<bool> CanElectWithoutPrimary(CopyContext& context, const ShardRecord& record) {
-  SealedMembers members = {{context.self.copy, true}};
-  for (const Member& member : record.members) {
-    if (!member.is_voter || member.copy == record.primary || member.copy == context.self.copy) {
-      continue;
-    }
-    const auto reply = co_await CallMember<PollReply>(context, member, PollRequest{});
-    if (reply && reply->is_trusted) members[member.copy] = true;
-  }
-  if (members.size() < 2 || !CheckSealRule(record, members)) co_return false;
-  ShardRecord activated = record;
-  for (Member& member : activated.members) member.is_voter = members.contains(member.copy);
-  const ClusterView& view = *context.cluster.view();
-  const auto placement = view.placements.find(context.shard);
-  co_return placement != view.placements.end() &&
-      !ReducesVotersToOneHost(view, placement->second.record, record, activated);
-}
-
 }  // namespace
 
 Task<> ReplaceUnreachablePrimary(CopyContext& context, const Replicator& replicator,
@@ -71,10 +51,11 @@ Task<> ReplaceUnreachablePrimary(CopyContext& context, const Replicator& replica
     const Status status = co_await CheckPrimary(context, *primary, uses_tls);
     if (status) continue;
     failed_epoch = record.epoch;
-    if (failed_epoch != previous_failed_epoch ||
-        !co_await CanElectWithoutPrimary(context, record)) {
-      continue;
-    }
+    if (failed_epoch != previous_failed_epoch) continue;
+    // This primary cannot open its log streams again, so the election must not wait for a learner.
+    ShardRecord voters = record;
+    std::erase_if(voters.members, [](const Member& member) { return !member.is_voter; });
+    if (!co_await CanElectWithoutPrimary(context, std::move(voters), /*is_trusted=*/true)) continue;
     // The request that the primary would send.
     if (co_await CallMember<TakeOverReply>(context, context.self, TakeOverRequest{record.epoch})) {
       LogWarning("{}: takes over from {}: {}", context.GetName(), primary->node, status.error());

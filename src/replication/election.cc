@@ -367,6 +367,11 @@ class Election {
   std::set<CopyId> kept_voters_;
 };
 
+Task<Result<PollReply>> PollMember(CopyContext& context, const Member& member, Duration timeout) {
+  co_return co_await context.peers.Call<PollReply>(
+      member.GetPeerAddress(), PeerService::kMembership, MembershipRequest(PollRequest{}), timeout);
+}
+
 }  // namespace
 
 Task<Status> PrepareTakeover(Participant& participant, TaskScope& scope) {
@@ -381,14 +386,51 @@ Task<Status> PrepareTakeover(Participant& participant, TaskScope& scope) {
           context.peers.PrepareConnection(member.GetPeerAddress(), PeerService::kLogStream));
     }
   }
-  // For the seal, the end of the log, and the new epoch's stream.
+  // For SelectTakeoverKind, the seal, the end of the log, and the new epoch's stream.
   static constexpr std::array kServices = {PeerService::kMembership, PeerService::kMembership,
-                                           PeerService::kLogStream};
+                                           PeerService::kMembership, PeerService::kLogStream};
   const auto connect = [&](size_t index) -> Task<Status> {
     if (primary) co_await context.peers.PrepareConnection(*primary, kServices.at(index));
     co_return {};
   };
   co_return co_await RunConcurrently(context.runtime, kServices.size(), kServices.size(), connect);
+}
+
+Task<bool> CanElectWithoutPrimary(CopyContext& context, ShardRecord record, bool is_trusted) {
+  SealedMembers sealed = {{context.self.copy, is_trusted}};
+  ShardRecord activated = record;
+  for (Member& member : activated.members) {
+    const bool was_voter = std::exchange(member.is_voter, member.copy == context.self.copy);
+    if (member.copy == record.primary || member.copy == context.self.copy) continue;
+    const auto reply = co_await PollMember(context, member, kPeerTimeout);
+    if (!reply) continue;
+    if (was_voter) sealed[member.copy] = reply->is_trusted;
+    // An untrusted member that still follows the primary should catch up first.
+    member.is_voter = reply->is_trusted || reply->vote == Vote::kGrant;
+  }
+  if (std::ranges::count_if(activated.members, &Member::is_voter) < 2 ||
+      !CheckSealRule(record, sealed)) {
+    co_return false;
+  }
+  const ClusterView& view = *context.cluster.view();
+  const auto placement = view.placements.find(context.shard);
+  co_return placement != view.placements.end() &&
+      !ReducesVotersToOneHost(view, placement->second.record, record, activated);
+}
+
+Task<Result<ElectionKind>> SelectTakeoverKind(Participant& participant, Duration timeout) {
+  CopyContext& context = participant.context();
+  const ShardRecord record = participant.metadata().record();
+  const Member* primary = record.FindMember(record.primary);
+  if (primary == nullptr) co_return ElectionKind::kTakeover;
+  const auto reply = co_await PollMember(context, *primary, timeout);
+  if (reply) co_return ElectionKind::kTakeover;
+  if (co_await CanElectWithoutPrimary(context, record, participant.is_trusted())) {
+    co_return ElectionKind::kTakeoverWithoutPrimary;
+  }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "the election needs the copy on {}, which does not answer: {}", primary->node,
+                      reply.error());
 }
 
 Task<Status> RunElection(Participant& participant, ElectionKind kind) {

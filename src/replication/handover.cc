@@ -185,6 +185,9 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
         MembershipRequest(TakeOverRequest{primary.epoch()}), kPeerTimeout);
     // The successor's connections were slow, and it will accept a later request.
     if (!reply && reply.error().code == ErrorCode::kLimitExceeded) continue;
+    if (!reply) {
+      LogInfo("{}: {} did not take over: {}", context.GetName(), successor.node, reply.error());
+    }
     skipped_voter = successor.copy;
     co_await runtime.Sleep(reply ? kPeerTimeout : kSuspicionTimeout);
   }

@@ -370,9 +370,11 @@ Task<Status> Replicator::AcceptTakeover(Epoch epoch) {
     co_return MakeError(ErrorCode::kLimitExceeded, "{} did not reach the primary within {} ms",
                         context_.self.node, kTakeoverPreparationTimeout / 1ms);
   }
+  CO_ASSIGN_OR_RETURN(const ElectionKind kind,
+                      co_await SelectTakeoverKind(*participant_, kReservationTimeout));
   CO_RETURN_IF_ERROR(CheckTakeover(epoch));
   refused_takeover_count_ = 0;
-  participant_->StartElection(Elect(ElectionKind::kTakeover));
+  participant_->StartElection(Elect(kind));
   co_return {};
 }
 
