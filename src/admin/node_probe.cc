@@ -80,6 +80,11 @@ Task<Result<PeerPorts>> AnswerProbe(NodeLoop& loop, std::vector<std::string> pat
 }
 
 Task<Status> ProbeCopy(NodeLoop& loop, Member member) {
+  // A healthy voter costs one connection.
+  if (member.is_voter &&
+      co_await ConnectToPeerPort(loop.runtime, member.GetPeerAddress().endpoint)) {
+    co_return {};
+  }
   std::vector<std::string> path = {member.node, loop.node.info.name};
   CO_ASSIGN_OR_RETURN(const PeerPorts ports, co_await SendProbe(loop, std::move(path)));
   if (std::ranges::count(ports, member.peer_port) == 0) co_return {};

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "migration/source_shard.h"
 #include "replication/host_rule.h"
+#include "replication/messages.h"
 
 namespace pinkv {
 namespace {
@@ -13,8 +14,14 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kSweepInterval = 5s;
 // A checkpoint or a compaction can take a member's disk space for a moment.
 constexpr int kMaxRefusalCount = 10;
+// By then a voter whose log stream has failed too is demoted.
+constexpr Duration kUnreachableTimeout = 2 * kDemotionLag;
+// How long a voter's staging may keep failing with errors that are no refusals.
+constexpr Duration kStagingRetryTimeout = 15s;
+// A staging request that fails later than this has made progress.
+constexpr Duration kMinProgressDuration = 2 * transfer::kSilenceTimeout;
 
-// A member that is unreachable loses its vote instead. kNotFound precedes the primary's download.
+// A failed connection gets kStagingRetryTimeout instead. kNotFound precedes the primary's download.
 bool IsRefusal(const Error& error, bool has_final_files) {
   if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kLimitExceeded) return true;
   return has_final_files && error.code != ErrorCode::kUnavailable &&
@@ -23,22 +30,6 @@ bool IsRefusal(const Error& error, bool has_final_files) {
 
 Error MakeRefusal(std::string_view node, const Error& error) {
   return {error.code, fmt::format("{} cannot store the imported files: {}", node, error.message)};
-}
-
-// A voter on a `disk-full` node gets no log while another replica can commit, so it loses its vote
-// at the shard's next record whether or not it has the files.
-bool NeedsStagedFiles(const CopyContext& context, const Member& member) {
-  const ClusterView& view = *context.cluster.view();
-  const ShardRecord& record = GetShardRecord(view, context.shard);
-  const auto is_full = [&](const Member& voter) {
-    return view.HasNodeFlag(voter.node, &NodeRecord::is_disk_full);
-  };
-  const auto can_commit_instead = [&](const Member& other) {
-    return other.is_voter && other.copy != context.self.copy && !is_full(other) &&
-           CanCommitAlone(other.copy, GetRemoteVoters(record, context.self.host));
-  };
-  return member.is_voter &&
-         (!is_full(member) || std::ranges::none_of(record.members, can_commit_instead));
 }
 
 Task<Status> WaitForClose(PeerConnection& connection) {
@@ -116,9 +107,26 @@ const ShardRecord& StagedImport::GetRecord() const {
   return GetShardRecord(*context_.cluster.view(), context_.shard);
 }
 
+// A voter on a `disk-full` node gets no log while another replica can commit, so it loses its vote
+// at the shard's next record whether or not it has the files. An unreachable voter that still has
+// its log stream fetches them when it receives the import's record.
+bool StagedImport::NeedsStagedFiles(const Member& member) const {
+  const ShardRecord& record = GetRecord();
+  const auto can_stage = [&](const Member& voter) {
+    return !context_.cluster.view()->HasNodeFlag(voter.node, &NodeRecord::is_disk_full) &&
+           !unreachable_copies_.contains(voter.copy);
+  };
+  const auto can_commit_instead = [&](const Member& other) {
+    return other.is_voter && other.copy != context_.self.copy && can_stage(other) &&
+           CanCommitAlone(other.copy, GetRemoteVoters(record, context_.self.host));
+  };
+  return member.is_voter &&
+         (can_stage(member) || std::ranges::none_of(record.members, can_commit_instead));
+}
+
 Task<> StagedImport::WaitForVoters() {
   while (std::ranges::any_of(GetRecord().members, [&](const Member& member) {
-    return NeedsStagedFiles(context_, member) && !staged_copies_.contains(member.copy);
+    return NeedsStagedFiles(member) && !staged_copies_.contains(member.copy);
   })) {
     co_await changed_.Wait();
   }
@@ -138,6 +146,7 @@ Task<> StagedImport::WatchMembers() {
       for (const Member& member : GetRecord().members) {
         if (member.is_voter != is_voter || !asked_copies.insert(member.copy).second) continue;
         scope_.Spawn(KeepStaged(member.copy, last_voter));
+        scope_.Spawn(MonitorReachability(member.copy));
         if (is_voter) last_voter = member.copy;
       }
     }
@@ -147,8 +156,10 @@ Task<> StagedImport::WatchMembers() {
 }
 
 Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
+  MonotonicTime retry_deadline = kNoDeadline;
   for (int refusal_count = 0;; relay.reset()) {
     if (const Member* member = GetRecord().FindMember(copy)) {
+      const MonotonicTime start_time = context_.runtime.Now();
       const PeerAddress address = member->GetPeerAddress();
       Task<Status> staging =
           relay ? Race(context_.runtime, RequestStaging(address, RelayedStageRequest{id_, *relay}),
@@ -156,12 +167,22 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
                 : RequestStaging(address, StageRequest{id_});
       const Status status = co_await staging;
       LogDebug("{}: staging on copy {:016x} ended: {}", context_.GetName(), copy, status.error());
-      staged_copies_.erase(copy);
+      const MonotonicTime now = context_.runtime.Now();
+      const bool has_progressed =
+          staged_copies_.erase(copy) > 0 || now - start_time > kMinProgressDuration;
       refusal_count = IsRefusal(status.error(), has_final_files_) ? refusal_count + 1 : 0;
       member = GetRecord().FindMember(copy);
-      if (refusal_count >= kMaxRefusalCount && member != nullptr &&
-          NeedsStagedFiles(context_, *member)) {
+      const bool is_needed = member != nullptr && NeedsStagedFiles(*member);
+      retry_deadline = is_needed && has_final_files_ && !has_progressed
+                           ? std::min(retry_deadline, now + kStagingRetryTimeout)
+                           : kNoDeadline;
+      if (refusal_count >= kMaxRefusalCount && is_needed) {
         refusal_ = MakeRefusal(member->node, status.error());
+        changed_.NotifyAll();
+      } else if (now >= retry_deadline) {
+        refusal_ = Error{ErrorCode::kUnavailable,
+                         fmt::format("{} has not received the imported files from {}: {}",
+                                     member->node, context_.self.node, status.error().message)};
         changed_.NotifyAll();
       }
     }
@@ -169,20 +190,45 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
   }
 }
 
+Task<> StagedImport::MonitorReachability(CopyId copy) {
+  Runtime& runtime = context_.runtime;
+  MonotonicTime reachable_time = runtime.Now();
+  while (true) {
+    co_await runtime.Sleep(kPeerTimeout);
+    const Member* member = GetRecord().FindMember(copy);
+    bool is_reachable = member == nullptr || staged_copies_.contains(copy);
+    if (!is_reachable) {
+      const auto reply = co_await context_.peers.Call<PollReply>(
+          member->GetPeerAddress(), PeerService::kMembership, MembershipRequest(PollRequest{}),
+          kPeerTimeout);
+      is_reachable = reply.has_value();
+    }
+    if (is_reachable) {
+      reachable_time = runtime.Now();
+      if (unreachable_copies_.erase(copy) > 0) changed_.NotifyAll();
+    } else if (runtime.Now() - reachable_time >= kUnreachableTimeout) {
+      unreachable_copies_.insert(copy);
+      changed_.NotifyAll();
+    }
+  }
+}
+
 Task<Status> StagedImport::WaitForDemotion(CopyId copy) {
   while (true) {
     const Member* member = GetRecord().FindMember(copy);
-    if (member == nullptr || !NeedsStagedFiles(context_, *member)) {
-      co_return MakeError(ErrorCode::kUnavailable, "copy {:016x} is full or no longer a voter",
-                          copy);
+    if (member == nullptr || !NeedsStagedFiles(*member)) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "copy {:016x} is full, unreachable or no longer a voter", copy);
     }
     co_await changed_.Wait();
   }
 }
 
 Task<Status> StagedImport::RequestStaging(PeerAddress member, MigrationRequest request) {
-  CO_ASSIGN_OR_RETURN(const auto connection,
-                      co_await context_.peers.Connect(member, PeerService::kMigration));
+  CO_ASSIGN_OR_RETURN(
+      const auto connection,
+      co_await WithTimeout(context_.runtime, transfer::kSilenceTimeout,
+                           context_.peers.Connect(member, PeerService::kMigration)));
   connection->Send(request);
   CO_RETURN_IF_ERROR(co_await connection->Receive<Staged>());
   staged_copies_.insert(member.copy);

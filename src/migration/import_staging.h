@@ -27,7 +27,8 @@ class StagedImport {
   ~StagedImport();
 
   // Downloads the files under `lease`, whose id and holder it sets, and returns their cut once
-  // every voter has them. Fails with the error of a voter that keeps refusing them.
+  // every voter has them, except a full or unreachable one that commits do not need. Fails with the
+  // error of a voter that keeps refusing them or keeps failing to receive them.
   Task<Result<LogAddress>> Download(PeerAddress source, CheckpointLeaseRequest lease,
                                     TransferProgress& progress);
   // True once other members may have added the import, so that its id cannot be downloaded again.
@@ -41,6 +42,9 @@ class StagedImport {
   Task<> WatchMembers();
   // After one failure the member fetches from the primary instead of `relay`.
   Task<> KeepStaged(CopyId copy, std::optional<CopyId> relay);
+  // Maintains `unreachable_copies_`. A working log stream does not prove that new connections work.
+  Task<> MonitorReachability(CopyId copy);
+  bool NeedsStagedFiles(const Member& member) const;
   // Both return only an error.
   Task<Status> RequestStaging(PeerAddress member, MigrationRequest request);
   Task<Status> WaitForDemotion(CopyId copy);
@@ -51,6 +55,7 @@ class StagedImport {
   ImportId id_;
   bool has_final_files_ = false;
   std::set<CopyId> staged_copies_;
+  std::set<CopyId> unreachable_copies_;
   std::optional<Error> refusal_;
   Notifier changed_;
   TaskScope scope_;

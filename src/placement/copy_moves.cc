@@ -323,7 +323,7 @@ std::optional<PlanStep> PlanCopyRepair(const ClusterView& view, ShardId shard,
   const std::vector<Member>& members = view.shards.at(shard).record.members;
   const auto count_voters_on_host = [&](const NodeRecord& node) {
     return std::ranges::count_if(members, [&](const Member& member) {
-      return member.is_voter && member.host == node.seed_endpoint.host;
+      return member.is_voter && member.node != source && member.host == node.seed_endpoint.host;
     });
   };
   // ScheduleHostSeparations would undo a move to a host with more of the shard's copies.

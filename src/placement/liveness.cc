@@ -93,27 +93,28 @@ MetadataTransaction PlanReturn(const ClusterView& view, const std::string& own_n
   return transaction;
 }
 
-struct Learner {
+struct PlacedReplica {
   const Versioned<ShardRecord>* shard;
   const Member* member;
 };
 
 // Of the shards whose primary is on `name`. The planner repairs the copies of failing nodes.
-std::vector<Learner> ListPlacedLearners(const ClusterView& view, const std::string& name) {
-  std::vector<Learner> learners;
-  if (!view.nodes.contains(name) || view.nodes.at(name).record.is_down) return learners;
+std::vector<PlacedReplica> ListPlacedReplicas(const ClusterView& view, const std::string& name) {
+  std::vector<PlacedReplica> replicas;
+  if (!view.nodes.contains(name) || view.nodes.at(name).record.is_down) return replicas;
   for (const auto& [id, shard] : view.shards) {
     const Member* primary = shard.record.FindMember(shard.record.primary);
     if (primary == nullptr || primary->node != name || !view.placements.contains(id)) continue;
     for (const Member& member : shard.record.members) {
-      if (!shard.record.HasVoterOn(member.node) &&
+      // A voter keeps its log stream behind a firewall that blocks only new connections.
+      if (member.node != name && (member.is_voter || !shard.record.HasVoterOn(member.node)) &&
           view.placements.at(id).record.HasNode(member.node) && view.nodes.contains(member.node) &&
           !IsNodeFailing(view, member.node)) {
-        learners.push_back({&shard, &member});
+        replicas.push_back({&shard, &member});
       }
     }
   }
-  return learners;
+  return replicas;
 }
 
 // One round of probes in which a timer has expired.
@@ -141,9 +142,9 @@ class Escalation {
   }
 
   // Returns whether it has moved the copy.
-  Task<bool> EscalateCopy(Learner learner) {
-    const std::string& node = learner.member->node;
-    const ShardRecord& shard = learner.shard->record;
+  Task<bool> EscalateCopy(PlacedReplica replica) {
+    const std::string& node = replica.member->node;
+    const ShardRecord& shard = replica.shard->record;
     if (!peers_.contains(node)) {
       if (!co_await DoWitnessesReach(node)) co_return false;
       if (!is_in_majority_) co_await SetNextFlag(self_);
@@ -160,7 +161,7 @@ class Escalation {
     auto step = PlanCopyRepair(view_, shard.id, node, std::move(unreachable_nodes));
     if (!step) co_return false;
     RequireUnchanged(step->transaction, self_);
-    RequireUnchanged(step->transaction, *learner.shard);
+    RequireUnchanged(step->transaction, *replica.shard);
     if (!co_await context_.metadata.Commit(std::move(step->transaction))) co_return false;
     LogWarning("a copy is unreachable from its primary, which {}", step->description);
     co_return true;
@@ -242,13 +243,13 @@ Task<> RepairUnreachableCopies(LivenessContext context) {
     co_await runtime.Sleep(context.repair_delay / kProbesPerRepairDelay);
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
     const auto view = context.cluster.view();
-    const std::vector<Learner> learners = ListPlacedLearners(*view, context.node_name);
+    const std::vector<PlacedReplica> replicas = ListPlacedReplicas(*view, context.node_name);
     auto previous_times = std::exchange(first_failure_times, {});
     std::map<ShardId, std::string> details;
-    std::vector<Learner> due_learners;
-    const auto probe_learner = [&](size_t index) -> Task<Status> {
-      const Member& member = *learners[index].member;
-      const ShardId shard = learners[index].shard->record.id;
+    std::vector<PlacedReplica> due_replicas;
+    const auto probe_replica = [&](size_t index) -> Task<Status> {
+      const Member& member = *replicas[index].member;
+      const ShardId shard = replicas[index].shard->record.id;
       const Status status = co_await context.probe_copy(member);
       if (status) co_return {};
       first_failure_times.insert(*previous_times.emplace(member.copy, runtime.Now()).first);
@@ -258,22 +259,22 @@ Task<> RepairUnreachableCopies(LivenessContext context) {
       details[shard] = fmt::format("the primary of shard {} cannot reach its copy on {}: {}", shard,
                                    member.node, status.error());
       if (duration >= context.repair_delay && PlanCopyRepair(*view, shard, member.node, {})) {
-        due_learners.push_back(learners[index]);
+        due_replicas.push_back(replicas[index]);
       }
       co_return {};
     };
-    (void)co_await RunConcurrently(runtime, learners.size(), kMaxConcurrentProbes, probe_learner);
+    (void)co_await RunConcurrently(runtime, replicas.size(), kMaxConcurrentProbes, probe_replica);
     if (details.empty()) {
       unreachable.Clear();
     } else {
       unreachable.Raise(
           fmt::format("{} (affected shards: {})", details.begin()->second, details.size()));
     }
-    if (due_learners.empty()) continue;
+    if (due_replicas.empty()) continue;
     Escalation escalation(context, *view, co_await FindPeers(context, *view));
     // A move outdates the counts of incoming copies in `view`.
-    for (const Learner& learner : due_learners) {
-      if (co_await escalation.EscalateCopy(learner)) break;
+    for (const PlacedReplica& replica : due_replicas) {
+      if (co_await escalation.EscalateCopy(replica)) break;
     }
   }
 }

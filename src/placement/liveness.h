@@ -38,7 +38,7 @@ struct LivenessContext {
 // stays for the other half. Never returns.
 Task<> MonitorSuccessors(LivenessContext context);
 
-// Probes the placed learners of the shards whose primary is on this node. If one fails for
+// Probes the placed replicas of the shards whose primary is on this node. If one fails for
 // `repair_delay` although the witnesses reach its node, that copy alone moves. Never returns.
 Task<> RepairUnreachableCopies(LivenessContext context);
 

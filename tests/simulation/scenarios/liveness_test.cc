@@ -22,6 +22,8 @@ class LivenessScenario : public Scenario {
  public:
   LivenessScenario(std::string_view name, uint32_t node_count, uint32_t shard_count = 3)
       : Scenario(name, MakeOptions(node_count, shard_count)) {}
+  LivenessScenario(std::string_view name, ClusterOptions options)
+      : Scenario(name, std::move(options)) {}
 
   // Applies `fault` to the links between `inside` and every other node.
   void Separate(const NodeNames& inside, LinkFault fault) {
@@ -42,12 +44,23 @@ class LivenessScenario : public Scenario {
     network.ResetConnections(name, other);
   }
 
-  // Blocks new connections from `from` to the peer ports of `to`.
-  void BlockPeerPorts(const std::string& from, const std::string& to, bool is_silent) {
+  // Blocks new connections from `from` to the peer ports of `to`. Established ones keep working.
+  void BlockNewConnections(const std::string& from, const std::string& to, bool is_silent) {
     const int first_port = GetView().nodes.at(to).record.seed_endpoint.port + kCopyPortOffset + 1;
     std::set<uint16_t> ports;
     for (int index = 0; index < kMaxCopiesPerNode; ++index) ports.insert(first_port + 2 * index);
     simulation().network().BlockPorts(from, to, ports, is_silent);
+  }
+
+  void BlockNewInboundConnections(const std::string& name, bool is_silent) {
+    for (const SimulatedNode& other : nodes()) {
+      if (other.name() != name) BlockNewConnections(other.name(), name, is_silent);
+    }
+  }
+
+  // Also resets the established connections.
+  void BlockPeerPorts(const std::string& from, const std::string& to, bool is_silent) {
+    BlockNewConnections(from, to, is_silent);
     simulation().network().ResetConnections(from, to);
   }
 
@@ -240,6 +253,101 @@ TEST(IsolationScenario, UnreachableCopyWithoutAnotherNodeIsReported) {
   scenario.ExpectNoEtcdWrites(4 * kRepairDelay);
   scenario.ExpectCondition(primary, "copy_unreachable");
   scenario.HealLinksAndCheckConvergence();
+}
+
+TEST(InboundScenario, PrimaryHandsOverInOneEpoch) {
+  for (const bool is_silent : {true, false}) {
+    for (const bool is_requested : {true, false}) {
+      LivenessScenario scenario(fmt::format("silent {}, requested {}", is_silent, is_requested), 4,
+                                1);
+      scenario.StartLoad();
+      const ShardRecord shard = scenario.GetShard({0});
+      const auto [primary, replica, other] = ListNodesByRole(shard);
+      scenario.BlockNewInboundConnections(primary, is_silent);
+      if (is_requested) scenario.SubmitAdminCommand({"failover", "0", replica});
+      scenario.RunFor(is_requested ? 4s : 2 * kRepairDelay);
+      EXPECT_NE(scenario.GetShard({0}).primary, shard.primary);
+      EXPECT_EQ(scenario.GetShard({0}).reserved_epoch.value, shard.epoch.value + 1);
+      scenario.HealLinksAndCheckConvergence();
+    }
+  }
+}
+
+TEST(InboundScenario, SuccessorThatNeedsThePrimaryStartsNoElection) {
+  for (const bool is_silent : {true, false}) {
+    for (const uint32_t host_count : {2, 3}) {
+      LivenessScenario scenario(fmt::format("silent {}, {} hosts", is_silent, host_count),
+                                {.node_count = 3, .shard_count = 1, .host_count = host_count});
+      // n2 is alone on its host.
+      if (scenario.GetPrimaryNode({0}).name() != "n2")
+        scenario.RunAdminCommand({"failover", "0", "n2"});
+      scenario.WaitUntilSettled();
+      if (host_count == 3) scenario.InjectFault(FaultKind::kCrash, scenario.GetNode("n1"), 20s);
+      const Epoch epoch = scenario.GetShard({0}).epoch;
+      scenario.BlockNewInboundConnections("n2", is_silent);
+      scenario.SubmitAdminCommand({"failover", "0", "n0"});
+      scenario.RunFor(10s);
+      EXPECT_EQ(scenario.GetShard({0}).reserved_epoch.value, epoch.value);
+      scenario.HealLinksAndCheckConvergence();
+    }
+  }
+}
+
+TEST(InboundScenario, MigrationDoesNotWaitForAnUnreachableVoter) {
+  for (const bool is_silent : {true, false}) {
+    // One of the two relays the files to the other.
+    for (const size_t replica_index : {1, 2}) {
+      LivenessScenario scenario(fmt::format("silent {}, replica {}", is_silent, replica_index),
+                                {.node_count = 6});
+      scenario.StartLoad();
+      const auto nodes = ListNodesByRole(scenario.GetShard(scenario.target_shard()));
+      scenario.BlockNewInboundConnections(nodes.at(replica_index), is_silent);
+      scenario.RequestMigration();
+      scenario.RunFor(12s);
+      EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+      EXPECT_TRUE(scenario.IsHealthy());
+      scenario.HealLinksAndCheckConvergence();
+    }
+  }
+}
+
+TEST(InboundScenario, MigrationReportsAVoterThatCannotStage) {
+  for (const bool is_silent : {true, false}) {
+    for (const bool is_primary_blocked : {true, false}) {
+      LivenessScenario scenario(fmt::format("silent {}, primary {}", is_silent, is_primary_blocked),
+                                {.node_count = 6});
+      scenario.CallPrimary({"SET", scenario.MakeKey("key"), "value"});
+      const auto [primary, replica, other] =
+          ListNodesByRole(scenario.GetShard(scenario.target_shard()));
+      for (const std::string& node : {primary, replica, other}) {
+        if ((node == primary) == is_primary_blocked)
+          scenario.BlockNewInboundConnections(node, is_silent);
+      }
+      scenario.RequestMigration();
+      scenario.RunFor(45s);
+      EXPECT_THAT(scenario.GetView().operations.rbegin()->second.record.detail,
+                  testing::HasSubstr("has not received the imported files"));
+      EXPECT_TRUE(scenario.IsHealthy());
+      scenario.HealLinksAndCheckConvergence();
+      EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+    }
+  }
+}
+
+TEST(InboundScenario, VoterThatOnlyItsPrimaryCannotConnectToIsMoved) {
+  for (const bool is_silent : {true, false}) {
+    LivenessScenario scenario(fmt::format("unreachable voter, silent {}", is_silent), 4, 1);
+    const auto [primary, replica, other] = ListNodesByRole(scenario.GetShard({0}));
+    scenario.BlockNewConnections(primary, replica, is_silent);
+    scenario.RunFor(kRepairDelay);
+    EXPECT_THAT(scenario.ListEvacuatedNodes(), IsEmpty());
+    scenario.ExpectCondition(primary, "copy_unreachable");
+    scenario.RunFor(2 * kRepairDelay);
+    scenario.ExpectNoEtcdWrites(4 * kRepairDelay);
+    EXPECT_THAT(scenario.ListEvacuatedNodes(), ElementsAre(replica));
+    EXPECT_THAT(scenario.ListFlagChanges(), IsEmpty());
+    scenario.HealLinksAndCheckConvergence();
+  }
 }
 
 TEST(IsolationScenario, MinorityThatReachesEtcdMarksNobody) {
