@@ -2,6 +2,7 @@
 // committed records, so these tests run without the continuous checks.
 #include <gtest/gtest.h>
 
+#include "admin/admin_client.h"
 #include "backup/restore.h"
 #include "base/logging.h"
 #include "placement/recovery.h"
@@ -550,7 +551,15 @@ TEST_F(LostHandoffScenario, SalvageIsRestoredAfterEtcdWasRebuiltWithoutAnotherSh
   client.disk().FindInode("/")->Relink("", "salvaged",
                                        former_primary.disk().FindInode("/salvaged"));
 
-  const ClusterAccess access = MakeClusterAccess(cluster_);
+  // The default asks a random node, which may be one of the stopped ones.
+  ClusterAccess access = MakeClusterAccess(cluster_);
+  access.fetch_layout = [&]() -> Task<Result<ClusterLayout>> {
+    std::vector<std::string> arguments = {"layout"};
+    CO_ASSIGN_OR_RETURN(const std::string reply,
+                        co_await CallAdminCommand(client, former_primary.GetSeedEndpoint(),
+                                                  std::move(arguments), 1s));
+    co_return Decode<ClusterLayout>(reply);
+  };
   const RestoreOptions options{
       .directory = "/salvaged", .scratch_directory = "/scratch", .replaces_keys = true};
   BackupProgress progress;
