@@ -48,3 +48,8 @@ costs up to 256 MiB of built blocks, and 255 checksums of the block per unconfir
 
 The byte search also restores a member whose name has the same wrong byte on every copy. `test_lost_value_is_reported_and_survives_backup_as_an_error` expected
 that loss, so it now damages four bytes, with the same assertions. `test_member_with_the_same_wrong_byte_on_every_copy_is_corrected` has its former damage.
+
+**Fourth fix.** An independent tester (model), salvage, found that the same damaged files were repaired in some starts and lost in others. A failed rebuild was
+final, although its inputs improve as other blocks are rebuilt. Blocks are now rebuilt from the oldest run on, each success retries the failures, and a block
+is tried once more after the other copies have finished. `DamageScenario.NewerBlockIsRebuiltOnceTheOlderOneIs` fails without that. A block that cannot be
+rebuilt is now searched at least twice.

@@ -26,13 +26,16 @@ and its successor answers the other two from the closed copy. On data of 0.3.0, 
 | Case | Before | After |
 | --- | --- | --- |
 | One damaged copy, whose peers run 0.3.0 | It is replaced | It stays open |
-| Three damaged copies, upgraded together | The shard is still down after 70 s | One is replaced, and all data is read back within 22 s of the run's start |
+| Three damaged copies, upgraded together | The shard is still down after 70 s | One is replaced, and all data is read back within 39 s of the run's start |
 
 `FirstStartScenario.*` fail without it. `OutdatedIndexTest.AnotherCopyProvesOnlyACurrentIndexWithoutATag` also checks that an outdated index stays rejected.
 
 **Wrong guess.** That rebuild first assumed that all of the damaged keys existed before the run, or none. An independent tester (model), salvage, zeroed a sector
 of a newer run with insertions, new values and removals on two copies. Both closed, although the third answered. The rebuild now reads the copy's older runs.
 `FirstStartScenario.DamagedEntriesOfANewerRunCloseNoCopy` fails without that.
+
+The wait also ended with the first answer, which the same tester took from an outdated copy. It now lasts until every member has answered, so a member that is
+down delays the start by the whole timeout. `AnswerWithoutTheDamagedEntryDoesNotEndTheWait` fails without that.
 
 **Rejected.** Accepting an index whose filter and separators match the readable keys. A lost write over a run of the same layout passes that test if only
 keys in the index's own 4 KiB differ, and the index would then hide them.

@@ -1,5 +1,6 @@
 #include "range/block_rebuilder.h"
 
+#include <ranges>
 #include <set>
 
 #include "base/checksum.h"
@@ -33,6 +34,15 @@ Task<Result<std::string>> ReadStoredBytes(SectionFileRef file, FileRange range) 
   co_return bytes;
 }
 
+// Oldest first, because the weights of a block follow from the older layers.
+std::vector<PageBlock> ListSkippedBlocks(std::span<const LayerPage> layers) {
+  std::vector<PageBlock> blocks;
+  for (const LayerPage& layer : std::views::reverse(layers)) {
+    blocks.insert(blocks.end(), layer.skipped_blocks.begin(), layer.skipped_blocks.end());
+  }
+  return blocks;
+}
+
 // Whole chunks of one section.
 struct ChunkImage {
   // Copies the part of `source`, which is at `offset` in the file, that lies within `range`.
@@ -60,15 +70,26 @@ struct ChunkImage {
 
 Task<Result<MemberInterval>> BlockRebuilder::RebuildOnAllCopies(MemberInterval interval) {
   PageReader reader(context_, BlockCheck::kPartial);
-  std::vector<PageBlock> blocks = ListUntriedBlocks(co_await ReadLayers(reader, interval));
-  CO_RETURN_IF_ERROR(co_await RebuildBlocks(std::move(blocks)));
-  const auto is_intact = [](const LayerPage& layer) { return layer.skipped_blocks.empty(); };
-  if (std::ranges::all_of(co_await ReadLayers(reader, interval), is_intact)) co_return interval;
+  if (const auto layers = co_await ReadLayers(reader, interval);
+      !ListUntriedBlocks(layers).empty()) {
+    CO_RETURN_IF_ERROR(co_await RebuildBlocks(ListSkippedBlocks(layers)));
+  }
+  std::vector<PageBlock> failed = ListSkippedBlocks(co_await ReadLayers(reader, interval));
+  if (failed.empty()) co_return interval;
 
   const MonotonicTime deadline = context_.runtime.Now() + kPeerRebuildTimeout;
   while (context_.runtime.Now() < deadline) {
     CO_ASSIGN_OR_RETURN(MemberCandidates page, co_await context_.repair->FetchCandidates(interval));
-    if (!page.is_rebuilding) co_return std::move(page.interval);
+    if (!page.is_rebuilding) {
+      // The other copies may have more versions now. Each attempt reads the block's whole key
+      // interval, so a block is retried only at its two ends.
+      std::erase_if(failed, [&](const PageBlock& block) {
+        return block.group->GetSeparator(block.block_index) < page.interval.begin &&
+               page.interval.end && (!block.end || *block.end > *page.interval.end);
+      });
+      CO_RETURN_IF_ERROR(co_await RebuildBlocks(std::move(failed)));
+      co_return std::move(page.interval);
+    }
     co_await context_.runtime.Sleep(kPeerPollInterval);
   }
   co_return MakeError(ErrorCode::kUnavailable, "another copy is rebuilding blocks of slot {}",
@@ -78,8 +99,9 @@ Task<Result<MemberInterval>> BlockRebuilder::RebuildOnAllCopies(MemberInterval i
 Task<MemberCandidates> BlockRebuilder::ReadCandidates(MemberInterval interval) {
   PageReader reader(context_, BlockCheck::kPartial);
   std::vector<LayerPage> layers = co_await ReadLayers(reader, interval);
-  std::vector<PageBlock> blocks = ListUntriedBlocks(layers);
-  MemberCandidates page{.interval = std::move(interval), .is_rebuilding = !blocks.empty()};
+  std::vector<PageBlock> blocks = ListSkippedBlocks(layers);
+  MemberCandidates page{.interval = std::move(interval),
+                        .is_rebuilding = !ListUntriedBlocks(layers).empty()};
   for (LayerPage& layer : layers) {
     for (auto& [key, sum] : layer.entries) {
       page.AddVersion(key, sum.is_removal ? std::nullopt : std::optional(std::move(sum.value)));
@@ -93,9 +115,9 @@ Task<MemberCandidates> BlockRebuilder::ReadCandidates(MemberInterval interval) {
       }
     }
   }
-  const auto rebuild_blocks = [](BlockRebuilder& self, std::vector<PageBlock> untried) -> Task<> {
+  const auto rebuild_blocks = [](BlockRebuilder& self, std::vector<PageBlock> skipped) -> Task<> {
     // After an error the blocks stay untried, so the next request starts another attempt.
-    std::ignore = co_await self.RebuildBlocks(std::move(untried));
+    std::ignore = co_await self.RebuildBlocks(std::move(skipped));
   };
   if (page.is_rebuilding && task_.empty()) task_.Spawn(rebuild_blocks(*this, std::move(blocks)));
   co_return page;
@@ -129,22 +151,39 @@ std::vector<PageBlock> BlockRebuilder::ListUntriedBlocks(std::span<const LayerPa
   return blocks;
 }
 
+// The first pass takes the untried blocks, or all if there is none. A success repeats the others.
 Task<Status> BlockRebuilder::RebuildBlocks(std::vector<PageBlock> blocks) {
-  for (const PageBlock& block : blocks) {
-    const Semaphore::Permit permit = co_await mutex_.Acquire();
-    if (block.FindRebuiltBytes(*context_.repair) != nullptr) continue;
-    CO_ASSIGN_OR_RETURN(BlockGuesses guesses, co_await GuessBlock(block));
-    std::string bytes;
-    if (guesses.is_verified) {
-      bytes = std::move(guesses.blocks.front());
-    } else if (!guesses.blocks.empty()) {
-      CO_ASSIGN_OR_RETURN(bytes, co_await VerifyWithChunks(block, std::move(guesses)));
+  RepairSource& repair = *context_.repair;
+  const auto is_untried = [&](const PageBlock& block) {
+    return block.FindRebuiltBytes(repair) == nullptr;
+  };
+  bool retries_failures = std::ranges::none_of(blocks, is_untried);
+  for (bool has_progress = true; std::exchange(has_progress, false); retries_failures = true) {
+    if (retries_failures) {
+      std::erase_if(recent_guesses_, [](const auto& entry) { return !entry.second.is_verified; });
     }
-    const DataFile& file = *block.group->file->data_file();
-    if (!bytes.empty()) {
+    for (const PageBlock& block : blocks) {
+      const Semaphore::Permit permit = co_await mutex_.Acquire();
+      if (!is_untried(block) && (!retries_failures || !block.FindRebuiltBytes(repair)->empty())) {
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(BlockGuesses guesses, co_await GuessBlock(block));
+      std::string bytes;
+      if (guesses.is_verified) {
+        bytes = std::move(guesses.blocks.front());
+      } else if (!guesses.blocks.empty()) {
+        CO_ASSIGN_OR_RETURN(bytes, co_await VerifyWithChunks(block, std::move(guesses)));
+      }
+      if (bytes.empty()) continue;
+      const DataFile& file = *block.group->file->data_file();
       LogInfo("rebuilt the block at offset {} of {}", block.GetFileRange().begin, file.path());
+      repair.SetRebuiltBlock(file, block.GetFileRange().begin, std::move(bytes));
+      has_progress = true;
     }
-    context_.repair->SetRebuiltBlock(file, block.GetFileRange().begin, std::move(bytes));
+  }
+  // Not earlier, because other copies wait only for untried blocks. A rebuilt block stays.
+  for (const PageBlock& block : blocks) {
+    repair.SetRebuiltBlock(*block.group->file->data_file(), block.GetFileRange().begin, "");
   }
   co_return {};
 }

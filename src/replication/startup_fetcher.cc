@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "replication/repair_messages.h"
+#include "replication/seal_rule.h"
 
 namespace pinkv {
 namespace {
@@ -16,7 +17,11 @@ constexpr Duration kTimeoutPerMember = 15s;
 
 std::vector<Member> ListMembers(const ClusterView& view, ShardId shard) {
   const auto entry = view.shards.find(shard);
-  return entry == view.shards.end() ? std::vector<Member>() : entry->second.record.members;
+  if (entry == view.shards.end()) return {};
+  const ShardRecord& record = entry->second.record;
+  std::vector<Member> members = record.members;
+  std::erase_if(members, [&](const Member& member) { return IsSuperseded(record, member); });
+  return members;
 }
 
 }  // namespace
@@ -35,7 +40,7 @@ Task<MemberCandidates> StartupFetcher::FetchCandidates(MemberInterval interval) 
         have_all_answered = false;
       }
     }
-    if (have_all_answered || !candidates.versions.empty()) co_return candidates;
+    if (have_all_answered) co_return candidates;
     if (!deadline_) {
       const auto index =
           std::ranges::count_if(members, [&](const Member& member) { return member.copy < self_; });

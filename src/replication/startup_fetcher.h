@@ -14,7 +14,7 @@ class StartupFetcher {
       : runtime_(runtime), peers_(peers), cluster_(cluster), shard_(shard), self_(self) {}
 
   // A prefix of `interval` from the copies that answer. They may be starting too, so it waits for
-  // one that has a version. All calls share one timeout.
+  // all of them, since any one may be outdated. All calls share one timeout.
   Task<MemberCandidates> FetchCandidates(MemberInterval interval);
 
  private:

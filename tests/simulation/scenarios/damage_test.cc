@@ -287,6 +287,27 @@ TEST(DamageScenario, BlockThatIsDamagedOnEveryCopyIsRebuiltFromItsIntactEntries)
   }
 }
 
+// The weight of the entry with the damaged key follows from the older block.
+TEST(DamageScenario, NewerBlockIsRebuiltOnceTheOlderOneIs) {
+  DamageScenario scenario("dependent blocks", DataKind::kHash);
+  std::vector<std::string> command = {"HSET", scenario.MakeItemKey(0)};
+  for (size_t index = 0; index < 50; ++index) {
+    command.insert(command.end(), {std::to_string(9'000 + index), MakeItem(kItemCount + index)});
+  }
+  scenario.CallPrimary(command);
+  const std::string digest = scenario.Verify().copies.front().digest;
+  scenario.Restart();
+  for (size_t index = 0; SimulatedNode* node : scenario.ListCopyNodes()) {
+    const auto [path, offset] = scenario.FindText(*node, MakeItem(kItemCount + index)).front();
+    scenario.DamageBytes(*node, path, offset - 4, Damage::kOverwritten);
+    scenario.DamageItem(*node, 9'000 + index++);
+  }
+  scenario.RunAdminCommand({"verify", std::to_string(scenario.GetOwner().value)});
+  scenario.WaitUntilDamagedFilesAreGone();
+  EXPECT_EQ(scenario.Verify().copies.front().digest, digest);
+  EXPECT_EQ(scenario.GetProbeCount("repair.range_lost"), 0);
+}
+
 TEST(DamageScenario, RetainedCopyRestoresOnlyCurrentMembersOfTheSoleVoter) {
   for (const auto& [kind, is_outdated] : {std::pair(DataKind::kHash, false),
                                           {DataKind::kHash, true},

@@ -135,5 +135,15 @@ TEST(FirstStartScenario, DamagedEntriesOfANewerRunCloseNoCopy) {
   scenario.ExpectRepair(/*expected_closed_count=*/0);
 }
 
+TEST(FirstStartScenario, AnswerWithoutTheDamagedEntryDoesNotEndTheWait) {
+  FirstStartScenario scenario("late copy");
+  scenario.nodes()[1].Start();
+  scenario.RunFor(500ms);
+  for (const size_t node_index : {0, 1}) scenario.DamageValue(node_index, 0);
+  scenario.nodes()[0].Start();
+  scenario.RunFor(5s);
+  scenario.ExpectRepair(/*expected_closed_count=*/0);
+}
+
 }  // namespace
 }  // namespace pinkv
