@@ -20,6 +20,9 @@ no step or stall, the earlier one has stood still. etcd has no vote for it until
 
 **Its cost.** The time is then unconfirmed until the clock is corrected or a third node answers. Format level 4: a reading carries the time since the last discontinuity, so that the paused copy reaches the same result.
 
+An independent tester (model), clocks, showed that this missed a clock that was already over 0.5 s late, because only the first reading after an agreement counted. Each reading is now compared
+with the previous one. `EtcdDoesNotVoteForALateClockThatStandsStillAgain` fails without that.
+
 **Still open.** Such a member counts as another machine when its host drifts. In `tests/known_bugs/cases/etcd_shares_drifting_clock.py` the shard adopts a clock that is 3 s ahead.
 The nodes get the same readings as if etcd had a third machine and the other node's clocks had run slow: etcd's API does not identify a machine. By reading, a pause still wins too if the other node stalls during it,
 if either node restarts before the clock is corrected, or if it is under a quarter of the time between two readings.

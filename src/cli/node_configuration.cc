@@ -1,5 +1,6 @@
 #include "cli/node_configuration.h"
 
+#include <arpa/inet.h>
 #define TOML_EXCEPTIONS 0
 // Some assertions of toml++ 3.3 fail on invalid input that the parser then reports. NDEBUG would
 // turn them into assumptions.
@@ -262,6 +263,15 @@ void InsertSizeLimit(toml::table& table, std::string_view name, uint64_t bytes) 
 
 std::span<const SettingDefinition> GetSettingDefinitions() { return kSettings; }
 
+bool IsWildcardAddress(const std::string& host) {
+  in_addr ipv4{};
+  if (inet_aton(host.c_str(), &ipv4) != 0) return ipv4.s_addr == INADDR_ANY;
+  in6_addr ipv6{};
+  if (inet_pton(AF_INET6, host.substr(0, host.find('%')).c_str(), &ipv6) != 1) return host.empty();
+  return IN6_IS_ADDR_UNSPECIFIED(&ipv6) ||
+         (IN6_IS_ADDR_V4MAPPED(&ipv6) && ipv6.s6_addr32[3] == INADDR_ANY);
+}
+
 Result<NodeConfiguration> ParseNodeSettings(const NodeFlags& flags, SettingFiles& files) {
   std::vector<Assignment> assignments;
   if (flags.contains(kConfigFlag)) {
@@ -289,8 +299,7 @@ Result<NodeConfiguration> ParseNodeSettings(const NodeFlags& flags, SettingFiles
   }
   if (!configuration.assigned_values.contains("advertise"))
     node.advertised_host = node.bind_address;
-  // Matches every decimal spelling of a wildcard address, such as "0.0.0.0", "0", "::" and "::0".
-  if (node.advertised_host.find_first_not_of("0.:") == std::string::npos) {
+  if (IsWildcardAddress(node.advertised_host)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "clients cannot connect to {}; set --advertise to this machine's address",
                      node.advertised_host);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 100us;
 constexpr Duration kLongWritePollInterval = 5ms;
+constexpr Duration kClockCheckGracePeriod = 500ms;
 constexpr size_t kQueuedRequestsPerYield = 128;
 constexpr size_t kQueuedRequestsPerClockCheck = 8;
 
@@ -72,10 +73,11 @@ Result<ReplyCondition> CommitTransaction(ClientSession& session, Transaction& tr
     session.replies.set_last_write_address(outcome.required_address);
     ++session.port.context.copy->slot_write_counts[slot.value];
   }
-  // The round of a current check has confirmed both the epoch and the time.
+  // The round of a current check has confirmed both the epoch and the time. A result that is valid
+  // only at the transaction's later time needs a round after that.
   const bool is_confirmed = IsClockCheckCurrent(session);
-  ReplyBarrier barrier =
-      replicator.CreateBarrier(outcome.required_address, outcome.has_writes || is_confirmed);
+  ReplyBarrier barrier = replicator.CreateBarrier(
+      outcome.required_address, outcome.has_writes || (is_confirmed && outcome.valid_until != 0));
   if (!is_confirmed) barrier.time_version = outcome.time_version;
   barrier.valid_until = outcome.valid_until;
   return ReplyCondition{barrier, slot,
@@ -150,7 +152,11 @@ Task<Status> WaitForClockCheck(ClientSession& session, std::optional<SlotId> slo
       std::min(session.routing.deadline, runtime.Now() + kRoutingTimeout);
   const ReplyBarrier barrier = replicator.CreateBarrier(LogAddress{}, /*has_writes=*/false);
   const uint64_t version = session.port.context.copy->unchecked_request_count;
-  if (co_await replicator.WaitForBarrier(barrier, deadline) == BarrierState::kPassed) {
+  // An earlier request may have used up the shared deadline for another reason.
+  const Duration grace_period =
+      session.routing.deadline == kNoDeadline ? 0ms : kClockCheckGracePeriod;
+  if (co_await replicator.WaitForBarrier(barrier, deadline + grace_period) ==
+      BarrierState::kPassed) {
     session.routing.clock_check_version = version;
     co_return {};
   }

@@ -214,16 +214,18 @@ void ClockMonitor::DetectStoppedClock(Source& source, const ClockReading& readin
                                       int64_t offset_ms) {
   const UnixMillis own_time = runtime_.GetUnixTime();
   const bool is_agreed = std::abs(offset_ms) <= kMaxClockErrorMillis;
-  const std::optional<UnixMillis> agreement_time =
-      std::exchange(source.agreement_time, is_agreed ? std::optional(own_time) : std::nullopt);
+  const std::optional<UnixMillis> previous_time = std::exchange(source.estimate_time, own_time);
+  const int64_t change_ms = offset_ms - std::exchange(source.estimated_offset_ms, offset_ms);
   if (is_agreed || (offset_ms < 0) != (source.stop_offset_ms < 0)) source.stop_offset_ms = 0;
-  if (!agreement_time || std::abs(offset_ms) <= ShardClock::kMaxAdjustmentMillis) return;
+  if (!previous_time || std::abs(offset_ms) <= ShardClock::kMaxAdjustmentMillis) return;
+  const int64_t lost_ms = offset_ms > 0 ? change_ms : -change_ms;  // By the earlier clock.
+  if (lost_ms <= kMaxClockErrorMillis) return;
   // Both are of the later clock, which has neither jumped nor drifted if the condition holds.
-  const int64_t elapsed_ms = own_time + std::max<int64_t>(offset_ms, 0) - *agreement_time;
+  const int64_t elapsed_ms = own_time + std::max<int64_t>(change_ms, 0) - *previous_time;
   const int64_t continuity_ms = offset_ms > 0 ? reading.continuity_ms.value_or(0)
                                               : (runtime_.Now() - discontinuity_time_) / 1ms;
-  if (continuity_ms >= elapsed_ms && std::abs(offset_ms) <= elapsed_ms + kMaxClockErrorMillis &&
-      std::abs(offset_ms) > elapsed_ms / 100 * kMaxDriftPercent) {
+  if (continuity_ms >= elapsed_ms && lost_ms <= elapsed_ms + kMaxClockErrorMillis &&
+      lost_ms > elapsed_ms / 100 * kMaxDriftPercent) {
     source.stop_offset_ms = offset_ms;
   }
 }

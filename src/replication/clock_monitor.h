@@ -75,8 +75,9 @@ class ClockMonitor {
     std::unique_ptr<PeerConnection> connection;
     std::optional<Sample> sample;  // Of the current round.
     OffsetRange previous_offset;
-    // The own wall time of the last usable reading, if the two clocks agreed in it.
-    std::optional<UnixMillis> agreement_time;
+    // The own wall time of the last usable reading, and its offset.
+    std::optional<UnixMillis> estimate_time;
+    int64_t estimated_offset_ms = 0;
     int64_t stop_offset_ms = 0;  // Unless 0, the earlier of the two clocks has stood still.
     bool has_failed = false;
     TaskScope scope;

@@ -289,6 +289,24 @@ TEST(ClockConfirmationScenario, EtcdDoesNotVoteForAClockThatStoodStill) {
   }
 }
 
+TEST(ClockConfirmationScenario, EtcdDoesNotVoteForALateClockThatStandsStillAgain) {
+  for (const bool is_primary_wrong : {true, false}) {
+    ClockConfirmationScenario scenario(fmt::format("etcd shares two pauses, {}", is_primary_wrong));
+    SimulatedMachine* machines[] = {&scenario.CrashOneReplica(is_primary_wrong).machine(),
+                                    &scenario.etcd_machine()};
+    for (const Duration duration : {700ms, 12'000ms}) {
+      for (SimulatedMachine* machine : machines) machine->Pause(/*stop_clock=*/true);
+      scenario.RunFor(duration);
+      for (SimulatedMachine* machine : machines) {
+        machine->JumpWallClock(-duration);
+        machine->Resume();
+      }
+      scenario.RunFor(1500ms);  // Until its next poll.
+    }
+    EXPECT_LE(scenario.MeasureMaxErrorMillis(40s), 1000);
+  }
+}
+
 TEST(ClockConfirmationScenario, RestartedCopyDoesNotAdoptAClockThatDriftedAlone) {
   ClockConfirmationScenario scenario("drift without peers");
   SimulatedNode& replica = scenario.CrashOneReplica(/*returns_primary=*/false);

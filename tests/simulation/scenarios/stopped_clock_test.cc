@@ -293,6 +293,37 @@ TEST(StoppedClockScenario, DeadlineCountsFromAfterEachRequestThatPrecedesIt) {
   }
 }
 
+TEST(StoppedClockScenario, DeposedPrimaryDoesNotCombineItsOldDataWithThePresentTime) {
+  StoppedClockScenario scenario("TTL on a deposed primary");
+  scenario.metadata().SetAvailable(true);
+  SimulatedNode& primary = scenario.GetPrimary();
+  const auto socket = scenario.SendPipeline(
+      {{"SET", "lock", "old", "EX", "100"}, {"WAIT", "3", "1500"}, {"TTL", "lock"}});
+  scenario.RunFor(100ms);
+  scenario.metadata().SetReachable(primary.machine(), false);
+  for (const SimulatedNode* replica : scenario.FindReplicaNodes()) {
+    scenario.simulation().network().BlockLink(primary.name(), replica->name());
+    scenario.simulation().network().BlockLink(replica->name(), primary.name());
+  }
+  scenario.WaitUntil("the role has moved", [&] { return &scenario.GetPrimary() != &primary; });
+  ASSERT_THAT(scenario.Call({"SET", "lock", "new"}), HasSubstr("OK"));
+  EXPECT_THAT(scenario.WaitForReplies(*socket, 3).at(2),
+              testing::AnyOf(HasSubstr("MOVED"), HasSubstr("TRYAGAIN")));
+}
+
+TEST(StoppedClockScenario, TimeoutOfOneSlotLeavesTimeForTheClockCheckOfTheNext) {
+  StoppedClockScenario scenario("a script follows a timeout");
+  scenario.Call({"SET", "session", "1", "EX", "99999"});
+  for (SimulatedNode& node : scenario.nodes()) {
+    node.machine().JumpWallClock(1h);
+    scenario.simulation().network().SetLinkDelay(node.name(), scenario.GetPrimary().name(), 5ms);
+  }
+  scenario.RunFor(1s);
+  const auto socket = scenario.SendPipeline(
+      {{"TTL", "session"}, {"EVAL", "return redis.call('INCR', KEYS[1])", "1", "counter"}});
+  EXPECT_THAT(scenario.WaitForReplies(*socket, 2), ElementsAre(HasSubstr("TRYAGAIN"), "1"));
+}
+
 TEST(StoppedClockScenario, PausedReplicaWithAWrongClockDelaysNoDeadline) {
   for (const Duration offset : {-2s, 2s}) {
     ClockScenario scenario(fmt::format("a paused replica, {} s off", offset / 1s),

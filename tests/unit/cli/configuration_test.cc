@@ -158,6 +158,9 @@ TEST(NodeConfigurationTest, AnErrorNamesTheSettingAndItsOrigin) {
       {"bind = '0.0.0.0'", "set --advertise"},
       {"bind = '::0'", "set --advertise"},
       {"bind = '0'", "set --advertise"},
+      {"advertise = '0x0'", "set --advertise"},
+      {"advertise = '::ffff:0.0.0.0'", "set --advertise"},
+      {"advertise = '::%lo'", "set --advertise"},
       {"zone = 'a/b'", "\"zone\": expected 1 to 63 letters"},
   };
   for (const auto& [line, expected] : expected_errors) {
