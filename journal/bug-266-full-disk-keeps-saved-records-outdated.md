@@ -18,3 +18,20 @@ simulation. `GrowthOfOneShardRevokesTheLeaseOnAnIdleOne` then missed its limit b
 **Limits.** The records still lag if they more than double on a full disk, if the disk has been full since 0.3.0 wrote the file, or if the file system needs space to overwrite.
 
 **Cost.** Each save writes three times the bytes. 0.3.0 accepts the padding, but ignores the file as damaged while the reserve is in use.
+
+## When no node saved the recovery
+
+An independent tester (model), repair and recovery, showed the second limit. `recover-etcd` truncated both abandoned copies, with 2,000 acknowledged writes.
+If they had checkpointed those writes, the shard stayed unavailable instead.
+
+**Fix.** `recover-etcd` no longer depends on the save. A recovery and the election after it take one epoch each. So if an exported log ends two or more epochs after the
+saved records, the epoch before its last becomes the `recovery_epoch`, and copies with older logs become learners. It needs no `--accept-data-loss`,
+because the log with the highest epoch would have won anyway.
+
+**Rejected.** Inferring a recovery from any unsaved epoch would also affect a single failover just before the outage. Setting only the epoch leaves the abandoned
+copies as voters, and a candidate truncates its log without that check.
+
+**Test.** `BalancingTest.RebuildInfersARecoveryThatNoExportHasSaved` failed before. In both variants of the tester's script, the shard now serves and both copies are retained.
+
+**Cost.** Two unsaved ordinary elections look the same. The shard then counts as recovered: it waits for the other shards to publish their slots,
+and the operator must delete a copy that is retained from an earlier epoch.

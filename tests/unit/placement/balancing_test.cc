@@ -325,6 +325,42 @@ TEST_F(BalancingTest, RebuildMakesNoVoterOfACopyThatARecoveryHasAbandoned) {
   EXPECT_EQ(view_.recoveries.at({0}).record.recovery_epoch, Epoch{5});
 }
 
+// The saved records end in epoch 5, as do the logs of all members except the last.
+std::vector<NodeExport> MakeExportsWithUnsavedEpoch(ShardRecord shard, Epoch last_end_epoch) {
+  shard.epoch = shard.reserved_epoch = {5};
+  std::vector<NodeExport> exports;
+  exports.reserve(shard.members.size());
+  for (const Member& member : shard.members) {
+    exports.push_back({member.node,
+                       {{.id = member.copy, .end_epoch = shard.epoch}},
+                       {{GetRecordKey(ClusterRecord{}), EncodeRecord(ClusterRecord{}), 1},
+                        {GetRecordKey(shard), EncodeRecord(shard), 2}}});
+  }
+  exports.back().copies.front().end_epoch = last_end_epoch;
+  return exports;
+}
+
+TEST_F(BalancingTest, RebuildInfersARecoveryThatNoExportHasSaved) {
+  CreateCluster(3, 1);
+  const auto exports = MakeExportsWithUnsavedEpoch(view_.shards.at({0}).record, {7});
+  ApplyWrites(RebuildMetadata(exports, {}).value());
+  const ShardRecord& rebuilt = view_.shards.at({0}).record;
+  EXPECT_EQ(rebuilt.recovery_epoch, Epoch{6});
+  EXPECT_EQ(rebuilt.members.size(), exports.size());
+  for (const NodeExport& node : exports) {
+    EXPECT_EQ(rebuilt.HasVoterOn(node.name), &node == &exports.back()) << node.name;
+  }
+}
+
+TEST_F(BalancingTest, RebuildInfersNoRecoveryFromOneUnsavedElection) {
+  CreateCluster(3, 1);
+  const auto exports = MakeExportsWithUnsavedEpoch(view_.shards.at({0}).record, {6});
+  ApplyWrites(RebuildMetadata(exports, {}).value());
+  const ShardRecord& rebuilt = view_.shards.at({0}).record;
+  EXPECT_EQ(rebuilt.recovery_epoch, Epoch{});
+  for (const NodeExport& node : exports) EXPECT_TRUE(rebuilt.HasVoterOn(node.name)) << node.name;
+}
+
 TEST_F(BalancingTest, RebuildRefusesTwoMissingCopiesAlthoughOneWasALearner) {
   CreateCluster(3, 1);
   ShardRecord shard = view_.shards.at({0}).record;
