@@ -16,6 +16,8 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kDrainQuietTime = 500ms;
 constexpr Duration kDrainPollInterval = 20ms;
 constexpr Duration kClientDrainTimeout = 5s;
+// After a topology refresh, GLIDE skips the next ones for 15 s plus a jitter of up to 15 s.
+constexpr Duration kMaxGlideRefreshDelay = 30s;
 
 bool HasUnfinishedRequest(const ClientSession& session) {
   return !session.socket.input().empty() || session.multi || !session.replies.IsIdle();
@@ -27,6 +29,15 @@ bool IsPortActive(const ClientPort& port) {
   return (port.context.copy != nullptr && quiet_time < kDrainQuietTime) ||
          std::ranges::any_of(port.sessions,
                              [](const auto& entry) { return HasUnfinishedRequest(*entry.second); });
+}
+
+// MOVED corrects only GLIDE's primary. It reads from an unlisted replica until its next refresh.
+bool AwaitsGlideRefresh(const ClientPort& port) {
+  return port.context.copy != nullptr && port.context.copy->is_stopping &&
+         std::ranges::any_of(port.sessions, [](const auto& entry) {
+           const ClientSession& session = *entry.second;
+           return session.allows_replica_reads && session.library_name.starts_with("Glide");
+         });
 }
 
 }  // namespace
@@ -61,15 +72,19 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
 }
 
 Task<Status> DrainClients(Runtime& runtime, const std::vector<const ClientPort*>& ports) {
-  const MonotonicTime deadline = runtime.Now() + kClientDrainTimeout;
+  const MonotonicTime start_time = runtime.Now();
   if (std::ranges::any_of(ports, &ClientPort::FindStore)) co_await runtime.Sleep(kDrainQuietTime);
   while (true) {
     const auto port =
         std::ranges::find_if(ports, [](const ClientPort* port) { return IsPortActive(*port); });
     if (port == ports.end()) co_return {};
-    if (runtime.Now() >= deadline) {
+    const bool awaits_glide = std::ranges::any_of(ports, [](const ClientPort* candidate) {
+      return IsPortActive(*candidate) && AwaitsGlideRefresh(*candidate);
+    });
+    const Duration timeout = kClientDrainTimeout + (awaits_glide ? kMaxGlideRefreshDelay : 0s);
+    if (runtime.Now() >= start_time + timeout) {
       co_return MakeError(ErrorCode::kTimeout, "clients still use port {} after {} s",
-                          (*port)->context.endpoint.port, kClientDrainTimeout / 1s);
+                          (*port)->context.endpoint.port, timeout / 1s);
     }
     co_await runtime.Sleep(kDrainPollInterval);
   }

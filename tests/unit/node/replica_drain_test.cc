@@ -41,5 +41,39 @@ TEST_F(ReplicaDrainTest, NodeRedisStopsReadingBeforeTheReplicaIsUnlisted) {
   EXPECT_TRUE(simulation_.RunUntil(has_stopped, 1s));
 }
 
+class ReplicaDrainTimeoutTest : public ClientTest {
+ protected:
+  // The client ignores MOVED, and reads from the stopping replica for `read_duration`.
+  Duration MeasureStopDuration(const std::string& library_name, Duration read_duration) {
+    constexpr Duration kReadInterval = 200ms;
+    const Endpoint replica = GetReplica();
+    TestClient reader = Connect(replica);
+    EXPECT_EQ(reader.Call("CLIENT SETINFO LIB-NAME " + library_name), "OK");
+    EXPECT_EQ(reader.Call("READONLY"), "OK");
+    const auto index = std::distance(node_machines_.begin(), node_machines_.find(replica.host));
+    nodes_.at(index).RequestShutdown();
+    Duration elapsed{};
+    for (; !node_tasks_.at(index).is_finished() && elapsed < 60s; elapsed += kReadInterval) {
+      if (elapsed < read_duration) reader.Send("GET b");
+      simulation_.RunFor(kReadInterval);
+    }
+    return elapsed;
+  }
+};
+
+TEST_F(ReplicaDrainTimeoutTest, NodeWaitsForTheThrottledRefreshOfGlide) {
+  const Duration duration = MeasureStopDuration("GlideJS", 31s);
+  EXPECT_GT(duration, 31s);
+  EXPECT_LT(duration, 32s);
+}
+
+TEST_F(ReplicaDrainTimeoutTest, NodeStopsIfGlideNeverRefreshes) {
+  EXPECT_LT(MeasureStopDuration("GlideJS", 60s), 41s);
+}
+
+TEST_F(ReplicaDrainTimeoutTest, OtherLibrariesDoNotExtendTheTimeout) {
+  EXPECT_LT(MeasureStopDuration("ioredis", 60s), 11s);
+}
+
 }  // namespace
 }  // namespace pinkv
