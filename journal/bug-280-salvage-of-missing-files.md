@@ -1,6 +1,6 @@
 # Bug 280: a salvage dropped intact collections if its inputs lacked different files
 
-Found by an independent tester (model), operator tools. Fixed, except for checkpoints of version 0.3.
+Found by an independent tester (model), operator tools. Fixed, except for uncertain keys and checkpoints of version 0.3.
 
 **How it showed.** One input lacked its value segment, the other its range run. Both hashes and all 10 paged strings were printed as lost, although one
 input had each key and the other all members. With the two files truncated instead, nothing was lost. Version 0.3.0 does the same.
@@ -17,6 +17,10 @@ and such a key took no members from an input with a newer checkpoint. In the oth
 **Rejected.** Asking the newer inputs first: if the key was deleted, their merges may have dropped a part of its members. Taking any tag that is not a value
 segment's for a run's: a partly transferred segment has another file's tag, and its keys would vanish without a report.
 
+**Regression.** Asking them last was not enough. An independent tester (model), salvage, showed that a newer input, which had merged a replaced hash away, made the
+absence of each member final, so the salvage dropped a hash that 0.3.0 kept. Nothing in a newer input is final now, and it is not read if the key's input
+lacks only a part of the log. `EarlierCollectionKeepsTheMembersThatANewerCopyHasDropped` fails without that.
+
 **Test.** `SalvageScenario.CombinesTheKeysOfOneCopyWithTheMembersOfAnother`.
 
 **Still open.** A manifest of version 0.3 has no such tags. The tester's case then yields all data too, but reports the keys and the hashes as uncertain. A key may
@@ -26,3 +30,5 @@ were only paged strings that it reported. `tests/known_bugs/cases/salvage_of_old
 
 Keeping such a string would fill a missing run's pages with zeros. Limiting the gap to the slots before the next file's was rejected, because a repaired run's
 files may overlap in their slots.
+
+A paged string is also reported as lost if its key is uncertain and only a newer input has its pages. They cannot be told from those of a partly merged, dead one.

@@ -206,13 +206,24 @@ Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source
   std::vector<MemberVersions> sources;
   size_t fallback_index = 0;
   bool is_complete = false;
+  bool has_readable_source = false;  // It lacks only a part of the log.
   for (const ChunkPolicy policy :
        {ChunkPolicy::kRequireIntact, ChunkPolicy::kAcceptVisibleDamage}) {
     if (is_complete) break;
     fallback_index = sources.size();
     for (size_t index = 0; index < sources_.size() && !is_complete; ++index) {
+      const SourceCopy& copy = sources_[(first_source_index + index) % sources_.size()].copy;
+      const bool is_newer = copy.cut() > sources_[first_source_index].copy.cut();
+      if (is_newer && has_readable_source) break;
       MemberReader& members = *co_await load_members(index);
       sources.push_back(co_await members.ReadMembers(record.collection, interval, policy));
+      std::vector<MemberVersions::Gap>& gaps = sources.back().gaps;
+      if (is_newer) {
+        // Its merges may have dropped any entry, so neither a version nor an absence is final.
+        gaps.push_back({interval, SIZE_MAX});
+      } else if (gaps.size() == 1 && log_.GetHistory(copy, slot_).gap_index) {
+        has_readable_source = true;
+      }
       is_complete = AreGapsCovered(sources);
     }
   }

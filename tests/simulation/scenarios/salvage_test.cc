@@ -187,6 +187,25 @@ TEST(SalvageScenario, CombinesTheKeysOfOneCopyWithTheMembersOfAnother) {
   }
 }
 
+TEST(SalvageScenario, EarlierCollectionKeepsTheMembersThatANewerCopyHasDropped) {
+  std::optional<DiskSnapshot> outdated;
+  SalvageScenario scenario("dead collection", [&](DamageScenario& open) {
+    open.CreateSortedSet("replaced", 1000);
+    open.RunFor(1s);
+    outdated = open.nodes()[1].disk().TakeSnapshot();
+    open.CallPrimary({"SET", "replaced", "the replacement"});
+    // The merges of these runs drop the dead members.
+    for (int index = 0; index < 8; ++index) {
+      open.CreateSortedSet(fmt::format("later{}", index), 1000);
+      open.RunAdminCommand({"verify", "0"});
+    }
+  });
+  scenario.nodes()[1].disk().RestoreSnapshot(outdated.value());
+  DamageText(scenario.nodes()[0], ".values", "the replacement");
+  EXPECT_THAT(scenario.Salvage(2).losses,
+              ElementsAre(HasSubstr("may have an earlier value"), HasSubstr("has 1000 members")));
+}
+
 TEST(SalvageScenario, AnotherCopyReplacesTheRecordOfALostWrite) {
   for (const size_t damaged_index : {0, 1}) {
     for (const bool has_visible_damage : {false, true}) {
