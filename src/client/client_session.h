@@ -50,6 +50,9 @@ struct ClientPort {
   SlowLog slow_log;
   ScriptEngine scripts{context.runtime, commands, context.counters.client_memory,
                        context.script_closing_scope};
+  // Held by the one request that polls for the end of that delay.
+  Semaphore key_count_poller{context.runtime, 1};
+  Semaphore rotation_poller{context.runtime, 1};
   std::map<uint64_t, ClientSession*> sessions;  // By id.
   size_t connection_count = 0;
   size_t blocked_connection_count = 0;  // In WAIT or WAITAOF.

@@ -176,6 +176,15 @@ bool MayWriteMembers(const Request& request) {
          name == "append" || name == "setrange" || name == "copy" || name == "restore";
 }
 
+// If every delayed request polled, thousands would starve the transactions that they wait for.
+Task<> WaitWhileDelayed(Runtime& runtime, Semaphore& poller, absl::FunctionRef<bool()> is_delayed) {
+  const Semaphore::Permit permit = co_await poller.Acquire();
+  while (is_delayed()) {
+    runtime.ReachProbe("client.write_delay_polled");
+    co_await runtime.Sleep(kLongWritePollInterval);
+  }
+}
+
 // Awaits `execute(CommandContext&)` in a transaction on the slot and keys of `request`. A
 // transaction that a role or ownership change aborts has no effect, so it is routed again.
 template <typename Function>
@@ -205,9 +214,8 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
       was_delayed = true;
       Runtime& runtime = session.port.context.runtime;
       const MonotonicTime deadline = runtime.Now() + kRoutingTimeout;
-      while (is_delayed() && runtime.Now() < deadline) {
-        co_await runtime.Sleep(kLongWritePollInterval);
-      }
+      const auto must_wait = [&] { return is_delayed() && runtime.Now() < deadline; };
+      co_await WaitWhileDelayed(runtime, session.port.key_count_poller, must_wait);
     }
     ServingRole role = ServingRole::kPrimary;
     if (!IsReadyAsPrimary(session, slot, is_write)) {
@@ -218,9 +226,12 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
       }
       role = *routed_role;
     }
-    if (written_copy != nullptr && written_copy->store.throttle().AreMemberWritesDelayed() &&
-        MayWriteMembers(request)) [[unlikely]] {
-      co_await session.port.context.runtime.Sleep(kLongWritePollInterval);
+    const auto are_member_writes_delayed = [written_copy] {
+      return written_copy != nullptr && written_copy->store.throttle().AreMemberWritesDelayed();
+    };
+    if (are_member_writes_delayed() && MayWriteMembers(request)) [[unlikely]] {
+      co_await WaitWhileDelayed(session.port.context.runtime, session.port.rotation_poller,
+                                are_member_writes_delayed);
       continue;
     }
     if (role == ServingRole::kPrimary &&

@@ -122,6 +122,34 @@ TEST_F(ExpiredKeyTest, OverlappingScriptsDoNotStarveAKeyCount) {
   }
 }
 
+TEST_F(ExpiredKeyTest, DelayedScriptsShareOnePoll) {
+  TestClient client = Connect(GetPrimary());
+  ASSERT_EQ(client.Call("EVAL for\ti=1,5e3\tdo\tredis.call('SET','{b}'..i,1,'PX',i)end 1 b"),
+            "nil");
+  std::deque<TestClient> long_writers;
+  for (const int loop_count : {7'000'000, 11'000'000, 13'000'000}) {
+    long_writers.push_back(Connect(GetPrimary()));
+    for (int index = 0; index < 8; ++index) {
+      long_writers.back().Send(fmt::format(
+          "EVAL for\ti=1,{0}\tdo\tend\treturn(redis.call('INCR',KEYS[1])) 1 {{b}}{0}", loop_count));
+    }
+  }
+  std::deque<TestClient> delayed_writers;
+  for (int index = 0; index < 20; ++index) delayed_writers.push_back(Connect(GetPrimary()));
+  simulation_.RunFor(20ms);
+  client.Send("DBSIZE");
+  const auto& probe_counts = simulation_.probe_counts();
+  for (int step = 0; !probe_counts.contains("client.write_delay_polled"); ++step) {
+    ASSERT_LT(step, 8000);
+    simulation_.RunFor(1ms);
+  }
+  const MonotonicTime start_time = machine_.Now();
+  for (TestClient& writer : delayed_writers)
+    writer.Send("EVAL return(redis.call('SET',KEYS[1],1)) 1 c");
+  for (TestClient& writer : delayed_writers) EXPECT_EQ(writer.Receive(), "OK");
+  EXPECT_LE(probe_counts.at("client.write_delay_polled"), (machine_.Now() - start_time) / 5ms + 2);
+}
+
 TEST_F(ExpiredKeyTest, CountOfExpiringKeysNeedsAConfirmedTime) {
   TestClient client = Connect(GetPrimary());
   ASSERT_EQ(client.CallPipeline({"SET b 1 PX 500", "SET c 1"}), (Replies{"OK", "OK"}));
