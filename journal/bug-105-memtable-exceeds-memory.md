@@ -13,3 +13,7 @@ Counting that as an overload, as the report suggested, would deadlock: a transac
 because 64 KiB segments caused checkpoints, which rotate too. The tester's script peaks at 201 MiB.
 
 **Cost.** The shard's new writes, on any key, then wait for the running transactions that are staging or committing members. [Bug 210](bug-210-long-transaction-stops-writes.md) ended the wait for those that only keep them, and for writes without members. Throughput was not measured.
+
+**Still open in part.** Found by an independent tester (model), memtables. With 200 connections instead of 32, the primary peaked at 652 and 712 MiB, and was above `memory` in 14 of 16 samples.
+0.3.0 reached 761 MiB. Admission probably ignores running transactions, so all 200 start before the memtable is full. No fix of that has been tried.
+The expected failure is `member_writers_exceed_memory.py`.

@@ -35,3 +35,5 @@ copies as voters, and a candidate truncates its log without that check.
 
 **Cost.** Two unsaved ordinary elections look the same. The shard then counts as recovered: it waits for the other shards to publish their slots,
 and the operator must delete a copy that is retained from an earlier epoch.
+
+**Not covered,** by reading: a salvaged survivor that stops before its first election is only one epoch ahead, so its recovery is not inferred.

@@ -1,6 +1,7 @@
 #include "cli/node_configuration.h"
 
 #include <arpa/inet.h>
+
 #define TOML_EXCEPTIONS 0
 // Some assertions of toml++ 3.3 fail on invalid input that the parser then reports. NDEBUG would
 // turn them into assumptions.
@@ -259,10 +260,6 @@ void InsertSizeLimit(toml::table& table, std::string_view name, uint64_t bytes) 
   }
 }
 
-}  // namespace
-
-std::span<const SettingDefinition> GetSettingDefinitions() { return kSettings; }
-
 bool IsWildcardAddress(const std::string& host) {
   in_addr ipv4{};
   if (inet_aton(host.c_str(), &ipv4) != 0) return ipv4.s_addr == INADDR_ANY;
@@ -271,6 +268,10 @@ bool IsWildcardAddress(const std::string& host) {
   return IN6_IS_ADDR_UNSPECIFIED(&ipv6) ||
          (IN6_IS_ADDR_V4MAPPED(&ipv6) && ipv6.s6_addr32[3] == INADDR_ANY);
 }
+
+}  // namespace
+
+std::span<const SettingDefinition> GetSettingDefinitions() { return kSettings; }
 
 Result<NodeConfiguration> ParseNodeSettings(const NodeFlags& flags, SettingFiles& files) {
   std::vector<Assignment> assignments;
