@@ -320,6 +320,7 @@ Task<> RangeIndex::RunIncrementalRotation() {
     active_.BeginIncrementalRotation();
     while (active_.previous_memtable() != nullptr) {
       RunRotationStep();
+      runtime.ReachProbe("range.rotation_step");
       co_await runtime.Yield();
     }
   }

@@ -119,7 +119,23 @@ TEST_F(MemoryAdmissionTest, WritersProceedBesideSeveralLargeTransactions) {
     transaction.Put(holder->key, {ValueType::kHash, kNoExpiry, collection}, {});
   }
   for (int index = 0; index < 4; ++index) scope().Spawn(AddMembersRepeatedly(index));
+  // Counts the steps of rotations that another task could interrupt.
+  int step_count = 0;
+  bool is_marker_pending = false;
+  const auto run_marker = [&](Runtime& runtime) -> Task<> {
+    co_await runtime.Yield();
+    is_marker_pending = false;
+    ++step_count;
+  };
+  simulation().SetProbeObserver([&](SimulatedMachine& machine, std::string_view name) {
+    if (name == "range.rotation_step" && !std::exchange(is_marker_pending, true)) {
+      scope().Spawn(run_marker(machine));
+    }
+  });
   EXPECT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 10s));
+  simulation().SetProbeObserver(nullptr);
+  simulation().RunFor(1ms);
+  EXPECT_GT(step_count, 100);
   EXPECT_LT(peak_memtable_bytes_, 64 * kMiB);
   EXPECT_TRUE(first->Commit());
   ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 4; }, 60s));
