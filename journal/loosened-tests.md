@@ -99,3 +99,10 @@ The two tests that could pass without testing now fail unless the server shows t
 | `GrowthOfOneShardRevokesTheLeaseOnAnIdleOne` | Its lease went from 8 to 6 MiB (0cebbf3), and back only to 7.5 MiB. One of 8 MiB survives in 30 of 30 seeds. But the test also demands that 342 values fit, which is now luck: 24 of those 30 seeds store 340 or fewer with 7.5 MiB, and 7 with 8 MiB. At b5eba9c its own seed fails with 8 MiB, so that is not restored. 0.3.0 stores 360 to 367. The value segments of the scenario now take 36.5 KiB per value of 32 KiB instead of 34.3, probably for the duplicates in [salted files](salted-files.md). The limit is unchanged. |
 | `clients_exceed_memory.py --load replies` (2d530f2) | Its load went from 2,000 clients with 200 reads to 9,900 with 5. That hid no failure: the old load now peaks at 161 to 175 MiB of 256, in three runs. But no real-process test keeps it, and the new load no longer shows bug 173: it passed six of six runs, the last three at 169 to 188 MiB. `--load requests` still shows bug 107, at 266 to 303 MiB. |
 | `test_limits.py`, `test_long_commands.py` and `test_client_outages.py` | As in the first review: the system is wrong or has lost a feature, so these cannot be confirmed |
+
+## Third review
+
+| Test | Verdict of a second reader (model) |
+| --- | --- |
+| `WritersProceedBesideSeveralLargeTransactions` | Its predecessor asserted the outage of bug 210, so it was wrong. The replacement had lost the guard against moving all records in one step. It now counts the steps, and fails without their limit or without the yield. |
+| `SalvageIsRestoredAfterEtcdWasRebuiltWithoutAnotherShard` | It asked a random node, also a stopped one. Its seed and assertions are unchanged. |
