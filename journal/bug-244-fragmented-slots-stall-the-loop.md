@@ -27,4 +27,11 @@ That alone left stalls near the failure timeout, and 39% of the CPU time was in 
 
 **Cost.** Fragmented slots take up to eight times as many runs, each with a checkpoint on the exporter and a handoff.
 
-**Limits.** A source primary of 0.3.0 does not limit the ranges. The measured nodes had about 150 files. More files and a restore into fragmented slots were not tried.
+**During an upgrade.** An independent tester (model), moves, migrated every second slot between primaries of 0.3.0, through an upgraded seed. Loops stalled for 0.6 to 0.8 s, and shards changed their epochs.
+The target now limits the ranges too. That did not help the tester's script (0.66 and 0.73 s), because its target also runs 0.3.0.
+With only the source on 0.3.0 it did not help either (0.70 against 0.80 s, one run each), probably because that node still decodes the operation's slots in quadratic time.
+So below format level 4, `migrate` refuses more than 1,024 ranges
+and names the older nodes. A seed of 0.3.0 refuses such a list as too long. `UpgradeScenario.FragmentedMigrationIsRefusedWhileANodeIsOlder` tests the refusal.
+The target's limit has no test of its own, because the simulator has no source of 0.3.0.
+
+**Limits.** Between two primaries of 0.3.0, slots that are fragmented already still move in one run, as in that release. The measured nodes had about 150 files. More files and a restore into fragmented slots were not tried.

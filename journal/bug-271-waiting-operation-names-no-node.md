@@ -14,6 +14,10 @@
 | Only `replace-node` and `drain-node` named a new copy's node that is down | `add-shard` and `rebalance` do too |
 | A drain did not name the receiver of a delayed sync, nor a queued migration its exporter | Both do |
 
+**A target without a quorum.** An independent tester (model), moves, stopped two nodes of a migration's target. Its `detail` stayed empty, because only the target's primary writes it.
+`status` and `operation` now name those nodes, also for the `remove-shard` or `rebalance`. For that, `operation` fetches the reports of the targets' nodes, which takes 750 ms if one is paused.
+`SyncLimitsScenario.OperationNamesTheDeadVotersOfItsTargetShard` tests it.
+
 **Rejected.** Failing the migration. Compactions, deletions and the other moves of a rebalance free space, and one failed migration fails its whole rebalance.
 
 **Tests.** `DiskReserveScenario.OperationNamesTheTargetPrimaryThatLacksSpace` and `NodeTest.AShardAdditionNamesTheDeadNodeForWhichItWaits`. The other messages have no test.

@@ -185,6 +185,45 @@ std::map<ShardId, SlotSet> GroupSlotsByOwner(const ClusterView& view) {
   return slots;
 }
 
+// The shards that run the unfinished migrations of `operation`, which may itself be one.
+std::vector<const ShardRecord*> ListMigrationTargets(const ClusterView& view,
+                                                     const OperationRecord& operation) {
+  std::vector<const ShardRecord*> targets;
+  if (operation.IsFinished()) return targets;
+  const auto add_target = [&](const OperationRecord& migration) {
+    if (migration.type == OperationType::kMigration && !migration.IsFinished() &&
+        view.shards.contains(migration.shard)) {
+      targets.push_back(&view.shards.at(migration.shard).record);
+    }
+  };
+  add_target(operation);
+  for (const SlotMove& move : operation.slot_moves) {
+    const auto migration = view.operations.find(move.migration);
+    if (migration != view.operations.end()) add_target(migration->second.record);
+  }
+  return targets;
+}
+
+// Only the target's primary writes a migration's detail, so that never reports the target's outage.
+std::string DescribeTargetOutage(const ClusterView& view, const NodeReports& reports,
+                                 const OperationRecord& operation) {
+  for (const ShardRecord* target : ListMigrationTargets(view, operation)) {
+    std::set<std::string> down_nodes;
+    size_t up_voter_count = 0;
+    for (const Member& member : target->members) {
+      if (reports.contains(member.node) && !reports.at(member.node)) {
+        down_nodes.insert(member.node);
+      } else if (member.is_voter) {
+        ++up_voter_count;
+      }
+    }
+    if (up_voter_count >= 2 || down_nodes.empty()) continue;
+    return fmt::format("target shard {} cannot commit while {} {} down", target->id,
+                       fmt::join(down_nodes, " and "), down_nodes.size() == 1 ? "is" : "are");
+  }
+  return {};
+}
+
 Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
                           OperationRecord operation) {
   using enum OperationType;
@@ -199,6 +238,9 @@ Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
     operation.detail = fmt::format(
         "shard {0} waits for its copy on {1}, which is down; start, drain or replace {1}", shard,
         node);
+  }
+  if (const std::string outage = DescribeTargetOutage(view, reports, operation); !outage.empty()) {
+    operation.detail = has_moves ? operation.detail + "; " + outage : outage;
   }
   if (has_moves && operation.state == OperationState::kSucceeded)
     operation.bytes_done = operation.bytes_total;
@@ -301,8 +343,12 @@ Json BuildClusterOverview(const ClusterView& view) {
 
 Task<Json> CollectOperationStatus(NodeLoop& loop, OperationRecord operation) {
   const auto view = loop.cluster.view();
+  auto awaited_nodes = FindAwaitedNodes(*view, operation);
+  for (const ShardRecord* target : ListMigrationTargets(*view, operation)) {
+    for (const Member& member : target->members) awaited_nodes.emplace(member.node, target->id);
+  }
   std::vector<NodeRecord> nodes;
-  for (const auto& [name, shard] : FindAwaitedNodes(*view, operation)) {
+  for (const auto& [name, shard] : awaited_nodes) {
     if (view->nodes.contains(name)) nodes.push_back(view->nodes.at(name).record);
   }
   const NodeReports reports =

@@ -20,6 +20,8 @@ constexpr Duration kUnreachableTimeout = 2 * kDemotionLag;
 constexpr Duration kStagingRetryTimeout = 15s;
 // A staging request that fails later than this has made progress.
 constexpr Duration kMinProgressDuration = 2 * transfer::kSilenceTimeout;
+// The primary's error for an import that it will never log. No failed connection has this code.
+constexpr ErrorCode kAbandonedImportCode = ErrorCode::kNotFound;
 
 // A failed connection gets kStagingRetryTimeout instead. kNotFound precedes the primary's download.
 bool IsRefusal(const Error& error, bool has_final_files) {
@@ -84,6 +86,7 @@ Task<Result<LogAddress>> StagedImport::Download(PeerAddress source, CheckpointLe
   DownloadRequest request{.source = std::move(source), .lease = std::move(lease)};
   const Result<LogAddress> cut = co_await Race(
       context_.runtime, DownloadAndWaitForVoters(std::move(request), progress), WaitForRefusal());
+  if (!cut && has_final_files_) co_await AbandonImport();
   if (cut || refusal_ || !IsRefusal(cut.error(), /*has_final_files=*/false)) co_return cut;
   co_return std::unexpected(MakeRefusal(context_.self.node, cut.error()));
 }
@@ -94,7 +97,11 @@ Task<Result<LogAddress>> StagedImport::DownloadAndWaitForVoters(DownloadRequest 
                       co_await context_.transfers.DownloadCheckpoint(request, progress));
   const LogAddress cut = files.cut_address;
   has_final_files_ = true;
-  CO_RETURN_IF_ERROR(co_await context_.transfers.AddImport(id_, std::move(files)));
+  is_adding_import_ = true;
+  const Status status = co_await context_.transfers.AddImport(id_, std::move(files));
+  is_adding_import_ = false;
+  if (refusal_) co_return std::unexpected(*refusal_);
+  CO_RETURN_IF_ERROR(status);
   if (context_.store.FindImport(id_) != nullptr) {
     CO_RETURN_IF_ERROR(context_.store.CheckImportedTime(id_));
   }
@@ -133,8 +140,22 @@ Task<> StagedImport::WaitForVoters() {
 }
 
 Task<Result<LogAddress>> StagedImport::WaitForRefusal() {
-  while (!refusal_) co_await changed_.Wait();
+  // A cancelled AddImport would still add the import, after AbandonImport.
+  while (!refusal_ || is_adding_import_) co_await changed_.Wait();
   co_return std::unexpected(*refusal_);
+}
+
+// The sweep discards the import on each copy where this fails.
+Task<> StagedImport::AbandonImport() {
+  is_abandoned_ = true;
+  for (PeerConnection* connection : staging_connections_) {
+    connection->SendError({kAbandonedImportCode, fmt::format("import {} is abandoned", id_)});
+  }
+  (void)co_await context_.store.DiscardImport(id_);
+  const MonotonicTime deadline = context_.runtime.Now() + kPeerTimeout;
+  while (!staging_connections_.empty() && context_.runtime.Now() < deadline) {
+    co_await changed_.WaitFor(deadline - context_.runtime.Now());
+  }
 }
 
 Task<> StagedImport::WatchMembers() {
@@ -157,7 +178,7 @@ Task<> StagedImport::WatchMembers() {
 
 Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
   MonotonicTime retry_deadline = kNoDeadline;
-  for (int refusal_count = 0;; relay.reset()) {
+  for (int refusal_count = 0; !is_abandoned_; relay.reset()) {
     if (const Member* member = GetRecord().FindMember(copy)) {
       const MonotonicTime start_time = context_.runtime.Now();
       const PeerAddress address = member->GetPeerAddress();
@@ -167,6 +188,7 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
                 : RequestStaging(address, StageRequest{id_});
       const Status status = co_await staging;
       LogDebug("{}: staging on copy {:016x} ended: {}", context_.GetName(), copy, status.error());
+      if (is_abandoned_) break;
       const MonotonicTime now = context_.runtime.Now();
       const bool has_progressed =
           staged_copies_.erase(copy) > 0 || now - start_time > kMinProgressDuration;
@@ -188,6 +210,7 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
     }
     co_await context_.runtime.Sleep(kRetryDelay);
   }
+  changed_.NotifyAll();
 }
 
 Task<> StagedImport::MonitorReachability(CopyId copy) {
@@ -229,6 +252,9 @@ Task<Status> StagedImport::RequestStaging(PeerAddress member, MigrationRequest r
       const auto connection,
       co_await WithTimeout(context_.runtime, transfer::kSilenceTimeout,
                            context_.peers.Connect(member, PeerService::kMigration)));
+  if (is_abandoned_) co_return MakeError(kAbandonedImportCode, "import {} is abandoned", id_);
+  staging_connections_.push_back(connection.get());
+  const absl::Cleanup unregister = [&] { std::erase(staging_connections_, connection.get()); };
   connection->Send(request);
   CO_RETURN_IF_ERROR(co_await connection->Receive<Staged>());
   staged_copies_.insert(member.copy);
@@ -258,9 +284,16 @@ Task<> ImportStagingService::StageUntilClosed(ImportId id, std::optional<PeerAdd
   const auto active = active_imports_.insert(id);
   const absl::Cleanup deactivate = [&] { active_imports_.erase(active); };
   context_.transfers.AdoptStagedFiles(id, context_.self.copy);
-  const Status status =
-      co_await Race(context_.runtime, FetchAndConfirm(id, std::move(relay), connection),
-                    WaitForClose(connection));
+  // A closed connection alone proves nothing: the import's record may still be in transit.
+  bool is_abandoned = false;
+  const auto wait_for_close = [&]() -> Task<Status> {
+    const Status close_status = co_await WaitForClose(connection);
+    is_abandoned = close_status.error().code == kAbandonedImportCode;
+    co_return close_status;
+  };
+  const Status status = co_await Race(
+      context_.runtime, FetchAndConfirm(id, std::move(relay), connection), wait_for_close());
+  if (is_abandoned) scope_.Spawn(DiscardFailedImport(id));
   co_await connection.Reply<Staged>(std::unexpected(status.error()));
 }
 
@@ -284,6 +317,17 @@ Task<Status> ImportStagingService::FetchAndConfirm(ImportId id, std::optional<Pe
                     wait_for_next_epoch()));
   connection.Send(Staged{});
   co_return co_await wait_for_next_epoch();
+}
+
+Task<> ImportStagingService::DiscardFailedImport(ImportId id) {
+  // A cancelled StageImport may still be loading the indexes.
+  const MonotonicTime deadline = context_.runtime.Now() + 2 * kSweepInterval;
+  while (context_.store.FindImport(id) == nullptr) {
+    if (context_.runtime.Now() >= deadline) co_return;
+    co_await context_.runtime.Sleep(kRetryDelay);
+  }
+  // A failure leaves the import for the sweep.
+  (void)co_await context_.store.DiscardImport(id);
 }
 
 // An import goes once two consecutive sweeps find it unused, so files that were just fetched for a

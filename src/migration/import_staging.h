@@ -8,6 +8,7 @@
 #pragma once
 
 #include <set>
+#include <vector>
 
 #include "migration/messages.h"
 #include "replication/replicator.h"
@@ -28,7 +29,8 @@ class StagedImport {
 
   // Downloads the files under `lease`, whose id and holder it sets, and returns their cut once
   // every voter has them, except a full or unreachable one that commits do not need. Fails with the
-  // error of a voter that keeps refusing them or keeps failing to receive them.
+  // error of a voter that keeps refusing them or keeps failing to receive them. After a failure
+  // with has_final_files(), the members discard the import, so it must not be logged.
   Task<Result<LogAddress>> Download(PeerAddress source, CheckpointLeaseRequest lease,
                                     TransferProgress& progress);
   // True once other members may have added the import, so that its id cannot be downloaded again.
@@ -39,6 +41,8 @@ class StagedImport {
                                                     TransferProgress& progress);
   Task<> WaitForVoters();
   Task<Result<LogAddress>> WaitForRefusal();  // Returns only an error.
+  // Frees the import's indexes on every member. Its files stay staged.
+  Task<> AbandonImport();
   Task<> WatchMembers();
   // After one failure the member fetches from the primary instead of `relay`.
   Task<> KeepStaged(CopyId copy, std::optional<CopyId> relay);
@@ -54,6 +58,9 @@ class StagedImport {
   std::multiset<ImportId>& active_imports_;
   ImportId id_;
   bool has_final_files_ = false;
+  bool is_adding_import_ = false;
+  bool is_abandoned_ = false;
+  std::vector<PeerConnection*> staging_connections_;
   std::set<CopyId> staged_copies_;
   std::set<CopyId> unreachable_copies_;
   std::optional<Error> refusal_;
@@ -77,6 +84,8 @@ class ImportStagingService {
                           PeerConnection& connection);
   Task<Status> FetchAndConfirm(ImportId id, std::optional<PeerAddress> relay,
                                PeerConnection& connection);
+  // Requires that the primary will never log `id`.
+  Task<> DiscardFailedImport(ImportId id);
   Task<> DiscardAbandonedImports();
 
   CopyContext& context_;

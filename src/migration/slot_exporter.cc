@@ -8,8 +8,6 @@ namespace {
 
 // A run pins the source's log while its files are copied, so a large migration takes several.
 constexpr uint64_t kTargetRunBytes = 4 * kGiB;
-// Several steps of a run take time on the loop for each slot range in each file.
-constexpr size_t kMaxRunRangeCount = 1024;
 
 // Checks that the log has the records that the primary of `epoch` appended before `address`.
 Status CheckRecordsSurvive(const EpochHistory& history, Epoch epoch, LogAddress address) {
@@ -25,6 +23,11 @@ Status CheckRecordsSurvive(const EpochHistory& history, Epoch epoch, LogAddress 
 
 Decision MakeDecision(const Store& store, std::optional<uint64_t> generation) {
   return {generation, store.logged_time(), store.expiry_state().ToOptional()};
+}
+
+SlotSet LimitRunRanges(const SlotSet& slots) {
+  if (slots.ranges().size() <= kMaxRunRangeCount) return slots;
+  return slots & SlotSet(SlotId{0}, slots.ranges()[kMaxRunRangeCount - 1].last);
 }
 
 Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
@@ -47,10 +50,8 @@ Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
   const uint64_t bytes_per_slot = store.GetStatistics().disk_bytes / store.owned_slots().size() + 1;
   const size_t slot_count =
       std::clamp<size_t>(kTargetRunBytes / bytes_per_slot, 1, exportable.size());
-  const size_t range_count = std::min(exportable.ranges().size(), kMaxRunRangeCount);
-  const SlotId last =
-      std::min(exportable.ToVector()[slot_count - 1], exportable.ranges()[range_count - 1].last);
-  return ExportPlan{exportable & SlotSet(SlotId{0}, last), store.applied().address};
+  const SlotId last = exportable.ToVector()[slot_count - 1];
+  return ExportPlan{LimitRunRanges(exportable & SlotSet(SlotId{0}, last)), store.applied().address};
 }
 
 Task<> SlotExporter::Answer(PlanExportRequest request, std::unique_ptr<PeerConnection> connection) {

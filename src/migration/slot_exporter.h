@@ -8,7 +8,14 @@
 
 namespace pinkv {
 
+// Several steps of a run take time on the loop for each slot range in each file.
+inline constexpr size_t kMaxRunRangeCount = 1024;
+
 Decision MakeDecision(const Store& store, std::optional<uint64_t> generation);
+
+// The first ranges of `slots`, as many as one run may have. The source and the target both apply
+// this limit, because version 0.3 does not.
+SlotSet LimitRunRanges(const SlotSet& slots);
 
 class SlotExporter {
  public:

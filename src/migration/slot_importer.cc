@@ -1,6 +1,7 @@
 #include "migration/slot_importer.h"
 
 #include "base/logging.h"
+#include "migration/slot_exporter.h"
 #include "replication/clock_monitor.h"
 #include "replication/seal_rule.h"
 
@@ -112,7 +113,7 @@ Task<Status> SlotImporter::Import(OperationId operation, ShardId source_id, Slot
                       co_await source.CallPrimary<ExportPlan>(PlanExportRequest{slots}));
   CO_RETURN_IF_ERROR(co_await CheckSourceTime(context_, source));
   // A staged file is reused only if it has every slot of the run.
-  slots = slots & plan.slots;
+  slots = LimitRunRanges(slots & plan.slots);
   if (SlotSet staged = slots & GetStagedSlots(context_); !staged.empty()) {
     slots = std::move(staged);
   }

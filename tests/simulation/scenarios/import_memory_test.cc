@@ -34,6 +34,48 @@ TEST(ImportMemoryScenario, MigrationThatExceedsTheIndexMemoryLeavesTheTargetWrit
   EXPECT_EQ(scenario.CallPrimary({"SET", target_prefix + "new", "value"}), R"("OK")");
 }
 
+TEST(ImportMemoryScenario, RefusedAttemptsReleaseTheirIndexesOnEveryCopy) {
+  Scenario scenario("import that one replica refuses", {.node_count = 3, .shard_count = 2});
+  SimulatedNode& small_node = *std::ranges::find_if(scenario.nodes(), [&](SimulatedNode& node) {
+    return &node != &scenario.GetPrimaryNode(scenario.source_shard()) &&
+           &node != &scenario.GetPrimaryNode(scenario.target_shard());
+  });
+  const uint64_t default_memory_bytes = small_node.options().memory_bytes;
+  const auto restart_node = [&](uint64_t memory_bytes) {
+    small_node.Crash();
+    small_node.set_memory_bytes(memory_bytes);
+    small_node.Start();
+    scenario.WaitUntilSettled();
+  };
+  restart_node(16 * kMiB);  // Its indexes may take 7.2 MiB.
+  for (int batch = 0; batch < 130; ++batch) {
+    std::vector<std::string> command = {"MSET"};
+    for (int index = 1000 * batch; index < 1000 * (batch + 1); ++index) {
+      command.insert(command.end(), {scenario.MakeKey(std::to_string(index)), "v"});
+    }
+    ASSERT_EQ(scenario.CallPrimary(command), R"("OK")");
+  }
+  size_t retained_import_count = 0;
+  bool is_refusing = true;
+  scenario.AddProbeObserver([&](SimulatedNode&, std::string_view name) {
+    if (name != "migration.copying" || !is_refusing) return;
+    for (const SimulatedNode& node : scenario.nodes()) {
+      retained_import_count +=
+          node.FindCopy(scenario.target_shard())->store.ListUnusedImports().size();
+    }
+  });
+  scenario.RequestMigration();
+  scenario.RunFor(15s);
+  EXPECT_EQ(scenario.GetOwner(), scenario.source_shard());
+  EXPECT_GE(scenario.GetProbeCount("migration.copied"), 3);
+  EXPECT_EQ(retained_import_count, 0);
+
+  is_refusing = false;
+  restart_node(default_memory_bytes);
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+  EXPECT_EQ(scenario.CallPrimary({"GET", scenario.MakeKey("129999")}), R"("v")");
+}
+
 // The parameter shifts the imports, in milliseconds, relative to the nodes' memory samples.
 class ConcurrentImportTest : public testing::TestWithParam<int> {};
 

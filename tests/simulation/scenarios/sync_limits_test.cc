@@ -219,6 +219,29 @@ TEST(SyncLimitsScenario, LearnerThatWaitsForSpaceCatchesUpOnceAVoterFails) {
   }
 }
 
+TEST(SyncLimitsScenario, OperationNamesTheDeadVotersOfItsTargetShard) {
+  SlowTransfer scenario("target without a quorum", {.node_count = 6, .shard_count = 2});
+  scenario.SubmitAdminCommand({"remove-shard", std::to_string(scenario.source_shard().value)});
+  scenario.RunFor(5s);
+  const ShardRecord target = scenario.GetView().shards.at(scenario.target_shard()).record;
+  std::vector<SimulatedNode*> voters;
+  for (SimulatedNode& node : scenario.nodes()) {
+    if (target.HasVoterOn(node.name())) voters.push_back(&node);
+  }
+  voters.at(2)->Crash();
+  scenario.RunFor(1s);
+  EXPECT_THAT(scenario.RunAdminCommand({"operation", "2"}), Not(HasSubstr("are down")));
+  voters.at(2)->Start();
+  scenario.RunFor(5s);
+  for (const size_t index : {1, 2}) voters.at(index)->Crash();
+  scenario.RunFor(5s);
+  for (const char* operation_id : {"1", "2"}) {
+    EXPECT_THAT(scenario.RunAdminCommand({"operation", operation_id}),
+                HasSubstr(fmt::format("target shard {} cannot commit while {} and {} are down",
+                                      target.id, voters[1]->name(), voters[2]->name())));
+  }
+}
+
 TEST(SyncLimitsScenario, MigrationRunTakesAtMost1024SlotRanges) {
   constexpr int kMaxRangeCount = 1024;
   for (const std::vector<std::string>& command :

@@ -11,6 +11,30 @@ namespace {
 
 using testing::HasSubstr;
 
+TEST(UpgradeScenario, FragmentedMigrationIsRefusedWhileANodeIsOlder) {
+  Scenario scenario("fragmented slots, older node", {.node_count = 3, .shard_count = 2});
+  const auto run_task = [&](auto task) {
+    return scenario.simulation().RunTask(scenario.client_machine(), std::move(task));
+  };
+  const auto request_migration = [&](size_t range_count) {
+    std::string slots = "0";
+    for (size_t index = 1; index < range_count; ++index) slots += fmt::format(",{}", 2 * index);
+    const Endpoint seed = scenario.GetPrimaryNode(ShardId{0}).GetSeedEndpoint();
+    return run_task(CallAdminCommand(scenario.client_machine(), seed, {"migrate", slots, "1"}, 5s));
+  };
+  const NodeRecord older_node{.name = "older-node",
+                              .seed_endpoint = {"127.0.0.99", 7000},
+                              .is_down = true,
+                              .format_level = kVersion03FormatLevel};
+  const auto client = scenario.metadata().CreateClient(scenario.client_machine());
+  ASSERT_TRUE(run_task(SwapRecord(*client, older_node, 0)));
+  scenario.RunFor(1s);
+  const Result<std::string> reply = request_migration(1025);
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().message, HasSubstr("older-node"));
+  EXPECT_TRUE(request_migration(1024));
+}
+
 TEST(UpgradeScenario, DeadNodeOfAnOlderReleaseIsNamedUntilItIsDrained) {
   Scenario scenario("dead older node", {.node_count = 3, .shard_count = 1});
   const auto fetch_status = [&] {
