@@ -22,7 +22,9 @@ They took 34 to 39 s there, instead of 36 to 41 s.
 
 **Still open.** With 16 shards, 37 or 40 MiB and 20 segments of writes per second, four of six simulated runs still fell below two free segments. All six did before.
 Downloads may use the reserve down to two segments. Several installed copies then catch up or compact at once, apparently because each measures the same free space.
-Before the fix, one run stayed at 28 KiB free with two syncs unfinished, also after the writes ended. That was not seen since, but nothing excludes it.
+Before the fix, one run stayed at 28 KiB free with two syncs unfinished, also after the writes ended. An independent tester (model), moves, later showed such stalls
+on real processes, with 80 MiB of data and a disk of 109 MiB. With 24 shards and 5 MB/s of overwrites, 16 KiB stayed free in both runs. With 0.4 to 1 MB/s, three of four runs stalled,
+one with four shards: the reserve was free again, but not the 125% that clear `disk-full`, so the learners got no log. They kept 16 to 18 MiB of log files.
 `tests/known_bugs/cases/many_syncs_fill_disk.py` is the expected failure.
 
 | Failed attempt | Result |
