@@ -216,7 +216,11 @@ void ClockMonitor::DetectStoppedClock(Source& source, const ClockReading& readin
   const bool is_agreed = std::abs(offset_ms) <= kMaxClockErrorMillis;
   const std::optional<UnixMillis> previous_time = std::exchange(source.estimate_time, own_time);
   const int64_t change_ms = offset_ms - std::exchange(source.estimated_offset_ms, offset_ms);
-  if (is_agreed || (offset_ms < 0) != (source.stop_offset_ms < 0)) source.stop_offset_ms = 0;
+  const bool is_corrected =
+      std::abs(offset_ms - source.offset_before_stop_ms) <= kMaxClockErrorMillis;
+  if (is_agreed || is_corrected || (offset_ms < 0) != (source.stop_offset_ms < 0)) {
+    source.stop_offset_ms = 0;
+  }
   if (!previous_time || std::abs(offset_ms) <= ShardClock::kMaxAdjustmentMillis) return;
   const int64_t lost_ms = offset_ms > 0 ? change_ms : -change_ms;  // By the earlier clock.
   if (lost_ms <= kMaxClockErrorMillis) return;
@@ -226,6 +230,7 @@ void ClockMonitor::DetectStoppedClock(Source& source, const ClockReading& readin
                                               : (runtime_.Now() - discontinuity_time_) / 1ms;
   if (continuity_ms >= elapsed_ms && lost_ms <= elapsed_ms + kMaxClockErrorMillis &&
       lost_ms > elapsed_ms / 100 * kMaxDriftPercent) {
+    if (source.stop_offset_ms == 0) source.offset_before_stop_ms = offset_ms - change_ms;
     source.stop_offset_ms = offset_ms;
   }
 }

@@ -79,6 +79,7 @@ class ClockMonitor {
     std::optional<UnixMillis> estimate_time;
     int64_t estimated_offset_ms = 0;
     int64_t stop_offset_ms = 0;  // Unless 0, the earlier of the two clocks has stood still.
+    int64_t offset_before_stop_ms = 0;
     bool has_failed = false;
     TaskScope scope;
   };

@@ -307,6 +307,21 @@ TEST(ClockConfirmationScenario, EtcdDoesNotVoteForALateClockThatStandsStillAgain
   }
 }
 
+TEST(ClockConfirmationScenario, EtcdVotesAgainOnceAPausedClockIsCorrected) {
+  ClockConfirmationScenario scenario("a corrected pause beside a wrong clock");
+  scenario.CrashOneReplica(/*returns_primary=*/false).machine().JumpWallClock(60s);
+  scenario.RunFor(5s);
+  SimulatedMachine& machine = scenario.GetPrimary().machine();
+  machine.Pause(/*stop_clock=*/true);
+  scenario.RunFor(2s);
+  machine.JumpWallClock(-2s);
+  machine.Resume();
+  scenario.RunFor(1500ms);
+  machine.JumpWallClock(2s);
+  scenario.RunFor(10s);
+  scenario.ExpectCartAndWorkingDeadlines();
+}
+
 TEST(ClockConfirmationScenario, RestartedCopyDoesNotAdoptAClockThatDriftedAlone) {
   ClockConfirmationScenario scenario("drift without peers");
   SimulatedNode& replica = scenario.CrashOneReplica(/*returns_primary=*/false);
