@@ -1,9 +1,11 @@
 # What the fixes since 0.3.0 cost
 
-949dc67 and fae8941 ran alternately, three times each, on an otherwise idle VM with 32 AMD EPYC cores. Every run is listed, in order.
+In each comparison, 0.3.0 (949dc67) and a later commit ran alternately, three times each, on an otherwise idle VM with 32 AMD EPYC cores. Every run is listed, in order.
 
     bench/main-job --shard-size 500MB --members 1000000 --rate 20000
     bench/throughput --system pinkv --repeats 1 --duration 4 set get-pipelined mixed cold-pipeline cold-rank
+
+## At fae8941
 
 All six runs of the main job passed their gates, with no wrong answer or lost write.
 
@@ -23,3 +25,32 @@ All six runs of the main job passed their gates, with no wrong answer or lost wr
 | Its disk reads per request | 2.8, 3.7, 3.2 | 8.8, 4.2, 6.8 |
 
 Cold ZREVRANK is three times slower. The likely cause is bug 4's fix, which verifies the whole 64 KiB chunk around each block that it reads. No fix was timed by itself.
+
+## At 477916c
+
+There was no warm-up run. No run had a wrong answer. All six runs of the main job read all data back, lost no write and passed `pinkv verify`; `bench/throughput` does no read-back.
+**The second run of 477916c failed the memory gate:** a node peaked at 260 MiB with a limit of 255 MiB. Every other gate passed.
+
+| Figure | 949dc67 | 477916c | Ratio of medians |
+| --- | --- | --- | --- |
+| Steady write p99, ms | 3.6, 4.9, 4.7 | 7.3, 9.7, 8.3 | 1.77 |
+| In the replacement | 4.5, 5.4, 5.5 | 8.3, 9.6, 9.5 | 1.76 |
+| In the migration | 10.0, 7.9, 11.1 | 10.4, 12.2, 20.6 | 1.22 |
+| Longest steady stall, ms | 7, 10, 10 | 19, 25, 16 | 1.90 |
+| In the replacement | 15, 16, 18 | 19, 27, 18 | 1.18 |
+| In the migration | 15, 13, 26 | 17, 20, 31 | 1.34 |
+| In the failover | 64, 80, 82 | 67, 88, 86 | 1.08 |
+| Peak memory of a node, MiB | 243, 238, 236 | 251, 260, 246 | 1.05 |
+| SET, thousands per second | 166, 146, 127 | 130, 133, 145 | 0.91 |
+| Pipelined GET | 998, 815, 738 | 764, 754, 848 | 0.94 |
+| Mixed | 332, 337, 282 | 227, 216, 194 | 0.65 |
+| Cold pipeline | 28.3, 28.1, 25.7 | 26.0, 22.0, 26.7 | 0.92 |
+| Cold ZREVRANK | 21.6, 32.2, 26.7 | 6.0, 11.2, 5.2 | 0.22 |
+| Its disk reads per request | 3.7, 2.1, 2.8 | 7.7, 3.4, 7.8 | 2.75 |
+| Mixed p99.9, ms | 9.0, 7.8, 9.1 | 11.0, 187, 12.4 | 1.37 |
+
+The steady write p99 is three quarters higher, mixed throughput is a third lower, and cold ZREVRANK is 4.5 times slower. The ranges of the two commits overlap for SET, pipelined GET,
+the cold pipeline, the migration and the failover.
+
+Most of the cost in write latency and mixed throughput is new since fae8941. A likely cause is the [clock check](bug-201-paused-primary-uses-outdated-time.md#second-fix), which adds
+a round trip to scripts, EXEC and writes with a TTL. This comparison timed no fix by itself, and the cause of the higher memory peak was not investigated.
