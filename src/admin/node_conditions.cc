@@ -8,6 +8,7 @@
 #include "admin/secret_proof.h"
 #include "base/debounced_condition.h"
 #include "io/combinators.h"
+#include "log/rewrite_space.h"
 #include "placement/copy_moves.h"
 
 namespace pinkv {
@@ -27,6 +28,10 @@ DiskDemand CombineDemands(DiskDemand left, DiskDemand right) {
 
 Task<DiskDemand> MeasureLoopDemand(NodeLoop& loop) {
   DiskDemand demand;
+  // A copy that cannot be created or opened needs the minimum reserve too.
+  if (!loop.closed_copy_details.empty()) {
+    demand.reserved_bytes = kReservedSegmentCount * loop.node.options.segment_size_bytes;
+  }
   for (const auto& [shard, copy] : loop.open_copies) {
     Store& store = copy->store;
     demand =

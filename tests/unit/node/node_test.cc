@@ -411,6 +411,17 @@ TEST_F(NodeTest, ANodeWithoutCopiesComparesItsDiskWithTheCopiesOfOthers) {
               testing::UnorderedElementsAre("n1", "n2", "n3"));
 }
 
+TEST_F(NodeTest, ANodeThatCannotCreateItsOnlyCopyIsDiskFull) {
+  SetFreeBytes("n4", 0);
+  ASSERT_TRUE(CallAdmin({"replace-node", "n2", "n4"}));
+  simulation_.RunFor(40s);
+  EXPECT_EQ(GetStatus()["nodes"][3]["disk_low"], true);
+  EXPECT_EQ(GetStatus()["nodes"][3]["disk_full"], true);
+  SetFreeBytes("n4", kGiB);
+  EXPECT_TRUE(WaitUntil([&] { return GetStatus()["operations"][0]["state"] == "succeeded"; }));
+  ExpectIntactData();
+}
+
 TEST_F(NodeTest, RebalanceSamplesTheSuccessorOfAPausedPrimary) {
   SpawnedTask<Result<std::string>> call(client_,
                                         CallAdminCommand(client_, {"n4", 7000}, {"rebalance"}, 5s));
