@@ -1,6 +1,6 @@
 # Bug 266: a full disk kept a node's saved records outdated
 
-Found by a developer (model), from a lead. Fixed.
+Found by a developer (model), from a lead. Fixed in part.
 
 **How it showed.** Another program had filled the disk of the survivor of a `recover-shard`. Then etcd and the second new voter were lost. After `recover-etcd`, both
 abandoned copies were truncated instead of retained for a salvage. With free space, both were retained. No write of the recovered shard was lost.
@@ -24,7 +24,7 @@ simulation. `GrowthOfOneShardRevokesTheLeaseOnAnIdleOne` then missed its limit b
 An independent tester (model), repair and recovery, showed the second limit. `recover-etcd` truncated both abandoned copies, with 2,000 acknowledged writes.
 If they had checkpointed those writes, the shard stayed unavailable instead.
 
-**Fix.** `recover-etcd` no longer depends on the save. A recovery and the election after it take one epoch each. So if an exported log ends two or more epochs after the
+**Failed attempt,** since undone. `recover-etcd` was to stop depending on the save. A recovery and the election after it take one epoch each. So if an exported log ends two or more epochs after the
 saved records, the epoch before its last becomes the `recovery_epoch`, and copies with older logs become learners. It needs no `--accept-data-loss`,
 because the log with the highest epoch would have won anyway.
 
@@ -37,3 +37,9 @@ copies as voters, and a candidate truncates its log without that check.
 and the operator must delete a copy that is retained from an earlier epoch.
 
 **Not covered,** by reading: a salvaged survivor that stops before its first election is only one epoch ahead, so its recovery is not inferred.
+
+**Why it was undone.** An independent tester (model), recovery, lost 100 acknowledged writes with it, without `--accept-data-loss`. After two unsaved ordinary elections, one current copy was missing
+and the other's log was truncated. The export shows only the readable end of a log, so that copy became a learner instead of counting as damaged, and the outdated third sealed alone.
+That is worse than losing writes that the operator had already given up. The inferred epoch also made `backup` report a loss, and an export with damaged `metadata` has no epoch to infer from.
+
+**Still open.** The expected failure is `unsaved_recovery.py`. An untested idea is to export whether each log is damaged, and to infer nothing then.

@@ -19,3 +19,8 @@ learners. The wait was as endless if the voters could not connect to their prima
 **Tests.** `MigrationDoesNotWaitForAnUnreachableVoter`, `MigrationReportsAVoterThatCannotStage` and `VoterThatOnlyItsPrimaryCannotConnectToIsMoved` in `InboundScenario`.
 
 **Cost.** One TCP connection to each replica per twentieth of `repair-delay`. A skipped voter's disk space and memory are not checked before the record, and it loses its vote if its download takes over 3 s.
+
+**Still open in the other direction.** Found by an independent tester (model), histories; 0.3.0 has it too. The probes go from the primary to the voter, but the voter opens the download's connection.
+If it cannot, every attempt fails. No fix has been tried. Such a voter could not fetch the files after the record either. The expected failure is `voter_cannot_connect.py`.
+
+**A further cost,** from that tester. If another copy dies just after the handoff, writes wait for the skipped voter's download: about 10 s for 10 MB at 1 MB/s.

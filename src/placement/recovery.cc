@@ -110,22 +110,6 @@ bool IsAbandoned(const ClusterView& view, const NodeExport::Copy& copy) {
   return *copy.end_epoch < shard.recovery_epoch && (member == nullptr || !member->is_voter);
 }
 
-// The highest epoch that a recovery may have taken after `shard` was saved, or 0. A recovery and
-// the election after it take one epoch each. Two ordinary elections look the same, but then the
-// log with the highest epoch has every committed write, so older logs need no vote either.
-Epoch InferUnsavedRecoveryEpoch(const ShardRecord& shard, std::span<const NodeExport> exports,
-                                const std::set<std::string>& diverged_nodes) {
-  Epoch end_epoch;
-  for (const NodeExport& node : exports) {
-    if (diverged_nodes.contains(node.name)) continue;
-    for (const NodeExport::Copy& copy : node.copies) {
-      if (copy.shard == shard.id) end_epoch = std::max(end_epoch, copy.end_epoch.value_or(Epoch{}));
-    }
-  }
-  const Epoch saved_epoch = std::max(shard.epoch, shard.reserved_epoch);
-  return end_epoch.value >= saved_epoch.value + 2 ? Epoch{end_epoch.value - 1} : Epoch{};
-}
-
 // The nodes whose copies of `shard` have served after a discarded recovery without some of its
 // voters. Their logs have higher epochs, but may lack acknowledged writes.
 std::set<std::string> FindDivergedNodes(const SelectedRecords& records, const ShardRecord& shard,
@@ -364,7 +348,6 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   AddUnsavedPlacements(records.view, exports, missing_nodes);
   const ClusterView& view = records.view;
   std::map<ShardId, std::set<std::string>> diverged_nodes;
-  std::map<ShardId, Epoch> unsaved_recovery_epochs;
   std::map<ShardId, ShardRecord> shards;
   std::set<ShardId> incomplete_shards;
   // The flag accepts the losses of all shards, so the error names each.
@@ -401,9 +384,6 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     }
     if (missing.may_lose_writes || !diverged_nodes[id].empty()) incomplete_shards.insert(id);
     (shards[id] = shard.record).members.clear();
-    unsaved_recovery_epochs[id] =
-        InferUnsavedRecoveryEpoch(shard.record, exports, diverged_nodes[id]);
-    shards[id].recovery_epoch = std::max(shard.record.recovery_epoch, unsaved_recovery_epochs[id]);
     // The records of an earlier rebuild omit the copies that it lacked.
     if (shard.record.epoch != shard.record.rebuilt_epoch) shards[id].missing_copy_count = 0;
     shards[id].missing_copy_count =
@@ -420,11 +400,10 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
         view.nodes.contains(node.name) ? view.nodes.at(node.name).record.seed_endpoint.host : "";
     for (const NodeExport::Copy& copy : node.copies) {
       if (view.IsShardRemoved(copy.shard)) continue;
-      const bool may_be_abandoned =
-          IsAbandoned(view, copy) || diverged_nodes[copy.shard].contains(node.name) ||
-          (copy.end_epoch && *copy.end_epoch < unsaved_recovery_epochs[copy.shard]);
       shards[copy.shard].members.push_back({copy.id, node.name, host, copy.client_port,
-                                            copy.peer_port, /*is_voter=*/!may_be_abandoned});
+                                            copy.peer_port,
+                                            /*is_voter=*/!IsAbandoned(view, copy) &&
+                                                !diverged_nodes[copy.shard].contains(node.name)});
     }
   }
 

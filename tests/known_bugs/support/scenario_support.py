@@ -5,11 +5,11 @@ import subprocess
 from cluster_support import BUILD_DIRECTORY
 
 
-def run_scenario(name, symptom):
+def run_scenario(name, symptom, executable="simulation_test"):
     """Returns True if the scenario prints `symptom`, and False if it passes."""
     output = subprocess.run(
         [
-            BUILD_DIRECTORY / "simulation_test",
+            BUILD_DIRECTORY / executable,
             "--gtest_also_run_disabled_tests",
             f"--gtest_filter={name}",
         ],

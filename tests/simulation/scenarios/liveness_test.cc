@@ -311,6 +311,18 @@ TEST(InboundScenario, MigrationDoesNotWaitForAnUnreachableVoter) {
   }
 }
 
+// tests/known_bugs runs this as an expected failure.
+TEST(InboundScenario, DISABLED_MigrationDoesNotWaitForAVoterThatCannotConnect) {
+  LivenessScenario scenario("a voter cannot connect", {.node_count = 6});
+  scenario.StartLoad();
+  const auto [primary, replica, other] =
+      ListNodesByRole(scenario.GetShard(scenario.target_shard()));
+  scenario.BlockNewConnections(replica, primary, /*is_silent=*/true);
+  scenario.RequestMigration();
+  scenario.RunFor(90s);
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard()) << "the migration is unfinished";
+}
+
 TEST(InboundScenario, MigrationReportsAVoterThatCannotStage) {
   for (const bool is_silent : {true, false}) {
     for (const bool is_primary_blocked : {true, false}) {

@@ -340,12 +340,13 @@ std::vector<NodeExport> MakeExportsWithUnsavedEpoch(ShardRecord shard, Epoch las
   return exports;
 }
 
-TEST_F(BalancingTest, RebuildInfersARecoveryThatNoExportHasSaved) {
+// tests/known_bugs runs this as an expected failure.
+TEST_F(BalancingTest, DISABLED_RebuildInfersARecoveryThatNoExportHasSaved) {
   CreateCluster(3, 1);
   const auto exports = MakeExportsWithUnsavedEpoch(view_.shards.at({0}).record, {7});
   ApplyWrites(RebuildMetadata(exports, {}).value());
   const ShardRecord& rebuilt = view_.shards.at({0}).record;
-  EXPECT_EQ(rebuilt.recovery_epoch, Epoch{6});
+  EXPECT_EQ(rebuilt.recovery_epoch, Epoch{6}) << "the recovery is forgotten";
   EXPECT_EQ(rebuilt.members.size(), exports.size());
   for (const NodeExport& node : exports) {
     EXPECT_EQ(rebuilt.HasVoterOn(node.name), &node == &exports.back()) << node.name;
