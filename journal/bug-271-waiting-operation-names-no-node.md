@@ -23,3 +23,5 @@
 **Tests.** `DiskReserveScenario.OperationNamesTheTargetPrimaryThatLacksSpace` and `NodeTest.AShardAdditionNamesTheDeadNodeForWhichItWaits`. The other messages have no test.
 
 **Cost.** None. Bug 37's script `imported_files_outlive_deletion.py` still times out, because it expects the migration to end without more space.
+
+**Still open** for a copy that cannot be created, and for a sync at 100%, on a full node. No fix has been tried. The expected failure is `selected_node_is_full.py`.
