@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "base/logging.h"
 #include "base/serialization.h"
 #include "io/state_file.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr uint32_t kBackupFormatVersion = 1;
 constexpr const char* kManifestName = "backup-manifest";
+constexpr const char* kDuplicateManifestName = "backup-manifest-duplicate";
 
 }  // namespace
 
@@ -27,8 +29,16 @@ std::optional<ShardId> ParsePartName(std::string_view name) {
 
 Task<Result<std::optional<BackupManifest>>> ReadBackupManifest(Runtime& runtime,
                                                                std::string directory) {
-  StateFile file(runtime, std::move(directory), kManifestName, kBackupFormatVersion);
-  CO_ASSIGN_OR_RETURN(const auto content, co_await file.Read());
+  StateFile file(runtime, directory, kManifestName, kBackupFormatVersion);
+  Result<std::optional<std::string>> stored = co_await file.Read();
+  if (!stored && stored.error().code == ErrorCode::kCorruption) {
+    StateFile duplicate(runtime, directory, kDuplicateManifestName, kBackupFormatVersion);
+    if (auto recovered = co_await file.RecoverContent(duplicate)) {
+      LogWarning("reading {} instead: {}", kDuplicateManifestName, stored.error());
+      stored = std::move(recovered);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const auto content, std::move(stored));
   if (!content) co_return std::nullopt;
   co_return Decode<BackupManifest>(*content);
 }
@@ -41,8 +51,12 @@ Task<Result<BackupManifest>> ReadFinishedBackup(Runtime& runtime, std::string di
 
 Task<Status> WriteBackupManifest(Runtime& runtime, std::string directory,
                                  const BackupManifest& manifest) {
-  StateFile file(runtime, std::move(directory), kManifestName, kBackupFormatVersion);
-  co_return co_await file.Write(Encode(manifest));
+  // The duplicate comes first, so that an error in writing it leaves the previous backup current.
+  for (const char* name : {kDuplicateManifestName, kManifestName}) {
+    StateFile file(runtime, directory, name, kBackupFormatVersion);
+    CO_RETURN_IF_ERROR(co_await file.Write(Encode(manifest)));
+  }
+  co_return {};
 }
 
 }  // namespace pinkv

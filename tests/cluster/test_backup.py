@@ -9,6 +9,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+from test_salvage import flip_bit
+
 from harness import Connection, compute_slot, wait_until
 
 KEY_COUNT = 600
@@ -125,6 +128,35 @@ def test_repeated_backup_copies_only_new_and_damaged_files(cluster, tmp_path):
         assert "checksum" in result.stderr
     assert create_backup(cluster, tmp_path) > 0
     cluster.run_admin_command("restore", "--input-dir", tmp_path, "--verify-only")
+
+
+@pytest.mark.parametrize("offset", [0, 8, 100, 4095])  # Magic, checksum, content and padding.
+def test_backup_with_a_damaged_manifest_is_restored_and_repaired(cluster, tmp_path, offset):
+    write_data(cluster)
+    create_backup(cluster, tmp_path)
+    flip_bit(tmp_path / "backup-manifest", offset)
+    cluster.create_client().execute_command("DEL", "board")
+    cluster.run_admin_command("restore", "--input-dir", tmp_path, "--replace")
+    assert_data(cluster)
+
+    create_backup(cluster, tmp_path)
+    (tmp_path / "backup-manifest-duplicate").unlink()
+    cluster.run_admin_command("restore", "--input-dir", tmp_path, "--verify-only")
+
+
+def test_outdated_duplicate_does_not_replace_a_damaged_manifest(cluster, tmp_path):
+    duplicate_path = tmp_path / "backup-manifest-duplicate"
+    write_data(cluster)
+    create_backup(cluster, tmp_path)
+    outdated_content = duplicate_path.read_bytes()
+    create_backup(cluster, tmp_path)
+    duplicate_path.write_bytes(outdated_content)  # As after a run of 0.3.0.
+    flip_bit(tmp_path / "backup-manifest", 100)
+    result = cluster.run_admin_command(
+        "restore", "--input-dir", tmp_path, "--verify-only", check=False
+    )
+    assert result.returncode != 0
+    assert "backup-manifest" in result.stderr
 
 
 def test_backup_is_complete_while_slots_migrate(start_cluster, start_loaded_cluster, tmp_path):
