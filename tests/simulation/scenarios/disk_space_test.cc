@@ -65,6 +65,10 @@ class SmallDisks : public Scenario {
     node.disk().options().capacity_bytes = node.disk().GetUsedBytes() + free_bytes;
   }
 
+  void SetCapacity(uint64_t capacity_bytes) {
+    for (SimulatedNode& node : nodes()) node.disk().options().capacity_bytes = capacity_bytes;
+  }
+
   void RestoreDisksAndCheck() {
     for (SimulatedNode& node : nodes()) node.disk().options() = {};
     HealAndCheckConvergence();
@@ -93,22 +97,39 @@ TEST(DiskSpaceScenario, WritesWaitForTheRevocationIfTheSpaceDisappearsAtOnce) {
 }
 
 TEST(DiskSpaceScenario, GrowthOfOneShardRevokesTheLeaseOnAnIdleOne) {
-  SmallDisks scenario("lease on an idle shard", 2);
-  scenario.PauseReplica();
-  // The second copy's files and reserve leave less space for leases.
-  const uint64_t leased_bytes = kLeasedBytes - kMiB / 2;
-  scenario.ExpectOverwrites({0}, leased_bytes);
-  scenario.RunFor(5s);
-  SimulatedNode& node = scenario.GetPrimaryNode({1});
-  EXPECT_GT(scenario.GetLeasedBytes(node), leased_bytes * 9 / 10);
-  size_t key_count = 0;
-  std::string reply;
-  while ((reply = scenario.WriteValue({1}, key_count)) == kOk) ++key_count;
-  EXPECT_THAT(reply, HasSubstr("the disk is nearly full"));
-  scenario.RunFor(1s);  // LeaseSpaceMonitor inspects the refusing node.
-  EXPECT_GT(key_count * kValueBytes, kCapacityBytes * 2 / 3);
-  EXPECT_EQ(scenario.GetLeasedBytes(node), 0);
-  scenario.RestoreDisksAndCheck();
+  for (const bool is_salted : {false, true}) {
+    SmallDisks scenario(fmt::format("lease on an idle shard, salted {}", is_salted), 2);
+    for (SimulatedNode& node : scenario.nodes()) {
+      for (const ShardId shard : {ShardId{0}, ShardId{1}}) {
+        node.FindCopy(shard)->store.context().files.set_writes_salted_files(is_salted);
+      }
+    }
+    scenario.PauseReplica();
+    // Beside a second copy the whole lease fits, but not while a checkpoint rewrites the values.
+    constexpr uint64_t kCheckpointBytes = 16 * kValueBytes;
+    scenario.ExpectOverwrites({0}, kLeasedBytes - kCheckpointBytes);
+    scenario.SetCapacity(kCapacityBytes + 2 * kCheckpointBytes);
+    scenario.ExpectOverwrites({0}, kCheckpointBytes);
+    scenario.RunFor(5s);
+    scenario.SetCapacity(kCapacityBytes);
+    scenario.RunFor(5s);
+    SimulatedNode& node = scenario.GetPrimaryNode({1});
+    EXPECT_GT(scenario.GetLeasedBytes(node), kLeasedBytes * 9 / 10);
+    size_t key_count = 0;
+    std::string reply;
+    while ((reply = scenario.WriteValue({1}, key_count)) == kOk) ++key_count;
+    EXPECT_THAT(reply, HasSubstr("the disk is nearly full"));
+    scenario.RunFor(1s);  // LeaseSpaceMonitor inspects the refusing node.
+    // A salted segment has one more block, for the duplicates of its index and its directory.
+    const uint64_t duplicate_bytes =
+        kBlockSize *
+        std::ranges::count_if(node.FindCopy({1})->store.leases().current_checkpoint().files,
+                              [](const FileSetEntry& entry) { return entry.file->salt() != 0; });
+    EXPECT_EQ(duplicate_bytes > 0, is_salted);
+    EXPECT_GT(key_count * kValueBytes + duplicate_bytes, kCapacityBytes * 2 / 3);
+    EXPECT_EQ(scenario.GetLeasedBytes(node), 0);
+    scenario.RestoreDisksAndCheck();
+  }
 }
 
 TEST(DiskSpaceScenario, PrimaryWithAFullDiskHandsOverToTheReplicaWithMostSpace) {

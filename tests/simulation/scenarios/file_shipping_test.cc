@@ -131,21 +131,49 @@ TEST(FileShippingScenario, ReceiverInstallsItsLastCheckpointIfTheSourceFailsDuri
   }
 }
 
+std::vector<StagedFile> ListCompleteStagedFiles(SimulatedNode& node) {
+  ServedCopy& copy = *node.FindCopy(kShard);
+  std::vector<StagedFile> files = copy.store.leases().staging().ListFiles(LeaseId{copy.id.value});
+  std::erase_if(files, [](const StagedFile& file) { return !file.is_complete; });
+  return files;
+}
+
+// How much the source rewrites meanwhile depends on the seed, so the limits on bytes and time
+// follow from the files that the receiver has never had.
 TEST(FileShippingScenario, ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate) {
   for (const char* step : {"sync.updating", "sync.updated"}) {
     ReplacementScenario scenario(fmt::format("power loss of the receiver at {}", step));
-    scenario.faults().RunAtProbe(
-        step, [&](auto& node) { scenario.InjectFault(FaultKind::kPowerLoss, node, 100ms); });
+    std::map<uint64_t, FileId> ids_by_checksum;
+    scenario.faults().RunAtProbe(step, [&](SimulatedNode& node) {
+      for (const StagedFile& file : ListCompleteStagedFiles(node)) {
+        ids_by_checksum[file.source_checksum] = file.id;
+      }
+      scenario.InjectFault(FaultKind::kPowerLoss, node, 100ms);
+    });
     scenario.WriteUntilProbe(step);
-    const uint64_t sent_bytes = scenario.remaining->machine().sent_bytes();
-    const uint64_t download_count = scenario.GetProbeCount("sync.downloaded");
-    scenario.RunFor(kDownloadTime / 2);
-    EXPECT_EQ(scenario.GetProbeCount("sync.downloaded"), download_count + 1);
-    // The number of further updates varies, but they too must fit the bytes of that interval.
+    const uint64_t start_bytes = scenario.remaining->machine().sent_bytes();
+    const Duration start_time = scenario.GetElapsedTime();
+    const size_t staged_count = ids_by_checksum.size();
+    uint64_t new_bytes = 0;
+    scenario.AddProbeObserver([&](SimulatedNode& node, std::string_view name) {
+      if (name != "transfer.file_staged" || &node != &scenario.receiver) return;
+      for (const StagedFile& file : ListCompleteStagedFiles(node)) {
+        const auto [entry, is_new] = ids_by_checksum.try_emplace(file.source_checksum, file.id);
+        EXPECT_EQ(entry->second, file.id) << "the file was downloaded twice";
+        if (!is_new) continue;
+        new_bytes += scenario.GetStore(node).context().files.Find(file.id).value()->file().size();
+      }
+    });
+    const uint64_t earlier_reuse_count = scenario.GetProbeCount("transfer.file_reused");
+    scenario.RunUntilProbe("sync.downloaded", [](auto&) {});
+    const uint64_t reuse_count =
+        scenario.GetProbeCount("transfer.file_reused") - earlier_reuse_count;
+    const uint64_t rate = scenario.options().node.max_transfer_bytes_per_second;
+    EXPECT_GT(reuse_count, staged_count * 2 / 3);
+    EXPECT_LT((scenario.GetElapsedTime() - start_time) / 1ms, 1000 + 1000 * new_bytes / rate);
     scenario.WaitUntil("the sync ends",
                        [&] { return scenario.GetProbeCount("sync.installed") > 0; });
-    EXPECT_LT(scenario.remaining->machine().sent_bytes() - sent_bytes,
-              scenario.options().node.max_transfer_bytes_per_second * (kDownloadTime / 2s));
+    EXPECT_LT(scenario.remaining->machine().sent_bytes() - start_bytes, new_bytes + kValueBytes);
     EXPECT_EQ(scenario.GetProbeCount("sync.installed"), 1);
     scenario.HealAndCheckConvergence();
   }

@@ -34,15 +34,18 @@ TEST(VoterChangeScenario, RemovedCopyFinishesItsUpload) {
   for (const SimulatedNode& node : scenario.nodes()) {
     if (node.FindCopy(kShard) == nullptr) spare_nodes.push_back(node.name());
   }
-  // Each sync reads from the replica that the other one replaces.
+  // Only the first sync has a determined source: the one replica that is not being replaced yet.
   const std::vector<SimulatedNode*> replicas = ListReplicaNodes(scenario);
-  scenario.SubmitAdminCommand({"replace-node", replicas[0]->name(), spare_nodes[0]});
-  scenario.RunFor(15s);
   scenario.SubmitAdminCommand({"replace-node", replicas[1]->name(), spare_nodes[1]});
   scenario.RunFor(2s);
   const std::string source_node = GetSyncOperation(scenario, spare_nodes[1]).source_node;
+  ASSERT_EQ(source_node, replicas[0]->name());
+  // The second sync has nothing to download, so it ends first.
+  ASSERT_EQ(scenario.CallCopy(scenario.GetPrimaryNode(kShard), kShard, {"FLUSHALL"}), R"("OK")");
+  scenario.SubmitAdminCommand({"replace-node", source_node, spare_nodes[0]});
   scenario.WaitUntil("the source is removed",
                      [&] { return !scenario.GetShard(kShard).HasVoterOn(source_node); });
+  scenario.RunFor(5s);  // A removed copy without an upload closes sooner.
   ASSERT_FALSE(GetSyncOperation(scenario, spare_nodes[1]).IsFinished());
   scenario.HealAndCheckConvergence();
   EXPECT_EQ(GetSyncOperation(scenario, spare_nodes[1]).attempt, 1);
