@@ -14,14 +14,17 @@ using testing::Not;
 
 class TopologyScenario : public Scenario {
  public:
-  explicit TopologyScenario(std::string_view name)
-      : Scenario(name, {.shard_count = 1, .loops_per_node = 2}) {}
+  explicit TopologyScenario(std::string_view name, uint32_t shard_count = 1)
+      : Scenario(name, {.shard_count = shard_count, .loops_per_node = 2}) {}
+
+  std::string CallSeed(SimulatedNode& node, std::vector<std::string_view> command) {
+    return CallEndpoint(node.GetSeedEndpoint(), std::move(command));
+  }
 
   // Unlike CallCopy, it returns a long string whole.
-  std::string CallSeed(SimulatedNode& node, std::vector<std::string_view> command) {
+  std::string CallEndpoint(const Endpoint& endpoint, std::vector<std::string_view> command) {
     const auto call = [&]() -> Task<Result<std::string>> {
-      CO_ASSIGN_OR_RETURN(const auto socket,
-                          co_await client_machine().network().Connect(node.GetSeedEndpoint()));
+      CO_ASSIGN_OR_RETURN(const auto socket, co_await client_machine().network().Connect(endpoint));
       std::string request;
       AppendRequest(request, command);
       socket->Send(request);
@@ -103,6 +106,37 @@ TEST(TopologyReplyScenario, ClientsCanConnectDuringAnOutageOfEtcd) {
     EXPECT_LT(scenario.GetElapsedTime() - start_time, 700ms);
   }
   scenario.HealAndCheckConvergence();
+}
+
+TEST(TopologyReplyScenario, OwnEpochOfAScannedReplicaCoversTheSlotsOfItsPrimary) {
+  TopologyScenario scenario("import behind a scan", /*shard_count=*/2);
+  const ShardId target = scenario.target_shard();
+  const ShardRecord shard = scenario.GetShard(target);
+  const Member& member = shard.members[shard.members.front().copy == shard.primary ? 1 : 0];
+  SimulatedNode& primary = scenario.GetPrimaryNode(target);
+  SimulatedNode& replica = scenario.GetNode(member.node);
+  const auto fetch_own_epoch = [&] {
+    const std::string info = scenario.CallEndpoint(member.GetClientEndpoint(), {"CLUSTER", "INFO"});
+    return info.substr(info.find("cluster_my_epoch:"));
+  };
+  const auto owns_slot = [&](SimulatedNode& node) {
+    return node.FindCopy(target)->store.owned_slots().Contains(scenario.slot());
+  };
+  const std::string initial_epoch = fetch_own_epoch();
+  ASSERT_THAT(scenario.CallCopy(replica, target, {"SCAN", "0"}), Not(HasSubstr("error")));
+  scenario.RequestMigration();
+  // The routing record would also change the epoch, so etcd must not accept it.
+  scenario.RunUntilProbe("migration.activating", [&](SimulatedNode&) {
+    scenario.metadata().SetWritable(false);
+    scenario.simulation().network().SetLinkDelay(primary.name(), replica.name(), 200ms);
+  });
+  ASSERT_TRUE(scenario.simulation().RunUntil([&] { return owns_slot(primary); }, 100ms));
+  ASSERT_FALSE(owns_slot(replica));
+  const std::string epoch = fetch_own_epoch();
+  EXPECT_NE(epoch, initial_epoch);
+  scenario.RunFor(1s);
+  ASSERT_TRUE(owns_slot(replica));
+  EXPECT_EQ(epoch, fetch_own_epoch());
 }
 
 // A connection to the primary of a shard.
