@@ -8,6 +8,7 @@
 #include "base/debounced_condition.h"
 #include "base/logging.h"
 #include "client/client_connection.h"
+#include "client/client_memory.h"
 #include "io/combinators.h"
 #include "io/tls_socket.h"
 
@@ -117,6 +118,7 @@ Task<> ConnectionAdmission::ServeClient(std::unique_ptr<Socket> socket,
   ++port_.connection_count;
   ++counters.open_connection_count;
   ++counters.accepted_connection_count;
+  UpdateClientMemoryLimit(port_.context.node, counters);
   const absl::Cleanup count_close = [&] {
     --port_.connection_count;
     --counters.open_connection_count;

@@ -7,6 +7,7 @@
 
 #include "admin/node_loop.h"
 #include "base/debounced_condition.h"
+#include "client/client_memory.h"
 
 namespace pinkv {
 namespace {
@@ -272,6 +273,7 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
          co_await control_loop.CallOnAllLoops<std::vector<CopySample>>(SampleCopies)) {
       samples.insert(samples.end(), loop_samples.begin(), loop_samples.end());
     }
+    UpdateClientMemoryLimit(node.info, node.counters);
     const MemoryUsage usage = SumUsage(samples);
     const uint64_t client_bytes = node.counters.client_memory.used_bytes();
     pool.Update(interval, usage, client_bytes, node.resident_bytes);

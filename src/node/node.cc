@@ -15,6 +15,7 @@
 #include "admin/view_confirmer.h"
 #include "admin/watch_relay.h"
 #include "base/logging.h"
+#include "client/client_memory.h"
 #include "client/client_server.h"
 #include "node/copy_supervisor.h"
 #include "node/etcd_restore_check.h"
@@ -103,8 +104,7 @@ Task<Status> Node::Run() {
 
 void Node::ApplyLimits(const NodeOptions& options) {
   state_.info.memory_limit_bytes = options.memory_bytes;
-  state_.counters.client_memory.set_limit_bytes(
-      std::max(kMinClientMemoryBytes, options.memory_bytes / 8));
+  UpdateClientMemoryLimit(state_.info, state_.counters);
   state_.counters.write_memory.set_limit_bytes(
       std::max(kMinWriteMemoryBytes, options.memory_bytes / 8));
   state_.lease_budget.SetCapBytes(options.lease_cap_bytes);

@@ -1,4 +1,5 @@
 // The unread replies of a connection that executes no more requests.
+#include "client/client_memory.h"
 #include "client_fixture.h"
 
 namespace pinkv {
@@ -39,6 +40,21 @@ TEST_F(ClosingConnectionTest, SmallUnreadRepliesStayWithinTheClientMemory) {
   }
   EXPECT_LT(GetChargedBytes(observer), kMinClientMemoryBytes);
   for (int index = 0; index < 150; ++index) ASSERT_EQ(clients.back().Receive().size(), 60'000);
+}
+
+TEST_F(ClosingConnectionTest, ThousandsOfConnectionsLowerTheClientMemoryLimitOfASmallNode) {
+  TestClient observer = Connect(GetPrimary());
+  const auto format_limit = [](uint64_t size_bytes) {
+    return testing::HasSubstr(fmt::format("maxmemory_clients:{}\r", size_bytes));
+  };
+  std::deque<TestClient> clients;
+  for (int count = 0; count < 7500; ++count) clients.push_back(Connect(GetPrimary()));
+  EXPECT_THAT(observer.Call("INFO memory"), format_limit(kMinClientMemoryBytes / 2));
+  clients.clear();
+  simulation_.RunFor(2s);
+  EXPECT_THAT(observer.Call("INFO memory"), format_limit(kMinClientMemoryBytes));
+  EXPECT_EQ(ComputeClientMemoryLimit(512 * kMiB, 10'000), kMinClientMemoryBytes);
+  EXPECT_EQ(ComputeClientMemoryLimit(2 * kGiB, 1'000'000), 256 * kMiB);
 }
 
 TEST_F(ClosingConnectionTest, FurtherUnreadPipelinesAddNothingToScarceClientMemory) {
