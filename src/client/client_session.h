@@ -19,6 +19,7 @@
 #include "client/slow_log.h"
 #include "scripting/script_engine.h"
 #include "store/key_watch.h"
+#include "store/staging_limiter.h"
 
 namespace pinkv {
 
@@ -27,7 +28,10 @@ struct ClientSession;
 // Shared by the connections of one port, and outlives them.
 struct ClientPort {
   explicit ClientPort(ClientContext& context) : context(context), router(context) {
-    if (Store* store = FindStore()) stager.emplace(context.runtime, *store, request_group);
+    if (Store* store = FindStore()) {
+      stager.emplace(context.runtime, *store, request_group);
+      staging_limiter = std::make_unique<StagingLimiter>(context.runtime, *store);
+    }
   }
 
   // Null on the seed port.
@@ -71,7 +75,8 @@ struct ClientPort {
   // See RunAsDiscovery.
   SchedulingGroup discovery_group{SchedulingGroup::kDefaultWeight / 2};
   RequestListPool request_lists;
-  std::optional<RequestStager> stager;  // Absent on the seed port.
+  std::optional<RequestStager> stager;              // Absent on the seed port.
+  std::unique_ptr<StagingLimiter> staging_limiter;  // Null on the seed port.
 };
 
 // The commands between MULTI and EXEC.
@@ -83,6 +88,7 @@ struct MultiBlock {
   RequestList requests;
   std::pmr::monotonic_buffer_resource argument_storage;
   size_t size_bytes = 0;
+  uint64_t staging_bytes = 0;  // The sum of PredictStagingBytes.
   std::optional<SlotId> slot;
   bool has_write_command = false;
   bool has_script = false;  // With keys.

@@ -66,6 +66,7 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
     const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
     CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, is_write));
     block.has_write_command |= is_write;
+    if (is_write) block.staging_bytes += PredictStagingBytes(request);
     block.has_script |= IsScriptWithKeys(request);
     block.has_several_slots |= block.slot && block.slot != request.slot;
     block.slot = request.slot;

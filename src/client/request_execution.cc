@@ -187,9 +187,10 @@ Task<> WaitWhileDelayed(Runtime& runtime, Semaphore& poller, absl::FunctionRef<b
 
 // Awaits `execute(CommandContext&)` in a transaction on the slot and keys of `request`. A
 // transaction that a role or ownership change aborts has no effect, so it is routed again.
+// `staging_bytes` are reserved before `execute` starts.
 template <typename Function>
 Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& request, bool is_write,
-                                    ReplyWriter& reply, Function execute) {
+                                    uint64_t staging_bytes, ReplyWriter& reply, Function execute) {
   const SlotId slot = request.slot;
   ServedCopy* const written_copy = is_write ? session.port.context.copy : nullptr;
   const bool needs_clock_check = is_write && NeedsClockCheck(request);
@@ -209,7 +210,13 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
   };
   // One delay is enough for a key count, and a series of counts must not starve the request.
   bool was_delayed = false;
+  StagingReservation staging_reservation(session.port.staging_limiter.get());
+  uint64_t refused_staging_bytes = 0;
   while (true) {
+    if (refused_staging_bytes > 0) [[unlikely]] {
+      session.port.context.runtime.ReachProbe("client.staging_refused");
+      co_await staging_reservation.Acquire(std::exchange(refused_staging_bytes, 0));
+    }
     if (!was_delayed && is_delayed()) [[unlikely]] {
       was_delayed = true;
       Runtime& runtime = session.port.context.runtime;
@@ -219,6 +226,9 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
     }
     ServingRole role = ServingRole::kPrimary;
     if (!IsReadyAsPrimary(session, slot, is_write)) {
+      // Otherwise the requests that wait for its permit would time out one after another.
+      if (session.port.router.FindRoute(slot).kind != Route::kPrimary)
+        staging_reservation.Release();
       const Result<ServingRole> routed_role = co_await RequireLocalRoute(session, slot, is_write);
       if (!routed_role) {
         reply.WriteError(routed_role.error().message);
@@ -252,6 +262,12 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
       if (!transaction.TryBegin())
         status = co_await PrefetchAndBegin(session, request, transaction);
       if (!was_delayed && is_delayed()) continue;  // The delay began while it waited for its locks.
+      // It follows the locks, so that the requests on one busy key do not take every permit.
+      if (status && !staging_reservation.Covers(staging_bytes) &&
+          !staging_reservation.TryResize(staging_bytes)) [[unlikely]] {
+        refused_staging_bytes = staging_bytes;
+        continue;
+      }
       if (status) status = co_await execute(context);
       if (status && transaction.NeedsCommitPreparation()) co_await transaction.PrepareLargeCommit();
       if (status) [[likely]] {
@@ -316,9 +332,11 @@ Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request&
 Task<ReplyCondition> RunScriptTransaction(ClientSession& session, const Request& request,
                                           ReplyWriter& reply) {
   const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
-  return RunTransaction(session, request, is_write, reply, [&](CommandContext& context) {
-    return ExecuteScriptRequest(session, request, &context.transaction, reply);
-  });
+  const uint64_t staging_bytes = is_write ? PredictStagingBytes(request) : 0;
+  return RunTransaction(
+      session, request, is_write, staging_bytes, reply, [&](CommandContext& context) {
+        return ExecuteScriptRequest(session, request, &context.transaction, reply);
+      });
 }
 
 // `transaction` is null if `block` has no data command and nothing is watched.
@@ -391,6 +409,15 @@ Task<Result<ServingRole>> RequireLocalRoute(ClientSession& session, SlotId slot,
   co_return role;
 }
 
+uint64_t PredictStagingBytes(const Request& request) {
+  if (!MayWriteMembers(request)) return 0;
+  // The first operand is a key or a script.
+  const Arguments operands = request.arguments.subspan(2);
+  uint64_t byte_count = 0;
+  for (const std::string_view operand : operands) byte_count += operand.size();
+  return EstimateStagingBytes((operands.size() + 1) / 2, byte_count);
+}
+
 Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& request,
                                     ReplyWriter& reply) {
   const Command* command = request.command;
@@ -398,8 +425,9 @@ Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& reque
     return IsScriptWithKeys(request) ? RunScriptTransaction(session, request, reply)
                                      : ExecuteServerCommand(session, request, reply);
   }
+  const bool is_write = (command->flags & CommandFlag::kWrite) != 0;
   return RunTransaction(
-      session, request, (command->flags & CommandFlag::kWrite) != 0, reply,
+      session, request, is_write, is_write ? PredictStagingBytes(request) : 0, reply,
       [command](CommandContext& context) { return ExecuteCommand(*command, context); });
 }
 
@@ -435,8 +463,8 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
   const Request request{.keys = block.requests.keys(),
                         .slot = block.slot.value_or(session.watched_slot)};
   session.is_exec_restartable = true;
-  ReplyCondition condition =
-      co_await RunTransaction(session, request, block.has_write_command, reply, execute);
+  ReplyCondition condition = co_await RunTransaction(session, request, block.has_write_command,
+                                                     block.staging_bytes, reply, execute);
   session.is_exec_restartable = false;
   if (!effects || reply.GetBytesFrom(0).starts_with('-')) co_return condition;
   const MonotonicTime deadline = condition.kind == ReplyCondition::kRead

@@ -12,6 +12,9 @@ namespace pinkv {
 // request is recorded as refused, and the message of the error is its reply.
 Task<Result<ServingRole>> RequireLocalRoute(ClientSession& session, SlotId slot, bool is_write);
 
+// The memory of the members that the arguments of the write `request` may add or remove.
+uint64_t PredictStagingBytes(const Request& request);
+
 // Executes a data command or a server command outside MULTI. `request` outlives the task.
 Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& request,
                                     ReplyWriter& reply);

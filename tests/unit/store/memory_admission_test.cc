@@ -1,6 +1,7 @@
 // The memory of memtables, write sets and block reads under concurrent transactions.
 #include <gmock/gmock.h>
 
+#include "store/staging_limiter.h"
 #include "unit/store/store_test_support.h"
 
 namespace pinkv {
@@ -158,6 +159,30 @@ TEST_F(MemoryAdmissionTest, StagedMembersThatDoNotFitTwiceDelayOnlyMemberWrites)
   EXPECT_FALSE(store().throttle().IsAdmissionDelayed());
   EXPECT_TRUE(holder->Commit());
   ASSERT_TRUE(simulation().RunUntil([&] { return finished_count_ == 1; }, 60s));
+}
+
+TEST_F(MemoryAdmissionTest, StagingPermitsFollowArrivalOrderWithinASizeClass) {
+  constexpr uint64_t kLargeBytes = 32 * kMiB;
+  StagingLimiter limiter(machine(), store());
+  StagingReservation holder(&limiter);
+  ASSERT_TRUE(holder.TryResize(kLargeBytes));
+  std::vector<int> order;
+  const auto acquire = [&](int index, uint64_t size_bytes) -> Task<> {
+    StagingReservation reservation(&limiter);
+    co_await reservation.Acquire(size_bytes);
+    order.push_back(index);
+  };
+  TaskScope cancelled_scope(machine());
+  cancelled_scope.Spawn(acquire(0, kLargeBytes));
+  for (const int index : {1, 2}) scope().Spawn(acquire(index, kLargeBytes));
+  scope().Spawn(acquire(3, 2 * kMiB));
+  simulation().RunFor(1s);
+  EXPECT_THAT(order, testing::ElementsAre(3));
+  // The first waiter gets the permit, but never resumes.
+  holder.Release();
+  cancelled_scope.CancelAll();
+  simulation().RunFor(1s);
+  EXPECT_THAT(order, testing::ElementsAre(3, 1, 2));
 }
 
 TEST_F(MemoryAdmissionTest, SpillsGetHalfOfALimitedWriteRate) {

@@ -1,0 +1,87 @@
+// Bounds the memory that a primary's running transactions take for staged members.
+//
+// A transaction holds one permit of its size class. Each class has its own permits, so long
+// transactions delay only those of a similar size.
+// Invariant: nothing waits for a permit while it holds a permit, a lock or a staged record.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/units.h"
+#include "io/executor.h"
+#include "io/task.h"
+
+namespace pinkv {
+
+// A transaction that stages at most this much needs no permit.
+inline constexpr uint64_t kMaxUnreservedStagingBytes = 32 * kKiB;
+
+// A member is in the write set, in its undo queue and in up to two orderings of the memtable.
+constexpr uint64_t EstimateStagingBytes(uint64_t member_count, uint64_t record_bytes) {
+  return 192 * member_count + 4 * record_bytes;
+}
+
+class StagingReservation;
+class Store;
+
+class StagingLimiter {
+ public:
+  StagingLimiter(Executor& executor, Store& store) : executor_(executor), store_(store) {}
+
+ private:
+  friend class StagingReservation;
+  struct PermitWaiter;
+
+  // Invariant: `waiters` is empty while a permit is free.
+  struct SizeClass {
+    bool HasFreePermit() const { return used_count < permit_count; }
+
+    uint64_t max_bytes = 0;
+    uint64_t permit_count = 0;
+    uint64_t used_count = 0;
+    IntrusiveList<Waiter> waiters;
+  };
+
+  // Also adapts its permit count to the store's memory budget. Held permits stay valid.
+  SizeClass& FindClass(uint64_t size_bytes);
+  void GrantPermits(SizeClass& size_class);
+
+  Executor& executor_;
+  Store& store_;
+  std::array<SizeClass, 4> classes_;
+};
+
+// Holds at most one permit, across the attempts of a request. Its limiter outlives it.
+class StagingReservation {
+ public:
+  // `limiter` may be null if the reservation never grows.
+  explicit StagingReservation(StagingLimiter* limiter) : limiter_(limiter) {}
+  StagingReservation(const StagingReservation&) = delete;
+  StagingReservation& operator=(const StagingReservation&) = delete;
+  ~StagingReservation() { Release(); }
+
+  bool Covers(uint64_t size_bytes) const {
+    return size_bytes <= (class_ != nullptr ? class_->max_bytes : kMaxUnreservedStagingBytes);
+  }
+  // For a running transaction. Changes nothing and returns false if it needs another permit and
+  // none is free, or the throttle delays writes: the transaction may have passed it long before.
+  bool TryResize(uint64_t size_bytes);
+  // Releases the held permit, and waits for one that covers `size_bytes`, in arrival order.
+  Task<> Acquire(uint64_t size_bytes);
+  void Release() {
+    if (class_ != nullptr) [[unlikely]]
+      ReleasePermit();
+  }
+
+ private:
+  friend class StagingLimiter;
+
+  void TakePermit(StagingLimiter::SizeClass& size_class);
+  void ReleasePermit();
+
+  StagingLimiter* limiter_;
+  StagingLimiter::SizeClass* class_ = nullptr;
+};
+
+}  // namespace pinkv
