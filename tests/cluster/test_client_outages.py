@@ -1,4 +1,4 @@
-"""Stock clients with timeouts get past a frozen primary. bench/client-outages measures how soon."""
+"""Stock clients get past a frozen primary: with timeouts during the freeze, otherwise after it."""
 
 import time
 from contextlib import ExitStack
@@ -26,3 +26,26 @@ def test_writes_resume_while_the_old_primary_is_frozen(start_cluster, name):
         wait_until(lambda: cluster.get_primary(0)["node"] != node, "the shard has failed over")
         failover_time = time.monotonic()
         wait_until(lambda: client.has_written_since(failover_time), "the writes have resumed")
+
+
+@pytest.mark.parametrize("name", ["ioredis", "node-redis", "glide"])
+def test_default_client_uses_other_shards_during_a_freeze_and_all_after_it(start_cluster, name):
+    cluster = start_cluster(shard_count=len(KEYS))
+    node = cluster.get_primary(0)["node"]
+    other_keys = [
+        key for shard, key in enumerate(KEYS) if cluster.get_primary(shard)["node"] != node
+    ]
+    assert other_keys
+    with StockClient(name, "default", cluster.get_seeds(), KEYS) as client:
+        wait_until(lambda: client.has_written_since(0), "the client has written every key")
+        with ExitStack() as stack:
+            cluster.pause_node(node)
+            stack.callback(cluster.resume_node, node)
+            wait_until(lambda: cluster.get_primary(0)["node"] != node, "the shard has failed over")
+            failover_time = time.monotonic()
+            wait_until(
+                lambda: all(client.success_times[key][-1] > failover_time for key in other_keys),
+                "the other shards have answered writes",
+            )
+        resume_time = time.monotonic()
+        wait_until(lambda: client.has_written_since(resume_time), "the writes have resumed")

@@ -84,7 +84,9 @@ TEST(AcceptedLossScenario, RecoveryRefusesAnOlderCopyThanItsDryRunNamed) {
     scenario.learner->Start();
     scenario.RunFor(3s);
     const std::string named_copy = "its copy on " + scenario.voter->name();
-    ASSERT_THAT(scenario.RequestRecovery(*scenario.voter), HasSubstr(named_copy));
+    const std::string dry_run = scenario.RequestRecovery(*scenario.voter);
+    ASSERT_THAT(dry_run, HasSubstr(named_copy));
+    EXPECT_THAT(dry_run, HasSubstr("only the copies on " + scenario.primary->name() + " can hold"));
 
     scenario.voter->machine().Pause();
     const Epoch epoch = scenario.GetShard(kShard).epoch;

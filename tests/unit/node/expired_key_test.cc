@@ -147,7 +147,9 @@ TEST_F(ExpiredKeyTest, DelayedScriptsShareOnePoll) {
   for (TestClient& writer : delayed_writers)
     writer.Send("EVAL return(redis.call('SET',KEYS[1],1)) 1 c");
   for (TestClient& writer : delayed_writers) EXPECT_EQ(writer.Receive(), "OK");
-  EXPECT_LE(probe_counts.at("client.write_delay_polled"), (machine_.Now() - start_time) / 5ms + 2);
+  const int64_t interval_count = (machine_.Now() - start_time) / 5ms;
+  ASSERT_GE(interval_count, 2) << "the scripts were not delayed";
+  EXPECT_LE(probe_counts.at("client.write_delay_polled"), interval_count + 2);
 }
 
 TEST_F(ExpiredKeyTest, CountOfExpiringKeysNeedsAConfirmedTime) {
