@@ -8,4 +8,5 @@ Found by an independent tester (model), operator tools. Fixed.
 
 **Fix.** The sentence then names no nodes.
 
-**Test.** `LostHandoffScenario.TargetThatRebuiltEtcdLackedDoesNotEraseLaterWritesOfTheSource`.
+**Test.** `LostHandoffScenario.TargetThatRebuiltEtcdLackedDoesNotEraseLaterWritesOfTheSource`, which fails without the fix.
+`AcceptedLossScenario.RecoveryRefusesAnOlderCopyThanItsDryRunNamed` checks the sentence with a node.

@@ -11,13 +11,17 @@ abandoned copies were truncated instead of retained for a salvage. With free spa
 so a torn write leaves the records of the last save with free space.
 
 **First attempt.** A separate reserve file worked too, but needed a checksum of the file that it superseded. Its disk operations also changed the trace of every
-simulation. `GrowthOfOneShardRevokesTheLeaseOnAnIdleOne` then missed its limit by 0.4%, and `RemovedCopyFinishesItsUpload` its precondition, so both probably depend on their seeds.
+simulation. `GrowthOfOneShardRevokesTheLeaseOnAnIdleOne` then missed its limit by 0.4%, and `RemovedCopyFinishesItsUpload` its precondition, because both [depended on their seeds](loosened-tests.md#fourth-review).
 
 **Test.** `SavedMetadataTest.RecordsAreSavedOnAFullDisk` failed before. The run on real processes holds.
 
 **Limits.** The records still lag if they more than double on a full disk, if the disk has been full since 0.3.0 wrote the file, or if the file system needs space to overwrite.
 
 **Cost.** Each save writes three times the bytes. 0.3.0 accepts the padding, but ignores the file as damaged while the reserve is in use.
+
+**Audit,** by a second reader (model), from the code. No acknowledgment waits for a save. The reserve is written only if the replacement failed before its rename, and a later replacement empties it.
+A torn write also loses earlier saves in the reserve, which leaves what 0.3.0 would have had. The reserve is deliberately not gated by level 4: a dead node holds the level back, and that is when
+`recover-shard` runs. Only the node's own binary reads the file, and the runbook forbids a downgrade.
 
 ## When no node saved the recovery
 

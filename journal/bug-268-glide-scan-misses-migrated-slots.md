@@ -14,6 +14,6 @@ needs no etcd. GLIDE scans replicas, so one that has been scanned waits for its 
 
 **Rejected.** The highest generation of the shard's slots: an import can have a lower one. A hash of the slots: it is the same after a slot has left and returned.
 
-**Test.** `test_glide_scan_includes_slots_that_arrive_behind_its_cursor`. No test covers the wait for the read index.
+**Test.** `test_glide_scan_includes_slots_that_arrive_behind_its_cursor`. `OwnEpochOfAScannedReplicaCoversTheSlotsOfItsPrimary` fails without the wait for the read index.
 
 **Cost.** GLIDE also repeats a shard that only lost slots. On a scanned replica without a primary, CLUSTER INFO can take 1 s.

@@ -13,3 +13,4 @@ Found by a developer (model), from a lead. Fixed.
 **Cost.** Such a node now needs `advertise`.
 
 **Second fix.** An independent tester (model), repair and recovery, found that `::ffff:0.0.0.0`, `0x0` and `::%lo` passed the comparison of characters. The C library now parses the address.
+With the old comparison the same test fails, and `--check` accepts each of the three.

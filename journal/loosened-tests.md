@@ -106,3 +106,32 @@ The two tests that could pass without testing now fail unless the server shows t
 | --- | --- |
 | `WritersProceedBesideSeveralLargeTransactions` | Its predecessor asserted the outage of bug 210, so it was wrong. The replacement had lost the guard against moving all records in one step. It now counts the steps, and fails without their limit or without the yield. |
 | `SalvageIsRestoredAfterEtcdWasRebuiltWithoutAnotherShard` | It asked a random node, also a stopped one. Its seed and assertions are unchanged. |
+
+## Fourth review
+
+A model that wrote none of the changes read `git diff 19aa736 bad0215 -- tests tools`. It wrote the replacements below, so those need another reader.
+
+### Scenarios that depended on their seed
+
+In all three the test was wrong. Each replacement was also run against a deliberately broken server.
+
+| Test | Cause | The replacement | Evidence |
+| --- | --- | --- | --- |
+| `GrowthOfOneShardRevokesTheLeaseOnAnIdleOne` | At the refusal no lease pinned anything, and the disk held only live files and the reserve. But a salted segment has one more block, and the scenario writes about 130 segments of 1 to 4 values. That took the whole margin of the limit. | Two runs. With unsalted files the original limit applies. With salted ones that block counts as stored. The lease is 8 MiB again, and is checked on the original disk. Its last 0.5 MiB are written with 1 MiB more space, because a running checkpoint revoked it in 1 of 31 seeds. | Passes 61 of 61 seeds: 356 to 362 unsalted values, and 11,376 to 11,652 KiB salted against a limit of 10,923. Fails if the free space does not limit leases. |
+| `RemovedCopyFinishesItsUpload` | When both replicas are being replaced, a sync reads from the lower copy id, which is random. In 13 of 31 seeds that was not the copy that is removed first. | The first sync, whose source is determined, is now the one that loses it. It must still run 5 s after the removal. | Passes 41 of 41 seeds. Fails without the fix of bug 85. |
+| `ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate` | Its fixed limits also covered the files that the source had written meanwhile: 0.8 to 1.5 MB in the first variant. 61 seeds passed at bad0215, the worst at 97% of the limit. | No file may be downloaded twice, and two thirds must be reused. The limits on bytes and time follow from the new files, plus 32 KiB and 1 s. There is no longer an absolute limit. | Passes 41 of 41 seeds. Fails if a restart forgets one staged file. |
+
+A wrong guess: sorting the replicas by copy id did not repair the second test, because voters are removed in the order of the record. Deleting the large key did not either,
+because the next checkpoint still has its segment; FLUSHALL drops it at once.
+
+### The diff
+
+It loosens no test beyond the two of the third review. Its new scenarios pass 15 of 15 seeds.
+
+| Test | Finding |
+| --- | --- |
+| `DelayedScriptsShareOnePoll` | Its upper bound held if no script was delayed. It now requires a delay. |
+| The expected failures of bugs 39, 183, 199 and 210 | At bad0215 each shows its bug, and its control does not. The former triggers of 39, 183 and 210 pass on real processes. That of 199 is a passing scenario. |
+| The new expected failures of bugs 105, 271, 272, 273 and 280 | Each shows its bug at bad0215, and its control does not |
+| `DISABLED_RebuildInfersARecoveryThatNoExportHasSaved` | Its exports are also those of two ordinary elections, so the attempt that [lost writes](bug-266-full-disk-keeps-saved-records-outdated.md) passes it. Passing it does not prove a fix. |
+| The three default-client cases of `test_client_outages.py` | Replaced by `test_default_client_uses_other_shards_during_a_freeze_and_all_after_it`. That is weaker, because the frozen shard need only resume after the freeze. The originals need the hints that caused bug 6. |
