@@ -7,6 +7,9 @@
 namespace pinkv {
 namespace {
 
+// The source's primary sends the rest without pacing it.
+constexpr uint64_t kMaxAcceptableLagBytes = 32 * kMiB;
+
 Task<Status> WaitForApply(Store& store) {
   const LogAddress applied = store.applied().address;
   while (store.applied().address == applied) co_await store.progress().Wait();
@@ -44,6 +47,8 @@ Task<Result<TailMessage>> FileExporter::SendAppliedRecords(CatchUpRequest reques
   TailSender sender(store, connection, std::move(request.slots), request.from);
   // The source's primary may have truncated the log that a replaced copy has not applied yet.
   const LogAddress committed = store.commit_address();
+  // Grows with each pass that gains nothing, so that a steady lag ends the catch-up too.
+  uint64_t acceptable_lag_bytes = kLogChunkBytes;
   do {
     store.RequestApply();
     while (store.applied().address < committed &&
@@ -51,9 +56,13 @@ Task<Result<TailMessage>> FileExporter::SendAppliedRecords(CatchUpRequest reques
       CO_RETURN_IF_ERROR(co_await WithTimeout(context_.runtime, kPeerTimeout, WaitForApply(store)));
     }
     sender.set_paced(store.applied().address > sender.sent_address() + kLogChunkBytes);
+    const LogAddress begin = sender.sent_address();
     CO_RETURN_IF_ERROR(co_await sender.SendCommittedRecords(store.applied().address));
+    if (store.applied().address > sender.sent_address() + (sender.sent_address() - begin)) {
+      acceptable_lag_bytes = std::min(acceptable_lag_bytes / 4 * 5, kMaxAcceptableLagBytes);
+    }
   } while (sender.sent_address() < committed ||
-           store.applied().address > sender.sent_address() + kLogChunkBytes);
+           store.applied().address > sender.sent_address() + acceptable_lag_bytes);
   co_return CommitTail{};
 }
 

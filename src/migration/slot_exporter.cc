@@ -1,6 +1,7 @@
 #include "migration/slot_exporter.h"
 
 #include "migration/export_stream.h"
+#include "migration/tail_pacer.h"
 #include "replication/clock_vote.h"
 
 namespace pinkv {
@@ -55,7 +56,13 @@ Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
 }
 
 Task<> SlotExporter::Answer(PlanExportRequest request, std::unique_ptr<PeerConnection> connection) {
-  co_await connection->Reply(PlanExport(request.slots));
+  const Result<ExportPlan> plan = PlanExport(request.slots);
+  const auto options = Decode<PacingOptions>(connection->payload());
+  if (plan && options && options->write_rate_limit) {
+    log_.context().runtime.ReachProbe("migration.writes_limited");
+    log_.context().store.throttle().LimitWriteRate(*options->write_rate_limit);
+  }
+  co_await connection->Reply(plan);
 }
 
 Task<> SlotExporter::Answer(TailRequest request, std::unique_ptr<PeerConnection> connection) {

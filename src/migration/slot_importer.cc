@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "migration/slot_exporter.h"
+#include "migration/tail_pacer.h"
 #include "replication/clock_monitor.h"
 #include "replication/seal_rule.h"
 
@@ -12,6 +13,8 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kDownloadRetryDelay = 200ms;
 // How long a broken tail stream is retried without progress before the run is given up.
 constexpr Duration kTailRetryTimeout = 15s;
+// Well below the time after which the source's write rate limit expires.
+constexpr Duration kLimitRenewalInterval = 150ms;
 constexpr int kMaxBlockedRenewalCount = 5s / transfer::kHeartbeatInterval;
 
 bool IsTransient(const Error& error) {
@@ -62,6 +65,34 @@ Task<Result<LogAddress>> DetectDemotionBeforeOffer(CopyContext& context, ShardId
       co_return MakeError(ErrorCode::kUnavailable,
                           "the exporter {:016x} is not a voter of shard {}", exporter, source);
     }
+  }
+}
+
+// Returns the applied address of the source's primary.
+Task<Result<LogAddress>> SendPacingOptions(CopyContext& context, const IncomingSlots& incoming,
+                                           PacingOptions options) {
+  CO_ASSIGN_OR_RETURN(PeerAddress primary, SourceShard(context, incoming.source).FindPrimary());
+  CO_ASSIGN_OR_RETURN(const auto connection,
+                      co_await context.peers.Connect(std::move(primary), PeerService::kMigration));
+  const SlotId slot = incoming.slots.ranges().front().first;
+  connection->Send(MigrationRequest(PlanExportRequest{SlotSet(slot, slot)}),
+                   transfer::EncodePayload(options));
+  CO_ASSIGN_OR_RETURN(const ExportPlan plan, co_await connection->Receive<ExportPlan>());
+  co_return plan.minimum_cut;
+}
+
+// Slows the source's writes while they keep `tail` from catching up. Never returns.
+Task<> PaceSourceWrites(CopyContext& context, IncomingSlots incoming, const TailReceiver& tail) {
+  Runtime& runtime = context.runtime;
+  TailPacer pacer;
+  while (true) {
+    const std::optional<uint64_t> limit = pacer.write_rate_limit();
+    co_await runtime.Sleep(limit ? kLimitRenewalInterval : TailPacer::kSampleInterval);
+    if (!context.cluster.view()->SupportsFormatLevel(kVersion04FormatLevel)) continue;
+    const Result<LogAddress> source_address =
+        co_await WithTimeout(runtime, kPeerTimeout, SendPacingOptions(context, incoming, {limit}));
+    if (!source_address) continue;
+    pacer.RecordSample({runtime.Now(), tail.committed_address(), *source_address});
   }
 }
 
@@ -132,6 +163,8 @@ Task<Status> SlotImporter::Import(OperationId operation, ShardId source_id, Slot
 
   const MonotonicTime import_time = context_.runtime.Now();
   TailReceiver tail(log_, operation, *cut, recovery_epoch);
+  TaskScope pacing(context_.runtime);
+  pacing.Spawn(PaceSourceWrites(context_, incoming, tail));
   CO_ASSIGN_OR_RETURN(const Decision decision,
                       co_await Race(context_.runtime, ImportTail(incoming, exporter, tail),
                                     AdvanceLease(incoming, exporter, tail)));

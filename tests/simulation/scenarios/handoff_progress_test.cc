@@ -77,5 +77,41 @@ TEST(HandoffProgressScenario, OverlappingCommandsDoNotStarveIt) {
   EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
 }
 
+TEST(HandoffProgressScenario, WritesThatOutrunTheTailAreSlowed) {
+  constexpr uint64_t kValueBytes = 32 * kKiB;
+  HandoffProgressScenario scenario("the target's disks are slower than the writes");
+  for (const Member& member : scenario.GetShard(scenario.target_shard()).members) {
+    scenario.GetNode(member.node).disk().options().bytes_per_second = 2 * kMiB;
+  }
+  uint64_t write_count = 0;
+  // Writes up to 3 MiB/s, and returns the number of writes.
+  const auto write_until = [&](const std::function<bool()>& condition, Duration timeout) {
+    const uint64_t previous_count = write_count;
+    const Duration deadline = scenario.GetElapsedTime() + timeout;
+    while (!condition() && scenario.GetElapsedTime() < deadline) {
+      const std::string value(kValueBytes, static_cast<char>('a' + ++write_count % 26));
+      scenario.CallCopy(scenario.GetPrimaryNode(scenario.source_shard()), scenario.source_shard(),
+                        {"SET", scenario.MakeKey("key"), value});
+      scenario.RunFor(10ms);
+    }
+    return write_count - previous_count;
+  };
+  write_until([] { return false; }, 1s);
+  scenario.RequestMigration();
+  write_until([&] { return scenario.GetProbeCount("migration.importing") > 0; }, 10s);
+  // A backlog, as after a long download.
+  for (const Member& member : scenario.GetShard(scenario.target_shard()).members) {
+    scenario.GetNode(member.node).disk().Stall(500ms);
+  }
+  write_until([&] { return scenario.GetProbeCount("migration.deciding") > 0; }, 60s);
+  ASSERT_EQ(scenario.GetProbeCount("migration.deciding"), 1) << scenario.DescribeState();
+  EXPECT_GT(scenario.GetProbeCount("migration.writes_limited"), 0);
+  scenario.WaitUntilSettled();
+  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+  const uint64_t renewal_count = scenario.GetProbeCount("migration.writes_limited");
+  scenario.RunFor(5s);
+  EXPECT_EQ(scenario.GetProbeCount("migration.writes_limited"), renewal_count);
+}
+
 }  // namespace
 }  // namespace pinkv
