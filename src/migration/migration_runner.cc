@@ -13,6 +13,39 @@ constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kReportInterval = 500ms;
 // Longer than a failover of the source.
 constexpr Duration kUnresolvedHandoffDelay = 3s;
+// After a refusal for lack of memory, an older migration has priority for this many attempts, and
+// delays each retry by at most this long.
+constexpr uint32_t kMaxPriorityAttemptCount = 8;
+constexpr Duration kMaxPriorityDelay = 1min;
+
+bool DoShardsShareNode(const ClusterView& view, ShardId first, ShardId second) {
+  const std::vector<Member>& members = GetShardRecord(view, first).members;
+  return std::ranges::any_of(GetShardRecord(view, second).members, [&](const Member& member) {
+    return std::ranges::count(members, member.node, &Member::node) > 0;
+  });
+}
+
+// Imports that each fit alone can refuse each other, because each gets the memory of another node
+// first. So they retry in the order of their ids. `first_attempts` has the attempt at which each
+// older migration was first waited for.
+Task<> WaitForOlderMigrations(CopyContext& context, OperationId id,
+                              std::map<OperationId, uint32_t>& first_attempts) {
+  const auto has_priority = [&](const auto& entry) {
+    const OperationRecord& other = entry.second.record;
+    if (other.type != OperationType::kMigration || other.state != OperationState::kRunning ||
+        other.id >= id || other.shard == context.shard ||
+        !DoShardsShareNode(*context.cluster.view(), context.shard, other.shard)) {
+      return false;
+    }
+    const uint32_t first_attempt = first_attempts.emplace(other.id, other.attempt).first->second;
+    return other.attempt < first_attempt + kMaxPriorityAttemptCount;
+  };
+  const MonotonicTime deadline = context.runtime.Now() + kMaxPriorityDelay;
+  while (context.runtime.Now() < deadline &&
+         std::ranges::any_of(context.cluster.view()->operations, has_priority)) {
+    co_await context.cluster.changed().WaitFor(deadline - context.runtime.Now());
+  }
+}
 
 // Whether a handoff of `slots` may have reached this shard without the routing map showing it.
 bool MayHoldUnpublishedSlots(const OwnershipLog& log, const SlotSet& slots) {
@@ -116,6 +149,7 @@ Task<Status> MigrationRunner::ImportAllSlots() {
   // A cancelled migration may be about to take the slots that this shard still owns.
   if (!(operation_.slots & log_.pending().owned_slots).empty()) log_.RevokeTailStreams();
   Duration retry_delay = kMinRetryDelay;
+  std::map<OperationId, uint32_t> older_attempts;
   while (!(operation_.slots - log_.pending().owned_slots).empty()) {
     if (retry_delay != kMinRetryDelay || operation_.bytes_done == 0) ++operation_.attempt;
     const Status status =
@@ -125,11 +159,17 @@ Task<Status> MigrationRunner::ImportAllSlots() {
     if (status) {
       operation_.bytes_done += finished.bytes_total;
       retry_delay = kMinRetryDelay;
+      older_attempts.clear();
       continue;
     }
     LogWarning("{}: attempt {} of migration {} failed: {}", context_.GetName(), operation_.attempt,
                operation_.id, status.error());
     co_await SettleImport();
+    if (status.error().code == ErrorCode::kLimitExceeded) {
+      co_await WaitForOlderMigrations(context_, operation_.id, older_attempts);
+      // The jitter separates migrations that no longer have priority over each other.
+      co_await context_.runtime.Sleep(1ms * (context_.runtime.GetRandom() % (retry_delay / 1ms)));
+    }
     co_await context_.runtime.Sleep(retry_delay);
     retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
   }

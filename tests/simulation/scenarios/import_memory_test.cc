@@ -122,6 +122,40 @@ TEST_P(ConcurrentImportTest, TwoShardsShareTheMemoryHeadroomOfTheirNode) {
   }
 }
 
+TEST(ImportMemoryScenario, MigrationsThatRefuseEachOtherRetryInOrder) {
+  constexpr uint32_t kMigrationCount = 4;
+  ClusterOptions options{.node_count = 3, .shard_count = kMigrationCount + 1};
+  options.node.memory_bytes = 16 * kMiB;  // Its indexes may take 7.2 MiB.
+  Scenario scenario("four imports on three nodes", options);
+  std::vector<SlotId> slots;
+  for (int tag = 0; slots.size() < kMigrationCount; ++tag) {
+    const std::string prefix = fmt::format("{{{}}}", tag);
+    if (scenario.GetView().FindSlotOwner(ComputeSlot(prefix)) != ShardId{0}) continue;
+    slots.push_back(ComputeSlot(prefix));
+    for (int batch = 0; batch < 36; ++batch) {
+      std::vector<std::string> command = {"MSET"};
+      for (int index = 1000 * batch; index < 1000 * (batch + 1); ++index) {
+        command.insert(command.end(), {prefix + std::to_string(index), "v"});
+      }
+      ASSERT_EQ(scenario.CallPrimary(command), R"("OK")");
+    }
+  }
+  scenario.RunFor(10s);
+  for (SimulatedNode& node : scenario.nodes()) node.disk().Stall(250ms);
+  for (uint32_t shard = 1; shard <= kMigrationCount; ++shard) {
+    scenario.SubmitAdminCommand(
+        {"migrate", std::to_string(slots[shard - 1].value), std::to_string(shard)});
+  }
+  scenario.WaitUntilSettled();
+  for (const auto& [id, operation] : scenario.GetView().operations) {
+    EXPECT_EQ(operation.record.state, OperationState::kSucceeded);
+    // The oldest one retries while the first attempts of the others still hold memory.
+    if (id != scenario.GetView().operations.begin()->first) {
+      EXPECT_LE(operation.record.attempt, 2) << "operation " << id.value;
+    }
+  }
+}
+
 TEST(ImportMemoryScenario, ExpiryTimesAndOverwrittenKeysDoNotCountAsKeys) {
   ClusterOptions options{.node_count = 6, .shard_count = 2};
   options.node.memory_bytes = 16 * kMiB;  // Its indexes may take 7.2 MiB.
