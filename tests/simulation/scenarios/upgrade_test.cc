@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 
 #include "admin/admin_client.h"
+#include "base/checksum.h"
 #include "metadata/json.h"
 #include "metadata/record_access.h"
+#include "migration/slot_exporter.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {
@@ -33,6 +35,42 @@ TEST(UpgradeScenario, FragmentedMigrationIsRefusedWhileANodeIsOlder) {
   ASSERT_FALSE(reply);
   EXPECT_THAT(reply.error().message, HasSubstr("older-node"));
   EXPECT_TRUE(request_migration(1024));
+}
+
+// Returns a function that replaces each sent ExportPlan of kMaxRunRangeCount ranges by one of all
+// `slots`, as a source of version 0.3 sends it.
+std::function<void(std::string&)> MakePlanEditor(const SlotSet& slots, int& edit_count) {
+  return [slots, &edit_count](std::string& frame) {
+    if (frame.size() < sizeof(FrameHeader)) return;
+    auto plan = Decode<ExportPlan>(std::string_view(frame).substr(sizeof(FrameHeader)));
+    if (!plan || plan->slots != LimitRunRanges(slots)) return;
+    plan->slots = slots;
+    const std::string message = Encode(*plan);
+    const FrameHeader header{.message_size = static_cast<uint32_t>(message.size()),
+                             .checksum = static_cast<uint32_t>(ComputeChecksum(message, 0))};
+    frame.replace(sizeof(FrameHeader), std::string::npos, message);
+    StoreFixed(frame.data(), header);
+    ++edit_count;
+  };
+}
+
+TEST(UpgradeScenario, TargetLimitsTheSlotRangesOfAnOlderSource) {
+  int edit_count = 0;
+  Scenario scenario("fragmented slots, older source", {.node_count = 3, .shard_count = 2});
+  std::vector<int> odd_slots(kMaxRunRangeCount);
+  std::ranges::generate(odd_slots, [slot = -1]() mutable { return slot += 2; });
+  scenario.RunAdminCommand({"migrate", fmt::format("{}", fmt::join(odd_slots, ",")), "1"});
+  scenario.WaitUntilSettled();
+  const SlotSet slots =
+      scenario.GetPrimaryNode(ShardId{0}).FindCopy(ShardId{0})->store.owned_slots();
+  ASSERT_EQ(slots.ranges().size(), kMaxRunRangeCount + 1);
+  ASSERT_EQ(scenario.GetProbeCount("migration.activating"), 1);
+
+  scenario.simulation().network().options().edit_sent_bytes = MakePlanEditor(slots, edit_count);
+  scenario.SubmitAdminCommand({"migrate", "0-16383", "1"});
+  scenario.WaitUntilSettled();
+  EXPECT_EQ(edit_count, 1);
+  EXPECT_EQ(scenario.GetProbeCount("migration.activating"), 3);
 }
 
 TEST(UpgradeScenario, DeadNodeOfAnOlderReleaseIsNamedUntilItIsDrained) {
