@@ -23,9 +23,13 @@ constexpr Duration kMinProgressDuration = 2 * transfer::kSilenceTimeout;
 // The primary's error for an import that it will never log. No failed connection has this code.
 constexpr ErrorCode kAbandonedImportCode = ErrorCode::kNotFound;
 
+bool IsLackOfResources(const Error& error) {
+  return error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kLimitExceeded;
+}
+
 // A failed connection gets kStagingRetryTimeout instead. kNotFound precedes the primary's download.
 bool IsRefusal(const Error& error, bool has_final_files) {
-  if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kLimitExceeded) return true;
+  if (IsLackOfResources(error)) return true;
   return has_final_files && error.code != ErrorCode::kUnavailable &&
          error.code != ErrorCode::kTimeout;
 }
@@ -116,7 +120,7 @@ const ShardRecord& StagedImport::GetRecord() const {
 
 // A voter on a `disk-full` node gets no log while another replica can commit, so it loses its vote
 // at the shard's next record whether or not it has the files. An unreachable voter that still has
-// its log stream fetches them when it receives the import's record.
+// its log stream fetches them when it receives the import's record, or else loses its vote.
 bool StagedImport::NeedsStagedFiles(const Member& member) const {
   const ShardRecord& record = GetRecord();
   const auto can_stage = [&](const Member& voter) {
@@ -176,12 +180,22 @@ Task<> StagedImport::WatchMembers() {
   }
 }
 
+// A member whose connection to the primary fails tries a voter that has staged the files. If it
+// gets them from neither, it counts as unreachable until it has them.
 Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
+  const auto find_staged_voter = [&]() -> std::optional<CopyId> {
+    for (const Member& voter : GetRecord().members) {
+      if (voter.copy == context_.self.copy) continue;
+      if (staged_copies_.contains(voter.copy) && NeedsStagedFiles(voter)) return voter.copy;
+    }
+    return {};
+  };
   MonotonicTime retry_deadline = kNoDeadline;
-  for (int refusal_count = 0; !is_abandoned_; relay.reset()) {
+  for (int refusal_count = 0; !is_abandoned_;) {
     if (const Member* member = GetRecord().FindMember(copy)) {
       const MonotonicTime start_time = context_.runtime.Now();
       const PeerAddress address = member->GetPeerAddress();
+      const bool is_relay_staged = relay && staged_copies_.contains(*relay);
       Task<Status> staging =
           relay ? Race(context_.runtime, RequestStaging(address, RelayedStageRequest{id_, *relay}),
                        WaitForDemotion(*relay))
@@ -192,7 +206,13 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
       const MonotonicTime now = context_.runtime.Now();
       const bool has_progressed =
           staged_copies_.erase(copy) > 0 || now - start_time > kMinProgressDuration;
-      refusal_count = IsRefusal(status.error(), has_final_files_) ? refusal_count + 1 : 0;
+      const bool is_refusal = IsRefusal(status.error(), has_final_files_);
+      refusal_count = is_refusal ? refusal_count + 1 : 0;
+      if (!is_relay_staged && !is_refusal) {
+        relay = find_staged_voter();
+      } else if (!is_relay_staged || !IsLackOfResources(status.error())) {
+        relay.reset();
+      }
       member = GetRecord().FindMember(copy);
       const bool is_needed = member != nullptr && NeedsStagedFiles(*member);
       retry_deadline = is_needed && has_final_files_ && !has_progressed
@@ -201,10 +221,13 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
       if (refusal_count >= kMaxRefusalCount && is_needed) {
         refusal_ = MakeRefusal(member->node, status.error());
         changed_.NotifyAll();
-      } else if (now >= retry_deadline) {
-        refusal_ = Error{ErrorCode::kUnavailable,
-                         fmt::format("{} has not received the imported files from {}: {}",
-                                     member->node, context_.self.node, status.error().message)};
+      } else if (now >= retry_deadline && (is_refusal || !relay)) {
+        if (!is_refusal) unreachable_copies_.insert(copy);
+        if (NeedsStagedFiles(*member)) {
+          refusal_ = Error{ErrorCode::kUnavailable,
+                           fmt::format("{} has not received the imported files from {}: {}",
+                                       member->node, context_.self.node, status.error().message)};
+        }
         changed_.NotifyAll();
       }
     }
@@ -216,6 +239,7 @@ Task<> StagedImport::KeepStaged(CopyId copy, std::optional<CopyId> relay) {
 Task<> StagedImport::MonitorReachability(CopyId copy) {
   Runtime& runtime = context_.runtime;
   MonotonicTime reachable_time = runtime.Now();
+  bool was_unreachable = false;
   while (true) {
     co_await runtime.Sleep(kPeerTimeout);
     const Member* member = GetRecord().FindMember(copy);
@@ -228,8 +252,12 @@ Task<> StagedImport::MonitorReachability(CopyId copy) {
     }
     if (is_reachable) {
       reachable_time = runtime.Now();
-      if (unreachable_copies_.erase(copy) > 0) changed_.NotifyAll();
+      // An answer does not prove that the member can open the download's connection.
+      const bool has_recovered =
+          std::exchange(was_unreachable, false) || staged_copies_.contains(copy);
+      if (has_recovered && unreachable_copies_.erase(copy) > 0) changed_.NotifyAll();
     } else if (runtime.Now() - reachable_time >= kUnreachableTimeout) {
+      was_unreachable = true;
       unreachable_copies_.insert(copy);
       changed_.NotifyAll();
     }

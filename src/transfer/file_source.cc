@@ -233,6 +233,11 @@ Task<Result<std::unique_ptr<FileSource>>> OpenImportSource(TransferStore& store,
         co_return std::make_unique<ImportSource>(store, request.id, state);
       }
       co_await state->changed.Wait();
+      // Its retries may all fail in the same way, and the receiver has other sources.
+      if (request.accepts_relay && state->has_ended && !state->offer) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            "the source's download of import {:016x} got no offer", request.id);
+      }
       deadline = runtime.Now() + kAddImportTimeout;
     } else if (runtime.Now() < deadline) {
       co_await runtime.Sleep(kImportPollInterval);

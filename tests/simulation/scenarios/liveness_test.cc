@@ -311,16 +311,38 @@ TEST(InboundScenario, MigrationDoesNotWaitForAnUnreachableVoter) {
   }
 }
 
-// tests/known_bugs runs this as an expected failure.
-TEST(InboundScenario, DISABLED_MigrationDoesNotWaitForAVoterThatCannotConnect) {
-  LivenessScenario scenario("a voter cannot connect", {.node_count = 6});
-  scenario.StartLoad();
-  const auto [primary, replica, other] =
-      ListNodesByRole(scenario.GetShard(scenario.target_shard()));
-  scenario.BlockNewConnections(replica, primary, /*is_silent=*/true);
-  scenario.RequestMigration();
-  scenario.RunFor(90s);
-  EXPECT_EQ(scenario.GetOwner(), scenario.target_shard()) << "the migration is unfinished";
+TEST(InboundScenario, VoterThatCannotConnectToItsPrimaryStagesFromTheOtherVoter) {
+  for (const bool is_silent : {true, false}) {
+    for (const size_t replica_index : {1, 2}) {
+      LivenessScenario scenario(fmt::format("silent {}, replica {}", is_silent, replica_index),
+                                {.node_count = 6});
+      scenario.StartLoad();
+      const auto nodes = ListNodesByRole(scenario.GetShard(scenario.target_shard()));
+      scenario.BlockNewConnections(nodes.at(replica_index), nodes.front(), is_silent);
+      scenario.RequestMigration();
+      scenario.RunFor(25s);
+      EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+      EXPECT_EQ(scenario.GetProbeCount("replication.missing_import"), 0);
+      EXPECT_TRUE(scenario.IsHealthy());
+      scenario.HealLinksAndCheckConvergence();
+    }
+  }
+}
+
+TEST(InboundScenario, MigrationDoesNotWaitForAVoterThatCannotConnect) {
+  for (const bool is_silent : {true, false}) {
+    LivenessScenario scenario(fmt::format("a voter cannot connect, silent {}", is_silent),
+                              {.node_count = 6});
+    scenario.StartLoad();
+    const auto [primary, replica, other] =
+        ListNodesByRole(scenario.GetShard(scenario.target_shard()));
+    scenario.BlockNewConnections(replica, primary, is_silent);
+    scenario.BlockNewConnections(replica, other, is_silent);
+    scenario.RequestMigration();
+    scenario.RunFor(45s);
+    EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+    scenario.HealLinksAndCheckConvergence();
+  }
 }
 
 TEST(InboundScenario, MigrationReportsAVoterThatCannotStage) {
