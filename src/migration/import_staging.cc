@@ -42,6 +42,17 @@ Task<Status> WaitForClose(PeerConnection& connection) {
   while (true) CO_RETURN_IF_ERROR(co_await connection.Receive<Staged>());
 }
 
+// A voter with a stalled disk never stages the files, and loses its vote or the primary role only
+// once it lags behind the log. So an idle log gets records that change nothing.
+Task<> AppendWhileLogIsIdle(CopyContext& context) {
+  Store& store = context.store;
+  while (true) {
+    const LogAddress applied = store.applied().address;
+    co_await context.runtime.Sleep(kPeerTimeout);
+    if (store.is_writing() && store.GetPendingEnd() == applied) store.AppendShardChange({});
+  }
+}
+
 std::vector<LeaseId> ListStagedImports(const CopyContext& context) {
   std::vector<LeaseId> downloads = context.transfers.ListStagedDownloads();
   std::erase(downloads, LeaseId{context.self.copy.value});  // The full sync.
@@ -79,6 +90,7 @@ StagedImport::StagedImport(CopyContext& context, std::multiset<ImportId>& active
   active_imports_.insert(id);
   context_.transfers.AdoptStagedFiles(id, context_.self.copy);
   scope_.Spawn(WatchMembers());
+  scope_.Spawn(AppendWhileLogIsIdle(context_));
 }
 
 StagedImport::~StagedImport() { active_imports_.extract(id_); }

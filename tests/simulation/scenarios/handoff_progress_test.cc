@@ -77,6 +77,20 @@ TEST(HandoffProgressScenario, OverlappingCommandsDoNotStarveIt) {
   EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
 }
 
+TEST(HandoffProgressScenario, StalledDiskInAnIdleTargetShardDoesNotBlockIt) {
+  for (const size_t member_index : {0, 1, 2}) {
+    HandoffProgressScenario scenario(fmt::format("the disk of member {} stalls", member_index));
+    scenario.CallPrimary({"SET", scenario.MakeKey("cart"), "items"});
+    const Member member = scenario.GetShard(scenario.target_shard()).members.at(member_index);
+    scenario.GetNode(member.node).disk().Stall(20s);
+    scenario.RequestMigration();
+    scenario.RunFor(15s);
+    EXPECT_EQ(scenario.GetOwner(), scenario.target_shard());
+    scenario.HealAndCheckConvergence();
+    EXPECT_EQ(scenario.CallPrimary({"GET", scenario.MakeKey("cart")}), R"("items")");
+  }
+}
+
 TEST(HandoffProgressScenario, WritesThatOutrunTheTailAreSlowed) {
   constexpr uint64_t kValueBytes = 32 * kKiB;
   HandoffProgressScenario scenario("the target's disks are slower than the writes");
