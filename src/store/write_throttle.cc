@@ -206,7 +206,8 @@ void WriteThrottle::UpdateCondition() {
     if (!first_debt_time_) first_debt_time_ = now;
     if (now - *first_debt_time_ >= kConditionDelay && !condition_.is_raised()) {
       condition_.Raise(rate_limit_ > 0
-                           ? "writes arrive faster than a sync can copy them under the lease cap"
+                           ? "writes arrive faster than a migration copies them, or than a sync "
+                             "can under the lease cap"
                            : "writes arrive faster than checkpoints and merges store them");
     }
   } else if (now - last_debt_time_ >= kConditionDelay) {
