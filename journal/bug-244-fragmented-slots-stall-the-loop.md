@@ -32,6 +32,11 @@ The target now limits the ranges too. That did not help the tester's script (0.6
 With only the source on 0.3.0 it did not help either (0.70 against 0.80 s, one run each), probably because that node still decodes the operation's slots in quadratic time.
 So below format level 4, `migrate` refuses more than 1,024 ranges
 and names the older nodes. A seed of 0.3.0 refuses such a list as too long. `UpgradeScenario.FragmentedMigrationIsRefusedWhileANodeIsOlder` tests the refusal.
-The target's limit has no test of its own, because the simulator has no source of 0.3.0.
+`TargetLimitsTheSlotRangesOfAnOlderSource` tests the target's limit, with a plan that the simulated network rewrites to that of 0.3.0.
 
-**Limits.** Between two primaries of 0.3.0, slots that are fragmented already still move in one run, as in that release. The measured nodes had about 150 files. More files and a restore into fragmented slots were not tried.
+**What remains is the behaviour of 0.3.0.** One run on three nodes that all ran that release, with its own command, showed both parts:
+
+- It refused the shortest list of 1,025 separate ranges: `a PINKV argument has 4569 bytes, the limit is 4096`. So the refusal during an upgrade takes nothing away.
+- Once slots were fragmented, it moved 4,096 ranges in one run of 32 s, with 50,000 keys of 1 KB on an overloaded machine. A writer waited up to 0.73 s. Between two primaries of 0.3.0, no newer code plans or runs the move.
+
+**Limits.** The measured nodes had about 150 files. More files and a restore into fragmented slots were not tried.

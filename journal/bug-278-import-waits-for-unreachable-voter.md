@@ -20,7 +20,15 @@ learners. The wait was as endless if the voters could not connect to their prima
 
 **Cost.** One TCP connection to each replica per twentieth of `repair-delay`. A skipped voter's disk space and memory are not checked before the record, and it loses its vote if its download takes over 3 s.
 
-**Still open in the other direction.** Found by an independent tester (model), histories; 0.3.0 has it too. The probes go from the primary to the voter, but the voter opens the download's connection.
-If it cannot, every attempt fails. No fix has been tried. Such a voter could not fetch the files after the record either. The expected failure is `voter_cannot_connect.py`.
+**The other direction.** Found by an independent tester (model), histories; 0.3.0 has it too. The probes go from the primary to the voter, but the voter opens the download's connection.
+If it could not, every attempt failed.
+
+- After a failed connection, the primary has the member download from a voter that has staged the files. It then keeps its vote. This uses `RelayedStageRequest`, so the protocol is unchanged.
+- If the member still fails after 15 s, it counts as unreachable, so the import goes on if another voter can commit. It acknowledges nothing without the files, and so loses its vote at the record.
+- A relay whose own download ends without an offer fails its receivers. The first attempt lacked this: with dropped packets, the healthy voter waited behind the retries of the blocked one.
+
+Connections that the primary opens for the voter would keep its vote in the second case too. That was not built, because it needs a new protocol for every stripe of a download.
+The tests are `VoterThatCannotConnectToItsPrimaryStagesFromTheOtherVoter` and `MigrationDoesNotWaitForAVoterThatCannotConnect`, in the simulator only.
+In the second case the shard has two voters until the link works or the copy is moved. So it has if the other voter needs over 15 s longer than the primary to stage the files.
 
 **A further cost,** from that tester. If another copy dies just after the handoff, writes wait for the skipped voter's download: about 10 s for 10 MB at 1 MB/s.

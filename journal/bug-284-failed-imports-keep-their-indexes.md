@@ -20,6 +20,14 @@ The files stay staged for the next attempt. A refusal waits for the primary's `A
 **Test.** `ImportMemoryScenario.RefusedAttemptsReleaseTheirIndexesOnEveryCopy`.
 
 **Cost.** A failed attempt waits up to `kPeerTimeout` for its members' answers. The message needs no format level, because 0.2.0 and 0.3.0 treat any error as a closed connection.
+In one run on real processes, a replica of 0.3.0 got it, logged no warning, kept its epoch, and matched the other copies after the next attempt.
 
-**Limits.** Each attempt still loads the indexes on the nodes that have room, until the tenth refusal. Concurrent migrations can therefore still refuse each other for several attempts.
-In the slower run the resident size exceeded `memory` for 1.5 s.
+**Mutual refusals.** Concurrent migrations still refused each other for several attempts: each got the memory of another node first, and all retried on the same schedule.
+After a refusal for lack of memory, a migration now waits for the older running ones whose targets share a node with its own, and then for a random part of its retry delay.
+An older one may never fit, so its priority ends after eight attempts, and one wait lasts a minute at most. Three attempts were too few: the oldest can use them up while the others still hold memory.
+
+In `ImportMemoryScenario.MigrationsThatRefuseEachOtherRetryInOrder`, four migrations took 4, 5, 7 and 7 attempts and 8.5 s before, and 3, 2, 2 and 2 attempts and 5.9 s after, in simulated time.
+The cost is that a refused migration may notice added memory up to a minute later.
+
+**Limits.** Each attempt still loads the indexes on the nodes that have room, until the tenth refusal, so the first attempts of concurrent migrations can all fail.
+In the slower run of the tester's script the resident size exceeded `memory` for 1.5 s. That script was not run with the ordered retries.

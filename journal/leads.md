@@ -43,7 +43,8 @@ which concern later code. "By reading" means that nothing was run. A number is a
 | --- | --- |
 | A migration on disks with an IOPS cap, and a replacement among 45 throttled nodes, never finish | Not examined. Bug 140 covers transfers that writes outrun. |
 | Writes wait for seconds during a migration or a sync, beside a paused replica, on a saturated link or at peak load | Not examined |
-| An import of 24 or more runs stops writes until a merge ends | Not examined |
+| An import of 24 or more runs stops writes until a merge ends | Possible by reading, not reproduced. Imported runs join the target's idle ones, so it takes about 24 runs on one side or in merges. Merges aim at 4 to 7, and the source's own writes stop at 24. |
+| A migration never reaches its hold under large ZRANGESTOREs | Bug 290, fixed |
 | Uneven slots make one run of a migration far larger than 4 GiB | Not examined |
 | `migrate` fails with thousands of separate slots | Bugs 220 and 244 |
 | A huge transaction, or several very large values, cause a failover | A tester (model) did not reproduce it in 42 rounds on disk. One run on tmpfs had three elections, which were not examined. Bugs 76 to 78 are related. |
@@ -59,7 +60,7 @@ which concern later code. "By reading" means that nothing was run. A number is a
 | A very large rebalance exceeds etcd's request size or quota | Not examined. [By reasoning](external-contracts.md), the former fails the command. |
 | One stale read of etcd fences a node until it restarts; etcd 3.6 may not work | Not examined |
 | Counting the members of a lost small collection fails | Bug 148 |
-| A failed backup or a killed restore leaves files | Not examined |
+| A failed backup or a killed restore leaves files | True for a restore's scratch directory, after SIGINT and SIGKILL; not fixed. The nodes deleted their staged files within 20 s. A backup keeps its files to resume, and two killed runs left nothing extra after a complete one. |
 | `::0` is not recognized as a wildcard address | Bug 274, fixed |
 
 ## Security
