@@ -15,7 +15,7 @@ the ioredis and GLIDE clients.
 | Answer the read, and send the hint out of band | These clients refresh their topology only on an error reply. |
 
 **Test.** `TopologyReplyScenario.HealthyShardRedirectsNothingAfterAnotherPrimaryHasFrozen`, which is the hint's own test with the opposite expectation.
-The three cases of `test_client_outages.py` with default settings tested the hint, and went with it.
+The three cases of `test_client_outages.py` with default settings tested the hint, and went with it. Their replacement requires only that the other shards keep working, and that all resume after the freeze.
 
 **Cost.** With default settings, ioredis, node-redis and GLIDE again wait for a frozen primary for the whole freeze, as on 0.2.0, instead of 0.7 s. The timeouts in
 docs/clients.md bring the first two to 1.0 and 0.7 s. GLIDE has no setting that helps.

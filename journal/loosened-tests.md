@@ -119,10 +119,13 @@ In all three the test was wrong. Each replacement was also run against a deliber
 | --- | --- | --- | --- |
 | `GrowthOfOneShardRevokesTheLeaseOnAnIdleOne` | At the refusal no lease pinned anything, and the disk held only live files and the reserve. But a salted segment has one more block, and the scenario writes about 130 segments of 1 to 4 values. That took the whole margin of the limit. | Two runs. With unsalted files the original limit applies. With salted ones that block counts as stored. The lease is 8 MiB again, and is checked on the original disk. Its last 0.5 MiB are written with 1 MiB more space, because a running checkpoint revoked it in 1 of 31 seeds. | Passes 61 of 61 seeds: 356 to 362 unsalted values, and 11,376 to 11,652 KiB salted against a limit of 10,923. Fails if the free space does not limit leases. |
 | `RemovedCopyFinishesItsUpload` | When both replicas are being replaced, a sync reads from the lower copy id, which is random. In 13 of 31 seeds that was not the copy that is removed first. | The first sync, whose source is determined, is now the one that loses it. It must still run 5 s after the removal. | Passes 41 of 41 seeds. Fails without the fix of bug 85. |
-| `ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate` | Its fixed limits also covered the files that the source had written meanwhile: 0.8 to 1.5 MB in the first variant. 61 seeds passed at bad0215, the worst at 97% of the limit. | No file may be downloaded twice, and two thirds must be reused. The limits on bytes and time follow from the new files, plus 32 KiB and 1 s. There is no longer an absolute limit. | Passes 41 of 41 seeds. Fails if a restart forgets one staged file. |
+| `ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate` | Its fixed limits also covered the files that the source had written meanwhile: 0.8 to 1.6 MB in the first variant. 61 seeds passed at bad0215, the worst at 97% of the limit. | No file may be downloaded twice, and two thirds must be reused. The limits on bytes and time follow from the new files, plus 32 KiB and 1 s. There is no longer an absolute limit. | Passes 41 of 41 seeds. Fails if a restart forgets one staged file. |
 
 A wrong guess: sorting the replicas by copy id did not repair the second test, because voters are removed in the order of the record. Deleting the large key did not either,
 because the next checkpoint still has its segment; FLUSHALL drops it at once.
+
+All 565 scenarios were then run with three other seeds. Only `ExpiryTimesAndOverwrittenKeysDoNotCountAsKeys` failed: it selected the primary by the text of its script instead of its key.
+With the same workload and assertions it now passes 31 of 31 seeds.
 
 ### The diff
 

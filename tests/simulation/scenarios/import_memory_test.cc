@@ -163,10 +163,12 @@ TEST(ImportMemoryScenario, ExpiryTimesAndOverwrittenKeysDoNotCountAsKeys) {
   const std::string script =
       "for index = ARGV[1] * 1000, ARGV[1] * 1000 + 999 do "
       "redis.call('SET', KEYS[1] .. index, 'v', 'EX', 86400) end return redis.status_reply('OK')";
+  const ShardId source = scenario.source_shard();
   for (int batch = 0; batch < 200; ++batch) {
-    ASSERT_EQ(scenario.CallPrimary(
-                  {"EVAL", script, "1", scenario.MakeKey(""), std::to_string(batch % 160)}),
-              R"("OK")");
+    ASSERT_EQ(
+        scenario.CallCopy(scenario.GetPrimaryNode(source), source,
+                          {"EVAL", script, "1", scenario.MakeKey(""), std::to_string(batch % 160)}),
+        R"("OK")");
   }
   scenario.RunFor(10s);
   scenario.RequestMigration();
