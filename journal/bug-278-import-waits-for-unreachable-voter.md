@@ -28,7 +28,8 @@ If it could not, every attempt failed.
 - A relay whose own download ends without an offer fails its receivers. The first attempt lacked this: with dropped packets, the healthy voter waited behind the retries of the blocked one.
 
 Connections that the primary opens for the voter would keep its vote in the second case too. That was not built, because it needs a new protocol for every stripe of a download.
-The tests are `VoterThatCannotConnectToItsPrimaryStagesFromTheOtherVoter` and `MigrationDoesNotWaitForAVoterThatCannotConnect`, in the simulator only.
+The tests are `VoterThatCannotConnectToItsPrimaryStagesFromTheOtherVoter` and `MigrationDoesNotWaitForAVoterThatCannotConnect`.
+On real processes with dropped SYNs, one run each, `migrate` and `restore` took 21 s for either replica, and 31 s if it reached neither copy.
 In the second case the shard has two voters until the link works or the copy is moved. So it has if the other voter needs over 15 s longer than the primary to stage the files.
 
 **A further cost,** from that tester. If another copy dies just after the handoff, writes wait for the skipped voter's download: about 10 s for 10 MB at 1 MB/s.

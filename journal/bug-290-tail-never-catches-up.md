@@ -4,7 +4,7 @@ A lead from earlier tests, reproduced by a developer (model). Fixed.
 
 **How it showed.** Four clients repeated a ZRANGESTORE of 5,000 members of 300 bytes in a migrating slot. The migration stayed at 100% without a detail, and never tried a hold.
 It needs a target that takes the log more slowly than the source writes it. Traffic shaping on the source's addresses showed it, and so did a lower CPU priority of the target's nodes.
-With a target that kept up, similar loads let it finish in 11 to 21 s. In two more, with commands of 20 to 50 s, holds kept timing out for the 45 s that were observed; that is the wait of [bug 99](bug-099-handoff-starves.md).
+With a target that kept up, similar loads let it finish in 11 to 21 s. In two more, with commands of 20 to 50 s, holds kept timing out for the 45 s that were observed; that looks like the wait of [bug 99](bug-099-handoff-starves.md). After the fix, on a less loaded machine, those two loads took 28 and 39 s.
 
 **Cause.** Nothing coupled the source's writes to the tail. The exporter's catch-up ended only below 512 KiB of lag, and the primary tried a hold only below 32 MiB.
 
