@@ -224,6 +224,30 @@ std::string DescribeTargetOutage(const ClusterView& view, const NodeReports& rep
   return {};
 }
 
+// Why the node's copy of `shard` cannot become a voter. Empty if no reason is known. A copy that
+// cannot be created has no sync operation that could report it.
+std::string DescribeAwaitedCopy(const ClusterView& view, const NodeReports& reports,
+                                const std::string& node, ShardId shard) {
+  const std::string prefix = fmt::format("shard {} waits for its copy on {}", shard, node);
+  const auto report = reports.find(node);
+  if (report != reports.end() && !report->second) {
+    return fmt::format("{0}, which is down; start, drain or replace {1}", prefix, node);
+  }
+  if (view.HasNodeFlag(node, &NodeRecord::is_disk_full)) {
+    return fmt::format("{0}, whose disk is full; add space, or drain or replace {1}", prefix, node);
+  }
+  if (report == reports.end()) return {};
+  const std::vector<CopyReport>& copies = report->second->copies;
+  const auto copy = std::ranges::find(copies, shard, &CopyReport::shard);
+  if (copy == copies.end() || copy->id != CopyId{}) return {};
+  return fmt::format("{}: {}", prefix, copy->detail);
+}
+
+void AppendDetail(OperationRecord& operation, const std::string& detail) {
+  if (!operation.detail.empty() && !detail.empty()) operation.detail += "; ";
+  operation.detail += detail;
+}
+
 Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
                           OperationRecord operation) {
   using enum OperationType;
@@ -234,10 +258,10 @@ Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
   if (empties_node && !operation.IsFinished()) SumSyncProgress(view, operation);
   if (has_moves && !operation.IsFinished()) SumMoveProgress(view, operation);
   for (const auto& [node, shard] : FindAwaitedNodes(view, operation)) {
-    if (!reports.contains(node) || reports.at(node)) continue;
-    operation.detail = fmt::format(
-        "shard {0} waits for its copy on {1}, which is down; start, drain or replace {1}", shard,
-        node);
+    AppendDetail(operation, DescribeAwaitedCopy(view, reports, node, shard));
+  }
+  if (operation.type == kSync && !operation.IsFinished() && operation.detail.empty()) {
+    operation.detail = DescribeAwaitedCopy(view, reports, operation.target_node, operation.shard);
   }
   if (const std::string outage = DescribeTargetOutage(view, reports, operation); !outage.empty()) {
     operation.detail = has_moves ? operation.detail + "; " + outage : outage;

@@ -35,6 +35,71 @@ TEST(StatusTextTest, ALargeClusterInAnOutageFitsOnOneScreen) {
   EXPECT_THAT(FormatClusterStatus(status, /*lists_all=*/false), HasSubstr("about 6.0 s left"));
 }
 
+// Operation 1 moves the copy of shard 0 from n1 to n2.
+class OperationDetailTest : public testing::TestWithParam<OperationType> {
+ protected:
+  OperationDetailTest() {
+    for (const char* node : {"n1", "n2"}) {
+      view_.nodes[node].record = {.name = node};
+      reports_.emplace(node, NodeReport{});
+    }
+    view_.shards[{0}].record = {.members = {{.copy = {1}, .node = "n1", .is_voter = true}}};
+    view_.placements[{0}].record = {.nodes = {"n2"}};
+    OperationRecord& operation = view_.operations[{1}].record;
+    operation = {.id = {1}, .type = GetParam(), .state = OperationState::kRunning};
+    if (GetParam() == OperationType::kRebalance) {
+      operation.copy_moves = {{.source_node = "n1", .target_node = "n2", .is_started = true}};
+    } else {
+      operation.source_node = "n1";
+      operation.moved_shards = {ShardId{0}};
+    }
+  }
+
+  void AddSync(std::string detail) {
+    view_.operations[{2}].record = {.id = {2},
+                                    .state = OperationState::kRunning,
+                                    .target_node = "n2",
+                                    .detail = std::move(detail)};
+  }
+
+  std::string GetDetail(size_t operation_index = 0) const {
+    return BuildClusterStatus(view_, reports_)["operations"].at(operation_index).at("detail");
+  }
+
+  ClusterView view_{.cluster = ClusterRecord{}};
+  NodeReports reports_;
+};
+
+TEST_P(OperationDetailTest, RepeatsTheDelayOfItsSync) {
+  AddSync("");
+  EXPECT_THAT(GetDetail(), Not(HasSubstr("waits for its copy")));
+  AddSync("the download needs space");
+  EXPECT_THAT(GetDetail(), HasSubstr("n2: the download needs space"));
+}
+
+TEST_P(OperationDetailTest, NamesAReceiverThatIsDown) {
+  reports_.at("n2") = MakeError(ErrorCode::kTimeout, "no reply");
+  EXPECT_THAT(GetDetail(), HasSubstr("shard 0 waits for its copy on n2, which is down"));
+}
+
+TEST_P(OperationDetailTest, NamesAFullReceiverWithOrWithoutASync) {
+  const std::string reason = "shard 0 waits for its copy on n2, whose disk is full";
+  view_.nodes.at("n2").record.is_disk_full = true;
+  EXPECT_THAT(GetDetail(), HasSubstr(reason));
+  AddSync("");
+  EXPECT_THAT(GetDetail(), HasSubstr(reason));
+  EXPECT_THAT(GetDetail(/*operation_index=*/1), HasSubstr(reason));
+}
+
+TEST_P(OperationDetailTest, NamesTheErrorOfACopyThatIsNotOpen) {
+  reports_.at("n2")->copies = {{.detail = "no inodes"}};
+  EXPECT_THAT(GetDetail(), HasSubstr("shard 0 waits for its copy on n2: no inodes"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Types, OperationDetailTest,
+                         testing::Values(OperationType::kDrainNode, OperationType::kReplaceNode,
+                                         OperationType::kRebalance));
+
 TEST(StatusTextTest, OnlyAnUnhealthyConditionDegradesTheCluster) {
   const ShardId shard{0};
   ClusterView view{.cluster = ClusterRecord{}};

@@ -422,6 +422,24 @@ TEST_F(NodeTest, ANodeThatCannotCreateItsOnlyCopyIsDiskFull) {
   ExpectIntactData();
 }
 
+TEST_F(NodeTest, ADrainNamesTheFullNodeThatCannotCreateItsCopy) {
+  SetFreeBytes("n4", 0);
+  ASSERT_TRUE(CallAdmin({"drain-node", "n2"}));
+  simulation_.RunFor(20s);
+  const std::string reason = "shard 0 waits for its copy on n4, whose disk is full";
+  EXPECT_THAT(GetStatus()["operations"][0]["detail"].get<std::string>(), HasSubstr(reason));
+  EXPECT_THAT(CallAdmin({"operation", "1"}).value(), HasSubstr(reason));
+}
+
+TEST_F(NodeTest, AShardAdditionNamesTheFullNodeThatCannotCreateItsCopy) {
+  machines_["n4"]->disk().Stall(1s);
+  ASSERT_TRUE(CallAdmin({"add-shard"}));
+  SetFreeBytes("n4", 0);
+  simulation_.RunFor(20s);
+  EXPECT_THAT(CallAdmin({"operation", "1"}).value(),
+              HasSubstr("shard 1 waits for its copy on n4, whose disk is full"));
+}
+
 TEST_F(NodeTest, RebalanceSamplesTheSuccessorOfAPausedPrimary) {
   SpawnedTask<Result<std::string>> call(client_,
                                         CallAdminCommand(client_, {"n4", 7000}, {"rebalance"}, 5s));
