@@ -53,14 +53,16 @@ class FullDiskHandover {
     }
   }
 
-  // The nodes of the other voters that are not known to be full.
+  // The nodes of the other voters that are not known to be full. Once the log has no space, a full
+  // node that has caught up is a candidate too, because its reserve admits deletions.
   std::vector<NodeRecord> ListCandidates(const ClusterView& view, bool must_be_caught_up) const {
     std::vector<NodeRecord> nodes;
     for (const ReplicationStatus::Replica& replica : copy_.replicator.GetStatus().replicas) {
       const Member* member = view.shards.at(copy_.shard).record.FindMember(replica.copy);
       if (member == nullptr || !member->is_voter) continue;
       const auto node = view.nodes.find(member->node);
-      if (node != view.nodes.end() && !node->second.record.is_disk_full &&
+      const bool may_be_full = must_be_caught_up && copy_.store.log().is_out_of_space();
+      if (node != view.nodes.end() && (may_be_full || !node->second.record.is_disk_full) &&
           (replica.is_caught_up || !must_be_caught_up)) {
         nodes.push_back(node->second.record);
       }
@@ -82,6 +84,7 @@ class FullDiskHandover {
     const uint64_t bytes_after = co_await MeasureOwnBytes();
     uint64_t best_bytes =
         std::max({bytes_before, bytes_after, disk_.ComputeReserve()}) / 100 * kMinSpacePercent;
+    if (copy_.store.log().is_out_of_space()) best_bytes = copy_.store.context().segment_size_bytes;
     std::optional<std::string> best_node;
     for (const auto& [name, report] : reports) {
       if (!report || report->free_disk_bytes + report->lease_bytes <= best_bytes) continue;

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <limits>
+#include <set>
 
 #include "client/client_session.h"
 #include "commands/arguments.h"
@@ -31,6 +32,25 @@ std::unexpected<Error> MakeStoreError(const Error& error) {
 std::unexpected<Error> MakeShardDownError(const ServedCopy& copy) {
   return MakeError(ErrorCode::kUnavailable, "TRYAGAIN This copy of shard {} is not serving",
                    copy.shard);
+}
+
+// Fails if fewer than two voters of `shard_id` are on nodes that have disk space.
+Status CheckVoterDiskSpace(const ClusterView& view, ShardId shard_id) {
+  const auto shard = view.shards.find(shard_id);
+  if (shard == view.shards.end()) return {};
+  std::set<std::string> full_nodes;
+  int other_voter_count = 0;
+  for (const Member& member : shard->second.record.members) {
+    if (view.HasNodeFlag(member.node, &NodeRecord::is_disk_full)) {
+      full_nodes.insert(member.node);
+    } else if (member.is_voter) {
+      ++other_voter_count;
+    }
+  }
+  if (full_nodes.empty() || other_voter_count >= 2) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "TRYAGAIN Shard {} does not commit, and the disk is full on {}", shard_id,
+                   fmt::join(full_nodes, " and "));
 }
 
 // These commands name no key, so they cannot be redirected to a copy whose disk works.
@@ -84,6 +104,9 @@ Task<Status> WaitForCurrentData(ServerRequest& request, bool needs_time = false)
     co_await request.session.port.router.changed().WaitFor(50ms);
   }
   if (lacks_time) co_return MakeStoreError(MakeUnconfirmedClockError().error());
+  if (!replicator.is_closing()) {
+    CO_RETURN_IF_ERROR(CheckVoterDiskSpace(*request.context.cluster.view(), copy->shard));
+  }
   co_return MakeShardDownError(*copy);
 }
 

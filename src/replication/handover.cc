@@ -82,6 +82,20 @@ Member RefineSuccessor(const CopyContext& context, const ShardMetadata& metadata
   return std::get<0>(get_rank(best)) ? best : chosen;
 }
 
+// A primary whose log has no space still answers reads, but a successor that cannot log its epoch
+// record does not. So a full node succeeds it only on request, as once its free space is measured.
+void ExcludeFullNodes(const ClusterView& view, const ShardMetadata& metadata,
+                      MemberHealthMap& health) {
+  const auto& request = metadata.placement().primary_request;
+  for (const Member& member : metadata.record().members) {
+    const bool is_requested =
+        request && request->epoch == metadata.record().epoch && request->node == member.node;
+    if (!is_requested && view.HasNodeFlag(member.node, &NodeRecord::is_disk_full)) {
+      health.erase(member.copy);
+    }
+  }
+}
+
 // Clients wait at least as long for the successor after the seal as this call does.
 Task<bool> WaitUntilLogIsApplied(CopyContext& context, Primary& primary, CopyId successor,
                                  Duration timeout) {
@@ -143,6 +157,9 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
           health.erase(copy);
         }
       }
+    }
+    if (!is_resigning && context.store.log().is_out_of_space()) {
+      ExcludeFullNodes(view, metadata, health);
     }
     const Member* chosen = ChooseSuccessor(
         metadata.record(), metadata.placement(), health,

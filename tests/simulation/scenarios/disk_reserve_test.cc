@@ -104,6 +104,53 @@ TEST(DiskReserveScenario, KeyCountIsRefusedInTimeIfTheLogHasNoSpace) {
   EXPECT_EQ(scenario.CallPrimary({"GET", "key"}), R"("value")");
 }
 
+// Each DBSIZE logs the time. Returns its first error.
+std::string UseUpAllocatedLog(ReserveScenario& scenario, SimulatedNode& primary) {
+  std::string reply = "1";
+  for (int count = 0; count < 1000 && reply == "1"; ++count) {
+    scenario.RunFor(2ms);
+    reply = scenario.CallCopy(primary, scenario.source_shard(), {"DBSIZE"});
+  }
+  return reply;
+}
+
+TEST(DiskReserveScenario, PrimaryWithoutLogSpaceHandsOverOnlyToAReplicaWithSpace) {
+  for (const uint64_t free_segment_count : {0, 3}) {
+    ReserveScenario scenario(fmt::format("replicas with {} free segments", free_segment_count));
+    ASSERT_EQ(scenario.CallPrimary({"SET", "key", "value", "EX", "3600"}), kOk);
+    scenario.RunFor(5s);
+    SimulatedNode& primary = scenario.GetPrimaryNode(scenario.source_shard());
+    const uint64_t free_bytes = free_segment_count * scenario.options().node.segment_size_bytes;
+    // With equal free space, nothing is handed over.
+    for (SimulatedNode& node : scenario.nodes())
+      ReserveScenario::LimitFreeSpace(node, 3 * scenario.options().node.segment_size_bytes);
+    scenario.RunFor(3s);
+    for (SimulatedNode& node : scenario.nodes()) {
+      ReserveScenario::LimitFreeSpace(node, &node == &primary ? 0 : free_bytes);
+    }
+    UseUpAllocatedLog(scenario, primary);
+    scenario.RunFor(10s);
+    EXPECT_EQ(&scenario.GetPrimaryNode(scenario.source_shard()) != &primary, free_bytes > 0);
+    ASSERT_EQ(scenario.CallPrimary({"GET", "key"}), R"("value")");
+    if (free_bytes > 0) EXPECT_EQ(scenario.CallPrimary({"DEL", "key"}), "1");
+  }
+}
+
+TEST(DiskReserveScenario, RefusedKeyCountNamesTheFullReplicas) {
+  ReserveScenario scenario("key count without free bytes on the replicas");
+  ASSERT_EQ(scenario.CallPrimary({"SET", "key", "value", "EX", "3600"}), kOk);
+  scenario.RunFor(5s);
+  const ShardId shard = scenario.source_shard();
+  SimulatedNode& primary = scenario.GetPrimaryNode(shard);
+  for (SimulatedNode& node : scenario.nodes()) {
+    if (&node != &primary) node.disk().options().capacity_bytes = 0;
+  }
+  scenario.RunFor(3s);
+  EXPECT_THAT(UseUpAllocatedLog(scenario, primary),
+              testing::HasSubstr("TRYAGAIN Shard 0 does not commit, and the disk is full"));
+  EXPECT_EQ(scenario.CallPrimary({"GET", "key"}), R"("value")");
+}
+
 TEST(DiskReserveScenario, OnlyKeyDeletionsUseTheLastHalfOfTheReserve) {
   ReserveScenario scenario("last half of the reserve");
   scenario.WriteValues(0, 100);
