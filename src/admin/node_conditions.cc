@@ -10,6 +10,7 @@
 #include "io/combinators.h"
 #include "log/rewrite_space.h"
 #include "placement/copy_moves.h"
+#include "replication/timeouts.h"
 
 namespace pinkv {
 namespace {
@@ -19,6 +20,42 @@ constexpr Duration kPollInterval = 1s;
 constexpr uint64_t kShortPollReserveFactor = 4;
 constexpr Duration kShortPollInterval = 50ms;
 constexpr Duration kRemoteSampleInterval = 30s;
+// `is_disk_full` also clears once the reserve has been free for this long. The node's learners get
+// no log until then, so its free space may never rise by a quarter.
+constexpr Duration kDiskFullClearingDelay = 30s;
+// Voters take the log that `is_disk_full` has withheld all at once, whereas learners check the free
+// space. So the flag stays until they are demoted, unless a shard needs this node to commit.
+constexpr Duration kMinDiskFullDuration = kDemotionLag + 2s;
+
+struct DiskFlagTimes {
+  MonotonicTime shortage_time;  // When the reserve was last in use.
+  MonotonicTime marking_time;   // When `is_disk_full` was last set.
+};
+
+bool CanShardsCommitWithout(const ClusterView& view, const std::string& node) {
+  return std::ranges::all_of(view.shards, [&](const auto& entry) {
+    const std::vector<Member>& members = entry.second.record.members;
+    const auto can_commit = [&](const Member& member) {
+      return member.is_voter && member.node != node &&
+             !view.HasNodeFlag(member.node, &NodeRecord::is_down) &&
+             !view.HasNodeFlag(member.node, &NodeRecord::is_disk_full);
+    };
+    return std::ranges::count(members, node, &Member::node) == 0 ||
+           std::ranges::count_if(members, can_commit) >= 2;
+  });
+}
+
+void UpdateDiskFlagsOverTime(NodeLoop& loop, NodeRecord& record, uint64_t available_bytes,
+                             DiskDemand demand, DiskFlagTimes& times) {
+  const MonotonicTime now = loop.runtime.Now();
+  const bool was_full = record.is_disk_full;
+  if (available_bytes < demand.reserved_bytes) times.shortage_time = now;
+  if (!was_full) times.marking_time = now;
+  if (now - times.shortage_time >= kDiskFullClearingDelay) record.is_disk_full = false;
+  UpdateDiskFlags(record, available_bytes, demand);
+  record.is_disk_full |= was_full && now - times.marking_time < kMinDiskFullDuration &&
+                         CanShardsCommitWithout(*loop.cluster.view(), record.name);
+}
 
 DiskDemand CombineDemands(DiskDemand left, DiskDemand right) {
   return {std::max(left.reserved_bytes, right.reserved_bytes),
@@ -94,7 +131,7 @@ Task<Result<uint64_t>> MeasureFreeBytes(NodeLoop& loop) {
 
 // Returns the time until the next call.
 Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stopping,
-                               DebouncedCondition& disk_full) {
+                               DebouncedCondition& disk_full, DiskFlagTimes& flag_times) {
   NodeState& node = loop.node;
   for (const DiskDemand other : co_await loop.CallOnAllLoops<DiskDemand>(MeasureLoopDemand))
     demand = CombineDemands(demand, other);
@@ -116,8 +153,9 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stoppi
   // The secret may have been rotated, and an older build drops the field when it sets a flag.
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
   if (free_bytes) {
-    UpdateDiskFlags(record, (demand.has_failed_allocation ? 0 : *free_bytes) + leased_bytes,
-                    demand);
+    const uint64_t available_bytes =
+        (demand.has_failed_allocation ? 0 : *free_bytes) + leased_bytes;
+    UpdateDiskFlagsOverTime(loop, record, available_bytes, demand, flag_times);
   }
   disk_full.AddSample(loop.runtime.Now(), CheckDiskFlag(record, node.free_disk_bytes, demand));
   if (record != stored.record) (void)co_await SwapRecord(*loop.metadata, record, stored.revision);
@@ -142,12 +180,13 @@ Task<> PublishNodeConditions(NodeLoop& control_loop, const bool& is_stopping) {
   DiskDemand remote_demand;
   DebouncedCondition disk_full(control_loop.node.conditions.GetNodeScope(), "disk_full",
                                Severity::kUnhealthy);
+  DiskFlagTimes flag_times{.shortage_time = control_loop.runtime.Now()};
   TaskScope scope(control_loop.runtime);
   scope.Spawn(EstimateCopyBytesWhileEmpty(control_loop, remote_demand.copy_bytes));
   while (true) {
     const bool was_stopping = is_stopping;
     const Duration delay =
-        co_await UpdateOwnRecord(control_loop, remote_demand, was_stopping, disk_full);
+        co_await UpdateOwnRecord(control_loop, remote_demand, was_stopping, disk_full, flag_times);
     if (is_stopping == was_stopping) co_await control_loop.shutdown_changed.WaitFor(delay);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/condition.h"
 #include "base/logging.h"
 #include "log/rewrite_space.h"
 #include "replication/apply_deferral.h"
@@ -10,6 +11,7 @@
 #include "replication/messages.h"
 #include "replication/seal_rule.h"
 #include "replication/timeouts.h"
+#include "store/space_conditions.h"
 
 namespace pinkv {
 namespace {
@@ -25,6 +27,10 @@ constexpr Duration kReportInterval = 500ms;
 constexpr Duration kDownloadIdleTimeout = 10s;
 // A log restart was useful if the missing bytes fell by this fraction of the bytes received since.
 constexpr uint64_t kMinRetainedBytesDivisor = 4;
+// Ends the detail of a sync operation to make the shard's other copies remove their garbage.
+constexpr std::string_view kCompactionRequest = "; it may fit once its source has compacted";
+// Garbage is at most this fraction of a checkpoint.
+constexpr uint64_t kMaxGarbageDivisor = 2;
 
 uint64_t CountMissingBytes(const TransferProgress& progress) {
   return progress.bytes_total - std::min(progress.bytes_total, progress.bytes_done);
@@ -63,6 +69,30 @@ bool IsLogLarge(Store& store) {
   const uint64_t log_bytes = store.log().CountBytesBefore(store.log().end().address);
   return log_bytes + budget.GetAdditionalBacklogBytes() >= reserved_bytes &&
          log_bytes * budget.CountOpenCopies() >= reserved_bytes;
+}
+
+Task<bool> MayFitWithoutGarbage(CopyContext& context, TransferProgress progress) {
+  const Result<uint64_t> free_bytes =
+      co_await context.runtime.file_system().GetFreeBytes(context.directory);
+  co_return CountMissingBytes(progress) <=
+      free_bytes.value_or(0) + progress.bytes_total / kMaxGarbageDivisor;
+}
+
+// A checkpoint includes the garbage that compaction tolerates, for which a receiver may lack space.
+void UpdateCompactingCondition(const CopyContext& context, Condition& compacting) {
+  const ClusterView& view = *context.cluster.view();
+  const auto sync = std::ranges::find_if(view.operations, [&](const auto& entry) {
+    const OperationRecord& record = entry.second.record;
+    return record.type == OperationType::kSync && record.shard == context.shard &&
+           !record.IsFinished() && record.detail.ends_with(kCompactionRequest) &&
+           !view.HasNodeFlag(record.target_node, &NodeRecord::is_down);
+  });
+  if (sync != view.operations.end() && context.store.state() == StoreState::kComplete) {
+    compacting.Raise(fmt::format("the copy removes its garbage to fit the disk of {}",
+                                 sync->second.record.target_node));
+  } else {
+    compacting.Clear();
+  }
 }
 
 }  // namespace
@@ -151,6 +181,8 @@ Task<> FullSync::Seed() {
   MonotonicTime source_deadline = runtime.Now() + (progress_.bytes_done > 0) * kSourceChangeDelay;
   Duration retry_delay = kMinRetryDelay;
   int aborted_attempt_count = 0;
+  Condition lacks_space(context_.store.conditions(), std::string(kSyncLacksSpaceCondition),
+                        Severity::kWarning);
   while (context_.store.state() == StoreState::kSeeding && !context_.store.failure()) {
     const uint64_t bytes_received = progress_.bytes_received;
     const MonotonicTime start_time = runtime.Now();
@@ -167,7 +199,14 @@ Task<> FullSync::Seed() {
           status.error().code == ErrorCode::kAborted ? aborted_attempt_count + 1 : 0;
       // Received data does not show that a repeated revocation is overcome.
       if (aborted_attempt_count > 1) bytes_received_at_error_ = UINT64_MAX;
-      if (status.error().code == ErrorCode::kNoSpace) RequestLogRestart();
+      if (status.error().code == ErrorCode::kNoSpace) {
+        RequestLogRestart();
+        lacks_space.Raise(last_error_);
+        if (co_await MayFitWithoutGarbage(context_, progress_)) last_error_ += kCompactionRequest;
+      } else if (status.error().code != ErrorCode::kConflict) {
+        // kConflict follows a log restart, which a lack of space causes too.
+        lacks_space.Clear();
+      }
       LogWarning("{}: attempt {} of the full sync from {} failed: {}", context_.GetName(), attempt_,
                  source_node_, last_error_);
       // That copy has lost its files, so there is nothing to resume.
@@ -334,10 +373,13 @@ const OperationRecord* FullSync::FindUnfinishedOperation() const {
 
 // Runs beside the sync, which therefore never waits for etcd.
 Task<> FullSync::ReportProgress() {
+  Condition compacting(context_.store.conditions(), std::string(kCompactingForSyncCondition),
+                       Severity::kWarning);
   while (true) {
     const bool was_syncing = is_syncing_;
     co_await context_.store.state_changed().WaitFor(kReportInterval);
     if (!was_syncing) co_await context_.runtime.WaitForEndOfTurn();
+    UpdateCompactingCondition(context_, compacting);
     if (const OperationRecord* unfinished = FindUnfinishedOperation(); unfinished && !operation_) {
       operation_ = unfinished->id;
     }

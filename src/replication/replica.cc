@@ -1,6 +1,7 @@
 #include "replication/replica.h"
 
 #include "base/logging.h"
+#include "log/rewrite_space.h"
 #include "replication/full_sync.h"
 #include "replication/log_copy.h"
 #include "replication/timeouts.h"
@@ -89,12 +90,16 @@ Task<Status> Replica::ReceiveLog() {
   // The primary sends batches to a marked node only if it cannot commit otherwise.
   bool is_marked_since_open = is_marked_disk_full();
   MonotonicTime next_poll_time = context_.runtime.Now();
+  // Keeps the node's learners from all counting on the same free space for the log that they have
+  // not written yet, and for its checkpoint.
+  std::optional<RewriteReservation> reservation;
   while (true) {
     receive_start_time_ = context_.runtime.Now();
     CO_ASSIGN_OR_RETURN(StreamAppend message, co_await connection_->Receive<StreamAppend>());
     receive_start_time_ = kNoDeadline;
     MeasureSilence();
     UpdatePrimarySilence();
+    reservation.reset();
     while (ShouldPauseLog()) {
       if (!std::exchange(standing_.was_paused, true))
         context_.runtime.ReachProbe("sync.log_paused");
@@ -109,6 +114,11 @@ Task<Status> Replica::ReceiveLog() {
       if (was_marked) co_return MakeError(ErrorCode::kNoSpace, "the disk is too full to catch up");
     }
     if (ShouldRestartLog()) co_return ReportLogRestart(context_.runtime);
+    if (IsLearner() && store_.state() == StoreState::kComplete &&
+        !store_.context().is_disk_space_ample) {
+      const uint64_t unwritten_bytes = store_.log().end().address - store_.log().durable_address();
+      reservation.emplace(store_.context(), 2 * (unwritten_bytes + connection_->payload().size()));
+    }
     round_trips_.RecordTimestamps(message.timestamps,
                                   !connection_->payload().empty() || message.round > round_);
     if (!connection_->payload().empty() && !is_discarding_batches_) {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/condition_registry.h"
 #include "log/rewrite_space.h"
+#include "store/space_conditions.h"
 
 namespace pinkv {
 namespace {
@@ -18,6 +20,8 @@ constexpr Duration kReplicaRefusalDelay = 1s;
 // space.
 constexpr uint64_t kReservedSizeDivisor = 8;
 constexpr uint64_t kUnflushedLogDivisor = 32;
+// A copy may have twice its limit unflushed, so all copies together get half of the free space.
+constexpr uint64_t kUnflushedLogDivisorPerCopy = 4;
 // Below this multiple of the reserve, a copy frees what it can, well before writes are refused.
 constexpr uint64_t kLowSpaceFactor = 4;
 // Below this percentage of the reserve, compactions and merges tolerate little garbage, and a
@@ -35,6 +39,14 @@ constexpr uint64_t kDiskBytesPerLogByte = 2;
 // The reserved segments cover smaller writes, and a larger one may take this many of them.
 constexpr uint64_t kMinLargeWriteBytes = kMiB;
 constexpr uint64_t kLargeWriteSegmentCount = 2;
+
+bool DoesSyncWaitForCompaction(const ConditionScope& scope) {
+  return scope.registry != nullptr &&
+         std::ranges::any_of(scope.registry->ListRaised(), [&](const ConditionReport& condition) {
+           return condition.name == kSyncLacksSpaceCondition ||
+                  (condition.name == kCompactingForSyncCondition && condition.shard == scope.shard);
+         });
+}
 
 }  // namespace
 
@@ -65,8 +77,12 @@ Task<> DiskMonitor::Update(bool is_idle) {
   core_.context.files.set_salting_suspended(
       core_.context.is_disk_space_scarce &&
       std::ranges::any_of(core_.leases->current_checkpoint().files, is_unsalted));
+  const bool is_sync_waiting =
+      core_.IsReadable() && DoesSyncWaitForCompaction(core_.options.conditions);
+  core_.context.is_disk_space_scarce |= is_sync_waiting;
   if (core_.IsReadable() && core_.context.is_disk_space_scarce) core_.keys->PlanCompactions();
-  const bool is_low = free_bytes_ + revocable_bytes_ < kLowSpaceFactor * reserved_bytes_;
+  const bool is_low =
+      is_sync_waiting || free_bytes_ + revocable_bytes_ < kLowSpaceFactor * reserved_bytes_;
   if (core_.IsReadable() && (is_low || CountUnflushedBytes() > GetUnflushedLimit() / 2)) {
     checkpointer_.RequestToFreeSpace();
   }
@@ -130,8 +146,10 @@ uint64_t DiskMonitor::CountUnflushedBytes() const {
 // What leases pin counts as free, so that a lease never slows a writer.
 uint64_t DiskMonitor::GetUnflushedLimit() const {
   const uint64_t available_bytes = free_bytes_ + revocable_bytes_;
-  return std::max(ComputeLogStepBytes(core_.context, available_bytes),
-                  available_bytes / kUnflushedLogDivisor);
+  const uint64_t copy_count =
+      core_.context.is_disk_space_ample ? 1 : core_.context.disk_budget->CountOpenCopies();
+  const uint64_t divisor = std::max(kUnflushedLogDivisor, kUnflushedLogDivisorPerCopy * copy_count);
+  return std::max(ComputeLogStepBytes(core_.context, available_bytes), available_bytes / divisor);
 }
 
 uint64_t DiskMonitor::EstimateUnmeasuredBytes(uint64_t byte_count) const {

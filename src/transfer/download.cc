@@ -263,6 +263,14 @@ class Download {
            request_.work_class == WorkClass::kRebalance;
   }
 
+  // The logs of concurrent syncs are released only by checkpoints that first copy them. If none of
+  // those fits, no copy can free any space.
+  uint64_t ComputeMinSpareBytes() const {
+    const bool is_full_sync = context_.is_seeding && !IsMigration(request_);
+    return kSpareSegmentCount * context_.segment_size_bytes +
+           (is_full_sync ? budget_.GetAdditionalBacklogBytes() : 0);
+  }
+
   Task<Status> ReserveSpace() {
     uint64_t required_bytes = 0;
     for (size_t index = 0; index < offer_.files.size(); ++index) {
@@ -271,7 +279,7 @@ class Download {
     }
     CO_ASSIGN_OR_RETURN(const uint64_t free_bytes,
                         co_await runtime_.file_system().GetFreeBytes(context_.files.directory()));
-    uint64_t spare_bytes = kSpareSegmentCount * context_.segment_size_bytes;
+    uint64_t spare_bytes = ComputeMinSpareBytes();
     if (IsUncommittedImport()) {
       // Leases are revoked before the reserve is in use.
       const uint64_t reserved_bytes =
@@ -293,7 +301,7 @@ class Download {
     if (const Result<SectionDirectory> directory = SectionDirectory::Decode(encoded_directory)) {
       file_bytes += directory->ComputeTrailerOffset() - directory->GetIndexCopyOffset();
     }
-    uint64_t spare_bytes = kSpareSegmentCount * context_.segment_size_bytes;
+    uint64_t spare_bytes = ComputeMinSpareBytes();
     if (IsUncommittedImport()) {
       const uint64_t reserved_bytes = budget_.GetReservedDiskBytes();
       spare_bytes = std::max(

@@ -119,11 +119,17 @@ TEST(DiskReserveScenario, PrimaryWithoutLogSpaceHandsOverOnlyToAReplicaWithSpace
     ReserveScenario scenario(fmt::format("replicas with {} free segments", free_segment_count));
     ASSERT_EQ(scenario.CallPrimary({"SET", "key", "value", "EX", "3600"}), kOk);
     scenario.RunFor(5s);
+    // A restart begins a new segment, so this replica's log outlasts the other two.
+    SimulatedNode& replica = scenario.FindReplicaNode();
+    replica.Crash();
+    replica.Start();
+    scenario.RunFor(5s);
     SimulatedNode& primary = scenario.GetPrimaryNode(scenario.source_shard());
     const uint64_t free_bytes = free_segment_count * scenario.options().node.segment_size_bytes;
     // With equal free space, nothing is handed over.
-    for (SimulatedNode& node : scenario.nodes())
+    for (SimulatedNode& node : scenario.nodes()) {
       ReserveScenario::LimitFreeSpace(node, 3 * scenario.options().node.segment_size_bytes);
+    }
     scenario.RunFor(3s);
     for (SimulatedNode& node : scenario.nodes()) {
       ReserveScenario::LimitFreeSpace(node, &node == &primary ? 0 : free_bytes);

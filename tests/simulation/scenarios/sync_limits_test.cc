@@ -102,17 +102,59 @@ TEST(SyncLimitsScenario, SyncToASmallDiskFinishesUnderUniformOverwrites) {
   scenario.HealAndCheckConvergence();
 }
 
-// Syncs every shard to one wiped disk of 10 * kDataBytes.
+TEST(SyncLimitsScenario, SourceRemovesGarbageThatDoesNotFitItsReceiver) {
+  constexpr uint64_t kLargeKeyCount = 4 * kKeyCount;
+  SlowTransfer scenario("garbage on the source of a sync", {.shard_count = 1}, 8 * kMiB);
+  for (uint64_t index = kKeyCount; index < kLargeKeyCount; ++index) scenario.WriteValue(index);
+  scenario.RunFor(5s);
+  // Compaction tolerates this garbage of 45%.
+  for (uint64_t index = 0; index < kLargeKeyCount; ++index) {
+    if (index % 20 < 9) scenario.WriteValue(index);
+  }
+  scenario.RunFor(5s);
+  scenario.FindSpareNode().disk().options().capacity_bytes = kLargeKeyCount * kValueBytes / 10 * 13;
+  scenario.ReplaceReplica();
+  scenario.RunFor(1min);
+  const OperationRecord sync = scenario.FindOperation(OperationType::kSync);
+  ASSERT_EQ(sync.state, OperationState::kSucceeded) << sync.detail;
+  EXPECT_GT(sync.attempt, 1);
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(SyncLimitsScenario, LearnerCatchesUpOnceItsReserveStaysFree) {
+  SlowTransfer scenario("little more than the reserve", {.node_count = 3, .shard_count = 1});
+  SimulatedNode& replica = scenario.FindReplicaNode();
+  const auto limit_free_space = [&](uint64_t reserve_percent) {
+    replica.disk().options().capacity_bytes =
+        replica.disk().GetUsedBytes() +
+        replica.FindCopy({0})->store.ComputeDiskReserve() * reserve_percent / 100;
+  };
+  const auto is_voter = [&] { return scenario.GetShard({0}).HasVoterOn(replica.name()); };
+  limit_free_space(50);
+  scenario.RunFor(10s);
+  ASSERT_EQ(scenario.CallPrimary({"SET", "key", "value"}), R"("OK")");
+  scenario.RunFor(10s);
+  ASSERT_FALSE(is_voter());
+  limit_free_space(115);
+  scenario.RunFor(5s);
+  EXPECT_FALSE(is_voter());
+  scenario.RunFor(35s);
+  EXPECT_TRUE(is_voter());
+  scenario.HealAndCheckConvergence();
+}
+
+// Syncs every shard, with 4 * kDataBytes in total, to one wiped disk.
 class ConcurrentSyncs : public Scenario {
  public:
-  ConcurrentSyncs(std::string_view name, uint32_t shard_count)
-      : Scenario(name, MakeOptions(shard_count)) {
+  ConcurrentSyncs(std::string_view name, uint32_t shard_count,
+                  uint64_t capacity_bytes = 10 * kDataBytes)
+      : Scenario(name, MakeOptions(shard_count)), capacity_bytes_(capacity_bytes) {
     for (uint64_t index = 0; index < kTotalKeyCount; ++index) WriteValue(index);
     RunFor(3s);
     receiver_ = &FindReplicaNode();
     receiver_->Crash();
     receiver_->disk().Wipe();
-    receiver_->disk().options().capacity_bytes = kCapacityBytes;
+    receiver_->disk().options().capacity_bytes = capacity_bytes_;
     RunFor(10s);
     receiver_->Start();
     AddProbeObserver([this](SimulatedNode& node, std::string_view /*name*/) {
@@ -122,11 +164,13 @@ class ConcurrentSyncs : public Scenario {
 
   SimulatedNode& receiver() { return *receiver_; }
   uint64_t min_free_bytes() const { return min_free_bytes_; }
-  uint64_t GetFreeBytes() { return kCapacityBytes - receiver_->disk().GetUsedBytes(); }
+  uint64_t GetFreeBytes() { return capacity_bytes_ - receiver_->disk().GetUsedBytes(); }
 
-  // Returns false after 90 s.
-  bool OverwriteUntil(const std::function<bool()>& condition) {
-    for (const Duration deadline = GetElapsedTime() + 90s; !condition(); RunFor(6ms)) {
+  // Returns false at `timeout`.
+  bool OverwriteUntil(const std::function<bool()>& condition, Duration timeout = 90s,
+                      Duration write_interval = 6ms) {
+    for (const Duration deadline = GetElapsedTime() + timeout; !condition();
+         RunFor(write_interval)) {
       if (GetElapsedTime() >= deadline) return false;
       WriteValue(random().DrawBelow(kTotalKeyCount));
     }
@@ -135,7 +179,6 @@ class ConcurrentSyncs : public Scenario {
 
  private:
   static constexpr uint64_t kTotalKeyCount = 4 * kKeyCount;
-  static constexpr uint64_t kCapacityBytes = 10 * kDataBytes;
 
   static ClusterOptions MakeOptions(uint32_t shard_count) {
     ClusterOptions options{.node_count = 3, .shard_count = shard_count};
@@ -147,9 +190,10 @@ class ConcurrentSyncs : public Scenario {
     CallPrimary({"SET", fmt::format("key{}", index), MakeRandomBytes(++write_count_, kValueBytes)});
   }
 
+  uint64_t capacity_bytes_;
   SimulatedNode* receiver_ = nullptr;
   uint64_t write_count_ = 0;
-  uint64_t min_free_bytes_ = kCapacityBytes;
+  uint64_t min_free_bytes_ = capacity_bytes_;
 };
 
 TEST(SyncLimitsScenario, ConcurrentSyncsLeaveSpaceToCheckpointTheirLogs) {
@@ -175,13 +219,31 @@ TEST(SyncLimitsScenario, ShortLogsOfManySyncsFitTheFreeSpaceTogether) {
   scenario.HealAndCheckConvergence();
 }
 
-// Bug 257 is open; tests/known_bugs runs this.
-TEST(SyncLimitsScenario, DISABLED_ManySyncsNeverFillTheReceiverDisk) {
+TEST(SyncLimitsScenario, ManySyncsNeverFillTheReceiverDisk) {
   for (int seed = 0; seed < 3; ++seed) {
     ConcurrentSyncs scenario(fmt::format("many syncs, seed {}", seed), /*shard_count=*/16);
     const uint64_t expected_bytes = 2 * scenario.options().node.segment_size_bytes;
     scenario.OverwriteUntil(
         [&] { return scenario.IsHealthy() || scenario.min_free_bytes() < expected_bytes; });
+    ASSERT_GE(scenario.min_free_bytes(), expected_bytes);
+  }
+}
+
+TEST(SyncLimitsScenario, ConcurrentSyncsToATightDiskFinishOnceWritesEnd) {
+  ConcurrentSyncs scenario("syncs to a tight disk", /*shard_count=*/4, 4 * kDataBytes / 10 * 15);
+  scenario.OverwriteUntil([&] { return scenario.IsHealthy(); }, 20s, /*write_interval=*/24ms);
+  scenario.WaitUntil("all syncs have finished", [&] { return scenario.IsHealthy(); });
+}
+
+// Bug 257 is open for so tight a disk; tests/known_bugs runs this.
+TEST(SyncLimitsScenario, DISABLED_SyncsToATightDiskLeaveTwoSegments) {
+  for (int seed = 0; seed < 3; ++seed) {
+    ConcurrentSyncs scenario(fmt::format("many syncs, seed {}", seed), /*shard_count=*/4,
+                             4 * kDataBytes / 10 * 14);
+    const uint64_t expected_bytes = 2 * scenario.options().node.segment_size_bytes;
+    scenario.OverwriteUntil(
+        [&] { return scenario.IsHealthy() || scenario.min_free_bytes() < expected_bytes; }, 40s,
+        /*write_interval=*/24ms);
     ASSERT_GE(scenario.min_free_bytes(), expected_bytes);
   }
 }
