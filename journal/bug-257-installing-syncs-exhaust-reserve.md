@@ -20,15 +20,53 @@ In three runs of the tester's script with 250 MiB, at least 6, 2 and 7 MiB staye
 **Cost.** Concurrent syncs on a tight disk restart their logs sooner, which takes a checkpoint of the source each time: about three times as many logs were begun in the simulator.
 They took 34 to 39 s there, instead of 36 to 41 s.
 
-**Still open.** With 16 shards, 37 or 40 MiB and 20 segments of writes per second, four of six simulated runs still fell below two free segments. All six did before.
+**What remained.** With 16 shards, 37 or 40 MiB and 20 segments of writes per second, four of six simulated runs still fell below two free segments. All six did before.
 Downloads may use the reserve down to two segments. Several installed copies then catch up or compact at once, apparently because each measures the same free space.
 Before the fix, one run stayed at 28 KiB free with two syncs unfinished, also after the writes ended. An independent tester (model), moves, later showed such stalls
 on real processes, with 80 MiB of data and a disk of 109 MiB. With 24 shards and 5 MB/s of overwrites, 16 KiB stayed free in both runs. With 0.4 to 1 MB/s, three of four runs stalled,
 one with four shards: the reserve was free again, but not the 125% that clear `disk-full`, so the learners got no log. They kept 16 to 18 MiB of log files.
-`tests/known_bugs/cases/many_syncs_fill_disk.py` is the expected failure.
 
 | Failed attempt | Result |
 | --- | --- |
 | The first fix alone | 1 MiB stayed free in the tester's script, which took 30 s longer |
 | Both fixes, and downloads leave room for the other logs | One of the six runs failed, but a download that is refused verifies all of its staged files again |
 | The same, but the syncs share the four segments only once a log restart is requested | Three of the six runs failed |
+
+## Second fix
+
+A developer (model) reproduced the stalls, and found a cause that does not depend on the load.
+
+| Cause | Fix |
+| --- | --- |
+| A checkpoint includes up to 50% garbage. A source offered 29 MiB for 20 MiB of data, for ever, to a disk with 22 MiB available. | The sync's `detail` asks the shard's copies to compact down to 4%, if half of the checkpoint would fit. They raise `compacting_for_sync`. |
+| The receiver's installed copies kept their garbage too, because space above 150% of the reserve is not scarce | A refused download raises `sync_lacks_space`, under which they compact |
+| `disk-full` cleared only at 125% of the reserve, which learners without log never reached | It also clears once the reserve has been free for 30 s |
+| Downloads took the space in which the other syncs' logs had to be checkpointed. With none left, no copy could free any. | A download leaves room for those logs |
+| Each copy could leave 1/16 of the free space unflushed and unreserved | All copies together get half of it |
+| Learners measured the same free space before their appends | Each reserves twice its unwritten log |
+| A mark that cleared within 3 s released the withheld log of 16 voters at once, 4.3 MB onto 3.6 MB | The mark lasts 5 s while no shard needs the node, so they return as learners |
+
+`replace-node` moved 80 MiB onto a disk of 109 MiB, with segments of 1 MiB, transfers of 8 MiB/s, and 30 s of overwrites. The machine was overloaded, and each cell is one run.
+The changes were not measured one by one.
+
+| Shards, overwrites | Before: duration, least free space | After |
+| --- | --- | --- |
+| 4, 1 MB/s | 40 s, 3.8 MiB | 41 s, 3.5 MiB |
+| 4, 5 MB/s | Stalled, 0 | 34 s, 7.4 MiB |
+| 24, 0.8 MB/s | 49 s, 0 | 23 s, 1.4 MiB |
+| 24, 5 MB/s | 58 s, 2.1 MiB | 36 s, 5.1 MiB |
+
+**Tests.** In `SyncLimitsScenario`: `SourceRemovesGarbageThatDoesNotFitItsReceiver`, `LearnerCatchesUpOnceItsReserveStaysFree`, `ConcurrentSyncsToATightDiskFinishOnceWritesEnd`,
+and the former expected failure `ManySyncsNeverFillTheReceiverDisk`. The last four fixes have no test of their own.
+
+**Cost.** While a download is refused, copies compact down to 4% and take a checkpoint each second. That lasts as long as the disk is too small, and its effect on writes was not measured.
+A brief `disk-full` mark under writes now demotes the node's replicas. A node with over eight copies and under 16 GiB to spare throttles writes sooner.
+
+**Rejected.** A field in `FinishRequest` instead of the `detail` was written but never run; the `detail` reaches all possible sources and needs no new message.
+A delay of 10 s for clearing the mark let a demoted replica replay its shard's deletions before the full sync of [bug 91](bug-091-full-replica-gets-no-deletions.md) could begin,
+so `ShardSurvivesAVoterFailureWhileAFullReplicaIsReplaced` never reached its trigger.
+
+**Still open.** In the simulator, with segments of 128 KiB, disks of 1.4 to 1.8 times the data still fall below two free segments. With 16 shards of 1 MiB, one of four runs
+at 1.6 and 1.8 times stalled below the reserve, probably because of the overhead of its many small files. Two of its copies waited for log that the mark withheld.
+Before the 5 s rule, one run ended with no room for any checkpoint. Nothing but more space ends that state, and the rule only makes it rarer.
+`tests/known_bugs/cases/many_syncs_fill_disk.py` is the expected failure.

@@ -20,8 +20,10 @@
 
 **Rejected.** Failing the migration. Compactions, deletions and the other moves of a rebalance free space, and one failed migration fails its whole rebalance.
 
-**Tests.** `DiskReserveScenario.OperationNamesTheTargetPrimaryThatLacksSpace` and `NodeTest.AShardAdditionNamesTheDeadNodeForWhichItWaits`. The other messages have no test.
+**Tests.** `DiskReserveScenario.OperationNamesTheTargetPrimaryThatLacksSpace` and `NodeTest.AShardAdditionNamesTheDeadNodeForWhichItWaits`. `OperationDetailTest` covers drains, replacements and rebalances.
 
 **Cost.** None. Bug 37's script `imported_files_outlive_deletion.py` still times out, because it expects the migration to end without more space.
 
-**Still open** for a copy that cannot be created, and for a sync at 100%, on a full node. No fix has been tried. The expected failure is `selected_node_is_full.py`.
+**A full node.** A copy that cannot be created has no sync operation, and an installed one reports no delay, so `detail` stayed empty. `status` and `operation` now name each
+awaited node that is `disk-full`, or repeat why its copy is not open. These reasons are appended, so a rebalance keeps its count of moves.
+Six cases of `OperationDetailTest` fail without that. `NodeTest` has a drain and an `add-shard`, and the script that showed it on real processes now gets the node's name.

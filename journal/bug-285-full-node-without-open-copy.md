@@ -14,4 +14,4 @@ With only a copy that could not be created, both limits were 0.
 
 **Cost.** None. As on any `disk-full` node, the copy does not move automatically. A creation that fails for inodes or a quota, with free bytes, sets no mark.
 
-**Still open in part.** The test fails without the fix, but the fix adds only the mark. The operation still waits without naming the node; `selected_node_is_full.py` is the expected failure.
+**The operation** that selected the node names it since the fix of [bug 271](bug-271-waiting-operation-names-no-node.md).

@@ -18,6 +18,7 @@ Three copies with 8 MiB of unflushed log each all counted on the same 12 MiB.
 | A preallocated reserve file per copy | Rejected. Another copy can take the space between its release and its use. | Reasoned |
 | Shrink the unflushed log as space runs out | Chosen. Writes, and a follower's appends, wait while the log since the cut exceeds 1/32 of the free space or one segment, whichever is larger. A copy also reserves an eighth of its size. | 0 hangs in 24 runs |
 
+With more than eight copies on a node whose space is not ample, the fraction is a quarter of each copy's share: [bug 257](bug-257-installing-syncs-exhaust-reserve.md).
 That limit does not apply to the log of a full sync, so those logs are summed per node: [bug 216](bug-216-concurrent-syncs-fill-disk.md).
 On a node with several copies, its minimum of one segment shrinks with the free space, as do the log segments: [bug 240](bug-240-restart-uses-up-disk-reserve.md).
 
