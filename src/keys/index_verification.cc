@@ -128,6 +128,10 @@ Task<Result<VerifiedIndexes>> VerifyIndexes(StorageContext& context, const FileS
                                             std::optional<WorkClass> work_class) {
   VerifiedIndexes kept;
   uint64_t kept_bytes = 0;
+  // Paced work runs beside full caches, which leave room for about one flush buffer.
+  const uint64_t max_kept_bytes = work_class
+                                      ? std::min(kMaxKeptIndexBytes, context.flush_buffer_bytes / 2)
+                                      : kMaxKeptIndexBytes;
   const auto verify_file = [&](size_t index) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(FileIndexes indexes,
                         co_await VerifyFileIndexes(context, files[index], work_class));
@@ -135,7 +139,7 @@ Task<Result<VerifiedIndexes>> VerifyIndexes(StorageContext& context, const FileS
     // The loader reads either the sections or the index copy, and both may be damaged in part.
     const bool may_be_combined = file.salt() != 0 && !file.index_copy_offset();
     if (may_be_combined ||
-        (indexes.is_complete && kept_bytes + indexes.bytes.size() <= kMaxKeptIndexBytes)) {
+        (indexes.is_complete && kept_bytes + indexes.bytes.size() <= max_kept_bytes)) {
       kept_bytes += indexes.bytes.size();
       kept.emplace(file.data_file()->id(), std::move(indexes.bytes));
     }

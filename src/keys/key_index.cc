@@ -26,8 +26,10 @@ constexpr size_t kExpiredKeyCost = 32;
 constexpr Duration kLeasePollInterval = 1s;
 // A failed compaction fills the disk for a moment, so it is not repeated often.
 constexpr Duration kCompactionRetryInterval = 10 * kOutOfSpaceRetryInterval;
-// VisitSnapshotKeys loads about this much index at a time, or one slot if that is more.
-constexpr uint64_t kVisitedIndexBytes = 4 * kMiB;
+// VisitSnapshotKeys loads about this much index at a time, or one slot if that is more. That takes
+// several times as much memory, so it follows the copy's flush buffer between these bounds.
+constexpr uint64_t kMinVisitedIndexBytes = kMiB;
+constexpr uint64_t kMaxVisitedIndexBytes = 4 * kMiB;
 
 Status CheckFormatVersion(const KeyIndexSnapshot& snapshot) {
   if (snapshot.files.empty()) return {};
@@ -358,8 +360,10 @@ Task<Status> VisitSnapshotKeys(StorageContext& context, const KeyIndexSnapshot& 
   CO_RETURN_IF_ERROR(CheckFormatVersion(snapshot));
   CO_ASSIGN_OR_RETURN(const VerifiedIndexes indexes,
                       co_await VerifyIndexes(context, snapshot.files, WorkClass::kMaintenance));
+  const uint64_t index_bytes =
+      std::clamp(context.flush_buffer_bytes / 4, kMinVisitedIndexBytes, kMaxVisitedIndexBytes);
   const SlotPartition partition =
-      co_await PartitionSlots(context.runtime, snapshot.files, kVisitedIndexBytes, kSlotCount);
+      co_await PartitionSlots(context.runtime, snapshot.files, index_bytes, kSlotCount);
   KeySpace space(context);
   for (const SlotRange& range : partition.ranges) {
     co_await space.WaitForRetiredTables();

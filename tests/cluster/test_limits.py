@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import time
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -17,7 +18,7 @@ from harness.process import read_peak_resident_bytes
 
 MIB = 2**20
 CLIENT_MEMORY_BYTES = 144 * MIB
-# By how much clients can take a node above its `memory`, until bugs 107 and 173 are fixed.
+# By how much clients can take a node above its `memory`, until bug 173 is fixed.
 MAX_EXCESS_BYTES = 64 * MIB
 
 
@@ -144,6 +145,22 @@ def test_slow_readers_delay_only_themselves(cluster):
         assert all(reader.read_reply() == value for _ in range(200))
     check_resident_size(cluster, "a")
     wait_until(lambda: get_client_memory(other) == 0, "the memory is released")
+
+
+def test_verify_fits_the_burst_reserve(start_cluster, build):
+    if build.directory.name != "release":
+        pytest.skip("a sanitizer multiplies the resident size")
+    cluster = start_cluster(shard_count=1, memory="64MiB", segment_size="64MiB")
+    connection = cluster.connect_to_primary("a")
+    for first in range(0, 600_000, 2000):
+        connection.execute_pipeline(("SET", index, 1) for index in range(first, first + 2000))
+    # The first one also takes a checkpoint.
+    cluster.run_admin_command("verify")
+    pid = cluster.get_pid("n1")
+    Path(f"/proc/{pid}/clear_refs").write_text("5")  # Resets the peak.
+    initial_bytes = read_peak_resident_bytes(pid)
+    cluster.run_admin_command("verify")
+    assert read_peak_resident_bytes(pid) < initial_bytes + 24 * MIB
 
 
 def write_until_refused(connection, value):
