@@ -14,6 +14,28 @@ because 64 KiB segments caused checkpoints, which rotate too. The tester's scrip
 
 **Cost.** The shard's new writes, on any key, then wait for the running transactions that are staging or committing members. [Bug 210](bug-210-long-transaction-stops-writes.md) ended the wait for those that only keep them, and for writes without members. Throughput was not measured.
 
-**Still open in part.** Found by an independent tester (model), memtables. With 200 connections instead of 32, the primary peaked at 652 and 712 MiB, and was above `memory` in 14 of 16 samples.
-0.3.0 reached 761 MiB. Admission probably ignores running transactions, so all 200 start before the memtable is full. No fix of that has been tried.
+**Second cause.** Found by an independent tester (model), memtables. With 200 connections instead of 32, the primary peaked at 652 and 712 MiB, and 0.3.0 at 761 MiB.
+Admission ignored running transactions, so all 200 started before the memtable was full, and staged side by side.
+
+**Second fix.** A transaction whose members take more than 32 KiB holds a permit of its size class (`StagingLimiter`): up to 128 KiB, 1 MiB, 8 MiB, or more. The permits follow the copy's
+buffer share, so three copies divide them too. A request takes its permit after its locks, by the size of its arguments. If none is free, or the memtable cannot rotate, it releases the locks,
+waits in arrival order and starts again. So nothing waits for a permit while it holds what a running transaction needs.
+
+| Option (reasoned) | Why not |
+| --- | --- |
+| Pause running transactions | Their staged records would keep the memtable from rotating |
+| One pool of bytes | One long block would stall every other collection write, as in bug 210 |
+| Take the permit before the locks | The requests on one busy key would hold all permits |
+
+| `memory` at 256 MiB, one run each, on an overloaded machine | Peak of the primary | Slowest SET | Slowest ZINCRBY |
+| --- | --- | --- | --- |
+| 200 connections, three ZADDs each | 214 MiB | 0.36 s | 0.61 s |
+| The same on one key | 206 MiB | 0.36 s | 0.29 s |
+| 300 connections, three shards on three nodes | 217 to 225 MiB | | |
+
+**Its tests.** `test_concurrent_member_writes`, `StagingLimitTest` and `MemoryAdmissionTest.StagingPermitsFollowArrivalOrderWithinASizeClass`.
+
+**Its cost.** A large write waits while long transactions hold all permits of its class. A copy has at least 32, 8, 2 and 1. Writes of up to about 100 short members need none. Throughput was not measured.
+
+**Still open in part.** The arguments do not tell the size of a range removal, a pop or a script's loop. 200 concurrent ZREMRANGEBYRANKs of 9,999 members took the node to 655 MiB.
 The expected failure is `member_writers_exceed_memory.py`.

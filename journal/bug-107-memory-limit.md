@@ -19,4 +19,14 @@ Small ones may exceed the limit by an eighth together, so that one large client 
 resident target, the heap is now trimmed whenever it has grown by 4 MiB, at most every 50 ms. Peaks were 266 and 280 MiB before, and 226, 250 and 286 MiB after, so that does not close it.
 One arena gave 251 and 267 MiB. The 144 MiB of client memory, 8,000 connections and the idle node take 225 MiB together, which leaves too little.
 
-**Still open.** A burst of such requests can exceed `memory` briefly. The expected failure `clients_exceed_memory.py --load requests` shows it in some runs.
+**Third attempt, which closes it.** The minimum of 144 MiB left no room for the connections. 8,000 idle ones take 29 MiB, and their read-ahead, reply buffers and uncharged remainders about as much again.
+Beyond 1,000, each connection now lowers that minimum by 12 KiB, to half at most, unless `memory` has room for both. A limit on small buffers alone would have missed requests of 70 KB.
+
+On an overloaded machine, the peak was 282 MiB before. Afterwards it was 159, 166, 189 and 249 MiB, and 229 MiB with values of 70 KB.
+
+**Its tests.** `test_thousands_of_queued_requests` and `ClosingConnectionTest.ThousandsOfConnectionsLowerTheClientMemoryLimitOfASmallNode`.
+
+**Its cost.** With over 1,000 connections, a small node refuses large requests sooner. At 72 MiB, the largest value still fits in a request or a reply, but not in both at once.
+
+**The tests' bounds.** `check_resident_size` still allows 64 MiB above `memory` in three tests, and the value's 40 MiB more in one. They have never demanded `memory` itself. Three runs each peaked at 202 to 209 MiB with slow readers,
+235 to 252 MiB with KEYS and 236 to 242 MiB with a value of 40 MiB. But [earlier runs](loosened-tests.md) reached 262, 273 and 308 MiB, and nothing on their paths has changed. That remainder counts as [bug 173](bug-173-unread-small-replies-exceed-memory.md).

@@ -31,5 +31,9 @@ A partly sent batch stays charged in full, an idle connection keeps 8 KiB of rep
 `ClosingConnectionTest.FurtherUnreadPipelinesAddNothingToScarceClientMemory` fails without the waits. The kernel's queue, the charge and the trims have no test of their own.
 The waits after 4 KiB, and for the kernel, starved other clients. [Bug 243](bug-243-paused-readers-slow-other-clients.md) removed both.
 
-**Still open.** A reply under 64 KiB is never refused, so a burst on enough connections exceeds `memory` briefly. In the expected failure `clients_exceed_memory.py --load replies`,
-9,900 clients ask for five replies each. That load peaked at 273 MiB, and ended at 188 MiB.
+**Still open.** A reply under 64 KiB is neither charged nor refused, so enough connections exceed `memory`. A load of 9,900 clients with five reads each peaked at 273 MiB once, and then stopped showing it,
+probably because the kernel took all their replies. That was no fix: on an overloaded machine, 2,000 clients with 200 reads each peaked at 292 MiB, with the lower limit of [bug 107](bug-107-memory-limit.md) in place.
+The expected failure `clients_exceed_memory.py` has that load again, and shows the bug in some runs.
+
+No further fix was tried. A read would have to wait for memory before it executes, and the last such wait caused bug 243. Concurrent large replies can also exceed `memory`,
+because the value that is being read and the free heap memory come on top of the client memory's minimum.

@@ -17,6 +17,7 @@ connections could exceed any memory limit.
 The quota is one atomic counter. Sizes are rounded down to 64 KiB, so ordinary requests never touch it and keep working
 when it is full. Unread output pauses a connection once half of the quota is in use, which leaves the other half to clients
 that do read. From then on, [output waits in the kernel](bug-173-unread-small-replies-exceed-memory.md). The minimum of 144 MiB admits a request and a reply of the largest value.
+On a small node, [thousands of connections lower it](bug-107-memory-limit.md).
 
 A large reply reserves its maximum address space once, because doubling a 128 MiB string is one long copy, and goes to the
 socket in 256 KiB parts. Streaming it during execution would bound it further, but a transaction must not wait for a
