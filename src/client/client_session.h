@@ -95,6 +95,7 @@ struct MultiBlock {
   bool has_server_command = false;
   bool has_several_slots = false;
   bool has_rejected_command = false;
+  bool is_aborted = false;  // See ReplacesRefusalWithNull.
 };
 
 // Applies to the requests that have been received so far, and is reset when more arrive.
@@ -146,6 +147,8 @@ struct ClientSession {
 
   std::unique_ptr<KeyWatch> watch;
   SlotId watched_slot;  // Of the last WATCH.
+  // Set when a null reply has hidden a redirect, which the retry must get even on a replica.
+  bool next_watch_needs_primary = false;
   uint64_t id;
   MonotonicTime connect_time = last_input_time;
   std::string name;

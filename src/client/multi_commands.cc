@@ -15,6 +15,12 @@ constexpr size_t kArgumentOverheadBytes = 96;
 constexpr size_t kMaxCopiedArgumentCount = 32768;
 constexpr std::string_view kUnqueuedCommands[] = {"exec", "discard", "quit", "reset"};
 
+// Clients repeat a refused block elsewhere without its WATCH, which would overwrite newer writes.
+// After a null reply the application starts again at WATCH, which gets the refusal instead.
+bool ReplacesRefusalWithNull(const ClientSession& session, const KeyWatch* watch, SlotId slot) {
+  return watch != nullptr && slot == session.watched_slot;
+}
+
 // Copies the arguments into the block, and adds the request.
 Task<Status> StoreRequest(ClientSession& session, const Request& request) {
   MultiBlock& block = *session.multi;
@@ -64,7 +70,12 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
   }
   if (!request.keys.empty()) {
     const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
-    CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, is_write));
+    if (const auto role = co_await RequireLocalRoute(session, request.slot, is_write); !role) {
+      if (!ReplacesRefusalWithNull(session, session.watch.get(), request.slot)) {
+        co_return std::unexpected(role.error());
+      }
+      block.is_aborted = true;
+    }
     block.has_write_command |= is_write;
     if (is_write) block.staging_bytes += PredictStagingBytes(request);
     block.has_script |= IsScriptWithKeys(request);
@@ -72,7 +83,7 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
     block.slot = request.slot;
   }
   block.has_server_command |= request.command->handler == nullptr && !IsScriptWithKeys(request);
-  if (block.has_rejected_command) co_return {};
+  if (block.has_rejected_command || block.is_aborted) co_return {};
   co_return co_await StoreRequest(session, request);
 }
 
@@ -100,7 +111,20 @@ Task<Status> HandleExec(ServerRequest& request) {
                         "EXECABORT Transaction discarded because of previous errors.");
   }
   if (block->has_several_slots) co_return MakeError(ErrorCode::kInvalidArgument, kCrossSlotError);
-  request.condition = co_await ExecuteMultiBlock(session, *block, watch.get(), request.reply);
+  bool is_aborted = block->is_aborted;
+  if (!is_aborted) {
+    request.condition = co_await ExecuteMultiBlock(session, *block, watch.get(), request.reply);
+    if (ReplacesRefusalWithNull(session, watch.get(), block->slot.value_or(session.watched_slot))) {
+      request.condition.null_reply_protocol = session.protocol;
+      const std::string_view reply = request.reply.GetBytesFrom(0);
+      is_aborted = reply.starts_with("-MOVED ") || reply.starts_with("-TRYAGAIN ");
+    }
+  }
+  if (is_aborted) {
+    request.reply.Truncate(0);
+    request.reply.WriteNullArray();
+    session.next_watch_needs_primary = true;
+  }
   if (is_large) co_await block->requests.ClearInSteps(request.context.runtime);
   co_return {};
 }
@@ -115,7 +139,8 @@ Task<Status> HandleDiscard(ServerRequest& request) {
 
 Task<Status> HandleWatch(ServerRequest& request) {
   ClientSession& session = request.session;
-  CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, /*is_write=*/false));
+  const bool needs_primary = std::exchange(session.next_watch_needs_primary, false);
+  CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, needs_primary));
   if (!session.watch) {
     session.watch = std::make_unique<KeyWatch>(request.context.copy->store,
                                                &request.context.counters.client_memory);

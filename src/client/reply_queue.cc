@@ -331,9 +331,15 @@ bool ReplyQueue::DiscardWrites(size_t offset) {
 Task<> ReplyQueue::RefuseFirstReply(std::string message) {
   co_await WaitUntilInputIsDrained();
   const HeldReply reply = replies_[sent_reply_count_];
-  statistics_.CountError(message);
+  std::string refusal;
+  if (const std::optional<Protocol> protocol = reply.condition.null_reply_protocol) {
+    ReplyWriter(refusal, *protocol).WriteNullArray();
+  } else {
+    statistics_.CountError(message);
+    refusal = fmt::format("-{}\r\n", message);
+  }
   if (reply.is_sampled) RecordLatencies(1);
-  socket_.Send(fmt::format("-{}\r\n", message));
+  socket_.Send(refusal);
   ++sent_reply_count_;
   sent_size_ += reply.size;
   DiscardSentReplies();

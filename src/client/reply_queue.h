@@ -35,6 +35,8 @@ struct ReplyCondition {
   SlotId slot;
   Kind kind = kNone;
   bool has_slot = true;  // False for a request on the whole shard, which has no redirect.
+  // Set for an EXEC that replies with null in this protocol instead of a retryable error.
+  std::optional<Protocol> null_reply_protocol{};
 };
 
 class ReplyQueue {

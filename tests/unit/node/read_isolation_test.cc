@@ -78,6 +78,9 @@ TEST_F(ReadIsolationTest, IsolatedPrimaryAnswersNoKindOfRead) {
         "EVAL_RO return(redis.call('GET','b')) 1 b", "EVAL error(redis.call('GET','b')) 1 b"}) {
     readers.emplace_back(simulation_, machine_, GetPrimary()).Send(command);
   }
+  // A watched block is aborted instead of refused.
+  EXPECT_EQ(readers.front().Receive(), "nil");
+  readers.pop_front();
   for (TestClient& reader : readers) {
     EXPECT_THAT(reader.Receive(), testing::ContainsRegex("^(CLUSTERDOWN|TRYAGAIN|MOVED) "));
   }

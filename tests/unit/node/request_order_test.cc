@@ -88,6 +88,52 @@ TEST_F(RequestOrderTest, WritesThatTheSuccessorDiscardedAreRedirected) {
   EXPECT_EQ(Connect(GetPrimary()).Call("INCR b"), "1");
 }
 
+// ioredis and GLIDE repeat a refused block on the new primary, without its WATCH.
+TEST_F(RequestOrderTest, WatchedBlockIsAbortedInsteadOfRedirected) {
+  TestClient queuing_client = Connect(primary_);
+  TestClient executing_client = Connect(primary_);
+  TestClient other_slot_client = Connect(primary_);
+  ASSERT_EQ(queuing_client.Call("WATCH b"), "OK");
+  ASSERT_EQ(other_slot_client.Call("WATCH c"), "OK");
+  ASSERT_THAT(executing_client.CallPipeline({"WATCH b", "MULTI", "SET b 1"}),
+              ElementsAre("OK", "OK", "QUEUED"));
+  MovePrimary(GetReplica());
+  EXPECT_THAT(queuing_client.CallPipeline({"MULTI", "SET b 1", "GET b", "EXEC"}),
+              ElementsAre("OK", "QUEUED", "QUEUED", "nil"));
+  EXPECT_EQ(executing_client.Call("EXEC"), "nil");
+  EXPECT_THAT(other_slot_client.CallPipeline({"MULTI", "SET b 1", "EXEC"}),
+              ElementsAre("OK", StartsWith("MOVED"), StartsWith("EXECABORT")));
+  EXPECT_THAT(queuing_client.Call("WATCH b"), StartsWith("MOVED"));
+  EXPECT_EQ(Connect(GetPrimary()).Call("GET b"), "nil");
+}
+
+TEST_F(RequestOrderTest, WatchedBlockOnADeposedPrimaryIsAborted) {
+  TestClient writing_client = Connect(primary_);
+  TestClient reading_client = Connect(primary_);
+  ASSERT_EQ(writing_client.Call("WATCH b"), "OK");
+  ASSERT_EQ(reading_client.Call("WATCH b"), "OK");
+  IsolateNode(primary_.host);
+  reading_client.socket().Send("MULTI\r\nGET b\r\nEXEC\r\n");
+  simulation_.RunFor(10ms);
+  writing_client.socket().Send("MULTI\r\nSET b 1\r\nEXEC\r\n");
+  simulation_.RunFor(3s);
+  simulation_.network().HealLinks();
+  EXPECT_THAT(ReceiveReplies(reading_client, 3), ElementsAre("OK", "QUEUED", "nil"));
+  EXPECT_THAT(ReceiveReplies(writing_client, 3), ElementsAre("OK", "QUEUED", "nil"));
+  EXPECT_EQ(Connect(GetPrimary()).Call("GET b"), "nil");
+}
+
+TEST_F(RequestOrderTest, RetryOfAWatchedWriteOnAReplicaIsRedirected) {
+  TestClient client = Connect(GetReplica());
+  ASSERT_THAT(client.CallPipeline({"READONLY", "WATCH b"}), Each("OK"));
+  EXPECT_THAT(client.CallPipeline({"MULTI", "SET b 1", "EXEC"}),
+              ElementsAre("OK", "QUEUED", "nil"));
+  simulation_.RunFor(1s);
+  EXPECT_THAT(client.Call("WATCH b"), StartsWith("MOVED"));
+  simulation_.RunFor(1s);
+  EXPECT_EQ(client.Call("WATCH b"), "OK");
+}
+
 TEST_F(RequestOrderTest, WaitDoesNotCountADiscardedWrite) {
   TestClient client = Connect(primary_);
   IsolateNode(primary_.host);
