@@ -13,3 +13,7 @@ Found by an independent tester (model), core. Fixed.
 **Test.** `HandoffProgressScenario.StalledDiskInAnIdleTargetShardDoesNotBlockIt`.
 
 **Cost.** One log write per 2 s in an idle shard during an import.
+A voter whose disk is so slow that the staged files hold up that write now loses its vote in an idle shard too, as it did in one with writes.
+
+**A test that this broke.** `KeepsItsLeaseWhileASlowReplicaStagesTheFiles` kept a replica staging for 65 s with a disk of 42 KB/s, and then found the import logged without it.
+The primary gets no signal that tells such a disk from a stalled one. The test now limits that replica's transfer rate to the same figure, with unchanged assertions.

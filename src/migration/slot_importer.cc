@@ -3,7 +3,6 @@
 #include "base/logging.h"
 #include "migration/slot_exporter.h"
 #include "migration/tail_pacer.h"
-#include "replication/clock_monitor.h"
 #include "replication/seal_rule.h"
 
 namespace pinkv {
@@ -96,41 +95,6 @@ Task<> PaceSourceWrites(CopyContext& context, IncomingSlots incoming, const Tail
   }
 }
 
-// A shard whose copies all started during a jump of most clocks has adopted the wrong time. It
-// would expire the keys that the source protects by delaying that jump.
-Task<Status> CheckSourceTime(CopyContext& context, const SourceShard& source) {
-  // Older nodes answer no ClockRequest.
-  if (!context.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) co_return {};
-  const auto read_time = [&]() -> Result<UnixMillis> {
-    ShardClock& clock = context.store.clock();
-    clock.CheckContinuity();
-    if (const auto correction_ms = clock.last_correction_ms()) {
-      return context.runtime.GetUnixTime() + *correction_ms;
-    }
-    return MakeError(ErrorCode::kUnavailable, "the target shard has no confirmed time yet");
-  };
-  CO_ASSIGN_OR_RETURN(const PeerAddress primary, source.FindPrimary());
-  CO_ASSIGN_OR_RETURN(const UnixMillis request_time, read_time());
-  CO_ASSIGN_OR_RETURN(const ClockReading reading,
-                      co_await context.peers.Call<ClockReading>(primary, PeerService::kClock,
-                                                                ClockRequest{}, kPeerTimeout));
-  CO_ASSIGN_OR_RETURN(const UnixMillis reply_time, read_time());
-  const std::optional<int64_t> correction_ms =
-      reading.correction_ms ? reading.correction_ms : reading.last_correction_ms;
-  if (!correction_ms) {
-    co_return MakeError(ErrorCode::kUnavailable, "the source shard has no confirmed time yet");
-  }
-  const auto clamp_reading = [](int64_t millis) {
-    return std::clamp(millis, -kMaxClockReadingMillis, kMaxClockReadingMillis);
-  };
-  const UnixMillis source_time = clamp_reading(reading.wall_time) + clamp_reading(*correction_ms);
-  const int64_t difference_ms = std::max(request_time - source_time, source_time - reply_time);
-  if (difference_ms <= ShardClock::kMaxAdjustmentMillis) co_return {};
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "the target shard's time is {} ms {} the source's; correct the clocks",
-                      difference_ms, request_time > source_time ? "ahead of" : "behind");
-}
-
 }  // namespace
 
 Task<Status> SlotImporter::Import(OperationId operation, ShardId source_id, SlotSet slots,
@@ -142,7 +106,7 @@ Task<Status> SlotImporter::Import(OperationId operation, ShardId source_id, Slot
   const Epoch recovery_epoch = source.GetRecord().recovery_epoch;
   CO_ASSIGN_OR_RETURN(const ExportPlan plan,
                       co_await source.CallPrimary<ExportPlan>(PlanExportRequest{slots}));
-  CO_RETURN_IF_ERROR(co_await CheckSourceTime(context_, source));
+  CO_RETURN_IF_ERROR(co_await source.CheckTime());
   // A staged file is reused only if it has every slot of the run.
   slots = LimitRunRanges(slots & plan.slots);
   if (SlotSet staged = slots & GetStagedSlots(context_); !staged.empty()) {

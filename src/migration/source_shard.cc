@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/clock_monitor.h"
 #include "replication/shard_metadata.h"
 
 namespace pinkv {
@@ -10,10 +11,53 @@ const ShardRecord& SourceShard::GetRecord() const {
   return GetShardRecord(*context_.cluster.view(), id_);
 }
 
+Task<Status> SourceShard::CheckTime() const {
+  // Older nodes answer no ClockRequest.
+  if (!context_.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) co_return {};
+  const auto read_time = [&]() -> Result<UnixMillis> {
+    ShardClock& clock = context_.store.clock();
+    clock.CheckContinuity();
+    if (const auto correction_ms = clock.last_correction_ms()) {
+      return context_.runtime.GetUnixTime() + *correction_ms;
+    }
+    return MakeError(ErrorCode::kUnavailable, "the target shard has no confirmed time yet");
+  };
+  CO_ASSIGN_OR_RETURN(const PeerAddress primary, FindPrimary());
+  CO_ASSIGN_OR_RETURN(const UnixMillis request_time, read_time());
+  CO_ASSIGN_OR_RETURN(
+      const ClockReading reading,
+      NameNodes(primary.copy, co_await context_.peers.Call<ClockReading>(
+                                  primary, PeerService::kClock, ClockRequest{}, kPeerTimeout)));
+  CO_ASSIGN_OR_RETURN(const UnixMillis reply_time, read_time());
+  const std::optional<int64_t> correction_ms =
+      reading.correction_ms ? reading.correction_ms : reading.last_correction_ms;
+  if (!correction_ms) {
+    co_return MakeError(ErrorCode::kUnavailable, "the source shard has no confirmed time yet");
+  }
+  const auto clamp_reading = [](int64_t millis) {
+    return std::clamp(millis, -kMaxClockReadingMillis, kMaxClockReadingMillis);
+  };
+  const UnixMillis source_time = clamp_reading(reading.wall_time) + clamp_reading(*correction_ms);
+  const int64_t difference_ms = std::max(request_time - source_time, source_time - reply_time);
+  if (difference_ms <= ShardClock::kMaxAdjustmentMillis) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "the target shard's time is {} ms {} the source's; correct the clocks",
+                      difference_ms, request_time > source_time ? "ahead of" : "behind");
+}
+
 Result<PeerAddress> SourceShard::FindPrimary() const {
   const ShardRecord& record = GetRecord();
   if (const Member* primary = record.FindMember(record.primary)) return primary->GetPeerAddress();
   return MakeError(ErrorCode::kUnavailable, "shard {} has no primary", id_);
+}
+
+void SourceShard::AddNodeNames(CopyId copy, Error& error) const {
+  const Member* member = GetRecord().FindMember(copy);
+  if (member != nullptr &&
+      (error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnavailable)) {
+    error.message = fmt::format("a request of {} to shard {} on {} failed: {}", context_.self.node,
+                                id_, member->node, error.message);
+  }
 }
 
 Task<Result<Member>> SourceShard::SelectExporter(std::string previous_node,

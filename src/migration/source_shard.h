@@ -22,6 +22,10 @@ class SourceShard {
   // order. A replica that does not answer is passed over.
   Task<Result<Member>> SelectExporter(std::string previous_node, size_t skip_count) const;
 
+  // Fails unless the time of the source agrees with this shard's. A shard that has adopted a wrong
+  // time would expire keys that the source keeps.
+  Task<Status> CheckTime() const;
+
   // Asks the primary. If that fails, another voter may know of a committed handoff.
   Task<Result<Decision>> FetchDecision(DecisionRequest request) const;
 
@@ -33,11 +37,20 @@ class SourceShard {
 
   template <typename Response>
   Task<Result<Response>> CallPrimary(MigrationRequest request) const {
-    CO_ASSIGN_OR_RETURN(PeerAddress primary, FindPrimary());
-    co_return co_await CallCopy<Response>(std::move(primary), std::move(request));
+    CO_ASSIGN_OR_RETURN(const PeerAddress primary, FindPrimary());
+    co_return NameNodes(primary.copy, co_await CallCopy<Response>(primary, std::move(request)));
+  }
+
+  // Names both ends in an error of a connection to `copy`, because `status` shows only its message.
+  template <typename Value>
+  Result<Value> NameNodes(CopyId copy, Result<Value> result) const {
+    if (!result) AddNodeNames(copy, result.error());
+    return result;
   }
 
  private:
+  void AddNodeNames(CopyId copy, Error& error) const;
+
   CopyContext& context_;
   ShardId id_;
 };

@@ -61,6 +61,12 @@ Task<Status> TailReceiver::ConfirmMigration() {
   CO_ASSIGN_OR_RETURN(const auto source,
                       co_await FetchRecord<ShardRecord>(context_.metadata, incoming_.source));
   CO_RETURN_IF_ERROR(CheckSourceHistory(source.record));
+  CO_RETURN_IF_ERROR(co_await source_.CheckTime());
+  // CheckTime compares the last confirmed time, but this shard may be about to follow a step.
+  if (!context_.store.clock().ReadAgreedTime()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the target shard has no confirmed time; correct the clocks");
+  }
   // Without a modification, this only reads the record and fails if it is finished.
   co_return co_await UpdateOperation(context_.metadata, operation_, [](OperationRecord&) {});
 }
@@ -70,8 +76,9 @@ Task<Result<std::unique_ptr<PeerConnection>>> TailReceiver::OpenStream(PeerAddre
   CO_RETURN_IF_ERROR(CheckSourceHistory(source_.GetRecord()));
   CO_ASSIGN_OR_RETURN(
       auto connection,
-      co_await WithTimeout(context_.runtime, kPeerTimeout,
-                           context_.peers.Connect(std::move(copy), PeerService::kMigration)));
+      source_.NameNodes(
+          copy.copy, co_await WithTimeout(context_.runtime, kPeerTimeout,
+                                          context_.peers.Connect(copy, PeerService::kMigration))));
   connection->Send(request);
   co_return connection;
 }

@@ -27,7 +27,8 @@ class TailReceiver {
  private:
   // `pinkv recover-shard` discards committed records, and reuses their addresses.
   Status CheckSourceHistory(const ShardRecord& source) const;
-  // Fails unless etcd shows that history, and the operation as unfinished.
+  // Fails unless etcd shows that history and the operation as unfinished, and the shards' times
+  // agree.
   Task<Status> ConfirmMigration();
   Task<Result<std::unique_ptr<PeerConnection>>> OpenStream(PeerAddress copy,
                                                            MigrationRequest request);

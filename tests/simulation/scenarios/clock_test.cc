@@ -241,6 +241,37 @@ TEST(ClockScenario, ShardThatIsAddedDuringAShortJumpImportsOnlyAtTheSourcesTime)
   }
 }
 
+TEST(ClockScenario, MigrationWaitsForATargetWhoseClocksJumpDuringItsRun) {
+  // The target has followed the step after the longer download, and still delays it otherwise.
+  for (const Duration download_time : {Duration(1s), kStepAcceptanceDelay + 1s}) {
+    ClusterOptions options{.node_count = 6, .shard_count = 2};
+    constexpr uint64_t kBytesPerSecond = 64 * kKiB;
+    options.node.max_transfer_bytes_per_second = kBytesPerSecond;
+    ClockScenario scenario(fmt::format("the download takes {} s", download_time / 1s), options);
+    for (int index = 0; index < download_time / 1s; ++index) {
+      scenario.CallPrimary(
+          {"SET", scenario.MakeKey(std::to_string(index)), std::string(kBytesPerSecond, 'x')});
+    }
+    const auto jump_target_clocks = [&](Duration change) {
+      for (const Member& member : scenario.GetShard(scenario.target_shard()).members) {
+        ASSERT_FALSE(scenario.GetShard(scenario.source_shard()).HasVoterOn(member.node));
+        scenario.GetNode(member.node).machine().JumpWallClock(change);
+      }
+    };
+    scenario.RequestMigration();
+    scenario.RunUntilProbe("migration.copying", [](auto&) {});
+    jump_target_clocks(kJump);
+    scenario.RunFor(download_time + 3 * kStepAcceptanceDelay);
+    ASSERT_GT(scenario.GetProbeCount("migration.importing"), 0);
+    ASSERT_EQ(scenario.GetOwner(), scenario.source_shard());
+    jump_target_clocks(-kJump);
+    scenario.RunFor(download_time + kStepAcceptanceDelay);
+    scenario.WaitUntil("the slot has moved",
+                       [&] { return scenario.GetOwner() == scenario.target_shard(); });
+    scenario.ExpectCartAndWorkingDeadlines();
+  }
+}
+
 TEST(ClockScenario, BackupWithAFutureTimeRevivesNoKeyAndSparesTheOtherSlots) {
   ClockScenario scenario("a backup from the future", {.shard_count = 1});
   const ClusterAccess access = MakeClusterAccess(scenario);

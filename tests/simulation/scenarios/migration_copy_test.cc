@@ -159,14 +159,15 @@ TEST(MigrationCopyScenario, KeepsItsLeaseWhileASlowReplicaStagesTheFiles) {
   const ShardRecord shard = scenario.GetShard(scenario.target_shard());
   const Member last = std::ranges::min(
       shard.members, {}, [&](const Member& member) { return scenario.GetSentRatio(member.node); });
-  DiskOptions& disk_options = scenario.GetNode(last.node).disk().options();
-  const DiskOptions normal_options = disk_options;
-  disk_options.bytes_per_second = kSlotBytes / 200;
+  // A disk of this speed would count as stalled, and cost the replica its vote.
+  BackgroundScheduler& scheduler =
+      scenario.GetNode(last.node).FindCopy(shard.id)->store.context().scheduler;
+  scheduler.SetTransferRates(kSlotBytes / 200, 0);
   scenario.RunUntilProbe("migration.copied", [](auto&) {});
   scenario.TruncateSourceLog();
   scenario.RunFor(LeaseTimeouts{}.checkpoint_lease_expiry + 5s);
   ASSERT_EQ(scenario.GetProbeCount("migration.importing"), 0);
-  disk_options = normal_options;
+  scheduler.SetTransferRates(MakeOptions().node.max_transfer_bytes_per_second, 0);
   scenario.ExpectCompletion();
   EXPECT_EQ(scenario.GetProbeCount("lease.expired"), 0);
   EXPECT_EQ(scenario.GetProbeCount("migration.copying"), 1);
@@ -186,6 +187,17 @@ TEST(MigrationCopyScenario, ChainBypassesAStoppedReplica) {
     scenario.faults().HealPermanently();
     scenario.ExpectFilesSentOnce();
   }
+}
+
+TEST(MigrationDetailScenario, NamesThePrimariesThatCannotConnect) {
+  Scenario scenario("blocked link between the primaries", {.node_count = 6, .shard_count = 2});
+  const std::string source = scenario.GetPrimaryNode(scenario.source_shard()).name();
+  const std::string target = scenario.GetPrimaryNode(scenario.target_shard()).name();
+  scenario.simulation().network().BlockLink(target, source);
+  scenario.RequestMigration();
+  scenario.RunFor(5s);
+  const std::string detail = scenario.GetView().operations.rbegin()->second.record.detail;
+  EXPECT_TRUE(detail.contains(source) && detail.contains(target)) << detail;
 }
 
 }  // namespace
