@@ -9,6 +9,7 @@
 #include "base/serialization.h"
 #include "io/state_file.h"
 #include "migration/messages.h"
+#include "migration/slot_exporter.h"
 #include "retention/file_removal.h"
 #include "store/manifest.h"
 #include "transfer/file_verification.h"
@@ -126,7 +127,8 @@ class BackupRun {
         .source = ChooseSource(shard, name),
         .lease = {.id = LeaseId{ComputeChecksum(name, manifest_.backup_id)},
                   .holder = "backup",
-                  .slots = slots,
+                  // A lease stores the ranges of the excluded slots once for each file.
+                  .slots = LimitRunRanges(slots) == slots ? slots : SlotSet::All(),
                   .minimum_cut = minimum_cut}};
     CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
                         co_await DownloadAndRecordAdvance(transfers, request, transfers_[name]));

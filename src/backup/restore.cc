@@ -4,6 +4,7 @@
 #include "keys/rehash.h"
 #include "migration/change_requests.h"
 #include "migration/migration_state.h"
+#include "migration/slot_exporter.h"
 #include "retention/file_removal.h"
 #include "store/manifest.h"
 #include "transfer/transfer_service.h"
@@ -93,6 +94,7 @@ class RestoreRun {
 
   Task<Result<SlotSet>> RestoreSlots(BackupPart& part, Checkpoint checkpoint,
                                      ClusterLayout::Shard shard, SlotSet slots) {
+    slots = LimitRunRanges(slots);
     checkpoint.files = SelectSlots(checkpoint.files, slots);
     while (slots.size() > 1 && CountBytes(checkpoint.files) > kTargetRunBytes) {
       slots = slots & SlotSet(SlotId{0}, slots.ToVector()[slots.size() / 2 - 1]);

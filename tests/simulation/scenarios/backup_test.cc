@@ -174,6 +174,55 @@ TEST(RestoreScenario, SlotThatIsReportedAsNotRestoredKeepsItsKeys) {
   EXPECT_GT(unknown_count, 0);
 }
 
+TEST(BackupScenario, ThousandsOfSlotRangesAreNotStoredForEachFile) {
+  constexpr size_t kRangeCount = 4096;
+  CounterBackup scenario("fragmented slots", {.node_count = 3, .shard_count = 2});
+  std::vector<int> slots(kRangeCount);
+  std::ranges::generate(slots, [slot = -1]() mutable { return slot += 2; });
+  scenario.SubmitAdminCommand({"migrate", fmt::format("{}", fmt::join(slots, ",")), "1"});
+  scenario.WaitUntil("the migration has succeeded", [&] {
+    return scenario.GetView().operations.rbegin()->second.record.state ==
+           OperationState::kSucceeded;
+  });
+  constexpr int kKeyCount = 100;
+  const std::string value(100'000, 'x');  // They fill many files.
+  for (int index = 0; index < kKeyCount; ++index) {
+    scenario.CallPrimary({"SET", std::to_string(index), value});
+  }
+  scenario.RunFor(5s);
+
+  uint64_t max_table_bytes = 0;
+  const auto sample_lease_tables = [&]() -> Task<> {
+    while (true) {
+      for (SimulatedNode& node : scenario.nodes()) {
+        for (const auto& [path, size] : node.disk().ListFiles()) {
+          if (path.ends_with("/leases")) max_table_bytes = std::max(max_table_bytes, size);
+        }
+      }
+      co_await scenario.client_machine().Sleep(kFaultDelayStep);
+    }
+  };
+  {
+    TaskScope scope(scenario.client_machine());
+    scope.Spawn(sample_lease_tables());
+    ASSERT_EQ(scenario.RunBackup(), Status());
+  }
+  // The checkpoint's metadata has the ranges once.
+  EXPECT_THAT(max_table_bytes,
+              testing::AllOf(testing::Gt(kRangeCount), testing::Lt(24 * kRangeCount)));
+
+  for (int index = 0; index < kKeyCount; ++index) {
+    scenario.CallPrimary({"DEL", std::to_string(index)});
+  }
+  const uint64_t import_count = scenario.GetProbeCount("migration.copied");
+  ASSERT_EQ(scenario.RestoreAllSlots(), Status());
+  EXPECT_EQ(scenario.GetProbeCount("migration.copied") - import_count, 2 * kRangeCount / 1024);
+  for (int index = 0; index < kKeyCount; ++index) {
+    EXPECT_EQ(scenario.CallPrimary({"STRLEN", std::to_string(index)}), std::to_string(value.size()))
+        << index;
+  }
+}
+
 TEST(BackupScenario, LongDownloadSurvivesInterruptionsOverAMinuteApart) {
   ClusterOptions options{.node_count = 3, .shard_count = 1};
   options.node.max_transfer_bytes_per_second = 128 * kKiB;
