@@ -20,7 +20,7 @@ All reasoned; only the last was built.
 - Copies come and go, so their ports cannot be in a client's configuration. Each node has a fixed seed port that only describes the
   topology and redirects.
 - A port derived from the shard id would need no state, but would span 480 ports for the four copies of a node. A copy takes the lowest free
-  pair instead and stores it. If another program has taken a stored port, the copy moves; its id, not its address, is its identity.
+  pair that [no other shard has had](bug-296-port-passes-to-another-shard.md) instead and stores it. If another program has taken a stored port, the copy moves; its id, not its address, is its identity.
 - The kernel tears down the io_uring of a killed process asynchronously, so its listeners may outlive it. A restart therefore waits up to
   2 s for a stored port before it moves.
 - A copy binds its ports after recovery. Binding first would leave clients and peers in the accept backlog for as long as recovery takes,

@@ -132,25 +132,54 @@ size_t CopySupervisor::SelectLoop() const {
   return copy_counts.rend() - std::min_element(copy_counts.rbegin(), copy_counts.rend()) - 1;
 }
 
-// An error other than a port in use is not specific to the port, and RunCopy reports it.
-Result<uint16_t> CopySupervisor::SelectClientPort() {
-  const uint32_t first_port = loop_.node.options.port + kCopyPortOffset;
-  const std::set<uint32_t> reserved_ports =
-      ListFixedPorts(*loop_.cluster.view(), loop_.node.options.advertised_host);
-  for (uint32_t port = first_port; port < std::numeric_limits<uint16_t>::max(); port += 2) {
-    const bool is_assigned = std::ranges::any_of(
-        copies_, [&](const auto& entry) { return entry.second.identity.client_port == port; });
-    if (!is_assigned && !reserved_ports.contains(port) && !reserved_ports.contains(port + 1) &&
-        !IsPortInUse(loop_.ListenOnPort(port)) && !IsPortInUse(loop_.ListenOnPort(port + 1))) {
-      return port;
+// A client with an outdated topology gets no redirect for SCAN or DBSIZE, so an address must not
+// pass to another shard.
+Result<uint16_t> CopySupervisor::SelectClientPort(ShardId shard) {
+  const NodeOptions& options = loop_.node.options;
+  const ClusterView& view = *loop_.cluster.view();
+  std::set<uint32_t> reserved_ports = ListFixedPorts(view, options.advertised_host);
+  std::vector<uint32_t> previous_ports;
+  const auto add_port = [&](uint32_t port, bool is_own) {
+    if (!is_own) {
+      reserved_ports.insert({port, port + 1});
+    } else if (port >= uint32_t{options.port} + kCopyPortOffset) {
+      previous_ports.push_back(port);
     }
+  };
+  for (const auto& [id, port] : released_ports_) add_port(port, id == shard);
+  for (const auto& [id, other] : view.shards) {
+    for (const Member& member : other.record.members) {
+      if (member.host != options.advertised_host) continue;
+      add_port(member.client_port, id == shard && member.node == options.name);
+    }
+  }
+  for (const uint32_t port : previous_ports) {
+    if (ArePortsFree(port, reserved_ports)) return port;
+  }
+  return FindFreePorts(reserved_ports);
+}
+
+Result<uint16_t> CopySupervisor::FindFreePorts(const std::set<uint32_t>& reserved_ports) {
+  const uint32_t first_port = loop_.node.options.port + kCopyPortOffset;
+  for (uint32_t port = first_port; port < std::numeric_limits<uint16_t>::max(); port += 2) {
+    if (ArePortsFree(port, reserved_ports)) return port;
   }
   return MakeError(ErrorCode::kLimitExceeded, "no pair of ports from {} upward is free",
                    first_port);
 }
 
+// An error other than a port in use is not specific to the port, and RunCopy reports it.
+bool CopySupervisor::ArePortsFree(uint32_t client_port, const std::set<uint32_t>& reserved_ports) {
+  const bool is_assigned = std::ranges::any_of(
+      copies_, [&](const auto& entry) { return entry.second.identity.client_port == client_port; });
+  return !is_assigned && !reserved_ports.contains(client_port) &&
+         !reserved_ports.contains(client_port + 1) &&
+         !IsPortInUse(loop_.ListenOnPort(client_port)) &&
+         !IsPortInUse(loop_.ListenOnPort(client_port + 1));
+}
+
 // Probes must still find a blocked port range once the copies have moved away or are closed, so the
-// node listens on the peer port that its next copy would take.
+// node listens on the lowest free peer port.
 void CopySupervisor::UpdateProbeListener() {
   if (!copies_.empty() &&
       !loop_.cluster.view()->HasNodeFlag(loop_.node.options.name, &NodeRecord::is_down)) {
@@ -158,7 +187,8 @@ void CopySupervisor::UpdateProbeListener() {
     return;
   }
   if (!probe_listener_scope_.empty()) return;
-  const Result<uint16_t> client_port = SelectClientPort();
+  const Result<uint16_t> client_port =
+      FindFreePorts(ListFixedPorts(*loop_.cluster.view(), loop_.node.options.advertised_host));
   if (!client_port) return;
   if (auto listener = loop_.ListenOnPort(*client_port + 1)) {
     probe_listener_scope_.Spawn(AcceptProbes(loop_, std::move(*listener)));
@@ -200,6 +230,7 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
   }
   loop_.node.lease_budget.ForgetCopy(path);
   loop_.closed_copy_details.erase(shard);
+  if (copy.identity.client_port != 0) released_ports_[shard] = copy.identity.client_port;
   copies_.erase(shard);
   probe_listener_scope_.CancelAll();  // A lower port may be free now.
 }
@@ -309,7 +340,7 @@ Task<Status> CopySupervisor::AssignPorts(HostedCopy& copy) {
   if (copy.is_saved) co_return {};
   copy.identity.client_port = 0;
   probe_listener_scope_.CancelAll();
-  CO_ASSIGN_OR_RETURN(copy.identity.client_port, SelectClientPort());
+  CO_ASSIGN_OR_RETURN(copy.identity.client_port, SelectClientPort(copy.identity.shard));
   if (copy.source_path) {
     CO_RETURN_IF_ERROR(co_await directory_.InstallCopy(*copy.source_path, copy.identity));
     copy.source_path.reset();

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "admin/node_loop.h"
@@ -42,7 +43,10 @@ class CopySupervisor {
   void StartMissingCopy(const ShardRecord& shard, const PlacementRecord& placement);
   HostedCopy& StartCopy(CopyIdentity identity, bool is_saved);
   size_t SelectLoop() const;
-  Result<uint16_t> SelectClientPort();
+  Result<uint16_t> SelectClientPort(ShardId shard);
+  // The lowest free pair that is not in `reserved_ports`.
+  Result<uint16_t> FindFreePorts(const std::set<uint32_t>& reserved_ports);
+  bool ArePortsFree(uint32_t client_port, const std::set<uint32_t>& reserved_ports);
   void UpdateProbeListener();
 
   Task<> SuperviseCopy(HostedCopy& copy);
@@ -61,6 +65,7 @@ class CopySupervisor {
   RetainedCopies retained_;
   DiskTester disk_;
   std::map<ShardId, HostedCopy> copies_;
+  std::map<ShardId, uint16_t> released_ports_;  // The client port of each shard's last copy here.
   std::optional<Error> fatal_error_;
   TaskScope probe_listener_scope_;
   TaskScope scope_;
