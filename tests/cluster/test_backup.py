@@ -10,9 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from test_salvage import flip_bit
 
 from harness import Connection, compute_slot, wait_until
+from test_salvage import flip_bit
 
 KEY_COUNT = 600
 MEMBER_COUNT = 5000
