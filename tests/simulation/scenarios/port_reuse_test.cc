@@ -15,8 +15,8 @@ class PortReuseScenario : public Scenario {
     RunOperation({"remove-shard", "0"});
   }
 
-  void RunOperation(std::vector<std::string> command) {
-    RunAdminCommand(std::move(command));
+  void RunOperation(const std::vector<std::string>& command) {
+    RunAdminCommand(command);
     WaitUntilSettled();
     RunFor(5s);
   }
