@@ -33,9 +33,10 @@ waits in arrival order and starts again. So nothing waits for a permit while it 
 | The same on one key | 206 MiB | 0.36 s | 0.29 s |
 | 300 connections, three shards on three nodes | 217 to 225 MiB | | |
 
-**Its tests.** `test_concurrent_member_writes`, `StagingLimitTest` and `MemoryAdmissionTest.StagingPermitsFollowArrivalOrderWithinASizeClass`.
+**Its tests.** `test_concurrent_member_writes`, which got error replies without the change, `StagingLimitTest` and `MemoryAdmissionTest.StagingPermitsFollowArrivalOrderWithinASizeClass`.
 
 **Its cost.** A large write waits while long transactions hold all permits of its class. A copy has at least 32, 8, 2 and 1. Writes of up to about 100 short members need none. Throughput was not measured.
 
 **Still open in part.** The arguments do not tell the size of a range removal, a pop or a script's loop. 200 concurrent ZREMRANGEBYRANKs of 9,999 members took the node to 655 MiB.
-The expected failure is `member_writers_exceed_memory.py`.
+The expected failure is `member_writers_exceed_memory.py`. A fix was drafted but never run: `Transaction::WriteMember` grows the reservation with the staged members,
+and aborts the transaction if that fails, so that it waits for a permit and starts again.

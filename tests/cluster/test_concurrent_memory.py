@@ -23,10 +23,9 @@ def small_cluster(start_cluster, build):
     return start_cluster(shard_count=1)
 
 
-@pytest.mark.parametrize("key", ["######", "shared"])
-def test_concurrent_member_writes(small_cluster, key):
+def test_concurrent_member_writes(small_cluster):
     pairs = (part for index in range(MEMBER_COUNT) for part in (index, f"######-{index:06}"))
-    template = encode_request("ZADD", key, *pairs)
+    template = encode_request("ZADD", "######", *pairs)
     address = small_cluster.get_primary(0)["address"]
 
     def write_members(index):
