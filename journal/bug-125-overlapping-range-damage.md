@@ -53,3 +53,11 @@ that loss, so it now damages four bytes, with the same assertions. `test_member_
 final, although its inputs improve as other blocks are rebuilt. Blocks are now rebuilt from the oldest run on, each success retries the failures, and a block
 is tried once more after the other copies have finished. `DamageScenario.NewerBlockIsRebuiltOnceTheOlderOneIs` fails without that. A block that cannot be
 rebuilt is now searched at least twice.
+
+**Checking the fourth fix.** A developer (model) damaged the same blocks of three runs on all copies, in disjoint ranges of 1 to 100 bytes. Five such sets of files were each started four times
+on real processes, and no copy marked a loss. In the simulator, 45 patterns with ranges of 2 to 512 bytes ran with three timings each. One of those 135 runs, with two ranges of 512 bytes per copy
+and block, lost one interval on all copies. Its two other timings lost nothing. That need not be a race: the runs had different collection ids, hence other false positives of their filters,
+and the first attempt at one block already failed. The cause was not established.
+
+Two dependences on timing remain, by reading. A copy does not wait for another one's second attempt at a block. And it does not wait for a copy that has been down long enough to lose its vote.
+Since [bug 289](bug-289-small-block-loses-whole-collection.md), a marker at least keeps the members that other runs prove.

@@ -117,6 +117,8 @@ name if that is intact. For a range, three representations were considered:
 | A special block with a weight | Every merge, cursor and rank estimate would have to know it |
 | Filler entries, and a list of intervals in a reserved collection (chosen) | Merges and transfers need no change. Counts and outside ranks stay exact. |
 
+An interval also [keeps the members](bug-289-small-block-loses-whole-collection.md) that its damaged block cannot have changed.
+
 One trap: removing a member whose score entry is lost leaves a weight of -1 with nothing to cancel. A scan
 that skips entries by counting them would be off by one behind the interval. Scans of such a collection
 start with an offset query.

@@ -1,8 +1,9 @@
 // The key intervals that no copy could read. See docs/formats/range-run.md.
 //
 // The runs hold one filler entry for each lost member, so that counts and the ranks outside the
-// interval stay exact. A reserved collection of each slot lists the intervals, so merges, syncs,
-// migrations and backups carry them like any other data.
+// interval stay exact. Its other entries are current, but only a lookup by field can use them.
+// A reserved collection of each slot lists the intervals, so merges, syncs, migrations and backups
+// carry them like any other data.
 #pragma once
 
 #include <map>

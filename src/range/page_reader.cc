@@ -61,7 +61,9 @@ Task<LayerPage> PageReader::Read(const Slices& slices, MemberInterval interval) 
       if (!page.interval.Contains(*block.end)) break;
     }
   }
-  if (check_ == BlockCheck::kPartial) return ReadIntactBlocks(std::move(page), std::move(blocks));
+  if (check_ == BlockCheck::kPartial || check_ == BlockCheck::kVerifiedPartial) {
+    return ReadIntactBlocks(std::move(page), std::move(blocks));
+  }
   return ReadBlocks(std::move(page), std::move(blocks));
 }
 
@@ -143,12 +145,14 @@ Task<Result<std::string>> PageReader::ReadBlock(const PageBlock& block) {
   const BlockPosition position{&block.extent, block.block_index};
   const BlockInfo& info = position.info();
   if (info.cached.is_cached()) co_return std::string(info.cached.GetBytes(), info.size);
-  if (check_ != BlockCheck::kChunk) {
+  const SectionFile& file = *block.group->file;
+  const bool requires_intact_chunk =
+      check_ == BlockCheck::kChunk || (check_ == BlockCheck::kVerifiedPartial && file.salt() == 0);
+  if (!requires_intact_chunk) {
     const std::string* rebuilt = block.FindRebuiltBytes(*context_.repair);
     if (rebuilt != nullptr && !rebuilt->empty()) co_return *rebuilt;
   }
 
-  const SectionFile& file = *block.group->file;
   if (buffers_.size() > kMaxBufferCount) buffers_.clear();
   ReadAhead& buffer = buffers_[file.data_file()->id()];
   const uint64_t offset = block.group->file_offset + info.offset;
@@ -166,7 +170,7 @@ Task<Result<std::string>> PageReader::ReadBlock(const PageBlock& block) {
       buffer.bytes = std::move(*bytes);
     } else if (size > info.size) {
       buffer.failed_end = offset + size;
-    } else if (check_ == BlockCheck::kChunk) {
+    } else if (requires_intact_chunk) {
       co_return std::unexpected(bytes.error());
     } else {
       context_.repair->ReportDamage(file.data_file(), bytes.error());

@@ -63,6 +63,9 @@ enum class BlockCheck {
   // Like kBlockOnly, but skips a damaged block, and each older entry that it may override. Only
   // the newest entry of a key is then meaningful, not its weight.
   kPartial,
+  // Like kPartial, but also skips each block of an unsalted file's damaged chunk, so that no entry
+  // is outdated.
+  kVerifiedPartial,
 };
 
 class PageReader {

@@ -140,24 +140,25 @@ Result<std::optional<Entry>> RangeIndex::FindField(BlockLoader& blocks, Collecti
                                                    std::string_view field) {
   const KeySpace space{collection, Ordering::kByField};
   const FieldKey key(field);
-  RETURN_IF_ERROR(lost_.CheckKey(space, key.view()));
   Slices slices = ListMemtableSlices(space);
   if (const auto entry = FindInMemtables(slices, key.view())) return entry;
   runs_.AppendSlices(space, slices);
-  return FindInRuns(slices, blocks, collection.id, key.view());
+  if (const auto entry = FindInRuns(slices, blocks, collection.id, key.view())) return entry;
+  // In a lost interval each entry is current, but a key without one may be a member too.
+  RETURN_IF_ERROR(lost_.CheckKey(space, key.view()));
+  return std::nullopt;
 }
 
 Result<std::optional<double>> RangeIndex::FindScore(BlockLoader& blocks, CollectionKey collection,
                                                     std::string_view member, bool counts_use) {
-  if (scores_.capacity_bytes() == 0) {
+  const KeySpace space{collection, Ordering::kByField};
+  if (scores_.capacity_bytes() == 0 || !lost_.Find(space).empty()) {
     ASSIGN_OR_RETURN(const std::optional<Entry> entry, FindField(blocks, collection, member));
     return DecodeScore(collection, entry);
   }
   const KeyDigest digest = scores_.ComputeDigest(collection, member);
   scores_.Prefetch(digest);
-  const KeySpace space{collection, Ordering::kByField};
   const FieldKey key(member);
-  RETURN_IF_ERROR(lost_.CheckKey(space, key.view()));
   Slices slices = ListMemtableSlices(space);
   if (const auto entry = FindInMemtables(slices, key.view())) return DecodeScore(collection, entry);
   if (const auto score = scores_.FindScore(digest, counts_use)) return score;

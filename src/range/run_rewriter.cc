@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/serialization.h"
+#include "range/damaged_block.h"
 #include "range/key_encoding.h"
 
 namespace pinkv::range {
@@ -184,8 +185,8 @@ Task<Result<std::optional<std::string>>> RunRewriter::PatchPrefix(LayerPage page
       LimitInterval(content->interval, rebuilt_interval_->end);
     }
     if (!open_loss_) open_loss_ = content->interval;
-    open_loss_->end = content->interval.end;
-    co_return content->interval.end;
+    open_loss_->end = co_await WriteProvenMembers(content->interval);
+    co_return open_loss_->end;
   }
 
   // No suspension separates this from the fetch, so both show the same applied address.
@@ -226,6 +227,19 @@ Status RunRewriter::WriteDifference(const MemberPage& content, const LayerPage& 
     if (weight != 0 || replaces_value) Write(GetKeySpace(interval), {key, value, weight});
   }
   return {};
+}
+
+// A block of a small run may span the whole collection, although it has few of its members.
+Task<std::optional<std::string>> RunRewriter::WriteProvenMembers(MemberInterval interval) {
+  if (interval.is_by_score) co_return interval.end;
+  const KeySpace space = GetKeySpace(interval);
+  PageReader reader(context_, BlockCheck::kVerifiedPartial);
+  const Slices slices = FindSlices(options_.inputs, space);
+  const LayerPage page = co_await reader.Read(slices, std::move(interval));
+  for (const auto& [key, sum] : page.entries) {
+    if (!sum.is_removal && IsFieldKey(key)) Write(space, {key, sum.value, 1});
+  }
+  co_return page.interval.end;
 }
 
 void RunRewriter::WriteEntries(const LayerPage& page) {

@@ -59,6 +59,9 @@ class RunRewriter {
   // end. A `page` without damage is unverified, and used only if no other copy can read it. The
   // prefix is empty after an attempt to rebuild blocks, so that the interval is read again.
   Task<Result<std::optional<std::string>>> PatchPrefix(LayerPage page);
+  // Writes the members in a prefix of the lost `interval` that no damaged block can override, and
+  // returns the prefix's end.
+  Task<std::optional<std::string>> WriteProvenMembers(MemberInterval interval);
   void WriteEntries(const LayerPage& page);
   Status WriteDifference(const MemberPage& content, const LayerPage& older, const LayerPage& newer);
   void Write(const KeySpace& space, const Entry& entry);

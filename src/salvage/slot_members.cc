@@ -108,7 +108,8 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
       co_await ReadBlocks(slice, interval, layer, policy, candidates, members);
     }
   }
-  // The runs hold only filler in an interval that the shard had already lost.
+  const auto is_filler = [](const auto& entry) { return !range::IsFieldKey(entry.first); };
+  // The runs hold fillers for the members that the shard had already lost.
   ++layer;
   for (const MemberInterval& lost : lost_intervals_) {
     const FieldInterval gap{std::max(lost.begin, interval.begin), lost.end};
@@ -116,11 +117,11 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
         !interval.Contains(gap.begin)) {
       continue;
     }
-    std::erase_if(members.versions, [&](const auto& entry) { return gap.Contains(entry.first); });
+    std::erase_if(members.versions,
+                  [&](const auto& entry) { return gap.Contains(entry.first) && is_filler(entry); });
     AddGap(members, gap, layer);
   }
   // A filler remains if the block with its marker is unreadable.
-  const auto is_filler = [](const auto& entry) { return !range::IsFieldKey(entry.first); };
   if (collection != range::kLostRangeCollection && std::erase_if(members.versions, is_filler) > 0) {
     AddGap(members, interval, layer);
   }
