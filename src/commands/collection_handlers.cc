@@ -71,7 +71,14 @@ Task<Status> SampleWithRepetition(CommandContext& context, Collection& collectio
 
 Task<Status> HandleMemberCount(CommandContext& context, ValueType type) {
   Collection collection(context.transaction, context.keys[0], type);
-  CO_RETURN_IF_ERROR(co_await collection.Open());
+  if (const Status status = co_await collection.Open(); !status) [[unlikely]] {
+    if (status.error().code != ErrorCode::kDataLoss) co_return status;
+    CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> lost_count,
+                        co_await context.transaction.ReadLostMemberCount(context.keys[0]));
+    if (!lost_count) co_return status;
+    context.reply.WriteInteger(*lost_count);
+    co_return {};
+  }
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await collection.CountMembers());
   context.reply.WriteInteger(member_count);
   co_return {};

@@ -20,6 +20,7 @@ struct IndexEntry {
   KeyDigest digest;
   IndexEntryKind kind = IndexEntryKind::kPut;
   bool is_lost = false;      // The stored record is a loss marker.
+  uint8_t member_count = 0;  // Of an inline collection in a salted file. Zero if it is unknown.
   uint32_t record_size = 0;  // Without the checksum. Zero in a marker.
   uint32_t file_offset = 0;  // Of the stored record. Set by the reader.
   KeyInfo info;              // Its expiry overrides the record's.
@@ -33,6 +34,7 @@ inline constexpr unsigned kTypeMask = 3;
 inline constexpr unsigned kHasExpiry = 16;
 inline constexpr unsigned kHasCollection = 32;
 inline constexpr unsigned kIsLost = 64;
+inline constexpr unsigned kHasMemberCount = 128;
 }  // namespace index_flags
 
 void AppendIndexEntry(std::string& output, const IndexEntry& entry);
@@ -51,6 +53,7 @@ void AppendIndexEntry(std::string& output, const IndexEntry& entry);
   if (entry.kind > IndexEntryKind::kExpiry) reader.MarkInvalid();
   if (flags & index_flags::kHasExpiry) entry.info.expiry = reader.ReadFixed<UnixMillis>();
   if (flags & index_flags::kHasCollection) entry.info.collection = reader.ReadFixed<CollectionId>();
+  if (flags & index_flags::kHasMemberCount) entry.member_count = reader.ReadFixed<uint8_t>();
   return entry;
 }
 

@@ -353,7 +353,7 @@ Task<Status> KeyLoader::VisitRecords(const std::function<void(const PutRecord&)>
           const auto name = FindKeyName(bytes, space_.context().hasher, entry.digest);
           visit_lost(
               {section.slot, name.value_or(""), info->type, info->expiry, info->collection, {}},
-              entry.digest, name.has_value());
+              entry, name.has_value());
           continue;
         }
         CO_ASSIGN_OR_RETURN(PutRecord record,

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "io/task_scope.h"
+#include "keys/index_format.h"
 #include "keys/key_table.h"
 #include "keys/segment_set.h"
 
@@ -28,7 +29,7 @@ struct KeyLookup {
 };
 
 // Receives a loss marker with its final KeyInfo. `has_name` is false if its key name is lost too.
-using LostKeyVisitor = std::function<void(const PutRecord&, const KeyDigest&, bool has_name)>;
+using LostKeyVisitor = std::function<void(const PutRecord&, const IndexEntry&, bool has_name)>;
 
 // At most one table for each slot.
 class SlotTables {

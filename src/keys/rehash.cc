@@ -14,7 +14,7 @@ Task<Result<KeyIndexSnapshot>> RehashSnapshot(StorageContext& source,
   SegmentSorter sorter(target);
   absl::flat_hash_set<std::pair<uint16_t, KeyDigest>> ambiguous_digests;
   Status status;
-  const auto add_record = [&](const PutRecord& record, bool is_lost) {
+  const auto add_record = [&](const PutRecord& record, bool is_lost, uint8_t member_count = 0) {
     if (target.hasher.IsDigestAmbiguous(record.key) &&
         !ambiguous_digests.emplace(record.slot.value, target.hasher.ComputeDigest(record.key))
              .second) {
@@ -23,13 +23,14 @@ Task<Result<KeyIndexSnapshot>> RehashSnapshot(StorageContext& source,
                          "0.3 or older created; restore into a new cluster",
                          record.slot);
     }
-    sorter.Add(record, is_lost);
+    sorter.Add(record, target.hasher.ComputeDigest(record.key), is_lost, member_count);
   };
   const bool has_same_seed =
       source.hasher.ComputeDigest("seed") == target.hasher.ComputeDigest("seed");
-  const auto add_lost = [&](const PutRecord& record, const KeyDigest& digest, bool has_name) {
-    if (has_name) return add_record(record, /*is_lost=*/true);
-    if (has_same_seed) return sorter.Add(record, digest, /*is_lost=*/true);
+  const auto add_lost = [&](const PutRecord& record, const IndexEntry& entry, bool has_name) {
+    if (has_name) return add_record(record, /*is_lost=*/true, entry.member_count);
+    if (has_same_seed)
+      return sorter.Add(record, entry.digest, /*is_lost=*/true, entry.member_count);
     LogError("omitting a key of slot {} whose name and value were lost", record.slot);
   };
   CO_RETURN_IF_ERROR(co_await VisitSnapshotKeys(

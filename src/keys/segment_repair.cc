@@ -152,7 +152,15 @@ Task<Result<std::vector<IndexEntry>>> RebuildIndex(KeySpace& space, SegmentHandl
       }
     }
   }
+  const SectionFileRef file = space.segments()[segment].content.file;
+  const MemberCounts counts =
+      co_await ReadMemberCounts(context.runtime, *file, *file->sections().FindSection(slot));
   co_await AppendLivePuts(space, segment, slot, entries);
+  for (IndexEntry& entry : entries) {
+    if (const auto count = counts.find(entry.file_offset); count != counts.end()) {
+      entry.member_count = count->second;
+    }
+  }
   for (const auto& [digest, marker] : markers) entries.push_back(marker);
   context.runtime.ReachProbe("repair.index_rebuilt");
   co_return entries;

@@ -20,8 +20,10 @@ class SegmentSorter {
     Add(record, target_.hasher.ComputeDigest(record.key), is_lost);
   }
 
-  // A loss marker may have no key from which to compute `digest`.
-  void Add(const PutRecord& record, const KeyDigest& digest, bool is_lost) {
+  // A loss marker may have no key from which to compute `digest`, and has no value from which to
+  // take `member_count`.
+  void Add(const PutRecord& record, const KeyDigest& digest, bool is_lost,
+           uint8_t member_count = 0) {
     encoded_.clear();
     AppendRecord(encoded_, record);
     const size_t offset = stored_records_.size();
@@ -31,6 +33,7 @@ class SegmentSorter {
                         offset,
                         {.digest = digest,
                          .is_lost = is_lost,
+                         .member_count = member_count,
                          .record_size = static_cast<uint32_t>(encoded_.size()),
                          .info = {record.type, record.expiry, record.collection}}});
   }

@@ -137,6 +137,20 @@ Task<bool> ValueReader::HasStoredName(SlotId slot, KeyDigest digest, std::string
   co_return put != nullptr && put->key == name;
 }
 
+Task<std::optional<uint64_t>> ValueReader::ReadMemberCount(SlotId slot, KeyDigest digest) {
+  // The index of a section may take several MiB.
+  const Semaphore::Permit permit = co_await large_read_mutex_.Acquire();
+  const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
+  if (!entry || entry->location().is_in_log()) co_return std::nullopt;
+  const StoredRecord stored = LocateRecord(slot, *entry);
+  const uint64_t offset = stored.entry.location().offset();
+  const MemberCounts counts = co_await ReadMemberCounts(
+      context_.runtime, *stored.file, *stored.file->sections().FindSectionAt(offset));
+  const auto count = counts.find(offset);
+  if (count == counts.end()) co_return std::nullopt;
+  co_return count->second;
+}
+
 ValueReader::StoredRecord ValueReader::LocateRecord(SlotId slot, const KeyEntry& entry) const {
   const ValueLocation location = entry.location();
   if (location.is_in_log()) {

@@ -23,6 +23,8 @@ class ValueReader {
   Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage, ReadScope scope);
   // Reads only the start of the key's record. False if that has another name or cannot be read.
   Task<bool> HasStoredName(SlotId slot, KeyDigest digest, std::string_view name);
+  // The member count of an inline collection, from the index of its segment instead of its record.
+  Task<std::optional<uint64_t>> ReadMemberCount(SlotId slot, KeyDigest digest);
   Semaphore& large_read_mutex() { return large_read_mutex_; }
 
   // One of these is called whenever the value of `entry` changes, and before `entry` is erased.

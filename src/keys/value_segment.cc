@@ -19,6 +19,23 @@ uint64_t LimitRecordSize(const SectionFile& file, uint64_t offset, uint64_t max_
   return std::min(kRecordChecksumBytes + max_size, section.offset + section.size - offset);
 }
 
+Task<Result<Buffer>> ReadIndexInstance(const SectionFile& file, FileRange range, bool uses_copy) {
+  if (uses_copy) co_return co_await file.ReadCopiedIndex(range);
+  co_return co_await file.data_file()->file().Read(range.begin, range.size());
+}
+
+// A loss marker has no value, so it keeps the count of `entry`. See docs/formats/inline-values.md.
+uint8_t FindMemberCount(const IndexEntry& entry, std::string_view stored_record) {
+  constexpr char kInlineFormatVersion = 1;
+  if (stored_record.empty() || entry.info.type == ValueType::kString) return 0;
+  if (entry.is_lost) return entry.member_count;
+  ByteReader reader(stored_record.substr(kRecordChecksumBytes));
+  const Record record = ReadRecord(reader);
+  const auto* put = std::get_if<PutRecord>(&record);
+  if (put == nullptr || put->value.size() < 2 || put->value[0] != kInlineFormatVersion) return 0;
+  return static_cast<uint8_t>(put->value[1]);
+}
+
 }  // namespace
 
 void EncodeStoredRecord(std::string_view record, char* output) {
@@ -84,6 +101,25 @@ std::optional<std::string_view> FindKeyName(std::string_view bytes, const KeyHas
   return put->key;
 }
 
+Task<MemberCounts> ReadMemberCounts(Executor& executor, const SectionFile& file, Section section) {
+  MemberCounts counts;
+  if (file.salt() == 0 || section.tag >= section.size) co_return counts;
+  const FileRange range{section.offset + section.tag, section.offset + section.size};
+  const auto add_count = [&](const IndexEntry& entry) {
+    if (entry.member_count != 0) counts.emplace(entry.file_offset, entry.member_count);
+  };
+  for (const bool uses_copy : {false, true}) {
+    const Result<Buffer> index = co_await ReadIndexInstance(file, range, uses_copy);
+    if (!index) continue;
+    IndexDecoder decoder(section, file.salt(), index->view().substr(0, range.size()));
+    while (decoder.VisitBlock(add_count)) {
+      if (decoder.is_finished()) co_return counts;
+      co_await executor.Yield();
+    }
+  }
+  co_return counts;
+}
+
 Error MakeForeignRecordError(SlotId slot, std::string_view path) {
   return {ErrorCode::kCorruption,
           fmt::format("a record of slot {} in {} belongs to another key", slot, path)};
@@ -113,7 +149,10 @@ uint64_t ValueSegmentWriter::Add(SlotId slot, const IndexEntry& entry,
     file_->Append({checksum.data(), checksum.size()});
     file_->Append(stored_record.substr(kRecordChecksumBytes));
   }
-  AppendIndexEntry(open_block_, entry);
+  IndexEntry counted = entry;
+  // Older versions read unsalted files, and would misread the count.
+  counted.member_count = file_->salt() == 0 ? 0 : FindMemberCount(entry, stored_record);
+  AppendIndexEntry(open_block_, counted);
   if (open_block_.size() >= kIndexBlockBytes) EndIndexBlock();
   return offset;
 }

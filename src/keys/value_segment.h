@@ -5,6 +5,8 @@
 // file by file in the order of the FileSet.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,6 +37,11 @@ Task<Result<PutRecord>> ReadUnverifiedRecordAt(const SectionFile& file, uint64_t
 // The key in a damaged stored record or a loss marker, if it has `digest`.
 std::optional<std::string_view> FindKeyName(std::string_view bytes, const KeyHasher& hasher,
                                             const KeyDigest& digest);
+// IndexEntry::member_count by the record's file offset.
+using MemberCounts = absl::flat_hash_map<uint32_t, uint8_t>;
+// The counts that either instance of the section's index still has. The salted checksums of its
+// blocks prove them, so their chunks may be damaged.
+Task<MemberCounts> ReadMemberCounts(Executor& executor, const SectionFile& file, Section section);
 // For an intact record that was written to, or read from, the wrong location.
 Error MakeForeignRecordError(SlotId slot, std::string_view path);
 std::unexpected<Error> MakeIndexError(const SectionFile& file, SlotId slot);

@@ -41,9 +41,9 @@ Task<Result<ContentDigest>> ComputeDigest(StorageContext& context, Checkpoint ch
       collections.insert(ObjectId::ForCollection(record.slot, record.collection));
     }
   };
-  const auto add_lost_key = [&](PutRecord record, const KeyDigest& digest, bool /*has_name*/) {
+  const auto add_lost_key = [&](PutRecord record, const IndexEntry& entry, bool /*has_name*/) {
     ++content.lost_count;
-    record.key = {reinterpret_cast<const char*>(&digest), sizeof(digest)};
+    record.key = {reinterpret_cast<const char*>(&entry.digest), sizeof(entry.digest)};
     add_key(record);
   };
   CO_RETURN_IF_ERROR(co_await VisitSnapshotKeys(context, parts.keys, add_key, {}, add_lost_key));

@@ -301,6 +301,14 @@ std::optional<std::string_view> Transaction::ReadCachedValue(const Key& key) {
   return TrackRead(key, record->value);
 }
 
+Task<Result<std::optional<uint64_t>>> Transaction::ReadLostMemberCount(const Key& key) {
+  CO_RETURN_IF_ERROR(CheckSize());
+  const std::optional<uint64_t> member_count =
+      co_await store_.core_.keys->values().ReadMemberCount(entry_.slot, key.digest);
+  CO_RETURN_IF_ERROR(CheckSize());
+  co_return member_count;
+}
+
 void Transaction::Put(const Key& key, const KeyInfo& info, std::string_view value) {
   WriteSet& writes = PrepareWrite(key.name.size() + value.size());
   // The transaction cannot commit, so only the key's existence matters.

@@ -131,6 +131,8 @@ class Transaction {
   Task<Result<std::string_view>> ReadValue(const Key& key);
   // The same without a coroutine; nullopt if ReadValue would read the disk or fail.
   std::optional<std::string_view> ReadCachedValue(const Key& key);
+  // After ReadValue has failed with kDataLoss for an inline collection: its member count, if known.
+  Task<Result<std::optional<uint64_t>>> ReadLostMemberCount(const Key& key);
   // Replaces the key without reading it. `value` is empty if info.collection is set.
   void Put(const Key& key, const KeyInfo& info, std::string_view value);
   // Both require an existing key.
