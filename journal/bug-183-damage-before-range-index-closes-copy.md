@@ -34,8 +34,11 @@ and its successor answers the other two from the closed copy. On data of 0.3.0, 
 of a newer run with insertions, new values and removals on two copies. Both closed, although the third answered. The rebuild now reads the copy's older runs.
 `FirstStartScenario.DamagedEntriesOfANewerRunCloseNoCopy` fails without that.
 
-The wait also ended with the first answer, which the same tester took from an outdated copy. It now lasts until every member has answered, so a member that is
-down delays the start by the whole timeout. `AnswerWithoutTheDamagedEntryDoesNotEndTheWait` fails without that.
+The wait also ended with the first answer, which the same tester took from an outdated copy. `AnswerWithoutTheDamagedEntryDoesNotEndTheWait` shows that.
+
+Waiting for every member instead was wrong too: two damaged copies waited for each other, which stopped the shard for 15 s although the third had answered. The load now
+tries the rebuild with the answers that it has, even none, and waits for one more only after a failure. That takes up to one attempt per member.
+`DamagedCopiesDoNotWaitForEachOtherIfAThirdAnswers` fails without that.
 
 **Rejected.** Accepting an index whose filter and separators match the readable keys. A lost write over a run of the same layout passes that test if only
 keys in the index's own 4 KiB differ, and the index would then hide them.

@@ -112,6 +112,9 @@ class RepairSource {
   // A prefix of `interval` from all other copies, including learners and closed ones. Fails only
   // with kUnavailable.
   virtual Task<Result<MemberCandidates>> FetchCandidates(MemberInterval interval);
+  // While the copy opens, FetchCandidates omits the copies that do not answer. This makes later
+  // calls wait for one more of them. Returns false if they could not return more.
+  virtual bool RequireMoreCandidates() { return false; }
   // RecordLog::ReadBatches of applied batches.
   virtual Task<Result<Buffer>> FetchBatches(LogAddress address, uint64_t max_bytes) = 0;
   // Fails with kUnavailable if `slots` have a loss marker for data that some copy of the placement

@@ -109,9 +109,13 @@ Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
       // Without `repair`, as in a salvage, no other copy replaces this one.
       const uint64_t boundary = repair != nullptr ? AlignDown(index.begin, kBlockSize) : 0;
       damage = co_await InspectChunk(executor, loaded.indexes, chunk, boundary);
-      if (damage == ChunkDamage::kAtBoundary && repair != nullptr &&
-          co_await VerifyWithRebuiltBlocks(executor, *repair, loaded.indexes, chunk, older_runs)) {
-        damage = ChunkDamage::kVisible;
+      while (damage == ChunkDamage::kAtBoundary && repair != nullptr) {
+        if (co_await VerifyWithRebuiltBlocks(executor, *repair, loaded.indexes, chunk,
+                                             older_runs)) {
+          damage = ChunkDamage::kVisible;
+        } else if (!repair->RequireMoreCandidates()) {
+          break;
+        }
       }
     }
     if (damage != ChunkDamage::kVisible) co_return error;

@@ -263,6 +263,10 @@ Task<Result<MemberCandidates>> RepairService::FetchCandidates(MemberInterval int
   co_return candidates;
 }
 
+bool RepairService::RequireMoreCandidates() {
+  return startup_fetcher_ != nullptr && startup_fetcher_->RequireMoreAnswers();
+}
+
 Status RepairService::CheckPlacementWasAsked(const std::set<std::string>& asked_nodes) const {
   const auto view = context_->cluster.view();
   const auto placement = view->placements.find(context_->shard);

@@ -43,6 +43,7 @@ class RepairService final : public RepairSource {
   Task<Result<std::string>> FetchRecord(SlotId slot, KeyDigest digest) override;
   Task<Result<MemberPage>> FetchMembers(MemberInterval interval) override;
   Task<Result<MemberCandidates>> FetchCandidates(MemberInterval interval) override;
+  bool RequireMoreCandidates() override;
   Task<Result<Buffer>> FetchBatches(LogAddress address, uint64_t max_bytes) override;
   Task<Status> CheckLossesAreConfirmed(SlotSet slots) override;
 

@@ -31,16 +31,22 @@ Task<MemberCandidates> StartupFetcher::FetchCandidates(MemberInterval interval) 
     const std::vector<Member> members = ListMembers(*cluster_.view(), shard_);
     MemberCandidates candidates{.interval = interval};
     bool have_all_answered = !members.empty();
+    size_t answer_count = 0;
     for (const Member& peer : members) {
       if (peer.copy == self_) continue;
       Result<MemberCandidates> page = co_await FetchFromPeer(peer, interval);
       if (page && page->interval.Contains(interval.begin)) {
         candidates.AddPage(std::move(*page));
+        ++answer_count;
       } else {
         have_all_answered = false;
       }
     }
-    if (have_all_answered) co_return candidates;
+    if (have_all_answered || (deadline_ && runtime_.Now() >= *deadline_)) co_return candidates;
+    if (answer_count >= required_answer_count_) {
+      lowest_answer_count_ = std::min(answer_count, lowest_answer_count_.value_or(answer_count));
+      co_return candidates;
+    }
     if (!deadline_) {
       const auto index =
           std::ranges::count_if(members, [&](const Member& member) { return member.copy < self_; });
@@ -49,9 +55,14 @@ Task<MemberCandidates> StartupFetcher::FetchCandidates(MemberInterval interval) 
       LogWarning("shard {}: waiting up to {} s for another copy to verify a block index of slot {}",
                  shard_, timeout / 1s, interval.slot);
     }
-    if (runtime_.Now() >= *deadline_) co_return candidates;
     co_await runtime_.Sleep(kRetryDelay);
   }
+}
+
+bool StartupFetcher::RequireMoreAnswers() {
+  if (!lowest_answer_count_) return false;
+  required_answer_count_ = *std::exchange(lowest_answer_count_, std::nullopt) + 1;
+  return true;
 }
 
 // Any log matches an empty history. The caller trusts no version.

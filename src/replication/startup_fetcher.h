@@ -13,9 +13,11 @@ class StartupFetcher {
                  CopyId self)
       : runtime_(runtime), peers_(peers), cluster_(cluster), shard_(shard), self_(self) {}
 
-  // A prefix of `interval` from the copies that answer. They may be starting too, so it waits for
-  // all of them, since any one may be outdated. All calls share one timeout.
+  // A prefix of `interval` from the copies that answer. They may be starting too, and may be
+  // waiting for this one, so it waits only after RequireMoreAnswers. All calls share one timeout.
   Task<MemberCandidates> FetchCandidates(MemberInterval interval);
+  // See RepairSource::RequireMoreCandidates.
+  bool RequireMoreAnswers();
 
  private:
   Task<Result<MemberCandidates>> FetchFromPeer(Member peer, MemberInterval interval);
@@ -26,6 +28,9 @@ class StartupFetcher {
   ShardId shard_;
   CopyId self_;
   std::optional<MonotonicTime> deadline_;
+  size_t required_answer_count_ = 0;
+  // Of the calls since RequireMoreAnswers that omitted a copy before the deadline.
+  std::optional<size_t> lowest_answer_count_;
 };
 
 }  // namespace pinkv

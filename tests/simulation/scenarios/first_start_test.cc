@@ -117,6 +117,15 @@ TEST(FirstStartScenario, WrongBytesBeforeARangeIndexCloseNoCopy) {
   scenario.ExpectRepair(/*expected_closed_count=*/0);
 }
 
+TEST(FirstStartScenario, DamagedCopiesDoNotWaitForEachOtherIfAThirdAnswers) {
+  FirstStartScenario scenario("mutual wait");
+  for (const size_t node_index : {0, 1}) scenario.DamageValue(node_index, 0);
+  for (SimulatedNode& node : scenario.nodes()) node.Start();
+  scenario.RunFor(5s);
+  for (SimulatedNode& node : scenario.nodes()) EXPECT_NE(node.FindCopy(kShard), nullptr);
+  scenario.ExpectRepair(/*expected_closed_count=*/0);
+}
+
 TEST(FirstStartScenario, ShardStartsWithWrongBytesBeforeARangeIndexOnEveryCopy) {
   FirstStartScenario scenario("three copies");
   for (const size_t node_index : {0, 1, 2}) scenario.DamageValue(node_index, node_index);
