@@ -23,6 +23,7 @@ A sole voter waits until each node of the placement has answered, is drained or 
 `DamageScenario.RetainedCopyRestoresOnlyCurrentMembersOfTheSoleVoter` fails without that, and also checks that an outdated value is refused.
 
 Since the third fix of bug 125, a closed copy also offers the intact entries of its own damaged blocks.
+`DamageScenario.RetainedCopySuppliesTheIntactEntriesOfItsDamagedBlock` fails without that.
 
 The wait costs availability: a shard with one working voter, a damaged range block and an absent node takes no writes for up to `repair-delay`. The search was not timed.
 
@@ -30,7 +31,7 @@ The wait costs availability: a shard with one working voter, a damaged range blo
 
 - Members stay lost if their marker was written before the retained copy could be asked: its node was drained or lost, ran 0.3.0, or was down while two voters
   had the same damage. `tests/known_bugs/cases/retained_copy_has_lost_members.py` shows that; with `--early-return` it shows the fixed case.
-- A block cannot be rebuilt if an entry in its damaged bytes is newer than the retained copy. Its other members are then lost with that one.
+- A block cannot be rebuilt if an entry in its damaged bytes is newer than the retained copy. The block's other members are then lost with that one.
   Of a closed copy's log, at most 16 MiB per collection is used.
 - A record has no usable checksum if that is the damaged part, or if its value has fewer than 4 bytes.
 - A closed copy on a node without a live copy of the shard is not searched.

@@ -12,6 +12,6 @@ neither had begun after 30 s. It was not tried on real processes. By reading, ba
 **Insufficient by itself.** A conversion can restore the data of a loss marker. Until the next checkpoint, a migration would export the marker although the audit finds no loss,
 and a retained copy with that data could be deleted. So a rewrite reports the file as damaged before it replaces a marker. That covers ordinary compactions too, which had the same gap.
 
-**Tests.** `LostWriteScenario.PendingFormatConversionDelaysNoOperation` and `ConversionThatReplacesALossMarkerCountsAsARepair`. No test covers that report for a range file.
+**Tests.** `LostWriteScenario.PendingFormatConversionDelaysNoOperation` and `ConversionThatReplacesALossMarkerCountsAsARepair`. `DataLossScenario.ConversionThatReplacesARangeMarkerCountsAsARepair` covers that report for a range file.
 
 **Cost.** A transfer that begins during a conversion sends the unconverted file, and its lease keeps that file on disk.

@@ -358,6 +358,37 @@ TEST(DamageScenario, RetainedCopyRestoresOnlyCurrentMembersOfTheSoleVoter) {
   }
 }
 
+TEST(DamageScenario, RetainedCopySuppliesTheIntactEntriesOfItsDamagedBlock) {
+  ClusterOptions options{.node_count = 3};
+  options.node.checkpoint_interval = 1s;
+  options.node.lease_cap_bytes = 4 * kMiB;
+  DamageScenario scenario("damaged retained block", DataKind::kHash, options);
+  const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+  const auto [path, offset] = scenario.FindText(*nodes[2], MakeItem(9'000)).front();
+  nodes[2]->Crash();
+  // The values of the two adjacent entries.
+  const std::string content = nodes[2]->disk().ReadFile(path).value();
+  for (const size_t adjacent :
+       {content.rfind("<item", offset - 1), content.find("<item", offset + 1)}) {
+    scenario.DamageBytes(*nodes[2], path, adjacent, Damage::kOverwritten);
+  }
+  scenario.RunFor(3s);
+  for (int index = 0; index < 600; ++index) {
+    scenario.CallPrimary({"SET", scenario.MakeKey("filler"), std::string(20'000, 'x')});
+    scenario.RunFor(20ms);
+  }
+  scenario.RunFor(3s);
+  scenario.DamageItem(*nodes[0], 9'000);
+  nodes[1]->Crash();
+  nodes[1]->disk().Wipe();
+  nodes[1]->Start();
+  scenario.RunFor(5s);
+  nodes[2]->Start();
+  scenario.RunFor(60s);
+  EXPECT_EQ(scenario.GetProbeCount("repair.range_lost"), 0);
+  scenario.ExpectItem(9'000);
+}
+
 TEST(DamageScenario, UnreadableOrderingByScoreIsDerivedFromTheMembers) {
   DamageScenario scenario("derived scores", DataKind::kSortedSet);
   const std::string key = scenario.MakeItemKey(0);
@@ -668,6 +699,121 @@ TEST(DataLossScenario, FailsOnlyTheRequestsThatNeedTheData) {
   }
 }
 
+// The only block of the newer run spans all members.
+TEST(DataLossScenario, LostBlockOfASmallRunKeepsTheOtherMembers) {
+  for (const DataKind kind : {DataKind::kHash, DataKind::kSortedSet}) {
+    DamageScenario scenario("wide block", kind);
+    const bool is_hash = kind == DataKind::kHash;
+    const std::string key = scenario.MakeItemKey(0);
+    const auto get_name = [&](size_t index) {
+      return is_hash ? std::to_string(index) : MakeItem(index);
+    };
+    const auto write = [&](size_t index, const std::string& value) {
+      return scenario.CallPrimary(
+          is_hash ? std::vector<std::string>{"HSET", key, get_name(index), value}
+                  : std::vector<std::string>{"ZADD", key, value, get_name(index)});
+    };
+    const auto read = [&](size_t index) {
+      return scenario.CallPrimary({is_hash ? "HGET" : "ZSCORE", key, get_name(index)});
+    };
+    const auto remove = [&](size_t index) {
+      return scenario.CallPrimary({is_hash ? "HDEL" : "ZREM", key, get_name(index)});
+    };
+    const auto destroy_newest_run = [&] {
+      scenario.Verify();
+      scenario.Restart();
+      for (SimulatedNode* node : scenario.ListCopyNodes()) {
+        const std::string path = scenario.GetFiles(*node).back().file->data_file()->path();
+        for (size_t offset = 0; offset < (is_hash ? 32 : 96); offset += 4) {
+          scenario.DamageBytes(*node, path, offset, Damage::kOverwritten);
+        }
+        node->FindCopy(scenario.GetOwner())->store.context().repair->RequestScrub();
+      }
+      scenario.WaitUntilDamagedFilesAreGone();
+    };
+    std::set<size_t> lost_indexes = {1, 2, 3, kItemCount};
+    const auto expect_members = [&](size_t member_count) {
+      EXPECT_EQ(scenario.CallPrimary({is_hash ? "HLEN" : "ZCARD", key}),
+                std::to_string(member_count));
+      EXPECT_THAT(scenario.CallPrimary({is_hash ? "HSCAN" : "ZSCAN", key, "0"}),
+                  HasSubstr("ERR data loss"));
+      for (const size_t index : lost_indexes) EXPECT_THAT(read(index), HasSubstr("ERR data loss"));
+      for (size_t index = 100; index < kItemCount; index += 100) {
+        ASSERT_EQ(read(index), Quote(is_hash ? MakeItem(index) : std::to_string(index)));
+      }
+    };
+    // The first new run may be merged with a large one.
+    write(7, "-1");
+    scenario.Verify();
+    scenario.RunFor(3s);
+    for (const size_t index : {size_t{1}, size_t{2}, kItemCount}) write(index, "-1");
+    remove(3);
+    destroy_newest_run();
+    expect_members(kItemCount);
+
+    EXPECT_EQ(write(4, "-2"), "0");
+    EXPECT_EQ(read(4), Quote("-2"));
+    EXPECT_EQ(remove(5), "1");
+    write(6, "-2");
+    // The next rewrite of the slot keeps the members of the lost interval too.
+    destroy_newest_run();
+    lost_indexes.insert({4, 5, 6});
+    scenario.Restart();
+    expect_members(kItemCount - 1);
+  }
+}
+
+TEST(DataLossScenario, LostSmallCollectionsKeepTheirCounts) {
+  for (const bool is_index_damaged : {false, true}) {
+    DamageScenario scenario(fmt::format("counts {}", is_index_damaged), DataKind::kHash);
+    const std::string member = MakeItem(kItemCount);
+    const std::string hash = scenario.MakeKey("hash");
+    const std::string set = scenario.MakeKey("set");
+    const std::string sorted_set = scenario.MakeKey("sorted");
+    scenario.CallPrimary({"HSET", hash, member, "1"});
+    scenario.CallPrimary({"SADD", set, member, "a"});
+    scenario.CallPrimary({"ZADD", sorted_set, "1", member, "2", "a", "3", "b"});
+    // It separates the chunk of the records from that of their index.
+    if (!is_index_damaged) {
+      scenario.CallPrimary({"SET", scenario.MakeKey("last"), std::string(kChunkBytes, 'x')});
+    }
+    scenario.Verify();
+    scenario.Restart();
+    for (SimulatedNode* node : scenario.ListCopyNodes()) {
+      scenario.DamageItem(*node, kItemCount);
+      if (!is_index_damaged) continue;
+      const std::string path = scenario.FindText(*node, "sorted").front().first;
+      for (const FileSetEntry& entry : scenario.GetFiles(*node)) {
+        if (entry.file->data_file()->path() != path) continue;
+        scenario.DamageBytes(*node, path, entry.file->sections().data_end() - 4,
+                             Damage::kOverwritten);
+      }
+    }
+    const auto expect_counts = [&] {
+      EXPECT_EQ(scenario.CallPrimary({"HLEN", hash}), "1");
+      EXPECT_EQ(scenario.CallPrimary({"SCARD", set}), "2");
+      EXPECT_EQ(scenario.CallPrimary({"ZCARD", sorted_set}), "3");
+      EXPECT_THAT(scenario.CallPrimary({"HLEN", set}), HasSubstr("WRONGTYPE"));
+      EXPECT_THAT(scenario.CallPrimary({"SMEMBERS", set}), HasSubstr("ERR data loss"));
+    };
+    expect_counts();
+    scenario.WaitUntilDamagedFilesAreGone();
+    expect_counts();
+    scenario.RequestMigration();
+    scenario.WaitUntilSettled();
+    ASSERT_EQ(scenario.GetOwner(), scenario.target_shard());
+    scenario.Restart();
+    for (SimulatedNode* node : scenario.ListCopyNodes()) {
+      RepairSource& repair = *node->FindCopy(scenario.GetOwner())->store.context().repair;
+      for (const FileSetEntry& entry : scenario.GetFiles(*node)) {
+        repair.RequestRewrite(entry.file->data_file());
+      }
+    }
+    scenario.RunFor(5s);
+    expect_counts();
+  }
+}
+
 TEST(DataLossScenario, RanksOutsideALostIntervalStayExact) {
   DamageScenario scenario("ranks", DataKind::kSortedSet);
   const std::string key = scenario.MakeItemKey(0);
@@ -706,6 +852,36 @@ TEST(DataLossScenario, EndsWhenTheOnlyIntactCopyReturns) {
     scenario.ExpectItem(9'000);
     scenario.ExpectOriginalContent();
   }
+}
+
+TEST(DataLossScenario, ConversionThatReplacesARangeMarkerCountsAsARepair) {
+  DamageScenario scenario("conversion of a range marker", DataKind::kHash);
+  const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+  nodes[2]->Crash();
+  scenario.RunFor(10s);
+  for (const int index : {0, 1}) scenario.DamageItem(*nodes[index], 9'000);
+  EXPECT_THAT(scenario.CallPrimary(scenario.MakeReadCommand(9'000)), HasSubstr("ERR data loss"));
+  scenario.WaitUntilDamagedFilesAreGone();
+  RepairSource& repair = *nodes[0]->FindCopy(scenario.GetOwner())->store.context().repair;
+  const FileSet& files = scenario.GetFiles(*nodes[0]);
+  const FileRef intact_file = std::ranges::find_if(files, [](const FileSetEntry& entry) {
+                                return entry.file->data_file()->kind() == FileKind::kRangeRun;
+                              })->file->data_file();
+  const FileRef marker_file = files.back().file->data_file();
+  repair.RequestRewrite(marker_file);
+  nodes[2]->Start();
+  // The audit reports only the file of the marker, but the conversion of the other one is first.
+  const auto defer_until_reported = [&] {
+    repair.DeferRepair(*marker_file, {ErrorCode::kUnavailable, "the test defers the rewrite"});
+    return repair.HasReportedDamage(*marker_file);
+  };
+  defer_until_reported();
+  ASSERT_TRUE(scenario.simulation().RunUntil(defer_until_reported, 1min));
+  ASSERT_FALSE(repair.IsDamaged(*intact_file));
+  repair.RequestRewrite(intact_file);
+  scenario.RunFor(1s);
+  EXPECT_TRUE(repair.HasReportedDamage(*intact_file));
+  scenario.ExpectItem(9'000);
 }
 
 TEST(DataLossScenario, MigrationWaitsForTheOnlyIntactCopy) {
