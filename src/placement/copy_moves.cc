@@ -8,6 +8,7 @@
 #include "metadata/failure_domains.h"
 #include "placement/host_spread.h"
 #include "placement/node_selection.h"
+#include "placement/replacement.h"
 
 namespace pinkv {
 namespace {
@@ -368,7 +369,7 @@ std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationR
     if (status) return std::nullopt;
     PlanStep step =
         PlanOperationEnd(operation, inputs.now, OperationState::kFailed, status.error().message);
-    SetRetired(step.transaction, view, node, false);
+    RevertRetirement(step.transaction, view, drain);
     return step;
   }
   for (const auto& [id, shard] : view.shards) {

@@ -142,7 +142,7 @@ Result<PlanStep> PlanCancellation(const PlanInputs& inputs,
   PlanStep step =
       PlanOperationEnd(operation, inputs.now, OperationState::kCancelled, "by the operator");
   if (record.type == kDrainNode || record.type == kReplaceNode)
-    SetRetired(step.transaction, inputs.view, record.source_node, false);
+    RevertRetirement(step.transaction, inputs.view, record);
   return step;
 }
 

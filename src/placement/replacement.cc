@@ -130,6 +130,25 @@ Status CheckReplacement(const ClusterView& view, const OperationRecord& operatio
   return {};
 }
 
+void RevertRetirement(MetadataTransaction& transaction, const ClusterView& view,
+                      const OperationRecord& operation) {
+  using enum OperationType;
+  for (const auto& [id, entry] : view.operations) {
+    const OperationRecord& other = entry.record;
+    if (id == operation.id || other.source_node != operation.source_node ||
+        (other.type != kDrainNode && other.type != kReplaceNode)) {
+      continue;
+    }
+    // Its start or its cancellation may leave the NodeRecord unchanged.
+    if (!other.IsFinished()) RequireUnchanged(transaction, entry);
+    if (other.state == OperationState::kRunning ||
+        (other.state == OperationState::kSucceeded && id > operation.id)) {
+      return;
+    }
+  }
+  SetRetired(transaction, view, operation.source_node, false);
+}
+
 void SumSyncProgress(const ClusterView& view, OperationRecord& replacement) {
   replacement.bytes_done = replacement.bytes_total = 0;
   for (const auto& [shard, sync] : FindLatestSyncs(view, replacement)) {

@@ -18,6 +18,11 @@ std::optional<PlanStep> PlanReplacement(const PlanInputs& inputs,
 // Fails if PlanReplacement would fail the operation in its first step.
 Status CheckReplacement(const ClusterView& view, const OperationRecord& operation);
 
+// Returns the source node of `operation`, a drain or replacement that ends without success, to
+// service, unless another running or later successful one has retired that node too.
+void RevertRetirement(MetadataTransaction& transaction, const ClusterView& view,
+                      const OperationRecord& operation);
+
 // Sets the byte counts and the detail of `replacement` from the syncs that it caused.
 void SumSyncProgress(const ClusterView& view, OperationRecord& replacement);
 

@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "placement/initialization.h"
+#include "placement/plan.h"
 #include "placement/recovery.h"
 #include "simulation/environment/simulated_metadata.h"
 #include "simulation/environment/simulation.h"
@@ -117,6 +118,23 @@ TEST_F(PlannerTest, InitializationRoutesEverySlotAndIsIdempotent) {
   EXPECT_EQ(Initialize(8).error().code, ErrorCode::kAlreadyExists);
   EXPECT_EQ(Initialize(0).error().code, ErrorCode::kInvalidArgument);
   EXPECT_EQ(RunAndGetView().revision, view.revision);
+}
+
+TEST_F(PlannerTest, NodeStaysRetiredUntilItsDrainAndItsReplacementAreBothCancelled) {
+  CreateCluster(3, 1);
+  AddNodes(2);
+  const OperationId drain =
+      StartOperation({.type = OperationType::kDrainNode, .source_node = "n1"});
+  ASSERT_EQ(RunAndGetOperation(drain).state, OperationState::kRunning);
+  const OperationId replacement = StartReplacement("n1", "n5");
+  ASSERT_EQ(RunAndGetOperation(replacement).state, OperationState::kRunning);
+  for (const OperationId id : {drain, replacement}) {
+    const ClusterView view = RunAndGetView();
+    EXPECT_TRUE(view.nodes.at("n1").record.is_retired);
+    ASSERT_TRUE(
+        etcd_.Commit(PlanCancellation({.view = view}, view.operations.at(id)).value().transaction));
+  }
+  EXPECT_FALSE(RunAndGetView().nodes.at("n1").record.is_retired);
 }
 
 TEST_F(PlannerTest, CompletesAnInterruptedInitializationAndThenWritesNothing) {
