@@ -1,20 +1,44 @@
 #include "cli/etcd_recovery.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/serialization.h"
 #include "cli/files.h"
 #include "cli/output.h"
+#include "io/state_file.h"
 #include "node/data_directory.h"
 #include "node/saved_metadata.h"
 #include "placement/recovery.h"
 #include "salvage/salvage.h"
+#include "store/manifest.h"
 
 namespace pinkv {
 namespace {
 
 constexpr uint32_t kExportFormatVersion = 1;
 constexpr const char* kExportSuffix = ".metadata";
+
+// Only an intact manifest, or a directory with nothing but the identity, proves a copy incomplete.
+Task<NodeExport::CopyState> ReadCopyState(Runtime& runtime, std::string path) {
+  using State = NodeExport::CopyState;
+  StateFile file(runtime, path, kManifestName, kManifestFormatVersion,
+                 kSaltedManifestFormatVersion);
+  const Result<std::optional<std::string>> content = co_await file.Read();
+  if (!content) co_return State::kMayBeComplete;
+  if (*content) {
+    const Result<Manifest> manifest = Decode<Manifest>(**content);
+    if (manifest && manifest->state == StoreState::kEmpty) co_return State::kUninitialized;
+    if (manifest && manifest->state == StoreState::kSeeding) co_return State::kSeeding;
+    co_return State::kMayBeComplete;
+  }
+  const auto entries = co_await runtime.file_system().ListDirectory(path);
+  const bool is_new = entries && std::ranges::all_of(*entries, [](const DirectoryEntry& entry) {
+                        return entry.name == "identity" || entry.name == "identity.tmp" ||
+                               entry.name == "manifest.tmp";
+                      });
+  co_return is_new ? State::kUninitialized : State::kMayBeComplete;
+}
 
 }  // namespace
 
@@ -28,9 +52,16 @@ Task<Status> ExportNodeMetadata(Runtime& runtime, std::string node_name, std::st
   CO_ASSIGN_OR_RETURN(node.records, co_await saved_metadata.Load());
   ClusterView view;
   view.ApplyChanges(node.records);
+  std::vector<ShardId>& retained_shards = node.retained_shards.emplace();
+  for (const CopyDirectory& copy : contents.retained_copies) {
+    // A crash during its creation leaves a copy without an identity, which is marked as damaged.
+    const NodeExport::CopyState state = co_await ReadCopyState(runtime, copy.GetPath());
+    if (state != NodeExport::CopyState::kUninitialized) retained_shards.push_back(copy.shard);
+  }
   BackgroundScheduler scheduler;
   for (const auto& [shard, copy] : contents.copies) {
     node.copies.push_back({shard, copy.id, copy.client_port, copy.peer_port()});
+    node.copies.back().state = co_await ReadCopyState(runtime, directory.GetCopyPath(copy));
     if (!view.cluster) continue;
     const auto end = co_await FindReadableEnd(runtime, scheduler, directory.GetCopyPath(copy),
                                               view.cluster->hash_seed);

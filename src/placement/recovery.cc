@@ -134,6 +134,50 @@ std::set<std::string> FindDivergedNodes(const SelectedRecords& records, const Sh
   return names;
 }
 
+// Whether `shard` has exported copies that would become voters, but none that could be elected.
+bool HasOnlyIncompleteVoters(const ClusterView& view, ShardId shard,
+                             std::span<const NodeExport> exports,
+                             const std::set<std::string>& diverged_nodes) {
+  bool has_voter = false;
+  for (const NodeExport& node : exports) {
+    for (const NodeExport::Copy& copy : node.copies) {
+      if (copy.shard != shard || IsAbandoned(view, copy) || diverged_nodes.contains(node.name)) {
+        continue;
+      }
+      if (copy.state == NodeExport::CopyState::kMayBeComplete) return false;
+      has_voter = true;
+    }
+  }
+  return has_voter;
+}
+
+// Whether the exports prove that `shard` has never served, however stale the saved records are.
+// Serving takes a log on two nodes, so at most one node may be unverified. A node without records
+// is unverified, because its disk may have been emptied.
+bool HasNeverServed(const SelectedRecords& records, const ShardRecord& shard,
+                    std::span<const NodeExport> exports,
+                    std::span<const std::string> missing_nodes) {
+  if (shard.epoch != Epoch{} || !records.discarded.empty()) return false;
+  std::set<std::string> unverified_nodes(missing_nodes.begin(), missing_nodes.end());
+  for (const auto& [name, node] : records.view.nodes) {
+    if (!node.record.is_retired && std::ranges::count(exports, name, &NodeExport::name) == 0) {
+      unverified_nodes.insert(name);
+    }
+  }
+  for (const NodeExport& node : exports) {
+    if (node.records.empty() || !node.retained_shards) unverified_nodes.insert(node.name);
+    if (node.retained_shards && std::ranges::count(*node.retained_shards, shard.id) > 0) {
+      return false;
+    }
+    for (const NodeExport::Copy& copy : node.copies) {
+      if (copy.shard == shard.id && copy.state != NodeExport::CopyState::kUninitialized) {
+        return false;
+      }
+    }
+  }
+  return unverified_nodes.size() < 2;
+}
+
 // The highest epoch that the exports show for `shard`.
 Epoch FindHighestEpoch(const SelectedRecords& records, const ShardRecord& shard,
                        std::span<const NodeExport> exports) {
@@ -350,10 +394,18 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   std::map<ShardId, std::set<std::string>> diverged_nodes;
   std::map<ShardId, ShardRecord> shards;
   std::set<ShardId> incomplete_shards;
+  std::set<ShardId> voterless_shards;  // Although they have an exported copy.
   // The flag accepts the losses of all shards, so the error names each.
   std::vector<Error> losses;
   for (const auto& [id, shard] : view.shards) {
     RETURN_IF_ERROR(CheckExportsCoverShard(view, shard.record, exports, missing_nodes));
+    diverged_nodes[id] = FindDivergedNodes(records, shard.record, exports);
+    (shards[id] = shard.record).members.clear();
+    if (HasOnlyIncompleteVoters(view, id, exports, diverged_nodes[id])) {
+      voterless_shards.insert(id);
+      // It keeps epoch 0, so its copies initialize themselves.
+      if (HasNeverServed(records, shard.record, exports, missing_nodes)) continue;
+    }
     const MissingCopies missing = FindMissingCopies(view, shard.record, exports, missing_nodes);
     if (!missing.possible_voter_nodes.empty()) {
       losses.push_back(
@@ -370,8 +422,13 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
                     "acknowledged writes; --accept-data-loss continues without them",
                     id, fmt::join(missing.nodes, " and "))
               .error());
+    } else if (voterless_shards.contains(id)) {
+      losses.push_back(MakeError(ErrorCode::kUnavailable,
+                                 "no exported copy of shard {} is complete, and it may have "
+                                 "acknowledged writes; --accept-data-loss continues without it",
+                                 id)
+                           .error());
     }
-    diverged_nodes[id] = FindDivergedNodes(records, shard.record, exports);
     if (!diverged_nodes[id].empty()) {
       losses.push_back(
           MakeError(ErrorCode::kConflict,
@@ -382,8 +439,9 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
                     id, fmt::join(diverged_nodes[id], " and "), view.cluster.value().recovery_count)
               .error());
     }
-    if (missing.may_lose_writes || !diverged_nodes[id].empty()) incomplete_shards.insert(id);
-    (shards[id] = shard.record).members.clear();
+    if (missing.may_lose_writes || !diverged_nodes[id].empty() || voterless_shards.contains(id)) {
+      incomplete_shards.insert(id);
+    }
     // The records of an earlier rebuild omit the copies that it lacked.
     if (shard.record.epoch != shard.record.rebuilt_epoch) shards[id].missing_copy_count = 0;
     shards[id].missing_copy_count =
@@ -400,10 +458,10 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
         view.nodes.contains(node.name) ? view.nodes.at(node.name).record.seed_endpoint.host : "";
     for (const NodeExport::Copy& copy : node.copies) {
       if (view.IsShardRemoved(copy.shard)) continue;
-      shards[copy.shard].members.push_back({copy.id, node.name, host, copy.client_port,
-                                            copy.peer_port,
-                                            /*is_voter=*/!IsAbandoned(view, copy) &&
-                                                !diverged_nodes[copy.shard].contains(node.name)});
+      shards[copy.shard].members.push_back(
+          {copy.id, node.name, host, copy.client_port, copy.peer_port,
+           /*is_voter=*/!voterless_shards.contains(copy.shard) && !IsAbandoned(view, copy) &&
+               !diverged_nodes[copy.shard].contains(node.name)});
     }
   }
 
@@ -431,6 +489,9 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
       shard.primary = shard.reserved_by = voter->copy;
       shard.epoch = shard.rebuilt_epoch = shard.reserved_epoch;
       if (incomplete_shards.contains(id)) shard.recovery_epoch = shard.epoch;
+    } else if (voterless_shards.contains(id) && incomplete_shards.contains(id)) {
+      // The saved epoch may be 0, in which the copies would initialize themselves as empty.
+      shard.epoch = shard.rebuilt_epoch = shard.reserved_epoch;
     }
     add_record(shard);
     if (shard.recovery_epoch != Epoch{} || shard.missing_copy_count > 0) {

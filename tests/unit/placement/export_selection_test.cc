@@ -118,6 +118,88 @@ TEST(RebuildTest, UnsavedPlacementWithTwoMissingNodesIsALoss) {
   EXPECT_THAT(nodes.error().message, HasSubstr("on b and c are missing"));
 }
 
+// The saved records show kShard before its first election, and a, b and c export an empty copy.
+class IncompleteCopiesTest : public testing::Test {
+ protected:
+  using State = NodeExport::CopyState;
+
+  IncompleteCopiesTest() {
+    const ShardRecord shard{.id = kShard};
+    const PlacementRecord placement{.id = kShard, .nodes = {"a", "b", "c"}};
+    for (const std::string& node : placement.nodes) {
+      exports_.push_back(
+          {node,
+           {{.id = {static_cast<uint64_t>(node[0])}, .state = State::kUninitialized}},
+           {{GetRecordKey(ClusterRecord{}), EncodeRecord(ClusterRecord{}), 1},
+            {GetRecordKey(shard), EncodeRecord(shard), 2},
+            {GetRecordKey(placement), EncodeRecord(placement), 2}},
+           std::vector<ShardId>{}});
+    }
+  }
+
+  ShardRecord RebuildShard(bool accepts_data_loss = false) const {
+    const auto writes = RebuildMetadata(exports_, missing_nodes_, accepts_data_loss);
+    return MakeView(ConvertWrites(writes.value())).shards.at(kShard).record;
+  }
+
+  void ExpectBootstrap() const {
+    const ShardRecord shard = RebuildShard();
+    EXPECT_EQ(shard.epoch, Epoch{});
+    EXPECT_EQ(std::ranges::count_if(shard.members, &Member::is_voter), 0);
+  }
+
+  void ExpectLossWithoutBootstrap() const {
+    EXPECT_FALSE(RebuildMetadata(exports_, missing_nodes_));
+    const ShardRecord shard = RebuildShard(/*accepts_data_loss=*/true);
+    EXPECT_NE(shard.epoch, Epoch{});
+    EXPECT_EQ(std::ranges::count_if(shard.members, &Member::is_voter), 0);
+  }
+
+  std::vector<NodeExport> exports_;
+  std::vector<std::string> missing_nodes_;
+};
+
+TEST_F(IncompleteCopiesTest, ShardThatHasNeverServedBootstraps) {
+  ExpectBootstrap();
+  exports_[1].copies.clear();
+  ExpectBootstrap();
+  missing_nodes_ = {"c"};
+  ExpectBootstrap();
+}
+
+TEST_F(IncompleteCopiesTest, TwoMissingNodesPreventTheBootstrap) {
+  missing_nodes_ = {"b", "c"};
+  ExpectLossWithoutBootstrap();
+}
+
+TEST_F(IncompleteCopiesTest, TwoEmptiedDisksPreventTheBootstrap) {
+  exports_[1].records.clear();
+  exports_[2].records.clear();
+  ExpectLossWithoutBootstrap();
+}
+
+TEST_F(IncompleteCopiesTest, RetainedCopyPreventsTheBootstrap) {
+  exports_[0].retained_shards = {{kShard}};
+  ExpectLossWithoutBootstrap();
+}
+
+TEST_F(IncompleteCopiesTest, SeedingCopyPreventsTheBootstrap) {
+  exports_[0].copies[0].state = State::kSeeding;
+  ExpectLossWithoutBootstrap();
+}
+
+TEST_F(IncompleteCopiesTest, ShardThatHasServedGetsNoVoter) {
+  for (NodeExport& node : exports_) node.records = MakeRecords({"a", "b", "c"}, 10);
+  ExpectLossWithoutBootstrap();
+}
+
+TEST_F(IncompleteCopiesTest, UnreadableCopyKeepsEveryCopyAVoter) {
+  exports_[0].copies[0] = {.id = {'a'}};
+  const ShardRecord shard = RebuildShard();
+  EXPECT_NE(shard.epoch, Epoch{});
+  EXPECT_EQ(std::ranges::count_if(shard.members, &Member::is_voter), 3);
+}
+
 // The records after a recovery at time `now` from node a alone.
 std::vector<MetadataEntry> RebuildWithLoss(const std::vector<MetadataEntry>& records,
                                            uint64_t recovery_id, UnixMillis now) {
