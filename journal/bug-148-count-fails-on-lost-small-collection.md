@@ -10,7 +10,7 @@ Found by an independent tester (model), clients and commands. Fixed for salted f
 segment writer takes it from the record, so flushes, compactions, restores and the scrubber's conversion all add it. A loss marker keeps it, also through a rebuilt index and a restore's
 rehash. After a read has failed with a data loss, the three commands read the count from either instance of the index; its salted block checksums prove it, whatever its chunk has.
 
-**Test.** `DataLossScenario.LostSmallCollectionsKeepTheirCounts`. `tests/known_bugs/cases/count_fails_on_lost_small_collection.py` is an expected failure for a file of 0.3.0.
+**Test.** `DataLossScenario.LostSmallCollectionsKeepTheirCounts`. `tests/known_bugs/cases/damage_in_files_of_older_release.py collection` is an expected failure for a file of 0.3.0.
 
 **Cost.** Two bytes on disk per small collection, one in each instance of the index, and no memory per key. The writer decodes the header of each such record, and each count of a lost key
 reads its section's index. Neither was timed. The count is still lost if both instances of the index are damaged, or if the marker is rewritten without a salt while space is scarce.

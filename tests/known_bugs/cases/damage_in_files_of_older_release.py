@@ -1,16 +1,19 @@
 """Files that 0.3.0 wrote have no salt and no second index, until the scrubber has rewritten them.
 
-Promises: D1, a copy with a damaged file keeps serving; G9, it never answers from damaged data.
+Promises: D1, a copy with a damaged file keeps serving; G9, it never answers from damaged data;
+D5, member counts work on lost data.
 Trigger: the cluster starts on the data of 0.3.0, with the damage that the argument names:
   index       Two bytes at the first collection id of a range index on n1.
   block       Entries of the block before that index, while n2 and n3 stay down.
   lost-write  On n1 a record is that of an older file, and its chunk has a flipped bit too. The
               same record is damaged on n2 and n3.
+  collection  One byte of a small hash, on every copy.
 `--control` omits the damage.
 """
 
 import ctypes
 import io
+import re
 import shutil
 import time
 
@@ -90,6 +93,26 @@ def check_start_without_peers(cluster, is_control):
     return True, "a copy was closed"
 
 
+def check_count_of_lost_collection(cluster, is_control):
+    for name in [] if is_control else cluster.node_names:
+        records = [
+            (path, match.end())
+            for path in list_files(cluster.directory / name, ".values")
+            for match in re.finditer(rb"(?s)\{small\}hash.{0,8}member", path.read_bytes())
+        ]
+        if not records:
+            raise RuntimeError(f"no value segment of {name} has the hash")
+        for path, offset in records:
+            flip_bits(path, offset)
+    cluster.start_cluster()
+    cluster.run_admin_command("verify", check=False)
+    try:
+        count = cluster.create_client().execute_command("HLEN", "{small}hash")
+    except ReplyError as error:
+        return "data loss" in str(error), f"HLEN failed: {error}"
+    return False, f"HLEN returned {count}"
+
+
 def check_promise(options):
     with create_cluster(shard_count=2) as cluster:
         cluster.stop_cluster()
@@ -98,6 +121,8 @@ def check_promise(options):
         shutil.unpack_archive(ARCHIVE_PATH, cluster.directory)
         if options.damage == "block":
             return check_start_without_peers(cluster, options.control)
+        if options.damage == "collection":
+            return check_count_of_lost_collection(cluster, options.control)
         if options.control:
             pass
         elif options.damage == "lost-write":
@@ -116,5 +141,7 @@ def check_promise(options):
 
 run_script(
     check_promise,
-    lambda parser: parser.add_argument("damage", choices=["index", "block", "lost-write"]),
+    lambda parser: parser.add_argument(
+        "damage", choices=["index", "block", "lost-write", "collection"]
+    ),
 )
