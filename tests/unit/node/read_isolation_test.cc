@@ -70,9 +70,13 @@ TEST_F(ReadIsolationTest, IsolatedPrimaryAnswersNoKindOfRead) {
                 .CallPipeline({"WATCH b", "MULTI", "GET b"})
                 .back(),
             "QUEUED");
+  ASSERT_EQ(readers.emplace_back(simulation_, machine_, GetPrimary())
+                .CallPipeline({"MULTI", "GET b"})
+                .back(),
+            "QUEUED");
   for (const char* host : {"n1", "n2", "n3"})
     simulation_.network().BlockLink(GetPrimary().host, host);
-  readers.front().Send("EXEC");
+  for (TestClient& reader : readers) reader.Send("EXEC");
   for (const char* command :
        {"GET b", "GET c", "HLEN b", "SETNX b 2", "DBSIZE", "SCAN 0", "KEYS *", "RANDOMKEY",
         "EVAL_RO return(redis.call('GET','b')) 1 b", "EVAL error(redis.call('GET','b')) 1 b"}) {
