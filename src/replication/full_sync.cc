@@ -336,7 +336,8 @@ Task<> FullSync::MonitorLogSpace() {
     std::optional<LogAddress> retained_origin;
     uint64_t bytes_received = progress_.bytes_received;
     MonotonicTime receive_time = context_.runtime.Now();
-    while (store.state() == StoreState::kSeeding) {
+    // A log restart passes through kEmpty, which must not reset progress_at_restart.
+    while (store.state() != StoreState::kComplete) {
       const MonotonicTime now = context_.runtime.Now();
       if (std::exchange(bytes_received, progress_.bytes_received) != progress_.bytes_received) {
         receive_time = now;

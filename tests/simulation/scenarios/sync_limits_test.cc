@@ -102,6 +102,21 @@ TEST(SyncLimitsScenario, SyncToASmallDiskFinishesUnderUniformOverwrites) {
   scenario.HealAndCheckConvergence();
 }
 
+// Replacing the log takes longer than kLogSpacePollInterval on this disk.
+TEST(SyncLimitsScenario, SyncToASlowDiskRestartsItsLogOnlyOnce) {
+  SlowTransfer scenario("log restart on a slow disk", {.shard_count = 1});
+  DiskOptions& disk_options = scenario.FindSpareNode().disk().options();
+  disk_options.capacity_bytes = 7 * kDataBytes;
+  disk_options.min_latency = 20ms;
+  disk_options.max_latency = 30ms;
+  scenario.ReplaceReplica();
+  const auto is_installed = [&] { return scenario.GetProbeCount("sync.installed") > 0; };
+  EXPECT_TRUE(scenario.OverwriteUntil(kKeyCount, is_installed, 90s));
+  EXPECT_EQ(scenario.GetProbeCount("sync.begin_seeding"), 2);
+  disk_options = {};
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(SyncLimitsScenario, SourceRemovesGarbageThatDoesNotFitItsReceiver) {
   constexpr uint64_t kLargeKeyCount = 4 * kKeyCount;
   SlowTransfer scenario("garbage on the source of a sync", {.shard_count = 1}, 8 * kMiB);
