@@ -36,6 +36,12 @@ class RestoreRun {
   Task<Status> Run() {
     CO_ASSIGN_OR_RETURN(const auto manifest,
                         co_await ReadFinishedBackup(runtime_, options_.directory));
+    if (std::ranges::all_of(manifest.parts, [&](const BackupManifest::Part& part) {
+          return (part.slots & options_.slots).empty();
+        })) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "the backup in {} has none of the slots {}",
+                          options_.directory, options_.slots.ToString());
+    }
     CO_ASSIGN_OR_RETURN(layout_, co_await cluster_.fetch_layout());
     for (const BackupManifest::Part& part : manifest.parts)
       progress_.bytes_total += part.size_bytes;

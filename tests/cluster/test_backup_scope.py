@@ -65,6 +65,19 @@ def test_restore_of_a_salvage_spares_slots_that_left_and_returned(start_cluster,
     assert f"Skipped slots {compute_slot('returned')}" in output
 
 
+def test_restore_fails_if_a_salvage_has_none_of_the_slots(start_cluster, build, tmp_path):
+    cluster = start_cluster(shard_count=2)
+    cluster.create_client().execute_command("SET", "b", "in shard 0")
+    name = cluster.get_primary(0)["node"]
+    cluster.kill_node(name)
+    [copy_directory] = (cluster.directory / name).glob("shard-0-*")
+    build.run_pinkv("salvage", "--output-dir", tmp_path, copy_directory)
+    restore = ("restore", "--input-dir", tmp_path, "--slots", 16000)
+    refused = cluster.run_admin_command(*restore, check=False)
+    assert refused.returncode != 0
+    assert "has none of the slots 16000" in refused.stderr
+
+
 def test_repeated_backup_deletes_only_its_own_parts(cluster, tmp_path):
     cluster.create_client().execute_command("SET", "b", 1)
     cluster.run_admin_command("backup", "--output-dir", tmp_path)
