@@ -108,7 +108,10 @@ Reply HandleLayout(AdminContext& context, Parameters /*parameters*/) {
 }
 
 Reply HandleRecoveryEpochs(AdminContext& context, Parameters /*parameters*/) {
-  CO_ASSIGN_OR_RETURN(const auto epochs, CollectRecoveryEpochs(*context.loop.cluster.view()));
+  // With an outdated view, a backup would replace the one that has the lost keys.
+  CO_RETURN_IF_ERROR(co_await ConfirmClientView(context.loop));
+  CO_ASSIGN_OR_RETURN(const auto epochs,
+                      CollectRecoveryEpochs(*context.loop.client_cluster.view()));
   co_return Encode(epochs);
 }
 

@@ -1,6 +1,7 @@
 // Backups of a shard that has lost data.
 #include <gmock/gmock.h>
 
+#include "admin/admin_client.h"
 #include "backup/backup.h"
 #include "backup/restore.h"
 #include "simulation/scenarios/damage_scenario.h"
@@ -106,6 +107,19 @@ TEST(BackupLossScenario, BackupFromBeforeAnAcceptedLossStays) {
   EXPECT_TRUE(scenario.RunBackup("/after"));
   ASSERT_TRUE(scenario.RunRestore("/before"));
   scenario.ExpectData();
+}
+
+TEST(BackupLossScenario, SeedWithoutEtcdReportsAnAcceptedLoss) {
+  BackupLossScenario scenario("accepted loss behind a seed without etcd", {.node_count = 4});
+  SimulatedNode& seed = scenario.nodes().back();
+  ASSERT_FALSE(scenario.GetShard(kShard).HasVoterOn(seed.name()));
+  scenario.InjectFault(FaultKind::kEtcdUnreachable, seed, 1h);
+  scenario.RecoverFromOneCopy(kShard);
+  SimulatedMachine& machine = scenario.client_machine();
+  const Result<std::string> reply = scenario.simulation().RunTask(
+      machine, CallAdminCommand(machine, seed.GetSeedEndpoint(), {"recovery-epochs"}, 5s));
+  const RecoveryEpochs expected = {{kShard, scenario.GetShard(kShard).recovery_epoch}};
+  EXPECT_EQ(Decode<RecoveryEpochs>(reply.value()).value(), expected);
 }
 
 TEST(BackupLossScenario, AcceptedLossOfAShardWithoutAPartKeepsTheBackup) {
