@@ -25,10 +25,12 @@ survivors as voters would let a trusted one with a shorter log seal alone and lo
 The first version inferred trust from whether a copy was serving, and so warned of a loss for a primary that had only lost its replicas.
 Copies now report their trust.
 
-## Two exceptions to "every copy is a voter"
+## Exceptions to "every copy is a voter"
 
 A copy that an accepted loss has abandoned becomes a learner ([bug 157](bug-157-recover-etcd-exports-abandoned-history.md)). The first election
 tolerates one absent copy in total, whether it was missing at the rebuild or lost afterwards ([bug 150](bug-150-recover-etcd-elects-stale-learner.md)).
+A shard without a complete copy gets no voter ([bug 302](bug-302-empty-copy-blocks-other-shards.md)), and bootstraps if it has never served
+([bug 301](bug-301-new-shard-never-serves-after-recover-etcd.md)).
 
 ## Slots after an accepted loss
 
