@@ -138,3 +138,23 @@ It loosens no test beyond the two of the third review. Its new scenarios pass 15
 | The new expected failures of bugs 105, 271, 272, 273 and 280 | Each shows its bug at bad0215, and its control does not |
 | `DISABLED_RebuildInfersARecoveryThatNoExportHasSaved` | Its exports are also those of two ordinary elections, so the attempt that [lost writes](bug-266-full-disk-keeps-saved-records-outdated.md) passes it. Passing it does not prove a fix. |
 | The three default-client cases of `test_client_outages.py` | Replaced by `test_default_client_uses_other_shards_during_a_freeze_and_all_after_it`. That is weaker, because the frozen shard need only resume after the freeze. The originals need the hints that caused bug 6. |
+
+## Fifth review
+
+A model that wrote none of the changes read the diff of `tests` and `tools` since bad0215. "Fails without" means a run against a server with that part disabled.
+
+| Test | Verdict |
+| --- | --- |
+| `KeepsItsLeaseWhileASlowReplicaStagesTheFiles` | As strict for the lease: it fails without the renewal. But the old test was right for the old behaviour. It also showed that an idle shard's voter with a disk of 42 KB/s keeps its vote. That is the recorded cost of [bug 293](bug-293-stalled-disk-blocks-import.md), and such a voter already lost its vote under writes. |
+| `IsolatedPrimaryAnswersNoKindOfRead` | The null reply is right, but the test had lost the refusal of a block. It now also sends an unwatched one, and fails if that is answered unconfirmed. |
+| `MigrationDoesNotWaitForAVoterThatCannotConnect` | Stricter than the expected failure: both links are blocked, in two ways, with 45 s instead of 90. It fails if the voter is not skipped. The old trigger is in `VoterThatCannotConnectToItsPrimaryStagesFromTheOtherVoter`, with 25 s, which fails without the relay. |
+| `GrowthOfOneShardRevokesTheLeaseOnAnIdleOne` | Confirmed. The unsalted run has the original lease and limit, and it fails if the free space does not limit leases. The salted run permits one block per file more, and the lease's last 0.5 MiB have 1 MiB more space. Both are costs of the system, not of the test. |
+| `RemovedCopyFinishesItsUpload` | Stricter, by its 5 s. It fails without the fix of bug 85. |
+| `ReceiverKeepsItsFilesThroughAPowerLossDuringAnUpdate` | Stricter on repeated bytes: it fails if a restart forgets one staged file. It no longer limits what the source has rewritten meanwhile. |
+| `ExpiryTimesAndOverwrittenKeysDoNotCountAsKeys`, `DelayedScriptsShareOnePoll`, `RecoveryRefusesAnOlderCopyThanItsDryRunNamed` | As strict or stricter, by reading |
+| The default-client cases | Weaker than those of 0.3.0, as the fourth review says. All three pass. They replace no test that could pass without bug 6. |
+| `SyncToASmallDiskFinishesUnderUniformOverwrites` | The test was right and is unchanged. Its dependence on the seed was [bug 304](bug-304-slow-log-restart-repeats-for-ever.md). |
+| Expected failure of bug 105 | The new load shows the bug. The old one peaked at 215 of 256 MiB in one run. `test_concurrent_member_writes` keeps one of its three rounds, and permits no error reply. |
+| Expected failure of bug 173 | Its load is the original one again, but showed the bug in only 1 of 5 runs, at 266 MiB. With 4,000 and 6,000 clients, one run each peaked at 227 and 280 MiB. A pass does not prove a fix. The load of bug 107 is now a passing test. |
+| Expected failure of bug 257 | The new load shows the bug. The old one is the passing `ManySyncsNeverFillTheReceiverDisk`, unchanged. |
+| Expected failure of bug 148 | Its move to the data of 0.3.0 had dropped the check of the count, and passed on any other error. Both are restored. `LostSmallCollectionsKeepTheirCounts` covers new files. |

@@ -26,6 +26,7 @@ from multi_host_cluster import flip_bits, run_script
 ARCHIVE_PATH = REPOSITORY_ROOT / "tests/cluster/released/0.3.0.tar.xz"
 BLOCK_BYTES = 4096
 KEY = b"key:500"
+SMALL_HASH_MEMBER_COUNT = 4
 OLD_VALUE, NEW_VALUE = b"500.1;" * 200, b"500.2;" * 200
 # The kind, flags and slot of a record, and the sizes of its key and value.
 HEADER_BYTES = 7
@@ -109,8 +110,10 @@ def check_count_of_lost_collection(cluster, is_control):
     try:
         count = cluster.create_client().execute_command("HLEN", "{small}hash")
     except ReplyError as error:
-        return "data loss" in str(error), f"HLEN failed: {error}"
-    return False, f"HLEN returned {count}"
+        if "data loss" not in str(error):
+            raise
+        return True, f"HLEN failed: {error}"
+    return count != SMALL_HASH_MEMBER_COUNT, f"HLEN returned {count}"
 
 
 def check_promise(options):
