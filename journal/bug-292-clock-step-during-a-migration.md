@@ -9,6 +9,9 @@ The source's clocks were correct throughout.
 
 **Fix.** The target repeats the comparison whenever it confirms the migration in etcd, so at most about a second before it prepares. It then also needs a confirmed time of its own.
 
+**A gap.** An independent tester (model), imports, saw an empty `detail` while the source had writes: the failed comparison counted as a broken stream, and each record renewed its retries.
+After 15 s of failed comparisons the run now ends with that error.
+
 **Test.** `ClockScenario.MigrationWaitsForATargetWhoseClocksJumpDuringItsRun` covers a delayed and a followed step, and fails without the fix.
 
 **Limit.** A step within that last second counts as one after the handoff: the target follows it after a minute, for all its keys.

@@ -4,10 +4,15 @@
 
 **Symptom.** One node of 0.3.0 was drained and left running, and the others were upgraded. After a `restore`, a `replace-node` onto it never synced. After a FLUSHALL, it exited. No data was lost.
 
-**Cause.** Both commands checked the level without the drained nodes, although such a node keeps the cluster from recording its upgrade, and can get copies again.
+**Cause.** The format level ignores drained nodes, but `replace-node` could return such a node to service.
 
-**Fix.** `CheckFormatLevel` now includes drained nodes that run, as the `upgrade_incomplete` warning already did.
+**Fix.** `replace-node` refuses a NEW node below the level that the cluster writes. That covers every level.
 
-**Test.** `SeedFlushScenario.IsRefusedWhileADrainedNodeRunsAnOlderRelease` fails without the fix.
+**First attempt,** undone. Both commands were refused while an older drained node was not marked as down. An independent tester (model), imports, showed that this blocked a `restore`
+for half of `repair-delay` after that node had been stopped, which is worse.
 
-**Cost.** Those commands are refused until such a node is upgraded or counts as down, which takes half of `repair-delay` after its stop.
+**Test.** `UpgradeScenario.DrainedNodeOfAnOlderReleaseIsNoReplacement` fails without the fix.
+
+**Limit,** by reading. While such a node runs, the upgrade is not recorded, so a new node of 0.3.0 can still join and fail in the same way. `status` warns with `upgrade_incomplete`.
+
+**Cost.** The drained node must be upgraded before it is used again.

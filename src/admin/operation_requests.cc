@@ -151,6 +151,12 @@ Task<Result<OperationRecord>> RequestReplacement(NodeLoop& loop, std::string old
   if (old_node == new_node) {
     co_return MakeError(ErrorCode::kInvalidArgument, "node {:?} cannot replace itself", old_node);
   }
+  // Only a retired node can be below the level that the cluster writes.
+  if (view->SupportsFormatLevel(view->nodes.at(new_node).record.format_level + 1)) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "node {} cannot read the cluster's newer formats; upgrade it first",
+                        new_node);
+  }
   for (const auto& [id, operation] : view->operations) {
     const OperationRecord& other = operation.record;
     if (other.type != OperationType::kReplaceNode || other.IsFinished() ||

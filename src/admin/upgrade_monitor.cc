@@ -5,6 +5,18 @@
 namespace pinkv {
 namespace {
 
+// A drained node needs no data format, but still serves clients from the records in etcd.
+Status CheckRunningNodesUpgraded(const ClusterView& view) {
+  RETURN_IF_ERROR(view.CheckFormatLevel(kFormatLevel));
+  for (const auto& [name, node] : view.nodes) {
+    if (node.record.is_down || node.record.format_level >= kFormatLevel) continue;
+    return MakeError(ErrorCode::kUnavailable,
+                     "the drained node {} is below format level {}; upgrade or stop it", name,
+                     kFormatLevel);
+  }
+  return {};
+}
+
 // Keeps a node of an older release from starting: it would take salted files for damaged ones.
 // Requires that every node in `view` has kFormatLevel.
 Task<Status> RecordCompletedUpgrade(NodeLoop& loop, const ClusterView& view) {
@@ -35,7 +47,7 @@ Task<> MonitorUpgrade(NodeLoop& control_loop) {
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
     const auto view = control_loop.cluster.view();
     bool needs_retry = false;
-    if (const Status status = view->CheckFormatLevel(kFormatLevel)) {
+    if (const Status status = CheckRunningNodesUpgraded(*view)) {
       condition.Clear();
       needs_retry = !co_await RecordCompletedUpgrade(control_loop, *view);
     } else {

@@ -137,16 +137,7 @@ Status ClusterView::CheckFormatLevel(uint32_t format_level) const {
     const bool is_down = HasNodeFlag(std::string(name), &NodeRecord::is_down);
     names.push_back(fmt::format("{}{}", name, is_down ? " (down)" : ""));
   }
-  if (names.empty()) {
-    // A drained node still serves clients from the records in etcd, and can be given copies again.
-    for (const auto& [name, node] : nodes) {
-      if (node.record.is_down || node.record.format_level >= format_level) continue;
-      return MakeError(ErrorCode::kUnavailable,
-                       "the drained node {} is below format level {}; upgrade or stop it", name,
-                       format_level);
-    }
-    return {};
-  }
+  if (names.empty()) return {};
   if (names.size() > kMaxListedCount) names.back() = "and others";
   return MakeError(ErrorCode::kUnavailable,
                    "these nodes are below format level {}: {}; upgrade each, or run `pinkv "

@@ -65,7 +65,7 @@ struct ClusterView {
 
   // True if every node that has a copy, or may get one, has at least `format_level`.
   bool SupportsFormatLevel(uint32_t format_level) const;
-  // Also requires it of running drained nodes. The error names the older nodes and the remedy.
+  // The same, with an error that names the nodes below `format_level` and the remedy.
   Status CheckFormatLevel(uint32_t format_level) const;
 
   // The time since the operation's observation, or 0 if it has none.

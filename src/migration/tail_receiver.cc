@@ -6,6 +6,8 @@ namespace pinkv {
 constexpr size_t kMinYieldedBytes = 32 * kKiB;
 // Bounds how long a target without etcd goes on with a migration that may have been cancelled.
 constexpr Duration kMaxConfirmationAge = 1s;
+// Then the run ends, so that `status` shows the cause and the source's lease is released.
+constexpr Duration kTimeCheckTimeout = 15s;
 
 TailReceiver::TailReceiver(OwnershipLog& log, OperationId operation, LogAddress cut,
                            Epoch recovery_epoch)
@@ -57,16 +59,25 @@ Status TailReceiver::CheckSourceHistory(const ShardRecord& source) const {
                    source.recovery_epoch);
 }
 
+Task<Status> TailReceiver::CheckTimes() {
+  CO_RETURN_IF_ERROR(co_await source_.CheckTime());
+  // CheckTime compares the last confirmed time, but this shard may be about to follow a step.
+  if (context_.store.clock().ReadAgreedTime()) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "the target shard has no confirmed time; correct the clocks");
+}
+
 Task<Status> TailReceiver::ConfirmMigration() {
   CO_ASSIGN_OR_RETURN(const auto source,
                       co_await FetchRecord<ShardRecord>(context_.metadata, incoming_.source));
   CO_RETURN_IF_ERROR(CheckSourceHistory(source.record));
-  CO_RETURN_IF_ERROR(co_await source_.CheckTime());
-  // CheckTime compares the last confirmed time, but this shard may be about to follow a step.
-  if (!context_.store.clock().ReadAgreedTime()) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "the target shard has no confirmed time; correct the clocks");
+  if (Status status = co_await CheckTimes(); !status) {
+    const MonotonicTime now = context_.runtime.Now();
+    time_check_deadline_ = std::min(time_check_deadline_, now + kTimeCheckTimeout);
+    if (now >= time_check_deadline_) status.error().code = ErrorCode::kConflict;
+    co_return status;
   }
+  time_check_deadline_ = kNoDeadline;
   // Without a modification, this only reads the record and fails if it is finished.
   co_return co_await UpdateOperation(context_.metadata, operation_, [](OperationRecord&) {});
 }

@@ -30,6 +30,7 @@ class TailReceiver {
   // Fails unless etcd shows that history and the operation as unfinished, and the shards' times
   // agree.
   Task<Status> ConfirmMigration();
+  Task<Status> CheckTimes();
   Task<Result<std::unique_ptr<PeerConnection>>> OpenStream(PeerAddress copy,
                                                            MigrationRequest request);
   // Appends records until another kind of message arrives, and returns that.
@@ -49,6 +50,8 @@ class TailReceiver {
   LogAddress committed_address_;
   // Set if the source had not committed the records before address_ when it sent them.
   std::optional<Epoch> uncommitted_epoch_;
+  // A failure of CheckTimes is transient until then.
+  MonotonicTime time_check_deadline_ = kNoDeadline;
   bool requests_overlap_ = true;
   bool is_receiving_ = false;
 };

@@ -146,7 +146,17 @@ Result<uint16_t> CopySupervisor::SelectClientPort(ShardId shard) {
       previous_ports.push_back(port);
     }
   };
-  for (const auto& [id, port] : released_ports_) add_port(port, id == shard);
+  std::erase_if(departed_copies_, [&](const CopyIdentity& departed) {
+    if (departed.shard == shard) add_port(departed.client_port, /*is_own=*/true);
+    return departed.shard == shard;
+  });
+  // Firewalls and `pinkv local` allow a range of ports, which must not grow with every move.
+  const size_t max_pair_count = std::min(view.shards.size(), 2 * copies_.size()) + 1;
+  while (!departed_copies_.empty() && copies_.size() + departed_copies_.size() > max_pair_count) {
+    departed_copies_.pop_front();
+  }
+  for (const CopyIdentity& departed : departed_copies_)
+    add_port(departed.client_port, /*is_own=*/false);
   for (const auto& [id, other] : view.shards) {
     for (const Member& member : other.record.members) {
       if (member.host != options.advertised_host) continue;
@@ -230,7 +240,7 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
   }
   loop_.node.lease_budget.ForgetCopy(path);
   loop_.closed_copy_details.erase(shard);
-  if (copy.identity.client_port != 0) released_ports_[shard] = copy.identity.client_port;
+  if (copy.identity.client_port != 0) departed_copies_.push_back(copy.identity);
   copies_.erase(shard);
   probe_listener_scope_.CancelAll();  // A lower port may be free now.
 }

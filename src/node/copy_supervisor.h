@@ -6,6 +6,7 @@
 //   - Only media damage and persistent I/O errors make the node rebuild a copy.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -65,7 +66,7 @@ class CopySupervisor {
   RetainedCopies retained_;
   DiskTester disk_;
   std::map<ShardId, HostedCopy> copies_;
-  std::map<ShardId, uint16_t> released_ports_;  // The client port of each shard's last copy here.
+  std::deque<CopyIdentity> departed_copies_;  // Oldest first. Their ports stay reserved.
   std::optional<Error> fatal_error_;
   TaskScope probe_listener_scope_;
   TaskScope scope_;

@@ -261,7 +261,12 @@ TEST(ClockScenario, MigrationWaitsForATargetWhoseClocksJumpDuringItsRun) {
     scenario.RequestMigration();
     scenario.RunUntilProbe("migration.copying", [](auto&) {});
     jump_target_clocks(kJump);
-    scenario.RunFor(download_time + 3 * kStepAcceptanceDelay);
+    const Duration end = scenario.GetElapsedTime() + download_time + 3 * kStepAcceptanceDelay;
+    for (; scenario.GetElapsedTime() < end; scenario.RunFor(1s)) {
+      scenario.CallPrimary({"INCR", scenario.MakeKey("counter")});
+    }
+    EXPECT_THAT(scenario.GetView().operations.rbegin()->second.record.detail,
+                HasSubstr("correct the clocks"));
     ASSERT_GT(scenario.GetProbeCount("migration.importing"), 0);
     ASSERT_EQ(scenario.GetOwner(), scenario.source_shard());
     jump_target_clocks(-kJump);

@@ -52,6 +52,18 @@ TEST(PortReuseTest, NewCopyAvoidsThePortOfOneThatHasLeft) {
   scenario.ExpectOneShardPerAddress();
 }
 
+TEST(PortReuseTest, RangeOfPortsStaysBounded) {
+  PortReuseScenario scenario("shards are added and removed");
+  for (int shard = 4; shard < 8; ++shard) {
+    scenario.RunOperation({"add-shard"});
+    const uint32_t end_port = scenario.options().node.port + kCopyPortOffset + 2 * (4 + 1);
+    for (const Member& member : scenario.GetShard(ShardId(shard)).members) {
+      EXPECT_LT(member.client_port, end_port) << shard;
+    }
+    scenario.RunOperation({"remove-shard", std::to_string(shard)});
+  }
+}
+
 // See "Known issues" in the README.
 TEST(PortReuseTest, DISABLED_RestartedNodeAvoidsThePortOfACopyThatHasLeft) {
   PortReuseScenario scenario("a shard is added after restarts");

@@ -122,33 +122,5 @@ TEST(SeedFlushScenario, PrimaryRefusesTheUnfencedRequestOfVersion03) {
   EXPECT_EQ(scenario.CallPrimary({"EXISTS", "key"}), "1");
 }
 
-// That node could get a copy again, and would not understand the logged flush.
-TEST(SeedFlushScenario, IsRefusedWhileADrainedNodeRunsAnOlderRelease) {
-  ClusterOptions options{.node_count = 3, .shard_count = 1};
-  options.node.repair_delay = 1min;
-  Scenario scenario("drained older node", options);
-  const auto run_task = [&](auto task) {
-    return scenario.simulation().RunTask(scenario.client_machine(), std::move(task)).value();
-  };
-  const auto flush = [&] {
-    return run_task(SendCommand(scenario.client_machine(),
-                                scenario.GetPrimaryNode(ShardId{0}).GetSeedEndpoint(),
-                                {"FLUSHALL"}));
-  };
-  const NodeRecord drained_node{.name = "drained",
-                                .seed_endpoint = {"127.0.0.98", 7000},
-                                .is_retired = true,
-                                .format_level = kVersion03FormatLevel};
-  const auto client = scenario.metadata().CreateClient(scenario.client_machine());
-  run_task(SwapRecord(*client, drained_node, 0));
-  scenario.RunFor(100ms);
-  EXPECT_THAT(flush(), testing::HasSubstr("the drained node"));
-  scenario.WaitUntil("the drained node is down", [&] {
-    return scenario.GetView().HasNodeFlag("drained", &NodeRecord::is_down);
-  });
-  scenario.RunFor(100ms);
-  EXPECT_EQ(flush(), R"("OK")");
-}
-
 }  // namespace
 }  // namespace pinkv

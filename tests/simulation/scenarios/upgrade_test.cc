@@ -73,6 +73,27 @@ TEST(UpgradeScenario, TargetLimitsTheSlotRangesOfAnOlderSource) {
   EXPECT_EQ(scenario.GetProbeCount("migration.activating"), 3);
 }
 
+// The cluster may have written formats that this node cannot read.
+TEST(UpgradeScenario, DrainedNodeOfAnOlderReleaseIsNoReplacement) {
+  Scenario scenario("drained older node", {.node_count = 3, .shard_count = 1});
+  const auto run_task = [&](auto task) {
+    return scenario.simulation().RunTask(scenario.client_machine(), std::move(task));
+  };
+  const NodeRecord drained_node{.name = "drained",
+                                .seed_endpoint = {"127.0.0.98", 7000},
+                                .is_retired = true,
+                                .format_level = kVersion03FormatLevel};
+  const auto client = scenario.metadata().CreateClient(scenario.client_machine());
+  ASSERT_TRUE(run_task(SwapRecord(*client, drained_node, 0)));
+  scenario.RunFor(1s);
+  const Result<std::string> reply =
+      run_task(CallAdminCommand(scenario.client_machine(), scenario.GetNode("n0").GetSeedEndpoint(),
+                                {"replace-node", "n1", "drained"}, 30s));
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().message, HasSubstr("upgrade it"));
+  EXPECT_FALSE(scenario.GetView().HasNodeFlag("n1", &NodeRecord::is_retired));
+}
+
 TEST(UpgradeScenario, DeadNodeOfAnOlderReleaseIsNamedUntilItIsDrained) {
   Scenario scenario("dead older node", {.node_count = 3, .shard_count = 1});
   const auto fetch_status = [&] {
