@@ -59,7 +59,7 @@ The changes were not measured one by one.
 **Tests.** In `SyncLimitsScenario`: `SourceRemovesGarbageThatDoesNotFitItsReceiver`, `LearnerCatchesUpOnceItsReserveStaysFree`, `ConcurrentSyncsToATightDiskFinishOnceWritesEnd`,
 and the former expected failure `ManySyncsNeverFillTheReceiverDisk`. The last four fixes have no test of their own.
 
-**Cost.** While a download is refused, copies compact down to 4% and take a checkpoint each second. That lasts as long as the disk is too small, and its effect on writes was not measured.
+**Cost.** While a download is refused, copies compact down to 4% and take a checkpoint each second. That lasts as long as the disk is too small, and beyond a `cancel`. An independent tester (model), limits, saw a primary write about 20 MiB/s to its disk instead of 1.7 while 300 MB could never fit 250 MiB, in one run.
 A brief `disk-full` mark under writes now demotes the node's replicas. A node with over eight copies and under 16 GiB to spare throttles writes sooner.
 
 **Rejected.** A field in `FinishRequest` instead of the `detail` was written but never run; the `detail` reaches all possible sources and needs no new message.

@@ -28,3 +28,6 @@ With the lower CPU priority, the target's primary changed twice, and the migrati
 **Cost.** All writes of the source shard are slowed, also those to slots that stay: from about 5 to 1.6 ZRANGESTOREs per second in that run. `PlanExportRequest` has an optional payload at format level 4.
 
 **Limits.** Nothing is paced below format level 4, or if the tail is over 16 times slower than the writes. A lease that exceeds the cap first is still revoked, as in bug 140.
+
+**A regression.** An independent tester (model), imports, paused etcd during a tail. Each round then waited 2 s for etcd, which looked like lag, and the source's writes fell to as little as an eighth of a rate that the link could carry.
+The limit is now dropped while the migration cannot be confirmed. `WritesAreNotSlowedWhileNoHandoffCanBeConfirmed` fails without that.

@@ -85,6 +85,7 @@ Task<> PaceSourceWrites(CopyContext& context, IncomingSlots incoming, const Tail
   Runtime& runtime = context.runtime;
   TailPacer pacer;
   while (true) {
+    if (tail.is_unconfirmed()) pacer = {};
     const std::optional<uint64_t> limit = pacer.write_rate_limit();
     co_await runtime.Sleep(limit ? kLimitRenewalInterval : TailPacer::kSampleInterval);
     if (!context.cluster.view()->SupportsFormatLevel(kVersion04FormatLevel)) continue;

@@ -138,7 +138,9 @@ Task<Result<TailMessage>> TailReceiver::AnswerRounds(PeerConnection& connection)
     // prepares directly follows another one, and the source holds its slots meanwhile.
     if (!confirmation_time ||
         (!commit->prepares && context_.runtime.Now() - *confirmation_time >= kMaxConfirmationAge)) {
-      CO_RETURN_IF_ERROR(co_await ConfirmMigration());
+      const Status confirmed = co_await ConfirmMigration();
+      is_unconfirmed_ = !confirmed;
+      CO_RETURN_IF_ERROR(confirmed);
       confirmation_time = context_.runtime.Now();
     }
     if (commit->prepares) {

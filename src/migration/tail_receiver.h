@@ -18,6 +18,8 @@ class TailReceiver {
 
   // The end of the received part of the source's log that is known to be committed.
   LogAddress committed_address() const { return committed_address_; }
+  // True from a failure to confirm the migration until the next success. No handoff is possible.
+  bool is_unconfirmed() const { return is_unconfirmed_; }
 
   // Appends what `exporter` has applied so far.
   Task<Status> CatchUp(PeerAddress exporter);
@@ -54,6 +56,7 @@ class TailReceiver {
   MonotonicTime time_check_deadline_ = kNoDeadline;
   bool requests_overlap_ = true;
   bool is_receiving_ = false;
+  bool is_unconfirmed_ = false;
 };
 
 }  // namespace pinkv

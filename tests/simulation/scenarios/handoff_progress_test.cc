@@ -91,33 +91,50 @@ TEST(HandoffProgressScenario, StalledDiskInAnIdleTargetShardDoesNotBlockIt) {
   }
 }
 
-TEST(HandoffProgressScenario, WritesThatOutrunTheTailAreSlowed) {
-  constexpr uint64_t kValueBytes = 32 * kKiB;
-  HandoffProgressScenario scenario("the target's disks are slower than the writes");
-  for (const Member& member : scenario.GetShard(scenario.target_shard()).members) {
-    scenario.GetNode(member.node).disk().options().bytes_per_second = 2 * kMiB;
-  }
-  uint64_t write_count = 0;
-  // Writes up to 3 MiB/s, and returns the number of writes.
-  const auto write_until = [&](const std::function<bool()>& condition, Duration timeout) {
-    const uint64_t previous_count = write_count;
-    const Duration deadline = scenario.GetElapsedTime() + timeout;
-    while (!condition() && scenario.GetElapsedTime() < deadline) {
-      const std::string value(kValueBytes, static_cast<char>('a' + ++write_count % 26));
-      scenario.CallCopy(scenario.GetPrimaryNode(scenario.source_shard()), scenario.source_shard(),
-                        {"SET", scenario.MakeKey("key"), value});
-      scenario.RunFor(10ms);
+// The tail of a migration has begun, and the target's disks are slower than the writes.
+class SlowTail : public HandoffProgressScenario {
+ public:
+  explicit SlowTail(std::string_view name) : HandoffProgressScenario(name) {
+    for (const Member& member : GetShard(target_shard()).members) {
+      GetNode(member.node).disk().options().bytes_per_second = 2 * kMiB;
     }
-    return write_count - previous_count;
-  };
-  write_until([] { return false; }, 1s);
-  scenario.RequestMigration();
-  write_until([&] { return scenario.GetProbeCount("migration.importing") > 0; }, 10s);
-  // A backlog, as after a long download.
-  for (const Member& member : scenario.GetShard(scenario.target_shard()).members) {
-    scenario.GetNode(member.node).disk().Stall(500ms);
+    WriteUntil([] { return false; }, 1s);
+    RequestMigration();
+    WriteUntil([&] { return GetProbeCount("migration.importing") > 0; }, 10s);
+    // A backlog, as after a long download.
+    for (const Member& member : GetShard(target_shard()).members) {
+      GetNode(member.node).disk().Stall(500ms);
+    }
   }
-  write_until([&] { return scenario.GetProbeCount("migration.deciding") > 0; }, 60s);
+
+  // Writes up to 3 MiB/s.
+  void WriteUntil(const std::function<bool()>& condition, Duration timeout) {
+    constexpr uint64_t kValueBytes = 32 * kKiB;
+    const Duration deadline = GetElapsedTime() + timeout;
+    while (!condition() && GetElapsedTime() < deadline) {
+      const std::string value(kValueBytes, static_cast<char>('a' + ++write_count_ % 26));
+      CallCopy(GetPrimaryNode(source_shard()), source_shard(), {"SET", MakeKey("key"), value});
+      RunFor(10ms);
+    }
+  }
+
+ private:
+  uint64_t write_count_ = 0;
+};
+
+TEST(HandoffProgressScenario, WritesAreNotSlowedWhileNoHandoffCanBeConfirmed) {
+  SlowTail scenario("an outage of etcd during a slow tail");
+  scenario.InjectFault(FaultKind::kEtcdOutage, scenario.nodes().front(), 1min);
+  scenario.WriteUntil([] { return false; }, 10s);
+  const uint64_t renewal_count = scenario.GetProbeCount("migration.writes_limited");
+  scenario.WriteUntil([] { return false; }, 20s);
+  ASSERT_EQ(scenario.GetOwner(), scenario.source_shard());
+  EXPECT_EQ(scenario.GetProbeCount("migration.writes_limited"), renewal_count);
+}
+
+TEST(HandoffProgressScenario, WritesThatOutrunTheTailAreSlowed) {
+  SlowTail scenario("the target's disks are slower than the writes");
+  scenario.WriteUntil([&] { return scenario.GetProbeCount("migration.deciding") > 0; }, 60s);
   ASSERT_EQ(scenario.GetProbeCount("migration.deciding"), 1) << scenario.DescribeState();
   EXPECT_GT(scenario.GetProbeCount("migration.writes_limited"), 0);
   scenario.WaitUntilSettled();
