@@ -22,3 +22,7 @@ No test in the repository covers the export's reading of an incomplete copy.
 **Limit.** With two unverified nodes, a shard that really was new requires `--accept-data-loss` and stays down, while the others serve.
 
 **Cost.** Two more fields in an export, so `recover-etcd` of 0.3.0 cannot read it.
+
+**A gap that lost data.** An independent tester (model), damage, recovered from nodes that had saved the shard with epoch 0 and had no copy of it. After `replace-node` the shard started empty, and
+a returning node deleted its intact copy. 0.3.0 does that too. The epoch is now also raised for a shard without any exported copy, so it stays down until a disk returns, as the runbook says.
+`IncompleteCopiesTest.ShardWithoutAnExportedCopyDoesNotBootstrap` fails without this.

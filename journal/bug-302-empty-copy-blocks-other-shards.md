@@ -12,6 +12,8 @@ Beside a copy that may be complete, an incomplete one remains a voter.
 
 **Test.** `IncompleteCopiesTest.ShardThatHasServedGetsNoVoter` and the four cases that prevent the bootstrap fail without the fix. The tester's script holds.
 
-**Limit,** by reading. If a shard's only exported copy is unreadable, or an empty one was exported by 0.3.0, the others still wait for it. Pass that node as `--missing-node` to avoid that, at the price of its other copies.
+**A gap.** An independent tester (model), damage, showed the same wait if the only exported copy is unreadable: it must stay a voter, and closes at its start. A shard whose loss `recover-etcd` has accepted
+now counts as voterless once all its voters are superseded. Without that acceptance the others still wait, because a salvage could bring back slots that they would have taken.
+`test_unreadable_last_copy_of_one_shard_does_not_block_another` fails without this.
 
 **Cost.** None beyond that of bug 301.

@@ -6,6 +6,7 @@
 #include "migration/generation.h"
 #include "migration/ownership_repair.h"
 #include "migration/source_shard.h"
+#include "replication/seal_rule.h"
 
 namespace pinkv {
 namespace {
@@ -18,16 +19,26 @@ const RecoveryRecord* FindRecovery(const CopyContext& context) {
   return entry == recoveries.end() ? nullptr : &entry->second.record;
 }
 
-// Fails unless every shard with a voter has published its slots, or says that it has none: version
-// 0.3 publishes no empty route. Returns false if that leaves out a shard without a voter, which has
-// lost all of its copies and may never publish.
+// A voter can turn out to be unreadable only when its node starts. The operator must have accepted
+// that shard's loss in recover-etcd, because a salvage could still bring its slots back.
+bool HasLostAllCopies(const ShardRecord& shard) {
+  const bool is_loss_accepted =
+      shard.recovery_epoch != Epoch{} && shard.recovery_epoch == shard.rebuilt_epoch;
+  return std::ranges::none_of(shard.members, [&](const Member& member) {
+    return member.is_voter && !(is_loss_accepted && IsSuperseded(shard, member));
+  });
+}
+
+// Fails unless every shard has published its slots, or says that it has none: version 0.3 publishes
+// no empty route. Returns false if that leaves out a shard that has lost all of its copies, and may
+// never publish.
 Task<Result<bool>> ConfirmClaimsArePublished(CopyContext& context, ImportId handoff_id) {
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
   const auto view = context.cluster.view();
   bool is_complete = true;
   for (const auto& [id, route] : view->routes) {
     if (route.record.IsPublished()) continue;
-    if (std::ranges::none_of(GetShardRecord(*view, id).members, &Member::is_voter)) {
+    if (HasLostAllCopies(GetShardRecord(*view, id))) {
       is_complete = false;
       continue;
     }

@@ -415,7 +415,8 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
                     "--accept-data-loss continues without them",
                     id, fmt::join(missing.possible_voter_nodes, " and "))
               .error());
-    } else if (missing.may_lose_writes) {
+    } else if (missing.may_lose_writes &&
+               !(missing.nodes.empty() && voterless_shards.contains(id))) {
       losses.push_back(
           MakeError(ErrorCode::kUnavailable,
                     "the copies of shard {} on {} are missing, and only they may hold some "
@@ -489,7 +490,8 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
       shard.primary = shard.reserved_by = voter->copy;
       shard.epoch = shard.rebuilt_epoch = shard.reserved_epoch;
       if (incomplete_shards.contains(id)) shard.recovery_epoch = shard.epoch;
-    } else if (voterless_shards.contains(id) && incomplete_shards.contains(id)) {
+    } else if (incomplete_shards.contains(id) &&
+               (voterless_shards.contains(id) || shard.epoch == Epoch{})) {
       // The saved epoch may be 0, in which the copies would initialize themselves as empty.
       shard.epoch = shard.rebuilt_epoch = shard.reserved_epoch;
     }

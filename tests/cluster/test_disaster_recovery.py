@@ -10,7 +10,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness import wait_until
+from harness import compute_slot, wait_until
 
 
 def list_load_flags(cluster):
@@ -69,11 +69,11 @@ def run_refusing_node(cluster, name):
     return result.stderr
 
 
-def recover_from_exports(cluster):
+def recover_from_exports(cluster, *flags):
     with run_etcd_alone(cluster) as (url, run_etcdctl):
         assert run_etcdctl("del", "--prefix", "/pinkv/")
         cluster.build.run_pinkv(
-            "recover-etcd", "--etcd", url, "--input-dir", cluster.directory / "exports"
+            "recover-etcd", "--etcd", url, "--input-dir", cluster.directory / "exports", *flags
         )
 
 
@@ -228,6 +228,30 @@ def test_nodes_refuse_records_that_were_rebuilt_from_outdated_exports(cluster):
     # Once the cluster has run on them, the same exports are outdated too.
     recover_etcd(directory / "current")
     assert_nodes_refuse()
+
+
+def test_unreadable_last_copy_of_one_shard_does_not_block_another(start_cluster):
+    cluster = start_cluster(node_count=3, shard_count=2, spare_node_count=0)
+    assert cluster.find_shard(compute_slot("key")) == 1
+    cluster.create_client().execute_command("SET", "key", "value")
+    cluster.run_admin_command("verify")  # Every copy has the write.
+    cluster.stop_cluster()
+    for path in (cluster.directory / "n1").glob("shard-0-*/manifest*"):
+        path.write_bytes(bytes(path.stat().st_size))
+    flags = ("--name", "n1", "--data-dir", cluster.directory / "n1")
+    cluster.build.run_pinkv(
+        "export-metadata", *flags, "--output-dir", cluster.directory / "exports"
+    )
+    recover_from_exports(cluster, "--accept-data-loss", "--missing-node", "n2", "n3")
+    for name in ("n2", "n3"):
+        shutil.rmtree(cluster.directory / name)
+    # Shard 0 stays down, so this command would wait for its timeout and then stop the cluster.
+    command = [cluster.build.pinkv, "local", "up", "--dir", cluster.directory, "--timeout=90s"]
+    with subprocess.Popen(command) as startup:
+        try:
+            assert cluster.create_client().execute_command("GET", "key") == b"value"
+        finally:
+            startup.kill()
 
 
 def test_waiting_for_a_recovery_outlives_its_seed(start_cluster):

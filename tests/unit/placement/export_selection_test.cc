@@ -172,6 +172,12 @@ TEST_F(IncompleteCopiesTest, TwoMissingNodesPreventTheBootstrap) {
   ExpectLossWithoutBootstrap();
 }
 
+TEST_F(IncompleteCopiesTest, ShardWithoutAnExportedCopyDoesNotBootstrap) {
+  exports_ = {{.name = "d", .records = exports_[0].records}};
+  missing_nodes_ = {"a", "b", "c"};
+  ExpectLossWithoutBootstrap();
+}
+
 TEST_F(IncompleteCopiesTest, TwoEmptiedDisksPreventTheBootstrap) {
   exports_[1].records.clear();
   exports_[2].records.clear();
