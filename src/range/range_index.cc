@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "log/write_pressure.h"
+#include "range/lost_range_loader.h"
 #include "range/run_loader.h"
 
 namespace pinkv {
@@ -32,7 +33,7 @@ constexpr uint64_t kMemtableBytesPerRecord = 96;
 Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files) {
   CO_ASSIGN_OR_RETURN(auto runs,
                       co_await range::LoadRuns(context.runtime, std::move(files), context.repair));
-  CO_ASSIGN_OR_RETURN(auto lost, co_await range::LostRanges::Load(context, runs));
+  CO_ASSIGN_OR_RETURN(auto lost, co_await range::LoadLostRanges(context, runs));
   co_return RangeImport{std::move(runs), std::move(lost)};
 }
 

@@ -1,6 +1,8 @@
 // Latent damage in the data files of running copies: repair from other copies, and data loss.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/workload/simulated_operator.h"
@@ -811,6 +813,52 @@ TEST(DataLossScenario, LostSmallCollectionsKeepTheirCounts) {
     }
     scenario.RunFor(5s);
     expect_counts();
+  }
+}
+
+// The marker's block is the last one before the index of its section.
+TEST(DataLossScenario, CopiesOpenWithDamageInTheChunkOfARangeMarker) {
+  struct Case {
+    bool is_in_marker_block;
+    size_t distance;  // Between the damaged bytes and the end of the marker's block, or offset 32.
+    size_t byte_count;
+    size_t copy_count;
+  };
+  for (const Case& damage :
+       {Case{false, 0, 4, 3}, Case{true, 16, 1, 3}, Case{true, 16, 4, 1}, Case{true, 0, 16, 2}}) {
+    DamageScenario scenario("marker chunk", DataKind::kHash);
+    const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+    for (SimulatedNode* node : nodes) scenario.DamageItem(*node, 9'000);
+    const auto expect_loss = [&] {
+      EXPECT_THAT(scenario.CallPrimary(scenario.MakeReadCommand(9'000)),
+                  HasSubstr("ERR data loss"));
+      for (const size_t index : {100, 19'000}) scenario.ExpectItem(index);
+    };
+    expect_loss();
+    const std::string digest = scenario.Verify().copies.front().digest;
+    scenario.WaitUntilDamagedFilesAreGone();
+    scenario.RunFor(3s);
+
+    for (SimulatedNode* node : nodes | std::views::take(damage.copy_count)) {
+      const SectionFile& file = *scenario.GetFiles(*node).back().file;
+      const Section section = *file.sections().begin();
+      const size_t end = section.offset + (damage.is_in_marker_block ? section.tag : 32);
+      for (size_t index = 1; index <= damage.byte_count; ++index) {
+        scenario.DamageBytes(*node, file.data_file()->path(), end - damage.distance - index,
+                             Damage::kFlippedBit);
+      }
+    }
+    for (SimulatedNode& node : scenario.nodes()) node.Crash();
+    for (SimulatedNode& node : scenario.nodes()) node.Start();
+    scenario.RunFor(1s);
+    scenario.WaitUntilSettled();
+    expect_loss();
+    scenario.WaitUntilDamagedFilesAreGone();
+    scenario.Restart();
+    expect_loss();
+    EXPECT_THAT(scenario.Verify().copies,
+                testing::Each(testing::AllOf(testing::Field(&CopyDigest::lost_count, 1),
+                                             testing::Field(&CopyDigest::digest, digest))));
   }
 }
 
