@@ -158,3 +158,5 @@ A model that wrote none of the changes read the diff of `tests` and `tools` sinc
 | Expected failure of bug 173 | Its load is the original one again, but showed the bug in only 1 of 5 runs, at 266 MiB. With 4,000 and 6,000 clients, one run each peaked at 227 and 280 MiB. A pass does not prove a fix. The load of bug 107 is now a passing test. |
 | Expected failure of bug 257 | The new load shows the bug. The old one is the passing `ManySyncsNeverFillTheReceiverDisk`, unchanged. |
 | Expected failure of bug 148 | Its move to the data of 0.3.0 had dropped the check of the count, and passed on any other error. Both are restored. `LostSmallCollectionsKeepTheirCounts` covers new files. |
+| `IsRefusedWhileADrainedNodeRunsAnOlderRelease` | Removed with the first fix of bug 297, which was undone. `DrainedNodeOfAnOlderReleaseIsNoReplacement` tests the refusal that replaced it. By reading. |
+| `MigrationWaitsForATargetWhoseClocksJumpDuringItsRun`, `WritesThatOutrunTheTailAreSlowed` | By reading: the second only moved into a fixture. The first keeps its assertions and adds one, but its source now gets a write each second, so it no longer covers an idle source. |
