@@ -187,7 +187,8 @@ Task<> WaitWhileDelayed(Runtime& runtime, Semaphore& poller, absl::FunctionRef<b
 
 // Awaits `execute(CommandContext&)` in a transaction on the slot and keys of `request`. A
 // transaction that a role or ownership change aborts has no effect, so it is routed again.
-// `staging_bytes` are reserved before `execute` starts.
+// `staging_bytes` are reserved before `execute` starts. If it stages more and gets no permit for
+// that, it is rolled back, and starts again with the permit.
 template <typename Function>
 Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& request, bool is_write,
                                     uint64_t staging_bytes, ReplyWriter& reply, Function execute) {
@@ -257,7 +258,10 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
           *session.port.FindStore(), slot,
           required_keys.empty() ? request.keys : std::span<const Key>(required_keys),
           is_write ? TransactionMode::kReadWrite : TransactionMode::kReadOnly);
-      if (is_write) transaction.ChargeWritesTo(session.port.context.counters.write_memory);
+      if (is_write) {
+        transaction.ChargeWritesTo(session.port.context.counters.write_memory);
+        transaction.ChargeStagingTo(staging_reservation);
+      }
       CommandContext context{transaction, request.arguments, request.keys, reply};
       if (!transaction.TryBegin())
         status = co_await PrefetchAndBegin(session, request, transaction);
@@ -283,8 +287,11 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
         required_keys = std::move(keys);
       }
       if (transaction.needs_primary()) session.routing.replica_read = ReplicaRead::kForbidden;
+      refused_staging_bytes = transaction.refused_staging_bytes();
     }
     reply.Truncate(0);
+    // Each refusal raises the size class, so these attempts need no timeout.
+    if (refused_staging_bytes > 0) continue;
     const bool is_retryable = status.error().code == ErrorCode::kUnavailable;
     if (!is_retryable) co_return WriteFailure(session, slot, status.error(), reply);
     if (!HasRoutingTime(session)) {

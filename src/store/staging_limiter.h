@@ -16,6 +16,9 @@ namespace pinkv {
 
 // A transaction that stages at most this much needs no permit.
 inline constexpr uint64_t kMaxUnreservedStagingBytes = 32 * kKiB;
+// The same for members that its arguments did not predict. It covers the conversion of an inline
+// collection, which any small write can cause.
+inline constexpr uint64_t kMaxUnpredictedStagingBytes = 128 * kKiB;
 
 // A member is in the write set, in its undo queue and in up to two orderings of the memtable.
 constexpr uint64_t EstimateStagingBytes(uint64_t member_count, uint64_t record_bytes) {

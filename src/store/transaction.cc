@@ -378,6 +378,8 @@ Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
     co_await store_.progress().WaitFor(kSpillPollInterval);
   }
   LogWriter& writer = store_.writer_;
+  staged_record_bytes_ -= std::min<uint64_t>(
+      staged_record_bytes_, writes_->records().size() - writes_->staged_runs().back().offset);
   std::unique_ptr<WriteSet> spilled = writer.AcquireWriteSet();
   if (std::exchange(anchored_collection_, collection) == collection) {
     writes_->MoveLastRun(*spilled);
@@ -415,6 +417,10 @@ Status Transaction::CheckSize() const {
   }
   if (IsTooLarge()) [[unlikely]] {
     RETURN_IF_ERROR(CheckMemberChangeCount(writes_->member_record_count()));
+    if (refused_staging_bytes_ > 0) {
+      return MakeError(ErrorCode::kUnavailable, "no permit is free for {} bytes of staged members",
+                       refused_staging_bytes_);
+    }
     if (lacks_write_memory_) {
       return MakeError(ErrorCode::kLimitExceeded,
                        "the writes of the node's running transactions exceed {} bytes",
@@ -507,12 +513,24 @@ WriteSet& Transaction::PrepareWrite(size_t payload_bytes) {
 template <typename MemberRecord>
 void Transaction::WriteMember(const MemberRecord& record, size_t payload_bytes, bool adds_data) {
   WriteSet& writes = PrepareWrite(payload_bytes);
+  GrowStagingReservation(payload_bytes);
   // Staged records are shared, and on a replica the transaction holds no exclusive lock.
   if (entry_.is_aborted || IsTooLarge()) return;
   adds_data_ |= adds_data && !is_removing_by_copy_;
   // Staging comes first: adding the record invalidates views into the write set.
   range_index().Stage(record);
+  const size_t previous_bytes = writes.records().size();
   writes.AddMemberRecord(record);
+  staged_record_bytes_ += writes.records().size() - previous_bytes;
+}
+
+void Transaction::GrowStagingReservation(size_t payload_bytes) {
+  if (staging_reservation_ == nullptr || entry_.is_aborted || IsTooLarge()) return;
+  const uint64_t size_bytes = EstimateStagingBytes(writes_->member_record_count() + 1,
+                                                   staged_record_bytes_ + payload_bytes);
+  if (size_bytes > kMaxUnpredictedStagingBytes && !staging_reservation_->TryResize(size_bytes)) {
+    refused_staging_bytes_ = size_bytes;
+  }
 }
 
 void Transaction::AnnounceWrites() {

@@ -22,6 +22,7 @@
 #include "keys/key_index.h"
 #include "range/range_index.h"
 #include "store/key_watch.h"
+#include "store/staging_limiter.h"
 #include "store/store.h"
 
 namespace pinkv {
@@ -81,6 +82,11 @@ class Transaction {
   // From now on the writes are reserved in `quota`. If they do not fit, the transaction fails as it
   // does past kMaxTransactionBytes.
   void ChargeWritesTo(MemoryQuota& quota) { write_reservation_.emplace(quota); }
+  // From now on `reservation` grows with the staged members. If it cannot, later writes are
+  // ignored, and CheckSize and Commit fail with kUnavailable.
+  void ChargeStagingTo(StagingReservation& reservation) { staging_reservation_ = &reservation; }
+  // The size that the reservation must cover in the next attempt, or 0 if it was never refused.
+  uint64_t refused_staging_bytes() const { return refused_staging_bytes_; }
 
   SlotId slot() const { return entry_.slot; }
   // Announces calls of AddKey, so that the slot's keys are kept alive for them.
@@ -196,7 +202,8 @@ class Transaction {
   void Start();
   void End();
   bool IsTooLarge() const {
-    return writes_ && (lacks_write_memory_ || writes_->records().size() > kMaxTransactionBytes ||
+    return writes_ && (lacks_write_memory_ || refused_staging_bytes_ > 0 ||
+                       writes_->records().size() > kMaxTransactionBytes ||
                        writes_->member_record_count() > kMaxTransactionMemberCount);
   }
   Status MoveFirstRun(CollectionId collection, WriteSet& spilled);
@@ -209,6 +216,7 @@ class Transaction {
   WriteSet& PrepareWrite(size_t payload_bytes = 0);
   template <typename MemberRecord>
   void WriteMember(const MemberRecord& record, size_t payload_bytes, bool adds_data);
+  void GrowStagingReservation(size_t payload_bytes);
   void AnnounceWrites();
 
   Store& store_;
@@ -216,6 +224,9 @@ class Transaction {
   Buffer batch_memory_;
   std::unique_ptr<WriteSet> writes_;  // Null until the first write.
   std::optional<MemoryReservation> write_reservation_;
+  StagingReservation* staging_reservation_ = nullptr;
+  uint64_t staged_record_bytes_ = 0;  // Of the member records in `writes_`.
+  uint64_t refused_staging_bytes_ = 0;
   bool lacks_write_memory_ = false;
   bool adds_data_ = false;
   bool is_removing_by_copy_ = false;

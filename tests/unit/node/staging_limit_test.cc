@@ -53,6 +53,26 @@ TEST_F(StagingLimitTest, RepeatedRequestsTakeEffectOnce) {
       "[1 6000]");
 }
 
+TEST_F(StagingLimitTest, RequestsThatOutgrowTheirArgumentsTakeEffectOnce) {
+  CallConcurrently([](int index) { return Replies{FormatAddCommand(index)}; }, "6000");
+  CallConcurrently(
+      [](int index) {
+        return Replies{"MULTI", fmt::format("INCR {{b}}count{}", index),
+                       fmt::format("ZREMRANGEBYRANK {{b}}{} 1 -1", index),
+                       fmt::format("ZCARD {{b}}{}", index), "EXEC"};
+      },
+      "[1 5999 1]");
+  // The script must not be able to catch the refusal and commit a part of its writes.
+  CallConcurrently(
+      [](int index) {
+        return Replies{
+            fmt::format("EVAL for\ti=1,6000\tdo\tredis.pcall('ZINCRBY',KEYS[1],1,i)end\t"
+                        "return(redis.pcall('ZCOUNT',KEYS[1],1,1)) 1 {{b}}script{}",
+                        index)};
+      },
+      "6000");
+}
+
 TEST_F(StagingLimitTest, ClosedConnectionsReleaseTheirPermits) {
   for (int index = 0; index < kClientCount; ++index) clients_[index].Send(FormatAddCommand(index));
   ASSERT_TRUE(simulation_.RunUntil([&] { return refusal_count_ > 2; }, 10s));
