@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "io/combinators.h"
+#include "io/low_memory_mode.h"
 #include "keys/key_loader.h"
 #include "keys/segment_builder.h"
 #include "keys/segment_repair.h"
@@ -12,9 +13,10 @@
 namespace pinkv {
 namespace {
 
-// Bounds the memory for the survivors of tiny records.
-constexpr size_t kMaxSurvivorCount = 32 * 1024;
 constexpr ptrdiff_t kPrefetchedIndexBytes = 2 * kCacheLineBytes;
+
+// Bounds the memory for the survivors of tiny records.
+size_t GetMaxSurvivorCount() { return IsLowMemoryModeEnabled() ? 4 * 1024 : 32 * 1024; }
 
 }  // namespace
 
@@ -224,7 +226,8 @@ Task<Status> Compaction::ProcessCandidates(Worker& worker) {
   worker.candidates.clear();
   uint64_t buffer_bytes = 0;
   for (const Buffer& buffer : worker.buffers) buffer_bytes += buffer.size();
-  if (buffer_bytes >= GetWorkerStepBytes(context) || worker.survivors.size() >= kMaxSurvivorCount) {
+  if (buffer_bytes >= GetWorkerStepBytes(context) ||
+      worker.survivors.size() >= GetMaxSurvivorCount()) {
     co_return co_await CopySurvivors(worker);
   }
   co_return Status{};

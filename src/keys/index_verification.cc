@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "io/combinators.h"
+#include "io/low_memory_mode.h"
 #include "keys/value_segment.h"
 #include "log/repair_source.h"
 
@@ -145,8 +146,10 @@ Task<Result<VerifiedIndexes>> VerifyIndexes(StorageContext& context, const FileS
     }
     co_return {};
   };
+  // Each file's whole index is in memory while it is verified.
+  const size_t concurrency = IsLowMemoryModeEnabled() ? 1 : kFileConcurrency;
   CO_RETURN_IF_ERROR(
-      co_await RunConcurrently(context.runtime, files.size(), kFileConcurrency, verify_file));
+      co_await RunConcurrently(context.runtime, files.size(), concurrency, verify_file));
   co_return kept;
 }
 

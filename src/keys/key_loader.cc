@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "io/combinators.h"
+#include "io/low_memory_mode.h"
 #include "keys/index_sorter.h"
 
 #include "retention/section_cursor.h"
@@ -181,7 +182,8 @@ Task<Status> KeyLoader::Load(FileSet files, const VerifiedIndexes& indexes) {
     }
     co_return Status{};
   };
-  co_return co_await RunConcurrently(runtime, kRangeConcurrency, kRangeConcurrency, load_ranges);
+  const size_t concurrency = IsLowMemoryModeEnabled() ? 1 : kRangeConcurrency;
+  co_return co_await RunConcurrently(runtime, concurrency, concurrency, load_ranges);
 }
 
 Task<std::vector<KeyLoader::IndexBatch>> KeyLoader::PlanBatches(SlotRange slots) const {
@@ -268,7 +270,8 @@ Task<Status> KeyLoader::SortSlots(SlotRange slots, IndexBatch& batch, IndexSorte
     co_await space_.context().runtime.RunOnWorker([&](const std::stop_token& stop) {
       damage = sorter.Sort(batch, slots, stop);
       const size_t page_count = sorter.key_count() * kTableBytesPerKey / kHugePageBytes + 1;
-      if (page_count > 1) {
+      // Small tables use the heap, so the pages may stay unused until the end of Load.
+      if (page_count > 1 && !IsLowMemoryModeEnabled()) {
         pages = PrefaultHugePages(page_count - std::min(page_count, offered_count), stop);
       }
     });

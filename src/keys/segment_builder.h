@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "io/low_memory_mode.h"
 #include "keys/key_space.h"
 
 namespace pinkv {
@@ -32,7 +33,7 @@ class SegmentBuilder {
   void AddMarker(SlotId slot, const IndexEntry& entry);
   uint64_t size() const { return writer_.size(); }
   bool IsFull() const {
-    return usage_.total_bytes() >= target_bytes_ || usage_.entry_count >= kMaxSegmentEntries;
+    return usage_.total_bytes() >= target_bytes_ || usage_.entry_count >= GetMaxEntryCount();
   }
 
   Task<Status> Flush() { return writer_.Flush(); }
@@ -48,6 +49,12 @@ class SegmentBuilder {
     uint64_t source_bits : ValueLocation::kBitCount;
     SlotId slot;
   };
+
+  // Each entry's relocation and index stay in memory until Finish. A segment with fewer entries
+  // than the lower limit could count as small, and be merged again.
+  static size_t GetMaxEntryCount() {
+    return kMaxSegmentEntries / (IsLowMemoryModeEnabled() ? kSmallSegmentDivisor : 1);
+  }
 
   SegmentBuilder(KeySpace& space, std::unique_ptr<SectionFileWriter> file)
       : space_(&space),
