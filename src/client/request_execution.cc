@@ -216,7 +216,8 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
   while (true) {
     if (refused_staging_bytes > 0) [[unlikely]] {
       session.port.context.runtime.ReachProbe("client.staging_refused");
-      co_await staging_reservation.Acquire(std::exchange(refused_staging_bytes, 0));
+      staging_bytes = std::exchange(refused_staging_bytes, 0);
+      co_await staging_reservation.Acquire(staging_bytes);
     }
     if (!was_delayed && is_delayed()) [[unlikely]] {
       was_delayed = true;
@@ -263,8 +264,10 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
         transaction.ChargeStagingTo(staging_reservation);
       }
       CommandContext context{transaction, request.arguments, request.keys, reply};
-      if (!transaction.TryBegin())
+      if (!transaction.TryBegin()) {
+        staging_reservation.ReleaseForLockWait();
         status = co_await PrefetchAndBegin(session, request, transaction);
+      }
       if (!was_delayed && is_delayed()) continue;  // The delay began while it waited for its locks.
       // It follows the locks, so that the requests on one busy key do not take every permit.
       if (status && !staging_reservation.Covers(staging_bytes) &&

@@ -55,7 +55,7 @@ bool StagingReservation::TryResize(uint64_t size_bytes) {
   const WriteThrottle& throttle = limiter_->store_.throttle();
   if (throttle.AreMemberWritesDelayed() || throttle.IsSpillDelayed()) return false;
   StagingLimiter::SizeClass& size_class = limiter_->FindClass(size_bytes);
-  if (!size_class.HasFreePermit()) return false;
+  if (size_class.used_count >= size_class.permit_count * (may_overcommit_ ? 2 : 1)) return false;
   TakePermit(size_class);
   return true;
 }
@@ -69,6 +69,7 @@ Task<> StagingReservation::Acquire(uint64_t size_bytes) {
 
 void StagingReservation::TakePermit(StagingLimiter::SizeClass& size_class) {
   Release();
+  may_overcommit_ = false;
   class_ = &size_class;
   ++size_class.used_count;
 }

@@ -2,7 +2,8 @@
 //
 // A transaction holds one permit of its size class. Each class has its own permits, so long
 // transactions delay only those of a similar size.
-// Invariant: nothing waits for a permit while it holds a permit, a lock or a staged record.
+// Invariant: nothing waits for a permit while it holds a permit, a lock or a staged record, and
+// nothing waits for a lock while it holds a permit.
 #pragma once
 
 #include <array>
@@ -19,6 +20,8 @@ inline constexpr uint64_t kMaxUnreservedStagingBytes = 32 * kKiB;
 // The same for members that its arguments did not predict. It covers the conversion of an inline
 // collection, which any small write can cause.
 inline constexpr uint64_t kMaxUnpredictedStagingBytes = 128 * kKiB;
+// The same for a transaction that spills. It can run for minutes, but stages little at a time.
+inline constexpr uint64_t kMaxSpillingStagingBytes = kMiB;
 
 // A member is in the write set, in its undo queue and in up to two orderings of the memtable.
 constexpr uint64_t EstimateStagingBytes(uint64_t member_count, uint64_t record_bytes) {
@@ -76,6 +79,12 @@ class StagingReservation {
     if (class_ != nullptr) [[unlikely]]
       ReleasePermit();
   }
+  // Releases the held permit before a wait for locks. The next TryResize may then use twice the
+  // permits of its class: a request on a busy key would rarely find its lock and a permit free.
+  void ReleaseForLockWait() {
+    may_overcommit_ |= class_ != nullptr;
+    Release();
+  }
 
  private:
   friend class StagingLimiter;
@@ -85,6 +94,7 @@ class StagingReservation {
 
   StagingLimiter* limiter_;
   StagingLimiter::SizeClass* class_ = nullptr;
+  bool may_overcommit_ = false;
 };
 
 }  // namespace pinkv

@@ -386,6 +386,9 @@ Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
   } else {
     CO_RETURN_IF_ERROR(MoveFirstRun(collection, *spilled));
   }
+  if (staging_reservation_ != nullptr && !staging_reservation_->Covers(kMaxSpillingStagingBytes + 1)) {
+    staging_reservation_->Release();
+  }
   store_.throttle().RecordSpill(spilled->records().size());
   spill_end_ = writer.AddWrites(entry_.slot, *spilled);
   writer.RecycleWriteSet(std::move(spilled));
@@ -528,7 +531,9 @@ void Transaction::GrowStagingReservation(size_t payload_bytes) {
   if (staging_reservation_ == nullptr || entry_.is_aborted || IsTooLarge()) return;
   const uint64_t size_bytes = EstimateStagingBytes(writes_->member_record_count() + 1,
                                                    staged_record_bytes_ + payload_bytes);
-  if (size_bytes > kMaxUnpredictedStagingBytes && !staging_reservation_->TryResize(size_bytes)) {
+  const uint64_t max_unreserved_bytes =
+      anchored_collection_.value != 0 ? kMaxSpillingStagingBytes : kMaxUnpredictedStagingBytes;
+  if (size_bytes > max_unreserved_bytes && !staging_reservation_->TryResize(size_bytes)) {
     refused_staging_bytes_ = size_bytes;
   }
 }

@@ -73,6 +73,21 @@ TEST_F(StagingLimitTest, RequestsThatOutgrowTheirArgumentsTakeEffectOnce) {
       "6000");
 }
 
+TEST_F(StagingLimitTest, RequestsThatWaitForALockHoldNoPermit) {
+  std::string script = fmt::format("EVAL while\ttrue\tdo\tend {}", kClientCount);
+  for (int index = 0; index < kClientCount; ++index) {
+    clients_[index].Send(FormatAddCommand(index));
+    script += fmt::format(" {{b}}{}", index);
+  }
+  TestClient lock_holder = Connect(GetPrimary());
+  ASSERT_TRUE(simulation_.RunUntil([&] { return refusal_count_ > 2; }, 10s));
+  lock_holder.Send(script);
+  TestClient other = Connect(GetPrimary());
+  EXPECT_EQ(other.Call(FormatAddCommand(kClientCount)), "6000");
+  EXPECT_EQ(other.Call("SCRIPT KILL"), "OK");
+  for (TestClient& client : clients_) EXPECT_EQ(client.Receive(), "6000");
+}
+
 TEST_F(StagingLimitTest, ClosedConnectionsReleaseTheirPermits) {
   for (int index = 0; index < kClientCount; ++index) clients_[index].Send(FormatAddCommand(index));
   ASSERT_TRUE(simulation_.RunUntil([&] { return refusal_count_ > 2; }, 10s));
