@@ -16,6 +16,9 @@ constexpr Duration kLongWritePollInterval = 5ms;
 constexpr Duration kClockCheckGracePeriod = 500ms;
 constexpr size_t kQueuedRequestsPerYield = 128;
 constexpr size_t kQueuedRequestsPerClockCheck = 8;
+// A larger prediction is reserved only after a refusal. Its permits are few, and the request may
+// read the disk for a long time without changing a member.
+constexpr uint64_t kMaxEagerStagingBytes = kMiB;
 
 bool MustWaitToWrite(const ClientSession& session) {
   const WriteThrottle& throttle = session.port.FindStore()->throttle();
@@ -187,11 +190,11 @@ Task<> WaitWhileDelayed(Runtime& runtime, Semaphore& poller, absl::FunctionRef<b
 
 // Awaits `execute(CommandContext&)` in a transaction on the slot and keys of `request`. A
 // transaction that a role or ownership change aborts has no effect, so it is routed again.
-// `staging_bytes` are reserved before `execute` starts. If it stages more and gets no permit for
-// that, it is rolled back, and starts again with the permit.
+// If it gets no permit for the members that it stages, it is rolled back, and starts again with a
+// permit that also covers `predicted_bytes`.
 template <typename Function>
 Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& request, bool is_write,
-                                    uint64_t staging_bytes, ReplyWriter& reply, Function execute) {
+                                    uint64_t predicted_bytes, ReplyWriter& reply, Function execute) {
   const SlotId slot = request.slot;
   ServedCopy* const written_copy = is_write ? session.port.context.copy : nullptr;
   const bool needs_clock_check = is_write && NeedsClockCheck(request);
@@ -212,11 +215,12 @@ Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& reque
   // One delay is enough for a key count, and a series of counts must not starve the request.
   bool was_delayed = false;
   StagingReservation staging_reservation(session.port.staging_limiter.get());
+  uint64_t staging_bytes = predicted_bytes <= kMaxEagerStagingBytes ? predicted_bytes : 0;
   uint64_t refused_staging_bytes = 0;
   while (true) {
     if (refused_staging_bytes > 0) [[unlikely]] {
       session.port.context.runtime.ReachProbe("client.staging_refused");
-      staging_bytes = std::exchange(refused_staging_bytes, 0);
+      staging_bytes = std::max(std::exchange(refused_staging_bytes, 0), predicted_bytes);
       co_await staging_reservation.Acquire(staging_bytes);
     }
     if (!was_delayed && is_delayed()) [[unlikely]] {

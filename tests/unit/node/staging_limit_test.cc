@@ -88,6 +88,14 @@ TEST_F(StagingLimitTest, RequestsThatWaitForALockHoldNoPermit) {
   for (TestClient& client : clients_) EXPECT_EQ(client.Receive(), "6000");
 }
 
+TEST_F(StagingLimitTest, LargeWritesThatChangeNothingNeedNoPermit) {
+  CallConcurrently([](int index) { return Replies{FormatAddCommand(index)}; }, "6000");
+  refusal_count_ = 0;
+  for (int index = 0; index < kClientCount; ++index) clients_[index].Send(FormatAddCommand(index));
+  for (TestClient& client : clients_) EXPECT_EQ(client.Receive(), "0");
+  EXPECT_EQ(refusal_count_, 0);
+}
+
 TEST_F(StagingLimitTest, ClosedConnectionsReleaseTheirPermits) {
   for (int index = 0; index < kClientCount; ++index) clients_[index].Send(FormatAddCommand(index));
   ASSERT_TRUE(simulation_.RunUntil([&] { return refusal_count_ > 2; }, 10s));
