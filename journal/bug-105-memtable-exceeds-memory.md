@@ -19,7 +19,7 @@ Admission ignored running transactions, so all 200 started before the memtable w
 
 **Second fix.** A transaction whose members take more than 32 KiB holds a permit of its size class (`StagingLimiter`): up to 128 KiB, 1 MiB, 8 MiB, or more. The permits follow the copy's
 buffer share, so three copies divide them too. A request takes its permit after its locks, by the size of its arguments. If none is free, or the memtable cannot rotate, it releases the locks,
-waits in arrival order and starts again. So nothing waits for a permit while it holds what a running transaction needs.
+waits in arrival order and starts again. So nothing waits for a permit while it holds locks.
 
 | Option (reasoned) | Why not |
 | --- | --- |
@@ -33,10 +33,26 @@ waits in arrival order and starts again. So nothing waits for a permit while it 
 | The same on one key | 206 MiB | 0.36 s | 0.29 s |
 | 300 connections, three shards on three nodes | 217 to 225 MiB | | |
 
-**Its tests.** `test_concurrent_member_writes`, which got error replies without the change, `StagingLimitTest` and `MemoryAdmissionTest.StagingPermitsFollowArrivalOrderWithinASizeClass`.
+**Its tests.** `test_concurrent_member_writes`, `StagingLimitTest` and `MemoryAdmissionTest.StagingPermitsFollowArrivalOrderWithinASizeClass`.
 
 **Its cost.** A large write waits while long transactions hold all permits of its class. A copy has at least 32, 8, 2 and 1. Writes of up to about 100 short members need none. Throughput was not measured.
 
-**Still open in part.** The arguments do not tell the size of a range removal, a pop or a script's loop. 200 concurrent ZREMRANGEBYRANKs of 9,999 members took the node to 655 MiB.
-The expected failure is `member_writers_exceed_memory.py`. A fix was drafted but never run: `Transaction::WriteMember` grows the reservation with the staged members,
-and aborts the transaction if that fails, so that it waits for a permit and starts again.
+**Third cause.** The arguments do not tell the size of a range removal, a pop or a script's loop. 200 concurrent ZREMRANGEBYRANKs of 9,999 members took the node to 655 and 677 MiB.
+
+**Third fix.** Beyond 128 KiB, `Transaction::WriteMember` grows the reservation with the staged members. If no permit is free, the transaction is rolled back, waits for one, and starts again.
+Each refusal raises its class, which bounds the attempts. The same load peaked at 184 MiB. A transaction that spills needs no permit up to 1 MiB, so that long *STORE commands do not hold them.
+
+**Its tests.** `test_concurrent_range_removals`, at 544 MiB without the change, and `StagingLimitTest.RequestsThatOutgrowTheirArgumentsTakeEffectOnce`.
+The memory check of `test_concurrent_member_writes` could not fail at first: the overloaded primary lost its role, and the test read the peak of its successor.
+It now reads that of the node that took the load, 404 MiB without the second fix.
+
+**Two regressions of the second fix.** Found by an independent tester (model), limits.
+
+| How it showed | Cause | Fix | Test in `StagingLimitTest` |
+| --- | --- | --- | --- |
+| A ZUNIONSTORE stopped the large ZADDs of all other keys until it ended | A refused request waited for its locks with its permit, so the waiters of one locked key collected all permits | It releases the permit first. With the locks it may then use twice the permits of its class, or it could starve on a busy key. The longest gap was 0.1 s | `RequestsThatWaitForALockHoldNoPermit` |
+| With ZADDs of 50,000 unchanged members, no large write ended for 35 s | One held the only permit of its class while it read the disk, and staged nothing | A prediction above 1 MiB is reserved only after a refusal. 14 to 22 blocks then ended per 5 s | `LargeWritesThatChangeNothingNeedNoPermit` |
+
+**Their cost.** A refused transaction repeats its work. 200 concurrent ZADDs took 7.9 and 10.6 s, against 7.2 and 9.4 s with a reservation before the start, at the same peak, on an overloaded machine.
+A long script, or a write that reads the disk and does change its members, still holds its permit until it ends, and the writes of its class wait without a timeout.
+Transactions below the thresholds are bounded only by the number of connections.

@@ -35,5 +35,17 @@ The waits after 4 KiB, and for the kernel, starved other clients. [Bug 243](bug-
 probably because the kernel took all their replies. That was no fix: on an overloaded machine, 2,000 clients with 200 reads each peaked at 292 MiB, with the lower limit of [bug 107](bug-107-memory-limit.md) in place.
 The expected failure `clients_exceed_memory.py` has that load again, and shows the bug in some runs.
 
-No further fix was tried. A read would have to wait for memory before it executes, and the last such wait caused bug 243. Concurrent large replies can also exceed `memory`,
+**Third attempt, not kept.** The peak depends on how much the kernel takes. With the default socket buffers, 2,000 and 4,000 clients peaked at 138 to 166 MiB. With `tcp_rmem` and `tcp_wmem`
+limited to 64 KiB, the bug showed in every run. The attempt charged unsent replies from 4 KiB on, and refused a read whose reply of 4 to 64 KiB did not fit.
+
+| Socket buffers of 64 KiB, `memory` at 256 MiB | Peak before, MiB | With the attempt |
+| --- | --- | --- |
+| 2,000 clients | 264, 265 | Not recorded |
+| 2,000 clients, replicas paused for 0.7 s | 282 | 273 |
+| 5,000 clients | 487 | 246 |
+
+It still exceeded `memory`, probably because 2,000 clients leave a client memory of 132 MiB, and a reply is copied from its queue to the socket's. And the new charges filled that limit, so another client's
+SET of 100 KB was refused. A read could wait for memory instead, but the last such wait caused bug 243.
+
+Concurrent large replies can also exceed `memory`,
 because the value that is being read and the free heap memory come on top of the client memory's minimum.

@@ -17,4 +17,4 @@ With 600,000 keys, that added 41 MiB per copy, and a node keeps about 24 MiB for
 **Cost.** With a small flush buffer, a digest makes up to four times as many passes over the files, and an import reads more indexes twice. Their speed was not measured.
 
 **Not covered.** A first `verify` after 600,000 SETs took nodes of 64 MiB to 87 MiB, against 116 MiB before. It also takes the first checkpoint, whose flush or compaction probably needs the rest.
-That remainder counts as [bug 299](bug-299-restore-exceeds-memory.md), and no fix of it was tried.
+That remainder counts as [bug 299](bug-299-restore-exceeds-memory.md).

@@ -194,7 +194,8 @@ Task<> WaitWhileDelayed(Runtime& runtime, Semaphore& poller, absl::FunctionRef<b
 // permit that also covers `predicted_bytes`.
 template <typename Function>
 Task<ReplyCondition> RunTransaction(ClientSession& session, const Request& request, bool is_write,
-                                    uint64_t predicted_bytes, ReplyWriter& reply, Function execute) {
+                                    uint64_t predicted_bytes, ReplyWriter& reply,
+                                    Function execute) {
   const SlotId slot = request.slot;
   ServedCopy* const written_copy = is_write ? session.port.context.copy : nullptr;
   const bool needs_clock_check = is_write && NeedsClockCheck(request);

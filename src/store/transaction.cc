@@ -386,7 +386,8 @@ Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
   } else {
     CO_RETURN_IF_ERROR(MoveFirstRun(collection, *spilled));
   }
-  if (staging_reservation_ != nullptr && !staging_reservation_->Covers(kMaxSpillingStagingBytes + 1)) {
+  if (staging_reservation_ != nullptr &&
+      !staging_reservation_->Covers(kMaxSpillingStagingBytes + 1)) {
     staging_reservation_->Release();
   }
   store_.throttle().RecordSpill(spilled->records().size());
