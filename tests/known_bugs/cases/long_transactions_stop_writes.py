@@ -1,8 +1,8 @@
 """Promise C16: a long command lets commands on other keys run.
 
-Trigger: two scripts each add 30 MiB of members and run until their time limit, while ZADDs on
-another key fill the memtable. Expected: those ZADDs proceed. Actual: they wait until a script
-ends. The control's scripts add 10 members.
+Trigger: a script adds 60 MiB of members and runs until its time limit, while ZADDs on
+another key fill the memtable. Expected: those ZADDs proceed. Actual: they wait until the script
+ends. The control's script adds 10 members.
 """
 
 import time
@@ -24,22 +24,21 @@ while true do end
 def check_promise(arguments):
     with MultiHostCluster(node_flags={"--memory": "128MiB"}) as cluster:
         client = cluster.create_client(timeout=30)
-        member_count = 10 if arguments.control else 7_500
+        member_count = 10 if arguments.control else 15_000
 
         def execute_script(key):
             cluster.create_client(timeout=30).execute_command("EVAL", SCRIPT, 1, key, member_count)
 
         latencies = []
         with ThreadPoolExecutor() as pool:
-            scripts = [pool.submit(execute_script, key) for key in ("first", "second")]
-            while not all(script.done() for script in scripts):
+            script = pool.submit(execute_script, "first")
+            while not script.done():
                 pairs = [part for index in range(5000) for part in (0, f"{len(latencies)}:{index}")]
                 start_time = time.monotonic()
                 client.execute_command("ZADD", "other", *pairs)
                 latencies.append(time.monotonic() - start_time)
-        for script in scripts:
-            if "time limit" not in str(script.exception()):
-                raise RuntimeError(f"a script ended with {script.exception()!r}")
+        if "time limit" not in str(script.exception()):
+            raise RuntimeError(f"the script ended with {script.exception()!r}")
         return max(latencies) > 1.5, f"the slowest ZADD took {max(latencies):.1f} s"
 
 
