@@ -63,6 +63,25 @@ which concern later code. "By reading" means that nothing was run. A number is a
 | A failed backup or a killed restore leaves files | True for a restore's scratch directory, after SIGINT and SIGKILL; not fixed. The nodes deleted their staged files within 20 s. A backup keeps its files to resume, and two killed runs left nothing extra after a complete one. |
 | `::0` is not recognized as a wildcard address | Bug 274, fixed |
 
+## Later leads
+
+Independent testers (models) reported these on code between 0.3.0 and 0.4.0. None showed a loss.
+
+| Lead | Verdict |
+| --- | --- |
+| A failed `failover` can still take effect | Not changed. By reading, a primary can act on the request until it sees its removal, and a primary may move at any time anyway. |
+| A source's clocks step back during a migration | The comparison of bug 292 is symmetric. Not run. |
+| A voter that an import has skipped fetches it later, without the checks of memory and disk space | By reading; a logged import is never refused. Not run. |
+| With 64 MiB nodes, two of four migrations were still refused for memory after 60 s | One run. The source may keep its index memory. Not examined. |
+| A replica of 0.3.0 that cannot connect to its primary loses its vote in an import, although the other voter has the files | One run. Not examined. |
+| FLUSHALL or a backup on shards with thousands of separate slots coincided with one failover each | On an overloaded machine, without a control. Not examined. |
+| When all nodes run out of inodes, the primary changes up to six times | Reads continued. Not examined. |
+| ioredis with `scaleReads: "slave"` exhausted its redirects four times, and its auto-pipelining failed seven calls, during moves | One run each. Not examined. |
+| GLIDE fails requests for up to 1.4 s if a new primary gets a port that was just closed | Seen three times before the fix of bug 296. Not run since. |
+| One redis-py 7 client that threads shared reordered a pipeline twice during moves | It did not recur with one client per thread. Not examined further. |
+| `verify` skips the blocks of a collection that already has a loss | By reading. Only the scrubber or a read finds further damage there. |
+| A second `restore` from the same directory fails while the first runs | It locks the directory. Not changed. |
+
 ## Security
 
 | Lead | Verdict |
