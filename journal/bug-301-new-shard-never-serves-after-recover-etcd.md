@@ -26,3 +26,5 @@ No test in the repository covers the export's reading of an incomplete copy.
 **A gap that lost data.** An independent tester (model), damage, recovered from nodes that had saved the shard with epoch 0 and had no copy of it. After `replace-node` the shard started empty, and
 a returning node deleted its intact copy. 0.3.0 does that too. The epoch is now also raised for a shard without any exported copy, so it stays down until a disk returns, as the runbook says.
 `IncompleteCopiesTest.ShardWithoutAnExportedCopyDoesNotBootstrap` fails without this.
+That change at first also kept a shard down that had never had a copy, although every node was exported, as an independent tester (model), late fixes, showed. The proof that a shard has never served
+now needs no exported copy. `ShardThatNeverHadACopyBootstraps` fails without that.

@@ -403,9 +403,9 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     (shards[id] = shard.record).members.clear();
     if (HasOnlyIncompleteVoters(view, id, exports, diverged_nodes[id])) {
       voterless_shards.insert(id);
-      // It keeps epoch 0, so its copies initialize themselves.
-      if (HasNeverServed(records, shard.record, exports, missing_nodes)) continue;
     }
+    // It keeps epoch 0, so its copies initialize themselves.
+    if (HasNeverServed(records, shard.record, exports, missing_nodes)) continue;
     const MissingCopies missing = FindMissingCopies(view, shard.record, exports, missing_nodes);
     if (!missing.possible_voter_nodes.empty()) {
       losses.push_back(

@@ -167,6 +167,12 @@ TEST_F(IncompleteCopiesTest, ShardThatHasNeverServedBootstraps) {
   ExpectBootstrap();
 }
 
+TEST_F(IncompleteCopiesTest, ShardThatNeverHadACopyBootstraps) {
+  for (NodeExport& node : exports_) node.copies.clear();
+  EXPECT_EQ(RebuildShard(/*accepts_data_loss=*/true).epoch, Epoch{});
+  EXPECT_TRUE(RebuildMetadata(exports_, missing_nodes_));
+}
+
 TEST_F(IncompleteCopiesTest, TwoMissingNodesPreventTheBootstrap) {
   missing_nodes_ = {"b", "c"};
   ExpectLossWithoutBootstrap();
