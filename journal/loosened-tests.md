@@ -160,3 +160,8 @@ A model that wrote none of the changes read the diff of `tests` and `tools` sinc
 | Expected failure of bug 148 | Its move to the data of 0.3.0 had dropped the check of the count, and passed on any other error. Both are restored. `LostSmallCollectionsKeepTheirCounts` covers new files. |
 | `IsRefusedWhileADrainedNodeRunsAnOlderRelease` | Removed with the first fix of bug 297, which was undone. `DrainedNodeOfAnOlderReleaseIsNoReplacement` tests the refusal that replaced it. By reading. |
 | `MigrationWaitsForATargetWhoseClocksJumpDuringItsRun`, `WritesThatOutrunTheTailAreSlowed` | By reading: the second only moved into a fixture. The first keeps its assertions and adds one, but its source now gets a write each second, so it no longer covers an idle source. |
+
+## The simulator's final status check
+
+Seed 16,004,836 failed at bad0215 and later. A primary's activation had met an outage of etcd, so it served provisionally until the request's timeout, and `status` was rightly not healthy.
+`IsSettled` does not look at that, and the check allowed only four heartbeats. It now first waits up to 4 s, as for conditions, until etcd has each serving epoch. Its own limit is unchanged.

@@ -84,6 +84,14 @@ void CheckedCluster::CheckStatus() {
     });
   };
   WaitUntil("the conditions are cleared", has_no_unhealthy_condition, kConditionTimeout);
+  // An activation that met an outage of etcd is repeated only after its timeout.
+  const auto are_epochs_activated = [&] {
+    return std::ranges::all_of(GetView().shards, [&](const auto& entry) {
+      const ServedCopy* primary = GetPrimaryNode(entry.first).FindCopy(entry.first);
+      return primary != nullptr && primary->replicator.epoch() == entry.second.record.epoch;
+    });
+  };
+  WaitUntil("etcd has activated each serving epoch", are_epochs_activated, kConditionTimeout);
   // A primary samples its replicas' lag at each heartbeat.
   WaitUntil(
       "status reports a healthy cluster",

@@ -407,6 +407,26 @@ TEST(ClockConfirmationScenario, TwoCopiesThatRestartWithWrongClocksExpireNothing
   scenario.ExpectCartAndWorkingDeadlines();
 }
 
+TEST(ClockConfirmationScenario, OneOfTwoHostsDoesNotConfirmTheTimeThatBothHaveLeft) {
+  ClockConfirmationScenario scenario("a host returns to the wrong time", /*host_count=*/2);
+  std::vector<SimulatedNode*> nodes;
+  for (SimulatedNode& node : scenario.nodes()) nodes.push_back(&node);
+  scenario.JumpAllClocks(-kJump);
+  scenario.RestartNodes(nodes);
+  scenario.RunFor(5s);
+  scenario.JumpAllClocks(kJump);
+  scenario.RunFor(1s);
+  for (SimulatedNode* node : nodes) {
+    if (node->options().advertised_host == "h1") node->machine().JumpWallClock(-kJump);
+  }
+  EXPECT_LT(scenario.MeasureMaxErrorMillis(3s), 1000);
+  for (SimulatedNode* node : nodes) {
+    if (node->options().advertised_host == "h1") node->machine().JumpWallClock(kJump);
+  }
+  scenario.RunFor(kStepAcceptanceDelay + 1s);
+  scenario.ExpectCartAndWorkingDeadlines();
+}
+
 TEST(ClockConfirmationScenario, LastingStepIsFollowedAndNoDeadlineIsJudgedBefore) {
   ClockConfirmationScenario scenario("a lasting step");
   const std::string yearly = scenario.MakeKey("yearly");
