@@ -56,3 +56,6 @@ It now reads that of the node that took the load, 404 MiB without the second fix
 **Their cost.** A refused transaction repeats its work. 200 concurrent ZADDs took 7.9 and 10.6 s, against 7.2 and 9.4 s with a reservation before the start, at the same peak, on an overloaded machine.
 A long script, or a write that reads the disk and does change its members, still holds its permit until it ends, and the writes of its class wait without a timeout.
 Transactions below the thresholds are bounded only by the number of connections.
+
+**Cost under contention,** measured by an independent tester (model), late fixes, in single runs with 76 clients on a loaded node of 256 MiB (bad0215, then 61e228b). Pairs of a ZADD and a range removal fell
+from 1,905 to 994 at 5,000 members, and from 260 to 106 at 30,000. Small writes meanwhile rose from 1,006 to 15,979. Scripts reached their time limit in 38 of 2,079 requests instead of 16 of 1,556.

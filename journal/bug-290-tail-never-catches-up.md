@@ -31,3 +31,4 @@ With the lower CPU priority, the target's primary changed twice, and the migrati
 
 **A regression.** An independent tester (model), imports, paused etcd during a tail. Each round then waited 2 s for etcd, which looked like lag, and the source's writes fell to as little as an eighth of a rate that the link could carry.
 The limit is now dropped while the migration cannot be confirmed. `WritesAreNotSlowedWhileNoHandoffCanBeConfirmed` fails without that.
+Pacing then starts anew: in one run it resumed 14 s after etcd had returned, and the migration took 57 s more instead of 2 s.

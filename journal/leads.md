@@ -80,6 +80,8 @@ Independent testers (models) reported these on code between 0.3.0 and 0.4.0. Non
 | GLIDE fails requests for up to 1.4 s if a new primary gets a port that was just closed | Seen three times before the fix of bug 296. Not run since. |
 | One redis-py 7 client that threads shared reordered a pipeline twice during moves | It did not recur with one client per thread. Not examined further. |
 | `verify` skips the blocks of a collection that already has a loss | By reading. Only the scrubber or a read finds further damage there. |
+| After `recover-shard`, a backup through a seed without etcd fails after 60 s | Seen by a tester. That seed reports its outdated layout. Not changed. |
+| `pinkv local add-node` fails if a copy has taken the next block's seed port | Seen after `remove-shard` and `add-shard` within 2 s, also before the fix of bug 296. Not changed. |
 | A second `restore` from the same directory fails while the first runs | It locks the directory. Not changed. |
 
 ## Security
