@@ -54,3 +54,35 @@ the cold pipeline, the migration and the failover.
 
 Most of the cost in write latency and mixed throughput is new since fae8941. A likely cause is the [clock check](bug-201-paused-primary-uses-outdated-time.md#second-fix), which adds
 a round trip to scripts, EXEC and writes with a TTL. This comparison timed no fix by itself, and the cause of the higher memory peak was not investigated.
+
+## At 71f2405
+
+There was no warm-up run. All six runs of the main job passed every gate: no wrong answer, no lost write, and each node within its limit of 255 MiB. All six runs of `bench/throughput` exited with 0.
+
+| Figure | 949dc67 | 71f2405 | Ratio of medians |
+| --- | --- | --- | --- |
+| Steady write p99, ms | 5.1, 5.0, 4.9 | 7.8, 10.1, 10.1 | 2.01 |
+| In the replacement | 5.0, 8.8, 12.7 | 8.5, 37.1, 8.1 | 0.97 |
+| In the migration | 8.1, 9.4, 9.7 | 28.7, 26.0, 11.3 | 2.76 |
+| In the failover | 6.3, 7.7, 9.2 | 15.3, 23.6, 10.4 | 1.98 |
+| Longest steady stall, ms | 12, 15, 12 | 15, 20, 22 | 1.69 |
+| In the replacement | 12, 36, 30 | 22, 93, 16 | 0.73 |
+| In the migration | 18, 15, 17 | 46, 33, 19 | 1.93 |
+| In the failover | 68, 64, 67 | 89, 127, 53 | 1.31 |
+| Peak memory of a node, MiB | 232, 231, 246 | 247, 241, 241 | 1.04 |
+| SET, thousands per second | 149, 121, 106 | 100, 113, 141 | 0.93 |
+| Pipelined GET | 865, 880, 670 | 797, 800, 888 | 0.92 |
+| Mixed | 279, 339, 313 | 219, 246, 259 | 0.79 |
+| Cold pipeline | 26.8, 28.5, 27.7 | 23.0, 23.5, 18.1 | 0.83 |
+| Cold ZREVRANK | 17.7, 22.6, 14.7 | 4.7, 4.4, 3.7 | 0.25 |
+| Its disk reads per request | 3.5, 3.2, 4.8 | 7.3, 7.9, 10.9 | 2.24 |
+| Mixed p99.9, ms | 9.7, 6.8, 8.4 | 11.1, 9.7, 8.5 | 1.16 |
+| SET p99.9, ms | 9.8, 12.1, 13.8 | 15.1, 293, 11.6 | 1.25 |
+
+The write p99 is twice as high in the steady phase and the failover, and 2.8 times as high in the migration, whose longest stall has doubled. Mixed throughput is a fifth lower, the cold pipeline
+is a sixth slower, and cold ZREVRANK is four times slower. The ranges of the two commits overlap for SET, pipelined GET, the replacement, the steady and failover stalls, peak memory and both p99.9 figures.
+
+The VM shared its host. Its CPUs waited for the host's for 4, 4 and 14 s in the runs of 949dc67, and for 5, 21 and 9 s in those of 71f2405. The run with 21 s had the worst replacement, the worst failover
+and the SET p99.9 of 293 ms. The run with 5 s had the worst migration, so that wait does not explain it. The cause of the migration's latency was not investigated.
+
+This comparison timed no fix by itself, and did not time 71f2405 against 477916c. Later commits were not measured.
