@@ -165,3 +165,4 @@ A model that wrote none of the changes read the diff of `tests` and `tools` sinc
 
 Seed 16,004,836 failed at bad0215 and later. A primary's activation had met an outage of etcd, so it served provisionally until the request's timeout, and `status` was rightly not healthy.
 `IsSettled` does not look at that, and the check allowed only four heartbeats. It now first waits up to 4 s, as for conditions, until etcd has each serving epoch. Its own limit is unchanged.
+A second reader (model) confirmed that the activation ends by itself after 1.2 s, and accepted the replacement.

@@ -455,7 +455,10 @@ void ClockMonitor::DecideCorrection() {
 
 void ClockMonitor::DecideTie(int64_t offset_ms) {
   // Most clocks have left the extrapolated time, so it is no evidence for the one that shows it.
-  if (step_filter_.GetPendingStepMillis() != 0) return clock_.RevokeConfirmation();
+  // Clocks with a smaller offset agree, and can end the step.
+  if (step_filter_.GetPendingStepMillis() != 0 && std::abs(offset_ms) > kMaxClockErrorMillis) {
+    return clock_.RevokeConfirmation();
+  }
   std::vector<OffsetRange> extrapolations = CollectExtrapolations();
   const std::optional<int64_t> extrapolated_ms = FindCommonExtrapolation(extrapolations);
   if (CollectOffsets(/*includes_witnesses=*/false).empty()) {

@@ -427,6 +427,23 @@ TEST(ClockConfirmationScenario, OneOfTwoHostsDoesNotConfirmTheTimeThatBothHaveLe
   scenario.ExpectCartAndWorkingDeadlines();
 }
 
+TEST(ClockConfirmationScenario, TwoHostsWithASmallSkewEndAPendingStep) {
+  for (const bool do_clocks_return : {true, false}) {
+    ClockConfirmationScenario scenario(fmt::format("do_clocks_return={}", do_clocks_return),
+                                       /*host_count=*/2);
+    for (SimulatedNode& node : scenario.nodes()) {
+      if (node.options().advertised_host == "h1") node.machine().JumpWallClock(300ms);
+    }
+    scenario.RunFor(5s);
+    scenario.JumpAllClocks(3s);
+    scenario.RunFor(1s);
+    if (do_clocks_return) scenario.JumpAllClocks(-3s);
+    scenario.RunFor(5s);
+    EXPECT_TRUE(
+        scenario.GetPrimary().FindCopy(scenario.source_shard())->store.clock().is_confirmed());
+  }
+}
+
 TEST(ClockConfirmationScenario, LastingStepIsFollowedAndNoDeadlineIsJudgedBefore) {
   ClockConfirmationScenario scenario("a lasting step");
   const std::string yearly = scenario.MakeKey("yearly");
