@@ -27,3 +27,4 @@ the receiver asks again, and gets a full sync once the record is applied. `Retai
 **Remaining.** Imported files of version 0.3 have the limit of bug 39. A copy still closes if the record stays unapplied for 10 s. If no other voter has
 the files, the record cannot commit, and only an election without this copy removes it; staying open would stop the shard for good
 (`OnlyHolderOfADamagedImportDoesNotBlockItsShard`). That shard now stalls for those 10 s. `tests/known_bugs/cases/only_holder_of_damaged_import.py` shows the closing.
+It depends on the seed, because an election may remove the record first. The case therefore runs ten seeds, of which seven show it.

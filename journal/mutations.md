@@ -134,3 +134,5 @@ It still leaves the time unconfirmed, so its scenario now checks that too, and c
 | `trust-own-clock` | `ClockScenario.PrimaryWithAWrongClockKeepsDeadlinesAndHandsOver` |
 | `trust-restarted-disk` | Seed 152 |
 | `verify-without-reading` | Seed 151 |
+
+At commit 71f2405 all 46 are caught again, each by the test above or by another of the first 80 fixed seeds. Each of those tests passes unpatched.

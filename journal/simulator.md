@@ -183,3 +183,8 @@ Two reports were not reproduced on twelve commits from 28afac7 to 8c77c30: a mig
 
 A copy still closes as damaged if an import's file is damaged after its download and another copy then fetches it. No data is lost, but it costs a sync.
 Refusing the request instead would stall a lagging replica, which needs exactly that file and asks only its primary.
+
+## Seeds from 16,000,001
+
+At commit 71f2405, two of about the first 5,000 failed. One was [bug 308](bug-308-tie-during-a-pending-step.md), and the other a [wrong check](loosened-tests.md#the-simulators-final-status-check).
+Seeds 15,000,001 to 15,003,000 had passed at 981dd29.

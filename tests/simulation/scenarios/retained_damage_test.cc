@@ -173,8 +173,9 @@ void DamageUnappliedImport(Scenario& scenario, size_t replica_count) {
   ExpectMarkers(scenario);
 }
 
-void ExpectPrimarySurvivesUnappliedImport(size_t replica_count) {
-  Scenario scenario(fmt::format("{} replicas lack a damaged import", replica_count), MakeOptions());
+void ExpectPrimarySurvivesUnappliedImport(size_t replica_count, std::string_view name_suffix = "") {
+  Scenario scenario(fmt::format("{} replicas lack a damaged import{}", replica_count, name_suffix),
+                    MakeOptions());
   const CopyId primary = scenario.GetShard(scenario.target_shard()).primary;
   DamageUnappliedImport(scenario, replica_count);
   EXPECT_TRUE(scenario.GetShard(scenario.target_shard()).FindMember(primary) != nullptr)
@@ -188,7 +189,10 @@ TEST(RetainedDataScenario, DamagedUnappliedImportClosesNoCopy) {
 
 // tests/known_bugs runs this as an expected failure.
 TEST(RetainedDataScenario, DISABLED_OnlyHolderOfADamagedImportStaysOpen) {
-  ExpectPrimarySurvivesUnappliedImport(/*replica_count=*/2);
+  // With some seeds, an election removes the record before the copy closes.
+  for (int index = 0; index < 10; ++index) {
+    ExpectPrimarySurvivesUnappliedImport(/*replica_count=*/2, fmt::format(", seed {}", index));
+  }
 }
 
 TEST(RetainedDataScenario, OnlyHolderOfADamagedImportDoesNotBlockItsShard) {
