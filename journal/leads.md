@@ -69,6 +69,7 @@ Independent testers (models) reported these on code between 0.3.0 and 0.4.0. Non
 
 | Lead | Verdict |
 | --- | --- |
+| In one pipeline a read got `MOVED`, and the next request of its slot, an HGETDEL of absent fields, got its result | Seen once at da44470, after connection resets. Nothing was written, and the record had no wrong reply. By reading, a held read is refused alone if its confirmation fails, while a later request that changed nothing may already be confirmed. Not reproduced or changed. |
 | A failed `failover` can still take effect | Not changed. By reading, a primary can act on the request until it sees its removal, and a primary may move at any time anyway. |
 | A source's clocks step back during a migration | The comparison of bug 292 is symmetric. Not run. |
 | A voter that an import has skipped fetches it later, without the checks of memory and disk space | By reading; a logged import is never refused. Not run. |
