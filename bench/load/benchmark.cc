@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "io/state_file.h"
 #include "load/worker.h"
+#include "runtime/async/state_file.h"
 
 namespace pinkv::bench {
 namespace {

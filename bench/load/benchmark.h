@@ -4,8 +4,8 @@
 #include <functional>
 #include <vector>
 
-#include "io/runtime.h"
 #include "load/report.h"
+#include "runtime/async/runtime.h"
 
 namespace pinkv::bench {
 

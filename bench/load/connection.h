@@ -4,9 +4,9 @@
 #include <deque>
 #include <functional>
 
-#include "io/runtime.h"
-#include "io/task_scope.h"
 #include "load/keyspace.h"
+#include "runtime/async/runtime.h"
+#include "runtime/async/task_scope.h"
 
 namespace pinkv::bench {
 

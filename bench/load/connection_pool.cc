@@ -1,6 +1,6 @@
 #include "load/connection_pool.h"
 
-#include "io/combinators.h"
+#include "runtime/async/combinators.h"
 
 namespace pinkv::bench {
 namespace {

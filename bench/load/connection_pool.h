@@ -1,8 +1,8 @@
 // One thread's connections to one server, and the requests that wait for them.
 #pragma once
 
-#include "io/synchronization.h"
 #include "load/connection.h"
+#include "runtime/async/synchronization.h"
 
 namespace pinkv::bench {
 

@@ -9,7 +9,7 @@
 
 #include "load/options.h"
 #include "load/verdict.h"
-#include "resp/reply_parser.h"
+#include "server/resp/reply_parser.h"
 
 namespace pinkv::bench {
 

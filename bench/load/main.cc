@@ -6,10 +6,10 @@
 #include <iostream>
 #include <thread>
 
-#include "io/posix.h"
-#include "io/uring_runtime.h"
 #include "load/benchmark.h"
 #include "load/command_line.h"
+#include "runtime/posix/posix.h"
+#include "runtime/uring/uring_runtime.h"
 
 namespace pinkv::bench {
 namespace {

@@ -7,9 +7,9 @@
 
 #include "base/slots.h"
 #include "base/units.h"
-#include "io/network.h"
 #include "load/value_codec.h"
-#include "resp/client_login.h"
+#include "runtime/async/network.h"
+#include "server/resp/client_login.h"
 
 namespace pinkv::bench {
 

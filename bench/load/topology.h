@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/slots.h"
-#include "io/network.h"
-#include "resp/reply_parser.h"
+#include "runtime/async/network.h"
+#include "server/resp/reply_parser.h"
 
 namespace pinkv::bench {
 

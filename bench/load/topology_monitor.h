@@ -8,10 +8,10 @@
 #include <functional>
 #include <set>
 
-#include "io/runtime.h"
-#include "io/task_scope.h"
 #include "load/topology.h"
-#include "resp/client_login.h"
+#include "runtime/async/runtime.h"
+#include "runtime/async/task_scope.h"
+#include "server/resp/client_login.h"
 
 namespace pinkv::bench {
 

@@ -4,10 +4,10 @@
 
 #include <absl/strings/str_split.h>
 
-#include "commands/command_table.h"
-#include "resp/reply_parser.h"
-#include "resp/request_parser.h"
-#include "unit/store/store_fixture.h"
+#include "server/commands/command_table.h"
+#include "server/resp/reply_parser.h"
+#include "server/resp/request_parser.h"
+#include "unit/storage/store/store_fixture.h"
 
 namespace pinkv {
 namespace {

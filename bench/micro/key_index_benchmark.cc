@@ -8,8 +8,8 @@
 #include <random>
 
 #include "base/check.h"
-#include "io/uring_runtime.h"
-#include "keys/key_index.h"
+#include "runtime/uring/uring_runtime.h"
+#include "storage/keys/key_index.h"
 
 namespace pinkv {
 namespace {

@@ -10,9 +10,9 @@
 #include <filesystem>
 
 #include "base/check.h"
-#include "io/uring_runtime.h"
-#include "range/range_index.h"
+#include "runtime/uring/uring_runtime.h"
 #include "simulation/environment/seeded_random.h"
+#include "storage/range/range_index.h"
 
 namespace pinkv {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "io/uring_runtime.h"
+#include "runtime/uring/uring_runtime.h"
 
 namespace pinkv {
 namespace {

@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <random>
 
-#include "io/uring_runtime.h"
-#include "store/transaction.h"
+#include "runtime/uring/uring_runtime.h"
+#include "storage/store/transaction.h"
 
 namespace pinkv {
 namespace {

@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "base/logging.h"
-#include "io/uring_runtime.h"
-#include "unit/transfer/test_node.h"
+#include "runtime/uring/uring_runtime.h"
+#include "unit/cluster/transfer/test_node.h"
 
 namespace pinkv {
 namespace {

@@ -68,7 +68,7 @@ class MemoryReservation {
   }
 
   // The error for a failed TryResize. `subject` names the buffer's content.
-  std::unexpected<Error> MakeRefusal(std::string_view subject) const {
+  std::unexpected<Error> MakeRetryableError(std::string_view subject) const {
     return MakeError(ErrorCode::kLimitExceeded,
                      "{} does not fit in the node's client memory limit of {} bytes", subject,
                      quota_.limit_bytes());

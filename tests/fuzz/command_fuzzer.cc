@@ -1,10 +1,10 @@
 // Sends data and server commands to a primary. Replies must be well-formed, and no copy may fail.
 //
 // Inputs share one cluster, and each starts from the same keys.
-#include "commands/command_table.h"
-#include "commands/rdb_payload.h"
 #include "fuzz/fuzz_cluster.h"
 #include "fuzz/mutation.h"
+#include "server/commands/command_table.h"
+#include "server/commands/rdb_payload.h"
 
 namespace pinkv {
 namespace {

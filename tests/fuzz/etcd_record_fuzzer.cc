@@ -1,9 +1,9 @@
 // Edits the keys and values of real etcd records, and runs the decisions that depend on them.
+#include "cluster/membership/membership_policy.h"
+#include "cluster/membership/seal_rule.h"
+#include "cluster/metadata/record_codec.h"
 #include "fuzz/fuzz_cluster.h"
 #include "fuzz/mutation.h"
-#include "metadata/record_codec.h"
-#include "replication/membership_policy.h"
-#include "replication/seal_rule.h"
 
 namespace pinkv {
 namespace {

@@ -1,9 +1,9 @@
 // Edits a copy's files, then recovers it, reads all of its data and takes a checkpoint. Each step
 // may fail with an error, but none may abort the process.
-#include "commands/command_table.h"
 #include "fuzz/fuzz_cluster.h"
 #include "fuzz/mutation.h"
-#include "unit/store/store_fixture.h"
+#include "server/commands/command_table.h"
+#include "unit/storage/store/store_fixture.h"
 
 namespace pinkv {
 namespace {

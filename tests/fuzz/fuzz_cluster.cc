@@ -1,8 +1,8 @@
 #include "fuzz/fuzz_cluster.h"
 
 #include "base/logging.h"
-#include "commands/inline_collection.h"
-#include "resp/reply_parser.h"
+#include "server/commands/inline_collection.h"
+#include "server/resp/reply_parser.h"
 
 namespace pinkv {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "fuzz/mutation.h"
-#include "resp/request_parser.h"
+#include "server/resp/request_parser.h"
 
 namespace pinkv {
 namespace {

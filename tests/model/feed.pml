@@ -1,5 +1,5 @@
 /*
- * The log streams of one primary to two replicas, one of which is delayed (src/replication).
+ * The log streams of one primary to two replicas, one of which is delayed (src/cluster/replication).
  *
  * Checked:
  *   - A committed write is on a replica's disk (P1).

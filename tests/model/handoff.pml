@@ -1,5 +1,5 @@
 /*
- * Migrations of one slot between shards whose primaries fail at any step (src/migration).
+ * Migrations of one slot between shards whose primaries fail at any step (src/cluster/migration).
  *
  * Checked (P3):
  *   - At most one shard owns the slot, and it has every acknowledged write.
@@ -46,7 +46,7 @@ typedef Shard {
   Ownership log[MAX_UNCOMMITTED + 1];  /* log[0] is committed. */
   byte uncommitted_count;
   bool is_importing;  /* SlotImporter::Import runs. Otherwise ResolvePendingImport does. */
-  Call decision;      /* Its DecisionRequest. The value is the generation, or 0 for no handoff. */
+  Call decision;      /* Its HandoffOutcomeRequest. The value is the generation, or 0 for no handoff. */
   byte published_claim;
   byte late_claim = NO_SWAP
 }

@@ -1,5 +1,5 @@
 /*
- * Elections, voter changes and commit in one shard (src/replication).
+ * Elections, voter changes and commit in one shard (src/cluster/election).
  *
  * Checked:
  *   - Of any two committed logs, one is a prefix of the other (P1).
@@ -35,7 +35,7 @@ typedef Copy {
   byte durable_log;
   byte truncated_log;  /* The last abandoned branch, which a rollback can restore. */
   byte promise;
-  bool is_trusted;
+  bool has_caught_up_since_restart;
   byte trust_log;      /* The primary's log when its stream opened. */
 
   /* As a candidate. */
@@ -179,7 +179,7 @@ inline swap_voters(next_voters) {
 inline seal_voter(index) {
   raise_promise(copies[index], self.candidate_epoch);
   self.replies = self.replies | BIT(index);
-  self.trusted_replies = self.trusted_replies | (copies[index].is_trusted << index);
+  self.trusted_replies = self.trusted_replies | (copies[index].has_caught_up_since_restart << index);
   self.highest_log = (copies[index].log > self.highest_log -> copies[index].log : self.highest_log)
 }
 
@@ -187,7 +187,7 @@ inline seal_voter(index) {
 inline stream_log(replica, index) {
   if
   :: replica.promise < self.promise || !IS_PREFIX(replica.log, self.log) ||
-     (!replica.is_trusted && replica.trust_log == 0) ->
+     (!replica.has_caught_up_since_restart && replica.trust_log == 0) ->
     raise_promise(replica, self.promise);
     truncate_log(replica, self.log);
 #ifdef WEAKEN_TRUST_BEFORE_CATCHING_UP
@@ -199,8 +199,8 @@ inline stream_log(replica, index) {
   fi;
   replica.durable_log = replica.log;
   if
-  :: replica.is_trusted || IS_PREFIX(replica.trust_log, replica.log) ->
-    replica.is_trusted = true;
+  :: replica.has_caught_up_since_restart || IS_PREFIX(replica.trust_log, replica.log) ->
+    replica.has_caught_up_since_restart = true;
     replica.trust_log = 0;
     damaged_copies = damaged_copies & ~BIT(index)
   :: else
@@ -217,7 +217,7 @@ inline restart_copy() {
   end_role(self);
   self.log = self.durable_log;
 #ifndef WEAKEN_TRUST_RESTARTED_DISK
-  self.is_trusted = false;
+  self.has_caught_up_since_restart = false;
 #endif
 #ifdef WEAKEN_ADOPT_ACTIVE_EPOCH
   self.promise = active_epoch
@@ -277,7 +277,7 @@ active [COPIES] proctype run_copy() {
       :: self.log == self.highest_log ->
         self.provisional_voters = PROVISIONAL_VOTERS;
         end_election(self);
-        self.is_primary = true; self.is_trusted = true;
+        self.is_primary = true; self.has_caught_up_since_restart = true;
         self.log = self.log | EPOCH_RECORD(self.promise)
       :: !IS_PREFIX(self.log, self.highest_log) -> truncate_log(self, self.highest_log)
       :: else -> append_next_entry(self, self.highest_log)
@@ -329,7 +329,7 @@ active [COPIES] proctype run_copy() {
   :: d_step { self.counted_voters != 0 -> self.log = self.log | WRITE_RECORD(self.promise) }
   :: d_step { self.durable_log != self.log ->
       self.durable_log = self.log;
-      damaged_copies = damaged_copies & ~(self.is_trusted << _pid) }
+      damaged_copies = damaged_copies & ~(self.has_caught_up_since_restart << _pid) }
   :: d_step { (self.counted_voters & self.write_holders) != 0 && IS_LOG_DURABLE -> commit_log() }
 
   /* Power loss. */
@@ -360,7 +360,7 @@ active proctype run_etcd() {
   d_step {
     for (cursor : 0 .. COPIES - 1) {
       copies[cursor].promise = 1;
-      copies[cursor].is_trusted = HAS(voters, cursor);
+      copies[cursor].has_caught_up_since_restart = HAS(voters, cursor);
       copies[cursor].log = HAS(voters, cursor);
       copies[cursor].durable_log = HAS(voters, cursor)
     }

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/check.h"
-#include "io/certificates.h"
+#include "runtime/security/certificates.h"
 
 namespace pinkv {
 

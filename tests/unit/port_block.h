@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/check.h"
-#include "io/runtime.h"
+#include "runtime/async/runtime.h"
 
 namespace pinkv {
 

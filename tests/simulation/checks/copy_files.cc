@@ -5,10 +5,10 @@
 
 #include "base/check.h"
 #include "base/serialization.h"
-#include "log/log_segment.h"
-#include "retention/lease_registry.h"
-#include "store/manifest.h"
-#include "store/stored_imports.h"
+#include "storage/log/log_segment.h"
+#include "storage/retention/lease_registry.h"
+#include "storage/store/manifest.h"
+#include "storage/store/stored_imports.h"
 
 namespace pinkv {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "base/checksum.h"
 #include "base/serialization.h"
-#include "store/manifest.h"
-#include "transfer/chunks.h"
+#include "cluster/transfer/chunks.h"
+#include "storage/store/manifest.h"
 
 namespace pinkv {
 namespace {

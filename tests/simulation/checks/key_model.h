@@ -1,4 +1,4 @@
-// The sequential specification of one key. It shares no code with src/commands.
+// The sequential specification of one key. It shares no code with src/server/commands.
 #pragma once
 
 #include <string>

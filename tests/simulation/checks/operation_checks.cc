@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "metadata/cluster_view.h"
+#include "cluster/metadata/cluster_view.h"
 
 namespace pinkv {
 namespace {

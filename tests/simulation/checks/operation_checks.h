@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "metadata/metadata_store.h"
+#include "cluster/metadata/metadata_store.h"
 
 namespace pinkv {
 

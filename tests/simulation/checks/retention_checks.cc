@@ -2,7 +2,7 @@
 
 #include "simulation/checks/copy_files.h"
 #include "simulation/checks/deletion_monitor.h"
-#include "store/copy_directory.h"
+#include "storage/store/copy_directory.h"
 
 namespace pinkv {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulation/checks/state_monitor.h"
 
-#include "migration/migration_state.h"
+#include "cluster/migration/migration_state.h"
 #include "simulation/checks/copy_files.h"
 
 namespace pinkv {

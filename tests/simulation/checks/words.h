@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "resp/reply_parser.h"
+#include "server/resp/reply_parser.h"
 
 namespace pinkv {
 

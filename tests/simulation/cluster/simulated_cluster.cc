@@ -1,10 +1,10 @@
 #include "simulation/cluster/simulated_cluster.h"
 
-#include "admin/admin_client.h"
 #include "base/checksum.h"
 #include "base/log_clock.h"
 #include "base/logging.h"
-#include "placement/initialization.h"
+#include "cluster/placement/initialization.h"
+#include "node/admin/admin_client.h"
 
 namespace pinkv {
 namespace {

@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "node/node.h"
+#include "node/supervision/node.h"
 #include "simulation/environment/simulated_metadata.h"
 #include "simulation/environment/simulation.h"
 

@@ -14,7 +14,7 @@
 #include <variant>
 #include <vector>
 
-#include "io/buffer.h"
+#include "runtime/async/buffer.h"
 #include "simulation/environment/seeded_random.h"
 
 namespace pinkv {

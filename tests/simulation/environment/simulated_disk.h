@@ -10,8 +10,8 @@
 #include <optional>
 #include <string>
 
-#include "io/file_system.h"
-#include "io/synchronization.h"
+#include "runtime/async/file_system.h"
+#include "runtime/async/synchronization.h"
 #include "simulation/environment/inode.h"
 #include "simulation/environment/seeded_random.h"
 #include "simulation/environment/simulated_clock.h"

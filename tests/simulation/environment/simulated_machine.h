@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "io/runtime.h"
+#include "runtime/async/runtime.h"
 #include "simulation/environment/simulated_disk.h"
 #include "simulation/environment/tcp_stack.h"
 

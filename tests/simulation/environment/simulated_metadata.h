@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
-#include "io/runtime.h"
-#include "io/synchronization.h"
-#include "io/task_scope.h"
-#include "metadata/metadata_store.h"
+#include "cluster/metadata/metadata_store.h"
+#include "runtime/async/runtime.h"
+#include "runtime/async/synchronization.h"
+#include "runtime/async/task_scope.h"
 
 namespace pinkv {
 

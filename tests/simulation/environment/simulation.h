@@ -12,9 +12,9 @@
 #include <string>
 
 #include "base/check.h"
-#include "io/runtime.h"
-#include "io/spawned_task.h"
-#include "io/task_scope.h"
+#include "runtime/async/runtime.h"
+#include "runtime/async/spawned_task.h"
+#include "runtime/async/task_scope.h"
 #include "simulation/environment/simulated_machine.h"
 
 namespace pinkv {

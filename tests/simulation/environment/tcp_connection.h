@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "io/network.h"
-#include "io/synchronization.h"
+#include "runtime/async/network.h"
+#include "runtime/async/synchronization.h"
 
 namespace pinkv {
 

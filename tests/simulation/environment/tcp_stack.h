@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "io/network.h"
+#include "runtime/async/network.h"
 #include "simulation/environment/simulated_network.h"
 #include "simulation/environment/tcp_connection.h"
 

@@ -1,6 +1,6 @@
 #include "simulation/runner/checked_cluster.h"
 
-#include "replication/timeouts.h"
+#include "cluster/membership/timeouts.h"
 #include "simulation/checks/operation_checks.h"
 #include "simulation/checks/retention_checks.h"
 #include "simulation/workload/simulated_operator.h"

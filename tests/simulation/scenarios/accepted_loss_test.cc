@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "admin/admin_client.h"
-#include "placement/recovery.h"
+#include "cluster/placement/recovery.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/damage_scenario.h"
 
 namespace pinkv {

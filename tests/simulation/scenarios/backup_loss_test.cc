@@ -1,11 +1,11 @@
 // Backups of a shard that has lost data.
 #include <gmock/gmock.h>
 
-#include "admin/admin_client.h"
-#include "backup/backup.h"
-#include "backup/restore.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/damage_scenario.h"
 #include "simulation/workload/backup_workload.h"
+#include "tools/backup/backup.h"
+#include "tools/backup/restore.h"
 
 namespace pinkv {
 namespace {

@@ -1,10 +1,10 @@
 // What a backup or a restore may delete or replace, and what it repeats after a fault.
-#include "backup/backup.h"
+#include "tools/backup/backup.h"
 
 #include <gmock/gmock.h>
 
-#include "backup/restore.h"
 #include "simulation/scenarios/scenario.h"
+#include "tools/backup/restore.h"
 
 namespace pinkv {
 namespace {
@@ -108,7 +108,7 @@ TEST(RestoreScenario, DamagedStagedRangeFileIsDownloadedAgain) {
   set_out_of_inodes(true);
   ASSERT_TRUE(scenario.StartRestore(0s));
   Store& store = primary.FindCopy(scenario.source_shard())->store;
-  const StagingTable& staging = store.leases().staging();
+  const DownloadTable& staging = store.leases().staging();
   for (const StagedFile& staged : staging.ListFiles(staging.ListDownloads().at(0))) {
     const std::string path = store.context().files.Find(staged.id).value()->path();
     if (path.ends_with(".range")) primary.FlipBit(path, kBlockSize + 100, 0);

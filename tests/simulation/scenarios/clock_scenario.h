@@ -81,7 +81,7 @@ class ClockScenario : public Scenario {
   // Leaves the shards with a future time, by which the cart has been reported as expired.
   void ExpireCartByJump() {
     // Without the hold the primary would delete the cart, and nothing would be left to revive.
-    GetPrimary().FindCopy(GetOwner())->store.HoldSlots(SlotSet(slot()));
+    GetPrimary().FindCopy(GetOwner())->store.PauseSlots(SlotSet(slot()));
     JumpAllClocks(kJump);
     RunFor(kStepAcceptanceDelay);
     ASSERT_EQ(CallCopy(*FindReplicaNodes().front(), GetOwner(), {"EXISTS", cart_}), "0");

@@ -1,10 +1,10 @@
 // Wrong clocks. Every expectation is in the clients' time, which is the true one.
 #include <gmock/gmock.h>
 
-#include "backup/backup.h"
-#include "backup/restore.h"
-#include "metadata/json.h"
+#include "cluster/metadata/json.h"
 #include "simulation/scenarios/clock_scenario.h"
+#include "tools/backup/backup.h"
+#include "tools/backup/restore.h"
 
 namespace pinkv {
 namespace {

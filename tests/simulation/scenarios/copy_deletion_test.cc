@@ -1,7 +1,7 @@
 // When a closed copy is kept, used again and deleted. DeletionMonitor checks every deletion too.
 #include <gmock/gmock.h>
 
-#include "replication/membership_policy.h"
+#include "cluster/membership/membership_policy.h"
 #include "simulation/scenarios/damage_scenario.h"
 
 namespace pinkv {

@@ -3,7 +3,7 @@
 
 #include <ranges>
 
-#include "admin/admin_client.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/workload/simulated_operator.h"
 

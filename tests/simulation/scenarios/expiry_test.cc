@@ -1,7 +1,7 @@
 // Keys whose deadlines pass while a script runs.
 #include <gmock/gmock.h>
 
-#include "io/spawned_task.h"
+#include "runtime/async/spawned_task.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {

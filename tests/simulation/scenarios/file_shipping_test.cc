@@ -1,10 +1,10 @@
 // The work that a sync spares its receiver and the replaced replica, and the ways back to it.
 #include <gmock/gmock.h>
 
-#include "replication/timeouts.h"
+#include "cluster/membership/timeouts.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/workload/simulated_operator.h"
-#include "unit/retention/test_copy.h"
+#include "unit/storage/retention/test_copy.h"
 
 namespace pinkv {
 namespace {

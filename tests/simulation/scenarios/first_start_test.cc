@@ -1,9 +1,9 @@
 // Damage in a range run at the first start after an upgrade: without a salt, and without a tag.
 #include <gmock/gmock.h>
 
-#include "io/state_file.h"
+#include "runtime/async/state_file.h"
 #include "simulation/scenarios/damage_scenario.h"
-#include "store/manifest.h"
+#include "storage/store/manifest.h"
 
 namespace pinkv {
 namespace {

@@ -1,10 +1,10 @@
 // An etcd that no longer holds the records of the running cluster.
 #include <gtest/gtest.h>
 
-#include "admin/node_report.h"
-#include "node/etcd_restore_check.h"
-#include "node/fenced_metadata.h"
-#include "node/saved_metadata.h"
+#include "node/admin/node_report.h"
+#include "node/supervision/etcd_restore_check.h"
+#include "node/supervision/fenced_metadata.h"
+#include "node/supervision/saved_metadata.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {

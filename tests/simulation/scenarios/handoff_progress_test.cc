@@ -1,9 +1,9 @@
 // Handoffs that must finish although a link stays down or the slot is never idle.
 #include <gmock/gmock.h>
 
-#include "admin/admin_client.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
-#include "store/transaction.h"
+#include "storage/store/transaction.h"
 
 namespace pinkv {
 namespace {

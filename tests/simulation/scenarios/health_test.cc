@@ -1,9 +1,9 @@
 // Healthy means that writes are served and that a failover would work.
 #include <gmock/gmock.h>
 
-#include "admin/admin_client.h"
-#include "io/spawned_task.h"
-#include "metadata/json.h"
+#include "cluster/metadata/json.h"
+#include "node/admin/admin_client.h"
+#include "runtime/async/spawned_task.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {
@@ -75,7 +75,7 @@ TEST(HealthScenarioTest, LoadRaisesNothingAndAnIdleClusterSendsNoTransaction) {
 TEST(HealthScenarioTest, ReportsWritesThatWaitToExecute) {
   HealthScenario scenario("held slots");
   Store& store = scenario.GetPrimary().FindCopy(kShard)->store;
-  store.HoldSlots(SlotSet::All());
+  store.PauseSlots(SlotSet::All());
   const auto write = scenario.StartWrite();
   EXPECT_THAT(scenario.WaitForCondition("writes_stalled", scenario.GetPrimary(), 2s),
               HasSubstr("1 writes wait to execute"));

@@ -1,7 +1,7 @@
 // Nodes that share a host, and the loss of a whole host.
 #include <gmock/gmock.h>
 
-#include "metadata/json.h"
+#include "cluster/metadata/json.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "simulation/scenarios/scenario.h"
-#include "unit/retention/test_copy.h"
+#include "unit/storage/retention/test_copy.h"
 
 namespace pinkv {
 namespace {

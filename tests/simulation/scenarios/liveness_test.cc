@@ -1,8 +1,8 @@
 // Nodes that reach etcd, but not all of their peers.
 #include <gmock/gmock.h>
 
-#include "admin/node_report.h"
-#include "placement/plan_step.h"
+#include "cluster/placement/plan_step.h"
+#include "node/admin/node_report.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {

@@ -2,13 +2,13 @@
 // committed records, so these tests run without the continuous checks.
 #include <gtest/gtest.h>
 
-#include "admin/admin_client.h"
-#include "backup/restore.h"
 #include "base/logging.h"
-#include "placement/recovery.h"
-#include "salvage/salvage.h"
+#include "cluster/placement/recovery.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/damage_scenario.h"
 #include "simulation/workload/backup_workload.h"
+#include "tools/backup/restore.h"
+#include "tools/salvage/salvage.h"
 
 namespace pinkv {
 namespace {

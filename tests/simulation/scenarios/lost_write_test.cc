@@ -1,10 +1,10 @@
 // A lost write leaves the bytes of an older file, whose records and blocks have valid checksums.
 #include <gmock/gmock.h>
 
-#include "log/repair_source.h"
-#include "salvage/salvage.h"
 #include "simulation/scenarios/damage_scenario.h"
 #include "simulation/workload/simulated_operator.h"
+#include "storage/log/repair_source.h"
+#include "tools/salvage/salvage.h"
 
 namespace pinkv {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/scenarios/scenario.h"
-#include "store/store_repair.h"
+#include "storage/store/store_repair.h"
 
 namespace pinkv {
 namespace {

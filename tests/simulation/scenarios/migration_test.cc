@@ -3,10 +3,10 @@
 
 #include <map>
 
-#include "backup/backup.h"
-#include "backup/restore.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/workload/simulated_operator.h"
+#include "tools/backup/backup.h"
+#include "tools/backup/restore.h"
 
 namespace pinkv {
 namespace {

@@ -1,7 +1,7 @@
 // Repair, resharding, scrubbing and the recovery of a shard that cannot seal.
 #include <gmock/gmock.h>
 
-#include "admin/admin_client.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {

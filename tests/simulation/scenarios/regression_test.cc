@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "admin/admin_client.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/workload/simulated_operator.h"
 
@@ -150,7 +150,7 @@ TEST(RegressionScenario, CheckpointThatRunsWhenAFullSyncBeginsRespectsTheCap) {
   }
   Store& store = replica->FindCopy(kShard)->store;
   ASSERT_TRUE(scenario.simulation().RunTask(
-      replica->machine(), store.BeginSeeding({store.log().end(), store.log().history()})));
+      replica->machine(), store.BeginFullSync({store.log().end(), store.log().history()})));
   scenario.HealAndCheckConvergence();
 }
 
@@ -166,7 +166,7 @@ TEST(RegressionScenario, ShardRecoversIfItsPrimaryRestartsWhileBothReplicasAreSe
     const ServedCopy* copy = node.FindCopy(kShard);
     if (copy == nullptr || copy->store.is_writing()) continue;
     const LogOrigin origin{copy->store.log().end(), copy->store.log().history()};
-    ASSERT_TRUE(scenario.simulation().RunTask(node.machine(), copy->store.BeginSeeding(origin)));
+    ASSERT_TRUE(scenario.simulation().RunTask(node.machine(), copy->store.BeginFullSync(origin)));
   }
   scenario.InjectFault(FaultKind::kCrash, scenario.GetPrimaryNode(kShard), 100ms);
   scenario.HealAndCheckConvergence();
@@ -191,7 +191,7 @@ TEST(RegressionScenario, NewTargetPrimaryDoesNotRedirectToTheSourceWhileItReplay
 TEST(RegressionScenario, FlushThatAHandoverInterruptsIsAnsweredAsOnAReplica) {
   Scenario scenario("FLUSHALL during a handover", {.shard_count = 1});
   SimulatedNode& primary = scenario.GetPrimaryNode(kShard);
-  primary.FindCopy(kShard)->store.HoldSlots(SlotSet(scenario.slot()));
+  primary.FindCopy(kShard)->store.PauseSlots(SlotSet(scenario.slot()));
   scenario.SubmitAdminCommand({"failover", "0"});
   EXPECT_THAT(scenario.CallCopy(primary, kShard, {"FLUSHALL"}), testing::HasSubstr("READONLY"));
 }

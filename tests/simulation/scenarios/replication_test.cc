@@ -1,8 +1,8 @@
 // Failover and full sync, with a fault at each of their steps in turn.
 #include <gmock/gmock.h>
 
-#include "replication/membership_policy.h"
-#include "replication/timeouts.h"
+#include "cluster/membership/membership_policy.h"
+#include "cluster/membership/timeouts.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {

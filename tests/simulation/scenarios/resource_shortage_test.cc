@@ -3,7 +3,7 @@
 
 #include <cerrno>
 
-#include "io/posix.h"
+#include "runtime/posix/posix.h"
 #include "simulation/scenarios/damage_scenario.h"
 
 namespace pinkv {

@@ -155,7 +155,7 @@ void DamageUnappliedImport(Scenario& scenario, size_t replica_count) {
   });
   const auto discard_import = [](Store& store) -> Task<> {
     const ImportId id = store.ListUnusedImports().at(0);
-    StagingTable& staging = store.leases().staging();
+    DownloadTable& staging = store.leases().staging();
     for (const StagedFile& file : staging.ListFiles({id.value}))
       staging.Remove({id.value}, file.id);
     const Status status = co_await store.DiscardImport(id);

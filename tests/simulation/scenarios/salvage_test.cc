@@ -1,5 +1,5 @@
 // Salvages copies with each kind of damage, and recovers a shard that has only damaged copies.
-#include "salvage/salvage.h"
+#include "tools/salvage/salvage.h"
 
 #include <gmock/gmock.h>
 

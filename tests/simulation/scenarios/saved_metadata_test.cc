@@ -1,5 +1,5 @@
 // A node's saved copy of the records in etcd.
-#include "node/saved_metadata.h"
+#include "node/supervision/saved_metadata.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 #include "simulation/scenarios/scenario.h"
 
-#include "admin/admin_client.h"
 #include "base/logging.h"
-#include "commands/inline_collection.h"
+#include "node/admin/admin_client.h"
+#include "server/commands/inline_collection.h"
 
 namespace pinkv {
 namespace {

@@ -1,7 +1,7 @@
 // Requests that a copy executes after both of its clocks have stood still, as in a paused VM.
 #include <gmock/gmock.h>
 
-#include "resp/reply_parser.h"
+#include "server/resp/reply_parser.h"
 #include "simulation/scenarios/clock_scenario.h"
 
 namespace pinkv {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/scenarios/scenario.h"
-#include "unit/retention/test_copy.h"
+#include "unit/storage/retention/test_copy.h"
 
 namespace pinkv {
 namespace {

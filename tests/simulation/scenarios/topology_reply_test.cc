@@ -1,9 +1,9 @@
 // What a node tells clients about the topology, with and without etcd.
 #include <gmock/gmock.h>
 
-#include "admin/admin_client.h"
-#include "metadata/json.h"
-#include "replication/primary_load_graph.h"
+#include "cluster/election/primary_load_graph.h"
+#include "cluster/metadata/json.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {

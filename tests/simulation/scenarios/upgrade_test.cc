@@ -1,11 +1,11 @@
 // A node of an older release that holds back the cluster's format level is reported.
 #include <gmock/gmock.h>
 
-#include "admin/admin_client.h"
 #include "base/checksum.h"
-#include "metadata/json.h"
-#include "metadata/record_access.h"
-#include "migration/slot_exporter.h"
+#include "cluster/metadata/json.h"
+#include "cluster/metadata/record_access.h"
+#include "cluster/migration/slot_exporter.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {

@@ -2,10 +2,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "admin/admin_client.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/workload/simulated_operator.h"
-#include "unit/retention/test_copy.h"
+#include "unit/storage/retention/test_copy.h"
 
 namespace pinkv {
 namespace {

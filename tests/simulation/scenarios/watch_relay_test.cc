@@ -1,5 +1,5 @@
 // Clusters in which most nodes get etcd's changes from a relay.
-#include "admin/watch_relay.h"
+#include "node/admin/watch_relay.h"
 
 #include <gtest/gtest.h>
 

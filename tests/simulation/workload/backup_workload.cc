@@ -1,9 +1,9 @@
 #include "simulation/workload/backup_workload.h"
 
-#include "admin/admin_client.h"
-#include "backup/backup.h"
-#include "backup/restore.h"
 #include "base/logging.h"
+#include "node/admin/admin_client.h"
+#include "tools/backup/backup.h"
+#include "tools/backup/restore.h"
 
 namespace pinkv {
 namespace {

@@ -1,8 +1,8 @@
 // Takes incremental backups into one directory while the cluster runs, and interrupts some of them.
 #pragma once
 
-#include "backup/cluster_access.h"
 #include "simulation/workload/key_workload.h"
+#include "tools/backup/cluster_access.h"
 
 namespace pinkv {
 

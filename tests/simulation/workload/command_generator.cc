@@ -1,6 +1,6 @@
 #include "simulation/workload/command_generator.h"
 
-#include "commands/inline_collection.h"
+#include "server/commands/inline_collection.h"
 
 namespace pinkv {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulation/workload/simulated_client.h"
 
 #include "base/logging.h"
-#include "client/server_command.h"
+#include "server/connection/server_command.h"
 
 namespace pinkv {
 namespace {

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "resp/reply_parser.h"
+#include "server/resp/reply_parser.h"
 #include "simulation/checks/key_history.h"
 #include "simulation/workload/traffic.h"
 

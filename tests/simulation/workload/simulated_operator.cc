@@ -1,7 +1,7 @@
 #include "simulation/workload/simulated_operator.h"
 
-#include "admin/admin_client.h"
 #include "base/logging.h"
+#include "node/admin/admin_client.h"
 
 namespace pinkv {
 namespace {

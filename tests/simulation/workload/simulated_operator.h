@@ -1,7 +1,7 @@
 // An operator who requests operations without waiting for earlier ones.
 #pragma once
 
-#include "admin/verification.h"
+#include "node/admin/verification.h"
 #include "simulation/workload/traffic.h"
 
 namespace pinkv {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "resp/request_parser.h"
+#include "server/resp/request_parser.h"
 
 namespace pinkv::bench {
 

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/slots.h"
-#include "resp/reply_writer.h"
+#include "server/resp/reply_writer.h"
 #include "simulation/environment/simulation.h"
 
 namespace pinkv::bench {

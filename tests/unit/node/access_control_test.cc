@@ -1,10 +1,10 @@
-#include "client/access_control.h"
+#include "server/connection/access_control.h"
 
 #include <set>
 
-#include "admin/admin_client.h"
-#include "client/server_command.h"
 #include "client_fixture.h"
+#include "node/admin/admin_client.h"
+#include "server/connection/server_command.h"
 
 namespace pinkv {
 namespace {

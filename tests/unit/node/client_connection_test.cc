@@ -1,10 +1,10 @@
 // Pipelining, limits, routing and reply barriers.
-#include "client/client_connection.h"
+#include "server/connection/client_connection.h"
 
 #include <deque>
 
-#include "client/client_server.h"
 #include "client_fixture.h"
+#include "server/connection/client_server.h"
 
 namespace pinkv {
 namespace {

@@ -9,9 +9,9 @@
 #include <map>
 
 #include "base/logging.h"
-#include "node/node.h"
-#include "placement/initialization.h"
-#include "resp/reply_parser.h"
+#include "cluster/placement/initialization.h"
+#include "node/supervision/node.h"
+#include "server/resp/reply_parser.h"
 #include "simulation/environment/simulated_metadata.h"
 #include "simulation/environment/simulation.h"
 

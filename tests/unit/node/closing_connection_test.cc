@@ -1,6 +1,6 @@
 // The unread replies of a connection that executes no more requests.
-#include "client/client_memory.h"
 #include "client_fixture.h"
+#include "server/connection/client_memory.h"
 
 namespace pinkv {
 namespace {

@@ -1,8 +1,8 @@
 // HTTP on client ports, clients that leave, and large requests.
-#include "client/connection_guards.h"
+#include "server/connection/connection_guards.h"
 
-#include "admin/operation_requests.h"
 #include "client_fixture.h"
+#include "node/admin/operation_requests.h"
 
 namespace pinkv {
 namespace {

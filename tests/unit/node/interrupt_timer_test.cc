@@ -1,4 +1,4 @@
-#include "scripting/interrupt_timer.h"
+#include "server/scripting/interrupt_timer.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>

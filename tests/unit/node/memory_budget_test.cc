@@ -1,4 +1,4 @@
-#include "node/memory_budget.h"
+#include "node/supervision/memory_budget.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "admin/node_conditions.h"
+#include "node/admin/node_conditions.h"
 
 #include <gtest/gtest.h>
 

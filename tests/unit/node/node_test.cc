@@ -1,18 +1,18 @@
 // Whole nodes on simulated machines, driven through their RESP ports.
-#include "node/node.h"
+#include "node/supervision/node.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "admin/admin_client.h"
-#include "admin/verification.h"
 #include "base/logging.h"
-#include "io/state_file.h"
-#include "metadata/json.h"
-#include "placement/initialization.h"
-#include "resp/reply_parser.h"
+#include "cluster/metadata/json.h"
+#include "cluster/placement/initialization.h"
+#include "node/admin/admin_client.h"
+#include "node/admin/verification.h"
+#include "runtime/async/state_file.h"
+#include "server/resp/reply_parser.h"
 #include "simulation/environment/simulated_metadata.h"
 #include "simulation/environment/simulation.h"
 

@@ -1,6 +1,6 @@
 // No request of a pipeline executes after an earlier one of its slot got a retryable error.
-#include "client/request_router.h"
 #include "client_fixture.h"
+#include "server/connection/request_router.h"
 
 namespace pinkv {
 namespace {

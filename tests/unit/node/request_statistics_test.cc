@@ -1,4 +1,4 @@
-#include "client/request_statistics.h"
+#include "server/connection/request_statistics.h"
 
 #include <random>
 

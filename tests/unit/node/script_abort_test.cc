@@ -1,6 +1,6 @@
 // SCRIPT KILL, the time limit and a failover end a script, also within its last redis.call.
 #include "client_fixture.h"
-#include "scripting/script_engine.h"
+#include "server/scripting/script_engine.h"
 
 namespace pinkv {
 namespace {

@@ -3,10 +3,10 @@
 
 #include <ctime>
 
-#include "io/spawned_task.h"
-#include "scripting/interrupt_timer.h"
-#include "scripting/lua_interpreter.h"
-#include "scripting/script_engine.h"
+#include "runtime/async/spawned_task.h"
+#include "server/scripting/interrupt_timer.h"
+#include "server/scripting/lua_interpreter.h"
+#include "server/scripting/script_engine.h"
 #include "simulation/environment/simulation.h"
 
 namespace pinkv {

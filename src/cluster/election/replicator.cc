@@ -1,0 +1,393 @@
+#include "cluster/election/replicator.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "cluster/election/election.h"
+#include "cluster/election/primary_load_graph.h"
+#include "cluster/membership/heartbeat_schedule.h"
+#include "cluster/membership/log_copy.h"
+#include "cluster/membership/registration.h"
+#include "cluster/membership/timeouts.h"
+#include "cluster/sync/full_sync.h"
+
+namespace pinkv {
+namespace {
+
+// How long a new shard waits for its first node and for all of its copies.
+constexpr Duration kBootstrapTimeout = 5s;
+// How long a primary tolerates another copy's reservation that does not seal it.
+constexpr Duration kReservationTimeout = 1s;
+// An outdated copy redirects for this long, so that clients refresh their slot maps.
+constexpr Duration kOutdatedGracePeriod = 2s;
+constexpr Duration kRoleTransferTimeout = 5s;
+constexpr Duration kTakeoverPreparationTimeout = 50ms;
+// A link that is always slow must not prevent a handover.
+constexpr int kMaxTakeoverRefusals = 5;
+
+// How long the other voters let the preferred successor go first. It covers the difference between
+// the times at which they suspect the primary.
+constexpr Duration kCandidacyDelay = 3 * kHeartbeatInterval;
+// For a first poll that another replica denies because it notices the failure slightly later.
+constexpr Duration kEarlyRetryDelay = 5ms;
+
+Duration AddJitter(Runtime& runtime, Duration delay) {
+  return delay + Duration(runtime.GetRandom() % (2 * delay.count()));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Replicator>>> Replicator::Open(CopyContext& context) {
+  co_return std::unique_ptr<Replicator>(new Replicator(context));
+}
+
+Replicator::Replicator(CopyContext& context)
+    : context_(context),
+      role_manager_(std::make_unique<RoleManager>(context)),
+      last_error_("waiting for etcd"),
+      scope_(context.runtime) {
+  scope_.Spawn(WatchClusterView());
+  scope_.Spawn(MaintainRegistration());
+}
+
+Replicator::~Replicator() = default;
+
+ServingRole Replicator::role() const {
+  if (context_.store.failure()) return ServingRole::kNone;
+  if (const Primary* primary = role_manager_->primary()) {
+    return primary->is_serving() ? ServingRole::kPrimary : ServingRole::kNone;
+  }
+  const Member* self = role_manager_->metadata().record().FindMember(context_.self.copy);
+  const bool is_replica = FindPrimary() != nullptr && !role_manager_->IsAwaitingLogStream() &&
+                          self != nullptr && self->is_voter &&
+                          role_manager_->has_caught_up_since_restart() &&
+                          context_.store.state() == StoreState::kComplete;
+  return is_replica ? ServingRole::kReplica : ServingRole::kNone;
+}
+
+Epoch Replicator::epoch() const { return role_manager_->promised_epoch(); }
+
+const Member* Replicator::FindPrimary() const {
+  const Replica* replica = role_manager_->replica();
+  if (replica != nullptr && replica->is_primary_activated()) return &replica->primary();
+  const ShardRecord& record = role_manager_->metadata().record();
+  // A client that has learned of the successor gives up on the requests that this copy holds.
+  const bool is_sealer_activated = role_manager_->IsAwaitingLogStream() &&
+                                   record.epoch == epoch() && record.primary != context_.self.copy;
+  // No primary streams to a copy that has left the shard.
+  const bool is_member = record.FindMember(context_.self.copy) != nullptr;
+  const bool is_refusing = role_manager_->is_refusing_log() && record.primary != context_.self.copy;
+  return is_sealer_activated || !is_member || is_refusing ? record.FindMember(record.primary)
+                                                          : nullptr;
+}
+
+const Member* Replicator::FindRedirectTarget() const {
+  if (const Member* primary = FindPrimary()) return primary;
+  const ShardRecord& record = role_manager_->metadata().record();
+  return redirects_to_recorded_primary_ && record.primary != context_.self.copy
+             ? record.FindMember(record.primary)
+             : nullptr;
+}
+
+void Replicator::UpdateRedirectTarget() {
+  const MonotonicTime now = context_.runtime.Now();
+  if (role_manager_->primary() != nullptr || FindPrimary() != nullptr) primary_known_time_ = now;
+  const ShardRecord& record = role_manager_->metadata().record();
+  const Member* primary = record.FindMember(record.primary);
+  const bool is_failover_expected = record.epoch < std::max(record.reserved_epoch, epoch()) ||
+                                    (IsEligible() && role_manager_->is_primary_failure_confirmed());
+  const bool redirects = now - primary_known_time_ >= kReadIndexTimeout && !is_failover_expected &&
+                         primary != nullptr &&
+                         !context_.cluster.view()->HasNodeFlag(primary->node, &NodeRecord::is_down);
+  if (std::exchange(redirects_to_recorded_primary_, redirects) != redirects) {
+    role_changed().NotifyAll();
+  }
+}
+
+Notifier& Replicator::role_changed() { return role_manager_->role_changed(); }
+
+ReplyBarrier Replicator::CreateBarrier(LogAddress required_address, bool has_writes) {
+  PINKV_CHECK(role_manager_->primary() != nullptr);
+  return role_manager_->primary()->CreateBarrier(required_address, has_writes);
+}
+
+BarrierState Replicator::GetBarrierState(const ReplyBarrier& barrier) const {
+  return role_manager_->barriers().GetState(barrier);
+}
+
+Task<BarrierState> Replicator::WaitForBarrier(ReplyBarrier barrier, MonotonicTime deadline) {
+  const MonotonicTime now = context_.runtime.Now();
+  return role_manager_->barriers().Wait(barrier, std::min(deadline, now + kBarrierTimeout) - now);
+}
+
+void Replicator::FlushFeeds() {
+  if (Primary* primary = role_manager_->primary()) primary->FlushFeeds(kHeartbeatInterval);
+  if (Replica* replica = role_manager_->replica()) replica->RequestReadIndex();
+}
+
+Task<Status> Replicator::WaitForReadIndex() { return role_manager_->WaitForReadIndex(); }
+
+Task<Status> Replicator::TransferPrimaryRole() {
+  role_manager_->BeginPrimaryRoleTransfer();
+  if (role_manager_->primary() == nullptr && !role_manager_->is_electing()) co_return {};
+  // The successor may need this copy until it is activated, and clients until they are redirected.
+  // A provisional successor reports itself as activated, but counts only this copy.
+  const MonotonicTime deadline = context_.runtime.Now() + kRoleTransferTimeout;
+  while (FindPrimary() == nullptr || role_manager_->is_electing() ||
+         role_manager_->metadata().record().epoch < epoch() ||
+         role_manager_->barriers().has_waiters()) {
+    co_await role_changed().WaitFor(kHeartbeatInterval);
+    if (context_.runtime.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout, "no voter of shard {} took over within {} s",
+                          context_.shard, kRoleTransferTimeout / 1s);
+    }
+  }
+  co_return {};
+}
+
+bool Replicator::is_removed() const { return is_removed_; }
+
+bool Replicator::is_outdated() const {
+  return outdated_time_ && context_.runtime.Now() - *outdated_time_ >= kOutdatedGracePeriod;
+}
+
+bool Replicator::IsReplicaMemoryFull(CopyId copy) const {
+  const Primary* primary = role_manager_->primary();
+  const StreamAck* ack = primary != nullptr ? primary->quorum().FindAck(copy) : nullptr;
+  return ack != nullptr && ack->is_memory_full.value_or(false);
+}
+
+ReplicationStatus Replicator::GetStatus() const {
+  ReplicationStatus status{
+      .role = role(),
+      .epoch = epoch(),
+      .commit_waits = role_manager_->barriers().wait_times(),
+      .has_caught_up_since_restart = role_manager_->has_caught_up_since_restart()};
+  const Primary* primary = role_manager_->primary();
+  if (primary != nullptr) {
+    for (const auto [copy, health] : primary->GetMemberHealth()) {
+      status.replicas.push_back(
+          {copy, health == MemberHealth::kCaughtUp, primary->GetLagBytes(copy)});
+    }
+  }
+  if (status.role != ServingRole::kNone) return status;
+  if (const auto& failure = context_.store.failure()) {
+    status.detail = failure->message;
+  } else if (primary != nullptr) {
+    const bool is_replaying = primary->is_activated() && !context_.store.is_writing();
+    status.detail = is_replaying ? "replaying the log" : "waiting for a second voter";
+  } else if (full_sync_ && context_.store.state() == StoreState::kSeeding) {
+    const std::string delay = full_sync_->DescribeDelay();
+    status.detail = delay.empty() ? "full sync in progress" : "full sync: " + delay;
+  } else {
+    status.detail = FindPrimary() != nullptr ? "catching up" : last_error_;
+  }
+  return status;
+}
+
+Task<> Replicator::WatchClusterView() {
+  while (true) {
+    const Revision revision = role_manager_->metadata().versioned_record().revision;
+    role_manager_->metadata().MergeClusterView();
+    if (role_manager_->metadata().versioned_record().revision != revision)
+      role_changed().NotifyAll();
+    co_await context_.cluster.changed().Wait();
+  }
+}
+
+Task<> Replicator::MaintainRegistration() {
+  ShardMetadata& metadata = role_manager_->metadata();
+  while (true) {
+    const Result<Registration> registration = co_await RegisterCopy(context_, metadata);
+    if (!registration) {
+      last_error_ = fmt::format("cannot register in etcd: {}", registration.error());
+      const bool is_conflict = registration.error().code == ErrorCode::kConflict;
+      co_await context_.runtime.Sleep(AddJitter(context_.runtime, is_conflict ? 5ms : 200ms));
+      continue;
+    }
+    if (*registration == Registration::kRemoved) break;
+    if (!full_sync_) StartParticipating();
+    do {
+      co_await role_changed().WaitFor(1s);
+    } while (IsRegistered(context_, metadata.record()));
+  }
+  is_removed_ = true;
+  role_changed().NotifyAll();
+}
+
+// The record was read after this process started, so its reserved epoch covers every promise that
+// the copy made before. Only now may the copy answer its peers.
+void Replicator::StartParticipating() {
+  role_manager_->RaisePromise(std::max(role_manager_->metadata().record().reserved_epoch,
+                                       context_.store.log().end().epoch));
+  start_time_ = primary_known_time_ = context_.runtime.Now();
+  last_error_ = "waiting for a primary";
+  full_sync_ = std::make_unique<FullSync>(context_, role_manager_->metadata());
+  scope_.Spawn(context_.peers.Serve(PeerService::kLogStream,
+                                    std::bind_front(&Replicator::AcceptLogStream, this)));
+  scope_.Spawn(context_.peers.Serve(PeerService::kMembership,
+                                    std::bind_front(&Replicator::AnswerMembershipRequest, this)));
+  scope_.Spawn(DetectFailures());
+}
+
+Task<> Replicator::DetectFailures() {
+  while (true) {
+    co_await role_changed().Wait(GetNextCheckTime());
+    // Heartbeats that arrived during a pause of this process are read first.
+    co_await context_.runtime.WaitForEndOfTurn();
+    if (!role_manager_->is_outdated() || !role_manager_->is_refusing_log()) {
+      outdated_time_.reset();
+    } else if (!outdated_time_) {
+      outdated_time_ = context_.runtime.Now();
+    }
+    role_manager_->SampleLogProgress();
+    UpdateRedirectTarget();
+    if (role_manager_->is_electing()) continue;
+    if (role_manager_->primary() != nullptr) SupervisePrimary();
+    if (role_manager_->is_electing() || !role_manager_->SuspectsPrimary() || !IsEligible()) {
+      suspicion_time_.reset();
+      continue;
+    }
+    const MonotonicTime now = context_.runtime.Now();
+    if (!suspicion_time_) {
+      suspicion_time_ = now;
+      next_election_time_ = std::max(next_election_time_, now + ComputeCandidacyDelay());
+    }
+    if (now >= next_election_time_) role_manager_->StartElection(Elect(ElectionKind::kFailover));
+  }
+}
+
+MonotonicTime Replicator::GetNextCheckTime() const {
+  const MonotonicTime now = context_.runtime.Now();
+  Duration delay = GetNextHeartbeatTime(now) - now;
+  if (next_election_time_ > now) delay = std::min(delay, next_election_time_ - now);
+  if (Replica* replica = role_manager_->replica(); replica != nullptr && replica->is_connected()) {
+    const Duration remaining = kSuspicionTimeout - replica->MeasureSilence();
+    if (remaining > Duration{}) delay = std::min(delay, remaining);
+  }
+  return now + delay;
+}
+
+Duration Replicator::ComputeCandidacyDelay() const {
+  const Store& store = context_.store;
+  const ShardMetadata& metadata = role_manager_->metadata();
+  // A copy that is being replaced may have much log to apply before it could serve.
+  if (store.is_apply_deferred() ||
+      (!IsPlaced(metadata.placement(), context_.self.node) &&
+       store.log().end().address - store.applied().address > kMaxUnappliedBytes)) {
+    return kPeerTimeout;
+  }
+  if (metadata.record().primary == context_.self.copy) return {};
+  const std::string successor = FindPreferredSuccessor(context_.cluster.view(), context_.shard);
+  return successor.empty() || successor == context_.self.node ? Duration{} : kCandidacyDelay;
+}
+
+void Replicator::SupervisePrimary() {
+  const ShardRecord& record = role_manager_->metadata().record();
+  const MonotonicTime now = context_.runtime.Now();
+  if (context_.store.failure() || record.epoch > epoch()) {
+    role_manager_->StepDown();
+  } else if (record.reserved_epoch <= epoch()) {
+    rival_reservation_time_.reset();
+  } else if (!rival_reservation_time_) {
+    rival_reservation_time_ = now;
+  } else if (now - *rival_reservation_time_ >= kReservationTimeout) {
+    // The reservation blocks voter changes, and restarted copies reject this epoch.
+    rival_reservation_time_.reset();
+    context_.runtime.ReachProbe("failover.superseding_reservation");
+    role_manager_->StartElection(Elect(ElectionKind::kTakeover));
+  }
+}
+
+bool Replicator::IsEligible() const {
+  const ShardRecord& record = role_manager_->metadata().record();
+  const Member* self = record.FindMember(context_.self.copy);
+  return self != nullptr && context_.store.state() == StoreState::kComplete &&
+         !context_.store.failure() && !role_manager_->is_transferring_primary_role() &&
+         !role_manager_->is_log_stalled() &&
+         !(role_manager_->is_outdated() && role_manager_->is_refusing_log()) &&
+         (record.epoch == Epoch{} ? IsBootstrapDue() : self->is_voter);
+}
+
+bool Replicator::IsBootstrapDue() const {
+  const std::vector<std::string>& nodes = role_manager_->metadata().placement().nodes;
+  return context_.runtime.Now() - start_time_ >= kBootstrapTimeout ||
+         (!nodes.empty() && nodes.front() == context_.self.node &&
+          role_manager_->metadata().record().members.size() >= nodes.size());
+}
+
+Task<> Replicator::Elect(ElectionKind kind) {
+  const Epoch previous_promise = epoch();
+  const Status status = co_await RunElection(*role_manager_, kind);
+  role_changed().NotifyAll();
+  if (status) co_return;
+  if (last_error_ != status.error().message) {
+    last_error_ = status.error().message;
+    LogInfo("{}: election failed: {}", context_.GetName(), last_error_);
+  }
+  // A candidate that failed after reserving lets the other voters try first.
+  const bool is_early =
+      suspicion_time_ && context_.runtime.Now() - *suspicion_time_ < kHeartbeatInterval;
+  const Duration retry_delay = is_early ? kEarlyRetryDelay : kHeartbeatInterval;
+  const Duration delay = epoch() == previous_promise ? retry_delay : 2 * kSuspicionTimeout;
+  next_election_time_ = context_.runtime.Now() + AddJitter(context_.runtime, delay);
+}
+
+Task<> Replicator::AcceptLogStream(std::unique_ptr<PeerConnection> connection) {
+  auto open =
+      co_await WithTimeout(context_.runtime, kPeerTimeout, connection->Receive<StreamOpen>());
+  if (!open) co_return;
+  if (const Status status = role_manager_->Follow(std::move(*open), connection); !status) {
+    co_await connection->Reply<StreamAccept>(std::unexpected(status.error()));
+  }
+}
+
+Task<> Replicator::AnswerMembershipRequest(std::unique_ptr<PeerConnection> connection) {
+  const auto request = co_await WithTimeout(context_.runtime, kPeerTimeout,
+                                            connection->Receive<MembershipRequest>());
+  if (!request) co_return;
+  Status status;
+  if (const auto* seal = std::get_if<SealRequest>(&*request)) {
+    co_await connection->Reply(co_await role_manager_->Seal(seal->epoch));
+  } else if (const auto* fetch = std::get_if<FetchLogRequest>(&*request)) {
+    status =
+        co_await SendLogRange(context_.store, role_manager_->promised_epoch(), *connection, *fetch);
+  } else if (const auto* takeover = std::get_if<TakeOverRequest>(&*request)) {
+    status = co_await AcceptTakeover(takeover->epoch);
+    if (status) co_await connection->Reply<TakeOverReply>({});
+  } else {
+    co_await connection->Reply<PollReply>(role_manager_->AnswerPoll());
+  }
+  if (!status) co_await connection->Reply<LogChunk>(std::unexpected(status.error()));
+}
+
+// Until the election starts, a refusal costs clients nothing.
+Task<Status> Replicator::AcceptTakeover(Epoch epoch) {
+  context_.store.context().scheduler.PauseTransfers(context_.runtime, kHandoverTransferPause);
+  CO_RETURN_IF_ERROR(co_await role_manager_->metadata().Refresh());
+  CO_RETURN_IF_ERROR(CheckTakeover(epoch));
+  const Status prepared = co_await WithTimeout(context_.runtime, kTakeoverPreparationTimeout,
+                                               PrepareTakeover(*role_manager_, scope_));
+  if (!prepared && ++refused_takeover_count_ <= kMaxTakeoverRefusals) {
+    context_.runtime.ReachProbe("handover.refused");
+    co_return MakeError(ErrorCode::kLimitExceeded, "{} did not reach the primary within {} ms",
+                        context_.self.node, kTakeoverPreparationTimeout / 1ms);
+  }
+  CO_ASSIGN_OR_RETURN(const ElectionKind kind,
+                      co_await SelectTakeoverKind(*role_manager_, kReservationTimeout));
+  CO_RETURN_IF_ERROR(CheckTakeover(epoch));
+  refused_takeover_count_ = 0;
+  role_manager_->StartElection(Elect(kind));
+  co_return {};
+}
+
+Status Replicator::CheckTakeover(Epoch epoch) const {
+  if (epoch == role_manager_->promised_epoch() &&
+      epoch == role_manager_->metadata().record().reserved_epoch && !role_manager_->is_electing() &&
+      IsEligible()) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict, "{} cannot succeed the primary of epoch {}",
+                   context_.self.node, epoch);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,121 @@
+// One copy's part in its shard's replication: commit, failover, membership and full sync.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/copy_context.h"
+#include "cluster/replication/reply_barriers.h"
+
+namespace pinkv {
+
+// What the copy may do for clients now.
+enum class ServingRole {
+  kNone,     // Redirect to FindPrimary(), or wait for role_changed() if there is none.
+  kPrimary,  // Execute reads and writes; gate each reply with a ReplyBarrier.
+  kReplica,  // Execute reads after WaitForReadIndex.
+};
+
+struct ReplicationStatus {
+  struct Replica {
+    CopyId copy;
+    bool is_caught_up = false;  // Connected, complete, trusted and near the end of the log.
+    uint64_t lag_bytes = 0;
+  };
+
+  ServingRole role = ServingRole::kNone;
+  Epoch epoch;
+  std::vector<Replica> replicas;  // On the primary.
+  std::string detail;             // Why the copy does not serve.
+  LatencyHistogram commit_waits;
+  bool has_caught_up_since_restart = false;  // It has caught up since its last restart.
+};
+
+class FullSync;
+class RoleManager;
+enum class ElectionKind;
+
+class Replicator {
+ public:
+  // A new copy joins its shard by itself. Until etcd has answered, the copy serves nobody.
+  static Task<Result<std::unique_ptr<Replicator>>> Open(CopyContext& context);
+  ~Replicator();
+
+  ServingRole role() const;
+  // The epoch in which it is primary or follows one.
+  Epoch epoch() const;
+  // Another copy that is known to serve as primary now; null during a failover or a handover.
+  const Member* FindPrimary() const;
+  // FindPrimary(), or after kReadIndexTimeout without one, the other copy that etcd names as
+  // primary, unless that is known to have failed.
+  const Member* FindRedirectTarget() const;
+  // Notified when role(), epoch(), one of these two, is_removed() or is_outdated() changes.
+  Notifier& role_changed();
+
+  // Requires Store::is_writing(). Call it right after Transaction::Commit, with its outcome.
+  // Without writes it starts a confirmation round, which all requests of this turn share.
+  ReplyBarrier CreateBarrier(LogAddress required_address, bool has_writes);
+  BarrierState GetBarrierState(const ReplyBarrier& barrier) const;
+  // Never returns kPending: the barrier fails at `deadline`, or after kBarrierTimeout.
+  Task<BarrierState> WaitForBarrier(ReplyBarrier barrier, MonotonicTime deadline = kNoDeadline);
+  // For a caller that waits for the log on a replica that commits may not need. A primary flushes
+  // every delayed feed, and a replica asks for its own.
+  void FlushFeeds();
+
+  // On a replica: returns once the store shows every write acknowledged before the call. Concurrent
+  // calls share a request. Fails by a deadline; the caller then redirects.
+  Task<Status> WaitForReadIndex();
+
+  // For shutdown: hands the primary role, if held, to another voter without leaving any outcome
+  // unknown, and never takes it again.
+  Task<Status> TransferPrimaryRole();
+
+  // True once etcd has confirmed that neither the placement nor the configuration names this copy.
+  bool is_removed() const;
+  // True shortly after a primary has asked it to discard data. A new copy must take its place.
+  bool is_outdated() const;
+  // True once the copy is about to close for one of these two reasons.
+  bool is_closing() const { return is_removed_ || outdated_time_; }
+  ReplicationStatus GetStatus() const;
+  // On the primary: whether `copy` is connected and reports its node's indexes at their limit.
+  bool IsReplicaMemoryFull(CopyId copy) const;
+
+ private:
+  explicit Replicator(CopyContext& context);
+
+  Task<> MaintainRegistration();
+  void StartParticipating();
+  Task<> WatchClusterView();
+  Task<> DetectFailures();
+  MonotonicTime GetNextCheckTime() const;
+  // How long this copy waits, once it suspects its primary, for a better successor.
+  Duration ComputeCandidacyDelay() const;
+  void SupervisePrimary();
+  void UpdateRedirectTarget();
+  bool IsEligible() const;
+  bool IsBootstrapDue() const;
+  Task<> Elect(ElectionKind kind);
+  Task<> AcceptLogStream(std::unique_ptr<PeerConnection> connection);
+  Task<> AnswerMembershipRequest(std::unique_ptr<PeerConnection> connection);
+  Task<Status> AcceptTakeover(Epoch epoch);
+  Status CheckTakeover(Epoch epoch) const;
+
+  CopyContext& context_;
+  std::unique_ptr<RoleManager> role_manager_;
+  std::unique_ptr<FullSync> full_sync_;  // Null until the copy has registered.
+  MonotonicTime start_time_;
+  MonotonicTime next_election_time_;
+  std::optional<MonotonicTime> suspicion_time_;  // Since when it has been a possible candidate.
+  std::optional<MonotonicTime> rival_reservation_time_;
+  std::optional<MonotonicTime> outdated_time_;
+  MonotonicTime primary_known_time_;  // When the copy last was a primary, or knew one.
+  bool redirects_to_recorded_primary_ = false;
+  int refused_takeover_count_ = 0;  // Since the last accepted one.
+  std::string last_error_;
+  bool is_removed_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

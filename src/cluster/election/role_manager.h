@@ -1,0 +1,99 @@
+// A copy's promise, and the role that it holds under that promise.
+//
+// Invariants:
+//   - The primary and the replica, if any, belong to the promised epoch, and at most one exists.
+//   - Raising the promise ends every activity of a lower epoch before the call returns.
+//
+// The promise is not stored: a starting copy adopts etcd's reserved epoch, which is at least any
+// promise that it made before. See journal/volatile-promise.md.
+#pragma once
+
+#include <memory>
+
+#include "cluster/election/membership_manager.h"
+#include "cluster/replication/primary.h"
+#include "cluster/replication/replica.h"
+
+namespace pinkv {
+
+class RoleManager {
+ public:
+  explicit RoleManager(CopyContext& context);
+
+  CopyContext& context() const { return context_; }
+  ShardMetadata& metadata() { return metadata_; }
+  const ShardMetadata& metadata() const { return metadata_; }
+  ReplyBarriers& barriers() { return barriers_; }
+  Notifier& role_changed() { return role_changed_; }
+  const Epoch& promised_epoch() const { return promised_epoch_; }
+  // False from a restart until the copy holds everything that it may have acknowledged before.
+  bool has_caught_up_since_restart() const { return standing_.has_caught_up_since_restart; }
+  bool is_refusing_log() const { return standing_.refusal_time.has_value(); }
+  bool is_outdated() const { return standing_.is_outdated; }
+  bool is_log_stalled() const { return standing_.is_stalled; }
+  // Updates is_log_stalled(), and notifies role_changed() of it. Call it at every heartbeat.
+  void SampleLogProgress();
+  // Any suspension may destroy these.
+  Primary* primary() const { return primary_.get(); }
+  Replica* replica() const { return replica_.get(); }
+
+  bool is_transferring_primary_role() const { return is_transferring_primary_role_; }
+  void BeginPrimaryRoleTransfer() { is_transferring_primary_role_ = true; }
+
+  // Rejects lower epochs from now on. Has no effect if the promise is already that high.
+  void RaisePromise(Epoch epoch);
+  // Lets a primary finish its outstanding replies, raises the promise and reports the log. Fails
+  // with kConflict if the promise is higher.
+  Task<Result<SealReply>> Seal(Epoch epoch);
+  // Replaces the current role by a replica. Fails with kConflict if the promise is higher.
+  Status Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection);
+  Task<Status> WaitForReadIndex();
+
+  // True for a limited time after this copy was sealed as primary, until its successor's log stream
+  // reports the activation or ends.
+  bool IsAwaitingLogStream() const;
+  // True if neither a primary nor a candidate has been heard recently.
+  bool SuspectsPrimary();
+  PollReply AnswerPoll();
+  // Whether another member agreed in this copy's last poll that the primary has failed.
+  bool is_primary_failure_confirmed() const { return is_primary_failure_confirmed_; }
+  void set_suspicion_shared(bool is_shared) { is_primary_failure_confirmed_ = is_shared; }
+
+  // Runs `election` until it ends or a higher epoch is promised.
+  void StartElection(Task<> election);
+  bool is_electing() const { return !election_scope_.empty(); }
+  // The steps of that election, in order.
+  void RecordReservation(Epoch epoch) { reserved_epoch_ = epoch; }
+  Primary& BecomePrimary();
+  void ActivatePrimary(std::set<CopyId> voters);
+
+  // Ends the role as primary, if held.
+  void StepDown();
+
+ private:
+  Status CheckEpoch(Epoch epoch) const;
+  Task<> DrainPrimary(Epoch next_epoch);
+  void ReplaceReplica(std::unique_ptr<Replica> replica);
+
+  CopyContext& context_;
+  ShardMetadata metadata_;
+  ReplyBarriers barriers_;
+  Notifier role_changed_;
+  Epoch promised_epoch_;
+  Epoch reserved_epoch_;              // This copy's newest reservation.
+  MonotonicTime candidate_deadline_;  // Until then, the copy expects its sealer's log stream.
+  MonotonicTime successor_deadline_;
+  ReplicaLogState standing_;
+  LogAddress sampled_durable_address_;
+  MonotonicTime log_sample_time_;
+  Duration log_stall_duration_{};
+  bool is_primary_failure_confirmed_ = false;
+  bool is_transferring_primary_role_ = false;
+  uint64_t replica_generation_ = 0;
+  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<Primary> primary_;
+  std::unique_ptr<MembershipManager> membership_;
+  TaskScope election_scope_;
+};
+
+}  // namespace pinkv

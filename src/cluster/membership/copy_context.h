@@ -1,0 +1,31 @@
+// What the distributed components of one shard copy share. Everything in it outlives them.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "cluster/metadata/cluster_view.h"
+#include "cluster/rpc/peer_network.h"
+#include "cluster/transfer/transfer_service.h"
+#include "storage/store/store.h"
+
+namespace pinkv {
+
+struct CopyContext {
+  Runtime& runtime;
+  Store& store;
+  PeerNetwork& peers;
+  TransferService& transfers;
+  MetadataStore& metadata;
+  ClusterViewCache& cluster;
+  ShardId shard;
+  Member self;            // `is_voter` is unused. The copy id is durable in `directory`.
+  std::string directory;  // Holds the copy's state files.
+  // The members, perhaps including this one, whose clocks other machines contradict.
+  std::set<CopyId> wrong_clocks;
+
+  // Prefix of the copy's log messages.
+  std::string GetName() const { return fmt::format("shard {} on {}", shard, self.node); }
+};
+
+}  // namespace pinkv

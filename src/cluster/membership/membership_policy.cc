@@ -1,0 +1,191 @@
+#include "cluster/membership/membership_policy.h"
+
+#include <algorithm>
+#include <array>
+
+#include "cluster/membership/seal_rule.h"
+#include "cluster/metadata/failure_domains.h"
+
+namespace pinkv {
+namespace {
+
+MemberHealth GetHealth(const MemberHealthMap& health, CopyId copy) {
+  const auto entry = health.find(copy);
+  return entry == health.end() ? MemberHealth::kBehind : entry->second;
+}
+
+size_t CountCaughtUpReplicas(const ShardRecord& record, const MemberHealthMap& health) {
+  return std::ranges::count_if(GetReplicaVoters(record), [&](CopyId copy) {
+    return GetHealth(health, copy) == MemberHealth::kCaughtUp;
+  });
+}
+
+// Whether removing `removed` costs the healthy voters a host or a zone that `placement` requires.
+bool DoesRemovalReduceSpread(const ShardRecord& record, const PlacementRecord& placement,
+                             const MemberHealthMap& health, const ClusterView& view,
+                             const Member& removed) {
+  std::vector<std::string> nodes;
+  for (const Member& member : record.members) {
+    if (member.is_voter && member.copy != removed.copy &&
+        (member.copy == record.primary ||
+         GetHealth(health, member.copy) == MemberHealth::kCaughtUp)) {
+      nodes.push_back(member.node);
+    }
+  }
+  const FailureDomainCounts after = CountFailureDomains(view, nodes);
+  nodes.push_back(removed.node);
+  const FailureDomainCounts before = CountFailureDomains(view, nodes);
+  const FailureDomainCounts placed = CountFailureDomains(view, placement.nodes);
+  return after.host_count < std::min(before.host_count, placed.host_count) ||
+         after.zone_count < std::min(before.zone_count, placed.zone_count);
+}
+
+constexpr std::array kDomainCounts = {&FailureDomainCounts::host_count,
+                                      &FailureDomainCounts::zone_count};
+
+// The voters other than `member` in its host or zone, as selected by `count`.
+std::set<CopyId> FindVotersInDomain(const ShardRecord& record, const ClusterView& view,
+                                    const Member& member, size_t FailureDomainCounts::* count) {
+  std::set<CopyId> voters;
+  for (const Member& other : record.members) {
+    if (other.is_voter && other.copy != member.copy &&
+        CountFailureDomains(view, std::array{member.node, other.node}).*count == 1) {
+      voters.insert(other.copy);
+    }
+  }
+  return voters;
+}
+
+bool IsReadyForPromotion(const ShardRecord& record, const MemberHealthMap& health,
+                         const Member& member) {
+  return !member.is_voter && GetHealth(health, member.copy) == MemberHealth::kCaughtUp &&
+         !IsSuperseded(record, member);
+}
+
+// Without a voter that could succeed the primary, the shard needs the learner at once.
+bool RequiresHandover(const ShardRecord& record, const PlacementRecord& placement,
+                      const MemberHealthMap& health, const ClusterView& view,
+                      const Member& learner) {
+  return ReplacesPrimaryInItsDomain(record, placement, view, learner) &&
+         std::ranges::any_of(GetReplicaVoters(record), [&](CopyId copy) {
+           return GetHealth(health, copy) != MemberHealth::kFailing;
+         });
+}
+
+}  // namespace
+
+bool IsPlaced(const PlacementRecord& placement, const std::string& node) {
+  return std::ranges::find(placement.nodes, node) != placement.nodes.end();
+}
+
+std::set<CopyId> GetReplicaVoters(const ShardRecord& record) {
+  std::set<CopyId> voters;
+  for (const Member& member : record.members) {
+    if (member.is_voter && member.copy != record.primary) voters.insert(member.copy);
+  }
+  return voters;
+}
+
+bool ReplacesPrimaryInItsDomain(const ShardRecord& record, const PlacementRecord& placement,
+                                const ClusterView& view, const Member& learner) {
+  const Member* primary = record.FindMember(record.primary);
+  if (primary == nullptr || IsPlaced(placement, primary->node) ||
+      !IsPlaced(placement, learner.node)) {
+    return false;
+  }
+  // A learner replaces at most one voter, or two would hand over to each other forever. So its host
+  // decides first, which matters only if that host has nodes of several zones.
+  for (const auto count : kDomainCounts) {
+    const std::set<CopyId> voters = FindVotersInDomain(record, view, learner, count);
+    if (!voters.empty()) return voters == std::set{primary->copy};
+  }
+  return false;
+}
+
+ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& placement,
+                                 const MemberHealthMap& health, const ClusterView& view) {
+  const size_t healthy_voter_count = CountCaughtUpReplicas(record, health) + 1;
+  const bool lacks_voters = healthy_voter_count < placement.nodes.size();
+  for (Member& member : record.members) {
+    if (IsReadyForPromotion(record, health, member) &&
+        !RequiresHandover(record, placement, health, view, member) &&
+        (IsPlaced(placement, member.node) || lacks_voters)) {
+      member.is_voter = true;
+      return record;
+    }
+  }
+  for (auto member = record.members.begin(); member != record.members.end(); ++member) {
+    if (member->copy == record.primary) continue;
+    const MemberHealth member_health = GetHealth(health, member->copy);
+    const bool is_superseded = IsSuperseded(record, *member);
+    const bool is_failing = member_health == MemberHealth::kFailing;
+    const bool is_placed = IsPlaced(placement, member->node);
+    const size_t remaining_count =
+        healthy_voter_count - (member->is_voter && member_health == MemberHealth::kCaughtUp);
+    if (member->is_voter && remaining_count < 2) continue;
+    const bool is_surplus = !is_placed && remaining_count >= placement.nodes.size() &&
+                            !DoesRemovalReduceSpread(record, placement, health, view, *member);
+    // Until the shard is whole without it, a replaced copy may return as a voter or as a source.
+    if (is_superseded || is_surplus) {
+      record.members.erase(member);
+      return record;
+    }
+    if (member->is_voter && is_failing) {
+      member->is_voter = false;
+      return record;
+    }
+  }
+  return record;
+}
+
+bool IsHandoverDue(const ShardRecord& record, const PlacementRecord& placement,
+                   const MemberHealthMap& health, const ClusterView& view) {
+  const Member* primary = record.FindMember(record.primary);
+  // The voters change first, so that the choice of the successor sees their hosts and zones.
+  if (primary == nullptr || IsPlaced(placement, primary->node) ||
+      PlanMembershipChange(record, placement, health, view) != record) {
+    return false;
+  }
+  const bool is_surplus = CountCaughtUpReplicas(record, health) >= placement.nodes.size() &&
+                          !DoesRemovalReduceSpread(record, placement, health, view, *primary);
+  return is_surplus || std::ranges::any_of(record.members, [&](const Member& member) {
+           return IsReadyForPromotion(record, health, member) &&
+                  RequiresHandover(record, placement, health, view, member);
+         });
+}
+
+std::set<CopyId> FindVotersWithSharedDomains(const ShardRecord& record,
+                                             const MemberHealthMap& health,
+                                             const ClusterView& view) {
+  std::map<ptrdiff_t, std::set<CopyId>> voters_by_shared_count;
+  for (const CopyId copy : GetReplicaVoters(record)) {
+    if (!health.contains(copy) || health.at(copy) == MemberHealth::kFailing) continue;
+    const ptrdiff_t shared_count = std::ranges::count_if(kDomainCounts, [&](auto count) {
+      return !FindVotersInDomain(record, view, *record.FindMember(copy), count).empty();
+    });
+    voters_by_shared_count[shared_count].insert(copy);
+  }
+  std::set<CopyId> voters;
+  for (auto& [shared_count, copies] : voters_by_shared_count) {
+    if (shared_count > voters_by_shared_count.begin()->first) voters.merge(copies);
+  }
+  return voters;
+}
+
+const Member* ChooseSuccessor(const ShardRecord& record, const PlacementRecord& placement,
+                              const MemberHealthMap& health, bool must_leave) {
+  const auto& request = placement.primary_request;
+  // The newest placed voter is preferred, so that a promoted replacement inherits the primary role.
+  const Member* successor = nullptr;
+  for (const Member& member : record.members) {
+    if (!member.is_voter || member.copy == record.primary ||
+        GetHealth(health, member.copy) != MemberHealth::kCaughtUp) {
+      continue;
+    }
+    if (request && request->epoch == record.epoch && request->node == member.node) return &member;
+    if (successor == nullptr || IsPlaced(placement, member.node)) successor = &member;
+  }
+  return must_leave ? successor : nullptr;
+}
+
+}  // namespace pinkv

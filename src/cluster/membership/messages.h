@@ -1,0 +1,117 @@
+// Messages of the replication services. See docs/formats/peer-protocol.md.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/trimmed_encoding.h"
+#include "cluster/metadata/records.h"
+#include "storage/store/store.h"
+
+namespace pinkv {
+
+// ---- PeerService::kLogStream. The primary connects and sends StreamOpen, the replica answers
+// StreamAccept, the primary sends StreamStart, and then StreamAppend and StreamAck flow freely.
+
+struct StreamOpen {
+  Epoch epoch;
+  Member primary;
+};
+
+struct StreamAccept {
+  std::optional<EpochHistory> history;  // Absent if the replica has no log.
+};
+
+struct StreamStart {
+  // The replica truncates its log to the address, or discards its data and seeds from the origin.
+  std::variant<LogAddress, LogOrigin> from;
+  // The primary's append end. The replica is trusted once its log is durable through it.
+  LogAddress trust_address;
+};
+
+// Monotonic microseconds, modulo 2^32.
+struct StreamTimestamps {
+  uint32_t send_time = 0;
+  // The last `send_time` that was received, plus the time since then.
+  std::optional<uint32_t> echoed_time;
+};
+
+// The payload holds zero or more batches.
+struct StreamAppend {
+  LogAddress commit_address;
+  bool is_activated = false;
+  uint64_t round = 0;
+  uint64_t answered_read_request = 0;  // commit_address is the read index of this request.
+  std::optional<std::vector<LogLease>> log_leases;
+  StreamTimestamps timestamps;
+  std::optional<UnixMillis> time{};  // ShardClock::ReadStreamTime.
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
+};
+
+struct StreamAck {
+  LogAddress durable_address;
+  LogAddress applied_address;
+  bool is_complete = false;
+  uint64_t round = 0;
+  uint64_t read_request = 0;
+  StreamTimestamps timestamps;
+  // See LeaseRegistry::GetWriteRateLimit. Requires kVersion04FormatLevel.
+  std::optional<uint64_t> write_rate_limit{};
+  // True or unset. See Store::IsIndexMemoryExhausted. Requires kVersion04FormatLevel.
+  std::optional<bool> is_memory_full{};
+  std::optional<UnixMillis> time{};  // ShardClock::ReadStreamTime.
+  // True or unset. The sender's wall clock differs from `time` by a step.
+  std::optional<bool> has_wrong_clock{};
+  // True or unset. See Store::IsKeyCountBlocked. Requires kVersion04FormatLevel.
+  std::optional<bool> has_starved_key_count{};
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
+};
+
+// ---- PeerService::kMembership. One request per connection.
+
+// Pre-vote: changes nothing.
+struct PollRequest {};
+
+enum class Vote : uint8_t {
+  kGrant,
+  kDeny,  // The member hears a primary.
+  kVeto,  // The member is a healthy primary, or a candidate that holds a reservation.
+};
+
+struct PollReply {
+  Vote vote = Vote::kDeny;
+  bool has_caught_up_since_restart = false;
+};
+
+struct SealRequest {
+  Epoch epoch;
+};
+
+struct SealReply {
+  bool has_caught_up_since_restart = false;
+  LogPosition end;
+  EpochHistory history;
+};
+
+// Answered by LogChunk messages whose payloads are the batches of [begin, end).
+struct FetchLogRequest {
+  Epoch epoch;
+  LogAddress begin;
+  LogAddress end;
+};
+
+struct LogChunk {};
+
+// The primary of `epoch` asks the receiver to succeed it.
+struct TakeOverRequest {
+  Epoch epoch;
+};
+
+struct TakeOverReply {};
+
+using MembershipRequest = std::variant<PollRequest, SealRequest, FetchLogRequest, TakeOverRequest>;
+
+}  // namespace pinkv

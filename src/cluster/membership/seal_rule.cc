@@ -1,0 +1,102 @@
+#include "cluster/membership/seal_rule.h"
+
+#include "base/check.h"
+
+namespace pinkv {
+namespace {
+
+// After `pinkv recover-etcd` any two copies may be the only ones with a write, so at most one may
+// be missing. A trusted member has the log of a candidate that has met this rule.
+Status CheckRebuiltMembers(const ShardRecord& record, const SealedMembers& sealed) {
+  if (record.epoch != record.rebuilt_epoch ||
+      std::ranges::any_of(sealed, &SealedMembers::value_type::second)) {
+    return {};
+  }
+  std::vector<std::string_view> nodes;
+  for (const Member& member : record.members) {
+    if (member.is_voter && !sealed.contains(member.copy) && IsSuperseded(record, member)) {
+      nodes.push_back(member.node);
+    }
+  }
+  if (nodes.empty() || nodes.size() + record.missing_copy_count < 2) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "cannot seal epoch {}: the copies on {} were lost after recover-etcd, which "
+                   "already lacked {}",
+                   record.epoch, fmt::join(nodes, " and "), record.missing_copy_count);
+}
+
+}  // namespace
+
+bool IsSuperseded(const ShardRecord& record, const Member& member) {
+  const auto newest =
+      std::ranges::find(record.members.rbegin(), record.members.rend(), member.node, &Member::node);
+  return newest != record.members.rend() && newest->copy != member.copy;
+}
+
+bool IsCurrentVoterOn(const ShardRecord& record, std::string_view node) {
+  return std::ranges::any_of(record.members, [&](const Member& member) {
+    return member.is_voter && member.node == node && !IsSuperseded(record, member);
+  });
+}
+
+const Member* FindUnopenedMember(const ShardRecord& record, std::string_view node) {
+  const auto member = std::ranges::find_if(record.members, [&](const Member& candidate) {
+    return candidate.node == node && candidate.client_port == 0;
+  });
+  return member == record.members.end() ? nullptr : &*member;
+}
+
+Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed) {
+  if (record.epoch == Epoch{}) return {};
+  const Member* primary = record.FindMember(record.primary);
+  if (primary == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument, "the primary of epoch {} is not a member",
+                     record.epoch);
+  }
+  const auto covers_pair = [&](const Member& member, const Member& other) {
+    const auto reply = sealed.find(member.copy);
+    return reply != sealed.end() &&
+           (reply->second || sealed.contains(other.copy) || IsSuperseded(record, other));
+  };
+  for (const Member& voter : record.members) {
+    if (!voter.is_voter || voter.copy == primary->copy) continue;
+    if (!covers_pair(*primary, voter) && !covers_pair(voter, *primary)) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "cannot seal epoch {}: of the copies on {} and {}, both must reply, or one "
+                       "that has caught up since its last restart",
+                       record.epoch, primary->node, voter.node);
+    }
+  }
+  return CheckRebuiltMembers(record, sealed);
+}
+
+std::set<CopyId> FindProvisionalVoters(const ShardRecord& record, CopyId candidate) {
+  // A new or rebuilt record has no primary whose log decides.
+  if (record.epoch <= record.rebuilt_epoch) return {};
+  std::set<CopyId> voters;
+  for (const Member& member : record.members) {
+    if (member.is_voter && member.copy != candidate &&
+        (member.copy == record.primary || candidate == record.primary)) {
+      voters.insert(member.copy);
+    }
+  }
+  return voters;
+}
+
+ShardRecord MakeActivatedRecord(ShardRecord record, Epoch epoch, CopyId primary,
+                                const SealedMembers& sealed, const std::set<CopyId>& holders) {
+  PINKV_CHECK(!holders.empty() && !holders.contains(primary));
+  for (Member& member : record.members) {
+    if (member.copy == primary || holders.contains(member.copy)) {
+      member.is_voter = true;
+    } else if (IsSuperseded(record, member) ||
+               (member.copy == record.primary && !sealed.contains(member.copy))) {
+      member.is_voter = false;
+    }
+  }
+  record.epoch = epoch;
+  record.primary = primary;
+  return record;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,41 @@
+// The decisions of an election, as pure functions.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/metadata/records.h"
+
+namespace pinkv {
+
+// Maps each member that replied to whether it is trusted.
+using SealedMembers = std::map<CopyId, bool>;
+
+// True if a later incarnation has registered on the member's node, so its disk is gone.
+bool IsSuperseded(const ShardRecord& record, const Member& member);
+
+// True if the newest incarnation on `node` is a voter. If the node has lost that copy, it must
+// register a new one even outside the placement: the seal rule may be waiting for the old one.
+bool IsCurrentVoterOn(const ShardRecord& record, std::string_view node);
+
+// The member on `node` that recover-shard has named and that has not registered yet, or null. Its
+// node takes the copy from its retained ones, or salvages it from them.
+const Member* FindUnopenedMember(const ShardRecord& record, std::string_view node);
+
+// Succeeds if `sealed` prevents further commits in the active epoch and includes a log with every
+// committed record: for each pair of the primary and another voter, a trusted member or both have
+// replied. A superseded member counts as an untrusted, empty reply beside a real one. In the
+// epoch of `pinkv recover-etcd`, every two copies are such a pair. The error names the members that
+// are missing.
+Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed);
+
+// The voters with which `candidate` may commit before etcd has activated its epoch. Each write is
+// then on a pair that CheckSealRule covers for `record`, on which any rival bases its election.
+std::set<CopyId> FindProvisionalVoters(const ShardRecord& record, CopyId candidate);
+
+// The configuration that activates `epoch`. `holders` are the other complete copies that have its
+// epoch record on disk; there is at least one.
+ShardRecord MakeActivatedRecord(ShardRecord record, Epoch epoch, CopyId primary,
+                                const SealedMembers& sealed, const std::set<CopyId>& holders);
+
+}  // namespace pinkv

@@ -1,0 +1,64 @@
+#include "cluster/membership/shard_metadata.h"
+
+namespace pinkv {
+namespace {
+
+constexpr std::string_view kAbsentKey = "/pinkv/read-barrier";
+
+template <typename Record>
+void KeepNewer(Versioned<Record>& known, const Versioned<Record>& observed) {
+  if (observed.revision > known.revision) known = observed;
+}
+
+// A record that is read directly lacks the recovery epoch if version 0.2 has written it.
+void KeepNewer(Versioned<ShardRecord>& known, const Versioned<ShardRecord>& observed) {
+  const Epoch epoch = std::max(known.record.recovery_epoch, observed.record.recovery_epoch);
+  KeepNewer<ShardRecord>(known, observed);
+  known.record.recovery_epoch = epoch;
+}
+
+}  // namespace
+
+// etcd treats a transaction without a write as a read.
+MetadataTransaction MakeReadBarrier() {
+  return {.writes = {{std::string(kAbsentKey), std::nullopt}}};
+}
+
+void ShardMetadata::MergeClusterView() {
+  const ClusterView& view = *context_.cluster.view();
+  if (const auto entry = view.shards.find(context_.shard); entry != view.shards.end()) {
+    KeepNewer(record_, entry->second);
+  }
+  if (const auto entry = view.placements.find(context_.shard); entry != view.placements.end()) {
+    KeepNewer(placement_, entry->second);
+  }
+}
+
+Task<Status> ShardMetadata::Refresh() {
+  CO_ASSIGN_OR_RETURN(const auto record,
+                      co_await FetchRecord<ShardRecord>(context_.metadata, context_.shard));
+  // Read second, so that the placement is at least as new as the one any member joined under.
+  CO_ASSIGN_OR_RETURN(const auto placement,
+                      co_await FetchRecord<PlacementRecord>(context_.metadata, context_.shard));
+  KeepNewer(record_, record);
+  if (context_.cluster.view()->recoveries.contains(context_.shard)) MergeClusterView();
+  KeepNewer(placement_, placement);
+  co_return {};
+}
+
+Task<Status> ShardMetadata::ConfirmRecords() {
+  MetadataTransaction transaction = MakeReadBarrier();
+  RequireUnchanged(transaction, record_);
+  RequireUnchanged(transaction, placement_);
+  CO_RETURN_IF_ERROR(co_await context_.metadata.Commit(std::move(transaction)));
+  co_return {};
+}
+
+Task<Status> ShardMetadata::Swap(ShardRecord record, Revision expected_revision) {
+  CO_ASSIGN_OR_RETURN(const Revision revision,
+                      co_await SwapRecord(context_.metadata, record, expected_revision));
+  KeepNewer(record_, {std::move(record), revision});
+  co_return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,166 @@
+#include "cluster/metadata/record_codec.h"
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <stdexcept>
+#include <utility>
+
+#include "cluster/metadata/json.h"
+
+#include "base/checksum.h"
+
+namespace pinkv {
+namespace {
+
+constexpr int kRecordFormatVersion = 1;
+// Version 0.3 would compute wrong key digests in such a cluster, so it must reject the record. The
+// same holds with `removed_recoveries`, whose copies a drained node of that version would delete.
+constexpr int kSipHashClusterFormatVersion = 2;
+
+constexpr auto kOperationTypeNames =
+    std::to_array<std::string_view>({"sync", "migration", "replace-node", "failover", "drain-node",
+                                     "add-shard", "remove-shard", "rebalance"});
+constexpr auto kOperationStateNames =
+    std::to_array<std::string_view>({"queued", "running", "succeeded", "failed", "cancelled"});
+
+template <typename Enum>
+Enum ParseEnum(const Json& input, std::span<const std::string_view> names) {
+  const auto name = std::ranges::find(names, input.get<std::string>());
+  if (name == names.end()) throw std::out_of_range("unknown name " + FormatJson(input));
+  return static_cast<Enum>(name - names.begin());
+}
+
+}  // namespace
+
+std::string_view GetName(OperationType type) {
+  return kOperationTypeNames.at(std::to_underlying(type));
+}
+std::string_view GetName(OperationState state) {
+  return kOperationStateNames.at(std::to_underlying(state));
+}
+
+void to_json(Json& output, OperationType type) { output = GetName(type); }
+void to_json(Json& output, OperationState state) { output = GetName(state); }
+void from_json(const Json& input, OperationType& type) {
+  type = ParseEnum<OperationType>(input, kOperationTypeNames);
+}
+void from_json(const Json& input, OperationState& state) {
+  state = ParseEnum<OperationState>(input, kOperationStateNames);
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoverySource, recovery_id, revision,
+                                                missing_nodes, recovery_count,
+                                                discarded_recovery_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemovedRecovery, shard, epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, cluster_id, hash_seed,
+                                                initial_shard_count, created_shard_count,
+                                                initial_node_count, removed_shards, recovery_count,
+                                                last_backup_at, recovery_source, removed_recoveries,
+                                                min_format_level)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint, zone, is_retired,
+                                                is_down, is_lost, format_level, is_stopping,
+                                                is_disk_low, is_disk_full, secret_proof,
+                                                is_disk_failed, is_overloaded)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
+
+// The other fields are absent in the records of older versions.
+#define PINKV_REQUIRED_SHARD_FIELDS \
+  id, initial_slots, epoch, primary, members, reserved_epoch, reserved_by
+void to_json(Json& nlohmann_json_j, const ShardRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_REQUIRED_SHARD_FIELDS, recovery_epoch)
+  if (nlohmann_json_t.rebuilt_epoch == Epoch{}) return;
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, rebuilt_epoch, missing_copy_count)
+}
+void from_json(const Json& nlohmann_json_j, ShardRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, PINKV_REQUIRED_SHARD_FIELDS)
+  nlohmann_json_t.recovery_epoch = nlohmann_json_j.value("recovery_epoch", Epoch{});
+  nlohmann_json_t.rebuilt_epoch = nlohmann_json_j.value("rebuilt_epoch", Epoch{});
+  nlohmann_json_t.missing_copy_count = nlohmann_json_j.value("missing_copy_count", uint32_t{0});
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryChoice, shard_epoch, node, end_epoch, end_address,
+                                   is_damaged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UncertainHandoff, operation_id, target, slots)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoveryRecord, id, recovery_epoch, choice,
+                                                absent_nodes, uncertain_handoffs)
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
+
+// The other fields are absent in the records of version 0.2.
+#define PINKV_REQUIRED_PLACEMENT_FIELDS id, nodes, primary_request
+void to_json(Json& nlohmann_json_j, const PlacementRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_REQUIRED_PLACEMENT_FIELDS, primary_load, pinned_epoch)
+}
+void from_json(const Json& nlohmann_json_j, PlacementRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, PINKV_REQUIRED_PLACEMENT_FIELDS)
+  nlohmann_json_t.primary_load = nlohmann_json_j.value("primary_load", uint64_t{0});
+  nlohmann_json_t.pinned_epoch = nlohmann_json_j.value("pinned_epoch", Epoch{});
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotClaim, slots, generation)
+
+void to_json(Json& nlohmann_json_j, const RoutingRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, id, claims, address)
+  if (!nlohmann_json_t.saved_claims.empty()) NLOHMANN_JSON_TO(saved_claims)
+}
+void from_json(const Json& nlohmann_json_j, RoutingRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, id, claims, address)
+  nlohmann_json_t.saved_claims = nlohmann_json_j.value("saved_claims", std::vector<SlotClaim>{});
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotMove, source, target, slots, bytes, migration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyMove, shard, source_node, target_node, bytes, is_started)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state, shard, slots,
+                                                source_node, target_node, attempt, bytes_done,
+                                                bytes_total, detail, created_at, finished_at, epoch,
+                                                moved_shards, excluded_nodes, slot_moves,
+                                                copy_moves, parent)
+
+bool ExcludesOlderReleases(const ClusterRecord& record) {
+  return record.hash_seed.starts_with(kSipHashSeedPrefix) || !record.removed_recoveries.empty() ||
+         record.min_format_level >= kVersion04FormatLevel;
+}
+
+template <typename Record>
+std::string EncodeRecord(const Record& record) {
+  if constexpr (std::is_same_v<Record, ClusterRecord>) {
+    if (ExcludesOlderReleases(record)) {
+      return FormatVersionedJson(record, kSipHashClusterFormatVersion);
+    }
+  }
+  return FormatVersionedJson(record, kRecordFormatVersion);
+}
+
+template <typename Record>
+Result<Record> DecodeRecord(std::string_view key, std::string_view value) {
+  auto record = ParseVersionedJson<Record>(value, kRecordFormatVersion);
+  if (std::is_same_v<Record, ClusterRecord> && !record &&
+      record.error().code == ErrorCode::kUnsupportedVersion) {
+    record = ParseVersionedJson<Record>(value, kSipHashClusterFormatVersion);
+  }
+  if (!record) return MakeError(record.error().code, "etcd key {:?}: {}", key, record.error());
+  if (GetRecordKey(*record) != key) {
+    return MakeError(ErrorCode::kMalformed, "etcd key {:?} holds the record of {:?}", key,
+                     GetRecordKey(*record));
+  }
+  return record;
+}
+
+// NOLINTBEGIN(bugprone-macro-parentheses): the argument is a type.
+#define PINKV_INSTANTIATE_CODEC(Record)             \
+  template std::string EncodeRecord(const Record&); \
+  template Result<Record> DecodeRecord(std::string_view, std::string_view)
+// NOLINTEND(bugprone-macro-parentheses)
+
+PINKV_INSTANTIATE_CODEC(ClusterRecord);
+PINKV_INSTANTIATE_CODEC(OperationCounterRecord);
+PINKV_INSTANTIATE_CODEC(NodeRecord);
+PINKV_INSTANTIATE_CODEC(ShardRecord);
+PINKV_INSTANTIATE_CODEC(PlacementRecord);
+PINKV_INSTANTIATE_CODEC(RoutingRecord);
+PINKV_INSTANTIATE_CODEC(RecoveryRecord);
+PINKV_INSTANTIATE_CODEC(OperationRecord);
+
+}  // namespace pinkv

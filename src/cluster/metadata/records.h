@@ -1,0 +1,243 @@
+// The records that a cluster keeps in etcd. See docs/formats/etcd.md.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/slots.h"
+#include "cluster/rpc/peer_network.h"
+
+namespace pinkv {
+
+// The number of copies that a placement names.
+inline constexpr size_t kCopiesPerShard = 3;
+
+// The input of the last `pinkv recover-etcd`, by which a node detects outdated exports.
+struct RecoverySource {
+  uint64_t recovery_id = 0;  // Random. 0 if unknown, because a release before 0.4 wrote the record.
+  int64_t revision = 0;      // The newest one in the exports, in the etcd that was lost.
+  std::vector<std::string> missing_nodes;
+  std::optional<uint32_t> recovery_count{};  // Of that etcd. By default, one below the cluster's.
+  // Earlier recoveries from outdated exports, whose records some nodes have saved.
+  std::vector<uint64_t> discarded_recovery_ids{};
+};
+
+// The ShardRecord::recovery_epoch of a removed shard.
+struct RemovedRecovery {
+  ShardId shard;
+  Epoch epoch;
+};
+
+// Written by `pinkv init`.
+struct ClusterRecord {
+  uint64_t cluster_id = 0;
+  std::string hash_seed;  // Printable text.
+  uint32_t initial_shard_count = 0;
+  uint32_t created_shard_count = 0;  // Creating many shards takes several transactions.
+  // The first placements wait for this many nodes. 0: until nodes stop registering.
+  uint32_t initial_node_count = 0;
+  std::vector<ShardId> removed_shards;  // Their copies are deleted, and their ids never reused.
+  // How often `pinkv recover-etcd` has run. Revisions are comparable only at equal counts.
+  uint32_t recovery_count = 0;
+  UnixMillis last_backup_at = 0;  // The start of the last complete backup; 0 if there is none.
+  RecoverySource recovery_source;
+  std::vector<RemovedRecovery> removed_recoveries;
+  // The format level that every node had at the end of an upgrade; 0 before the one to level 4.
+  uint32_t min_format_level = 0;
+};
+
+// A data format is written only once every node has the level that introduced it.
+inline constexpr uint32_t kPagedStringFormatLevel = 2;
+inline constexpr uint32_t kVersion03FormatLevel = 3;  // Every format that version 0.3 adds.
+inline constexpr uint32_t kVersion04FormatLevel = 4;  // Every format that version 0.4 adds.
+inline constexpr uint32_t kFormatLevel = kVersion04FormatLevel;
+
+struct NodeRecord {
+  std::string name;
+  Endpoint seed_endpoint;
+  std::string zone;         // Empty if the node shares no failure domain.
+  bool is_retired = false;  // Replaced or drained, so the planner does not select it for a copy.
+  // Another node sets these two, and the node itself clears them. See placement/liveness.h.
+  bool is_down = false;
+  bool is_lost = false;
+  uint32_t format_level = 1;  // The kFormatLevel of the node's build.
+  // The node itself writes these. See admin/node_conditions.h.
+  bool is_stopping = false;     // Clients are not told about its replicas.
+  bool is_disk_low = false;     // New copies go to other nodes where zones allow.
+  bool is_disk_full = false;    // Only the space that its copies reserve is free.
+  std::string secret_proof;     // See admin/secret_proof.h. Empty below format level 3.
+  bool is_disk_failed = false;  // Its copies move away. See node/disk_tester.h.
+  bool is_overloaded = false;   // It gets no further primary. See admin/overload_monitor.h.
+
+  bool operator==(const NodeRecord&) const = default;
+};
+
+struct Member {
+  CopyId copy;
+  std::string node;
+  std::string host;
+  uint16_t client_port = 0;
+  uint16_t peer_port = 0;
+  bool is_voter = false;  // Otherwise a learner. The primary is a voter.
+
+  bool operator==(const Member&) const = default;
+  Endpoint GetClientEndpoint() const { return {host, client_port}; }
+  PeerAddress GetPeerAddress() const { return {copy, {host, peer_port}}; }
+};
+
+// A shard's active configuration and highest reserved epoch. After its creation only the shard's
+// own copies and `pinkv recover-shard` write it, by compare-and-swap.
+struct ShardRecord {
+  ShardId id;
+  SlotSet initial_slots;  // Owned at log address 0.
+  Epoch epoch;
+  CopyId primary;  // Zero while the epoch is 0.
+  std::vector<Member> members;
+  Epoch reserved_epoch;
+  CopyId reserved_by;
+  Epoch recovery_epoch;  // Of the last accepted data loss. Older copies may hold the lost writes.
+  // The epoch that `pinkv recover-etcd` wrote, and how many of the shard's copies it had to omit.
+  Epoch rebuilt_epoch{};
+  uint32_t missing_copy_count = 0;
+
+  bool operator==(const ShardRecord&) const = default;
+  const Member* FindMember(CopyId copy) const {
+    const auto member = std::ranges::find(members, copy, &Member::copy);
+    return member == members.end() ? nullptr : &*member;
+  }
+  bool HasVoterOn(std::string_view node) const {
+    return std::ranges::any_of(
+        members, [&](const Member& member) { return member.is_voter && member.node == node; });
+  }
+};
+
+// The copy that a dry run of `pinkv recover-shard` has named. Void in any other `shard_epoch`.
+struct RecoveryChoice {
+  Epoch shard_epoch;
+  std::string node;
+  Epoch end_epoch;
+  LogAddress end_address;
+  bool is_damaged = false;
+};
+
+// Slots that a migration may have handed off in the part of the log that a recovery has lost.
+struct UncertainHandoff {
+  uint64_t operation_id = 0;
+  ShardId target;
+  SlotSet slots;
+};
+
+// Written only by version 0.4 and later, so a node of an older version cannot erase its fields.
+struct RecoveryRecord {
+  ShardId id;
+  Epoch recovery_epoch;  // A view raises ShardRecord::recovery_epoch to it.
+  std::optional<RecoveryChoice> choice{};
+  std::vector<std::string> absent_nodes{};  // The first election does not wait for their hosts.
+  std::vector<UncertainHandoff> uncertain_handoffs{};  // The shard's primary resolves them.
+};
+
+// Asks the primary of `epoch` to hand its role to the voter on `node`. Void in any other epoch.
+struct PrimaryRequest {
+  std::string node;
+  Epoch epoch;
+};
+
+// Where a shard's copies should be. Each named node creates a copy, and the shard's primary changes
+// the membership to match. The first node is the first primary.
+struct PlacementRecord {
+  ShardId id;
+  std::vector<std::string> nodes;
+  std::optional<PrimaryRequest> primary_request;
+  uint64_t primary_load = 0;  // Written by the primary. See replication/load_publisher.h.
+  // The primary of this epoch is where `pinkv failover` put it, or on the same node. Only
+  // `primary-spread-delay` lets the planner move it.
+  Epoch pinned_epoch;
+
+  bool HasNode(std::string_view node) const { return std::ranges::count(nodes, node) > 0; }
+};
+
+struct SlotClaim {
+  SlotSet slots;
+  uint64_t generation = 0;  // 0 for initial slots; each handoff raises it.
+
+  bool operator==(const SlotClaim&) const = default;
+};
+
+// A shard's part of the routing map; it follows the shard's log. A slot is routed to the claim with
+// the highest generation.
+struct RoutingRecord {
+  ShardId id;
+  std::vector<SlotClaim> claims;
+  LogAddress address;  // The claims are the state at this address, which never decreases.
+  // What the shard claimed before `pinkv recover-etcd`, until those slots are claimed again. They
+  // route nothing, because they may be outdated. See migration/ownership_repair.h.
+  std::vector<SlotClaim> saved_claims;
+
+  bool IsPublished() const { return !claims.empty() || address != LogAddress{}; }
+};
+
+using OperationId = Identifier<struct OperationIdTag, uint64_t>;
+
+enum class OperationType {
+  kSync,
+  kMigration,
+  kReplaceNode,
+  kFailover,
+  kDrainNode,
+  kAddShard,
+  kRemoveShard,
+  kRebalance
+};
+enum class OperationState { kQueued, kRunning, kSucceeded, kFailed, kCancelled };
+
+struct SlotMove {
+  ShardId source;
+  ShardId target;
+  SlotSet slots;
+  uint64_t bytes = 0;     // An estimate.
+  OperationId migration;  // Zero until the move has started.
+
+  bool operator==(const SlotMove&) const = default;
+};
+
+struct CopyMove {
+  ShardId shard;
+  std::string source_node;
+  std::string target_node;
+  uint64_t bytes = 0;  // An estimate.
+  bool is_started = false;
+
+  bool operator==(const CopyMove&) const = default;
+};
+
+// A long operation. The receiving copy reports a sync, the target shard's primary runs a migration,
+// and the planner runs the rest.
+struct OperationRecord {
+  OperationId id;
+  OperationType type = OperationType::kSync;
+  OperationState state = OperationState::kQueued;
+  ShardId shard;            // The shard that it changes. Migration: the target.
+  SlotSet slots;            // Migration.
+  std::string source_node;  // Sync: the source. Replacement and drain: the old node.
+  std::string target_node;  // Sync: the receiver. Replacement and failover: the new node.
+  uint32_t attempt = 0;
+  uint64_t bytes_done = 0;
+  uint64_t bytes_total = 0;
+  std::string detail;  // Why it waits, retries or failed.
+  UnixMillis created_at = 0;
+  UnixMillis finished_at = 0;
+  Epoch epoch;                              // Failover: the epoch whose primary was asked.
+  std::vector<ShardId> moved_shards;        // Replacement: the placements that it has changed.
+  std::vector<std::string> excluded_nodes;  // Unreachable when it was requested.
+  std::vector<SlotMove> slot_moves;         // Rebalance and shard removal.
+  std::vector<CopyMove> copy_moves;         // Rebalance.
+  OperationId parent;                       // Migration: the operation that started it, if any.
+
+  bool operator==(const OperationRecord&) const = default;
+  bool IsFinished() const { return state >= OperationState::kSucceeded; }
+};
+
+}  // namespace pinkv

@@ -1,0 +1,49 @@
+// One copy's part in slot migrations, as source and as target (P3).
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cluster/election/replicator.h"
+#include "cluster/migration/file_exporter.h"
+#include "cluster/migration/import_staging.h"
+#include "cluster/migration/migration_state.h"
+
+namespace pinkv {
+
+class Migrator {
+ public:
+  // Serves PeerService::kMigration. While the copy is primary, it runs the migration operations
+  // that target its shard, resolves interrupted ones, and publishes the shard's RoutingRecord.
+  Migrator(CopyContext& context, Replicator& replicator);
+  ~Migrator();
+
+  // For a slot that the store does not own. True while its import may be prepared and awaiting the
+  // source's decision: a request then waits for Store::state_changed() instead of being redirected.
+  bool IsAwaitingActivation(SlotId slot) const;
+  // The shard that this one handed `slot` to, while the routing map may still lack that handoff.
+  std::optional<ShardId> FindHandoffTarget(SlotId slot) const;
+  // True while the store has keys that it does not serve, but may own. See uncertain_handoffs.h.
+  bool HasUncertainHandoff() const;
+
+ private:
+  struct PrimaryTasks;
+
+  // The state as of the applied address. Stops the copy if it cannot be decoded.
+  const MigrationState& GetCommittedState() const;
+  Task<> FollowRole();
+  Task<> AnswerRequest(std::unique_ptr<PeerConnection> connection);
+  template <typename Request>
+  Task<> DispatchRequest(Request request, std::unique_ptr<PeerConnection> connection);
+
+  CopyContext& context_;
+  Replicator& replicator_;
+  mutable std::string encoded_state_;
+  mutable MigrationState decoded_state_;
+  ImportStagingService imports_;
+  FileExporter file_exporter_;
+  std::unique_ptr<PrimaryTasks> primary_tasks_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

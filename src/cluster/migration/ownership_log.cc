@@ -1,0 +1,32 @@
+#include "cluster/migration/ownership_log.h"
+
+namespace pinkv {
+
+OwnershipLog::OwnershipLog(CopyContext& context, Replicator& replicator, Ownership committed)
+    : context_(context),
+      replicator_(replicator),
+      epoch_(replicator.epoch()),
+      pending_(std::move(committed)) {}
+
+Status OwnershipLog::CheckPrimary() const {
+  if (is_current() && replicator_.role() == ServingRole::kPrimary) return {};
+  return MakeError(ErrorCode::kUnavailable, "{} does not serve as primary of epoch {}",
+                   context_.GetName(), epoch_);
+}
+
+Status OwnershipLog::Append(absl::FunctionRef<ShardChange(Ownership&)> transition) {
+  RETURN_IF_ERROR(CheckPrimary());
+  context_.store.AppendShardChange(transition(pending_));
+  return {};
+}
+
+Task<Status> OwnershipLog::WaitForPendingEnd(bool has_writes) {
+  CO_RETURN_IF_ERROR(CheckPrimary());
+  const ReplyBarrier barrier =
+      replicator_.CreateBarrier(context_.store.GetPendingEnd(), has_writes);
+  if (co_await replicator_.WaitForBarrier(barrier) == BarrierState::kPassed) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable, "{} could not commit address {}", context_.GetName(),
+                      barrier.address);
+}
+
+}  // namespace pinkv

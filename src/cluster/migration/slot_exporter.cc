@@ -1,0 +1,135 @@
+#include "cluster/migration/slot_exporter.h"
+
+#include "cluster/clock/clock_vote.h"
+#include "cluster/migration/export_stream.h"
+#include "cluster/migration/tail_pacer.h"
+
+namespace pinkv {
+namespace {
+
+// A run pins the source's log while its files are copied, so a large migration takes several.
+constexpr uint64_t kTargetRunBytes = 4 * kGiB;
+
+// Checks that the log has the records that the primary of `epoch` appended before `address`.
+Status CheckRecordsSurvive(const EpochHistory& history, Epoch epoch, LogAddress address) {
+  const EpochHistory prefix = TruncateHistory(history, std::min(address, history.end));
+  if (prefix.end == address && !prefix.starts.empty() && prefix.starts.back().epoch == epoch) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict, "a failover truncated address {} of epoch {}", address,
+                   epoch);
+}
+
+}  // namespace
+
+HandoffOutcome MakeHandoffOutcome(const Store& store, std::optional<uint64_t> generation) {
+  return {generation, store.logged_time(), store.expiry_state().ToOptional()};
+}
+
+SlotSet LimitRunRanges(const SlotSet& slots) {
+  if (slots.ranges().size() <= kMaxRunRangeCount) return slots;
+  return slots & SlotSet(SlotId{0}, slots.ranges()[kMaxRunRangeCount - 1].last);
+}
+
+Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
+  RETURN_IF_ERROR(log_.CheckPrimary());
+  Store& store = log_.context().store;
+  // A target of version 0.2 would adopt a future time for all of its keys.
+  const UnixMillis time = store.clock().EstimateTime();
+  if (store.logged_time() > time + kMaxClockErrorMillis &&
+      !log_.context().cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
+    return MakeError(ErrorCode::kConflict,
+                     "the time {} of shard {} is ahead of {}; its slots can move once every node "
+                     "runs version 0.3 or later",
+                     store.logged_time(), log_.context().shard, time);
+  }
+  const SlotSet exportable = slots & store.owned_slots() & log_.pending().owned_slots;
+  if (exportable.empty()) {
+    return MakeError(ErrorCode::kConflict, "shard {} owns none of the slots {}",
+                     log_.context().shard, slots.ToString());
+  }
+  const uint64_t bytes_per_slot = store.GetStatistics().disk_bytes / store.owned_slots().size() + 1;
+  const size_t slot_count =
+      std::clamp<size_t>(kTargetRunBytes / bytes_per_slot, 1, exportable.size());
+  const SlotId last = exportable.ToVector()[slot_count - 1];
+  return ExportPlan{LimitRunRanges(exportable & SlotSet(SlotId{0}, last)), store.applied().address};
+}
+
+Task<> SlotExporter::Answer(PlanExportRequest request, std::unique_ptr<PeerConnection> connection) {
+  const Result<ExportPlan> plan = PlanExport(request.slots);
+  const auto options = Decode<PacingOptions>(connection->payload());
+  if (plan && options && options->write_rate_limit) {
+    log_.context().runtime.ReachProbe("migration.writes_limited");
+    log_.context().store.throttle().LimitWriteRate(*options->write_rate_limit);
+  }
+  co_await connection->Reply(plan);
+}
+
+Task<> SlotExporter::Answer(TailRequest request, std::unique_ptr<PeerConnection> connection) {
+  co_await ServeTail(std::move(request), /*accepts_uncommitted=*/false, *connection);
+}
+
+Task<> SlotExporter::Answer(OverlappedTailRequest request,
+                            std::unique_ptr<PeerConnection> connection) {
+  if (request.uncommitted_epoch) {
+    const Status status = CheckRecordsSurvive(log_.context().store.log().history(),
+                                              *request.uncommitted_epoch, request.tail.from);
+    if (!status) {
+      log_.context().runtime.ReachProbe("migration.tail_truncated");
+      co_return co_await connection->Reply<TailMessage>(std::unexpected(status.error()));
+    }
+  }
+  co_await ServeTail(std::move(request.tail), /*accepts_uncommitted=*/true, *connection);
+}
+
+Task<> SlotExporter::ServeTail(TailRequest request, bool accepts_uncommitted,
+                               PeerConnection& connection) {
+  const ImportId id = request.id;
+  const uint64_t stream = authorized_streams_[id] = ++stream_count_;
+  const auto is_authorized = [&] {
+    const auto entry = authorized_streams_.find(id);
+    return entry != authorized_streams_.end() && entry->second == stream;
+  };
+  const Result<uint64_t> generation = co_await StreamAndHandOff(
+      log_, connection, std::move(request), accepts_uncommitted, is_authorized);
+  if (is_authorized()) authorized_streams_.erase(id);
+  if (generation) {
+    log_.context().store.leases().ReleaseLease(LeaseId{id.value});
+    co_await connection.Reply<TailMessage>(MakeHandoffOutcome(log_.context().store, *generation));
+  } else {
+    co_await connection.Reply<TailMessage>(std::unexpected(generation.error()));
+  }
+}
+
+// A handoff is either in this primary's log already, or needs a stream that this call revokes. A
+// stream that opens later needs a new prepare record from the shard that is asking.
+Task<Result<HandoffOutcome>> SlotExporter::Decide(ImportId id) {
+  authorized_streams_.erase(id);
+  std::optional<uint64_t> generation;
+  if (const Handoff* handoff = log_.pending().state.FindHandoff(id)) {
+    generation = handoff->generation;
+  }
+  CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
+  co_return MakeHandoffOutcome(log_.context().store, generation);
+}
+
+Task<> SlotExporter::Answer(HandoffOutcomeRequest request,
+                            std::unique_ptr<PeerConnection> connection) {
+  if (request.releases_lease) log_.context().store.leases().ReleaseLease(LeaseId{request.id.value});
+  co_await connection->Reply(co_await Decide(request.id));
+}
+
+Task<> SlotExporter::Answer(ImportStateRequest request,
+                            std::unique_ptr<PeerConnection> connection) {
+  const Ownership& ownership = log_.pending();
+  const SlotSet slots = ownership.owned_slots | ownership.state.GetHandedOffSlots();
+  const auto& incoming = ownership.state.incoming;
+  Result<ImportState> state =
+      ImportState{(incoming && incoming->id == request.id) || !(slots & request.slots).empty()};
+  if (const Status status = co_await log_.WaitForCommit(); !status) {
+    state = std::unexpected(status.error());
+  }
+  co_await connection->Reply(state);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,39 @@
+// Sends the log records of migrating slots to the target's primary.
+#pragma once
+
+#include <functional>
+
+#include "cluster/migration/messages.h"
+#include "storage/store/store.h"
+
+namespace pinkv {
+
+// Cancelling a method loses nothing: the next call continues at sent_address().
+class TailSender {
+ public:
+  TailSender(Store& store, PeerConnection& connection, SlotSet slots, LogAddress from)
+      : store_(store), connection_(connection), slots_(std::move(slots)), sent_address_(from) {}
+
+  LogAddress sent_address() const { return sent_address_; }
+
+  // Paces the committed records like a transfer, which a large backlog needs on a slow link.
+  void set_paced(bool is_paced) { is_paced_ = is_paced; }
+
+  // Sends whole batches through at least `end`, which must be applied.
+  Task<Status> SendCommittedRecords(LogAddress end);
+  // The same for any `end` in the log. `check_epoch` must fail once the log can be truncated.
+  Task<Status> SendAppendedRecords(LogAddress end, std::function<Status()> check_epoch);
+
+ private:
+  Task<Status> SendRecords(LogAddress end, bool includes_uncommitted,
+                           std::function<Status()> check_log);
+
+  Store& store_;
+  PeerConnection& connection_;
+  SlotSet slots_;
+  LogAddress sent_address_;
+  bool is_paced_ = false;
+  uint64_t min_lag_bytes_ = UINT64_MAX;  // Of sent_address_ behind the end of the log.
+};
+
+}  // namespace pinkv

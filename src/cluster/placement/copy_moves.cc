@@ -1,0 +1,422 @@
+#include "cluster/placement/copy_moves.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "cluster/metadata/failure_domains.h"
+#include "cluster/placement/host_spread.h"
+#include "cluster/placement/node_selection.h"
+#include "cluster/placement/replacement.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kMinDownNodeLimit = 2;
+constexpr size_t kDownNodeLimitPercent = 20;
+// Each move writes a placement and at most one operation.
+constexpr size_t kMaxMovesPerStep = MetadataTransaction::kMaxOperations / 2;
+
+// The placed node whose copy is demoted and cannot catch up, because its disk is full.
+std::optional<std::string> FindFullLearner(const ClusterView& view, ShardId id) {
+  if (!view.shards.contains(id) || !view.placements.contains(id)) return std::nullopt;
+  for (const std::string& node : view.placements.at(id).record.nodes) {
+    if (view.HasNodeFlag(node, &NodeRecord::is_disk_full) &&
+        !view.shards.at(id).record.HasVoterOn(node)) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+bool CanStartCopyMove(const ClusterView& view, const PlacementRecord& placement,
+                      const CopyMove& move) {
+  return view.nodes.contains(move.source_node) && placement.HasNode(move.source_node) &&
+         !placement.HasNode(move.target_node) && IsNodeAvailable(view, move.target_node) &&
+         DoesMoveKeepSpread(view, placement, move.source_node, move.target_node);
+}
+
+// A shard never has two incomplete copies, so an unsettled one may only replace a full learner.
+bool IsReadyForMove(const ClusterView& view, const CopyMove& move) {
+  if (FindFullLearner(view, move.shard) != move.source_node)
+    return IsShardSettled(view, move.shard);
+  return std::ranges::all_of(view.placements.at(move.shard).record.nodes, [&](const auto& node) {
+    return node == move.source_node || view.shards.at(move.shard).record.HasVoterOn(node);
+  });
+}
+
+// The reachable nodes of `placement` that have no voter yet, and room for one.
+std::vector<std::string> ListReceivers(const ClusterView& view, const PlacementRecord& placement) {
+  const auto shard = view.shards.find(placement.id);
+  std::vector<std::string> nodes = placement.nodes;
+  std::erase_if(nodes, [&](const std::string& node) {
+    return shard == view.shards.end() || shard->second.record.HasVoterOn(node) ||
+           IsNodeFailing(view, node) || view.HasNodeFlag(node, &NodeRecord::is_disk_full);
+  });
+  return nodes;
+}
+
+bool NeedsRepair(const NodeRecord& node) { return node.is_lost || node.is_disk_failed; }
+
+std::vector<std::string> ListNodesWithoutRoom(const ClusterView& view) {
+  std::vector<std::string> nodes;
+  for (const auto& [name, node] : view.nodes) {
+    if (!AcceptsOptionalCopy(view, name)) nodes.push_back(name);
+  }
+  return nodes;
+}
+
+std::map<std::string, size_t> CountPlacedCopies(const ClusterView& view) {
+  std::map<std::string, size_t> copy_counts;
+  for (const auto& [shard, placement] : view.placements) {
+    for (const std::string& node : placement.record.nodes) ++copy_counts[node];
+  }
+  return copy_counts;
+}
+
+class MoveScheduler {
+ public:
+  explicit MoveScheduler(const ClusterView& view) : view_(view) {
+    for (const auto& [shard, placement] : view.placements) {
+      for (const std::string& node : ListReceivers(view, placement.record))
+        ++incoming_counts_[node];
+    }
+  }
+
+  void ScheduleRepairs() {
+    const auto needs_repair = [](const auto& node) { return NeedsRepair(node.second.record); };
+    if (std::ranges::none_of(view_.nodes, needs_repair) || !CheckRepairAllowed(view_)) return;
+    NodeSelector selector(view_);
+    for (const auto& [shard, placement] : view_.placements) {
+      for (const std::string& node : placement.record.nodes) {
+        if (view_.nodes.contains(node) && NeedsRepair(view_.nodes.at(node).record)) {
+          TryRepair(selector, shard, node);
+        }
+      }
+    }
+  }
+
+  void ScheduleRepair(ShardId shard, const std::string& source,
+                      const std::vector<std::string>& excluded_nodes) {
+    NodeSelector selector(view_, excluded_nodes);
+    if (CheckRepairAllowed(view_)) TryRepair(selector, shard, source);
+  }
+
+  void ScheduleOperations(OperationType type) {
+    for (const auto& [id, operation] : view_.operations) {
+      if (operation.record.type != type || operation.record.state != OperationState::kRunning)
+        continue;
+      OperationRecord record = operation.record;
+      if (type == OperationType::kDrainNode) ScheduleDrain(record);
+      // The moves of one shard run one at a time and in order, because each may depend on the last.
+      std::set<ShardId> visited_shards;
+      for (CopyMove& move : record.copy_moves) {
+        if (move.is_started || !visited_shards.insert(move.shard).second) continue;
+        move.is_started = IsReadyForMove(view_, move) && !edited_.contains(move.shard) &&
+                          CanStartCopyMove(view_, GetPlacement(move.shard), move) &&
+                          TryMove(move.shard, move.source_node, move.target_node);
+      }
+      if (record != operation.record) AddSwap(transaction_, record, operation.revision);
+    }
+  }
+
+  // Moves one copy of each shard that has several on one host, if another host has none.
+  void ScheduleHostSeparations() {
+    const HostSet receiving_hosts = ListReceivingHosts(view_);
+    std::optional<NodeSelector> selector;
+    std::map<std::string, size_t> copy_counts;
+    for (const auto& [id, shard] : view_.shards) {
+      const std::optional<SharedHost> shared = FindSharedHost(shard.record, receiving_hosts);
+      if (!shared || !shared->is_avoidable || !IsReadyForSeparation(id)) continue;
+      if (!selector) {
+        selector.emplace(view_, ListNodesWithoutRoom(view_));
+        copy_counts = CountPlacedCopies(view_);
+      }
+      const Member* primary = shard.record.FindMember(shard.record.primary);
+      const std::string source = std::ranges::max(shared->nodes, {}, [&](const std::string& node) {
+        return std::pair(copy_counts[node], primary == nullptr || primary->node != node);
+      });
+      if (TryEvacuate(*selector, id, source)) --copy_counts[source];
+    }
+  }
+
+  std::optional<PlanStep> BuildStep() && {
+    if (edited_.empty()) return std::nullopt;
+    for (const auto& [shard, placement] : edited_) {
+      AddSwap(transaction_, placement, view_.placements.at(shard).revision);
+    }
+    return PlanStep{fmt::format("moves {}", fmt::join(descriptions_, ", ")),
+                    std::move(transaction_)};
+  }
+
+ private:
+  const PlacementRecord& GetPlacement(ShardId shard) const {
+    return edited_.contains(shard) ? edited_.at(shard) : view_.placements.at(shard).record;
+  }
+
+  // A rebalance would fail if the placement changed before its move of that shard.
+  bool IsReadyForSeparation(ShardId id) const {
+    if (!IsShardSettled(view_, id) || edited_.contains(id)) return false;
+    const auto has_pending_move = [&](const auto& entry) {
+      const OperationRecord& operation = entry.second.record;
+      return !operation.IsFinished() &&
+             std::ranges::any_of(operation.copy_moves, [&](const CopyMove& move) {
+               return move.shard == id && !move.is_started;
+             });
+    };
+    // A node that has changed its address updates its member later than its own record.
+    const auto is_current = [&](const Member& member) {
+      return view_.nodes.contains(member.node) && !view_.nodes.at(member.node).record.is_down &&
+             view_.nodes.at(member.node).record.seed_endpoint.host == member.host;
+    };
+    return std::ranges::none_of(view_.operations, has_pending_move) &&
+           std::ranges::all_of(view_.shards.at(id).record.members, is_current);
+  }
+
+  void ScheduleDrain(OperationRecord& drain) {
+    NodeSelector selector(view_, drain.excluded_nodes);
+    for (const auto& [shard, placement] : view_.placements) {
+      if (GetPlacement(shard).HasNode(drain.source_node) &&
+          TryEvacuate(selector, shard, drain.source_node)) {
+        drain.moved_shards.push_back(shard);
+      }
+    }
+  }
+
+  std::vector<std::string> ListPeers(ShardId shard, const std::string& source) const {
+    std::vector<std::string> peers = GetPlacement(shard).nodes;
+    std::erase(peers, source);
+    return peers;
+  }
+
+  // Only an operator may reduce a placement to one host, because commits then need only that host.
+  void TryRepair(NodeSelector& selector, ShardId shard, const std::string& source) {
+    std::vector<std::string> nodes = ListPeers(shard, source);
+    const std::optional<std::string> target = selector.SelectNode(nodes);
+    if (!target) return;
+    nodes.push_back(*target);
+    if (CountFailureDomains(view_, nodes).host_count > 1 ||
+        CountFailureDomains(view_, GetPlacement(shard).nodes).host_count == 1) {
+      TryMove(shard, source, *target);
+    }
+  }
+
+  // If the best node is at its limit, the move waits for it, so that hosts and zones stay distinct.
+  bool TryEvacuate(NodeSelector& selector, ShardId shard, const std::string& source) {
+    const std::optional<std::string> target = selector.SelectNode(ListPeers(shard, source));
+    return target && TryMove(shard, source, *target);
+  }
+
+  bool TryMove(ShardId shard, const std::string& source, const std::string& target) {
+    PlacementRecord placement = GetPlacement(shard);
+    if (!placement.HasNode(source) || placement.HasNode(target) ||
+        incoming_counts_[target] >= kMaxIncomingCopies ||
+        descriptions_.size() == kMaxMovesPerStep) {
+      return false;
+    }
+    ++incoming_counts_[target];
+    std::ranges::replace(placement.nodes, source, target);
+    edited_[shard] = std::move(placement);
+    descriptions_.push_back(fmt::format("shard {} from {} to {}", shard, source, target));
+    return true;
+  }
+
+  const ClusterView& view_;
+  std::map<std::string, size_t> incoming_counts_;
+  std::map<ShardId, PlacementRecord> edited_;
+  std::vector<std::string> descriptions_;
+  MetadataTransaction transaction_;
+};
+
+struct NodeCopies {
+  std::string name;
+  size_t copy_count = 0;
+  std::vector<PlacementRecord*> movable_copies;
+};
+
+NodeCopies* SelectEvacuationTarget(const ClusterView& view, const PlacementRecord& placement,
+                                   const std::string& source, std::vector<NodeCopies*> nodes) {
+  std::erase_if(nodes, [&](const NodeCopies* node) {
+    return view.HasNodeFlag(node->name, &NodeRecord::is_disk_low) ||
+           !CanStartCopyMove(view, placement, {placement.id, source, node->name});
+  });
+  return nodes.empty() ? nullptr : std::ranges::min(nodes, {}, &NodeCopies::copy_count);
+}
+
+// `nodes` is sorted by ascending copy count.
+std::optional<CopyMove> MoveOneCopy(const ClusterView& view, std::vector<NodeCopies*>& nodes) {
+  for (NodeCopies* target : nodes) {
+    if (view.HasNodeFlag(target->name, &NodeRecord::is_disk_low)) continue;
+    for (size_t index = nodes.size() - 1; nodes[index]->copy_count > target->copy_count + 1;
+         --index) {
+      NodeCopies& source = *nodes[index];
+      const auto copy =
+          std::ranges::find_if(source.movable_copies, [&](const PlacementRecord* placement) {
+            return !placement->HasNode(target->name) &&
+                   DoesMoveKeepSpread(view, *placement, source.name, target->name);
+          });
+      if (copy == source.movable_copies.end()) continue;
+      PlacementRecord& placement = **copy;
+      source.movable_copies.erase(copy);
+      std::ranges::replace(placement.nodes, source.name, target->name);
+      --source.copy_count;
+      ++target->copy_count;
+      return CopyMove{placement.id, source.name, target->name};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Status CheckRepairAllowed(const ClusterView& view) {
+  const std::map<std::string, size_t> nodes = CountPlacedCopies(view);
+  const size_t down_count = std::ranges::count_if(
+      nodes, [&](const auto& node) { return IsNodeFailing(view, node.first); });
+  const size_t limit = std::max(kMinDownNodeLimit, nodes.size() * kDownNodeLimitPercent / 100);
+  if (down_count <= limit) return {};
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "automatic repair is suspended: {} nodes with copies are down, and the limit is {}",
+      down_count, limit);
+}
+
+bool IsRepairActive(const ClusterView& view) {
+  MoveScheduler scheduler(view);
+  scheduler.ScheduleRepairs();
+  return std::move(scheduler).BuildStep() ||
+         std::ranges::any_of(view.placements, [&](const auto& entry) {
+           return !ListReceivers(view, entry.second.record).empty() &&
+                  std::cmp_less(std::ranges::count_if(view.shards.at(entry.first).record.members,
+                                                      &Member::is_voter),
+                                kCopiesPerShard);
+         });
+}
+
+const CopyMove* FindImpossibleMove(const ClusterView& view, const std::vector<CopyMove>& moves) {
+  std::map<ShardId, PlacementRecord> placements;
+  for (const CopyMove& move : moves) {
+    if (move.is_started) continue;
+    if (!view.placements.contains(move.shard)) return &move;
+    PlacementRecord& placement =
+        placements.try_emplace(move.shard, view.placements.at(move.shard).record).first->second;
+    if (!CanStartCopyMove(view, placement, move)) return &move;
+    std::ranges::replace(placement.nodes, move.source_node, move.target_node);
+  }
+  return nullptr;
+}
+
+std::optional<PlanStep> PlanCopyMoves(const ClusterView& view) {
+  MoveScheduler scheduler(view);
+  scheduler.ScheduleRepairs();
+  scheduler.ScheduleOperations(OperationType::kDrainNode);
+  if (!IsRepairActive(view)) {
+    scheduler.ScheduleHostSeparations();
+    scheduler.ScheduleOperations(OperationType::kRebalance);
+  }
+  return std::move(scheduler).BuildStep();
+}
+
+std::optional<PlanStep> PlanCopyRepair(const ClusterView& view, ShardId shard,
+                                       const std::string& source,
+                                       std::vector<std::string> excluded_nodes) {
+  const std::vector<Member>& members = view.shards.at(shard).record.members;
+  const auto count_voters_on_host = [&](const NodeRecord& node) {
+    return std::ranges::count_if(members, [&](const Member& member) {
+      return member.is_voter && member.node != source && member.host == node.seed_endpoint.host;
+    });
+  };
+  // ScheduleHostSeparations would undo a move to a host with more of the shard's copies.
+  const auto max_voter_count = count_voters_on_host(view.nodes.at(source).record);
+  for (const auto& [name, node] : view.nodes) {
+    if (std::ranges::count(members, name, &Member::node) > 0 ||
+        count_voters_on_host(node.record) > max_voter_count) {
+      excluded_nodes.push_back(name);
+    }
+  }
+  MoveScheduler scheduler(view);
+  scheduler.ScheduleRepair(shard, source, excluded_nodes);
+  return std::move(scheduler).BuildStep();
+}
+
+Status CheckDrain(const ClusterView& view, const OperationRecord& drain) {
+  std::vector<std::string> excluded_nodes = drain.excluded_nodes;
+  excluded_nodes.push_back(drain.source_node);
+  const size_t node_count = NodeSelector(view, excluded_nodes).candidate_count();
+  if (node_count >= kCopiesPerShard) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "without {} only {} nodes are available, and {} are required; add a node",
+                   drain.source_node, node_count, kCopiesPerShard);
+}
+
+std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationRecord> operation) {
+  const ClusterView& view = inputs.view;
+  OperationRecord& drain = operation.record;
+  const std::string& node = drain.source_node;
+  if (drain.state == OperationState::kQueued) {
+    PlanStep step = PlanOperationStart(operation);
+    SetRetired(step.transaction, view, node, true);
+    return step;
+  }
+  if (!view.HasNodeFlag(node, &NodeRecord::is_retired)) {
+    return PlanOperationEnd(operation, inputs.now, OperationState::kFailed,
+                            fmt::format("another operation returned {} to service", node));
+  }
+  for (const auto& [id, placement] : view.placements) {
+    if (!placement.record.HasNode(node)) continue;
+    const Status status = CheckDrain(view, drain);
+    if (status) return std::nullopt;
+    PlanStep step =
+        PlanOperationEnd(operation, inputs.now, OperationState::kFailed, status.error().message);
+    RevertRetirement(step.transaction, view, drain);
+    return step;
+  }
+  for (const auto& [id, shard] : view.shards) {
+    if (std::ranges::count(shard.record.members, node, &Member::node) > 0 ||
+        (std::ranges::count(drain.moved_shards, id) > 0 && !IsShardSettled(view, id))) {
+      return std::nullopt;
+    }
+  }
+  return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded);
+}
+
+std::vector<CopyMove> BalanceCopies(const ClusterView& view,
+                                    const std::vector<std::string>& excluded_nodes) {
+  std::map<std::string, NodeCopies> copies_by_node;
+  std::vector<NodeCopies*> nodes;
+  for (const auto& [name, node] : view.nodes) {
+    if (IsNodeAvailable(view, name) && std::ranges::count(excluded_nodes, name) == 0) {
+      nodes.push_back(&(copies_by_node[name] = {.name = name}));
+    }
+  }
+  auto placements = view.placements;
+  for (const auto& [shard, placement] : placements) {
+    for (const std::string& node : placement.record.nodes) ++copies_by_node[node].copy_count;
+  }
+  std::vector<CopyMove> moves;
+  for (auto& [shard, placement] : placements) {
+    // No other move of its shard could finish while a full learner is placed.
+    std::string new_node;
+    if (const std::optional<std::string> source = FindFullLearner(view, shard)) {
+      NodeCopies* target = SelectEvacuationTarget(view, placement.record, *source, nodes);
+      if (target == nullptr) continue;
+      std::ranges::replace(placement.record.nodes, *source, new_node = target->name);
+      --copies_by_node[*source].copy_count;
+      ++target->copy_count;
+      moves.push_back({shard, *source, new_node});
+    }
+    for (const std::string& node : placement.record.nodes) {
+      if (node != new_node) copies_by_node[node].movable_copies.push_back(&placement.record);
+    }
+  }
+  while (true) {
+    std::ranges::sort(
+        nodes, {}, [](const NodeCopies* node) { return std::tie(node->copy_count, node->name); });
+    std::optional<CopyMove> move = MoveOneCopy(view, nodes);
+    if (!move) return moves;
+    moves.push_back(std::move(*move));
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,46 @@
+// Starts the copy moves of repairs, drains, host separations and rebalances, in that order of
+// priority.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/placement/plan_step.h"
+
+namespace pinkv {
+
+// A node receives at most this many copies at once.
+inline constexpr size_t kMaxIncomingCopies = 2;
+
+// Fails while so many nodes with copies are down that a partition is the likely cause.
+Status CheckRepairAllowed(const ClusterView& view);
+
+// True while a repair can start, or a shard with fewer than three voters is receiving a copy.
+bool IsRepairActive(const ClusterView& view);
+
+// The first unstarted move that cannot start after the earlier ones of its shard, or null.
+const CopyMove* FindImpossibleMove(const ClusterView& view, const std::vector<CopyMove>& moves);
+
+// One step that edits as many placements as the limit per node allows.
+std::optional<PlanStep> PlanCopyMoves(const ClusterView& view);
+
+// Moves the copy of `shard` off `source`, to a node that is neither in `excluded_nodes` nor has a
+// member of the shard. An unreachable copy stays a member until the shard has three voters again,
+// so no node is tried twice. Nullopt if repair is suspended or no node can take the copy now.
+std::optional<PlanStep> PlanCopyRepair(const ClusterView& view, ShardId shard,
+                                       const std::string& source,
+                                       std::vector<std::string> excluded_nodes);
+
+// Fails unless enough other nodes can take the copies of `drain.source_node`.
+Status CheckDrain(const ClusterView& view, const OperationRecord& drain);
+
+// Retires the node, and ends the operation once PlanCopyMoves and the shards have emptied it.
+std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationRecord> operation);
+
+// Moves that bring the available nodes' copy counts within one of each other, as far as hosts,
+// zones and free disk space allow.
+std::vector<CopyMove> BalanceCopies(const ClusterView& view,
+                                    const std::vector<std::string>& excluded_nodes);
+
+}  // namespace pinkv

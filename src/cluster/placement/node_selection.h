@@ -1,0 +1,56 @@
+// Chooses the nodes for shard copies: distinct hosts, then distinct zones, then free disk space,
+// then the fewest copies.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/metadata/cluster_view.h"
+
+namespace pinkv {
+
+// Starts from the placements in a view, and counts its own selections too.
+class NodeSelector {
+ public:
+  // Retired nodes, down nodes and `excluded_nodes` are never selected. `view` outlives the
+  // selector.
+  explicit NodeSelector(const ClusterView& view, std::span<const std::string> excluded_nodes = {});
+
+  size_t candidate_count() const { return candidates_.size(); }
+  std::string_view GetZone(std::string_view node) const {
+    return nodes_[indexes_by_name_.at(node)].record->zone;
+  }
+
+  // The node for one more copy of a shard that has copies on `peers`; nullopt if there is none.
+  // It is `preferred_node`, available or not, unless another node shares its host with fewer peers.
+  std::optional<std::string> SelectNode(std::span<const std::string> peers,
+                                        std::string_view preferred_node = {});
+
+ private:
+  struct NodeLoad {
+    const NodeRecord* record;
+    size_t host_index = 0;
+    size_t zone_index = 0;  // A node without a zone has an index of its own.
+    size_t copy_count = 0;
+    // One entry per shared shard. Sharing few with any one node gives a rebuild many sources.
+    std::vector<size_t> peer_indexes;
+  };
+
+  // Omits the names that are not registered.
+  std::vector<size_t> FindIndexes(std::span<const std::string> names) const;
+  void CountCopy(size_t index, std::span<const size_t> peer_indexes);
+
+  std::vector<NodeLoad> nodes_;
+  std::map<std::string_view, size_t> indexes_by_name_;
+  std::vector<size_t> candidates_;
+};
+
+// Placements for new shards, whose first nodes are spread over nodes and zones as evenly as their
+// node sets allow. Requires at least kCopiesPerShard candidates.
+std::vector<PlacementRecord> PlaceShards(NodeSelector& selector, std::span<const ShardId> shards);
+
+}  // namespace pinkv

@@ -1,0 +1,33 @@
+// The replace-node operation. It edits placements and waits; the shards move the data.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/placement/plan_step.h"
+
+namespace pinkv {
+
+// The next step of an unfinished replacement. A shard that already has a copy on the new node gets
+// its third copy on another node; if there is none, the operation fails before it changes anything.
+// So does a shard with a copy on the new node's host, if another host is better.
+std::optional<PlanStep> PlanReplacement(const PlanInputs& inputs,
+                                        const Versioned<OperationRecord>& operation);
+
+// Fails if PlanReplacement would fail the operation in its first step.
+Status CheckReplacement(const ClusterView& view, const OperationRecord& operation);
+
+// Returns the source node of `operation`, a drain or replacement that ends without success, to
+// service, unless another running or later successful one has retired that node too.
+void RevertRetirement(MetadataTransaction& transaction, const ClusterView& view,
+                      const OperationRecord& operation);
+
+// Sets the byte counts and the detail of `replacement` from the syncs that it caused.
+void SumSyncProgress(const ClusterView& view, OperationRecord& replacement);
+
+// For each node whose missing voter delays the running `operation`, one such shard.
+std::map<std::string, ShardId> FindAwaitedNodes(const ClusterView& view,
+                                                const OperationRecord& operation);
+
+}  // namespace pinkv

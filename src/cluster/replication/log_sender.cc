@@ -1,0 +1,268 @@
+#include "cluster/replication/log_sender.h"
+
+#include "base/logging.h"
+#include "cluster/membership/heartbeat_schedule.h"
+#include "cluster/membership/host_rule.h"
+#include "cluster/membership/log_copy.h"
+#include "cluster/membership/timeouts.h"
+
+namespace pinkv {
+namespace {
+
+// A delayed feed is flushed with the first output after this interval, at this size, and at a
+// heartbeat. A flush occupies the link that commits need, so the size is a latency bound too.
+constexpr Duration kDelayedFeedInterval = 25ms;
+constexpr uint64_t kMaxDelayedBytes = 192 * kKiB;
+// After a read request a replica's feed is not delayed for this long, because its next read would
+// have to wait for the disk write of the backlog.
+constexpr Duration kReadingDuration = 100ms;
+// A stream that is busier than this needs no heartbeat.
+constexpr Duration kMinHeartbeatDelay = 10ms;
+// A replica that lags by less gets the rest at once.
+constexpr uint64_t kMinPacedLagBytes = 512 * kKiB;
+constexpr size_t kPacedChunkBytes = 128 * kKiB;
+
+}  // namespace
+
+uint64_t PrimaryState::RequestRound() {
+  if (requested_round == started_round) {
+    ++requested_round;
+    round_requested.NotifyAll();
+  }
+  return requested_round;
+}
+
+LogSender::LogSender(PrimaryState& primary, PeerAddress replica)
+    : primary_(primary),
+      runtime_(primary.context.runtime),
+      store_(primary.context.store),
+      replica_(std::move(replica)),
+      scope_(runtime_) {
+  scope_.Spawn(Run());
+}
+
+LogSender::~LogSender() {
+  primary_.quorum.RemoveReplica(replica_.copy);
+  primary_.feeds.SetCandidate(replica_.copy, false);
+  primary_.has_output.NotifyAll();
+}
+
+Task<> LogSender::Run() {
+  while (true) {
+    const MonotonicTime next_attempt = runtime_.Now() + 2 * kHeartbeatInterval;
+    const Status status = co_await StreamOnce();
+    LogDebug("{}: log stream to {} ended: {}", primary_.context.GetName(),
+             replica_.endpoint.ToString(), status.error());
+    primary_.quorum.RemoveReplica(replica_.copy);
+    primary_.on_quorum_changed();
+    co_await runtime_.SleepUntil(next_attempt);
+  }
+}
+
+Task<Status> LogSender::StreamOnce() {
+  std::unique_ptr<PeerConnection> connection;
+  CO_ASSIGN_OR_RETURN(const LogAddress start,
+                      co_await WithTimeout(runtime_, kPeerTimeout, OpenStream(connection)));
+  needed_address_ = start;
+  last_ack_time_ = runtime_.Now();
+  received_read_request_ = read_request_ = 0;
+  flush_address_ = start;
+  is_replica_seeding_ = false;
+  min_lag_bytes_ = store_.log().end().address - start;
+  round_trips_.emplace(runtime_, store_.context().scheduler);
+  co_return co_await Race(runtime_, ReceiveAcks(*connection), SendLog(*connection, start));
+}
+
+Task<Result<LogAddress>> LogSender::OpenStream(std::unique_ptr<PeerConnection>& connection) {
+  CO_ASSIGN_OR_RETURN(connection,
+                      co_await primary_.context.peers.Connect(replica_, PeerService::kLogStream));
+  connection->Send(StreamOpen{primary_.epoch, primary_.context.self});
+  CO_ASSIGN_OR_RETURN(const auto accept, co_await connection->Receive<StreamAccept>());
+
+  const RecordLog& log = store_.log();
+  if (accept.history) {
+    const LogAddress common = FindCommonPrefix(log.history(), *accept.history);
+    if (common >= log.first_streamable_address()) {
+      connection->Send(StreamStart{common, log.end().address});
+      co_return common;
+    }
+  }
+  const LogPosition origin = store_.applied();
+  connection->Send(StreamStart{LogOrigin{origin, TruncateHistory(log.history(), origin.address)},
+                               log.end().address});
+  co_return origin.address;
+}
+
+StreamAppend LogSender::PrepareMessage(const StreamAppend& previous) const {
+  const bool confirms_rounds = primary_.quorum.counted_voters().contains(replica_.copy) ||
+                               primary_.quorum.remote_voters().contains(replica_.copy);
+  return {.commit_address = store_.commit_address(),
+          .is_activated = primary_.is_activated,
+          .round = confirms_rounds ? primary_.sendable_round : previous.round,
+          .answered_read_request = store_.commit_address() >= read_index_
+                                       ? read_request_
+                                       : previous.answered_read_request};
+}
+
+Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_address) {
+  StreamAppend sent;
+  uint64_t sent_leases_version = 0;
+  MonotonicTime next_heartbeat = runtime_.Now();
+  while (runtime_.Now() - last_ack_time_ < kPeerTimeout) {
+    if (connection.queued_output_bytes() > kLogChunkBytes) {
+      const Status drained = co_await WithTimeout(runtime_, kHeartbeatInterval,
+                                                  connection.WaitForOutput(kLogChunkBytes));
+      if (!drained && drained.error().code != ErrorCode::kTimeout) co_return drained;
+      continue;
+    }
+    // Another replica's acknowledgement confirms that round.
+    if (read_round_ != 0) AcceptReadRequest();
+    primary_.feeds.RecordOutput(runtime_.Now(),
+                                {store_.log().end().address, primary_.sendable_round});
+    if (const MonotonicTime delay_end = std::min(GetDelayEnd(sent, next_address), next_heartbeat);
+        runtime_.Now() < delay_end) {
+      co_await primary_.has_output.Wait(delay_end);
+      co_await runtime_.WaitForEndOfTurn();
+      continue;
+    }
+    if (next_address >= flush_address_) flush_address_ = store_.log().end().address;
+    std::optional<Buffer> batches = Buffer();
+    // Reading a truncated address fails, which makes a paused replica discard its stale data.
+    const bool is_paused = is_paused_ && next_address >= store_.log().first_streamable_address();
+    const bool is_batch_due = runtime_.Now() >= next_batch_time_;
+    if (next_address < flush_address_ && !is_paused && is_batch_due) {
+      const size_t max_bytes = IsCatchUpPaced(next_address) ? kPacedChunkBytes : kLogChunkBytes;
+      batches = store_.log().ReadCachedBatches(next_address, max_bytes);
+      if (!batches) {
+        CO_ASSIGN_OR_RETURN(batches, co_await store_.ReadBatches(next_address, max_bytes));
+      }
+    }
+
+    // A new commit address alone is not urgent: it travels with the next batch or heartbeat.
+    StreamAppend message = PrepareMessage(sent);
+    if (batches->empty() && message.round == sent.round &&
+        message.answered_read_request == sent.answered_read_request &&
+        message.is_activated == sent.is_activated && runtime_.Now() < next_heartbeat) {
+      co_await primary_.has_output.Wait(is_batch_due ? next_heartbeat
+                                                     : std::min(next_heartbeat, next_batch_time_));
+      co_await runtime_.WaitForEndOfTurn();
+      continue;
+    }
+    sent = message;
+    if (std::exchange(sent_leases_version, primary_.log_leases_version) !=
+        primary_.log_leases_version) {
+      message.log_leases = primary_.log_leases;
+    }
+    primary_.started_round = std::max(primary_.started_round, message.round);
+    next_address = next_address + batches->size();
+    if (!batches->empty()) PaceCatchUp(next_address);
+    last_send_time_ = runtime_.Now();
+    next_heartbeat = GetNextHeartbeatTime(last_send_time_ + kMinHeartbeatDelay);
+    message.timestamps = round_trips_->MakeTimestamps();
+    message.time = store_.clock().ReadStreamTime();
+    connection.Send(message, std::move(*batches));
+  }
+  co_return MakeError(ErrorCode::kTimeout, "no acknowledgement for {} ms", kPeerTimeout / 1ms);
+}
+
+MonotonicTime LogSender::GetDelayEnd(const StreamAppend& sent, LogAddress sent_address) const {
+  const MonotonicTime now = runtime_.Now();
+  if (sent_address < flush_address_ ||
+      store_.log().end().address - sent_address >= kMaxDelayedBytes ||
+      sent.is_activated != primary_.is_activated) {
+    return now;
+  }
+  // No commit waits for a copy that is being synced.
+  if (is_replica_seeding_) return kNoDeadline;
+  if (now >= last_send_time_ + kDelayedFeedInterval || now < reading_end_ ||
+      sent.answered_read_request != read_request_) {
+    return now;
+  }
+  return primary_.feeds.GetDelayEnd(now, replica_.copy);
+}
+
+// Sent at once, the backlog of a returning learner would fill the link that commits need.
+bool LogSender::IsCatchUpPaced(LogAddress sent_address) const {
+  return store_.log().end().address - sent_address > kMinPacedLagBytes &&
+         !primary_.quorum.counted_voters().contains(replica_.copy) &&
+         primary_.quorum.HasConnectedVoter();
+}
+
+// Only a new minimum of the lag is charged, so the replica catches up at any write rate.
+void LogSender::PaceCatchUp(LogAddress sent_address) {
+  const uint64_t lag_bytes = store_.log().end().address - sent_address;
+  if (lag_bytes >= min_lag_bytes_) return;
+  const uint64_t gained_bytes = std::exchange(min_lag_bytes_, lag_bytes) - lag_bytes;
+  if (!IsCatchUpPaced(sent_address)) return;
+  next_batch_time_ =
+      runtime_.Now() + store_.context().scheduler.ChargeCatchUp(runtime_, gained_bytes);
+}
+
+void LogSender::RecordRoundTrip(const StreamAck& ack, bool is_new_round) {
+  const Quorum& quorum = primary_.quorum;
+  const bool is_first =
+      ack.durable_address > quorum.GetReplicatedAddress() || ack.round > quorum.GetConfirmedRound();
+  const std::optional<Duration> round_trip = round_trips_->RecordTimestamps(
+      ack.timestamps, is_new_round || ack.durable_address > *needed_address_,
+      is_first ? kPeerTimeout : primary_.quorum_round_trip);
+  if (round_trip && is_first) primary_.quorum_round_trip = *round_trip;
+}
+
+Task<Status> LogSender::ReceiveAcks(PeerConnection& connection) {
+  uint64_t acknowledged_round = 0;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const StreamAck ack, co_await connection.Receive<StreamAck>());
+    if (ack.durable_address > store_.log().end().address || ack.round > primary_.started_round) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "acknowledgement of unsent address {} or round {}", ack.durable_address,
+                          ack.round);
+    }
+    last_ack_time_ = runtime_.Now();
+    if (ack.time) store_.clock().CheckStreamTime(replica_.copy, *ack.time);
+    if (ack.has_wrong_clock) store_.clock().RecordWrongPeerClock();
+    if (ack.has_starved_key_count) store_.RecordStarvedReplicaKeyCount();
+    if (ack.write_rate_limit) store_.throttle().LimitWriteRate(*ack.write_rate_limit);
+    is_replica_seeding_ = !ack.is_complete;
+    primary_.feeds.RecordAck(last_ack_time_, replica_.copy, {ack.durable_address, ack.round});
+    primary_.has_output.NotifyAll();
+    // Without an echo, neither end measures the stream of a copy that is being synced.
+    if (ack.is_complete) {
+      RecordRoundTrip(ack, ack.round > std::exchange(acknowledged_round, ack.round));
+    }
+    needed_address_ = std::max(*needed_address_, ack.durable_address);
+    // What a replica has applied is committed. A restarted candidate has forgotten that, and could
+    // not otherwise take the checkpoint for which a seeding voter, and so its activation, waits.
+    if (!primary_.is_activated && !ack.is_complete && !store_.failure()) {
+      const LogAddress committed =
+          std::min({ack.applied_address, ack.durable_address, store_.log().durable_address()});
+      if (committed > store_.commit_address()) store_.Commit(committed);
+    }
+    primary_.quorum.RecordAck(replica_.copy, ack);
+    primary_.on_quorum_changed();
+    if (ack.read_request > received_read_request_) RecordReadRequest(ack.read_request);
+    AcceptReadRequest();
+  }
+}
+
+// A request from the primary's host cannot reveal that the host's clocks have stood still.
+void LogSender::RecordReadRequest(uint64_t read_request) {
+  received_read_request_ = read_request;
+  read_round_ =
+      CanCommitAlone(replica_.copy, primary_.quorum.remote_voters()) ? 0 : primary_.RequestRound();
+}
+
+// A counted voter sent the request after its reads arrived and before it was sealed, and this
+// primary is not sealed yet, so the request itself is the confirmation round.
+void LogSender::AcceptReadRequest() {
+  if (received_read_request_ == read_request_) return;
+  if (primary_.quorum.GetConfirmedRound() < read_round_) return;
+  if (!primary_.quorum.counted_voters().contains(replica_.copy) || !store_.is_writing()) return;
+  // Without an agreed time, a later acknowledgement repeats the request.
+  const std::optional<LogAddress> read_index = store_.RefreshLoggedTime();
+  if (!read_index) return;
+  read_request_ = received_read_request_;
+  read_index_ = *read_index;
+  reading_end_ = runtime_.Now() + kReadingDuration;
+}
+
+}  // namespace pinkv

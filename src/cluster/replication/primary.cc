@@ -1,0 +1,296 @@
+#include "cluster/replication/primary.h"
+
+#include "cluster/membership/heartbeat_schedule.h"
+#include "cluster/membership/host_rule.h"
+#include "cluster/membership/log_copy.h"
+#include "cluster/membership/timeouts.h"
+#include "cluster/replication/synchronous_replica_assignment.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kMinAssignmentInterval = 1s;
+
+}  // namespace
+
+Primary::Primary(CopyContext& context, const ShardMetadata& metadata, ReplyBarriers& barriers,
+                 Notifier& role_changed, Epoch epoch)
+    : state_{.context = context,
+             .epoch = epoch,
+             .has_output = Notifier(context.runtime),
+             .round_requested = Notifier(context.runtime),
+             .on_quorum_changed = [this] { AdvanceCommit(); },
+             .log_leases = context.store.leases().GetLogLeases()},
+      store_(context.store),
+      metadata_(metadata),
+      barriers_(barriers),
+      role_changed_(role_changed),
+      quorum_changed_(context.runtime),
+      scope_(context.runtime) {
+  store_.AppendEpochRecord(epoch);
+  epoch_record_end_ = store_.log().end().address;
+  barriers_.BeginEpoch(epoch);
+  scope_.Spawn(WatchStore());
+  scope_.Spawn(ReleaseRounds());
+  scope_.Spawn(RunTicks());
+}
+
+Primary::~Primary() {
+  if (store_.is_writing()) store_.StopWriting();
+  store_.SetReplicaDiskFull(false);
+  barriers_.EndEpoch();
+  role_changed_.NotifyAll();
+}
+
+std::set<CopyId> Primary::ListReplicasWithEpochRecord() const {
+  if (store_.log().durable_address() < epoch_record_end_) return {};
+  return state_.quorum.FindHolders(epoch_record_end_);
+}
+
+void Primary::Activate(std::set<CopyId> voters) {
+  state_.is_activated = true;
+  // Activation required the epoch record on two voters' disks. Committing it now, even if that
+  // voter has disconnected, makes every later demotion wait until another voter has it.
+  store_.Commit(epoch_record_end_);
+  SetCountedVoters(std::move(voters));
+}
+
+void Primary::SetCountedVoters(std::set<CopyId> voters) {
+  state_.quorum.SetCountedVoters(std::move(voters));
+  state_.has_output.NotifyAll();
+  AdvanceCommit();
+}
+
+void Primary::SetPendingRemoteVoters(std::set<CopyId> voters) {
+  pending_remote_voters_ = std::move(voters);
+  remote_voters_revision_ = 0;
+  AdvanceCommit();
+}
+
+void Primary::StopServing() {
+  has_stopped_serving_ = true;
+  FlushFeeds(kDrainTimeout);
+  AdvanceCommit();
+}
+
+void Primary::FlushFeeds(Duration duration) {
+  state_.feeds.SuspendDelay(state_.context.runtime.Now() + duration);
+  state_.has_output.NotifyAll();
+}
+
+// A write needs no round: a voter's acknowledgement of its batch confirms the epoch.
+ReplyBarrier Primary::CreateBarrier(LogAddress required_address, bool has_writes) {
+  state_.feeds.RecordRequest();
+  if (has_writes) return {state_.epoch, required_address, 0};
+  return {state_.epoch, required_address, state_.RequestRound()};
+}
+
+ReplyBarrier Primary::GetLastBarrier() const {
+  return {state_.epoch, store_.GetPendingEnd(), state_.requested_round};
+}
+
+bool Primary::HasRecentAck(bool from_counted_voter) const {
+  const MonotonicTime now = state_.context.runtime.Now();
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const auto& [copy, peer] = entry;
+    const bool counts =
+        state_.quorum.counted_voters().contains(copy) && state_.quorum.FindAck(copy);
+    return peer.sender->needed_address() &&
+           now - peer.sender->last_ack_time() < kSuspicionTimeout &&
+           (counts || !from_counted_voter);
+  });
+}
+
+MemberHealthMap Primary::GetMemberHealth() const {
+  MemberHealthMap health;
+  const bool is_commit_blocked = AreRemoteVotersBlockingCommits();
+  for (const auto& [copy, peer] : peers_) {
+    const StreamAck* ack = state_.quorum.FindAck(copy);
+    const Member* member = metadata_.record().FindMember(copy);
+    const bool is_syncing =
+        ack == nullptr && member != nullptr && !member->is_voter &&
+        IsPlaced(metadata_.placement(), member->node) &&
+        state_.context.runtime.Now() - peer.sender->last_ack_time() < kDemotionLag;
+    // A voter that is being replaced may store the log without applying it.
+    const bool is_replaced =
+        member != nullptr && member->is_voter && !IsPlaced(metadata_.placement(), member->node);
+    if ((peer.lag.lag() >= kDemotionLag && !is_syncing) ||
+        (is_commit_blocked && state_.quorum.remote_voters().contains(copy))) {
+      health[copy] = MemberHealth::kFailing;
+    } else if (ack != nullptr && peer.lag.has_reached_target() && peer.lag.lag() <= kCaughtUpLag &&
+               (is_replaced || std::min(ack->durable_address, store_.commit_address()) <=
+                                   ack->applied_address + kMaxUnappliedBytes)) {
+      health[copy] = MemberHealth::kCaughtUp;
+    } else {
+      health[copy] = MemberHealth::kBehind;
+    }
+  }
+  return health;
+}
+
+uint64_t Primary::GetLagBytes(CopyId copy) const {
+  const auto lease = std::ranges::find(state_.log_leases, copy, &LogLease::member);
+  const LogAddress leased = lease == state_.log_leases.end() ? LogAddress{} : lease->address;
+  const Peer& peer = peers_.at(copy);
+  LogAddress address = peer.sender->needed_address().value_or(leased);
+  // A stream resumes at the end of the replica's log, which may be only in its memory.
+  if (const Member* member = metadata_.record().FindMember(copy);
+      member != nullptr && member->is_voter) {
+    address = std::min(address, epoch_record_end_);
+  }
+  return store_.log().end().address - peer.durable_address.value_or(address);
+}
+
+bool Primary::IsLocalDiskLagging() const { return local_lag_.lag() >= kDemotionLag; }
+
+Task<> Primary::WatchStore() {
+  while (true) {
+    AdvanceCommit();
+    state_.has_output.NotifyAll();
+    co_await store_.progress().Wait();
+  }
+}
+
+Task<> Primary::ReleaseRounds() {
+  while (true) {
+    while (state_.sendable_round == state_.requested_round) co_await state_.round_requested.Wait();
+    co_await store_.commit_group().WaitForEnd();
+    state_.sendable_round = state_.requested_round;
+    state_.has_output.NotifyAll();
+  }
+}
+
+Task<> Primary::RunTicks() {
+  Runtime& runtime = state_.context.runtime;
+  while (true) {
+    UpdatePeers();
+    ProtectDiskReserves();
+    UpdateLogLeases();
+    UpdatePreferredVoter();
+    co_await runtime.SleepUntil(GetNextHeartbeatTime(runtime.Now()));
+    const LogAddress end = store_.log().end().address;
+    const LogAddress durable = store_.log().durable_address();
+    local_lag_.Sample(&durable, end, kHeartbeatInterval);
+    for (auto& [copy, peer] : peers_) {
+      const StreamAck* ack = state_.quorum.FindAck(copy);
+      peer.lag.Sample(ack != nullptr ? &ack->durable_address : nullptr, end, kHeartbeatInterval);
+    }
+  }
+}
+
+void Primary::AdvanceCommit() {
+  quorum_changed_.NotifyAll();
+  for (auto& [copy, peer] : peers_) {
+    if (const StreamAck* ack = state_.quorum.FindAck(copy))
+      peer.durable_address = ack->durable_address;
+  }
+  if (!state_.is_activated || store_.failure()) return;
+  UpdateRemoteVoters();
+  UpdateFeedCandidates();
+  const LogAddress committed =
+      std::min(store_.log().durable_address(), state_.quorum.GetCommittableAddress());
+  if (committed > store_.commit_address()) store_.Commit(committed);
+  barriers_.ConfirmRound(state_.quorum.GetConfirmedRound());
+
+  if (!store_.is_writing() && store_.applied() == store_.log().end()) {
+    store_.StartWriting();
+    state_.context.runtime.ReachProbe("failover.serving");
+  }
+  const bool can_serve = store_.is_writing() && !has_stopped_serving_ &&
+                         state_.quorum.HasConnectedVoter() &&
+                         !state_.quorum.AreRemoteVotersDisconnected();
+  if (std::exchange(is_serving_, can_serve) != can_serve) role_changed_.NotifyAll();
+}
+
+void Primary::UpdateRemoteVoters() {
+  const auto& [record, revision] = metadata_.versioned_record();
+  if (std::exchange(remote_voters_revision_, revision) == revision) return;
+  state_.quorum.SetRemoteVoters(has_pending_remote_voters()
+                                    ? pending_remote_voters_
+                                    : GetRemoteVoters(record, state_.context.self.host));
+}
+
+void Primary::UpdateFeedCandidates() {
+  const Quorum& quorum = state_.quorum;
+  for (const auto& [copy, peer] : peers_) {
+    const bool is_candidate = quorum.counted_voters().contains(copy) &&
+                              quorum.FindAck(copy) != nullptr && !peer.sender->is_paused() &&
+                              CanCommitAlone(copy, quorum.remote_voters());
+    if (state_.feeds.SetCandidate(copy, is_candidate)) state_.has_output.NotifyAll();
+  }
+}
+
+void Primary::UpdatePreferredVoter() {
+  const ClusterView& view = *state_.context.cluster.view();
+  const MonotonicTime now = state_.context.runtime.Now();
+  if (view.revision == assignment_revision_ || now < assignment_time_ + kMinAssignmentInterval) {
+    return;
+  }
+  assignment_revision_ = view.revision;
+  assignment_time_ = now;
+  state_.feeds.set_preferred_copy(AssignSynchronousReplica(view, state_.context.shard));
+}
+
+bool Primary::AreRemoteVotersBlockingCommits() const {
+  const std::set<CopyId>& remote_voters = state_.quorum.remote_voters();
+  const auto is_lagging = [&](CopyId copy) {
+    return peers_.contains(copy) && peers_.at(copy).lag.lag() >= kRemoteDemotionLag;
+  };
+  return !std::ranges::includes(remote_voters, GetReplicaVoters(metadata_.record())) &&
+         std::ranges::all_of(remote_voters, is_lagging);
+}
+
+void Primary::UpdatePeers() {
+  const ShardRecord& record = metadata_.record();
+  const size_t removed_count = std::erase_if(peers_, [&](const auto& entry) {
+    const Member* member = record.FindMember(entry.first);
+    return member == nullptr || member->GetPeerAddress() != entry.second.sender->replica();
+  });
+  if (removed_count > 0) AdvanceCommit();
+  for (const Member& member : record.members) {
+    if (member.copy == state_.context.self.copy || peers_.contains(member.copy)) continue;
+    peers_[member.copy].sender = std::make_unique<LogSender>(state_, member.GetPeerAddress());
+  }
+}
+
+// A replica would use up the space that the copies on its node reserve for checkpoints. It gets no
+// batches while another voter can commit them. Otherwise the shard only stops growing, so that
+// deletions and migrations still commit.
+void Primary::ProtectDiskReserves() {
+  const ClusterView& view = *state_.context.cluster.view();
+  std::vector<LogSender*> full_senders;
+  bool has_voter_with_space = false;
+  for (const auto& [copy, peer] : peers_) {
+    peer.sender->set_paused(false);
+    if (view.HasNodeFlag(metadata_.record().FindMember(copy)->node, &NodeRecord::is_disk_full)) {
+      full_senders.push_back(peer.sender.get());
+    } else if (state_.quorum.counted_voters().contains(copy) &&
+               CanCommitAlone(copy, state_.quorum.remote_voters()) &&
+               state_.quorum.FindAck(copy) != nullptr && peer.lag.lag() <= kCaughtUpLag) {
+      has_voter_with_space = true;
+    }
+  }
+  for (LogSender* sender : full_senders) sender->set_paused(has_voter_with_space);
+  store_.SetReplicaDiskFull(state_.is_activated && !full_senders.empty() && !has_voter_with_space);
+}
+
+// A lease never passes the commit address, because a member's uncommitted tail may be truncated.
+void Primary::UpdateLogLeases() {
+  std::vector<LogLease> leases;
+  for (const Member& member : metadata_.record().members) {
+    std::optional<LogAddress> address = member.copy == state_.context.self.copy
+                                            ? store_.log().durable_address()
+                                            : peers_.at(member.copy).sender->needed_address();
+    const auto inherited = std::ranges::find(state_.log_leases, member.copy, &LogLease::member);
+    if (!address && inherited != state_.log_leases.end()) address = inherited->address;
+    if (!address) continue;
+    leases.push_back(
+        {member.copy, member.node, std::min(*address, store_.commit_address()), member.is_voter});
+  }
+  if (leases == state_.log_leases) return;
+  state_.log_leases = leases;
+  ++state_.log_leases_version;
+  RetainLogForMembers(state_.context, std::move(leases));
+}
+
+}  // namespace pinkv

@@ -1,0 +1,101 @@
+// The copy that writes one epoch's log: a recovered candidate, and after activation the primary.
+//
+// Invariants:
+//   - An address commits only when this copy and a counted voter have it on disk, and only at or
+//     after the epoch record.
+//   - If the shard has a voter on another host, such a voter has it on disk too.
+//   - Until etcd has activated the epoch, only provisional voters are counted. See seal_rule.h.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/membership/membership_policy.h"
+#include "cluster/membership/shard_metadata.h"
+#include "cluster/replication/lag_meter.h"
+#include "cluster/replication/log_sender.h"
+#include "cluster/replication/reply_barriers.h"
+
+namespace pinkv {
+
+class Primary {
+ public:
+  // Appends the epoch record and streams the log to every member. Notifies `role_changed` when
+  // is_serving() changes.
+  Primary(CopyContext& context, const ShardMetadata& metadata, ReplyBarriers& barriers,
+          Notifier& role_changed, Epoch epoch);
+  ~Primary();
+
+  Epoch epoch() const { return state_.epoch; }
+  bool is_activated() const { return state_.is_activated; }
+  // True while it accepts client requests.
+  bool is_serving() const { return is_serving_; }
+  const Quorum& quorum() const { return state_.quorum; }
+  // Notified when quorum() or the local durable address changes.
+  Notifier& quorum_changed() { return quorum_changed_; }
+
+  // The other complete copies that have the epoch record on disk. Empty until this copy has too.
+  std::set<CopyId> ListReplicasWithEpochRecord() const;
+  // Called once etcd holds this epoch as active, with its other voters. It may be called before
+  // that too, with provisional voters that have the epoch record.
+  void Activate(std::set<CopyId> voters);
+  void SetCountedVoters(std::set<CopyId> voters);
+  // Unless `voters` is empty, commits wait for one of them instead of the record's remote voters.
+  // They are those of a record that etcd may come to hold. This makes no copy a counted voter.
+  void SetPendingRemoteVoters(std::set<CopyId> voters);
+  bool has_pending_remote_voters() const { return !pending_remote_voters_.empty(); }
+  // Stops accepting client requests, permanently.
+  void StopServing();
+  // Sends every replica its backlog, and delays no feed for `duration`.
+  void FlushFeeds(Duration duration);
+
+  ReplyBarrier CreateBarrier(LogAddress required_address, bool has_writes);
+  // Passes when every barrier created so far has passed.
+  ReplyBarrier GetLastBarrier() const;
+
+  // Whether a member acknowledged within kSuspicionTimeout.
+  bool HasRecentAck(bool from_counted_voter) const;
+  MemberHealthMap GetMemberHealth() const;
+  // For a voter, the log that it has not acknowledged as durable. WAIT relies on that.
+  uint64_t GetLagBytes(CopyId copy) const;
+  bool IsLocalDiskLagging() const;
+
+ private:
+  struct Peer {
+    std::unique_ptr<LogSender> sender;
+    LagMeter lag;
+    std::optional<LogAddress> durable_address;  // Of its last acknowledgement as a complete copy.
+  };
+
+  Task<> WatchStore();
+  Task<> ReleaseRounds();
+  Task<> RunTicks();
+  void AdvanceCommit();
+  void UpdateRemoteVoters();
+  void UpdateFeedCandidates();
+  void UpdatePreferredVoter();
+  bool AreRemoteVotersBlockingCommits() const;
+  void UpdatePeers();
+  void ProtectDiskReserves();
+  void UpdateLogLeases();
+
+  PrimaryState state_;
+  Store& store_;
+  const ShardMetadata& metadata_;
+  ReplyBarriers& barriers_;
+  Notifier& role_changed_;
+  Notifier quorum_changed_;
+  LogAddress epoch_record_end_;
+  Revision remote_voters_revision_ = 0;
+  std::set<CopyId> pending_remote_voters_;
+  // Of the last UpdatePreferredVoter that had an effect.
+  Revision assignment_revision_ = 0;
+  MonotonicTime assignment_time_;
+  bool is_serving_ = false;
+  bool has_stopped_serving_ = false;
+  LagMeter local_lag_;
+  std::map<CopyId, Peer> peers_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

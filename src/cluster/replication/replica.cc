@@ -1,0 +1,337 @@
+#include "cluster/replication/replica.h"
+
+#include "base/logging.h"
+#include "cluster/membership/log_copy.h"
+#include "cluster/membership/timeouts.h"
+#include "cluster/sync/full_sync.h"
+#include "storage/log/rewrite_space.h"
+
+namespace pinkv {
+namespace {
+
+// Returns the error that ends the log stream.
+Status ReportLogRestart(Runtime& runtime) {
+  runtime.ReachProbe("sync.log_too_large");
+  return MakeError(ErrorCode::kNoSpace, "the disk has no room for the log of the full sync");
+}
+
+bool AcceptsOptionalAckFields(const ClusterView& view, const Member& primary) {
+  const auto node = view.nodes.find(primary.node);
+  return node != view.nodes.end() && node->second.record.format_level >= kVersion04FormatLevel;
+}
+
+}  // namespace
+
+// How long the confirmation of a read round waits to share the acknowledgement of a log write.
+constexpr Duration kMaxConfirmationDelay = 1ms;
+// A heartbeat is answered at once, which saves a wakeup. The timer covers a stream that is blocked.
+constexpr Duration kMaxAckInterval = kHeartbeatInterval * 3 / 2;
+// The log is applied when this much of it has committed, or after this interval.
+constexpr uint64_t kApplyBatchBytes = 64 * kKiB;
+constexpr Duration kApplyInterval = 10ms;
+
+Replica::Replica(CopyContext& context, const ShardMetadata& metadata, ReplicaLogState& standing,
+                 Notifier& role_changed, StreamOpen open,
+                 std::unique_ptr<PeerConnection> connection)
+    : context_(context),
+      store_(context.store),
+      metadata_(metadata),
+      standing_(standing),
+      role_changed_(role_changed),
+      open_(std::move(open)),
+      connection_(std::move(connection)),
+      round_trips_(context.runtime, store_.context().scheduler),
+      last_receive_time_(context.runtime.Now()),
+      has_output_(context.runtime),
+      scope_(context.runtime) {
+  scope_.Spawn(Run());
+  scope_.Spawn(WatchStore());
+  scope_.Spawn(CommitDurableLog());
+}
+
+Duration Replica::MeasureSilence() {
+  const MonotonicTime now = context_.runtime.Now();
+  if (connection_ && connection_->received_bytes() != observed_bytes_) {
+    observed_bytes_ = connection_->received_bytes();
+    last_receive_time_ = now;
+  }
+  return now - last_receive_time_;
+}
+
+uint64_t Replica::RequestReadIndex() {
+  has_output_.NotifyAll();
+  next_read_request_ = sent_read_request_ + 1;
+  return next_read_request_;
+}
+
+Task<> Replica::Run() {
+  co_await store_.WaitForLogMutations();
+  StreamAccept accept;
+  has_withheld_history_ = ShouldRestartLog();
+  if (store_.state() != StoreState::kEmpty && !has_withheld_history_) {
+    accept.history = store_.log().history();
+  }
+  connection_->Send(accept);
+
+  const Status status = co_await Race(context_.runtime, ReceiveLog(), SendAcks());
+  LogInfo("{}: log stream of epoch {} from {} ended: {}", context_.GetName(), open_.epoch,
+          open_.primary.node, status.error());
+  connection_.reset();
+  role_changed_.NotifyAll();
+}
+
+Task<Status> Replica::ReceiveLog() {
+  CO_ASSIGN_OR_RETURN(StreamStart start, co_await connection_->Receive<StreamStart>());
+  CO_RETURN_IF_ERROR(co_await MatchLog(std::move(start)));
+  const PeerAddress source = open_.primary.GetPeerAddress();
+  const auto is_marked_disk_full = [&] {
+    return context_.cluster.view()->HasNodeFlag(context_.self.node, &NodeRecord::is_disk_full);
+  };
+  // The primary sends batches to a marked node only if it cannot commit otherwise.
+  bool is_marked_since_open = is_marked_disk_full();
+  MonotonicTime next_poll_time = context_.runtime.Now();
+  // Keeps the node's learners from all counting on the same free space for the log that they have
+  // not written yet, and for its checkpoint.
+  std::optional<RewriteReservation> reservation;
+  while (true) {
+    receive_start_time_ = context_.runtime.Now();
+    CO_ASSIGN_OR_RETURN(StreamAppend message, co_await connection_->Receive<StreamAppend>());
+    receive_start_time_ = kNoDeadline;
+    MeasureSilence();
+    UpdatePrimarySilence();
+    reservation.reset();
+    while (ShouldPauseLog()) {
+      if (!std::exchange(standing_.was_paused, true))
+        context_.runtime.ReachProbe("sync.log_paused");
+      co_await context_.runtime.Sleep(kLogSpacePollInterval);
+    }
+    is_marked_since_open = is_marked_since_open && is_marked_disk_full();
+    while (!is_marked_since_open && !connection_->payload().empty() && IsLearner() &&
+           co_await ShouldPauseCatchUp(context_, metadata_, next_poll_time)) {
+      const bool was_marked = is_marked_disk_full();
+      co_await context_.runtime.Sleep(kLogSpacePollInterval);
+      // This discards the batches in flight.
+      if (was_marked) co_return MakeError(ErrorCode::kNoSpace, "the disk is too full to catch up");
+    }
+    if (ShouldRestartLog()) co_return ReportLogRestart(context_.runtime);
+    if (IsLearner() && store_.state() == StoreState::kComplete &&
+        !store_.context().is_disk_space_ample) {
+      const uint64_t unwritten_bytes = store_.log().end().address - store_.log().durable_address();
+      reservation.emplace(store_.context(), 2 * (unwritten_bytes + connection_->payload().size()));
+    }
+    round_trips_.RecordTimestamps(message.timestamps,
+                                  !connection_->payload().empty() || message.round > round_);
+    if (!connection_->payload().empty() && !is_discarding_batches_) {
+      Task<Status> append = AppendReceivedBatches(context_, source, connection_->payload());
+      if (store_.throttle().IsOverloaded()) {
+        CO_RETURN_IF_ERROR(
+            co_await Race(context_.runtime, std::move(append), DiscardBatchesOnceStalled()));
+      } else {
+        CO_RETURN_IF_ERROR(co_await append);
+      }
+    }
+    HandleAppend(message);
+    if (is_discarding_batches_ && !standing_.is_stalled) {
+      co_return MakeError(ErrorCode::kAborted, "batches were discarded while the log was stalled");
+    }
+  }
+}
+
+// The messages still tell a former primary the outcome of its last writes, and who succeeds it.
+Task<Status> Replica::DiscardBatchesOnceStalled() {
+  while (!standing_.is_stalled) {
+    if (ShouldRestartLog()) co_return ReportLogRestart(context_.runtime);
+    // Nothing notifies this task of a full sync's request to restart the log.
+    const bool is_seeding = store_.state() == StoreState::kSeeding;
+    co_await role_changed_.Wait(is_seeding ? context_.runtime.Now() + kPeerTimeout : kNoDeadline);
+  }
+  is_discarding_batches_ = true;
+  context_.runtime.ReachProbe("replication.batches_discarded");
+  co_return {};
+}
+
+// The stream stays open, because its primary may only be waiting for a slow read.
+void Replica::UpdatePrimarySilence() {
+  const bool is_silent = receive_start_time_ <= context_.runtime.Now() - kPeerTimeout &&
+                         MeasureSilence() >= kPeerTimeout;
+  if (std::exchange(is_primary_silent_, is_silent) != is_silent) role_changed_.NotifyAll();
+}
+
+// Only the installation of a checkpoint releases the log of a full sync. No commit counts on that
+// log, so a learner whose disk runs short reconnects without its history and gets a later origin.
+// Its staged files stay.
+bool Replica::ShouldRestartLog() const {
+  return store_.state() == StoreState::kSeeding && store_.IsSeedingLogTooLarge() && IsLearner();
+}
+
+// The primary's log lease keeps the rest of a log that is not restarted. If that lease is revoked
+// repeatedly, the sync can finish only with the space of this node's reserve.
+bool Replica::ShouldPauseLog() const {
+  constexpr int kMaxLostPausedLogCount = 3;
+  return IsSeedingLogShortOfSpace(store_) && !store_.IsSeedingLogTooLarge() &&
+         standing_.lost_paused_log_count < kMaxLostPausedLogCount && IsLearner();
+}
+
+bool Replica::IsLearner() const {
+  const Member* self = metadata_.record().FindMember(context_.self.copy);
+  return self != nullptr && !self->is_voter;
+}
+
+bool Replica::WouldDiscardData(const StreamStart& start) const {
+  const LogPosition& end = store_.log().end();
+  if (end.address == LogAddress{}) return false;
+  const auto* common = std::get_if<LogAddress>(&start.from);
+  if (common == nullptr) return store_.state() == StoreState::kComplete;
+  // The log of an unfinished sync may hold abandoned writes too, which it cannot truncate.
+  return *common < end.address && end.epoch < metadata_.record().recovery_epoch;
+}
+
+// A voter that is replaced counts as a lost disk, so the shard could not seal without its primary.
+// It therefore waits to be demoted, unless the primary has no other voter to do that with.
+void Replica::RecordRefusal() {
+  const MonotonicTime now = context_.runtime.Now();
+  if (!standing_.refusal_time) standing_.refusal_time = now;
+  const Member* self = metadata_.record().FindMember(context_.self.copy);
+  standing_.is_outdated |=
+      self == nullptr || !self->is_voter || now - *standing_.refusal_time >= 2 * kDemotionLag;
+}
+
+Task<Status> Replica::MatchLog(StreamStart start) {
+  if (WouldDiscardData(start)) {
+    // Otherwise it has installed a checkpoint meanwhile, and the next stream continues its log.
+    if (!has_withheld_history_) RecordRefusal();
+    co_return MakeError(ErrorCode::kAborted, "it does not continue the local log at address {}",
+                        store_.log().end().address);
+  }
+  if (auto* origin = std::get_if<LogOrigin>(&start.from)) {
+    LogInfo("{}: needs a full sync; its log starts at address {}", context_.GetName(),
+            origin->position.address);
+    context_.runtime.ReachProbe("sync.begin_seeding");
+    if (std::exchange(standing_.was_paused, false) && !has_withheld_history_) {
+      ++standing_.lost_paused_log_count;
+    }
+    if (store_.state() != StoreState::kSeeding) standing_.lost_paused_log_count = 0;
+    CO_RETURN_IF_ERROR(co_await store_.BeginFullSync(std::move(*origin)));
+  } else if (const auto common = std::get<LogAddress>(start.from);
+             common < store_.log().end().address) {
+    context_.runtime.ReachProbe("replication.truncate_tail");
+    CO_RETURN_IF_ERROR(co_await store_.TruncateTail(common));
+  }
+  standing_.refusal_time.reset();
+  trust_address_ = start.trust_address;
+  has_output_.NotifyAll();
+  co_return {};
+}
+
+void Replica::HandleAppend(StreamAppend& message) {
+  if (message.time) store_.clock().CheckStreamTime(open_.primary.copy, *message.time);
+  const bool is_answer = message.answered_read_request > answered_read_request_;
+  const bool is_heartbeat = connection_->payload().empty() && message.round == round_ && !is_answer;
+  has_unanswered_heartbeat_ |= is_heartbeat;
+  primary_commit_address_ = message.commit_address;
+  if (is_answer || is_heartbeat || standing_.is_stalled) {
+    store_.Commit(std::min(primary_commit_address_, store_.log().end().address));
+  }
+  has_output_.NotifyAll();
+  if (message.log_leases) RetainLogForMembers(context_, std::move(*message.log_leases));
+  round_ = std::max(round_, message.round);
+  if (is_answer) {
+    answered_read_request_ = message.answered_read_request;
+    read_index_ = message.commit_address;
+    store_.progress().NotifyAll();
+  }
+  if (message.is_activated && !is_primary_activated_) {
+    is_primary_activated_ = true;
+    role_changed_.NotifyAll();
+  }
+}
+
+StreamAck Replica::PrepareAck() {
+  if (!trust_address_ || store_.failure()) return {};
+  if (!standing_.has_caught_up_since_restart && store_.log().durable_address() >= *trust_address_) {
+    standing_.has_caught_up_since_restart = true;
+    role_changed_.NotifyAll();
+  }
+  // One read request is outstanding at a time, so later ones cannot postpone its answer.
+  if (answered_read_request_ == sent_read_request_) sent_read_request_ = next_read_request_;
+  return {.durable_address = store_.log().durable_address(),
+          .applied_address = store_.applied().address,
+          .is_complete = store_.state() == StoreState::kComplete,
+          .round = round_,
+          .read_request = sent_read_request_};
+}
+
+Task<Status> Replica::SendAcks() {
+  Runtime& runtime = context_.runtime;
+  StreamAck sent;
+  MonotonicTime send_deadline = runtime.Now();
+  while (true) {
+    const StreamAck ack = PrepareAck();
+    if (ack.round != sent.round) {
+      const bool is_writing_log = ack.durable_address < store_.log().end().address;
+      send_deadline =
+          std::min(send_deadline, runtime.Now() + (is_writing_log ? kMaxConfirmationDelay : 0ms));
+    }
+    if (ack.durable_address == sent.durable_address && ack.read_request == sent.read_request &&
+        !has_unanswered_heartbeat_ && runtime.Now() < send_deadline) {
+      co_await has_output_.Wait(send_deadline);
+      co_await runtime.WaitForEndOfTurn();
+      continue;
+    }
+    UpdatePrimarySilence();
+    sent = ack;
+    has_unanswered_heartbeat_ = false;
+    send_deadline = runtime.Now() + kMaxAckInterval;
+    sent.timestamps = round_trips_.MakeTimestamps();
+    sent.time = store_.clock().ReadStreamTime();
+    if (sent.time && std::abs(store_.clock().last_correction_ms().value_or(0)) >
+                         ShardClock::kMaxAdjustmentMillis) {
+      sent.has_wrong_clock = true;
+    }
+    if (const auto limit = store_.leases().GetWriteRateLimit();
+        limit && AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
+      sent.write_rate_limit = limit;
+    }
+    if (store_.IsIndexMemoryExhausted() &&
+        AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
+      sent.is_memory_full = true;
+    }
+    if (store_.IsKeyCountBlocked() &&
+        AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
+      sent.has_starved_key_count = true;
+    }
+    connection_->Send(sent);
+    if (connection_->queued_output_bytes() > kLogChunkBytes) {
+      CO_RETURN_IF_ERROR(co_await connection_->WaitForOutput(0));
+    }
+  }
+}
+
+// A commit waits for this copy's log write and acknowledgement, but not for its indexes. So the log
+// is applied in the turn after the one that submits those, and in batches, which take less CPU
+// time. It needs no timer, because a message arrives with each heartbeat.
+Task<> Replica::CommitDurableLog() {
+  Runtime& runtime = context_.runtime;
+  const auto get_committed = [&] {
+    return std::min(primary_commit_address_, store_.log().durable_address());
+  };
+  for (MonotonicTime due_time;;) {
+    co_await has_output_.Wait();
+    if (!trust_address_) continue;
+    const uint64_t min_bytes = runtime.Now() >= due_time ? 1 : kApplyBatchBytes;
+    if (get_committed() < store_.commit_address() + min_bytes) continue;
+    co_await runtime.WaitForEndOfTurn();
+    co_await runtime.Yield();
+    store_.Commit(get_committed());
+    due_time = runtime.Now() + kApplyInterval;
+  }
+}
+
+Task<> Replica::WatchStore() {
+  while (is_connected()) {
+    co_await store_.progress().Wait();
+    has_output_.NotifyAll();
+  }
+}
+
+}  // namespace pinkv

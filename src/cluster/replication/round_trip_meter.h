@@ -1,0 +1,51 @@
+// Measures a log stream's round trip from timestamps that its two ends echo, and reports it to the
+// background scheduler. The time that an end holds a timestamp, such as for a disk write, does not
+// count, so what remains is the queueing in the links and the event loops.
+#pragma once
+
+#include <optional>
+
+#include "cluster/membership/messages.h"
+#include "cluster/membership/timeouts.h"
+#include "runtime/pacing/background_scheduler.h"
+
+namespace pinkv {
+
+class RoundTripMeter {
+ public:
+  RoundTripMeter(Runtime& runtime, BackgroundScheduler& scheduler)
+      : runtime_(runtime), scheduler_(scheduler) {}
+
+  StreamTimestamps MakeTimestamps() const {
+    const uint32_t now = ReadClock();
+    return {now, peer_offset_.transform([now](uint32_t offset) { return now + offset; })};
+  }
+
+  // Only a message that clients wait for is reported, so an idle shard slows nothing. Nobody waited
+  // beyond `max_round_trip`, so the excess counts at neither end. Returns what it has reported.
+  std::optional<Duration> RecordTimestamps(const StreamTimestamps& timestamps,
+                                           bool has_waiting_clients,
+                                           Duration max_round_trip = kPeerTimeout) {
+    const uint32_t now = ReadClock();
+    peer_offset_ = timestamps.send_time - now;
+    if (!has_waiting_clients || !timestamps.echoed_time) return std::nullopt;
+    const Duration round_trip = std::chrono::microseconds(now - *timestamps.echoed_time);
+    // A longer one means that a process was paused.
+    if (round_trip >= kPeerTimeout) return std::nullopt;
+    const Duration reported = std::min(round_trip, max_round_trip);
+    *peer_offset_ += static_cast<uint32_t>((round_trip - reported) / 1us);
+    scheduler_.ReportRoundTrip(runtime_, reported);
+    return reported;
+  }
+
+ private:
+  uint32_t ReadClock() const {
+    return static_cast<uint32_t>((runtime_.Now() - MonotonicTime{}) / 1us);
+  }
+
+  Runtime& runtime_;
+  BackgroundScheduler& scheduler_;
+  std::optional<uint32_t> peer_offset_;
+};
+
+}  // namespace pinkv

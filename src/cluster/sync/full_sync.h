@@ -1,0 +1,63 @@
+// Completes a seeding store with another member's checkpoint, and reports it as an operation.
+//
+// The log tail arrives separately, on the ordinary log stream, from the moment seeding begins. Any
+// checkpoint whose cut lies in that log completes the copy, and a later one leaves less to replay.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/membership/shard_metadata.h"
+
+namespace pinkv {
+
+inline constexpr Duration kLogSpacePollInterval = 100ms;
+
+// True if `store` is seeding, and its log is large and takes the disk close to the node's reserve.
+bool IsSeedingLogShortOfSpace(Store& store);
+// True if this copy is a complete learner that the shard can commit without, and more of its log
+// would take the node's reserve or the space of a running download. It catches up at the speed of
+// the link, so the `disk-full` mark would reach its primary too late. The voters are not polled
+// before `next_poll_time`, which it advances if too few of them work.
+Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadata,
+                              MonotonicTime& next_poll_time);
+
+class FullSync {
+ public:
+  FullSync(CopyContext& context, const ShardMetadata& metadata);
+
+  // Why the sync is queued, or its last error until a later attempt has received data. A repeated
+  // revocation stays until the next attempt has ended.
+  std::string DescribeDelay() const;
+
+ private:
+  Task<> Run();
+  Task<> Seed();
+  Task<Result<Checkpoint>> MonitorDownload(DownloadRequest& request, bool keeps_source) const;
+  Task<Result<Checkpoint>> Download(DownloadRequest& request, bool keeps_source);
+  Task<Status> DownloadAndInstall(PeerAddress source, bool keeps_source);
+  Task<> WaitForLog(LogAddress cut);
+  Task<> MonitorLogSpace();
+  // Has the log stream begin at a later origin, if the log is large enough for that to free space.
+  void RequestLogRestart();
+  const Member* ChooseSource(bool keeps_source) const;
+  Task<> ReportProgress();
+  Task<Status> WriteOperation(OperationState state);
+  const OperationRecord* FindUnfinishedOperation() const;
+  LeaseId GetLeaseId() const { return LeaseId{context_.self.copy.value}; }
+
+  CopyContext& context_;
+  const ShardMetadata& metadata_;
+  // True from the start of seeding until etcd records that the copy became a voter.
+  bool is_syncing_ = false;
+  bool has_checkpoint_ = false;  // From the end of a download to the end of that attempt.
+  std::optional<OperationId> operation_;
+  std::string source_node_;
+  uint32_t attempt_ = 0;
+  TransferProgress progress_;
+  std::string last_error_;
+  uint64_t bytes_received_at_error_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

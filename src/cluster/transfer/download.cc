@@ -1,0 +1,567 @@
+// Invariants:
+//   - A chunk is written or relayed only after it has matched its checksum.
+//   - A file is confirmed to the source or returned only once both it and its entry in the staging
+//     table are durable.
+#include "cluster/transfer/download.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/huge_page_retention.h"
+#include "base/logging.h"
+#include "cluster/transfer/file_verification.h"
+#include "cluster/transfer/frame_compression.h"
+#include "cluster/transfer/staged_file_matcher.h"
+#include "cluster/transfer/staged_file_writer.h"
+#include "cluster/transfer/striped_connection.h"
+#include "cluster/transfer/throughput_meter.h"
+#include "storage/log/repair_source.h"
+
+namespace pinkv::transfer {
+namespace {
+
+constexpr size_t kMaxWritesInFlight = 4;
+constexpr size_t kMaxFinishingFiles = 8;
+constexpr size_t kOpenConcurrency = 8;
+// A power loss costs at most 1/kSyncsPerDownload of the download, plus what is in flight.
+constexpr uint64_t kSyncsPerDownload = 64;
+// Disk space that a download leaves for the record log, if it may use the reserve.
+constexpr uint64_t kSpareSegmentCount = 2;
+// Every message to this node waits behind what its downloads have in the network. Together they get
+// the larger of these two windows.
+constexpr uint64_t kNodeWindowBytes = kMiB;
+constexpr Duration kWindowDuration = 8ms;
+constexpr uint64_t kMinWindowBytes = 2 * kChunkBytes;
+// After a frame that arrived this quickly, the window admits a whole one, which saves wakeups.
+constexpr Duration kMaxFastFrameDuration = 2ms;
+// A smaller download uses one connection.
+constexpr uint64_t kMinStripedSegments = 4;
+
+bool IsMigration(const OpenRequest& request) {
+  const auto* checkpoint = std::get_if<CheckpointRequest>(&request.subject);
+  return checkpoint == nullptr || checkpoint->lease.pins_log;
+}
+
+// Every copy needs exactly an import's files, so the repair cannot replace one, and a staged file
+// may be from a much earlier migration. The second pass of a relayed import has just written its
+// own.
+bool MustVerifyReusedFiles(const OpenRequest& request) {
+  const auto* import = std::get_if<ImportRequest>(&request.subject);
+  return import == nullptr ? IsMigration(request) : import->accepts_relay;
+}
+
+class Download {
+ public:
+  Download(TransferStore& store, OpenRequest request, LeaseId id, DownloadState& state,
+           TransferProgress& progress)
+      : context_(store.context()),
+        runtime_(context_.runtime),
+        staging_(store.leases().staging()),
+        budget_(store.leases().budget()),
+        request_(std::move(request)),
+        id_(id),
+        state_(state),
+        progress_(progress),
+        pipeline_{context_.files, request_.work_class, Semaphore(runtime_, kMaxWritesInFlight)},
+        finishing_permits_(runtime_, kMaxFinishingFiles),
+        file_finished_(runtime_),
+        finishing_files_(runtime_) {}
+  Download(const Download&) = delete;
+  Download& operator=(const Download&) = delete;
+  ~Download() { budget_.ReleaseStagingBytes(reserved_bytes_); }
+
+  Task<Result<DownloadOutcome>> Run(PeerNetwork& peers, PeerAddress source) {
+    peers_ = &peers;
+    source_ = std::move(source);
+    source_name_ = source_.endpoint.ToString();
+    CO_RETURN_IF_ERROR(co_await OpenStripe());
+    connection_.first().Send(
+        request_, EncodePayload(OpenOptions{.accepts_compression = IsMigration(request_)}));
+    co_return co_await Race(runtime_, DownloadOffer(), MonitorConnection());
+  }
+
+ private:
+  struct PartialFile {
+    StagedFile staged;
+    std::unique_ptr<StagedFileWriter> writer;
+  };
+
+  Task<Status> OpenStripe() {
+    CO_ASSIGN_OR_RETURN(auto stripe,
+                        co_await WithTimeout(runtime_, kSilenceTimeout,
+                                             peers_->Connect(source_, PeerService::kTransfer)));
+    stripe->DisableReadAhead();
+    stripe->set_payload_allocator([this](size_t size) {
+      payload_start_time_ = runtime_.Now();
+      return payload_ = AllocatePayload(size);
+    });
+    connection_.AddStripe(std::move(stripe));
+    co_return {};
+  }
+
+  // Chunks are received into the buffer from which they are written, unless they may be compressed.
+  Buffer AllocatePayload(size_t size) const {
+    const bool may_be_compressed = is_file_compressible_ && size <= kBackgroundStepBytes;
+    if (writer_ == nullptr || may_be_compressed || size > kMaxFrameBytes) {
+      return Buffer::Allocate(size);
+    }
+    return writer_->ReserveBytes(size);
+  }
+
+  // A source of version 0.1 sends no token.
+  Task<Status> JoinStripes() {
+    const uint64_t missing_bytes = progress_.bytes_total - progress_.bytes_done;
+    if (token_.empty() || missing_bytes < kMinStripedSegments * context_.segment_size_bytes) {
+      co_return {};
+    }
+    const size_t stripe_count =
+        StripedConnection::kMaxStripeCount / context_.scheduler.download_count();
+    while (connection_.stripes().size() < stripe_count) {
+      CO_RETURN_IF_ERROR(co_await OpenStripe());
+      PeerConnection& stripe = *connection_.stripes().back();
+      stripe.Send(OpenRequest{JoinRequest{token_}});
+      CO_RETURN_IF_ERROR(
+          co_await WithTimeout(runtime_, kSilenceTimeout, stripe.Receive<SourceMessage>()));
+      runtime_.ReachProbe("transfer.stripe_joined");
+    }
+    co_return {};
+  }
+
+  uint64_t CountReceivedBytes() const {
+    uint64_t byte_count = 0;
+    for (const auto& stripe : connection_.stripes()) byte_count += stripe->received_bytes();
+    return byte_count;
+  }
+
+  // Reports local progress to the source. Returns only an error.
+  Task<Result<DownloadOutcome>> MonitorConnection() {
+    // Counting intervals keeps a pause of this process from being taken for the source's silence.
+    for (Duration silence = 0s; silence < kSilenceTimeout;) {
+      const uint64_t received_bytes = CountReceivedBytes();
+      const uint64_t completed_io_count = pipeline_.completed_io_count;
+      co_await runtime_.Sleep(kHeartbeatInterval);
+      if (pipeline_.completed_io_count != completed_io_count) Send(ProgressReport{});
+      const bool is_silent = is_receiving_ && CountReceivedBytes() == received_bytes;
+      silence = is_silent ? silence + kHeartbeatInterval : 0s;
+    }
+    co_return MakeError(ErrorCode::kTimeout, "{} sent nothing for {} s", source_name_,
+                        kSilenceTimeout / 1s);
+  }
+
+  Task<Result<DownloadOutcome>> DownloadOffer() {
+    CO_ASSIGN_OR_RETURN(offer_, co_await Receive<Offer>());
+    token_ = connection_.previous().payload();
+    CO_RETURN_IF_ERROR(co_await ReuseStagedFiles());
+    if (std::ranges::any_of(offer_.files, &OfferedFile::is_released)) {
+      runtime_.ReachProbe("transfer.released_file_lost");
+      co_return DownloadOutcome::kReleasedFileLost;
+    }
+    const uint64_t missing_bytes = progress_.bytes_total - progress_.bytes_done;
+    const auto& check_offer = state_.update.check_offer;
+    Status accepted = check_offer ? check_offer(offer_.cut_address, missing_bytes) : Status{};
+    if (accepted) accepted = co_await ReserveSpace();
+    if (!accepted) {
+      (void)co_await FinishSession(/*is_abandoned=*/true);
+      co_return std::unexpected(accepted.error());
+    }
+    state_.offer = offer_;
+    state_.files = reused_files_;
+    state_.changed.NotifyAll();
+
+    const MonotonicTime start_time = runtime_.Now();
+    LogInfo("{}: downloading {} files at address {} from {}: {} of {} bytes are missing",
+            context_.files.directory(), offer_.files.size(), offer_.cut_address, source_name_,
+            missing_bytes, progress_.bytes_total);
+    CO_RETURN_IF_ERROR(co_await ReceiveFiles());
+    // The files are complete even without a reply. The source's lease then expires.
+    const Result<FinishReply> reply = co_await FinishSession(/*is_abandoned=*/false);
+    LogInfo("{}: downloaded {} bytes from {} in {} ms; checkpoints published during its lease: {}",
+            context_.files.directory(), missing_bytes, source_name_,
+            (runtime_.Now() - start_time) / 1ms,
+            reply ? std::to_string(reply->published_checkpoint_count) : "unknown");
+    co_return DownloadOutcome::kComplete;
+  }
+
+  Task<Status> ReuseStagedFiles() {
+    StagedFileMatcher matcher(staging_.ListFiles(id_));
+    for (const FileSetEntry& entry : state_.update.open_files) {
+      open_files_.emplace(entry.file->data_file()->id(), entry.file);
+    }
+    for (const OfferedFile& offered : offer_.files) {
+      reused_files_.push_back({nullptr, offered.dropped_slots, offered.tag});
+    }
+    co_await runtime_.file_system().WaitForCancelledOperations();
+    const auto reuse_file = [&](size_t index) -> Task<Status> {
+      const std::optional<StagedFile> staged = matcher.TakeMatch(offer_.files[index]);
+      if (!staged) co_return {};
+      const Status status = co_await ReuseStagedFile(index, *staged);
+      if (status || status.error().code != ErrorCode::kCorruption) co_return status;
+      staging_.Remove(id_, staged->id);
+      co_return {};
+    };
+    CO_RETURN_IF_ERROR(
+        co_await RunConcurrently(runtime_, offer_.files.size(), kOpenConcurrency, reuse_file));
+    for (const auto& [file_id, staged] : matcher.unmatched()) staging_.Remove(id_, file_id);
+
+    progress_.bytes_total = progress_.bytes_done = 0;
+    for (size_t index = 0; index < offer_.files.size(); ++index) {
+      progress_.bytes_total += offer_.files[index].live_bytes;
+      if (reused_files_[index].file) progress_.bytes_done += offer_.files[index].live_bytes;
+    }
+    for (const auto& [index, file] : partial_files_) {
+      progress_.bytes_done += file.writer->verified_bytes();
+    }
+    co_return co_await staging_.WaitUntilDurable();
+  }
+
+  Task<Status> ReuseStagedFile(size_t index, StagedFile staged) {
+    OfferedFile& offered = offer_.files[index];
+    CO_ASSIGN_OR_RETURN(const FileRef file, context_.files.Find(staged.id));
+    if (staged.is_complete) {
+      if (const auto open_file = open_files_.find(staged.id); open_file != open_files_.end()) {
+        reused_files_[index].file = open_file->second;
+      } else {
+        CO_ASSIGN_OR_RETURN(reused_files_[index].file,
+                            co_await SectionFile::Open(file, staged.checksum));
+      }
+      if (MustVerifyReusedFiles(request_) || !staging_.IsVerified(staged.id)) {
+        const Status status = co_await VerifyFile(context_.files, reused_files_[index],
+                                                  &pipeline_.completed_io_count);
+        if (!status && IsMediaError(status.error())) {
+          LogWarning("downloading a staged file again: {}", status.error());
+          reused_files_[index].file = nullptr;
+          staging_.Remove(id_, staged.id);
+          co_return {};
+        }
+        CO_RETURN_IF_ERROR(status);
+        staging_.MarkVerified(staged.id);
+      }
+      offered.live_bytes = CountLiveBytes(reused_files_[index]);
+      offered.is_released = false;
+      runtime_.ReachProbe("transfer.file_reused");
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(auto writer,
+                        co_await StagedFileWriter::Resume(pipeline_, file, staged.checksum));
+    if (writer->data_bytes() == offered.live_bytes) {
+      partial_files_[index] = {std::move(staged), std::move(writer)};
+      runtime_.ReachProbe("transfer.file_resumed");
+    } else {
+      staging_.Remove(id_, staged.id);  // The source no longer sends some of its sections.
+    }
+    co_return {};
+  }
+
+  // A full sync restores a copy, and FetchImport serves a record that may be committed. A backup
+  // has no store, and so no reserve.
+  bool IsUncommittedImport() const {
+    return context_.disk_budget != nullptr && !context_.is_seeding &&
+           request_.work_class == WorkClass::kRebalance;
+  }
+
+  // The logs of concurrent syncs are released only by checkpoints that first copy them. If none of
+  // those fits, no copy can free any space.
+  uint64_t ComputeMinSpareBytes() const {
+    const bool is_full_sync = context_.is_seeding && !IsMigration(request_);
+    return kSpareSegmentCount * context_.segment_size_bytes +
+           (is_full_sync ? budget_.GetAdditionalBacklogBytes() : 0);
+  }
+
+  Task<Status> ReserveSpace() {
+    uint64_t required_bytes = 0;
+    for (size_t index = 0; index < offer_.files.size(); ++index) {
+      if (reused_files_[index].file || partial_files_.contains(index)) continue;
+      required_bytes += EstimateDiskBytes(index);
+    }
+    CO_ASSIGN_OR_RETURN(const uint64_t free_bytes,
+                        co_await runtime_.file_system().GetFreeBytes(context_.files.directory()));
+    uint64_t spare_bytes = ComputeMinSpareBytes();
+    if (IsUncommittedImport()) {
+      // Leases are revoked before the reserve is in use.
+      const uint64_t reserved_bytes =
+          ComputeReserveAfterGrowth(budget_.GetReservedDiskBytes(), required_bytes);
+      spare_bytes = std::max(
+          spare_bytes, reserved_bytes - std::min(reserved_bytes, budget_.GetRevocableBytes()));
+    }
+    CO_RETURN_IF_ERROR(budget_.ReserveStagingBytes(required_bytes,
+                                                   free_bytes - std::min(free_bytes, spare_bytes)));
+    reserved_bytes_ = required_bytes;
+    co_return {};
+  }
+
+  // The node's voters grow without regard to what ReserveSpace has reserved, and an offer does
+  // not state the size of the index copies.
+  Task<Status> CheckSpaceForFile(size_t index, std::string_view encoded_directory) {
+    if (context_.is_disk_space_ample) co_return {};
+    uint64_t file_bytes = EstimateDiskBytes(index);
+    if (const Result<SectionDirectory> directory = SectionDirectory::Decode(encoded_directory)) {
+      file_bytes += directory->ComputeTrailerOffset() - directory->GetIndexCopyOffset();
+    }
+    uint64_t spare_bytes = ComputeMinSpareBytes();
+    if (IsUncommittedImport()) {
+      const uint64_t reserved_bytes = budget_.GetReservedDiskBytes();
+      spare_bytes = std::max(
+          spare_bytes, reserved_bytes - std::min(reserved_bytes, budget_.GetRevocableBytes()));
+    }
+    CO_ASSIGN_OR_RETURN(const uint64_t free_bytes,
+                        co_await runtime_.file_system().GetFreeBytes(context_.files.directory()));
+    const uint64_t required_bytes = file_bytes + spare_bytes;
+    if (required_bytes <= free_bytes) co_return {};
+    co_return MakeError(ErrorCode::kNoSpace,
+                        "the download needs {} bytes of disk space for its next file; {} are free",
+                        required_bytes, free_bytes);
+  }
+
+  uint64_t EstimateDiskBytes(size_t index) const {
+    return AlignUp(offer_.files[index].live_bytes, kBlockSize) + kBlockSize;
+  }
+
+  void UpdateReceiveWindow(uint64_t received_bytes) {
+    throughput_.RecordBytes(runtime_.Now(), received_bytes);
+    const uint64_t window_bytes = std::max(kNodeWindowBytes / context_.scheduler.download_count(),
+                                           throughput_.EstimateBytesIn(kWindowDuration));
+    const bool is_link_fast = runtime_.Now() - payload_start_time_ <= kMaxFastFrameDuration;
+    connection_.previous().LimitReceiveWindow(
+        std::max({kMinWindowBytes, window_bytes / connection_.stripes().size(),
+                  is_link_fast ? received_bytes + kChunkBytes : 0}));
+  }
+
+  Task<Status> ReceiveFiles() {
+    ++context_.scheduler.download_count();
+    const absl::Cleanup end_download = [this] { --context_.scheduler.download_count(); };
+    const HugePageRetention buffer_pages;
+    CO_RETURN_IF_ERROR(co_await JoinStripes());
+    pipeline_.sync_interval_bytes =
+        std::max(kBackgroundStepBytes, progress_.bytes_total / kSyncsPerDownload);
+    for (size_t index = 0; index < offer_.files.size(); ++index) {
+      if (reused_files_[index].file) {
+        Send(FileConfirmation{index});
+      } else if (const auto partial = partial_files_.find(index); partial != partial_files_.end()) {
+        RequestFile(index, partial->second.writer->verified_chunk_count());
+      } else {
+        RequestFile(index, 0);
+      }
+    }
+    unsynced_file_count_ = std::ranges::count(reused_files_, nullptr, &FileSetEntry::file);
+    if (!IsRelayed()) state_.relay.Close();
+    for (size_t index = 0; index < offer_.files.size() && finish_status_; ++index) {
+      if (reused_files_[index].file) continue;
+      if (IsRelayed()) state_.relay.SkipTo({index});
+      CO_ASSIGN_OR_RETURN(PartialFile file, co_await BeginFile(index));
+      while (file.writer->verified_bytes() < file.writer->data_bytes()) {
+        if (runtime_.IsTimeSliceOver()) co_await runtime_.Yield();
+        CO_RETURN_IF_ERROR(co_await ReceiveChunks(index, *file.writer));
+      }
+      Semaphore::Permit permit = co_await finishing_permits_.Acquire();
+      finishing_files_.Spawn(RunFinishFile(index, std::move(file), std::move(permit)));
+    }
+    state_.relay.Close();
+    while (finish_status_ && !finishing_files_.empty()) co_await file_finished_.Wait();
+    co_return finish_status_;
+  }
+
+  bool IsRelayed() const { return state_.is_relayable && IsMigration(request_); }
+
+  // Receives one frame.
+  Task<Status> ReceiveChunks(size_t index, StagedFileWriter& writer) {
+    writer_ = &writer;
+    payload_ = {};
+    Result<SourceMessage> message = co_await ReceiveMessage();
+    writer_ = nullptr;
+    CO_RETURN_IF_ERROR(message);
+    Buffer chunks = payload_;
+    if (!std::holds_alternative<FileData>(*message)) {
+      CO_RETURN_IF_ERROR(ExtractMessage<CompressedFileData>(*message));
+      CO_ASSIGN_OR_RETURN(chunks, DecompressFrame(payload_.view()));
+    }
+    progress_.bytes_received += chunks.size();
+    UpdateReceiveWindow(payload_.size());
+
+    const size_t first_chunk = writer.verified_chunk_count();
+    const Status status = co_await writer.AppendChunks(chunks.view());
+    if (writer.verified_chunk_count() == first_chunk && file_options_.skips_checksums) {
+      runtime_.ReachProbe("transfer.checksum_mismatch");
+      Send(ChecksumMismatch{index, first_chunk});
+      while (true) CO_RETURN_IF_ERROR(co_await ReceiveMessage());
+    }
+    CO_RETURN_IF_ERROR(status);
+    progress_.bytes_done += chunks.size();
+    if (!IsRelayed()) co_return {};
+    const FramePosition next_position = writer.verified_bytes() < writer.data_bytes()
+                                            ? FramePosition{index, writer.verified_chunk_count()}
+                                            : FramePosition{index + 1};
+    co_await state_.relay.Push(
+        {{index, first_chunk}, next_position, std::move(*message), payload_, chunks.size()});
+    co_return {};
+  }
+
+  Task<Result<PartialFile>> BeginFile(size_t index) {
+    CO_ASSIGN_OR_RETURN(FileHeader header, co_await Receive<FileHeader>());
+    if (header.file_index != index ||
+        (header.kind != FileKind::kValueSegment && header.kind != FileKind::kRangeRun)) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "{} sent file {} of kind {}, expected section file {}", source_name_,
+                          header.file_index, std::to_underlying(header.kind), index);
+    }
+    file_options_ = Decode<FileOptions>(connection_.previous().payload()).value_or(FileOptions{});
+    is_file_compressible_ = IsMigration(request_) && header.kind == FileKind::kRangeRun;
+    if (IsRelayed()) co_await state_.relay.Push({{index}, {index, 0}, header, Buffer()});
+    if (auto partial = partial_files_.extract(index)) {
+      const StagedFile& staged = partial.mapped().staged;
+      if (staged.checksum == ComputeChecksum(header.directory))
+        co_return std::move(partial.mapped());
+      staging_.Remove(id_, staged.id);
+      co_return MakeError(ErrorCode::kConflict, "file {} differs from its staged part", index);
+    }
+
+    CO_RETURN_IF_ERROR(co_await CheckSpaceForFile(index, header.directory));
+    const OfferedFile& offered = offer_.files[index];
+    CO_ASSIGN_OR_RETURN(
+        auto writer, co_await StagedFileWriter::Create(pipeline_, header.kind, offered.live_bytes,
+                                                       std::move(header.directory)));
+    budget_.ReleaseStagingBytes(EstimateDiskBytes(index));
+    reserved_bytes_ -= EstimateDiskBytes(index);
+    const StagedFile staged{.id = writer->file_id(),
+                            .checksum = writer->checksum(),
+                            .source_checksum = offered.checksum,
+                            .omitted_slots = offered.dropped_slots};
+    staging_.Put(id_, staged);
+    unsaved_bytes_ += offered.live_bytes;
+    if (unsaved_bytes_ >= pipeline_.sync_interval_bytes) {
+      unsaved_bytes_ = 0;
+      staging_.RequestWrite();
+    }
+    co_return PartialFile{staged, std::move(writer)};
+  }
+
+  Task<> RunFinishFile(size_t index, PartialFile file, Semaphore::Permit permit) {
+    Status status = co_await FinishFile(index, std::move(file));
+    permit.reset();
+    if (status) status = co_await ConfirmFile(index);
+    if (finish_status_) finish_status_ = std::move(status);
+    file_finished_.NotifyAll();
+  }
+
+  Task<Status> FinishFile(size_t index, PartialFile file) {
+    CO_ASSIGN_OR_RETURN(state_.files[index].file, co_await file.writer->Finish());
+    state_.changed.NotifyAll();
+    file.staged.is_complete = true;
+    staging_.Put(id_, file.staged);
+    if (--unsynced_file_count_ == 0 ||
+        offer_.files[index].live_bytes >= pipeline_.sync_interval_bytes) {
+      staging_.RequestWrite();
+    }
+    co_return {};
+  }
+
+  Task<Status> ConfirmFile(size_t index) {
+    CO_RETURN_IF_ERROR(co_await staging_.WaitForScheduledWrite());
+    Send(FileConfirmation{index});
+    runtime_.ReachProbe("transfer.file_staged");
+    co_return {};
+  }
+
+  Task<Result<FinishReply>> FinishSession(bool is_abandoned) {
+    Send(FinishRequest{is_abandoned});
+    return WithTimeout(runtime_, kHeartbeatInterval, Receive<FinishReply>());
+  }
+
+  void Send(const ReceiverMessage& message) { connection_.first().Send(message); }
+
+  void RequestFile(size_t index, size_t first_chunk) {
+    connection_.first().Send(ReceiverMessage(FileRequest{index, first_chunk}),
+                             EncodePayload(FileOptions{.skips_checksums = true}));
+  }
+
+  template <typename Message>
+  Task<Result<Message>> Receive() {
+    CO_ASSIGN_OR_RETURN(SourceMessage message, co_await ReceiveMessage());
+    co_return ExtractMessage<Message>(std::move(message));
+  }
+
+  template <typename Message>
+  Result<Message> ExtractMessage(SourceMessage message) const {
+    if (auto* expected = std::get_if<Message>(&message)) return std::move(*expected);
+    return MakeError(ErrorCode::kInvalidArgument, "{} sent an unexpected message of type {}",
+                     source_name_, message.index());
+  }
+
+  // Skips heartbeats.
+  Task<Result<SourceMessage>> ReceiveMessage() {
+    while (true) {
+      is_receiving_ = true;
+      CO_ASSIGN_OR_RETURN(auto message, co_await connection_.next().Receive<SourceMessage>());
+      is_receiving_ = false;
+      const auto* heartbeat = std::get_if<Heartbeat>(&message);
+      if (heartbeat == nullptr) connection_.CountMessage();
+      progress_.queue_reason = heartbeat != nullptr ? heartbeat->queue_reason : "";
+      progress_.is_queued = !progress_.queue_reason.empty();
+      if (heartbeat == nullptr) co_return message;
+    }
+  }
+
+  StorageContext& context_;
+  Runtime& runtime_;
+  DownloadTable& staging_;
+  LeaseBudget& budget_;
+  OpenRequest request_;
+  LeaseId id_;
+  DownloadState& state_;
+  TransferProgress& progress_;
+
+  PeerNetwork* peers_ = nullptr;
+  PeerAddress source_;
+  StripedConnection connection_;
+  std::string token_;
+  std::string source_name_;
+  bool is_receiving_ = false;
+  ThroughputMeter throughput_;
+  Buffer payload_;  // Of the last frame that had one.
+  MonotonicTime payload_start_time_;
+
+  // These describe the file that is being received. `writer_` is set only while chunks are due.
+  StagedFileWriter* writer_ = nullptr;
+  FileOptions file_options_;
+  bool is_file_compressible_ = false;
+
+  Offer offer_;
+  FileSet
+      reused_files_;  // Corresponds to offer_.files. Null unless an earlier attempt completed it.
+  std::map<FileId, SectionFileRef> open_files_;  // Of state_.update.
+  uint64_t reserved_bytes_ = 0;
+  WritePipeline pipeline_;
+  std::map<size_t, PartialFile> partial_files_;  // Of earlier attempts, by index in the offer.
+  uint64_t unsaved_bytes_ = 0;  // Of the files begun since the last requested write of `staging_`.
+  size_t unsynced_file_count_ = 0;  // Missing or being written.
+  Semaphore finishing_permits_;
+  Status finish_status_;
+  Notifier file_finished_;
+  TaskScope finishing_files_;
+};
+
+}  // namespace
+
+Task<Result<DownloadOutcome>> RunDownload(TransferStore& store, PeerNetwork& peers,
+                                          PeerAddress source, OpenRequest request, LeaseId id,
+                                          DownloadState& state, TransferProgress& progress) {
+  CO_RETURN_IF_ERROR(store.CheckHealthy());
+  Download download(store, std::move(request), id, state, progress);
+  const uint64_t earlier_bytes = progress.bytes_received;
+  const Result<DownloadOutcome> outcome = co_await download.Run(peers, std::move(source));
+  if (!outcome && progress.bytes_received > earlier_bytes) {
+    LogInfo("{}: downloaded {} bytes before an error", store.context().files.directory(),
+            progress.bytes_received - earlier_bytes);
+    // The next attempt may be much later. One without progress keeps what it has verified.
+    DownloadTable& staging = store.leases().staging();
+    for (const StagedFile& file : staging.ListFiles(id)) staging.MarkUnverified(file.id);
+  }
+  progress.is_queued = false;
+  if (!outcome) store.ReportIfLocalFailure(outcome.error());
+  co_return outcome;
+}
+
+}  // namespace pinkv::transfer

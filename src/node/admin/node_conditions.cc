@@ -1,0 +1,194 @@
+#include "node/admin/node_conditions.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/debounced_condition.h"
+#include "cluster/membership/timeouts.h"
+#include "cluster/placement/copy_moves.h"
+#include "node/admin/node_report.h"
+#include "node/admin/secret_proof.h"
+#include "node/loops/node_loop.h"
+#include "runtime/async/combinators.h"
+#include "storage/log/rewrite_space.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+// Applies while the free space approaches the reserve.
+constexpr uint64_t kShortPollReserveFactor = 4;
+constexpr Duration kShortPollInterval = 50ms;
+constexpr Duration kRemoteSampleInterval = 30s;
+// `is_disk_full` also clears once the reserve has been free for this long. The node's learners get
+// no log until then, so its free space may never rise by a quarter.
+constexpr Duration kDiskFullClearingDelay = 30s;
+// Voters take the log that `is_disk_full` has withheld all at once, whereas learners check the free
+// space. So the flag stays until they are demoted, unless a shard needs this node to commit.
+constexpr Duration kMinDiskFullDuration = kDemotionLag + 2s;
+
+struct DiskFlagTimes {
+  MonotonicTime shortage_time;  // When the reserve was last in use.
+  MonotonicTime marking_time;   // When `is_disk_full` was last set.
+};
+
+bool CanShardsCommitWithout(const ClusterView& view, const std::string& node) {
+  return std::ranges::all_of(view.shards, [&](const auto& entry) {
+    const std::vector<Member>& members = entry.second.record.members;
+    const auto can_commit = [&](const Member& member) {
+      return member.is_voter && member.node != node &&
+             !view.HasNodeFlag(member.node, &NodeRecord::is_down) &&
+             !view.HasNodeFlag(member.node, &NodeRecord::is_disk_full);
+    };
+    return std::ranges::count(members, node, &Member::node) == 0 ||
+           std::ranges::count_if(members, can_commit) >= 2;
+  });
+}
+
+void UpdateDiskFlagsOverTime(NodeLoop& loop, NodeRecord& record, uint64_t available_bytes,
+                             DiskDemand demand, DiskFlagTimes& times) {
+  const MonotonicTime now = loop.runtime.Now();
+  const bool was_full = record.is_disk_full;
+  if (available_bytes < demand.reserved_bytes) times.shortage_time = now;
+  if (!was_full) times.marking_time = now;
+  if (now - times.shortage_time >= kDiskFullClearingDelay) record.is_disk_full = false;
+  UpdateDiskFlags(record, available_bytes, demand);
+  record.is_disk_full |= was_full && now - times.marking_time < kMinDiskFullDuration &&
+                         CanShardsCommitWithout(*loop.cluster.view(), record.name);
+}
+
+DiskDemand CombineDemands(DiskDemand left, DiskDemand right) {
+  return {std::max(left.reserved_bytes, right.reserved_bytes),
+          std::max(left.copy_bytes, right.copy_bytes),
+          left.has_failed_allocation || right.has_failed_allocation};
+}
+
+Task<DiskDemand> MeasureLoopDemand(NodeLoop& loop) {
+  DiskDemand demand;
+  // A copy that cannot be created or opened needs the minimum reserve too.
+  if (!loop.closed_copy_details.empty()) {
+    demand.reserved_bytes = kReservedSegmentCount * loop.node.options.segment_size_bytes;
+  }
+  for (const auto& [shard, copy] : loop.open_copies) {
+    Store& store = copy->store;
+    demand =
+        CombineDemands(demand, {store.ComputeDiskReserve(), store.context().files.GetDiskBytes(),
+                                store.throttle().disk_monitor().HasFailedAllocation()});
+  }
+  demand.reserved_bytes += loop.node.lease_budget.GetAdditionalBacklogBytes();
+  co_return demand;
+}
+
+// The largest copy on a random node that has copies; 0 if it does not answer.
+Task<uint64_t> SampleRemoteCopyBytes(NodeLoop& loop) {
+  const ClusterView& view = *loop.cluster.view();
+  if (view.placements.empty()) co_return 0;
+  const auto index = static_cast<ptrdiff_t>(loop.runtime.GetRandom() % view.placements.size());
+  const std::vector<std::string>& names =
+      std::next(view.placements.begin(), index)->second.record.nodes;
+  if (names.empty() || !view.nodes.contains(names.front())) co_return 0;
+  const auto report = co_await FetchNodeReport(loop.runtime, view.nodes.at(names.front()).record,
+                                               loop.GetNodeCredentials());
+  if (!report) co_return 0;
+  uint64_t copy_bytes = 0;
+  for (const CopyReport& copy : report->copies)
+    copy_bytes = std::max(copy_bytes, copy.store.disk_bytes);
+  co_return copy_bytes;
+}
+
+// A node without copies has no size of its own with which to compare its free space.
+Task<> EstimateCopyBytesWhileEmpty(NodeLoop& loop, uint64_t& copy_bytes) {
+  while (loop.cluster.view()->placements.empty()) co_await loop.cluster.changed().Wait();
+  while (true) {
+    copy_bytes = loop.closed_copy_details.empty() ? co_await SampleRemoteCopyBytes(loop) : 0;
+    co_await loop.runtime.Sleep(kRemoteSampleInterval);
+  }
+}
+
+Status CheckDiskFlag(const NodeRecord& node, uint64_t free_bytes, DiskDemand demand) {
+  if (!node.is_disk_full) return {};
+  if (demand.has_failed_allocation && free_bytes >= demand.reserved_bytes) {
+    return MakeError(ErrorCode::kNoSpace,
+                     "the file system reports no space although {} bytes are free; check its "
+                     "inodes and quotas",
+                     free_bytes);
+  }
+  return MakeError(
+      ErrorCode::kNoSpace,
+      "{} bytes are free and {} are reserved, so the node's copies accept no more data", free_bytes,
+      demand.reserved_bytes);
+}
+
+// A hung disk must not keep the node from publishing is_disk_failed.
+Task<Result<uint64_t>> MeasureFreeBytes(NodeLoop& loop) {
+  FileSystem& file_system = loop.runtime.file_system();
+  if (file_system.MeasureOldestOperation() >= kDiskStallTimeout) {
+    co_return MakeError(ErrorCode::kTimeout, "the disk is stalled");
+  }
+  co_return co_await WithTimeout(loop.runtime, kDiskStallTimeout,
+                                 file_system.GetFreeBytes(loop.node.options.data_directory));
+}
+
+// Returns the time until the next call.
+Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stopping,
+                               DebouncedCondition& disk_full, DiskFlagTimes& flag_times) {
+  NodeState& node = loop.node;
+  for (const DiskDemand other : co_await loop.CallOnAllLoops<DiskDemand>(MeasureLoopDemand))
+    demand = CombineDemands(demand, other);
+  // Leases are revoked before the reserve is in use, so what they pin counts as free.
+  uint64_t leased_bytes = node.lease_budget.GetRevocableBytes();
+  const Result<uint64_t> free_bytes = co_await MeasureFreeBytes(loop);
+  leased_bytes = std::max(leased_bytes, node.lease_budget.GetRevocableBytes());
+  if (free_bytes) node.free_disk_bytes = *free_bytes;
+
+  const auto& nodes = loop.cluster.view()->nodes;
+  if (!nodes.contains(node.options.name)) co_return kShortPollInterval;
+  const Versioned<NodeRecord>& stored = nodes.at(node.options.name);
+  NodeRecord record = stored.record;
+  // Another process has taken over the name.
+  if (record.seed_endpoint != node.info.seed_endpoint) co_return kPollInterval;
+  record.is_stopping = is_stopping;
+  record.is_disk_failed = node.is_disk_failed;
+  record.is_overloaded = node.is_overloaded;
+  // The secret may have been rotated, and an older build drops the field when it sets a flag.
+  record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
+  if (free_bytes) {
+    const uint64_t available_bytes =
+        (demand.has_failed_allocation ? 0 : *free_bytes) + leased_bytes;
+    UpdateDiskFlagsOverTime(loop, record, available_bytes, demand, flag_times);
+  }
+  disk_full.AddSample(loop.runtime.Now(), CheckDiskFlag(record, node.free_disk_bytes, demand));
+  if (record != stored.record) (void)co_await SwapRecord(*loop.metadata, record, stored.revision);
+  const bool is_near_reserve =
+      node.free_disk_bytes < kShortPollReserveFactor * demand.reserved_bytes;
+  co_return is_near_reserve && !record.is_disk_full ? kShortPollInterval : kPollInterval;
+}
+
+}  // namespace
+
+void UpdateDiskFlags(NodeRecord& node, uint64_t free_bytes, DiskDemand demand) {
+  const auto update_flag = [&](bool& flag, uint64_t limit_bytes) {
+    flag = free_bytes < limit_bytes + (flag ? limit_bytes / 4 : 0);
+  };
+  update_flag(node.is_disk_full, demand.reserved_bytes);
+  update_flag(
+      node.is_disk_low,
+      demand.reserved_bytes + kMaxIncomingCopies * (demand.reserved_bytes + demand.copy_bytes));
+}
+
+Task<> PublishNodeConditions(NodeLoop& control_loop, const bool& is_stopping) {
+  DiskDemand remote_demand;
+  DebouncedCondition disk_full(control_loop.node.conditions.GetNodeScope(), "disk_full",
+                               Severity::kUnhealthy);
+  DiskFlagTimes flag_times{.shortage_time = control_loop.runtime.Now()};
+  TaskScope scope(control_loop.runtime);
+  scope.Spawn(EstimateCopyBytesWhileEmpty(control_loop, remote_demand.copy_bytes));
+  while (true) {
+    const bool was_stopping = is_stopping;
+    const Duration delay =
+        co_await UpdateOwnRecord(control_loop, remote_demand, was_stopping, disk_full, flag_times);
+    if (is_stopping == was_stopping) co_await control_loop.shutdown_changed.WaitFor(delay);
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,141 @@
+#include "node/admin/node_report.h"
+
+#include <map>
+#include <utility>
+
+#include "node/admin/admin_client.h"
+#include "node/loops/node_loop.h"
+#include "server/connection/client_session.h"
+
+namespace pinkv {
+namespace {
+
+// `pinkv status` takes this long when a node is paused.
+constexpr Duration kNodeReportTimeout = 750ms;
+constexpr size_t kMaxConcurrentReports = 512;
+
+CopyReport MakeCopyReport(const ServedCopy& copy) {
+  ReplicationStatus replication = copy.replicator.GetStatus();
+  const StoreStatistics statistics = copy.store.GetStatistics();
+  CopyReport report{.shard = copy.shard,
+                    .id = copy.id,
+                    .is_primary = replication.role == ServingRole::kPrimary,
+                    .is_serving = replication.role != ServingRole::kNone,
+                    .has_caught_up_since_restart = replication.has_caught_up_since_restart,
+                    .epoch = replication.epoch,
+                    .detail = std::move(replication.detail),
+                    .store = {.first_address = copy.store.log().first_address(),
+                              .applied_address = copy.store.applied().address,
+                              .end_address = copy.store.log().end().address,
+                              .key_count = statistics.key_count,
+                              .disk_bytes = statistics.disk_bytes,
+                              .index_memory_bytes = statistics.index_memory_bytes,
+                              .checkpoint_count = statistics.checkpoint_count,
+                              .end_epoch = copy.store.log().end().epoch,
+                              .is_complete = copy.store.state() == StoreState::kComplete},
+                    .followers = std::move(replication.replicas),
+                    .request_count = copy.request_count,
+                    .commit_waits = replication.commit_waits};
+  for (const LeaseStatus& lease : copy.store.leases().GetStatus()) {
+    report.leases.push_back({lease.holder, lease.is_checkpoint_lease ? "checkpoint" : "log",
+                             lease.address, lease.pinned_bytes, lease.idle_time / 1ms});
+  }
+  return report;
+}
+
+void AddClientTimes(const ClientPort& port, CopyReport& report) {
+  const MonotonicTime now = port.context.runtime.Now();
+  if (port.reopening_time) report.reopened_ms = (now - *port.reopening_time) / 1ms;
+  const auto oldest = std::ranges::find_if(
+      port.sessions, [](const auto& entry) { return !entry.second->library_name.empty(); });
+  if (oldest != port.sessions.end()) {
+    report.library_client_ms = (now - oldest->second->connect_time) / 1ms;
+  }
+}
+
+Task<std::vector<CopyReport>> CollectCopyReports(NodeLoop& loop) {
+  std::vector<CopyReport> reports;
+  reports.reserve(loop.closed_copy_details.size() + loop.open_copies.size());
+  for (const auto& [shard, detail] : loop.closed_copy_details) {
+    reports.push_back({.shard = shard, .detail = detail});
+  }
+  for (const auto& [shard, copy] : loop.open_copies) {
+    reports.push_back(MakeCopyReport(*copy));
+    for (const ClientPort* port : loop.client_ports) {
+      if (port->context.copy == copy) AddClientTimes(*port, reports.back());
+    }
+  }
+  co_return reports;
+}
+
+}  // namespace
+
+void to_json(Json& output, Severity severity) { output = GetSeverityName(severity); }
+
+void from_json(const Json& input, Severity& severity) {
+  severity = input == Json(Severity::kWarning) ? Severity::kWarning : Severity::kUnhealthy;
+}
+
+Task<NodeReport> CollectNodeReport(NodeLoop& loop) {
+  // The control loop is first, so the report of an open copy replaces that of the closed one.
+  std::map<ShardId, CopyReport> copies;
+  for (auto& reports : co_await loop.CallOnAllLoops<std::vector<CopyReport>>(CollectCopyReports)) {
+    for (CopyReport& copy : reports) copies[copy.shard] = std::move(copy);
+  }
+  const NodeState& node = loop.node;
+  NodeReport report{.name = node.info.name,
+                    .cluster_id = loop.cluster.view()->cluster.value_or(ClusterRecord{}).cluster_id,
+                    .pid = node.info.process_id,
+                    .started_at = node.info.started_at,
+                    .version = PINKV_VERSION,
+                    .data_dir = node.info.data_directory,
+                    .revision = loop.cluster.view()->revision,
+                    .lease_bytes = node.lease_budget.GetPinnedBytes(),
+                    .lease_cap_bytes = node.lease_budget.GetCapBytes(),
+                    .leases_revoked = node.lease_budget.GetRevokedCount(),
+                    .connection_count = node.counters.open_connection_count,
+                    .free_disk_bytes = node.free_disk_bytes,
+                    .conditions = node.conditions.ListRaised()};
+  for (auto& [shard, copy] : copies) report.copies.push_back(std::move(copy));
+  co_return report;
+}
+
+Task<Result<NodeReport>> FetchNodeReport(Runtime& runtime, NodeRecord node,
+                                         AdminCredentials credentials) {
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await CallAdminCommand(runtime, node.seed_endpoint, {"node-status"},
+                                                kNodeReportTimeout, credentials));
+  CO_ASSIGN_OR_RETURN(NodeReport report, ParseJson<NodeReport>(reply));
+  if (report.name != node.name) {
+    co_return MakeError(ErrorCode::kNotFound, "{} now belongs to node {:?}",
+                        node.seed_endpoint.ToString(), report.name);
+  }
+  if (report.cluster_id != 0 && credentials.cluster_id != 0 &&
+      report.cluster_id != credentials.cluster_id) {
+    co_return MakeError(ErrorCode::kNotFound, "{} now belongs to a node of cluster {}",
+                        node.seed_endpoint.ToString(), report.cluster_id);
+  }
+  co_return report;
+}
+
+Task<NodeReports> FetchNodeReports(Runtime& runtime, std::vector<NodeRecord> nodes,
+                                   AdminCredentials credentials) {
+  NodeReports reports;
+  const auto fetch_report = [&](size_t index) -> Task<Status> {
+    reports.emplace(nodes[index].name,
+                    co_await FetchNodeReport(runtime, nodes[index], credentials));
+    co_return {};
+  };
+  (void)co_await RunConcurrently(runtime, nodes.size(), kMaxConcurrentReports, fetch_report);
+  co_return reports;
+}
+
+Task<NodeReports> FetchNodeReports(Runtime& runtime, const ClusterView& view,
+                                   AdminCredentials credentials) {
+  std::vector<NodeRecord> nodes;
+  nodes.reserve(view.nodes.size());
+  for (const auto& [name, node] : view.nodes) nodes.push_back(node.record);
+  return FetchNodeReports(runtime, std::move(nodes), std::move(credentials));
+}
+
+}  // namespace pinkv

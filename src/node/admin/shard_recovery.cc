@@ -1,0 +1,352 @@
+#include "node/admin/shard_recovery.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/logging.h"
+#include "cluster/membership/seal_rule.h"
+#include "cluster/placement/recovery.h"
+#include "node/admin/admin_client.h"
+#include "node/admin/operation_requests.h"
+#include "storage/store/copy_directory.h"
+#include "tools/salvage/salvage.h"
+
+namespace pinkv {
+namespace {
+
+// It is shorter than the timeout of the command line.
+constexpr Duration kListingTimeout = 10s;
+constexpr Duration kHeldSlotsTimeout = 3s;
+// Most logs are read within one request.
+constexpr Duration kMaxLogScanWait = 2s;
+constexpr Duration kLogScanPollInterval = 10ms;
+// The successors of damaged copies register at about the same time.
+constexpr int kMaxAttemptCount = 5;
+constexpr Duration kRetryDelay = 200ms;
+
+// A copy with a checkpoint.
+struct Candidate {
+  std::string node;
+  CopyId id;
+  Epoch end_epoch;
+  LogAddress end_address;
+  bool is_damaged = false;
+  std::string path;                     // Empty if the copy is open.
+  std::optional<SlotSet> held_slots{};  // Unknown to version 0.3, and if the log is slow to read.
+  bool has_io_error = false;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Candidate, node, id, end_epoch, end_address,
+                                                is_damaged, path, held_slots, has_io_error)
+
+// Null unless the member's copy is open.
+const CopyReport* FindMemberReport(const NodeReports& reports, const Member& member) {
+  const auto report = reports.find(member.node);
+  if (report == reports.end() || !report->second) return nullptr;
+  const auto copy = std::ranges::find(report->second->copies, member.copy, &CopyReport::id);
+  return copy == report->second->copies.end() ? nullptr : &*copy;
+}
+
+// Fails if the shard can recover without losing data.
+Result<std::vector<Candidate>> ListOpenCandidates(const ShardRecord& shard,
+                                                  const NodeReports& reports) {
+  SealedMembers reachable_voters;
+  bool has_complete_voter = false;
+  std::vector<Candidate> candidates;
+  for (const Member& member : shard.members) {
+    const CopyReport* copy = FindMemberReport(reports, member);
+    if (copy == nullptr) continue;
+    if (member.is_voter) reachable_voters[member.copy] = copy->has_caught_up_since_restart;
+    if (!copy->store.is_complete) continue;
+    has_complete_voter |= member.is_voter;
+    candidates.push_back(
+        {member.node, copy->id, copy->store.end_epoch, copy->store.end_address, false, ""});
+  }
+  if (has_complete_voter && CheckSealRule(shard, reachable_voters)) {
+    return MakeError(ErrorCode::kConflict,
+                     "shard {} can seal, so it needs no recovery; to replace its unreachable "
+                     "copies, use replace-node or drain-node",
+                     shard.id);
+  }
+  return candidates;
+}
+
+// Skipping a node that does not answer could abandon the best copy.
+Task<Status> AddRetainedCandidates(NodeLoop& loop, const ClusterView& view, ShardId shard,
+                                   const NodeReports& reports, std::vector<Candidate>& candidates) {
+  std::vector<const NodeRecord*> nodes;
+  for (const auto& [name, node] : view.nodes) {
+    if (reports.at(name) && node.record.format_level >= kVersion03FormatLevel) {
+      nodes.push_back(&node.record);
+    }
+  }
+  std::vector<const NodeRecord*> unreliable_nodes;
+  const auto fetch_copies = [&](size_t index) -> Task<Status> {
+    const auto reply = co_await CallAdminCommand(loop.runtime, nodes[index]->seed_endpoint,
+                                                 {"retained-copies", std::to_string(shard.value)},
+                                                 kListingTimeout, loop.GetNodeCredentials());
+    if (!reply && reply.error().message.contains(kLogScanPendingText)) {
+      co_return std::unexpected(reply.error());
+    }
+    if (!reply) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "cannot list the retained copies on {}; try again or stop that node: {}",
+                          nodes[index]->name, reply.error());
+    }
+    CO_ASSIGN_OR_RETURN(const auto copies, ParseJson<std::vector<Candidate>>(*reply));
+    candidates.insert(candidates.end(), copies.begin(), copies.end());
+    if (std::ranges::any_of(copies, &Candidate::has_io_error))
+      unreliable_nodes.push_back(nodes[index]);
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(
+      co_await RunConcurrently(loop.runtime, nodes.size(), nodes.size(), fetch_copies));
+  // Not before every node has answered, or two slow reads could keep restarting in turn.
+  for (const NodeRecord* node : unreliable_nodes) {
+    CO_RETURN_IF_ERROR(co_await CallAdminCommand(loop.runtime, node->seed_endpoint,
+                                                 {"forget-log-ends"}, kListingTimeout,
+                                                 loop.GetNodeCredentials()));
+  }
+  co_return {};
+}
+
+std::string DescribeCandidate(const Candidate& copy) {
+  const std::string_view state = copy.is_damaged ? "damaged " : "retained ";
+  return fmt::format(
+      "{}copy on {}{}{}, whose log ends at address {} of epoch {}{}",
+      copy.path.empty() ? "" : state, copy.node, copy.path.empty() ? "" : " in ", copy.path,
+      copy.end_address, copy.end_epoch,
+      copy.has_io_error
+          ? " (it had read errors, so it may end later; check the disk and repeat this)"
+          : "");
+}
+
+// The first of `candidates` is the survivor.
+std::string DescribeLoss(const ShardRecord& shard, const NodeReports& reports,
+                         std::span<const Candidate> candidates) {
+  std::set<std::string> abandoned_nodes;
+  for (const Member& member : shard.members) {
+    if (FindMemberReport(reports, member) == nullptr) abandoned_nodes.insert(member.node);
+  }
+  std::string text =
+      fmt::format("shard {} restarts from its {}. Acknowledged writes after that address", shard.id,
+                  DescribeCandidate(candidates.front()));
+  if (abandoned_nodes.empty()) {
+    text += " are lost, even if a copy with them returns";
+  } else {
+    text +=
+        fmt::format(", which only the copies on {} can hold, are lost, even if those copies return",
+                    fmt::join(abandoned_nodes, ", "));
+  }
+  if (candidates.front().is_damaged) {
+    text += fmt::format(". So is everything that is unreadable on {}, whose log will list it",
+                        candidates.front().node);
+  }
+  for (const Candidate& other : candidates.subspan(1)) {
+    if (!other.path.empty()) text += ". There is also a " + DescribeCandidate(other);
+  }
+  return text;
+}
+
+Task<std::optional<SlotSet>> FetchHeldSlots(NodeLoop& loop, Member member) {
+  const auto reply = co_await CallAdminCommand(loop.runtime, member.GetClientEndpoint(),
+                                               {"held-slots", fmt::format("{:016x}", member.copy)},
+                                               kHeldSlotsTimeout, loop.GetNodeCredentials());
+  if (!reply) co_return std::nullopt;
+  const Result<SlotSet> slots = ParseJson<SlotSet>(*reply);
+  co_return slots ? std::optional(*slots) : std::nullopt;
+}
+
+std::set<ShardId> ListServingShards(const NodeReports& reports) {
+  std::set<ShardId> shards;
+  for (const auto& [name, report] : reports) {
+    if (!report) continue;
+    for (const CopyReport& copy : report->copies) {
+      if (copy.is_primary) shards.insert(copy.shard);
+    }
+  }
+  return shards;
+}
+
+std::string DescribeMigrationLoss(const ClusterView& view, ShardId shard, const Candidate& survivor,
+                                  const SlotSet& endangered_slots) {
+  std::string text;
+  const SlotSet missed_slots =
+      FindMissedSlots(view, shard, survivor.held_slots.value_or(SlotSet::All()));
+  if (!missed_slots.empty()) {
+    text += fmt::format(
+        ". That copy has missed the migration of slots {}, so their keys may be lost, including "
+        "those from before the migration",
+        missed_slots.ToString());
+  }
+  for (const UncertainHandoff& handoff : FindUncertainHandoffs(view, shard)) {
+    if (handoff.target == shard) {
+      text += ". It serves only once each shard with a voter has had a primary since recover-etcd";
+      continue;
+    }
+    text += fmt::format(". Slots {} are served only once shard {} has said whether it took them",
+                        handoff.slots.ToString(), handoff.target);
+  }
+  if (!endangered_slots.empty()) {
+    text += fmt::format(
+        ". It may hold the last instance of slots {}, which have migrated to a shard that may lose "
+        "them, so {} writes a new copy from it and keeps its directory for `pinkv salvage`",
+        endangered_slots.ToString(), survivor.node);
+  }
+  return text;
+}
+
+// The operator has accepted the loss that the last dry run described. Its copy may be silent now.
+Status CheckChoice(const std::optional<RecoveryChoice>& named, const Candidate& survivor,
+                   const ShardRecord& shard, const ShardRecoveryRequest& request) {
+  if (!named || named->shard_epoch != shard.epoch ||
+      request.source_node.value_or(named->node) != named->node) {
+    return {};
+  }
+  if (std::pair(survivor.end_epoch, survivor.end_address) >=
+          std::pair(named->end_epoch, named->end_address) &&
+      (!survivor.is_damaged || (named->is_damaged && survivor.node == named->node))) {
+    return {};
+  }
+  return MakeError(ErrorCode::kAborted,
+                   "nothing was changed: the last dry run named the copy on {}, whose log ends at "
+                   "address {} of epoch {}, but the choice is now the {}. Try again once {} "
+                   "answers, or repeat the dry run to see the new loss",
+                   named->node, named->end_address, named->end_epoch, DescribeCandidate(survivor),
+                   named->node);
+}
+
+// Returns nullopt if a record has changed meanwhile.
+Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
+                                                         ShardRecoveryRequest request) {
+  const auto view = loop.cluster.view();
+  if (!view->placements.contains(request.shard)) {
+    co_return MakeError(ErrorCode::kNotFound, "shard {} has no placement", request.shard);
+  }
+  const ShardRecord& shard = view->shards.at(request.shard).record;
+  const NodeReports reports =
+      co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
+  CO_ASSIGN_OR_RETURN(std::vector<Candidate> candidates, ListOpenCandidates(shard, reports));
+  CO_RETURN_IF_ERROR(co_await AddRetainedCandidates(loop, *view, shard.id, reports, candidates));
+  const auto is_eligible = [&](const Candidate& copy) {
+    return copy.node == request.source_node.value_or(copy.node);
+  };
+  // An intact copy has a state that the shard once had, so it goes before a later, damaged one.
+  std::ranges::sort(candidates, std::greater{}, [&](const Candidate& copy) {
+    return std::tuple(is_eligible(copy), !copy.is_damaged, copy.end_epoch, copy.end_address,
+                      copy.path.empty(), copy.node);
+  });
+  if (candidates.empty() || !is_eligible(candidates.front())) {
+    co_return MakeError(ErrorCode::kUnavailable, "no complete copy of shard {} is reachable{}",
+                        shard.id, request.source_node ? " on " + *request.source_node : "");
+  }
+  Candidate& survivor = candidates.front();
+  if (survivor.path.empty()) {
+    survivor.held_slots = co_await FetchHeldSlots(loop, *shard.FindMember(survivor.id));
+  }
+  SlotSet endangered_slots;
+  if (view->nodes.at(survivor.node).record.format_level >= kVersion03FormatLevel) {
+    endangered_slots =
+        FindEndangeredSlots(*view, shard.id, survivor.held_slots, ListServingShards(reports));
+  }
+  // Under a new id the node salvages the copy, and retains the original.
+  const bool is_salvaged = survivor.is_damaged || !endangered_slots.empty();
+  const CopyId id = is_salvaged ? CopyId{loop.runtime.GetRandom() | 1} : survivor.id;
+  CO_ASSIGN_OR_RETURN(
+      PlanStep step,
+      PlanShardRecovery(*view, shard.id, {id, survivor.node, survivor.path.empty() && !is_salvaged},
+                        ListUnreachableNodes(reports)));
+  const std::string description =
+      DescribeLoss(shard, reports, candidates) +
+      DescribeMigrationLoss(*view, shard.id, survivor, endangered_slots);
+  CO_ASSIGN_OR_RETURN(auto recovery,
+                      co_await FetchRecordOr(*loop.metadata, RecoveryRecord{.id = shard.id}));
+  if (request.accepts_data_loss) {
+    CO_RETURN_IF_ERROR(CheckChoice(recovery.record.choice, survivor, shard, request));
+    RequireUnchanged(step.transaction, recovery);
+  } else {
+    recovery.record.choice = {shard.epoch, survivor.node, survivor.end_epoch, survivor.end_address,
+                              survivor.is_damaged};
+    step.transaction = {};
+    AddSwap(step.transaction, recovery.record, recovery.revision);
+  }
+  const auto committed = co_await loop.metadata->Commit(std::move(step.transaction));
+  if (!committed && committed.error().code == ErrorCode::kConflict) co_return std::nullopt;
+  if (!committed && request.accepts_data_loss) {
+    co_return MakeError(committed.error().code,
+                        "the recovery may or may not have started; check `pinkv status`: {}",
+                        committed.error());
+  }
+  CO_RETURN_IF_ERROR(committed);
+  if (!request.accepts_data_loss) {
+    co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}",
+                        description);
+  }
+  LogWarning("{}; {}", description, step.description);
+  co_return description;
+}
+
+Task<Result<std::string>> DescribeCopiesOnControlLoop(NodeLoop& loop, ShardId shard) {
+  const auto view = loop.cluster.view();
+  if (!view->cluster) co_return MakeError(ErrorCode::kUnavailable, "etcd has not answered yet");
+  const NodeOptions& node = loop.node.options;
+  CO_ASSIGN_OR_RETURN(const auto directories,
+                      co_await ListRetainedCopies(loop.runtime, node.data_directory, shard));
+  const auto poll_end = [&](const CopyDirectory& directory) {
+    return loop.retained_log_ends.PollEnd(directory.GetPath(), view->cluster->hash_seed);
+  };
+  const MonotonicTime deadline = loop.runtime.Now() + kMaxLogScanWait;
+  while (true) {
+    const auto pending = std::ranges::find_if(
+        directories, [&](const CopyDirectory& directory) { return !poll_end(directory); });
+    if (pending == directories.end()) break;
+    if (loop.runtime.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "{} {} {}", node.name, kLogScanPendingText,
+                          pending->GetPath());
+    }
+    co_await loop.runtime.Sleep(kLogScanPollInterval);
+  }
+  std::vector<Candidate> copies;
+  for (const CopyDirectory& directory : directories) {
+    const std::string path = directory.GetPath();
+    const Result<ReadableEnd> end = poll_end(directory).value();
+    if (!end) {
+      loop.retained_log_ends.InvalidateEnd(path);
+      LogWarning("shard {}: recover-shard cannot use {}: {}", shard, path, end.error());
+      if (end.error().code == ErrorCode::kIo || end.error().code == ErrorCode::kResourceExhausted) {
+        copies.push_back({.node = node.name,
+                          .id = directory.id,
+                          .is_damaged = true,
+                          .path = path,
+                          .has_io_error = true});
+      }
+      continue;
+    }
+    copies.push_back({node.name, directory.id, end->position.epoch, end->position.address,
+                      directory.kind == CopyDirectoryKind::kDamaged, path, end->held_slots,
+                      end->has_io_error});
+  }
+  co_return FormatJson(copies);
+}
+
+}  // namespace
+
+Task<Result<std::string>> DescribeRetainedCopies(NodeLoop& loop, ShardId shard) {
+  return loop.CallOnLoop<Result<std::string>>(kControlLoopIndex, [shard](NodeLoop& control_loop) {
+    return DescribeCopiesOnControlLoop(control_loop, shard);
+  });
+}
+
+Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardRecoveryRequest request) {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const auto description, co_await AttemptRecovery(loop, request));
+    if (description) co_return *description;
+    co_await loop.runtime.Sleep(kRetryDelay);
+  }
+  co_return MakeError(ErrorCode::kConflict, "the records of shard {} keep changing; try again",
+                      request.shard);
+}
+
+}  // namespace pinkv

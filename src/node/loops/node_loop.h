@@ -1,0 +1,154 @@
+// The part of a node that runs on one event loop, and calls between its loops.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/condition_registry.h"
+#include "cluster/metadata/change_history.h"
+#include "node/loops/log_end_cache.h"
+#include "node/loops/node_options.h"
+#include "runtime/async/combinators.h"
+#include "runtime/pacing/read_load_meter.h"
+#include "server/connection/client_context.h"
+
+namespace pinkv {
+
+class CopyVerifier;
+class NodeLoop;
+class ViewConfirmer;
+
+// The loop that watches etcd, serves the seed port and supervises the copies.
+inline constexpr size_t kControlLoopIndex = 0;
+
+// What the loops of a node share. Each member is thread-safe, or constant once the loops run.
+struct NodeState {
+  struct LoopHandle {
+    Runtime* runtime;
+    std::weak_ptr<NodeLoop> loop;  // Locked only on that loop's thread.
+  };
+
+  NodeOptions options;  // As at the start. See Node::ApplyLimits.
+  NodeInfo info;
+  NodeCounters counters;
+  ConditionRegistry conditions;
+  std::atomic<uint64_t> resident_bytes = 0;
+  std::atomic<uint64_t> free_disk_bytes = 0;
+  std::atomic<bool> is_disk_failed = false;
+  std::atomic<Duration> cpu_time_per_core{};  // Of the process, over the cores that it can use.
+  std::atomic<bool> is_overloaded = false;
+  BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,
+                                options.min_transfer_bytes_per_second};
+  ReadLoadMeter read_load;
+  LeaseBudget lease_budget{options.lease_cap_bytes};
+  std::vector<LoopHandle> loops;
+};
+
+class NodeLoop {
+ public:
+  // It runs on another thread and outlives a cancelled caller, so it captures by value.
+  template <typename T>
+  using Function = std::function<Task<T>(NodeLoop&)>;
+
+  NodeLoop(NodeState& node, Runtime& runtime, std::unique_ptr<MetadataStore> metadata)
+      : node(node),
+        runtime(runtime),
+        metadata(std::move(metadata)),
+        cluster(runtime),
+        scope_(runtime) {}
+
+  // Runs `function` on loop `index` and returns its result.
+  template <typename T>
+  Task<T> CallOnLoop(size_t index, Function<T> function) {
+    const auto call = std::make_shared<PendingCall<T>>(runtime);
+    node.loops[index].runtime->Post([target = node.loops[index].loop, caller = &runtime,
+                                     call = std::weak_ptr(call), function = std::move(function)] {
+      if (const auto loop = target.lock())
+        loop->scope_.Spawn(loop->RunCall(function, caller, call));
+    });
+    co_await call->finished.Wait();
+    co_return std::move(*call->result);
+  }
+
+  // Runs `function` on every loop concurrently. The results are in loop order.
+  template <typename T>
+  Task<std::vector<T>> CallOnAllLoops(Function<T> function) {
+    std::vector<T> results(node.loops.size());
+    (void)co_await RunConcurrently(runtime, results.size(), results.size(),
+                                   [&](size_t index) -> Task<Status> {
+                                     results[index] = co_await CallOnLoop<T>(index, function);
+                                     co_return {};
+                                   });
+    co_return results;
+  }
+
+  AdminCredentials GetNodeCredentials() const {
+    AdminCredentials credentials = node.options.security.GetNodeCredentials();
+    if (const auto& record = cluster.view()->cluster) credentials.cluster_id = record->cluster_id;
+    return credentials;
+  }
+
+  Endpoint GetBindEndpoint(uint16_t port) const { return {node.options.bind_address, port}; }
+  Result<std::unique_ptr<Listener>> ListenOnPort(uint16_t port) {
+    return runtime.network().Listen(GetBindEndpoint(port));
+  }
+
+  // Makes the open copies resign.
+  void BeginShutdown() {
+    is_stopping = true;
+    shutdown_changed.NotifyAll();
+  }
+
+  NodeState& node;
+  Runtime& runtime;
+  const std::unique_ptr<MetadataStore> metadata;
+  ClusterViewCache cluster;
+  // For the client ports: `cluster`, or a newer view from another node. See view_confirmer.h.
+  ClusterViewCache client_cluster{runtime};
+  MonotonicTime next_view_confirmation_time;
+  std::shared_ptr<ViewConfirmer> view_confirmer;  // On the control loop.
+  ChangeHistory relayed_changes{runtime};         // On the control loop of a watch relay.
+  // A copy may close at any suspension point.
+  std::map<ShardId, ServedCopy*> open_copies;
+  std::map<ShardId, CopyVerifier*> verifiers;  // Of the open copies.
+  std::vector<const ClientPort*> client_ports;
+  TaskScope script_closing_scope{runtime};  // See ScriptEngine.
+  std::set<uint16_t> open_peer_ports;       // Probes connect to these.
+  // On the control loop: for each copy of the node, what to report while it is not open.
+  std::map<ShardId, std::string> closed_copy_details;
+  LogEndCache retained_log_ends{runtime, node.scheduler};  // On the control loop.
+
+  bool is_stopping = false;
+  size_t pending_role_transfer_count = 0;
+  // Notified when either of the two above changes.
+  Notifier shutdown_changed{runtime};
+
+ private:
+  template <typename T>
+  struct PendingCall {
+    explicit PendingCall(Executor& executor) : finished(executor) {}
+    Notifier finished;
+    std::optional<T> result;
+  };
+
+  template <typename T>
+  Task<> RunCall(Function<T> function, Runtime* caller, std::weak_ptr<PendingCall<T>> call) {
+    T result = co_await function(*this);
+    caller->Post([call = std::move(call), result = std::move(result)]() mutable {
+      if (const auto pending = call.lock()) {
+        pending->result.emplace(std::move(result));
+        pending->finished.NotifyAll();
+      }
+    });
+  }
+
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,43 @@
+// The settings of one node. See docs/operations.md.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+#include "server/connection/node_security.h"
+#include "storage/store/store_options.h"
+
+namespace pinkv {
+
+// Copies take (client, peer) port pairs from the seed port plus this offset upward.
+inline constexpr uint16_t kCopyPortOffset = 10;
+inline constexpr uint16_t kMonitoringPortOffset = 9;
+
+struct NodeOptions {
+  std::string name;
+  std::string data_directory;
+  std::string zone;
+  std::string bind_address = "127.0.0.1";
+  std::string advertised_host = "127.0.0.1";
+  std::string metrics_bind_address = "127.0.0.1";
+  uint16_t port = 7000;
+  uint64_t memory_bytes = 2 * kGiB;
+  uint64_t lease_cap_bytes = 10 * kGiB;
+  GroupCommitOptions group_commit;
+  Duration checkpoint_interval = 120s;
+  Duration scrub_interval = 168h;
+  Duration repair_delay = 10min;
+  Duration primary_spread_delay = 10min;
+  uint64_t segment_size_bytes = 64 * kMiB;
+  uint64_t max_unpaged_string_bytes = 4 * kKiB;  // Not a setting. See journal/paged-strings.md.
+  uint64_t max_transfer_bytes_per_second = 0;    // 0 means no ceiling.
+  // Gives moves a predictable duration. Off by default, because a rate above the disk's spare
+  // bandwidth stalls commits. Set it on a disk with noisy latency: journal/background-pacing.md.
+  uint64_t min_transfer_bytes_per_second = 0;
+  size_t max_node_count_without_relays = 64;  // See watch_relay.h. Only tests change it.
+  int64_t process_id = 0;                     // Only reported.
+  NodeSecurity security;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,174 @@
+#include "node/supervision/copy_runner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <utility>
+
+#include "base/logging.h"
+#include "cluster/election/load_publisher.h"
+#include "cluster/peer_reads/peer_reads.h"
+#include "cluster/repair/startup_fetcher.h"
+#include "node/admin/admin_commands.h"
+#include "node/admin/copy_verifier.h"
+#include "node/admin/full_disk_handover.h"
+#include "node/admin/full_replica_resync.h"
+#include "node/supervision/copy_health.h"
+#include "node/supervision/primary_takeover.h"
+#include "node/supervision/scrubber.h"
+#include "node/supervision/time_keeping.h"
+#include "server/connection/client_server.h"
+#include "tools/salvage/closed_member_finder.h"
+#include "tools/salvage/closed_record_finder.h"
+
+namespace pinkv {
+namespace {
+
+// A removed copy keeps redirecting for this long, so that clients refresh their slot maps.
+constexpr Duration kRemovalGracePeriod = 2s;
+
+Task<Result<CopyExit>> WaitForFailure(Store& store) {
+  while (!store.failure()) co_await store.state_changed().Wait();
+  co_return std::unexpected(*store.failure());
+}
+
+// The lease of a running upload keeps a removed copy open, unless the node has to reopen it.
+bool MustFinishUploads(const CopyContext& context) {
+  const ClusterView& view = *context.cluster.view();
+  const auto placement = view.placements.find(context.shard);
+  return context.transfers.has_uploads() && placement != view.placements.end() &&
+         !placement->second.record.HasNode(context.self.node);
+}
+
+Task<Result<CopyExit>> WaitForRemoval(CopyContext& context, Replicator& replicator) {
+  while (!replicator.is_removed() && !context.cluster.view()->IsShardRemoved(context.shard)) {
+    if (replicator.is_outdated()) co_return CopyExit::kOutdated;
+    co_await replicator.role_changed().WaitFor(kRemovalGracePeriod);
+  }
+  do {
+    co_await context.runtime.Sleep(kRemovalGracePeriod);
+  } while (MustFinishUploads(context));
+  co_return CopyExit::kRemoved;
+}
+
+Task<Result<CopyExit>> WaitForResync(NodeLoop& loop, ServedCopy& copy) {
+  co_await WaitUntilResyncFreesDisk(loop, copy);
+  co_return CopyExit::kOversized;
+}
+
+Task<> TransferPrimaryRoleAtShutdown(NodeLoop& loop, ServedCopy& copy) {
+  ++loop.pending_role_transfer_count;
+  const absl::Cleanup count_role_transfer = [&] {
+    --loop.pending_role_transfer_count;
+    loop.shutdown_changed.NotifyAll();
+  };
+  while (!loop.is_stopping) co_await loop.shutdown_changed.Wait();
+  if (const Status status = co_await copy.replicator.TransferPrimaryRole(); !status) {
+    LogWarning("shard {}: cannot hand over the primary role: {}", copy.shard, status.error());
+  }
+}
+
+Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
+  while (!loop.cluster.view()->SupportsFormatLevel(kPagedStringFormatLevel)) {
+    co_await loop.cluster.changed().Wait();
+  }
+  store.EnablePagedStrings(loop.node.options.max_unpaged_string_bytes);
+  while (!loop.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
+    co_await loop.cluster.changed().Wait();
+  }
+  store.context().may_prune_epoch_history = true;
+  const auto is_upgrade_recorded = [](const ClusterView& view) {
+    return view.SupportsFormatLevel(kVersion04FormatLevel) && view.cluster &&
+           ExcludesOlderReleases(*view.cluster);
+  };
+  while (!is_upgrade_recorded(*loop.cluster.view())) co_await loop.cluster.changed().Wait();
+  store.context().files.set_writes_salted_files(true);
+}
+
+// The ports open after recovery, so that a caller is refused instead of waiting in the backlog.
+Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
+  Runtime& runtime = loop.runtime;
+  NodeState& node = loop.node;
+  const CopyIdentity& identity = options.identity;
+  const MonotonicTime start_time = runtime.Now();
+  salvage::ClosedRecordFinder finder(node.options.data_directory);
+  salvage::ClosedMemberFinder member_finder(runtime, node.scheduler, node.options.data_directory);
+  PeerNetwork startup_peers(runtime, nullptr, options.cluster_id, identity.id,
+                            node.options.security.peers);
+  StartupFetcher startup_fetcher(runtime, startup_peers, loop.cluster, identity.shard, identity.id);
+  RepairService repair(runtime, options.store.conditions,
+                       std::bind_front(&salvage::ClosedRecordFinder::FindRecords, &finder),
+                       std::bind_front(&salvage::ClosedMemberFinder::FindMembers, &member_finder));
+  StoreOptions store_options = options.store;
+  store_options.repair = &repair;
+  repair.set_startup_fetcher(&startup_fetcher);
+  CO_ASSIGN_OR_RETURN(const auto store, co_await Store::Open(runtime, node.scheduler,
+                                                             node.lease_budget, store_options));
+  repair.set_startup_fetcher(nullptr);
+  if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
+  CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));
+  CO_ASSIGN_OR_RETURN(auto peer_listener, loop.ListenOnPort(identity.peer_port()));
+  PeerNetwork peers(runtime, std::move(peer_listener), options.cluster_id, identity.id,
+                    node.options.security.peers);
+  TransferService transfers(*store, peers);
+  CopyContext context{.runtime = runtime,
+                      .store = *store,
+                      .peers = peers,
+                      .transfers = transfers,
+                      .metadata = *loop.metadata,
+                      .cluster = loop.cluster,
+                      .shard = identity.shard,
+                      .self = {.copy = identity.id,
+                               .node = node.options.name,
+                               .host = node.options.advertised_host,
+                               .client_port = identity.client_port,
+                               .peer_port = identity.peer_port()},
+                      .directory = options.store.directory};
+  CO_ASSIGN_OR_RETURN(const auto replicator, co_await Replicator::Open(context));
+  Migrator migrator(context, *replicator);
+
+  ServedCopy copy{identity.shard, identity.id, *store, *replicator, migrator};
+  loop.open_copies[identity.shard] = &copy;
+  CopyVerifier verifier(runtime, *store, *replicator);
+  loop.verifiers[identity.shard] = &verifier;
+  loop.open_peer_ports.insert(identity.peer_port());
+  const absl::Cleanup unregister = [&] {
+    loop.open_copies.erase(identity.shard);
+    loop.verifiers.erase(identity.shard);
+    loop.open_peer_ports.erase(identity.peer_port());
+  };
+  ClientContext client_context = MakeClientContext(loop, identity.client_port, &copy);
+  TaskScope scope(runtime);
+  scope.Spawn(RunClockMonitor(loop, context));
+  scope.Spawn(TransferPrimaryRoleAtShutdown(loop, copy));
+  scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
+  scope.Spawn(HandOverFromFullDisk(loop, copy));
+  scope.Spawn(PublishPrimaryLoad(context, *replicator, copy.request_count));
+  scope.Spawn(MonitorWrites(runtime, copy));
+  scope.Spawn(MonitorOtherReplicas(context, *replicator));
+  scope.Spawn(ReplaceUnreachablePrimary(context, *replicator,
+                                        /*uses_tls=*/node.options.security.peers.tls != nullptr));
+  scope.Spawn(repair.Run(context, *replicator));
+  scope.Spawn(RunPeerReadClient(context, node.read_load));
+  scope.Spawn(RunPeerReadServer(context, node.read_load));
+  scope.Spawn(WarmValueCache(context));
+  scope.Spawn(ScrubCopy(*store, repair, node.options.scrub_interval));
+  scope.Spawn(DataDirectory::ScrubCopyIdentity(runtime, options.store.directory, node.options.name,
+                                               options.cluster_id, identity,
+                                               node.options.scrub_interval));
+  scope.Spawn(ServeClients(client_context, *client_listener));
+  LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
+          identity.client_port, (runtime.Now() - start_time) / 1ms);
+  co_return co_await Race(
+      runtime, WaitForFailure(*store),
+      Race(runtime, WaitForRemoval(context, *replicator), WaitForResync(loop, copy)));
+}
+
+}  // namespace
+
+Task<Result<CopyExit>> RunCopy(NodeLoop& loop, CopyOptions options) {
+  Result<CopyExit> exit = co_await OpenAndServeCopy(loop, options);
+  co_await loop.runtime.file_system().WaitForCancelledOperations();
+  co_return exit;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,75 @@
+// Creates, reopens and closes the shard copies of one node. Runs on the control loop. It deletes
+// nothing: a closed copy goes to RetainedCopies.
+//
+// Invariants:
+//   - A copy's id and ports are durable before it opens, and a damaged copy's id is never reused.
+//   - Only media damage and persistent I/O errors make the node rebuild a copy.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "node/loops/node_loop.h"
+#include "node/supervision/copy_runner.h"
+#include "node/supervision/data_directory.h"
+#include "node/supervision/disk_tester.h"
+#include "node/supervision/retained_copies.h"
+
+namespace pinkv {
+
+class CopySupervisor {
+ public:
+  // Starts the copies in `contents`. `directory` is bound to `cluster`.
+  CopySupervisor(NodeLoop& loop, DataDirectory& directory, ClusterRecord cluster,
+                 const DataDirectoryContents& contents);
+
+  // Creates a copy for each placement that names this node. Returns only if a copy has a format
+  // that this version cannot read.
+  Task<Error> Run();
+
+ private:
+  struct HostedCopy {
+    CopyIdentity identity;
+    size_t loop_index = 0;
+    bool is_saved = false;
+    // Where its files are until they are installed in its directory.
+    std::optional<std::string> source_path;
+    bool needs_salvage = false;
+    int io_failure_count = 0;  // Recent ones, on a disk that works otherwise.
+  };
+
+  void StartMissingCopy(const ShardRecord& shard, const PlacementRecord& placement);
+  HostedCopy& StartCopy(CopyIdentity identity, bool is_saved);
+  size_t SelectLoop() const;
+  Result<uint16_t> SelectClientPort(ShardId shard);
+  // The lowest free pair that is not in `reserved_ports`.
+  Result<uint16_t> FindFreePorts(const std::set<uint32_t>& reserved_ports);
+  bool ArePortsFree(uint32_t client_port, const std::set<uint32_t>& reserved_ports);
+  void UpdateProbeListener();
+
+  Task<> SuperviseCopy(HostedCopy& copy);
+  Task<Result<CopyExit>> RunCopyOnce(HostedCopy& copy);
+  Task<Status> SalvageRetainedCopies(HostedCopy& copy);
+  Task<Status> AssignPorts(HostedCopy& copy);
+  // Nullopt if the copy should be opened again.
+  Task<std::optional<CopyDirectoryKind>> HandleFailure(HostedCopy& copy, Error error);
+  // A voter for which it returns true is superseded in etcd.
+  Task<bool> ShouldRebuildUnreadableCopy(const HostedCopy& copy, Error error);
+  Task<> RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind, ReusePolicy reuse_policy);
+
+  NodeLoop& loop_;
+  DataDirectory& directory_;
+  ClusterRecord cluster_;
+  RetainedCopies retained_;
+  DiskTester disk_;
+  std::map<ShardId, HostedCopy> copies_;
+  std::deque<CopyIdentity> departed_copies_;  // Oldest first. Their ports stay reserved.
+  std::optional<Error> fatal_error_;
+  TaskScope probe_listener_scope_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,246 @@
+#include "node/supervision/node.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "cluster/placement/liveness.h"
+#include "cluster/placement/planner.h"
+#include "node/admin/admin_commands.h"
+#include "node/admin/cluster_flush.h"
+#include "node/admin/etcd_health.h"
+#include "node/admin/host_sharing_monitor.h"
+#include "node/admin/monitoring_server.h"
+#include "node/admin/node_conditions.h"
+#include "node/admin/node_probe.h"
+#include "node/admin/overload_monitor.h"
+#include "node/admin/upgrade_monitor.h"
+#include "node/admin/view_confirmer.h"
+#include "node/admin/watch_relay.h"
+#include "node/supervision/copy_supervisor.h"
+#include "node/supervision/etcd_restore_check.h"
+#include "node/supervision/listen_retry.h"
+#include "node/supervision/memory_budget.h"
+#include "node/supervision/node_registration.h"
+#include "server/connection/client_memory.h"
+#include "server/connection/client_server.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kRoleTransferTimeout = 5s;
+constexpr Duration kRollbackReportRetryDelay = 500ms;
+
+Task<Status> TransferPrimaryRoles(NodeLoop& loop) {
+  loop.BeginShutdown();
+  const MonotonicTime deadline = loop.runtime.Now() + kRoleTransferTimeout;
+  while (loop.pending_role_transfer_count > 0) {
+    if (co_await loop.shutdown_changed.Wait(deadline)) continue;
+    LogWarning("{} copies did not hand over their role in time", loop.pending_role_transfer_count);
+    break;
+  }
+  co_return {};
+}
+
+Task<Status> DrainReplicaReaders(NodeLoop& loop) {
+  for (const auto& [shard, copy] : loop.open_copies) {
+    copy->is_stopping = true;
+    copy->stop_time = loop.runtime.Now();
+  }
+  return DrainClients(loop.runtime, loop.client_ports);
+}
+
+Task<bool> ProbePath(NodeLoop& loop, std::vector<std::string> path) {
+  co_return (co_await SendProbe(loop, std::move(path))).has_value();
+}
+
+}  // namespace
+
+Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
+           const MetadataStoreFactory& create_metadata_store)
+    : state_{.options = options,
+             .info = {.name = options.name,
+                      .zone = options.zone,
+                      .seed_endpoint = {options.advertised_host, options.port},
+                      .data_directory = options.data_directory,
+                      .process_id = options.process_id,
+                      .started_at = runtimes[kControlLoopIndex]->GetUnixTime(),
+                      .thread_count = runtimes.size(),
+                      .security = options.security}},
+      directory_(*runtimes[kControlLoopIndex], options.data_directory, options.name),
+      saved_metadata_(*runtimes[kControlLoopIndex], options.data_directory) {
+  ApplyLimits(options);
+  for (Runtime* runtime : runtimes) {
+    loops_.push_back(std::make_shared<NodeLoop>(
+        state_, *runtime, CreateFencedMetadata(create_metadata_store(*runtime), fence_)));
+    state_.loops.push_back({runtime, loops_.back()});
+  }
+  unfenced_metadata_ = create_metadata_store(control_loop().runtime);
+  control_loop().view_confirmer = std::make_shared<ViewConfirmer>(control_loop());
+}
+
+Task<Status> Node::Run() {
+  NodeLoop& loop = control_loop();
+  CO_ASSIGN_OR_RETURN(const DataDirectoryContents contents, co_await directory_.Open());
+  CO_RETURN_IF_ERROR(co_await saved_metadata_.Load());
+  CO_ASSIGN_OR_RETURN(
+      const auto listener,
+      co_await ListenWithRetry(loop.runtime, loop.GetBindEndpoint(state_.options.port)));
+  const Endpoint monitoring_endpoint{
+      state_.options.metrics_bind_address,
+      static_cast<uint16_t>(state_.options.port + kMonitoringPortOffset)};
+  CO_ASSIGN_OR_RETURN(const auto monitoring_listener,
+                      co_await ListenWithRetry(loop.runtime, monitoring_endpoint));
+  LogInfo("node {} listens on {}", state_.options.name, state_.info.seed_endpoint.ToString());
+  ClientContext client_context = MakeClientContext(loop, state_.options.port, nullptr);
+  client_context.conditions = state_.conditions.GetNodeScope();
+  client_context.flush_cluster = std::bind_front(FlushCluster, std::ref(loop));
+  TaskScope scope(loop.runtime);
+  scope.Spawn(ServeClients(client_context, *listener));
+  scope.Spawn(ServeMonitoring(loop, *monitoring_listener));
+  scope.Spawn(MonitorEtcdHealth(loop));
+  co_return co_await Race(loop.runtime, RegisterAndRunCopies(contents), WaitForShutdown());
+}
+
+void Node::ApplyLimits(const NodeOptions& options) {
+  state_.info.memory_limit_bytes = options.memory_bytes;
+  UpdateClientMemoryLimit(state_.info, state_.counters);
+  state_.counters.write_memory.set_limit_bytes(
+      std::max(kMinWriteMemoryBytes, options.memory_bytes / 8));
+  state_.lease_budget.SetCapBytes(options.lease_cap_bytes);
+  state_.scheduler.SetTransferRates(options.max_transfer_bytes_per_second,
+                                    options.min_transfer_bytes_per_second);
+}
+
+void Node::RequestShutdown() {
+  const NodeState::LoopHandle& handle = state_.loops[kControlLoopIndex];
+  handle.runtime->Post([target = handle.loop] {
+    if (const auto loop = target.lock()) loop->BeginShutdown();
+  });
+}
+
+// If etcd loses its data or holds another cluster, the copies keep serving from the last view.
+void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
+  Status status = CheckClusterId(directory_.cluster_id(), view->cluster);
+  if (status) {
+    status = saved_metadata_.CheckNoRollback(view);
+    has_detected_rollback_ = !status;
+  }
+  if (status && view->rollback_report) {
+    status = reported_rollback_ =
+        MakeError(ErrorCode::kInvalidArgument,
+                  "etcd has lost writes: {}; stop all nodes and use `pinkv recover-etcd`",
+                  *view->rollback_report);
+  }
+  fence_.is_closed = !status;
+  if (!status) {
+    LogError("ignoring revision {} of etcd: {}", view->revision, status.error());
+    etcd_mismatch_.Raise(status.error().message);
+    control_loop().cluster.changed().NotifyAll();
+    return;
+  }
+  etcd_mismatch_.Clear();
+  fence_.view.Replace(view);
+  if (view->cluster) fence_.cluster_id = view->cluster->cluster_id;
+  for (const NodeState::LoopHandle& handle : state_.loops) {
+    handle.runtime->Post([target = handle.loop, view] {
+      if (const auto loop = target.lock()) loop->cluster.Update(view);
+    });
+  }
+  PublishClientView(state_, view);
+}
+
+Task<Status> Node::ExchangeRollbackReports() {
+  NodeLoop& loop = control_loop();
+  while (!has_detected_rollback_) {
+    CO_RETURN_IF_ERROR(reported_rollback_);
+    co_await loop.cluster.changed().Wait();
+  }
+  while (!co_await saved_metadata_.ReportRollback(*unfenced_metadata_, state_.options.name)) {
+    co_await loop.runtime.Sleep(kRollbackReportRetryDelay);
+  }
+  while (true) co_await loop.cluster.changed().Wait();
+}
+
+Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
+  NodeLoop& loop = control_loop();
+  CO_ASSIGN_OR_RETURN(const Revision revision,
+                      co_await RegisterNode(loop, directory_.cluster_id()));
+  if (const Status status =
+          co_await CheckEtcdNotRestored(loop.runtime, *loop.metadata, state_.options.data_directory,
+                                        directory_.cluster_id() != 0);
+      !status) {
+    (void)co_await saved_metadata_.ReportRollback(*unfenced_metadata_, state_.options.name);
+    co_return status;
+  }
+  RelayedMetadata relayed_metadata(loop);
+  // Outdated records could elect a stale copy, and make this node's current ones look redundant.
+  // A node without copies would answer for those that it had as a lost disk.
+  Status recovery_status;
+  const auto check_and_publish_view = [&](const std::shared_ptr<const ClusterView>& view) {
+    if (view->cluster && fence_.cluster_id == 0) {
+      recovery_status = saved_metadata_.CheckRecoverySource(*view->cluster, state_.options.name);
+    }
+    if (recovery_status) return PublishView(view);
+    loop.cluster.changed().NotifyAll();
+  };
+  TaskScope scope(loop.runtime);
+  scope.Spawn(WatchCluster(loop.runtime, relayed_metadata, check_and_publish_view));
+  const NodeOptions& options = state_.options;
+  scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, options.name,
+                         options.primary_spread_delay));
+  const LivenessContext liveness{
+      .runtime = loop.runtime,
+      .metadata = *loop.metadata,
+      .cluster = loop.cluster,
+      .node_name = options.name,
+      .repair_delay = options.repair_delay,
+      .probe_path = std::bind_front(ProbePath, std::ref(loop)),
+      .probe_copy = std::bind_front(ProbeCopy, std::ref(loop)),
+      .can_delegate_writes = std::bind_front(CanDelegateEtcdWrites, std::ref(loop)),
+      .conditions = state_.conditions.GetNodeScope()};
+  scope.Spawn(MonitorSuccessors(liveness));
+  scope.Spawn(RepairUnreachableCopies(liveness));
+  scope.Spawn(ClearOwnDownFlags(liveness));
+  scope.Spawn(MonitorHostSharing(loop));
+  scope.Spawn(MonitorUpgrade(loop));
+  scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
+  scope.Spawn(BalanceMemory(loop));
+  scope.Spawn(MonitorOverload(loop));
+  scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
+
+  const auto run_copies = [&]() -> Task<Status> {
+    while (!loop.cluster.view()->cluster) {
+      CO_RETURN_IF_ERROR(recovery_status);
+      co_await loop.cluster.changed().Wait();
+    }
+    const ClusterRecord cluster = *loop.cluster.view()->cluster;
+    if (directory_.cluster_id() == 0) {
+      CO_RETURN_IF_ERROR(co_await directory_.BindToCluster(cluster.cluster_id));
+    }
+    CopySupervisor supervisor(loop, directory_, cluster, contents);
+    co_return std::unexpected(co_await supervisor.Run());
+  };
+  co_return co_await Race(
+      loop.runtime, run_copies(),
+      Race(loop.runtime, WaitForRegistrationLoss(loop, revision), ExchangeRollbackReports()));
+}
+
+Task<Status> Node::WaitForShutdown() {
+  NodeLoop& loop = control_loop();
+  while (!loop.is_stopping) co_await loop.shutdown_changed.Wait();
+  LogInfo("node {} hands over its primary roles and stops", state_.options.name);
+  co_await loop.CallOnAllLoops<Status>(TransferPrimaryRoles);
+  // Some clients close their connections to a copy that leaves the topology, and then send the
+  // unanswered writes again. So the writers leave first.
+  co_await loop.CallOnAllLoops<Status>(
+      [](NodeLoop& loop) { return DrainClients(loop.runtime, loop.client_ports); });
+  has_left_topology_ = true;
+  loop.shutdown_changed.NotifyAll();
+  for (const Status& status : co_await loop.CallOnAllLoops<Status>(DrainReplicaReaders)) {
+    if (!status) LogWarning("{}", status.error());
+  }
+  co_return {};
+}
+
+}  // namespace pinkv

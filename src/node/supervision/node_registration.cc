@@ -1,0 +1,121 @@
+#include "node/supervision/node_registration.h"
+
+#include "base/logging.h"
+#include "node/admin/node_report.h"
+#include "node/admin/secret_proof.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kWarningInterval = 10s;
+constexpr Duration kConnectTimeout = 750ms;
+// The running nodes publish the proof of a rotated secret within this time.
+constexpr Duration kSecretProofDelay = 2s;
+
+// Before the shards are placed, the registered node may be the one that has the wrong secret.
+Task<Status> CheckClusterSecret(NodeLoop& loop) {
+  const MonotonicTime deadline = loop.runtime.Now() + kSecretProofDelay;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
+                        co_await loop.metadata->List(std::string(kMetadataPrefix)));
+    ClusterView view;
+    view.ApplyChanges(snapshot.entries);
+    if (view.placements.empty()) co_return {};
+    Status status = CheckSecretProofs(view, loop.GetNodeCredentials().cluster_secret);
+    if (status || loop.runtime.Now() >= deadline) co_return status;
+    co_await loop.runtime.Sleep(kSecretProofDelay / 4);
+  }
+}
+
+// A node that has the name's data may ignore a server at its old address that refuses it.
+Task<Status> CheckNameIsUnused(NodeLoop& loop, NodeRecord stored, uint64_t bound_cluster_id) {
+  const NodeInfo& info = loop.node.info;
+  const bool has_data = bound_cluster_id != 0;
+  const std::string address = stored.seed_endpoint.ToString();
+  const auto report = co_await FetchNodeReport(loop.runtime, stored, loop.GetNodeCredentials());
+  if (report) {
+    // The old endpoint may be another name for this process's own port.
+    if (report->pid == info.process_id && report->started_at == info.started_at) co_return {};
+    // A node of another cluster may have the same name and credentials.
+    if (has_data && report->cluster_id != 0 && report->cluster_id != bound_cluster_id) co_return {};
+    co_return MakeError(ErrorCode::kAlreadyExists, "a node named {:?} is already running at {}",
+                        info.name, address);
+  }
+  const ErrorCode code = report.error().code;
+  if (has_data || code == ErrorCode::kTimeout || code == ErrorCode::kNotFound) co_return {};
+  const auto socket = co_await WithTimeout(loop.runtime, kConnectTimeout,
+                                           loop.runtime.network().Connect(stored.seed_endpoint));
+  if (!socket) co_return {};
+  co_return MakeError(ErrorCode::kAlreadyExists,
+                      "the name {:?} is registered at {}, where a server is running that does not "
+                      "accept this node's credentials: {}",
+                      info.name, address, report.error());
+}
+
+Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluster_id) {
+  CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(*loop.metadata, ClusterRecord{}));
+  const bool is_initialized = cluster.revision != 0;
+  CO_RETURN_IF_ERROR(CheckClusterId(bound_cluster_id,
+                                    is_initialized ? std::optional(cluster.record) : std::nullopt));
+  if (!is_initialized) LogInfo("the cluster is not initialized yet; waiting for `pinkv init`");
+  if (bound_cluster_id == 0) CO_RETURN_IF_ERROR(co_await CheckClusterSecret(loop));
+
+  const NodeInfo& info = loop.node.info;
+  NodeRecord record{.name = info.name, .seed_endpoint = info.seed_endpoint, .zone = info.zone};
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchRecordOr(*loop.metadata, record));
+  record.format_level = kFormatLevel;
+  record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
+  record.is_retired = stored.record.is_retired;
+  // A restart does not prove that the other nodes can reach this one.
+  record.is_down = stored.record.is_down;
+  record.is_lost = stored.record.is_lost;
+  if (stored.revision != 0 && stored.record == record) co_return stored.revision;
+  if (stored.record.seed_endpoint != record.seed_endpoint) {
+    CO_RETURN_IF_ERROR(co_await CheckNameIsUnused(loop, stored.record, bound_cluster_id));
+  }
+  co_return co_await SwapRecord(*loop.metadata, record, stored.revision);
+}
+
+bool IsTransient(ErrorCode code) {
+  return code == ErrorCode::kConflict || code == ErrorCode::kUnavailable ||
+         code == ErrorCode::kTimeout;
+}
+
+}  // namespace
+
+Status CheckClusterId(uint64_t bound_cluster_id, const std::optional<ClusterRecord>& cluster) {
+  if (bound_cluster_id == 0 || (cluster && cluster->cluster_id == bound_cluster_id)) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the data directory belongs to cluster {}, but etcd holds {}", bound_cluster_id,
+                   cluster ? fmt::format("cluster {}", cluster->cluster_id) : "no cluster");
+}
+
+Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id) {
+  MonotonicTime next_warning_time = loop.runtime.Now();
+  while (true) {
+    Result<Revision> revision = co_await AttemptRegistration(loop, bound_cluster_id);
+    if (revision || !IsTransient(revision.error().code)) co_return revision;
+    if (loop.runtime.Now() >= next_warning_time) {
+      LogWarning("cannot register the node, retrying: {}", revision.error());
+      next_warning_time = loop.runtime.Now() + kWarningInterval;
+    }
+    co_await loop.runtime.Sleep(kRetryDelay);
+  }
+}
+
+Task<Status> WaitForRegistrationLoss(NodeLoop& loop, Revision revision) {
+  const NodeInfo& info = loop.node.info;
+  while (true) {
+    const auto& nodes = loop.cluster.view()->nodes;
+    const auto node = nodes.find(info.name);
+    if (node != nodes.end() && node->second.revision > revision &&
+        node->second.record.seed_endpoint != info.seed_endpoint) {
+      co_return MakeError(ErrorCode::kAlreadyExists, "the node at {} has taken over the name {:?}",
+                          node->second.record.seed_endpoint.ToString(), info.name);
+    }
+    co_await loop.cluster.changed().Wait();
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,22 @@
+// A node's record in etcd, which reserves its name.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "node/loops/node_loop.h"
+
+namespace pinkv {
+
+// Fails if a data directory that is bound to `bound_cluster_id` (0: unbound) cannot join `cluster`.
+Status CheckClusterId(uint64_t bound_cluster_id, const std::optional<ClusterRecord>& cluster);
+
+// Writes the NodeRecord, retrying while etcd is unreachable, and returns its revision. Fails if
+// CheckClusterId does, if a node with this name is running at another address, or if the data
+// directory is new and the node lacks the cluster's secret.
+Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id);
+
+// Fails once another process has registered this node's name after `revision`. Never succeeds.
+Task<Status> WaitForRegistrationLoss(NodeLoop& loop, Revision revision);
+
+}  // namespace pinkv

@@ -1,0 +1,91 @@
+// TCP connections. Objects belong to the event loop that created them.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "runtime/async/buffer.h"
+#include "runtime/async/task.h"
+
+namespace pinkv {
+
+struct Endpoint {
+  std::string host;  // A name or a numeric address.
+  uint16_t port = 0;
+
+  auto operator<=>(const Endpoint&) const = default;
+  std::string ToString() const { return fmt::format("{}:{}", host, port); }
+};
+
+// Parses "HOST:PORT".
+Result<Endpoint> ParseEndpoint(std::string_view text);
+
+// A buffered byte stream. Destruction closes it and discards output that is still queued; call
+// WaitForOutput(0) first to deliver it. A closed or reset connection yields kUnavailable.
+class Socket {
+ public:
+  virtual ~Socket() = default;
+
+  // Waits until input() has grown. One task at a time; cancelling it loses no bytes. The socket
+  // buffers a bounded amount beyond input(), so a caller that stops receiving slows the sender.
+  virtual Task<Status> Receive() = 0;
+  // Received bytes that are not consumed. Views stay valid, consumed or not, until the next
+  // Receive.
+  virtual std::string_view input() const = 0;
+  virtual void Consume(size_t size) = 0;
+  // Moves the next bytes of the stream, starting with input(), into `output`, and removes the
+  // filled prefix from it until it is empty. It invalidates views. Filling may go on after a
+  // cancellation, so `output` outlives the socket, and the next call to receive is this one again.
+  virtual Task<Status> ReceiveInto(std::span<char>& output);
+  // Advises the socket to leave input in the kernel until ReceiveInto asks for it, and then to copy
+  // it once, when all of it has arrived. For large frames. Receive must not be called afterwards.
+  virtual void DisableReadAhead() {}
+  // Lets a busy loop take this socket's input only at its InputTick. Precedes the first Receive.
+  virtual void DeferInputToTick() {}
+  // Returns once the peer has closed at least its sending side, or the connection is broken. It may
+  // run beside Receive. A close behind more input than the socket buffers is not noticed.
+  virtual Task<> WaitForPeerClose() = 0;
+  // Advises the peer to keep at most `byte_count` bytes in the network. The kernel may raise the
+  // limit again, so the caller repeats the call as it receives.
+  virtual void LimitReceiveWindow(size_t /*byte_count*/) {}
+
+  // Queues bytes. Everything queued in one turn of the loop is submitted together. After a
+  // connection error the bytes are dropped, and Receive and WaitForOutput report the error.
+  virtual void Send(std::string_view bytes) = 0;
+  // The same without copying. The caller no longer modifies `bytes`.
+  virtual void SendBuffer(Buffer bytes) = 0;
+  // Bytes that the kernel has not accepted yet. Callers bound it with WaitForOutput.
+  virtual size_t queued_output_bytes() const = 0;
+  virtual Task<Status> WaitForOutput(size_t max_queued_bytes) = 0;
+  // Advises the kernel to accept at most `byte_count` bytes that it cannot send yet.
+  virtual void LimitUnsentBytes(size_t /*byte_count*/) {}
+
+  virtual Endpoint GetPeerEndpoint() const = 0;
+};
+
+// Destruction releases the port at once.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  virtual Task<Result<std::unique_ptr<Socket>>> Accept() = 0;
+  virtual uint16_t port() const = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Port 0 selects a free port. Fails with kAlreadyExists if the port is in use.
+  virtual Result<std::unique_ptr<Listener>> Listen(const Endpoint& endpoint) = 0;
+  // Has no timeout of its own.
+  virtual Task<Result<std::unique_ptr<Socket>>> Connect(Endpoint endpoint) = 0;
+};
+
+}  // namespace pinkv

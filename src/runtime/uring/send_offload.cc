@@ -1,0 +1,39 @@
+#include "runtime/uring/send_offload.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ctime>
+#include <utility>
+
+namespace pinkv {
+
+// What a send would have cost the thread itself.
+constexpr Duration kSendDuration = 8us;
+// A rise counts sooner than a fall, because a saturated loop builds a backlog.
+constexpr Duration kRisingLoadDuration = 24ms;
+constexpr Duration kFallingLoadDuration = 100ms;
+constexpr double kHysteresis = 0.05;
+
+Duration ReadThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+void SendOffload::Update(MonotonicTime now, Duration cpu_time) {
+  const auto window = 1.0 * (now - std::exchange(window_start_, now));
+  const double load = (cpu_time - std::exchange(window_start_cpu_time_, cpu_time) +
+                       std::exchange(window_send_count_, 0) * kSendDuration) /
+                      window;
+  const double weight =
+      window / (load > average_load_ ? kRisingLoadDuration : kFallingLoadDuration);
+  average_load_ = std::lerp(average_load_, load, std::min(weight, 1.0));
+  SetBusy(average_load_ >= min_load_ - (is_busy_ ? kHysteresis : 0));
+}
+
+void SendOffload::SetBusy(bool is_busy) {
+  if (std::exchange(is_busy_, is_busy) == is_busy) return;
+  is_busy ? ++busy_thread_count_ : --busy_thread_count_;
+}
+
+}  // namespace pinkv

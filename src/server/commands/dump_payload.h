@@ -1,0 +1,67 @@
+// Reads the payloads of RESTORE. See docs/formats/dump-payload.md.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "base/memory_quota.h"
+#include "base/result.h"
+#include "server/commands/member.h"
+
+namespace pinkv {
+
+inline constexpr std::string_view kBadPayloadError = "ERR Bad data format";
+inline constexpr std::string_view kPayloadChecksumError =
+    "ERR DUMP payload version or checksum are wrong";
+
+// Decodes one encoding of a value. A string is one member, whose value is the string.
+class PayloadReader {
+ public:
+  virtual ~PayloadReader() = default;
+
+  // Returns nullopt after the last member. The member is valid until the next call. A failure is a
+  // user error, or kLimitExceeded if the quota has no room for a decompressed string.
+  virtual Result<std::optional<CollectionMember>> ReadNextMember() = 0;
+  void ChargeTo(MemoryQuota& quota, uint64_t payload_bytes) {
+    reservation_.emplace(quota);
+    payload_bytes_ = payload_bytes;
+  }
+  // Call it before a buffer that the reader keeps grows by `byte_count`.
+  Status ReserveGrowth(uint64_t byte_count) {
+    buffer_bytes_ += byte_count;
+    // The request's own copies of the payload must not cause its refusal.
+    const uint64_t excess_bytes = std::min(buffer_bytes_, kMaxPayloadCopyCount * payload_bytes_);
+    if (!reservation_ || reservation_->TryResize(buffer_bytes_, excess_bytes)) return {};
+    return reservation_->MakeRetryableError("decompressed payload");
+  }
+
+ private:
+  // In the connection's input, in a MULTI block and in a Lua heap.
+  static constexpr uint64_t kMaxPayloadCopyCount = 3;
+
+  std::optional<MemoryReservation> reservation_;
+  uint64_t payload_bytes_ = 0;
+  uint64_t buffer_bytes_ = 0;
+};
+
+// A payload with a valid checksum and a supported encoding. Its members are not validated.
+struct DumpPayload {
+  // Its buffers are charged to `quota`, unless that is null.
+  std::unique_ptr<PayloadReader> CreateReader(MemoryQuota* quota = nullptr) const {
+    std::unique_ptr<PayloadReader> reader = create_reader(type, body);
+    if (quota != nullptr) reader->ChargeTo(*quota, body.size());
+    return reader;
+  }
+
+  ValueType type = ValueType::kString;
+  std::string_view body;
+  std::unique_ptr<PayloadReader> (*create_reader)(ValueType type, std::string_view body) = nullptr;
+  bool allows_duplicates = false;
+};
+
+// Returns nullopt unless `bytes` have the version and the checksum of releases 0.1.0 and 0.2.0.
+std::optional<Result<DumpPayload>> ParseLegacyPayload(std::string_view bytes);
+
+}  // namespace pinkv

@@ -1,0 +1,19 @@
+#include "server/commands/errors.h"
+
+namespace pinkv {
+
+std::unexpected<Error> MakeUserError(std::string_view reply) {
+  return std::unexpected(Error{ErrorCode::kInvalidArgument, std::string(reply)});
+}
+
+std::unexpected<Error> MakeArityError(std::string_view command_name) {
+  return MakeUserError(fmt::format("ERR wrong number of arguments for '{}' command", command_name));
+}
+
+bool IsUserError(const Error& error) {
+  return error.code == ErrorCode::kInvalidArgument &&
+         (error.message.starts_with("ERR ") || error.message == kWrongTypeError ||
+          error.message == kBusyKeyError);
+}
+
+}  // namespace pinkv

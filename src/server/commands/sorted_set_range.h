@@ -1,0 +1,39 @@
+// Ranges of a sorted set. Every kind resolves to ranks, so counts and offsets need no scan.
+#pragma once
+
+#include <string_view>
+
+#include "server/commands/collection.h"
+
+namespace pinkv {
+
+enum class RangeKind { kRank, kScore, kName };
+
+class SortedSetRange {
+ public:
+  // `start` and `stop` are in the order of `direction`, and outlive the range. Failures are user
+  // errors.
+  static Result<SortedSetRange> Parse(RangeKind kind, Direction direction, std::string_view start,
+                                      std::string_view stop);
+
+  // Names are compared among the members that have the lowest score.
+  Task<Result<RankRange>> Resolve(Collection& set) const;
+
+ private:
+  struct Bound {
+    int64_t rank = 0;  // Counts from the end if negative.
+    double score = 0;  // For a name: infinite if the bound is "-" or "+".
+    std::string_view name;
+    bool is_exclusive = false;
+  };
+
+  static Result<Bound> ParseBound(RangeKind kind, std::string_view argument);
+  // Counts the members below `bound`, and also those equal to it if `includes_equal`.
+  Task<Result<uint64_t>> CountUpTo(Collection& set, Bound bound, bool includes_equal) const;
+
+  RangeKind kind_ = RangeKind::kRank;
+  Bound minimum_;
+  Bound maximum_;
+};
+
+}  // namespace pinkv

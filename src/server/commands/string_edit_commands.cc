@@ -1,0 +1,166 @@
+// Commands on part of a string, or on a string as a number. Edits keep the key's expiry.
+#include <limits>
+#include <string>
+
+#include "server/commands/families.h"
+#include "server/commands/handler_support.h"
+#include "storage/store/paged_string.h"
+
+namespace pinkv {
+namespace {
+
+// A patch that exceeds both this size and this fraction of the string logs the whole string.
+constexpr uint64_t kMinRewritingPatchBytes = 16 * kKiB;
+constexpr uint64_t kRewritingPatchDivisor = 8;
+
+// INCR and DECR have no increment argument.
+Result<int64_t> ParseIncrement(Arguments arguments, int64_t sign) {
+  if (arguments.size() == 2) return sign;
+  ASSIGN_OR_RETURN(const int64_t amount, ParseIntegerArgument(arguments[2]));
+  if (sign < 0 && amount == std::numeric_limits<int64_t>::min()) {
+    return MakeUserError("ERR decrement would overflow");
+  }
+  return sign * amount;
+}
+
+Task<Status> HandleIncrement(CommandContext& context, int64_t sign) {
+  const Key& key = context.keys[0];
+  CO_ASSIGN_OR_RETURN(const int64_t increment, ParseIncrement(context.arguments, sign));
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadString(context.transaction, key));
+  CO_ASSIGN_OR_RETURN(const int64_t value, ParseIntegerArgument(stored.value.value_or("0")));
+  CO_ASSIGN_OR_RETURN(const int64_t sum, AddIntegers(value, increment));
+  const fmt::format_int text(sum);
+  context.transaction.Put(key, {.expiry = stored.expiry}, {text.data(), text.size()});
+  context.reply.WriteInteger(sum);
+  co_return {};
+}
+
+Task<Status> HandleIncrementByFloat(CommandContext& context) {
+  const Key& key = context.keys[0];
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadString(context.transaction, key));
+  CO_ASSIGN_OR_RETURN(const auto value, ParseLongDoubleArgument(stored.value.value_or("0")));
+  CO_ASSIGN_OR_RETURN(const auto increment, ParseLongDoubleArgument(context.arguments[2]));
+  CO_ASSIGN_OR_RETURN(const std::string sum, AddAndFormatFloats(value, increment));
+  context.transaction.Put(key, {.expiry = stored.expiry}, sum);
+  context.reply.WriteBulkString(sum);
+  co_return {};
+}
+
+// An existing or absent string, of which commands use a part.
+struct EditableString {
+  StoredString whole;  // Only the expiry is set if there are `pages`.
+  std::optional<PagedString> pages;
+
+  uint64_t size() const { return pages ? pages->size() : whole.value.value_or("").size(); }
+};
+
+Task<Result<EditableString>> OpenString(CommandContext& context) {
+  Transaction& transaction = context.transaction;
+  if (const auto info = transaction.Find(context.keys[0]); info && info->IsPagedString()) {
+    CO_ASSIGN_OR_RETURN(const auto pages,
+                        co_await PagedString::Open(transaction, info->collection));
+    co_return EditableString{{.expiry = info->expiry}, pages};
+  }
+  CO_ASSIGN_OR_RETURN(const auto whole, co_await ReadString(transaction, context.keys[0]));
+  co_return EditableString{.whole = whole};
+}
+
+// Stores the string with `patch` at `offset`, padded with zero bytes, and replies with its length.
+Task<Status> PatchString(CommandContext& context, EditableString string, uint64_t offset,
+                         std::string_view patch) {
+  Transaction& transaction = context.transaction;
+  const Key& key = context.keys[0];
+  const uint64_t size = std::max(string.size(), offset + patch.size());
+  if (size > kMaxValueBytes) {
+    co_return MakeUserError("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
+  }
+  context.reply.WriteInteger(size);
+  KeyInfo info{.expiry = string.whole.expiry};
+  std::string_view old_value = string.whole.value.value_or("");
+  if (patch.size() > std::max(kMinRewritingPatchBytes, size / kRewritingPatchDivisor) ||
+      (!string.pages && size <= transaction.max_unpaged_string_bytes())) {
+    if (string.pages) {
+      CO_ASSIGN_OR_RETURN(old_value, co_await transaction.ReadValue(key));
+    }
+    std::string value;
+    value.reserve(size);
+    value.append(old_value).resize(size);
+    patch.copy(value.data() + offset, patch.size());
+    transaction.Put(key, info, value);
+    co_return {};
+  }
+  // An empty APPEND changes no page, but counts as a write for WATCH.
+  const bool puts_key = !string.pages || patch.empty();
+  if (!string.pages) {
+    CO_ASSIGN_OR_RETURN(string.pages,
+                        co_await PagedString::Create(transaction, std::string(old_value)));
+    transaction.runtime().ReachProbe("store.string_paged");
+  }
+  info.collection = string.pages->collection();
+  if (puts_key) transaction.Put(key, info, {});
+  co_return co_await string.pages->Write(offset, patch);
+}
+
+Task<Status> HandleAppend(CommandContext& context) {
+  CO_ASSIGN_OR_RETURN(const EditableString string, co_await OpenString(context));
+  co_return co_await PatchString(context, string, string.size(), context.arguments[2]);
+}
+
+Task<Status> HandleStringLength(CommandContext& context) {
+  CO_ASSIGN_OR_RETURN(const EditableString string, co_await OpenString(context));
+  context.reply.WriteInteger(string.size());
+  co_return {};
+}
+
+Task<Status> HandleSetRange(CommandContext& context) {
+  CO_ASSIGN_OR_RETURN(const int64_t offset, ParseIntegerArgument(context.arguments[2]));
+  if (offset < 0) co_return MakeUserError("ERR offset is out of range");
+  if (context.arguments[3].empty()) co_return co_await HandleStringLength(context);
+  CO_ASSIGN_OR_RETURN(const EditableString string, co_await OpenString(context));
+  co_return co_await PatchString(context, string, offset, context.arguments[3]);
+}
+
+// Returns an offset and a length. Both indexes are inclusive, and count from the end if negative.
+std::pair<uint64_t, uint64_t> ResolveRange(int64_t size, int64_t first, int64_t last) {
+  if (first < 0 && last < first) return {};
+  if (first < 0) first = std::max<int64_t>(first + size, 0);
+  if (last < 0) last = std::max<int64_t>(last + size, 0);
+  last = std::min(last, size - 1);
+  if (first > last) return {};
+  return {first, last - first + 1};
+}
+
+Task<Status> HandleGetRange(CommandContext& context) {
+  CO_ASSIGN_OR_RETURN(const int64_t first, ParseIntegerArgument(context.arguments[2]));
+  CO_ASSIGN_OR_RETURN(const int64_t last, ParseIntegerArgument(context.arguments[3]));
+  CO_ASSIGN_OR_RETURN(EditableString string, co_await OpenString(context));
+  const auto [offset, length] = ResolveRange(static_cast<int64_t>(string.size()), first, last);
+  if (string.pages) {
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await string.pages->Read(offset, length));
+    co_return co_await WriteBulkStringInSteps(context, bytes.view());
+  }
+  const std::string_view whole = string.whole.value.value_or("");
+  context.reply.WriteBulkHeader(length);
+  CO_RETURN_IF_ERROR(co_await AppendValueInSteps(context, context.keys[0], whole, offset, length));
+  context.reply.WriteStringEnd();
+  co_return {};
+}
+
+constexpr Command kCommands[] = {
+    {"incr", 2, kFastInsert, kOneKey, 0, Bind<HandleIncrement, 1>},
+    {"decr", 2, kFastInsert, kOneKey, 0, Bind<HandleIncrement, -1>},
+    {"incrby", 3, kFastInsert, kOneKey, 0, Bind<HandleIncrement, 1>},
+    {"decrby", 3, kFastInsert, kOneKey, 0, Bind<HandleIncrement, -1>},
+    {"incrbyfloat", 3, kFastInsert, kOneKey, 0, HandleIncrementByFloat},
+    {"append", 3, kFastInsert, kOneKey, 0, HandleAppend},
+    {"strlen", 2, kFastRead, kOneKey, 0, HandleStringLength},
+    {"setrange", 4, kSlowInsert, kOneKey, 0, HandleSetRange},
+    {"getrange", 4, kSlowRead, kOneKey, 0, HandleGetRange},
+    {"substr", 4, kSlowRead, kOneKey, 0, HandleGetRange},
+};
+
+}  // namespace
+
+std::span<const Command> GetStringEditCommands() { return kCommands; }
+
+}  // namespace pinkv

@@ -1,0 +1,50 @@
+#include "server/commands/unsupported_commands.h"
+
+#include <ranges>
+
+#include "server/commands/arguments.h"
+
+namespace pinkv {
+namespace {
+
+struct Feature {
+  std::string_view name;
+  std::string_view command_names;
+};
+
+constexpr Feature kFeatures[] = {
+    {"lists",
+     "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush lpushx "
+     "lrange lrem lset ltrim rpop rpoplpush rpush rpushx"},
+    {"streams",
+     "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup "
+     "xrevrange xsetid xtrim"},
+    {"pub/sub",
+     "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe "
+     "unsubscribe"},
+    {"per-field TTLs",
+     "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex "
+     "httl"},
+    {"blocking pops", "bzmpop bzpopmax bzpopmin"},
+    {"bitmaps", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit"},
+    {"HyperLogLogs", "pfadd pfcount pfmerge"},
+    {"geospatial indexes",
+     "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember "
+     "georadiusbymember_ro geosearch geosearchstore"},
+    {"server-side sorting", "sort sort_ro"},
+    {"databases other than 0", "move swapdb"},
+    {"per-key migration", "migrate"},
+};
+
+}  // namespace
+
+std::optional<std::string_view> FindUnsupportedFeature(std::string_view command_name) {
+  for (const Feature& feature : kFeatures) {
+    for (const auto name : std::views::split(feature.command_names, ' ')) {
+      if (IsKeyword(command_name, {name.begin(), name.end()})) return feature.name;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,119 @@
+#include "server/connection/access_control.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace pinkv {
+namespace {
+
+// Indexed by User.
+constexpr auto kUserNames = std::to_array<std::string_view>(
+    {"", "node", "readonly", "default", kAdministratorName, "default"});
+
+// These lack CommandFlag::kAdmin, as in Redis, but affect every client.
+constexpr auto kAdministratorOnlyCommands =
+    std::to_array<std::string_view>({"flushall", "flushdb", "script|flush", "script|kill"});
+// These have that flag, but client libraries send them, and they change nothing.
+constexpr auto kUnprivilegedAdminCommands =
+    std::to_array<std::string_view>({"config|get", "cluster|replicas", "cluster|slaves"});
+
+bool RequiresAdministrator(const Command& command) {
+  if (command.flags & CommandFlag::kAdmin) {
+    return std::ranges::count(kUnprivilegedAdminCommands, command.name) == 0;
+  }
+  return std::ranges::count(kAdministratorOnlyCommands, command.name) > 0;
+}
+
+bool CanWrite(const Command& command) {
+  if (command.flags & CommandFlag::kReadOnly) return false;
+  return (command.flags & CommandFlag::kWrite) || command.handler != nullptr;
+}
+
+std::unexpected<Error> MakeWrongPasswordError() {
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "WRONGPASS invalid username-password pair or user is disabled.");
+}
+
+}  // namespace
+
+bool IsUserName(std::string_view name) {
+  return !name.empty() && std::ranges::count(kUserNames, name) > 0;
+}
+
+std::string_view AccessControl::GetUserName() const {
+  return kUserNames.at(std::to_underlying(user_));
+}
+
+bool AccessControl::EvaluateRules(const Command& command) const {
+  if (command.flags & CommandFlag::kNoAuth) return true;
+  switch (user_) {
+    case User::kUnauthenticated:
+      return false;
+    case User::kNode:
+      return command.name == "pinkv" || command.name == "time";
+    case User::kReadOnly:
+      return !CanWrite(command) && !RequiresAdministrator(command);
+    case User::kApplication:
+      return !RequiresAdministrator(command);
+    case User::kAdministrator:
+    case User::kUnrestricted:
+      return true;
+  }
+  return false;
+}
+
+std::string AccessControl::FormatRefusal(const Command& command) const {
+  if (!is_authenticated()) return "NOAUTH Authentication required.";
+  return fmt::format("NOPERM User {} has no permissions to run the '{}' command", GetUserName(),
+                     command.name);
+}
+
+Status AccessControl::LogIn(std::string_view user_name, std::string_view password) {
+  if (user_ == User::kUnrestricted && user_name == GetUserName()) return {};
+  for (const auto& [user, secret] : {std::pair(User::kApplication, &security_.application_password),
+                                     std::pair(User::kReadOnly, &security_.readonly_password),
+                                     std::pair(User::kAdministrator, &security_.admin_password)}) {
+    if (user_name == kUserNames.at(std::to_underlying(user)) && secret->AcceptsPassword(password)) {
+      user_ = user;
+      return {};
+    }
+  }
+  return MakeWrongPasswordError();
+}
+
+Result<std::string> AccessControl::StartNodeLogin(const Endpoint& own_endpoint,
+                                                  std::string_view client_nonce) {
+  const Secret& secret = security_.peers.cluster_secret;
+  if (secret.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "ERR {} has no cluster secret",
+                     own_endpoint.ToString());
+  }
+  if (client_nonce.size() != kNonceBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "ERR the nonce must have {} bytes", kNonceBytes);
+  }
+  node_challenge_ = std::make_unique<PeerChallenge>(own_endpoint.ToString(),
+                                                    std::string(client_nonce), GenerateNonce());
+  return node_challenge_->server_nonce +
+         node_challenge_->ComputeProof(secret, PeerChallenge::Role::kServer);
+}
+
+Status AccessControl::FinishNodeLogin(std::string_view proof) {
+  const std::unique_ptr<PeerChallenge> challenge = std::move(node_challenge_);
+  if (!challenge || !challenge->VerifyProof(security_.peers.cluster_secret,
+                                            PeerChallenge::Role::kClient, proof)) {
+    return MakeWrongPasswordError();
+  }
+  user_ = User::kNode;
+  return {};
+}
+
+void AccessControl::LogOut(MonotonicTime now) {
+  // Otherwise RESET would renew the limits of an unauthenticated connection.
+  if (!is_authenticated()) return;
+  user_ = security_.RequiresAuthentication() ? User::kUnauthenticated : User::kUnrestricted;
+  unauthenticated_request_count_ = 0;
+  login_deadline_ = now + kAuthenticationTimeout;
+}
+
+}  // namespace pinkv

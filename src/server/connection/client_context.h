@@ -1,0 +1,95 @@
+// What the client connections of one port can reach. Everything in it outlives them.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/condition.h"
+#include "base/memory_quota.h"
+#include "cluster/election/replicator.h"
+#include "cluster/migration/migrator.h"
+#include "server/connection/node_security.h"
+#include "storage/store/key_name_cache.h"
+
+namespace pinkv {
+
+struct ClientPort;
+
+// Admits a request and a reply of the largest value at the same time.
+inline constexpr uint64_t kMinClientMemoryBytes = 144 * kMiB;
+// Admits the largest transaction beside small ones.
+inline constexpr uint64_t kMinWriteMemoryBytes = 256 * kMiB;
+
+// Constant while the node runs, except for the atomic member.
+struct NodeInfo {
+  std::string name;
+  std::string zone;
+  Endpoint seed_endpoint;  // As advertised.
+  std::string data_directory;
+  int64_t process_id = 0;
+  UnixMillis started_at = 0;
+  std::atomic<uint64_t> memory_limit_bytes = 0;
+  size_t thread_count = 0;
+  NodeSecurity security;
+};
+
+// Shared by all event loops of the node, so update them per connection and never per request.
+struct NodeCounters {
+  std::atomic<uint64_t> open_connection_count = 0;
+  std::atomic<uint64_t> accepted_connection_count = 0;
+  // Requests, replies, MULTI blocks, intermediate results and Lua heaps.
+  MemoryQuota client_memory{kMinClientMemoryBytes};
+  // The writes of running transactions. A request is in `client_memory` meanwhile.
+  MemoryQuota write_memory{kMinWriteMemoryBytes};
+};
+
+// The shard copy behind a client port.
+struct ServedCopy {
+  ShardId shard;
+  CopyId id;
+  Store& store;
+  Replicator& replicator;
+  Migrator& migrator;
+  bool is_stopping = false;                        // Replica reads are redirected.
+  MonotonicTime stop_time = MonotonicTime::min();  // When is_stopping was set.
+  uint64_t request_count = 0;
+  // Write requests, whatever their outcome. The difference is executing or waiting to.
+  uint64_t started_write_count = 0;
+  uint64_t finished_write_count = 0;
+  uint64_t time_dependent_write_count = 0;  // The unfinished ones with NeedsClockCheck.
+  uint64_t unchecked_request_count = 0;     // Admitted as primary without a clock check.
+  Status connection_refusal{};              // The latest one, until MonitorWrites takes it.
+  // Write transactions by slot, modulo 2^32.
+  std::vector<uint32_t> slot_write_counts = std::vector<uint32_t>(kSlotCount);
+  std::unique_ptr<KeyNameCache> key_names{};  // Null until the first scan.
+};
+
+// Executes `PINKV arguments...`. The result is JSON, sent as a bulk string; an error is sent as
+// "ERR " and its message.
+using AdminHandler = std::function<Task<Result<std::string>>(std::vector<std::string> arguments)>;
+
+struct ClientContext {
+  Runtime& runtime;
+  ClusterViewCache& cluster;
+  const NodeInfo& node;
+  NodeCounters& counters;
+  Endpoint endpoint;           // Of this port, as advertised.
+  ServedCopy* copy = nullptr;  // Null on the seed port.
+  AdminHandler execute_admin_command = nullptr;
+  // Updates `cluster` if necessary. Fails, with an error reply, if it may be outdated.
+  std::function<Task<Status>()> confirm_view = nullptr;
+  // On the seed port: deletes the keys of all shards. The message of an error is the reply.
+  std::function<Task<Status>()> flush_cluster = nullptr;
+  // Lists the port while it is served. Null if the port belongs to no node.
+  std::vector<const ClientPort*>* open_ports = nullptr;
+  // Outlives the port. See ScriptEngine. Null if the port belongs to no node.
+  TaskScope* script_closing_scope = nullptr;
+  const std::atomic<uint64_t>* resident_bytes = nullptr;  // Of the process. May be null.
+  size_t max_connection_count = 10000;                    // Of this port.
+  ConditionScope conditions{};                            // On the seed port.
+};
+
+}  // namespace pinkv

@@ -1,0 +1,190 @@
+// The state of a client port and of each of its connections.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <memory_resource>
+#include <optional>
+#include <string>
+
+#include "server/connection/access_control.h"
+#include "server/connection/exec_effects.h"
+#include "server/connection/reply_queue.h"
+#include "server/connection/request_batch.h"
+#include "server/connection/request_prefetcher.h"
+#include "server/connection/request_router.h"
+#include "server/connection/request_statistics.h"
+#include "server/connection/server_command.h"
+#include "server/connection/slow_log.h"
+#include "server/scripting/script_engine.h"
+#include "storage/store/key_watch.h"
+#include "storage/store/uncommitted_member_limiter.h"
+
+namespace pinkv {
+
+struct ClientSession;
+
+// Shared by the connections of one port, and outlives them.
+struct ClientPort {
+  explicit ClientPort(ClientContext& context) : context(context), router(context) {
+    if (Store* store = FindStore()) {
+      stager.emplace(context.runtime, *store, request_group);
+      staging_limiter = std::make_unique<UncommittedMemberLimiter>(context.runtime, *store);
+    }
+  }
+
+  // Null on the seed port.
+  Store* FindStore() const { return context.copy != nullptr ? &context.copy->store : nullptr; }
+  // Nullopt while the time of a copy is unconfirmed.
+  // The seed port reports the machine's own clock, which other nodes compare theirs with.
+  std::optional<UnixMillis> ReadClock() const {
+    return context.copy != nullptr ? context.copy->store.clock().ReadAgreedTime()
+                                   : context.runtime.GetUnixTime();
+  }
+
+  ClientContext& context;
+  const ServerCommandTable commands;
+  RequestRouter router;
+  // Set if the copy had its data when the port opened, so that clients may have known it before.
+  const std::optional<MonotonicTime> reopening_time =
+      FindStore() != nullptr && FindStore()->state() == StoreState::kComplete
+          ? std::optional(context.runtime.Now())
+          : std::nullopt;
+  SlowLog slow_log;
+  ScriptEngine scripts{context.runtime, commands, context.counters.client_memory,
+                       context.script_closing_scope};
+  // Held by the one request that polls for the end of that delay.
+  Semaphore key_count_poller{context.runtime, 1};
+  Semaphore rotation_poller{context.runtime, 1};
+  std::map<uint64_t, ClientSession*> sessions;  // By id.
+  size_t connection_count = 0;
+  size_t blocked_connection_count = 0;  // In WAIT or WAITAOF.
+  uint64_t accepted_connection_count = 0;
+  uint64_t rejected_connection_count = 0;
+  uint64_t http_connection_count = 0;
+  MonotonicTime next_http_log_time = MonotonicTime::min();
+  // Batches whose cold reads have started and ended. See ProbeDiskWhileReadsStall.
+  uint64_t started_load_count = 0;
+  uint64_t finished_load_count = 0;
+  uint64_t seed_request_count = 0;
+  uint64_t& request_count =
+      context.copy != nullptr ? context.copy->request_count : seed_request_count;
+  RequestStatistics statistics{commands};
+  SchedulingGroup request_group;
+  // See RunAsDiscovery.
+  SchedulingGroup discovery_group{SchedulingGroup::kDefaultWeight / 2};
+  RequestListPool request_lists;
+  std::optional<RequestPrefetcher> stager;                    // Absent on the seed port.
+  std::unique_ptr<UncommittedMemberLimiter> staging_limiter;  // Null on the seed port.
+};
+
+// The commands between MULTI and EXEC.
+struct MultiBlock {
+  explicit MultiBlock(MemoryQuota& quota)
+      : reservation(quota, MemoryReservation::kSmallStepBytes) {}
+
+  MemoryReservation reservation;
+  RequestList requests;
+  std::pmr::monotonic_buffer_resource argument_storage;
+  size_t size_bytes = 0;
+  uint64_t staging_bytes = 0;  // The sum of PredictStagingBytes.
+  std::optional<SlotId> slot;
+  bool has_write_command = false;
+  bool has_script = false;  // With keys.
+  bool has_server_command = false;
+  bool has_several_slots = false;
+  bool has_rejected_command = false;
+  bool is_aborted = false;  // See ReplacesRefusalWithNull.
+};
+
+// Applies to the requests that have been received so far, and is reset when more arrive.
+struct RoutingState {
+  ReplicaRead replica_read = ReplicaRead::kBeforeReadIndex;  // kForbidden once a read index fails.
+  // Shared by consecutive requests, so that a pipeline fails after one timeout. It is kept while
+  // the input of a refused pipeline drains.
+  MonotonicTime deadline = kNoDeadline;
+  // Set once a replica has sent its time since the requests arrived: the copy's
+  // unchecked_request_count when that was requested. See WaitForClockCheck.
+  std::optional<uint64_t> clock_check_version;
+};
+
+struct ClientSession {
+  ClientSession(ClientPort& port, Socket& socket, uint64_t id)
+      : port(port),
+        socket(socket),
+        replies(port.context, port.router, port.statistics, socket),
+        id(id) {
+    port.sessions[id] = this;
+  }
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+  ~ClientSession() { port.sessions.erase(id); }
+
+  ClientPort& port;
+  Socket& socket;
+  ReplyQueue replies;
+  Protocol protocol = Protocol::kResp2;
+  bool allows_replica_reads = false;
+  // One wait for the copy's WriteThrottle covers the rest of the current batch of requests.
+  bool is_write_admitted = false;
+  AccessControl access{port.context.node.security, port.context.runtime.Now()};
+  RoutingState routing;
+  // Cancels the running request, if that is safe, and routes it again.
+  std::function<void()> restart_request;
+  std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
+  // That of the running EXEC, or null.
+  const Transaction* exec_transaction = nullptr;
+  // Set while that EXEC has server commands and an outcome that is not final.
+  ExecEffects* exec_effects = nullptr;
+  bool is_exec_restartable = false;      // The running EXEC has not committed its transaction yet.
+  std::optional<UnixMillis> fixed_time;  // See FixedTimeScope.
+  // The ShardClock::time_version of a fixed_time that no other machine has checked yet, or 0.
+  uint64_t unchecked_time_version = 0;
+  const Command* last_command = nullptr;
+  bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
+  MonotonicTime last_input_time = port.context.runtime.Now();
+
+  std::unique_ptr<KeyWatch> watch;
+  SlotId watched_slot;  // Of the last WATCH.
+  // Set when a null reply has hidden a redirect, which the retry must get even on a replica.
+  bool next_watch_needs_primary = false;
+  uint64_t id;
+  MonotonicTime connect_time = last_input_time;
+  std::string name;
+  std::string library_name;
+  std::string library_version;
+  // Set by CLIENT NO-EVICT, NO-TOUCH and CAPA, and only reported.
+  bool is_exempt_from_eviction = false;
+  bool skips_touch = false;
+  bool accepts_redirects = false;
+};
+
+// Within a script or an EXEC, TIME replies with the time of its start, by which its keys expire.
+class FixedTimeScope {
+ public:
+  FixedTimeScope(ClientSession& session, const Transaction* transaction)
+      : session_(session),
+        outer_time_(session.fixed_time),
+        outer_time_version_(session.unchecked_time_version) {
+    if (outer_time_) return;
+    if (transaction != nullptr) session.fixed_time = transaction->FindStartTime();
+    if (!session.fixed_time) session.fixed_time = session.port.ReadClock();
+    if (Store* store = session.port.FindStore(); store != nullptr && transaction == nullptr) {
+      session.unchecked_time_version = store->clock().time_version();
+    }
+  }
+  FixedTimeScope(const FixedTimeScope&) = delete;
+  FixedTimeScope& operator=(const FixedTimeScope&) = delete;
+  ~FixedTimeScope() {
+    session_.fixed_time = outer_time_;
+    session_.unchecked_time_version = outer_time_version_;
+  }
+
+ private:
+  ClientSession& session_;
+  std::optional<UnixMillis> outer_time_;
+  uint64_t outer_time_version_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,105 @@
+#include "server/connection/connection_guards.h"
+
+#include "base/logging.h"
+#include "cluster/membership/timeouts.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kDiskProbeInterval = 100ms;
+constexpr Duration kStalledReadPollInterval = 250ms;
+constexpr Duration kHttpLogInterval = 1min;
+
+bool MayWrite(const ClientSession& session) {
+  const Command& command = *session.last_command;
+  return (command.flags & CommandFlag::kWrite) != 0 ||
+         ((command.name == "exec" || command.name == "pinkv") && session.may_request_write);
+}
+
+}  // namespace
+
+Task<> CancelAbandonedReads(ClientSession& session) {
+  Runtime& runtime = session.port.context.runtime;
+  co_await session.socket.WaitForPeerClose();
+  std::optional<uint64_t> observed_number;
+  MonotonicTime deadline = kNoDeadline;
+  while (true) {
+    const bool is_broken = !co_await session.socket.WaitForOutput(SIZE_MAX);
+    const std::optional<uint64_t> number = session.replies.GetRunningRequestNumber();
+    if (std::exchange(observed_number, number) != number) {
+      deadline = runtime.Now() + kAbandonedRequestTimeout;
+    }
+    if (number && !MayWrite(session) && (is_broken || runtime.Now() >= deadline)) {
+      runtime.ReachProbe("client.abandoned_read_cancelled");
+      co_return session.replies.Close();
+    }
+    co_await runtime.Sleep(kPollInterval);
+  }
+}
+
+Task<> RestartRequestsAfterHandover(ClientPort& port) {
+  const Store& store = port.context.copy->store;
+  const Replicator& replicator = port.context.copy->replicator;
+  while (true) {
+    while (!store.is_writing()) co_await port.router.changed().Wait();
+    while (store.is_writing() || replicator.FindRedirectTarget() == nullptr) {
+      co_await port.router.changed().Wait();
+    }
+    co_await port.context.runtime.Sleep(kPollInterval);
+    if (store.is_writing()) continue;
+    for (const auto& [id, session] : port.sessions) session->restart_request();
+  }
+}
+
+Task<> RedirectStalledReplicaReads(ClientPort& port) {
+  Runtime& runtime = port.context.runtime;
+  while (true) {
+    co_await runtime.Sleep(kStalledReadPollInterval);
+    if (port.context.copy->store.is_writing() ||
+        runtime.file_system().MeasureOldestOperation() < kReadIndexTimeout) {
+      continue;
+    }
+    for (const auto& [id, session] : port.sessions) {
+      if (runtime.Now() - session->last_input_time >= kReadIndexTimeout &&
+          std::exchange(session->routing.replica_read, ReplicaRead::kForbidden) !=
+              ReplicaRead::kForbidden) {
+        session->restart_request();
+      }
+    }
+  }
+}
+
+Task<> ProbeDiskWhileReadsStall(ClientPort& port) {
+  ServedCopy& copy = *port.context.copy;
+  const auto is_primary = [&] { return copy.replicator.role() == ServingRole::kPrimary; };
+  while (true) {
+    while (!is_primary()) co_await port.router.changed().Wait();
+    const uint64_t load_count = port.started_load_count;
+    const uint64_t write_count = copy.started_write_count;
+    const LogAddress end = copy.store.GetPendingEnd();
+    co_await port.context.runtime.Sleep(kDiskProbeInterval);
+    if ((port.finished_load_count < load_count || copy.finished_write_count < write_count) &&
+        is_primary() && copy.store.GetPendingEnd() == end &&
+        !copy.store.throttle().IsAdmissionDelayed()) {
+      copy.store.AppendShardChange({});
+      port.context.runtime.ReachProbe("client.disk_probed");
+    }
+  }
+}
+
+void DropHttpConnection(ClientSession& session) {
+  session.replies.Close();
+  ClientPort& port = session.port;
+  ++port.http_connection_count;
+  const MonotonicTime now = port.context.runtime.Now();
+  if (now < port.next_http_log_time) return;
+  port.next_http_log_time = now + kHttpLogInterval;
+  LogWarning(
+      "closed the connection from {} to port {}, which sent HTTP ({} such connections so far): a "
+      "web page may be trying to run commands, or a health check uses the wrong port",
+      session.socket.GetPeerEndpoint().ToString(), port.context.endpoint.port,
+      port.http_connection_count);
+}
+
+}  // namespace pinkv

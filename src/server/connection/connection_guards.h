@@ -1,0 +1,29 @@
+// Ends the connections whose requests must not run, or go on running.
+#pragma once
+
+#include "server/connection/client_session.h"
+
+namespace pinkv {
+
+// Closes the connection, which cancels its running request, if that only reads and the client has
+// left. A client that has merely shut down its sending side looks the same until a reply fails, so
+// each request has kAbandonedRequestTimeout to finish. Writes always finish.
+Task<> CancelAbandonedReads(ClientSession& session);
+inline constexpr Duration kAbandonedRequestTimeout = 1s;
+
+// Closes the connection without a reply. Logs at most one line per minute and port.
+void DropHttpConnection(ClientSession& session);
+
+// When the copy has lost the primary role, restarts the requests that still wait for its disk, so
+// that they are redirected. Never returns.
+Task<> RestartRequestsAfterHandover(ClientPort& port);
+
+// Restarts and redirects the requests that have waited for kReadIndexTimeout on a replica whose
+// disk has had an operation pending for that long. Never returns.
+Task<> RedirectStalledReplicaReads(ClientPort& port);
+
+// A primary judges its disk by its log writes, and has none while all its clients wait for cold
+// reads. This appends records without an effect meanwhile. Never returns.
+Task<> ProbeDiskWhileReadsStall(ClientPort& port);
+
+}  // namespace pinkv

@@ -1,0 +1,374 @@
+// Commands on all keys of a shard or of a slot. The seed port answers as a node without slots,
+// except that it flushes all shards.
+#include <absl/functional/function_ref.h>
+
+#include <limits>
+#include <set>
+
+#include "runtime/async/combinators.h"
+#include "server/commands/arguments.h"
+#include "server/commands/glob.h"
+#include "server/commands/scan_options.h"
+#include "server/connection/client_session.h"
+
+namespace pinkv {
+namespace {
+
+// Their names, of up to 64 KiB each, are read in one step and are not charged.
+constexpr uint64_t kKeysPerStep = 32;
+// Whatever COUNT is.
+constexpr uint64_t kMaxScanKeyCount = 1024;
+// Of the node's memory. The caches shrink by as much as scans use.
+constexpr uint64_t kKeyNameMemoryDivisor = 32;
+constexpr int kMaxScanAttemptCount = 16;
+constexpr Duration kDiskPollInterval = 1s;
+constexpr uint64_t kAllKeyCount = std::numeric_limits<uint64_t>::max();
+
+std::unexpected<Error> MakeStoreError(const Error& error) {
+  const bool is_retryable = error.code == ErrorCode::kUnavailable;
+  return MakeError(error.code, "{} {}", is_retryable ? "TRYAGAIN" : "ERR", error);
+}
+
+std::unexpected<Error> MakeShardDownError(const ServedCopy& copy) {
+  return MakeError(ErrorCode::kUnavailable, "TRYAGAIN This copy of shard {} is not serving",
+                   copy.shard);
+}
+
+// Fails if fewer than two voters of `shard_id` are on nodes that have disk space.
+Status CheckVoterDiskSpace(const ClusterView& view, ShardId shard_id) {
+  const auto shard = view.shards.find(shard_id);
+  if (shard == view.shards.end()) return {};
+  std::set<std::string> full_nodes;
+  int other_voter_count = 0;
+  for (const Member& member : shard->second.record.members) {
+    if (view.HasNodeFlag(member.node, &NodeRecord::is_disk_full)) {
+      full_nodes.insert(member.node);
+    } else if (member.is_voter) {
+      ++other_voter_count;
+    }
+  }
+  if (full_nodes.empty() || other_voter_count >= 2) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "TRYAGAIN Shard {} does not commit, and the disk is full on {}", shard_id,
+                   fmt::join(full_nodes, " and "));
+}
+
+// These commands name no key, so they cannot be redirected to a copy whose disk works.
+Task<Result<uint64_t>> RunUnlessDiskStalls(Runtime& runtime, Task<Result<uint64_t>> read) {
+  const auto fail_on_stall = [&]() -> Task<Result<uint64_t>> {
+    do {
+      co_await runtime.Sleep(kDiskPollInterval);
+    } while (runtime.file_system().MeasureOldestOperation() < kRoutingTimeout);
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "TRYAGAIN A disk operation of this node has been pending for {} s",
+                        kRoutingTimeout / 1s);
+  };
+  co_return co_await Race(runtime, std::move(read), fail_on_stall());
+}
+
+// The reads in this file see only applied records. Returns once those include every acknowledged
+// write and every earlier write of this connection. With `needs_time`, they also include the
+// current time if a key can expire.
+Task<Status> WaitForCurrentData(ServerRequest& request, bool needs_time = false) {
+  const ServedCopy* copy = request.context.copy;
+  if (copy == nullptr) co_return {};
+  co_await request.session.replies.WaitUntilEmpty();
+  Replicator& replicator = copy->replicator;
+  const MonotonicTime deadline = request.context.runtime.Now() + kRoutingTimeout;
+  bool lacks_time = false;
+  while (request.context.runtime.Now() < deadline && !replicator.is_closing()) {
+    lacks_time = false;
+    if (replicator.role() == ServingRole::kPrimary) {
+      const bool has_agreed_time = copy->store.RefreshLoggedTime().has_value();
+      ReplyBarrier barrier =
+          replicator.CreateBarrier(copy->store.GetPendingEnd(), /*has_writes=*/false);
+      if (has_agreed_time) barrier.time_version = copy->store.clock().time_version();
+      const auto wait_for_barrier = [&]() -> Task<Result<BarrierState>> {
+        co_return co_await replicator.WaitForBarrier(barrier);
+      };
+      Runtime& runtime = request.context.runtime;
+      const Result<BarrierState> state =
+          co_await WithTimeout(runtime, deadline - runtime.Now(), wait_for_barrier());
+      if (!state && copy->store.log().is_out_of_space()) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            "TRYAGAIN The disk has no space for the log of shard {}", copy->shard);
+      }
+      if (state == BarrierState::kPassed) {
+        lacks_time =
+            needs_time && !has_agreed_time && copy->store.GetStatistics().expiring_key_count > 0;
+        if (!lacks_time) co_return {};
+      }
+    } else if (replicator.role() == ServingRole::kReplica) {
+      if (co_await replicator.WaitForReadIndex()) co_return {};
+    }
+    co_await request.session.port.router.changed().WaitFor(50ms);
+  }
+  if (lacks_time) co_return MakeStoreError(MakeUnconfirmedClockError().error());
+  if (!replicator.is_closing()) {
+    CO_RETURN_IF_ERROR(CheckVoterDiskSpace(*request.context.cluster.view(), copy->shard));
+  }
+  co_return MakeShardDownError(*copy);
+}
+
+KeyNameCache& GetKeyNameCache(ClientContext& context) {
+  std::unique_ptr<KeyNameCache>& names = context.copy->key_names;
+  const uint64_t limit_bytes = context.node.memory_limit_bytes / kKeyNameMemoryDivisor;
+  if (!names) {
+    names = std::make_unique<KeyNameCache>(context.runtime, context.counters.client_memory,
+                                           limit_bytes);
+  }
+  names->set_limit_bytes(limit_bytes);
+  return *names;
+}
+
+Status CheckSlotsAreKnown(const ServedCopy& copy) {
+  if (!copy.migrator.HasUncertainHandoff()) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "Shard {} was recovered, and does not know all of its slots yet", copy.shard);
+}
+
+Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, uint64_t cursor,
+                                uint64_t count) {
+  if (request.context.copy == nullptr) co_return ScanPage{};
+  if (const Status status = CheckSlotsAreKnown(*request.context.copy); !status) {
+    co_return MakeStoreError(status.error());
+  }
+  KeyNameCache* names = slots == SlotSet::All() ? &GetKeyNameCache(request.context) : nullptr;
+  Result<ScanPage> page =
+      co_await ScanKeys(request.context.copy->store, slots, cursor, count, names);
+  if (!page) co_return MakeStoreError(page.error());
+  co_return page;
+}
+
+// Calls `visit` with the matching names among about options.count keys from `cursor`, until it
+// returns false. Returns the next cursor, or 0 at the end. Fails with kConflict if the shard's
+// slots change meanwhile, because the visited keys may then cover only a part of a slot.
+Task<Result<uint64_t>> VisitKeys(ServerRequest& request, SlotSet slots, uint64_t cursor,
+                                 ScanOptions options,
+                                 absl::FunctionRef<bool(std::string_view)> visit) {
+  const Store* store = request.session.port.FindStore();
+  const uint64_t ownership_version = store != nullptr ? store->ownership_version() : 0;
+  do {
+    const uint64_t count = std::min(options.count, kKeysPerStep);
+    options.count -= count;
+    CO_ASSIGN_OR_RETURN(const ScanPage page, co_await ReadPage(request, slots, cursor, count));
+    if (store != nullptr && store->ownership_version() != ownership_version) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "ERR the slots of shard {} kept changing while its keys were listed",
+                          request.context.copy->shard);
+    }
+    for (const ScannedKey& key : page.keys) {
+      if (options.type_name && options.type_name != GetTypeName(key.type)) continue;
+      std::optional<bool> is_match = TryMatchGlob(options.pattern, key.name);
+      if (!is_match) {
+        CO_ASSIGN_OR_RETURN(is_match, co_await MatchGlob(request, options.pattern, key.name));
+      }
+      if (*is_match && !visit(key.name)) co_return 0;
+    }
+    // Expired keys and keys of another type cost time too.
+    CO_RETURN_IF_ERROR(co_await PaceLoop(request, count / 2));
+    cursor = page.next_cursor;
+  } while (cursor != 0 && options.count > 0);
+  co_return cursor;
+}
+
+// VisitKeys, which calls `reset` and starts again at `cursor` when the shard's slots change.
+Task<Result<uint64_t>> VisitKeysOfWholeSlots(ServerRequest& request, SlotSet slots, uint64_t cursor,
+                                             ScanOptions options, absl::FunctionRef<void()> reset,
+                                             absl::FunctionRef<bool(std::string_view)> visit) {
+  for (int attempt = 1;; ++attempt) {
+    Result<uint64_t> next_cursor = co_await RunUnlessDiskStalls(
+        request.context.runtime, VisitKeys(request, slots, cursor, options, visit));
+    if (next_cursor || next_cursor.error().code != ErrorCode::kConflict ||
+        attempt == kMaxScanAttemptCount) {
+      co_return next_cursor;
+    }
+    reset();
+    CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  }
+}
+
+// Writes an array of up to `max_count` keys. With a `cursor`, it is the reply of SCAN.
+Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOptions options,
+                               std::optional<uint64_t> cursor, uint64_t max_count = kAllKeyCount) {
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  ReplyWriter& reply = request.reply;
+  const size_t offset = reply.size();
+  uint64_t key_count = 0;
+  const auto write_name = [&](std::string_view name) {
+    if (key_count == max_count) return false;
+    reply.WriteBulkString(name);
+    return ++key_count < max_count;
+  };
+  const auto discard_names = [&] {
+    reply.Truncate(offset);
+    key_count = 0;
+  };
+  CO_ASSIGN_OR_RETURN(const uint64_t next_cursor,
+                      co_await VisitKeysOfWholeSlots(request, slots, cursor.value_or(0), options,
+                                                     discard_names, write_name));
+  const size_t header_offset = reply.size();
+  if (cursor) {
+    reply.WriteArrayHeader(2);
+    reply.WriteBulkString(fmt::to_string(next_cursor));
+  }
+  reply.WriteArrayHeader(key_count);
+  co_await reply.MoveHeader(request.context.runtime, header_offset, offset);
+  co_return {};
+}
+
+Task<Status> WriteKeyCount(ServerRequest& request, SlotSet slots) {
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request, /*needs_time=*/true));
+  uint64_t key_count = 0;
+  if (Store* store = request.session.port.FindStore()) {
+    if (const Status status = CheckSlotsAreKnown(*request.context.copy); !status) {
+      co_return MakeStoreError(status.error());
+    }
+    // It waits for the rest of a partly applied batch, which may need the disk.
+    const auto count_keys = [&]() -> Task<Result<uint64_t>> {
+      const Result<uint64_t> count = co_await CountLiveKeys(*store, std::move(slots));
+      co_return count ? count : MakeStoreError(count.error());
+    };
+    CO_ASSIGN_OR_RETURN(key_count,
+                        co_await RunUnlessDiskStalls(request.context.runtime, count_keys()));
+  }
+  request.reply.WriteInteger(key_count);
+  co_return {};
+}
+
+Task<Status> HandleDatabaseSize(ServerRequest& request) {
+  return WriteKeyCount(request, SlotSet::All());
+}
+
+Task<Status> HandleScan(ServerRequest& request) {
+  CO_ASSIGN_OR_RETURN(const uint64_t cursor, ParseScanCursor(request.arguments[1]));
+  CO_ASSIGN_OR_RETURN(ScanOptions options,
+                      ParseScanOptions(request.arguments.subspan(2), std::nullopt));
+  options.count = std::min(options.count, kMaxScanKeyCount);
+  if (request.context.copy != nullptr && GetKeyNameCache(request.context).IsReadingAhead(cursor)) {
+    // A smaller page would only add round trips. COUNT is a hint.
+    options.count = kMaxScanKeyCount;
+  }
+  co_return co_await WriteMatchingKeys(request, SlotSet::All(), options, cursor);
+}
+
+Task<Status> HandleKeys(ServerRequest& request) {
+  return WriteMatchingKeys(request, SlotSet::All(),
+                           {.pattern = request.arguments[1], .count = kAllKeyCount}, std::nullopt);
+}
+
+// Selects a slot with a probability proportional to its key count.
+SlotId SelectRandomSlot(const Store& store, uint64_t random_bits) {
+  uint64_t rank = random_bits % std::max<uint64_t>(store.GetStatistics().key_count, 1);
+  for (const SlotId slot : store.owned_slots().ToVector()) {
+    if (rank < store.CountKeys(slot)) return slot;
+    rank -= store.CountKeys(slot);
+  }
+  return {};
+}
+
+Task<Status> HandleRandomKey(ServerRequest& request) {
+  constexpr uint64_t kSampleSize = 16;
+  CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  Runtime& runtime = request.context.runtime;
+  const Store* store = request.session.port.FindStore();
+  const SlotId slot = store != nullptr ? SelectRandomSlot(*store, runtime.GetRandom()) : SlotId{};
+  // All keys of the selected slot may have expired.
+  for (const SlotSet& slots : {SlotSet(slot), SlotSet::All()}) {
+    std::vector<std::string> names;
+    const auto add_name = [&](std::string_view name) {
+      names.emplace_back(name);
+      return names.size() < kSampleSize;
+    };
+    const auto discard_names = [&] { names.clear(); };
+    CO_RETURN_IF_ERROR(co_await VisitKeysOfWholeSlots(request, slots, 0, {.count = kAllKeyCount},
+                                                      discard_names, add_name));
+    if (names.empty()) continue;
+    request.reply.WriteBulkString(names[runtime.GetRandom() % names.size()]);
+    co_return {};
+  }
+  request.reply.WriteNull();
+  co_return {};
+}
+
+Task<Status> WaitForPrimaryRole(Runtime& runtime, const ServedCopy& copy) {
+  const MonotonicTime deadline = runtime.Now() + kRoutingTimeout;
+  while (copy.replicator.role() != ServingRole::kPrimary) {
+    if (copy.replicator.FindPrimary() != nullptr) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "READONLY You can't write against a read only replica.");
+    }
+    if (!co_await copy.replicator.role_changed().Wait(deadline)) co_return MakeShardDownError(copy);
+  }
+  co_return {};
+}
+
+Task<Status> HandleFlush(ServerRequest& request) {
+  const ServedCopy* copy = request.context.copy;
+  const std::string_view option = request.arguments.size() > 1 ? request.arguments[1] : "sync";
+  // The seed port of version 0.3 sends this. It names no cluster, and may arrive at any time.
+  if (copy != nullptr && IsKeyword(option, "withslots")) {
+    co_return MakeUserError("ERR upgrade the seed's node to version 0.4 to flush this shard");
+  }
+  if (request.arguments.size() > 2 || !(IsKeyword(option, "sync") || IsKeyword(option, "async"))) {
+    co_return MakeUserError(kSyntaxError);
+  }
+  if (copy == nullptr) {
+    CO_RETURN_IF_ERROR(co_await request.context.flush_cluster());
+    request.reply.WriteOk();
+    co_return {};
+  }
+  Result<LogAddress> address;
+  // A handover can interrupt the wait for running transactions. Nothing is deleted then.
+  do {
+    CO_RETURN_IF_ERROR(co_await WaitForPrimaryRole(request.context.runtime, *copy));
+    address = co_await copy->store.DeleteAllKeys([copy] { return CheckSlotsAreKnown(*copy); });
+  } while (!address && copy->replicator.role() != ServingRole::kPrimary);
+  if (!address) co_return MakeStoreError(address.error());
+  request.session.replies.set_last_write_address(*address);
+  request.condition = {.barrier = copy->replicator.CreateBarrier(*address, /*has_writes=*/true),
+                       .kind = ReplyCondition::kWrite};
+  request.reply.WriteOk();
+  co_return {};
+}
+
+Result<SlotId> ParseSlot(std::string_view argument, std::string_view range_error) {
+  ASSIGN_OR_RETURN(const int64_t slot, ParseIntegerArgument(argument));
+  if (slot < 0 || slot >= kSlotCount) return MakeUserError(range_error);
+  return SlotId{static_cast<uint16_t>(slot)};
+}
+
+Task<Status> HandleCountKeysInSlot(ServerRequest& request) {
+  CO_ASSIGN_OR_RETURN(const SlotId slot, ParseSlot(request.arguments[2], "ERR Invalid slot"));
+  co_return co_await WriteKeyCount(request, SlotSet(slot));
+}
+
+Task<Status> HandleGetKeysInSlot(ServerRequest& request) {
+  constexpr std::string_view kRangeError = "ERR Invalid slot or number of keys";
+  CO_ASSIGN_OR_RETURN(const SlotId slot, ParseSlot(request.arguments[2], kRangeError));
+  CO_ASSIGN_OR_RETURN(const auto count, ParseCountArgument(request.arguments[3], 0, kRangeError));
+  co_return co_await WriteMatchingKeys(request, SlotSet(slot), {.count = kAllKeyCount},
+                                       std::nullopt, count);
+}
+
+constexpr uint32_t kReadFlags = CommandFlag::kReadOnly | CommandFlag::kNoMulti;
+constexpr uint32_t kWriteFlags = CommandFlag::kWrite | CommandFlag::kNoMulti;
+constexpr uint32_t kSlotFlags = CommandFlag::kStale | CommandFlag::kNoMulti;
+constexpr uint32_t kDangerous = AclCategory::kKeyspace | AclCategory::kDangerous;
+
+constexpr ServerCommand kCommands[] = {
+    {"dbsize", 1, kReadFlags | CommandFlag::kFast, AclCategory::kKeyspace, HandleDatabaseSize},
+    {"scan", -2, kReadFlags, AclCategory::kKeyspace, HandleScan},
+    {"keys", 2, kReadFlags, kDangerous, HandleKeys},
+    {"randomkey", 1, kReadFlags, AclCategory::kKeyspace, HandleRandomKey},
+    {"flushall", -1, kWriteFlags, kDangerous, HandleFlush},
+    {"flushdb", -1, kWriteFlags, kDangerous, HandleFlush},
+    {"cluster|countkeysinslot", 3, kSlotFlags, 0, HandleCountKeysInSlot},
+    {"cluster|getkeysinslot", 4, kSlotFlags, 0, HandleGetKeysInSlot},
+};
+
+}  // namespace
+
+std::span<const ServerCommand> GetKeyspaceCommands() { return kCommands; }
+
+}  // namespace pinkv

@@ -1,0 +1,195 @@
+#include "server/connection/multi_commands.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "server/commands/errors.h"
+#include "server/connection/request_execution.h"
+#include "server/connection/script_commands.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kArgumentOverheadBytes = 96;
+constexpr size_t kMaxCopiedArgumentCount = 32768;
+constexpr std::string_view kUnqueuedCommands[] = {"exec", "discard", "quit", "reset"};
+
+// Clients repeat a refused block elsewhere without its WATCH, which would overwrite newer writes.
+// After a null reply the application starts again at WATCH, which gets the refusal instead.
+bool ReplacesRefusalWithNull(const ClientSession& session, const KeyWatch* watch, SlotId slot) {
+  return watch != nullptr && slot == session.watched_slot;
+}
+
+// Copies the arguments into the block, and adds the request.
+Task<Status> StoreRequest(ClientSession& session, const Request& request) {
+  MultiBlock& block = *session.multi;
+  Runtime& runtime = session.port.context.runtime;
+  std::vector<std::string_view>& arguments = block.requests.arguments();
+  // Each later doubling would be one long copy. Untouched pages are not resident.
+  if (arguments.size() + request.arguments.size() > kMaxCopiedArgumentCount) {
+    block.requests.Reserve(kMaxMultiBlockBytes / kArgumentOverheadBytes);
+  }
+  const size_t initial_bytes = block.size_bytes;
+  size_t step_bytes = 0;
+  for (const std::string_view argument : request.arguments) {
+    block.size_bytes += argument.size() + kArgumentOverheadBytes;
+    if (block.size_bytes > kMaxMultiBlockBytes) {
+      co_return MakeUserError(
+          fmt::format("ERR the queued commands exceed {} bytes", kMaxMultiBlockBytes));
+    }
+    if (!block.reservation.TryResize(block.size_bytes)) {
+      co_return block.reservation.MakeRetryableError("ERR transaction");
+    }
+    auto* copy = static_cast<char*>(block.argument_storage.allocate(argument.size(), 1));
+    arguments.emplace_back(copy, argument.size());
+    size_t offset = 0;
+    do {
+      const size_t byte_count = argument.copy(copy + offset, kBytesPerStep, offset);
+      offset += byte_count;
+      step_bytes += byte_count + kArgumentOverheadBytes;
+      if (step_bytes < kBytesPerStep) continue;
+      step_bytes = 0;
+      co_await runtime.Yield();
+    } while (offset < argument.size());
+  }
+  ClientPort& port = session.port;
+  if (block.size_bytes - initial_bytes <= kMaxSmallRequestBytes) {
+    co_return block.requests.AddRequest(port.commands, port.FindStore());
+  }
+  // kArgumentOverheadBytes covers the keys.
+  co_return co_await block.requests.AddLargeRequest(runtime, port.commands, port.FindStore(),
+                                                    /*reservation=*/nullptr);
+}
+
+Task<Status> QueueRequest(ClientSession& session, const Request& request) {
+  MultiBlock& block = *session.multi;
+  if (request.command->flags & CommandFlag::kNoMulti) {
+    co_return MakeUserError(
+        fmt::format("ERR Command '{}' not allowed inside a transaction", request.command->name));
+  }
+  if (!request.keys.empty()) {
+    const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
+    if (const auto role = co_await RequireLocalRoute(session, request.slot, is_write); !role) {
+      if (!ReplacesRefusalWithNull(session, session.watch.get(), request.slot)) {
+        co_return std::unexpected(role.error());
+      }
+      block.is_aborted = true;
+    }
+    block.has_write_command |= is_write;
+    if (is_write) block.staging_bytes += PredictStagingBytes(request);
+    block.has_script |= IsScriptWithKeys(request);
+    block.has_several_slots |= block.slot && block.slot != request.slot;
+    block.slot = request.slot;
+  }
+  block.has_server_command |= request.command->handler == nullptr && !IsScriptWithKeys(request);
+  if (block.has_rejected_command || block.is_aborted) co_return {};
+  co_return co_await StoreRequest(session, request);
+}
+
+Task<Status> HandleMulti(ServerRequest& request) {
+  request.session.multi = std::make_unique<MultiBlock>(request.context.counters.client_memory);
+  return HandleNoOperation(request);
+}
+
+Task<Status> HandleExec(ServerRequest& request) {
+  ClientSession& session = request.session;
+  if (!session.multi) co_return MakeUserError("ERR EXEC without MULTI");
+  std::unique_ptr<MultiBlock> block = std::move(session.multi);
+  std::unique_ptr<KeyWatch> watch = std::move(session.watch);
+  const absl::Cleanup restore_for_restart = [&] {
+    if (!std::exchange(session.is_exec_restartable, false)) return;
+    session.multi = std::move(block);
+    session.watch = std::move(watch);
+  };
+  session.may_request_write = block->has_write_command;
+  // The reply queue must not refuse an earlier read while it lacks this block's committed write.
+  const bool is_large = block->requests.arguments().size() > kMaxCopiedArgumentCount;
+  if (is_large || block->has_server_command) co_await session.replies.WaitUntilEmpty();
+  if (block->has_rejected_command) {
+    co_return MakeError(ErrorCode::kAborted,
+                        "EXECABORT Transaction discarded because of previous errors.");
+  }
+  if (block->has_several_slots) co_return MakeError(ErrorCode::kInvalidArgument, kCrossSlotError);
+  bool is_aborted = block->is_aborted;
+  if (!is_aborted) {
+    request.condition = co_await ExecuteMultiBlock(session, *block, watch.get(), request.reply);
+    if (ReplacesRefusalWithNull(session, watch.get(), block->slot.value_or(session.watched_slot))) {
+      request.condition.null_reply_protocol = session.protocol;
+      const std::string_view reply = request.reply.GetBytesFrom(0);
+      is_aborted = reply.starts_with("-MOVED ") || reply.starts_with("-TRYAGAIN ");
+    }
+  }
+  if (is_aborted) {
+    request.reply.Truncate(0);
+    request.reply.WriteNullArray();
+    session.next_watch_needs_primary = true;
+  }
+  if (is_large) co_await block->requests.ClearInSteps(request.context.runtime);
+  co_return {};
+}
+
+Task<Status> HandleDiscard(ServerRequest& request) {
+  if (!request.session.multi) co_return MakeUserError("ERR DISCARD without MULTI");
+  request.session.multi.reset();
+  request.session.watch.reset();
+  request.reply.WriteOk();
+  co_return {};
+}
+
+Task<Status> HandleWatch(ServerRequest& request) {
+  ClientSession& session = request.session;
+  const bool needs_primary = std::exchange(session.next_watch_needs_primary, false);
+  CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, needs_primary));
+  if (!session.watch) {
+    session.watch = std::make_unique<KeyWatch>(request.context.copy->store,
+                                               &request.context.counters.client_memory);
+  }
+  session.watched_slot = request.slot;
+  // The keys before a failure stay watched.
+  for (const Key& key : request.keys) {
+    if (const Status status = session.watch->Add(request.slot, key); !status) {
+      co_return MakeUserError("ERR " + status.error().message);
+    }
+    CO_RETURN_IF_ERROR(co_await PaceLoop(request));
+  }
+  request.reply.WriteOk();
+  co_return {};
+}
+
+Task<Status> HandleUnwatch(ServerRequest& request) {
+  request.session.watch.reset();
+  return HandleNoOperation(request);
+}
+
+constexpr uint32_t kExecFlags = kAnyRoleFlags | CommandFlag::kNoScript;
+constexpr uint32_t kFlags = kExecFlags | CommandFlag::kFast | CommandFlag::kAllowBusy;
+constexpr uint32_t kCategory = AclCategory::kTransaction;
+
+constexpr ServerCommand kCommands[] = {
+    {"multi", 1, kFlags | CommandFlag::kNoMulti, kCategory, HandleMulti},
+    {"exec", 1, kExecFlags, kCategory, HandleExec},
+    {"discard", 1, kFlags, kCategory, HandleDiscard},
+    {"watch", -2, kFlags | CommandFlag::kNoMulti, kCategory, HandleWatch, kAllKeys},
+    {"unwatch", 1, kFlags, kCategory, HandleUnwatch},
+};
+
+}  // namespace
+
+Task<ReplyCondition> HandleRequestInMulti(ClientSession& session, const Request& request,
+                                          ReplyWriter& reply) {
+  if (std::ranges::count(kUnqueuedCommands, request.command->name) > 0) {
+    co_return co_await ExecuteRequest(session, request, reply);
+  }
+  if (const Status status = co_await QueueRequest(session, request)) {
+    reply.WriteEncoded("+QUEUED\r\n");
+  } else {
+    session.multi->has_rejected_command = true;
+    reply.WriteError(status.error().message);
+  }
+  co_return {};
+}
+
+std::span<const ServerCommand> GetMultiCommands() { return kCommands; }
+
+}  // namespace pinkv

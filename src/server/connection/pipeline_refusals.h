@@ -1,0 +1,83 @@
+// The retryable errors of a connection's current pipeline. A client sends a refused request again,
+// so the later requests of its slot get the same error, although the copy could execute them.
+//
+// RESP does not mark the end of a pipeline. A request belongs to that of a refusal if it began to
+// arrive before the refusal was sent, or before the connection has been idle for kPipelineEndGap
+// since. To tell a retry from the rest of the pipeline, the connection drains its input: it holds
+// its replies until the input pauses. See journal/bug-008-pipeline-runs-after-refusal.md.
+//
+// A refusal that a primary repeats waits for the commits of other slots, so a busy slot may always
+// have an unsent one. Those stop counting when the input has been drained for the second time.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "server/connection/client_context.h"
+
+namespace pinkv {
+
+// Exceeds TCP's minimum retransmission timeout.
+inline constexpr Duration kPipelineEndGap = 250ms;
+
+// Replies are numbered from 0. A `slot` of nullopt stands for a request on the whole shard.
+class PipelineRefusals {
+ public:
+  PipelineRefusals(Executor& executor, MemoryQuota& quota)
+      : executor_(executor), reservation_(quota) {}
+
+  bool empty() const { return refusals_.empty(); }
+  // `starts_draining` marks a refusal that a primary only repeats. Any `message` other than MOVED
+  // drains too. Without client memory for `slot`, the refusal applies to the whole shard.
+  void AddRefusal(std::optional<SlotId> slot, std::string message, uint64_t reply_number,
+                  bool starts_draining);
+  // The error for the request that is executing, or null. Valid until the next other call.
+  const std::string* FindRefusal(std::optional<SlotId> slot, ServingRole role) const;
+
+  // Called around each wait for input.
+  void BeginReceive(bool has_partial_request);
+  void EndReceive();
+  // Called with the number of replies sent so far, and periodically unless empty().
+  void RecordSentReplies(uint64_t reply_count) {
+    sent_reply_count_ = reply_count;
+    if (!empty()) UpdateIdleTime();
+  }
+
+  bool is_draining() const { return is_draining_; }
+  // While is_draining(), replies are held until this time. BeginReceive may advance it.
+  MonotonicTime GetDrainDeadline() const;
+  // Called at that deadline. It has no effect within a request.
+  void FinishDraining();
+
+ private:
+  struct Refusal {
+    std::string message;
+    // It covers the input that began to arrive before this many replies were sent.
+    uint64_t reply_count = 0;
+    uint64_t original_reply_count = 0;  // The same without the primary's repetitions.
+    Duration expiry_idle_time;
+  };
+
+  bool CoversRequest(const Refusal& refusal, ServingRole role) const;
+  void UpdateIdleTime();
+
+  Executor& executor_;
+  std::map<std::optional<SlotId>, Refusal> refusals_;
+  MemoryReservation reservation_;
+  uint64_t last_reply_number_ = 0;  // The maximum in `refusals_`.
+  Duration last_expiry_idle_time_{};
+  uint64_t sent_reply_count_ = 0;
+  // When the current input began to arrive.
+  uint64_t sent_reply_count_at_input_ = 0;
+  std::optional<MonotonicTime> receive_start_time_;
+  bool has_partial_request_ = false;
+  // The total wait for a new request while every refusal was sent.
+  Duration idle_time_{};
+  std::optional<MonotonicTime> idle_start_time_;
+  bool is_draining_ = false;
+  bool has_drained_ = false;  // Since `refusals_` was last empty.
+  Duration drain_gap_ = kPipelineEndGap;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,195 @@
+// The replies of one connection, from execution until they may be sent.
+//
+// Invariants:
+//   - Replies reach the socket in request order, each only after its barrier has passed.
+//   - Nothing is sent for a write whose outcome is unknown, or for any later request.
+//   - A read whose barrier failed gets a retryable error only if no later request has written.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/async/network.h"
+#include "server/connection/pipeline_refusals.h"
+#include "server/connection/request_router.h"
+#include "server/connection/request_statistics.h"
+#include "server/resp/reply_writer.h"
+
+namespace pinkv {
+
+inline constexpr size_t kMaxUnchargedBytes = MemoryReservation::kStepBytes - 1;
+// Execution pauses while the client has not read this much output. While half of the node's client
+// memory is in use, it pauses at any output that would be charged.
+inline constexpr size_t kMaxUnreadOutputBytes = 64 * kMiB;
+// A paused or closing connection is dropped if the client reads nothing for this long.
+inline constexpr Duration kOutputTimeout = 60s;
+
+// Fails if the connection is broken, or if the client reads nothing for kOutputTimeout.
+Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_queued_bytes);
+
+struct ReplyCondition {
+  enum Kind : uint8_t { kNone, kRead, kWrite };
+
+  ReplyBarrier barrier;
+  SlotId slot;
+  Kind kind = kNone;
+  bool has_slot = true;  // False for a request on the whole shard, which has no redirect.
+  // Set for an EXEC that replies with null in this protocol instead of a retryable error.
+  std::optional<Protocol> null_reply_protocol{};
+};
+
+class ReplyQueue {
+ public:
+  ReplyQueue(ClientContext& context, RequestRouter& router, RequestStatistics& statistics,
+             Socket& socket)
+      : context_(context), router_(router), socket_(socket), statistics_(statistics) {}
+
+  // Everything that the returned writers append until FinishReply is one reply.
+  ReplyWriter CreateWriter(Protocol protocol) {
+    has_writer_ = true;
+    return {bytes_, protocol, &writer_reservation_};
+  }
+  void FinishReply(const ReplyCondition& condition = {});
+  // Records the latency of the last finished reply once it is sent. Call it before suspending.
+  void AddLatencySample(const LatencySample& sample);
+
+  // Records that the running request gets the retryable error `message`. See PipelineRefusals.
+  void RecordRefusal(std::optional<SlotId> slot, std::string message, bool starts_draining = false);
+  // The error that the running request must get because an earlier one was refused, or null.
+  const std::string* FindRefusal(std::optional<SlotId> slot, ServingRole role) const {
+    return refusals_.empty() ? nullptr : refusals_.FindRefusal(slot, role);
+  }
+  bool is_draining_input() const { return refusals_.is_draining(); }
+  // Called around each wait for input.
+  void BeginReceive();
+  void EndReceive() { refusals_.EndReceive(); }
+  // While true, the connection executes nothing in `epoch`: an earlier request may yet be refused.
+  bool HasBarrierBefore(Epoch epoch) const {
+    return last_barrier_epoch_ < epoch && CountSentReplies() < barrier_end_number_;
+  }
+
+  // Holds the redirect of the running request until `deadline`, or until the next call.
+  void HoldRunningReply(MonotonicTime deadline);
+
+  // For a request whose task has been cancelled. Has no effect between requests.
+  void DiscardRunningReply();
+
+  // While true, the connection executes no request.
+  bool IsFull() const {
+    return reply_count() >= kMaxHeldReplyCount || held_bytes() >= kMaxHeldBytes ||
+           (!output_reservation_.empty() && MustSendBeforeExecuting());
+  }
+  Task<> WaitForCapacity();
+  size_t GetUnreadOutputLimit() const;
+  // While client memory is scarce, a connection keeps its output in the kernel instead, so that
+  // the total does not grow by two replies per connection. A refused pipeline is exempt, because
+  // its errors must not be sent early.
+  bool MustFlushOutput() const {
+    // The next reply probably has the size of the last one.
+    return unflushed_bytes_ > 0 && unflushed_bytes_ + last_reply_bytes_ > kMaxUnchargedBytes &&
+           refusals_.empty() && MustLimitHeldReplies();
+  }
+  // Waits until the kernel has every reply or client memory is no longer scarce.
+  // Fails like WaitForClientToRead.
+  Task<Status> FlushOutput();
+  // Returns once every finished reply is sent, and therefore every earlier write is committed.
+  Task<> WaitUntilEmpty();
+  size_t reply_count() const { return replies_.size() - sent_reply_count_; }
+  // The number of the request that is executing, counted from 0; nullopt between requests.
+  std::optional<uint64_t> GetRunningRequestNumber() const {
+    return has_writer_ ? std::optional(finished_reply_count_) : std::nullopt;
+  }
+  // True if no request is executing and the kernel has every reply.
+  bool IsIdle() const {
+    return !has_writer_ && reply_count() == 0 && socket_.queued_output_bytes() == 0;
+  }
+  size_t held_bytes() const { return finished_size_ - sent_size_; }
+  // Includes sent replies, which are not discarded while a request executes.
+  size_t buffered_bytes() const { return finished_size_; }
+
+  // Of the connection's last write. Zero if there is none, or if a successor has discarded it.
+  LogAddress last_write_address() const { return last_write_address_; }
+  void set_last_write_address(LogAddress address) { last_write_address_ = address; }
+
+  // Stops the execution of requests. The finished replies are still sent.
+  void Close();
+  bool is_closed() const { return is_closed_; }
+
+  // Sends replies. Returns when the queue is closed and empty, a write's outcome is unknown, or the
+  // client stops reading a large reply.
+  Task<> SendUntilClosed();
+
+ private:
+  struct HeldReply {
+    ReplyCondition condition;
+    uint32_t size = 0;
+    bool is_sampled = false;
+  };
+
+  static constexpr size_t kMaxHeldReplyCount = 8192;
+  static constexpr size_t kMaxHeldBytes = kMiB;
+
+  bool IsClientMemoryScarce() const;
+  // That limit costs a barrier for each 64 KiB of replies, so it applies later to a client that is
+  // known to read.
+  bool MustLimitHeldReplies() const;
+  // True if the connection holds replies while client memory is scarce.
+  bool MustSendBeforeExecuting() const;
+  bool IsNextReplyHeld() const;
+  // Stops at a reply of more than kMaxHeldBytes, which SendLargeReply sends in parts.
+  void SendPassedReplies();
+  Task<Status> SendLargeReply(size_t size);
+  void ChargeOutput();
+  uint64_t CountSentReplies() const { return finished_reply_count_ - reply_count(); }
+  [[nodiscard]] Waiter WaitForSentReply();
+  Task<> WaitUntilInputIsDrained();
+  // For the first reply, a read whose barrier failed. Removes its condition if a later write
+  // confirms it, or else refuses it. Returns false if that write's outcome is unknown.
+  Task<bool> ResolveFailedRead();
+  // For the write `offset` replies after the first, whose barrier is kDiscarded. Turns it and all
+  // later replies with barriers into failed reads. Returns false if the write has no slot.
+  bool DiscardWrites(size_t offset);
+  Task<> RefuseFirstReply(std::string message);
+  // Takes the first `count` elements of `samples_`.
+  void RecordLatencies(size_t count);
+  void DiscardSentReplies();
+
+  ClientContext& context_;
+  RequestRouter& router_;
+  Socket& socket_;
+  // Sent replies, then finished ones, then the one being written.
+  std::string bytes_;
+  size_t sent_size_ = 0;
+  size_t finished_size_ = 0;
+  size_t unflushed_bytes_ = 0;  // Of the replies since the last FlushOutput.
+  size_t last_reply_bytes_ = 0;
+  uint64_t total_reply_bytes_ = 0;
+  size_t peak_queued_bytes_ = 0;  // Since the socket's queue was last empty.
+  std::vector<HeldReply> replies_;
+  size_t sent_reply_count_ = 0;
+  uint64_t finished_reply_count_ = 0;
+  // One past the numbers of the last reply with a barrier, and of the last write.
+  uint64_t barrier_end_number_ = 0;
+  uint64_t write_end_number_ = 0;
+  Epoch last_barrier_epoch_;
+  std::optional<uint64_t> held_reply_number_;
+  MonotonicTime hold_deadline_;
+  // For the reply being written, and for the finished ones until the client has read them.
+  MemoryReservation writer_reservation_{context_.counters.client_memory};
+  MemoryReservation output_reservation_{context_.counters.client_memory};
+  bool has_writer_ = false;
+  LogAddress last_write_address_;
+  bool is_closed_ = false;
+  // Execution waits for replies to be sent, so they are not held while the input drains.
+  bool is_execution_blocked_ = false;
+  PipelineRefusals refusals_{context_.runtime, context_.counters.client_memory};
+  // Shared by consecutive failed reads.
+  MonotonicTime routing_deadline_ = kNoDeadline;
+  Notifier finished_{context_.runtime};
+  Notifier sent_{context_.runtime};
+  RequestStatistics& statistics_;
+  std::vector<LatencySample> samples_;  // One for each unsent reply that is sampled.
+};
+
+}  // namespace pinkv

@@ -1,0 +1,50 @@
+#include "storage/keys/compaction_planner.h"
+
+#include "storage/keys/compaction_policy.h"
+#include "storage/log/rewrite_space.h"
+
+namespace pinkv {
+
+Task<CompactionPlanner::Choice> CompactionPlanner::ChooseInputs(uint64_t max_section_count) {
+  SegmentSet& segments = space_.segments();
+  StorageContext& context = space_.context();
+  const uint64_t rewrite_bytes = co_await MeasureRewriteSpace(context);
+  while (true) {
+    co_await space_.WaitForRetiredTables();
+    const uint64_t change_count = segments.change_count();
+    const std::vector handles(segments.listed().begin(), segments.listed().end());
+    std::vector<CompactionCandidate> candidates;
+    candidates.reserve(handles.size());
+    for (const SegmentHandle handle : handles) {
+      if ((candidates.size() + 1) % kFilesPerStep == 0) co_await context.runtime.Yield();
+      segments.PruneDroppedSlots(handle);
+      const FileSetEntry& content = segments[handle].content;
+      SegmentUsage usage = segments[handle].usage;
+      // Markers of dropped slots are garbage too.
+      if (usage.live_bytes == 0 && !HasLiveSection(content)) usage.marker_bytes = 0;
+      candidates.push_back({usage, content.file->data_file()->defers_rewrite(),
+                            content.file->sections().size(),
+                            content.dropped_slots.ranges().size()});
+    }
+    const CompactionPlan plan = PlanCompaction(
+        candidates, {.target_segment_bytes = segments.GetTargetBytes(context),
+                     .small_segment_bytes = segments.GetSmallBytes(context),
+                     .max_section_count = max_section_count,
+                     .may_merge_leased = leased_freeze_count_ != segments.freeze_count(),
+                     .is_disk_space_scarce = context.is_disk_space_scarce,
+                     .max_written_bytes = rewrite_bytes});
+    Choice choice{.worker_count = plan.worker_count, .needs_polling = plan.lacks_space};
+    const std::vector<uint64_t> deferred_bytes = ComputeDeferredBytes(candidates);
+    for (size_t index = 0; index < handles.size(); ++index) {
+      segments[handles[index]].content.file->data_file()->set_deferred_bytes(deferred_bytes[index]);
+      choice.needs_polling |= deferred_bytes[index] > 0;
+    }
+    for (const size_t index : plan.input_indexes) {
+      choice.inputs.push_back(handles[index]);
+      if (candidates[index].is_leased) leased_freeze_count_ = segments.freeze_count();
+    }
+    if (!choice.inputs.empty() || change_count == segments.change_count()) co_return choice;
+  }
+}
+
+}  // namespace pinkv

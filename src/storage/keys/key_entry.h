@@ -1,0 +1,106 @@
+// What the key index keeps in memory for one key.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "storage/log/record.h"
+
+namespace pinkv {
+
+// An anchor has always expired. Active expiry deletes it as soon as no transaction has locked it.
+inline constexpr UnixMillis kAnchorExpiry = 1;
+
+struct KeyInfo {
+  ValueType type = ValueType::kString;
+  UnixMillis expiry = kNoExpiry;
+  CollectionId collection;  // Zero unless the members or pages are in the range index.
+
+  // An anchor is an internal key that keeps a collection live while a transaction builds it.
+  bool IsTemporaryKey() const {
+    return type == ValueType::kString && collection != CollectionId{} && expiry == kAnchorExpiry;
+  }
+  bool IsPagedString() const {
+    return type == ValueType::kString && collection != CollectionId{} && !IsTemporaryKey();
+  }
+  // If not, the key's table keeps it in a side map.
+  bool FitsInEntry() const;
+};
+
+// Names an open value segment within one KeyIndex.
+using SegmentHandle = uint32_t;
+
+// Where a key's PutRecord is: at a log address, or at an offset of a value segment.
+class ValueLocation {
+ public:
+  static constexpr int kBitCount = 46;
+  // A record starts after at most 64 MiB of others, or after 32 MiB and one of the largest size.
+  static constexpr int kOffsetBitCount = 27;
+  static constexpr SegmentHandle kSegmentCount = 1 << (kBitCount - 1 - kOffsetBitCount);
+  static constexpr uint64_t kMaxOffset = (uint64_t{1} << kOffsetBitCount) - 1;
+
+  explicit ValueLocation(uint64_t bits) : bits_(bits) {}
+  explicit ValueLocation(LogAddress address) : bits_(kLogFlag | (address.value % kLogFlag)) {}
+  ValueLocation(SegmentHandle segment, uint64_t offset)
+      : bits_(uint64_t{segment} << kOffsetBitCount | offset) {}
+
+  uint64_t bits() const { return bits_; }
+  bool is_in_log() const { return (bits_ & kLogFlag) != 0; }
+  SegmentHandle segment() const { return bits_ >> kOffsetBitCount; }
+  uint64_t offset() const { return bits_ & kMaxOffset; }
+  // Only the low 45 bits of an address are stored. `lower_bound` supplies the others.
+  LogAddress GetAddress(LogAddress lower_bound) const {
+    return lower_bound + (bits_ - lower_bound.value) % kLogFlag;
+  }
+
+  bool operator==(const ValueLocation&) const = default;
+
+ private:
+  static constexpr uint64_t kLogFlag = uint64_t{1} << (kBitCount - 1);
+
+  uint64_t bits_;
+};
+
+// Rounds `size` up to six significant bits (by at most 3%), and encodes the result in ten bits.
+constexpr uint32_t EncodeSizeClass(uint32_t size) {
+  if (size <= 64) return size;
+  const uint32_t shift = std::bit_width(size - 1) - 6;
+  return shift * 32 + ((size - 1) >> shift) + 1;
+}
+
+constexpr uint64_t DecodeSizeClass(uint32_t size_class) {
+  const uint32_t shift = size_class <= 64 ? 0 : (size_class - 33) / 32;
+  return uint64_t{size_class - shift * 32} << shift;
+}
+
+// An all-zero entry is an empty cell of a KeyTable.
+#pragma pack(push, 4)
+struct KeyEntry {
+  // An `expiry_field` that refers to the table's side map, which has the collection or the expiry.
+  static constexpr uint64_t kExtended = (uint64_t{1} << 42) - 1;
+
+  KeyDigest digest;
+  uint64_t size_class : 10;
+  uint64_t type : 2;
+  // While the record is in the log: a value segment has, or will have, an older one.
+  uint64_t replaces_flushed_record : 1;
+  uint64_t location_bits : ValueLocation::kBitCount;
+  uint64_t expiry_field : 42;
+  uint64_t cache_position : 27;
+
+  bool is_occupied() const { return size_class != 0; }
+  ValueLocation location() const { return ValueLocation(location_bits); }
+  bool is_extended() const { return expiry_field == kExtended; }
+  // Requires !is_extended().
+  KeyInfo GetInlineInfo() const {
+    return {.type = static_cast<ValueType>(type), .expiry = static_cast<UnixMillis>(expiry_field)};
+  }
+};
+#pragma pack(pop)
+static_assert(sizeof(KeyEntry) == 28);
+
+inline bool KeyInfo::FitsInEntry() const {
+  return collection == CollectionId{} && static_cast<uint64_t>(expiry) < KeyEntry::kExtended;
+}
+
+}  // namespace pinkv

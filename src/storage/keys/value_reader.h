@@ -1,0 +1,80 @@
+// The values of one key index: from the cache, from disk, or from another copy.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "storage/keys/key_index.h"
+#include "storage/keys/value_cache.h"
+
+namespace pinkv {
+
+// KeyIndex documents the methods that it forwards.
+class ValueReader {
+ public:
+  ValueReader(KeySpace& space, RecordLog& log, const LogFlusher& flusher);
+
+  ValueCache& cache() { return cache_; }
+
+  void Prefetch(const KeyEntry& entry) const;
+  std::optional<PutRecord> ReadCached(SlotId slot, const KeyDigest& digest);
+  std::optional<std::string_view> FindCachedName(SlotId slot, const KeyDigest& digest) const;
+  uint64_t GetUncachedSize(SlotId slot, const KeyDigest& digest) const;
+  Task<Result<PutRecord>> Read(SlotId slot, KeyDigest digest, Buffer& storage, ReadScope scope);
+  // Reads only the start of the key's record. False if that has another name or cannot be read.
+  Task<bool> HasStoredName(SlotId slot, KeyDigest digest, std::string_view name);
+  // The member count of an inline collection, from the index of its segment instead of its record.
+  Task<std::optional<uint64_t>> ReadMemberCount(SlotId slot, KeyDigest digest);
+  Semaphore& large_read_mutex() { return large_read_mutex_; }
+
+  // One of these is called whenever the value of `entry` changes, and before `entry` is erased.
+  void HandlePut(KeyEntry& entry, const PutRecord& record);
+  void HandleDelete(KeyEntry& entry);
+
+ private:
+  // One version of a key, and where it is on this copy's disk.
+  struct StoredRecord {
+    SlotId slot;
+    KeyEntry entry;
+    SectionFileRef file;  // Null if the record is in the log.
+    LogAddress address;   // Otherwise unused.
+    bool verifies_chunk = true;
+  };
+  struct HedgedRead;
+
+  StoredRecord LocateRecord(SlotId slot, const KeyEntry& entry) const;
+  // The key's entry, unless its record has been replaced or moved since LocateRecord.
+  KeyEntry* FindUnchangedEntry(const StoredRecord& stored) const;
+  bool NeedsDiskRead(const StoredRecord& stored) const;
+  // Reports an error to the repair source or the store.
+  Task<Result<PutRecord>> ReadFromDisk(const StoredRecord& stored, Buffer& storage);
+  Task<Result<PutRecord>> ReadFromLog(const StoredRecord& stored, Buffer& storage);
+  // For ReadScope::kUnverified, after ReadFromDisk has failed.
+  Task<Result<PutRecord>> ReadFromDamagedChunk(const StoredRecord& stored, Buffer& storage);
+  // Fails unless `record` belongs to the key.
+  Result<PutRecord> CheckDigest(const StoredRecord& stored, Result<PutRecord> record) const;
+  // Reads from the less busy disk, and from another one too if that read is late. Returns nullopt
+  // if the record is replaced or moved before the local read starts.
+  Task<std::optional<Result<PutRecord>>> ReadFromAnyDisk(const StoredRecord& stored,
+                                                         Buffer& storage);
+  Task<> RunLocalRead(StoredRecord stored, std::shared_ptr<HedgedRead> read);
+  // Returns nullopt unless `encoded` is a record of the key.
+  std::optional<PutRecord> DecodePeerRecord(std::string_view encoded, const KeyDigest& digest,
+                                            Buffer& storage) const;
+  bool IsRepairable(const Error& error) const;
+  // Replaces `storage` only on success.
+  Task<Result<PutRecord>> ReadFromOtherCopy(SlotId slot, KeyDigest digest, Buffer& storage);
+
+  StorageContext& context_;
+  KeySpace& space_;
+  RecordLog& log_;
+  const LogFlusher& flusher_;
+  ValueCache cache_;
+  // The last chunk with visible damage. A repair asks for its records one after another.
+  std::optional<std::pair<FileId, uint64_t>> inspected_chunk_;
+  size_t hedged_read_count_ = 0;  // The running calls of RunLocalRead.
+  Semaphore large_read_mutex_;    // Bounds the memory of concurrent reads.
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

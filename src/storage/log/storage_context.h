@@ -1,0 +1,76 @@
+// What the storage components of one shard copy share. Everything in it outlives them.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/checksum.h"
+#include "runtime/async/runtime.h"
+#include "runtime/async/synchronization.h"
+#include "runtime/pacing/background_scheduler.h"
+#include "storage/files/file_registry.h"
+
+namespace pinkv {
+
+// How long background work waits before it retries after kNoSpace.
+inline constexpr Duration kOutOfSpaceRetryInterval = 100ms;
+inline constexpr uint64_t kMaxFlushBufferBytes = 32 * kMiB;
+
+class LeaseBudget;
+class MemoryQuota;
+class PeerValueSource;
+class RepairSource;
+
+// For monitoring. They start at 0 when the copy is opened.
+struct StorageCounters {
+  // Key lookups of read-only transactions.
+  uint64_t found_key_count = 0;
+  uint64_t absent_key_count = 0;
+  uint64_t lookup_count = 0;      // Uses of a value, or of a collection in the range index.
+  uint64_t range_miss_count = 0;  // Range index queries that read the disk.
+  uint64_t block_read_count = 0;  // The reads of those queries.
+  uint64_t expired_key_count = 0;
+};
+
+struct StorageContext {
+  Runtime& runtime;
+  BackgroundScheduler& scheduler;
+  FileRegistry& files;
+  const KeyHasher& hasher;
+  // Size of a log segment, and the target size of an immutable file. At least 64 KiB.
+  uint64_t segment_size_bytes = 0;
+  // Stops the copy. Called for storage failures; background work retries after kNoSpace.
+  std::function<void(const Error&)> report_failure;
+  // Memory in which a checkpoint sorts records by slot. It also limits the segments that it writes.
+  uint64_t flush_buffer_bytes = kMaxFlushBufferBytes;
+  // No client waits for a copy that is being synced, so its latency does not pace anything.
+  bool is_seeding = false;
+  // Set while writes will soon have to wait for a checkpoint or a merge.
+  bool is_background_work_urgent = false;
+  // Set once every node can compare pruned histories.
+  bool may_prune_epoch_history = false;
+  // Flushes, merges and compactions. Its weight follows their backlog.
+  SchedulingGroup background_group{};
+  // Restores damaged data from other copies. If null, damage stops the copy.
+  RepairSource* repair = nullptr;
+  // Lets other copies serve cold reads. Null while the copy is not connected to its shard.
+  PeerValueSource* peer_values = nullptr;
+  // The values that requests did not find in the cache, whichever copy has read them.
+  uint64_t cold_read_count = 0;
+  StorageCounters counters{};
+  // Bound the memory of concurrent reads of range blocks above 64 KiB and above 1 MiB.
+  Semaphore medium_block_reads{runtime, 32};
+  Semaphore large_block_reads{runtime, 1};
+  // Accounts for the disk space that the node's downloads and rewrites are about to allocate.
+  LeaseBudget* disk_budget = nullptr;
+  // The part of `free_bytes` that one compaction or merge step may write.
+  std::function<uint64_t(uint64_t free_bytes)> compute_rewrite_limit{};
+  // Set while the free space is near the reserve. Much less garbage is tolerated then.
+  bool is_disk_space_scarce = false;
+  // Set while rewrites cannot get near the reserve before the next measurement.
+  bool is_disk_space_ample = false;
+  // What the node's indexes may still grow by, for imports that can be refused. Null if unlimited.
+  std::shared_ptr<MemoryQuota> import_memory{};
+};
+
+}  // namespace pinkv

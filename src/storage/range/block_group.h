@@ -1,0 +1,91 @@
+// A block group: consecutive blocks of one section, with one index and one Bloom filter. Groups
+// bound the memory and time of building or loading an index. See docs/formats/range-run.md.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/files/section_file.h"
+#include "storage/range/block.h"
+#include "storage/range/block_cache.h"
+
+namespace pinkv::range {
+
+struct BlockInfo {
+  // `bytes` are verified.
+  void AddToCache(BlockCache& cache, std::string_view bytes) const {
+    entry_count = Block(bytes).count();
+    cache.Insert(cached, bytes);
+  }
+  // Requires cached.is_cached().
+  Block GetCachedBlock() const { return {{cached.GetBytes(), size}, entry_count}; }
+
+  uint32_t separator_end = 0;  // In BlockGroup::separators.
+  uint32_t offset = 0;         // From the start of the group.
+  uint32_t size = 0;
+  int32_t weight_before = 0;  // Of the group's earlier blocks.
+  BlockWeights weights;
+  mutable uint16_t entry_count = 0;  // Known once the block is cached.
+  mutable BlockCache::Handle cached;
+};
+
+struct BlockGroup : std::enable_shared_from_this<BlockGroup> {
+  // A block's separator is above every earlier key of its key space, and not above its own keys.
+  std::string_view GetSeparator(size_t block_index) const {
+    const size_t begin = block_index == 0 ? 0 : blocks[block_index - 1].separator_end;
+    return {separators.data() + begin, blocks[block_index].separator_end - begin};
+  }
+  // The total size of the blocks.
+  uint32_t GetDataSize() const {
+    return blocks.empty() ? 0 : blocks.back().offset + blocks.back().size;
+  }
+  size_t GetMemoryBytes() const;
+  void AddBlock(std::string_view separator, size_t size, BlockWeights weights);
+  // Sets index_size and index_checksum.
+  void DescribeEncodedIndex(std::string_view bytes);
+
+  SectionFileRef file;
+  uint64_t file_offset = 0;
+  uint64_t offset_in_section = 0;
+  uint32_t index_size = 0;
+  uint32_t index_checksum = 0;  // The last four bytes of the encoded index.
+  std::vector<BlockInfo> blocks;
+  std::vector<uint64_t> separator_words;  // LoadKeyWord of each separator, for binary search.
+  std::string separators;
+  std::string filter;
+};
+
+// The blocks of one key space within a group, as the index stores them.
+struct StoredExtent {
+  CollectionId collection;
+  Ordering ordering = Ordering::kByField;
+  uint16_t block_count = 0;
+};
+
+// The content of a group's index, which follows its blocks on disk.
+struct GroupIndex {
+  std::shared_ptr<BlockGroup> group = std::make_shared<BlockGroup>();
+  std::vector<StoredExtent> extents;
+  uint32_t previous_index_size = 0;  // 0 in the first group of a section.
+};
+
+inline constexpr size_t kMaxBlocksPerGroup = 512;
+
+std::string EncodeGroupIndex(const GroupIndex& index, uint64_t checksum_seed = 0);
+// Leaves the group's file and offsets unset. Fails with kCorruption or kUnsupportedVersion.
+Result<GroupIndex> DecodeGroupIndex(std::string_view bytes, uint64_t checksum_seed = 0);
+
+// Binds a block to its file, collection and position, so that a lost or misdirected write is
+// detected.
+inline uint64_t ComputeBlockSeed(uint32_t salt, CollectionId collection,
+                                 uint64_t offset_in_section) {
+  return (uint64_t{salt} << 32) + collection.value + offset_in_section;
+}
+
+// The same for a group index. Only a salted file binds it.
+inline uint64_t ComputeIndexSeed(uint32_t salt, SlotId slot, uint64_t offset_in_section) {
+  return salt == 0 ? 0 : ((uint64_t{salt} + slot.value) << 32) + offset_in_section;
+}
+
+}  // namespace pinkv::range

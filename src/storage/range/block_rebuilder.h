@@ -1,0 +1,54 @@
+// The last step before members are marked as lost: rebuilds damaged blocks from the member versions
+// that damaged, outdated and closed copies still have. See journal/record-repair.md.
+//
+// Invariant: no version is trusted. A rebuilt block is used only if it has the 64-bit checksum that
+// the damaged block stores, or gives its chunks the 64-bit checksums of the file's directory.
+#pragma once
+
+#include <functional>
+
+#include "runtime/async/task_scope.h"
+#include "storage/range/block_candidates.h"
+#include "storage/range/run_set.h"
+
+namespace pinkv::range {
+
+class BlockRebuilder {
+ public:
+  // Calls the visitor once, with the memtables' committed entries of a key space.
+  using MemtableVisitor = std::function<void(const KeySpace&, absl::FunctionRef<void(Slices&)>)>;
+
+  BlockRebuilder(StorageContext& context, const RunSet& runs, MemtableVisitor visit_memtables)
+      : context_(context),
+        runs_(runs),
+        visit_memtables_(std::move(visit_memtables)),
+        mutex_(context.runtime, 1),
+        task_(context.runtime) {}
+
+  // Returns a prefix of `interval` in which this and every other copy has tried to rebuild its
+  // damaged blocks. Marking a loss earlier would discard versions that another copy needs.
+  Task<Result<MemberInterval>> RebuildOnAllCopies(MemberInterval interval);
+  // This copy's versions for a prefix of `interval`. Starts to rebuild its damaged blocks there.
+  Task<MemberCandidates> ReadCandidates(MemberInterval interval);
+
+ private:
+  // The readable entries of each layer, from newest to oldest. Shortens `interval` to their prefix.
+  Task<std::vector<LayerPage>> ReadLayers(PageReader& reader, MemberInterval& interval);
+  std::vector<PageBlock> ListUntriedBlocks(std::span<const LayerPage> layers) const;
+  // Records each outcome in the RepairSource. Never waits for another copy's rebuild.
+  Task<Status> RebuildBlocks(std::vector<PageBlock> blocks);
+  Task<Result<BlockGuesses>> GuessBlock(PageBlock block);
+  // Returns the guess that makes the chunks of `block` intact, or an empty string.
+  Task<Result<std::string>> VerifyWithChunks(PageBlock block, BlockGuesses guesses);
+  std::vector<PageBlock> ListBlocks(const SectionFile& file, SlotId slot, FileRange range) const;
+
+  StorageContext& context_;
+  const RunSet& runs_;
+  MemtableVisitor visit_memtables_;
+  Semaphore mutex_;
+  // By file and offset. Each damaged block of a chunk needs the guesses for the others.
+  std::map<std::pair<FileId, uint64_t>, BlockGuesses> recent_guesses_;
+  TaskScope task_;
+};
+
+}  // namespace pinkv::range

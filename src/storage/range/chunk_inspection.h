@@ -1,0 +1,29 @@
+// Tells why a chunk of a run's file has a wrong checksum.
+//
+// After a lost write a chunk holds blocks of an older run, whose own checksums may be valid.
+#pragma once
+
+#include <span>
+
+#include "storage/log/repair_source.h"
+#include "storage/range/run.h"
+
+namespace pinkv::range {
+
+enum class ChunkDamage {
+  kInvisible,   // Every block has a valid checksum, so some are outdated.
+  kAtBoundary,  // No block before `boundary` shows that the bytes after it are current.
+  kVisible,
+};
+
+// `indexes` are those of one section, and `chunk` is one of its chunks.
+Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> indexes,
+                               FileRange chunk, uint64_t boundary = 0);
+
+// Whether `chunk` has its checksum once its damaged blocks are rebuilt from other copies' versions.
+// That proves that the rest of it is current.
+Task<bool> VerifyWithRebuiltBlocks(Executor& executor, RepairSource& repair,
+                                   std::span<const GroupIndex> indexes, FileRange chunk,
+                                   std::span<const RunRef> older_runs);
+
+}  // namespace pinkv::range

@@ -1,0 +1,79 @@
+// The digest is a sum of per-member hashes. A sorted set's orderings must give the same sum.
+#include "storage/range/range_index.h"
+#include "storage/range/run_loader.h"
+
+namespace pinkv {
+namespace {
+
+class RangeDigestBuilder {
+ public:
+  void Add(const range::KeySpace& space, const range::Entry& entry) {
+    if (space.collection != collection_) {
+      FinishCollection();
+      collection_ = space.collection;
+    }
+    // Over all runs, a key that did not cancel out was inserted exactly once more than removed.
+    if (entry.weight != 1) RecordError("an entry without an earlier insertion");
+    if (space.ordering == range::Ordering::kByField) {
+      field_sum_ += HashMember(range::FieldKey::DecodeMember(entry.key), entry.value);
+      return;
+    }
+    const double score = range::ScoreKey::DecodeScore(entry.key);
+    const std::string_view value = range::ViewScoreBytes(score);
+    score_sum_ =
+        score_sum_.value_or(0) + HashMember(range::ScoreKey::DecodeMember(entry.key), value);
+  }
+
+  Result<uint64_t> Finish() {
+    FinishCollection();
+    RETURN_IF_ERROR(status_);
+    return digest_;
+  }
+
+ private:
+  uint64_t HashMember(std::string_view member, std::string_view value) const {
+    const uint64_t seed = collection_.id.value ^ uint64_t{collection_.slot.value} << 48;
+    return ComputeChecksum(value, ComputeChecksum(member, seed));
+  }
+
+  void FinishCollection() {
+    if (score_sum_ && *score_sum_ != field_sum_) RecordError("orderings that disagree");
+    digest_ += std::exchange(field_sum_, 0);
+    score_sum_.reset();
+  }
+
+  void RecordError(std::string_view problem) {
+    if (!status_) return;
+    status_ = MakeError(ErrorCode::kInternal, "collection {} in slot {} has {}", collection_.id,
+                        collection_.slot, problem);
+  }
+
+  CollectionKey collection_;
+  uint64_t field_sum_ = 0;
+  std::optional<uint64_t> score_sum_;
+  uint64_t digest_ = 0;
+  Status status_;
+};
+
+}  // namespace
+
+Task<Result<uint64_t>> ComputeRangeDigest(StorageContext& context, FileSet files,
+                                          RangeIndex::LivenessCheck is_live,
+                                          std::function<void(CollectionKey)> visit_lost) {
+  CO_ASSIGN_OR_RETURN(const auto runs, co_await range::LoadRuns(context.runtime, std::move(files)));
+  CO_ASSIGN_OR_RETURN(const auto lost, co_await range::LostRanges::Load(context, runs));
+  std::optional<CollectionKey> last_lost;
+  const auto is_included = [&](CollectionKey collection) {
+    if (!is_live(collection)) return false;
+    if (!lost.HasCollection(collection)) return true;
+    if (std::exchange(last_lost, collection) != collection && visit_lost) visit_lost(collection);
+    return false;
+  };
+  range::RunMerger merger(context, WorkClass::kMaintenance, runs, is_included);
+  RangeDigestBuilder digest;
+  const auto add = [&](const auto& space, const auto& entry) { digest.Add(space, entry); };
+  while (!merger.is_finished()) CO_RETURN_IF_ERROR(co_await merger.RunStep(range::kStepCost, add));
+  co_return digest.Finish();
+}
+
+}  // namespace pinkv

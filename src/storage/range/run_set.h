@@ -1,0 +1,104 @@
+// The live runs in age order, and the background merges that keep them few.
+//
+// Invariants:
+//   - Only runs that are adjacent in age are merged, so weights stay within [-1, 1].
+//   - The inputs of a running merge stay adjacent, and gain no slot.
+#pragma once
+
+#include <map>
+
+#include "runtime/async/task_scope.h"
+#include "storage/range/merge_policy.h"
+#include "storage/range/merge_step.h"
+
+namespace pinkv::range {
+
+class RunSet {
+ public:
+  RunSet(StorageContext& context, BlockCache& cache, RunMerger::CollectionFilter is_live)
+      : context_(context),
+        cache_(cache),
+        is_live_(std::move(is_live)),
+        tasks_(context.runtime, &context.background_group) {}
+
+  void AddNewest(RunRef run);
+  // `runs`, from oldest to newest, share no slot with the present ones.
+  void Import(std::span<const RunRef> runs);
+  void DropSlots(const SlotSet& slots);
+  // See PlanMerge.
+  void set_cached_run_bytes(uint64_t run_bytes) { cached_run_bytes_ = run_bytes; }
+  // Merges all runs into one as soon as no other merge is running.
+  void RequestFullMerge();
+
+  // A reservation gives a repair the rights of a merge over some runs. One exists at a time.
+  // Ends the merges of the selected runs, which are adjacent, and returns the reservation.
+  Task<uint64_t> ReserveRuns(std::function<bool(const Run&)> is_selected);
+  std::vector<RunRef> GetReservedRuns(uint64_t reservation);
+  MergePlan FindReservedIndexes(uint64_t reservation);
+  const SlotSet& GetDroppedSlots(uint64_t reservation) const { return merges_.at(reservation); }
+  // `runs` may be more than were reserved. The slots dropped meanwhile are removed from them.
+  void ReplaceReservedRuns(uint64_t reservation, std::vector<RunRef> runs);
+  void EndReservation(uint64_t reservation);
+
+  void AppendSlices(const KeySpace& space, Slices& slices) const;
+  // From oldest to newest.
+  std::vector<RunRef> GetRuns() const;
+  size_t size() const { return runs_.size(); }
+  bool is_merging() const { return !merges_.empty(); }
+  uint64_t GetDiskBytes() const;
+  uint64_t GetMemoryBytes() const;
+  // The total size of all merge outputs.
+  uint64_t written_bytes() const { return written_bytes_; }
+
+ private:
+  struct LiveRun {
+    RunRef run;
+    DeadBytesByFile dead_collection_bytes;  // As of the last liveness scan.
+    uint64_t merge_id = 0;
+  };
+
+  std::vector<RunSummary> Summarize() const;
+  uint64_t GetStepBytes() const;
+  std::span<LiveRun> FindInputs(uint64_t merge_id);
+  uint64_t SumInputBytes(uint64_t merge_id) const;
+  void StartBackgroundWork();
+  void StartMerge(const MergePlan& plan);
+  Task<> RunMerge(uint64_t merge_id);
+  Task<Status> RunMergeSteps(uint64_t merge_id);
+  // True if `run` has a damaged file, or a reservation waits for it.
+  bool AwaitsRepair(const Run& run) const;
+  bool HasInputAwaitingRepair(uint64_t merge_id);
+  Task<Status> WaitForRepairRequest(uint64_t merge_id);
+  bool IsMergeDeferred(uint64_t merge_id);
+  Task<> WaitWhileDeferred(uint64_t merge_id);
+  // Divides `byte_count` among the leased files of the merge's inputs.
+  void SetDeferredBytes(uint64_t merge_id, uint64_t byte_count);
+  // Writes and installs one step. Returns where the next one starts.
+  Task<Result<RunPosition>> RunMergeStep(uint64_t merge_id, RunPosition cursor);
+  // Removes inputs from the merge, down to two, until it can finish within `space_bytes`.
+  void LimitMergeInputs(uint64_t merge_id, uint64_t space_bytes);
+  // Waits until the merge may write `min_bytes` or all of its inputs. Returns what it may write.
+  Task<uint64_t> WaitForDiskSpace(uint64_t merge_id, uint64_t min_bytes, MonotonicTime deadline);
+  // Returns `run` without `slots`, and evicts their blocks in the background.
+  RunRef DiscardSlots(const RunRef& run, const SlotSet& slots);
+  Task<> EvictBlocks(RunRef run, SlotSet slots);
+  Task<> ScanLiveness();
+  Task<> CheckCancelledEntries();
+  Task<DeadBytesByFile> MeasureDeadCollections(const Run& run);
+
+  StorageContext& context_;
+  BlockCache& cache_;
+  RunMerger::CollectionFilter is_live_;
+  std::vector<LiveRun> runs_;
+  std::map<uint64_t, SlotSet> merges_;  // The slots dropped during each merge's current step.
+  uint64_t last_merge_id_ = 0;
+  uint64_t written_bytes_ = 0;
+  uint64_t cached_run_bytes_ = 0;
+  bool needs_full_merge_ = false;
+  bool is_scanning_liveness_ = false;
+  std::function<bool(const Run&)> pending_reservation_;
+  Notifier reservation_changed_{context_.runtime};
+  TaskScope tasks_;
+};
+
+}  // namespace pinkv::range

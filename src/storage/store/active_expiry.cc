@@ -1,0 +1,114 @@
+#include "storage/store/active_expiry.h"
+#include "base/slot_ranges.h"
+
+namespace pinkv {
+namespace {
+
+// The delay after a step when no key is due, when few are, and when the step deleted many.
+constexpr Duration kIdleDelay = 100ms;
+constexpr Duration kSearchDelay = 5ms;
+constexpr Duration kBacklogDelay = 500us;
+constexpr size_t kBacklogKeyCount = 16;
+// In units of one examined key.
+constexpr size_t kSweepStepCost = 4096;
+constexpr size_t kSweptKeyCost = 16;
+constexpr size_t kSweepPageKeyCount = 256;
+
+}  // namespace
+
+ActiveExpiry::ActiveExpiry(StoreCore& core, TransactionTable& transactions, LogWriter& writer,
+                           const ResourceMonitor& resources)
+    : core_(core),
+      transactions_(transactions),
+      writer_(writer),
+      resources_(resources),
+      scope_(core.runtime) {
+  scope_.Spawn(Run());
+}
+
+Task<> ActiveExpiry::Run() {
+  while (true) {
+    if (!core_.is_writing) {
+      co_await core_.state_changed.Wait();
+    } else if (core_.keys->CountExpiringKeys() == 0 && core_.expiry_state.floors.empty()) {
+      co_await core_.progress.Wait();
+      co_await core_.runtime.Sleep(kIdleDelay);
+    } else {
+      co_await core_.runtime.Sleep(RunStep());
+    }
+  }
+}
+
+Duration ActiveExpiry::RunStep() {
+  if (resources_.IsOverloaded()) return kSearchDelay;
+  if (!resources_.CheckWrite(WriteKind::kKeyDeletion)) return kIdleDelay;
+  writer_.UpdateTime();
+  size_t deleted_count = 0;
+  const bool may_have_more = core_.keys->ScanExpired(
+      writer_.time(), [&](SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
+        if (transactions_.IsAliveForScript(slot, GetDeadline(info.expiry))) return;
+        if (!DeleteIfUnused(slot, digest)) return;
+        ++deleted_count;
+        if (!info.IsTemporaryKey()) ++core_.context.counters.expired_key_count;
+      });
+  if (SweepFloors() || deleted_count >= kBacklogKeyCount) return kBacklogDelay;
+  return may_have_more ? kSearchDelay : kIdleDelay;
+}
+
+bool ActiveExpiry::SweepFloors() {
+  SlotSet floored_slots;
+  for (const ExpiryWatermark& floor : writer_.expiry_state().floors) {
+    floored_slots = floored_slots | floor.slots;
+  }
+  if (floored_slots.empty()) return false;
+  if (core_.applied.address < writer_.floor_change_end()) return false;
+  if (sweep_.floor_change_end != writer_.floor_change_end()) {
+    sweep_ = {.floor_change_end = writer_.floor_change_end()};
+  }
+  std::vector<SlotRange> swept_slots;
+  size_t budget = kSweepStepCost;
+  for (const SlotId slot : floored_slots.ToVector()) {
+    // A slot that arrives or leaves keeps its floors for as long as it has keys.
+    const bool is_empty = core_.keys->CountKeys(slot) == 0;
+    if (!is_empty && core_.slots.GetAccess(slot) != SlotAccess::kOwned) continue;
+    if (!is_empty && !SweepSlot(slot, budget)) break;
+    swept_slots.push_back({slot, slot});
+  }
+  if (!swept_slots.empty()) writer_.RemoveFloors(UniteSlotRanges(swept_slots));
+  return budget == 0;
+}
+
+bool ActiveExpiry::SweepSlot(SlotId slot, size_t& budget) {
+  if (std::exchange(sweep_.slot, slot) != slot) sweep_.cursor = 0;
+  bool has_locked_key = false;
+  const auto visit = [&](SlotId /*slot*/, const KeyDigest& digest, const KeyInfo& info) {
+    // An overlay entry replaces the key, and precedes the removal of the floor in the log.
+    const bool is_due = core_.expiry_state.IsBelowFloor(slot, info.expiry) &&
+                        writer_.overlay().FindEntry(slot, digest) == nullptr;
+    if (is_due && !DeleteIfUnused(slot, digest)) has_locked_key = true;
+    budget -= std::min(budget, is_due ? kSweptKeyCost : 1);
+  };
+  while (budget > 0) {
+    const std::optional<uint32_t> next_cursor =
+        core_.keys->Scan(slot, sweep_.cursor, kSweepPageKeyCount, visit);
+    if (has_locked_key) return false;
+    sweep_.cursor = next_cursor.value_or(0);
+    if (!next_cursor) return true;
+  }
+  return false;
+}
+
+bool ActiveExpiry::DeleteIfUnused(SlotId slot, const KeyDigest& digest) {
+  // An overlay entry or a running transaction may give the key a later expiry than the index has.
+  const Key key{.digest = digest};
+  if (writer_.overlay().FindEntry(slot, digest) != nullptr ||
+      !transactions_.CanStart(slot, {&key, 1}, TransactionMode::kReadWrite)) {
+    return false;
+  }
+  writes_.Clear();
+  writes_.AddDelete(slot, digest);
+  writer_.AddWrites(slot, writes_);
+  return true;
+}
+
+}  // namespace pinkv

@@ -1,0 +1,43 @@
+// Logs the deletion of expired keys that no client touches, and removes each ExpiryWatermark from
+// the slots that it no longer matters to. Runs on the primary.
+#pragma once
+
+#include "runtime/async/task_scope.h"
+#include "storage/store/log_writer.h"
+#include "storage/store/resource_monitor.h"
+
+namespace pinkv {
+
+class ActiveExpiry {
+ public:
+  // Runs whenever the store is writing.
+  ActiveExpiry(StoreCore& core, TransactionTable& transactions, LogWriter& writer,
+               const ResourceMonitor& resources);
+
+ private:
+  // The position in the slot whose floors are being cleared.
+  struct FloorSweep {
+    LogAddress floor_change_end;  // The sweep restarts when LogWriter's changes.
+    SlotId slot;
+    uint32_t cursor = 0;
+  };
+
+  Task<> Run();
+  // Returns the delay before the next step.
+  Duration RunStep();
+  // Returns true if floors remain that a further step can work on.
+  bool SweepFloors();
+  // Spends `budget`. Returns true once the log has the deletion of each key below a floor.
+  bool SweepSlot(SlotId slot, size_t& budget);
+  bool DeleteIfUnused(SlotId slot, const KeyDigest& digest);
+
+  StoreCore& core_;
+  TransactionTable& transactions_;
+  LogWriter& writer_;
+  const ResourceMonitor& resources_;
+  FloorSweep sweep_;
+  WriteSet writes_;
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,53 @@
+#include "storage/store/key_watch.h"
+
+#include <algorithm>
+
+#include "storage/store/store.h"
+
+namespace pinkv {
+
+// In the two trees that hold an object.
+constexpr size_t kBytesPerObject = 72;
+
+KeyWatch::KeyWatch(Store& store, MemoryQuota* quota)
+    : store_(store), watcher_(store.watches_.CreateWatcher()) {
+  if (quota != nullptr) watcher_->reservation.emplace(*quota, MemoryReservation::kSmallStepBytes);
+}
+
+KeyWatch::~KeyWatch() { store_.watches_.ReleaseWatcher(store_.core_.runtime, std::move(watcher_)); }
+
+Status KeyWatch::Add(SlotId slot, const Key& key) {
+  const ObjectId id = ObjectId::ForKey(slot, key.digest);
+  if (watcher_->objects.contains({id.low, id.high})) return {};
+  if (key_count_ == kMaxWatchedKeyCount) {
+    return MakeError(ErrorCode::kLimitExceeded, "a connection can watch at most {} keys",
+                     kMaxWatchedKeyCount);
+  }
+  if (std::optional<MemoryReservation>& reservation = watcher_->reservation;
+      reservation && !reservation->TryResize(watcher_->objects.size() * kBytesPerObject)) {
+    return reservation->MakeRetryableError("the set of watched keys");
+  }
+  ++key_count_;
+  store_.watches_.AddObject(*watcher_, id);
+  bool& has_existing_key = watcher_->has_existing_key[slot];
+  if (!store_.core_.IsReadable()) {
+    has_existing_key = true;
+    return {};
+  }
+  const std::optional<KeyInfo> info = store_.writer_.FindNewestState(slot, key.digest);
+  if (!info) return {};
+  // A write to a member logs no record for its key.
+  if (info->collection != CollectionId{}) {
+    store_.watches_.AddObject(*watcher_, ObjectId::ForCollection(slot, info->collection));
+  }
+  store_.writer_.UpdateTime();
+  if (info->expiry != kNoExpiry &&
+      !store_.core_.expiry_state.IsExpired(slot, info->expiry, store_.writer_.time())) {
+    first_expiry_ = std::min(first_expiry_, GetDeadline(info->expiry));
+    has_existing_key = true;
+  }
+  has_existing_key |= info->expiry == kNoExpiry;
+  return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,46 @@
+// The manifest, and the store's part of a Checkpoint. See docs/formats/manifest.md.
+#pragma once
+
+#include <string>
+
+#include "storage/keys/key_index.h"
+#include "storage/store/expiry_state.h"
+#include "storage/store/store_options.h"
+
+namespace pinkv {
+
+inline constexpr uint32_t kManifestFormatVersion = 1;
+// Has the same content. It stops version 0.3, which would take salted files for damaged ones.
+inline constexpr uint32_t kSaltedManifestFormatVersion = 2;
+inline constexpr uint32_t kCheckpointFormatVersion = 1;
+
+struct Manifest {
+  StoreState state = StoreState::kEmpty;
+  uint64_t log_id = 0;
+  LogOrigin seeding_origin;     // Unless the state is kComplete.
+  StoredCheckpoint checkpoint;  // Has only a cut unless the state is kComplete.
+};
+
+// Everything about a shard at a cut that its files do not hold.
+struct CheckpointMetadata {
+  LogOrigin cut;
+  UnixMillis logged_time = 0;
+  SlotSet owned_slots;
+  std::string migration_state;
+  std::optional<ExpiryState> expiry_state;
+
+  void EncodeTo(std::string& output) const;
+};
+
+// A Checkpoint, divided among the components that own its parts.
+struct CheckpointParts {
+  CheckpointMetadata metadata;
+  KeyIndexSnapshot keys;
+  FileSet range_files;
+};
+
+Checkpoint AssembleCheckpoint(CheckpointParts parts, const KeyHasher& hasher);
+// Fails with kInvalidArgument if the checkpoint was written under another hash seed.
+Result<CheckpointParts> SplitCheckpoint(const Checkpoint& checkpoint, const KeyHasher& hasher);
+
+}  // namespace pinkv

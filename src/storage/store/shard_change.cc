@@ -1,0 +1,32 @@
+#include "storage/store/shard_change.h"
+
+#include "base/trimmed_encoding.h"
+#include "storage/log/record.h"
+
+namespace pinkv {
+
+void ShardChange::EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
+
+bool ShardChange::ChangesOnlyExpiryState() const {
+  return expiry && !expiry->resets_time && dropped_slots.empty() && imported_slots.empty() &&
+         !owned_slots && !migration_state;
+}
+
+SlotSet ShardChange::GetReplacedSlots() const {
+  if (expiry && expiry->resets_time) return SlotSet::All();
+  return owned_slots ? imported_slots | ~*owned_slots : imported_slots;
+}
+
+Result<ShardChange> ReadShardChange(const Batch& batch) {
+  ByteReader reader(batch.records);
+  const Record record = ReadRecord(reader);
+  const auto* control = std::get_if<ControlRecord>(&record);
+  if (!reader.ok() || !reader.empty() || control == nullptr) {
+    return MakeError(ErrorCode::kMalformed,
+                     "the batch at address {} does not consist of one control record",
+                     batch.address);
+  }
+  return Decode<ShardChange>(control->payload);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,56 @@
+#include "storage/store/slot_table.h"
+
+#include <algorithm>
+
+namespace pinkv {
+namespace {
+
+void SetBits(std::bitset<kSlotCount>& bits, const SlotSet& slots) {
+  for (const SlotRange& range : slots.ranges()) {
+    for (size_t slot = range.first.value; slot <= range.last.value; ++slot) bits[slot] = true;
+  }
+}
+
+}  // namespace
+
+void SlotTable::SetOwnedSlots(SlotSet slots) {
+  if (slots != owned_slots_) ++ownership_version_;
+  owned_slots_ = std::move(slots);
+  UpdateOwnedSlots();
+}
+
+void SlotTable::SetPendingSlots(SlotSet slots) {
+  pending_slots_ = std::move(slots);
+  UpdateOwnedSlots();
+}
+
+void SlotTable::UpdateOwnedSlots() {
+  is_owned_.reset();
+  SetBits(is_owned_, GetAccessibleSlots());
+  changed_.NotifyAll();
+}
+
+void SlotTable::AddHold(const SlotSet& slots) {
+  holds_.push_back(slots);
+  UpdateHeldSlots();
+}
+
+void SlotTable::RemoveHold(const SlotSet& slots) {
+  const auto hold = std::ranges::find(holds_, slots);
+  if (hold == holds_.end()) return;
+  holds_.erase(hold);
+  UpdateHeldSlots();
+}
+
+void SlotTable::RemoveAllHolds() {
+  holds_.clear();
+  UpdateHeldSlots();
+}
+
+void SlotTable::UpdateHeldSlots() {
+  is_held_.reset();
+  for (const SlotSet& hold : holds_) SetBits(is_held_, hold);
+  changed_.NotifyAll();
+}
+
+}  // namespace pinkv

@@ -1,0 +1,274 @@
+// One atomic unit of work on one slot: a command, a MULTI block or a script.
+//
+// A transaction sees committed state, the primary's uncommitted overlay and its own writes. It may
+// suspend for disk reads; its keys are locked meanwhile, and other keys proceed. A transaction that
+// never suspends takes no lock and allocates nothing. Destruction before Commit rolls it back.
+//
+// It sees the keys that were alive at its start, and may extend them although their deadlines pass
+// meanwhile. A role change, a store failure, the loss of its slot or a reset of the shard's time
+// aborts a suspended transaction. It can still be used safely, but its results are meaningless, and
+// ReadValue, CheckSize and Commit fail.
+// Without an agreed time it can run, but commits only if its result does not depend on the time.
+// A running transaction can delay a replica's log, so it must never wait for a client.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/memory_quota.h"
+#include "storage/keys/key_index.h"
+#include "storage/range/range_index.h"
+#include "storage/store/key_watch.h"
+#include "storage/store/store.h"
+#include "storage/store/uncommitted_member_limiter.h"
+
+namespace pinkv {
+
+inline constexpr uint64_t kMaxKeyBytes = 64 * kKiB;
+inline constexpr uint64_t kMaxValueBytes = 64 * kMiB;
+inline constexpr uint64_t kMaxTransactionBytes = 192 * kMiB;
+// Bounds the memory of staged records, and the one step that rolls them back. Spilled ones are
+// free.
+inline constexpr uint64_t kMaxTransactionMemberCount = 128 * 1024;
+
+// Fails with kLimitExceeded past kMaxTransactionMemberCount.
+Status CheckMemberChangeCount(uint64_t member_count);
+
+// Computes the digest. Call it early for a batch of requests, and then Store::PrefetchKeys.
+Key PrepareKey(Store& store, SlotId slot, std::string_view name);
+
+struct TransactionOutcome {
+  // The reply may be sent once the store has applied this address.
+  LogAddress required_address;
+  // True if the transaction changed data.
+  bool has_writes = false;
+  // ShardClock::time_version at the start, or 0 if the result does not depend on the agreed time.
+  uint64_t time_version = 0;
+  UnixMillis valid_until = 0;  // The result is the same at any later time before this one.
+};
+
+class Transaction {
+ public:
+  // `keys` are all the keys that it may use, and outlive it. Read-only transactions share their
+  // locks and must not write.
+  Transaction(Store& store, SlotId slot, std::span<const Key> keys,
+              TransactionMode mode = TransactionMode::kReadWrite)
+      : store_(store), entry_(slot, keys, mode) {}
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  ~Transaction();
+
+  // Starts unless the slot is not kOwned, a key is locked or a vote on the time is running.
+  // It also leaves keys that need VerifyKeyNames to Begin.
+  bool TryBegin();
+  // Waits for locks and holds, in arrival order. Fails with kUnavailable if the slot is not owned
+  // or the vote is still running.
+  // Then it calls VerifyKeyNames for the declared keys.
+  Task<Status> Begin();
+
+  // Adds the writes to the open batch and ends the transaction. After an error nothing was
+  // executed: kUnavailable if it was aborted, used an unconfirmed time or wrote on a store that is
+  // not writing, kLimitExceeded past kMaxTransactionBytes or the memory limit, kNoSpace if the disk
+  // is full.
+  Result<TransactionOutcome> Commit();
+  // True if the writes are so large that Commit would be a long step without PrepareLargeCommit, or
+  // if the result depends on a time that the other machines must first confirm.
+  bool NeedsCommitPreparation() const { return NeedsBatchMemory() || NeedsTimeConfirmation(); }
+  Task<> PrepareLargeCommit();
+
+  // From now on the writes are reserved in `quota`. If they do not fit, the transaction fails as it
+  // does past kMaxTransactionBytes.
+  void ChargeWritesTo(MemoryQuota& quota) { write_reservation_.emplace(quota); }
+  // From now on `reservation` grows with the staged members. If it cannot, later writes are
+  // ignored, and CheckSize and Commit fail with kUnavailable.
+  void ChargeStagingTo(StagingReservation& reservation) { staging_reservation_ = &reservation; }
+  // The size that the reservation must cover in the next attempt, or 0 if it was never refused.
+  uint64_t refused_staging_bytes() const { return refused_staging_bytes_; }
+
+  SlotId slot() const { return entry_.slot; }
+  // Announces calls of AddKey, so that the slot's keys are kept alive for them.
+  void ExpectUndeclaredKeys() { store_.transactions_.AddScript(entry_, store_.writer_.time()); }
+  // Permits the use of `name`, a key of slot() that outlives the result. Fails with kUnavailable if
+  // it conflicts with another transaction, or if one has seen it expire; the caller starts again.
+  Result<Key> AddKey(std::string_view name);
+  // True if it has used now(), and has added a key that another transaction used after that time.
+  // CheckSize and Commit then fail with kUnavailable.
+  bool HasTimeConflict() const {
+    return entry_.script && depends_on_time_ && entry_.script->follows_later_transaction;
+  }
+  // After a time conflict, or if AddKey has failed for lack of a lock, the keys to declare in the
+  // next attempt. Else empty. Call it instead of Commit.
+  std::vector<Key> ListRequiredKeys() const;
+  // Whether one of `keys` has an ambiguous digest. Such a result of AddKey must pass VerifyKeyNames
+  // before its use.
+  bool HasAmbiguousDigest(std::span<const Key> keys) const;
+  // Fails with kConflict if a stored key, or another one of the transaction, has the digest of one
+  // of `keys`.
+  Task<Status> VerifyKeyNames(std::span<const Key> keys);
+
+  // True if it failed on a replica, because only the primary can tell whether its keys have
+  // expired, or because it blocked the replica's log for too long.
+  bool needs_primary() const { return entry_.needs_primary; }
+
+  // Fixed at the start: the time that the primary would log, or a replica's logged time. A call
+  // makes the result depend on the time.
+  UnixMillis now() {
+    depends_on_time_ = true;
+    return entry_.now;
+  }
+  // now(), unless that is unconfirmed or outdated. Unlike now(), it cannot make Commit fail.
+  std::optional<UnixMillis> FindStartTime() const {
+    if (is_time_outdated_ || time_state_ == TimeState::kUnconfirmed) return std::nullopt;
+    return entry_.now;
+  }
+  Runtime& runtime() const { return store_.core_.runtime; }
+  // True if a key of `watch` was written or has expired since it was added, or if the copy's role
+  // or the key's slot changed. Only the keys of this transaction stay unmodified until Commit.
+  bool IsModified(const KeyWatch& watch);
+
+  // ---- Keys. An expired key is absent. Every expiry here is a plain deadline.
+
+  std::optional<KeyInfo> Find(const Key& key);
+  // The string or inline collection of an existing key. Valid until the transaction next suspends
+  // or writes; it may be passed to Put.
+  Task<Result<std::string_view>> ReadValue(const Key& key);
+  // The same without a coroutine; nullopt if ReadValue would read the disk or fail.
+  std::optional<std::string_view> ReadCachedValue(const Key& key);
+  // After ReadValue has failed with kDataLoss for an inline collection: its member count, if known.
+  Task<Result<std::optional<uint64_t>>> ReadLostMemberCount(const Key& key);
+  // Replaces the key without reading it. `value` is empty if info.collection is set.
+  void Put(const Key& key, const KeyInfo& info, std::string_view value);
+  // Both require an existing key.
+  void SetExpiry(const Key& key, UnixMillis expiry);
+  void Delete(const Key& key);
+
+  // An edit that leaves a longer string converts it to a PagedString.
+  uint64_t max_unpaged_string_bytes() const { return store_.core_.max_unpaged_string_bytes; }
+  Semaphore& large_read_mutex() { return store_.core_.keys->large_read_mutex(); }
+
+  // ---- Collections in the range index
+
+  // An id for a new, empty collection. Put a key that refers to it.
+  CollectionId CreateCollection();
+  // Declares that the transaction reads `collection`; pass the result to range_index() queries.
+  CollectionKey OpenCollection(CollectionId collection);
+  RangeIndex& range_index() { return *store_.core_.ranges; }
+  // `existed` and `old_score` must be the current state. nullopt removes.
+  void WriteField(CollectionId collection, std::string_view field, bool existed,
+                  std::optional<std::string_view> value);
+  void WriteScore(CollectionId collection, std::string_view member, std::optional<double> old_score,
+                  std::optional<double> new_score);
+  // Whether the latest writes are to `collection` and fill a batch.
+  bool IsSpillDue(CollectionId collection) const;
+  // Whether they are to `collection`, and follow the member writes of an earlier command.
+  bool IsFinalSpillDue(CollectionId collection) const;
+  // Logs those writes ahead of Commit. No key refers to `collection` yet, so nobody can see them,
+  // and they are discarded unless the transaction commits. See journal/huge-collections.md.
+  Task<Status> SpillNewCollection(CollectionId collection);
+  // The writes between these calls replace a collection with `member_count` of its members. They
+  // count as a removal, which a full node accepts, if there is memory for the temporary copy.
+  void BeginRemovalByCopy(uint64_t member_count) {
+    is_removing_by_copy_ = store_.resources_.HasMemoryForMembers(member_count);
+  }
+  void EndRemovalByCopy() { is_removing_by_copy_ = false; }
+  // The error with which `byte_count` log bytes would be refused now. Requires CheckSize to pass.
+  Status CheckWrite(WriteKind kind, uint64_t byte_count = 0) const {
+    return store_.resources_.CheckWrite(kind, byte_count);
+  }
+  // Fails with kLimitExceeded once the writes exceed a transaction limit, and with kUnavailable
+  // once the transaction cannot commit. Long loops must call it: later writes may be ignored.
+  Status CheckSize() const;
+
+ private:
+  // Of entry_.now. See ShardClock.
+  enum class TimeState : uint8_t { kConfirmed, kProvisional, kUnconfirmed, kRejected };
+
+  bool NeedsBatchMemory() const {
+    return writes_ &&
+           writes_->records().size() >= std::max(kMinPrefaultedBytes, batch_memory_.size());
+  }
+  bool NeedsTimeConfirmation() const {
+    return depends_on_time_ &&
+           (time_state_ == TimeState::kUnconfirmed || time_state_ == TimeState::kProvisional);
+  }
+  // Returns false if there is neither an agreed time nor an upper bound for it.
+  bool UpdateTime() { return store_.writer_.UpdateTime() || store_.clock().GetMaxTime(); }
+  bool ConflictsByExpiry(const Key& key, const KeyInfo& info);
+  void RecordExpiredKey(const Key& key, UnixMillis stored_expiry);
+  Task<Status> VerifyStoredName(const Key& key);
+  void Start();
+  void End();
+  bool IsTooLarge() const {
+    return writes_ && (lacks_write_memory_ || refused_staging_bytes_ > 0 ||
+                       writes_->records().size() > kMaxTransactionBytes ||
+                       writes_->member_record_count() > kMaxTransactionMemberCount);
+  }
+  Status MoveFirstRun(CollectionId collection, WriteSet& spilled);
+  // The key's state, expired or not.
+  std::optional<KeyInfo> FindState(const KeyDigest& digest);
+  const Overlay::Entry* FindOverlayEntry(const KeyDigest& digest);
+  std::optional<PutRecord> FindCachedRecord(const KeyDigest& digest);
+  std::string_view TrackRead(const Key& key, std::string_view value);
+  // Reserves the memory for one more record with `payload_bytes` of names and values.
+  WriteSet& PrepareWrite(size_t payload_bytes = 0);
+  template <typename MemberRecord>
+  void WriteMember(const MemberRecord& record, size_t payload_bytes, bool adds_data);
+  void GrowStagingReservation(size_t payload_bytes);
+  void AnnounceWrites();
+
+  Store& store_;
+  TransactionEntry entry_;
+  Buffer batch_memory_;
+  std::unique_ptr<WriteSet> writes_;  // Null until the first write.
+  std::optional<MemoryReservation> write_reservation_;
+  StagingReservation* staging_reservation_ = nullptr;
+  uint64_t staged_record_bytes_ = 0;  // Of the member records in `writes_`.
+  uint64_t refused_staging_bytes_ = 0;
+  bool lacks_write_memory_ = false;
+  bool adds_data_ = false;
+  bool is_removing_by_copy_ = false;
+  // On a replica without expiring keys, whose primary does not refresh the logged time.
+  bool is_time_outdated_ = false;
+  bool depends_on_time_ = false;
+  UnixMillis min_deadline_ = kMaxUnixMillis;  // Of the keys that it treated as alive.
+  TimeState time_state_ = TimeState::kConfirmed;
+  UnixMillis max_time_ = 0;           // If unconfirmed: no later deadline had passed at the start.
+  uint64_t clock_step_count_ = 0;     // If provisional: ShardClock::step_count at the start.
+  uint64_t time_version_ = 0;         // Unless unconfirmed: ShardClock::time_version at the start.
+  CollectionId anchored_collection_;  // The last one that was spilled.
+  LogAddress spill_end_;
+  LogAddress required_address_;
+  UnixMillis required_time_ = 0;  // The latest expiry of a key that it treated as absent.
+  // The last value read. Replacing it with a shorter one does not count as adding data.
+  KeyDigest read_digest_;
+  size_t read_size_ = 0;
+  Buffer read_storage_;
+  // For each verified ambiguous digest, the unique digest of the only key that may use it.
+  absl::flat_hash_map<KeyDigest, KeyDigest> verified_digests_;
+};
+
+struct ScannedKey {
+  std::string name;
+  ValueType type = ValueType::kString;
+};
+
+struct ScanPage {
+  std::vector<ScannedKey> keys;
+  uint64_t next_cursor = 0;  // 0 at the end.
+};
+
+// Returns about `count` committed keys of the owned slots among `slots`, from `cursor` (0 at the
+// start). A cursor is valid on every copy of the shard. `names` reads ahead, and suits only a scan
+// of all slots.
+Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count,
+                                KeyNameCache* names = nullptr);
+
+// The number of keys in the owned slots among `slots` at one applied address, without those that
+// have expired by the logged time of the call. Fails with kUnavailable if a running write keeps the
+// expiry of a key undecided.
+Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots);
+
+}  // namespace pinkv

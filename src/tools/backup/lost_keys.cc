@@ -1,0 +1,75 @@
+#include "tools/backup/lost_keys.h"
+
+#include "base/serialization.h"
+#include "storage/keys/value_segment.h"
+#include "storage/range/lost_ranges.h"
+#include "storage/range/run_loader.h"
+#include "storage/store/manifest.h"
+
+namespace pinkv {
+namespace {
+
+using LostIntervals = std::map<std::pair<SlotId, CollectionId>, std::string>;
+
+Task<Result<LostIntervals>> FindLostIntervals(StorageContext& context, FileSet files) {
+  CO_ASSIGN_OR_RETURN(const auto runs, co_await range::LoadRuns(context.runtime, std::move(files)));
+  CO_ASSIGN_OR_RETURN(const auto ranges, co_await range::LostRanges::Load(context, runs));
+  LostIntervals intervals;
+  for (const MemberInterval& interval : ranges.List()) {
+    intervals[{interval.slot, interval.collection}] += Encode(interval);
+  }
+  co_return intervals;
+}
+
+// A later put or deletion of the key ends its loss.
+void ApplyEntry(SlotId slot, const IndexEntry& entry, const LostIntervals& intervals,
+                LostKeys& keys) {
+  if (entry.kind == IndexEntryKind::kExpiry) return;
+  const auto lost = intervals.find({slot, entry.info.collection});
+  if (entry.kind == IndexEntryKind::kPut && (entry.is_lost || lost != intervals.end())) {
+    keys[slot][entry.digest] = entry.is_lost ? "" : lost->second;
+  } else if (const auto known = keys.find(slot); known != keys.end()) {
+    known->second.erase(entry.digest);
+    if (known->second.empty()) keys.erase(known);
+  }
+}
+
+}  // namespace
+
+Task<Result<LostKeys>> FindLostKeys(BackupPart& part, Checkpoint checkpoint, SlotSet slots) {
+  checkpoint.files = SelectSlots(checkpoint.files, slots);
+  CO_ASSIGN_OR_RETURN(const auto contents, SplitCheckpoint(checkpoint, part.context().hasher));
+  CO_ASSIGN_OR_RETURN(const auto intervals,
+                      co_await FindLostIntervals(part.context(), contents.range_files));
+  LostKeys keys;
+  std::vector<IndexEntry> entries;
+  for (const FileSetEntry& file : contents.keys.files) {
+    ValueSegmentReader reader(part.context(), file.file, ValueSegmentReader::Access::kIndexOnly,
+                              std::nullopt);
+    for (const Section& section : file.file->sections()) {
+      if (file.dropped_slots.Contains(section.slot)) continue;
+      CO_RETURN_IF_ERROR(co_await reader.ReadIndex(section, entries));
+      for (const IndexEntry& entry : entries) ApplyEntry(section.slot, entry, intervals, keys);
+    }
+  }
+  co_return keys;
+}
+
+SlotSet GetSlots(const LostKeys& keys) { return FindNewLosses({}, keys); }
+
+SlotSet FindNewLosses(const LostKeys& earlier, const LostKeys& later) {
+  SlotSet slots;
+  for (const auto& [slot, keys] : later) {
+    const auto known = earlier.find(slot);
+    const auto is_known = [&](const auto& key) {
+      const auto match = known->second.find(key.first);
+      return match != known->second.end() && match->second == key.second;
+    };
+    if (known == earlier.end() || !std::ranges::all_of(keys, is_known)) {
+      slots = slots | SlotSet(slot);
+    }
+  }
+  return slots;
+}
+
+}  // namespace pinkv

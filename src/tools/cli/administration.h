@@ -1,0 +1,25 @@
+// The commands that inspect or change a running cluster. They print to standard output.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "tools/cli/cluster_client.h"
+
+namespace pinkv {
+
+enum class StatusFormat { kText, kFullText, kJson };
+
+Task<Status> PrintStatus(ClusterClient& client, StatusFormat format);
+
+// Sends a command that starts an operation. With `waits`, shows its progress on standard error and
+// fails unless it succeeds.
+Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> command, bool waits);
+
+Task<Status> PrintRebalancePlan(ClusterClient& client);
+Task<Status> RunCancellation(ClusterClient& client, std::string operation_id);
+// An empty `source_node` means any. With `waits`, returns when the shard serves again.
+Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts_data_loss,
+                              std::string source_node, bool waits);
+
+}  // namespace pinkv

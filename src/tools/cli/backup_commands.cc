@@ -1,0 +1,181 @@
+#include "tools/cli/backup_commands.h"
+
+#include "base/logging.h"
+#include "tools/backup/backup.h"
+#include "tools/backup/backup_verification.h"
+#include "tools/cli/files.h"
+#include "tools/cli/output.h"
+#include "tools/cli/progress_meter.h"
+#include "tools/cli/quantities.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+constexpr int kMaxRecordAttempts = 3;
+
+Task<Result<ClusterLayout>> FetchLayout(ClusterClient& client) {
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await client.QueryAnyNode({"layout"}, kCallTimeout));
+  co_return Decode<ClusterLayout>(reply);
+}
+
+// Fails with kUnsupportedVersion if only nodes before version 0.4 answer.
+Task<Result<RecoveryEpochs>> FetchRecoveryEpochs(ClusterClient& client) {
+  const auto is_unsupported = [](const Result<std::string>& reply) {
+    return !reply && reply.error().message.contains("unknown PINKV subcommand");
+  };
+  auto reply = co_await client.Call({"recovery-epochs"}, kCallTimeout);
+  const bool is_old_node = is_unsupported(reply);
+  if (!reply && co_await client.SelectOtherNode()) {
+    reply = co_await client.Call({"recovery-epochs"}, kCallTimeout);
+  }
+  if (reply) co_return Decode<RecoveryEpochs>(*reply);
+  if (is_old_node || is_unsupported(reply)) {
+    co_return MakeError(ErrorCode::kUnsupportedVersion, "RECOVERY-EPOCHS requires version 0.4");
+  }
+  co_return std::unexpected(reply.error());
+}
+
+// The primaries check this too, but one of version 0.3 would only close the connection.
+Task<Status> CheckNodeVersions(ClusterClient& client) {
+  const auto reply = co_await client.QueryAnyNode(
+      {"check-format-level", std::to_string(kVersion04FormatLevel)}, kCallTimeout);
+  if (reply) co_return {};
+  if (reply.error().code != ErrorCode::kAborted) co_return std::unexpected(reply.error());
+  co_return MakeError(ErrorCode::kUnsupportedVersion,
+                      "a restore requires version 0.4 on every node: {}",
+                      reply.error().message.contains("unknown PINKV subcommand")
+                          ? "upgrade the seed nodes, and all others"
+                          : reply.error().message);
+}
+
+std::string DescribeSkippedSlots(const SlotSet& slots) {
+  return fmt::format(
+      "Skipped slots {}: they have migrated since the salvaged state. To read their salvaged "
+      "keys, restore into another cluster.",
+      slots.ToString());
+}
+
+Error DescribeRestoreFailure(Error error, const SlotSet& remaining_slots,
+                             const RestoreReport& report) {
+  if (!report.unknown_slots.empty()) {
+    error.message += fmt::format(
+        "\nUnknown outcome: slots {} may have been restored, or may be once their shard is "
+        "reachable. Check their keys before you restore them again.",
+        report.unknown_slots.ToString());
+  }
+  if (!report.skipped_slots.empty())
+    error.message += "\n" + DescribeSkippedSlots(report.skipped_slots);
+  if (const SlotSet slots = remaining_slots - report.unknown_slots - report.skipped_slots;
+      !slots.empty()) {
+    error.message += fmt::format("\nNot restored: --slots {}", slots.ToString());
+  }
+  if (error.code == ErrorCode::kAlreadyExists) {
+    error.message += "\nAdd --replace to discard the keys in those slots.";
+  }
+  return error;
+}
+
+Result<ClusterAccess> MakeClusterAccess(ClusterClient& client, const PeerOptions& peer) {
+  SettingFiles files;
+  ASSIGN_OR_RETURN(
+      NodeSecurity security,
+      LoadNodeSecurity(peer.security, {.bind_address = peer.host, .advertised_host = peer.host},
+                       files));
+  return ClusterAccess{client.runtime(), [&client] { return FetchLayout(client); },
+                       [&client] { return FetchRecoveryEpochs(client); }, std::move(security.peers),
+                       peer.host};
+}
+
+Task<Status> RunWithProgress(Runtime& runtime, const BackupProgress& progress, Task<Status> work) {
+  SetLogLevel(LogLevel::kWarning);
+  const auto print_progress = [&]() -> Task<Status> {
+    ProgressMeter meter;
+    while (true) {
+      co_await runtime.Sleep(1s);
+      PrintText(stderr, "{}\n",
+                meter.AddSample(runtime.Now(), progress.bytes_done, progress.bytes_total));
+    }
+  };
+  CO_RETURN_IF_ERROR(co_await Race(runtime, std::move(work), print_progress()));
+  if (!progress.lost_slots.empty()) {
+    PrintText(stderr,
+              "pinkv: warning: DATA LOSS: the backup lacks keys in slots {}, which the cluster had "
+              "lost before; they are restored as errors, except that another cluster omits those "
+              "whose names are lost\n",
+              progress.lost_slots.ToString());
+  }
+  co_return {};
+}
+
+// The backup is complete whether or not this succeeds.
+Task<> RecordBackupTime(ClusterClient& client, MonotonicTime start_time) {
+  for (int attempt = 1;; ++attempt) {
+    const int64_t age_ms = (client.runtime().Now() - start_time) / 1ms;
+    const auto reply =
+        co_await client.Call({"record-backup", std::to_string(age_ms)}, kCallTimeout);
+    if (reply) co_return;
+    if (attempt == kMaxRecordAttempts || !co_await client.SelectOtherNode()) {
+      co_return PrintText(stderr,
+                          "pinkv: warning: cannot record the backup's time for the metrics: {}\n",
+                          reply.error());
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string directory) {
+  CO_ASSIGN_OR_RETURN(const ClusterAccess cluster, MakeClusterAccess(client, peer));
+  CO_ASSIGN_OR_RETURN(directory, ResolvePath(directory));
+  CO_RETURN_IF_ERROR(co_await cluster.runtime.file_system().CreateDirectories(directory));
+  CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(directory, 0s));
+  BackupProgress progress;
+  const MonotonicTime start_time = cluster.runtime.Now();
+  CO_RETURN_IF_ERROR(co_await RunWithProgress(cluster.runtime, progress,
+                                              CreateBackup(cluster, directory, progress)));
+  co_await RecordBackupTime(client, start_time);
+  PrintText(stdout,
+            "The backup in {} is complete and verified: {}, of which {} bytes were copied.\n",
+            directory, FormatSize(progress.bytes_total), progress.bytes_received);
+  co_return {};
+}
+
+Task<Status> RunBackupVerification(Runtime& runtime, std::string directory) {
+  CO_ASSIGN_OR_RETURN(directory, ResolvePath(directory));
+  CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(directory, 0s));
+  BackupProgress progress;
+  CO_RETURN_IF_ERROR(
+      co_await RunWithProgress(runtime, progress, VerifyBackup(runtime, directory, progress)));
+  PrintText(stdout, "The backup in {} is intact: {}.\n", directory,
+            FormatSize(progress.bytes_total));
+  co_return {};
+}
+
+Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions options) {
+  CO_ASSIGN_OR_RETURN(const ClusterAccess cluster, MakeClusterAccess(client, peer));
+  CO_ASSIGN_OR_RETURN(options.directory, ResolvePath(options.directory));
+  CO_ASSIGN_OR_RETURN(options.scratch_directory,
+                      ResolvePath(fmt::format("{}/pinkv-restore-{:016x}", options.scratch_directory,
+                                              cluster.runtime.GetRandom())));
+  CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(options.directory, 0s));
+  CO_RETURN_IF_ERROR(co_await CheckNodeVersions(client));
+  BackupProgress progress;
+  SlotSet restored_slots;
+  RestoreReport report;
+  const Status status =
+      co_await RunWithProgress(cluster.runtime, progress,
+                               RestoreBackup(cluster, options, progress, restored_slots, &report));
+  if (!status) {
+    co_return std::unexpected(
+        DescribeRestoreFailure(status.error(), options.slots - restored_slots, report));
+  }
+  if (!report.skipped_slots.empty())
+    PrintText(stdout, "{}\n", DescribeSkippedSlots(report.skipped_slots));
+  PrintText(stdout, "Restored {} slots: {}.\n", restored_slots.size(),
+            FormatSize(progress.bytes_done));
+  co_return {};
+}
+
+}  // namespace pinkv

@@ -1,0 +1,96 @@
+#include "node/admin/operation_requests.h"
+#include "tools/cli/backup_commands.h"
+#include "tools/cli/subcommands.h"
+
+namespace pinkv {
+namespace {
+
+struct BackupArguments {
+  std::string directory;
+  std::string slots;
+  PeerOptions peer_options;
+  RestoreOptions restore_options{.scratch_directory = "/var/tmp"};
+};
+
+void AddPeerOptions(CLI::App& command, PeerOptions& options) {
+  SecuritySettings& security = options.security;
+  command
+      .add_option("--advertise", options.host,
+                  "Address of this machine for the nodes (default: 127.0.0.1)")
+      ->type_name("HOST");
+  command
+      .add_option("--cluster-secret-file", security.cluster_secret_file,
+                  "Secret of the nodes (or PINKV_CLUSTER_SECRET)")
+      ->check(CLI::ExistingFile);
+  command.add_option("--tls-cert-file", security.tls_cert_file, "Certificate for the peer ports")
+      ->check(CLI::ExistingFile);
+  command.add_option("--tls-key-file", security.tls_key_file, "Its private key")
+      ->check(CLI::ExistingFile);
+  command
+      .add_option("--peer-ca-file", security.tls_ca_file,
+                  "Authorities for the peer ports (default: --tls-ca-file)")
+      ->check(CLI::ExistingFile);
+}
+
+PeerOptions AddAdminCredentials(PeerOptions options, const ClientCredentialFlags& flags) {
+  options.security.admin_password_file = flags.password_file;
+  if (!options.security.tls_cert_file.empty() && options.security.tls_ca_file.empty()) {
+    options.security.tls_ca_file = flags.FindCaFile().value_or("");
+  }
+  return options;
+}
+
+void DefineBackupCommand(CommandRegistry& registry, BackupArguments& arguments) {
+  CLI::App& backup = registry.AddAdminCommand(
+      "backup", "Copy all data into a directory, or update it", [&](ClusterClient& client) {
+        return RunBackup(client,
+                         AddAdminCredentials(arguments.peer_options, registry.credential_flags()),
+                         arguments.directory);
+      });
+  backup.add_option("--output-dir", arguments.directory, "Directory of the backup")
+      ->type_name("DIR")
+      ->required();
+  AddPeerOptions(backup, arguments.peer_options);
+}
+
+void DefineRestoreCommand(CommandRegistry& registry, BackupArguments& arguments) {
+  CLI::App& restore = registry.AddAdminCommand(
+      "restore", "Load a backup into the cluster", [&](ClusterClient& client) {
+        if (!arguments.slots.empty())
+          arguments.restore_options.slots = ParseSlots(arguments.slots).value();
+        return RunRestore(client,
+                          AddAdminCredentials(arguments.peer_options, registry.credential_flags()),
+                          arguments.restore_options);
+      });
+  restore.add_option("--input-dir", arguments.restore_options.directory, "Directory of the backup")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  restore
+      .add_option("--scratch-dir", arguments.restore_options.scratch_directory,
+                  "Directory for temporary files (default: /var/tmp)")
+      ->check(CLI::ExistingDirectory);
+  AddSlotsOption(restore, arguments.slots, "Slots to restore (default: all)");
+  restore.add_flag("--replace", arguments.restore_options.replaces_keys,
+                   "Discard the keys in those slots");
+  restore.add_flag_callback(
+      "--verify-only",
+      [&] {
+        registry.SetAction(restore, [&] {
+          return RunOnEventLoop([&](Runtime& runtime) {
+            return RunBackupVerification(runtime, arguments.restore_options.directory);
+          });
+        });
+      },
+      "Only check the files of the backup");
+  AddPeerOptions(restore, arguments.peer_options);
+}
+
+}  // namespace
+
+void DefineBackupSubcommands(CommandRegistry& registry) {
+  auto& arguments = registry.CreateArguments<BackupArguments>();
+  DefineBackupCommand(registry, arguments);
+  DefineRestoreCommand(registry, arguments);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,237 @@
+#include "tools/salvage/slot_members.h"
+
+#include <algorithm>
+
+#include "base/serialization.h"
+#include "storage/range/damaged_block.h"
+#include "storage/range/key_encoding.h"
+#include "storage/range/lost_ranges.h"
+#include "storage/range/run_loader.h"
+
+namespace pinkv::salvage {
+namespace {
+
+// The field and its new value.
+std::pair<std::string_view, std::optional<std::string>> DescribeChange(const Record& record) {
+  if (const auto* field = std::get_if<FieldRecord>(&record)) {
+    return {field->field, std::optional<std::string>(field->value)};
+  }
+  const auto& score = std::get<ScoreRecord>(record);
+  if (!score.new_score) return {score.member, std::nullopt};
+  return {score.member, std::string(range::ViewScoreBytes(*score.new_score))};
+}
+
+void AddGap(MemberVersions& members, FieldInterval interval, size_t layer) {
+  if (!members.gaps.empty() && members.gaps.back().layer == layer &&
+      members.gaps.back().interval.end == interval.begin) {
+    members.gaps.back().interval.end = std::move(interval.end);
+  } else {
+    members.gaps.push_back({std::move(interval), layer});
+  }
+}
+
+// Only its chunk or a salt binds an index to its file.
+Task<bool> HasUnverifiedIndex(const range::Run& run) {
+  for (const auto& group : run.parts().front()->groups) {
+    const uint64_t offset = group->file_offset + group->GetDataSize();
+    if (group->file->salt() == 0 &&
+        !co_await group->file->ReadVerified({offset, offset + group->index_size})) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+}  // namespace
+
+bool MemberVersions::IsFinal(std::string_view key, size_t layer) const {
+  return std::ranges::none_of(
+      gaps, [&](const Gap& gap) { return gap.layer > layer && gap.interval.Contains(key); });
+}
+
+Task<> MemberReader::LoadSlot(const SlotHistory& history) {
+  history_ = history;
+  runs_.clear();
+  unverified_runs_.clear();
+  for (const SourceFile* file : history.files) {
+    if (!file->may_hold_ranges) continue;
+    runs_.emplace_back();
+    if (!file->has_directory) continue;
+    const auto runs = co_await range::LoadDamagedRuns(
+        runtime_, SelectSlots({file->entry}, SlotSet(history.slot, history.slot)));
+    if (runs) {
+      runs_.back() = runs->at(0);
+      if (co_await HasUnverifiedIndex(*runs_.back())) unverified_runs_.insert(runs_.back().get());
+    } else {
+      report_.AddReadError(runs.error());
+    }
+  }
+  record_indexes_.clear();
+  for (size_t index = 0; index < history.records.size(); ++index) {
+    const Record& record = history.records[index].record;
+    if (const auto* field = std::get_if<FieldRecord>(&record)) {
+      record_indexes_[field->collection].push_back(index);
+    } else if (const auto* score = std::get_if<ScoreRecord>(&record)) {
+      record_indexes_[score->collection].push_back(index);
+    }
+  }
+  lost_intervals_.clear();
+  const MemberVersions markers =
+      co_await ReadMembers(range::kLostRangeCollection, {}, ChunkPolicy::kAcceptVisibleDamage);
+  for (const auto& [key, version] : markers.versions) {
+    const auto lost = Decode<MemberInterval>(key);
+    if (version.value && lost && !lost->is_by_score) lost_intervals_.push_back(*lost);
+  }
+}
+
+uint64_t MemberReader::EstimateBytes(CollectionId collection) const {
+  uint64_t block_count = 0;
+  for (const range::RunRef& run : runs_) {
+    if (!run) continue;
+    for (const range::Extent& extent : FindSlice(*run, collection).extents) {
+      block_count += extent.last_block - extent.first_block + 1;
+    }
+  }
+  return block_count * range::kTargetBlockBytes;
+}
+
+Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
+                                               const FieldInterval& interval, ChunkPolicy policy,
+                                               const MemberCandidates* candidates) {
+  MemberVersions members;
+  size_t layer = 0;
+  for (const range::RunRef& run : runs_) {
+    ++layer;
+    if (!run || (policy == ChunkPolicy::kRequireIntact && unverified_runs_.contains(run.get()))) {
+      AddGap(members, interval, layer);
+    } else if (const range::RunSlice slice = FindSlice(*run, collection); !slice.extents.empty()) {
+      co_await ReadBlocks(slice, interval, layer, policy, candidates, members);
+    }
+  }
+  const auto is_filler = [](const auto& entry) { return !range::IsFieldKey(entry.first); };
+  // The runs hold fillers for the members that the shard had already lost.
+  ++layer;
+  for (const MemberInterval& lost : lost_intervals_) {
+    const FieldInterval gap{std::max(lost.begin, interval.begin), lost.end};
+    if (lost.collection != collection || !lost.Contains(gap.begin) ||
+        !interval.Contains(gap.begin)) {
+      continue;
+    }
+    std::erase_if(members.versions,
+                  [&](const auto& entry) { return gap.Contains(entry.first) && is_filler(entry); });
+    AddGap(members, gap, layer);
+  }
+  // A filler remains if the block with its marker is unreadable.
+  if (collection != range::kLostRangeCollection && std::erase_if(members.versions, is_filler) > 0) {
+    AddGap(members, interval, layer);
+  }
+  const size_t gap_layer = layer + 1;
+  if (history_.gap_index) AddGap(members, interval, gap_layer);
+  for (const size_t index : record_indexes_[collection]) {
+    auto [field, value] = DescribeChange(history_.records[index].record);
+    const range::FieldKey key(field);
+    if (!interval.Contains(key.view())) continue;
+    members.versions[std::string(key.view())] = {
+        std::move(value), index < history_.gap_index.value_or(0) ? layer : gap_layer};
+  }
+  co_return members;
+}
+
+range::RunSlice MemberReader::FindSlice(const range::Run& run, CollectionId collection) const {
+  return {run.FindExtents({{history_.slot, collection}, range::Ordering::kByField})};
+}
+
+Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
+                                ChunkPolicy policy, const MemberCandidates* candidates,
+                                MemberVersions& members) {
+  const auto get_separator = [](range::BlockPosition position) {
+    return std::string(position.group().GetSeparator(position.block_index));
+  };
+  range::BlockPosition next = slice.FindBlock(interval.begin);
+  for (bool has_next = true; has_next;) {
+    const range::BlockPosition position = next;
+    FieldInterval covered{std::max(interval.begin, get_separator(position)), interval.end};
+    if (!interval.Contains(covered.begin)) break;
+    has_next = slice.Advance(next, Direction::kAscending) && interval.Contains(get_separator(next));
+    if (has_next) covered.end = get_separator(next);
+
+    Result<range::Block> block = co_await ReadBlock(position, policy);
+    std::string rebuilt;
+    if (!block) {
+      if (block.error().code != ErrorCode::kUnavailable) report_.AddReadError(block.error());
+      if (policy == ChunkPolicy::kAcceptVisibleDamage) {
+        rebuilt = co_await ReadDamagedBlock(position, covered, candidates, members);
+      }
+      if (rebuilt.empty()) {
+        AddGap(members, std::move(covered), layer);
+        continue;
+      }
+      block = range::Block(rebuilt);
+    }
+    for (size_t index = 0; index < block->count(); ++index) {
+      const range::Entry entry = block->GetEntry(index);
+      if (!interval.Contains(entry.key)) continue;
+      members.versions[std::string(entry.key)] = {
+          entry.weight < 0 ? std::nullopt : std::optional<std::string>(entry.value), layer};
+    }
+  }
+}
+
+Task<std::string> MemberReader::ReadDamagedBlock(range::BlockPosition position,
+                                                 const FieldInterval& covered,
+                                                 const MemberCandidates* candidates,
+                                                 MemberVersions& members) {
+  const range::PageBlock block{position.group().shared_from_this(), *position.extent,
+                               position.block_index, covered.end};
+  const SectionFile& file = *block.group->file;
+  const FileRange range = block.GetFileRange();
+  const std::string stored =
+      co_await ReadAvailableBytes(*file.data_file(), range.begin, range.size(), report_);
+  // Without a salt, the stored checksum may be that of a lost write.
+  if (candidates != nullptr && file.salt() != 0) {
+    range::DamagedBlock damaged(block, file.salt(), stored);
+    std::set<std::string> keys;
+    const auto add_keys = [&](const auto& versions) {
+      for (auto entry = versions.lower_bound(covered.begin);
+           entry != versions.end() && covered.Contains(entry->first); ++entry) {
+        keys.insert(entry->first);
+      }
+    };
+    add_keys(candidates->versions);
+    add_keys(members.versions);
+    for (const std::string& key : keys) {
+      std::span<const range::DamagedBlock::Version> versions;
+      if (const auto found = candidates->versions.find(key); found != candidates->versions.end()) {
+        versions = found->second;
+      }
+      const auto older = members.versions.find(key);
+      damaged.AddVersions(key, versions,
+                          older == members.versions.end() ? std::nullopt : older->second.value);
+    }
+    if (std::string rebuilt = co_await damaged.Rebuild(runtime_); !rebuilt.empty())
+      co_return rebuilt;
+  }
+  for (const range::Entry& entry : range::ListSurvivingEntries(stored)) {
+    members.unverified_versions.emplace_back(entry.key, range::GetVersion(entry));
+  }
+  co_return "";
+}
+
+Task<Result<range::Block>> MemberReader::ReadBlock(range::BlockPosition position,
+                                                   ChunkPolicy policy) {
+  const range::BlockGroup& group = position.group();
+  CO_ASSIGN_OR_RETURN(
+      const std::string_view bytes,
+      co_await buffer_.Read(*group.file->data_file(), group.file_offset + position.info().offset,
+                            position.info().size, group.file_offset + group.GetDataSize()));
+  CO_RETURN_IF_ERROR(range::VerifyBlock(position, bytes));
+  const uint64_t offset = group.file_offset + position.info().offset;
+  const auto has_visible_damage = [&](FileRange chunk) {
+    return range::HasVisibleDamage(runtime_, group.file, chunk);
+  };
+  CO_RETURN_IF_ERROR(co_await verifier_.Verify(*group.file, {offset, offset + bytes.size()}, policy,
+                                               has_visible_damage));
+  co_return range::Block(bytes);
+}
+
+}  // namespace pinkv::salvage

@@ -1,0 +1,339 @@
+#include "runtime/pacing/background_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+
+#include "simulation/environment/simulation.h"
+
+namespace pinkv {
+namespace {
+
+struct Measurement {
+  double total_mib_per_second = 0;
+  std::map<WorkClass, double> mib_per_second;
+  Duration commit_p99 = 0s;
+};
+
+class BackgroundSchedulerTest : public testing::Test {
+ protected:
+  // At 1,000 commits per second.
+  static constexpr double kCommitMibPerSecond = 31.25;
+
+  void ThrottleDisk(uint64_t mib_per_second) {
+    disk_options.bytes_per_second = mib_per_second * kMiB;
+    disk_options.burst_duration = 20ms;
+  }
+
+  void StartWorkers(WorkClass work_class) {
+    for (int index = 0; index < 8; ++index) scope.Spawn(RunWorker(work_class));
+  }
+
+  Task<> RunWorker(WorkClass work_class) {
+    while (true) {
+      co_await scheduler->Acquire(machine, work_class, step_bytes);
+      EXPECT_TRUE(co_await file->Write(0, zeros.Slice(0, step_bytes), WriteMode::kDurable));
+      written_bytes[work_class] += step_bytes;
+    }
+  }
+
+  Task<> Commit() {
+    const MonotonicTime start = machine.Now();
+    EXPECT_TRUE(co_await file->Write(0, zeros.Slice(0, 32 * kKiB), WriteMode::kDurable));
+    latencies.push_back(machine.Now() - start);
+    scheduler->ReportCommitLatency(machine, latencies.back());
+  }
+
+  Task<> CommitOpenLoop() {
+    for (MonotonicTime time = machine.Now();; time += 1ms) {
+      co_await machine.SleepUntil(time);
+      scope.Spawn(Commit());
+    }
+  }
+
+  Measurement Measure(Duration warmup, Duration duration) {
+    simulation.RunFor(warmup);
+    latencies.clear();
+    written_bytes.clear();
+    simulation.RunFor(duration);
+    Measurement result;
+    for (const auto& [work_class, byte_count] : written_bytes) {
+      const double rate = static_cast<double>(byte_count) / kMiB / ToFractionalSeconds(duration);
+      result.mib_per_second[work_class] = rate;
+      result.total_mib_per_second += rate;
+    }
+    std::ranges::sort(latencies);
+    if (!latencies.empty()) result.commit_p99 = latencies[latencies.size() * 99 / 100];
+    fmt::print("background {:.1f} MiB/s, commit p99 {} us\n", result.total_mib_per_second,
+               result.commit_p99 / 1us);
+    return result;
+  }
+
+  void ExpectSpareBandwidthIsUsed(uint64_t disk_mib_per_second, Duration warmup) {
+    ThrottleDisk(disk_mib_per_second);
+    const Measurement result = Measure(warmup, 20s);
+    EXPECT_GE(result.total_mib_per_second,
+              0.8 * (static_cast<double>(disk_mib_per_second) - kCommitMibPerSecond));
+    EXPECT_LE(result.commit_p99, disk_options.max_latency * 5 / 4);
+  }
+
+  Simulation simulation{1};
+  SimulatedMachine& machine = simulation.AddMachine("a");
+  DiskOptions& disk_options = machine.disk().options();
+  std::optional<BackgroundScheduler> scheduler{std::in_place};
+  std::unique_ptr<File> file =
+      simulation.RunTask(machine, machine.disk().OpenFile("/file", OpenMode::kCreateNew)).value();
+  const Buffer zeros = Buffer::CopyPadded(std::string(kBackgroundStepBytes, '\0'));
+  uint64_t step_bytes = kBackgroundStepBytes;
+  std::map<WorkClass, uint64_t> written_bytes;
+  std::vector<Duration> latencies;
+  TaskScope scope{machine};
+};
+
+TEST_F(BackgroundSchedulerTest, DoesNotPaceWithoutCommits) {
+  ThrottleDisk(1000);
+  StartWorkers(WorkClass::kRebalance);
+  EXPECT_GT(Measure(0s, 200ms).total_mib_per_second, 950);
+}
+
+TEST_F(BackgroundSchedulerTest, RelayGetsTheTransferRateAgain) {
+  ThrottleDisk(150);
+  double relayed_mib = 0;
+  const auto relay_steps = [&]() -> Task<> {
+    while (true) {
+      co_await scheduler->AcquireForRelay(machine, step_bytes);
+      relayed_mib += static_cast<double>(step_bytes) / kMiB;
+    }
+  };
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRebalance);
+  simulation.RunFor(2s);
+  const SpawnedTask relay(machine, relay_steps());
+  const double download_rate = Measure(0s, 10s).total_mib_per_second;
+  EXPECT_NEAR(relayed_mib / 10, download_rate, download_rate / 10);
+  EXPECT_GE(download_rate, 0.8 * (150 - kCommitMibPerSecond));
+}
+
+TEST_F(BackgroundSchedulerTest, AcceleratesOnFastDisk) {
+  ThrottleDisk(2000);
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRebalance);
+  EXPECT_GT(Measure(0s, 1s).total_mib_per_second, 500);
+}
+
+TEST_F(BackgroundSchedulerTest, FollowsChangingThrottle) {
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRepair);
+  ExpectSpareBandwidthIsUsed(150, 2s);
+  ExpectSpareBandwidthIsUsed(60, 2s);
+  ExpectSpareBandwidthIsUsed(200, 60s);
+}
+
+TEST_F(BackgroundSchedulerTest, IgnoresLatencyThatBackgroundWorkDoesNotCause) {
+  scheduler.emplace(200 * kMiB);
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRepair);
+  simulation.RunFor(1s);
+  disk_options.min_latency = 2ms;
+  disk_options.max_latency = 6ms;
+  EXPECT_GT(Measure(0s, 5s).total_mib_per_second, 180);
+}
+
+TEST_F(BackgroundSchedulerTest, IsolatedStallsDoNotCompound) {
+  scheduler.emplace(200 * kMiB);
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRepair);
+  for (Duration delay = 1s; delay < 20s; delay += 1s) {
+    simulation.clock().ScheduleAfter(delay, [this] { machine.disk().Stall(50ms); });
+  }
+  EXPECT_GT(Measure(15s, 5s).total_mib_per_second, 150);
+}
+
+TEST_F(BackgroundSchedulerTest, SharesRateByPriorityWithoutStarvation) {
+  ThrottleDisk(50);
+  scope.Spawn(CommitOpenLoop());
+  for (const WorkClass work_class : {WorkClass::kFlush, WorkClass::kRepair, WorkClass::kCompaction,
+                                     WorkClass::kRebalance, WorkClass::kMaintenance}) {
+    StartWorkers(work_class);
+  }
+  const Measurement result = Measure(5s, 20s);
+  EXPECT_GE(result.total_mib_per_second, 0.99 * BackgroundScheduler::kMinDiskRate / kMiB);
+  ASSERT_EQ(result.mib_per_second.size(), 5);
+  double expected_rate = result.total_mib_per_second * 16 / 31;
+  for (const auto& [work_class, rate] : result.mib_per_second) {
+    EXPECT_NEAR(rate, expected_rate, expected_rate / 10);
+    expected_rate /= 2;
+  }
+}
+
+TEST_F(BackgroundSchedulerTest, FloorHoldsUnderFrequentStalls) {
+  scheduler.emplace(100 * kMiB, 100 * kMiB);
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kRebalance);
+  for (Duration delay = 150ms; delay < 10s; delay += 150ms) {
+    simulation.clock().ScheduleAfter(delay, [this] { machine.disk().Stall(25ms); });
+  }
+  EXPECT_GT(Measure(5s, 5s).total_mib_per_second, 80);
+}
+
+TEST_F(BackgroundSchedulerTest, RebalancingYieldsToRepairThatIsLimitedElsewhere) {
+  ThrottleDisk(200);
+  const auto receive_repair = [this]() -> Task<> {
+    for (int step = 0; step < 1000; ++step) {
+      co_await scheduler->Acquire(machine, WorkClass::kRepair, kBackgroundStepBytes);
+      co_await machine.Sleep(5ms);
+    }
+  };
+  scope.Spawn(receive_repair());
+  StartWorkers(WorkClass::kRebalance);
+  // A quarter of the repair's 50 MiB/s, plus the floor.
+  EXPECT_LT(Measure(1s, 3s).total_mib_per_second, 20);
+  EXPECT_GT(Measure(3s, 1s).total_mib_per_second, 190);
+}
+
+TEST_F(BackgroundSchedulerTest, SmallStepsStayUnderAnOperationLimit) {
+  disk_options.operations_per_second = 3000;
+  disk_options.burst_duration = 20ms;
+  step_bytes = 4 * kKiB;
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kCompaction);
+  const Measurement result = Measure(3s, 20s);
+  // The commits leave 2,000 operations per second.
+  EXPECT_GE(result.total_mib_per_second, 0.8 * 2000 * 4 / 1024);
+  EXPECT_LE(result.commit_p99, disk_options.max_latency * 2);
+}
+
+// Reads have their own quota per 100 ms, so the latency of commits does not show it.
+class ReadQuotaTest : public BackgroundSchedulerTest {
+ protected:
+  static constexpr Duration kPeriod = 100ms;
+
+  ReadQuotaTest() {
+    scope.Spawn(CommitOpenLoop());
+    scope.Spawn(ReadColdValues());
+  }
+
+  Task<> Read(uint64_t byte_count) {
+    while (true) {
+      const MonotonicTime period_start =
+          machine.Now() - (machine.Now() - MonotonicTime()) % kPeriod;
+      if (std::exchange(current_period, period_start) != period_start) used_bytes = 0;
+      if (used_bytes < quota_mib_per_second * kMiB / 10 &&
+          machine.Now() < period_start + kPeriod - unrelated_stall) {
+        break;
+      }
+      co_await machine.SleepUntil(period_start + kPeriod);
+    }
+    used_bytes += byte_count;
+    co_await machine.Sleep(300us);
+  }
+
+  Task<> ReadColdValues() {
+    while (true) {
+      const MonotonicTime start = machine.Now();
+      co_await Read(0);
+      if (machine.Now() - start > 1ms) stalled_time += machine.Now() - start;
+    }
+  }
+
+  Task<> ReadFiles(WorkClass work_class) {
+    while (true) {
+      co_await scheduler->Acquire(machine, work_class, step_bytes);
+      const MonotonicTime start = machine.Now();
+      co_await Read(step_bytes);
+      scheduler->ReportReadLatency(machine, machine.Now() - start);
+      written_bytes[work_class] += step_bytes;
+    }
+  }
+
+  uint64_t quota_mib_per_second = 150;
+  Duration unrelated_stall = 0s;
+  Duration stalled_time = 0s;
+  MonotonicTime current_period;
+  uint64_t used_bytes = 0;
+};
+
+TEST_F(ReadQuotaTest, VerificationStaysBelowIt) {
+  scope.Spawn(ReadFiles(WorkClass::kMaintenance));
+  EXPECT_GT(Measure(0s, 60s).total_mib_per_second, 100);
+  EXPECT_LT(stalled_time, 300ms);
+}
+
+TEST_F(ReadQuotaTest, VerificationBacksOffFromAnIopsCap) {
+  scope.Spawn(ReadFiles(WorkClass::kMaintenance));
+  simulation.RunFor(5s);
+  EXPECT_EQ(scheduler->ChooseStepBytes(machine), kMiB);
+  unrelated_stall = 20ms;
+  EXPECT_LT(Measure(5s, 5s).total_mib_per_second, 64);
+}
+
+TEST_F(ReadQuotaTest, TransferUsesMostOfItAndFollowsAChange) {
+  scope.Spawn(ReadFiles(WorkClass::kRepair));
+  for (const uint64_t quota : {150, 80, 400}) {
+    quota_mib_per_second = quota;
+    simulation.RunFor(quota == 400 ? 60s : 0s);
+    stalled_time = 0s;
+    EXPECT_GT(Measure(0s, 70s).total_mib_per_second, 0.85 * static_cast<double>(quota));
+    EXPECT_LT(stalled_time, 1s) << quota;
+  }
+}
+
+TEST_F(ReadQuotaTest, StallsAtALowRateSetNoLimit) {
+  scheduler.emplace(50 * kMiB);
+  unrelated_stall = 25ms;
+  scope.Spawn(ReadFiles(WorkClass::kRepair));
+  simulation.RunFor(5300ms);
+  unrelated_stall = 0s;
+  EXPECT_GT(Measure(1s, 5s).total_mib_per_second, 48);
+}
+
+TEST_F(ReadQuotaTest, UnrelatedPeriodicStallsDoNotRatchetATransferDown) {
+  scheduler.emplace(200 * kMiB);
+  quota_mib_per_second = 1000;
+  unrelated_stall = 25ms;
+  scope.Spawn(ReadFiles(WorkClass::kRepair));
+  EXPECT_GT(Measure(10s, 10s).total_mib_per_second, 0.8 * 150);
+}
+
+TEST_F(BackgroundSchedulerTest, PauseStopsOnlyTransfers) {
+  ThrottleDisk(200);
+  StartWorkers(WorkClass::kRepair);
+  StartWorkers(WorkClass::kFlush);
+  simulation.RunFor(100ms);
+  scheduler->PauseTransfers(machine, 500ms);
+  auto rates = Measure(100ms, 400ms).mib_per_second;
+  EXPECT_EQ(rates[WorkClass::kRepair], 0);
+  EXPECT_GT(rates[WorkClass::kFlush], 190);
+  EXPECT_GT(Measure(50ms, 200ms).mib_per_second[WorkClass::kRepair], 80);
+}
+
+TEST_F(BackgroundSchedulerTest, CeilingLimitsOnlyTransfers) {
+  scheduler.emplace(10 * kMiB);
+  ThrottleDisk(200);
+  for (const auto work_class :
+       {WorkClass::kRepair, WorkClass::kRebalance, WorkClass::kCompaction}) {
+    StartWorkers(work_class);
+  }
+  auto rates = Measure(0s, 5s).mib_per_second;
+  EXPECT_NEAR(rates[WorkClass::kRepair], 8, 0.1);
+  EXPECT_NEAR(rates[WorkClass::kRebalance], 2, 0.1);
+  EXPECT_GT(rates[WorkClass::kCompaction], 180);
+}
+
+TEST_F(BackgroundSchedulerTest, CancelledStepsDoNotDelayLaterOnes) {
+  BackgroundScheduler limited(kMiB);
+  {
+    TaskScope steps(machine);
+    for (int index = 0; index < 100; ++index)
+      steps.Spawn(limited.Acquire(machine, WorkClass::kRebalance, kMiB));
+    simulation.RunFor(10ms);
+  }
+  const MonotonicTime start = machine.Now();
+  simulation.RunTask(machine, limited.Acquire(machine, WorkClass::kRebalance, kMiB));
+  // Only the first step had started.
+  EXPECT_NEAR(ToFractionalSeconds(machine.Now() - start), 1, 0.1);
+}
+
+}  // namespace
+}  // namespace pinkv

@@ -1,0 +1,163 @@
+#include "runtime/uring/uring_runtime.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <map>
+#include <thread>
+
+#include "runtime/async/combinators.h"
+#include "runtime/pacing/input_tick.h"
+
+namespace pinkv {
+namespace {
+
+TEST(UringRuntimeTest, RunsPostedFunctionsInOrderBeforeStopping) {
+  constexpr int kPostCount = 10'000;
+  const auto runtime = UringRuntime::Create().value();
+  std::jthread loop([&] {
+    runtime->Run();
+    runtime->Shutdown();
+  });
+  std::array<int, 4> counts{};
+  std::vector<std::jthread> posters;
+  posters.reserve(counts.size());
+  for (int& count : counts) {
+    posters.emplace_back([&] {
+      for (int index = 0; index < kPostCount; ++index) {
+        // The buffer is freed on another thread than the one that allocated it.
+        runtime->Post(
+            [&count, index, buffer = Buffer::Allocate(index)] { EXPECT_EQ(count++, index); });
+      }
+    });
+  }
+  posters.clear();
+  runtime->Stop();
+  loop.join();
+  for (const int count : counts) EXPECT_EQ(count, kPostCount);
+}
+
+TEST(UringRuntimeTest, DeferredInputIsBoundedPerTurnAndInMemory) {
+  constexpr size_t kSocketCount = 256;
+  const Buffer message = Buffer::CopyPadded(std::string(512 * kKiB, 'x'));
+  const auto runtime = UringRuntime::Create().value();
+  const auto listener = runtime->network().Listen({"127.0.0.1", 0}).value();
+  std::vector<std::unique_ptr<Socket>> senders;
+  std::vector<std::unique_ptr<Socket>> receivers;
+  for (size_t index = 0; index < kSocketCount; ++index) {
+    senders.push_back(
+        runtime->RunTask(runtime->network().Connect({"127.0.0.1", listener->port()})).value());
+    senders.back()->SendBuffer(message);
+    receivers.push_back(runtime->RunTask(listener->Accept()).value());
+  }
+  std::map<MonotonicTime, size_t> bytes_by_turn;
+  size_t first_input_bytes = 0;
+  const auto receive_once = [&](size_t index) -> Task<Status> {
+    receivers[index]->DeferInputToTick();
+    CO_RETURN_IF_ERROR(co_await receivers[index]->Receive());
+    bytes_by_turn[runtime->Now()] += receivers[index]->input().size();
+    first_input_bytes += receivers[index]->input().size();
+    co_return {};
+  };
+  ASSERT_TRUE(
+      runtime->RunTask(RunConcurrently(*runtime, kSocketCount, kSocketCount, receive_once)));
+  for (const auto& [time, byte_count] : bytes_by_turn) EXPECT_LE(byte_count, 9 * kMiB);
+  EXPECT_LE(first_input_bytes, 18 * kMiB);
+
+  const auto receive_rest = [&](size_t index) -> Task<Status> {
+    Socket& socket = *receivers[index];
+    for (size_t size = socket.input().size(); size < message.size();) {
+      socket.Consume(socket.input().size());
+      CO_RETURN_IF_ERROR(co_await socket.Receive());
+      size += socket.input().size();
+    }
+    co_return {};
+  };
+  EXPECT_TRUE(runtime->RunTask(WithTimeout(
+      *runtime, 120s, RunConcurrently(*runtime, kSocketCount, kSocketCount, receive_rest))));
+}
+
+// A lost wakeup of the InputPoller would stop the echo until the timeout.
+TEST(UringRuntimeTest, DeferredInputArrivesWithAndWithoutTheTick) {
+  constexpr int kMinRoundCount = 200;
+  const auto server = UringRuntime::Create({.tick_interval = 1ms}).value();
+  const auto listener = server->network().Listen({"127.0.0.1", 0}).value();
+  InputTick& tick = *server->FindInputTick();
+  std::jthread client_thread([&] {
+    const auto runtime = UringRuntime::Create().value();
+    const auto socket =
+        runtime->RunTask(runtime->network().Connect({"127.0.0.1", listener->port()})).value();
+    for (socket->Send("x"); runtime->RunTask(socket->Receive()); socket->Send("x")) {
+      socket->Consume(1);
+    }
+  });
+  auto socket = server->RunTask(listener->Accept()).value();
+  socket->DeferInputToTick();
+  const auto echo = [&]() -> Task<Status> {
+    for (std::array<int, 2> counts{}; std::ranges::min(counts) < kMinRoundCount;) {
+      CO_RETURN_IF_ERROR(co_await socket->Receive());
+      EXPECT_EQ(socket->input(), "x");
+      EXPECT_EQ(server->Now(), tick.last_time());
+      ++counts[tick.is_active() ? 1 : 0];
+      // Makes the tick look harmless, so that it stays active.
+      tick.RecordRequests(tick.is_active() ? 1'000'000 : 1'000);
+      socket->Consume(1);
+      socket->Send("x");
+    }
+    co_return {};
+  };
+  EXPECT_TRUE(server->RunTask(WithTimeout(*server, 60s, echo())));
+  socket.reset();
+  server->RunTask([&]() -> Task<> { co_await server->Sleep(10ms); }());
+}
+
+TEST(UringRuntimeTest, MessagesThatArrivedDuringPausePrecedeTheirTimeouts) {
+  constexpr size_t kConnectionCount = 300;
+  const auto receiver = UringRuntime::Create().value();
+  const auto sender = UringRuntime::Create().value();
+  const auto listener = receiver->network().Listen({"127.0.0.1", 0}).value();
+  std::vector<std::unique_ptr<Socket>> clients;
+  std::vector<std::unique_ptr<Socket>> servers;
+  for (size_t index = 0; index < kConnectionCount; ++index) {
+    clients.push_back(
+        sender->RunTask(sender->network().Connect({"127.0.0.1", listener->port()})).value());
+    servers.push_back(receiver->RunTask(listener->Accept()).value());
+  }
+
+  const auto receive = [&](size_t index) {
+    return WithTimeout(*receiver, 50ms, servers[index]->Receive());
+  };
+  const auto send_and_pause = [&]() -> Task<> {
+    co_await receiver->WaitForEndOfTurn();
+    for (const auto& client : clients) {
+      client->Send("heartbeat");
+      EXPECT_TRUE(sender->RunTask(client->WaitForOutput(0)));
+    }
+    std::this_thread::sleep_for(100ms);
+  };
+  const SpawnedTask pause(*receiver, send_and_pause());
+  EXPECT_TRUE(
+      receiver->RunTask(RunConcurrently(*receiver, kConnectionCount, kConnectionCount, receive)));
+}
+
+TEST(UringRuntimeTest, DestructionClosesEveryDescriptor) {
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  const auto initial_count = count_descriptors();
+  {
+    const auto runtime = UringRuntime::Create().value();
+    const auto listener = runtime->network().Listen({"127.0.0.1", 0}).value();
+    const auto socket =
+        runtime->RunTask(runtime->network().Connect({"127.0.0.1", listener->port()})).value();
+    EXPECT_FALSE(runtime->RunTask(WithTimeout(*runtime, 1ms, socket->Receive())));
+    const std::string path =
+        fmt::format("{}pinkv-io-test-{}", testing::TempDir(), runtime->GetRandom());
+    const auto file = runtime->RunTask(runtime->file_system().OpenFile(path, OpenMode::kCreateNew));
+    EXPECT_TRUE(runtime->RunTask(runtime->file_system().Remove(path)));
+  }
+  EXPECT_EQ(count_descriptors(), initial_count);
+}
+
+}  // namespace
+}  // namespace pinkv

@@ -1,0 +1,116 @@
+#include <gtest/gtest.h>
+
+#include "runtime/async/combinators.h"
+#include "unit/storage/store/store_test_support.h"
+
+namespace pinkv {
+namespace {
+
+constexpr int kKeyCount = 40;
+constexpr Duration kReadLatency = 1ms;
+
+// The keys "key0" to "key39" and "large" exist, and none of their values is cached.
+class PrefetchTest : public testing::Test, public StoreFixture {
+ protected:
+  using StoreFixture::Run;
+
+  PrefetchTest() {
+    WriteKeys(*this, "key", kKeyCount, "old value");
+    RunOrDie(SetString(store(), "large", std::string(9 * kKiB, 'x')));
+    TakeCheckpoint();
+    Restart();
+    simulation().RunFor(500ms);
+    disk().options().min_latency = disk().options().max_latency = kReadLatency;
+    initial_read_count_ = disk().counters().read_count;
+  }
+
+  SimulatedDisk& disk() { return machine().disk(); }
+  uint64_t CountReads() { return disk().counters().read_count - initial_read_count_; }
+
+  KeyLookup MakeLookup(const std::string& name) {
+    return {PrepareKey(store(), ComputeSlot(name), name).digest, ComputeSlot(name),
+            /*reads_value=*/true};
+  }
+  std::vector<KeyLookup> MakeAllLookups() {
+    std::vector<KeyLookup> lookups(kKeyCount);
+    for (int index = 0; KeyLookup& lookup : lookups)
+      lookup = MakeLookup(fmt::format("key{}", index++));
+    return lookups;
+  }
+  Task<> LoadAllValues() {
+    const std::vector<KeyLookup> lookups = MakeAllLookups();
+    std::ignore =
+        co_await RunConcurrently(machine(), kKeyCount, 16, [&](size_t index) -> Task<Status> {
+          co_await store().LoadValue(lookups[index]);
+          co_return {};
+        });
+  }
+  int64_t CountLoadableValues() {
+    return std::ranges::count_if(
+        MakeAllLookups(), [&](const KeyLookup& lookup) { return store().IsValueLoadable(lookup); });
+  }
+  // Starts loading all keys. The first reads complete after 1 s, and other I/O much sooner.
+  void StartSlowLoad() {
+    disk().options().min_latency = disk().options().max_latency = 1s;
+    scope().Spawn(LoadAllValues());
+    simulation().RunFor(500us);
+    disk().options().min_latency = disk().options().max_latency = kReadLatency;
+  }
+
+ private:
+  uint64_t initial_read_count_ = 0;
+};
+
+TEST_F(PrefetchTest, OnlySmallUncachedValuesAreLoadable) {
+  ASSERT_EQ(GetString(*this, "key0"), "old value");
+  for (const char* name : {"key0", "absent", "large"}) {
+    EXPECT_FALSE(store().IsValueLoadable(MakeLookup(name))) << name;
+  }
+  EXPECT_TRUE(store().IsValueLoadable(MakeLookup("key1")));
+}
+
+TEST_F(PrefetchTest, LoadsOverlapAndReadEachValueOnce) {
+  const MonotonicTime start_time = machine().Now();
+  Run(LoadAllValues());
+  EXPECT_EQ((machine().Now() - start_time) / kReadLatency, 3);
+  EXPECT_EQ(CountLoadableValues(), 0);
+
+  Run(LoadAllValues());
+  for (int index = 0; index < kKeyCount; ++index) {
+    EXPECT_EQ(GetString(*this, fmt::format("key{}", index)), "old value");
+  }
+  EXPECT_EQ(CountReads(), kKeyCount);
+}
+
+TEST_F(PrefetchTest, LoadDoesNotUndoConcurrentWrites) {
+  StartSlowLoad();
+  // The first two keys are being read, and the last two are still queued.
+  for (const char* name : {"key0", "key38"}) RunOrDie(SetString(store(), name, "new value"));
+  for (const char* name : {"key1", "key39"}) RunOrDie(DeleteKey(store(), name));
+  RunOrDie(WaitUntilApplied(store().GetPendingEnd()));
+  ASSERT_EQ(CountReads(), 0);
+
+  simulation().RunFor(2s);
+  EXPECT_EQ(CountReads(), kKeyCount - 2);
+  for (const char* name : {"key0", "key38"}) EXPECT_EQ(GetString(*this, name), "new value");
+  for (const char* name : {"key1", "key39"}) EXPECT_EQ(GetString(*this, name), std::nullopt);
+}
+
+TEST_F(PrefetchTest, CancelledLoadLeavesTheStoreUsable) {
+  StartSlowLoad();
+  scope().CancelAll();
+  simulation().RunFor(2s);
+  EXPECT_EQ(CountLoadableValues(), kKeyCount);
+  EXPECT_EQ(GetString(*this, "key0"), "old value");
+}
+
+TEST_F(PrefetchTest, FailedReadStopsTheCopy) {
+  disk().options().read_error_probability = 1;
+  Run(LoadAllValues());
+  ASSERT_TRUE(store().failure());
+  EXPECT_EQ(store().failure()->code, ErrorCode::kIo);
+  EXPECT_EQ(CountLoadableValues(), 0);
+}
+
+}  // namespace
+}  // namespace pinkv
