@@ -63,6 +63,11 @@ struct ClusterView {
            });
   }
 
+  // The gate for every format and message of level 5. It opens once etcd records that every node
+  // has that level, and no older node can start after that.
+  bool IsFormatLevel5Enabled() const {
+    return cluster && cluster->min_format_level >= kVersion05FormatLevel;
+  }
   // True if every node that has a copy, or may get one, has at least `format_level`.
   bool SupportsFormatLevel(uint32_t format_level) const;
   // The same, with an error that names the nodes below `format_level` and the remedy.

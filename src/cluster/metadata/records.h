@@ -53,7 +53,8 @@ struct ClusterRecord {
 inline constexpr uint32_t kPagedStringFormatLevel = 2;
 inline constexpr uint32_t kVersion03FormatLevel = 3;  // Every format that version 0.3 adds.
 inline constexpr uint32_t kVersion04FormatLevel = 4;  // Every format that version 0.4 adds.
-inline constexpr uint32_t kFormatLevel = kVersion04FormatLevel;
+inline constexpr uint32_t kVersion05FormatLevel = 5;  // Every format that version 0.5 adds.
+inline constexpr uint32_t kFormatLevel = kVersion05FormatLevel;
 
 struct NodeRecord {
   std::string name;

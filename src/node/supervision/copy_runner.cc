@@ -82,6 +82,8 @@ Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
   };
   while (!is_upgrade_recorded(*loop.cluster.view())) co_await loop.cluster.changed().Wait();
   store.context().files.set_writes_salted_files(true);
+  while (!loop.cluster.view()->IsFormatLevel5Enabled()) co_await loop.cluster.changed().Wait();
+  store.context().is_format_level_5_enabled = true;
 }
 
 // The ports open after recovery, so that a caller is refused instead of waiting in the backlog.
