@@ -36,6 +36,24 @@ void PipelineRefusals::AddRefusal(std::optional<SlotId> slot, std::string messag
   refusal.expiry_idle_time = last_expiry_idle_time_;
 }
 
+void PipelineRefusals::AddRefusalOfHeldReplies(SlotId slot, std::string message,
+                                               uint64_t finished_reply_count) {
+  AddRefusal(slot, std::move(message), finished_reply_count - 1, /*starts_draining=*/false);
+  refusals_.at(refusals_.contains(slot) ? std::optional(slot) : std::nullopt).held_reply_end =
+      finished_reply_count;
+}
+
+const std::string* PipelineRefusals::FindRefusalOfHeldReply(SlotId slot,
+                                                            uint64_t reply_number) const {
+  for (const std::optional<SlotId> key : {std::optional(slot), std::optional<SlotId>()}) {
+    const auto entry = refusals_.find(key);
+    if (entry != refusals_.end() && reply_number < entry->second.held_reply_end) {
+      return &entry->second.message;
+    }
+  }
+  return nullptr;
+}
+
 const std::string* PipelineRefusals::FindRefusal(std::optional<SlotId> slot,
                                                  ServingRole role) const {
   for (const std::optional<SlotId> key : {slot, std::optional<SlotId>()}) {

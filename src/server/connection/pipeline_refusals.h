@@ -1,5 +1,12 @@
-// The retryable errors of a connection's current pipeline. A client sends a refused request again,
-// so the later requests of its slot get the same error, although the copy could execute them.
+// The retryable errors of a connection's current pipeline.
+//
+// The rule of pipeline order: once a request is refused, every later request of its pipeline on
+// that slot gets the same error, because the client will repeat the refused ones. A later request
+// is in one of three states, and each has one check:
+//   - Not started: FindRefusal, at its admission.
+//   - Running: FindRefusal again, at its commit.
+//   - Executed, with a held reply: FindRefusalOfHeldReply, before that is sent. It must be a read,
+//     so a held reply is never refused while a later write of the connection may commit.
 //
 // RESP does not mark the end of a pipeline. A request belongs to that of a refusal if it began to
 // arrive before the refusal was sent, or before the connection has been idle for kPipelineEndGap
@@ -32,6 +39,10 @@ class PipelineRefusals {
   // drains too. Without client memory for `slot`, the refusal applies to the whole shard.
   void AddRefusal(std::optional<SlotId> slot, std::string message, uint64_t reply_number,
                   bool starts_draining);
+  // For the first unsent reply, a read on `slot`. `finished_reply_count` includes the held replies.
+  void AddRefusalOfHeldReplies(SlotId slot, std::string message, uint64_t finished_reply_count);
+  // The error that replaces the held read `reply_number`, or null. Valid until the next other call.
+  const std::string* FindRefusalOfHeldReply(SlotId slot, uint64_t reply_number) const;
   // The error for the request that is executing, or null. Valid until the next other call.
   const std::string* FindRefusal(std::optional<SlotId> slot, ServingRole role) const;
 
@@ -56,6 +67,7 @@ class PipelineRefusals {
     // It covers the input that began to arrive before this many replies were sent.
     uint64_t reply_count = 0;
     uint64_t original_reply_count = 0;  // The same without the primary's repetitions.
+    uint64_t held_reply_end = 0;        // It replaces the held reads with a lower number.
     Duration expiry_idle_time;
   };
 

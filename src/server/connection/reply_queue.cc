@@ -96,6 +96,14 @@ bool ReplyQueue::IsNextReplyHeld() const {
   return held_reply_number_ == CountSentReplies() && context_.runtime.Now() < hold_deadline_;
 }
 
+const std::string* ReplyQueue::FindRefusalOfHeldReply(size_t offset) const {
+  if (refusals_.empty()) [[likely]]
+    return nullptr;
+  const ReplyCondition& condition = replies_[sent_reply_count_ + offset].condition;
+  if (condition.kind != ReplyCondition::kRead) return nullptr;
+  return refusals_.FindRefusalOfHeldReply(condition.slot, CountSentReplies() + offset);
+}
+
 void ReplyQueue::DiscardRunningReply() {
   bytes_.resize(finished_size_);
   has_writer_ = false;
@@ -194,6 +202,10 @@ Task<> ReplyQueue::SendUntilClosed() {
       router_.RecordRedirect();
       continue;
     }
+    if (const std::string* message = FindRefusalOfHeldReply(0)) [[unlikely]] {
+      co_await RefuseFirstReply(*message);
+      continue;
+    }
     const HeldReply reply = replies_[sent_reply_count_];
     // A write waits longer, because its failure closes the connection.
     MonotonicTime deadline = kNoDeadline;
@@ -230,7 +242,7 @@ void ReplyQueue::SendPassedReplies() {
   size_t sample_count = 0;
   for (; sent_reply_count_ < replies_.size(); ++sent_reply_count_) {
     const auto& [condition, reply_size, is_sampled] = replies_[sent_reply_count_];
-    if (reply_size > kMaxHeldBytes || IsNextReplyHeld()) break;
+    if (reply_size > kMaxHeldBytes || IsNextReplyHeld() || FindRefusalOfHeldReply(0)) break;
     if (condition.kind != ReplyCondition::kNone &&
         context_.copy->replicator.GetBarrierState(condition.barrier) != BarrierState::kPassed) {
       break;
@@ -277,10 +289,7 @@ Task<bool> ReplyQueue::ResolveFailedRead() {
   while (write_end_number_ <= CountSentReplies()) {
     const Route route = router_.FindRoute(slot);
     if (route.IsKnown() || context_.runtime.Now() >= routing_deadline_) {
-      std::string message = FormatRouteError(route, slot);
-      // Also stops a running write of `slot` at its commit.
-      refusals_.AddRefusal(slot, message, CountSentReplies(), /*starts_draining=*/false);
-      co_await RefuseFirstReply(std::move(message));
+      refusals_.AddRefusalOfHeldReplies(slot, FormatRouteError(route, slot), finished_reply_count_);
       co_return true;
     }
     co_await router_.changed().Wait(routing_deadline_);
@@ -297,7 +306,7 @@ Task<bool> ReplyQueue::ResolveFailedRead() {
   // The write does not vouch for their times. The earliest one is the first to become outdated.
   for (size_t offset = write_offset; offset-- > 0;) {
     const ReplyBarrier& read = get_condition(offset).barrier;
-    if (read.time_version == 0) continue;
+    if (read.time_version == 0 || FindRefusalOfHeldReply(offset)) continue;
     barrier.valid_until = barrier.time_version == 0
                               ? read.valid_until
                               : std::min(barrier.valid_until, read.valid_until);
@@ -307,7 +316,9 @@ Task<bool> ReplyQueue::ResolveFailedRead() {
   if (state != BarrierState::kPassed) {
     co_return state == BarrierState::kDiscarded ? DiscardWrites(write_offset) : false;
   }
-  for (size_t offset = 0; offset <= write_offset; ++offset) get_condition(offset) = {};
+  for (size_t offset = 0; offset <= write_offset; ++offset) {
+    if (!FindRefusalOfHeldReply(offset)) get_condition(offset) = {};
+  }
   routing_deadline_ = kNoDeadline;
   co_return true;
 }

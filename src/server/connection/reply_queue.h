@@ -3,7 +3,7 @@
 // Invariants:
 //   - Replies reach the socket in request order, each only after its barrier has passed.
 //   - Nothing is sent for a write whose outcome is unknown, or for any later request.
-//   - A read whose barrier failed gets a retryable error only if no later request has written.
+//   - A read whose barrier failed is refused by the rule in pipeline_refusals.h.
 #pragma once
 
 #include <optional>
@@ -137,6 +137,8 @@ class ReplyQueue {
   // True if the connection holds replies while client memory is scarce.
   bool MustSendBeforeExecuting() const;
   bool IsNextReplyHeld() const;
+  // The error that replaces the reply `offset` replies after the first, or null.
+  const std::string* FindRefusalOfHeldReply(size_t offset) const;
   // Stops at a reply of more than kMaxHeldBytes, which SendLargeReply sends in parts.
   void SendPassedReplies();
   Task<Status> SendLargeReply(size_t size);
@@ -145,7 +147,7 @@ class ReplyQueue {
   [[nodiscard]] Waiter WaitForSentReply();
   Task<> WaitUntilInputIsDrained();
   // For the first reply, a read whose barrier failed. Removes its condition if a later write
-  // confirms it, or else refuses it. Returns false if that write's outcome is unknown.
+  // confirms it, or else records its refusal. Returns false if that write's outcome is unknown.
   Task<bool> ResolveFailedRead();
   // For the write `offset` replies after the first, whose barrier is kDiscarded. Turns it and all
   // later replies with barriers into failed reads. Returns false if the write has no slot.

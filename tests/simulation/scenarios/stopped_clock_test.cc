@@ -145,6 +145,17 @@ TEST(StoppedClockScenario, KeyThatExpiredDuringThePauseIsNotServed) {
   }
 }
 
+TEST(StoppedClockScenario, OutdatedReadIsRefusedWithTheLaterReadsOfItsSlot) {
+  StoppedClockScenario scenario("two reads after a pause");
+  scenario.Call({"SET", "{a}session", "1", "EX", "2"});
+  scenario.Call({"SET", "{a}plain", "1"});
+  scenario.set_link_delay(30ms);
+  const std::vector<std::string> replies = scenario.CallAfterPause(
+      scenario.GetPrimary(), 10s, {{"GET", "{a}session"}, {"GET", "{a}plain"}});
+  ASSERT_THAT(replies, ElementsAre(HasSubstr("TRYAGAIN"), HasSubstr("TRYAGAIN")));
+  EXPECT_EQ(replies[0], replies[1]);
+}
+
 TEST(StoppedClockScenario, LaterWriteDoesNotConfirmAnOutdatedRead) {
   StoppedClockScenario scenario("a read and a write after a pause");
   scenario.Call({"SET", "session", "1", "EX", "2"});

@@ -5,6 +5,7 @@
 namespace pinkv {
 namespace {
 
+using testing::_;
 using testing::Each;
 using testing::ElementsAre;
 using testing::StartsWith;
@@ -86,6 +87,35 @@ TEST_F(RequestOrderTest, WritesThatTheSuccessorDiscardedAreRedirected) {
   EXPECT_THAT(ReceiveReplies(client, 4), ElementsAre(redirect, redirect, "PONG", redirect));
   EXPECT_EQ(flushing_client.Receive(), kClosed);
   EXPECT_EQ(Connect(GetPrimary()).Call("INCR b"), "1");
+}
+
+// After the clock check of the first request, only a result that has used the time needs a round.
+TEST_F(RequestOrderTest, UnconfirmedReadIsRefusedWithTheLaterReadsOfItsSlot) {
+  TestClient client = Connect(primary_);
+  ASSERT_THAT(client.CallPipeline({"SET b other EX 600", "SET c 1"}), Each("OK"));
+  client.socket().Send(
+      "SET {c}check 1 EX 600\r\nWAIT 3 200\r\n"
+      "SET b mine NX EX 600\r\nDELIFEQ b mine\r\nGET c\r\nGET b\r\n");
+  simulation_.RunFor(100ms);
+  IsolateNode(primary_.host);
+  simulation_.RunFor(3s);
+  simulation_.network().HealLinks();
+  const std::string redirect = "MOVED 3300 " + GetPrimary().ToString();
+  EXPECT_THAT(ReceiveReplies(client, 6), ElementsAre("OK", _, redirect, redirect, "1", redirect));
+}
+
+TEST_F(RequestOrderTest, ReadOfADiscardedWriteIsRefusedWithTheLaterReadsOfItsSlot) {
+  TestClient writing_client = Connect(primary_);
+  TestClient reading_client = Connect(primary_);
+  writing_client.socket().Send("SET {c}first 1 EX 600\r\nWAIT 3 150\r\nSET b 1\r\n");
+  reading_client.socket().Send("SET {c}second 1 EX 600\r\nWAIT 3 200\r\nGET b\r\nGET {b}2\r\n");
+  simulation_.RunFor(100ms);
+  IsolateNode(primary_.host);
+  simulation_.RunFor(3s);
+  simulation_.network().HealLinks();
+  const std::string redirect = "MOVED 3300 " + GetPrimary().ToString();
+  EXPECT_THAT(ReceiveReplies(writing_client, 3), ElementsAre("OK", _, redirect));
+  EXPECT_THAT(ReceiveReplies(reading_client, 4), ElementsAre("OK", _, redirect, redirect));
 }
 
 // ioredis and GLIDE repeat a refused block on the new primary, without its WATCH.
