@@ -141,10 +141,9 @@ def test_top_refuses_invalid_flags(shared_cluster, flags):
 
 
 class MockFleet:
-    """180 nodes with 240 shards. The first 60 have version 0.2, and shard 120 is slow."""
+    """180 nodes with 240 shards. Shard 120 is slow."""
 
     NODE_COUNT = 180
-    OLD_NODE_COUNT = 60
     SHARD_COUNT = 240
     SLOW_SHARD = 120
 
@@ -153,34 +152,30 @@ class MockFleet:
         self._poll_counts = [0] * self.NODE_COUNT
 
     def answer_command(self, node_index, name):
-        if node_index < self.OLD_NODE_COUNT and name in ("overview", "activity"):
-            return b'-ERR unknown PINKV subcommand "%s"\r\n' % name.encode()
         if name == "topology":
             seeds = [{"host": "127.0.0.1", "port": int(self.addresses[-1].split(":")[1])}]
             reply = {"revision": 1, "seeds": seeds, "shards": []}
-        elif name in ("overview", "status"):
+        elif name == "overview":
             nodes = [{"name": f"n{i}", "address": text} for i, text in enumerate(self.addresses)]
             shards = [{"id": shard} for shard in range(self.SHARD_COUNT)]
             reply = {"nodes": nodes, "shards": shards, "operations": []}
         else:
-            reply = self._describe_node(node_index, has_details=name == "activity")
+            reply = self._describe_node(node_index)
         text = json.dumps(reply).encode()
         return b"$%d\r\n%s\r\n" % (len(text), text)
 
-    def _describe_node(self, node_index, has_details):
+    def _describe_node(self, node_index):
         """Each poll advances the node's clock by one second."""
         self._poll_counts[node_index] += 1
         seconds = self._poll_counts[node_index]
         node = {"name": f"n{node_index}", "started_at": 1, "copies": []}
         for shard in range(node_index, self.SHARD_COUNT, self.NODE_COUNT):
             copy = {"shard": shard, "is_primary": True, "request_count": 1000 * seconds}
-            if has_details:
-                counts = [0] * 80
-                counts[40 if shard == self.SLOW_SHARD else 15] = 1000 * seconds
-                copy["latencies"] = {"counts": counts}
+            counts = [0] * 80
+            counts[40 if shard == self.SLOW_SHARD else 15] = 1000 * seconds
+            copy["latencies"] = {"counts": counts}
             node["copies"].append(copy)
-        if has_details:
-            node |= {"monotonic_time_us": seconds * 10**6, "cpu_time_per_core_us": seconds * 10**5}
+        node |= {"monotonic_time_us": seconds * 10**6, "cpu_time_per_core_us": seconds * 10**5}
         return node
 
 
@@ -211,7 +206,7 @@ def mock_fleet():
         server.result()
 
 
-def test_top_covers_a_fleet_during_an_upgrade(build, mock_fleet):
+def test_top_covers_a_fleet(build, mock_fleet):
     def fetch_complete_frame():
         flags = ("--seed", mock_fleet.addresses[0], "--interval=100ms", "--json")
         frame = json.loads(build.run_pinkv("top", *flags).stdout)
@@ -219,13 +214,12 @@ def test_top_covers_a_fleet_during_an_upgrade(build, mock_fleet):
 
     frame = wait_until(fetch_complete_frame, "a rate for every shard")
     assert (len(frame["nodes"]), len(frame["shards"])) == (180, 240)
-    old_shard, new_shard = frame["shards"][0], frame["shards"][100]
-    assert (old_shard["primary"], old_shard["p99_ms"]) == ("n0", None)
-    assert new_shard["requests_per_second"] == 1000
-    assert 0.875 < new_shard["p99_ms"] <= 1
+    shard = frame["shards"][100]
+    assert shard["primary"] == "n100"
+    assert shard["requests_per_second"] == 1000
+    assert 0.875 < shard["p99_ms"] <= 1
     nodes = {node["name"]: node for node in frame["nodes"]}
     assert nodes["n100"]["cpu_utilization"] == 0.1
-    assert "version 0.2" in nodes["n0"]["detail"]
 
 
 def test_top_fits_a_fleet_on_a_terminal_until_it_is_interrupted(build, mock_fleet):
@@ -250,5 +244,4 @@ def test_top_fits_a_fleet_on_a_terminal_until_it_is_interrupted(build, mock_flee
         finally:
             top.send_signal(signal.SIGTERM)
     assert any("Slowest: shard 120 on n120" in frame for frame in frames)
-    assert any("includes the 60 nodes of version 0.2" in frame for frame in frames)
     assert all(frame.count("\n") < line_count for frame in frames)

@@ -80,14 +80,13 @@ Task<> ClockMonitor::AnswerRequests(std::unique_ptr<PeerConnection> connection) 
   while (
       co_await WithTimeout(runtime_, kIdleConnectionTimeout, connection->Receive<ClockRequest>())) {
     UpdateRound();
-    ClockReading reading{runtime_.GetUnixTime(), clock_.correction_ms()};
-    if (has_format_level_4_) {
-      reading.last_correction_ms = clock_.last_correction_ms();
-      reading.expected_return = step_filter_.GetExpectedClockReversal();
-      reading.is_unobserved = is_unobserved_;
-      reading.continuity_ms = (runtime_.Now() - discontinuity_time_) / 1ms;
-    }
-    co_await connection->Reply<ClockReading>(reading);
+    co_await connection->Reply<ClockReading>(
+        ClockReading{.wall_time = runtime_.GetUnixTime(),
+                     .correction_ms = clock_.correction_ms(),
+                     .last_correction_ms = clock_.last_correction_ms(),
+                     .expected_return = step_filter_.GetExpectedClockReversal(),
+                     .is_unobserved = is_unobserved_,
+                     .continuity_ms = (runtime_.Now() - discontinuity_time_) / 1ms});
   }
 }
 
@@ -97,9 +96,6 @@ void ClockMonitor::UpdateMembers() {
     const NodeRecord& record = node.second.record;
     return record.seed_endpoint.host == context_.self.host || (record.is_retired && record.is_down);
   });
-  has_older_nodes_ = has_older_nodes_ && !view.SupportsFormatLevel(kVersion03FormatLevel);
-  has_format_level_4_ = view.SupportsFormatLevel(kVersion04FormatLevel);
-  clock_.set_sends_stream_time(has_format_level_4_);
   const auto shard = view.shards.find(context_.shard);
   if (shard == view.shards.end()) return;
   const ShardRecord& record = shard->second.record;
@@ -255,7 +251,7 @@ Task<> ClockMonitor::ConsultEtcd() {
 
 bool ClockMonitor::NeedsEtcd() const {
   const std::vector<int64_t> offsets_ms = CollectOffsets(/*includes_witnesses=*/true);
-  if (FindMajorityCorrection(offsets_ms) || IsMemberPending() || !MayHaveQuorum()) return false;
+  if (FindMajorityCorrection(offsets_ms) || IsMemberPending() || !HasSample()) return false;
   return offsets_ms.empty() || std::abs(offsets_ms.front()) > kMaxSuccessorErrorMillis;
 }
 
@@ -317,13 +313,6 @@ std::vector<int64_t> ClockMonitor::CollectOffsets(bool includes_witnesses) const
     }
   }
   return offsets_ms;
-}
-
-bool ClockMonitor::MayHaveQuorum() const {
-  const auto may_answer = [](const auto& entry) {
-    return !entry.second.IsWitness() && !entry.second.has_failed;
-  };
-  return HasSample() || (has_older_nodes_ && std::ranges::none_of(sources_, may_answer));
 }
 
 bool ClockMonitor::HasSample() const {
@@ -500,13 +489,10 @@ void ClockMonitor::DecideWithoutVotes() {
       return ProposeCorrection(*correction_ms);
     }
   }
-  if (!samples.empty() || !MayHaveQuorum()) return;
-  const bool has_asked_etcd = FindEtcdSample() != nullptr;
-  if (!extrapolated_ms) {
-    if (has_older_nodes_ && has_asked_etcd) ProposeCorrection(0, /*is_observed=*/false);
-  } else if (std::abs(*extrapolated_ms) <= kClockToleranceMillis) {
+  if (!samples.empty() || !HasSample() || !extrapolated_ms) return;
+  if (std::abs(*extrapolated_ms) <= kClockToleranceMillis) {
     ProposeCorrection(0, /*is_observed=*/false);
-  } else if (clock_.is_confirmed() || (has_asked_etcd && is_etcd_on_own_hosts_)) {
+  } else if (clock_.is_confirmed() || (FindEtcdSample() != nullptr && is_etcd_on_own_hosts_)) {
     ProposeCorrection(*extrapolated_ms, /*is_observed=*/false);
   }
 }
@@ -535,7 +521,7 @@ void ClockMonitor::PublishVote() {
   clock_.set_max_offset_ms(FindMaxOffset());
   clock_.set_provisional(step_filter_.MayClocksReturn() ||
                          std::abs(clock_.correction_ms().value_or(0)) > kMaxClockErrorMillis);
-  if (MustWaitForMember() || !MayHaveQuorum()) return;
+  if (MustWaitForMember() || !HasSample()) return;
   uint64_t vote = clock_.requested_vote();
   bool has_remote_member = false;
   for (const auto& [key, source] : sources_) {
@@ -587,7 +573,7 @@ std::optional<int64_t> ClockMonitor::FindMaxOffset() const {
 
 void ClockMonitor::ReportUnconfirmedClock() {
   if (clock_.is_confirmed()) confirmation_time_ = runtime_.Now();
-  if (runtime_.Now() - confirmation_time_ < kUnconfirmedClockDelay || !MayHaveQuorum()) {
+  if (runtime_.Now() - confirmation_time_ < kUnconfirmedClockDelay || !HasSample()) {
     unconfirmed_clock_.Clear();
   } else if (const int64_t step_ms = step_filter_.GetPendingStepMillis(); step_ms != 0) {
     unconfirmed_clock_.Raise(fmt::format(

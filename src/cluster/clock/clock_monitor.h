@@ -33,7 +33,6 @@ struct ClockRequest {};
 struct ClockReading {
   UnixMillis wall_time = 0;
   std::optional<int64_t> correction_ms;  // ShardClock::correction_ms of the answering copy.
-  // These require kVersion04FormatLevel.
   std::optional<int64_t> last_correction_ms{};
   std::optional<ExpectedClockReversal> expected_return{};
   std::optional<bool> is_unobserved{};     // See ClockMonitor::is_unobserved_.
@@ -112,7 +111,6 @@ class ClockMonitor {
   // One for each other machine that has a sample.
   std::vector<int64_t> CollectOffsets(bool includes_witnesses) const;
   // Whether the members may commit, although they may be unable to settle the time.
-  bool MayHaveQuorum() const;
   bool HasSample() const;
   bool IsMemberPending() const;
   // Also those that are too slow for a vote.
@@ -156,8 +154,6 @@ class ClockMonitor {
   Condition wrong_clock_;
   Condition unconfirmed_clock_;
   bool has_single_host_ = false;
-  bool has_older_nodes_ = true;  // Version 0.2 has no clock service.
-  bool has_format_level_4_ = false;
   bool is_etcd_on_own_hosts_ = false;
   // Another machine's extrapolation has contradicted the own one since the last confirmation.
   bool is_disputed_ = false;

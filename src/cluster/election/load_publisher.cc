@@ -46,10 +46,7 @@ Task<> PublishDuringEpoch(CopyContext& context, Replicator& replicator,
     co_await context.runtime.Sleep(LoadFilter::kSampleInterval);
     if (replicator.epoch() != epoch || !context.store.is_writing()) co_return;
     placement = FindPlacement(context);
-    if (placement == nullptr ||
-        !context.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
-      continue;
-    }
+    if (placement == nullptr) continue;
     const int64_t elapsed_ms = (context.runtime.Now() - start_time) / 1ms;
     const std::optional<uint64_t> new_load = filter.AddSample(
         (count_work() - start_count) * 1000 / elapsed_ms,

@@ -57,14 +57,14 @@ struct StreamAck {
   uint64_t round = 0;
   uint64_t read_request = 0;
   StreamTimestamps timestamps;
-  // See LeaseRegistry::GetWriteRateLimit. Requires kVersion04FormatLevel.
+  // See LeaseRegistry::GetWriteRateLimit.
   std::optional<uint64_t> write_rate_limit{};
-  // True or unset. See Store::IsIndexMemoryExhausted. Requires kVersion04FormatLevel.
+  // True or unset. See Store::IsIndexMemoryExhausted.
   std::optional<bool> is_memory_full{};
   std::optional<UnixMillis> time{};  // ShardClock::ReadStreamTime.
   // True or unset. The sender's wall clock differs from `time` by a step.
   std::optional<bool> has_wrong_clock{};
-  // True or unset. See Store::IsKeyCountBlocked. Requires kVersion04FormatLevel.
+  // True or unset. See Store::IsKeyCountBlocked.
   std::optional<bool> has_starved_key_count{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }

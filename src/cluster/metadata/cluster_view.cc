@@ -125,10 +125,6 @@ std::set<std::string_view> FindOlderNodes(const ClusterView& view, uint32_t form
 
 }  // namespace
 
-bool ClusterView::SupportsFormatLevel(uint32_t format_level) const {
-  return !nodes.empty() && FindOlderNodes(*this, format_level, 1).empty();
-}
-
 Status ClusterView::CheckFormatLevel(uint32_t format_level) const {
   constexpr size_t kMaxListedCount = 10;
   if (nodes.empty()) return MakeError(ErrorCode::kUnavailable, "no node is known yet");
@@ -172,7 +168,7 @@ void ClusterView::ApplyChanges(std::span<const MetadataEntry> entries) {
     routes_changed |= ApplyChange(routes, &RoutingRecord::id, entry);
   }
   if (routes_changed) RebuildSlotOwners();
-  // Version 0.2 omits the field when it rewrites a ShardRecord.
+  // A ShardRecord that version 0.2 has rewritten lacks the field.
   for (const auto& [id, recovery] : recoveries) {
     if (const auto shard = shards.find(id); shard != shards.end()) {
       Epoch& epoch = shard->second.record.recovery_epoch;

@@ -68,9 +68,8 @@ struct ClusterView {
   bool IsFormatLevel5Enabled() const {
     return cluster && cluster->min_format_level >= kVersion05FormatLevel;
   }
-  // True if every node that has a copy, or may get one, has at least `format_level`.
-  bool SupportsFormatLevel(uint32_t format_level) const;
-  // The same, with an error that names the nodes below `format_level` and the remedy.
+  // Fails unless every node that has a copy, or may get one, has at least `format_level`. The error
+  // names the other nodes and the remedy.
   Status CheckFormatLevel(uint32_t format_level) const;
 
   // The time since the operation's observation, or 0 if it has none.

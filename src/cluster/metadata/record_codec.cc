@@ -14,9 +14,10 @@ namespace pinkv {
 namespace {
 
 constexpr int kRecordFormatVersion = 1;
-// Version 0.3 would compute wrong key digests in such a cluster, so it must reject the record. The
-// same holds with `removed_recoveries`, whose copies a drained node of that version would delete.
-constexpr int kSipHashClusterFormatVersion = 2;
+// The versions of the ClusterRecord have the same fields. A node does not start unless it knows the
+// version, so these keep the releases below a format level out of the cluster.
+constexpr int kLevel4ClusterFormatVersion = 2;
+constexpr int kLevel5ClusterFormatVersion = 3;
 
 constexpr auto kOperationTypeNames =
     std::to_array<std::string_view>({"sync", "migration", "replace-node", "failover", "drain-node",
@@ -118,27 +119,32 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state
                                                 moved_shards, excluded_nodes, slot_moves,
                                                 copy_moves, parent)
 
-bool ExcludesOlderReleases(const ClusterRecord& record) {
-  return record.hash_seed.starts_with(kSipHashSeedPrefix) || !record.removed_recoveries.empty() ||
-         record.min_format_level >= kVersion04FormatLevel;
+uint32_t GetRequiredFormatLevel(const ClusterRecord& record) {
+  const bool has_level_4_content =
+      record.hash_seed.starts_with(kSipHashSeedPrefix) || !record.removed_recoveries.empty();
+  return std::max(record.min_format_level, has_level_4_content ? kVersion04FormatLevel : 1);
 }
 
 template <typename Record>
 std::string EncodeRecord(const Record& record) {
+  int version = kRecordFormatVersion;
   if constexpr (std::is_same_v<Record, ClusterRecord>) {
-    if (ExcludesOlderReleases(record)) {
-      return FormatVersionedJson(record, kSipHashClusterFormatVersion);
-    }
+    const uint32_t level = GetRequiredFormatLevel(record);
+    if (level >= kVersion04FormatLevel) version = kLevel4ClusterFormatVersion;
+    if (level >= kVersion05FormatLevel) version = kLevel5ClusterFormatVersion;
   }
-  return FormatVersionedJson(record, kRecordFormatVersion);
+  return FormatVersionedJson(record, version);
 }
 
 template <typename Record>
 Result<Record> DecodeRecord(std::string_view key, std::string_view value) {
-  auto record = ParseVersionedJson<Record>(value, kRecordFormatVersion);
-  if (std::is_same_v<Record, ClusterRecord> && !record &&
-      record.error().code == ErrorCode::kUnsupportedVersion) {
-    record = ParseVersionedJson<Record>(value, kSipHashClusterFormatVersion);
+  constexpr int kMaxVersion =
+      std::is_same_v<Record, ClusterRecord> ? kLevel5ClusterFormatVersion : kRecordFormatVersion;
+  auto record = ParseVersionedJson<Record>(value, kMaxVersion);
+  for (int version = kMaxVersion - 1; version >= kRecordFormatVersion && !record &&
+                                      record.error().code == ErrorCode::kUnsupportedVersion;
+       --version) {
+    record = ParseVersionedJson<Record>(value, version);
   }
   if (!record) return MakeError(record.error().code, "etcd key {:?}: {}", key, record.error());
   if (GetRecordKey(*record) != key) {

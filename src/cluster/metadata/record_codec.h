@@ -52,8 +52,8 @@ std::string GetRecordKey(const Record& record) {
   }
 }
 
-// Whether `record` is encoded with a version that releases before 0.4 refuse at their start.
-bool ExcludesOlderReleases(const ClusterRecord& record);
+// A node below this level refuses the encoding of `record`, and so does not start.
+uint32_t GetRequiredFormatLevel(const ClusterRecord& record);
 
 // Strings must be UTF-8; other bytes are stored as U+FFFD.
 template <typename Record>

@@ -45,13 +45,11 @@ struct ClusterRecord {
   UnixMillis last_backup_at = 0;  // The start of the last complete backup; 0 if there is none.
   RecoverySource recovery_source;
   std::vector<RemovedRecovery> removed_recoveries;
-  // The format level that every node had at the end of an upgrade; 0 before the one to level 4.
+  // No node below this format level can start. Releases before 0.4 leave it at 0.
   uint32_t min_format_level = 0;
 };
 
 // A data format is written only once every node has the level that introduced it.
-inline constexpr uint32_t kPagedStringFormatLevel = 2;
-inline constexpr uint32_t kVersion03FormatLevel = 3;  // Every format that version 0.3 adds.
 inline constexpr uint32_t kVersion04FormatLevel = 4;  // Every format that version 0.4 adds.
 inline constexpr uint32_t kVersion05FormatLevel = 5;  // Every format that version 0.5 adds.
 inline constexpr uint32_t kFormatLevel = kVersion05FormatLevel;
@@ -69,7 +67,7 @@ struct NodeRecord {
   bool is_stopping = false;     // Clients are not told about its replicas.
   bool is_disk_low = false;     // New copies go to other nodes where zones allow.
   bool is_disk_full = false;    // Only the space that its copies reserve is free.
-  std::string secret_proof;     // See admin/secret_proof.h. Empty below format level 3.
+  std::string secret_proof;     // See admin/secret_proof.h. Releases before 0.3 wrote none.
   bool is_disk_failed = false;  // Its copies move away. See node/disk_tester.h.
   bool is_overloaded = false;   // It gets no further primary. See admin/overload_monitor.h.
 

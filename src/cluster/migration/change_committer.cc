@@ -22,7 +22,6 @@ Task<Status> SendCommitProgress(Runtime& runtime, PeerConnection& connection) {
 
 Status ChangeCommitter::CheckReplaceable(const SlotSet& slots) const {
   RETURN_IF_ERROR(log_.CheckPrimary());
-  RETURN_IF_ERROR(log_.context().cluster.view()->CheckFormatLevel(kVersion04FormatLevel));
   if (const SlotSet foreign = slots - log_.pending().owned_slots; !foreign.empty()) {
     return MakeError(ErrorCode::kUnavailable, "shard {} does not own slots {}",
                      log_.context().shard, foreign.ToString());

@@ -61,7 +61,8 @@ struct RelayedStageRequest {
   CopyId relay;
 };
 
-// TailRequest whose stream may contain UncommittedRecords.
+// TailRequest whose stream may contain UncommittedRecords. Only version 0.4 sends a plain
+// TailRequest, after this one has got no answer.
 struct OverlappedTailRequest {
   TailRequest tail;
   // Of the last records that the target has, if they were UncommittedRecords. The request fails

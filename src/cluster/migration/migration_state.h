@@ -36,7 +36,7 @@ struct MigrationState {
   std::vector<SlotClaim> generations;
   std::optional<IncomingSlots> incoming;
   std::vector<Handoff> handoffs;
-  std::optional<LoggedChanges> changes{};  // Requires kVersion04FormatLevel.
+  std::optional<LoggedChanges> changes{};  // Absent in the manifests of releases before 0.4.
 
   void EncodeTo(std::string& output) const;
 

@@ -66,8 +66,7 @@ Task<> RoutePublisher::RevertAbandonedHandoffs() {
     const std::vector<Handoff> handoffs = log_.pending().state.handoffs;
     co_await context_.runtime.Sleep(kUnconfirmedHandoffDelay);
     for (const Handoff& handoff : handoffs) {
-      if (log_.pending().state.FindHandoff(handoff.id) != nullptr &&
-          context_.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
+      if (log_.pending().state.FindHandoff(handoff.id) != nullptr) {
         // A failure, as while the target has no primary, is retried in the next pass.
         (void)co_await RevertAbandonedHandoff(log_, handoff);
       }

@@ -37,8 +37,6 @@ Task<Status> DeleteShardIfEmpty(OwnershipLog& log) {
   ClusterRecord cluster = *view->cluster;
   cluster.removed_shards.push_back(context.shard);
   if (const Epoch epoch = shard->second.record.recovery_epoch; epoch != Epoch{}) {
-    // An older node would delete the copies that hold the abandoned writes.
-    CO_RETURN_IF_ERROR(view->CheckFormatLevel(kVersion04FormatLevel));
     cluster.removed_recoveries.push_back({context.shard, epoch});
   }
   MetadataTransaction transaction{

@@ -34,15 +34,6 @@ SlotSet LimitRunRanges(const SlotSet& slots) {
 Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
   RETURN_IF_ERROR(log_.CheckPrimary());
   Store& store = log_.context().store;
-  // A target of version 0.2 would adopt a future time for all of its keys.
-  const UnixMillis time = store.clock().EstimateTime();
-  if (store.logged_time() > time + kMaxClockErrorMillis &&
-      !log_.context().cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
-    return MakeError(ErrorCode::kConflict,
-                     "the time {} of shard {} is ahead of {}; its slots can move once every node "
-                     "runs version 0.3 or later",
-                     store.logged_time(), log_.context().shard, time);
-  }
   const SlotSet exportable = slots & store.owned_slots() & log_.pending().owned_slots;
   if (exportable.empty()) {
     return MakeError(ErrorCode::kConflict, "shard {} owns none of the slots {}",

@@ -13,8 +13,7 @@ inline constexpr size_t kMaxRunRangeCount = 1024;
 
 HandoffOutcome MakeHandoffOutcome(const Store& store, std::optional<uint64_t> generation);
 
-// The first ranges of `slots`, as many as one run may have. The source and the target both apply
-// this limit, because version 0.3 does not.
+// The first ranges of `slots`, as many as one run may have.
 SlotSet LimitRunRanges(const SlotSet& slots);
 
 class SlotExporter {

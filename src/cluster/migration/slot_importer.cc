@@ -88,7 +88,6 @@ Task<> PaceSourceWrites(CopyContext& context, IncomingSlots incoming, const Tail
     if (tail.is_unconfirmed()) pacer = {};
     const std::optional<uint64_t> limit = pacer.write_rate_limit();
     co_await runtime.Sleep(limit ? kLimitRenewalInterval : TailPacer::kSampleInterval);
-    if (!context.cluster.view()->SupportsFormatLevel(kVersion04FormatLevel)) continue;
     const Result<LogAddress> source_address =
         co_await WithTimeout(runtime, kPeerTimeout, SendPacingOptions(context, incoming, {limit}));
     if (!source_address) continue;
@@ -109,7 +108,7 @@ Task<Status> SlotImporter::Import(OperationId operation, ShardId source_id, Slot
                       co_await source.CallPrimary<ExportPlan>(PlanExportRequest{slots}));
   CO_RETURN_IF_ERROR(co_await source.CheckTime());
   // A staged file is reused only if it has every slot of the run.
-  slots = LimitRunRanges(slots & plan.slots);
+  slots = slots & plan.slots;
   if (SlotSet staged = slots & GetStagedSlots(context_); !staged.empty()) {
     slots = std::move(staged);
   }

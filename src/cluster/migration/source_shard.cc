@@ -12,8 +12,6 @@ const ShardRecord& SourceShard::GetRecord() const {
 }
 
 Task<Status> SourceShard::CheckTime() const {
-  // Older nodes answer no ClockRequest.
-  if (!context_.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) co_return {};
   const auto read_time = [&]() -> Result<UnixMillis> {
     ShardClock& clock = context_.store.clock();
     clock.CheckContinuity();

@@ -9,7 +9,7 @@
 namespace pinkv {
 
 // The encoded payload of a PlanExportRequest that the target repeats during the tail, to read the
-// source's applied address. Requires kVersion04FormatLevel.
+// source's applied address.
 struct PacingOptions {
   std::optional<uint64_t> write_rate_limit;  // See WriteThrottle::LimitWriteRate.
 };

@@ -35,17 +35,12 @@ Task<Status> TailReceiver::CatchUp(PeerAddress exporter) {
 Task<Result<HandoffOutcome>> TailReceiver::FollowPrimary() {
   CO_ASSIGN_OR_RETURN(const PeerAddress primary, source_.FindPrimary());
   const TailRequest tail{incoming_.id, context_.shard, incoming_.slots, address_};
-  MigrationRequest request = tail;
-  if (requests_overlap_ || uncommitted_epoch_) {
-    request = OverlappedTailRequest{tail, uncommitted_epoch_};
-  }
-  CO_ASSIGN_OR_RETURN(const auto connection, co_await OpenStream(primary, std::move(request)));
-  const uint64_t handshake_bytes = connection->received_bytes();
+  CO_ASSIGN_OR_RETURN(
+      const auto connection,
+      co_await OpenStream(primary, OverlappedTailRequest{tail, uncommitted_epoch_}));
   const Result<TailMessage> last =
       co_await Race(context_.runtime, AnswerRounds(*connection),
                     WatchStream(*connection, [&] { return source_.FindPrimary() != primary; }));
-  // Version 0.1 closes the connection without an answer to OverlappedTailRequest.
-  requests_overlap_ = !requests_overlap_ || connection->received_bytes() > handshake_bytes;
   CO_RETURN_IF_ERROR(last);
   const auto& decision = std::get<HandoffOutcome>(*last);
   if (decision.generation && log_.pending().state.incoming->is_prepared) co_return decision;

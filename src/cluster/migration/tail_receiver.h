@@ -54,7 +54,6 @@ class TailReceiver {
   std::optional<Epoch> uncommitted_epoch_;
   // A failure of CheckTimes is transient until then.
   MonotonicTime time_check_deadline_ = kNoDeadline;
-  bool requests_overlap_ = true;
   bool is_receiving_ = false;
   bool is_unconfirmed_ = false;
 };

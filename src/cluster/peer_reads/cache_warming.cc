@@ -17,7 +17,7 @@ constexpr size_t kMaxQueuedPageCount = 12;
 std::optional<Member> FindRemotePrimary(const CopyContext& context) {
   const ClusterView& view = *context.cluster.view();
   const auto shard = view.shards.find(context.shard);
-  if (shard == view.shards.end() || !view.SupportsFormatLevel(kVersion03FormatLevel)) return {};
+  if (shard == view.shards.end()) return {};
   const Member* primary = shard->second.record.FindMember(shard->second.record.primary);
   if (primary == nullptr || primary->host == context.self.host) return {};
   return *primary;

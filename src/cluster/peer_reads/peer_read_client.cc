@@ -213,7 +213,6 @@ class PeerReadClient final : public PeerValueSource {
     std::erase_if(members, [&](const Member& member) {
       const auto node = view.nodes.find(member.node);
       return !member.is_voter || member.host == context_.self.host || node == view.nodes.end() ||
-             node->second.record.format_level < kVersion03FormatLevel ||
              node->second.record.is_down;
     });
     return members;

@@ -62,14 +62,16 @@ std::optional<PlanStep> PlanFirstPlacements(const PlanInputs& inputs) {
 }  // namespace
 
 Task<Result<Initialization>> InitializeCluster(Runtime& runtime, MetadataStore& metadata,
-                                               uint32_t shard_count, uint32_t node_count) {
+                                               uint32_t shard_count, uint32_t node_count,
+                                               uint32_t min_format_level) {
   if (shard_count == 0 || shard_count > kMaxShardCount) {
     co_return MakeError(ErrorCode::kInvalidArgument, "the shard count is {}, expected 1 to {}",
                         shard_count, kMaxShardCount);
   }
   ClusterRecord new_cluster{.cluster_id = runtime.GetRandom() | 1,
                             .initial_shard_count = shard_count,
-                            .initial_node_count = node_count};
+                            .initial_node_count = node_count,
+                            .min_format_level = min_format_level};
   while (new_cluster.hash_seed.size() < 32) {
     new_cluster.hash_seed += fmt::format("{:016x}", runtime.GetRandom());
   }

@@ -20,7 +20,8 @@ struct Initialization {
 // are and no more arrive. Repeating a call completes it and changes nothing else. Fails with
 // kAlreadyExists if the cluster was initialized with another shard count.
 Task<Result<Initialization>> InitializeCluster(Runtime& runtime, MetadataStore& metadata,
-                                               uint32_t shard_count, uint32_t node_count = 0);
+                                               uint32_t shard_count, uint32_t node_count = 0,
+                                               uint32_t min_format_level = kFormatLevel);
 
 // Creates the shards that an interrupted InitializeCluster left out, then places unplaced shards.
 std::optional<PlanStep> PlanInitialization(const PlanInputs& inputs);

@@ -79,8 +79,6 @@ MetadataTransaction PlanReturn(const ClusterView& view, const std::string& own_n
                                const NodeNames& peers) {
   Versioned<NodeRecord> self = view.nodes.at(own_name);
   self.record.is_down = self.record.is_lost = false;
-  // An older build drops this field when it sets the flags.
-  self.record.format_level = kFormatLevel;
   MetadataTransaction transaction;
   AddSwap(transaction, self.record, self.revision);
   for (const std::string& name : peers) {
@@ -172,8 +170,7 @@ class Escalation {
     std::vector<std::vector<std::string>> paths;
     for (const auto* node : ListSuccessors(view_, context_.node_name)) {
       const NodeRecord& witness = node->record;
-      if (paths.size() < kMaxWitnessCount && peers_.contains(witness.name) && !witness.is_down &&
-          witness.format_level >= kVersion03FormatLevel) {
+      if (paths.size() < kMaxWitnessCount && peers_.contains(witness.name) && !witness.is_down) {
         paths.push_back({witness.name, name, witness.name});
       }
     }

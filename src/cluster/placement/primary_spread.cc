@@ -37,7 +37,7 @@ class PrimarySpreader {
   explicit PrimarySpreader(const PlanInputs& inputs)
       : inputs_(inputs),
         view_(inputs.view),
-        history_(view_.SupportsFormatLevel(kVersion03FormatLevel) ? inputs.history : nullptr),
+        history_(inputs.history),
         graph_(view_),
         is_moving_(graph_.shards().size()),
         is_busy_(graph_.nodes().size()) {}
@@ -177,7 +177,7 @@ class PrimarySpreader {
 
   const PlanInputs& inputs_;
   const ClusterView& view_;
-  const PrimaryHistory* history_;  // Null while a node of version 0.2 may drop loads and pins.
+  const PrimaryHistory* history_;  // May be null.
   PrimaryLoadGraph graph_;
   std::vector<bool> is_moving_;  // By shard index.
   std::vector<bool> is_busy_;    // By node index.

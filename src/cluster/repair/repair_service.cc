@@ -65,11 +65,6 @@ bool IsNodeAbandoned(const ClusterView& view, const std::string& node) {
           view.HasNodeFlag(node, &NodeRecord::is_retired));
 }
 
-bool IsBelowFormatLevel(const ClusterView& view, const std::string& node, uint32_t format_level) {
-  const auto entry = view.nodes.find(node);
-  return entry != view.nodes.end() && entry->second.record.format_level < format_level;
-}
-
 // Keeps the shortest interval, and an error that may be transient.
 void CombineDamage(std::optional<RepairReply>& combined, RepairReply reply) {
   if (reply.damage->code != ErrorCode::kIo) reply.damage->code = ErrorCode::kDataLoss;
@@ -227,11 +222,6 @@ Task<Result<MemberCandidates>> RepairService::FetchCandidates(MemberInterval int
   bool has_other_voter = false;
   const MonotonicTime deadline = runtime_.Now() + kClosedCopyOpenTimeout;
   for (const Member& peer : ListPeers()) {
-    if (IsBelowFormatLevel(*context_->cluster.view(), peer.node, kVersion04FormatLevel)) {
-      asked_nodes.insert(peer.node);
-      has_other_voter |= peer.is_voter;
-      continue;
-    }
     Result<RepairReply> reply;
     do {
       reply = co_await AskPeer(peer, request);
@@ -334,10 +324,7 @@ std::optional<std::string> RepairService::FindAbsentNode() const {
   return std::nullopt;
 }
 
-bool RepairService::CanMarkLoss() const {
-  return context_ != nullptr &&
-         context_->cluster.view()->SupportsFormatLevel(kVersion03FormatLevel);
-}
+bool RepairService::CanMarkLoss() const { return context_ != nullptr; }
 
 Status RepairService::CheckRunning() const {
   if (context_ != nullptr && !context_->store.failure()) return {};
@@ -414,9 +401,6 @@ Result<RepairReply> RepairService::MakeSoleVoterReply(const Subject& subject) co
 }
 
 Task<Result<RepairReply>> RepairService::AskPeer(Member peer, const RepairRequest& request) {
-  if (IsBelowFormatLevel(*context_->cluster.view(), peer.node, kVersion03FormatLevel)) {
-    co_return MakeError(ErrorCode::kUnavailable, "it has not been upgraded");
-  }
   std::unique_ptr<PeerConnection> connection;
   if (peer.copy == last_source_ && runtime_.Now() < idle_deadline_) {
     connection = std::move(idle_connection_);

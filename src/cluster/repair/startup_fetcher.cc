@@ -67,22 +67,12 @@ bool StartupFetcher::RequireMoreAnswers() {
 
 // Any log matches an empty history. The caller trusts no version.
 Task<Result<MemberCandidates>> StartupFetcher::FetchFromPeer(Member peer, MemberInterval interval) {
-  const auto view = cluster_.view();
-  const auto node = view->nodes.find(peer.node);
-  const uint32_t format_level = node == view->nodes.end() ? 0 : node->second.record.format_level;
-  if (format_level < kVersion03FormatLevel) {
-    co_return MakeError(ErrorCode::kUnavailable, "{} has not been upgraded", peer.node);
-  }
-  RepairRequest request{.subject = MemberRequest{interval}};
-  if (format_level >= kVersion04FormatLevel) request.subject = CandidateRequest{interval};
+  RepairRequest request{.subject = CandidateRequest{std::move(interval)}};
   CO_ASSIGN_OR_RETURN(RepairReply reply,
                       co_await peers_.Call<RepairReply>(peer.GetPeerAddress(), PeerService::kRepair,
                                                         std::move(request), kRequestTimeout));
   if (reply.damage) co_return std::unexpected(*reply.damage);
-  if (format_level >= kVersion04FormatLevel) co_return Decode<MemberCandidates>(reply.bytes);
-  MemberCandidates page{.interval = std::move(reply.members.page.interval)};
-  for (auto& [key, value] : reply.members.page.members) page.AddVersion(key, std::move(value));
-  co_return page;
+  co_return Decode<MemberCandidates>(reply.bytes);
 }
 
 }  // namespace pinkv

@@ -15,11 +15,6 @@ Status ReportLogRestart(Runtime& runtime) {
   return MakeError(ErrorCode::kNoSpace, "the disk has no room for the log of the full sync");
 }
 
-bool AcceptsOptionalAckFields(const ClusterView& view, const Member& primary) {
-  const auto node = view.nodes.find(primary.node);
-  return node != view.nodes.end() && node->second.record.format_level >= kVersion04FormatLevel;
-}
-
 }  // namespace
 
 // How long the confirmation of a read round waits to share the acknowledgement of a log write.
@@ -284,22 +279,13 @@ Task<Status> Replica::SendAcks() {
     send_deadline = runtime.Now() + kMaxAckInterval;
     sent.timestamps = round_trips_.MakeTimestamps();
     sent.time = store_.clock().ReadStreamTime();
-    if (sent.time && std::abs(store_.clock().last_correction_ms().value_or(0)) >
-                         ShardClock::kMaxAdjustmentMillis) {
+    if (std::abs(store_.clock().last_correction_ms().value_or(0)) >
+        ShardClock::kMaxAdjustmentMillis) {
       sent.has_wrong_clock = true;
     }
-    if (const auto limit = store_.leases().GetWriteRateLimit();
-        limit && AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
-      sent.write_rate_limit = limit;
-    }
-    if (store_.IsIndexMemoryExhausted() &&
-        AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
-      sent.is_memory_full = true;
-    }
-    if (store_.IsKeyCountBlocked() &&
-        AcceptsOptionalAckFields(*context_.cluster.view(), open_.primary)) {
-      sent.has_starved_key_count = true;
-    }
+    sent.write_rate_limit = store_.leases().GetWriteRateLimit();
+    if (store_.IsIndexMemoryExhausted()) sent.is_memory_full = true;
+    if (store_.IsKeyCountBlocked()) sent.has_starved_key_count = true;
     connection_->Send(sent);
     if (connection_->queued_output_bytes() > kLogChunkBytes) {
       CO_RETURN_IF_ERROR(co_await connection_->WaitForOutput(0));

@@ -29,7 +29,7 @@ Error DecodeRemoteError(std::string_view message) {
 
 void PeerConnection::SendError(const Error& error) {
   BeginFrame();
-  // Release 0.2.0 knows neither kMalformed nor kInternal.
+  // The receiver must not take a failure of this copy's storage for one of its own.
   EncodeValue(frame_,
               IsStorageFailure(error.code) ? Error{ErrorCode::kUnavailable, error.message} : error);
   SendFrame(/*is_error=*/true, {});

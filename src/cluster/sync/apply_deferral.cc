@@ -89,14 +89,12 @@ bool IsReplaced(const CopyContext& context) {
 }
 
 // With the active epoch applied and no later one in its log, the copy is no candidate, and none of
-// its replies as an earlier primary is pending. A primary of version 0.2 would report it as
-// lagging.
+// its replies as an earlier primary is pending.
 bool CanBeginDeferral(const CopyContext& context) {
   const Store& store = context.store;
   const ClusterView& view = *context.cluster.view();
-  return IsReplaced(context) && view.SupportsFormatLevel(kVersion03FormatLevel) &&
-         store.state() == StoreState::kComplete && !store.failure() && !store.is_writing() &&
-         store.applied().epoch == FindShard(view, context.shard)->epoch &&
+  return IsReplaced(context) && store.state() == StoreState::kComplete && !store.failure() &&
+         !store.is_writing() && store.applied().epoch == FindShard(view, context.shard)->epoch &&
          store.applied().epoch == store.log().end().epoch &&
          CountBacklogBytes(store) <= kMaxUnappliedBytes;
 }

@@ -148,12 +148,6 @@ Reply HandleOperation(AdminContext& context, Parameters parameters) {
 
 Reply HandleMigrate(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const SlotSet slots, ParseSlots(parameters[0]));
-  // Version 0.3 decodes the ranges in quadratic time, and moves them all in one run.
-  if (const Status status = context.loop.cluster.view()->CheckFormatLevel(kVersion04FormatLevel);
-      !status && slots.ranges().size() > kMaxRunRangeCount) {
-    co_return MakeError(status.error().code, "the slots form more than {} separate ranges: {}",
-                        kMaxRunRangeCount, status.error().message);
-  }
   CO_ASSIGN_OR_RETURN(const ShardId target,
                       ParseShardId(*context.loop.cluster.view(), parameters[1]));
   co_return co_await FormatOperation(context,

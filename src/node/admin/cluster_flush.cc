@@ -105,14 +105,10 @@ class ClusterFlush {
 
 Task<Status> FlushCluster(NodeLoop& loop) {
   const std::shared_ptr<const ClusterView> view = loop.client_cluster.view();
-  const Status status = view->cluster
-                            ? view->CheckFormatLevel(kVersion04FormatLevel)
-                            : MakeError(ErrorCode::kUnavailable, "this node knows no cluster yet");
-  if (!status) {
+  if (!view->cluster) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "ERR this seed port cannot flush the cluster, so send the command to each "
-                        "primary in CLUSTER SLOTS: {}",
-                        status.error());
+                        "primary in CLUSTER SLOTS: this node knows no cluster yet");
   }
   ClusterFlush flush(loop, view->cluster->cluster_id);
   co_return co_await flush.Run();

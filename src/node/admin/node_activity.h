@@ -49,9 +49,8 @@ struct CopyActivity {
 struct NodeActivity {
   std::string name;
   UnixMillis started_at = 0;
-  // The NodeReport of version 0.2 is read as a subset of this type, and leaves these two negative.
-  int64_t monotonic_time_us = -1;
-  int64_t cpu_time_per_core_us = -1;
+  int64_t monotonic_time_us = 0;
+  int64_t cpu_time_per_core_us = 0;
   std::vector<CopyActivity> copies;
 };
 

@@ -150,7 +150,7 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stoppi
   record.is_stopping = is_stopping;
   record.is_disk_failed = node.is_disk_failed;
   record.is_overloaded = node.is_overloaded;
-  // The secret may have been rotated, and an older build drops the field when it sets a flag.
+  // The secret may have been rotated.
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
   if (free_bytes) {
     const uint64_t available_bytes =

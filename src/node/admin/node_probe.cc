@@ -5,7 +5,6 @@
 
 #include "cluster/metadata/json.h"
 #include "node/admin/admin_client.h"
-#include "node/admin/node_report.h"
 
 namespace pinkv {
 namespace {
@@ -46,10 +45,6 @@ Task<Result<PeerPorts>> SendProbe(NodeLoop& loop, std::vector<std::string> path)
     co_return MakeError(ErrorCode::kNotFound, "no node named {:?} is registered", path.front());
   }
   const NodeRecord node = nodes.at(path.front()).record;
-  if (node.format_level < kVersion03FormatLevel) {
-    CO_RETURN_IF_ERROR(co_await FetchNodeReport(loop.runtime, node, loop.GetNodeCredentials()));
-    co_return PeerPorts();
-  }
   const Duration timeout = kTimeoutPerHop * std::ssize(path);
   path.insert(path.begin(), "probe");
   CO_ASSIGN_OR_RETURN(const std::string reply,

@@ -152,7 +152,8 @@ Task<Result<OperationRecord>> RequestReplacement(NodeLoop& loop, std::string old
     co_return MakeError(ErrorCode::kInvalidArgument, "node {:?} cannot replace itself", old_node);
   }
   // Only a retired node can be below the level that the cluster writes.
-  if (view->SupportsFormatLevel(view->nodes.at(new_node).record.format_level + 1)) {
+  if (view->cluster &&
+      view->nodes.at(new_node).record.format_level < GetRequiredFormatLevel(*view->cluster)) {
     co_return MakeError(ErrorCode::kConflict,
                         "node {} cannot read the cluster's newer formats; upgrade it first",
                         new_node);

@@ -78,9 +78,7 @@ Task<Status> AddRetainedCandidates(NodeLoop& loop, const ClusterView& view, Shar
                                    const NodeReports& reports, std::vector<Candidate>& candidates) {
   std::vector<const NodeRecord*> nodes;
   for (const auto& [name, node] : view.nodes) {
-    if (reports.at(name) && node.record.format_level >= kVersion03FormatLevel) {
-      nodes.push_back(&node.record);
-    }
+    if (reports.at(name)) nodes.push_back(&node.record);
   }
   std::vector<const NodeRecord*> unreliable_nodes;
   const auto fetch_copies = [&](size_t index) -> Task<Status> {
@@ -246,11 +244,8 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
   if (survivor.path.empty()) {
     survivor.held_slots = co_await FetchHeldSlots(loop, *shard.FindMember(survivor.id));
   }
-  SlotSet endangered_slots;
-  if (view->nodes.at(survivor.node).record.format_level >= kVersion03FormatLevel) {
-    endangered_slots =
-        FindEndangeredSlots(*view, shard.id, survivor.held_slots, ListServingShards(reports));
-  }
+  const SlotSet endangered_slots =
+      FindEndangeredSlots(*view, shard.id, survivor.held_slots, ListServingShards(reports));
   // Under a new id the node salvages the copy, and retains the original.
   const bool is_salvaged = survivor.is_damaged || !endangered_slots.empty();
   const CopyId id = is_salvaged ? CopyId{loop.runtime.GetRandom() | 1} : survivor.id;

@@ -26,8 +26,8 @@ std::unexpected<Error> MakeStalledDiskError() {
                    kPollDuration / 1s);
 }
 
-// Returns once no member runs a checkpoint, or after kOrderTimeout. It ignores a member that fails,
-// such as one of version 0.3: the poll for its digest shows whether that matters.
+// Returns once no member runs a checkpoint, or after kOrderTimeout. It ignores a member that fails:
+// the poll for its digest shows whether that matters.
 Task<> PrepareMembers(NodeLoop& loop, std::vector<Member> members) {
   const MonotonicTime deadline = loop.runtime.Now() + kOrderTimeout;
   for (bool is_prepared = false; !is_prepared && loop.runtime.Now() < deadline;) {

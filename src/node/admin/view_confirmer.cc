@@ -193,9 +193,7 @@ Task<Status> ConfirmClientView(NodeLoop& loop) {
     co_return MakeError(ErrorCode::kUnavailable, "CLUSTERDOWN Node {} has not read etcd yet",
                         loop.node.options.name);
   }
-  // Version 0.2 does not answer `PINKV VIEW`.
-  if (loop.runtime.Now() < loop.next_view_confirmation_time || !loop.cluster.view()->cluster ||
-      !loop.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
+  if (loop.runtime.Now() < loop.next_view_confirmation_time || !loop.cluster.view()->cluster) {
     co_return {};
   }
   const auto confirm = [](NodeLoop& control_loop) {

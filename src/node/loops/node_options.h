@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "cluster/metadata/records.h"
 #include "server/connection/node_security.h"
 #include "storage/store/store_options.h"
 
@@ -36,6 +37,7 @@ struct NodeOptions {
   // bandwidth stalls commits. Set it on a disk with noisy latency: journal/background-pacing.md.
   uint64_t min_transfer_bytes_per_second = 0;
   size_t max_node_count_without_relays = 64;  // See watch_relay.h. Only tests change it.
+  uint32_t format_level = kFormatLevel;       // The level that it registers. Only tests lower it.
   int64_t process_id = 0;                     // Only reported.
   NodeSecurity security;
 };

@@ -5,9 +5,11 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "cluster/clock/clock_monitor.h"
 #include "cluster/election/load_publisher.h"
 #include "cluster/peer_reads/peer_reads.h"
 #include "cluster/repair/startup_fetcher.h"
+#include "node/admin/admin_client.h"
 #include "node/admin/admin_commands.h"
 #include "node/admin/copy_verifier.h"
 #include "node/admin/full_disk_handover.h"
@@ -15,7 +17,6 @@
 #include "node/supervision/copy_health.h"
 #include "node/supervision/primary_takeover.h"
 #include "node/supervision/scrubber.h"
-#include "node/supervision/time_keeping.h"
 #include "server/connection/client_server.h"
 #include "tools/salvage/closed_member_finder.h"
 #include "tools/salvage/closed_record_finder.h"
@@ -68,20 +69,6 @@ Task<> TransferPrimaryRoleAtShutdown(NodeLoop& loop, ServedCopy& copy) {
 }
 
 Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
-  while (!loop.cluster.view()->SupportsFormatLevel(kPagedStringFormatLevel)) {
-    co_await loop.cluster.changed().Wait();
-  }
-  store.EnablePagedStrings(loop.node.options.max_unpaged_string_bytes);
-  while (!loop.cluster.view()->SupportsFormatLevel(kVersion03FormatLevel)) {
-    co_await loop.cluster.changed().Wait();
-  }
-  store.context().may_prune_epoch_history = true;
-  const auto is_upgrade_recorded = [](const ClusterView& view) {
-    return view.SupportsFormatLevel(kVersion04FormatLevel) && view.cluster &&
-           ExcludesOlderReleases(*view.cluster);
-  };
-  while (!is_upgrade_recorded(*loop.cluster.view())) co_await loop.cluster.changed().Wait();
-  store.context().files.set_writes_salted_files(true);
   while (!loop.cluster.view()->IsFormatLevel5Enabled()) co_await loop.cluster.changed().Wait();
   store.context().is_format_level_5_enabled = true;
 }
@@ -102,10 +89,12 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
                        std::bind_front(&salvage::ClosedMemberFinder::FindMembers, &member_finder));
   StoreOptions store_options = options.store;
   store_options.repair = &repair;
+  store_options.max_unpaged_string_bytes = node.options.max_unpaged_string_bytes;
   repair.set_startup_fetcher(&startup_fetcher);
   CO_ASSIGN_OR_RETURN(const auto store, co_await Store::Open(runtime, node.scheduler,
                                                              node.lease_budget, store_options));
   repair.set_startup_fetcher(nullptr);
+  store->context().files.set_writes_salted_files(true);
   if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
   CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));
   CO_ASSIGN_OR_RETURN(auto peer_listener, loop.ListenOnPort(identity.peer_port()));
@@ -139,8 +128,10 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
     loop.open_peer_ports.erase(identity.peer_port());
   };
   ClientContext client_context = MakeClientContext(loop, identity.client_port, &copy);
+  const ClockMonitor clock_monitor(context, [&loop](Endpoint endpoint) {
+    return FetchWallTime(loop.runtime, std::move(endpoint), loop.GetNodeCredentials());
+  });
   TaskScope scope(runtime);
-  scope.Spawn(RunClockMonitor(loop, context));
   scope.Spawn(TransferPrimaryRoleAtShutdown(loop, copy));
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
   scope.Spawn(HandOverFromFullDisk(loop, copy));

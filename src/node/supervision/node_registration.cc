@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "node/admin/node_report.h"
 #include "node/admin/secret_proof.h"
+#include "node/supervision/old_release_exclusion.h"
 
 namespace pinkv {
 namespace {
@@ -64,16 +65,17 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluste
   const NodeInfo& info = loop.node.info;
   NodeRecord record{.name = info.name, .seed_endpoint = info.seed_endpoint, .zone = info.zone};
   CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchRecordOr(*loop.metadata, record));
-  record.format_level = kFormatLevel;
+  record.format_level = loop.node.options.format_level;
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
   record.is_retired = stored.record.is_retired;
   // A restart does not prove that the other nodes can reach this one.
   record.is_down = stored.record.is_down;
   record.is_lost = stored.record.is_lost;
-  if (stored.revision != 0 && stored.record == record) co_return stored.revision;
   if (stored.record.seed_endpoint != record.seed_endpoint) {
     CO_RETURN_IF_ERROR(co_await CheckNameIsUnused(loop, stored.record, bound_cluster_id));
   }
+  if (is_initialized) CO_RETURN_IF_ERROR(co_await ExcludeOldReleases(loop, cluster));
+  if (stored.revision != 0 && stored.record == record) co_return stored.revision;
   co_return co_await SwapRecord(*loop.metadata, record, stored.revision);
 }
 

@@ -306,10 +306,6 @@ Task<Status> WaitForPrimaryRole(Runtime& runtime, const ServedCopy& copy) {
 Task<Status> HandleFlush(ServerRequest& request) {
   const ServedCopy* copy = request.context.copy;
   const std::string_view option = request.arguments.size() > 1 ? request.arguments[1] : "sync";
-  // The seed port of version 0.3 sends this. It names no cluster, and may arrive at any time.
-  if (copy != nullptr && IsKeyword(option, "withslots")) {
-    co_return MakeUserError("ERR upgrade the seed's node to version 0.4 to flush this shard");
-  }
   if (request.arguments.size() > 2 || !(IsKeyword(option, "sync") || IsKeyword(option, "async"))) {
     co_return MakeUserError(kSyntaxError);
   }

@@ -195,7 +195,7 @@ void RecordLog::ReleaseBefore(LogAddress address) {
     segments_.pop_front();
     first_address_ = segments_.front()->header().first_boundary;
   }
-  if (context_.may_prune_epoch_history) PruneHistory(end_.history, first_address_);
+  PruneHistory(end_.history, first_address_);
 }
 
 uint64_t RecordLog::CountBytesBefore(LogAddress address) const {

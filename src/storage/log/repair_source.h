@@ -168,7 +168,7 @@ class RepairSource {
     std::map<uint64_t, std::string> rebuilt_blocks;
   };
 
-  // True once every node can read loss markers.
+  // False while the copy is not connected to its shard.
   virtual bool CanMarkLoss() const = 0;
 
   Runtime& runtime_;

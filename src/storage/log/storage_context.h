@@ -47,8 +47,6 @@ struct StorageContext {
   bool is_seeding = false;
   // Set while writes will soon have to wait for a checkpoint or a merge.
   bool is_background_work_urgent = false;
-  // Set once every node can compare pruned histories.
-  bool may_prune_epoch_history = false;
   // Set once ClusterView::IsFormatLevel5Enabled. Until then, nothing of that level is written.
   bool is_format_level_5_enabled = false;
   // Flushes, merges and compactions. Its weight follows their backlog.

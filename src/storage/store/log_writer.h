@@ -97,7 +97,6 @@ class LogWriter {
   void MoveTime(UnixMillis time);
   void RaiseTime(UnixMillis time);
   void ResetTime(UnixMillis time);
-  bool CanAddFloor(const ExpiryState& state) const;
   // Keeps the keys of `slots` expired that were expired in their source. The caller appends the
   // result next.
   std::optional<ExpiryChange> AdoptSourceTime(const SlotSet& slots, const SourceTime& source);

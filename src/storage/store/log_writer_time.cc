@@ -20,7 +20,7 @@ constexpr Duration kAgreementTimeout = 100ms;
 void LogWriter::MoveTime(UnixMillis time) {
   if (time > time_) {
     RaiseTime(time);
-  } else if (time < time_ - kMaxTimeLeadMillis && CanAddFloor(expiry_state_)) {
+  } else if (time < time_ - kMaxTimeLeadMillis && expiry_state_.CanAddFloor()) {
     ResetTime(time);
   }
 }
@@ -41,16 +41,15 @@ LogAddress LogWriter::RequireLoggedTime(UnixMillis time) {
 }
 
 Status LogWriter::CheckImportedTime(const SourceTime& source) {
-  if (core_.logs_expiry_state && expiry_state_.CanAddFloor() && source.expiry_state.CanAddFloor()) {
-    return {};
-  }
+  if (expiry_state_.CanAddFloor() && source.expiry_state.CanAddFloor()) return {};
   const UnixMillis time = core_.clock.EstimateTime();
   if (source.logged_time <= time + kMaxTimeLeadMillis && source.expiry_state.generation == 0)
     return {};
-  return MakeError(ErrorCode::kConflict,
-                   "the data has the time {}, which is ahead of {} or has been set back; it can "
-                   "move once every node runs version 0.3 or later",
-                   source.logged_time, time);
+  return MakeError(
+      ErrorCode::kConflict,
+      "the data has the time {}, which is ahead of {} or has been set back, and a shard "
+      "has reached its limit of time corrections",
+      source.logged_time, time);
 }
 
 Status LogWriter::AppendSourceTime(const SlotSet& slots, const SourceTime& source) {
@@ -67,17 +66,13 @@ void LogWriter::RemoveFloors(const SlotSet& slots) {
   AppendControlRecord({.expiry = ExpiryChange{expiry_state_}});
 }
 
-bool LogWriter::CanAddFloor(const ExpiryState& state) const {
-  return core_.logs_expiry_state && state.CanAddFloor();
-}
-
 std::optional<ExpiryChange> LogWriter::AdoptSourceTime(const SlotSet& slots,
                                                        const SourceTime& source) {
   UpdateTime();
   const UnixMillis max_time =
       std::max(time_, core_.clock.ReadAgreedTime().value_or(0) + kMaxImportedLeadMillis);
-  const bool needs_floor = source.logged_time > max_time && CanAddFloor(expiry_state_) &&
-                           CanAddFloor(source.expiry_state);
+  const bool needs_floor = source.logged_time > max_time && expiry_state_.CanAddFloor() &&
+                           source.expiry_state.CanAddFloor();
   if (!needs_floor && source.logged_time > time_) RaiseTime(source.logged_time);
   ExpiryState state = expiry_state_;
   state.ImportFloors(slots, source.expiry_state);
@@ -98,14 +93,12 @@ void LogWriter::RaiseTime(UnixMillis time) {
   for (TransactionEntry& entry : transactions_.running()) {
     if (entry.mode == TransactionMode::kReadOnly || entry.is_aborted) continue;
     // Looking up so many keys would be one long step, and a needless hold is harmless.
-    const bool has_due_key = core_.logs_expiry_state && CoversSlot(entry.keys)
-                                 ? MayHaveExpiringKeys()
-                                 : GetTimeLimit(entry) < time;
-    if (core_.logs_expiry_state && (has_due_key || (entry.script && MayHaveExpiringKeys()))) {
+    const bool has_due_key =
+        CoversSlot(entry.keys) ? MayHaveExpiringKeys() : GetTimeLimit(entry) < time;
+    if (has_due_key || (entry.script && MayHaveExpiringKeys())) {
       holds.push_back({entry.slot, entry.now});
-    } else {
-      entry.is_aborted = has_due_key;
-      if (entry.script) entry.script->unheld_time = time;
+    } else if (entry.script) {
+      entry.script->unheld_time = time;
     }
   }
   std::ranges::sort(holds);

@@ -60,8 +60,7 @@ void ShardClock::InvalidateEarlierTimes() {
   changed_.NotifyAll();
 }
 
-std::optional<UnixMillis> ShardClock::ReadStreamTime() {
-  if (!sends_stream_time_) return std::nullopt;
+UnixMillis ShardClock::ReadStreamTime() {
   CheckContinuity();
   return checked_wall_time_ + last_correction_ms_.value_or(0);
 }

@@ -63,10 +63,8 @@ class ShardClock {
   // Notified when is_confirmed(), discontinuity_count() or time_version() changes.
   Notifier& changed() { return changed_; }
 
-  // The time for log stream messages, which a step of the wall clock does not change. Nullopt
-  // unless every node can decode it.
-  std::optional<UnixMillis> ReadStreamTime();
-  void set_sends_stream_time(bool sends_time) { sends_stream_time_ = sends_time; }
+  // The time for log stream messages, which a step of the wall clock does not change.
+  UnixMillis ReadStreamTime();
   // `peer_time` is another copy's ReadStreamTime. A delay only makes it earlier, so a new lead over
   // the own time contradicts this clock, and is a discontinuity.
   void CheckStreamTime(CopyId peer, UnixMillis peer_time);
@@ -110,7 +108,6 @@ class ShardClock {
   int64_t wall_offset_ms_ = 0;  // Wall minus monotonic time, at the last discontinuity.
   uint64_t discontinuity_count_ = 0;
   std::optional<int64_t> max_offset_ms_;
-  bool sends_stream_time_ = false;
   std::map<CopyId, int64_t> peer_leads_ms_;  // Those that have caused a vote already.
   MonotonicTime contradiction_deadline_ = kNoDeadline;
   uint64_t time_version_ = 1;

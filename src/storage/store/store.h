@@ -141,12 +141,6 @@ class Store : private RetainedLog {
   // Discards the overlay, the open batch and slot holds. Running transactions fail.
   void StopWriting();
   bool is_writing() const { return core_.is_writing; }
-  // Lets edits convert longer strings. Requires that every node has kPagedStringFormatLevel.
-  void EnablePagedStrings(uint64_t max_unpaged_bytes) {
-    core_.max_unpaged_string_bytes = max_unpaged_bytes;
-  }
-  // Lets the log hold floors and holds. Requires that every node has format level 3.
-  void EnableExpiryState() { core_.logs_expiry_state = true; }
   ShardClock& clock() { return core_.clock; }
   // The end of the log once the open batch is appended, which happens without further calls.
   LogAddress GetPendingEnd() const { return writer_.GetPendingEnd(); }

@@ -73,8 +73,6 @@ struct StoreCore {
   LogAddress commit_address;
   bool is_apply_deferred = false;
   uint64_t apply_request_count = 0;
-  uint64_t max_unpaged_string_bytes = UINT64_MAX;
-  bool logs_expiry_state = false;
 
   // The shard as of `applied`.
   LogPosition applied;

@@ -26,6 +26,8 @@ struct StoreOptions {
   uint64_t segment_size_bytes = 64 * kMiB;
   Duration checkpoint_interval = 120s;
   uint64_t memory_budget_bytes = 256 * kMiB;
+  // An edit that leaves a longer string converts it to a PagedString.
+  uint64_t max_unpaged_string_bytes = 4 * kKiB;
   GroupCommitOptions group_commit;
   ConditionScope conditions;
   RepairSource* repair = nullptr;  // See StorageContext::repair. Outlives the store.

@@ -146,7 +146,9 @@ class Transaction {
   void Delete(const Key& key);
 
   // An edit that leaves a longer string converts it to a PagedString.
-  uint64_t max_unpaged_string_bytes() const { return store_.core_.max_unpaged_string_bytes; }
+  uint64_t max_unpaged_string_bytes() const {
+    return store_.core_.options.max_unpaged_string_bytes;
+  }
   Semaphore& large_read_mutex() { return store_.core_.keys->large_read_mutex(); }
 
   // ---- Collections in the range index

@@ -57,10 +57,7 @@ Task<Result<RecoveryEpochs>> FetchRecoveryEpochsWithRetry(const ClusterAccess& c
   const MonotonicTime deadline = cluster.runtime.Now() + kShardRetryTimeout;
   while (true) {
     Result<RecoveryEpochs> epochs = co_await cluster.fetch_recovery_epochs();
-    if (epochs || epochs.error().code == ErrorCode::kUnsupportedVersion ||
-        cluster.runtime.Now() >= deadline) {
-      co_return epochs;
-    }
+    if (epochs || cluster.runtime.Now() >= deadline) co_return epochs;
     co_await cluster.runtime.Sleep(kShardRetryDelay);
   }
 }
@@ -210,7 +207,6 @@ class BackupRun {
   // recoveries that have passed this check.
   Task<Status> CheckNoNewRecovery() {
     const Result<RecoveryEpochs> current = co_await FetchRecoveryEpochsWithRetry(cluster_);
-    if (!current && current.error().code == ErrorCode::kUnsupportedVersion) co_return {};
     CO_RETURN_IF_ERROR(current);
     CO_ASSIGN_OR_RETURN(const auto cut_epochs,
                         FindCutEpochs(previous_parts_, KeyHasher(manifest_.hash_seed)));

@@ -16,9 +16,6 @@ uint64_t ComputeIncrease(uint64_t previous, uint64_t current) {
 
 Json RoundForOutput(double value) { return std::round(value * 1000) / 1000; }
 
-// Version 0.2 reports only request counts.
-bool HasDetails(const NodeActivity& node) { return node.cpu_time_per_core_us >= 0; }
-
 // The rates of some copies.
 class Load {
  public:
@@ -39,21 +36,21 @@ class Load {
   }
 
   // A figure that is not known is null.
-  Json ToJson(bool has_requests, bool has_details) const {
+  Json ToJson(bool is_measured) const {
     const auto get_quantile = [&](double quantile) {
       const std::optional<Duration> latency = latencies_.EstimateQuantile(quantile);
       return latency ? RoundForOutput(std::chrono::duration<double, std::milli>(*latency).count())
                      : Json();
     };
-    Json figures = {{"writes_per_second", RoundForOutput(writes_)},
+    Json figures = {{"requests_per_second", RoundForOutput(requests_)},
+                    {"writes_per_second", RoundForOutput(writes_)},
                     {"errors_per_second", RoundForOutput(errors_)},
                     {"p50_ms", get_quantile(0.5)},
                     {"p99_ms", get_quantile(0.99)},
                     {"cache_hit_ratio",
                      lookups_ > 0 ? RoundForOutput(std::max(1 - misses_ / lookups_, 0.0)) : Json()},
                     {"disk_reads_per_second", RoundForOutput(disk_reads_)}};
-    if (!has_details) std::fill(figures.begin(), figures.end(), Json());
-    figures["requests_per_second"] = has_requests ? RoundForOutput(requests_) : Json();
+    if (!is_measured) std::fill(figures.begin(), figures.end(), Json());
     return figures;
   }
 
@@ -110,11 +107,10 @@ class Summarizer {
                              previous->monotonic_time_us < current.monotonic_time_us;
     const auto elapsed_us = static_cast<double>(
         is_measured ? current.monotonic_time_us - previous->monotonic_time_us : 0);
-    const bool has_details = is_measured && HasDetails(current);
     Load node_load;
     for (const CopyActivity& copy : current.copies) {
       ShardLoad& shard = shards_[copy.shard];
-      if (copy.is_primary) shard = {shard.load, current.name, is_measured, has_details};
+      if (copy.is_primary) shard = {shard.load, current.name, is_measured};
       hot_slots_.AddSpots(copy.shard, copy.hot_spots.slots);
       hot_keys_.AddSpots(copy.shard, copy.hot_spots.keys);
       if (!is_measured) continue;
@@ -125,25 +121,25 @@ class Summarizer {
         load->AddCopy(is_new ? CopyActivity{} : *earlier, copy, elapsed_us / 1e6);
       }
     }
-    Json row = node_load.ToJson(is_measured, has_details);
+    Json row = node_load.ToJson(is_measured);
     row["primaries"] = std::ranges::count_if(current.copies, &CopyActivity::is_primary);
-    if (has_details) {
+    if (is_measured) {
       const int64_t cpu_time_us = current.cpu_time_per_core_us - previous->cpu_time_per_core_us;
       row["cpu_utilization"] = RoundForOutput(static_cast<double>(cpu_time_us) / elapsed_us);
     }
-    row["detail"] = HasDetails(current) ? "" : "version 0.2 reports only requests";
+    row["detail"] = "";
     return row;
   }
 
   Json DescribeShard(ShardId id) {
     const ShardLoad& shard = shards_[id];
-    Json row = shard.load.ToJson(shard.is_measured, shard.has_details);
+    Json row = shard.load.ToJson(shard.is_measured);
     row.update({{"id", id}, {"primary", shard.primary}});
     return row;
   }
 
   Json DescribeCluster() const {
-    return {{"total", total_.ToJson(/*has_requests=*/true, /*has_details=*/true)},
+    return {{"total", total_.ToJson(/*is_measured=*/true)},
             {"hot_slots", hot_slots_.ToJson(/*has_keys=*/false)},
             {"hot_keys", hot_keys_.ToJson(/*has_keys=*/true)}};
   }
@@ -154,7 +150,6 @@ class Summarizer {
     // These describe the node of the primary, if that has answered.
     std::optional<std::string> primary;
     bool is_measured = false;
-    bool has_details = false;
   };
 
   Load total_;
@@ -193,7 +188,7 @@ Json SummarizeActivity(const Json& overview, const ActivityRound& previous,
   Summarizer summarizer;
   Json nodes = Json::array();
   for (const auto& [name, activity] : current) {
-    Json row = Load().ToJson(/*has_requests=*/false, /*has_details=*/false);
+    Json row = Load().ToJson(/*is_measured=*/false);
     row.update({{"name", name},
                 {"up", activity.has_value()},
                 {"primaries", nullptr},

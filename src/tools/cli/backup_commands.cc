@@ -20,34 +20,13 @@ Task<Result<ClusterLayout>> FetchLayout(ClusterClient& client) {
   co_return Decode<ClusterLayout>(reply);
 }
 
-// Fails with kUnsupportedVersion if only nodes before version 0.4 answer.
 Task<Result<RecoveryEpochs>> FetchRecoveryEpochs(ClusterClient& client) {
-  const auto is_unsupported = [](const Result<std::string>& reply) {
-    return !reply && reply.error().message.contains("unknown PINKV subcommand");
-  };
   auto reply = co_await client.Call({"recovery-epochs"}, kCallTimeout);
-  const bool is_old_node = is_unsupported(reply);
   if (!reply && co_await client.SelectOtherNode()) {
     reply = co_await client.Call({"recovery-epochs"}, kCallTimeout);
   }
-  if (reply) co_return Decode<RecoveryEpochs>(*reply);
-  if (is_old_node || is_unsupported(reply)) {
-    co_return MakeError(ErrorCode::kUnsupportedVersion, "RECOVERY-EPOCHS requires version 0.4");
-  }
-  co_return std::unexpected(reply.error());
-}
-
-// The primaries check this too, but one of version 0.3 would only close the connection.
-Task<Status> CheckNodeVersions(ClusterClient& client) {
-  const auto reply = co_await client.QueryAnyNode(
-      {"check-format-level", std::to_string(kVersion04FormatLevel)}, kCallTimeout);
-  if (reply) co_return {};
-  if (reply.error().code != ErrorCode::kAborted) co_return std::unexpected(reply.error());
-  co_return MakeError(ErrorCode::kUnsupportedVersion,
-                      "a restore requires version 0.4 on every node: {}",
-                      reply.error().message.contains("unknown PINKV subcommand")
-                          ? "upgrade the seed nodes, and all others"
-                          : reply.error().message);
+  CO_RETURN_IF_ERROR(reply);
+  co_return Decode<RecoveryEpochs>(*reply);
 }
 
 std::string DescribeSkippedSlots(const SlotSet& slots) {
@@ -160,7 +139,6 @@ Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions 
                       ResolvePath(fmt::format("{}/pinkv-restore-{:016x}", options.scratch_directory,
                                               cluster.runtime.GetRandom())));
   CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(options.directory, 0s));
-  CO_RETURN_IF_ERROR(co_await CheckNodeVersions(client));
   BackupProgress progress;
   SlotSet restored_slots;
   RestoreReport report;

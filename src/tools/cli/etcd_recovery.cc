@@ -108,7 +108,6 @@ Task<Status> RecoverEtcd(Runtime& runtime, MetadataStore& etcd, std::string inpu
   }
   PrintText(stdout, "Wrote {} records from the exports of {} nodes. Start all of those nodes.\n",
             writes.size(), exports.size());
-  if (accepts_data_loss) PrintText(stdout, "After a loss, they require version 0.4 or later.\n");
   co_return {};
 }
 

@@ -39,10 +39,7 @@ std::string FormatSummary(const Json& status) {
   const Json& nodes = status.at("nodes");
   const Json& shards = status.at("shards");
   const size_t serving_count = CountTrue(shards, "serving");
-  // Nodes of release 0.2.0 report only "healthy".
-  const auto replicated_count = std::count_if(shards.begin(), shards.end(), [](const Json& shard) {
-    return shard.value("replicated", shard.at("healthy")) == true;
-  });
+  const size_t replicated_count = CountTrue(shards, "replicated");
   std::string_view state = serving_count == shards.size() ? "degraded" : "unavailable";
   if (status.at("healthy")) state = "healthy";
   if (!status.at("initialized")) state = "not initialized (run `pinkv init`)";

@@ -17,15 +17,9 @@ constexpr Duration kNodeTimeout = 2s;
 constexpr Duration kOverviewTimeout = 5s;
 constexpr size_t kMaxConcurrentCalls = 512;
 
-bool IsFromVersion02(const Result<std::string>& reply) {
-  return !reply && reply.error().message.starts_with("unknown PINKV subcommand");
-}
-
-// STATUS asks every node, so after using it this looks for an upgraded node.
 Task<Result<std::string>> FetchOverview(ClusterClient& client) {
   Result<std::string> reply = co_await client.Call({"overview"}, kOverviewTimeout);
   if (reply) co_return reply;
-  if (IsFromVersion02(reply)) reply = co_await client.Call({"status"}, kCommandTimeout);
   (void)co_await client.SelectOtherNode();
   co_return reply;
 }
@@ -44,20 +38,14 @@ Result<NodeList> ListNodes(const Json& overview) {
 
 Task<Result<NodeActivity>> FetchActivity(ClusterClient& client, std::string name,
                                          Endpoint endpoint) {
-  Runtime& runtime = client.runtime();
-  const auto call_node = [&](const char* command) {
-    return CallAdminCommand(runtime, endpoint, {command}, kNodeTimeout, client.credentials());
-  };
-  Result<std::string> reply = co_await call_node("activity");
-  const bool is_version_02 = IsFromVersion02(reply);
-  if (is_version_02) reply = co_await call_node("node-status");
-  CO_RETURN_IF_ERROR(reply);
-  CO_ASSIGN_OR_RETURN(NodeActivity activity, ParseJson<NodeActivity>(*reply));
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await CallAdminCommand(client.runtime(), endpoint, {"activity"},
+                                                kNodeTimeout, client.credentials()));
+  CO_ASSIGN_OR_RETURN(NodeActivity activity, ParseJson<NodeActivity>(reply));
   if (activity.name != name) {
     co_return MakeError(ErrorCode::kNotFound, "{} now belongs to node {:?}", endpoint.ToString(),
                         activity.name);
   }
-  if (is_version_02) activity.monotonic_time_us = runtime.Now().time_since_epoch() / 1us;
   co_return activity;
 }
 

@@ -67,12 +67,6 @@ std::string FormatTotals(const Json& summary) {
                     [](const Json& node) { return node.at("up") == true; }),
       nodes.size(), FormatPercentage(total.at("cache_hit_ratio")),
       FormatRate(total.at("disk_reads_per_second")), summary.at("moves").size());
-  const auto old_node_count = std::count_if(nodes.begin(), nodes.end(), [](const Json& node) {
-    return node.at("up") == true && !node.at("detail").get<std::string>().empty();
-  });
-  if (old_node_count > 0) {
-    text += fmt::format("Only requests/s includes the {} nodes of version 0.2\n", old_node_count);
-  }
   const auto slowest =
       std::max_element(shards.begin(), shards.end(), [](const Json& left, const Json& right) {
         return GetPriority(left, "p99_ms") < GetPriority(right, "p99_ms");

@@ -47,8 +47,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
 
   const auto client = metadata_.CreateClient(client_machine_);
   const auto status = simulation_.RunTask(
-      client_machine_,
-      InitializeCluster(client_machine_, *client, options_.shard_count, options_.node_count));
+      client_machine_, InitializeCluster(client_machine_, *client, options_.shard_count,
+                                         options_.node_count, options_.node.format_level));
   PINKV_CHECK(status, "{}", status.error());
   for (size_t index = 0; index < options_.node_count; ++index) {
     NodeOptions node_options = options_.node;
@@ -74,6 +74,11 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
 
 SimulatedCluster::~SimulatedCluster() {
   SetLogClock([] { return "ended"; });
+}
+
+void SimulatedCluster::UpgradeNode(SimulatedNode& node) {
+  node.set_format_level(kFormatLevel);
+  node.RequestShutdown();
 }
 
 SimulatedNode& SimulatedCluster::GetNode(std::string_view name) {

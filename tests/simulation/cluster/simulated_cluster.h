@@ -20,7 +20,8 @@ struct ClusterOptions {
   // If nonzero, consecutive nodes share the hosts "h0", "h1" and so on, with ports of their own.
   uint32_t host_count = 0;
   size_t loops_per_node = 1;
-  // Each node gets its own name, host and data directory.
+  // Each node gets its own name, host and data directory. With a `format_level` of 4, the cluster
+  // stays at that level until UpgradeNode has been called for every node.
   NodeOptions node{
       .memory_bytes = 64 * kMiB, .checkpoint_interval = 1s, .segment_size_bytes = 128 * kKiB};
   // Each node reports all its memory as resident, so its caches shrink to their minimum.
@@ -49,6 +50,9 @@ class SimulatedCluster {
   // The node that owns a seed, client or peer address.
   SimulatedNode& GetNodeAt(const Endpoint& endpoint);
   Duration GetElapsedTime() { return simulation_.clock().now() - start_time_; }
+
+  // Begins a restart of `node` with the current format level.
+  void UpgradeNode(SimulatedNode& node);
 
   // The restrictions of Simulation::ProbeObserver apply.
   void AddProbeObserver(ProbeObserver observer) { probe_observers_.push_back(std::move(observer)); }

@@ -29,7 +29,8 @@ class SimulatedNode {
 
   // The process reports this resident size from its next start on. 0 stands for unknown.
   void set_resident_bytes(uint64_t resident_bytes) { resident_bytes_ = resident_bytes; }
-  // Takes effect at its next start.
+  // These take effect at its next start.
+  void set_format_level(uint32_t format_level) { options_.format_level = format_level; }
   void set_memory_bytes(uint64_t memory_bytes) { options_.memory_bytes = memory_bytes; }
 
   // The next four are called outside of every task. Start has no effect on a running node.

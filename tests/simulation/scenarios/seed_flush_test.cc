@@ -113,14 +113,5 @@ TEST(SeedFlushScenario, OutdatedRouteOfOneSlotRepeatsNoOtherSlot) {
   EXPECT_EQ(scenario.CallPrimary({"EXISTS", migrated_key}), "0");
 }
 
-TEST(SeedFlushScenario, PrimaryRefusesTheUnfencedRequestOfVersion03) {
-  Scenario scenario("FLUSHALL WITHSLOTS", {.shard_count = 1});
-  const ShardId shard = scenario.source_shard();
-  scenario.CallPrimary({"SET", "key", "1"});
-  EXPECT_THAT(scenario.CallCopy(scenario.GetPrimaryNode(shard), shard, {"FLUSHALL", "WITHSLOTS"}),
-              testing::HasSubstr("ERR"));
-  EXPECT_EQ(scenario.CallPrimary({"EXISTS", "key"}), "1");
-}
-
 }  // namespace
 }  // namespace pinkv

@@ -1,10 +1,8 @@
-// A node of an older release that holds back the cluster's format level is reported.
+// Raising the cluster's format level, and converting the files of older releases.
 #include <gmock/gmock.h>
 
-#include "base/checksum.h"
 #include "cluster/metadata/json.h"
 #include "cluster/metadata/record_access.h"
-#include "cluster/migration/slot_exporter.h"
 #include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -13,64 +11,11 @@ namespace {
 
 using testing::HasSubstr;
 
-TEST(UpgradeScenario, FragmentedMigrationIsRefusedWhileANodeIsOlder) {
-  Scenario scenario("fragmented slots, older node", {.node_count = 3, .shard_count = 2});
-  const auto run_task = [&](auto task) {
-    return scenario.simulation().RunTask(scenario.client_machine(), std::move(task));
-  };
-  const auto request_migration = [&](size_t range_count) {
-    std::string slots = "0";
-    for (size_t index = 1; index < range_count; ++index) slots += fmt::format(",{}", 2 * index);
-    const Endpoint seed = scenario.GetPrimaryNode(ShardId{0}).GetSeedEndpoint();
-    return run_task(CallAdminCommand(scenario.client_machine(), seed, {"migrate", slots, "1"}, 5s));
-  };
-  const NodeRecord older_node{.name = "older-node",
-                              .seed_endpoint = {"127.0.0.99", 7000},
-                              .is_down = true,
-                              .format_level = kVersion03FormatLevel};
-  const auto client = scenario.metadata().CreateClient(scenario.client_machine());
-  ASSERT_TRUE(run_task(SwapRecord(*client, older_node, 0)));
-  scenario.RunFor(1s);
-  const Result<std::string> reply = request_migration(1025);
-  ASSERT_FALSE(reply);
-  EXPECT_THAT(reply.error().message, HasSubstr("older-node"));
-  EXPECT_TRUE(request_migration(1024));
-}
-
-// Returns a function that replaces each sent ExportPlan of kMaxRunRangeCount ranges by one of all
-// `slots`, as a source of version 0.3 sends it.
-std::function<void(std::string&)> MakePlanEditor(const SlotSet& slots, int& edit_count) {
-  return [slots, &edit_count](std::string& frame) {
-    if (frame.size() < sizeof(FrameHeader)) return;
-    auto plan = Decode<ExportPlan>(std::string_view(frame).substr(sizeof(FrameHeader)));
-    if (!plan || plan->slots != LimitRunRanges(slots)) return;
-    plan->slots = slots;
-    const std::string message = Encode(*plan);
-    const FrameHeader header{.message_size = static_cast<uint32_t>(message.size()),
-                             .checksum = static_cast<uint32_t>(ComputeChecksum(message, 0))};
-    frame.replace(sizeof(FrameHeader), std::string::npos, message);
-    StoreFixed(frame.data(), header);
-    ++edit_count;
-  };
-}
-
-TEST(UpgradeScenario, TargetLimitsTheSlotRangesOfAnOlderSource) {
-  int edit_count = 0;
-  Scenario scenario("fragmented slots, older source", {.node_count = 3, .shard_count = 2});
-  std::vector<int> odd_slots(kMaxRunRangeCount);
-  std::ranges::generate(odd_slots, [slot = -1]() mutable { return slot += 2; });
-  scenario.RunAdminCommand({"migrate", fmt::format("{}", fmt::join(odd_slots, ",")), "1"});
-  scenario.WaitUntilSettled();
-  const SlotSet slots =
-      scenario.GetPrimaryNode(ShardId{0}).FindCopy(ShardId{0})->store.owned_slots();
-  ASSERT_EQ(slots.ranges().size(), kMaxRunRangeCount + 1);
-  ASSERT_EQ(scenario.GetProbeCount("migration.activating"), 1);
-
-  scenario.simulation().network().options().edit_sent_bytes = MakePlanEditor(slots, edit_count);
-  scenario.SubmitAdminCommand({"migrate", "0-16383", "1"});
-  scenario.WaitUntilSettled();
-  EXPECT_EQ(edit_count, 1);
-  EXPECT_EQ(scenario.GetProbeCount("migration.activating"), 3);
+ClusterOptions MakeLevel4Options() {
+  ClusterOptions options{.node_count = 3, .shard_count = 1};
+  options.node.format_level = kVersion04FormatLevel;
+  options.node.repair_delay = 1min;
+  return options;
 }
 
 // The cluster may have written formats that this node cannot read.
@@ -82,7 +27,7 @@ TEST(UpgradeScenario, DrainedNodeOfAnOlderReleaseIsNoReplacement) {
   const NodeRecord drained_node{.name = "drained",
                                 .seed_endpoint = {"127.0.0.98", 7000},
                                 .is_retired = true,
-                                .format_level = kVersion03FormatLevel};
+                                .format_level = kVersion04FormatLevel};
   const auto client = scenario.metadata().CreateClient(scenario.client_machine());
   ASSERT_TRUE(run_task(SwapRecord(*client, drained_node, 0)));
   scenario.RunFor(1s);
@@ -122,14 +67,12 @@ TEST(UpgradeScenario, DeadNodeOfAnOlderReleaseIsNamedUntilItIsDrained) {
 
   scenario.SubmitAdminCommand({"drain-node", "dead"});
   scenario.RunFor(10s);
-  EXPECT_TRUE(scenario.GetView().SupportsFormatLevel(kFormatLevel));
+  EXPECT_TRUE(scenario.GetView().CheckFormatLevel(kFormatLevel));
   EXPECT_EQ(fetch_status().at("conditions"), Json::array());
 }
 
 TEST(UpgradeScenario, ClusterRecordExcludesOlderReleasesOnceNoneIsLeft) {
-  ClusterOptions options{.node_count = 3, .shard_count = 1};
-  options.node.repair_delay = 1min;
-  Scenario scenario("completed upgrade", options);
+  Scenario scenario("completed upgrade", MakeLevel4Options());
   const auto client = scenario.metadata().CreateClient(scenario.client_machine());
   const auto run_task = [&](auto task) {
     return scenario.simulation().RunTask(scenario.client_machine(), std::move(task)).value();
@@ -143,26 +86,28 @@ TEST(UpgradeScenario, ClusterRecordExcludesOlderReleasesOnceNoneIsLeft) {
                               .seed_endpoint = {"127.0.0.99", 7000},
                               .is_down = true,
                               .is_lost = true,
-                              .format_level = kVersion03FormatLevel};
+                              .format_level = kVersion04FormatLevel};
   run_task(SwapRecord(*client, older_node, 0));
-  ClusterRecord cluster = scenario.GetView().cluster.value();
-  cluster.hash_seed = std::string(32, '0');  // As version 0.3 creates it.
-  run_task(SwapRecord(*client, cluster, scenario.GetView().cluster_revision));
-  scenario.RunFor(5s);
-  EXPECT_EQ(fetch_record_version(), 1);
+  for (SimulatedNode& node : scenario.nodes()) {
+    scenario.UpgradeNode(node);
+    scenario.RunFor(10s);
+    ASSERT_EQ(scenario.GetView().nodes.at(node.name()).record.format_level, kFormatLevel);
+  }
+  EXPECT_EQ(fetch_record_version(), 2);
 
   const NodeRecord drained_node{.name = "drained",
                                 .seed_endpoint = {"127.0.0.98", 7000},
                                 .is_retired = true,
-                                .format_level = kVersion03FormatLevel};
+                                .format_level = kVersion04FormatLevel};
   run_task(SwapRecord(*client, drained_node, 0));
   scenario.SubmitAdminCommand({"drain-node", "older"});
   scenario.RunFor(10s);
-  EXPECT_EQ(fetch_record_version(), 1);
+  EXPECT_EQ(fetch_record_version(), 2);
 
   scenario.RunFor(40s);
   ASSERT_TRUE(scenario.GetView().HasNodeFlag("drained", &NodeRecord::is_down));
-  EXPECT_EQ(fetch_record_version(), 2);
+  EXPECT_EQ(fetch_record_version(), 3);
+  EXPECT_TRUE(scenario.GetView().IsFormatLevel5Enabled());
 }
 
 // One shard on small disks, whose copies write unsalted files until FinishUpgrade.

@@ -56,16 +56,16 @@ TEST(RecordCodecTest, PreservesEveryField) {
 
 TEST(FormatLevelTest, RequiresEveryNodeThatMayHoldACopy) {
   ClusterView view;
-  EXPECT_FALSE(view.SupportsFormatLevel(2));
+  EXPECT_FALSE(view.CheckFormatLevel(2));
   view.nodes["new"].record.format_level = 2;
-  EXPECT_TRUE(view.SupportsFormatLevel(2));
+  EXPECT_TRUE(view.CheckFormatLevel(2));
   view.nodes["old"].record =
       DecodeRecord<NodeRecord>("/pinkv/nodes/old", R"({"version":1,"name":"old"})").value();
-  EXPECT_FALSE(view.SupportsFormatLevel(2));
+  EXPECT_FALSE(view.CheckFormatLevel(2));
   view.nodes["old"].record.is_retired = true;
-  EXPECT_TRUE(view.SupportsFormatLevel(2));
+  EXPECT_TRUE(view.CheckFormatLevel(2));
   view.shards[ShardId{0}].record.members.push_back({.node = "old"});
-  EXPECT_FALSE(view.SupportsFormatLevel(2));
+  EXPECT_FALSE(view.CheckFormatLevel(2));
 }
 
 TEST(RecordCodecTest, ChecksTheVersionTheKeyAndTheContent) {

@@ -101,12 +101,6 @@ TEST_F(PrimarySpreadTest, TargetMustBeHealthyAndSettled) {
   EXPECT_THAT(MovePrimaries(), ElementsAre("0>b"));
 }
 
-TEST_F(PrimarySpreadTest, NothingMovesEarlyDuringAnUpgrade) {
-  CreateShards({"abc", "abc"});
-  GetNode("c").format_level = kPagedStringFormatLevel;
-  EXPECT_THAT(MovePrimaries(), IsEmpty());
-}
-
 TEST_F(PrimarySpreadTest, LoadsThatChangeOneAfterAnotherMoveNothing) {
   CreateShards({"abc", "abc", "bac", "cab"}, 0);
   for (uint32_t shard = 0; shard < 4; ++shard) {

@@ -11,12 +11,14 @@ class PagedStringTest : public CommandTest {
  protected:
   static constexpr uint64_t kMaxUnpagedBytes = 16 * kKiB;
 
-  PagedStringTest() { fixture.store().EnablePagedStrings(kMaxUnpagedBytes); }
+  PagedStringTest() {
+    fixture.options().max_unpaged_string_bytes = kMaxUnpagedBytes;
+    fixture.Restart();
+  }
 
   void RestartFromCheckpoint() {
     fixture.TakeCheckpoint();
     fixture.Restart();
-    fixture.store().EnablePagedStrings(kMaxUnpagedBytes);
   }
 
   std::string DrawText(size_t size) {
@@ -57,12 +59,6 @@ TEST_F(PagedStringTest, EditLogsOnePage) {
   EXPECT_LT(CountLoggedBytes(expected.size(), "patch"), 2 * PagedString::kPageBytes);
   RestartFromCheckpoint();
   EXPECT_TRUE(Execute("get key") == expected);
-}
-
-TEST_F(PagedStringTest, EditLogsWholeStringUntilPagingIsEnabled) {
-  fixture.Restart();
-  CreatePagedString(100 * kKiB);
-  EXPECT_GT(CountLoggedBytes(5000, "patch"), expected.size());
 }
 
 TEST_F(PagedStringTest, ReadsStringWhoseFieldsFillWholeScanSteps) {

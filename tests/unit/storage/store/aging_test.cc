@@ -41,7 +41,6 @@ class AgingTest : public testing::TestWithParam<uint16_t> {
     for (SimulatedStore* shard : {&first_, &second_}) {
       shard->RunOrDie(
           shard->store().Initialize(shard == &first_ ? first_slots : slots - first_slots));
-      shard->store().context().may_prune_epoch_history = true;
       shard->BecomeSolePrimary();
     }
     for (size_t number = 0; number < kKeyCount; ++number) Write(number);

@@ -17,12 +17,6 @@ constexpr UnixMillis kDayMillis = 24h / 1ms;
 
 class ExpiryTest : public ::testing::Test, public StorePair {
  protected:
-  ExpiryTest() { EnableExpiryState(); }
-
-  void EnableExpiryState() {
-    primary().store().EnableExpiryState();
-    replica().store().EnableExpiryState();
-  }
   Store& store() { return primary().store(); }
   UnixMillis GetTime() { return primary().machine().GetUnixTime(); }
   void SetValue(const std::string& name, UnixMillis expiry = kNoExpiry) {
@@ -145,24 +139,6 @@ TEST_F(ExpiryTest, EpochRecordDoesNotUndoAnUnappliedReset) {
   SwapRoles();
   StartEpoch();
   EXPECT_LE(store().logged_time(), GetTime());
-}
-
-TEST(ExpiryUpgradeTest, FutureTimeOfAnOlderVersionGoesBackOnceEveryNodeIsUpgraded) {
-  StoreFixture fixture;
-  Store& store = fixture.store();
-  const UnixMillis deadline = fixture.machine().GetUnixTime() + kDayMillis;
-  fixture.RunOrDie(SetString(store, "old", "1", deadline));
-  fixture.machine().JumpWallClock(kJump);
-  WriteKeys(fixture, "during", 1, "1");
-  fixture.machine().JumpWallClock(-kJump);
-  WriteKeys(fixture, "after", 1, "1");
-  EXPECT_GT(store.logged_time(), deadline);
-  EXPECT_EQ(store.expiry_state(), ExpiryState{});
-
-  store.EnableExpiryState();
-  fixture.RunOrDie(SetString(store, "new", "1", deadline));
-  EXPECT_EQ(GetString(fixture, "new"), "1");
-  EXPECT_EQ(GetString(fixture, "old"), std::nullopt);
 }
 
 TEST(ExpiryUpgradeTest, ShardChangeWithoutExpiryStateHasTheFieldsOfVersion02) {

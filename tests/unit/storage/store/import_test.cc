@@ -130,7 +130,6 @@ TEST_F(ImportTest, KeyWhoseExpiryWasExtendedAfterTheCutArrivesWhole) {
 }
 
 TEST_F(ImportTest, SlightlyLaterTimeTravelsWithTheImport) {
-  primary().store().EnableExpiryState();
   source_.machine().JumpWallClock(1h);
   WriteKeys(source_, "{moved}", 1, "1");
   source_.TakeCheckpoint();
@@ -150,9 +149,6 @@ TEST_F(ImportTest, FutureTimeAppliesOnlyToTheImportedKeys) {
   WriteKeys(source_, "{moved}", 1, "1");
   source_.TakeCheckpoint();
   AddImport(primary());
-  EXPECT_FALSE(primary().store().CheckImportedTime(kImportId));
-
-  primary().store().EnableExpiryState();
   EXPECT_TRUE(primary().store().CheckImportedTime(kImportId));
   primary().RunOrDie(SetString(primary().store(), "own", "1", deadline));
   ImportOnBothCopies();

@@ -9,8 +9,6 @@ namespace {
 class LockExpiryTest : public testing::Test, public StorePair {
  protected:
   LockExpiryTest() {
-    store().EnableExpiryState();
-    replica().store().EnableExpiryState();
     primary().RunOrDie(
         SetString(store(), "{a}lock", "owner", primary().machine().GetUnixTime() + 100));
     ReplicateAndApply();

@@ -181,27 +181,11 @@ TEST_F(TransactionTest, ExpiryIsReportedOnlyWithACommittedTime) {
   replica().machine().JumpWallClock(-2h);
   SwapRoles();
   StartEpoch();
-  KeyTransaction reader(store(), "key");
-  ASSERT_TRUE(reader->TryBegin());
-  EXPECT_GE(reader->now(), expiry);
-}
-
-TEST_F(TransactionTest, SuspendedWriterDoesNotRestoreAnExpiredKey) {
-  SetValue("key", "1", GetTime() + 100);
+  store().RefreshLoggedTime();
   ReplicateAndApply();
-  KeyTransaction writer(store(), "key");
-  ASSERT_TRUE(writer->TryBegin());
-  simulation().RunFor(1s);
-  SetValue("other", "1");
-  ReplicateAndApply();
-  EXPECT_EQ(GetString(replica(), "key"), std::nullopt);
-  writer->SetExpiry(writer.key, kNoExpiry);
-  const Result<TransactionOutcome> outcome = writer->Commit();
-  ASSERT_FALSE(outcome);
-  EXPECT_EQ(outcome.error().code, ErrorCode::kUnavailable);
-  ReplicateAndApply();
-  EXPECT_EQ(GetString(replica(), "key"), std::nullopt);
+  ASSERT_LT(store().logged_time(), expiry);
   EXPECT_EQ(GetString(primary(), "key"), std::nullopt);
+  EXPECT_EQ(GetString(replica(), "key"), std::nullopt);
 }
 
 TEST_F(TransactionTest, SuspendedWriterCommitsBeforeItsKeyExpires) {
