@@ -21,6 +21,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.name }} on {{ $labels.instance }}; pinkv status has details"}
+      - alert: PinkvSlotsLost
+        expr: pinkv_condition{name="slots_lost"} == 1
+        labels: {severity: critical}
+        annotations: {summary: "Requests to some slots of shard {{ $labels.shard }} fail; pinkv status names them and the remedy"}
       - alert: PinkvShardHasNoPrimary
         expr: max by (shard) (pinkv_copy_primary) == 0
         for: 30s

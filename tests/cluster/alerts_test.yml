@@ -34,3 +34,10 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 49h
         exp_samples: [{labels: '{alertname="PinkvBackupOld"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'pinkv_condition{name="slots_lost",severity="warning",shard="2"}', values: "1x3"}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="PinkvSlotsLost",shard="2"}', value: 1}]

@@ -85,6 +85,12 @@ Task<Result<CommitProgress>> BackupService::Restore(const PrepareRestoreRequest&
                                                     PeerConnection& connection) {
   const RestoreRequest& request = prepare.restore;
   CO_RETURN_IF_ERROR(committer_.CheckReplaceable(request.slots));
+  // The files and their lost slots may need that level.
+  if (!log_.context().cluster.view()->IsFormatLevel5Enabled()) {
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "a restore requires version 0.5 on every node; see the condition upgrade_incomplete");
+  }
   CO_RETURN_IF_ERROR(CheckRestorable(prepare));
   Runtime& runtime = log_.context().runtime;
   TransferProgress progress;

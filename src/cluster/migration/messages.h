@@ -148,6 +148,18 @@ struct ChangeOutcome {
   bool is_committed = false;
 };
 
+// ---- Of `pinkv accept-loss`, to a primary. Requires format level 5.
+
+// Answered by AcceptedLoss once the change is committed.
+struct AcceptLossRequest {
+  SlotSet slots;
+};
+
+struct AcceptedLoss {
+  SlotSet owned_slots;     // Of the requested ones. None of them is lost now.
+  SlotSet accepted_slots;  // Those of them that were.
+};
+
 // ---- From the source's primary to the target's, about a handoff that stays unconfirmed.
 
 struct ImportStateRequest {
@@ -164,7 +176,7 @@ using MigrationRequest =
                  BackupCutRequest, RestoreRequest, RelayedStageRequest, OverlappedTailRequest,
                  CheckExporterRequest, CatchUpRequest, UpdateLeaseRequest, ImportStateRequest,
                  PrepareRestoreRequest, PrepareFlushRequest, ChangeOutcomeRequest,
-                 MigratedSlotsRequest, AppliedHandoffRequest>;
+                 MigratedSlotsRequest, AppliedHandoffRequest, AcceptLossRequest>;
 
 // ---- The tail stream
 

@@ -152,7 +152,9 @@ ShardChange Ownership::AdoptSlots(const SlotClaim& claim) {
   }
   owned_slots = owned_slots | claim.slots;
   AddGeneration(state, claim);
-  return {.owned_slots = owned_slots, .migration_state = Encode(state)};
+  return {.owned_slots = owned_slots,
+          .migration_state = Encode(state),
+          .loss = LossChange{.lost_slots = claim.slots}};
 }
 
 ShardChange Ownership::RaiseGeneration(const SlotSet& slots, uint64_t increment) {

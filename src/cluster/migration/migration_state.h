@@ -72,7 +72,7 @@ struct Ownership {
 
   // See ownership_repair.h.
   ShardChange DropSlots(const SlotSet& slots);
-  ShardChange AdoptSlots(const SlotClaim& claim);
+  ShardChange AdoptSlots(const SlotClaim& claim);  // As lost slots.
   ShardChange RevertHandoff(ImportId id);
   ShardChange RaiseGeneration(const SlotSet& slots, uint64_t increment);
 };

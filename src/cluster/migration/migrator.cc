@@ -2,6 +2,7 @@
 
 #include "cluster/membership/timeouts.h"
 #include "cluster/migration/backup_service.h"
+#include "cluster/migration/lost_slot_service.h"
 #include "cluster/migration/migration_runner.h"
 #include "cluster/migration/ownership_repair.h"
 #include "cluster/migration/route_publisher.h"
@@ -17,7 +18,8 @@ struct Migrator::PrimaryTasks {
         backups(log, active_imports),
         runner(log, active_imports),
         publisher(log),
-        resolver(log) {}
+        resolver(log),
+        lost_slots(log) {}
 
   OwnershipLog log;
   SlotExporter exporter;
@@ -25,6 +27,7 @@ struct Migrator::PrimaryTasks {
   MigrationRunner runner;
   RoutePublisher publisher;
   UncertainHandoffResolver resolver;
+  LostSlotService lost_slots;
 };
 
 Migrator::Migrator(CopyContext& context, Replicator& replicator)
@@ -70,9 +73,23 @@ std::optional<ShardId> Migrator::FindHandoffTarget(SlotId slot) const {
   return {};
 }
 
-bool Migrator::HasUncertainHandoff() const {
-  return std::ranges::count(GetCommittedState().handoffs, kUnconfirmableGeneration,
-                            &Handoff::generation) > 0;
+Status Migrator::CheckSlotsAreKnown() const {
+  const MigrationState& state = GetCommittedState();
+  if (std::ranges::count(state.handoffs, kUnconfirmableGeneration, &Handoff::generation) == 0 &&
+      FindUnadoptedSlots(context_, state).empty()) {
+    return {};
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "Shard {} was recovered, and does not know all of its slots yet",
+                   context_.shard);
+}
+
+Status Migrator::CheckKeysAreKnown(const SlotSet& slots) const {
+  RETURN_IF_ERROR(CheckSlotsAreKnown());
+  const Store& store = context_.store;
+  if (store.lost_slots().empty()) return {};
+  const SlotSet lost_slots = slots & store.lost_slots() & store.owned_slots();
+  return lost_slots.empty() ? Status() : MakeLostSlotsError(lost_slots);
 }
 
 // A new primary has applied its whole log, so the committed state is also the pending state.
@@ -113,6 +130,8 @@ Task<> Migrator::DispatchRequest(Request request, std::unique_ptr<PeerConnection
                        std::is_same_v<Request, MigratedSlotsRequest> ||
                        std::is_same_v<Request, BackupCutRequest>) {
     primary_tasks_->backups.Accept(std::move(request), std::move(connection));
+  } else if constexpr (std::is_same_v<Request, AcceptLossRequest>) {
+    primary_tasks_->lost_slots.Accept(std::move(request), std::move(connection));
   } else {
     primary_tasks_->exporter.Accept(std::move(request), std::move(connection));
   }

@@ -23,8 +23,12 @@ class Migrator {
   bool IsAwaitingActivation(SlotId slot) const;
   // The shard that this one handed `slot` to, while the routing map may still lack that handoff.
   std::optional<ShardId> FindHandoffTarget(SlotId slot) const;
-  // True while the store has keys that it does not serve, but may own. See uncertain_handoffs.h.
-  bool HasUncertainHandoff() const;
+  // Fails with kUnavailable while a recovered shard may own slots that it does not serve yet. See
+  // uncertain_handoffs.h and ownership_repair.h.
+  Status CheckSlotsAreKnown() const;
+  // For listing or counting the keys of `slots`. Also fails, with kDataLoss, if the shard owns a
+  // lost one.
+  Status CheckKeysAreKnown(const SlotSet& slots) const;
 
  private:
   struct PrimaryTasks;

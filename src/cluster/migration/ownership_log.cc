@@ -17,6 +17,7 @@ Status OwnershipLog::CheckPrimary() const {
 Status OwnershipLog::Append(absl::FunctionRef<ShardChange(Ownership&)> transition) {
   RETURN_IF_ERROR(CheckPrimary());
   context_.store.AppendShardChange(transition(pending_));
+  ++append_count_;
   return {};
 }
 

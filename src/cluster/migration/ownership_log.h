@@ -24,6 +24,7 @@ class OwnershipLog {
   Status CheckPrimary() const;
   // Applies `transition` to pending() and appends its change.
   Status Append(absl::FunctionRef<ShardChange(Ownership&)> transition);
+  uint64_t append_count() const { return append_count_; }
   // Waits until everything appended so far is committed and a voter has confirmed the epoch.
   Task<Status> WaitForCommit() { return WaitForPendingEnd(/*has_writes=*/false); }
   // The same right after Append, whose record confirms the epoch without a separate round.
@@ -40,6 +41,7 @@ class OwnershipLog {
   Replicator& replicator_;
   Epoch epoch_;
   Ownership pending_;
+  uint64_t append_count_ = 0;
   uint64_t tail_revocation_count_ = 0;
 };
 

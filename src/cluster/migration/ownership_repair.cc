@@ -46,8 +46,12 @@ std::vector<SlotClaim> GetPendingClaims(const OwnershipLog& log) {
 
 Status AdoptClaims(OwnershipLog& log, const std::vector<SlotClaim>& claims) {
   for (const SlotClaim& claim : claims) {
+    if (!log.context().cluster.view()->IsFormatLevel5Enabled()) {
+      return MakeError(ErrorCode::kUnavailable, "marking slots {} as lost requires format level 5",
+                       claim.slots.ToString());
+    }
     RETURN_IF_ERROR(log.Append([&](Ownership& ownership) { return ownership.AdoptSlots(claim); }));
-    LogWarning("{}: takes slots {}, whose activation its log lacks; their keys may be incomplete",
+    LogWarning("{}: takes slots {} as lost ones, because its log lacks their activation",
                log.context().GetName(), claim.slots.ToString());
   }
   return {};
@@ -164,6 +168,18 @@ void HandOffToSavedOwners(OwnershipLog& log) {
       }
     }
   }
+}
+
+SlotSet FindUnadoptedSlots(const CopyContext& context, const MigrationState& state) {
+  const ClusterView& view = *context.cluster.view();
+  if (GetShardRecord(view, context.shard).recovery_epoch == Epoch{}) return {};
+  const std::vector<SlotClaim> claims = state.GetClaims(context.store.owned_slots());
+  SlotSet slots;
+  for (const auto find_orphans : {FindOrphanedClaims, FindOrphanedSavedClaims}) {
+    for (const SlotClaim& claim : find_orphans(view, context.shard, claims))
+      slots = slots | claim.slots;
+  }
+  return slots;
 }
 
 Task<Status> AdoptOrphanedSlots(OwnershipLog& log) {

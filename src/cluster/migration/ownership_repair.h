@@ -38,8 +38,12 @@ void DropSupersededSlots(OwnershipLog& log);
 // too, so this logs a handoff, which keeps the data until it is confirmed or reverted.
 void HandOffToSavedOwners(OwnershipLog& log);
 
-// The target has lost an activation that it had published: takes the slots, with whatever data its
-// log has imported. No import may run meanwhile.
+// The slots that the view gives to a recovered shard, but that its applied `state` lacks.
+SlotSet FindUnadoptedSlots(const CopyContext& context, const MigrationState& state);
+
+// The target has lost an activation that it had published: takes the slots as lost ones, with
+// whatever data its log has imported. No import may run meanwhile. Below format level 5 it fails
+// and leaves them without an owner, because an older copy would serve them as they are.
 Task<Status> AdoptOrphanedSlots(OwnershipLog& log);
 
 // The target has lost an import before publishing it: the source takes back the slots, whose data

@@ -12,11 +12,17 @@ Result<bool> SelectRecord(const auto& record, const SlotSet& slots) {
 
 Result<bool> SelectRecord(const ControlRecord& record, const SlotSet& slots) {
   ASSIGN_OR_RETURN(const ShardChange change, Decode<ShardChange>(record.payload));
+  if (change.loss && !(slots & (change.loss->lost_slots | change.loss->accepted_slots)).empty()) {
+    return MakeError(ErrorCode::kConflict,
+                     "slots were lost, or their loss was accepted, during the migration");
+  }
   const SlotSet changed_slots = slots & (change.dropped_slots | change.imported_slots |
                                          ~change.owned_slots.value_or(SlotSet::All()));
   if (changed_slots.empty()) return false;
-  return MakeError(ErrorCode::kConflict, "slots {} were flushed or moved during the migration",
-                   changed_slots.ToString());
+  return MakeError(
+      ErrorCode::kConflict,
+      "slots {} were flushed, restored, accepted as lost or moved during the migration",
+      changed_slots.ToString());
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "node/admin/cluster_status.h"
 #include "node/admin/copy_verifier.h"
 #include "node/admin/full_disk_handover.h"
+#include "node/admin/loss_acceptance.h"
 #include "node/admin/node_activity.h"
 #include "node/admin/node_probe.h"
 #include "node/admin/operation_requests.h"
@@ -226,6 +227,12 @@ Reply HandleRecoverShard(AdminContext& context, Parameters parameters) {
   co_return FormatJson(description);
 }
 
+Reply HandleAcceptLoss(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const SlotSet slots, ParseSlots(parameters[0]));
+  CO_ASSIGN_OR_RETURN(const SlotSet accepted_slots, co_await AcceptSlotLoss(context.loop, slots));
+  co_return FormatJson(accepted_slots);
+}
+
 Reply HandleRetainedCopies(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const ShardId shard,
                       ParseShardId(*context.loop.cluster.view(), parameters[0]));
@@ -318,6 +325,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"cancel", "CANCEL OPERATION_ID", 1, 1, HandleCancel},
     {"recover-shard", "RECOVER-SHARD SHARD [FROM-NODE NAME] [ACCEPT-DATA-LOSS]", 1, 4,
      HandleRecoverShard},
+    {"accept-loss", "ACCEPT-LOSS SLOTS", 1, 1, HandleAcceptLoss},
     {"retained-copies", "RETAINED-COPIES SHARD", 1, 1, HandleRetainedCopies},
     {"forget-log-ends", "FORGET-LOG-ENDS", 0, 0, HandleForgetLogEnds},
     {"held-slots", "HELD-SLOTS COPY_ID", 1, 1, HandleHeldSlots},

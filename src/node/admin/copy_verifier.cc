@@ -30,6 +30,9 @@ Result<bool> CopyVerifier::PollVerification(uint64_t request_id) {
                             repair->lost_count() > 0)) {
     return MakeError(ErrorCode::kUnavailable, "the copy has damaged or lost data");
   }
+  if (!store_.lost_slots().empty()) {
+    return MakeError(ErrorCode::kUnavailable, "the copy has lost slots");
+  }
   const MonotonicTime now = runtime_.Now();
   std::erase_if(requests_, [&](const auto& entry) {
     return now - entry.second.poll_time > kRequestTimeout ||

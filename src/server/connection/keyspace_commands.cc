@@ -121,16 +121,10 @@ KeyNameCache& GetKeyNameCache(ClientContext& context) {
   return *names;
 }
 
-Status CheckSlotsAreKnown(const ServedCopy& copy) {
-  if (!copy.migrator.HasUncertainHandoff()) return {};
-  return MakeError(ErrorCode::kUnavailable,
-                   "Shard {} was recovered, and does not know all of its slots yet", copy.shard);
-}
-
 Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, uint64_t cursor,
                                 uint64_t count) {
   if (request.context.copy == nullptr) co_return ScanPage{};
-  if (const Status status = CheckSlotsAreKnown(*request.context.copy); !status) {
+  if (const Status status = request.context.copy->migrator.CheckKeysAreKnown(slots); !status) {
     co_return MakeStoreError(status.error());
   }
   KeyNameCache* names = slots == SlotSet::All() ? &GetKeyNameCache(request.context) : nullptr;
@@ -221,12 +215,16 @@ Task<Status> WriteKeyCount(ServerRequest& request, SlotSet slots) {
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request, /*needs_time=*/true));
   uint64_t key_count = 0;
   if (Store* store = request.session.port.FindStore()) {
-    if (const Status status = CheckSlotsAreKnown(*request.context.copy); !status) {
-      co_return MakeStoreError(status.error());
-    }
+    const Migrator& migrator = request.context.copy->migrator;
     // It waits for the rest of a partly applied batch, which may need the disk.
+    const auto count_known_keys = [&]() -> Task<Result<uint64_t>> {
+      CO_RETURN_IF_ERROR(migrator.CheckKeysAreKnown(slots));
+      CO_ASSIGN_OR_RETURN(const uint64_t count, co_await CountLiveKeys(*store, slots));
+      CO_RETURN_IF_ERROR(migrator.CheckKeysAreKnown(slots));
+      co_return count;
+    };
     const auto count_keys = [&]() -> Task<Result<uint64_t>> {
-      const Result<uint64_t> count = co_await CountLiveKeys(*store, std::move(slots));
+      const Result<uint64_t> count = co_await count_known_keys();
       co_return count ? count : MakeStoreError(count.error());
     };
     CO_ASSIGN_OR_RETURN(key_count,
@@ -318,7 +316,8 @@ Task<Status> HandleFlush(ServerRequest& request) {
   // A handover can interrupt the wait for running transactions. Nothing is deleted then.
   do {
     CO_RETURN_IF_ERROR(co_await WaitForPrimaryRole(request.context.runtime, *copy));
-    address = co_await copy->store.DeleteAllKeys([copy] { return CheckSlotsAreKnown(*copy); });
+    address =
+        co_await copy->store.DeleteAllKeys([copy] { return copy->migrator.CheckSlotsAreKnown(); });
   } while (!address && copy->replicator.role() != ServingRole::kPrimary);
   if (!address) co_return MakeStoreError(address.error());
   request.session.replies.set_last_write_address(*address);

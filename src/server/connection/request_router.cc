@@ -37,7 +37,9 @@ Route RequestRouter::FindRoute(SlotId slot, ReplicaRead replica_read) const {
   if (role == ServingRole::kReplica && replica_read == ReplicaRead::kBeforeReadIndex) {
     return {Route::kNeedsReadIndex};
   }
-  if (copy->store.GetSlotAccess(slot) == SlotAccess::kOwned) [[likely]] {
+  // A request for a lost slot fails when its transaction begins.
+  const SlotAccess access = copy->store.GetSlotAccess(slot);
+  if (access == SlotAccess::kOwned || access == SlotAccess::kLost) [[likely]] {
     if (role == ServingRole::kPrimary) return {Route::kPrimary};
     if (role == ServingRole::kReplica && replica_read == ReplicaRead::kAtReadIndex) {
       return {Route::kReplica};

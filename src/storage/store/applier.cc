@@ -364,6 +364,7 @@ void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
   }
   if (change.import) imports_.Install(*change.import, change.imported_slots, address);
   if (change.owned_slots) core_.slots.SetOwnedSlots(*change.owned_slots);
+  core_.slots.SetLostSlots(change.UpdateLostSlots(core_.slots.lost_slots()));
   if (change.migration_state) core_.migration_state = *change.migration_state;
   watches_.MarkSlotsModified(change.GetReplacedSlots(), change.dropped_slots);
   core_.state_changed.NotifyAll();

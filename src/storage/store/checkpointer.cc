@@ -71,6 +71,7 @@ void Checkpointer::Begin() {
                                core_.slots.owned_slots(),
                                core_.migration_state,
                                core_.expiry_state.ToOptional()};
+  frozen_->SetLostSlots(core_.slots.lost_slots());
   previous_log_bytes_ = CountReleasableLogBytes();
   core_.keys->Freeze(cut);
   core_.ranges->Freeze();

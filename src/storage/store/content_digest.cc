@@ -33,6 +33,9 @@ Task<Result<ContentDigest>> ComputeDigest(StorageContext& context, Checkpoint ch
   const SlotSet& slots = parts.metadata.owned_slots;
   parts.keys.files = SelectSlots(parts.keys.files, slots);
   ContentDigest content;
+  if (const SlotSet lost_slots = parts.metadata.GetLostSlots() & slots; !lost_slots.empty()) {
+    content.digest = ComputeChecksum(lost_slots.ToString());
+  }
   ObjectSet collections;
   const auto add_key = [&](const PutRecord& record) {
     ++content.key_count;

@@ -46,6 +46,7 @@ class ImportTable {
     const CheckpointMetadata& metadata = imports_.at(id).parts.metadata;
     return {metadata.logged_time, metadata.expiry_state.value_or(ExpiryState{})};
   }
+  SlotSet GetLostSlots(ImportId id) const { return imports_.at(id).parts.metadata.GetLostSlots(); }
   bool IsPrepared(ImportId id) const;
   // Loads the indexes of the import's files.
   Task<Status> Prepare(ImportId id);

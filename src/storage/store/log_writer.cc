@@ -125,6 +125,10 @@ LogAddress LogWriter::AppendShardChange(ShardChange change) {
   if (change.import) {
     PINKV_CHECK(imports_.Find(*change.import) != nullptr, "import {} is absent", *change.import);
     change.expiry = AdoptSourceTime(change.imported_slots, imports_.GetSourceTime(*change.import));
+    if (SlotSet slots = imports_.GetLostSlots(*change.import) & change.imported_slots;
+        !slots.empty()) {
+      change.loss = {.lost_slots = std::move(slots)};
+    }
     imports_.AddRecord({*change.import, pending_end_});
   }
   AppendControlRecord(change);

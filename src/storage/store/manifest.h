@@ -28,7 +28,12 @@ struct CheckpointMetadata {
   SlotSet owned_slots;
   std::string migration_state;
   std::optional<ExpiryState> expiry_state;
+  std::optional<SlotSet> lost_slots{};  // Never empty. Requires format level 5.
 
+  SlotSet GetLostSlots() const { return lost_slots.value_or(SlotSet()); }
+  void SetLostSlots(const SlotSet& slots) {
+    lost_slots = slots.empty() ? std::nullopt : std::optional(slots);
+  }
   void EncodeTo(std::string& output) const;
 };
 

@@ -9,12 +9,18 @@ void ShardChange::EncodeTo(std::string& output) const { EncodeTrimmed<6>(output,
 
 bool ShardChange::ChangesOnlyExpiryState() const {
   return expiry && !expiry->resets_time && dropped_slots.empty() && imported_slots.empty() &&
-         !owned_slots && !migration_state;
+         !owned_slots && !migration_state && !loss;
+}
+
+SlotSet ShardChange::UpdateLostSlots(const SlotSet& lost_slots) const {
+  const SlotSet remaining = lost_slots - dropped_slots - imported_slots;
+  return loss ? (remaining - loss->accepted_slots) | loss->lost_slots : remaining;
 }
 
 SlotSet ShardChange::GetReplacedSlots() const {
   if (expiry && expiry->resets_time) return SlotSet::All();
-  return owned_slots ? imported_slots | ~*owned_slots : imported_slots;
+  const SlotSet slots = loss ? imported_slots | loss->lost_slots : imported_slots;
+  return owned_slots ? slots | ~*owned_slots : slots;
 }
 
 Result<ShardChange> ReadShardChange(const Batch& batch) {

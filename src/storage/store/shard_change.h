@@ -15,6 +15,11 @@ struct ExpiryChange {
   bool resets_time = false;  // The logged time goes back to that of this batch.
 };
 
+struct LossChange {
+  SlotSet lost_slots;      // They may lack keys from now on.
+  SlotSet accepted_slots;  // They serve again, with the keys that they have.
+};
+
 // Its parts take effect atomically, in this order.
 struct ShardChange {
   SlotSet dropped_slots;                       // Their data is removed.
@@ -24,12 +29,15 @@ struct ShardChange {
   std::optional<std::string> migration_state;  // Replaces migration_state().
   bool computes_digest = false;                // Every copy computes a digest at this batch's end.
   std::optional<ExpiryChange> expiry;          // Requires format level 3.
+  std::optional<LossChange> loss;              // Requires format level 5.
 
   void EncodeTo(std::string& output) const;
   // True if only `expiry` is set, and the time does not go back. Such changes may be frequent.
   bool ChangesOnlyExpiryState() const;
-  // The slots whose data it removes, those that it leaves without ownership, and all if the time
-  // goes back.
+  // The lost slots after this change. Removing or replacing a slot's data ends its loss.
+  SlotSet UpdateLostSlots(const SlotSet& lost_slots) const;
+  // The slots whose data it removes or declares lost, those that it leaves without ownership, and
+  // all if the time goes back.
   SlotSet GetInvalidatedSlots() const { return GetReplacedSlots() | dropped_slots; }
   // Those of them in which an absent key may come to exist.
   SlotSet GetReplacedSlots() const;

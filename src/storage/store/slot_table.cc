@@ -13,6 +13,12 @@ void SetBits(std::bitset<kSlotCount>& bits, const SlotSet& slots) {
 
 }  // namespace
 
+std::unexpected<Error> MakeLostSlotsError(const SlotSet& slots) {
+  return MakeError(ErrorCode::kDataLoss,
+                   "data loss: keys of {} {} are lost; run `pinkv restore` or `pinkv accept-loss`",
+                   slots.size() == 1 ? "slot" : "slots", slots.ToString());
+}
+
 void SlotTable::SetOwnedSlots(SlotSet slots) {
   if (slots != owned_slots_) ++ownership_version_;
   owned_slots_ = std::move(slots);
@@ -22,6 +28,11 @@ void SlotTable::SetOwnedSlots(SlotSet slots) {
 void SlotTable::SetPendingSlots(SlotSet slots) {
   pending_slots_ = std::move(slots);
   UpdateOwnedSlots();
+}
+
+void SlotTable::SetLostSlots(SlotSet slots) {
+  lost_slots_ = std::move(slots);
+  changed_.NotifyAll();
 }
 
 void SlotTable::UpdateOwnedSlots() {

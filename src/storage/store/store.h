@@ -184,6 +184,8 @@ class Store : private RetainedLog {
   // ---- Slots, as of applied()
 
   const SlotSet& owned_slots() const { return core_.slots.owned_slots(); }
+  // See SlotTable. Transactions on these slots fail with kDataLoss.
+  const SlotSet& lost_slots() const { return core_.slots.lost_slots(); }
   uint64_t ownership_version() const { return core_.slots.ownership_version(); }
   const std::string& migration_state() const { return core_.migration_state; }
   UnixMillis logged_time() const { return core_.logged_time; }

@@ -111,6 +111,7 @@ Task<Status> Store::RunSeedingReset(LogOrigin origin) {
   is_replacing_log_ = true;
   core_.SetState(StoreState::kEmpty);
   core_.slots.SetOwnedSlots({});
+  core_.slots.SetLostSlots({});
   core_.migration_state.clear();
   StopServing();
   co_await CloseIndexes();
@@ -251,6 +252,7 @@ void Store::BecomeComplete(const CheckpointMetadata& metadata) {
   core_.expiry_state = metadata.expiry_state.value_or(ExpiryState{});
   core_.migration_state = metadata.migration_state;
   core_.slots.SetOwnedSlots(metadata.owned_slots);
+  core_.slots.SetLostSlots(metadata.GetLostSlots());
   resources_.ResizeCaches();
   checkpointer_.Start();
   applier_.Start();

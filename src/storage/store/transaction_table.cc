@@ -33,6 +33,10 @@ Task<Status> TransactionTable::WaitForAdmission(TransactionEntry& entry) {
       co_return MakeError(ErrorCode::kUnavailable, "this shard copy does not serve slot {}",
                           entry.slot);
     }
+    if (access == SlotAccess::kLost) {
+      entry.lock.reset();
+      co_return MakeLostSlotsError(SlotSet(entry.slot));
+    }
     LockSuspendedTransaction();
     // The lock comes first and is kept during a hold, which preserves the arrival order.
     if (!entry.lock || entry.lock->mode() != GetLockMode(entry.mode)) RequestLock(entry);

@@ -43,10 +43,8 @@ Result<std::map<ShardId, Epoch>> FindCutEpochs(std::span<const BackupManifest::P
   for (const BackupManifest::Part& part : parts) {
     const std::optional<ShardId> shard = ParsePartName(part.name);
     if (!shard) continue;
-    const Checkpoint checkpoint{.cut_address = part.checkpoint.cut_address,
-                                .metadata = part.checkpoint.metadata};
-    ASSIGN_OR_RETURN(const CheckpointParts contents, SplitCheckpoint(checkpoint, hasher));
-    const Epoch epoch = contents.metadata.cut.position.epoch;
+    ASSIGN_OR_RETURN(const CheckpointMetadata metadata, part.DecodeMetadata(hasher));
+    const Epoch epoch = metadata.cut.position.epoch;
     Epoch& oldest = epochs.try_emplace(*shard, epoch).first->second;
     oldest = std::min(oldest, epoch);
   }
@@ -84,7 +82,7 @@ class BackupRun {
                                           [this] { return advance_count_; }),
                       TrackProgress()));
     UpdateProgress();
-    progress_.lost_slots = GetSlots(lost_keys_);
+    progress_.lost_slots = GetSlots(lost_keys_) | lost_slots_;
     CO_RETURN_IF_ERROR(co_await CheckNoNewLoss());
     // The download retries through a recovery.
     CO_RETURN_IF_ERROR(co_await CheckNoNewRecovery());
@@ -138,6 +136,7 @@ class BackupRun {
                         co_await VerifyStagedFiles(*part, request.lease.id, checkpoint.files));
     CO_ASSIGN_OR_RETURN(LostKeys lost_keys, co_await FindLostKeys(*part, checkpoint, slots));
     lost_keys_.merge(lost_keys);
+    lost_slots_ = lost_slots_ | (contents.metadata.GetLostSlots() & slots);
     if (!slots.empty()) {
       manifest_.parts.push_back(
           {name, slots, request.source.copy, DescribeCheckpoint(checkpoint), size_bytes});
@@ -185,15 +184,19 @@ class BackupRun {
 
   // The previous backup may hold the last instance of what the cluster has lost.
   Task<Status> CheckNoNewLoss() {
-    if (lost_keys_.empty() || previous_parts_.empty()) co_return {};
+    if (progress_.lost_slots.empty() || previous_parts_.empty()) co_return {};
     LostKeys previous_keys;
+    SlotSet newly_lost_slots = lost_slots_;
     for (const BackupManifest::Part& stored : previous_parts_) {
       const SlotSet slots = stored.slots & progress_.lost_slots;
       if (slots.empty()) continue;
+      CO_ASSIGN_OR_RETURN(const auto metadata,
+                          stored.DecodeMetadata(KeyHasher(manifest_.hash_seed)));
+      newly_lost_slots = newly_lost_slots - (metadata.GetLostSlots() & slots);
       // A part that is unreadable may still be the operator's best source.
       if (auto keys = co_await ReadLostKeys(stored, slots)) previous_keys.merge(*keys);
     }
-    const SlotSet slots = FindNewLosses(previous_keys, lost_keys_);
+    const SlotSet slots = FindNewLosses(previous_keys, lost_keys_) | newly_lost_slots;
     if (slots.empty()) co_return {};
     co_return MakeError(ErrorCode::kDataLoss,
                         "data loss: the cluster has lost keys in slots {} since the backup in {}, "
@@ -294,6 +297,7 @@ class BackupRun {
   std::map<std::string, TransferProgress> transfers_;
   std::map<std::pair<LeaseId, CopyId>, uint64_t> min_missing_bytes_;
   LostKeys lost_keys_;
+  SlotSet lost_slots_;
   uint64_t advance_count_ = 0;
   BackupProgress& progress_;
 };

@@ -15,6 +15,13 @@ constexpr const char* kDuplicateManifestName = "backup-manifest-duplicate";
 
 }  // namespace
 
+Result<CheckpointMetadata> BackupManifest::Part::DecodeMetadata(const KeyHasher& hasher) const {
+  ASSIGN_OR_RETURN(CheckpointParts parts, SplitCheckpoint({.cut_address = checkpoint.cut_address,
+                                                           .metadata = checkpoint.metadata},
+                                                          hasher));
+  return std::move(parts.metadata);
+}
+
 std::string FormatPartName(ShardId shard, size_t index) {
   return fmt::format("shard-{}.{}", shard, index);
 }

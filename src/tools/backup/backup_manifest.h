@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/store/manifest.h"
 #include "tools/backup/backup_part.h"
 
 namespace pinkv {
@@ -21,6 +22,7 @@ struct BackupManifest {
 
     // `pinkv salvage` sets no source.
     bool IsSalvaged() const { return source == CopyId{}; }
+    Result<CheckpointMetadata> DecodeMetadata(const KeyHasher& hasher) const;
   };
 
   uint64_t backup_id = 0;
@@ -39,7 +41,7 @@ struct BackupProgress {
   uint64_t bytes_done = 0;
   uint64_t bytes_total = 0;
   uint64_t bytes_received = 0;
-  SlotSet lost_slots{};  // The backup has keys in them that the cluster had lost.
+  SlotSet lost_slots{};  // They are lost in the backup, or have lost keys there.
 };
 
 // Nullopt if `directory` has no manifest.

@@ -22,7 +22,9 @@ Task<Status> VerifyBackup(Runtime& runtime, std::string directory, BackupProgres
     }
     CO_ASSIGN_OR_RETURN(const auto lost_keys,
                         co_await FindLostKeys(*part, checkpoint, stored.slots));
-    progress.lost_slots = progress.lost_slots | GetSlots(lost_keys);
+    CO_ASSIGN_OR_RETURN(const auto metadata, stored.DecodeMetadata(part->context().hasher));
+    progress.lost_slots =
+        progress.lost_slots | GetSlots(lost_keys) | (metadata.GetLostSlots() & stored.slots);
   }
   co_return {};
 }

@@ -54,13 +54,12 @@ class RestoreRun {
       progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, ~options_.slots));
       CO_ASSIGN_OR_RETURN(const LostKeys lost_keys,
                           co_await FindLostKeys(*part, checkpoint, stored.slots & options_.slots));
-      progress_.lost_slots = progress_.lost_slots | GetSlots(lost_keys);
+      CO_ASSIGN_OR_RETURN(const auto metadata, stored.DecodeMetadata(part->context().hasher));
+      progress_.lost_slots = progress_.lost_slots | GetSlots(lost_keys) |
+                             (metadata.GetLostSlots() & stored.slots & options_.slots);
       salvaged_generations_.reset();
       if (stored.IsSalvaged() && manifest.cluster_id == layout_.cluster_id) {
-        CO_ASSIGN_OR_RETURN(const auto contents,
-                            SplitCheckpoint(checkpoint, part->context().hasher));
-        CO_ASSIGN_OR_RETURN(const auto state,
-                            DecodeMigrationState(contents.metadata.migration_state));
+        CO_ASSIGN_OR_RETURN(const auto state, DecodeMigrationState(metadata.migration_state));
         salvaged_generations_ = state.generations;
       }
       const auto step = [&](ClusterLayout::Shard shard, SlotSet slots) -> Task<Result<SlotSet>> {
@@ -130,12 +129,17 @@ class RestoreRun {
     CO_ASSIGN_OR_RETURN(
         const auto scratch,
         co_await BackupPart::Open(environment_, options_.scratch_directory, layout_.hash_seed));
-    // A cluster below format level 4 refuses a restore.
+    // A cluster below format level 5 refuses a restore.
     scratch->context().files.set_writes_salted_files(true);
+    scratch->context().is_format_level_5_enabled = true;
     CO_ASSIGN_OR_RETURN(CheckpointParts contents,
                         SplitCheckpoint(checkpoint, part.context().hasher));
-    CO_ASSIGN_OR_RETURN(contents.keys,
+    CO_ASSIGN_OR_RETURN(RehashedSnapshot rehashed,
                         co_await RehashSnapshot(part.context(), contents.keys, scratch->context()));
+    contents.keys = std::move(rehashed.keys);
+    const SlotSet lost_slots =
+        (contents.metadata.GetLostSlots() & slots) | rehashed.incomplete_slots;
+    contents.metadata.SetLostSlots(lost_slots);
     // The primary would report damage in these files as a failure of its peer, which is retried.
     std::optional<Error> local_failure;
     scratch->context().report_failure = [&](const Error& error) { local_failure = error; };
@@ -145,6 +149,7 @@ class RestoreRun {
     CO_ASSIGN_OR_RETURN(const LocalPeer peer, OpenLocalPeer(cluster_, layout_.cluster_id));
     const TransferService transfers(std::move(store), *peer.network);
     const Status status = co_await RequestImport(peer, shard, slots);
+    if (status) report_.lost_slots = report_.lost_slots | lost_slots;
     co_return local_failure && !status && report_.unknown_slots.empty()
         ? std::unexpected(*local_failure)
         : status;

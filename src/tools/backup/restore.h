@@ -13,8 +13,9 @@ struct RestoreOptions {
   bool replaces_keys = false;  // Otherwise a slot with keys fails the restore with kAlreadyExists.
 };
 
-// Slots that are not in `restored_slots`, and that another restore must not simply repeat.
 struct RestoreReport {
+  SlotSet lost_slots;  // Those of `restored_slots` that are lost slots now.
+  // These are not in `restored_slots`, and another restore must not simply repeat them.
   SlotSet unknown_slots;  // Their import may have committed, or may still commit.
   SlotSet skipped_slots;  // Of a salvaged shard, but they have migrated since.
 };

@@ -1,6 +1,7 @@
 #include "tools/cli/backup_commands.h"
 
 #include "base/logging.h"
+#include "cluster/metadata/json.h"
 #include "tools/backup/backup.h"
 #include "tools/backup/backup_verification.h"
 #include "tools/cli/files.h"
@@ -27,6 +28,17 @@ Task<Result<RecoveryEpochs>> FetchRecoveryEpochs(ClusterClient& client) {
   }
   CO_RETURN_IF_ERROR(reply);
   co_return Decode<RecoveryEpochs>(*reply);
+}
+
+// A primary of version 0.4 would accept files and lost slots that it cannot read.
+Task<Status> CheckNodeVersions(ClusterClient& client) {
+  const auto reply = co_await client.QueryAnyNode(
+      {"check-format-level", std::to_string(kVersion05FormatLevel)}, kCallTimeout);
+  if (reply) co_return {};
+  co_return MakeError(
+      reply.error().code,
+      "cannot confirm that every node runs version 0.5, which a restore requires: {}",
+      reply.error());
 }
 
 std::string DescribeSkippedSlots(const SlotSet& slots) {
@@ -81,8 +93,7 @@ Task<Status> RunWithProgress(Runtime& runtime, const BackupProgress& progress, T
   if (!progress.lost_slots.empty()) {
     PrintText(stderr,
               "pinkv: warning: DATA LOSS: the backup lacks keys in slots {}, which the cluster had "
-              "lost before; they are restored as errors, except that another cluster omits those "
-              "whose names are lost\n",
+              "lost before; they are restored as errors\n",
               progress.lost_slots.ToString());
   }
   co_return {};
@@ -139,6 +150,7 @@ Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions 
                       ResolvePath(fmt::format("{}/pinkv-restore-{:016x}", options.scratch_directory,
                                               cluster.runtime.GetRandom())));
   CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(options.directory, 0s));
+  CO_RETURN_IF_ERROR(co_await CheckNodeVersions(client));
   BackupProgress progress;
   SlotSet restored_slots;
   RestoreReport report;
@@ -151,8 +163,27 @@ Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions 
   }
   if (!report.skipped_slots.empty())
     PrintText(stdout, "{}\n", DescribeSkippedSlots(report.skipped_slots));
+  if (!report.lost_slots.empty()) {
+    PrintText(stdout,
+              "Slots {0} lack keys that the backup cannot name, so their requests fail. Restore "
+              "another backup, or run `pinkv accept-loss --slots {0}`.\n",
+              report.lost_slots.ToString());
+  }
   PrintText(stdout, "Restored {} slots: {}.\n", restored_slots.size(),
             FormatSize(progress.bytes_done));
+  co_return {};
+}
+
+Task<Status> RunLossAcceptance(ClusterClient& client, std::string slots) {
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await client.Call({"accept-loss", slots}, 2 * kShardRetryTimeout));
+  CO_ASSIGN_OR_RETURN(const SlotSet accepted_slots, ParseJson<SlotSet>(reply));
+  if (accepted_slots.empty()) {
+    PrintText(stdout, "None of the slots {} is lost.\n", slots);
+  } else {
+    PrintText(stdout, "Slots {} serve again. Their missing keys now read as absent.\n",
+              accepted_slots.ToString());
+  }
   co_return {};
 }
 

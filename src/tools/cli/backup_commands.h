@@ -1,4 +1,4 @@
-// `pinkv backup` and `pinkv restore`. They show progress on standard error.
+// `pinkv backup`, `pinkv restore` and `pinkv accept-loss`. They show progress on standard error.
 #pragma once
 
 #include <string>
@@ -19,5 +19,6 @@ Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string dire
 Task<Status> RunBackupVerification(Runtime& runtime, std::string directory);
 // Works in a new subdirectory of options.scratch_directory.
 Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions options);
+Task<Status> RunLossAcceptance(ClusterClient& client, std::string slots);
 
 }  // namespace pinkv

@@ -85,12 +85,21 @@ void DefineRestoreCommand(CommandRegistry& registry, BackupArguments& arguments)
   AddPeerOptions(restore, arguments.peer_options);
 }
 
+void DefineAcceptLossCommand(CommandRegistry& registry, BackupArguments& arguments) {
+  CLI::App& accept = registry.AddAdminCommand(
+      "accept-loss", "Let lost slots serve again, with the keys that they have",
+      [&](ClusterClient& client) { return RunLossAcceptance(client, arguments.slots); });
+  AddSlotsOption(accept, arguments.slots, "Slots whose missing keys may read as absent")
+      ->required();
+}
+
 }  // namespace
 
 void DefineBackupSubcommands(CommandRegistry& registry) {
   auto& arguments = registry.CreateArguments<BackupArguments>();
   DefineBackupCommand(registry, arguments);
   DefineRestoreCommand(registry, arguments);
+  DefineAcceptLossCommand(registry, arguments);
 }
 
 }  // namespace pinkv

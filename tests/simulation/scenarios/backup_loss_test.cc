@@ -171,5 +171,25 @@ TEST(BackupLossScenario, KeyWithALostNameStaysLostInItsOwnCluster) {
   EXPECT_THAT(scenario.CallPrimary({"INCR", "lost name"}), HasSubstr("ERR data loss"));
 }
 
+TEST(BackupLossScenario, KeyWithALostNameMakesItsSlotLostInAnotherCluster) {
+  std::optional<DiskSnapshot> backup_disk;
+  {
+    BackupLossScenario source("lost name, source");
+    source.CallPrimary({"SET", "lost name", "1"});
+    source.RunAdminCommand({"verify", "0"});
+    for (SimulatedNode& node : source.nodes()) DamageText(node, ".values", "lost name");
+    source.LoseData(/*damages_members=*/false);
+    ASSERT_TRUE(source.RunBackup("/backup"));
+    backup_disk = source.client_machine().disk().TakeSnapshot();
+  }
+  BackupLossScenario target("lost name, target");
+  target.client_machine().disk().RestoreSnapshot(*backup_disk);
+  ASSERT_TRUE(target.RunRestore("/backup"));
+  EXPECT_THAT(target.CallPrimary({"INCR", "lost name"}), HasSubstr("ERR data loss"));
+  target.ExpectData(/*lost_index=*/7);
+  target.RunAdminCommand({"accept-loss", std::to_string(ComputeSlot("lost name").value)});
+  EXPECT_EQ(target.CallPrimary({"INCR", "lost name"}), "1");
+}
+
 }  // namespace
 }  // namespace pinkv

@@ -161,6 +161,12 @@ class LostHandoffScenario : public testing::Test {
     return missing_nodes;
   }
 
+  // The target has adopted the slot without proof that it has all keys.
+  void ExpectAndAcceptLoss() {
+    EXPECT_TRUE(CallPrimary(target_, {"APPEND", kKey, "x"}).contains("ERR data loss"));
+    cluster_.RunAdminCommand({"accept-loss", std::to_string(slot_.value)});
+  }
+
   // Only `owner` serves the key, and the slot can migrate again.
   void ExpectSingleOwner(ShardId owner, int expected_length) {
     const ShardId other{1 - owner.value};
@@ -250,6 +256,7 @@ TEST_F(LostHandoffScenario, SourceKeepsTheLastInstanceOfSlotsThatBothShardsHaveL
       cluster_.simulation().RunTask(node.machine(), SalvageIntoBackup(input, "/salvaged")).value();
   EXPECT_EQ(report.key_count, 1);
   EXPECT_TRUE(report.owned_slots.Contains(slot_));
+  ExpectAndAcceptLoss();
   ExpectSingleOwner(target_, 0);
 }
 
@@ -282,13 +289,15 @@ TEST_F(LostHandoffScenario, TargetWithoutItsActivationKeepsTheImportedKeys) {
   faults_.RunAtProbe("migration.activating", [&](SimulatedNode&) { SaveReplicaDisk(target_); });
   MigrateSlot(target_);
   RecoverFromSavedDisk(target_);
+  ExpectAndAcceptLoss();
   ExpectSingleOwner(target_, 3);
 }
 
-TEST_F(LostHandoffScenario, TargetWithoutItsImportOwnsAnEmptySlot) {
+TEST_F(LostHandoffScenario, TargetWithoutItsImportOwnsALostSlot) {
   SaveReplicaDisk(target_);
   MigrateSlot(target_);
   EXPECT_TRUE(RecoverFromSavedDisk(target_).contains(fmt::format("slots {}, so their", slot_)));
+  ExpectAndAcceptLoss();
   ExpectSingleOwner(target_, 0);
 }
 
@@ -398,6 +407,7 @@ TEST_F(LostHandoffScenario, RebuiltEtcdGivesALostImportAnOwnerAndResyncsReturnin
   MigrateSlot(target_);
   const std::vector<std::string> missing_nodes = RebuildEtcd(target_);
   StartNodes();
+  ExpectAndAcceptLoss();
   ExpectSingleOwner(target_, 0);
   const std::string shard = std::to_string(target_.value);
   const auto expect_abandoned_copies = [&] {
@@ -421,6 +431,7 @@ TEST_F(LostHandoffScenario, RebuiltEtcdKeepsTheImportedKeysOfALostActivation) {
   StartNodes(/*excluded_shard=*/source_);
   EXPECT_FALSE(cluster_.GetView().FindSlotOwner(slot_));
   StartNodes();
+  ExpectAndAcceptLoss();
   ExpectSingleOwner(target_, 3);
 }
 
