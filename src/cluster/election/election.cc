@@ -2,7 +2,7 @@
 
 #include "base/logging.h"
 #include "cluster/election/handover.h"
-#include "cluster/membership/host_rule.h"
+#include "cluster/membership/domain_rule.h"
 #include "cluster/membership/log_copy.h"
 #include "cluster/membership/seal_rule.h"
 #include "cluster/membership/timeouts.h"
@@ -212,7 +212,8 @@ class Election {
 
   ShardRecord PlanActivationWithDemotions(const std::set<CopyId>& holders) const {
     ShardRecord activated = PlanActivation(holders);
-    const std::set<CopyId> demoted_voters = FindAwaitedRemoteVoters(activated, holders);
+    const std::set<CopyId> demoted_voters =
+        FindAwaitedRemoteVoters(*context_.cluster.view(), activated, holders);
     for (Member& member : activated.members) {
       if (demoted_voters.contains(member.copy)) member.is_voter = false;
     }
@@ -222,13 +223,14 @@ class Election {
   bool CanActivate(const std::set<CopyId>& holders, bool may_demote_remote_voters) const {
     return !holders.empty() &&
            (may_demote_remote_voters ||
-            FindAwaitedRemoteVoters(PlanActivation(holders), holders).empty()) &&
+            FindAwaitedRemoteVoters(*context_.cluster.view(), PlanActivation(holders), holders)
+                .empty()) &&
            !ReducesVotersToOneHost(*context_.cluster.view(), metadata_.placement(),
                                    metadata_.record(), PlanActivationWithDemotions(holders));
   }
 
   // Activation promotes its holders, so one that would share this copy's host or zone is used only
-  // as the last resort.
+  // as the last resort. So are holders that are all in this copy's zone, if a voter is in another.
   std::set<CopyId> FindPreferredHolders(const Primary& primary) const {
     std::set<CopyId> holders = primary.ListReplicasWithEpochRecord();
     if (holders.empty()) return holders;
@@ -238,6 +240,10 @@ class Election {
                                                          *context_.cluster.view(), member)) {
         holders.erase(member.copy);
       }
+    }
+    if (!FindAwaitedRemoteVoters(*context_.cluster.view(), activated, holders, FailureDomain::kZone)
+             .empty()) {
+      holders.clear();
     }
     return holders;
   }
@@ -271,9 +277,10 @@ class Election {
     const std::set<CopyId> holders = primary.ListReplicasWithEpochRecord();
     std::set<CopyId> voters = FindKeptProvisionalVoters();
     std::erase_if(voters, [&](CopyId copy) { return !holders.contains(copy); });
-    std::set<CopyId> remote_voters = GetRemoteVoters(base_.record, context_.self.host);
+    const ClusterView& view = *context_.cluster.view();
+    std::set<CopyId> remote_voters = GetRemoteVoters(view, base_.record, context_.self);
     if (remote_voters.empty()) {
-      remote_voters = GetRemoteVoters(PlanActivationWithDemotions(holders_), context_.self.host);
+      remote_voters = GetRemoteVoters(view, PlanActivationWithDemotions(holders_), context_.self);
     } else if (!std::ranges::includes(kept_voters_, remote_voters)) {
       return;
     }

@@ -8,6 +8,7 @@
 #include "cluster/election/slow_disk_detector.h"
 #include "cluster/membership/heartbeat_schedule.h"
 #include "cluster/membership/timeouts.h"
+#include "cluster/metadata/failure_domains.h"
 #include "storage/keys/peer_value_source.h"
 
 namespace pinkv {
@@ -36,7 +37,7 @@ bool SampleLocalDisk(const CopyContext& context, const ShardRecord& record, cons
                       .replica_address = primary.quorum().GetReplicatedAddress(),
                       .operation_count = context.runtime.file_system().CountDiskOperations()});
   const bool has_other_host = std::ranges::any_of(record.members, [&](const Member& member) {
-    return member.is_voter && member.host != context.self.host;
+    return member.is_voter && !ShareHost(*context.cluster.view(), member, context.self);
   });
   return primary.IsLocalDiskLagging() ||
          detector.blocked_time() >=

@@ -2,8 +2,8 @@
 
 #include "base/logging.h"
 #include "cluster/election/handover.h"
+#include "cluster/membership/domain_rule.h"
 #include "cluster/membership/heartbeat_schedule.h"
-#include "cluster/membership/host_rule.h"
 #include "cluster/membership/seal_rule.h"
 #include "cluster/membership/timeouts.h"
 #include "cluster/metadata/failure_domains.h"
@@ -115,13 +115,13 @@ Task<Status> MembershipManager::ChangeMembers() {
 }
 
 std::set<CopyId> MembershipManager::FindPendingRemoteVoters(const ShardRecord& next) const {
-  const std::set<CopyId> current_voters = GetRemoteVoters(metadata_.record(), context_.self.host);
-  std::set<CopyId> next_voters = GetRemoteVoters(next, context_.self.host);
+  const ClusterView& view = *context_.cluster.view();
+  const std::set<CopyId> current_voters = GetRemoteVoters(view, metadata_.record(), context_.self);
+  std::set<CopyId> next_voters = GetRemoteVoters(view, next, context_.self);
   if (!current_voters.empty() && std::ranges::includes(next_voters, current_voters)) return {};
   // Failed voters that were all drained would otherwise block each other's demotion.
   MemberHealthMap health = primary_.GetMemberHealth();
-  const bool is_placed_on_one_host =
-      CountFailureDomains(*context_.cluster.view(), metadata_.placement().nodes).host_count == 1;
+  const bool is_placed_on_one_host = CountHosts(view, metadata_.placement().nodes) == 1;
   const auto is_failing = [&](CopyId copy) { return health[copy] == MemberHealth::kFailing; };
   if (is_placed_on_one_host && std::ranges::all_of(next_voters, is_failing)) return {};
   return next_voters;

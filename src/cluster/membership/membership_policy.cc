@@ -32,24 +32,23 @@ bool DoesRemovalReduceSpread(const ShardRecord& record, const PlacementRecord& p
       nodes.push_back(member.node);
     }
   }
-  const FailureDomainCounts after = CountFailureDomains(view, nodes);
+  const std::vector<NodeLocation> after = ListLocations(view, nodes);
   nodes.push_back(removed.node);
-  const FailureDomainCounts before = CountFailureDomains(view, nodes);
-  const FailureDomainCounts placed = CountFailureDomains(view, placement.nodes);
-  return after.host_count < std::min(before.host_count, placed.host_count) ||
-         after.zone_count < std::min(before.zone_count, placed.zone_count);
+  const std::vector<NodeLocation> before = ListLocations(view, nodes);
+  const std::vector<NodeLocation> placed = ListLocations(view, placement.nodes);
+  return std::ranges::any_of(kFailureDomains, [&](FailureDomain domain) {
+    return CountDomains(domain, after) <
+           std::min(CountDomains(domain, before), CountDomains(domain, placed));
+  });
 }
 
-constexpr std::array kDomainCounts = {&FailureDomainCounts::host_count,
-                                      &FailureDomainCounts::zone_count};
-
-// The voters other than `member` in its host or zone, as selected by `count`.
+// The voters other than `member` in its host or zone.
 std::set<CopyId> FindVotersInDomain(const ShardRecord& record, const ClusterView& view,
-                                    const Member& member, size_t FailureDomainCounts::* count) {
+                                    const Member& member, FailureDomain domain) {
   std::set<CopyId> voters;
   for (const Member& other : record.members) {
     if (other.is_voter && other.copy != member.copy &&
-        CountFailureDomains(view, std::array{member.node, other.node}).*count == 1) {
+        CountDomains(domain, ListLocations(view, std::array{member.node, other.node})) == 1) {
       voters.insert(other.copy);
     }
   }
@@ -95,8 +94,8 @@ bool ReplacesPrimaryInItsDomain(const ShardRecord& record, const PlacementRecord
   }
   // A learner replaces at most one voter, or two would hand over to each other forever. So its host
   // decides first, which matters only if that host has nodes of several zones.
-  for (const auto count : kDomainCounts) {
-    const std::set<CopyId> voters = FindVotersInDomain(record, view, learner, count);
+  for (const FailureDomain domain : kFailureDomains) {
+    const std::set<CopyId> voters = FindVotersInDomain(record, view, learner, domain);
     if (!voters.empty()) return voters == std::set{primary->copy};
   }
   return false;
@@ -160,9 +159,10 @@ std::set<CopyId> FindVotersWithSharedDomains(const ShardRecord& record,
   std::map<ptrdiff_t, std::set<CopyId>> voters_by_shared_count;
   for (const CopyId copy : GetReplicaVoters(record)) {
     if (!health.contains(copy) || health.at(copy) == MemberHealth::kFailing) continue;
-    const ptrdiff_t shared_count = std::ranges::count_if(kDomainCounts, [&](auto count) {
-      return !FindVotersInDomain(record, view, *record.FindMember(copy), count).empty();
-    });
+    const ptrdiff_t shared_count =
+        std::ranges::count_if(kFailureDomains, [&](FailureDomain domain) {
+          return !FindVotersInDomain(record, view, *record.FindMember(copy), domain).empty();
+        });
     voters_by_shared_count[shared_count].insert(copy);
   }
   std::set<CopyId> voters;

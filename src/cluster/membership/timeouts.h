@@ -23,6 +23,7 @@ inline constexpr uint64_t kMaxUnappliedBytes = 16 * kMiB;
 // A voter that lags this much is demoted, and a primary whose disk lags this much hands over.
 inline constexpr Duration kDemotionLag = 3s;
 // The same for the voters on other hosts, while a voter on the primary's host could commit instead.
+// At this lag, commits also stop waiting for a voter in another zone.
 inline constexpr Duration kRemoteDemotionLag = 1s;
 // A copy whose log has not become more durable for this long takes no further log, and cannot lead.
 inline constexpr Duration kLogStallTimeout = 1s;

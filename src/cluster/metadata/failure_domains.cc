@@ -1,27 +1,74 @@
 #include "cluster/metadata/failure_domains.h"
 
-#include <set>
-#include <string_view>
+#include <algorithm>
 
 namespace pinkv {
 
-FailureDomainCounts CountFailureDomains(const ClusterView& view,
+std::string_view GetName(FailureDomain domain) {
+  return domain == FailureDomain::kHost ? "host" : "zone";
+}
+
+std::string_view NodeLocation::GetDomainName(FailureDomain domain) const {
+  return domain == FailureDomain::kHost ? address : zone;
+}
+
+NodeLocation GetLocation(const NodeRecord& node) {
+  return {.node = node.name, .address = node.seed_endpoint.host, .zone = node.zone};
+}
+
+NodeLocation GetLocation(const ClusterView& view, const Member& member) {
+  const auto node = view.nodes.find(member.node);
+  NodeLocation location = node == view.nodes.end() ? NodeLocation{.node = member.node}
+                                                   : GetLocation(node->second.record);
+  location.address = member.host;
+  return location;
+}
+
+std::vector<NodeLocation> ListLocations(const ClusterView& view,
                                         std::span<const std::string> nodes) {
-  std::set<std::string_view> hosts;
-  std::set<std::string_view> zones;
-  std::set<std::string_view> nodes_without_zone;
+  std::vector<NodeLocation> locations;
   for (const std::string& name : nodes) {
-    const auto entry = view.nodes.find(name);
-    if (entry == view.nodes.end()) continue;
-    const NodeRecord& node = entry->second.record;
-    hosts.insert(node.seed_endpoint.host);
-    if (node.zone.empty()) {
-      nodes_without_zone.insert(name);
-    } else {
-      zones.insert(node.zone);
-    }
+    const auto node = view.nodes.find(name);
+    if (node != view.nodes.end()) locations.push_back(GetLocation(node->second.record));
   }
-  return {hosts.size(), zones.size() + nodes_without_zone.size()};
+  return locations;
+}
+
+std::vector<NodeLocation> ListVoterLocations(const ClusterView& view, const ShardRecord& shard) {
+  std::vector<NodeLocation> locations;
+  for (const Member& member : shard.members) {
+    if (!member.is_voter) continue;
+    std::erase_if(locations, [&](const NodeLocation& older) { return older.node == member.node; });
+    locations.push_back(GetLocation(view, member));
+  }
+  return locations;
+}
+
+bool ShareDomain(FailureDomain domain, const NodeLocation& left, const NodeLocation& right) {
+  if (domain == FailureDomain::kHost) return left.address == right.address;
+  return left.zone.empty() ? left.node == right.node : left.zone == right.zone;
+}
+
+bool ShareHost(const ClusterView& view, const Member& left, const Member& right) {
+  return ShareDomain(FailureDomain::kHost, GetLocation(view, left), GetLocation(view, right));
+}
+
+size_t CountDomainPeers(FailureDomain domain, const NodeLocation& location,
+                        std::span<const NodeLocation> others) {
+  return std::ranges::count_if(
+      others, [&](const NodeLocation& other) { return ShareDomain(domain, location, other); });
+}
+
+size_t CountDomains(FailureDomain domain, std::span<const NodeLocation> locations) {
+  size_t domain_count = 0;
+  for (size_t index = 0; index < locations.size(); ++index) {
+    if (CountDomainPeers(domain, locations[index], locations.first(index)) == 0) ++domain_count;
+  }
+  return domain_count;
+}
+
+size_t CountHosts(const ClusterView& view, std::span<const std::string> nodes) {
+  return CountDomains(FailureDomain::kHost, ListLocations(view, nodes));
 }
 
 }  // namespace pinkv

@@ -1,20 +1,50 @@
-// The hosts and zones that a set of nodes spans.
+// The hosts and zones of nodes. ShareDomain is the only definition of which nodes fail together.
 #pragma once
 
+#include <array>
 #include <span>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "cluster/metadata/cluster_view.h"
 
 namespace pinkv {
 
-struct FailureDomainCounts {
-  size_t host_count = 0;
-  size_t zone_count = 0;  // A node without a zone counts as a zone of its own.
+enum class FailureDomain { kHost, kZone };
+// In the order in which copies are separated.
+inline constexpr std::array kFailureDomains = {FailureDomain::kHost, FailureDomain::kZone};
+
+std::string_view GetName(FailureDomain domain);
+
+// Points into the records from which it was made.
+struct NodeLocation {
+  std::string_view node;
+  std::string_view address;
+  std::string_view zone;
+
+  // For messages.
+  std::string_view GetDomainName(FailureDomain domain) const;
 };
 
-// Ignores repeated names, and names that are not registered in `view`.
-FailureDomainCounts CountFailureDomains(const ClusterView& view,
+NodeLocation GetLocation(const NodeRecord& node);
+// Has the address of `member`, which is the one that its peers use, even if `view` has another.
+NodeLocation GetLocation(const ClusterView& view, const Member& member);
+// Omits the names that are not registered in `view`.
+std::vector<NodeLocation> ListLocations(const ClusterView& view,
                                         std::span<const std::string> nodes);
+// One for each node that has a voter. A wiped node can have two voters for a moment.
+std::vector<NodeLocation> ListVoterLocations(const ClusterView& view, const ShardRecord& shard);
+
+// A node without a zone is in a zone of its own.
+bool ShareDomain(FailureDomain domain, const NodeLocation& left, const NodeLocation& right);
+bool ShareHost(const ClusterView& view, const Member& left, const Member& right);
+
+// How many of `others` share `domain` with `location`.
+size_t CountDomainPeers(FailureDomain domain, const NodeLocation& location,
+                        std::span<const NodeLocation> others);
+// How many hosts or zones `locations` span.
+size_t CountDomains(FailureDomain domain, std::span<const NodeLocation> locations);
+size_t CountHosts(const ClusterView& view, std::span<const std::string> nodes);
 
 }  // namespace pinkv

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/logging.h"
-#include "cluster/membership/host_rule.h"
+#include "cluster/membership/domain_rule.h"
 #include "cluster/membership/messages.h"
 #include "cluster/migration/source_shard.h"
 
@@ -141,7 +141,8 @@ bool StagedImport::NeedsStagedFiles(const Member& member) const {
   };
   const auto can_commit_instead = [&](const Member& other) {
     return other.is_voter && other.copy != context_.self.copy && can_stage(other) &&
-           CanCommitAlone(other.copy, GetRemoteVoters(record, context_.self.host));
+           CanCommitAlone(other.copy,
+                          GetRemoteVoters(*context_.cluster.view(), record, context_.self));
   };
   return member.is_voter &&
          (can_stage(member) || std::ranges::none_of(record.members, can_commit_instead));

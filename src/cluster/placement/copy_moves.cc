@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "cluster/metadata/failure_domains.h"
-#include "cluster/placement/host_spread.h"
+#include "cluster/placement/domain_spread.h"
 #include "cluster/placement/node_selection.h"
 #include "cluster/placement/replacement.h"
 
@@ -121,23 +121,27 @@ class MoveScheduler {
     }
   }
 
-  // Moves one copy of each shard that has several on one host, if another host has none.
-  void ScheduleHostSeparations() {
-    const HostSet receiving_hosts = ListReceivingHosts(view_);
+  // Moves one copy of each shard that has several on one host or in one zone, if another has none.
+  void ScheduleSeparations() {
+    const DomainSpread spread(view_);
     std::optional<NodeSelector> selector;
     std::map<std::string, size_t> copy_counts;
-    for (const auto& [id, shard] : view_.shards) {
-      const std::optional<SharedHost> shared = FindSharedHost(shard.record, receiving_hosts);
-      if (!shared || !shared->is_avoidable || !IsReadyForSeparation(id)) continue;
-      if (!selector) {
-        selector.emplace(view_, ListNodesWithoutRoom(view_));
-        copy_counts = CountPlacedCopies(view_);
+    for (const FailureDomain domain : kFailureDomains) {
+      for (const auto& [id, shard] : view_.shards) {
+        const std::optional<SharedDomain> shared = spread.FindSharedDomain(shard.record, domain);
+        if (!shared || !shared->IsAvoidable() || !IsReadyForSeparation(id)) continue;
+        if (!selector) {
+          selector.emplace(view_, ListNodesWithoutRoom(view_));
+          copy_counts = CountPlacedCopies(view_);
+        }
+        const Member* primary = shard.record.FindMember(shard.record.primary);
+        const std::string source(
+            std::ranges::max(shared->movable_nodes, {}, [&](std::string_view node) {
+              return std::pair(copy_counts[std::string(node)],
+                               primary == nullptr || primary->node != node);
+            }));
+        if (TryEvacuate(*selector, id, source)) --copy_counts[source];
       }
-      const Member* primary = shard.record.FindMember(shard.record.primary);
-      const std::string source = std::ranges::max(shared->nodes, {}, [&](const std::string& node) {
-        return std::pair(copy_counts[node], primary == nullptr || primary->node != node);
-      });
-      if (TryEvacuate(*selector, id, source)) --copy_counts[source];
     }
   }
 
@@ -196,8 +200,7 @@ class MoveScheduler {
     const std::optional<std::string> target = selector.SelectNode(nodes);
     if (!target) return;
     nodes.push_back(*target);
-    if (CountFailureDomains(view_, nodes).host_count > 1 ||
-        CountFailureDomains(view_, GetPlacement(shard).nodes).host_count == 1) {
+    if (CountHosts(view_, nodes) > 1 || CountHosts(view_, GetPlacement(shard).nodes) == 1) {
       TryMove(shard, source, *target);
     }
   }
@@ -312,7 +315,7 @@ std::optional<PlanStep> PlanCopyMoves(const ClusterView& view) {
   scheduler.ScheduleRepairs();
   scheduler.ScheduleOperations(OperationType::kDrainNode);
   if (!IsRepairActive(view)) {
-    scheduler.ScheduleHostSeparations();
+    scheduler.ScheduleSeparations();
     scheduler.ScheduleOperations(OperationType::kRebalance);
   }
   return std::move(scheduler).BuildStep();
@@ -322,12 +325,12 @@ std::optional<PlanStep> PlanCopyRepair(const ClusterView& view, ShardId shard,
                                        const std::string& source,
                                        std::vector<std::string> excluded_nodes) {
   const std::vector<Member>& members = view.shards.at(shard).record.members;
+  std::vector<NodeLocation> peers = ListVoterLocations(view, view.shards.at(shard).record);
+  std::erase_if(peers, [&](const NodeLocation& peer) { return peer.node == source; });
   const auto count_voters_on_host = [&](const NodeRecord& node) {
-    return std::ranges::count_if(members, [&](const Member& member) {
-      return member.is_voter && member.node != source && member.host == node.seed_endpoint.host;
-    });
+    return CountDomainPeers(FailureDomain::kHost, GetLocation(node), peers);
   };
-  // ScheduleHostSeparations would undo a move to a host with more of the shard's copies.
+  // A copy on a host that has one already adds nothing, and ScheduleSeparations would move it back.
   const auto max_voter_count = count_voters_on_host(view.nodes.at(source).record);
   for (const auto& [name, node] : view.nodes) {
     if (std::ranges::count(members, name, &Member::node) > 0 ||

@@ -1,5 +1,5 @@
-// Starts the copy moves of repairs, drains, host separations and rebalances, in that order of
-// priority.
+// Starts the copy moves of repairs, drains, separations of shared hosts and zones, and rebalances,
+// in that order of priority.
 #pragma once
 
 #include <optional>

@@ -41,15 +41,9 @@ std::string AssignFirstNode(PlacementRecord& placement, PlacementsByFirstNode& a
 }  // namespace
 
 NodeSelector::NodeSelector(const ClusterView& view, std::span<const std::string> excluded_nodes) {
-  std::map<std::string_view, size_t> host_indexes;
-  std::map<std::string_view, size_t> zone_indexes;
   for (const auto& [name, node] : view.nodes) {
     const size_t index = indexes_by_name_[name] = nodes_.size();
-    const std::string& zone = node.record.zone;
-    nodes_.push_back(
-        {.record = &node.record,
-         .host_index = host_indexes.emplace(node.record.seed_endpoint.host, index).first->second,
-         .zone_index = zone.empty() ? index : zone_indexes.emplace(zone, index).first->second});
+    nodes_.push_back({.record = &node.record, .location = GetLocation(node.record)});
     if (IsNodeAvailable(view, name) && std::ranges::count(excluded_nodes, name) == 0) {
       candidates_.push_back(index);
     }
@@ -64,8 +58,7 @@ NodeSelector::NodeSelector(const ClusterView& view, std::span<const std::string>
 std::optional<std::string> NodeSelector::SelectNode(std::span<const std::string> peers,
                                                     std::string_view preferred_node) {
   const std::vector<size_t> peer_indexes = FindIndexes(peers);
-  std::vector<size_t> host_counts(nodes_.size());
-  std::vector<size_t> zone_counts(nodes_.size());
+  std::vector<NodeLocation> peer_locations;
   std::vector<size_t> shared_shard_counts(nodes_.size());
   std::vector<size_t> eligible = candidates_;
   if (indexes_by_name_.contains(preferred_node)) {
@@ -73,17 +66,20 @@ std::optional<std::string> NodeSelector::SelectNode(std::span<const std::string>
   }
   for (const size_t peer : peer_indexes) {
     std::erase(eligible, peer);
-    ++host_counts[nodes_[peer].host_index];
-    ++zone_counts[nodes_[peer].zone_index];
+    peer_locations.push_back(nodes_[peer].location);
     for (const size_t index : nodes_[peer].peer_indexes) ++shared_shard_counts[index];
   }
   if (eligible.empty()) return std::nullopt;
-  const size_t best = std::ranges::min(eligible, {}, [&](size_t index) {
+  const auto compute_rank = [&](size_t index) {
     const NodeLoad& node = nodes_[index];
-    return std::tuple(host_counts[node.host_index], node.record->name != preferred_node,
-                      zone_counts[node.zone_index], node.record->is_disk_low, node.copy_count,
-                      shared_shard_counts[index]);
-  });
+    return std::tuple(CountDomainPeers(FailureDomain::kHost, node.location, peer_locations),
+                      CountDomainPeers(FailureDomain::kZone, node.location, peer_locations),
+                      node.record->name != preferred_node, node.record->is_disk_low,
+                      node.copy_count, shared_shard_counts[index], index);
+  };
+  auto best_rank = compute_rank(eligible.front());
+  for (const size_t index : eligible) best_rank = std::min(best_rank, compute_rank(index));
+  const size_t best = std::get<6>(best_rank);
   CountCopy(best, peer_indexes);
   return nodes_[best].record->name;
 }

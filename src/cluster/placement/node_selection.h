@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/metadata/cluster_view.h"
+#include "cluster/metadata/failure_domains.h"
 
 namespace pinkv {
 
@@ -26,15 +26,15 @@ class NodeSelector {
   }
 
   // The node for one more copy of a shard that has copies on `peers`; nullopt if there is none.
-  // It is `preferred_node`, available or not, unless another node shares its host with fewer peers.
+  // It is `preferred_node`, available or not, unless another node shares its host, or else its
+  // zone, with fewer peers.
   std::optional<std::string> SelectNode(std::span<const std::string> peers,
                                         std::string_view preferred_node = {});
 
  private:
   struct NodeLoad {
     const NodeRecord* record;
-    size_t host_index = 0;
-    size_t zone_index = 0;  // A node without a zone has an index of its own.
+    NodeLocation location;
     size_t copy_count = 0;
     // One entry per shared shard. Sharing few with any one node gives a rebuild many sources.
     std::vector<size_t> peer_indexes;

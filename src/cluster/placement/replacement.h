@@ -11,7 +11,7 @@ namespace pinkv {
 
 // The next step of an unfinished replacement. A shard that already has a copy on the new node gets
 // its third copy on another node; if there is none, the operation fails before it changes anything.
-// So does a shard with a copy on the new node's host, if another host is better.
+// So does a shard with a copy on the new node's host or in its zone, if another one is better.
 std::optional<PlanStep> PlanReplacement(const PlanInputs& inputs,
                                         const Versioned<OperationRecord>& operation);
 

@@ -1,8 +1,8 @@
 #include "cluster/replication/log_sender.h"
 
 #include "base/logging.h"
+#include "cluster/membership/domain_rule.h"
 #include "cluster/membership/heartbeat_schedule.h"
-#include "cluster/membership/host_rule.h"
 #include "cluster/membership/log_copy.h"
 #include "cluster/membership/timeouts.h"
 

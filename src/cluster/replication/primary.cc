@@ -1,7 +1,7 @@
 #include "cluster/replication/primary.h"
 
+#include "cluster/membership/domain_rule.h"
 #include "cluster/membership/heartbeat_schedule.h"
-#include "cluster/membership/host_rule.h"
 #include "cluster/membership/log_copy.h"
 #include "cluster/membership/timeouts.h"
 #include "cluster/replication/synchronous_replica_assignment.h"
@@ -63,7 +63,7 @@ void Primary::SetCountedVoters(std::set<CopyId> voters) {
 
 void Primary::SetPendingRemoteVoters(std::set<CopyId> voters) {
   pending_remote_voters_ = std::move(voters);
-  remote_voters_revision_ = 0;
+  remote_voters_revisions_ = {};
   AdvanceCommit();
 }
 
@@ -175,6 +175,7 @@ Task<> Primary::RunTicks() {
       const StreamAck* ack = state_.quorum.FindAck(copy);
       peer.lag.Sample(ack != nullptr ? &ack->durable_address : nullptr, end, kHeartbeatInterval);
     }
+    if (state_.quorum.awaits_other_zone()) AdvanceCommit();
   }
 }
 
@@ -203,19 +204,34 @@ void Primary::AdvanceCommit() {
 }
 
 void Primary::UpdateRemoteVoters() {
+  Quorum& quorum = state_.quorum;
   const auto& [record, revision] = metadata_.versioned_record();
-  if (std::exchange(remote_voters_revision_, revision) == revision) return;
-  state_.quorum.SetRemoteVoters(has_pending_remote_voters()
-                                    ? pending_remote_voters_
-                                    : GetRemoteVoters(record, state_.context.self.host));
+  const ClusterView& view = *state_.context.cluster.view();
+  const std::pair revisions(revision, view.revision);
+  if (std::exchange(remote_voters_revisions_, revisions) != revisions) {
+    const Member& self = state_.context.self;
+    quorum.SetRemoteVoters(has_pending_remote_voters() ? pending_remote_voters_
+                                                       : GetRemoteVoters(view, record, self));
+    std::set<CopyId> voters = GetRemoteVoters(view, record, self, FailureDomain::kZone);
+    // Unless a replica voter shares the zone, every commit spans two zones already.
+    if (voters == GetReplicaVoters(record)) voters.clear();
+    quorum.SetOtherZoneVoters(std::move(voters));
+  }
+  quorum.set_awaits_other_zone(std::ranges::any_of(quorum.other_zone_voters(), [&](CopyId copy) {
+    const auto entry = peers_.find(copy);
+    if (entry == peers_.end()) return true;  // UpdatePeers connects to it within a tick.
+    const Peer& peer = entry->second;
+    return IsVoterKeepingUp({.lag = peer.lag.lag(),
+                             .has_disconnected = peer.durable_address && !quorum.FindAck(copy),
+                             .is_paused = peer.sender->is_paused()});
+  }));
 }
 
 void Primary::UpdateFeedCandidates() {
   const Quorum& quorum = state_.quorum;
   for (const auto& [copy, peer] : peers_) {
-    const bool is_candidate = quorum.counted_voters().contains(copy) &&
-                              quorum.FindAck(copy) != nullptr && !peer.sender->is_paused() &&
-                              CanCommitAlone(copy, quorum.remote_voters());
+    const bool is_candidate = quorum.CompletesCommit(copy) && quorum.FindAck(copy) != nullptr &&
+                              !peer.sender->is_paused();
     if (state_.feeds.SetCandidate(copy, is_candidate)) state_.has_output.NotifyAll();
   }
 }

@@ -3,12 +3,14 @@
 // Invariants:
 //   - An address commits only when this copy and a counted voter have it on disk, and only at or
 //     after the epoch record.
-//   - If the shard has a voter on another host, such a voter has it on disk too.
+//   - If the shard has a voter on another host, such a voter has it on disk too. So does a voter in
+//     another zone, while one keeps up. See domain_rule.h.
 //   - Until etcd has activated the epoch, only provisional voters are counted. See seal_rule.h.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "cluster/membership/membership_policy.h"
 #include "cluster/membership/shard_metadata.h"
@@ -86,7 +88,7 @@ class Primary {
   Notifier& role_changed_;
   Notifier quorum_changed_;
   LogAddress epoch_record_end_;
-  Revision remote_voters_revision_ = 0;
+  std::pair<Revision, Revision> remote_voters_revisions_;  // Of the ShardRecord and the view.
   std::set<CopyId> pending_remote_voters_;
   // Of the last UpdatePreferredVoter that had an effect.
   Revision assignment_revision_ = 0;

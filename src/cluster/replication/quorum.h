@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/membership/domain_rule.h"
 #include "cluster/membership/messages.h"
 
 namespace pinkv {
@@ -15,9 +16,22 @@ class Quorum {
   const std::set<CopyId>& counted_voters() const { return counted_voters_; }
   void SetCountedVoters(std::set<CopyId> voters) { counted_voters_ = std::move(voters); }
 
-  // The voters on other hosts than the primary's, counted or not. See host_rule.h.
+  // The voters on other hosts than the primary's, counted or not. See domain_rule.h.
   const std::set<CopyId>& remote_voters() const { return remote_voters_; }
   void SetRemoteVoters(std::set<CopyId> voters) { remote_voters_ = std::move(voters); }
+
+  // The voters in other zones than the primary's, counted or not. Commits wait for one of them
+  // only while awaits_other_zone() is true.
+  const std::set<CopyId>& other_zone_voters() const { return other_zone_voters_; }
+  void SetOtherZoneVoters(std::set<CopyId> voters) { other_zone_voters_ = std::move(voters); }
+  bool awaits_other_zone() const { return awaits_other_zone_; }
+  void set_awaits_other_zone(bool awaits) { awaits_other_zone_ = awaits; }
+
+  // Whether the acknowledgement of `copy` completes a commit without another one.
+  bool CompletesCommit(CopyId copy) const {
+    return counted_voters_.contains(copy) && CanCommitAlone(copy, remote_voters_) &&
+           (!awaits_other_zone_ || CanCommitAlone(copy, other_zone_voters_));
+  }
 
   void RecordAck(CopyId copy, const StreamAck& ack) { acks_[copy] = ack; }
   // A disconnected replica may come back with less than it acknowledged.
@@ -33,11 +47,16 @@ class Quorum {
   LogAddress GetReplicatedAddress() const {
     return GetMaximum(&StreamAck::durable_address, counted_voters_);
   }
-  // The same, if a remote voter has it on disk too or there is none.
+  // The same, if the other hosts and the other zones have it on disk too, as far as required.
   LogAddress GetCommittableAddress() const {
-    if (remote_voters_.empty()) return GetReplicatedAddress();
-    return std::min(GetReplicatedAddress(),
-                    GetMaximum(&StreamAck::durable_address, remote_voters_));
+    LogAddress address = GetReplicatedAddress();
+    const auto require_any = [&](const std::set<CopyId>& voters) {
+      if (voters.empty()) return;
+      address = std::min(address, GetMaximum(&StreamAck::durable_address, voters));
+    };
+    require_any(remote_voters_);
+    if (awaits_other_zone_) require_any(other_zone_voters_);
+    return address;
   }
   // Only a remote voter's acknowledgement can reveal that the primary's clocks have stood still.
   uint64_t GetConfirmedRound() const {
@@ -71,6 +90,8 @@ class Quorum {
 
   std::set<CopyId> counted_voters_;
   std::set<CopyId> remote_voters_;
+  std::set<CopyId> other_zone_voters_;
+  bool awaits_other_zone_ = false;
   std::map<CopyId, StreamAck> acks_;
 };
 

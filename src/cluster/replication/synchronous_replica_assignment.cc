@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "cluster/membership/host_rule.h"
+#include "cluster/membership/domain_rule.h"
 
 namespace pinkv {
 namespace {
@@ -36,10 +36,13 @@ CopyId AssignSynchronousReplica(const ClusterView& view, ShardId shard) {
     const Member* primary = record.FindMember(record.primary);
     if (primary == nullptr) continue;
     node_loads[primary->node] += kPrimaryLoad;
-    const std::set<CopyId> remote_voters = GetRemoteVoters(record, primary->host);
+    const std::set<CopyId> remote_voters = GetRemoteVoters(view, record, *primary);
+    const std::set<CopyId> other_zone_voters =
+        GetRemoteVoters(view, record, *primary, FailureDomain::kZone);
     Assignment assignment{.shard = id};
     for (const Member& member : record.members) {
-      if (member.is_voter && &member != primary && CanCommitAlone(member.copy, remote_voters)) {
+      if (member.is_voter && &member != primary && CanCommitAlone(member.copy, remote_voters) &&
+          CanCommitAlone(member.copy, other_zone_voters)) {
         assignment.options.push_back({member.copy, &node_loads[member.node]});
       }
     }

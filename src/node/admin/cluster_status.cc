@@ -9,7 +9,7 @@
 #include "cluster/election/handover.h"
 #include "cluster/metadata/write_probe.h"
 #include "cluster/placement/copy_moves.h"
-#include "cluster/placement/host_spread.h"
+#include "cluster/placement/domain_spread.h"
 #include "cluster/placement/initialization.h"
 #include "cluster/placement/replacement.h"
 #include "cluster/placement/resharding.h"
@@ -67,6 +67,15 @@ std::string DescribeMissingPlacement(const ClusterView& view) {
   return fmt::format("not placed yet: {} nodes are registered, and at least {} are required",
                      view.nodes.size(),
                      GetRequiredNodeCount(view.cluster.value_or(ClusterRecord{})));
+}
+
+std::string DescribeSharedDomains(const DomainSpread& spread) {
+  std::vector<std::string> descriptions;
+  for (const FailureDomain domain : kFailureDomains) {
+    DomainSharingSummary summary = spread.Summarize(domain);
+    if (summary.first_shard != nullptr) descriptions.push_back(std::move(summary.description));
+  }
+  return fmt::to_string(fmt::join(descriptions, "; "));
 }
 
 // A retired node that holds no copy cannot affect a write or a failover. It may retain some.
@@ -320,13 +329,14 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
   std::map<ShardId, SlotSet> slots = GroupSlotsByOwner(view);
   size_t routed_slot_count = 0;
   bool are_shards_healthy = true;
-  const HostSet receiving_hosts = ListReceivingHosts(view);
+  const DomainSpread spread(view);
   for (const auto& [id, shard] : view.shards) {
-    if (const auto shared = FindSharedHost(shard.record, receiving_hosts);
-        shared && shared->is_avoidable) {
-      condition_problems[id].push_back(fmt::format("{} share the host {}, until a copy has moved",
+    for (const FailureDomain domain : kFailureDomains) {
+      const std::optional<SharedDomain> shared = spread.FindSharedDomain(shard.record, domain);
+      if (!shared || !shared->IsAvoidable()) continue;
+      condition_problems[id].push_back(fmt::format("{} share the {} {}, until a copy has moved",
                                                    fmt::join(shared->nodes, " and "),
-                                                   shared->host));
+                                                   GetName(domain), shared->name));
     }
     Json& shard_status = status["shards"].emplace_back(
         BuildShardStatus(view, reports, shard.record, condition_problems[id]));
@@ -336,7 +346,7 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
   }
   const Status repair_status = CheckRepairAllowed(view);
   status["repair_detail"] = repair_status ? "" : repair_status.error().message;
-  status["placement_detail"] = SummarizeHostSharing(view).description;
+  status["placement_detail"] = DescribeSharedDomains(spread);
   status["healthy"] =
       are_shards_healthy && !has_unhealthy_condition && routed_slot_count == kSlotCount;
   for (const auto& [id, operation] : view.operations) {

@@ -8,8 +8,8 @@
 #include "cluster/placement/planner.h"
 #include "node/admin/admin_commands.h"
 #include "node/admin/cluster_flush.h"
+#include "node/admin/domain_sharing_monitor.h"
 #include "node/admin/etcd_health.h"
-#include "node/admin/host_sharing_monitor.h"
 #include "node/admin/monitoring_server.h"
 #include "node/admin/node_conditions.h"
 #include "node/admin/node_probe.h"
@@ -202,7 +202,7 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   scope.Spawn(MonitorSuccessors(liveness));
   scope.Spawn(RepairUnreachableCopies(liveness));
   scope.Spawn(ClearOwnDownFlags(liveness));
-  scope.Spawn(MonitorHostSharing(loop));
+  scope.Spawn(MonitorDomainSharing(loop));
   scope.Spawn(MonitorUpgrade(loop));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(BalanceMemory(loop));

@@ -20,13 +20,14 @@ bool DurabilityMonitor::IsOnTwoDisks(Word token) {
   return has_two_holders();
 }
 
-bool DurabilityMonitor::IsOnEnoughHosts(Word token) {
+bool DurabilityMonitor::IsInEnoughDomains(Word token, FailureDomain domain) {
   const Holders holders = holders_.at(token);
-  if (holders.has_second_host || !HaveVotersSpannedHosts(holders.shard, holders.primary_revision)) {
+  if (holders.second_domains[std::to_underlying(domain)] ||
+      !HaveVotersSpannedDomains(holders.shard, holders.primary_revision, domain)) {
     return true;
   }
   ScanDurableFiles();
-  return holders_.at(token).has_second_host;
+  return holders_.at(token).second_domains[std::to_underlying(domain)];
 }
 
 DurabilityMonitor::Holders DurabilityMonitor::MakeHolders(const SimulatedNode& node,
@@ -44,18 +45,19 @@ DurabilityMonitor::Holders DurabilityMonitor::MakeHolders(const SimulatedNode& n
   return holders;
 }
 
-bool DurabilityMonitor::HaveVotersSpannedHosts(ShardId shard, Revision first_revision) {
+bool DurabilityMonitor::HaveVotersSpannedDomains(ShardId shard, Revision first_revision,
+                                                 FailureDomain domain) {
   const std::string key = MakeRecordKey<ShardRecord>(shard);
   const auto& history = cluster_.metadata().history();
   for (size_t index = history.size(); index-- > 0;) {
     const MetadataEntry& entry = history[index];
     if (entry.key != key || !entry.value) continue;
     const ShardRecord record = DecodeRecord<ShardRecord>(key, *entry.value).value();
-    std::set<std::string_view> hosts;
+    std::set<std::string_view> domains;
     for (const Member& member : record.members) {
-      if (member.is_voter) hosts.insert(cluster_.GetNode(member.node).options().advertised_host);
+      if (member.is_voter) domains.insert(cluster_.GetNode(member.node).GetDomainName(domain));
     }
-    if (hosts.size() < 2) return false;
+    if (domains.size() < 2) return false;
     if (entry.revision <= first_revision) return true;
   }
   return false;
@@ -91,8 +93,10 @@ void DurabilityMonitor::ScanWrite(const SimulatedNode& node, const std::string& 
       if (!holders_.contains(*token)) holders_.emplace(*token, MakeHolders(node, path));
       Holders& holders = holders_.at(*token);
       holders.has_second_node |= holders.first_node != &node;
-      holders.has_second_host |=
-          holders.first_node->options().advertised_host != node.options().advertised_host;
+      for (const FailureDomain domain : kFailureDomains) {
+        holders.second_domains[std::to_underlying(domain)] |=
+            holders.first_node->GetDomainName(domain) != node.GetDomainName(domain);
+      }
     }
   }
   log.erase(0, log.size() - std::min(log.size(), kTokenHeaderBytes - 1));

@@ -13,9 +13,9 @@ class DurabilityMonitor {
   explicit DurabilityMonitor(SimulatedCluster& cluster);
 
   bool IsOnTwoDisks(Word token);
-  // False if the token is on one host, although the voters of its shard have spanned two in every
-  // configuration that its primary can have used. Requires IsOnTwoDisks.
-  bool IsOnEnoughHosts(Word token);
+  // False if the token is on one host or in one zone, although the voters of its shard have spanned
+  // two in every configuration that its primary can have used. Requires IsOnTwoDisks.
+  bool IsInEnoughDomains(Word token, FailureDomain domain);
 
  private:
   struct Holders {
@@ -23,11 +23,11 @@ class DurabilityMonitor {
     ShardId shard;
     Revision primary_revision = 0;  // What the primary's node knew before the token could commit.
     bool has_second_node = false;
-    bool has_second_host = false;
+    std::array<bool, kFailureDomains.size()> second_domains{};
   };
 
   Holders MakeHolders(const SimulatedNode& node, const std::string& path);
-  bool HaveVotersSpannedHosts(ShardId shard, Revision first_revision);
+  bool HaveVotersSpannedDomains(ShardId shard, Revision first_revision, FailureDomain domain);
   // Finds the writes that became durable later, by a sync or by surviving a power loss.
   void ScanDurableFiles();
   void ScanWrite(const SimulatedNode& node, const std::string& path, uint64_t offset,

@@ -45,6 +45,7 @@ bool FaultInjector::Inject(FaultKind kind, SimulatedNode& node, Duration duratio
   LogInfo("simulator: fault {} begins: {} on {} for {} ms", id, GetName(kind), node.name(),
           duration / 1ms);
   repairs_[id] = std::move(repair);
+  last_fault_end_ = std::max(last_fault_end_, cluster_.simulation().clock().now() + duration);
   cluster_.simulation().clock().ScheduleAfter(duration, [this, id] {
     if (const auto entry = repairs_.extract(id)) {
       LogInfo("simulator: fault {} ends", id);
@@ -78,6 +79,12 @@ bool FaultInjector::HasDelayedEffects() const {
   return cluster_.simulation().clock().now() < delayed_effect_end_ || clocks_.HasDelayedEffects() ||
          cluster_.metadata().has_pending_transactions() ||
          std::ranges::any_of(cluster_.nodes(), is_restarting);
+}
+
+bool FaultInjector::HasRecentFault(Duration duration) const {
+  const MonotonicTime end = std::max(last_fault_end_, delayed_effect_end_);
+  return fault_count_ > 0 && (cluster_.simulation().clock().now() < end + duration ||
+                              HasCorruptFile() || latent_damage_.HasDamagedFile());
 }
 
 bool FaultInjector::HasCorruptFile() const { return !corrupt_file_.expired(); }

@@ -66,6 +66,8 @@ class FaultInjector {
   void HealPermanently();
   // True while a disk stall, a delayed packet, a shutdown or a late etcd write has yet to finish.
   bool HasDelayedEffects() const;
+  // True if a fault or its delayed effect was active within the last `duration`.
+  bool HasRecentFault(Duration duration) const;
 
   // True while a file with a flipped bit is on a disk.
   bool HasCorruptFile() const;
@@ -102,6 +104,7 @@ class FaultInjector {
   std::weak_ptr<Inode> corrupt_file_;
   LatentDamage latent_damage_{cluster_};
   MonotonicTime delayed_effect_end_;
+  MonotonicTime last_fault_end_;
   ClockFaults clocks_{cluster_};
 };
 

@@ -124,22 +124,44 @@ bool SimulatedCluster::IsHealthy() {
   });
 }
 
-bool SimulatedCluster::UsesEnoughHosts(const ShardRecord& shard) {
-  std::set<std::string_view> used_hosts;
-  std::set<std::string_view> usable_hosts;
+// True unless exchanging one voter for another node would add a host, or else a zone.
+bool SimulatedCluster::UsesEnoughDomains(const ShardRecord& shard) {
+  std::vector<const SimulatedNode*> voters;
+  std::vector<const SimulatedNode*> spares;
   for (const SimulatedNode& node : nodes_) {
-    const std::string& host = node.options().advertised_host;
-    if (shard.HasVoterOn(node.name())) used_hosts.insert(host);
-    if (!view_.HasNodeFlag(node.name(), &NodeRecord::is_retired)) usable_hosts.insert(host);
+    if (shard.HasVoterOn(node.name())) {
+      voters.push_back(&node);
+    } else if (!view_.HasNodeFlag(node.name(), &NodeRecord::is_retired)) {
+      spares.push_back(&node);
+    }
   }
-  return used_hosts.size() >= std::min(usable_hosts.size(), kCopiesPerShard);
+  const auto count_domains = [&] {
+    std::set<std::string_view> hosts;
+    std::set<std::string_view> zones;
+    for (const SimulatedNode* voter : voters) {
+      hosts.insert(voter->GetDomainName(FailureDomain::kHost));
+      zones.insert(voter->GetDomainName(FailureDomain::kZone));
+    }
+    return std::pair(hosts.size(), zones.size());
+  };
+  const std::pair counts = count_domains();
+  if (std::min(counts.first, counts.second) >= kCopiesPerShard) return true;
+  for (const SimulatedNode*& voter : voters) {
+    for (const SimulatedNode*& spare : spares) {
+      std::swap(voter, spare);
+      if (count_domains() > counts) return false;
+      std::swap(voter, spare);
+    }
+  }
+  return true;
 }
 
 bool SimulatedCluster::IsSettled() {
   const auto is_finished = [](const auto& entry) { return entry.second.record.IsFinished(); };
   const auto matches_placement = [&](const auto& entry) {
     const ShardRecord& shard = GetShard(entry.first);
-    return UsesEnoughHosts(shard) && std::ranges::all_of(shard.members, [&](const Member& member) {
+    return UsesEnoughDomains(shard) &&
+           std::ranges::all_of(shard.members, [&](const Member& member) {
              return entry.second.record.HasNode(member.node);
            });
   };

@@ -67,7 +67,8 @@ class SimulatedCluster {
   // True if every shard has at least three members, and each serves in the newest reserved epoch.
   bool IsHealthy();
   // True if it is healthy, every shard matches its placement, every operation has finished, no
-  // node is marked as down, every node knows that, and the shards use as many hosts as they can.
+  // node is marked as down, every node knows that, and the shards use as many hosts and zones as
+  // they can.
   bool IsSettled();
   // Shards, copies and unfinished operations, for failure messages.
   std::string DescribeState();
@@ -87,7 +88,7 @@ class SimulatedCluster {
 
  private:
   ServedCopy* FindCopy(ShardId shard, const Member& member);
-  bool UsesEnoughHosts(const ShardRecord& shard);
+  bool UsesEnoughDomains(const ShardRecord& shard);
 
   ClusterOptions options_;
   Simulation simulation_;

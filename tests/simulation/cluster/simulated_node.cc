@@ -20,6 +20,11 @@ Revision SimulatedNode::GetViewRevision() const {
   return is_running() ? node_->loops().back()->cluster.view()->revision : 0;
 }
 
+std::string_view SimulatedNode::GetDomainName(FailureDomain domain) const {
+  if (domain == FailureDomain::kHost) return options_.advertised_host;
+  return options_.zone.empty() ? options_.name : options_.zone;
+}
+
 void SimulatedNode::Start() {
   if (is_running()) return;
   ++options_.process_id;

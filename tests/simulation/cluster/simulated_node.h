@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/metadata/failure_domains.h"
 #include "node/supervision/node.h"
 #include "simulation/environment/simulated_metadata.h"
 #include "simulation/environment/simulation.h"
@@ -18,6 +19,8 @@ class SimulatedNode {
                 size_t loop_count);
 
   const NodeOptions& options() const { return options_; }
+  // From the options, so that the checks share no mistake with the records or with ShareDomain.
+  std::string_view GetDomainName(FailureDomain domain) const;
   const std::string& name() const { return options_.name; }
   Endpoint GetSeedEndpoint() const { return {options_.advertised_host, options_.port}; }
   SimulatedMachine& machine() const { return machine_; }

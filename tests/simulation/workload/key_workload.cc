@@ -320,8 +320,16 @@ void KeyWorkload::CheckDurability(const WorkloadKey& key, const KeyCommand& comm
               "P1: key {}: {} was acknowledged before it was durable on two disks", key.name,
               command.ToString());
   PINKV_CHECK(
-      !logs_new_token || durability_.IsOnEnoughHosts(command.arguments.back()),
+      !logs_new_token ||
+          durability_.IsInEnoughDomains(command.arguments.back(), FailureDomain::kHost),
       "P1: key {}: {} was acknowledged while it was durable on only one of its shard's hosts",
+      key.name, command.ToString());
+  // After a fault, the voter in the other zone may be disconnected or catching up.
+  constexpr Duration kCatchUpTime = 5s;
+  PINKV_CHECK(
+      !logs_new_token || faults_.HasRecentFault(kCatchUpTime) ||
+          durability_.IsInEnoughDomains(command.arguments.back(), FailureDomain::kZone),
+      "P1: key {}: {} was acknowledged while it was durable in only one of its shard's zones",
       key.name, command.ToString());
 }
 

@@ -142,6 +142,24 @@ TEST(MembershipPolicyTest, PrimaryRequestAppliesOnlyInItsEpoch) {
   EXPECT_EQ(ChooseSuccessor(record, placement, health, false), nullptr);
 }
 
+TEST(QuorumTest, WaitsForAnotherZoneOnlyWhileThatIsRequired) {
+  Quorum quorum;
+  quorum.SetCountedVoters({kSecond, kThird});
+  quorum.SetOtherZoneVoters({kThird});
+  quorum.RecordAck(kSecond, {.durable_address = {20}, .is_complete = true, .round = 2});
+  quorum.RecordAck(kThird, {.durable_address = {10}, .is_complete = true, .round = 1});
+  quorum.set_awaits_other_zone(true);
+  EXPECT_EQ(quorum.GetCommittableAddress(), LogAddress{10});
+  EXPECT_EQ(quorum.GetConfirmedRound(), 2);
+  EXPECT_FALSE(quorum.CompletesCommit(kSecond));
+  quorum.set_awaits_other_zone(false);
+  EXPECT_EQ(quorum.GetCommittableAddress(), LogAddress{20});
+  EXPECT_TRUE(quorum.CompletesCommit(kSecond));
+  // Hosts are never waived.
+  quorum.SetRemoteVoters({kThird});
+  EXPECT_EQ(quorum.GetCommittableAddress(), LogAddress{10});
+}
+
 TEST(QuorumTest, IgnoresLearnersSeedingAndDisconnectedVoters) {
   Quorum quorum;
   quorum.SetCountedVoters({kSecond, kThird});
