@@ -34,7 +34,7 @@ std::string_view GetName(FaultKind kind) {
 }
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster)
-    : cluster_(cluster), random_(cluster.random()) {
+    : cluster_(cluster), random_(cluster.simulation().GetGenerator("faults")) {
   cluster.AddProbeObserver(std::bind_front(&FaultInjector::HandleProbe, this));
 }
 

@@ -11,7 +11,9 @@ constexpr Duration kMaxTurnDuration = 30us;
 SimulatedMachine::SimulatedMachine(Simulation& simulation, std::string host)
     : simulation_(simulation),
       clock_(simulation.clock()),
-      disk_(*this, clock_, simulation.random()),
+      runtime_random_(simulation.GetGenerator("runtime of " + host)),
+      turn_random_(simulation.GetGenerator("turns of " + host)),
+      disk_(*this, clock_, simulation.GetGenerator("disk of " + host)),
       tcp_stack_(simulation.network(), *this, std::move(host), [this] { ScheduleTurn(); }) {
   MarkIdle();
 }
@@ -27,7 +29,7 @@ UnixMillis SimulatedMachine::GetUnixTime() const {
 // Readings are far enough apart that time slices end and deficits arise.
 MonotonicTime SimulatedMachine::ReadStopwatch() { return stopwatch_ += 40us; }
 
-uint64_t SimulatedMachine::GetRandom() { return simulation_.random().DrawBits(); }
+uint64_t SimulatedMachine::GetRandom() { return runtime_random_.DrawBits(); }
 
 void SimulatedMachine::Post(std::move_only_function<void()> function) {
   posted_.push_back(std::move(function));
@@ -76,7 +78,7 @@ void SimulatedMachine::JumpMonotonicClock(Duration offset) {
 
 void SimulatedMachine::ScheduleTurn() {
   if (std::exchange(is_turn_scheduled_, true)) return;
-  clock_.ScheduleAfter(simulation_.random().DrawDuration(kMinTurnDuration, kMaxTurnDuration),
+  clock_.ScheduleAfter(turn_random_.DrawDuration(kMinTurnDuration, kMaxTurnDuration),
                        [this] { RunScheduledTurn(); });
 }
 

@@ -66,6 +66,8 @@ class SimulatedMachine final : public Runtime {
 
   Simulation& simulation_;
   SimulatedClock& clock_;
+  SeededRandom& runtime_random_;
+  SeededRandom& turn_random_;
   SimulatedDisk disk_;
   TcpStack tcp_stack_;
 

@@ -1,9 +1,18 @@
 #include "simulation/environment/simulation.h"
 
+// ComputeChecksum is a constant in the fuzzers.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 namespace pinkv {
 
 SimulatedMachine& Simulation::AddMachine(std::string host) {
   return machines_.emplace_back(*this, std::move(host));
+}
+
+SeededRandom& Simulation::GetGenerator(const std::string& component) {
+  const uint64_t seed = XXH3_64bits_withSeed(component.data(), component.size(), seed_);
+  return generators_.try_emplace(component, seed).first->second;
 }
 
 bool Simulation::RunUntil(const std::function<bool()>& condition, Duration timeout) {

@@ -26,7 +26,8 @@ class Simulation {
   using ProbeObserver = std::function<void(SimulatedMachine& machine, std::string_view name)>;
   using ProbeCounts = std::map<std::string, uint64_t, std::less<>>;
 
-  explicit Simulation(uint64_t seed) : random_(seed), network_(clock_, random_) {}
+  explicit Simulation(uint64_t seed)
+      : seed_(seed), random_(seed), network_(clock_, GetGenerator("network")) {}
   Simulation(const Simulation&) = delete;
   Simulation& operator=(const Simulation&) = delete;
 
@@ -49,7 +50,11 @@ class Simulation {
 
   // Its events run outside of every task, so they may destroy and create a machine's objects.
   SimulatedClock& clock() { return clock_; }
+  // For the test itself and its workloads.
   SeededRandom& random() { return random_; }
+  // Each component has its own generator, so one more packet or disk operation changes neither
+  // the workload nor the identifiers that the nodes draw.
+  SeededRandom& GetGenerator(const std::string& component);
   SimulatedNetwork& network() { return network_; }
 
   void SetProbeObserver(ProbeObserver observer) { probe_observer_ = std::move(observer); }
@@ -61,7 +66,9 @@ class Simulation {
 
   void RecordProbe(SimulatedMachine& machine, std::string_view name);
 
+  uint64_t seed_;
   SeededRandom random_;
+  std::map<std::string, SeededRandom> generators_;
   SimulatedClock clock_;
   SimulatedNetwork network_;
   std::deque<SimulatedMachine> machines_;

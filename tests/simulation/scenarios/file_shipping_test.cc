@@ -100,8 +100,9 @@ TEST(FileShippingScenario, NeitherTheReceiverNorTheReplacedCopyAppliesTheLogOfTh
 TEST(FileShippingScenario, ReceiverReplaysItsLogIfTheNewerFilesAreLarger) {
   ReplacementScenario scenario("expensive files");
   scenario.RunUntilProbe("transfer.offered", [](auto&) {});
-  // A segment has an index beside these records, which all stay live.
-  for (int index = 0; index < 50'000; index += 500) {
+  // A segment has an index beside these records, which all stay live. It has to outweigh the log of
+  // the other clients, whose overwrites add little to the files.
+  for (int index = 0; index < 150'000; index += 500) {
     std::vector<std::string> command = {"MSET"};
     for (int key = index; key < index + 500; ++key) {
       command.insert(command.end(), {scenario.MakeKey(std::to_string(key)), ""});

@@ -64,6 +64,11 @@ TEST(CommitPacingTest, ClientsContinueThroughAMigrationAndAFailover) {
   }
   scenario.RequestMigration();
   write_serially(2s);
+  // The number of writes in that time depends on the seed.
+  for (int period = 0; period < 10 && scenario.GetProbeCount("log.write_delayed") <= 500;
+       ++period) {
+    write_serially(100ms);
+  }
   EXPECT_GT(scenario.GetProbeCount("log.write_delayed"), 500);
   scenario.InjectFault(FaultKind::kPowerLoss, primary, 1s);
   scenario.RunFor(3s);

@@ -100,6 +100,7 @@ TEST(HealthScenarioTest, ReportsAFullDiskOnAPrimaryAndOnAReplica) {
   scenario.WaitForCondition("disk_full", scenario.FindReplicaNode(), 2s);
   EXPECT_THAT(scenario.WaitForCondition("writes_refused", scenario.GetPrimary(), 2s),
               HasSubstr("the disk is nearly full"));
+  scenario.RunFor(2s);  // A node stays marked for at least 5 s, which ExpectRecovery would race.
   for (SimulatedNode& node : scenario.nodes()) node.disk().options() = {};
   scenario.ExpectRecovery();
 }

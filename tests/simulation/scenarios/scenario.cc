@@ -1,5 +1,7 @@
 #include "simulation/scenarios/scenario.h"
 
+#include <cstdlib>
+
 #include "base/logging.h"
 #include "node/admin/admin_client.h"
 #include "server/commands/inline_collection.h"
@@ -10,7 +12,8 @@ namespace {
 CheckedClusterOptions PrepareScenario(std::string_view name, ClusterOptions options) {
   fmt::print(stderr, "scenario: {}\n", name);
   SetLogLevel(LogLevel::kOff);
-  options.seed = ComputeChecksum(name);
+  const char* seed_offset = std::getenv("PINKV_SCENARIO_SEED");
+  options.seed = ComputeChecksum(name) + (seed_offset == nullptr ? 0 : std::stoull(seed_offset));
   return {.cluster = std::move(options), .traffic = {.hash_tag_count = 2, .think_time = 40ms}};
 }
 
