@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <random>
 
+#include "base/check.h"
 #include "runtime/uring/uring_runtime.h"
 #include "storage/store/transaction.h"
 

@@ -175,7 +175,7 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
     due_time = std::min(due_time, runtime.Now());
     const Duration delay = runtime.Now() - due_time;
     const bool is_urgent =
-        is_transferring_primary_role || context.store.throttle().disk_monitor().IsFull() ||
+        is_transferring_primary_role || context.store.IsDiskFull() ||
         context.cluster.view()->HasNodeFlag(context.self.node, &NodeRecord::is_disk_full);
     const Duration max_delay = is_urgent ? kMaxRoleTransferDelay : kMaxPlannedDelay;
     if (delay < max_delay && !is_disk_slow) {

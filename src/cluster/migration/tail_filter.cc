@@ -1,7 +1,8 @@
 #include "cluster/migration/tail_filter.h"
 
 #include "base/serialization.h"
-#include "storage/store/store.h"
+#include "storage/log/record.h"
+#include "storage/store/shard_change.h"
 
 namespace pinkv {
 namespace {

@@ -110,7 +110,7 @@ Task<Status> Replica::ReceiveLog() {
     }
     if (ShouldRestartLog()) co_return ReportLogRestart(context_.runtime);
     if (IsLearner() && store_.state() == StoreState::kComplete &&
-        !store_.context().is_disk_space_ample) {
+        store_.context().disk_pressure != DiskPressure::kLow) {
       const uint64_t unwritten_bytes = store_.log().end().address - store_.log().durable_address();
       reservation.emplace(store_.context(), 2 * (unwritten_bytes + connection_->payload().size()));
     }

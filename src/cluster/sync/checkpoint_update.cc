@@ -42,7 +42,7 @@ Task<Result<Checkpoint>> DetectStall(Runtime& runtime, const TransferProgress& p
 
 // Returns only an error. The log grows during an update, and only an installation releases it.
 Task<Result<Checkpoint>> DetectSpaceShortage(CopyContext& context) {
-  while (!context.store.context().is_disk_space_scarce) {
+  while (context.store.context().disk_pressure != DiskPressure::kHigh) {
     co_await context.runtime.Sleep(kSpacePollInterval);
   }
   co_return MakeError(ErrorCode::kNoSpace, "the disk is nearly full");

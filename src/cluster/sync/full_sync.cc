@@ -98,8 +98,8 @@ void UpdateCompactingCondition(const CopyContext& context, Condition& compacting
 }  // namespace
 
 bool IsSeedingLogShortOfSpace(Store& store) {
-  return store.state() == StoreState::kSeeding && store.context().is_disk_space_scarce &&
-         IsLogLarge(store);
+  return store.state() == StoreState::kSeeding &&
+         store.context().disk_pressure == DiskPressure::kHigh && IsLogLarge(store);
 }
 
 Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadata,
@@ -109,7 +109,7 @@ Task<bool> ShouldPauseCatchUp(CopyContext& context, const ShardMetadata& metadat
   constexpr Duration kFailedPollInterval = 5 * kPeerTimeout;
   if (context.runtime.Now() < next_poll_time) co_return false;
   Store& store = context.store;
-  if (store.state() != StoreState::kComplete || store.context().is_disk_space_ample)
+  if (store.state() != StoreState::kComplete || store.context().disk_pressure == DiskPressure::kLow)
     co_return false;
   const Result<uint64_t> free_bytes =
       co_await context.runtime.file_system().GetFreeBytes(context.directory);

@@ -296,7 +296,7 @@ class Download {
   // The node's voters grow without regard to what ReserveSpace has reserved, and an offer does
   // not state the size of the index copies.
   Task<Status> CheckSpaceForFile(size_t index, std::string_view encoded_directory) {
-    if (context_.is_disk_space_ample) co_return {};
+    if (context_.disk_pressure == DiskPressure::kLow) co_return {};
     uint64_t file_bytes = EstimateDiskBytes(index);
     if (const Result<SectionDirectory> directory = SectionDirectory::Decode(encoded_directory)) {
       file_bytes += directory->ComputeTrailerOffset() - directory->GetIndexCopyOffset();

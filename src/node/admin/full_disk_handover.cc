@@ -18,12 +18,12 @@ constexpr uint64_t kMinSpacePercent = 125;
 class FullDiskHandover {
  public:
   FullDiskHandover(NodeLoop& loop, ServedCopy& copy)
-      : loop_(loop), copy_(copy), disk_(copy.store.throttle().disk_monitor()) {}
+      : loop_(loop), copy_(copy), resources_(copy.store) {}
 
   Task<> Run() {
     while (true) {
-      disk_.SetHandoverExpected(true);
-      while (!IsDiskFull()) co_await disk_.space_exhausted().WaitFor(kPollInterval);
+      resources_.SetHandoverExpected(true);
+      while (!IsDiskFull()) co_await resources_.disk_space_exhausted().WaitFor(kPollInterval);
       if (copy_.store.is_writing()) {
         co_await RequestHandovers();
       } else {
@@ -35,7 +35,7 @@ class FullDiskHandover {
  private:
   // The node's flag follows the largest reserve of its copies.
   bool IsDiskFull() const {
-    return disk_.IsFull() ||
+    return resources_.IsDiskFull() ||
            loop_.cluster.view()->HasNodeFlag(loop_.node.options.name, &NodeRecord::is_disk_full);
   }
 
@@ -46,7 +46,7 @@ class FullDiskHandover {
       const Result<bool> is_possible =
           co_await WithTimeout(runtime, kHoldTimeout, RequestHandover());
       const bool is_expected = is_possible.value_or(false) && runtime.Now() < deadline;
-      disk_.SetHandoverExpected(is_expected);
+      resources_.SetHandoverExpected(is_expected);
       co_await copy_.replicator.role_changed().WaitFor(is_expected ? kHeartbeatInterval
                                                                    : kPollInterval);
       if (!is_possible.value_or(false)) deadline = runtime.Now() + kHoldTimeout;
@@ -72,7 +72,7 @@ class FullDiskHandover {
 
   Task<uint64_t> MeasureOwnBytes() {
     co_await RefreshFreeDiskBytes(loop_);
-    co_return (disk_.HasFailedAllocation() ? 0 : loop_.node.free_disk_bytes.load()) +
+    co_return (resources_.HasFailedAllocation() ? 0 : loop_.node.free_disk_bytes.load()) +
         loop_.node.lease_budget.GetPinnedBytes();
   }
 
@@ -82,8 +82,8 @@ class FullDiskHandover {
     const NodeReports reports =
         co_await FetchNodeReports(loop_.runtime, std::move(candidates), loop_.GetNodeCredentials());
     const uint64_t bytes_after = co_await MeasureOwnBytes();
-    uint64_t best_bytes =
-        std::max({bytes_before, bytes_after, disk_.ComputeReserve()}) / 100 * kMinSpacePercent;
+    uint64_t best_bytes = std::max({bytes_before, bytes_after, resources_.ComputeDiskReserve()}) /
+                          100 * kMinSpacePercent;
     if (copy_.store.log().is_out_of_space()) best_bytes = copy_.store.context().segment_size_bytes;
     std::optional<std::string> best_node;
     for (const auto& [name, report] : reports) {
@@ -122,7 +122,7 @@ class FullDiskHandover {
 
   NodeLoop& loop_;
   ServedCopy& copy_;
-  DiskMonitor& disk_;
+  StoreResources& resources_;
 };
 
 }  // namespace

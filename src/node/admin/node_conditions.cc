@@ -73,7 +73,7 @@ Task<DiskDemand> MeasureLoopDemand(NodeLoop& loop) {
     Store& store = copy->store;
     demand =
         CombineDemands(demand, {store.ComputeDiskReserve(), store.context().files.GetDiskBytes(),
-                                store.throttle().disk_monitor().HasFailedAllocation()});
+                                store.HasFailedAllocation()});
   }
   demand.reserved_bytes += loop.node.lease_budget.GetAdditionalBacklogBytes();
   co_return demand;

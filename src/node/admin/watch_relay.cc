@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/logging.h"
 #include "base/serialization.h"
 #include "node/admin/admin_client.h"

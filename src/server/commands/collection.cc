@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "server/commands/handler_support.h"
+#include "storage/range/range_index.h"
 
 namespace pinkv {
 namespace {

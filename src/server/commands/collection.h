@@ -15,6 +15,7 @@
 
 #include "server/commands/inline_collection.h"
 #include "server/commands/ready_or_task.h"
+#include "storage/range/entry.h"
 #include "storage/store/transaction.h"
 
 namespace pinkv {

@@ -4,6 +4,7 @@
 #include "server/commands/member_list.h"
 #include "server/commands/scan_options.h"
 #include "server/resp/numbers.h"
+#include "storage/keys/key_entry.h"
 #include "storage/store/paged_string.h"
 
 namespace pinkv {

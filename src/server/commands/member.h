@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/encoding.h"
-#include "storage/log/record.h"
+#include "storage/log/value_type.h"
 
 namespace pinkv {
 

@@ -1,5 +1,7 @@
 #include "server/commands/member_prefetch.h"
 
+#include "storage/range/range_index.h"
+
 namespace pinkv {
 namespace {
 

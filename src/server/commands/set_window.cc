@@ -5,6 +5,7 @@
 
 #include "server/commands/handler_support.h"
 #include "server/commands/member_index.h"
+#include "storage/range/key_encoding.h"
 
 namespace pinkv {
 namespace {

@@ -7,6 +7,7 @@
 
 #include "runtime/async/combinators.h"
 #include "server/commands/member_prefetch.h"
+#include "storage/range/range_index.h"
 
 namespace pinkv {
 namespace {

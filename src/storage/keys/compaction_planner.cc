@@ -31,7 +31,7 @@ Task<CompactionPlanner::Choice> CompactionPlanner::ChooseInputs(uint64_t max_sec
                      .small_segment_bytes = segments.GetSmallBytes(context),
                      .max_section_count = max_section_count,
                      .may_merge_leased = leased_freeze_count_ != segments.freeze_count(),
-                     .is_disk_space_scarce = context.is_disk_space_scarce,
+                     .must_minimize_garbage = context.MustMinimizeGarbage(),
                      .max_written_bytes = rewrite_bytes});
     Choice choice{.worker_count = plan.worker_count, .needs_polling = plan.lacks_space};
     const std::vector<uint64_t> deferred_bytes = ComputeDeferredBytes(candidates);

@@ -134,7 +134,7 @@ std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments
                                    const SegmentUsage& total, const CompactionLimits& limits) {
   std::vector<size_t> candidates =
       FindSegments(segments, [](const SegmentUsage& usage) { return usage.retained_bytes() == 0; });
-  if (candidates.empty() && limits.is_disk_space_scarce) {
+  if (candidates.empty() && limits.must_minimize_garbage) {
     candidates = FindGarbageForScarceSpace(segments, limits.max_written_bytes);
   }
   if (!candidates.empty()) return candidates;
@@ -146,7 +146,7 @@ std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments
   }
 
   // The markers of the oldest segments have nothing older to modify, so all of them are dropped.
-  const bool needs_marker_space = limits.is_disk_space_scarce &&
+  const bool needs_marker_space = limits.must_minimize_garbage &&
                                   std::ranges::none_of(segments, &CompactionCandidate::is_leased);
   if (total.marker_bytes * 100 >
       total.live_bytes * (needs_marker_space ? kScarceSpaceGarbagePercent : kMaxMarkerPercent)) {

@@ -26,7 +26,7 @@ struct CompactionLimits {
   uint64_t max_section_count = UINT64_MAX;  // Above this total, small sections are merged.
   // Whether far too many small segments justify merging leased ones.
   bool may_merge_leased = false;
-  bool is_disk_space_scarce = false;
+  bool must_minimize_garbage = false;
   uint64_t max_written_bytes = UINT64_MAX;  // The disk space for the outputs.
 };
 

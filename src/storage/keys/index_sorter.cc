@@ -102,7 +102,7 @@ void IndexSorter::ScatterEntries(SortInput& input) {
   const auto scatter_entry = [&](BucketState& bucket, const IndexEntry& entry) {
     usage.CountEntry(entry);
     uint32_t state = entry.kind == IndexEntryKind::kTombstone ? kTombstone : kPlainEntry;
-    if (state == kPlainEntry && !entry.info.FitsInEntry()) [[unlikely]] {
+    if (state == kPlainEntry && !FitsInEntry(entry.info)) [[unlikely]] {
       PINKV_CHECK(extended_infos_.size() < kMaxExtendedCount);
       state = kFirstExtendedEntry + extended_infos_.size();
       extended_infos_.push_back(KeyInfo{entry.info});
@@ -182,8 +182,8 @@ std::optional<KeyEntry> IndexSorter::ResolveKey(std::span<const KeyEntry> versio
   info.expiry = expiry;
   KeyEntry entry = *base;
   entry.cache_position = 0;
-  entry.expiry_field = info.FitsInEntry() ? expiry : kNoExpiry;
-  if (!info.FitsInEntry()) corrections_.push_back({.digest = digest, .info = info});
+  entry.expiry_field = FitsInEntry(info) ? expiry : kNoExpiry;
+  if (!FitsInEntry(info)) corrections_.push_back({.digest = digest, .info = info});
   return entry;
 }
 

@@ -4,28 +4,10 @@
 #include <bit>
 #include <cstdint>
 
+#include "storage/log/key_info.h"
 #include "storage/log/record.h"
 
 namespace pinkv {
-
-// An anchor has always expired. Active expiry deletes it as soon as no transaction has locked it.
-inline constexpr UnixMillis kAnchorExpiry = 1;
-
-struct KeyInfo {
-  ValueType type = ValueType::kString;
-  UnixMillis expiry = kNoExpiry;
-  CollectionId collection;  // Zero unless the members or pages are in the range index.
-
-  // An anchor is an internal key that keeps a collection live while a transaction builds it.
-  bool IsTemporaryKey() const {
-    return type == ValueType::kString && collection != CollectionId{} && expiry == kAnchorExpiry;
-  }
-  bool IsPagedString() const {
-    return type == ValueType::kString && collection != CollectionId{} && !IsTemporaryKey();
-  }
-  // If not, the key's table keeps it in a side map.
-  bool FitsInEntry() const;
-};
 
 // Names an open value segment within one KeyIndex.
 using SegmentHandle = uint32_t;
@@ -99,8 +81,10 @@ struct KeyEntry {
 #pragma pack(pop)
 static_assert(sizeof(KeyEntry) == 28);
 
-inline bool KeyInfo::FitsInEntry() const {
-  return collection == CollectionId{} && static_cast<uint64_t>(expiry) < KeyEntry::kExtended;
+// If not, the key's table keeps `info` in a side map.
+inline bool FitsInEntry(const KeyInfo& info) {
+  return info.collection == CollectionId{} &&
+         static_cast<uint64_t>(info.expiry) < KeyEntry::kExtended;
 }
 
 }  // namespace pinkv

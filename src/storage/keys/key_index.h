@@ -12,20 +12,13 @@
 #include <string>
 #include <vector>
 
+#include "storage/keys/key_index_snapshot.h"
 #include "storage/keys/log_flusher.h"
 #include "storage/log/record.h"
 #include "storage/log/record_log.h"
 #include "storage/retention/checkpoint.h"
 
 namespace pinkv {
-
-inline constexpr uint64_t kValueSegmentFormatVersion = 1;
-
-// The key index's part of a checkpoint.
-struct KeyIndexSnapshot {
-  FileSet files;         // Of kind kValueSegment, oldest first.
-  std::string metadata;  // The format version of the files. May be empty if there are none.
-};
 
 enum class ReadScope {
   kThisCopy,

@@ -95,7 +95,7 @@ Task<uint64_t> CountLiveKeyMemoryBytes(StorageContext& context, const FileSet& f
           continue;
         }
         keys.insert(entry.digest);
-        if (!entry.info.FitsInEntry()) extended_keys.insert(entry.digest);
+        if (!FitsInEntry(entry.info)) extended_keys.insert(entry.digest);
       }
       // A tree takes about half of kMemoryBytesPerKey, and later tombstones may shrink it.
       if (get_memory_bytes() / 2 > available_bytes) co_return get_memory_bytes();

@@ -22,12 +22,6 @@ inline constexpr size_t kEntriesPerStep = 1024;
 inline constexpr size_t kLookupsPerBatch = 32;
 
 // A key that is about to be looked up.
-struct KeyLookup {
-  KeyDigest digest;
-  SlotId slot;
-  bool reads_value = false;
-};
-
 // Receives a loss marker with its final KeyInfo. `has_name` is false if its key name is lost too.
 using LostKeyVisitor = std::function<void(const PutRecord&, const IndexEntry&, bool has_name)>;
 

@@ -221,7 +221,7 @@ void KeyTable::SetInfo(KeyEntry& entry, const KeyInfo& info) {
     earliest_expiry = std::min(earliest_expiry, GetDeadline(info.expiry));
   }
   entry.type = static_cast<uint64_t>(info.type);
-  if (info.FitsInEntry()) {
+  if (FitsInEntry(info)) {
     entry.expiry_field = info.expiry;
     return;
   }

@@ -20,8 +20,6 @@
 
 namespace pinkv {
 
-inline constexpr UnixMillis kMaxUnixMillis = std::numeric_limits<UnixMillis>::max();
-
 // An insertion or removal in any table of the pool invalidates every KeyEntry pointer. A table is
 // destroyed only after Drain has emptied it, or together with the pool.
 class alignas(kCacheLineBytes) KeyTable {

@@ -31,7 +31,7 @@ struct Batch {
   LogPosition end;
   UnixMillis logged_time = 0;  // The shard's logged time is the maximum so far.
   bool has_control_record = false;
-  std::string_view records;  // Ends at end.address. Empty in an epoch record or a time record.
+  std::string_view records;  // Ends at end.address. Empty in a time record.
 };
 
 // Appends the batch that follows `previous` to `output`, and returns its end.

@@ -132,6 +132,8 @@ Task<Result<RecoveredLog>> RecoverLog(FileRegistry& files, uint64_t log_id, LogO
     while (PeekBatchSize(input) <= input.size()) {
       ASSIGN_OR_RETURN(const Batch batch, ReadVerifiedBatch(input, log.end.position));
       AdvanceOrigin(log.end, batch.end);
+      if (batch.has_control_record)
+        log.control_batches.push_back({batch.end, std::string(batch.records)});
     }
     unverified.erase(0, unverified.size() - input.size());
     return {};

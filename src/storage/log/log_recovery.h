@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <string>
 
 #include "storage/log/batch.h"
 #include "storage/log/epoch_history.h"
@@ -18,11 +19,18 @@ struct LogOrigin {
 // Moves `origin` past the batch that follows it and ends at `batch_end`.
 void AdvanceOrigin(LogOrigin& origin, const LogPosition& batch_end);
 
+// A batch with a control record.
+struct ControlBatch {
+  LogPosition end;
+  std::string records;
+};
+
 struct RecoveredLog {
   // Contiguous, and ending with the newest segment. They may continue past `end` with a part of a
   // batch.
   std::deque<LogSegmentRef> segments;
   LogOrigin end;
+  std::deque<ControlBatch> control_batches;  // Those after the origin.
 };
 
 // Changes no content; what it returns is durable. Fails with kCorruption if bytes at or after

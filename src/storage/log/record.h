@@ -10,12 +10,11 @@
 #include "base/encoding.h"
 #include "base/identifiers.h"
 #include "base/units.h"
+#include "storage/log/stored_expiry.h"
+#include "storage/log/value_type.h"
 
 namespace pinkv {
 
-enum class ValueType : uint8_t { kString, kHash, kSet, kSortedSet };
-
-inline constexpr UnixMillis kNoExpiry = 0;
 // No encoded PutRecord, DeleteRecord or ExpiryRecord is shorter, so address / kMinKeyRecordBytes
 // identifies one.
 inline constexpr size_t kMinKeyRecordBytes = 16;

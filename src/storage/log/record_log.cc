@@ -42,6 +42,7 @@ RecordLog::RecordLog(StorageContext& context, uint64_t log_id, RecoveredLog reco
       log_id_(log_id),
       changed_(changed),
       end_(std::move(recovered.end)),
+      control_batches_(std::move(recovered.control_batches)),
       segments_(std::move(recovered.segments)),
       spare_size_bytes_(LimitSegmentSize(context, kInitialSegmentBytes)),
       write_mutex_(context.runtime, 1),
@@ -61,7 +62,8 @@ void RecordLog::AppendRecords(Epoch epoch, UnixMillis logged_time, bool has_cont
                               std::string_view records) {
   PINKV_CHECK(epoch >= end().epoch, "epoch {} follows epoch {}", epoch, end().epoch);
   char* memory = tail_.AllocateBatch(end().address, kBatchHeaderBytes + records.size());
-  RecordAppend(EncodeBatch(memory, end(), epoch, logged_time, has_control_record, records));
+  RecordAppend(EncodeBatch(memory, end(), epoch, logged_time, has_control_record, records),
+               has_control_record ? records : "");
 }
 
 Status RecordLog::AppendBatches(std::string_view batches) {
@@ -70,12 +72,19 @@ Status RecordLog::AppendBatches(std::string_view batches) {
     ASSIGN_OR_RETURN(const Batch batch, ReadVerifiedBatch(batches, end()));
     const size_t size = input.size() - batches.size();
     input.copy(tail_.AllocateBatch(batch.address, size), size);
-    RecordAppend(batch.end);
+    RecordAppend(batch.end, batch.has_control_record ? batch.records : "");
   }
   return {};
 }
 
-void RecordLog::RecordAppend(const LogPosition& batch_end) {
+void RecordLog::ForgetControlBatches(LogAddress address) {
+  while (!control_batches_.empty() && control_batches_.front().end.address <= address) {
+    control_batches_.pop_front();
+  }
+}
+
+void RecordLog::RecordAppend(const LogPosition& batch_end, std::string_view control_record) {
+  if (!control_record.empty()) control_batches_.push_back({batch_end, std::string(control_record)});
   AdvanceOrigin(end_, batch_end);
   pending_batch_ends_.push_back(batch_end.address);
   tail_.Evict(durable_address_, cache_capacity_bytes_);
@@ -160,6 +169,8 @@ Task<Status> RecordLog::TruncateTail(LogAddress address) {
   const Epoch epoch = history().starts.empty() ? Epoch{} : history().starts.back().epoch;
   end_.position = {epoch, address, first_removed.previous_checksum};
   tail_.Truncate(address);
+  std::erase_if(control_batches_,
+                [&](const ControlBatch& batch) { return batch.end.address > address; });
   std::erase_if(pending_batch_ends_, [&](LogAddress batch_end) { return batch_end > address; });
   changed_.NotifyAll();
   if (address >= written_address_) co_return Status{};

@@ -54,6 +54,11 @@ class RecordLog {
   // True while appended batches wait for disk space. The log retries by itself.
   bool is_out_of_space() const { return is_out_of_space_; }
 
+  // The control batches after the origin, in log order, apart from those that were forgotten.
+  const std::deque<ControlBatch>& control_batches() const { return control_batches_; }
+  // Forgets those that end at or before `address`.
+  void ForgetControlBatches(LogAddress address);
+
   // Appends one new batch. Callers bound end() - durable_address().
   void AppendRecords(Epoch epoch, UnixMillis logged_time, bool has_control_record,
                      std::string_view records);
@@ -94,7 +99,8 @@ class RecordLog {
  private:
   RecordLog(StorageContext& context, uint64_t log_id, RecoveredLog recovered, Notifier& changed);
 
-  void RecordAppend(const LogPosition& batch_end);
+  // `control_record` is empty unless the batch has one.
+  void RecordAppend(const LogPosition& batch_end, std::string_view control_record);
   Task<Result<Buffer>> ReadSegments(LogAddress address, size_t size) const;
   Task<Result<Buffer>> ReadDurableBatches(LogAddress address, size_t max_bytes) const;
   std::unexpected<Error> MakeRangeError(LogAddress address) const;
@@ -119,6 +125,7 @@ class RecordLog {
   Notifier& changed_;
 
   LogOrigin end_;
+  std::deque<ControlBatch> control_batches_;
   LogAddress first_address_;
   LogAddress min_streamable_address_;
   LogAddress durable_address_;

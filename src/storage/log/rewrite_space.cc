@@ -28,7 +28,7 @@ uint64_t ComputeLogStepBytes(const StorageContext& context, uint64_t free_bytes)
 }
 
 Task<uint64_t> MeasureLogStepBytes(StorageContext& context) {
-  if (context.is_disk_space_ample || CountCopies(context) <= 1) {
+  if (context.disk_pressure == DiskPressure::kLow || CountCopies(context) <= 1) {
     co_return context.segment_size_bytes;
   }
   const Result<uint64_t> free_bytes =
@@ -37,7 +37,7 @@ Task<uint64_t> MeasureLogStepBytes(StorageContext& context) {
 }
 
 Task<uint64_t> MeasureRewriteSpace(StorageContext& context) {
-  if (context.is_disk_space_ample) co_return UINT64_MAX;
+  if (context.disk_pressure == DiskPressure::kLow) co_return UINT64_MAX;
   const Result<uint64_t> free_bytes =
       co_await context.runtime.file_system().GetFreeBytes(context.files.directory());
   if (!free_bytes) co_return UINT64_MAX;

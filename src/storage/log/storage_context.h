@@ -32,6 +32,12 @@ struct StorageCounters {
   uint64_t expired_key_count = 0;
 };
 
+enum class DiskPressure {
+  kLow,  // Rewrites cannot get near the reserve before the next measurement.
+  kModerate,
+  kHigh,  // The free space is near the reserve.
+};
+
 struct StorageContext {
   Runtime& runtime;
   BackgroundScheduler& scheduler;
@@ -65,12 +71,16 @@ struct StorageContext {
   LeaseBudget* disk_budget = nullptr;
   // The part of `free_bytes` that one compaction or merge step may write.
   std::function<uint64_t(uint64_t free_bytes)> compute_rewrite_limit{};
-  // Set while the free space is near the reserve. Much less garbage is tolerated then.
-  bool is_disk_space_scarce = false;
-  // Set while rewrites cannot get near the reserve before the next measurement.
-  bool is_disk_space_ample = false;
+  DiskPressure disk_pressure = DiskPressure::kModerate;
+  // Set while a full sync waits for this copy to remove its garbage, whatever `disk_pressure` is.
+  bool is_compacting_for_sync = false;
   // What the node's indexes may still grow by, for imports that can be refused. Null if unlimited.
   std::shared_ptr<MemoryQuota> import_memory{};
+
+  // Whether compactions and merges tolerate much less garbage than usual.
+  bool MustMinimizeGarbage() const {
+    return disk_pressure == DiskPressure::kHigh || is_compacting_for_sync;
+  }
 };
 
 }  // namespace pinkv

@@ -3,11 +3,14 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 
 #include "base/units.h"
 
 namespace pinkv {
 
+inline constexpr UnixMillis kNoExpiry = 0;
+inline constexpr UnixMillis kMaxUnixMillis = std::numeric_limits<UnixMillis>::max();
 inline constexpr int kTaggedDeadlineBitCount = 44;
 inline constexpr UnixMillis kMaxTaggedDeadline = (UnixMillis{1} << kTaggedDeadlineBitCount) - 1;
 inline constexpr uint32_t kMaxExpiryGeneration = (1U << (63 - kTaggedDeadlineBitCount)) - 1;

@@ -100,7 +100,7 @@ std::optional<MergePlan> PlanRunCountMerge(std::span<const RunSummary> runs,
 }  // namespace
 
 std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge,
-                                   uint64_t cached_run_bytes, bool is_disk_space_scarce) {
+                                   uint64_t cached_run_bytes, bool must_minimize_garbage) {
   const size_t merge_count = CountMerges(runs);
   if (merge_count >= kMaxConcurrentMerges) return std::nullopt;
   if (needs_full_merge && merge_count == 0 && runs.size() > 1) return MergePlan{0, runs.size()};
@@ -110,16 +110,16 @@ std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_
   for (size_t index = 0; index < runs.size(); ++index) {
     const RunSummary& run = runs[index];
     if (run.merge_id == 0 && (run.is_fragmented || IsWorthRewriting(run.live_bytes, run.dead_bytes,
-                                                                    is_disk_space_scarce))) {
+                                                                    must_minimize_garbage))) {
       return MergePlan{index, index + 1};
     }
   }
   return std::nullopt;
 }
 
-bool IsWorthRewriting(uint64_t live_bytes, uint64_t dead_bytes, bool is_disk_space_scarce) {
-  return dead_bytes > (is_disk_space_scarce ? live_bytes / 100 * kScarceSpaceGarbagePercent
-                                            : live_bytes / kLiveToDeadRatio);
+bool IsWorthRewriting(uint64_t live_bytes, uint64_t dead_bytes, bool must_minimize_garbage) {
+  return dead_bytes > (must_minimize_garbage ? live_bytes / 100 * kScarceSpaceGarbagePercent
+                                             : live_bytes / kLiveToDeadRatio);
 }
 
 Task<uint64_t> EstimateCancelledBytes(Executor& executor, std::vector<RunRef> runs) {

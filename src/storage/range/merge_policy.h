@@ -38,9 +38,9 @@ struct MergePlan {
 // `needs_full_merge` asks for a merge of all runs, which removes every cancelled entry.
 // The newest runs of at most `cached_run_bytes` are expected to stay in the block cache.
 std::optional<MergePlan> PlanMerge(std::span<const RunSummary> runs, bool needs_full_merge,
-                                   uint64_t cached_run_bytes, bool is_disk_space_scarce = false);
+                                   uint64_t cached_run_bytes, bool must_minimize_garbage = false);
 // Whether `dead_bytes` justify rewriting `live_bytes`.
-bool IsWorthRewriting(uint64_t live_bytes, uint64_t dead_bytes, bool is_disk_space_scarce);
+bool IsWorthRewriting(uint64_t live_bytes, uint64_t dead_bytes, bool must_minimize_garbage);
 // The bytes that a merge of all `runs` frees, because newer ones remove members of older ones. It
 // assumes that the members of a slot have equal sizes.
 Task<uint64_t> EstimateCancelledBytes(Executor& executor, std::vector<RunRef> runs);

@@ -97,7 +97,7 @@ RunPosition MergeStep::FindCleanupBegin(const RunPosition& cursor,
     if (live_bytes < context_->segment_size_bytes / 2 ||
         live_bytes < file_bytes - file_bytes / kToleratedDeadDivisor ||
         IsWorthRewriting(live_bytes, file_bytes - std::min(file_bytes, live_bytes),
-                         context_->is_disk_space_scarce)) {
+                         context_->MustMinimizeGarbage())) {
       return section.start;
     }
   }
@@ -127,7 +127,7 @@ Task<RunPosition> MergeStep::FindEnd(const RunPosition& first_position, uint64_t
     std::erase_if(remaining, std::ranges::empty);
     if (remaining.empty()) co_return RunPosition::GetEnd();
     const uint64_t min_bytes =
-        std::max(step_bytes, context_->is_disk_space_scarce ? 0 : kCutSectionDivisor * cut_bytes);
+        std::max(step_bytes, context_->MustMinimizeGarbage() ? 0 : kCutSectionDivisor * cut_bytes);
     if (end > first_position && ended_bytes >= min_bytes) co_return end;
     if (boundary_count % kBoundariesPerStep == 0) co_await context_->runtime.Yield();
   }

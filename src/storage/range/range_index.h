@@ -75,7 +75,7 @@ class RangeIndex {
                                             RangeImport loaded, LivenessCheck is_live);
 
   // Overlaps the CPU cache misses of the queries that follow. Reads no disk.
-  void PrefetchMembers(CollectionKey collection, const MemberLookups& lookups);
+  void PrefetchMembers(CollectionKey collection, std::span<const MemberLookup> lookups);
 
   // False if the queries for `lookup` would read the disk now.
   bool IsMemberCached(CollectionKey collection, ValueType type, MemberLookup lookup);

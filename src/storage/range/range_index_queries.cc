@@ -71,7 +71,7 @@ bool RangeIndex::SortWrites(const KeySpace& space, size_t max_count) {
   return is_sorted;
 }
 
-void RangeIndex::PrefetchMembers(CollectionKey collection, const MemberLookups& lookups) {
+void RangeIndex::PrefetchMembers(CollectionKey collection, std::span<const MemberLookup> lookups) {
   const Slices field_slices = ListSlices({collection, Ordering::kByField});
   if (field_slices.GetTotalWeight() < kMinPrefetchedMemberCount) return;
   range::BatchVector<FieldKey> field_keys;

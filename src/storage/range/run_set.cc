@@ -193,7 +193,7 @@ void RunSet::StartBackgroundWork() {
       runs_, [](const LiveRun& live) { return live.merge_id == 0 && live.run->parts().empty(); });
   if (runs_.size() <= 1) needs_full_merge_ = false;
   while (const std::optional<MergePlan> plan = PlanMerge(
-             Summarize(), needs_full_merge_, cached_run_bytes_, context_.is_disk_space_scarce)) {
+             Summarize(), needs_full_merge_, cached_run_bytes_, context_.MustMinimizeGarbage())) {
     if (*plan == MergePlan{0, runs_.size()}) needs_full_merge_ = false;
     StartMerge(*plan);
   }
@@ -414,7 +414,7 @@ Task<> RunSet::CheckCancelledEntries() {
   const uint64_t cancelled_bytes = co_await EstimateCancelledBytes(context_.runtime, GetRuns());
   if (runs_.empty() || runs_.front().run != oldest || runs_.front().merge_id != 0) co_return;
   needs_full_merge_ |= IsWorthRewriting(total_bytes - std::min(total_bytes, cancelled_bytes),
-                                        cancelled_bytes, context_.is_disk_space_scarce);
+                                        cancelled_bytes, context_.MustMinimizeGarbage());
 }
 
 Task<DeadBytesByFile> RunSet::MeasureDeadCollections(const Run& run) {

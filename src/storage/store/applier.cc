@@ -366,6 +366,7 @@ void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
   if (change.owned_slots) core_.slots.SetOwnedSlots(*change.owned_slots);
   core_.slots.SetLostSlots(change.UpdateLostSlots(core_.slots.lost_slots()));
   if (change.migration_state) core_.migration_state = *change.migration_state;
+  if (change.property_updates) core_.properties.Apply(*change.property_updates);
   watches_.MarkSlotsModified(change.GetReplacedSlots(), change.dropped_slots);
   core_.state_changed.NotifyAll();
 }
@@ -373,6 +374,7 @@ void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
 void Applier::FinishBatch() {
   const bool computes_digest = current_->change && current_->change->computes_digest;
   core_.applied = current_->batch.end;
+  if (current_->change) core_.log->ForgetControlBatches(core_.applied.address);
   core_.logged_time = std::max(core_.logged_time, current_->batch.logged_time);
   current_.reset();
   if (!core_.partial_batch_collections.empty()) core_.partial_batch_collections.clear();

@@ -72,6 +72,7 @@ void Checkpointer::Begin() {
                                core_.migration_state,
                                core_.expiry_state.ToOptional()};
   frozen_->SetLostSlots(core_.slots.lost_slots());
+  frozen_->properties = core_.properties.ToOptional();
   previous_log_bytes_ = CountReleasableLogBytes();
   core_.keys->Freeze(cut);
   core_.ranges->Freeze();

@@ -5,18 +5,10 @@
 #include <optional>
 
 #include "runtime/async/task_scope.h"
+#include "storage/store/replicated_log.h"
 #include "storage/store/store_core.h"
 
 namespace pinkv {
-
-// Summarizes the owned slots' keys, values, expiries and members, as read from disk.
-struct ContentDigest {
-  uint64_t key_count = 0;
-  uint64_t digest = 0;
-  uint64_t lost_count = 0;  // Keys whose value, or some of whose members, no copy could read.
-
-  bool operator==(const ContentDigest&) const = default;
-};
 
 // Computes one digest at a time and remembers the latest ones. A copy also replays the records of
 // commands that have ended, so a computation begins only once WaitForDigest is called. A request

@@ -66,21 +66,23 @@ Task<> DiskMonitor::Update(bool is_idle) {
   // A seeding copy's log must also leave room for what downloads have yet to write.
   const uint64_t staging_bytes =
       core_.state == StoreState::kSeeding ? core_.leases->budget().GetStagingBytes() : 0;
-  core_.context.is_disk_space_scarce =
-      free_bytes_ + revocable_bytes_ <
-      staging_bytes + node_reserved_bytes_ / 100 * kScarceSpacePercent;
-  core_.context.is_disk_space_ample =
+  const bool is_near_reserve = free_bytes_ + revocable_bytes_ <
+                               staging_bytes + node_reserved_bytes_ / 100 * kScarceSpacePercent;
+  const bool is_far_from_reserve =
       free_bytes_ >= kLowSpaceFactor * node_reserved_bytes_ + kMaxRewrittenBytesPerPoll;
+  core_.context.disk_pressure = is_near_reserve       ? DiskPressure::kHigh
+                                : is_far_from_reserve ? DiskPressure::kLow
+                                                      : DiskPressure::kModerate;
   // A salted file stores its indexes twice, so converting an unsalted one can take more space than
   // its garbage frees.
   const auto is_unsalted = [](const FileSetEntry& entry) { return entry.file->salt() == 0; };
   core_.context.files.set_salting_suspended(
-      core_.context.is_disk_space_scarce &&
+      is_near_reserve &&
       std::ranges::any_of(core_.leases->current_checkpoint().files, is_unsalted));
   const bool is_sync_waiting =
       core_.IsReadable() && DoesSyncWaitForCompaction(core_.options.conditions);
-  core_.context.is_disk_space_scarce |= is_sync_waiting;
-  if (core_.IsReadable() && core_.context.is_disk_space_scarce) core_.keys->PlanCompactions();
+  core_.context.is_compacting_for_sync = is_sync_waiting;
+  if (core_.IsReadable() && core_.context.MustMinimizeGarbage()) core_.keys->PlanCompactions();
   const bool is_low =
       is_sync_waiting || free_bytes_ + revocable_bytes_ < kLowSpaceFactor * reserved_bytes_;
   if (core_.IsReadable() && (is_low || CountUnflushedBytes() > GetUnflushedLimit() / 2)) {
@@ -146,8 +148,9 @@ uint64_t DiskMonitor::CountUnflushedBytes() const {
 // What leases pin counts as free, so that a lease never slows a writer.
 uint64_t DiskMonitor::GetUnflushedLimit() const {
   const uint64_t available_bytes = free_bytes_ + revocable_bytes_;
-  const uint64_t copy_count =
-      core_.context.is_disk_space_ample ? 1 : core_.context.disk_budget->CountOpenCopies();
+  const uint64_t copy_count = core_.context.disk_pressure == DiskPressure::kLow
+                                  ? 1
+                                  : core_.context.disk_budget->CountOpenCopies();
   const uint64_t divisor = std::max(kUnflushedLogDivisor, kUnflushedLogDivisorPerCopy * copy_count);
   return std::max(ComputeLogStepBytes(core_.context, available_bytes), available_bytes / divisor);
 }

@@ -6,20 +6,10 @@
 #include <optional>
 
 #include "storage/store/checkpointer.h"
+#include "storage/store/store_resources.h"
+#include "storage/store/write_kind.h"
 
 namespace pinkv {
-
-// In the order in which a filling disk refuses them.
-enum class WriteKind {
-  kGrowth,
-  // Expiry changes, member removals and shorter values. They take space before they free any.
-  kUpdate,
-  kKeyDeletion,
-};
-
-// The free space that a node with `reserved_bytes` needs to accept writes after it has stored
-// `added_bytes` more.
-uint64_t ComputeReserveAfterGrowth(uint64_t reserved_bytes, uint64_t added_bytes);
 
 class DiskMonitor {
  public:

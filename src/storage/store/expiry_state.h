@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/slots.h"
-#include "storage/log/record.h"
 #include "storage/log/stored_expiry.h"
 
 namespace pinkv {

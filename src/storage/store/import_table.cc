@@ -12,17 +12,6 @@
 
 namespace pinkv {
 
-Result<std::vector<ImportRecord>> FindImportRecords(std::string_view batches) {
-  std::vector<ImportRecord> records;
-  while (!batches.empty()) {
-    ASSIGN_OR_RETURN(const Batch batch, ReadBatch(batches));
-    if (!batch.has_control_record) continue;
-    ASSIGN_OR_RETURN(const ShardChange change, ReadShardChange(batch));
-    if (change.import) records.push_back({*change.import, batch.address});
-  }
-  return records;
-}
-
 ImportTable::ImportTable(StoreCore& core)
     : core_(core),
       file_(core.runtime, core.options.directory, "imports", kImportTableFormatVersion),

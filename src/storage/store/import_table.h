@@ -14,16 +14,10 @@
 
 #include "runtime/async/state_file.h"
 #include "storage/store/manifest.h"
+#include "storage/store/shard_change.h"
 #include "storage/store/store_core.h"
 
 namespace pinkv {
-
-struct ImportRecord {
-  ImportId id;
-  LogAddress address;  // Of its batch.
-};
-
-Result<std::vector<ImportRecord>> FindImportRecords(std::string_view batches);
 
 class ImportTable {
  public:

@@ -11,10 +11,16 @@
 #include <optional>
 #include <string_view>
 
+#include "base/checksum.h"
+#include "base/identifiers.h"
 #include "base/memory_quota.h"
-#include "storage/store/store_core.h"
+#include "runtime/async/runtime.h"
+#include "runtime/async/synchronization.h"
+#include "runtime/async/task_scope.h"
 
 namespace pinkv {
+
+struct StoreCore;
 
 // Serves one store, which outlives it. Cursors are those of ScanKeys over all slots.
 class KeyNameCache {

@@ -6,6 +6,7 @@
 #include "runtime/async/combinators.h"
 #include "storage/keys/live_key_counter.h"
 #include "storage/store/key_name_cache.h"
+#include "storage/store/store_impl.h"
 #include "storage/store/transaction.h"
 
 namespace pinkv {
@@ -163,17 +164,17 @@ Task<std::optional<uint64_t>> TryCountLiveKeys(StoreCore& core, SlotSet slots, U
 }  // namespace
 
 // A replica that has stopped applying the log cannot extend the delay.
-void Store::RecordStarvedReplicaKeyCount() {
+void StoreImpl::RecordStarvedReplicaKeyCount() {
   if (!core_.expiry_state.holds.empty())
     long_write_delay_end_ = core_.runtime.Now() + kLongWriteDelay;
 }
 
-bool Store::AreLongWritesDelayed() const {
+bool StoreImpl::AreLongWritesDelayed() const {
   return IsKeyCountBlocked() || core_.runtime.Now() < long_write_delay_end_;
 }
 
 Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots) {
-  StoreCore& core = store.core_;
+  StoreCore& core = store.impl().core_;
   MonotonicTime deadline = core.runtime.Now() + kDecisionTimeout;
   const auto is_counted = [&](const PendingExpiryUpdate& hold) {
     return slots.Contains(hold.slot);
@@ -184,10 +185,11 @@ Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots) {
   bool is_starved = false;
   ActivityCount::Guard starvation_guard;
   while (core.runtime.Now() < deadline) {
-    while (core.applied.address < store.writer_.activation_end()) co_await core.progress.Wait();
+    while (core.applied.address < store.impl().writer_.activation_end())
+      co_await core.progress.Wait();
     while (core.IsReadable() && core.has_partial_batch) co_await core.progress.Wait();
     CO_RETURN_IF_ERROR(core.CheckReadable());
-    const ActivityCount::Guard guard = store.readers_.AddOperation();
+    const ActivityCount::Guard guard = store.impl().readers_.AddOperation();
     const UnixMillis time = core.logged_time;
     const bool has_hold = std::ranges::any_of(core.expiry_state.holds, is_counted);
     const bool has_earlier_hold = std::ranges::any_of(core.expiry_state.holds, precedes_count);
@@ -197,7 +199,7 @@ Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots) {
     if (has_hold && !has_earlier_hold) {
       // The writes that were running at the start have ended. Those that run now are the last.
       if (!std::exchange(is_starved, true)) deadline = core.runtime.Now() + kDecisionTimeout;
-      starvation_guard = store.starved_key_counts_.AddOperation();
+      starvation_guard = store.impl().starved_key_counts_.AddOperation();
     }
     co_await core.runtime.Sleep(kHoldPollInterval);
   }
@@ -208,22 +210,25 @@ Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots) {
 
 Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count,
                                 KeyNameCache* names) {
-  StoreCore& core = store.core_;
+  StoreCore& core = store.impl().core_;
   // A short page keeps the client from timing out, and leaves the disk to the read-ahead.
   if (names != nullptr && !co_await names->WaitForNames(cursor)) count = 1;
-  while (core.applied.address < store.writer_.activation_end()) co_await core.progress.Wait();
+  while (core.applied.address < store.impl().writer_.activation_end())
+    co_await core.progress.Wait();
   while (core.IsReadable() && core.has_partial_batch) co_await core.progress.Wait();
   CO_RETURN_IF_ERROR(core.CheckReadable());
-  const ActivityCount::Guard guard = store.readers_.AddOperation();
+  const ActivityCount::Guard guard = store.impl().readers_.AddOperation();
   CandidatePage found = FindCandidates(*core.keys, slots & core.slots.owned_slots(), cursor,
                                        std::clamp<size_t>(count, 1, kMaxPageKeyCount));
   std::vector<Candidate*> waiting;
   for (Candidate& candidate : found.candidates) {
-    if (!TryReadCandidate(core, store.writer_, names, candidate)) waiting.push_back(&candidate);
+    if (!TryReadCandidate(core, store.impl().writer_, names, candidate))
+      waiting.push_back(&candidate);
   }
-  CO_RETURN_IF_ERROR(co_await RunConcurrently(
-      core.runtime, waiting.size(), kReadConcurrency,
-      [&](size_t index) { return ReadCandidate(core, store.writer_, names, *waiting[index]); }));
+  CO_RETURN_IF_ERROR(
+      co_await RunConcurrently(core.runtime, waiting.size(), kReadConcurrency, [&](size_t index) {
+        return ReadCandidate(core, store.impl().writer_, names, *waiting[index]);
+      }));
   if (names != nullptr) {
     names->RecordPage(core, cursor, found.next_cursor, found.candidates.size(),
                       std::ranges::count(found.candidates, true, &Candidate::needs_disk_read));

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/store/store.h"
+#include "storage/store/store_impl.h"
 
 namespace pinkv {
 
@@ -10,7 +10,7 @@ namespace pinkv {
 constexpr size_t kBytesPerObject = 72;
 
 KeyWatch::KeyWatch(Store& store, MemoryQuota* quota)
-    : store_(store), watcher_(store.watches_.CreateWatcher()) {
+    : store_(store.impl()), watcher_(store_.watches_.CreateWatcher()) {
   if (quota != nullptr) watcher_->reservation.emplace(*quota, MemoryReservation::kSmallStepBytes);
 }
 

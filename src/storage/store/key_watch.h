@@ -10,6 +10,7 @@
 namespace pinkv {
 
 class Store;
+class StoreImpl;
 
 inline constexpr size_t kMaxWatchedKeyCount = 1 << 20;
 
@@ -34,7 +35,7 @@ class KeyWatch {
 
   bool IsModified(UnixMillis now) const { return now >= first_expiry_ || watcher_->is_modified; }
 
-  Store& store_;
+  StoreImpl& store_;
   std::unique_ptr<Watcher> watcher_;
   size_t key_count_ = 0;
   UnixMillis first_expiry_ = std::numeric_limits<UnixMillis>::max();

@@ -3,8 +3,11 @@
 
 #include <string>
 
-#include "storage/keys/key_index.h"
+#include "base/checksum.h"
+#include "storage/keys/key_index_snapshot.h"
+#include "storage/log/log_recovery.h"
 #include "storage/store/expiry_state.h"
+#include "storage/store/shard_properties.h"
 #include "storage/store/store_options.h"
 
 namespace pinkv {
@@ -28,7 +31,8 @@ struct CheckpointMetadata {
   SlotSet owned_slots;
   std::string migration_state;
   std::optional<ExpiryState> expiry_state;
-  std::optional<SlotSet> lost_slots{};  // Never empty. Requires format level 5.
+  std::optional<SlotSet> lost_slots{};          // Never empty. Requires format level 5.
+  std::optional<ShardProperties> properties{};  // Requires format level 5.
 
   SlotSet GetLostSlots() const { return lost_slots.value_or(SlotSet()); }
   void SetLostSlots(const SlotSet& slots) {

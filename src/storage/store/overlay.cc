@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/memory_block.h"
+
 namespace pinkv {
 namespace {
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/range/range_index.h"
+
 namespace pinkv {
 namespace {
 

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "storage/range/entry.h"
 #include "storage/store/transaction.h"
 
 namespace pinkv {

@@ -9,7 +9,7 @@ void ShardChange::EncodeTo(std::string& output) const { EncodeTrimmed<6>(output,
 
 bool ShardChange::ChangesOnlyExpiryState() const {
   return expiry && !expiry->resets_time && dropped_slots.empty() && imported_slots.empty() &&
-         !owned_slots && !migration_state && !loss;
+         !owned_slots && !migration_state && !loss && !property_updates;
 }
 
 SlotSet ShardChange::UpdateLostSlots(const SlotSet& lost_slots) const {
@@ -33,6 +33,17 @@ Result<ShardChange> ReadShardChange(const Batch& batch) {
                      batch.address);
   }
   return Decode<ShardChange>(control->payload);
+}
+
+Result<std::vector<ImportRecord>> FindImportRecords(std::string_view batches) {
+  std::vector<ImportRecord> records;
+  while (!batches.empty()) {
+    ASSIGN_OR_RETURN(const Batch batch, ReadBatch(batches));
+    if (!batch.has_control_record) continue;
+    ASSIGN_OR_RETURN(const ShardChange change, ReadShardChange(batch));
+    if (change.import) records.push_back({*change.import, batch.address});
+  }
+  return records;
 }
 
 }  // namespace pinkv

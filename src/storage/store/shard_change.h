@@ -3,10 +3,12 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/slots.h"
 #include "storage/log/batch.h"
 #include "storage/store/expiry_state.h"
+#include "storage/store/shard_properties.h"
 
 namespace pinkv {
 
@@ -30,6 +32,7 @@ struct ShardChange {
   bool computes_digest = false;                // Every copy computes a digest at this batch's end.
   std::optional<ExpiryChange> expiry;          // Requires format level 3.
   std::optional<LossChange> loss;              // Requires format level 5.
+  std::optional<std::vector<PropertyUpdate>> property_updates;  // Requires format level 5.
 
   void EncodeTo(std::string& output) const;
   // True if only `expiry` is set, and the time does not go back. Such changes may be frequent.
@@ -45,5 +48,12 @@ struct ShardChange {
 
 // Requires batch.has_control_record.
 Result<ShardChange> ReadShardChange(const Batch& batch);
+
+struct ImportRecord {
+  ImportId id;
+  LogAddress address;  // Of its batch.
+};
+
+Result<std::vector<ImportRecord>> FindImportRecords(std::string_view batches);
 
 }  // namespace pinkv

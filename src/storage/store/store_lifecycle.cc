@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "runtime/async/combinators.h"
-#include "storage/store/store.h"
+#include "storage/store/store_impl.h"
 
 namespace pinkv {
 
@@ -11,18 +11,19 @@ Task<Result<std::unique_ptr<Store>>> Store::Open(Runtime& runtime, BackgroundSch
   co_await runtime.file_system().WaitForCancelledOperations();
   CO_ASSIGN_OR_RETURN(auto files,
                       co_await FileRegistry::Open(runtime, scheduler, options.directory));
-  std::unique_ptr<Store> store(new Store(runtime, scheduler, std::move(options), std::move(files)));
+  std::unique_ptr<StoreImpl> store(
+      new StoreImpl(runtime, scheduler, std::move(options), std::move(files)));
   CO_RETURN_IF_ERROR(co_await store->Recover(lease_budget));
   co_return store;
 }
 
-Task<Status> Store::Initialize(SlotSet slots) {
+Task<Status> StoreImpl::Initialize(SlotSet slots) {
   co_return co_await RunToCompletion(RunInitialization(std::move(slots)),
                                      log_mutations_.AddOperation());
 }
 
-Task<Status> Store::BeginFullSync(LogOrigin origin) {
-  const auto reset = [](Store& store, LogOrigin log_origin, bool was_seeding) -> Task<Status> {
+Task<Status> StoreImpl::BeginFullSync(LogOrigin origin) {
+  const auto reset = [](StoreImpl& store, LogOrigin log_origin, bool was_seeding) -> Task<Status> {
     const Semaphore::Permit permit = co_await store.lifecycle_mutex_.Acquire();
     // The caller decided to reset a copy that had no data.
     if (was_seeding && store.state() == StoreState::kComplete) {
@@ -35,25 +36,25 @@ Task<Status> Store::BeginFullSync(LogOrigin origin) {
       log_mutations_.AddOperation());
 }
 
-Task<Status> Store::InstallCheckpoint(Checkpoint checkpoint) {
+Task<Status> StoreImpl::InstallCheckpoint(Checkpoint checkpoint) {
   return RunToCompletion(RunInstallation(std::move(checkpoint)));
 }
 
-Task<Status> Store::TruncateTail(LogAddress address) {
+Task<Status> StoreImpl::TruncateTail(LogAddress address) {
   co_return co_await RunToCompletion(RunTruncation(address), log_mutations_.AddOperation());
 }
 
-Task<> Store::WaitForLogMutations() { return log_mutations_.WaitUntilIdle(); }
+Task<> StoreImpl::WaitForLogMutations() { return log_mutations_.WaitUntilIdle(); }
 
-Task<Status> Store::AddImport(ImportId id, Checkpoint files) {
+Task<Status> StoreImpl::AddImport(ImportId id, Checkpoint files) {
   return RunToCompletion(RunImportChange(imports_.Add(id, std::move(files))));
 }
 
-Task<Status> Store::DiscardImport(ImportId id) {
+Task<Status> StoreImpl::DiscardImport(ImportId id) {
   return RunToCompletion(RunImportChange(imports_.Discard(id)));
 }
 
-Task<Status> Store::Recover(LeaseBudget& lease_budget) {
+Task<Status> StoreImpl::Recover(LeaseBudget& lease_budget) {
   core_.context.disk_budget = &lease_budget;
   CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await publisher_.Load());
   CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
@@ -82,7 +83,7 @@ Task<Status> Store::Recover(LeaseBudget& lease_budget) {
   co_return Status{};
 }
 
-Task<Status> Store::RunToCompletion(Task<Status> operation, ActivityCount::Guard guard) {
+Task<Status> StoreImpl::RunToCompletion(Task<Status> operation, ActivityCount::Guard guard) {
   using SharedStatus = std::shared_ptr<std::optional<Status>>;
   const auto run = [](Task<Status> task, ActivityCount::Guard /*guard*/, SharedStatus status,
                       Notifier& finished) -> Task<> {
@@ -95,7 +96,7 @@ Task<Status> Store::RunToCompletion(Task<Status> operation, ActivityCount::Guard
   co_return **status;
 }
 
-Task<Status> Store::RunInitialization(SlotSet slots) {
+Task<Status> StoreImpl::RunInitialization(SlotSet slots) {
   const Semaphore::Permit permit = co_await lifecycle_mutex_.Acquire();
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   if (state() != StoreState::kEmpty) {
@@ -106,13 +107,14 @@ Task<Status> Store::RunInitialization(SlotSet slots) {
 }
 
 // The caller holds `lifecycle_mutex_`.
-Task<Status> Store::RunSeedingReset(LogOrigin origin) {
+Task<Status> StoreImpl::RunSeedingReset(LogOrigin origin) {
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   is_replacing_log_ = true;
   core_.SetState(StoreState::kEmpty);
   core_.slots.SetOwnedSlots({});
   core_.slots.SetLostSlots({});
   core_.migration_state.clear();
+  core_.properties = {};
   StopServing();
   co_await CloseIndexes();
   Status status = co_await ReplaceLog(origin);
@@ -128,7 +130,7 @@ Task<Status> Store::RunSeedingReset(LogOrigin origin) {
   co_return status;
 }
 
-Task<Status> Store::RunInstallation(Checkpoint checkpoint) {
+Task<Status> StoreImpl::RunInstallation(Checkpoint checkpoint) {
   const Semaphore::Permit permit = co_await lifecycle_mutex_.Acquire();
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   if (state() != StoreState::kSeeding) {
@@ -145,7 +147,7 @@ Task<Status> Store::RunInstallation(Checkpoint checkpoint) {
   co_return co_await AdoptCheckpoint(checkpoint, parts);
 }
 
-Task<Status> Store::RunTruncation(LogAddress address) {
+Task<Status> StoreImpl::RunTruncation(LogAddress address) {
   const Semaphore::Permit permit = co_await lifecycle_mutex_.Acquire();
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   if (address < commit_address()) {
@@ -164,7 +166,7 @@ Task<Status> Store::RunTruncation(LogAddress address) {
   co_return status;
 }
 
-Task<Status> Store::RunImportChange(Task<Status> operation) {
+Task<Status> StoreImpl::RunImportChange(Task<Status> operation) {
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   const ActivityCount::Guard guard = readers_.AddOperation();
   if (state() != StoreState::kEmpty) {
@@ -175,7 +177,7 @@ Task<Status> Store::RunImportChange(Task<Status> operation) {
                       "a shard copy retains no imports while it is empty or resetting");
 }
 
-Task<> Store::CloseIndexes() {
+Task<> StoreImpl::CloseIndexes() {
   applier_.Stop();
   co_await checkpointer_.Stop();
   digests_.Clear();
@@ -187,7 +189,7 @@ Task<> Store::CloseIndexes() {
   core_.partial_batch_collections.clear();
 }
 
-Task<Status> Store::ReplaceLog(const LogOrigin& origin) {
+Task<Status> StoreImpl::ReplaceLog(const LogOrigin& origin) {
   CO_RETURN_IF_ERROR(co_await core_.leases->RevokeAll());
   CO_RETURN_IF_ERROR(co_await publisher_.PublishSeedingOrigin(origin));
   imports_.Reset(publisher_.log_id());
@@ -200,7 +202,8 @@ Task<Status> Store::ReplaceLog(const LogOrigin& origin) {
   co_return Status{};
 }
 
-Task<Status> Store::AdoptCheckpoint(const Checkpoint& checkpoint, const CheckpointParts& parts) {
+Task<Status> StoreImpl::AdoptCheckpoint(const Checkpoint& checkpoint,
+                                        const CheckpointParts& parts) {
   const auto keep_log = []() -> Task<Status> { co_return Status{}; };
   Status status = co_await OpenIndexes(parts, keep_log());
   if (status) status = co_await publisher_.PublishCheckpoint(checkpoint);
@@ -214,7 +217,7 @@ Task<Status> Store::AdoptCheckpoint(const Checkpoint& checkpoint, const Checkpoi
   co_return status;
 }
 
-Task<Status> Store::OpenIndexes(const CheckpointParts& parts, Task<Status> open_log) {
+Task<Status> StoreImpl::OpenIndexes(const CheckpointParts& parts, Task<Status> open_log) {
   // A collection that was once reported dead must stay so: merges may have dropped parts of it.
   const auto is_live = [this](CollectionKey collection) {
     return core_.keys->IsCollectionLive(collection.slot, collection.id) ||
@@ -244,13 +247,15 @@ Task<Status> Store::OpenIndexes(const CheckpointParts& parts, Task<Status> open_
   co_return Status{};
 }
 
-void Store::BecomeComplete(const CheckpointMetadata& metadata) {
+void StoreImpl::BecomeComplete(const CheckpointMetadata& metadata) {
   core_.SetState(StoreState::kComplete);
   core_.applied = metadata.cut.position;
   core_.commit_address = std::max(core_.commit_address, core_.applied.address);
   core_.logged_time = metadata.logged_time;
   core_.expiry_state = metadata.expiry_state.value_or(ExpiryState{});
   core_.migration_state = metadata.migration_state;
+  core_.properties = metadata.properties.value_or(ShardProperties{});
+  core_.log->ForgetControlBatches(core_.applied.address);
   core_.slots.SetOwnedSlots(metadata.owned_slots);
   core_.slots.SetLostSlots(metadata.GetLostSlots());
   resources_.ResizeCaches();

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "runtime/async/combinators.h"
 #include "storage/keys/value_reader.h"
+#include "storage/store/store_impl.h"
 
 namespace pinkv {
 namespace {
@@ -63,6 +64,8 @@ Status ApplyBatches(PartialPage& page, std::string_view batches) {
 }
 
 }  // namespace
+
+StoreRepair::StoreRepair(Store& store) : store_(store.impl()), core_(store_.core_) {}
 
 Result<RecordAddress> StoreRepair::LocateRecord(SlotId slot, const KeyDigest& digest) const {
   RETURN_IF_ERROR(core_.CheckReadable());

@@ -8,11 +8,15 @@
 #include <string>
 #include <vector>
 
+#include "storage/keys/key_index.h"
 #include "storage/keys/value_cache.h"
 #include "storage/log/repair_source.h"
+#include "storage/range/page_reader.h"
 #include "storage/store/store.h"
 
 namespace pinkv {
+
+struct StoreCore;
 
 // Names the record that a key has at every applied address in [first, last].
 struct RecordAddress {
@@ -50,7 +54,7 @@ struct CachePage {
 // Requires StorageContext::repair. Methods fail with kUnavailable unless the store is complete.
 class StoreRepair {
  public:
-  explicit StoreRepair(Store& store) : store_(store), core_(store.core_) {}
+  explicit StoreRepair(Store& store);
 
   // Fails with kNotFound if the key does not exist.
   Result<RecordAddress> LocateRecord(SlotId slot, const KeyDigest& digest) const;
@@ -103,7 +107,7 @@ class StoreRepair {
   Task<Status> AdvancePartialPage(VersionedPartialPage& versioned);
   Task<Status> MoveCutToNewSegment();
 
-  Store& store_;
+  StoreImpl& store_;
   StoreCore& core_;
 };
 

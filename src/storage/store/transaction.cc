@@ -5,6 +5,7 @@
 
 #include "storage/keys/value_reader.h"
 #include "storage/store/paged_string.h"
+#include "storage/store/store_impl.h"
 
 namespace pinkv {
 
@@ -53,14 +54,41 @@ Status CheckMemberChangeCount(uint64_t member_count) {
 }
 
 Key PrepareKey(Store& store, SlotId slot, std::string_view name) {
-  const Key key{name, store.core_.hasher.ComputeDigest(name)};
-  if (store.core_.keys) store.core_.keys->PrefetchSlot(slot);
-  store.writer_.overlay().Prefetch(key.digest);
+  StoreImpl& impl = store.impl();
+  const Key key{name, impl.core_.hasher.ComputeDigest(name)};
+  if (impl.core_.keys) impl.core_.keys->PrefetchSlot(slot);
+  impl.writer_.overlay().Prefetch(key.digest);
   return key;
 }
 
 Transaction::~Transaction() {
   if (entry_.is_linked()) End();
+}
+
+void Transaction::ExpectUndeclaredKeys() {
+  store_.transactions_.AddScript(entry_, store_.writer_.time());
+}
+
+Runtime& Transaction::runtime() const { return store_.core_.runtime; }
+
+uint64_t Transaction::max_unpaged_string_bytes() const {
+  return store_.core_.options.max_unpaged_string_bytes;
+}
+
+Semaphore& Transaction::large_read_mutex() { return store_.core_.keys->large_read_mutex(); }
+
+RangeIndex& Transaction::range_index() { return *store_.core_.ranges; }
+
+void Transaction::BeginRemovalByCopy(uint64_t member_count) {
+  is_removing_by_copy_ = store_.resources_.HasMemoryForMembers(member_count);
+}
+
+Status Transaction::CheckWrite(WriteKind kind, uint64_t byte_count) const {
+  return store_.resources_.CheckWrite(kind, byte_count);
+}
+
+bool Transaction::UpdateTime() {
+  return store_.writer_.UpdateTime() || store_.clock().GetMaxTime();
 }
 
 bool Transaction::TryBegin() {

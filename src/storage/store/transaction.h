@@ -19,13 +19,19 @@
 #include <vector>
 
 #include "base/memory_quota.h"
-#include "storage/keys/key_index.h"
-#include "storage/range/range_index.h"
+#include "storage/log/key_info.h"
 #include "storage/store/key_watch.h"
+#include "storage/store/overlay.h"
 #include "storage/store/store.h"
+#include "storage/store/transaction_entry.h"
 #include "storage/store/uncommitted_member_limiter.h"
+#include "storage/store/write_kind.h"
 
 namespace pinkv {
+
+struct CollectionKey;
+class KeyNameCache;
+class RangeIndex;
 
 inline constexpr uint64_t kMaxKeyBytes = 64 * kKiB;
 inline constexpr uint64_t kMaxValueBytes = 64 * kMiB;
@@ -56,7 +62,7 @@ class Transaction {
   // locks and must not write.
   Transaction(Store& store, SlotId slot, std::span<const Key> keys,
               TransactionMode mode = TransactionMode::kReadWrite)
-      : store_(store), entry_(slot, keys, mode) {}
+      : store_(store.impl()), entry_(slot, keys, mode) {}
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
   ~Transaction();
@@ -90,7 +96,7 @@ class Transaction {
 
   SlotId slot() const { return entry_.slot; }
   // Announces calls of AddKey, so that the slot's keys are kept alive for them.
-  void ExpectUndeclaredKeys() { store_.transactions_.AddScript(entry_, store_.writer_.time()); }
+  void ExpectUndeclaredKeys();
   // Permits the use of `name`, a key of slot() that outlives the result. Fails with kUnavailable if
   // it conflicts with another transaction, or if one has seen it expire; the caller starts again.
   Result<Key> AddKey(std::string_view name);
@@ -124,7 +130,7 @@ class Transaction {
     if (is_time_outdated_ || time_state_ == TimeState::kUnconfirmed) return std::nullopt;
     return entry_.now;
   }
-  Runtime& runtime() const { return store_.core_.runtime; }
+  Runtime& runtime() const;
   // True if a key of `watch` was written or has expired since it was added, or if the copy's role
   // or the key's slot changed. Only the keys of this transaction stay unmodified until Commit.
   bool IsModified(const KeyWatch& watch);
@@ -146,10 +152,8 @@ class Transaction {
   void Delete(const Key& key);
 
   // An edit that leaves a longer string converts it to a PagedString.
-  uint64_t max_unpaged_string_bytes() const {
-    return store_.core_.options.max_unpaged_string_bytes;
-  }
-  Semaphore& large_read_mutex() { return store_.core_.keys->large_read_mutex(); }
+  uint64_t max_unpaged_string_bytes() const;
+  Semaphore& large_read_mutex();
 
   // ---- Collections in the range index
 
@@ -157,7 +161,7 @@ class Transaction {
   CollectionId CreateCollection();
   // Declares that the transaction reads `collection`; pass the result to range_index() queries.
   CollectionKey OpenCollection(CollectionId collection);
-  RangeIndex& range_index() { return *store_.core_.ranges; }
+  RangeIndex& range_index();
   // `existed` and `old_score` must be the current state. nullopt removes.
   void WriteField(CollectionId collection, std::string_view field, bool existed,
                   std::optional<std::string_view> value);
@@ -172,14 +176,10 @@ class Transaction {
   Task<Status> SpillNewCollection(CollectionId collection);
   // The writes between these calls replace a collection with `member_count` of its members. They
   // count as a removal, which a full node accepts, if there is memory for the temporary copy.
-  void BeginRemovalByCopy(uint64_t member_count) {
-    is_removing_by_copy_ = store_.resources_.HasMemoryForMembers(member_count);
-  }
+  void BeginRemovalByCopy(uint64_t member_count);
   void EndRemovalByCopy() { is_removing_by_copy_ = false; }
   // The error with which `byte_count` log bytes would be refused now. Requires CheckSize to pass.
-  Status CheckWrite(WriteKind kind, uint64_t byte_count = 0) const {
-    return store_.resources_.CheckWrite(kind, byte_count);
-  }
+  Status CheckWrite(WriteKind kind, uint64_t byte_count = 0) const;
   // Fails with kLimitExceeded once the writes exceed a transaction limit, and with kUnavailable
   // once the transaction cannot commit. Long loops must call it: later writes may be ignored.
   Status CheckSize() const;
@@ -197,7 +197,7 @@ class Transaction {
            (time_state_ == TimeState::kUnconfirmed || time_state_ == TimeState::kProvisional);
   }
   // Returns false if there is neither an agreed time nor an upper bound for it.
-  bool UpdateTime() { return store_.writer_.UpdateTime() || store_.clock().GetMaxTime(); }
+  bool UpdateTime();
   bool ConflictsByExpiry(const Key& key, const KeyInfo& info);
   void RecordExpiredKey(const Key& key, UnixMillis stored_expiry);
   Task<Status> VerifyStoredName(const Key& key);
@@ -221,7 +221,7 @@ class Transaction {
   void GrowStagingReservation(size_t payload_bytes);
   void AnnounceWrites();
 
-  Store& store_;
+  StoreImpl& store_;
   TransactionEntry entry_;
   Buffer batch_memory_;
   std::unique_ptr<WriteSet> writes_;  // Null until the first write.

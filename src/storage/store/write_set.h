@@ -8,7 +8,8 @@
 #include <utility>
 #include <vector>
 
-#include "storage/keys/key_index.h"
+#include "storage/log/key_info.h"
+#include "storage/log/record.h"
 #include "storage/store/key.h"
 
 namespace pinkv {

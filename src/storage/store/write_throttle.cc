@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "storage/log/write_pressure.h"
+#include "storage/store/disk_monitor.h"
+#include "storage/store/log_writer.h"
 
 namespace pinkv {
 namespace {
@@ -162,6 +164,10 @@ double WriteThrottle::ComputeLogPressure(uint64_t budget_bytes) const {
   if (!core_.IsReadable() || disk_.IsFull()) return 0;
   return ComputeWritePressure(checkpointer_.CountUnfrozenBytes(), budget_bytes,
                               checkpointer_.EstimateProgress());
+}
+
+double WriteThrottle::ComputeDiskPressure() const {
+  return ComputeLogPressure(disk_.GetUnflushedLimit() / 4 * 3);
 }
 
 double WriteThrottle::ComputePressure() const {

@@ -3,17 +3,20 @@
 #pragma once
 
 #include "base/condition.h"
+#include "base/identifiers.h"
+#include "runtime/async/synchronization.h"
 #include "runtime/async/task_scope.h"
-#include "storage/store/disk_monitor.h"
-#include "storage/store/log_writer.h"
 
 namespace pinkv {
+
+class Checkpointer;
+class DiskMonitor;
+class LogWriter;
+struct StoreCore;
 
 class WriteThrottle {
  public:
   WriteThrottle(StoreCore& core, Checkpointer& checkpointer, LogWriter& writer, DiskMonitor& disk);
-
-  DiskMonitor& disk_monitor() { return disk_; }
 
   // Requires an open log.
   void Start() { scope_.Spawn(Run()); }
@@ -50,9 +53,7 @@ class WriteThrottle {
   // For these three, see ComputeWritePressure. A budget is below its limit, so that writes can go
   // on at the minimum rate.
   double ComputeLogPressure(uint64_t budget_bytes) const;
-  double ComputeDiskPressure() const {
-    return ComputeLogPressure(disk_.GetUnflushedLimit() / 4 * 3);
-  }
+  double ComputeDiskPressure() const;
   double ComputePressure() const;
   void UpdateDebt(double pressure);
   void UpdateCondition();

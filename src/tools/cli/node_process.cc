@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/debounced_condition.h"
+#include "base/memory_block.h"
 #include "base/standard_error.h"
 #include "cluster/metadata/etcd_client.h"
 #include "node/supervision/memory_budget.h"

@@ -10,6 +10,10 @@ void UpdateMetadata(CheckpointMetadata& metadata, const Batch& batch, const Shar
   if (change.owned_slots) metadata.owned_slots = *change.owned_slots;
   if (change.migration_state) metadata.migration_state = *change.migration_state;
   metadata.SetLostSlots(change.UpdateLostSlots(metadata.GetLostSlots()));
+  if (change.property_updates) {
+    if (!metadata.properties) metadata.properties.emplace();
+    metadata.properties->Apply(*change.property_updates);
+  }
   if (!change.expiry) return;
   metadata.expiry_state = change.expiry->state;
   if (change.expiry->resets_time) metadata.logged_time = batch.logged_time;

@@ -6,6 +6,7 @@
 #include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/workload/simulated_operator.h"
+#include "storage/log/repair_source.h"
 
 namespace pinkv {
 namespace {

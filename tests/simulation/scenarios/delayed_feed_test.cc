@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/scenarios/scenario.h"
+#include "storage/log/repair_source.h"
 
 namespace pinkv {
 namespace {

@@ -1,6 +1,7 @@
 // Keys that a transaction locks after its start: those of scripts, and the anchors of spills.
 #include <ctime>
 
+#include "storage/store/key_locks.h"
 #include "unit/node/client_fixture.h"
 
 namespace pinkv {

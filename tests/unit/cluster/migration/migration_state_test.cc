@@ -6,6 +6,7 @@
 #include "cluster/migration/tail_filter.h"
 
 #include "cluster/migration/uncertain_handoffs.h"
+#include "storage/log/record.h"
 
 namespace pinkv {
 namespace {

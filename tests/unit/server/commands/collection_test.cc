@@ -5,6 +5,7 @@
 #include <set>
 
 #include "server/commands/inline_collection.h"
+#include "storage/range/key_encoding.h"
 #include "unit/server/commands/command_fixture.h"
 
 namespace pinkv {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "server/commands/member.h"
+#include "storage/range/key_encoding.h"
 #include "unit/server/commands/command_fixture.h"
 
 namespace pinkv {

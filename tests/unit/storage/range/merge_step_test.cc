@@ -76,7 +76,7 @@ TEST_F(MergeStepTest, CleanupNearAFullDiskRemovesEvenlySpreadGarbage) {
   harness_.TakeCheckpoint();
   harness_.WaitUntilIdle();
   const RangeStatistics initial = GetStatistics();
-  harness_.context.is_disk_space_scarce = true;
+  harness_.context.disk_pressure = DiskPressure::kHigh;
   harness_.index->DropSlots(dropped_slots);
   simulation_.RunFor(10s);
   EXPECT_FALSE(GetStatistics().has_background_work);
@@ -138,7 +138,7 @@ TEST_F(MergeStepTest, MergeOfManySmallRunsFinishesInLittleFreeSpace) {
   SimulatedDisk& disk = harness_.machine.disk();
   const uint64_t used_bytes = disk.GetUsedBytes();
   disk.options().capacity_bytes = used_bytes + 8 * harness_.context.segment_size_bytes;
-  harness_.context.is_disk_space_scarce = true;
+  harness_.context.disk_pressure = DiskPressure::kHigh;
   harness_.context.compute_rewrite_limit = nullptr;
   for (int second = 0; second < 240 && GetStatistics().has_background_work; ++second) {
     simulation_.RunFor(1s);
@@ -172,7 +172,7 @@ TEST_F(MergeStepTest, SmallStepsReleaseTheFilesOfTheOldestRun) {
 
   const uint64_t space_bytes = 12 * harness_.context.segment_size_bytes;
   const uint64_t max_used_bytes = harness_.machine.disk().GetUsedBytes() * 11 / 10;
-  harness_.context.is_disk_space_scarce = true;
+  harness_.context.disk_pressure = DiskPressure::kHigh;
   harness_.context.compute_rewrite_limit = [=](uint64_t /*free_bytes*/) { return space_bytes; };
   uint64_t used_bytes = 0;
   ASSERT_TRUE(simulation_.RunUntil(

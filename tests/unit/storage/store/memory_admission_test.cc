@@ -1,6 +1,7 @@
 // The memory of memtables, write sets and block reads under concurrent transactions.
 #include <gmock/gmock.h>
 
+#include "storage/range/range_index.h"
 #include "storage/store/uncommitted_member_limiter.h"
 #include "unit/storage/store/store_test_support.h"
 

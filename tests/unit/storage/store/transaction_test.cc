@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "storage/range/range_index.h"
 #include "unit/storage/store/store_test_support.h"
 
 namespace pinkv {

@@ -1,9 +1,10 @@
-#include "storage/store/store.h"
+#include "storage/store/store_impl.h"
 
 #include <algorithm>
 #include <limits>
 
 #include "base/logging.h"
+#include "base/serialization.h"
 #include "runtime/async/combinators.h"
 #include "storage/log/repair_source.h"
 
@@ -15,16 +16,19 @@ constexpr Duration kBatchFetchTimeout = 1s;
 
 }  // namespace
 
-Store::Store(Runtime& runtime, BackgroundScheduler& scheduler, StoreOptions options,
-             std::unique_ptr<FileRegistry> files)
-    : core_(runtime, scheduler, std::move(options), std::move(files),
+StoreImpl::StoreImpl(Runtime& runtime, BackgroundScheduler& scheduler, StoreOptions options,
+                     std::unique_ptr<FileRegistry> files)
+    : Store(this),
+      core_(runtime, scheduler, std::move(options), std::move(files),
             [this](const Error& error) { HandleFailure(error); }) {
+  visible_ = &core_;
+  throttle_ = &resources_.throttle();
   core_.files->SetFailureHandler(core_.context.report_failure);
 }
 
-Store::~Store() { core_.files->StopCollecting(); }
+StoreImpl::~StoreImpl() { core_.files->StopCollecting(); }
 
-StoreStatistics Store::GetStatistics() const {
+StoreStatistics StoreImpl::GetStatistics() const {
   StoreStatistics statistics{.disk_bytes = core_.files->GetDiskBytes(),
                              .checkpoint_count = checkpointer_.published_count()};
   if (!core_.IsReadable()) return statistics;
@@ -34,16 +38,16 @@ StoreStatistics Store::GetStatistics() const {
   return statistics;
 }
 
-uint64_t Store::GetIndexMemoryBytes() const {
+uint64_t StoreImpl::GetIndexMemoryBytes() const {
   if (!core_.IsReadable()) return 0;
   return core_.keys->GetIndexMemoryBytes() + core_.ranges->GetIndexMemoryBytes();
 }
 
-uint64_t Store::CountKeys(SlotId slot) const {
+uint64_t StoreImpl::CountKeys(SlotId slot) const {
   return GetSlotAccess(slot) == SlotAccess::kNotOwned ? 0 : core_.keys->CountKeys(slot);
 }
 
-Task<Result<Buffer>> Store::ReadBatches(LogAddress address, size_t max_bytes) {
+Task<Result<Buffer>> StoreImpl::ReadBatches(LogAddress address, size_t max_bytes) {
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   if (is_replacing_log_ || address < log().first_streamable_address() ||
       address >= log().end().address) {
@@ -71,8 +75,8 @@ Task<Result<Buffer>> Store::ReadBatches(LogAddress address, size_t max_bytes) {
   co_return batches;
 }
 
-Task<Result<Buffer>> Store::FetchDamagedBatches(LogAddress address, size_t max_bytes,
-                                                Error damage) {
+Task<Result<Buffer>> StoreImpl::FetchDamagedBatches(LogAddress address, size_t max_bytes,
+                                                    Error damage) {
   RepairSource* const repair = core_.context.repair;
   if (repair == nullptr || address >= applied().address) co_return std::unexpected(damage);
   Result<Buffer> batches = co_await WithTimeout(
@@ -83,7 +87,7 @@ Task<Result<Buffer>> Store::FetchDamagedBatches(LogAddress address, size_t max_b
   co_return batches;
 }
 
-std::unexpected<Error> Store::StopStreamingThrough(LogAddress address, std::string_view cause) {
+std::unexpected<Error> StoreImpl::StopStreamingThrough(LogAddress address, std::string_view cause) {
   core_.log->RaiseFirstStreamableAddress(address + 1);
   const auto error = MakeError(ErrorCode::kNotFound, "{} cannot stream log address {}: {}",
                                core_.options.directory, address, cause);
@@ -91,22 +95,22 @@ std::unexpected<Error> Store::StopStreamingThrough(LogAddress address, std::stri
   return error;
 }
 
-bool Store::DropDamagedImport(ImportId id) {
+bool StoreImpl::DropDamagedImport(ImportId id) {
   const std::optional<LogAddress> last_record = imports_.FindLastRecord(id);
   if (!last_record || !core_.IsReadable() || *last_record >= applied().address) return false;
-  const auto drop_imports = [](Store& store, LogAddress end) -> Task<> {
+  const auto drop_imports = [](StoreImpl& store, LogAddress end) -> Task<> {
     if (co_await store.WaitForCheckpoint(end)) store.imports_.DropImportsBefore(end);
   };
   scope_.Spawn(drop_imports(*this, *last_record + 1));
   return true;
 }
 
-Result<std::optional<ImportId>> Store::FindMissingImport(std::string_view batches) const {
+Result<std::optional<ImportId>> StoreImpl::FindMissingImport(std::string_view batches) const {
   ASSIGN_OR_RETURN(const std::vector<ImportRecord> records, FindImportRecords(batches));
   return imports_.FindMissing(records);
 }
 
-Status Store::AppendBatches(std::string_view batches, Buffer memory) {
+Status StoreImpl::AppendBatches(std::string_view batches, Buffer memory) {
   RETURN_IF_ERROR(core_.CheckHealthy());
   if (state() == StoreState::kEmpty || is_writing() || !log_mutations_.is_idle()) {
     return MakeError(ErrorCode::kUnavailable,
@@ -129,16 +133,51 @@ Status Store::AppendBatches(std::string_view batches, Buffer memory) {
   return status;
 }
 
-void Store::AppendEpochRecord(Epoch epoch) {
+void StoreImpl::AppendEpochRecord(Epoch epoch, std::vector<PropertyUpdate> updates) {
   if (core_.failure) return;
-  PINKV_CHECK(state() != StoreState::kEmpty && !is_writing() && log_mutations_.is_idle());
   PINKV_CHECK(epoch > log().end().epoch, "epoch={} last_epoch={}", epoch, log().end().epoch);
-  RequestApply();
-  // The applied time would undo a reset that is still unapplied.
-  core_.log->AppendRecords(epoch, /*logged_time=*/0, /*has_control_record=*/false, {});
+  AppendWithoutWriter(epoch, std::move(updates));
 }
 
-void Store::Commit(LogAddress address) {
+LogAddress StoreImpl::AppendProperties(std::vector<PropertyUpdate> updates) {
+  if (core_.failure || is_writing())
+    return AppendShardChange({.property_updates = std::move(updates)});
+  AppendWithoutWriter(log().end().epoch, std::move(updates));
+  return log().end().address;
+}
+
+void StoreImpl::AppendWithoutWriter(Epoch epoch, std::vector<PropertyUpdate> updates) {
+  PINKV_CHECK(state() != StoreState::kEmpty && !is_writing() && log_mutations_.is_idle());
+  RequestApply();
+  std::string records;
+  if (!updates.empty()) {
+    AppendRecord(records,
+                 ControlRecord{Encode(ShardChange{.property_updates = std::move(updates)})});
+  }
+  // The applied time would undo a reset that is still unapplied.
+  core_.log->AppendRecords(epoch, /*logged_time=*/0, /*has_control_record=*/!records.empty(),
+                           records);
+}
+
+std::optional<LoggedProperty> StoreImpl::FindNewestProperty(ShardPropertyKind kind,
+                                                            std::string_view name) const {
+  std::optional<LoggedProperty> newest;
+  if (const std::string* value = properties().Find(kind, name)) newest = {*value, applied()};
+  // The log that BeginFullSync is discarding no longer counts.
+  if (is_replacing_log_) return newest;
+  for (const ControlBatch& batch : log().control_batches()) {
+    // A malformed change stops the copy when it is applied.
+    const Result<ShardChange> change = ReadShardChange({.records = batch.records});
+    if (!change || !change->property_updates) continue;
+    for (const auto& [key, value] : *change->property_updates) {
+      if (key.kind != kind || key.name != name) continue;
+      newest = value ? std::optional(LoggedProperty{*value, batch.end}) : std::nullopt;
+    }
+  }
+  return newest;
+}
+
+void StoreImpl::Commit(LogAddress address) {
   if (address <= core_.commit_address || core_.failure) return;
   PINKV_CHECK(address <= log().end().address, "address={} log_end={}", address,
               log().end().address);
@@ -146,17 +185,17 @@ void Store::Commit(LogAddress address) {
   applier_.HandleCommit();
 }
 
-void Store::DeferApply() {
+void StoreImpl::DeferApply() {
   PINKV_CHECK(!is_writing());
   core_.is_apply_deferred = true;
 }
 
-void Store::RequestApply() {
+void StoreImpl::RequestApply() {
   ++core_.apply_request_count;
   if (std::exchange(core_.is_apply_deferred, false)) applier_.HandleCommit();
 }
 
-void Store::StartWriting() {
+void StoreImpl::StartWriting() {
   if (core_.failure || is_writing()) return;
   PINKV_CHECK(state() == StoreState::kComplete && log_mutations_.is_idle());
   PINKV_CHECK(applied() == log().end(), "applied={} log_end={}", applied().address,
@@ -166,11 +205,11 @@ void Store::StartWriting() {
   core_.state_changed.NotifyAll();
 }
 
-void Store::StopWriting() {
+void StoreImpl::StopWriting() {
   if (is_writing()) StopServing();
 }
 
-std::optional<LogAddress> Store::RefreshLoggedTime() {
+std::optional<LogAddress> StoreImpl::RefreshLoggedTime() {
   if (!is_writing()) return applied().address;
   // A suspended write may yet add the first expiring key, and its batch must have a current time.
   if (!writer_.UpdateTime()) return std::nullopt;
@@ -178,18 +217,19 @@ std::optional<LogAddress> Store::RefreshLoggedTime() {
   return writer_.RequireLoggedTime(writer_.time());
 }
 
-LogAddress Store::AppendShardChange(const ShardChange& change) {
+LogAddress StoreImpl::AppendShardChange(const ShardChange& change) {
   if (!is_writing()) return {std::numeric_limits<uint64_t>::max()};
   // A transaction on another slot can commit before the change is applied.
   watches_.MarkSlotsModified(change.GetReplacedSlots(), change.dropped_slots);
   return writer_.AppendShardChange(change);
 }
 
-Result<LogAddress> Store::AppendImportedRecords(std::string_view records, UnixMillis logged_time) {
+Result<LogAddress> StoreImpl::AppendImportedRecords(std::string_view records,
+                                                    UnixMillis logged_time) {
   return writer_.AppendImportedRecords(records, logged_time);
 }
 
-Task<Result<LogAddress>> Store::OrderDigest() {
+Task<Result<LogAddress>> StoreImpl::OrderDigest() {
   while (true) {
     CO_RETURN_IF_ERROR(writer_.CheckWriting());
     if (checkpointer_.is_out_of_space()) {
@@ -203,7 +243,7 @@ Task<Result<LogAddress>> Store::OrderDigest() {
   co_return ordered_digest_address_;
 }
 
-Task<bool> Store::PrepareDigest() {
+Task<bool> StoreImpl::PrepareDigest() {
   RequestApply();
   for (bool is_immediate = true;; is_immediate = false) {
     checkpointer_.ExpectDigestRecord();
@@ -214,45 +254,45 @@ Task<bool> Store::PrepareDigest() {
   }
 }
 
-void Store::PauseSlots(const SlotSet& slots) {
+void StoreImpl::PauseSlots(const SlotSet& slots) {
   if (is_writing()) core_.slots.AddHold(slots);
 }
 
-void Store::ReleaseSlots(const SlotSet& slots) { core_.slots.RemoveHold(slots); }
+void StoreImpl::ReleaseSlots(const SlotSet& slots) { core_.slots.RemoveHold(slots); }
 
-Task<> Store::WaitForTransactions(SlotSet slots) {
+Task<> StoreImpl::WaitForTransactions(SlotSet slots) {
   return transactions_.WaitForTransactions(std::move(slots));
 }
 
-Task<Status> Store::WaitForCheckpoint(LogAddress minimum_cut) {
+Task<Status> StoreImpl::WaitForCheckpoint(LogAddress minimum_cut) {
   RequestApply();
   return checkpointer_.WaitForCheckpoint(minimum_cut);
 }
 
-Task<Result<ContentDigest>> Store::GetDigest(LogAddress address) {
+Task<Result<ContentDigest>> StoreImpl::GetDigest(LogAddress address) {
   RequestApply();
   if (applied().address < address) checkpointer_.ExpectDigestRecord();
   return digests_.WaitForDigest(address);
 }
 
-LogAddress Store::GetFirstAddress() const { return log().first_streamable_address(); }
+LogAddress StoreImpl::GetFirstAddress() const { return log().first_streamable_address(); }
 
 // A reset first closes the indexes. Until then a checkpoint may be published over the old log.
-bool Store::IsLogDiscarded() const { return is_replacing_log_ && !core_.keys; }
+bool StoreImpl::IsLogDiscarded() const { return is_replacing_log_ && !core_.keys; }
 
-uint64_t Store::CountPinnedBytes(LogAddress leased, LogAddress cut) const {
+uint64_t StoreImpl::CountPinnedBytes(LogAddress leased, LogAddress cut) const {
   if (IsLogDiscarded() || leased >= cut) return 0;
   return log().CountBytesBefore(cut) - log().CountBytesBefore(leased) +
          imports_.CountPinnedBytes(leased, cut);
 }
 
-void Store::ReleaseBefore(LogAddress address) {
+void StoreImpl::ReleaseBefore(LogAddress address) {
   if (IsLogDiscarded() || core_.failure) return;
   core_.log->ReleaseBefore(address);
   imports_.DropImportsBefore(address);
 }
 
-void Store::HandleFailure(const Error& error) {
+void StoreImpl::HandleFailure(const Error& error) {
   if (core_.failure) return;
   LogError("the shard copy in {} has stopped: {}", core_.options.directory, error);
   core_.failure = error;
@@ -260,7 +300,7 @@ void Store::HandleFailure(const Error& error) {
   StopServing();
 }
 
-void Store::StopServing() {
+void StoreImpl::StopServing() {
   writer_.Stop();
   watches_.MarkAllModified();
   // The record that orders a digest may be truncated now.
