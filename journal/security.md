@@ -46,3 +46,31 @@ pipelined behind `AUTH` would hit the limits for unauthenticated requests.
 - Wrong guess: etcd answers a request without a token with "user name is empty". With client certificates, version 3.4 answers "permission
   denied", and running nodes never logged in after `auth enable`. That error now renews the token once too.
 - With CLI11's `envname`, `PINKV_TLS_CA_FILE` overrode an explicit `--tls-ca-file`, because unselected subcommands shared the variable.
+
+## Failed logins
+
+Failed logins were unlimited and unlogged (part of bug 317).
+
+| Option | Verdict |
+| --- | --- |
+| Lock the user | Anyone could lock out the application or the administrator |
+| Delay the reply to a failure | No limit at all: a client opens more connections, and takes a millisecond of silence for a failure |
+| **A token bucket per address, which delays every outcome** | Chosen |
+| The same in a fixed array of hashed buckets | Bounded without eviction, but a guessing host delays unrelated ones |
+
+The bucket alone would let one application with an outdated password block new connections of all others
+behind its address, which is the usual state during a careless rotation. So a failure that equals one of the
+address's last four is free; it tests no new password. Proofs of the cluster secret are logged but never delayed:
+the secret has 32 random bytes, and a delayed probe makes a healthy node look dead.
+
+AUTH may run inside EXEC, which holds locks and cannot wait. There a login that is not due is refused, or one
+block would test thousands of passwords.
+
+The table has 1,024 entries, and evicts the least limited one. A shared overflow entry would have let 1,024
+addresses delay everybody.
+
+## Removed passwords
+
+A connection keeps the password that it presented. Each port compares the accepted passwords twice a second,
+and rechecks its connections only after a change, so requests pay nothing. Peer connections are left open
+after a change of the cluster secret, because closing them all at once would interrupt every shard's commits.

@@ -223,10 +223,12 @@ def test_rotation_runbook_replaces_every_credential_without_a_restart(
     install_files({name: new_text[name] for name in ("node.crt", "node.key")})
     cluster.run_admin_command("failover", "--shard", 1 - cluster.find_shard(compute_slot("key")))
     install_files({"cluster-secret": new_text["cluster-secret"] + old_text["cluster-secret"]})
+    assert old_connection.execute_command("INCR", "key") == 1
     install_files({name: new_text[name] for name in shared_names})
     restart_etcd()
 
-    assert old_connection.execute_command("INCR", "key") == 1
+    with pytest.raises(ConnectionError):
+        wait_until(lambda: not old_connection.execute_command("PING"), "the node disconnects")
     assert [*map(cluster.get_pid, cluster.node_names)] == process_ids
     for user in ("default", "readonly", "admin"):
         assert run_redis_cli(cluster, new, user, "GET", "key") == "1"
@@ -250,6 +252,10 @@ def test_refuses_clients_without_credentials(secured_cluster, credentials, forei
         ("default", "PINKV FAILOVER 0", "NOPERM"),
     ):
         assert code in run_redis_cli(cluster, credentials, user, *command.split())
+    wait_until(
+        lambda: "a login as default from 127.0.0.1 failed" in cluster.read_log("n1"),
+        "the failed login is logged",
+    )
     for address in (cluster.get_seeds()[0], cluster.get_primary(0)["address"]):
         with (
             Connection(address, environment={}) as connection,

@@ -30,6 +30,12 @@ bool CanWrite(const Command& command) {
   return (command.flags & CommandFlag::kWrite) || command.handler != nullptr;
 }
 
+// `user` is one of the three that have a password.
+const Secret& GetPassword(const NodeSecurity& security, User user) {
+  if (user == User::kAdministrator) return security.admin_password;
+  return user == User::kReadOnly ? security.readonly_password : security.application_password;
+}
+
 std::unexpected<Error> MakeWrongPasswordError() {
   return MakeError(ErrorCode::kInvalidArgument,
                    "WRONGPASS invalid username-password pair or user is disabled.");
@@ -69,17 +75,36 @@ std::string AccessControl::FormatRefusal(const Command& command) const {
                      command.name);
 }
 
-Status AccessControl::LogIn(std::string_view user_name, std::string_view password) {
-  if (user_ == User::kUnrestricted && user_name == GetUserName()) return {};
-  for (const auto& [user, secret] : {std::pair(User::kApplication, &security_.application_password),
-                                     std::pair(User::kReadOnly, &security_.readonly_password),
-                                     std::pair(User::kAdministrator, &security_.admin_password)}) {
-    if (user_name == kUserNames.at(std::to_underlying(user)) && secret->AcceptsPassword(password)) {
-      user_ = user;
-      return {};
+std::optional<User> AccessControl::FindUser(std::string_view user_name,
+                                            std::string_view password) const {
+  if (user_ == User::kUnrestricted && user_name == GetUserName()) return user_;
+  for (const User user : {User::kApplication, User::kReadOnly, User::kAdministrator}) {
+    if (user_name == kUserNames.at(std::to_underlying(user)) &&
+        GetPassword(security_, user).AcceptsPassword(password)) {
+      return user;
     }
   }
-  return MakeWrongPasswordError();
+  return std::nullopt;
+}
+
+bool AccessControl::AcceptsLogin(std::string_view user_name, std::string_view password) const {
+  return FindUser(user_name, password).has_value();
+}
+
+bool AccessControl::IsPasswordRevoked() const {
+  return std::ranges::any_of(passwords_, [&](const auto& entry) {
+    return !GetPassword(security_, entry.first).AcceptsPassword(entry.second);
+  });
+}
+
+Status AccessControl::LogIn(std::string_view user_name, std::string_view password,
+                            bool may_be_undone) {
+  const std::optional<User> user = FindUser(user_name, password);
+  if (!user) return MakeWrongPasswordError();
+  user_ = *user;
+  if (!may_be_undone) passwords_.clear();
+  if (user_ != User::kUnrestricted) passwords_[user_] = password;
+  return {};
 }
 
 Result<std::string> AccessControl::StartNodeLogin(const Endpoint& own_endpoint,
@@ -105,6 +130,7 @@ Status AccessControl::FinishNodeLogin(std::string_view proof) {
     return MakeWrongPasswordError();
   }
   user_ = User::kNode;
+  passwords_.clear();
   return {};
 }
 
@@ -112,6 +138,7 @@ void AccessControl::LogOut(MonotonicTime now) {
   // Otherwise RESET would renew the limits of an unauthenticated connection.
   if (!is_authenticated()) return;
   user_ = security_.RequiresAuthentication() ? User::kUnauthenticated : User::kUnrestricted;
+  passwords_.clear();
   unauthenticated_request_count_ = 0;
   login_deadline_ = now + kAuthenticationTimeout;
 }

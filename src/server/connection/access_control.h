@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -43,8 +45,14 @@ class AccessControl {
   // The error reply for a command that is not permitted.
   std::string FormatRefusal(const Command& command) const;
 
+  // Whether LogIn would succeed.
+  bool AcceptsLogin(std::string_view user_name, std::string_view password) const;
+  // True if a password that gave the connection its user has been removed from the node's files.
+  bool IsPasswordRevoked() const;
+
   // In these three, the message of an error is the reply, and a failure keeps the current user.
-  Status LogIn(std::string_view user_name, std::string_view password);
+  // With `may_be_undone`, RestoreUser may follow.
+  Status LogIn(std::string_view user_name, std::string_view password, bool may_be_undone = false);
   // Returns the server's nonce followed by its proof.
   Result<std::string> StartNodeLogin(const Endpoint& own_endpoint, std::string_view client_nonce);
   Status FinishNodeLogin(std::string_view proof);
@@ -61,11 +69,14 @@ class AccessControl {
 
  private:
   bool EvaluateRules(const Command& command) const;
+  std::optional<User> FindUser(std::string_view user_name, std::string_view password) const;
 
   const NodeSecurity& security_;
   User user_ = User::kUnrestricted;
   uint32_t unauthenticated_request_count_ = 0;
   MonotonicTime login_deadline_;
+  // Of the current user, and of those that RestoreUser may bring back.
+  std::map<User, std::string> passwords_;
   std::unique_ptr<PeerChallenge> node_challenge_;
 };
 

@@ -11,6 +11,7 @@
 #include "base/memory_quota.h"
 #include "cluster/election/replicator.h"
 #include "cluster/migration/migrator.h"
+#include "server/connection/login_throttle.h"
 #include "server/connection/node_security.h"
 #include "storage/store/key_name_cache.h"
 
@@ -44,6 +45,7 @@ struct NodeCounters {
   MemoryQuota client_memory{kMinClientMemoryBytes};
   // The writes of running transactions. A request is in `client_memory` meanwhile.
   MemoryQuota write_memory{kMinWriteMemoryBytes};
+  LoginThrottle login_throttle;
 };
 
 // The shard copy behind a client port.

@@ -54,6 +54,7 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
     guards.Spawn(RedirectStalledReplicaReads(port));
     guards.Spawn(ProbeDiskWhileReadsStall(port));
   }
+  if (context.node.security.RequiresAuthentication()) guards.Spawn(CloseRevokedLogins(port));
   ConnectionAdmission admission(port);
   bool is_failing = false;
   while (true) {

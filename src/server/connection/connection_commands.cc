@@ -1,4 +1,6 @@
 // The handshake, and commands that set the mode of a connection.
+#include <absl/hash/hash.h>
+
 #include "server/commands/handler_support.h"
 #include "server/connection/client_session.h"
 
@@ -16,6 +18,24 @@ Task<Status> HandlePing(ServerRequest& request) {
   co_return {};
 }
 
+Task<Status> LogIn(ServerRequest& request, std::string_view user_name, std::string_view password) {
+  AccessControl& access = request.session.access;
+  Runtime& runtime = request.context.runtime;
+  const std::string host = request.session.socket.GetPeerEndpoint().host;
+  LoginAttempt attempt{.host = host,
+                       .user_name = IsUserName(user_name) ? user_name : "an unknown user"};
+  if (!access.AcceptsLogin(user_name, password)) {
+    attempt.failure_hash = absl::HashOf(user_name, password);
+  }
+  // EXEC holds locks, so it must not wait.
+  const bool is_within_exec = IsWithinExec(request);
+  CO_ASSIGN_OR_RETURN(const Duration delay,
+                      request.context.counters.login_throttle.AdmitAttempt(
+                          attempt, runtime.Now(), is_within_exec ? Duration{} : kMaxLoginDelay));
+  if (delay > Duration{}) co_await runtime.Sleep(delay);
+  co_return access.LogIn(user_name, password, /*may_be_undone=*/is_within_exec);
+}
+
 Task<Status> HandleAuth(ServerRequest& request) {
   if (request.arguments.size() > 3) co_return MakeUserError(kSyntaxError);
   const bool has_user_name = request.arguments.size() == 3;
@@ -24,8 +44,8 @@ Task<Status> HandleAuth(ServerRequest& request) {
         "ERR AUTH <password> called without any password configured for the default user. Are you "
         "sure your configuration is correct?");
   }
-  CO_RETURN_IF_ERROR(request.session.access.LogIn(has_user_name ? request.arguments[1] : "default",
-                                                  request.arguments.back()));
+  CO_RETURN_IF_ERROR(co_await LogIn(request, has_user_name ? request.arguments[1] : "default",
+                                    request.arguments.back()));
   request.reply.WriteOk();
   co_return {};
 }
@@ -38,7 +58,11 @@ Task<Status> HandleNodeChallenge(ServerRequest& request) {
 }
 
 Task<Status> HandleNodeProof(ServerRequest& request) {
-  CO_RETURN_IF_ERROR(request.session.access.FinishNodeLogin(request.arguments[2]));
+  if (const Status status = request.session.access.FinishNodeLogin(request.arguments[2]); !status) {
+    request.context.counters.login_throttle.LogNodeFailure(
+        request.session.socket.GetPeerEndpoint().host, request.context.runtime.Now());
+    co_return status;
+  }
   request.reply.WriteOk();
   co_return {};
 }
@@ -54,14 +78,16 @@ Status RequireLoginForHello(const ClientSession& session) {
       "NOAUTH HELLO requires an authenticated connection, or the option AUTH <user> <password>");
 }
 
-// `arguments` follow "HELLO". A failure changes neither the protocol nor the name.
-Status ApplyHelloArguments(ClientSession& session, Arguments arguments) {
-  if (arguments.empty()) return RequireLoginForHello(session);
-  ASSIGN_OR_RETURN(
+// A failure changes neither the protocol nor the name.
+Task<Status> ApplyHelloArguments(ServerRequest& request) {
+  ClientSession& session = request.session;
+  const Arguments arguments = request.arguments.subspan(1);
+  if (arguments.empty()) co_return RequireLoginForHello(session);
+  CO_ASSIGN_OR_RETURN(
       const int64_t version,
       ParseIntegerArgument(arguments[0], "ERR Protocol version is not an integer or out of range"));
   if (version != 2 && version != 3) {
-    return MakeError(ErrorCode::kUnsupportedVersion, "NOPROTO unsupported protocol version");
+    co_return MakeError(ErrorCode::kUnsupportedVersion, "NOPROTO unsupported protocol version");
   }
   Arguments credentials;
   std::optional<std::string_view> name;
@@ -73,19 +99,22 @@ Status ApplyHelloArguments(ClientSession& session, Arguments arguments) {
       name = options[1];
       options = options.subspan(2);
     } else {
-      return MakeUserError(fmt::format("ERR Syntax error in HELLO option '{:.128}'", options[0]));
+      co_return MakeUserError(
+          fmt::format("ERR Syntax error in HELLO option '{:.128}'", options[0]));
     }
   }
-  if (!credentials.empty()) RETURN_IF_ERROR(session.access.LogIn(credentials[0], credentials[1]));
-  RETURN_IF_ERROR(RequireLoginForHello(session));
-  if (name) RETURN_IF_ERROR(SetClientName(session, *name));
+  if (!credentials.empty()) {
+    CO_RETURN_IF_ERROR(co_await LogIn(request, credentials[0], credentials[1]));
+  }
+  CO_RETURN_IF_ERROR(RequireLoginForHello(session));
+  if (name) CO_RETURN_IF_ERROR(SetClientName(session, *name));
   session.protocol = static_cast<Protocol>(version);
-  return {};
+  co_return {};
 }
 
 Task<Status> HandleHello(ServerRequest& request) {
   ClientSession& session = request.session;
-  CO_RETURN_IF_ERROR(ApplyHelloArguments(session, request.arguments.subspan(1)));
+  CO_RETURN_IF_ERROR(co_await ApplyHelloArguments(request));
   // The reply already uses the new protocol.
   ReplyWriter reply = session.replies.CreateWriter(session.protocol);
   reply.WriteMapHeader(7);

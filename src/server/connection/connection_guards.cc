@@ -1,5 +1,7 @@
 #include "server/connection/connection_guards.h"
 
+#include <array>
+
 #include "base/logging.h"
 #include "cluster/membership/timeouts.h"
 
@@ -9,6 +11,7 @@ namespace {
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kDiskProbeInterval = 100ms;
 constexpr Duration kStalledReadPollInterval = 250ms;
+constexpr Duration kPasswordPollInterval = 500ms;
 constexpr Duration kHttpLogInterval = 1min;
 
 bool MayWrite(const ClientSession& session) {
@@ -35,6 +38,34 @@ Task<> CancelAbandonedReads(ClientSession& session) {
       co_return session.replies.Close();
     }
     co_await runtime.Sleep(kPollInterval);
+  }
+}
+
+Task<> CloseRevokedLogins(ClientPort& port) {
+  Runtime& runtime = port.context.runtime;
+  const auto read_passwords = [&security = port.context.node.security] {
+    return std::array{security.application_password.RevealAllValues(),
+                      security.readonly_password.RevealAllValues(),
+                      security.admin_password.RevealAllValues()};
+  };
+  for (auto checked_passwords = read_passwords();;) {
+    co_await runtime.Sleep(kPasswordPollInterval);
+    const auto passwords = read_passwords();
+    if (std::exchange(checked_passwords, passwords) == passwords) continue;
+    size_t closed_count = 0;
+    // Connections may open and close at each yield.
+    for (auto entry = port.sessions.begin(); entry != port.sessions.end();) {
+      const auto [id, session] = *entry;
+      if (!session->replies.is_closed() && session->access.IsPasswordRevoked()) {
+        session->replies.Close();
+        ++closed_count;
+      }
+      if (runtime.IsTimeSliceOver()) co_await runtime.Yield();
+      entry = port.sessions.upper_bound(id);
+    }
+    if (closed_count == 0) continue;
+    LogWarning("closed {} connections to port {}, whose password has been removed", closed_count,
+               port.context.endpoint.port);
   }
 }
 

@@ -14,6 +14,10 @@ inline constexpr Duration kAbandonedRequestTimeout = 1s;
 // Closes the connection without a reply. Logs at most one line per minute and port.
 void DropHttpConnection(ClientSession& session);
 
+// Closes the connections that have logged in with a password that the node no longer accepts, as
+// CLIENT KILL does. Never returns.
+Task<> CloseRevokedLogins(ClientPort& port);
+
 // When the copy has lost the primary role, restarts the requests that still wait for its disk, so
 // that they are redirected. Never returns.
 Task<> RestartRequestsAfterHandover(ClientPort& port);

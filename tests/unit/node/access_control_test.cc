@@ -118,6 +118,56 @@ TEST_F(AccessControlTest, ClosesAConnectionThatDoesNotAuthenticateInTime) {
   EXPECT_EQ(authenticated.Call("PING"), "PONG");
 }
 
+TEST_F(AccessControlTest, DelaysEveryLoginOfAnAddressThatGuessesOnAnyPortOfTheNode) {
+  constexpr int kGuessCount = kLoginFailureBurst + 20;
+  const Endpoint seed{GetPrimary().host, 7000};
+  const MonotonicTime start_time = machine_.Now();
+  for (int index = 0; index < kGuessCount; ++index) {
+    const std::string command = index % 3 == 0 ? "HELLO 3 AUTH admin guess" : "AUTH admin guess";
+    ASSERT_THAT(Connect(index % 2 == 0 ? seed : GetPrimary()).Call(command + std::to_string(index)),
+                StartsWith("WRONGPASS"));
+  }
+  EXPECT_GE(machine_.Now() - start_time, 20 * kLoginFailureInterval);
+
+  const auto measure_login = [&](SimulatedMachine& machine) {
+    const MonotonicTime login_time = machine.Now();
+    EXPECT_EQ(TestClient(simulation_, machine, seed).Call("AUTH admin administrator"), "OK");
+    return machine.Now() - login_time;
+  };
+  EXPECT_LT(measure_login(simulation_.AddMachine("other")), 50ms);
+  EXPECT_GT(measure_login(machine_), kLoginFailureInterval / 2);
+}
+
+TEST_F(AccessControlTest, ExecGuessesNoFasterThanOtherRequests) {
+  Replies commands = {"MULTI"};
+  for (int index = 0; index < 2 * kLoginFailureBurst; ++index) {
+    commands.push_back(fmt::format("AUTH admin guess{}", index));
+  }
+  commands.insert(commands.end(), {"AUTH admin administrator", "EXEC", "ACL WHOAMI"});
+  const Replies replies = LogIn("readonly reader").CallPipeline(commands);
+  EXPECT_THAT(replies[replies.size() - 2], HasSubstr("too many failed logins from client"));
+  EXPECT_EQ(replies.back(), "readonly");
+}
+
+TEST_F(AccessControlTest, ClosesOnlyTheConnectionsOfARemovedPassword) {
+  TestClient outdated = LogIn("application");
+  TestClient outdated_on_seed = Connect({"n1", 7000});
+  ASSERT_THAT(outdated_on_seed.Call("HELLO 2 AUTH default application"), HasSubstr("proto"));
+  TestClient renewed = LogIn("application");
+  ASSERT_EQ(renewed.Call("AUTH rotated"), "OK");
+  TestClient other_user = LogIn("application");
+  ASSERT_EQ(other_user.Call("AUTH readonly reader"), "OK");
+  TestClient current = LogIn("rotated");
+
+  security_.application_password.ReplaceValues(Secret::Parse("new\nrotated").value());
+  simulation_.RunFor(1s);
+  EXPECT_EQ(outdated.Call("PING"), kClosed);
+  EXPECT_EQ(outdated_on_seed.Call("PING"), kClosed);
+  for (TestClient* client : {&renewed, &other_user, &current}) {
+    EXPECT_EQ(client->Call("PING"), "PONG");
+  }
+}
+
 TEST_F(AccessControlTest, AuthenticatesANodeWithTheClusterSecret) {
   const auto verify_shard = [&](std::string_view secret) {
     return simulation_.RunTask(machine_,
