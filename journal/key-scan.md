@@ -117,3 +117,36 @@ We blamed the write p99 on long steps of the loop. That was wrong: the pattern m
 | A replica | 491, 259, 440 | 5.9, 10.9, 5.6 |
 
 So the cause is probably the 100 to 200 MB/s that a scan reads from the disk that all copies share here. Only reading less would help, which needs the names apart from the values in a segment.
+
+## A version of the shard's slots in the cursor
+
+A scan silently missed a slot that arrived behind its cursor, or left for a shard that had been
+scanned before (part of bug 317). The next page now fails.
+
+The old cursor had 46 bits: 14 of the slot and 32 of the key's digest. Only 53 are safe: node-redis 4
+converts a cursor to a double, and Spring Data Redis, Redisson and phpredis have had bugs above 2^63.
+
+| Option | Verdict |
+| --- | --- |
+| `Store::ownership_version()` | It counts from the opening of one copy, so a cursor would fail at every restart and failover |
+| A logged counter, modulo 127 | Exact for up to 126 changes, but a new stored field for one command |
+| A hash in the 7 free bits | Misses one change in 127 |
+| **A hash in 15 bits, and pages that end at multiples of 256** | Chosen. Misses one change in 32,512. A page grows by one key for every 16 million keys of its last slot. |
+| Starting the shard again instead of failing | Finds arrivals, but not a slot that left |
+
+The hash covers the owned slots with their generations, so a slot that leaves and returns changes it.
+Imports, finished handoffs and flushes do not. Different shards own different slots, so a cursor that a
+client sends to the wrong shard now fails too; it used to skip keys.
+
+Version 0.4 reads a new cursor as a slot beyond the last, and would end the scan early. So cursors get a
+version only at format level 5, and values below 2^46 remain plain positions.
+
+**Clients.** redis-py's `scan_iter` raises the error. GLIDE's cluster scan compares `cluster_my_epoch`
+and repeats a shard by itself, but gives up on any error except a lost connection and `CLUSTERDOWN`. So it
+gets that code, and `test_glide_scan_includes_slots_that_arrive_behind_its_cursor` passes unchanged. Others
+must not get it: redis-py would drop all its connections and resend the same cursor.
+
+**What remains.** A slot that moves from an unscanned shard to a finished one changes no running scan.
+Only the client sees both, as on Redis.
+
+**Test.** `test_scan_fails_if_a_slot_migrates_between_its_pages`, `ScanCursorTest`.

@@ -5,8 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import redis
 
-from harness import Connection, compute_slot
+from harness import Connection, ReplyError, compute_slot
 
 KEY_COUNT = 100_000
 KEYS_PER_COMMAND = 500
@@ -40,6 +41,26 @@ def test_scan_returns_each_key_once_across_a_failover(start_cluster):
         assert page_sizes[0] < 200 < max(page_sizes)
         assert sorted(scanned_names) == sorted(names)
         assert sorted(connection.execute_command("KEYS", "*")) == sorted(names)
+
+
+@pytest.mark.parametrize("shard_ids", [[1], [1, 0]], ids=["leaves", "leaves_and_returns"])
+def test_scan_fails_if_a_slot_migrates_between_its_pages(cluster, shard_ids):
+    names = {b"cart:%d" % index for index in range(2000)}
+    client = redis.RedisCluster.from_url(f"redis://{cluster.get_seeds()[0]}")
+    client.mset_nonatomic(dict.fromkeys(names, 1))
+    with Connection(cluster.get_primary(0)["address"]) as connection:
+        cursor = connection.execute_command("SCAN", 0)[0]
+    assert int(cursor) < 2**53
+    scan = client.scan_iter(count=10)
+    next(scan)
+    for shard_id in shard_ids:
+        cluster.migrate_slots("4000-4999", shard_id)
+    with pytest.raises(redis.ResponseError, match="scan all shards again"):
+        list(scan)
+    for copy in cluster.get_copies(0) + cluster.get_copies(1):
+        with Connection(copy["address"]) as connection, pytest.raises(ReplyError, match="changed"):
+            connection.execute_command("SCAN", cursor)
+    assert set(client.scan_iter(count=10)) == names
 
 
 def test_keys_lists_all_or_nothing_of_a_slot_that_leaves_and_returns(cluster):

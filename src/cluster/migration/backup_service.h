@@ -1,4 +1,4 @@
-// A primary's part in backups, restores and FLUSHALL on a seed port.
+// A primary's part in backups, restores and `pinkv flush`.
 #pragma once
 
 #include <set>

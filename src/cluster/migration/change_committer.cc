@@ -37,8 +37,8 @@ Task<Status> ChangeCommitter::ReplaceSlots(PeerConnection& connection, SlotSet s
   CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
   const PreparedChange change{runtime.GetRandom(), log_.pending().state.CountChanges(),
                               std::move(slots)};
-  appendable_change_ids_.insert(change.id);
-  const absl::Cleanup erase_id = [&] { appendable_change_ids_.erase(change.id); };
+  appendable_changes_.emplace(change.id, change.slots);
+  const absl::Cleanup erase_id = [&] { appendable_changes_.erase(change.id); };
   connection.Send(change);
   CO_RETURN_IF_ERROR(
       co_await WithTimeout(runtime, kCommitMessageTimeout, connection.Receive<CommitChange>()));
@@ -58,18 +58,20 @@ Task<Status> ChangeCommitter::AppendChange(const PreparedChange& change,
   // Nothing suspends between these checks and the append.
   CO_RETURN_IF_ERROR(CheckReplaceable(change.slots));
   if (check_precondition) CO_RETURN_IF_ERROR(check_precondition());
-  if (!appendable_change_ids_.contains(change.id)) {
+  if (!appendable_changes_.contains(change.id)) {
     co_return MakeError(ErrorCode::kConflict, "change {:016x} is fenced", change.id);
   }
   CO_RETURN_IF_ERROR(log_.Append([&](Ownership& ownership) {
     return ownership.ReplaceSlots(change.id, change.slots, import);
   }));
+  std::erase_if(appendable_changes_,
+                [&](const auto& entry) { return !(entry.second & change.slots).empty(); });
   co_return co_await log_.WaitForLastAppend();
 }
 
 // The confirmed epoch shows that no other primary can commit the change any more.
 Task<Result<ChangeOutcome>> ChangeCommitter::ResolveChange(PreparedChange change) {
-  appendable_change_ids_.erase(change.id);
+  appendable_changes_.erase(change.id);
   const Result<bool> is_logged =
       log_.pending().state.IsChangeLogged(change.id, change.preceding_change_count);
   CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());

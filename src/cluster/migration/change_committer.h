@@ -3,10 +3,12 @@
 // Invariants:
 //   - A change is appended only after its requester's CommitChange, together with its id.
 //   - Once ResolveChange has reported a change as not committed, no primary can commit it.
+//   - A change fences those that were prepared before it for any of its slots, so the delayed
+//     message of an interrupted command cannot act after that command's repetition.
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
 
 #include "cluster/migration/messages.h"
 #include "cluster/migration/ownership_log.h"
@@ -32,7 +34,7 @@ class ChangeCommitter {
                             const std::function<Status()>& check_precondition);
 
   OwnershipLog& log_;
-  std::set<uint64_t> appendable_change_ids_;
+  std::map<uint64_t, SlotSet> appendable_changes_;  // By id.
 };
 
 }  // namespace pinkv

@@ -89,7 +89,7 @@ struct UpdateLeaseRequest {
   std::optional<LogAddress> address;  // The first one that is still needed. Absent ends the lease.
 };
 
-// ---- Requests of `pinkv backup`, `pinkv restore` and FLUSHALL on a seed port, to a primary.
+// ---- Requests of `pinkv backup`, `pinkv restore` and `pinkv flush`, to a primary.
 
 // Answered by the LogAddress of a cut that includes every acknowledged write.
 struct BackupCutRequest {};

@@ -7,7 +7,6 @@
 #include "cluster/placement/liveness.h"
 #include "cluster/placement/planner.h"
 #include "node/admin/admin_commands.h"
-#include "node/admin/cluster_flush.h"
 #include "node/admin/domain_sharing_monitor.h"
 #include "node/admin/etcd_health.h"
 #include "node/admin/monitoring_server.h"
@@ -94,7 +93,6 @@ Task<Status> Node::Run() {
   LogInfo("node {} listens on {}", state_.options.name, state_.info.seed_endpoint.ToString());
   ClientContext client_context = MakeClientContext(loop, state_.options.port, nullptr);
   client_context.conditions = state_.conditions.GetNodeScope();
-  client_context.flush_cluster = std::bind_front(FlushCluster, std::ref(loop));
   TaskScope scope(loop.runtime);
   scope.Spawn(ServeClients(client_context, *listener));
   scope.Spawn(ServeMonitoring(loop, *monitoring_listener));

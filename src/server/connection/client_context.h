@@ -83,8 +83,6 @@ struct ClientContext {
   AdminHandler execute_admin_command = nullptr;
   // Updates `cluster` if necessary. Fails, with an error reply, if it may be outdated.
   std::function<Task<Status>()> confirm_view = nullptr;
-  // On the seed port: deletes the keys of all shards. The message of an error is the reply.
-  std::function<Task<Status>()> flush_cluster = nullptr;
   // Lists the port while it is served. Null if the port belongs to no node.
   std::vector<const ClientPort*>* open_ports = nullptr;
   // Outlives the port. See ScriptEngine. Null if the port belongs to no node.

@@ -1,5 +1,4 @@
-// Commands on all keys of a shard or of a slot. The seed port answers as a node without slots,
-// except that it flushes all shards.
+// Commands on all keys of a shard or of a slot. The seed port has no keys, and refuses them.
 #include <absl/functional/function_ref.h>
 
 #include <limits>
@@ -10,6 +9,7 @@
 #include "server/commands/glob.h"
 #include "server/commands/scan_options.h"
 #include "server/connection/client_session.h"
+#include "server/connection/scan_cursor.h"
 
 namespace pinkv {
 namespace {
@@ -71,7 +71,6 @@ Task<Result<uint64_t>> RunUnlessDiskStalls(Runtime& runtime, Task<Result<uint64_
 // current time if a key can expire.
 Task<Status> WaitForCurrentData(ServerRequest& request, bool needs_time = false) {
   const ServedCopy* copy = request.context.copy;
-  if (copy == nullptr) co_return {};
   co_await request.session.replies.WaitUntilEmpty();
   Replicator& replicator = copy->replicator;
   const MonotonicTime deadline = request.context.runtime.Now() + kRoutingTimeout;
@@ -123,7 +122,6 @@ KeyNameCache& GetKeyNameCache(ClientContext& context) {
 
 Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, uint64_t cursor,
                                 uint64_t count) {
-  if (request.context.copy == nullptr) co_return ScanPage{};
   if (const Status status = request.context.copy->migrator.CheckKeysAreKnown(slots); !status) {
     co_return MakeStoreError(status.error());
   }
@@ -140,13 +138,13 @@ Task<Result<ScanPage>> ReadPage(ServerRequest& request, const SlotSet& slots, ui
 Task<Result<uint64_t>> VisitKeys(ServerRequest& request, SlotSet slots, uint64_t cursor,
                                  ScanOptions options,
                                  absl::FunctionRef<bool(std::string_view)> visit) {
-  const Store* store = request.session.port.FindStore();
-  const uint64_t ownership_version = store != nullptr ? store->ownership_version() : 0;
+  const Store& store = request.context.copy->store;
+  const uint64_t ownership_version = store.ownership_version();
   do {
     const uint64_t count = std::min(options.count, kKeysPerStep);
     options.count -= count;
     CO_ASSIGN_OR_RETURN(const ScanPage page, co_await ReadPage(request, slots, cursor, count));
-    if (store != nullptr && store->ownership_version() != ownership_version) {
+    if (store.ownership_version() != ownership_version) {
       co_return MakeError(ErrorCode::kConflict,
                           "ERR the slots of shard {} kept changing while its keys were listed",
                           request.context.copy->shard);
@@ -182,10 +180,35 @@ Task<Result<uint64_t>> VisitKeysOfWholeSlots(ServerRequest& request, SlotSet slo
   }
 }
 
+Result<uint64_t> ReadSlotVersion(const Store& store) {
+  const Result<MigrationState> state = DecodeMigrationState(store.migration_state());
+  if (!state) return MakeStoreError(state.error());
+  return ComputeSlotVersion(store.owned_slots(), *state);
+}
+
+// Fails if the shard's slots have changed since `cursor` was issued.
+Status CheckSlotVersion(const ServerRequest& request, const ScanCursor& cursor) {
+  if (!cursor.slot_version) return {};
+  ASSIGN_OR_RETURN(const uint64_t version, ReadSlotVersion(request.context.copy->store));
+  if (version == *cursor.slot_version) return {};
+  // With this code, GLIDE's cluster scan repeats the shard. Others would resend the same cursor.
+  const bool is_glide = request.session.library_name.starts_with("Glide");
+  return MakeError(ErrorCode::kConflict,
+                   "{} the slots of shard {} have changed since this SCAN began, or its cursor is "
+                   "of another shard; scan all shards again from cursor 0",
+                   is_glide ? "CLUSTERDOWN" : "ERR", request.context.copy->shard);
+}
+
 // Writes an array of up to `max_count` keys. With a `cursor`, it is the reply of SCAN.
 Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOptions options,
-                               std::optional<uint64_t> cursor, uint64_t max_count = kAllKeyCount) {
+                               std::optional<ScanCursor> cursor,
+                               uint64_t max_count = kAllKeyCount) {
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
+  ScanCursor next_cursor = cursor.value_or(ScanCursor{});
+  // Version 0.4 would take a cursor with a version for the end of the scan.
+  if (cursor && !cursor->slot_version && request.context.cluster.view()->IsFormatLevel5Enabled()) {
+    CO_ASSIGN_OR_RETURN(next_cursor.slot_version, ReadSlotVersion(request.context.copy->store));
+  }
   ReplyWriter& reply = request.reply;
   const size_t offset = reply.size();
   uint64_t key_count = 0;
@@ -198,13 +221,14 @@ Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOption
     reply.Truncate(offset);
     key_count = 0;
   };
-  CO_ASSIGN_OR_RETURN(const uint64_t next_cursor,
-                      co_await VisitKeysOfWholeSlots(request, slots, cursor.value_or(0), options,
+  CO_ASSIGN_OR_RETURN(next_cursor.position,
+                      co_await VisitKeysOfWholeSlots(request, slots, next_cursor.position, options,
                                                      discard_names, write_name));
   const size_t header_offset = reply.size();
   if (cursor) {
+    CO_RETURN_IF_ERROR(CheckSlotVersion(request, *cursor));
     reply.WriteArrayHeader(2);
-    reply.WriteBulkString(fmt::to_string(next_cursor));
+    reply.WriteBulkString(fmt::to_string(EncodeScanCursor(next_cursor)));
   }
   reply.WriteArrayHeader(key_count);
   co_await reply.MoveHeader(request.context.runtime, header_offset, offset);
@@ -213,23 +237,20 @@ Task<Status> WriteMatchingKeys(ServerRequest& request, SlotSet slots, ScanOption
 
 Task<Status> WriteKeyCount(ServerRequest& request, SlotSet slots) {
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request, /*needs_time=*/true));
-  uint64_t key_count = 0;
-  if (Store* store = request.session.port.FindStore()) {
-    const Migrator& migrator = request.context.copy->migrator;
-    // It waits for the rest of a partly applied batch, which may need the disk.
-    const auto count_known_keys = [&]() -> Task<Result<uint64_t>> {
-      CO_RETURN_IF_ERROR(migrator.CheckKeysAreKnown(slots));
-      CO_ASSIGN_OR_RETURN(const uint64_t count, co_await CountLiveKeys(*store, slots));
-      CO_RETURN_IF_ERROR(migrator.CheckKeysAreKnown(slots));
-      co_return count;
-    };
-    const auto count_keys = [&]() -> Task<Result<uint64_t>> {
-      const Result<uint64_t> count = co_await count_known_keys();
-      co_return count ? count : MakeStoreError(count.error());
-    };
-    CO_ASSIGN_OR_RETURN(key_count,
-                        co_await RunUnlessDiskStalls(request.context.runtime, count_keys()));
-  }
+  ServedCopy& copy = *request.context.copy;
+  // It waits for the rest of a partly applied batch, which may need the disk.
+  const auto count_known_keys = [&]() -> Task<Result<uint64_t>> {
+    CO_RETURN_IF_ERROR(copy.migrator.CheckKeysAreKnown(slots));
+    CO_ASSIGN_OR_RETURN(const uint64_t count, co_await CountLiveKeys(copy.store, slots));
+    CO_RETURN_IF_ERROR(copy.migrator.CheckKeysAreKnown(slots));
+    co_return count;
+  };
+  const auto count_keys = [&]() -> Task<Result<uint64_t>> {
+    const Result<uint64_t> count = co_await count_known_keys();
+    co_return count ? count : MakeStoreError(count.error());
+  };
+  CO_ASSIGN_OR_RETURN(const uint64_t key_count,
+                      co_await RunUnlessDiskStalls(request.context.runtime, count_keys()));
   request.reply.WriteInteger(key_count);
   co_return {};
 }
@@ -239,11 +260,12 @@ Task<Status> HandleDatabaseSize(ServerRequest& request) {
 }
 
 Task<Status> HandleScan(ServerRequest& request) {
-  CO_ASSIGN_OR_RETURN(const uint64_t cursor, ParseScanCursor(request.arguments[1]));
+  CO_ASSIGN_OR_RETURN(const uint64_t encoded_cursor, ParseScanCursor(request.arguments[1]));
+  CO_ASSIGN_OR_RETURN(const ScanCursor cursor, DecodeScanCursor(encoded_cursor));
   CO_ASSIGN_OR_RETURN(ScanOptions options,
                       ParseScanOptions(request.arguments.subspan(2), std::nullopt));
   options.count = std::min(options.count, kMaxScanKeyCount);
-  if (request.context.copy != nullptr && GetKeyNameCache(request.context).IsReadingAhead(cursor)) {
+  if (GetKeyNameCache(request.context).IsReadingAhead(cursor.position)) {
     // A smaller page would only add round trips. COUNT is a hint.
     options.count = kMaxScanKeyCount;
   }
@@ -269,8 +291,7 @@ Task<Status> HandleRandomKey(ServerRequest& request) {
   constexpr uint64_t kSampleSize = 16;
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
   Runtime& runtime = request.context.runtime;
-  const Store* store = request.session.port.FindStore();
-  const SlotId slot = store != nullptr ? SelectRandomSlot(*store, runtime.GetRandom()) : SlotId{};
+  const SlotId slot = SelectRandomSlot(request.context.copy->store, runtime.GetRandom());
   // All keys of the selected slot may have expired.
   for (const SlotSet& slots : {SlotSet(slot), SlotSet::All()}) {
     std::vector<std::string> names;
@@ -293,7 +314,7 @@ Task<Status> WaitForPrimaryRole(Runtime& runtime, const ServedCopy& copy) {
   const MonotonicTime deadline = runtime.Now() + kRoutingTimeout;
   while (copy.replicator.role() != ServingRole::kPrimary) {
     if (copy.replicator.FindPrimary() != nullptr) {
-      co_return MakeError(ErrorCode::kUnavailable,
+      co_return MakeError(ErrorCode::kConflict,
                           "READONLY You can't write against a read only replica.");
     }
     if (!co_await copy.replicator.role_changed().Wait(deadline)) co_return MakeShardDownError(copy);
@@ -306,11 +327,6 @@ Task<Status> HandleFlush(ServerRequest& request) {
   const std::string_view option = request.arguments.size() > 1 ? request.arguments[1] : "sync";
   if (request.arguments.size() > 2 || !(IsKeyword(option, "sync") || IsKeyword(option, "async"))) {
     co_return MakeUserError(kSyntaxError);
-  }
-  if (copy == nullptr) {
-    CO_RETURN_IF_ERROR(co_await request.context.flush_cluster());
-    request.reply.WriteOk();
-    co_return {};
   }
   Result<LogAddress> address;
   // A handover can interrupt the wait for running transactions. Nothing is deleted then.
@@ -346,20 +362,38 @@ Task<Status> HandleGetKeysInSlot(ServerRequest& request) {
                                        std::nullopt, count);
 }
 
+// An empty reply would look like an empty cluster, and tools would add a total of the cluster to
+// the replies of the shards.
+Task<Status> RefuseOnSeedPort(ServerRequest& request) {
+  const bool is_flush = (request.command->flags & CommandFlag::kWrite) != 0;
+  co_return MakeUserError(fmt::format(
+      "ERR '{}' applies to one shard, and this is a seed port, which has none; {}",
+      request.command->name,
+      is_flush
+          ? "`pinkv flush --yes` deletes the keys of all shards"
+          : "send it to the primaries in CLUSTER SLOTS, or see `pinkv status` for key counts"));
+}
+
+template <ServerHandler Handler>
+Task<Status> RequireCopy(ServerRequest& request) {
+  return request.context.copy != nullptr ? Handler(request) : RefuseOnSeedPort(request);
+}
+
 constexpr uint32_t kReadFlags = CommandFlag::kReadOnly | CommandFlag::kNoMulti;
 constexpr uint32_t kWriteFlags = CommandFlag::kWrite | CommandFlag::kNoMulti;
 constexpr uint32_t kSlotFlags = CommandFlag::kStale | CommandFlag::kNoMulti;
 constexpr uint32_t kDangerous = AclCategory::kKeyspace | AclCategory::kDangerous;
 
 constexpr ServerCommand kCommands[] = {
-    {"dbsize", 1, kReadFlags | CommandFlag::kFast, AclCategory::kKeyspace, HandleDatabaseSize},
-    {"scan", -2, kReadFlags, AclCategory::kKeyspace, HandleScan},
-    {"keys", 2, kReadFlags, kDangerous, HandleKeys},
-    {"randomkey", 1, kReadFlags, AclCategory::kKeyspace, HandleRandomKey},
-    {"flushall", -1, kWriteFlags, kDangerous, HandleFlush},
-    {"flushdb", -1, kWriteFlags, kDangerous, HandleFlush},
-    {"cluster|countkeysinslot", 3, kSlotFlags, 0, HandleCountKeysInSlot},
-    {"cluster|getkeysinslot", 4, kSlotFlags, 0, HandleGetKeysInSlot},
+    {"dbsize", 1, kReadFlags | CommandFlag::kFast, AclCategory::kKeyspace,
+     RequireCopy<HandleDatabaseSize>},
+    {"scan", -2, kReadFlags, AclCategory::kKeyspace, RequireCopy<HandleScan>},
+    {"keys", 2, kReadFlags, kDangerous, RequireCopy<HandleKeys>},
+    {"randomkey", 1, kReadFlags, AclCategory::kKeyspace, RequireCopy<HandleRandomKey>},
+    {"flushall", -1, kWriteFlags, kDangerous, RequireCopy<HandleFlush>},
+    {"flushdb", -1, kWriteFlags, kDangerous, RequireCopy<HandleFlush>},
+    {"cluster|countkeysinslot", 3, kSlotFlags, 0, RequireCopy<HandleCountKeysInSlot>},
+    {"cluster|getkeysinslot", 4, kSlotFlags, 0, RequireCopy<HandleGetKeysInSlot>},
 };
 
 }  // namespace

@@ -1,11 +1,10 @@
 // ScanKeys and CountLiveKeys.
-//
-// A cursor holds a slot in its high 32 bits and the key index's cursor in the low ones.
 #include <algorithm>
 
 #include "runtime/async/combinators.h"
 #include "storage/keys/live_key_counter.h"
 #include "storage/store/key_name_cache.h"
+#include "storage/store/scan_position.h"
 #include "storage/store/store_impl.h"
 #include "storage/store/transaction.h"
 
@@ -33,6 +32,24 @@ struct CandidatePage {
   uint64_t next_cursor = 0;
 };
 
+// Visits the keys from `position` to the next multiple of kScanCursorAlignment, and returns that
+// multiple, or nullopt if the slot has no further key.
+std::optional<uint32_t> AlignPosition(const KeyIndex& keys, SlotId slot,
+                                      std::optional<uint32_t> position,
+                                      const KeyIndex::KeyVisitor& visit) {
+  while (position && *position % kScanCursorAlignment != 0) {
+    const uint64_t boundary = AlignUp(uint64_t{*position}, kScanCursorAlignment);
+    bool has_reached_boundary = false;
+    position =
+        keys.Scan(slot, *position, 1, [&](SlotId, const KeyDigest& digest, const KeyInfo& info) {
+          has_reached_boundary = digest.words[0] >= boundary;
+          if (!has_reached_boundary) visit(slot, digest, info);
+        });
+    if (has_reached_boundary) return static_cast<uint32_t>(boundary);
+  }
+  return position;
+}
+
 CandidatePage FindCandidates(const KeyIndex& keys, const SlotSet& slots, uint64_t cursor,
                              size_t count) {
   CandidatePage page;
@@ -51,8 +68,9 @@ CandidatePage FindCandidates(const KeyIndex& keys, const SlotSet& slots, uint64_
           page.next_cursor = slot << 32 | *position;
           return page;
         }
-        position = keys.Scan(SlotId{static_cast<uint16_t>(slot)}, *position,
-                             count - page.candidates.size(), add_candidate);
+        const SlotId slot_id{static_cast<uint16_t>(slot)};
+        position = keys.Scan(slot_id, *position, count - page.candidates.size(), add_candidate);
+        position = AlignPosition(keys, slot_id, position, add_candidate);
       }
     }
   }

@@ -4,6 +4,7 @@
 #include "cluster/metadata/json.h"
 #include "tools/backup/backup.h"
 #include "tools/backup/backup_verification.h"
+#include "tools/backup/cluster_flush.h"
 #include "tools/cli/files.h"
 #include "tools/cli/output.h"
 #include "tools/cli/progress_meter.h"
@@ -129,6 +130,14 @@ Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string dire
   PrintText(stdout,
             "The backup in {} is complete and verified: {}, of which {} bytes were copied.\n",
             directory, FormatSize(progress.bytes_total), progress.bytes_received);
+  co_return {};
+}
+
+Task<Status> RunFlush(ClusterClient& client, PeerOptions peer) {
+  CO_ASSIGN_OR_RETURN(const ClusterAccess cluster, MakeClusterAccess(client, peer));
+  SetLogLevel(LogLevel::kWarning);
+  CO_RETURN_IF_ERROR(co_await FlushCluster(cluster));
+  PrintText(stdout, "Deleted the keys of all shards.\n");
   co_return {};
 }
 

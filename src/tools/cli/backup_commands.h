@@ -1,4 +1,4 @@
-// `pinkv backup`, `pinkv restore` and `pinkv accept-loss`. They show progress on standard error.
+// `pinkv backup`, `restore`, `accept-loss` and `flush`. They show progress on standard error.
 #pragma once
 
 #include <string>
@@ -16,6 +16,7 @@ struct PeerOptions {
 };
 
 Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string directory);
+Task<Status> RunFlush(ClusterClient& client, PeerOptions peer);
 Task<Status> RunBackupVerification(Runtime& runtime, std::string directory);
 // Works in a new subdirectory of options.scratch_directory.
 Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions options);

@@ -53,6 +53,16 @@ void DefineBackupCommand(CommandRegistry& registry, BackupArguments& arguments) 
   AddPeerOptions(backup, arguments.peer_options);
 }
 
+void DefineFlushCommand(CommandRegistry& registry, BackupArguments& arguments) {
+  CLI::App& flush = registry.AddAdminCommand(
+      "flush", "Delete the keys of all shards", [&](ClusterClient& client) {
+        return RunFlush(client,
+                        AddAdminCredentials(arguments.peer_options, registry.credential_flags()));
+      });
+  flush.add_flag("--yes")->description("Confirm the deletion")->required()->disable_flag_override();
+  AddPeerOptions(flush, arguments.peer_options);
+}
+
 void DefineRestoreCommand(CommandRegistry& registry, BackupArguments& arguments) {
   CLI::App& restore = registry.AddAdminCommand(
       "restore", "Load a backup into the cluster", [&](ClusterClient& client) {
@@ -97,6 +107,7 @@ void DefineAcceptLossCommand(CommandRegistry& registry, BackupArguments& argumen
 
 void DefineBackupSubcommands(CommandRegistry& registry) {
   auto& arguments = registry.CreateArguments<BackupArguments>();
+  DefineFlushCommand(registry, arguments);
   DefineBackupCommand(registry, arguments);
   DefineRestoreCommand(registry, arguments);
   DefineAcceptLossCommand(registry, arguments);

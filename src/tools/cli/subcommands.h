@@ -13,7 +13,7 @@ void DefineLocalSubcommands(CommandRegistry& registry, CLI::App& node_flag_parse
 void DefineAdminSubcommands(CommandRegistry& registry);
 // recover-shard, export-metadata, recover-etcd
 void DefineRecoverySubcommands(CommandRegistry& registry);
-// backup, restore
+// flush, backup, restore
 void DefineBackupSubcommands(CommandRegistry& registry);
 
 }  // namespace pinkv

@@ -96,9 +96,17 @@ TEST_F(ServerCommandsTest, KeylessReadsSeePipelinedWrites) {
                                {"GET b", "nil"},
                                {"RANDOMKEY", "nil"}});
   EXPECT_THAT(Connect(GetReplica()).Call("FLUSHALL"), StartsWith("READONLY"));
+}
+
+TEST_F(ServerCommandsTest, SeedPortRefusesCommandsOnAllKeys) {
   ExpectReplies(GetPrimary(), {{"SET b 1", "OK"}});
-  EXPECT_EQ(Connect({"n1", 7000}).Call("FLUSHALL"), "OK");
-  ExpectReplies(GetPrimary(), {{"GET b", "nil"}});
+  TestClient seed = Connect({"n1", 7000});
+  EXPECT_THAT(seed.CallPipeline({"FLUSHALL", "FLUSHDB", "FLUSHALL ASYNC"}),
+              testing::Each(testing::MatchesRegex("ERR .*pinkv flush --yes.*")));
+  EXPECT_THAT(seed.CallPipeline({"DBSIZE", "KEYS *", "SCAN 0", "RANDOMKEY",
+                                 "CLUSTER COUNTKEYSINSLOT 3300", "CLUSTER GETKEYSINSLOT 3300 1"}),
+              testing::Each(testing::MatchesRegex("ERR .*seed port.*CLUSTER SLOTS.*")));
+  ExpectReplies(GetPrimary(), {{"GET b", "1"}});
 }
 
 TEST_F(ServerCommandsTest, CountsOnlyReplicasThatHaveTheWrite) {

@@ -1,38 +1,49 @@
-// FLUSHALL on a seed port deletes each key once, whenever a fault interrupts it.
+// `pinkv flush` deletes each key once, whenever a fault interrupts it.
 #include <gmock/gmock.h>
 
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/scenario.h"
+#include "tools/backup/cluster_flush.h"
 
 namespace pinkv {
 namespace {
 
 // The faults begin at each multiple of the step, which is shorter than a round trip.
 constexpr Duration kFaultDelayStep = 100us;
-constexpr Duration kMaxFaultDelay = 3ms;
+constexpr Duration kMaxFaultDelay = 6ms;
 
-class SeedFlush : public Scenario {
+class ClusterFlushRun : public Scenario {
  public:
-  explicit SeedFlush(std::string_view name, ClusterOptions options = {.shard_count = 1})
+  explicit ClusterFlushRun(std::string_view name, ClusterOptions options = {.shard_count = 1})
       : Scenario(name, std::move(options)) {
     CallPrimary({"SET", counter_key_, "1000"});
   }
 
-  SimulatedNode& seed() { return seed_; }
-  void StartFlush() { scope_.Spawn(SendFlush()); }
+  SimulatedMachine& flush_machine() { return flush_machine_; }
+  void StartFlush() { scope_.Spawn(RunFlush()); }
+  void InterruptFlush() { scope_.CancelAll(); }
   void IncrementFor(Duration duration) {
     for (const Duration end = GetElapsedTime() + duration; GetElapsedTime() < end; RunFor(50ms)) {
       if (CallPrimary({"INCR", counter_key_}) == "1") ++deletion_count_;
     }
   }
   void ExpectOneDeletion() {
-    EXPECT_EQ(reply_, R"("OK")");
+    EXPECT_EQ(outcome_, "OK");
     EXPECT_EQ(deletion_count_, 1);
   }
 
  private:
-  Task<> SendFlush() {
-    reply_ =
-        (co_await SendCommand(client_machine(), seed_.GetSeedEndpoint(), {"FLUSHALL"})).value();
+  Task<Result<ClusterLayout>> FetchLayout() {
+    CO_ASSIGN_OR_RETURN(
+        const std::string reply,
+        co_await CallAdminCommand(flush_machine_, seed_.GetSeedEndpoint(), {"layout"}, 5s));
+    co_return Decode<ClusterLayout>(reply);
+  }
+  Task<> RunFlush() {
+    const ClusterAccess access{.runtime = flush_machine_,
+                               .fetch_layout = [this] { return FetchLayout(); }};
+    const Status status = co_await FlushCluster(access);
+    outcome_ = status ? "OK" : status.error().message;
   }
   std::string FindKeyOfSourceShard() {
     std::string key = "counter";
@@ -41,17 +52,19 @@ class SeedFlush : public Scenario {
   }
 
   SimulatedNode& seed_ = FindSpareNode();
+  SimulatedMachine& flush_machine_ = simulation().AddMachine("operator");
   const std::string counter_key_ = FindKeyOfSourceShard();
-  std::string reply_;
+  std::string outcome_;
   int deletion_count_ = 0;
-  TaskScope scope_{client_machine()};
+  TaskScope scope_{flush_machine_};
 };
 
-TEST(SeedFlushScenario, DelayedRequestOrReplyCausesNoSecondFlush) {
+TEST(ClusterFlushScenario, DelayedRequestOrReplyCausesNoSecondFlush) {
   for (const bool delays_requests : {true, false}) {
     for (Duration delay = 0s; delay < kMaxFaultDelay; delay += kFaultDelayStep) {
-      SeedFlush scenario(fmt::format("requests {}, after {} us", delays_requests, delay / 1us));
-      std::string sender = scenario.seed().name();
+      ClusterFlushRun scenario(
+          fmt::format("requests {}, after {} us", delays_requests, delay / 1us));
+      std::string sender = scenario.flush_machine().host();
       std::string receiver = scenario.GetPrimaryNode(scenario.source_shard()).name();
       if (!delays_requests) std::swap(sender, receiver);
       scenario.StartFlush();
@@ -65,13 +78,13 @@ TEST(SeedFlushScenario, DelayedRequestOrReplyCausesNoSecondFlush) {
   }
 }
 
-TEST(SeedFlushScenario, RequestThatArrivesAfterTheReplyIsNotExecuted) {
+TEST(ClusterFlushScenario, RequestThatArrivesAfterTheReplyIsNotExecuted) {
   for (Duration delay = 0s; delay < kMaxFaultDelay; delay += kFaultDelayStep) {
-    SeedFlush scenario(fmt::format("overtaken after {} us", delay / 1us));
+    ClusterFlushRun scenario(fmt::format("overtaken after {} us", delay / 1us));
     SimulatedNetwork& network = scenario.simulation().network();
     scenario.StartFlush();
     scenario.RunFor(delay);
-    network.SetLinkDelay(scenario.seed().name(),
+    network.SetLinkDelay(scenario.flush_machine().host(),
                          scenario.GetPrimaryNode(scenario.source_shard()).name(), 7s);
     scenario.RunFor(10ms);
     network.HealLinks();
@@ -80,23 +93,41 @@ TEST(SeedFlushScenario, RequestThatArrivesAfterTheReplyIsNotExecuted) {
   }
 }
 
-TEST(SeedFlushScenario, NextPrimaryKnowsWhetherTheFlushCommitted) {
+TEST(ClusterFlushScenario, InterruptedFlushHasNoEffectAfterItsRepetition) {
   for (Duration delay = 0s; delay < kMaxFaultDelay; delay += kFaultDelayStep) {
-    SeedFlush scenario(fmt::format("failover after {} us", delay / 1us));
+    ClusterFlushRun scenario(fmt::format("interrupted after {} us", delay / 1us));
+    SimulatedNetwork& network = scenario.simulation().network();
+    scenario.StartFlush();
+    scenario.RunFor(delay);
+    network.SetLinkDelay(scenario.flush_machine().host(),
+                         scenario.GetPrimaryNode(scenario.source_shard()).name(), 3s);
+    scenario.RunFor(10ms);
+    scenario.InterruptFlush();
+    network.HealLinks();
+    scenario.StartFlush();
+    scenario.RunFor(1s);
+    scenario.IncrementFor(4s);
+    scenario.ExpectOneDeletion();
+  }
+}
+
+TEST(ClusterFlushScenario, NextPrimaryKnowsWhetherTheFlushCommitted) {
+  for (Duration delay = 0s; delay < kMaxFaultDelay; delay += kFaultDelayStep) {
+    ClusterFlushRun scenario(fmt::format("failover after {} us", delay / 1us));
     scenario.StartFlush();
     scenario.RunFor(delay);
     scenario.InjectFault(FaultKind::kCrash, scenario.GetPrimaryNode(scenario.source_shard()), 1min);
-    scenario.seed().machine().Pause();
+    scenario.flush_machine().Pause();
     scenario.RunFor(2s);
     scenario.IncrementFor(200ms);
-    scenario.seed().machine().Resume();
+    scenario.flush_machine().Resume();
     scenario.IncrementFor(7s);
     scenario.ExpectOneDeletion();
   }
 }
 
-TEST(SeedFlushScenario, OutdatedRouteOfOneSlotRepeatsNoOtherSlot) {
-  SeedFlush scenario("handoff without etcd", {.node_count = 6});
+TEST(ClusterFlushScenario, OutdatedRouteOfOneSlotRepeatsNoOtherSlot) {
+  ClusterFlushRun scenario("handoff without etcd", {.node_count = 6});
   scenario.SubmitAdminCommand(
       {"migrate", "0-16383", std::to_string(scenario.source_shard().value)});
   scenario.WaitUntilSettled();

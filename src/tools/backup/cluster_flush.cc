@@ -1,9 +1,9 @@
-#include "node/admin/cluster_flush.h"
+#include "tools/backup/cluster_flush.h"
 
 #include <map>
 
 #include "cluster/migration/change_requests.h"
-#include "tools/backup/cluster_access.h"
+#include "runtime/async/combinators.h"
 
 namespace pinkv {
 namespace {
@@ -17,15 +17,14 @@ constexpr size_t kMaxConcurrentFlushCount = 64;
 // Each slot is flushed, or in `unflushed_slots_`, or in one of `unresolved_changes_`.
 class ClusterFlush {
  public:
-  ClusterFlush(NodeLoop& loop, uint64_t cluster_id)
-      : loop_(loop),
-        runtime_(loop.runtime),
-        peers_(runtime_, /*listener=*/nullptr, cluster_id, CopyId{},
-               loop.node.options.security.peers) {}
+  ClusterFlush(const ClusterAccess& cluster, uint64_t cluster_id)
+      : cluster_(cluster),
+        runtime_(cluster.runtime),
+        peers_(runtime_, /*listener=*/nullptr, cluster_id, CopyId{}, cluster.security) {}
 
   Task<Status> Run() {
     while (true) {
-      const Result<ClusterLayout> layout = DescribeLayout(*loop_.client_cluster.view());
+      const Result<ClusterLayout> layout = co_await cluster_.fetch_layout();
       const auto flush_shard = [&](size_t index) -> Task<Status> {
         const ClusterLayout::Shard& shard = layout->shards[index];
         if (const Status status = co_await FlushShard(shard); !status) {
@@ -33,7 +32,7 @@ class ClusterFlush {
         }
         co_return {};
       };
-      cause_ = "no primary owns them";
+      cause_ = layout ? "no primary owns them" : layout.error().message;
       (void)co_await RunConcurrently(runtime_, layout ? layout->shards.size() : 0,
                                      kMaxConcurrentFlushCount, flush_shard);
       if (unflushed_slots_.empty() && unresolved_changes_.empty()) co_return {};
@@ -83,7 +82,7 @@ class ClusterFlush {
     SlotSet unknown_slots;
     for (const auto& [id, change] : unresolved_changes_)
       unknown_slots = unknown_slots | change.slots;
-    std::string message = fmt::format("ERR slots {} may not be flushed: {}",
+    std::string message = fmt::format("slots {} may not be flushed: {}",
                                       (unflushed_slots_ | unknown_slots).ToString(), cause_);
     if (!unknown_slots.empty()) {
       message += fmt::format("; the flush of slots {} has an unknown outcome, and may still commit",
@@ -92,7 +91,7 @@ class ClusterFlush {
     return std::unexpected(Error{ErrorCode::kUnavailable, std::move(message)});
   }
 
-  NodeLoop& loop_;
+  const ClusterAccess& cluster_;
   Runtime& runtime_;
   PeerNetwork peers_;
   MonotonicTime deadline_ = runtime_.Now() + kRetryTimeout;
@@ -103,14 +102,9 @@ class ClusterFlush {
 
 }  // namespace
 
-Task<Status> FlushCluster(NodeLoop& loop) {
-  const std::shared_ptr<const ClusterView> view = loop.client_cluster.view();
-  if (!view->cluster) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "ERR this seed port cannot flush the cluster, so send the command to each "
-                        "primary in CLUSTER SLOTS: this node knows no cluster yet");
-  }
-  ClusterFlush flush(loop, view->cluster->cluster_id);
+Task<Status> FlushCluster(const ClusterAccess& cluster) {
+  CO_ASSIGN_OR_RETURN(const ClusterLayout layout, co_await cluster.fetch_layout());
+  ClusterFlush flush(cluster, layout.cluster_id);
   co_return co_await flush.Run();
 }
 
