@@ -80,9 +80,9 @@ def read_shop(client, keys):
     return {key: (read_content(key), client.execute_command("PEXPIRETIME", key)) for key in keys}
 
 
-def copy_keys(source, target):
+def copy_keys(source, target, *flags):
     command = [REPOSITORY_ROOT / "tools/copy-keys", f"redis://{source}", f"redis://{target}"]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
+    return subprocess.run([*command, *flags], capture_output=True, text=True, check=False)
 
 
 def test_shop_moves_in_and_out_with_equal_contents_and_deadlines(
@@ -149,7 +149,7 @@ def test_keys_of_another_database_are_reported_until_one_is_selected(cluster, st
     assert (result.returncode, result.stdout) == (1, "copied 1 keys; 1 failed\n")
     assert "db3" in result.stderr
     assert copy_keys(f"{standalone_valkey}/0", seed).returncode == 0
-    assert copy_keys(f"{standalone_valkey}/3", seed).returncode == 0
+    assert copy_keys(f"{standalone_valkey}/3", seed, "--merge").returncode == 0
     assert cluster.create_client().execute_command("GET", "session") == b"2"
 
 
@@ -301,7 +301,110 @@ def test_incomplete_copy_leaves_the_target_key_unchanged(cluster, standalone_val
     if fault == "interrupt":
         with pytest.raises(KeyboardInterrupt):
             run_copy(*urls)
+    elif fault == "source_expiry":
+        with pytest.raises(ValueError, match="keys that the source lacks, such as b'tokens'"):
+            run_copy(*urls)
     else:
-        assert run_copy(*urls) == (0 if fault == "source_expiry" else 1)
+        assert run_copy(*urls) == 1
     assert target.execute_command("GET", "tokens") == b"earlier value"
     assert target.execute_command("KEYS", "copy-keys:*") == []
+
+
+def copy_with_action(source, target, action):
+    """Calls `action` once, after the first page was copied."""
+    run_copy = runpy.run_path(str(REPOSITORY_ROOT / "tools/copy-keys"))["copy_keys"]
+    copy_page = run_copy.__globals__["copy_page"]
+    pending_actions = [action]
+
+    def copy_page_and_act(*arguments):
+        failures = copy_page(*arguments)
+        if pending_actions:
+            pending_actions.pop()()
+        return failures
+
+    run_copy.__globals__["copy_page"] = copy_page_and_act
+    return run_copy(f"redis://{source}", f"redis://{target}")
+
+
+@pytest.mark.parametrize("source_kind", ["standalone", "valkey_cluster", "pinkv"])
+def test_copy_fails_if_the_source_is_written_meanwhile(
+    cluster, standalone_valkey, valkey_address, source_kind
+):
+    source, target = {
+        "standalone": (standalone_valkey, cluster.get_seeds()[0]),
+        "valkey_cluster": (valkey_address, cluster.get_seeds()[0]),
+        "pinkv": (cluster.get_seeds()[0], standalone_valkey),
+    }[source_kind]
+    is_pinkv = source_kind == "pinkv"
+    with cluster.connect_to_primary("cart") if is_pinkv else Connection(source) as connection:
+
+        def copy_during(*commands):
+            return copy_with_action(source, target, lambda: connection.execute_pipeline(commands))
+
+        connection.execute_command("HSET", "cart", "sku", 1)
+        for commands in (
+            [("HINCRBY", "cart", "sku", 1)],
+            [("MULTI",), ("HINCRBY", "cart", "sku", 1), ("EXEC",)],
+            [("EVAL", "redis.call('HINCRBY', KEYS[1], 'sku', 1)", 1, "cart")],
+            [("EXPIRE", "cart", 3600)],
+        ):
+            with pytest.raises(ValueError, match="the source was written during the copy"):
+                copy_during(*commands)
+        reads = [("HGETALL", "cart"), ("CLIENT", "ID"), ("EVAL_RO", "return 1", 1, "cart")]
+        assert copy_during(*reads) == 0
+
+
+def test_copy_fails_if_a_scanned_shard_of_the_source_fails_over(cluster, standalone_valkey):
+    client = cluster.create_client()
+    client.execute_command("SET", "cart", 1)
+
+    def write_on_another_primary():
+        cluster.run_admin_command("failover", "--shard", cluster.find_shard(compute_slot("cart")))
+        client.execute_command("SET", "cart", 2)
+
+    with pytest.raises(ValueError, match="slots of the source have moved"):
+        copy_with_action(cluster.get_seeds()[0], standalone_valkey, write_on_another_primary)
+
+
+def test_second_copy_refuses_keys_that_the_source_has_deleted(cluster, standalone_valkey):
+    seed, client = cluster.get_seeds()[0], cluster.create_client()
+    with Connection(standalone_valkey) as source:
+        source.execute_pipeline([("SET", "cart", 1), ("SET", "session", 1, "EX", 3600)])
+        for _ in range(2):
+            assert copy_keys(standalone_valkey, seed).returncode == 0
+        source.execute_pipeline([("SET", "cart", 2), ("DEL", "session")])
+    result = copy_keys(standalone_valkey, seed)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "keys that the source lacks, such as b'session'" in result.stderr
+    assert client.execute_command("GET", "cart") == b"1"
+
+    cluster.run_admin_command("flush", "--yes")
+    client.execute_command("SET", "copy-keys:{1}:abandoned", 1, "EX", 600)
+    assert copy_keys(standalone_valkey, seed).returncode == 0
+    assert client.execute_command("GET", "cart") == b"2"
+    assert client.execute_command("GET", "session") is None
+
+
+@pytest.mark.parametrize(
+    ("command", "exit_code", "message"),
+    [
+        (("PFADD", "visitors", "a"), 1, "b'visitors': it is a HyperLogLog"),
+        (("PFADD", "visitors", *range(5000)), 1, "b'visitors': it is a HyperLogLog"),
+        (("SETBIT", "visitors", 7, 1), 2, "uses bitmaps, and the target lacks SETBIT"),
+        (("GEOADD", "visitors", 1, 2, "a"), 2, "uses geospatial indexes"),
+    ],
+    ids=["sparse_hyperloglog", "dense_hyperloglog", "bitmap", "geospatial"],
+)
+def test_types_without_commands_in_the_target_need_a_flag(
+    cluster, standalone_valkey, valkey_address, command, exit_code, message
+):
+    seed, client = cluster.get_seeds()[0], cluster.create_client()
+    with Connection(standalone_valkey) as source:
+        source.execute_pipeline([command, ("SET", "text", "HYLLAND")])
+    result = copy_keys(standalone_valkey, seed)
+    assert (result.returncode, result.stderr.count("\n")) == (exit_code, 1)
+    assert message in result.stderr
+    assert not client.execute_command("EXISTS", "visitors")
+    assert copy_keys(standalone_valkey, valkey_address).returncode == 0
+    assert copy_keys(standalone_valkey, seed, "--allow-unusable-types").returncode == 0
+    assert client.execute_command("EXISTS", "visitors")
