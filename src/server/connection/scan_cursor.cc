@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "server/commands/errors.h"
 #include "storage/store/scan_position.h"
