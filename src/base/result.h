@@ -31,6 +31,11 @@ enum class ErrorCode : uint8_t {
   kDataLoss,   // No copy of the shard can read the requested data.
   // The process lacks descriptors, threads or kernel memory. It says nothing about a file or disk.
   kResourceExhausted,
+  // Version 0.4 lacks the following codes, so a peer receives kUnavailable in their place.
+  kUnauthenticated,   // The server rejects the password or the token.
+  kPermissionDenied,  // The server accepts the user, but not this request of it.
+  kInProgress,        // Nothing was changed. The request can succeed once a running task has ended.
+  kUserError,         // The message is the error reply of a command. See commands/errors.h.
 };
 
 // True if `code`, from an operation on a store's own files, means that the store must stop.

@@ -80,6 +80,6 @@ class Mover:
             with Connection(seed, _REQUEST_TIMEOUT_SECONDS) as connection:
                 return json.loads(connection.execute_command("PINKV", *arguments) or "null")
         except ReplyError as error:
-            return {"state": "refused"} if "is still migrating slots" in str(error) else None
+            return {"state": "refused"} if error.code == "INPROGRESS" else None
         except OSError:
             return None

@@ -97,8 +97,9 @@ template <typename Response>
 Task<Result<Response>> EtcdClient::FetchStatus(Result<Response> (*decode)(std::string_view)) {
   // Each denial would cost an authentication.
   CO_RETURN_IF_ERROR(status_permission_);
-  auto response = co_await SendRequest("/v3/maintenance/status", "{}", decode, endpoints_.size());
-  if (!response && response.error().message.contains("permission denied")) {
+  auto response = co_await SendRequest("/v3/maintenance/status", "{}", decode, endpoints_.size(),
+                                       ErrorCode::kPermissionDenied);
+  if (!response && response.error().code == ErrorCode::kPermissionDenied) {
     status_permission_ = std::unexpected(response.error());
   }
   co_return response;
@@ -116,11 +117,8 @@ Task<Result<std::vector<std::string>>> EtcdClient::FetchHealthAlarms() {
   connection->SendGet("/health");
   const auto body = co_await WithTimeout(runtime_, timeouts_.request, connection->ReceiveBody());
   if (body) co_return std::vector<std::string>();
-  for (const std::string_view alarm : {"NOSPACE", "CORRUPT"}) {
-    if (body.error().message.contains(fmt::format("ALARM {}", alarm))) {
-      co_return std::vector{fmt::format("alarm:{}", alarm)};
-    }
-  }
+  if (auto alarm = DecodeHealthAlarm(connection->error_body()))
+    co_return std::vector{std::move(*alarm)};
   co_return std::unexpected(MakeEtcdError(connection->endpoint(), body.error()));
 }
 
@@ -198,7 +196,11 @@ Task<Result<Response>> EtcdClient::ExchangeMessages(std::unique_ptr<HttpConnecti
   connection->SendPost(path, request, token);
   const auto body = co_await WithTimeout(runtime_, timeouts_.request, connection->ReceiveBody());
   Result<Response> response = body ? decode(*body) : std::unexpected(body.error());
-  if (!response) co_return std::unexpected(RecordFailure(connection->endpoint(), response.error()));
+  if (!response) {
+    Error error = RecordFailure(connection->endpoint(), response.error());
+    if (IsTokenRejected(response.error())) error.code = response.error().code;
+    co_return std::unexpected(std::move(error));
+  }
   last_response_time_ = runtime_.Now();
   if (idle_connections_.size() < kMaxIdleConnections) {
     idle_connections_.push_back(std::move(connection));
@@ -206,10 +208,11 @@ Task<Result<Response>> EtcdClient::ExchangeMessages(std::unique_ptr<HttpConnecti
   co_return response;
 }
 
+// An operator may still grant a permission, so most callers retry a denial like any other failure.
 template <typename Response>
 Task<Result<Response>> EtcdClient::SendRequest(std::string_view path, std::string_view request,
                                                Result<Response> (*decode)(std::string_view),
-                                               size_t max_attempt_count) {
+                                               size_t max_attempt_count, ErrorCode denial_code) {
   bool was_token_rejected = false;
   for (size_t attempt = 1;; ++attempt) {
     CO_ASSIGN_OR_RETURN(const std::string token, co_await login_.AcquireToken());
@@ -218,6 +221,8 @@ Task<Result<Response>> EtcdClient::SendRequest(std::string_view path, std::strin
     if (!response && IsTokenRejected(response.error())) {
       login_.DiscardToken(token);
       if (!std::exchange(was_token_rejected, true)) ++max_attempt_count;
+      ErrorCode& code = response.error().code;
+      code = code == ErrorCode::kPermissionDenied ? denial_code : ErrorCode::kUnavailable;
     }
     if (response || attempt == max_attempt_count) co_return response;
   }

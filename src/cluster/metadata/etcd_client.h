@@ -54,7 +54,8 @@ class EtcdClient final : public MetadataStore {
   template <typename Response>
   Task<Result<Response>> SendRequest(std::string_view path, std::string_view request,
                                      Result<Response> (*decode)(std::string_view),
-                                     size_t max_attempt_count);
+                                     size_t max_attempt_count,
+                                     ErrorCode denial_code = ErrorCode::kUnavailable);
   template <typename Response>
   Task<Result<Response>> FetchStatus(Result<Response> (*decode)(std::string_view));
   Task<Result<MetadataSnapshot>> ReadRange(std::string request);

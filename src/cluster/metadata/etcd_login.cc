@@ -1,7 +1,6 @@
 #include "cluster/metadata/etcd_login.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "cluster/metadata/etcd_messages.h"
@@ -23,13 +22,8 @@ constexpr Duration kRefreshInterval = 10s;
 
 }  // namespace
 
-// The status codes of these errors differ between versions of etcd. Version 3.4 reports a missing
-// permission for a watch with an expired token, and for a client certificate without a token.
 bool IsTokenRejected(const Error& error) {
-  return std::ranges::any_of(
-      std::array{"invalid auth token", "revision of auth store is old", "revision in header is old",
-                 "user name is empty", "permission denied"},
-      [&](const char* text) { return error.message.contains(text); });
+  return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kPermissionDenied;
 }
 
 Error MakeEtcdError(const Endpoint& endpoint, const Error& cause) {
@@ -114,7 +108,7 @@ Task<Result<std::string>> EtcdLogin::LogInAtAnyMember() {
     Result<std::string> token = co_await LogInAtMember(endpoint);
     if (!is_decided) {
       // Every member would reject the password.
-      is_decided = token || token.error().message.contains("authentication failed");
+      is_decided = token || token.error().code == ErrorCode::kUnauthenticated;
       was_password_hashed_ |= is_decided;
       result = token ? std::move(token) : std::unexpected(MakeEtcdError(endpoint, token.error()));
     }
@@ -141,8 +135,8 @@ Task<Result<std::string>> EtcdLogin::LogInAtMember(Endpoint endpoint) {
                                /*token=*/"", kLoginTimeout);
     if (body) co_return DecodeAuthenticationResponse(*body);
     // Nodes get their credentials before an operator enables authentication in a running etcd.
-    if (body.error().message.contains("authentication is not enabled")) co_return "";
-    if (!body.error().message.contains("authentication failed")) break;
+    if (body.error().code == ErrorCode::kConflict) co_return "";
+    if (body.error().code != ErrorCode::kUnauthenticated) break;
   }
   co_return body;
 }

@@ -5,7 +5,9 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <array>
 #include <stdexcept>
+#include <utility>
 
 #include "cluster/metadata/json.h"
 
@@ -113,6 +115,31 @@ Result<std::optional<Revision>> DecodeTransactionResponse(std::string_view body)
   });
 }
 
+// The gRPC status codes are ambiguous and differ between versions of etcd. Its descriptions are
+// stable, because its own client identifies errors by them.
+ErrorCode DecodeErrorCode(std::string_view body) {
+  constexpr auto kCodesByDescription = std::to_array<std::pair<std::string_view, ErrorCode>>(
+      {{"authentication failed", ErrorCode::kUnauthenticated},
+       {"invalid auth token", ErrorCode::kUnauthenticated},
+       {"revision of auth store is old", ErrorCode::kUnauthenticated},
+       {"revision in header is old", ErrorCode::kUnauthenticated},
+       {"user name is empty", ErrorCode::kUnauthenticated},
+       {"permission denied", ErrorCode::kPermissionDenied},
+       {"authentication is not enabled", ErrorCode::kConflict}});
+  for (const auto& [description, code] : kCodesByDescription) {
+    if (body.contains(description)) return code;
+  }
+  return ErrorCode::kUnavailable;
+}
+
+std::optional<std::string> DecodeHealthAlarm(std::string_view body) {
+  const auto reason = ParseJson<std::string>(
+      body, [](const Json& response) { return response.value("reason", std::string()); });
+  if (reason == "ALARM NOSPACE") return "alarm:NOSPACE";
+  if (reason == "ALARM CORRUPT") return "alarm:CORRUPT";
+  return std::nullopt;
+}
+
 Result<std::vector<std::string>> DecodeStatusAlarms(std::string_view body) {
   return ParseJson<std::vector<std::string>>(body, [](const Json& response) {
     std::vector<std::string> alarms = response.value("errors", std::vector<std::string>());
@@ -137,7 +164,7 @@ Result<std::vector<MetadataEntry>> DecodeWatchResponse(std::string_view line) {
                        DecodeRevision(result.at("compact_revision")));
     }
     if (result.empty() || result.value("canceled", false)) {
-      return MakeError(ErrorCode::kUnavailable, "the watch was cancelled: {}", line);
+      return MakeError(DecodeErrorCode(line), "the watch was cancelled: {}", line);
     }
     Entries entries;
     for (const Json& event : result.value("events", Json::array())) {

@@ -22,6 +22,15 @@ Result<std::string> DecodeAuthenticationResponse(std::string_view body);
 Result<MetadataSnapshot> DecodeRangeResponse(std::string_view body);
 // Returns nullopt if a condition failed.
 Result<std::optional<Revision>> DecodeTransactionResponse(std::string_view body);
+// Classifies the body of a response with an HTTP error, or the line that cancels a watch:
+//   kUnauthenticated   A wrong password, or a token that is missing or has expired.
+//   kPermissionDenied  Version 3.4 also reports this for a watch with an expired token, and for a
+//                      client certificate without a token.
+//   kConflict          A login, although authentication is not enabled.
+//   kUnavailable       Anything else.
+ErrorCode DecodeErrorCode(std::string_view body);
+// The alarm that a failed response of /health names, like "alarm:NOSPACE".
+std::optional<std::string> DecodeHealthAlarm(std::string_view body);
 // The alarms among the errors in a member's status, each like "memberID:7 alarm:NOSPACE".
 Result<std::vector<std::string>> DecodeStatusAlarms(std::string_view body);
 // See MetadataStore::FetchLogSurplus.

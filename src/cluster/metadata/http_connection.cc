@@ -5,6 +5,8 @@
 #include <limits>
 #include <utility>
 
+#include "cluster/metadata/etcd_messages.h"
+
 namespace pinkv {
 namespace {
 
@@ -84,8 +86,8 @@ Task<Status> HttpConnection::ReceiveAndParse() {
                         "configuration file");
   }
   if (parser_->is_done() && response.result() != http::status::ok) {
-    co_return MakeError(ErrorCode::kUnavailable, "HTTP status {}: {:?}", response.result_int(),
-                        response.body().substr(0, kMaxQuotedBytes));
+    co_return MakeError(DecodeErrorCode(response.body()), "HTTP status {}: {:?}",
+                        response.result_int(), response.body().substr(0, kMaxQuotedBytes));
   }
   co_return {};
 }

@@ -14,7 +14,8 @@
 
 namespace pinkv {
 
-// Every failure is kUnavailable, and the connection is then discarded.
+// An HTTP error has the code of DecodeErrorCode, and any other failure is kUnavailable. The
+// connection is then discarded.
 class HttpConnection {
  public:
   HttpConnection(Executor& executor, Endpoint endpoint, std::unique_ptr<Socket> socket)
@@ -33,6 +34,8 @@ class HttpConnection {
   void SendGet(std::string_view path) { SendRequest("GET", path, /*body=*/"", /*token=*/""); }
   // Waits for the whole response. A status other than 200 is an error.
   Task<Result<std::string>> ReceiveBody();
+  // What has arrived of the body, after ReceiveBody has failed.
+  std::string_view error_body() const { return parser_->get().body(); }
   // The Date header of the response, whatever its status.
   Task<Result<UnixMillis>> ReceiveDate();
   // The next line of a streamed response. Cancelling it loses no bytes.

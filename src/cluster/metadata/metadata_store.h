@@ -76,6 +76,7 @@ class MetadataStore {
   virtual Task<Result<std::vector<std::string>>> ListAlarms() = 0;
   // The entries that a member has applied from etcd's log, minus its revision. An entry creates at
   // most one revision, so this never falls, unless a snapshot is restored: that restarts the log.
+  // Fails with kPermissionDenied if etcd denies this user the status of a member.
   virtual Task<Result<int64_t>> FetchLogSurplus() {
     co_return MakeError(ErrorCode::kNotFound, "this metadata store has no log");
   }

@@ -30,8 +30,8 @@ Error DecodeRemoteError(std::string_view message) {
 void PeerConnection::SendError(const Error& error) {
   BeginFrame();
   // The receiver must not take a failure of this copy's storage for one of its own.
-  EncodeValue(frame_,
-              IsStorageFailure(error.code) ? Error{ErrorCode::kUnavailable, error.message} : error);
+  const bool is_local = IsStorageFailure(error.code) || error.code >= ErrorCode::kUnauthenticated;
+  EncodeValue(frame_, is_local ? Error{ErrorCode::kUnavailable, error.message} : error);
   SendFrame(/*is_error=*/true, {});
 }
 

@@ -17,8 +17,9 @@ Task<Result<std::unique_ptr<Socket>>> ConnectForAdministration(Runtime& runtime,
 Task<Result<UnixMillis>> FetchWallTime(Runtime& runtime, Endpoint endpoint,
                                        AdminCredentials credentials);
 
-// Returns the JSON reply. An error reply fails with kAborted and the server's message; after any
-// other error it is unknown whether the command ran.
+// Returns the JSON reply. An error reply fails with the server's message and with kAborted, or with
+// kInProgress for the reply code INPROGRESS. After any other error it is unknown whether the
+// command ran.
 Task<Result<std::string>> CallAdminCommand(Runtime& runtime, Endpoint endpoint,
                                            std::vector<std::string> arguments, Duration timeout,
                                            AdminCredentials credentials = {});

@@ -134,7 +134,7 @@ Task<Result<OperationRecord>> RequestMigration(NodeLoop& loop, SlotSet slots, Sh
     if (other.type != OperationType::kMigration || other.IsFinished()) continue;
     if (other.slots == slots && other.shard == target) co_return other;
     if (const SlotSet common = other.slots & slots; !common.empty()) {
-      co_return MakeError(ErrorCode::kConflict,
+      co_return MakeError(ErrorCode::kInProgress,
                           "operation {} is still migrating slots {} to shard {}", id,
                           common.ToString(), other.shard);
     }

@@ -85,7 +85,7 @@ Task<Status> AddRetainedCandidates(NodeLoop& loop, const ClusterView& view, Shar
     const auto reply = co_await CallAdminCommand(loop.runtime, nodes[index]->seed_endpoint,
                                                  {"retained-copies", std::to_string(shard.value)},
                                                  kListingTimeout, loop.GetNodeCredentials());
-    if (!reply && reply.error().message.contains(kLogScanPendingText)) {
+    if (!reply && reply.error().code == ErrorCode::kInProgress) {
       co_return std::unexpected(reply.error());
     }
     if (!reply) {
@@ -298,7 +298,7 @@ Task<Result<std::string>> DescribeCopiesOnControlLoop(NodeLoop& loop, ShardId sh
         directories, [&](const CopyDirectory& directory) { return !poll_end(directory); });
     if (pending == directories.end()) break;
     if (loop.runtime.Now() >= deadline) {
-      co_return MakeError(ErrorCode::kUnavailable, "{} {} {}", node.name, kLogScanPendingText,
+      co_return MakeError(ErrorCode::kInProgress, "{} is still reading the log of {}", node.name,
                           pending->GetPath());
     }
     co_await loop.runtime.Sleep(kLogScanPollInterval);

@@ -8,9 +8,7 @@
 
 namespace pinkv {
 
-// Part of the error of both functions below until the retained copies' logs have been read. Nothing
-// was changed then, and the caller repeats its request.
-inline constexpr std::string_view kLogScanPendingText = "is still reading the log of";
+// Both functions below fail with kInProgress until the retained copies' logs have been read.
 
 // The reply to `PINKV RETAINED-COPIES`: this node's retained and damaged copies of `shard` that
 // have a checkpoint, in JSON.

@@ -138,8 +138,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(PublishPrimaryLoad(context, *replicator, copy.request_count));
   scope.Spawn(MonitorWrites(runtime, copy));
   scope.Spawn(MonitorOtherReplicas(context, *replicator));
-  scope.Spawn(ReplaceUnreachablePrimary(context, *replicator,
-                                        /*uses_tls=*/node.options.security.peers.tls != nullptr));
+  scope.Spawn(ReplaceUnreachablePrimary(context, *replicator, node.options.security.peers.tls));
   scope.Spawn(repair.Run(context, *replicator));
   scope.Spawn(RunPeerReadClient(context, node.read_load));
   scope.Spawn(RunPeerReadServer(context, node.read_load));

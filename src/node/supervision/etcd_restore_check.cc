@@ -66,7 +66,7 @@ Task<Result<Reading>> ReadSurplus(Runtime& runtime, MetadataStore& metadata) {
   for (int attempt = 1;; ++attempt) {
     Result<Reading> reading = co_await TryReadSurplus(metadata);
     if (reading || attempt == kMaxAttemptCount ||
-        reading.error().message.contains("permission denied")) {
+        reading.error().code == ErrorCode::kPermissionDenied) {
       co_return reading;
     }
     co_await runtime.Sleep(kRetryDelay);

@@ -6,6 +6,7 @@
 #include "cluster/election/election.h"
 #include "cluster/membership/messages.h"
 #include "cluster/membership/timeouts.h"
+#include "runtime/security/tls_socket.h"
 
 namespace pinkv {
 namespace {
@@ -20,21 +21,22 @@ Task<Result<Reply>> CallMember(CopyContext& context, const Member& member,
                                                request, kPeerTimeout);
 }
 
-Task<Status> CheckPrimary(CopyContext& context, const Member& primary, bool uses_tls) {
+Task<Status> CheckPrimary(CopyContext& context, const Member& primary, SharedTlsContext tls) {
   if (context.cluster.view()->HasNodeFlag(primary.node, &NodeRecord::is_lost)) {
     co_return MakeError(ErrorCode::kUnavailable, "its node is lost");
   }
-  if (!uses_tls) co_return {};
+  if (!tls || co_await CallMember<PollReply>(context, primary, PollRequest{})) co_return {};
   // Any other error may concern this link only, unlike a certificate, which clients reject too.
-  const auto reply = co_await CallMember<PollReply>(context, primary, PollRequest{});
-  if (reply || !reply.error().message.contains("certificate")) co_return {};
-  co_return std::unexpected(reply.error());
+  const Status status = co_await WithTimeout(
+      context.runtime, kPeerTimeout,
+      CheckServerCertificate(context.runtime, primary.GetPeerAddress().endpoint, std::move(tls)));
+  co_return status || status.error().code == ErrorCode::kTimeout ? Status() : status;
 }
 
 }  // namespace
 
 Task<> ReplaceUnreachablePrimary(CopyContext& context, const Replicator& replicator,
-                                 bool uses_tls) {
+                                 SharedTlsContext tls) {
   Epoch failed_epoch;  // That of the previous check, if it failed.
   while (true) {
     co_await context.runtime.Sleep(kCheckInterval);
@@ -48,7 +50,7 @@ Task<> ReplaceUnreachablePrimary(CopyContext& context, const Replicator& replica
     const ShardRecord& record = view->shards.at(context.shard).record;
     const Member* primary = record.FindMember(record.primary);
     if (primary == nullptr || record.epoch != replicator.epoch()) continue;
-    const Status status = co_await CheckPrimary(context, *primary, uses_tls);
+    const Status status = co_await CheckPrimary(context, *primary, tls);
     if (status) continue;
     failed_epoch = record.epoch;
     if (failed_epoch != previous_failed_epoch) continue;

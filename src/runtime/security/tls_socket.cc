@@ -86,6 +86,8 @@ class TlsSocket final : public Socket {
     co_return {};
   }
 
+  bool HasRejectedCertificate() const { return SSL_get_verify_result(session_.get()) != X509_V_OK; }
+
   Task<Status> Receive() override {
     input_.InvalidateViews();
     for (DecryptInput(); input_.unpublished_size() == 0; DecryptInput()) {
@@ -233,6 +235,15 @@ Task<Result<std::unique_ptr<Socket>>> ConnectSocket(Runtime& runtime, Endpoint e
   if (!context) co_return socket;
   CO_ASSIGN_OR_RETURN(auto session, context->CreateClientSession(endpoint.host));
   co_return co_await StartTls(runtime, std::move(socket), std::move(session));
+}
+
+Task<Status> CheckServerCertificate(Runtime& runtime, Endpoint endpoint, SharedTlsContext context) {
+  auto transport = co_await runtime.network().Connect(endpoint);
+  auto session = context->CreateClientSession(endpoint.host);
+  if (!transport || !session) co_return {};
+  TlsSocket socket(runtime, std::move(*transport), std::move(*session));
+  const Status status = co_await socket.PerformHandshake();
+  co_return socket.HasRejectedCertificate() ? status : Status();
 }
 
 }  // namespace pinkv

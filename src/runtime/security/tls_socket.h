@@ -19,4 +19,8 @@ Task<Result<std::unique_ptr<Socket>>> SecureAcceptedSocket(Executor& executor,
 Task<Result<std::unique_ptr<Socket>>> ConnectSocket(Runtime& runtime, Endpoint endpoint,
                                                     SharedTlsContext context);
 
+// Performs the handshake of ConnectSocket, and returns its error if the cause is the server's
+// certificate. Any other failure says nothing about that certificate, and is ignored.
+Task<Status> CheckServerCertificate(Runtime& runtime, Endpoint endpoint, SharedTlsContext context);
+
 }  // namespace pinkv

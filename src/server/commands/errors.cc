@@ -3,17 +3,13 @@
 namespace pinkv {
 
 std::unexpected<Error> MakeUserError(std::string_view reply) {
-  return std::unexpected(Error{ErrorCode::kInvalidArgument, std::string(reply)});
+  return std::unexpected(Error{ErrorCode::kUserError, std::string(reply)});
 }
 
 std::unexpected<Error> MakeArityError(std::string_view command_name) {
   return MakeUserError(fmt::format("ERR wrong number of arguments for '{}' command", command_name));
 }
 
-bool IsUserError(const Error& error) {
-  return error.code == ErrorCode::kInvalidArgument &&
-         (error.message.starts_with("ERR ") || error.message == kWrongTypeError ||
-          error.message == kBusyKeyError);
-}
+bool IsUserError(const Error& error) { return error.code == ErrorCode::kUserError; }
 
 }  // namespace pinkv

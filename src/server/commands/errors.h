@@ -19,7 +19,7 @@ inline constexpr std::string_view kWrongTypeError =
     "WRONGTYPE Operation against a key holding the wrong kind of value";
 inline constexpr std::string_view kBusyKeyError = "BUSYKEY Target key name already exists.";
 
-// `reply` starts with "ERR ", or is one of the constants above.
+// `reply` starts with an error code of the protocol, such as "ERR ".
 [[nodiscard]] std::unexpected<Error> MakeUserError(std::string_view reply);
 [[nodiscard]] std::unexpected<Error> MakeArityError(std::string_view command_name);
 bool IsUserError(const Error& error);

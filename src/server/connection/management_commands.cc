@@ -121,7 +121,10 @@ Task<Status> HandleAdministration(ServerRequest& request) {
   request.session.may_request_write = !IsKeyword(request.arguments[1], "verify");
   std::vector<std::string> arguments(request.arguments.begin() + 1, request.arguments.end());
   const auto json = co_await request.context.execute_admin_command(std::move(arguments));
-  if (!json) co_return MakeUserError("ERR " + json.error().message);
+  if (!json) {
+    const bool is_in_progress = json.error().code == ErrorCode::kInProgress;
+    co_return MakeUserError((is_in_progress ? "INPROGRESS " : "ERR ") + json.error().message);
+  }
   request.reply.WriteBulkString(*json);
   co_return {};
 }

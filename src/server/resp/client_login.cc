@@ -1,5 +1,7 @@
 #include "server/resp/client_login.h"
 
+#include <algorithm>
+
 #include <cstdlib>
 
 #include "runtime/security/tls_socket.h"
@@ -43,7 +45,10 @@ Task<Result<std::string>> CallCommand(Socket& socket, std::vector<std::string_vi
   CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveReply(socket, parser));
   std::string_view text = reply.text();
   if (reply.type() != ReplyType::kError) co_return std::string(text);
-  if (text.starts_with("ERR ")) text.remove_prefix(4);
+  const std::string_view code = text.substr(0, text.find(' '));
+  if (code == "ERR" || code == "INPROGRESS")
+    text.remove_prefix(std::min(code.size() + 1, text.size()));
+  if (code == "INPROGRESS") co_return MakeError(ErrorCode::kInProgress, "{}", text);
   co_return MakeError(ErrorCode::kAborted, "{}", text);
 }
 

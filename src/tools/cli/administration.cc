@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "cluster/metadata/record_codec.h"
-#include "node/admin/shard_recovery.h"
 #include "tools/cli/output.h"
 #include "tools/cli/progress_meter.h"
 #include "tools/cli/quantities.h"
@@ -119,7 +118,7 @@ Task<Result<std::string>> RequestShardRecovery(ClusterClient& client,
   ProgressLine line(client.runtime());
   while (true) {
     Result<std::string> reply = co_await client.Call(command, kCommandTimeout);
-    if (reply || !reply.error().message.contains(kLogScanPendingText)) co_return reply;
+    if (reply || reply.error().code != ErrorCode::kInProgress) co_return reply;
     line.Show(reply.error().message);
     co_await client.runtime().Sleep(kPollInterval);
   }
